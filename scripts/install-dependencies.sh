@@ -1,0 +1,43 @@
+#!/usr/bin/env bash
+# Installs the missing packages on Debian 12.
+# Usage: install-dependencies.sh build|test
+#   build  compilers, libraries and etcd
+#   test   also PostgreSQL, the linters and, from conda-forge into .tools/, ruff and MinIO
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+packages=(
+    ccache clang-19 cmake etcd-server libabsl-dev libboost1.81-dev libcli11-dev
+    libcpp-httplib-dev libcurl4-openssl-dev libexpected-dev libfmt-dev libgmock-dev libgtest-dev
+    libisal-dev libjemalloc-dev liblz4-dev libpq-dev libpugixml-dev libspdlog-dev libssl-dev
+    libtomlplusplus-dev liburing-dev libxxhash-dev libzstd-dev mold ninja-build
+    nlohmann-json3-dev pkg-config prometheus-cpp-dev
+)
+if [ "$1" = test ]; then
+    packages+=(
+        bzip2 ca-certificates clang-format-19 clang-tidy-19 curl gcc git libclang-rt-19-dev llvm-19
+        mypy postgresql-15 python3-pytest python3-pytest-xdist spin
+    )
+fi
+
+missing_packages=()
+for package in "${packages[@]}"; do
+    status=$(dpkg-query --show --showformat '${db:Status-Status}' "$package" 2>/dev/null || true)
+    [ "$status" = installed ] || missing_packages+=("$package")
+done
+if [ ${#missing_packages[@]} -gt 0 ]; then
+    echo "Installing ${missing_packages[*]}" >&2
+    root_prefix=()
+    [ "$(id -u)" -eq 0 ] || root_prefix=(sudo)
+    "${root_prefix[@]}" apt-get update -qq
+    "${root_prefix[@]}" env DEBIAN_FRONTEND=noninteractive \
+        apt-get install -y -qq --no-install-recommends "${missing_packages[@]}" >&2
+fi
+
+if [ "$1" = test ] && ! { [ -x .tools/bin/ruff ] && [ -x .tools/bin/minio ]; }; then
+    if ! command -v micromamba >/dev/null; then
+        echo "The tests need ruff and minio-server from conda-forge: put micromamba on PATH" >&2
+        exit 1
+    fi
+    micromamba create --yes --quiet --prefix "$PWD/.tools" --channel conda-forge ruff minio-server
+fi

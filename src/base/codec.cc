@@ -1,0 +1,36 @@
+#include "base/codec.h"
+
+namespace pagestore {
+
+Buffer add_envelope(Format format, ByteSpan content) {
+  Bytes output(to_bytes(format.magic));
+  append_fixed(output, format.version);
+  append_fixed(output, compute_crc32c(content));
+  output.append(content);
+  return output;
+}
+
+Result<Buffer> remove_envelope(Format format, const Buffer& bytes) {
+  ByteReader reader(bytes);
+  const std::string_view magic = to_text(reader.read_bytes(format.magic.size()));
+  const auto version = reader.read_fixed<uint32_t>();
+  const auto stored_crc = reader.read_fixed<uint32_t>();
+  if (reader.has_failed() || magic != format.magic) {
+    return make_error(ErrorCode::kCorruption, "missing magic={}: byte_count={}", format.magic,
+                      bytes.size());
+  }
+  if (version != format.version) {
+    return make_error(ErrorCode::kCorruption,
+                      "unsupported format: magic={} version={} supported_version={}", magic,
+                      version, format.version);
+  }
+  const ByteSpan content = reader.get_remaining();
+  if (const uint32_t crc = compute_crc32c(content); crc != stored_crc) {
+    return make_error(ErrorCode::kCorruption,
+                      "checksum mismatch: magic={} stored_crc={:08x} computed_crc={:08x}", magic,
+                      stored_crc, crc);
+  }
+  return bytes.get_slice(bytes.size() - content.size(), content.size());
+}
+
+}  // namespace pagestore

@@ -1,0 +1,219 @@
+// The binary encoding of messages and stored metadata.
+//
+// An aggregate is the concatenation of its fields in declaration order, so changing the fields of
+// an encoded struct changes its format. Unsigned integers and enumerations are LEB128 varints;
+// signed integers are zigzag varints; strings, buffers and vectors have a varint count prefix; an
+// optional has a presence byte; a variant has its alternative index.
+#pragma once
+
+#include <boost/pfr/core.hpp>
+#include <concepts>
+#include <limits>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/result.h"
+
+namespace pagestore {
+
+constexpr size_t kMaxVarintBytes = 10;
+
+// Writes at most kMaxVarintBytes bytes and returns the address after them.
+inline uint8_t* store_varint(uint8_t* address, uint64_t value) {
+  for (; value >= 0x80; value >>= 7) *address++ = static_cast<uint8_t>(value | 0x80);
+  *address++ = static_cast<uint8_t>(value);
+  return address;
+}
+
+inline void append_varint(Bytes& output, uint64_t value) {
+  output.reserve(output.size() + kMaxVarintBytes);
+  output.resize(store_varint(output.end(), value) - output.data());
+}
+
+template <typename T>
+void append_fixed(Bytes& output, const T& value) {
+  store(output.extend(sizeof(T)), value);
+}
+
+// Reads untrusted bytes. A read past the end sets a sticky failure flag and returns zeros or an
+// empty span, so a caller can check has_failed() once after a group of reads.
+class ByteReader {
+ public:
+  explicit ByteReader(ByteSpan bytes) : remaining_(bytes) {}
+
+  [[nodiscard]] ByteSpan read_bytes(size_t byte_count) {
+    if (byte_count > remaining_.size()) [[unlikely]] {
+      set_failed();
+      return {};
+    }
+    const ByteSpan bytes = remaining_.first(byte_count);
+    remaining_ = remaining_.subspan(byte_count);
+    return bytes;
+  }
+
+  template <typename T>
+  [[nodiscard]] T read_fixed() {
+    const ByteSpan bytes = read_bytes(sizeof(T));
+    return bytes.empty() ? T{} : load<T>(bytes.data());
+  }
+
+  [[nodiscard]] uint64_t read_varint() {
+    uint64_t value = 0;
+    for (int shift = 0; shift < 64; shift += 7) {
+      const auto byte = read_fixed<uint8_t>();
+      value |= static_cast<uint64_t>(byte & 0x7F) << shift;
+      if (byte < 0x80) return value;
+    }
+    set_failed();
+    return 0;
+  }
+
+  [[nodiscard]] ByteSpan get_remaining() const { return remaining_; }
+  [[nodiscard]] bool is_at_end() const { return remaining_.empty(); }
+  [[nodiscard]] bool has_failed() const { return has_failed_; }
+  void set_failed() {
+    has_failed_ = true;
+    remaining_ = {};
+  }
+
+ private:
+  ByteSpan remaining_;
+  bool has_failed_ = false;
+};
+
+namespace codec_internal {
+
+template <typename T, template <typename...> class Template>
+constexpr bool kIsInstance = false;
+template <template <typename...> class Template, typename... Arguments>
+constexpr bool kIsInstance<Template<Arguments...>, Template> = true;
+
+template <typename T>
+void read_value(ByteReader& reader, const Buffer& source, T& value);
+
+template <typename Variant, size_t kIndex = 0>
+void read_alternative(ByteReader& reader, const Buffer& source, size_t index, Variant& value) {
+  if constexpr (kIndex == std::variant_size_v<Variant>) {
+    reader.set_failed();
+  } else if (index == kIndex) {
+    read_value(reader, source, value.template emplace<kIndex>());
+  } else {
+    read_alternative<Variant, kIndex + 1>(reader, source, index, value);
+  }
+}
+
+template <typename T>
+void read_value(ByteReader& reader, const Buffer& source, T& value) {
+  if constexpr (std::is_enum_v<T>) {
+    std::underlying_type_t<T> number{};
+    read_value(reader, source, number);
+    value = static_cast<T>(number);
+  } else if constexpr (std::unsigned_integral<T>) {
+    const uint64_t number = reader.read_varint();
+    if (number > std::numeric_limits<T>::max()) reader.set_failed();
+    value = static_cast<T>(number);
+  } else if constexpr (std::signed_integral<T>) {
+    const uint64_t number = reader.read_varint();
+    value = static_cast<T>((number >> 1) ^ (0 - (number & 1)));
+  } else if constexpr (std::same_as<T, std::string>) {
+    value = to_text(reader.read_bytes(reader.read_varint()));
+  } else if constexpr (std::same_as<T, Buffer>) {
+    const ByteSpan bytes = reader.read_bytes(reader.read_varint());
+    value = bytes.empty() ? Buffer() : source.get_slice(bytes.data() - source.data(), bytes.size());
+  } else if constexpr (kIsInstance<T, std::vector>) {
+    const uint64_t count = reader.read_varint();
+    if (count > reader.get_remaining().size()) reader.set_failed();
+    for (uint64_t index = 0; index < count && !reader.has_failed(); ++index) {
+      read_value(reader, source, value.emplace_back());
+    }
+  } else if constexpr (kIsInstance<T, std::optional>) {
+    if (reader.read_varint() != 0) read_value(reader, source, value.emplace());
+  } else if constexpr (kIsInstance<T, std::variant>) {
+    read_alternative(reader, source, reader.read_varint(), value);
+  } else if constexpr (!std::is_empty_v<T>) {
+    boost::pfr::for_each_field(value, [&](auto& field) { read_value(reader, source, field); });
+  }
+}
+
+}  // namespace codec_internal
+
+template <typename T>
+void append_encoded(Bytes& output, const T& value) {
+  using codec_internal::kIsInstance;
+  if constexpr (std::is_enum_v<T>) {
+    append_encoded(output, static_cast<std::underlying_type_t<T>>(value));
+  } else if constexpr (std::unsigned_integral<T>) {
+    append_varint(output, value);
+  } else if constexpr (std::signed_integral<T>) {
+    const int64_t number = value;
+    append_varint(output,
+                  (static_cast<uint64_t>(number) << 1) ^ static_cast<uint64_t>(number >> 63));
+  } else if constexpr (std::same_as<T, std::string>) {
+    append_varint(output, value.size());
+    output.append(to_bytes(value));
+  } else if constexpr (std::same_as<T, Buffer>) {
+    constexpr size_t kTrailingFieldBytes = 256;  // Avoids a second copy for the fields that follow.
+    output.reserve(output.size() + value.size() + kTrailingFieldBytes);
+    append_varint(output, value.size());
+    output.append(value);
+  } else if constexpr (kIsInstance<T, std::vector>) {
+    append_varint(output, value.size());
+    for (const auto& element : value) append_encoded(output, element);
+  } else if constexpr (kIsInstance<T, std::optional>) {
+    append_varint(output, value.has_value());
+    if (value) append_encoded(output, *value);
+  } else if constexpr (kIsInstance<T, std::variant>) {
+    append_varint(output, value.index());
+    std::visit([&](const auto& alternative) { append_encoded(output, alternative); }, value);
+  } else if constexpr (!std::is_empty_v<T>) {
+    boost::pfr::for_each_field(value, [&](const auto& field) { append_encoded(output, field); });
+  }
+}
+
+template <typename T>
+[[nodiscard]] Buffer encode(const T& value) {
+  Bytes output;
+  append_encoded(output, value);
+  return output;
+}
+
+// Decodes exactly one T from untrusted bytes, or returns kCorruption. Buffer fields of the result
+// share the storage of source. Enumeration values are not range-checked.
+template <typename T>
+Result<T> decode(const Buffer& source) {
+  ByteReader reader(source);
+  T value{};
+  codec_internal::read_value(reader, source, value);
+  if (reader.has_failed() || !reader.is_at_end()) {
+    return make_error(ErrorCode::kCorruption, "malformed encoding: byte_count={}", source.size());
+  }
+  return value;
+}
+
+// Identifies a stored format. magic is four ASCII characters.
+struct Format {
+  std::string_view magic;
+  uint32_t version = 0;
+};
+
+// Returns magic, version, CRC-32C of content, content.
+[[nodiscard]] Buffer add_envelope(Format format, ByteSpan content);
+
+// Returns the content, or kCorruption that names the mismatch of magic, version or CRC.
+Result<Buffer> remove_envelope(Format format, const Buffer& bytes);
+
+template <typename T>
+[[nodiscard]] Buffer encode_versioned(Format format, const T& value) {
+  return add_envelope(format, encode(value));
+}
+
+template <typename T>
+Result<T> decode_versioned(Format format, const Buffer& bytes) {
+  ASSIGN_OR_RETURN(const Buffer content, remove_envelope(format, bytes));
+  return decode<T>(content);
+}
+
+}  // namespace pagestore

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/lsn.h"
+
+namespace pagestore::postgres {
+
+// Everything that is needed to validate and decode a WAL stream from a record boundary onwards.
+// A default-constructed cursor is unbound: it accepts a stream that starts at the first byte of
+// any segment, and takes the cluster's identity from that segment's header.
+struct WalCursor {
+  Lsn end_lsn;          // End of the last record; the next byte of the stream. 0 if unbound.
+  Lsn last_record_lsn;  // Start of the last record. 0 if unknown.
+  uint32_t last_record_crc = 0;  // Lets a source detect that its history has diverged.
+  uint32_t timeline = 0;
+  uint64_t system_identifier = 0;
+  uint32_t segment_size = 0;
+  uint16_t major_version = 0;
+  bool has_hint_logging = false;  // Data checksums or wal_log_hints.
+  // End of the base backup, below which stored pages may be newer than the stream. 0 without a
+  // base backup; kMaxLsn if the backup does not state it.
+  Lsn consistent_lsn;
+
+  friend bool operator==(const WalCursor&, const WalCursor&) = default;
+};
+
+}  // namespace pagestore::postgres

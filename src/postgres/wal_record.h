@@ -1,0 +1,45 @@
+// A parsed WAL record. All spans borrow from the decoder that produced the record.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "base/bytes.h"
+#include "base/lsn.h"
+#include "base/page_key.h"
+
+namespace pagestore::postgres {
+
+// Block reference IDs are 0 to 32.
+constexpr size_t kMaxBlockReferences = 33;
+
+enum class ImageCompression : uint8_t { kNone, kPglz, kLz4, kZstd };
+
+// A full-page image as logged: possibly compressed, and without its hole.
+struct BlockImage {
+  ByteSpan bytes;  // Empty if the reference has no image.
+  uint16_t hole_offset = 0;
+  uint16_t hole_length = 0;
+  ImageCompression compression = ImageCompression::kNone;
+  bool is_applied = false;  // False for a wal_consistency_checking image.
+};
+
+struct BlockReference {
+  uint8_t id = 0;
+  PageKey key;
+  bool will_initialize = false;
+  BlockImage image;
+  ByteSpan data;
+};
+
+struct WalRecord {
+  Lsn start_lsn;
+  Lsn end_lsn;
+  uint32_t transaction_id = 0;
+  uint8_t resource_manager = 0;
+  uint8_t info = 0;
+  ByteSpan main_data;
+  std::span<const BlockReference> blocks;  // In ascending order of id.
+};
+
+}  // namespace pagestore::postgres
