@@ -1,0 +1,1 @@
+add_component(client LIBRARIES pagestore_protocol)

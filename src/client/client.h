@@ -1,0 +1,63 @@
+// The client library. A Client and everything obtained from it is used on one event loop, and is
+// destroyed before its RpcEndpoint, Writers first and the Client last.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/database.h"
+#include "protocol/controller_messages.h"
+
+namespace pagestore {
+
+struct ClientOptions {
+  // Controllers, optionally followed by shard servers, which give routes while those are down.
+  std::vector<Address> seed_addresses;
+  // How long a call retries transient failures before it returns the last one.
+  Duration retry_timeout = 30s;
+};
+
+class Client {
+ public:
+  Client(Runtime& runtime, RpcEndpoint& endpoint, ClientOptions options)
+      : runtime_(runtime), endpoint_(endpoint), options_(std::move(options)) {}
+
+  // request_token is set by these calls.
+  Task<Result<std::unique_ptr<Database>>> create_database(CreateDatabaseRequest request);
+  Task<Result<SplitShardRequest::Response>> split_shard(SplitShardRequest request);
+
+  Task<Result<std::unique_ptr<Database>>> open_database(std::string name);
+
+  // Sends an idempotent request to the active controller, with retries.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_controller(Request request,
+                                                           Duration attempt_timeout = 2s) {
+    const TimePoint deadline = runtime_.get_time() + options_.retry_timeout + attempt_timeout;
+    Backoff backoff(runtime_, 5ms, 200ms);
+    while (true) {
+      Error error{ErrorCode::kInvalidArgument, "no controller address is configured"};
+      for (size_t attempt = 0; attempt < options_.seed_addresses.size(); ++attempt) {
+        const size_t index = (seed_index_ + attempt) % options_.seed_addresses.size();
+        auto response =
+            co_await endpoint_.call(options_.seed_addresses[index], request, attempt_timeout);
+        if (response) seed_index_ = index;
+        if (response || !is_transient(response.error().code)) co_return response;
+        if (attempt == 0) error = std::move(response.error());
+      }
+      if (!is_transient(error.code) || runtime_.get_time() >= deadline) co_return Failure(error);
+      co_await backoff.sleep();
+    }
+  }
+
+ private:
+  std::unique_ptr<Database> make_database(DatabaseRoute route);
+  Task<Result<DatabaseRoute>> fetch_route(std::string name);
+
+  Runtime& runtime_;
+  RpcEndpoint& endpoint_;
+  ClientOptions options_;
+  size_t seed_index_ = 0;
+};
+
+}  // namespace pagestore

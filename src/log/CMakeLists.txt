@@ -1,0 +1,1 @@
+add_component(log LIBRARIES pagestore_metadata)

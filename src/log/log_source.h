@@ -1,0 +1,47 @@
+// The interface between the log replicas of a worker and the consumer of their entries.
+#pragma once
+
+#include <vector>
+
+#include "protocol/log_messages.h"
+
+namespace pagestore {
+
+class LogSource {
+ public:
+  virtual ~LogSource() = default;
+
+  // Returns the state after the last entry that this replica knows to be committed, or nullptr if
+  // the worker has no such replica yet. Valid until the caller returns to the event loop.
+  [[nodiscard]] virtual const LogStatus* find_status(DatabaseId database_id) = 0;
+
+  // Returns consecutive committed entries from first_index, from memory, the journal or the
+  // archive: about max_bytes, and at least one unless first_index is above the commit position.
+  // Returns kLsnTooOld if first_index has been released.
+  virtual Task<Result<std::vector<LogEntryPtr>>> read_entries(DatabaseId database_id,
+                                                              uint64_t first_index,
+                                                              size_t max_bytes) = 0;
+};
+
+class LogObserver {
+ public:
+  virtual ~LogObserver() = default;
+
+  // The leader has started to write and replicate entry, which may never be committed. Work done
+  // here overlaps with the wait for the disks.
+  virtual void on_append(DatabaseId database_id, const LogEntryPtr& entry) = 0;
+
+  // The commit position of a replica has advanced, and find_status reflects it. entries are the
+  // consecutive newly committed entries that end at it; older ones that are not in memory may be
+  // left out. The leader calls this before it sends the acknowledgements.
+  virtual void on_commit(DatabaseId database_id, const std::vector<LogEntryPtr>& entries) = 0;
+
+  // The worker no longer has a replica of this log.
+  virtual void on_remove(DatabaseId database_id) = 0;
+
+  // Returns true while a consumer lags too far. The leader then delays acknowledgements, and asks
+  // again every few milliseconds.
+  [[nodiscard]] virtual bool should_throttle(DatabaseId database_id) = 0;
+};
+
+}  // namespace pagestore

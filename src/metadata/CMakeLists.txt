@@ -1,0 +1,1 @@
+add_component(metadata LIBRARIES pagestore_protocol pagestore_object_store)

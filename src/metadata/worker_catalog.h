@@ -1,0 +1,34 @@
+// What workers of log and shard servers read from and write to etcd.
+#pragma once
+
+#include <vector>
+
+#include "metadata/worker_context.h"
+#include "protocol/manifest_pointer.h"
+
+namespace pagestore {
+
+// Returns the current routes that name this worker, as a log member or as a shard replica.
+Task<Result<std::vector<DatabaseRoute>>> load_worker_routes(const WorkerContext& context);
+
+// Returns kNotFound if the database does not exist.
+Task<Result<DatabaseRoute>> load_route(MetadataStore& store, DatabaseId database_id);
+
+struct ShardPointer {
+  ShardId shard_id = ShardId::kNone;
+  ManifestPointer pointer;
+};
+
+// Returns the stored pointers of a database at one revision. A shard without a parent has none
+// until it is first claimed.
+Task<Result<std::vector<ShardPointer>>> load_manifest_pointers(MetadataStore& store,
+                                                               DatabaseId database_id);
+
+// Replaces the shard's pointer in one transaction, which requires that this worker is the shard's
+// primary, that the node's incarnation is current (kFenced otherwise), and that the stored pointer
+// has pointer.revision (kConflict otherwise). Returns pointer with its new revision.
+Task<Result<ManifestPointer>> publish_manifest_pointer(const WorkerContext& context,
+                                                       DatabaseId database_id, ShardId shard_id,
+                                                       ManifestPointer pointer);
+
+}  // namespace pagestore

@@ -1,0 +1,127 @@
+// Typed requests, responses and notifications over connections.
+//
+// A request is an aggregate with `static constexpr uint16_t kType` and `using Response = ...`.
+// A notification has kType only, and travels in either direction. Both use base/codec.h.
+#pragma once
+
+#include <memory>
+
+#include "base/codec.h"
+#include "runtime/runtime.h"
+#include "runtime/synchronization.h"
+
+namespace pagestore {
+
+// One end of a connection. Holding a reference does not keep the connection open.
+class RpcChannel {
+ public:
+  virtual ~RpcChannel() = default;
+
+  // Sends request at once; requests on one channel are dispatched in order. Returns the handler's
+  // result, kUnavailable if the channel closes first, or kTimeout.
+  template <typename Request, typename Response = typename Request::Response>
+  Future<Result<Response>> call(const Request& request, Duration timeout) {
+    const Promise<Result<Response>> promise(get_scheduler());
+    send_request(Request::kType, encode(request), timeout, [promise](Result<Buffer> reply) {
+      promise.set_value(reply ? decode<Response>(*reply) : Failure(std::move(reply.error())));
+    });
+    return promise.get_future();
+  }
+
+  template <typename Notification>
+  void notify(const Notification& notification) {
+    send_notification(Notification::kType, encode(notification));
+  }
+
+  // Returns a number that is unique in this endpoint and increases with the time of creation.
+  [[nodiscard]] virtual uint64_t get_id() const = 0;
+  [[nodiscard]] virtual bool is_closed() const = 0;
+  // Fails the pending calls.
+  virtual void close() = 0;
+  // Becomes ready when the channel is closed, by either side.
+  virtual Future<bool> wait_until_closed() = 0;
+  // Becomes ready when get_queued_bytes() is zero or the channel is closed.
+  virtual Future<bool> wait_until_drained() = 0;
+  // These three are as in Connection.
+  virtual void flush() = 0;
+  [[nodiscard]] virtual size_t get_queued_bytes() const = 0;
+  virtual void set_reading_paused(bool is_paused) = 0;
+
+ protected:
+  using ReplyHandler = absl::AnyInvocable<void(Result<Buffer>)>;
+
+  virtual Scheduler& get_scheduler() = 0;
+  virtual void send_request(uint16_t type, Buffer payload, Duration timeout,
+                            ReplyHandler on_reply) = 0;
+  virtual void send_notification(uint16_t type, Buffer payload) = 0;
+};
+
+using RpcChannelPtr = std::shared_ptr<RpcChannel>;
+
+// The handlers and channels of one worker. Destruction closes the channels.
+class RpcEndpoint {
+ public:
+  [[nodiscard]] static std::unique_ptr<RpcEndpoint> create(Runtime& runtime);
+  virtual ~RpcEndpoint() = default;
+
+  // Returns the bound address. A request without a handler is answered with kUnavailable.
+  virtual Result<Address> listen(const Address& address) = 0;
+
+  // Returns the shared channel to address, and connects if there is no open one. A channel on
+  // which a call times out, with nothing received since that call was sent, is closed.
+  [[nodiscard]] virtual RpcChannelPtr get_channel(const Address& address) = 0;
+  // Returns a new channel that get_channel does not share. The caller closes it.
+  [[nodiscard]] virtual RpcChannelPtr open_channel(const Address& address) = 0;
+
+  template <typename Request>
+  auto call(const Address& address, const Request& request, Duration timeout) {
+    return get_channel(address)->call(request, timeout);
+  }
+
+  // handler(Request, RpcChannelPtr) returns Task<Result<Request::Response>>, which is spawned in
+  // tasks on arrival and runs on if the channel closes. No frame may be dispatched after handler's
+  // object is destroyed: destroy it together with the endpoint, or call remove_handler.
+  template <typename Request, typename Handler>
+  void handle_request(TaskGroup& tasks, Handler handler) {
+    set_handler(Request::kType, [&tasks, handler = std::move(handler)](const Buffer& payload,
+                                                                       const RpcChannelPtr& channel,
+                                                                       Responder respond) mutable {
+      Result<Request> request = decode<Request>(payload);
+      if (!request) return respond(Failure(std::move(request.error())));
+      tasks.spawn(send_response(handler(std::move(*request), channel), std::move(respond)));
+    });
+  }
+
+  // handler(Notification, const RpcChannelPtr&) returns void. A malformed one closes the channel.
+  template <typename Notification, typename Handler>
+  void handle_notification(Handler handler) {
+    set_handler(Notification::kType,
+                [handler = std::move(handler)](const Buffer& payload, const RpcChannelPtr& channel,
+                                               Responder /*respond*/) mutable {
+                  Result<Notification> notification = decode<Notification>(payload);
+                  if (!notification) return channel->close();
+                  handler(std::move(*notification), channel);
+                });
+  }
+
+  virtual void remove_handler(uint16_t type) = 0;
+
+ protected:
+  // Sends the reply if the frame was a request and its channel is still open.
+  using Responder = absl::AnyInvocable<void(Result<Buffer>)>;
+  using FrameHandler = absl::AnyInvocable<void(const Buffer&, const RpcChannelPtr&, Responder)>;
+
+  virtual void set_handler(uint16_t type, FrameHandler handler) = 0;
+
+ private:
+  template <typename Response>
+  static Task<> send_response(Task<Result<Response>> task, Responder respond) {
+    Result<Response> response = co_await task;
+    respond(response ? Result<Buffer>(encode(*response)) : Failure(std::move(response.error())));
+  }
+};
+
+// The response of a request that returns nothing.
+struct EmptyResponse {};
+
+}  // namespace pagestore

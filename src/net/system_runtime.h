@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+
+#include "runtime/runtime.h"
+#include "runtime/synchronization.h"
+
+namespace pagestore {
+
+// A Runtime on the operating system's sockets, files and clock. One per thread.
+class SystemRuntime : public Runtime {
+ public:
+  static Result<std::unique_ptr<SystemRuntime>> create();
+
+  // Runs the loop on the calling thread until stop(). May be called again afterwards.
+  virtual void run() = 0;
+  // Thread-safe.
+  virtual void stop() = 0;
+  // Thread-safe.
+  virtual void post_from_any_thread(Callback callback) = 0;
+  // Sets how long the loop polls without sleeping after its last event.
+  virtual void set_busy_poll_duration(Duration duration) = 0;
+
+  // Runs the loop until task has returned.
+  template <typename T>
+  T run_task(Task<T> task) {
+    std::optional<T> result;
+    TaskGroup group;
+    group.spawn(store_result_and_stop(std::move(task), result));
+    while (!result) run();
+    return std::move(*result);
+  }
+
+ private:
+  template <typename T>
+  Task<> store_result_and_stop(Task<T> task, std::optional<T>& result) {
+    co_await yield_to_io(*this);
+    result.emplace(co_await task);
+    stop();
+  }
+};
+
+}  // namespace pagestore

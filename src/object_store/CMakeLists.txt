@@ -1,0 +1,1 @@
+add_component(object_store LIBRARIES pagestore_runtime)

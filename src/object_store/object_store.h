@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "runtime/runtime.h"
+#include "runtime/task.h"
+
+namespace pagestore {
+
+struct ObjectInfo {
+  std::string name;
+  uint64_t byte_count = 0;
+};
+
+// Durable, immutable objects, for one worker. Names consist of [a-z0-9._-] and '/'. Every call
+// retries transient failures for a bounded time, then returns kUnavailable or kTimeout; a failed
+// write may still take effect, even later. Writes are atomic, and visible once they return.
+class ObjectStore {
+ public:
+  virtual ~ObjectStore() = default;
+
+  virtual Task<Status> put(std::string name, Buffer content) = 0;
+  // Stores the content of a file of the worker's Disk, in bounded memory.
+  virtual Task<Status> put_file(std::string name, std::string path) = 0;
+  // Both return kNotFound for a missing object. A range past the end is cut short.
+  virtual Task<Result<Buffer>> get(std::string name) = 0;
+  virtual Task<Result<Buffer>> get_range(std::string name, uint64_t offset, size_t byte_count) = 0;
+  // Returns every object whose name starts with prefix, which ends in '/', sorted by name.
+  virtual Task<Result<std::vector<ObjectInfo>>> list(std::string prefix) = 0;
+  // Succeeds if the object does not exist.
+  virtual Task<Status> remove(std::string name) = 0;
+};
+
+// location is a directory, or http(s)://HOST:PORT/BUCKET[/PREFIX] for the S3 API with credentials
+// in AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and, optionally, AWS_REGION.
+Result<std::unique_ptr<ObjectStore>> open_object_store(Runtime& runtime,
+                                                       const std::string& location);
+
+}  // namespace pagestore

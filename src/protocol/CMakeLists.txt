@@ -1,0 +1,1 @@
+add_component(protocol LIBRARIES pagestore_net pagestore_postgres pagestore_sharding)

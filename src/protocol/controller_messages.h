@@ -1,0 +1,69 @@
+// Requests that the active controller answers; a standby returns kNotLeader. Types 50 to 99.
+#pragma once
+
+#include <optional>
+
+#include "net/rpc.h"
+#include "protocol/route.h"
+
+namespace pagestore {
+
+constexpr uint64_t kDefaultRetentionSeconds = 24 * 3600;
+
+// Returns when the log has a leader and the shards are attached.
+struct CreateDatabaseRequest {
+  static constexpr uint16_t kType = 50;
+  using Response = DatabaseRoute;
+
+  uint64_t request_token = 0;  // Random. A repetition succeeds instead of kAlreadyExists.
+  std::string name;
+  uint32_t shard_count = 0;
+  uint32_t stripe_size_pages = kDefaultStripeSizePages;
+  uint64_t retention_seconds = kDefaultRetentionSeconds;
+};
+
+// Shard servers also answer this, from their copy, for the databases that they host; otherwise
+// they return kNotLeader. Only the controller returns kNotFound.
+struct GetRouteRequest {
+  static constexpr uint16_t kType = 51;
+  using Response = DatabaseRoute;
+
+  std::string name;
+};
+
+// Returns when the split has finished.
+struct SplitShardRequest {
+  static constexpr uint16_t kType = 52;
+  struct Response {
+    Lsn cutover_lsn;
+    ShardId left_id = ShardId::kNone;
+    ShardId right_id = ShardId::kNone;
+    DatabaseRoute route;
+  };
+
+  uint64_t request_token = 0;  // Random. A repetition waits for, or reports, the same split.
+  std::string name;
+  ShardId shard_id = ShardId::kNone;
+  std::optional<StripeHash> cut_hash;  // Default: the load median, or the middle of the range.
+};
+
+// Succeeds if the database does not exist.
+struct DeleteDatabaseRequest {
+  static constexpr uint16_t kType = 53;
+  using Response = EmptyResponse;
+
+  DatabaseId database_id = DatabaseId::kNone;
+};
+
+// Keeps the retention LSN at or below lsn for duration_seconds. Returns kLsnTooOld if it is too
+// late.
+struct LeaseLsnRequest {
+  static constexpr uint16_t kType = 54;
+  using Response = EmptyResponse;
+
+  DatabaseId database_id = DatabaseId::kNone;
+  Lsn lsn;
+  uint64_t duration_seconds = 0;
+};
+
+}  // namespace pagestore

@@ -1,0 +1,108 @@
+// The entries of a database's log.
+#pragma once
+
+#include <memory>
+#include <variant>
+#include <vector>
+
+#include "base/bytes.h"
+#include "postgres/wal_cursor.h"
+#include "protocol/route.h"
+#include "sharding/piece.h"
+
+namespace pagestore {
+
+// The state of a log after one entry; all zeros before the first, whose index is 1. Only WAL
+// entries and the end of an import advance lsn, so only index orders positions.
+struct LogPosition {
+  uint64_t epoch = 0;
+  uint64_t index = 0;
+  Lsn lsn;
+
+  friend bool operator==(const LogPosition&, const LogPosition&) = default;
+};
+
+[[nodiscard]] inline std::string to_string(const LogPosition& position) {
+  return fmt::format("(epoch={} index={} lsn={})", position.epoch, position.index, position.lsn);
+}
+
+// A writer's evidence about one page that one record changes.
+struct RecordDigest {
+  // Values below this are block reference IDs. kFirstVmClearTarget + i is the page of
+  // RecordEffects::vm_clears[i], before and after all clears of the record; use the lowest i.
+  static constexpr uint32_t kFirstVmClearTarget = 64;
+
+  uint32_t record_index : 24;  // Within the chunk.
+  uint32_t target : 8;
+  PageDigests digests;
+};
+static_assert(sizeof(RecordDigest) == 12);
+
+struct WalChunk {
+  Lsn start_lsn;
+  Buffer bytes;    // A chunk as defined by postgres::WalDecoder.
+  Buffer digests;  // An array of RecordDigest in ascending order of record_index; may be empty.
+};
+
+// Part of a base backup, allowed while the log's cursor is unbound. Each key is imported once.
+struct ImportChunk {
+  struct ForkSize {
+    ForkId fork_id;
+    BlockNumber block_count = 0;
+  };
+  struct PageRun {
+    PageKey first_key;
+    Buffer pages;  // Consecutive pages. Pages that are all zeros need not be imported.
+  };
+
+  Lsn lsn;  // The start of the backup; ImportEnd::cursor.end_lsn.
+  std::vector<ForkSize> sizes;
+  std::vector<PageRun> runs;
+};
+
+// Binds the log's cursor, which makes the imported pages readable.
+struct ImportEnd {
+  postgres::WalCursor cursor;
+};
+
+using AppendContent = std::variant<WalChunk, ImportChunk, ImportEnd>;
+
+struct AppendEntry {
+  uint64_t writer_epoch = 0;
+  uint64_t sequence = 0;  // 1 for the first append of a writer epoch.
+  AppendContent content;
+};
+
+// Fences every earlier writer.
+struct WriterEntry {
+  uint64_t writer_epoch = 0;
+};
+
+// The whole map after a change. The log's first map is also such an entry.
+struct MapEntry {
+  ShardMap map;
+};
+
+// The first entry of each epoch, and each change of membership.
+struct MembershipEntry {
+  std::vector<LogMember> voters;
+};
+
+struct LogEntry {
+  LogPosition position;
+  postgres::WalCursor start_cursor;  // Before this entry, so that decoding can start here.
+  std::variant<AppendEntry, WriterEntry, MapEntry, MembershipEntry> body;
+
+  // Returns nullptr unless this is an AppendEntry with such content.
+  template <typename Content>
+  [[nodiscard]] const Content* find_content() const {
+    const auto* append = std::get_if<AppendEntry>(&body);
+    return append != nullptr ? std::get_if<Content>(&append->content) : nullptr;
+  }
+};
+
+using LogEntryPtr = std::shared_ptr<const LogEntry>;
+
+}  // namespace pagestore
+
+PAGESTORE_FORMAT_WITH_TO_STRING(pagestore::LogPosition);

@@ -1,0 +1,86 @@
+// Requests that log servers answer. Types 100 to 149; 150 to 199 are used between log servers.
+#pragma once
+
+#include <optional>
+
+#include "net/rpc.h"
+#include "protocol/log_entry.h"
+
+namespace pagestore {
+
+constexpr size_t kMaxAppendBytes = 256 * kMiB;
+
+// Leader only. Fences the previous writer once it is committed.
+struct OpenWriterRequest {
+  static constexpr uint16_t kType = 100;
+  struct Response {
+    uint64_t writer_epoch = 0;
+    postgres::WalCursor cursor;  // The end of the log.
+    ShardMap map;
+  };
+
+  DatabaseId database_id = DatabaseId::kNone;
+};
+
+// Leader only. Answered after the entry is committed. Repeating a sequence number is harmless.
+// Returns kFenced for an old writer, kInvalidWal or kInvalidArgument for refused content, and
+// kConflict if sequence skips a number. A refused append changes nothing.
+struct AppendRequest {
+  static constexpr uint16_t kType = 101;
+  struct Response {
+    Lsn end_lsn;                  // For a repeated append, any committed LSN at or above its end.
+    std::optional<ShardMap> map;  // The committed map, if it is newer than map_version.
+  };
+
+  DatabaseId database_id = DatabaseId::kNone;
+  uint64_t map_version = 0;
+  AppendEntry entry;
+};
+
+// Leader only. Returns the committed map that includes the change; errors as apply_map_change.
+struct ChangeMapRequest {
+  static constexpr uint16_t kType = 102;
+  using Response = ShardMap;
+
+  DatabaseId database_id = DatabaseId::kNone;
+  MapChange change;
+};
+
+struct LogStatus {
+  LogPosition commit_position;
+  postgres::WalCursor cursor;     // At commit_position.
+  ShardMap map;                   // At commit_position.
+  std::vector<LogMember> voters;  // At commit_position.
+  uint64_t first_index = 0;       // The oldest entry that can be read.
+};
+
+// Leader only. The status includes every append acknowledged before the request was sent.
+struct GetLogStatusRequest {
+  static constexpr uint16_t kType = 103;
+  using Response = LogStatus;
+
+  DatabaseId database_id = DatabaseId::kNone;
+};
+
+// Any replica. Returns what LogSource::read_entries returns.
+struct ReadLogRequest {
+  static constexpr uint16_t kType = 104;
+  using Response = std::vector<LogEntry>;
+
+  DatabaseId database_id = DatabaseId::kNone;
+  uint64_t first_index = 0;
+  uint64_t max_bytes = 0;
+};
+
+// Sent by the controller after it has established that no read and no shard needs the entries
+// below first_index, among those whose LSN is below retention_lsn. Leader only.
+struct ReleaseLogRequest {
+  static constexpr uint16_t kType = 105;
+  using Response = EmptyResponse;
+
+  DatabaseId database_id = DatabaseId::kNone;
+  uint64_t first_index = 0;
+  Lsn retention_lsn;
+};
+
+}  // namespace pagestore

@@ -1,0 +1,51 @@
+// Requests from the controller to each worker of a log or shard server. Types 1 to 49.
+#pragma once
+
+#include "net/rpc.h"
+#include "protocol/route.h"
+
+namespace pagestore {
+
+// The controller sends a route to every worker that it names, or that an earlier route named. A
+// worker ignores a route that is not newer than the one that it has.
+struct UpdateRoutesRequest {
+  static constexpr uint16_t kType = 1;
+  using Response = EmptyResponse;
+
+  std::vector<DatabaseRoute> routes;
+  std::vector<DatabaseId> deleted_database_ids;
+};
+
+struct LogActivity {
+  DatabaseId database_id = DatabaseId::kNone;
+  uint64_t epoch = 0;
+  Lsn commit_lsn;
+  // The appointed leader cannot lead this epoch, or cannot reach a majority.
+  bool needs_new_leader = false;
+  // The committed membership equals LogPlacement::members.
+  bool has_desired_members = false;
+  uint64_t map_version = 0;
+};
+
+struct ShardActivity {
+  DatabaseId database_id = DatabaseId::kNone;
+  ShardId shard_id = ShardId::kNone;
+  uint32_t reads_per_second = 0;
+  uint64_t ingested_bytes_per_second = 0;
+};
+
+// Answered once the worker has loaded its routes. Idle logs and shards are not listed.
+struct PingRequest {
+  static constexpr uint16_t kType = 2;
+  struct Response {
+    std::string node_name;
+    uint64_t incarnation = 0;
+    bool is_healthy = true;  // False while the worker's disk is full or failing.
+    // Logs that this worker is appointed to lead and whose activity changed in the last few
+    // seconds, or that need a new leader or have leaving members.
+    std::vector<LogActivity> logs;
+    std::vector<ShardActivity> shards;
+  };
+};
+
+}  // namespace pagestore

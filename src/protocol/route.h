@@ -1,0 +1,87 @@
+// Where the parts of a database run. The controller decides it and etcd stores it.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/lsn.h"
+#include "runtime/network.h"
+#include "sharding/shard_map.h"
+
+namespace pagestore {
+
+// Never reused, even for a database of the same name.
+enum class DatabaseId : uint64_t { kNone = 0 };
+[[nodiscard]] inline std::string to_string(DatabaseId id) {
+  return std::to_string(static_cast<uint64_t>(id));
+}
+
+// One worker thread of a node. Each worker listens on its own address.
+struct WorkerLocation {
+  std::string node_name;
+  uint32_t worker_index = 0;
+  Address address;
+
+  friend bool operator==(const WorkerLocation&, const WorkerLocation&) = default;
+};
+
+struct LogMember {
+  WorkerLocation location;
+  // The UUID of the node's disk when it was made a member.
+  std::string disk_uuid;
+  // The node has returned with another disk, or an operator has said that this one is gone.
+  bool is_disk_lost = false;
+
+  friend bool operator==(const LogMember&, const LogMember&) = default;
+};
+
+struct LogPlacement {
+  // Increases with each appointment. At most one incarnation of one node leads an epoch.
+  uint64_t epoch = 0;
+  std::string leader_name;
+  uint64_t leader_incarnation = 0;
+  // The desired voters. The log holds the actual membership, which the leader moves towards this.
+  std::vector<LogMember> members;
+  // Former members that may still be voters according to the log.
+  std::vector<LogMember> leaving_members;
+};
+
+struct ShardPlacement {
+  ShardId shard_id = ShardId::kNone;
+  // Each replica ingests and answers. The first is the primary, which also publishes manifests.
+  std::vector<WorkerLocation> replicas;
+};
+
+struct DatabaseRoute {
+  DatabaseId database_id = DatabaseId::kNone;
+  uint64_t revision = 0;  // An etcd revision. The route with the higher one is newer.
+  std::string name;
+  ShardMap map;  // A committed map; the log may hold a newer one.
+  LogPlacement log;
+  // A shard is listed once it can start: a split child after it has its first manifest pointer.
+  std::vector<ShardPlacement> shards;
+  // Reads below this LSN are refused, and the history below it may be dropped.
+  Lsn retention_lsn;
+  // The next retention_lsn, always the end of a log entry. See ManifestPointer::prepared_lsn.
+  Lsn retention_target_lsn;
+
+  // Return nullptr if there is none.
+  [[nodiscard]] const ShardPlacement* find_placement(ShardId shard_id) const {
+    for (const ShardPlacement& placement : shards) {
+      if (placement.shard_id == shard_id) return &placement;
+    }
+    return nullptr;
+  }
+  [[nodiscard]] const LogMember* find_log_member(const std::string& node_name) const {
+    for (const auto* members : {&log.members, &log.leaving_members}) {
+      for (const LogMember& member : *members) {
+        if (member.location.node_name == node_name) return &member;
+      }
+    }
+    return nullptr;
+  }
+};
+
+}  // namespace pagestore
+
+PAGESTORE_FORMAT_WITH_TO_STRING(pagestore::DatabaseId);

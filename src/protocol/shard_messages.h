@@ -1,0 +1,164 @@
+// Requests that shard servers answer. Types 300 to 399.
+#pragma once
+
+#include <optional>
+
+#include "net/rpc.h"
+#include "protocol/manifest_pointer.h"
+
+namespace pagestore {
+
+// How long a read waits for its LSN to be replayed.
+constexpr Duration kMaxReplayWait = 5s;
+constexpr size_t kMaxPagesPerRead = 256;
+constexpr size_t kMaxKeysPerRequest = 4096;
+
+struct ReadTarget {
+  DatabaseId database_id = DatabaseId::kNone;
+  ShardId shard_id = ShardId::kNone;
+  HashRange range;
+  uint64_t map_version = 0;
+  Lsn lsn;
+};
+
+// The shard does not own a key at the LSN.
+struct Refusal {
+  std::string message;
+  std::optional<ShardMap> map;  // Present if it is newer than the request's.
+};
+
+template <typename T>
+using ReadResponse = std::variant<T, Refusal>;
+
+// One key's failure does not affect the others of its request.
+template <typename T>
+using KeyResult = std::variant<T, Error>;
+
+struct PageReply {
+  Buffer page;       // Empty if the page is absent.
+  uint32_t crc = 0;  // compute_reply_crc.
+};
+
+// Binds the CRC-32C of a page to the request that it answers.
+[[nodiscard]] inline uint32_t compute_reply_crc(uint32_t page_crc, DatabaseId database_id,
+                                                const PageKey& key, Lsn lsn) {
+  const DirectoryId& directory = key.relation.directory;
+  const std::array<uint64_t, 5> words{
+      static_cast<uint64_t>(database_id),
+      uint64_t{directory.tablespace_oid} << 32 | directory.database_oid,
+      uint64_t{key.relation.relation_number} << 32 | key.block, static_cast<uint64_t>(key.fork),
+      lsn.value};
+  return compute_crc32c({reinterpret_cast<const uint8_t*>(words.data()), sizeof(words)}, page_crc);
+}
+
+struct GetPagesRequest {
+  static constexpr uint16_t kType = 300;
+  using Item = PageReply;
+  using Response = ReadResponse<std::vector<KeyResult<Item>>>;
+
+  ReadTarget target;
+  std::vector<PageKey> keys;
+};
+
+struct ForkSize {
+  bool exists = false;
+  BlockNumber block_count = 0;
+
+  friend bool operator==(const ForkSize&, const ForkSize&) = default;
+};
+
+struct GetSizesRequest {
+  static constexpr uint16_t kType = 301;
+  using Item = ForkSize;
+  using Response = ReadResponse<std::vector<KeyResult<Item>>>;
+
+  ReadTarget target;
+  std::vector<PageKey> keys;  // Size keys.
+};
+
+// A write of a heap page's free space map slot by redo.
+struct FsmUpdate {
+  Lsn lsn;
+  uint8_t value = 0;
+};
+
+// Returns each heap page's last update in (after_lsn, target.lsn].
+struct GetFsmUpdatesRequest {
+  static constexpr uint16_t kType = 302;
+  using Item = std::optional<FsmUpdate>;
+  using Response = ReadResponse<std::vector<KeyResult<Item>>>;
+
+  ReadTarget target;
+  std::vector<PageKey> keys;
+  Lsn after_lsn;
+};
+
+struct VersionDescription {
+  Lsn lsn;
+  PieceKind kind = PieceKind::kBlockDelta;
+  uint64_t byte_count = 0;
+  std::string record_type;  // For example "Heap/INSERT"; empty for other than block pieces.
+  std::string source;       // "memory" or the name of a layer.
+};
+
+// Returns the barrier or base image and the deltas that make up each key, oldest first.
+struct ExplainRequest {
+  static constexpr uint16_t kType = 303;
+  using Item = std::vector<VersionDescription>;
+  using Response = ReadResponse<std::vector<KeyResult<Item>>>;
+
+  ReadTarget target;
+  std::vector<PageKey> keys;
+};
+
+// Returns a superset of the forks that exist at the LSN and whose size key the shard owns.
+struct ListForksRequest {
+  static constexpr uint16_t kType = 304;
+  using Response = ReadResponse<std::vector<ForkId>>;
+
+  ReadTarget target;
+};
+
+struct ShardStatus {
+  LogPosition position;
+  ManifestPointer manifest;   // The one that the replica has published or adopted last.
+  bool is_caught_up = false;  // It receives entries as they are committed, or has reached its end.
+  bool is_warm = false;       // It has filled its caches since it was attached.
+  uint64_t stored_bytes = 0;  // Of its range of the layers; 0 until the manifest is loaded.
+  // Counted since the replica was attached.
+  uint64_t read_count = 0;
+  uint64_t ingested_bytes = 0;
+  std::vector<uint64_t> piece_counts;  // Indexed by PieceKind.
+  // Divides the recent load most evenly; absent if there is none, or all is on one stripe.
+  std::optional<StripeHash> median_hash;
+};
+
+// Returns kUnavailable if the shard is not attached at this worker.
+struct GetShardStatusRequest {
+  static constexpr uint16_t kType = 310;
+  using Response = ShardStatus;
+
+  DatabaseId database_id = DatabaseId::kNone;
+  ShardId shard_id = ShardId::kNone;
+};
+
+// Primary only. Returns after a manifest at or beyond the shard's present position is published.
+struct FlushShardRequest {
+  static constexpr uint16_t kType = 311;
+  using Response = ManifestPointer;
+
+  DatabaseId database_id = DatabaseId::kNone;
+  ShardId shard_id = ShardId::kNone;
+};
+
+// Returns cached keys within range, most valuable first, for a child or replica to load.
+struct GetHotKeysRequest {
+  static constexpr uint16_t kType = 312;
+  using Response = std::vector<PageKey>;
+
+  DatabaseId database_id = DatabaseId::kNone;
+  ShardId shard_id = ShardId::kNone;
+  HashRange range;
+};
+
+}  // namespace pagestore

@@ -1,0 +1,62 @@
+// Subscriptions of shards to a log replica. Types 200 to 249.
+#pragma once
+
+#include <optional>
+
+#include "net/rpc.h"
+#include "protocol/log_entry.h"
+
+namespace pagestore {
+
+// Starts or restarts the shard's stream on this channel. The stream ends with the channel, with a
+// StreamEnd, or with the entry that seals or aborts the shard.
+struct SubscribeRequest {
+  static constexpr uint16_t kType = 200;
+  struct Response {
+    ShardMap map;  // At least as new as position, so the shard has missed no change of the map.
+  };
+
+  DatabaseId database_id = DatabaseId::kNone;
+  ShardId shard_id = ShardId::kNone;
+  HashRange range;
+  uint32_t stripe_size_pages = 0;
+  LogPosition position;
+};
+
+struct Unsubscribe {
+  static constexpr uint16_t kType = 201;
+
+  DatabaseId database_id = DatabaseId::kNone;
+  ShardId shard_id = ShardId::kNone;
+};
+
+// The committed entries in (from, to] for some of the shards that subscribe on this channel. A
+// shard applies it only if from is its position.
+struct StreamFrame {
+  static constexpr uint16_t kType = 202;
+  struct Batch {
+    ShardId shard_id = ShardId::kNone;
+    HashRange range;
+    Buffer pieces;     // Written by PieceWriter.
+    uint32_t crc = 0;  // Of pieces, computed by the router.
+  };
+
+  DatabaseId database_id = DatabaseId::kNone;
+  LogPosition from;
+  LogPosition to;
+  bool is_live = false;         // to was the replica's commit position.
+  std::optional<ShardMap> map;  // Present if the entries change the map.
+  std::vector<Batch> batches;
+  std::vector<ShardId> idle_shard_ids;  // Shards without pieces, which only advance.
+};
+
+// The shard subscribes again, possibly elsewhere.
+struct StreamEnd {
+  static constexpr uint16_t kType = 203;
+
+  DatabaseId database_id = DatabaseId::kNone;
+  ShardId shard_id = ShardId::kNone;
+  Error cause;
+};
+
+}  // namespace pagestore

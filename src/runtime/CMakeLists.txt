@@ -1,0 +1,1 @@
+add_component(runtime LIBRARIES pagestore_base)

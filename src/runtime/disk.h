@@ -1,0 +1,58 @@
+// Asynchronous files. A crash may lose any part of a write, in units of 512 bytes, until a later
+// sync completes, and any change of a directory until sync_directory completes. Concurrent
+// operations are unordered. Failures are kNotFound or kIoError, with the path.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "runtime/future.h"
+
+namespace pagestore {
+
+// Stays open until the last reference is gone and its operations have completed.
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Returns fewer than byte_count bytes only at the end of the file. Holes read as zeros. The
+  // future is ready at once if the bytes are in the kernel's cache.
+  virtual Future<Result<Buffer>> read(uint64_t offset, size_t byte_count) = 0;
+  // Writes the concatenation of buffers.
+  virtual Future<Status> write(uint64_t offset, std::vector<Buffer> buffers) = 0;
+  // Like write, but completes when these bytes are durable.
+  virtual Future<Status> write_durably(uint64_t offset, std::vector<Buffer> buffers) = 0;
+  // Makes every completed write durable.
+  virtual Future<Status> sync() = 0;
+  virtual Future<Status> resize(uint64_t byte_count) = 0;
+  virtual Future<Result<uint64_t>> get_size() = 0;
+};
+
+// Offsets and total lengths of direct I/O are multiples of this. Addresses need no alignment.
+constexpr size_t kDirectIoAlignment = 4096;
+
+struct OpenOptions {
+  bool creates_file = false;  // An existing file keeps its content.
+  bool is_direct = false;     // Bypasses the kernel's cache.
+};
+
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  virtual Future<Result<std::shared_ptr<File>>> open(std::string path, OpenOptions options) = 0;
+  // Returns the sorted names of the entries of directory.
+  virtual Future<Result<std::vector<std::string>>> list_directory(std::string directory) = 0;
+  // Creates directory and its missing parents, durably.
+  virtual Future<Status> create_directories(std::string directory) = 0;
+  virtual Future<Status> sync_directory(std::string directory) = 0;
+  // Replaces new_path atomically.
+  virtual Future<Status> rename(std::string old_path, std::string new_path) = 0;
+  // Succeeds if path does not exist.
+  virtual Future<Status> remove(std::string path) = 0;
+};
+
+}  // namespace pagestore

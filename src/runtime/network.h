@@ -1,0 +1,72 @@
+// Ordered, checksummed message connections.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "runtime/scheduler.h"
+
+namespace pagestore {
+
+// "HOST:PORT".
+using Address = std::string;
+
+constexpr size_t kMaxFramePayloadBytes = 320 * kMiB;
+
+// On the wire a frame also has a protocol version, a length and CRCs of its header and payload.
+struct Frame {
+  uint16_t type = 0;
+  uint64_t request_id = 0;
+  Buffer payload;  // A received payload may pin a larger receive buffer.
+};
+
+// Delivers a prefix of the frames sent, in order. Destroying the last reference closes it.
+class Connection {
+ public:
+  struct Handlers {
+    absl::AnyInvocable<void(Frame)> on_frame;
+    // Called at most once: connection failure, closure by the peer, or a malformed frame.
+    absl::AnyInvocable<void(Error)> on_close;
+    // Called when get_queued_bytes() returns to zero. May be empty.
+    Callback on_drain;
+  };
+
+  virtual ~Connection() = default;
+
+  // Starts delivery. Handlers are called from the event loop only, never inside a method of this
+  // class, and never after close(). A handler may close or destroy the connection.
+  virtual void start(Handlers handlers) = 0;
+  // Queues frame; has no effect after closure. Frames are written in one batch before the loop
+  // next polls, and connections are written in the order of their first queued frame.
+  virtual void send(Frame frame) = 0;
+  // Starts to write the queued frames now. For use before a long computation.
+  virtual void flush() = 0;
+  // Returns the bytes sent but not yet accepted by the kernel. Senders keep this bounded.
+  [[nodiscard]] virtual size_t get_queued_bytes() const = 0;
+  // Stops or resumes on_frame, which backs up the peer's queue.
+  virtual void set_reading_paused(bool is_paused) = 0;
+  virtual void close() = 0;
+};
+
+// Stops accepting on destruction.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+  // Returns the bound address, with the actual port if port 0 was requested.
+  [[nodiscard]] virtual Address get_address() const = 0;
+};
+
+class Network {
+ public:
+  using AcceptHandler = absl::AnyInvocable<void(std::shared_ptr<Connection>)>;
+
+  virtual ~Network() = default;
+  virtual Result<std::unique_ptr<Listener>> listen(const Address& address,
+                                                   AcceptHandler on_accept) = 0;
+  // Returns at once. Frames queue until the connection is established; failure calls on_close.
+  [[nodiscard]] virtual std::shared_ptr<Connection> connect(const Address& address) = 0;
+};
+
+}  // namespace pagestore

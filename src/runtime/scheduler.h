@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <chrono>
+#include <cstdint>
+
+namespace pagestore {
+
+using Duration = std::chrono::nanoseconds;
+using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+using Callback = absl::AnyInvocable<void()>;
+using namespace std::chrono_literals;
+
+enum class TimerId : uint64_t { kNone = 0 };
+
+// One single-threaded event loop with its clock and random source. Everything that is built on a
+// scheduler is used on that loop's thread only.
+class Scheduler {
+ public:
+  virtual ~Scheduler() = default;
+
+  // Returns monotonic time.
+  [[nodiscard]] virtual TimePoint get_time() = 0;
+  // Returns wall-clock time. No promise of the system depends on it.
+  [[nodiscard]] virtual uint64_t get_unix_time_ms() = 0;
+  [[nodiscard]] virtual uint64_t get_random() = 0;
+
+  // Runs callback after the current one, in posting order, before the loop polls for I/O.
+  virtual void post(Callback callback) = 0;
+  // Runs callback after delay, and never before the loop has polled for I/O once.
+  virtual TimerId start_timer(Duration delay, Callback callback) = 0;
+  // Has no effect if the timer has fired or id is kNone.
+  virtual void cancel_timer(TimerId id) = 0;
+  // Runs work on a thread pool, then completion on this loop. work owns everything that it uses,
+  // because the caller can be cancelled meanwhile. The simulator runs both on the loop.
+  virtual void offload(Callback work, Callback completion) = 0;
+};
+
+}  // namespace pagestore

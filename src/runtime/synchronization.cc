@@ -1,0 +1,55 @@
+#include "runtime/synchronization.h"
+
+#include <algorithm>
+
+namespace pagestore {
+
+Task<> sleep_for(Scheduler& scheduler, Duration delay) {
+  const Promise<bool> promise(scheduler);
+  Timer timer(scheduler);
+  timer.start(delay, [&promise] { promise.set_value(true); });
+  co_await promise.get_future();
+}
+
+Future<bool> Signal::wait() { return waiters_.emplace_back(scheduler_).get_future(); }
+
+Task<bool> Signal::wait_until(TimePoint deadline) {
+  const TimePoint now = scheduler_.get_time();
+  if (now >= deadline) co_return false;
+  if (waiters_.size() == waiters_.capacity()) {
+    std::erase_if(waiters_, [](const Promise<bool>& waiter) { return waiter.is_abandoned(); });
+  }
+  const Promise<bool> promise = waiters_.emplace_back(scheduler_);
+  Timer timer(scheduler_);
+  timer.start(deadline - now, [&promise] { promise.set_value(false); });
+  co_return co_await promise.get_future();
+}
+
+void Signal::notify_all() {
+  for (const Promise<bool>& waiter : waiters_) waiter.set_value(true);
+  waiters_.clear();
+}
+
+Future<Semaphore::Permit> Semaphore::acquire() {
+  if (free_count_ == 0) return waiters_.emplace_back(scheduler_).get_future();
+  --free_count_;
+  return make_ready_future(Permit(*this));
+}
+
+void Semaphore::release() {
+  while (!waiters_.empty() && waiters_.front().is_abandoned()) waiters_.pop_front();
+  if (waiters_.empty()) {
+    ++free_count_;
+    return;
+  }
+  const Promise<Permit> waiter = std::move(waiters_.front());
+  waiters_.pop_front();
+  waiter.set_value(Permit(*this));
+}
+
+Duration Backoff::take_delay() {
+  const Duration delay = std::exchange(delay_, std::min(2 * delay_, max_delay_));
+  return delay / 2 + Duration(scheduler_.get_random() % (delay.count() / 2 + 1));
+}
+
+}  // namespace pagestore

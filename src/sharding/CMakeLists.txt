@@ -1,0 +1,1 @@
+add_component(sharding LIBRARIES pagestore_base)

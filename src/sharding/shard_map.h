@@ -1,0 +1,89 @@
+// The append-only history of a database's shards. The database's log decides every change.
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/lsn.h"
+#include "base/result.h"
+#include "sharding/stripe_hash.h"
+
+namespace pagestore {
+
+// Unique within a database and never reused. The first shard is 1.
+enum class ShardId : uint32_t { kNone = 0 };
+[[nodiscard]] inline std::string to_string(ShardId id) {
+  return std::to_string(static_cast<uint32_t>(id));
+}
+
+constexpr uint32_t kMaxInitialShardCount = 1024;
+
+enum class ShardState : uint8_t { kStaged, kActive, kSealed, kAborted };
+[[nodiscard]] std::string to_string(ShardState state);
+
+struct ShardInfo {
+  ShardId id = ShardId::kNone;
+  ShardId parent_id = ShardId::kNone;
+  HashRange range;
+  ShardState state = ShardState::kActive;
+  Lsn start_lsn;          // Exclusive, except in a shard without a parent.
+  Lsn end_lsn = kMaxLsn;  // Inclusive.
+  // Where a split child was first placed, so that clients reach it without the controller.
+  std::string initial_address;
+
+  [[nodiscard]] bool owns_lsn(Lsn lsn) const {
+    return (state == ShardState::kActive || state == ShardState::kSealed) && lsn <= end_lsn &&
+           (lsn > start_lsn || parent_id == ShardId::kNone);
+  }
+  friend bool operator==(const ShardInfo&, const ShardInfo&) = default;
+};
+
+// A split is identified by its left child's ID; the right child has the next ID.
+struct StageSplit {
+  ShardId split_id = ShardId::kNone;  // Must be ShardMap::get_next_shard_id().
+  ShardId parent_id = ShardId::kNone;
+  StripeHash cut_hash = 0;  // The right child's first hash.
+  std::string left_address;
+  std::string right_address;
+};
+struct CommitSplit {
+  ShardId split_id = ShardId::kNone;
+};
+struct AbortSplit {
+  ShardId split_id = ShardId::kNone;
+};
+using MapChange = std::variant<StageSplit, CommitSplit, AbortSplit>;
+
+[[nodiscard]] constexpr ShardId get_right_child_id(ShardId split_id) {
+  return ShardId{static_cast<uint32_t>(split_id) + 1};
+}
+
+struct ShardMap {
+  uint64_t version = 0;  // 1 at creation, plus one for each change.
+  uint32_t stripe_size_pages = kDefaultStripeSizePages;
+  std::vector<ShardInfo> shards;  // shards[i].id is i + 1.
+
+  // Returns nullptr for an unknown id.
+  [[nodiscard]] const ShardInfo* find_shard(ShardId id) const;
+  // Returns the one shard that owns key at lsn, or nullptr if the map is malformed. An old map
+  // returns a shard that refuses the key and replies with a newer map.
+  [[nodiscard]] const ShardInfo* find_owner(const PageKey& key, Lsn lsn) const;
+  [[nodiscard]] ShardId get_next_shard_id() const {
+    return ShardId{static_cast<uint32_t>(shards.size() + 1)};
+  }
+  friend bool operator==(const ShardMap&, const ShardMap&) = default;
+};
+
+// Divides the hash space into shard_count equal ranges.
+Result<ShardMap> make_initial_map(uint32_t shard_count, uint32_t stripe_size_pages);
+
+// Returns map after change, where end_lsn is the end of the log and so the cutover LSN of a commit.
+// Repeating an earlier change returns map unchanged. Returns kConflict if change contradicts the
+// map, for example a commit after an abort, and kInvalidArgument if it can never apply.
+Result<ShardMap> apply_map_change(ShardMap map, const MapChange& change, Lsn end_lsn);
+
+}  // namespace pagestore
+
+PAGESTORE_FORMAT_WITH_TO_STRING(pagestore::ShardId);
+PAGESTORE_FORMAT_WITH_TO_STRING(pagestore::ShardState);

@@ -1,0 +1,116 @@
+// The versions of one shard's keys: in-memory layers, layer files, and the manifest.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "object_store/object_store.h"
+#include "protocol/shard_messages.h"
+#include "storage/value.h"
+
+namespace pagestore {
+
+// Budgets of one worker, shared by all of its shards.
+struct StorageOptions {
+  std::string cache_directory;
+  size_t page_cache_bytes = 256 * kMiB;
+  size_t block_cache_bytes = 128 * kMiB;
+  size_t write_buffer_bytes = 256 * kMiB;
+  uint64_t disk_cache_bytes = 32 * kGiB;
+  size_t flush_threshold_bytes = 64 * kMiB;  // Of one shard's in-memory layer.
+  Duration max_flush_age = 60s;
+};
+
+// What a ShardStore needs from the shard that owns it.
+class ShardStoreHost {
+ public:
+  virtual ~ShardStoreHost() = default;
+
+  // Replaces apply_pieces for a key that is_dependent. value is the key's state before pieces, and
+  // becomes its state at lsn. pieces stay valid during the call.
+  virtual Task<Status> apply_dependent_pieces(PageKey key, std::span<const Piece> pieces, Lsn lsn,
+                                              Value& value) = 0;
+  // Returns the shard's current pointer in etcd.
+  virtual Task<Result<ManifestPointer>> load_pointer() = 0;
+  // As publish_manifest_pointer. Also sets map_version.
+  virtual Task<Result<ManifestPointer>> publish_pointer(ManifestPointer pointer) = 0;
+};
+
+struct ShardIdentity {
+  DatabaseId database_id = DatabaseId::kNone;
+  ShardId shard_id = ShardId::kNone;
+  HashRange range;
+  uint32_t stripe_size_pages = 0;
+};
+
+// Holds no memory, descriptor or timer beyond a few hundred bytes while it is idle, and loads its
+// manifest on first use. A split child inherits its parent's layers, and can read its range of
+// them at any retained LSN. The caller cancels its calls before it destroys the store.
+class ShardStore {
+ public:
+  virtual ~ShardStore() = default;
+
+  // The store reflects every entry up to here. It can also advance to the position of a manifest
+  // that a secondary adopts.
+  [[nodiscard]] virtual const LogPosition& get_position() const = 0;
+  [[nodiscard]] virtual const ManifestPointer& get_pointer() const = 0;
+
+  // Adds the pieces of the entries after get_position() up to `to`; they may be empty. Returns
+  // kCorruption, having changed nothing, if they are malformed or a key is outside the range.
+  virtual Status ingest(const LogPosition& to, const Buffer& pieces) = 0;
+
+  // Returns the sealed value of key at lsn <= get_position().lsn. The caller checks ownership and
+  // the retention LSN. Returns kLsnTooOld if the history has been dropped.
+  virtual Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn) = 0;
+  // Returns what ExplainRequest and ListForksRequest return.
+  virtual Task<Result<std::vector<VersionDescription>>> explain(PageKey key, Lsn lsn) = 0;
+  virtual Task<Result<std::vector<ForkId>>> list_forks(Lsn lsn) = 0;
+
+  // A primary flushes, compacts and publishes by itself, after claiming a new writer term. A
+  // secondary, the initial role, follows the published manifests to release its in-memory layers.
+  virtual void set_primary(bool is_primary) = 0;
+  // A primary prepares target_lsn (ManifestPointer::prepared_lsn) once it has reached it, and
+  // drops the history below retention_lsn.
+  virtual void set_retention(Lsn retention_lsn, Lsn target_lsn) = 0;
+  // Returns when a manifest at or beyond the present position is published.
+  virtual Task<Result<ManifestPointer>> flush() = 0;
+
+  // Loads the manifest, the indexes and, within the disk budget, the shard's range of the layers.
+  virtual Task<Status> prefetch_layers() = 0;
+  [[nodiscard]] virtual std::vector<PageKey> get_hot_keys(HashRange range, size_t max_count) = 0;
+  // Sets position, manifest, stored_bytes, ingested_bytes, piece_counts and median_hash.
+  virtual void fill_status(ShardStatus& status) const = 0;
+};
+
+// The caches, budgets and background work of one worker. Outlives its stores.
+class StorageEngine {
+ public:
+  [[nodiscard]] static std::unique_ptr<StorageEngine> create(Runtime& runtime,
+                                                             ObjectStore& object_store,
+                                                             StorageOptions options);
+  virtual ~StorageEngine() = default;
+
+  // Performs no I/O. The store starts at pointer.position.
+  [[nodiscard]] virtual std::unique_ptr<ShardStore> open_store(const ShardIdentity& identity,
+                                                               ManifestPointer pointer,
+                                                               ShardStoreHost& host) = 0;
+
+  // Returns true while the store should not be given more pieces, because the in-memory layers
+  // exceed their budget and this store holds a large share of them. ingest still accepts them.
+  [[nodiscard]] virtual bool is_write_buffer_full(const ShardStore& store) const = 0;
+};
+
+// Deletes the layers and manifests of a database that no published manifest references and that
+// can never be published. load_roots returns, at one revision after the listing of objects, the
+// pointers of all existing shards. Returns the number of objects deleted.
+struct CollectionRoots {
+  std::vector<std::pair<ShardId, ManifestPointer>> pointers;
+  // Shards that have been aborted or retired, and so can publish nothing.
+  std::vector<ShardId> removed_shard_ids;
+};
+Task<Result<size_t>> collect_objects(
+    Scheduler& scheduler, ObjectStore& object_store, DatabaseId database_id,
+    absl::AnyInvocable<Task<Result<CollectionRoots>>()> load_roots);
+
+}  // namespace pagestore
