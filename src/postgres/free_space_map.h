@@ -24,6 +24,9 @@ constexpr BlockNumber kFsmRootBlock = 0;
   return get_fsm_leaf_block(heap_block_count) + (heap_block_count % kSlotsPerFsmPage != 0);
 }
 
+// Returns the slot of heap_block in its leaf page.
+[[nodiscard]] uint8_t get_fsm_leaf_slot(const Page& page, BlockNumber heap_block);
+
 // Sets the slot of heap_block in its leaf page. Initializes an all-zero page first.
 void set_fsm_leaf_slot(Page& page, BlockNumber heap_block, uint8_t value);
 

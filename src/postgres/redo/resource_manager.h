@@ -5,6 +5,7 @@
 
 #include "postgres/block_change.h"
 #include "postgres/page.h"
+#include "postgres/record_effects.h"
 #include "postgres/wal_record.h"
 
 namespace pagestore::postgres {
@@ -45,6 +46,7 @@ enum class ReferenceKind : uint8_t {
   kUnchanged,    // Nothing; the block is only locked.
   kOrdinary,     // Changes the previous page.
   kInitialized,  // Builds the page from the record alone.
+  kExtending,    // Changes the previous page, or creates the page if it is missing.
 };
 
 // redo_block restores applied images and sets their pd_lsn, refuses an all-zero page and skips a
@@ -72,6 +74,24 @@ struct ResourceManager {
 
   // Runs after an applied image is restored. Optional.
   void (*redo_after_image)(const BlockChange& change, PageView& page) = nullptr;
+
+  // Adds the effects that have no block reference, for a record that passed find_record_defect.
+  // Returns the cause if main_data is malformed, or nullptr. Optional.
+  const char* (*collect_effects)(const WalRecord& record, RecordEffects& effects) = nullptr;
+
+  // Returns RedoResult::fsm_value for the page after the change. has_run_redo is false if an image
+  // was restored or the page was newer. Optional.
+  std::optional<uint8_t> (*find_fsm_value)(const BlockChange& change, PageView& page,
+                                           bool has_run_redo) = nullptr;
 };
+
+[[nodiscard]] inline ReferenceKind classify_reference(const ResourceManager& manager, uint8_t info,
+                                                      ByteSpan main_data,
+                                                      const BlockReference& block) {
+  if (manager.classify_reference != nullptr) {
+    return manager.classify_reference(info, main_data, block);
+  }
+  return block.will_initialize ? ReferenceKind::kInitialized : ReferenceKind::kOrdinary;
+}
 
 }  // namespace pagestore::postgres

@@ -1,0 +1,154 @@
+// README.md describes the stored form.
+#include "postgres/block_change.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+
+namespace pagestore::postgres {
+namespace {
+
+// Bits of the first byte.
+constexpr uint8_t kCompressionMask = 0x03;
+constexpr uint8_t kHasImage = 0x04;
+constexpr uint8_t kIsImageApplied = 0x08;
+constexpr uint8_t kWillInitialize = 0x10;
+constexpr uint8_t kHasHintLogging = 0x20;
+constexpr uint8_t kHasOtherTags = 0x40;
+constexpr uint8_t kHasMajorVersion = 0x80;
+
+// The major version of an encoding without kHasMajorVersion.
+constexpr uint16_t kImplicitMajorVersion = 15;
+
+// The 16-bit type field holds the high half of info, the resource manager and the reference ID.
+constexpr int kResourceManagerShift = 6;
+constexpr int kInfoShift = 8;
+constexpr uint16_t kSixBitMask = 0x3F;
+
+constexpr size_t kMaxFixedFieldSize = 32;
+constexpr size_t kMaxTagSize = 6;
+
+// Redo never reads the data of a block whose image it applies.
+ByteSpan get_needed_data(const BlockReference& block) {
+  return block.image.is_applied ? ByteSpan() : block.data;
+}
+
+uint8_t* put_sized_bytes(uint8_t* address, ByteSpan bytes) {
+  return std::ranges::copy(bytes, store_varint(address, bytes.size())).out;
+}
+
+template <typename T>
+T read_bounded_varint(ByteReader& reader) {
+  const uint64_t value = reader.read_varint();
+  if (value > std::numeric_limits<T>::max()) reader.set_failed();
+  return static_cast<T>(value);
+}
+
+uint8_t make_flags(const WalCursor& cursor, const WalRecord& record, const BlockReference& block) {
+  return static_cast<uint8_t>(block.image.compression) |
+         (block.image.bytes.empty() ? 0 : kHasImage) |
+         (block.image.is_applied ? kIsImageApplied : 0) |
+         (block.will_initialize ? kWillInitialize : 0) |
+         (cursor.has_hint_logging ? kHasHintLogging : 0) |
+         (record.blocks.size() > 1 ? kHasOtherTags : 0) |
+         (cursor.major_version != kImplicitMajorVersion ? kHasMajorVersion : 0);
+}
+
+void read_other_tags(ByteReader& reader, BlockChange& change) {
+  const size_t tag_count = reader.read_fixed<uint8_t>();
+  if (tag_count >= kMaxBlockReferences) reader.set_failed();
+  for (size_t index = 0; index < tag_count && !reader.has_failed(); ++index) {
+    const BlockTag tag{reader.read_fixed<uint8_t>(), read_bounded_varint<BlockNumber>(reader)};
+    change.tags.insert(tag.id < change.block.id ? change.tags.end() - 1 : change.tags.end(), tag);
+  }
+}
+
+void read_change(ByteReader& reader, BlockChange& change) {
+  const auto flags = reader.read_fixed<uint8_t>();
+  const auto type = reader.read_fixed<uint16_t>();
+  change.has_hint_logging = (flags & kHasHintLogging) != 0;
+  change.major_version = (flags & kHasMajorVersion) != 0 ? read_bounded_varint<uint16_t>(reader)
+                                                         : kImplicitMajorVersion;
+  change.info = type >> kInfoShift & 0xF0;
+  change.resource_manager = type >> kResourceManagerShift & kSixBitMask;
+  change.transaction_id = read_bounded_varint<uint32_t>(reader);
+  BlockReference& block = change.block;
+  block.id = type & kSixBitMask;
+  block.will_initialize = (flags & kWillInitialize) != 0;
+  change.tags.push_back({block.id, block.key.block});
+  if ((flags & kHasOtherTags) != 0) read_other_tags(reader, change);
+  change.main_data = reader.read_bytes(reader.read_varint());
+  if ((flags & kHasImage) != 0) {
+    block.image.compression = static_cast<ImageCompression>(flags & kCompressionMask);
+    block.image.is_applied = (flags & kIsImageApplied) != 0;
+    block.image.hole_offset = read_bounded_varint<uint16_t>(reader);
+    block.image.hole_length = read_bounded_varint<uint16_t>(reader);
+    block.image.bytes = reader.read_bytes(reader.read_varint());
+  }
+  block.data = reader.get_remaining();
+}
+
+}  // namespace
+
+BlockChange make_block_change(const WalCursor& cursor, const WalRecord& record,
+                              size_t block_index) {
+  BlockChange change{.major_version = cursor.major_version,
+                     .has_hint_logging = cursor.has_hint_logging,
+                     .end_lsn = record.end_lsn,
+                     .transaction_id = record.transaction_id,
+                     .resource_manager = record.resource_manager,
+                     .info = record.info,
+                     .main_data = record.main_data,
+                     .block = record.blocks[block_index]};
+  change.block.data = get_needed_data(change.block);
+  for (const BlockReference& block : record.blocks) {
+    change.tags.push_back({block.id, block.key.block});
+  }
+  return change;
+}
+
+void append_block_change(Bytes& output, const WalCursor& cursor, const WalRecord& record,
+                         size_t block_index) {
+  const BlockReference& block = record.blocks[block_index];
+  const ByteSpan data = get_needed_data(block);
+  output.reserve(output.size() + kMaxFixedFieldSize + record.blocks.size() * kMaxTagSize +
+                 record.main_data.size() + block.image.bytes.size() + data.size());
+  uint8_t* address = output.end();
+  const uint8_t flags = make_flags(cursor, record, block);
+  *address++ = flags;
+  store<uint16_t>(address, (record.info & 0xF0) << kInfoShift |
+                               record.resource_manager << kResourceManagerShift | block.id);
+  address += sizeof(uint16_t);
+  if ((flags & kHasMajorVersion) != 0) address = store_varint(address, cursor.major_version);
+  address = store_varint(address, record.transaction_id);
+  if ((flags & kHasOtherTags) != 0) {
+    *address++ = record.blocks.size() - 1;
+    for (const BlockReference& other : record.blocks) {
+      if (&other == &block) continue;
+      *address++ = other.id;
+      address = store_varint(address, other.key.block);
+    }
+  }
+  address = put_sized_bytes(address, record.main_data);
+  if ((flags & kHasImage) != 0) {
+    address = store_varint(store_varint(address, block.image.hole_offset), block.image.hole_length);
+    address = put_sized_bytes(address, block.image.bytes);
+  }
+  output.resize(std::ranges::copy(data, address).out - output.data());
+}
+
+Result<BlockChange> decode_block_change(ByteSpan bytes, const PageKey& key, Lsn end_lsn) {
+  Result<BlockChange> change(tl::in_place);
+  change->end_lsn = end_lsn;
+  change->block.key = key;
+  ByteReader reader(bytes);
+  read_change(reader, *change);
+  if (reader.has_failed()) [[unlikely]] {
+    change = make_error(ErrorCode::kCorruption,
+                        "malformed block change: key={} end_lsn={} byte_count={}", key, end_lsn,
+                        bytes.size());
+  }
+  return change;
+}
+
+}  // namespace pagestore::postgres

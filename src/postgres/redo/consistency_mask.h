@@ -1,0 +1,24 @@
+// Comparison of a replayed page with an image taken on the primary.
+#pragma once
+
+#include <optional>
+
+#include "postgres/block_change.h"
+
+namespace pagestore::postgres {
+
+// Hides what a primary changes without WAL in a page of resource_manager: pd_lsn, pd_checksum, the
+// free range, hint bits and command IDs. This is wider than mask_page, and would hide redo errors
+// if it were used between two replays. Safe for any page content.
+void mask_primary_page(uint8_t resource_manager, const PageKey& key, Page& page);
+
+// Returns true if change has a wal_consistency_checking image.
+[[nodiscard]] inline bool has_verification_image(const BlockChange& change) {
+  return !change.block.image.bytes.empty() && !change.block.image.is_applied;
+}
+
+// Compares page, the result of redo_block(change), with the change's verification image. Returns
+// kCorruption with the first differing offset. Succeeds if the page is newer than the change.
+Status check_verification_image(const BlockChange& change, const Page& page);
+
+}  // namespace pagestore::postgres

@@ -1,0 +1,82 @@
+#include "postgres/wal_version.h"
+
+#include "postgres/redo/core_managers.h"
+#if __has_include("postgres/redo/index_managers.h")
+#include "postgres/redo/index_managers.h"
+#define INDEX_MANAGER(name) &name
+#else
+#define INDEX_MANAGER(name) nullptr
+#endif
+
+namespace pagestore::postgres {
+namespace {
+
+constexpr std::array kSupportedVersions{WalVersion{.major_version = 15,
+                                                   .page_magic = 0xD110,
+                                                   .managers = {&kXlogManager,
+                                                                &kTransactionManager,
+                                                                &kStorageManager,
+                                                                &kClogManager,
+                                                                &kDatabaseManager,
+                                                                &kTablespaceManager,
+                                                                &kMultiXactManager,
+                                                                &kRelMapManager,
+                                                                &kStandbyManager,
+                                                                &kHeap2Manager,
+                                                                &kHeapManager,
+                                                                INDEX_MANAGER(kBtreeManager),
+                                                                INDEX_MANAGER(kHashManager),
+                                                                INDEX_MANAGER(kGinManager),
+                                                                INDEX_MANAGER(kGistManager),
+                                                                INDEX_MANAGER(kSequenceManager),
+                                                                INDEX_MANAGER(kSpgistManager),
+                                                                INDEX_MANAGER(kBrinManager),
+                                                                &kCommitTsManager,
+                                                                &kReplicationOriginManager,
+                                                                INDEX_MANAGER(kGenericManager),
+                                                                &kLogicalMessageManager}}};
+
+struct ReleaseMagic {
+  uint16_t major_version;
+  uint16_t page_magic;
+};
+
+constexpr ReleaseMagic kReleaseMagics[] = {{10, 0xD097}, {11, 0xD098}, {12, 0xD101},
+                                           {13, 0xD106}, {14, 0xD10D}, {15, 0xD110},
+                                           {16, 0xD113}, {17, 0xD116}, {18, 0xD118}};
+
+}  // namespace
+
+const WalVersion* find_wal_version(uint16_t major_version) {
+  for (const WalVersion& version : kSupportedVersions) {
+    if (version.major_version == major_version) return &version;
+  }
+  return nullptr;
+}
+
+const WalVersion* find_wal_version_by_magic(uint16_t page_magic) {
+  for (const WalVersion& version : kSupportedVersions) {
+    if (version.page_magic == page_magic) return &version;
+  }
+  return nullptr;
+}
+
+std::string describe_page_magic(uint16_t page_magic) {
+  for (const ReleaseMagic& release : kReleaseMagics) {
+    if (release.page_magic == page_magic)
+      return fmt::format("PostgreSQL {}", release.major_version);
+  }
+  return page_magic >> 12 == 0xD ? "an unknown PostgreSQL version" : "not PostgreSQL WAL";
+}
+
+std::string get_record_type_name(uint16_t major_version, uint8_t resource_manager, uint8_t info) {
+  const WalVersion* version = find_wal_version(major_version);
+  const ResourceManager* manager =
+      version == nullptr ? nullptr : version->find_manager(resource_manager);
+  if (manager == nullptr) return fmt::format("{}/{:#04x}", resource_manager, info);
+  const std::string_view type_name = manager->get_type_name(info);
+  if (type_name.empty()) return fmt::format("{}/{:#04x}", manager->name, info);
+  return fmt::format("{}/{}", manager->name, type_name);
+}
+
+}  // namespace pagestore::postgres

@@ -1,0 +1,1 @@
+add_component(reference LIBRARIES pagestore_postgres)

@@ -1,0 +1,285 @@
+#include "tools/reference/reference_replayer.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "postgres/block_change.h"
+#include "postgres/free_space_map.h"
+#include "postgres/redo/consistency_mask.h"
+#include "postgres/visibility_map.h"
+#include "postgres/wal_decoder.h"
+#include "postgres/wal_version.h"
+
+namespace pagestore::reference {
+namespace {
+
+using postgres::BlockChange;
+using postgres::DecodedRecord;
+using postgres::WalCursor;
+
+struct StoredPage {
+  Page bytes{};
+  // The end of the first record that needed the page while it was missing; 0 if there is none.
+  Lsn failed_lsn;
+};
+
+struct StoredFork {
+  // Creates the page, and extends the fork to include it if extends_fork.
+  StoredPage& get_or_create_page(BlockNumber block, bool extends_fork = true) {
+    if (extends_fork) block_count = std::max(block_count, block + 1);
+    std::unique_ptr<StoredPage>& page = pages[block];
+    if (page == nullptr) page = std::make_unique<StoredPage>();
+    return *page;
+  }
+
+  void shorten(BlockNumber max_block_count) {
+    block_count = std::min(block_count, max_block_count);
+    absl::erase_if(pages, [&](const auto& entry) { return entry.first >= max_block_count; });
+  }
+
+  BlockNumber block_count = 0;
+  // A fork that is only referenced by failed changes does not exist.
+  bool exists = false;
+  absl::flat_hash_map<BlockNumber, std::unique_ptr<StoredPage>> pages;
+};
+
+// Indexed by resource manager and the high half of info.
+using TypeCounts = std::array<std::array<uint64_t, 16>, postgres::kResourceManagerCount>;
+
+std::map<std::string, uint64_t> name_counts(const TypeCounts& counts, uint16_t major_version) {
+  std::map<std::string, uint64_t> named_counts;
+  for (size_t manager = 0; manager < counts.size(); ++manager) {
+    for (size_t type = 0; type < counts[manager].size(); ++type) {
+      if (counts[manager][type] == 0) continue;
+      named_counts[postgres::get_record_type_name(major_version, manager, type << 4)] +=
+          counts[manager][type];
+    }
+  }
+  return named_counts;
+}
+
+}  // namespace
+
+struct ReferenceReplayer::State {
+  StoredFork& create_fork(const ForkId& fork_id) {
+    StoredFork& fork = forks[fork_id];
+    fork.exists = true;
+    return fork;
+  }
+
+  StoredFork* find_fork(const ForkId& fork_id) {
+    const auto entry = forks.find(fork_id);
+    return entry == forks.end() || !entry->second.exists ? nullptr : &entry->second;
+  }
+
+  Status apply_block(const BlockChange& change, const postgres::BlockEffect& effect,
+                     const postgres::RecordEffects& effects);
+  Status apply_record(const WalCursor& cursor, const DecodedRecord& decoded);
+  void truncate_vm(const postgres::Truncation& truncation);
+  void truncate_fsm(const postgres::Truncation& truncation);
+  void truncate_relation(const postgres::Truncation& truncation);
+  void drop_directory(const DirectoryId& directory);
+  void copy_directory(const postgres::DirectoryCopy& copy);
+
+  Options options;
+  postgres::WalDecoder decoder;
+  absl::flat_hash_map<ForkId, StoredFork> forks;
+  Lsn applied_lsn;
+  uint16_t major_version = 0;
+  TypeCounts record_counts{};
+  TypeCounts redo_counts{};
+  uint64_t verified_image_count = 0;
+};
+
+Status ReferenceReplayer::State::apply_block(const BlockChange& change,
+                                             const postgres::BlockEffect& effect,
+                                             const postgres::RecordEffects& effects) {
+  const PageKey& key = change.block.key;
+  StoredFork& fork = forks[key.get_fork_id()];
+  fork.exists |= effect.extends_fork;
+  StoredPage& page = fork.get_or_create_page(key.block, effect.extends_fork);
+  if (effect.is_base) page.failed_lsn = {};
+  if (page.failed_lsn.value != 0) return {};
+
+  const Result<postgres::RedoResult> result = postgres::redo_block(change, page.bytes);
+  if (!result) {
+    page.failed_lsn = change.end_lsn;
+    if (result.error().code == ErrorCode::kNotFound) return {};
+    return Failure(result.error());
+  }
+  if (options.checks_verification_images && postgres::has_verification_image(change)) {
+    RETURN_IF_ERROR(postgres::check_verification_image(change, page.bytes));
+    ++verified_image_count;
+  }
+  if (result->fsm_value) {
+    // The router relies on this, and the reference does not.
+    CHECK(effects.fsm_candidate == key, "key={} end_lsn={}", key, change.end_lsn);
+    StoredFork& fsm = create_fork({key.relation, Fork::kFsm});
+    postgres::set_fsm_leaf_slot(
+        fsm.get_or_create_page(postgres::get_fsm_leaf_block(key.block)).bytes, key.block,
+        *result->fsm_value);
+  }
+  return {};
+}
+
+void ReferenceReplayer::State::truncate_vm(const postgres::Truncation& truncation) {
+  StoredFork* fork = find_fork({truncation.relation, Fork::kVm});
+  const BlockNumber heap_block_count = truncation.heap_block_count;
+  const BlockNumber tail_block = postgres::get_vm_block(heap_block_count);
+  if (fork == nullptr || tail_block >= fork->block_count) return;
+  postgres::clear_vm_tail(fork->get_or_create_page(tail_block).bytes, heap_block_count);
+  fork->shorten(postgres::get_truncated_vm_length(heap_block_count));
+}
+
+void ReferenceReplayer::State::truncate_fsm(const postgres::Truncation& truncation) {
+  StoredFork* fork = find_fork({truncation.relation, Fork::kFsm});
+  const BlockNumber heap_block_count = truncation.heap_block_count;
+  const BlockNumber leaf_block = postgres::get_fsm_leaf_block(heap_block_count);
+  if (fork == nullptr || leaf_block >= fork->block_count) return;
+  Page& leaf = fork->get_or_create_page(leaf_block).bytes;
+  postgres::clear_fsm_leaf_tail(leaf, heap_block_count);
+  const BlockNumber block_count = postgres::get_truncated_fsm_length(heap_block_count);
+  uint8_t child_value = leaf_block < block_count ? postgres::get_fsm_root_value(leaf) : 0;
+  fork->shorten(block_count);
+  for (const BlockNumber block :
+       {postgres::get_fsm_middle_block(heap_block_count), postgres::kFsmRootBlock}) {
+    Page& page = fork->get_or_create_page(block).bytes;
+    postgres::truncate_fsm_upper_page(page, block, heap_block_count, child_value);
+    child_value = postgres::get_fsm_root_value(page);
+  }
+}
+
+void ReferenceReplayer::State::truncate_relation(const postgres::Truncation& truncation) {
+  StoredFork& main_fork = create_fork({truncation.relation, Fork::kMain});
+  if (truncation.truncates_main) main_fork.shorten(truncation.heap_block_count);
+  if (truncation.truncates_vm) truncate_vm(truncation);
+  if (truncation.truncates_fsm) truncate_fsm(truncation);
+}
+
+void ReferenceReplayer::State::drop_directory(const DirectoryId& directory) {
+  absl::erase_if(forks,
+                 [&](const auto& entry) { return entry.first.relation.directory == directory; });
+}
+
+void ReferenceReplayer::State::copy_directory(const postgres::DirectoryCopy& copy) {
+  drop_directory(copy.destination);
+  std::vector<std::pair<ForkId, StoredFork>> copies;
+  for (const auto& [fork_id, fork] : forks) {
+    if (fork_id.relation.directory != copy.source) continue;
+    StoredFork fork_copy{.block_count = fork.block_count, .exists = fork.exists};
+    for (const auto& [block, page] : fork.pages) {
+      fork_copy.pages[block] = std::make_unique<StoredPage>(*page);
+    }
+    copies.emplace_back(ForkId{{copy.destination, fork_id.relation.relation_number}, fork_id.fork},
+                        std::move(fork_copy));
+  }
+  for (auto& [fork_id, fork] : copies) forks[fork_id] = std::move(fork);
+}
+
+Status ReferenceReplayer::State::apply_record(const WalCursor& cursor,
+                                              const DecodedRecord& decoded) {
+  const auto& [record, effects] = decoded;
+  for (const postgres::VmClear& clear : effects.vm_clears) {
+    StoredFork& fork = create_fork({clear.relation, Fork::kVm});
+    postgres::clear_vm_bits(fork.get_or_create_page(postgres::get_vm_block(clear.heap_block)).bytes,
+                            clear.heap_block, clear.bits);
+  }
+  bool runs_redo = false;
+  for (const postgres::BlockEffect& effect : effects.blocks) {
+    const BlockChange change = postgres::make_block_change(cursor, record, effect.block_index);
+    RETURN_IF_ERROR(apply_block(change, effect, effects));
+    runs_redo |= !change.block.image.is_applied;
+  }
+  if (effects.created_fork) create_fork(*effects.created_fork);
+  if (effects.truncation) truncate_relation(*effects.truncation);
+  if (effects.directory_copy) copy_directory(*effects.directory_copy);
+  for (const RelationId& relation : effects.dropped_relations) {
+    for (const Fork fork : kAllForks) forks.erase({relation, fork});
+  }
+  for (const DirectoryId& directory : effects.dropped_directories) drop_directory(directory);
+
+  record_counts[record.resource_manager][record.info >> 4] +=
+      !effects.blocks.empty() || effects.truncation || effects.directory_copy ||
+      !effects.dropped_relations.empty() || !effects.dropped_directories.empty();
+  redo_counts[record.resource_manager][record.info >> 4] += runs_redo;
+  applied_lsn = record.end_lsn;
+  major_version = cursor.major_version;
+  return {};
+}
+
+ReferenceReplayer::ReferenceReplayer() : ReferenceReplayer(Options{}) {}
+
+ReferenceReplayer::ReferenceReplayer(const Options& options) : state_(std::make_unique<State>()) {
+  state_->options = options;
+}
+
+ReferenceReplayer::~ReferenceReplayer() = default;
+
+void ReferenceReplayer::import_fork_size(const ForkId& fork_id, BlockNumber block_count) {
+  StoredFork& fork = state_->create_fork(fork_id);
+  fork.shorten(block_count);
+  fork.block_count = block_count;
+}
+
+void ReferenceReplayer::import_page(const PageKey& key, const Page& page) {
+  CHECK(!key.is_size_key());
+  state_->create_fork(key.get_fork_id()).get_or_create_page(key.block) = {.bytes = page};
+}
+
+Result<WalCursor> ReferenceReplayer::apply_chunk(const WalCursor& cursor, ByteSpan chunk,
+                                                 Lsn until_lsn) {
+  postgres::WalDecoder& decoder = state_->decoder;
+  decoder.start_chunk(cursor, chunk);
+  WalCursor applied_cursor = cursor;
+  while (true) {
+    ASSIGN_OR_RETURN(const DecodedRecord* decoded, decoder.read_record());
+    if (decoded == nullptr || decoded->record.end_lsn > until_lsn) return applied_cursor;
+    applied_cursor = decoder.get_cursor();
+    if (decoded->record.end_lsn > state_->applied_lsn) {
+      RETURN_IF_ERROR(state_->apply_record(applied_cursor, *decoded));
+    }
+  }
+}
+
+std::vector<ForkId> ReferenceReplayer::list_forks() const {
+  std::vector<ForkId> fork_ids;
+  for (const auto& [fork_id, fork] : state_->forks) {
+    if (fork.exists) fork_ids.push_back(fork_id);
+  }
+  std::ranges::sort(fork_ids);
+  return fork_ids;
+}
+
+std::optional<BlockNumber> ReferenceReplayer::get_fork_size(const ForkId& fork_id) const {
+  const StoredFork* fork = state_->find_fork(fork_id);
+  if (fork == nullptr) return std::nullopt;
+  return fork->block_count;
+}
+
+Result<Page> ReferenceReplayer::get_page(const PageKey& key) const {
+  const auto fork = state_->forks.find(key.get_fork_id());
+  if (fork == state_->forks.end()) return Page{};
+  const auto page = fork->second.pages.find(key.block);
+  if (page == fork->second.pages.end()) return Page{};
+  if (page->second->failed_lsn.value != 0) {
+    return make_error(ErrorCode::kCorruption,
+                      "page was missing or unusable for a change: key={} end_lsn={}", key,
+                      page->second->failed_lsn);
+  }
+  return page->second->bytes;
+}
+
+std::map<std::string, uint64_t> ReferenceReplayer::get_record_counts() const {
+  return name_counts(state_->record_counts, state_->major_version);
+}
+
+std::map<std::string, uint64_t> ReferenceReplayer::get_redo_counts() const {
+  return name_counts(state_->redo_counts, state_->major_version);
+}
+
+uint64_t ReferenceReplayer::get_verified_image_count() const {
+  return state_->verified_image_count;
+}
+
+}  // namespace pagestore::reference
