@@ -1,0 +1,57 @@
+#include "cli/arguments.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace pagestore {
+
+Status parse_argument(std::string_view text, std::string& value) {
+  value = text;
+  return {};
+}
+
+Status parse_argument(std::string_view text, double& value) {
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error == std::errc() && end == text.end() && std::isfinite(value)) return {};
+  return make_error(ErrorCode::kInvalidArgument, "'{}' is not a number", text);
+}
+
+Status parse_argument(std::string_view text, Lsn& value) {
+  ASSIGN_OR_RETURN(value, parse_lsn(text));
+  return {};
+}
+
+Status parse_argument(std::string_view text, Fork& value) {
+  ASSIGN_OR_RETURN(value, parse_fork(text));
+  return {};
+}
+
+Status parse_argument(std::string_view text, RelationId& value) {
+  ASSIGN_OR_RETURN(value, parse_relation(text));
+  return {};
+}
+
+Status parse_argument(std::string_view text, std::vector<std::string>& values) {
+  for (size_t start = 0; start <= text.size();) {
+    const size_t end = std::min(text.find(',', start), text.size());
+    if (end == start) {
+      return make_error(ErrorCode::kInvalidArgument, "the list '{}' has an empty element", text);
+    }
+    values.emplace_back(text.substr(start, end - start));
+    start = end + 1;
+  }
+  return {};
+}
+
+void ArgumentList::add_flag(std::string name, bool& value, std::string description) {
+  const auto set_value = [&value](std::string_view /*text*/) -> Status {
+    value = true;
+    return {};
+  };
+  arguments_.push_back({.name = std::move(name),
+                        .description = std::move(description),
+                        .parse = set_value,
+                        .is_flag = true});
+}
+
+}  // namespace pagestore

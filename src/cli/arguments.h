@@ -1,0 +1,85 @@
+// Declaration of command-line arguments. It keeps CLI11, which compiles slowly, in one source file.
+#pragma once
+
+#include <charconv>
+#include <concepts>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/lsn.h"
+#include "base/page_key.h"
+#include "base/result.h"
+
+namespace pagestore {
+
+// The parse_argument overloads define the supported argument types.
+Status parse_argument(std::string_view text, std::string& value);
+Status parse_argument(std::string_view text, double& value);
+Status parse_argument(std::string_view text, Lsn& value);
+Status parse_argument(std::string_view text, Fork& value);
+Status parse_argument(std::string_view text, RelationId& value);
+
+template <std::unsigned_integral T>
+Status parse_argument(std::string_view text, T& value) {
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  if (error == std::errc() && end == text.end()) return {};
+  return make_error(ErrorCode::kInvalidArgument, "'{}' is not an integer between 0 and {}", text,
+                    std::numeric_limits<T>::max());
+}
+
+template <typename T>
+Status parse_argument(std::string_view text, std::optional<T>& value) {
+  return parse_argument(text, value.emplace());
+}
+
+// Appends the elements of a comma-separated list.
+Status parse_argument(std::string_view text, std::vector<std::string>& values);
+
+struct Argument {
+  std::string name;        // "--block" for an option, "NAME" for a positional argument.
+  std::string value_name;  // For the help text; empty for a flag or a positional argument.
+  std::string description;
+  bool is_required = false;
+  std::function<Status(std::string_view)> parse;  // Called for each occurrence.
+  bool is_flag = false;
+};
+
+// Each value must outlive the list. A value keeps its content if its option is not given.
+class ArgumentList {
+ public:
+  template <typename T>
+  void add_positional(std::string name, T& value, std::string description) {
+    add_required_option(std::move(name), "", value, std::move(description));
+  }
+
+  template <typename T>
+  void add_option(std::string name, std::string value_name, T& value, std::string description) {
+    if constexpr (std::is_arithmetic_v<T>) description += fmt::format(" (default {})", value);
+    add_value(std::move(name), std::move(value_name), value, std::move(description), false);
+  }
+
+  template <typename T>
+  void add_required_option(std::string name, std::string value_name, T& value,
+                           std::string description) {
+    add_value(std::move(name), std::move(value_name), value, std::move(description), true);
+  }
+
+  void add_flag(std::string name, bool& value, std::string description);
+
+  [[nodiscard]] const std::vector<Argument>& get_arguments() const { return arguments_; }
+
+ private:
+  template <typename T>
+  void add_value(std::string name, std::string value_name, T& value, std::string description,
+                 bool is_required) {
+    arguments_.push_back({std::move(name), std::move(value_name), std::move(description),
+                          is_required,
+                          [&value](std::string_view text) { return parse_argument(text, value); }});
+  }
+
+  std::vector<Argument> arguments_;
+};
+
+}  // namespace pagestore

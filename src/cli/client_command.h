@@ -1,0 +1,30 @@
+// Commands that talk to a cluster.
+#pragma once
+
+#include "cli/command.h"
+#include "client/client.h"
+
+namespace pagestore {
+
+struct ClientContext {
+  const GlobalOptions& options;
+  Runtime& runtime;
+  RpcEndpoint& endpoint;
+  Client& client;
+};
+
+// Runs a coroutine on an event loop with a Client for the cluster that the global options name.
+class ClientCommand : public Command {
+ public:
+  // Requires --cluster or --controller.
+  Status check_usage(const GlobalOptions& options) override;
+  Status run(const GlobalOptions& options) final;
+
+ protected:
+  virtual Task<Status> run_with_client(ClientContext& context) = 0;
+};
+
+// Returns the seeds for --controller or --cluster; kInvalidArgument if neither is given.
+Result<ClientOptions> make_client_options(const GlobalOptions& options);
+
+}  // namespace pagestore

@@ -1,0 +1,35 @@
+#include "cli/command.h"
+
+#include <cstdio>
+#include <nlohmann/json.hpp>
+
+namespace pagestore {
+namespace {
+
+bool has_printed_result = false;
+
+}  // namespace
+
+void GlobalOptions::print_result(const Json& document, std::string_view text) const {
+  has_printed_result = true;
+  if (prints_json) {
+    fmt::print("{}\n", document.dump(2, ' ', false, Json::error_handler_t::replace));
+  } else if (!text.empty()) {
+    fmt::print("{}{}", text, text.ends_with('\n') ? "" : "\n");
+  }
+  std::fflush(stdout);
+}
+
+std::vector<CommandDefinition>& get_command_definitions() {
+  static std::vector<CommandDefinition> definitions;
+  return definitions;
+}
+
+void print_failure(const GlobalOptions& options, const Error& error) {
+  fmt::print(stderr, "pagestore: {}\n", error);
+  if (has_printed_result) return;
+  const Json details{{"code", get_error_name(error.code)}, {"message", error.message}};
+  options.print_result({{"error", details}}, "");
+}
+
+}  // namespace pagestore

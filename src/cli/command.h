@@ -1,0 +1,64 @@
+// Subcommands of the pagestore program. A source file of this directory adds one by defining a
+// Command, or a ClientCommand (client_command.h), and a registration at namespace scope:
+//
+//   const CommandRegistration<ShowCommand> kShowRegistration("database show", "Print the shards");
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+#include "cli/arguments.h"
+
+namespace pagestore {
+
+using Json = nlohmann::ordered_json;
+
+// The options that every command accepts, before or after its name.
+struct GlobalOptions {
+  std::string cluster_directory;                  // --cluster or PAGESTORE_CLUSTER; may be empty.
+  std::vector<std::string> controller_addresses;  // --controller; takes precedence if not empty.
+  bool prints_json = false;                       // --json.
+
+  // Writes a command's result to standard output: document with --json, and otherwise text, to
+  // which it adds a final newline. Call it at most once.
+  void print_result(const Json& document, std::string_view text) const;
+};
+
+class Command {
+ public:
+  virtual ~Command() = default;
+
+  virtual void declare_arguments(ArgumentList& arguments) = 0;
+  // Checks the combination of the parsed arguments. A failure is a usage error: exit status 2.
+  virtual Status check_usage(const GlobalOptions& /*options*/) { return {}; }
+  // A failure is printed on standard error and gives exit status 1. With --json it is also printed
+  // as {"error": {"code", "message"}}, unless the command has printed a result.
+  virtual Status run(const GlobalOptions& options) = 0;
+};
+
+struct CommandDefinition {
+  std::string path;  // "verify", or a group and a name such as "wal append".
+  std::string description;
+  std::function<std::unique_ptr<Command>()> create_command;
+};
+
+[[nodiscard]] std::vector<CommandDefinition>& get_command_definitions();
+
+template <typename CommandType>
+struct CommandRegistration {
+  CommandRegistration(const char* path, const char* description) {
+    get_command_definitions().push_back(
+        {path, description, [] { return std::make_unique<CommandType>(); }});
+  }
+};
+
+// Reports the failure of a command as described at Command::run.
+void print_failure(const GlobalOptions& options, const Error& error);
+
+// Parses the command line, runs the selected command and returns the exit status.
+[[nodiscard]] int run_command_line(int argument_count, char** arguments);
+
+}  // namespace pagestore

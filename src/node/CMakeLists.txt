@@ -1,0 +1,1 @@
+add_component(node LIBRARIES pagestore_metadata)
