@@ -1,0 +1,17 @@
+// The resource managers of the index access methods, of sequences and of generic records.
+#pragma once
+
+#include "postgres/redo/resource_manager.h"
+
+namespace pagestore::postgres {
+
+extern const ResourceManager kBtreeManager;
+extern const ResourceManager kHashManager;
+extern const ResourceManager kGinManager;
+extern const ResourceManager kGistManager;
+extern const ResourceManager kSpgistManager;
+extern const ResourceManager kBrinManager;
+extern const ResourceManager kSequenceManager;
+extern const ResourceManager kGenericManager;
+
+}  // namespace pagestore::postgres
