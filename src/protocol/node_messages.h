@@ -25,6 +25,7 @@ struct LogActivity {
   // The committed membership equals LogPlacement::members.
   bool has_desired_members = false;
   uint64_t map_version = 0;
+  uint64_t route_revision = 0;  // Of the route that has_desired_members refers to.
 };
 
 struct ShardActivity {

@@ -44,6 +44,10 @@ struct LogPlacement {
   std::vector<LogMember> members;
   // Former members that may still be voters according to the log.
   std::vector<LogMember> leaving_members;
+  // The voters of the log while it is empty: a copy of the first value of members. Cleared before
+  // the creation is reported and before a leaving member is dropped, after which no leader starts
+  // an empty log.
+  std::vector<LogMember> initial_members;
 };
 
 struct ShardPlacement {
