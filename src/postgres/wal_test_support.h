@@ -1,0 +1,113 @@
+// Builders of records and streams for unit tests.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+#include "postgres/redo/heap_format.h"
+#include "postgres/redo/resource_manager.h"
+#include "postgres/visibility_map.h"
+#include "postgres/wal_format.h"
+#include "postgres/wal_writer.h"
+
+namespace pagestore::postgres::test_support {
+
+constexpr RelationId kRelation{{1663, 5}, 16384};
+constexpr uint32_t kTransactionNumber = 700;
+
+// Returns the concatenated bytes of values.
+template <typename... Values>
+Bytes pack_values(const Values&... values) {
+  Bytes bytes;
+  (append_fixed(bytes, values), ...);
+  return bytes;
+}
+
+// A record that owns its bytes.
+struct TestRecord {
+  struct Block {
+    BlockReference reference;  // data and image.bytes are ignored.
+    Bytes data;
+    Bytes image;
+  };
+
+  uint8_t resource_manager = 0;
+  uint8_t info = 0;
+  Bytes main_data;
+  std::vector<Block> blocks;
+};
+
+inline Lsn append_record(WalWriter& writer, const TestRecord& record) {
+  std::vector<BlockReference> references;
+  for (const TestRecord::Block& block : record.blocks) {
+    BlockReference& reference = references.emplace_back(block.reference);
+    reference.data = block.data;
+    reference.image.bytes = block.image;
+  }
+  return writer.append_record({.transaction_id = kTransactionNumber,
+                               .resource_manager = record.resource_manager,
+                               .info = record.info,
+                               .main_data = record.main_data,
+                               .blocks = references});
+}
+
+inline TestRecord::Block make_block(uint8_t id, BlockNumber block, Bytes data = {}) {
+  return {.reference = {.id = id, .key = {kRelation, Fork::kMain, block}}, .data = std::move(data)};
+}
+
+// Returns a record without effects whose size is record_size, which must be at least 27 and not
+// within 282 to 284.
+inline TestRecord make_message(size_t record_size) {
+  const size_t body_size = record_size - sizeof(RecordHeader);
+  Bytes content(body_size - (body_size <= 257 ? 2 : 5));
+  for (size_t index = 0; index < content.size(); ++index) content[index] = index % 251 + 1;
+  return {.resource_manager = kLogicalMessageId, .main_data = std::move(content)};
+}
+
+// Returns the block data of a tuple without nulls.
+inline Bytes make_tuple_data(std::string_view columns) {
+  Bytes data = pack_values(heap::LoggedTupleHeader{1, heap::kXmaxInvalid, 24}, uint8_t{0});
+  data.append(to_bytes(columns));
+  return data;
+}
+
+// Item 1 initializes the page.
+inline TestRecord make_insert(BlockNumber block, ItemNumber item_number, std::string_view columns,
+                              uint8_t flags = 0) {
+  TestRecord record{kHeapId, item_number == 1 ? heap::kInitializesPage : heap::kInsert,
+                    pack_values(heap::InsertData{item_number, flags}),
+                    {make_block(0, block, make_tuple_data(columns))}};
+  record.blocks[0].reference.will_initialize = item_number == 1;
+  return record;
+}
+
+inline TestRecord make_visible(BlockNumber block, uint8_t vm_bits) {
+  TestRecord record{kHeap2Id, heap::kVisible, pack_values(heap::VisibleData{0, vm_bits}),
+                    {make_block(0, get_vm_block(block)), make_block(1, block)}};
+  record.blocks[0].reference.key.fork = Fork::kVm;
+  return record;
+}
+
+inline void attach_image(TestRecord::Block& block, const Page& page, bool is_applied) {
+  block.reference.image = make_block_image(page, true, block.image);
+  block.reference.image.is_applied = is_applied;
+}
+
+inline TestRecord make_truncation(BlockNumber block_count, uint32_t flags = 7) {
+  return {kStorageId, 0x20, pack_values(block_count, kRelation, flags)};
+}
+
+// Returns a commit record with the database, two subtransactions and one dropped relation.
+inline TestRecord make_dropping_commit(const RelationId& relation) {
+  return {kTransactionId, 0x80,
+          pack_values(int64_t{0}, 7U, relation.directory, 2U, 701U, 702U, 1U, relation)};
+}
+
+inline TestRecord make_directory_copy(const DirectoryId& source, const DirectoryId& destination) {
+  return {kDatabaseId, 0x00,
+          pack_values(destination.database_oid, destination.tablespace_oid, source.database_oid,
+                      source.tablespace_oid)};
+}
+
+}  // namespace pagestore::postgres::test_support
