@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <random>
 
 #include "postgres/free_space_map.h"
@@ -59,7 +60,8 @@ TEST(FreeSpaceMapTest, TruncationClearsLeafTailAndLaterChildren) {
   clear_fsm_leaf_tail(leaf, kSlotsPerFsmPage + 10);
   EXPECT_EQ(get_fsm_root_value(leaf), 10);
   Page middle{};
-  for (const BlockNumber child : {0, 1, 2, 4068}) set_fsm_leaf_slot(middle, child, child == 0 ? 5 : 99);
+  for (const BlockNumber child : {0, 1, 2, 4068})
+    set_fsm_leaf_slot(middle, child, child == 0 ? 5 : 99);
   truncate_fsm_upper_page(middle, 1, kSlotsPerFsmPage + 10, 10);
   EXPECT_EQ(get_fsm_leaf_slot(middle, 0), 5);
   EXPECT_EQ(get_fsm_leaf_slot(middle, 1), 10);

@@ -101,20 +101,36 @@ TEST_F(PageViewTest, OperationsOnMutatedPageStayWithinIt) {
   size_t failure_count = 0;
   for (int round = 0; round < 100000; ++round) {
     const auto mutated = std::make_unique<Page>(page);
-    for (int count = 0; count < 2; ++count) (*mutated)[10 + random() % 34] = random() >> (round % 32);
+    for (int count = 0; count < 2; ++count)
+      (*mutated)[10 + random() % 34] = random() >> (round % 32);
     PageView target(*mutated);
     const size_t number = random() % 8;
     const ByteSpan item = ByteSpan(filler).first(random() % 2 == 0 ? random() % kPageSize : 5);
     for (int step = 0; step < 2; ++step) {
       switch (random() % 8) {
-        case 0: target.insert_item(number, item); break;
-        case 1: target.put_item(number, item); break;
-        case 2: target.overwrite_item(number, item); break;
-        case 3: target.delete_item(number); break;
-        case 4: target.delete_item_keeping_numbers(number); break;
-        case 5: target.delete_items(pack_values(std::array<uint16_t, 3>{1, 3, 4})); break;
-        case 6: target.repair_fragmentation(); break;
-        default: target.truncate_line_pointers();
+        case 0:
+          target.insert_item(number, item);
+          break;
+        case 1:
+          target.put_item(number, item);
+          break;
+        case 2:
+          target.overwrite_item(number, item);
+          break;
+        case 3:
+          target.delete_item(number);
+          break;
+        case 4:
+          target.delete_item_keeping_numbers(number);
+          break;
+        case 5:
+          target.delete_items(pack_values(std::array<uint16_t, 3>{1, 3, 4}));
+          break;
+        case 6:
+          target.repair_fragmentation();
+          break;
+        default:
+          target.truncate_line_pointers();
       }
     }
     failure_count += target.has_failed();

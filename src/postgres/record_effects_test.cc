@@ -29,7 +29,9 @@ PageKey make_heap_key(BlockNumber block) { return {kRelation, Fork::kMain, block
 
 TEST(RecordEffectsTest, UpdateAcrossPagesClearsBitsOfBothPages) {
   const RecordEffects effects =
-      decode_effects({kHeapId, heap::kUpdate, pack_values(heap::UpdateData{{.flags = 3}}),
+      decode_effects({kHeapId,
+                      heap::kUpdate,
+                      pack_values(heap::UpdateData{{.flags = 3}}),
                       {make_block(0, 40000, make_tuple_data("a")), make_block(1, 5)}});
   EXPECT_THAT(effects.vm_clears,
               ElementsAre(FieldsAre(kRelation, 5, 3), FieldsAre(kRelation, 40000, 3)));
@@ -40,8 +42,10 @@ TEST(RecordEffectsTest, UpdateAcrossPagesClearsBitsOfBothPages) {
 
 TEST(RecordEffectsTest, LocksClearOnlyAllFrozenBit) {
   for (const uint8_t resource_manager : {kHeapId, kHeap2Id}) {
-    const RecordEffects effects = decode_effects(
-        {resource_manager, heap::kLock, pack_values(heap::XmaxData{.flags = 1}), {make_block(0, 5)}});
+    const RecordEffects effects = decode_effects({resource_manager,
+                                                  heap::kLock,
+                                                  pack_values(heap::XmaxData{.flags = 1}),
+                                                  {make_block(0, 5)}});
     EXPECT_THAT(effects.vm_clears, ElementsAre(FieldsAre(kRelation, 5, kVmAllFrozen)));
     EXPECT_EQ(effects.fsm_candidate, std::nullopt);
   }
@@ -91,8 +95,9 @@ TEST(RecordEffectsTest, CommitAndAbortDropRelationsButPrepareDoesNot) {
 TEST(RecordEffectsTest, DatabaseRecordsCopyAndDropDirectories) {
   EXPECT_THAT(decode_effects(make_directory_copy({1, 2}, {3, 4})).directory_copy,
               testing::Optional(FieldsAre(DirectoryId{1, 2}, DirectoryId{3, 4})));
-  EXPECT_THAT(decode_effects({kDatabaseId, 0x20, pack_values(9U, 2U, 1663U, 77U)}).dropped_directories,
-              ElementsAre(DirectoryId{1663, 9}, DirectoryId{77, 9}));
+  EXPECT_THAT(
+      decode_effects({kDatabaseId, 0x20, pack_values(9U, 2U, 1663U, 77U)}).dropped_directories,
+      ElementsAre(DirectoryId{1663, 9}, DirectoryId{77, 9}));
 }
 
 }  // namespace

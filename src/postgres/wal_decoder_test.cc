@@ -32,7 +32,8 @@ class WalDecoderTest : public testing::Test {
   void patch_first_record(size_t offset, uint8_t value) {
     uint8_t* record = &chunk[kFirstRecordOffset];
     record[offset] = value;
-    store(record + offsetof(RecordHeader, crc), compute_record_crc({record, load<uint32_t>(record)}));
+    store(record + offsetof(RecordHeader, crc),
+          compute_record_crc({record, load<uint32_t>(record)}));
   }
 
   void write_record(const TestRecord& record) {

@@ -75,7 +75,8 @@ inline Bytes make_tuple_data(std::string_view columns) {
 // Item 1 initializes the page.
 inline TestRecord make_insert(BlockNumber block, ItemNumber item_number, std::string_view columns,
                               uint8_t flags = 0) {
-  TestRecord record{kHeapId, item_number == 1 ? heap::kInitializesPage : heap::kInsert,
+  TestRecord record{kHeapId,
+                    item_number == 1 ? heap::kInitializesPage : heap::kInsert,
                     pack_values(heap::InsertData{item_number, flags}),
                     {make_block(0, block, make_tuple_data(columns))}};
   record.blocks[0].reference.will_initialize = item_number == 1;
@@ -83,7 +84,9 @@ inline TestRecord make_insert(BlockNumber block, ItemNumber item_number, std::st
 }
 
 inline TestRecord make_visible(BlockNumber block, uint8_t vm_bits) {
-  TestRecord record{kHeap2Id, heap::kVisible, pack_values(heap::VisibleData{0, vm_bits}),
+  TestRecord record{kHeap2Id,
+                    heap::kVisible,
+                    pack_values(heap::VisibleData{0, vm_bits}),
                     {make_block(0, get_vm_block(block)), make_block(1, block)}};
   record.blocks[0].reference.key.fork = Fork::kVm;
   return record;

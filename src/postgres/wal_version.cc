@@ -1,40 +1,21 @@
 #include "postgres/wal_version.h"
 
 #include "postgres/redo/core_managers.h"
-#if __has_include("postgres/redo/index_managers.h")
 #include "postgres/redo/index_managers.h"
-#define INDEX_MANAGER(name) &name
-#else
-#define INDEX_MANAGER(name) nullptr
-#endif
 
 namespace pagestore::postgres {
 namespace {
 
-constexpr std::array kSupportedVersions{WalVersion{.major_version = 15,
-                                                   .page_magic = 0xD110,
-                                                   .managers = {&kXlogManager,
-                                                                &kTransactionManager,
-                                                                &kStorageManager,
-                                                                &kClogManager,
-                                                                &kDatabaseManager,
-                                                                &kTablespaceManager,
-                                                                &kMultiXactManager,
-                                                                &kRelMapManager,
-                                                                &kStandbyManager,
-                                                                &kHeap2Manager,
-                                                                &kHeapManager,
-                                                                INDEX_MANAGER(kBtreeManager),
-                                                                INDEX_MANAGER(kHashManager),
-                                                                INDEX_MANAGER(kGinManager),
-                                                                INDEX_MANAGER(kGistManager),
-                                                                INDEX_MANAGER(kSequenceManager),
-                                                                INDEX_MANAGER(kSpgistManager),
-                                                                INDEX_MANAGER(kBrinManager),
-                                                                &kCommitTsManager,
-                                                                &kReplicationOriginManager,
-                                                                INDEX_MANAGER(kGenericManager),
-                                                                &kLogicalMessageManager}}};
+constexpr std::array kSupportedVersions{WalVersion{
+    .major_version = 15,
+    .page_magic = 0xD110,
+    .managers = {
+        &kXlogManager,     &kTransactionManager,   &kStorageManager,   &kClogManager,
+        &kDatabaseManager, &kTablespaceManager,    &kMultiXactManager, &kRelMapManager,
+        &kStandbyManager,  &kHeap2Manager,         &kHeapManager,      &kBtreeManager,
+        &kHashManager,     &kGinManager,           &kGistManager,      &kSequenceManager,
+        &kSpgistManager,   &kBrinManager,          &kCommitTsManager,  &kReplicationOriginManager,
+        &kGenericManager,  &kLogicalMessageManager}}};
 
 struct ReleaseMagic {
   uint16_t major_version;

@@ -62,13 +62,17 @@ class HeapRedoTest : public testing::Test {
     Bytes data = pack_values<uint16_t, uint16_t>(7, 7);
     data.append(make_tuple_data("newer"));
     constexpr uint8_t kFlags = heap::kUpdateReusesPrefix | heap::kUpdateReusesSuffix;
-    return {kHeapId, heap::kHotUpdate, pack_values(heap::UpdateData{{701, 1, 0, kFlags}, 0, 2}),
+    return {kHeapId,
+            heap::kHotUpdate,
+            pack_values(heap::UpdateData{{701, 1, 0, kFlags}, 0, 2}),
             {make_block(0, 5, data)}};
   }
 
   // Redirects item 1 to item 2.
   static TestRecord make_prune() {
-    return {kHeap2Id, heap::kPrune, pack_values(heap::PruneData{0, 1, 0}),
+    return {kHeap2Id,
+            heap::kPrune,
+            pack_values(heap::PruneData{0, 1, 0}),
             {make_block(0, 5, pack_values<uint16_t, uint16_t>(1, 2))}};
   }
 
@@ -100,7 +104,8 @@ TEST_F(HeapRedoTest, HotUpdateReusesPrefixAndSuffixAndPruneRedirects) {
 }
 
 TEST_F(HeapRedoTest, UpdateAcrossPagesLinksOldVersionToNewBlock) {
-  TestRecord record{kHeapId, heap::kUpdate | heap::kInitializesPage,
+  TestRecord record{kHeapId,
+                    heap::kUpdate | heap::kInitializesPage,
                     pack_values(heap::UpdateData{{701, 1}, 0, 1}),
                     {make_block(0, 0x30004, make_tuple_data("new")), make_block(1, 5)}};
   record.blocks[0].reference.will_initialize = true;
