@@ -1,0 +1,178 @@
+#include "postgres/data_directory.h"
+
+#include <algorithm>
+
+#include "base/blocking_file.h"
+#include "base/parse_number.h"
+
+namespace pagestore::postgres {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint32_t kDefaultTablespaceOid = 1663;
+constexpr uint32_t kGlobalTablespaceOid = 1664;
+constexpr uint32_t kMaxSegmentNumber = kSizeBlock / kBlocksPerSegment;
+
+// Returns the directory that holds the tablespace's database directories.
+std::string get_tablespace_path(uint32_t tablespace_oid) {
+  if (tablespace_oid == kDefaultTablespaceOid) return "base";
+  return fmt::format("pg_tblspc/{}/PG_15_{}", tablespace_oid, kCatalogVersion);
+}
+
+std::string get_directory_path(const DirectoryId& directory) {
+  if (directory == DirectoryId{kGlobalTablespaceOid, 0}) return "global";
+  return fmt::format("{}/{}", get_tablespace_path(directory.tablespace_oid),
+                     directory.database_oid);
+}
+
+// Removes the text up to and including the first separator from text, and returns that prefix.
+std::string_view take_field(std::string_view& text, char separator) {
+  const std::string_view field = text.substr(0, text.find(separator));
+  text.remove_prefix(std::min(text.size(), field.size() + 1));
+  return field;
+}
+
+uint32_t take_number(std::string_view& text, char separator) {
+  return parse_number<uint32_t>(take_field(text, separator)).value_or(0);
+}
+
+// Returns the names in directory that are OIDs.
+Result<std::vector<uint32_t>> list_oids(const fs::path& directory) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, list_file_names(directory));
+  std::vector<uint32_t> oids;
+  for (const std::string& name : names) {
+    if (const auto oid = parse_number<uint32_t>(name)) oids.push_back(*oid);
+  }
+  return oids;
+}
+
+Result<std::vector<DirectoryId>> list_database_directories(const fs::path& data_directory) {
+  ASSIGN_OR_RETURN(std::vector<uint32_t> tablespace_oids, list_oids(data_directory / "pg_tblspc"));
+  tablespace_oids.push_back(kDefaultTablespaceOid);
+  std::vector<DirectoryId> directories{{kGlobalTablespaceOid, 0}};
+  for (const uint32_t tablespace_oid : tablespace_oids) {
+    ASSIGN_OR_RETURN(const std::vector<uint32_t> database_oids,
+                     list_oids(data_directory / get_tablespace_path(tablespace_oid)));
+    for (const uint32_t oid : database_oids) directories.push_back({tablespace_oid, oid});
+  }
+  return directories;
+}
+
+Status create_directory_tree(const fs::path& directory) {
+  std::error_code error;
+  fs::create_directories(directory, error);
+  if (!error) return {};
+  return make_error(ErrorCode::kIoError, "cannot create directory {}: {}", directory.string(),
+                    error.message());
+}
+
+}  // namespace
+
+std::string get_segment_path(const ForkSegment& segment) {
+  const auto& [relation, fork] = segment.fork_id;
+  std::string path =
+      fmt::format("{}/{}", get_directory_path(relation.directory), relation.relation_number);
+  if (fork != Fork::kMain) path += fmt::format("_{}", fork);
+  if (segment.segment_number != 0) path += fmt::format(".{}", segment.segment_number);
+  return path;
+}
+
+std::optional<ForkSegment> parse_segment_path(std::string_view relative_path) {
+  // Reads the fields leniently, and accepts them only if they reproduce the path.
+  std::string_view rest = relative_path;
+  ForkSegment segment;
+  RelationId& relation = segment.fork_id.relation;
+  if (const std::string_view root = take_field(rest, '/'); root == "global") {
+    relation.directory = {kGlobalTablespaceOid, 0};
+  } else if (root == "base") {
+    relation.directory = {kDefaultTablespaceOid, take_number(rest, '/')};
+  } else {
+    relation.directory.tablespace_oid = take_number(rest, '/');
+    take_field(rest, '/');
+    relation.directory.database_oid = take_number(rest, '/');
+  }
+  std::string_view stem = take_field(rest, '.');
+  segment.segment_number = take_number(rest, '.');
+  relation.relation_number = take_number(stem, '_');
+  if (!stem.empty()) segment.fork_id.fork = parse_fork(stem).value_or(Fork::kMain);
+  if (segment.segment_number > kMaxSegmentNumber || get_segment_path(segment) != relative_path) {
+    return std::nullopt;
+  }
+  return segment;
+}
+
+Result<std::vector<ForkSegment>> list_fork_segments(const fs::path& data_directory) {
+  ASSIGN_OR_RETURN(const auto directories, list_database_directories(data_directory));
+  std::vector<ForkSegment> segments;
+  for (const DirectoryId& directory : directories) {
+    const std::string prefix = get_directory_path(directory) + "/";
+    ASSIGN_OR_RETURN(const auto names, list_file_names(data_directory / prefix));
+    for (const std::string& name : names) {
+      if (const auto segment = parse_segment_path(prefix + name)) segments.push_back(*segment);
+    }
+  }
+  std::ranges::sort(segments);
+  return segments;
+}
+
+Result<DataDirectoryWriter> DataDirectoryWriter::create(const fs::path& directory) {
+  RETURN_IF_ERROR(create_directory_tree(directory));
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, list_file_names(directory));
+  if (!names.empty()) {
+    return make_error(ErrorCode::kAlreadyExists, "output directory {} is not empty: it contains {}",
+                      directory.string(), names.front());
+  }
+  return DataDirectoryWriter(directory);
+}
+
+Status DataDirectoryWriter::create_fork(const ForkId& fork_id, BlockNumber block_count) const {
+  RETURN_IF_ERROR(
+      create_directory_tree(directory_ / get_directory_path(fork_id.relation.directory)));
+  ForkSegment segment{fork_id, 0};
+  do {
+    const BlockNumber segment_block_count = std::min(block_count, kBlocksPerSegment);
+    ASSIGN_OR_RETURN(const auto file, BlockingFile::open(directory_ / get_segment_path(segment),
+                                                         O_WRONLY | O_CREAT));
+    RETURN_IF_ERROR(file.set_size(segment_block_count * kPageSize));
+    block_count -= segment_block_count;
+    ++segment.segment_number;
+  } while (block_count != 0);
+  return {};
+}
+
+Status DataDirectoryWriter::write_pages(const PageKey& first_key, ByteSpan pages) const {
+  ForkSegment segment{first_key.get_fork_id(), first_key.block / kBlocksPerSegment};
+  size_t offset = first_key.block % kBlocksPerSegment * kPageSize;
+  for (; !pages.empty(); ++segment.segment_number, offset = 0) {
+    const size_t size = std::min(pages.size(), kBlocksPerSegment * kPageSize - offset);
+    ASSIGN_OR_RETURN(const auto file,
+                     BlockingFile::open(directory_ / get_segment_path(segment), O_WRONLY));
+    RETURN_IF_ERROR(file.write_at(offset, pages.first(size)));
+    pages = pages.subspan(size);
+  }
+  return {};
+}
+
+Status DataDirectoryWriter::copy_init_fork(const RelationId& relation,
+                                           BlockNumber block_count) const {
+  const uint32_t last_segment_number = (std::max(block_count, 1U) - 1) / kBlocksPerSegment;
+  for (uint32_t number = 0; number <= last_segment_number; ++number) {
+    const fs::path target = directory_ / get_segment_path({{relation, Fork::kMain}, number});
+    std::error_code error;
+    fs::copy_file(directory_ / get_segment_path({{relation, Fork::kInit}, number}), target,
+                  fs::copy_options::overwrite_existing, error);
+    if (error) {
+      return make_error(ErrorCode::kIoError, "cannot copy the init fork to {}: {}", target.string(),
+                        error.message());
+    }
+  }
+  return {};
+}
+
+Status DataDirectoryWriter::sync() const {
+  ASSIGN_OR_RETURN(const auto directory, BlockingFile::open(directory_));
+  return directory.sync_file_system();
+}
+
+}  // namespace pagestore::postgres

@@ -1,0 +1,62 @@
+// Where a PostgreSQL data directory keeps relation forks.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/page_key.h"
+
+namespace pagestore::postgres {
+
+constexpr BlockNumber kBlocksPerSegment = kGiB / kPageSize;
+// Part of the name of a tablespace's directory.
+constexpr uint32_t kCatalogVersion = 202209061;
+
+// One file of a fork.
+struct ForkSegment {
+  ForkId fork_id;
+  uint32_t segment_number = 0;
+
+  friend constexpr auto operator<=>(const ForkSegment&, const ForkSegment&) = default;
+};
+
+// Returns the path relative to the data directory, for example "base/5/16384_vm.1".
+[[nodiscard]] std::string get_segment_path(const ForkSegment& segment);
+
+// The inverse of get_segment_path. Returns nullopt for any other path, such as that of a temporary
+// relation.
+[[nodiscard]] std::optional<ForkSegment> parse_segment_path(std::string_view relative_path);
+
+// Returns the files of permanent and unlogged relations in ascending order. Follows tablespace
+// links.
+Result<std::vector<ForkSegment>> list_fork_segments(const std::filesystem::path& data_directory);
+
+// Writes forks into a new directory. A tablespace becomes a directory in pg_tblspc, not a link.
+// Thread-safe.
+class DataDirectoryWriter {
+ public:
+  // Creates directory if it is missing. Returns kAlreadyExists if it is not empty.
+  static Result<DataDirectoryWriter> create(const std::filesystem::path& directory);
+
+  // Creates the files of the fork, filled with zeros.
+  Status create_fork(const ForkId& fork_id, BlockNumber block_count) const;
+
+  // Writes consecutive pages of a fork that has been created.
+  Status write_pages(const PageKey& first_key, ByteSpan pages) const;
+
+  // Creates the main fork of an unlogged relation from its init fork, as the end of recovery does.
+  Status copy_init_fork(const RelationId& relation, BlockNumber block_count) const;
+
+  // Makes everything that has been written durable.
+  Status sync() const;
+
+ private:
+  explicit DataDirectoryWriter(std::filesystem::path directory)
+      : directory_(std::move(directory)) {}
+
+  std::filesystem::path directory_;
+};
+
+}  // namespace pagestore::postgres

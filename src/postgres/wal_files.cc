@@ -1,0 +1,92 @@
+#include "postgres/wal_files.h"
+
+#include <algorithm>
+#include <sstream>
+
+#include "base/parse_number.h"
+#include "postgres/wal_format.h"
+
+namespace pagestore::postgres {
+
+std::optional<SegmentFileName> parse_segment_file_name(std::string_view name) {
+  constexpr size_t kFieldSize = 8;
+  std::array<uint32_t, 3> fields{};
+  for (uint32_t& field : fields) {
+    const auto value = parse_number<uint32_t>(name.substr(0, kFieldSize), 16);
+    if (name.size() < kFieldSize || !value) return std::nullopt;
+    field = *value;
+    name.remove_prefix(kFieldSize);
+  }
+  return SegmentFileName{fields[0], fields[1], fields[2], std::string(name)};
+}
+
+std::string get_segment_file_name(uint32_t timeline, Lsn lsn, uint32_t segment_size) {
+  return fmt::format("{:08X}{:08X}{:08X}", timeline, lsn.value >> 32,
+                     static_cast<uint32_t>(lsn.value) / segment_size);
+}
+
+std::string get_history_file_name(uint32_t timeline) {
+  return fmt::format("{:08X}.history", timeline);
+}
+
+Result<TimelineHistory> parse_timeline_history(uint32_t timeline, std::string_view content) {
+  TimelineHistory history;
+  TimelineRange previous{.end_lsn = Lsn{}};
+  std::istringstream lines{std::string(content)};
+  for (std::string line; std::getline(lines, line);) {
+    std::string timeline_text;
+    std::string lsn_text;
+    std::istringstream(line) >> timeline_text >> lsn_text;
+    if (timeline_text.empty() || timeline_text.starts_with('#')) continue;
+    const uint32_t ancestor = parse_number<uint32_t>(timeline_text).value_or(0);
+    const Result<Lsn> end_lsn = parse_lsn(lsn_text);
+    if (ancestor <= previous.timeline || ancestor >= timeline || !end_lsn) {
+      return make_error(ErrorCode::kInvalidWal, "{} has an invalid line: \"{}\"",
+                        get_history_file_name(timeline), line);
+    }
+    previous = history.emplace_back(TimelineRange{ancestor, previous.end_lsn, *end_lsn});
+  }
+  history.push_back({timeline, previous.end_lsn, kMaxLsn});
+  return history;
+}
+
+uint32_t find_timeline(const TimelineHistory& history, Lsn lsn) {
+  const auto range = std::ranges::find_if(
+      history, [&](const TimelineRange& candidate) { return lsn < candidate.end_lsn; });
+  return range == history.end() ? history.back().timeline : range->timeline;
+}
+
+Status check_history_contains(const TimelineHistory& history, const WalCursor& cursor) {
+  const auto range = std::ranges::find(history, cursor.timeline, &TimelineRange::timeline);
+  if (range == history.end()) {
+    return make_error(ErrorCode::kInvalidWal,
+                      "lsn={}: diverged history: the log is on timeline {}, which is not an "
+                      "ancestor of the source's timeline {}",
+                      cursor.end_lsn, cursor.timeline, history.back().timeline);
+  }
+  if (cursor.end_lsn > range->end_lsn) {
+    return make_error(ErrorCode::kInvalidWal,
+                      "lsn={}: diverged history: the source's timeline {} left timeline {} at {}, "
+                      "before the end of the log",
+                      cursor.end_lsn, history.back().timeline, cursor.timeline, range->end_lsn);
+  }
+  return {};
+}
+
+std::optional<Lsn> find_last_crc_lsn(const WalCursor& cursor) {
+  if (cursor.last_record_lsn == Lsn{}) return std::nullopt;
+  const Lsn crc_lsn = cursor.last_record_lsn + offsetof(RecordHeader, crc);
+  const Lsn page_lsn = crc_lsn - crc_lsn.value % kWalPageSize;
+  if (page_lsn < cursor.last_record_lsn) return crc_lsn;
+  return crc_lsn + get_wal_page_header_size(page_lsn, cursor.segment_size);
+}
+
+Status check_last_record_crc(const WalCursor& cursor, uint32_t source_crc) {
+  if (source_crc == cursor.last_record_crc) return {};
+  return make_error(ErrorCode::kInvalidWal,
+                    "lsn={}: diverged history: the log's last record has CRC={:#010x}, but the "
+                    "source has {:#010x} there",
+                    cursor.last_record_lsn, cursor.last_record_crc, source_crc);
+}
+
+}  // namespace pagestore::postgres

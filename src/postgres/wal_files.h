@@ -1,0 +1,57 @@
+// The names of WAL segment files, and the content of timeline history files.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/lsn.h"
+#include "postgres/wal_cursor.h"
+
+namespace pagestore::postgres {
+
+struct SegmentFileName {
+  uint32_t timeline = 0;
+  uint32_t lsn_high_word = 0;
+  uint32_t segment_index = 0;  // Within the 4 GiB that lsn_high_word selects.
+  std::string suffix;          // For example "", ".partial", ".gz" or ".00000028.backup".
+
+  [[nodiscard]] Lsn get_start_lsn(uint32_t segment_size) const {
+    return {(uint64_t{lsn_high_word} << 32) + uint64_t{segment_index} * segment_size};
+  }
+};
+
+// Returns nullopt unless name starts with 24 hexadecimal digits.
+[[nodiscard]] std::optional<SegmentFileName> parse_segment_file_name(std::string_view name);
+
+// Returns the name of the file that contains the byte at lsn.
+[[nodiscard]] std::string get_segment_file_name(uint32_t timeline, Lsn lsn, uint32_t segment_size);
+
+[[nodiscard]] std::string get_history_file_name(uint32_t timeline);
+
+// The bytes of the stream from start_lsn up to but excluding end_lsn were written on timeline.
+struct TimelineRange {
+  uint32_t timeline = 0;
+  Lsn start_lsn;
+  Lsn end_lsn = kMaxLsn;
+};
+
+// Consecutive ranges that cover every LSN, oldest first.
+using TimelineHistory = std::vector<TimelineRange>;
+
+// Parses the history file of timeline. Empty content describes a timeline without ancestors.
+Result<TimelineHistory> parse_timeline_history(uint32_t timeline, std::string_view content);
+
+// Returns the timeline on which the byte at lsn was written.
+[[nodiscard]] uint32_t find_timeline(const TimelineHistory& history, Lsn lsn);
+
+// Returns kInvalidWal unless the stream that ends at the bound cursor is a prefix of history.
+Status check_history_contains(const TimelineHistory& history, const WalCursor& cursor);
+
+// Returns the position of the stored CRC of the cursor's last record, if that record is known.
+[[nodiscard]] std::optional<Lsn> find_last_crc_lsn(const WalCursor& cursor);
+
+// Returns kInvalidWal unless source_crc, which a source has at that position, is the cursor's.
+Status check_last_record_crc(const WalCursor& cursor, uint32_t source_crc);
+
+}  // namespace pagestore::postgres

@@ -1,0 +1,118 @@
+#include "wal_source/segment_reader.h"
+
+#include <algorithm>
+
+#include "postgres/wal_format.h"
+
+namespace pagestore::wal_source {
+namespace {
+
+using postgres::kWalPageSize;
+using StopReason = postgres::WalChunker::StopReason;
+
+constexpr size_t kReadSize = 512 * kKiB;
+
+}  // namespace
+
+Result<SegmentReader> SegmentReader::open(const std::filesystem::path& directory,
+                                          const postgres::WalCursor& cursor,
+                                          const Options& options) {
+  ASSIGN_OR_RETURN(SegmentDirectory segments,
+                   SegmentDirectory::open(directory, cursor, options.timeline));
+  SegmentReader reader(std::move(segments), cursor, options);
+  RETURN_IF_ERROR(reader.check_last_record());
+  return reader;
+}
+
+SegmentReader::SegmentReader(SegmentDirectory directory, const postgres::WalCursor& cursor,
+                             const Options& options)
+    : directory_(std::move(directory)), options_(options), read_buffer_(kReadSize) {
+  restart_at(cursor);
+  start_lsn_ = read_lsn_;
+}
+
+void SegmentReader::restart_at(const postgres::WalCursor& cursor) {
+  read_lsn_ = cursor.end_lsn == Lsn{} ? directory_.get_start_lsn() : cursor.end_lsn;
+  chunker_ = std::make_unique<postgres::WalChunker>(cursor, options_.chunker);
+}
+
+// If the directory lacks the record, only the next record's link to it can be checked.
+Status SegmentReader::check_last_record() {
+  const std::optional<Lsn> crc_lsn = postgres::find_last_crc_lsn(get_cursor());
+  if (!crc_lsn) return {};
+  std::array<uint8_t, sizeof(uint32_t)> bytes{};
+  RETURN_IF_ERROR(directory_.read_at(*crc_lsn, bytes));
+  ASSIGN_OR_RETURN(const bool is_written,
+                   directory_.is_page_written(*crc_lsn - crc_lsn->value % kWalPageSize));
+  // An older copy of the segment has zeros there.
+  const auto crc = load<uint32_t>(bytes.data());
+  if (!is_written || crc == 0) return {};
+  return postgres::check_last_record_crc(get_cursor(), crc);
+}
+
+Result<std::optional<postgres::WalChunk>> SegmentReader::read_chunk() {
+  auto chunk = read_contiguous_chunk();
+  if (chunk) return chunk;
+  // A server may have been writing the bytes, which it has finished if the defect is not real.
+  restart_at(get_cursor());
+  return read_contiguous_chunk();
+}
+
+Result<std::optional<postgres::WalChunk>> SegmentReader::read_contiguous_chunk() {
+  while (true) {
+    auto chunk = chunker_->read_chunk();
+    if (!chunk || chunk->has_value()) return chunk;
+    if (has_reached_until_lsn()) return std::nullopt;
+    if (chunker_->get_stop_reason() == StopReason::kEndOfWal) break;
+    // The file of a segment that ends with a switch record need not contain the padding.
+    if (read_lsn_ < get_cursor().end_lsn) restart_at(get_cursor());
+    ASSIGN_OR_RETURN(const size_t read_size, directory_.read_at(read_lsn_, read_buffer_));
+    if (read_size == 0) break;
+    chunker_->append_bytes(ByteSpan(read_buffer_).first(read_size));
+    read_lsn_ = read_lsn_ + read_size;
+  }
+  RETURN_IF_ERROR(check_end_of_wal());
+  return std::nullopt;
+}
+
+// No whole record follows the cursor. Distinguishes the end of the WAL from a gap.
+Status SegmentReader::check_end_of_wal() {
+  const Lsn end_lsn = std::max(get_cursor().end_lsn, start_lsn_);
+  Lsn page_lsn = end_lsn - end_lsn.value % kWalPageSize;
+  const size_t header_size =
+      postgres::get_wal_page_header_size(page_lsn, get_cursor().segment_size);
+  Lsn absent_lsn = std::max(end_lsn, page_lsn + header_size);
+  std::array<uint8_t, sizeof(uint32_t)> record_size{};
+  RETURN_IF_ERROR(directory_.read_at(absent_lsn, record_size));
+  ASSIGN_OR_RETURN(bool is_written, directory_.is_page_written(page_lsn));
+  const bool has_fragment = is_written && load<uint32_t>(record_size.data()) != 0;
+  if (has_fragment) {
+    // Skips the pages of the incomplete record, all of which the chunker has been given.
+    while (is_written && page_lsn + kWalPageSize <= read_lsn_) {
+      page_lsn = page_lsn + kWalPageSize;
+      ASSIGN_OR_RETURN(is_written, directory_.is_page_written(page_lsn));
+    }
+    absent_lsn = is_written ? read_lsn_ : page_lsn;
+  } else if (!is_written) {
+    absent_lsn = end_lsn;
+  }
+  const std::string cause = directory_.describe_absence(absent_lsn);
+  ASSIGN_OR_RETURN(const auto later_lsn, directory_.find_written_page_after(page_lsn));
+  if (later_lsn) {
+    return make_error(ErrorCode::kInvalidWal, "lsn={}: gap in the WAL, which continues at {}: {}",
+                      end_lsn, *later_lsn, cause);
+  }
+  if (has_fragment)
+    torn_tail_ = fmt::format("lsn={}: the record is incomplete: {}", end_lsn, cause);
+  return {};
+}
+
+bool SegmentReader::has_reached_until_lsn() const {
+  return chunker_->get_stop_reason() == StopReason::kReachedUntilLsn;
+}
+
+Lsn SegmentReader::estimate_end_lsn() const {
+  return std::max(start_lsn_, std::min(options_.chunker.until_lsn, directory_.get_end_lsn()));
+}
+
+}  // namespace pagestore::wal_source

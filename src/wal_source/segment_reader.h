@@ -1,0 +1,61 @@
+// Reads validated chunks from a directory of WAL segment files.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+
+#include "postgres/wal_chunker.h"
+#include "wal_source/segment_directory.h"
+
+namespace pagestore::wal_source {
+
+// Buffers about one chunk or one record. The directory may be written meanwhile. Not thread-safe.
+class SegmentReader {
+ public:
+  struct Options {
+    postgres::WalChunker::Options chunker;
+    std::optional<uint32_t> timeline;  // See SegmentDirectory::open.
+  };
+
+  // Starts at cursor, or at the first segment if cursor is unbound. Returns kInvalidWal if the
+  // files are from another cluster, or their history has diverged from that of cursor.
+  static Result<SegmentReader> open(const std::filesystem::path& directory,
+                                    const postgres::WalCursor& cursor, const Options& options);
+
+  // Returns the next chunk, or nullopt at until_lsn or at the end of the WAL. Returns kInvalidWal
+  // with the LSN and the cause at an invalid record, and at a gap that more WAL follows, once every
+  // record before it has been returned.
+  Result<std::optional<postgres::WalChunk>> read_chunk();
+
+  // Returns the cursor after the last chunk.
+  [[nodiscard]] const postgres::WalCursor& get_cursor() const { return chunker_->get_cursor(); }
+
+  // Returns true if every record that ends at or below until_lsn has been returned.
+  [[nodiscard]] bool has_reached_until_lsn() const;
+
+  // Describes the incomplete record at the end of the WAL; empty if there is none.
+  [[nodiscard]] const std::string& get_torn_tail() const { return torn_tail_; }
+
+  // Returns the position at which reading started, and an upper bound of where it will end.
+  [[nodiscard]] Lsn get_start_lsn() const { return start_lsn_; }
+  [[nodiscard]] Lsn estimate_end_lsn() const;
+
+ private:
+  SegmentReader(SegmentDirectory directory, const postgres::WalCursor& cursor,
+                const Options& options);
+  void restart_at(const postgres::WalCursor& cursor);
+  Status check_last_record();
+  Result<std::optional<postgres::WalChunk>> read_contiguous_chunk();
+  Status check_end_of_wal();
+
+  SegmentDirectory directory_;
+  Options options_;
+  std::unique_ptr<postgres::WalChunker> chunker_;
+  Lsn start_lsn_;
+  Lsn read_lsn_;  // The next byte for the chunker.
+  Bytes read_buffer_;
+  std::string torn_tail_;
+};
+
+}  // namespace pagestore::wal_source
