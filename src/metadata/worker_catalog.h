@@ -1,4 +1,5 @@
 // What workers of log and shard servers read from and write to etcd.
+// Tests without a controller write these records with route_fixture.h.
 #pragma once
 
 #include <vector>

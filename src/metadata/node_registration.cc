@@ -1,0 +1,161 @@
+#include "metadata/node_registration.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cctype>
+
+namespace pagestore {
+namespace {
+
+constexpr size_t kMaxIdentifierLength = 63;
+constexpr size_t kMaxIdentityBytes = 4 * kKiB;
+constexpr Format kIdentityFormat{"PSID", 1};
+
+// The content of the file "identity" in a data directory.
+struct DiskIdentity {
+  std::string cluster_uuid;
+  std::string disk_uuid;
+  std::string node_name;
+  NodeRole role = NodeRole::kController;
+  uint32_t worker_count = 0;
+};
+
+std::string generate_uuid(Runtime& runtime) {
+  const uint64_t high = runtime.get_random();
+  return fmt::format("{:016x}{:016x}", high, runtime.get_random());
+}
+
+Task<Result<std::optional<DiskIdentity>>> load_identity(Disk& disk, std::string data_directory) {
+  const std::string path = data_directory + "/identity";
+  const Result<std::shared_ptr<File>> file = co_await disk.open(path, {});
+  if (!file && file.error().code == ErrorCode::kNotFound) co_return std::nullopt;
+  if (!file) co_return Failure(file.error());
+  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await (*file)->read(0, kMaxIdentityBytes));
+  Result<DiskIdentity> identity = decode_versioned<DiskIdentity>(kIdentityFormat, bytes);
+  if (!identity) {
+    co_return make_error(ErrorCode::kCorruption, "{}: {}", path, identity.error().message);
+  }
+  co_return std::move(*identity);
+}
+
+Task<Status> store_identity(Disk& disk, std::string data_directory, DiskIdentity identity) {
+  const std::string temporary_path = data_directory + "/identity.new";
+  CO_RETURN_IF_ERROR(co_await disk.create_directories(data_directory));
+  CO_RETURN_IF_ERROR(co_await disk.remove(temporary_path));
+  CO_ASSIGN_OR_RETURN(const auto file, co_await disk.open(temporary_path, {.creates_file = true}));
+  CO_RETURN_IF_ERROR(co_await file->write(0, {encode_versioned(kIdentityFormat, identity)}));
+  CO_RETURN_IF_ERROR(co_await file->sync());
+  CO_RETURN_IF_ERROR(co_await disk.rename(temporary_path, data_directory + "/identity"));
+  co_return co_await disk.sync_directory(data_directory);
+}
+
+Status check_identity(const DiskIdentity& identity, const NodeRegistration& registration,
+                      const std::string& cluster_uuid) {
+  if (identity.node_name != registration.name || identity.role != registration.role ||
+      identity.worker_count != registration.worker_addresses.size()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "data directory {} belongs to {} '{}' with {} workers, not to {} '{}' with "
+                      "{} workers",
+                      registration.data_directory, identity.role, identity.node_name,
+                      identity.worker_count, registration.role, registration.name,
+                      registration.worker_addresses.size());
+  }
+  if (identity.cluster_uuid != cluster_uuid) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "data directory {} belongs to cluster_uuid={}, but etcd has cluster_uuid={}: "
+                      "it is another cluster's etcd, or it has lost its data",
+                      registration.data_directory, identity.cluster_uuid, cluster_uuid);
+  }
+  return {};
+}
+
+Task<Result<std::string>> load_or_create_cluster_uuid(Runtime& runtime, MetadataStore& store) {
+  CO_ASSIGN_OR_RETURN(auto cluster, co_await load_record<ClusterRecord>(store, kClusterKey));
+  if (cluster.revision == 0) {
+    cluster.record.uuid = generate_uuid(runtime);
+    CO_RETURN_IF_ERROR(co_await store.commit(
+        {{{kClusterKey, 0}}, {{kClusterKey, encode_record(cluster.record)}}}));
+  }
+  co_return cluster.record.uuid;
+}
+
+Task<Result<NodeIdentity>> try_register_node(Runtime& runtime, MetadataStore& store,
+                                             const NodeRegistration& registration) {
+  Disk& disk = runtime.get_disk();
+  const std::string key = make_node_key(registration.name);
+  const auto worker_count = static_cast<uint32_t>(registration.worker_addresses.size());
+  CO_ASSIGN_OR_RETURN(const auto uuid, co_await load_or_create_cluster_uuid(runtime, store));
+  CO_ASSIGN_OR_RETURN(const auto previous, co_await load_record<NodeRecord>(store, key));
+  if (previous.revision != 0 && previous.record.role != registration.role) {
+    co_return make_error(ErrorCode::kInvalidArgument, "node name '{}' belongs to a {}, not a {}",
+                         registration.name, previous.record.role, registration.role);
+  }
+  CO_ASSIGN_OR_RETURN(auto identity, co_await load_identity(disk, registration.data_directory));
+  if (!identity) {
+    identity = {uuid, generate_uuid(runtime), registration.name, registration.role, worker_count};
+    CO_RETURN_IF_ERROR(co_await store_identity(disk, registration.data_directory, *identity));
+  }
+  CO_RETURN_IF_ERROR(check_identity(*identity, registration, uuid));
+  for (uint32_t index = 0; index < worker_count; ++index) {
+    CO_RETURN_IF_ERROR(
+        co_await disk.create_directories(get_worker_directory(registration.data_directory, index)));
+  }
+  const NodeRecord node{.name = registration.name,
+                        .role = registration.role,
+                        .zone = registration.zone,
+                        .disk_uuid = identity->disk_uuid,
+                        .incarnation = previous.record.incarnation + 1,
+                        .worker_addresses = registration.worker_addresses};
+  CO_RETURN_IF_ERROR(co_await store.commit(
+      {{{key, previous.revision}}, {{key, encode_record(node)}, {kRegistrationKey, node.name}}}));
+  co_return NodeIdentity{node.name, node.incarnation, node.disk_uuid, worker_count};
+}
+
+}  // namespace
+
+Status validate_identifier(std::string_view kind, std::string_view name) {
+  const auto is_allowed = [](unsigned char character) {
+    return std::isalnum(character) != 0 || character == '.' || character == '_' || character == '-';
+  };
+  if (name.empty() || name.size() > kMaxIdentifierLength ||
+      !std::ranges::all_of(name, is_allowed)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} {:?} does not consist of 1 to {} letters, digits, '.', '_' or '-'", kind,
+                      name, kMaxIdentifierLength);
+  }
+  return {};
+}
+
+std::string get_worker_directory(const std::string& data_directory, uint32_t worker_index) {
+  return fmt::format("{}/worker-{}", data_directory, worker_index);
+}
+
+Task<Result<std::optional<uint32_t>>> load_worker_count(Disk& disk, std::string data_directory) {
+  CO_ASSIGN_OR_RETURN(const auto identity, co_await load_identity(disk, data_directory));
+  if (!identity) co_return std::nullopt;
+  co_return identity->worker_count;
+}
+
+Task<Result<NodeIdentity>> register_node(Runtime& runtime, MetadataStore& store,
+                                         NodeRegistration registration) {
+  CO_RETURN_IF_ERROR(validate_identifier("node name", registration.name));
+  if (!registration.zone.empty()) {
+    CO_RETURN_IF_ERROR(validate_identifier("zone", registration.zone));
+  }
+  Backoff backoff(runtime, 10ms, 200ms);
+  TimePoint warning_time = runtime.get_time() + 1s;
+  while (true) {
+    Result<NodeIdentity> identity = co_await try_register_node(runtime, store, registration);
+    if (identity) co_return identity;
+    const ErrorCode code = identity.error().code;
+    if (code != ErrorCode::kConflict && !is_transient(code)) co_return identity;
+    if (runtime.get_time() >= warning_time) {
+      spdlog::warn("node={} is waiting for etcd: {}", registration.name, identity.error());
+      warning_time = runtime.get_time() + 10s;
+    }
+    co_await backoff.sleep();
+  }
+}
+
+}  // namespace pagestore

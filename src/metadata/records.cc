@@ -1,0 +1,101 @@
+#include "metadata/records.h"
+
+#include <algorithm>
+
+namespace pagestore {
+
+std::string to_string(NodeRole role) {
+  switch (role) {
+    case NodeRole::kController:
+      return "controller";
+    case NodeRole::kLogServer:
+      return "log-server";
+    case NodeRole::kShardServer:
+      return "shard-server";
+  }
+  return "unknown";
+}
+
+const WorkerId* ShardRecord::find_replica(const std::string& node_name) const {
+  const auto replica = std::ranges::find(replicas, node_name, &WorkerId::node_name);
+  return replica != replicas.end() ? &*replica : nullptr;
+}
+
+const ShardRecord* DatabaseRecord::find_shard(ShardId shard_id) const {
+  const auto shard = std::ranges::find(shards, shard_id, &ShardRecord::shard_id);
+  return shard != shards.end() ? &*shard : nullptr;
+}
+
+ShardRecord* DatabaseRecord::find_shard(ShardId shard_id) {
+  return const_cast<ShardRecord*>(std::as_const(*this).find_shard(shard_id));
+}
+
+std::vector<WorkerId> DatabaseRecord::list_workers() const {
+  std::vector<WorkerId> workers;
+  for (const auto* members : {&log.members, &log.leaving_members}) {
+    for (const LogMemberRecord& member : *members) workers.push_back(member.worker);
+  }
+  for (const ShardRecord& shard : shards) {
+    workers.insert(workers.end(), shard.replicas.begin(), shard.replicas.end());
+  }
+  std::ranges::sort(workers);
+  workers.erase(std::ranges::unique(workers).begin(), workers.end());
+  return workers;
+}
+
+std::string make_node_key(const std::string& node_name) { return kNodePrefix + node_name; }
+
+std::string make_server_key(const std::string& node_name) { return kServerPrefix + node_name; }
+
+std::string make_database_key(DatabaseId database_id) {
+  return fmt::format("{}{}", kDatabasePrefix, database_id);
+}
+
+std::string make_pointer_prefix(DatabaseId database_id) {
+  return fmt::format("pagestore/pointers/{}/", database_id);
+}
+
+std::string make_pointer_key(DatabaseId database_id, ShardId shard_id) {
+  return fmt::format("{}{:08x}", make_pointer_prefix(database_id), static_cast<uint32_t>(shard_id));
+}
+
+DatabaseRoute make_route(const Stored<DatabaseRecord>& database, ServerLookup find_server) {
+  const DatabaseRecord& record = database.record;
+  DatabaseRoute route{
+      .database_id = record.id,
+      .revision = database.revision,
+      .name = record.name,
+      .map = record.map,
+      .log = {record.log.epoch, record.log.leader_name, record.log.leader_incarnation},
+      .retention_lsn = record.retention.lsn,
+      .retention_target_lsn = record.retention.target_lsn};
+  const auto locate_worker = [&](const WorkerId& worker) {
+    WorkerLocation location{worker.node_name, worker.worker_index};
+    if (const Stored<ServerRecord>* server = find_server(worker.node_name)) {
+      route.revision = std::max(route.revision, server->revision);
+      const std::vector<Address>& addresses = server->record.node.worker_addresses;
+      if (worker.worker_index < addresses.size()) location.address = addresses[worker.worker_index];
+    }
+    return location;
+  };
+  const auto locate_members = [&](const std::vector<LogMemberRecord>& records) {
+    std::vector<LogMember> members;
+    members.reserve(records.size());
+    for (const LogMemberRecord& member : records) {
+      members.push_back({locate_worker(member.worker), member.disk_uuid, member.is_disk_lost});
+    }
+    return members;
+  };
+  route.log.members = locate_members(record.log.members);
+  route.log.leaving_members = locate_members(record.log.leaving_members);
+  for (const ShardRecord& shard : record.shards) {
+    ShardPlacement& placement = route.shards.emplace_back();
+    placement.shard_id = shard.shard_id;
+    for (const WorkerId& replica : shard.replicas) {
+      placement.replicas.push_back(locate_worker(replica));
+    }
+  }
+  return route;
+}
+
+}  // namespace pagestore

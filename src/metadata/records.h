@@ -1,0 +1,221 @@
+// The keys and values in etcd. README.md lists which component writes each.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+#include "metadata/metadata_store.h"
+#include "protocol/manifest_pointer.h"
+#include "protocol/route.h"
+
+namespace pagestore {
+
+enum class NodeRole : uint8_t { kController, kLogServer, kShardServer };
+// Returns the name of the role's command, for example "log-server".
+[[nodiscard]] std::string to_string(NodeRole role);
+
+struct ClusterRecord {
+  static constexpr Format kFormat{"PSCL", 1};
+
+  std::string uuid;
+};
+
+// The latest start of a node.
+struct NodeRecord {
+  static constexpr Format kFormat{"PSND", 1};
+
+  std::string name;
+  NodeRole role = NodeRole::kController;
+  std::string zone;
+  std::string disk_uuid;
+  uint64_t incarnation = 0;
+  std::vector<Address> worker_addresses;
+};
+
+// Names the active controller. Each of its transactions compares and rewrites this record.
+struct TermRecord {
+  static constexpr Format kFormat{"PSTM", 1};
+
+  std::string node_name;
+  uint64_t incarnation = 0;
+  uint64_t term = 0;
+  uint64_t transaction_count = 0;  // Within the term.
+  uint64_t last_database_id = 0;
+
+  friend bool operator==(const TermRecord&, const TermRecord&) = default;
+};
+
+// The controller's state of a log or shard server. Routes take their addresses from this copy of
+// the node record, so that all inputs of a route have one writer.
+struct ServerRecord {
+  static constexpr Format kFormat{"PSSV", 1};
+
+  NodeRecord node;
+  bool is_draining = false;
+  bool is_lost = false;  // An operator has declared node.disk_uuid gone.
+};
+
+struct WorkerId {
+  std::string node_name;
+  uint32_t worker_index = 0;
+
+  friend auto operator<=>(const WorkerId&, const WorkerId&) = default;
+};
+
+// LogMember and LogPlacement without the addresses.
+struct LogMemberRecord {
+  WorkerId worker;
+  std::string disk_uuid;
+  bool is_disk_lost = false;
+};
+
+struct LogRecord {
+  uint64_t epoch = 0;
+  std::string leader_name;
+  uint64_t leader_incarnation = 0;
+  std::vector<LogMemberRecord> members;
+  std::vector<LogMemberRecord> leaving_members;
+};
+
+struct ShardRecord {
+  ShardId shard_id = ShardId::kNone;
+  std::vector<WorkerId> replicas;  // On distinct nodes; the first is the primary.
+  bool needs_warm_replica = false;
+  // The node whose replica a migration is replacing; empty if there is no migration.
+  std::string leaving_node_name;
+
+  // Returns nullptr if there is none.
+  [[nodiscard]] const WorkerId* find_replica(const std::string& node_name) const;
+};
+
+// Stored before the split is staged, so that every controller proposes the same StageSplit.
+struct SplitRecord {
+  uint64_t request_token = 0;
+  StageSplit stage;
+  WorkerId left_worker;
+  WorkerId right_worker;
+};
+
+struct FinishedSplit {
+  uint64_t request_token = 0;
+  ShardId split_id = ShardId::kNone;
+};
+
+struct TimedLsn {
+  uint64_t unix_time_ms = 0;
+  Lsn lsn;
+};
+
+struct RetentionRecord {
+  uint64_t window_seconds = 0;
+  Lsn lsn;
+  Lsn target_lsn;
+  std::vector<TimedLsn> samples;  // Commit LSNs above target_lsn, in ascending order.
+  std::vector<TimedLsn> leases;   // With their expiry times.
+};
+
+struct DatabaseRecord {
+  static constexpr Format kFormat{"PSDB", 1};
+
+  DatabaseId id = DatabaseId::kNone;
+  std::string name;
+  uint64_t creation_token = 0;
+  // The database no longer exists; the record stays until its data has been deleted.
+  bool is_deleted = false;
+  ShardMap map;
+  LogRecord log;
+  std::vector<ShardRecord> shards;
+  std::optional<SplitRecord> split;
+  std::vector<FinishedSplit> finished_splits;  // The last few, to answer repeated requests.
+  RetentionRecord retention;
+
+  // Return nullptr if the shard has no placement.
+  [[nodiscard]] const ShardRecord* find_shard(ShardId shard_id) const;
+  [[nodiscard]] ShardRecord* find_shard(ShardId shard_id);
+  // Returns the workers of all log members and shard replicas, sorted and without duplicates.
+  [[nodiscard]] std::vector<WorkerId> list_workers() const;
+};
+
+struct PointerRecord {
+  static constexpr Format kFormat{"PSMP", 1};
+
+  ShardId shard_id = ShardId::kNone;
+  ManifestPointer pointer;  // Its revision field is stored as 0.
+};
+
+constexpr const char* kClusterKey = "pagestore/cluster";
+constexpr const char* kTermKey = "pagestore/term";
+// Rewritten by each registration, so that the controller polls one key instead of all nodes.
+constexpr const char* kRegistrationKey = "pagestore/registration";
+constexpr const char* kNodePrefix = "pagestore/nodes/";
+// Covers the next two, so that one listing returns them at one revision.
+constexpr const char* kRoutingPrefix = "pagestore/routing/";
+constexpr const char* kDatabasePrefix = "pagestore/routing/databases/";
+constexpr const char* kServerPrefix = "pagestore/routing/servers/";
+
+[[nodiscard]] std::string make_node_key(const std::string& node_name);
+[[nodiscard]] std::string make_server_key(const std::string& node_name);
+[[nodiscard]] std::string make_database_key(DatabaseId database_id);
+[[nodiscard]] std::string make_pointer_prefix(DatabaseId database_id);
+[[nodiscard]] std::string make_pointer_key(DatabaseId database_id, ShardId shard_id);
+
+template <typename Record>
+struct Stored {
+  Record record;
+  uint64_t revision = 0;  // 0 if the key does not exist.
+};
+
+template <typename Record>
+[[nodiscard]] std::string encode_record(const Record& record) {
+  return std::string(to_text(encode_versioned(Record::kFormat, record)));
+}
+
+template <typename Record>
+Result<Stored<Record>> decode_record(const KeyValue& entry) {
+  Result<Record> record =
+      decode_versioned<Record>(Record::kFormat, Buffer::copy_from(to_bytes(entry.value)));
+  if (!record) {
+    return make_error(ErrorCode::kCorruption, "etcd key {}: {}", entry.key, record.error().message);
+  }
+  return Stored<Record>{std::move(*record), entry.revision};
+}
+
+// Returns a default record with revision 0 if key does not exist.
+template <typename Record>
+Task<Result<Stored<Record>>> load_record(MetadataStore& store, std::string key) {
+  CO_ASSIGN_OR_RETURN(const std::optional<KeyValue> entry, co_await store.get(std::move(key)));
+  if (!entry) co_return Stored<Record>{};
+  co_return decode_record<Record>(*entry);
+}
+
+// Decodes the entries of snapshot whose keys start with prefix.
+template <typename Record>
+Result<std::vector<Stored<Record>>> decode_records(const Snapshot& snapshot,
+                                                   std::string_view prefix) {
+  std::vector<Stored<Record>> records;
+  for (const KeyValue& entry : snapshot.entries) {
+    if (!entry.key.starts_with(prefix)) continue;
+    ASSIGN_OR_RETURN(records.emplace_back(), decode_record<Record>(entry));
+  }
+  return records;
+}
+
+template <typename Record>
+Task<Result<std::vector<Stored<Record>>>> load_records(MetadataStore& store, std::string prefix) {
+  CO_ASSIGN_OR_RETURN(const Snapshot snapshot, co_await store.list(prefix));
+  co_return decode_records<Record>(snapshot, prefix);
+}
+
+// Returns nullptr for an unknown node.
+using ServerLookup = absl::FunctionRef<const Stored<ServerRecord>*(const std::string& node_name)>;
+
+// The route's revision is the highest of its inputs, which must all be current at one revision.
+[[nodiscard]] DatabaseRoute make_route(const Stored<DatabaseRecord>& database,
+                                       ServerLookup find_server);
+
+}  // namespace pagestore
+
+PAGESTORE_FORMAT_WITH_TO_STRING(pagestore::NodeRole);

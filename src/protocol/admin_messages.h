@@ -1,0 +1,87 @@
+// Requests of operators and nodes to a controller. Types 70 to 99. A standby returns kNotLeader
+// unless a request says otherwise.
+#pragma once
+
+#include "net/rpc.h"
+#include "protocol/route.h"
+
+namespace pagestore {
+
+// Every controller answers this.
+struct GetControllerStatusRequest {
+  static constexpr uint16_t kType = 70;
+  struct Response {
+    std::string node_name;
+    bool is_active = false;  // It holds the term and has recently written to etcd.
+    uint64_t term = 0;
+  };
+};
+
+// Returns the routes that name one worker. They include every change that etcd had committed when
+// the request was sent.
+struct GetWorkerRoutesRequest {
+  static constexpr uint16_t kType = 71;
+  using Response = std::vector<DatabaseRoute>;
+
+  std::string node_name;
+  uint32_t worker_index = 0;
+};
+
+struct DatabaseSummary {
+  DatabaseId database_id = DatabaseId::kNone;
+  std::string name;
+  uint32_t active_shard_count = 0;
+  uint32_t stripe_size_pages = 0;
+  uint64_t retention_seconds = 0;
+};
+
+// Returns the next databases in the order of their names; none at the end.
+struct ListDatabasesRequest {
+  static constexpr uint16_t kType = 72;
+  using Response = std::vector<DatabaseSummary>;
+
+  std::string after_name;
+};
+
+struct ServerSummary {
+  std::string name;
+  std::string role;
+  std::string zone;
+  Address address;  // Of worker 0.
+  uint32_t worker_count = 0;
+  uint64_t incarnation = 0;
+  bool is_up = false;
+  bool is_draining = false;
+  bool is_lost = false;
+  uint64_t replica_count = 0;  // Of logs or shards.
+  uint64_t leader_count = 0;   // Logs that it leads, or shards of which it is the primary.
+};
+
+struct ListServersRequest {
+  static constexpr uint16_t kType = 73;
+  using Response = std::vector<ServerSummary>;
+};
+
+enum class ServerAction : uint8_t { kDrain, kUndrain, kMarkLost };
+
+// Returns when the action is recorded; replicas move afterwards.
+struct ChangeServerRequest {
+  static constexpr uint16_t kType = 74;
+  using Response = EmptyResponse;
+
+  std::string node_name;
+  ServerAction action = ServerAction::kDrain;
+};
+
+// Replaces the shard's replica on source_node_name, and returns when that replica is gone.
+struct MigrateShardRequest {
+  static constexpr uint16_t kType = 75;
+  using Response = DatabaseRoute;
+
+  DatabaseId database_id = DatabaseId::kNone;
+  ShardId shard_id = ShardId::kNone;
+  std::string source_node_name;
+  std::string target_node_name;  // Empty lets the controller choose.
+};
+
+}  // namespace pagestore
