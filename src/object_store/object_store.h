@@ -33,6 +33,11 @@ class ObjectStore {
   virtual Task<Status> remove(std::string name) = 0;
 };
 
+// Return kInvalidArgument for other characters, and for a path component that is empty or starts
+// with '.'. A prefix is empty or a valid name followed by '/'.
+Status validate_object_name(std::string_view name);
+Status validate_object_prefix(std::string_view prefix);
+
 // location is a directory, or http(s)://HOST:PORT/BUCKET[/PREFIX] for the S3 API with credentials
 // in AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and, optionally, AWS_REGION.
 Result<std::unique_ptr<ObjectStore>> open_object_store(Runtime& runtime,

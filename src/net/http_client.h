@@ -1,0 +1,56 @@
+// An asynchronous HTTP client on libcurl.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/result.h"
+#include "runtime/future.h"
+
+namespace pagestore {
+
+// Credentials for AWS Signature Version 4.
+struct AwsSigning {
+  std::string access_key_id;
+  std::string secret_access_key;
+  std::string region;
+  std::string service;
+};
+
+struct HttpRequest {
+  std::string method = "GET";
+  std::string url;                   // http or https, already percent-encoded.
+  std::vector<std::string> headers;  // Each is "Name: value".
+  Buffer body;
+  std::string body_path;  // If not empty, the body is streamed from this file instead.
+  Duration timeout = 5s;  // For the whole transfer.
+  size_t max_response_bytes = kGiB;
+  std::optional<AwsSigning> signing;
+};
+
+struct HttpResponse {
+  int status_code = 0;
+  Buffer body;
+};
+
+// Belongs to one event loop, which it never blocks: transfers run on one thread that all clients
+// of the process share, and reuse connections. Uses no proxy and follows no redirect. Must be
+// destroyed before its scheduler; destruction abandons its transfers.
+class HttpClient {
+ public:
+  // Returns kInvalidArgument unless scheduler is a SystemRuntime.
+  static Result<std::unique_ptr<HttpClient>> create(Scheduler& scheduler);
+  virtual ~HttpClient() = default;
+
+  // Makes one attempt. Every HTTP status is a success. Fails with kTimeout, kUnavailable,
+  // kInvalidArgument (URL, certificate or response size), or kNotFound or kIoError (body_path).
+  virtual Future<Result<HttpResponse>> send(HttpRequest request) = 0;
+};
+
+// Encodes every byte other than A-Z, a-z, 0-9, '-', '.', '_' and '~'.
+[[nodiscard]] std::string percent_encode(std::string_view text);
+
+}  // namespace pagestore

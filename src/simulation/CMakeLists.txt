@@ -1,0 +1,1 @@
+add_component(simulation LIBRARIES pagestore_net pagestore_metadata)

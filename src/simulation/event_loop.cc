@@ -1,0 +1,98 @@
+#include "simulation/event_loop.h"
+
+#include <algorithm>
+#include <map>
+
+namespace pagestore {
+
+namespace {
+
+// Time must advance even if a task only yields.
+constexpr Duration kMinTimerDelay = 1us;
+constexpr Duration kMaxTimerDelay = 24h * 365 * 10;
+
+}  // namespace
+
+bool EventLoop::run_next_event(TimePoint deadline) {
+  if (!ready_queues_.empty()) {
+    EventQueue* queue = ready_queues_.front();
+    ready_queues_.pop_front();
+    queue->run_posted_callbacks();
+    return true;
+  }
+  while (!timers_.empty() && timers_.top().time <= deadline) {
+    const ScheduledTimer timer = timers_.top();
+    timers_.pop();
+    time_ = std::max(time_, timer.time);
+    if (timer.queue->fire_timer(timer.id)) return true;
+  }
+  time_ = std::max(time_, deadline);
+  return false;
+}
+
+void EventQueue::post(Callback callback) {
+  posted_callbacks_.push_back(std::move(callback));
+  mark_ready();
+}
+
+TimerId EventQueue::start_timer(Duration delay, Callback callback) {
+  const TimerId id{++loop_.last_timer_id_};
+  timer_callbacks_.emplace(id, std::move(callback));
+  loop_.timers_.push({loop_.time_ + std::clamp(delay, kMinTimerDelay, kMaxTimerDelay), id, this});
+  return id;
+}
+
+void EventQueue::cancel_timer(TimerId id) {
+  // The callback's destructor may cancel other timers, so it runs after the removal.
+  const auto removed_node = timer_callbacks_.extract(id);
+}
+
+void EventQueue::set_paused(bool is_paused) {
+  is_paused_ = is_paused;
+  if (is_paused) return;
+  mark_ready();
+  for (const TimerId id : std::exchange(deferred_timers_, {})) {
+    loop_.timers_.push({loop_.time_, id, this});
+  }
+}
+
+void EventQueue::clear() {
+  while (!posted_callbacks_.empty() || !timer_callbacks_.empty()) {
+    const std::deque<Callback> posted_callbacks = std::exchange(posted_callbacks_, {});
+    std::map<TimerId, Callback> ordered_callbacks;  // Destroyed in a reproducible order.
+    for (auto& [id, callback] : timer_callbacks_) ordered_callbacks[id] = std::move(callback);
+    timer_callbacks_.clear();
+  }
+  deferred_timers_.clear();
+}
+
+void EventQueue::mark_ready() {
+  if (!std::exchange(is_ready_, true)) loop_.ready_queues_.push_back(this);
+}
+
+void EventQueue::run_posted_callbacks() {
+  while (!posted_callbacks_.empty() && !is_paused_) {
+    Callback callback = std::move(posted_callbacks_.front());
+    posted_callbacks_.pop_front();
+    ++loop_.event_count_;
+    callback();
+  }
+  is_ready_ = false;
+}
+
+bool EventQueue::fire_timer(TimerId id) {
+  const auto entry = timer_callbacks_.find(id);
+  if (entry == timer_callbacks_.end()) return false;
+  if (is_paused_) {
+    deferred_timers_.push_back(id);
+    return false;
+  }
+  Callback callback = std::move(entry->second);
+  timer_callbacks_.erase(entry);
+  ++loop_.event_count_;
+  loop_.add_to_trace(loop_.time_.time_since_epoch().count() ^ static_cast<uint64_t>(id) << 32);
+  callback();
+  return true;
+}
+
+}  // namespace pagestore

@@ -1,0 +1,89 @@
+// Virtual time, and the event queues of all simulated processes.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <queue>
+#include <vector>
+
+#include "runtime/scheduler.h"
+#include "simulation/random_source.h"
+
+namespace pagestore {
+
+class EventQueue;
+
+// Runs the callbacks of its EventQueues in an order that depends only on the seed.
+class EventLoop {
+ public:
+  explicit EventLoop(uint64_t seed) : random_(seed) {}
+
+  [[nodiscard]] TimePoint get_time() const { return time_; }
+  [[nodiscard]] RandomSource& get_random_source() { return random_; }
+
+  // Runs the posted callbacks if there are any, otherwise the next timer. If no timer is due by
+  // deadline, advances the time to deadline and returns false.
+  bool run_next_event(TimePoint deadline);
+
+  void add_to_trace(uint64_t value) { trace_hash_ = RandomSource::mix_bits(trace_hash_ + value); }
+  [[nodiscard]] uint64_t get_trace_hash() const { return trace_hash_; }
+  [[nodiscard]] uint64_t get_event_count() const { return event_count_; }
+
+ private:
+  friend class EventQueue;
+
+  struct ScheduledTimer {
+    TimePoint time;
+    TimerId id;
+    EventQueue* queue;
+
+    bool operator>(const ScheduledTimer& other) const {
+      return time != other.time ? time > other.time : id > other.id;
+    }
+  };
+
+  RandomSource random_;
+  TimePoint time_{1h};
+  uint64_t last_timer_id_ = 0;
+  uint64_t trace_hash_ = 1;
+  uint64_t event_count_ = 0;
+  std::priority_queue<ScheduledTimer, std::vector<ScheduledTimer>, std::greater<>> timers_;
+  std::deque<EventQueue*> ready_queues_;
+};
+
+// The posted callbacks and timers of one process. Must exist for as long as its loop runs.
+class EventQueue {
+ public:
+  explicit EventQueue(EventLoop& loop) : loop_(loop) {}
+  EventQueue(const EventQueue&) = delete;
+
+  [[nodiscard]] EventLoop& get_loop() const { return loop_; }
+
+  void post(Callback callback);
+  TimerId start_timer(Duration delay, Callback callback);
+  void cancel_timer(TimerId id);
+
+  // While paused, callbacks accumulate. They run in their original order on resumption.
+  void set_paused(bool is_paused);
+  [[nodiscard]] bool is_paused() const { return is_paused_; }
+  // Destroys all callbacks, including those that their destructors add.
+  void clear();
+
+ private:
+  friend class EventLoop;
+
+  void mark_ready();
+  void run_posted_callbacks();
+  // Returns false if the timer was cancelled or has been deferred by a pause.
+  bool fire_timer(TimerId id);
+
+  EventLoop& loop_;
+  std::deque<Callback> posted_callbacks_;
+  absl::flat_hash_map<TimerId, Callback> timer_callbacks_;
+  std::vector<TimerId> deferred_timers_;
+  bool is_ready_ = false;
+  bool is_paused_ = false;
+};
+
+}  // namespace pagestore

@@ -1,0 +1,200 @@
+#include "simulation/simulated_services.h"
+
+#include <algorithm>
+#include <set>
+
+namespace pagestore {
+
+namespace {
+
+constexpr size_t kMaxTransactionOperationCount = 128;
+constexpr size_t kMaxTransactionBytes = 1536 * kKiB;
+
+// Runs action at the service, even if the caller crashes meanwhile, unless a fault prevents it.
+template <typename State, typename Action, typename T = std::invoke_result_t<Action>>
+Future<T> call_service(const ServiceRoute& route, const char* service_host, State& state,
+                       Action action) {
+  ++state.call_count;
+  const ServiceFaults& faults = state.faults;
+  RandomSource& random = route.service_events.get_loop().get_random_source();
+  const bool is_refused = faults.is_unavailable ||
+                          route.fabric.is_blocked(route.host, service_host) ||
+                          random.draw_boolean(faults.failure_probability);
+  const bool is_ambiguous = route.fabric.is_blocked(service_host, route.host) ||
+                            random.draw_boolean(faults.ambiguous_failure_probability);
+  const auto reply = std::make_shared<T>(Failure(Error{ErrorCode::kUnavailable, {}}));
+  Duration latency = faults.failure_delay;
+  if (is_refused) {
+    *reply = make_error(ErrorCode::kUnavailable, "simulated outage of {}", service_host);
+  } else if (is_ambiguous) {
+    *reply = make_error(ErrorCode::kTimeout, "simulated timeout of {}", service_host);
+    route.service_events.start_timer(random.draw_duration(0s, faults.max_effect_delay),
+                                     [action = std::move(action)] { std::ignore = action(); });
+  } else {
+    latency = random.draw_duration(faults.min_latency, faults.max_latency);
+    route.service_events.start_timer(random.draw_duration(0s, latency),
+                                     [reply, action = std::move(action)] { *reply = action(); });
+  }
+  const Promise<T> promise(route.scheduler);
+  route.scheduler.start_timer(latency, [promise, reply] { promise.set_value(std::move(*reply)); });
+  return promise.get_future();
+}
+
+class SimulatedObjectStore final : public ObjectStore {
+ public:
+  SimulatedObjectStore(ServiceRoute route, ObjectStoreState& state, SimulatedDisk& disk)
+      : route_(std::move(route)), state_(state), disk_(disk) {}
+
+  Task<Status> put(std::string name, Buffer content) override {
+    CO_RETURN_IF_ERROR(validate_object_name(name));
+    co_return co_await call([state = &state_, name, content] {
+      state->objects[name] = content;
+      return Status();
+    });
+  }
+
+  Task<Status> put_file(std::string name, std::string path) override {
+    CO_ASSIGN_OR_RETURN(Buffer content, disk_.read_file(path));
+    co_return co_await put(std::move(name), std::move(content));
+  }
+
+  Task<Result<Buffer>> get(std::string name) override {
+    return get_range(std::move(name), 0, std::numeric_limits<size_t>::max());
+  }
+
+  Task<Result<Buffer>> get_range(std::string name, uint64_t offset, size_t byte_count) override {
+    CO_RETURN_IF_ERROR(validate_object_name(name));
+    co_return co_await call([state = &state_, name, offset, byte_count]() -> Result<Buffer> {
+      const auto object = state->objects.find(name);
+      if (object == state->objects.end()) {
+        return make_error(ErrorCode::kNotFound, "no such object: name={}", name);
+      }
+      const Buffer& content = object->second;
+      if (offset >= content.size()) return Buffer();
+      return content.get_slice(offset, std::min(byte_count, content.size() - offset));
+    });
+  }
+
+  Task<Result<std::vector<ObjectInfo>>> list(std::string prefix) override {
+    CO_RETURN_IF_ERROR(validate_object_prefix(prefix));
+    co_return co_await call([state = &state_, prefix]() -> Result<std::vector<ObjectInfo>> {
+      std::vector<ObjectInfo> objects;
+      for (auto object = state->objects.lower_bound(prefix);
+           object != state->objects.end() && object->first.starts_with(prefix); ++object) {
+        objects.push_back({object->first, object->second.size()});
+      }
+      return objects;
+    });
+  }
+
+  Task<Status> remove(std::string name) override {
+    CO_RETURN_IF_ERROR(validate_object_name(name));
+    co_return co_await call([state = &state_, name] {
+      state->objects.erase(name);
+      return Status();
+    });
+  }
+
+ private:
+  template <typename Action>
+  Future<std::invoke_result_t<Action>> call(Action action) {
+    return call_service(route_, kObjectStoreHost, state_, std::move(action));
+  }
+
+  ServiceRoute route_;
+  ObjectStoreState& state_;
+  SimulatedDisk& disk_;
+};
+
+// Applies the limits of etcd.
+Status validate_transaction(const Transaction& transaction) {
+  size_t byte_count = 0;
+  std::set<std::string_view> written_keys;
+  for (const Transaction::Write& write : transaction.writes) {
+    byte_count += write.key.size() + (write.value ? write.value->size() : 0);
+    if (!written_keys.insert(write.key).second) {
+      return make_error(ErrorCode::kInvalidArgument, "duplicate key in transaction: {}", write.key);
+    }
+  }
+  const size_t operation_count = std::max(transaction.conditions.size(), transaction.writes.size());
+  if (operation_count > kMaxTransactionOperationCount || byte_count > kMaxTransactionBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "transaction is too large: operation_count={} byte_count={}", operation_count,
+                      byte_count);
+  }
+  return {};
+}
+
+Result<uint64_t> apply_transaction(const Transaction& transaction, MetadataStoreState& state) {
+  for (const Transaction::Condition& condition : transaction.conditions) {
+    const auto entry = state.entries.find(condition.key);
+    const uint64_t revision = entry == state.entries.end() ? 0 : entry->second.revision;
+    if (revision != condition.revision) {
+      return make_error(ErrorCode::kConflict,
+                        "transaction condition failed: key={} revision={} expected_revision={}",
+                        condition.key, revision, condition.revision);
+    }
+  }
+  const uint64_t next_revision = state.revision + 1;
+  for (const Transaction::Write& write : transaction.writes) {
+    if (write.value) state.entries[write.key] = {write.key, *write.value, next_revision};
+    if (write.value || state.entries.erase(write.key) != 0) state.revision = next_revision;
+  }
+  return state.revision;
+}
+
+class SimulatedMetadataStore final : public MetadataStore {
+ public:
+  SimulatedMetadataStore(ServiceRoute route, MetadataStoreState& state)
+      : route_(std::move(route)), state_(state) {}
+
+  Task<Result<std::optional<KeyValue>>> get(std::string key) override {
+    co_return co_await call([state = &state_, key]() -> Result<std::optional<KeyValue>> {
+      const auto entry = state->entries.find(key);
+      if (entry == state->entries.end()) return std::optional<KeyValue>();
+      return std::optional(entry->second);
+    });
+  }
+
+  Task<Result<Snapshot>> list(std::string prefix) override {
+    co_return co_await call([state = &state_, prefix]() -> Result<Snapshot> {
+      Snapshot snapshot{.revision = state->revision};
+      for (auto entry = state->entries.lower_bound(prefix);
+           entry != state->entries.end() && entry->first.starts_with(prefix); ++entry) {
+        snapshot.entries.push_back(entry->second);
+      }
+      return snapshot;
+    });
+  }
+
+  Task<Result<uint64_t>> commit(Transaction transaction) override {
+    CO_RETURN_IF_ERROR(validate_transaction(transaction));
+    co_return co_await call([state = &state_, transaction = std::move(transaction)] {
+      return apply_transaction(transaction, *state);
+    });
+  }
+
+ private:
+  template <typename Action>
+  Future<std::invoke_result_t<Action>> call(Action action) {
+    return call_service(route_, kMetadataStoreHost, state_, std::move(action));
+  }
+
+  ServiceRoute route_;
+  MetadataStoreState& state_;
+};
+
+}  // namespace
+
+std::unique_ptr<ObjectStore> create_simulated_object_store(ServiceRoute route,
+                                                           ObjectStoreState& state,
+                                                           SimulatedDisk& disk) {
+  return std::make_unique<SimulatedObjectStore>(std::move(route), state, disk);
+}
+
+std::unique_ptr<MetadataStore> create_simulated_metadata_store(ServiceRoute route,
+                                                               MetadataStoreState& state) {
+  return std::make_unique<SimulatedMetadataStore>(std::move(route), state);
+}
+
+}  // namespace pagestore
