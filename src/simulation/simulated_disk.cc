@@ -39,9 +39,8 @@ auto SimulatedDisk::start_operation(const std::string& path, double failure_prob
       promise.set_value(make_error(ErrorCode::kIoError, "simulated disk failure: path={}", path));
     });
   } else {
-    scheduler_.start_timer(latency, [promise, action = std::move(action)]() mutable {
-      promise.set_value(action());
-    });
+    scheduler_.start_timer(
+        latency, [promise, action = std::move(action)]() mutable { promise.set_value(action()); });
   }
   return promise.get_future();
 }
@@ -194,26 +193,27 @@ Future<Status> SimulatedDisk::create_directories(std::string directory) {
 }
 
 Future<Status> SimulatedDisk::sync_directory(std::string directory) {
-  return start_operation(
-      directory, faults_.write_failure_probability,
-      [this, directory = normalize_path(directory)]() -> Status {
-        RETURN_IF_ERROR(check_directory(directory));
-        const auto is_inside = [&](const std::string& path) {
-          return !path.empty() && get_parent_directory(path) == directory;
-        };
-        std::vector<NameChange> remaining_changes;
-        for (NameChange& change : unsynced_name_changes_) {
-          NameChange synced_part{.inode = change.inode};
-          if (is_inside(change.removed_path)) synced_part.removed_path.swap(change.removed_path);
-          if (is_inside(change.added_path)) synced_part.added_path.swap(change.added_path);
-          synced_part.apply_to(durable_files_);
-          if (!change.removed_path.empty() || !change.added_path.empty()) {
-            remaining_changes.push_back(std::move(change));
-          }
-        }
-        unsynced_name_changes_ = std::move(remaining_changes);
-        return {};
-      });
+  return start_operation(directory, faults_.write_failure_probability,
+                         [this, directory = normalize_path(directory)]() -> Status {
+                           RETURN_IF_ERROR(check_directory(directory));
+                           const auto is_inside = [&](const std::string& path) {
+                             return !path.empty() && get_parent_directory(path) == directory;
+                           };
+                           std::vector<NameChange> remaining_changes;
+                           for (NameChange& change : unsynced_name_changes_) {
+                             NameChange synced_part{.inode = change.inode};
+                             if (is_inside(change.removed_path))
+                               synced_part.removed_path.swap(change.removed_path);
+                             if (is_inside(change.added_path))
+                               synced_part.added_path.swap(change.added_path);
+                             synced_part.apply_to(durable_files_);
+                             if (!change.removed_path.empty() || !change.added_path.empty()) {
+                               remaining_changes.push_back(std::move(change));
+                             }
+                           }
+                           unsynced_name_changes_ = std::move(remaining_changes);
+                           return {};
+                         });
 }
 
 Future<Status> SimulatedDisk::rename(std::string old_path, std::string new_path) {

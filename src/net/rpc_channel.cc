@@ -1,0 +1,147 @@
+#include "net/rpc_channel.h"
+
+namespace pagestore {
+
+namespace {
+
+Failure make_size_error(const Buffer& payload) {
+  return make_error(ErrorCode::kInvalidArgument, "message is too large: byte_count={} limit={}",
+                    payload.size(), kMaxFramePayloadBytes);
+}
+
+}  // namespace
+
+ConnectionChannel::ConnectionChannel(Scheduler& scheduler, Owner& owner, uint64_t id,
+                                     Address peer_address, bool is_shared)
+    : scheduler_(scheduler),
+      owner_(owner),
+      id_(id),
+      peer_address_(std::move(peer_address)),
+      is_shared_(is_shared),
+      closed_signal_(scheduler),
+      drained_signal_(scheduler) {}
+
+void ConnectionChannel::start(std::shared_ptr<Connection> connection) {
+  connection_ = std::move(connection);
+  connection_->start({
+      .on_frame = [this](Frame frame) { handle_frame(std::move(frame)); },
+      .on_close = [this](const Error& error) { close_with_reason(error.message); },
+      .on_drain = [this] { handle_drain(); },
+  });
+}
+
+void ConnectionChannel::send_request(uint16_t type, Buffer payload, Duration timeout,
+                                     ReplyHandler on_reply) {
+  if (is_closed()) return on_reply(make_closed_error());
+  if (payload.size() > kMaxFramePayloadBytes) return on_reply(make_size_error(payload));
+  const uint64_t request_id = ++last_request_id_;
+  const TimerId timer_id =
+      scheduler_.start_timer(timeout, [this, request_id] { expire_call(request_id); });
+  pending_calls_.emplace_hint(
+      pending_calls_.end(), request_id,
+      PendingCall{std::move(on_reply), timer_id, timeout, received_frame_count_, type});
+  connection_->send({type, request_id, std::move(payload)});
+}
+
+void ConnectionChannel::send_notification(uint16_t type, Buffer payload) {
+  if (is_closed()) return;
+  if (payload.size() > kMaxFramePayloadBytes) {
+    return close_with_reason(make_size_error(payload).value().message);
+  }
+  connection_->send({type, 0, std::move(payload)});
+}
+
+void ConnectionChannel::send_reply(uint64_t request_id, Result<Buffer> reply) {
+  if (is_closed()) return;
+  if (reply && reply->size() > kMaxFramePayloadBytes) reply = make_size_error(*reply);
+  if (reply) {
+    connection_->send({kReplyFrameType, request_id, std::move(*reply)});
+  } else {
+    connection_->send({kErrorFrameType, request_id, encode(reply.error())});
+  }
+  if (unanswered_request_count_-- == kMaxRequestsInFlight) update_reading_state();
+}
+
+void ConnectionChannel::handle_frame(Frame frame) {
+  ++received_frame_count_;
+  if (frame.type == kReplyFrameType || frame.type == kErrorFrameType) {
+    return complete_call(std::move(frame));
+  }
+  if (frame.request_id != 0) {
+    ++unanswered_request_count_;
+    is_reply_queue_full_ |= connection_->get_queued_bytes() >= kMaxQueuedReplyBytes;
+    update_reading_state();
+  }
+  owner_.dispatch_frame(shared_from_this(), std::move(frame));
+}
+
+void ConnectionChannel::complete_call(Frame frame) {
+  const auto entry = pending_calls_.find(frame.request_id);
+  if (entry == pending_calls_.end()) return;  // The call has timed out.
+  PendingCall call = std::move(entry->second);
+  pending_calls_.erase(entry);
+  scheduler_.cancel_timer(call.timer_id);
+  if (frame.type == kReplyFrameType) return call.on_reply(std::move(frame.payload));
+  Result<Error> error = decode<Error>(frame.payload);
+  call.on_reply(Failure(std::move(error ? *error : error.error())));
+}
+
+void ConnectionChannel::expire_call(uint64_t request_id) {
+  PendingCall call = std::move(pending_calls_.extract(request_id).mapped());
+  call.on_reply(make_error(ErrorCode::kTimeout, "no reply: address={} type={} timeout_ms={}",
+                           peer_address_, call.type, call.timeout / 1ms));
+  if (is_shared_ && call.received_frame_count == received_frame_count_) {
+    close_with_reason("a call timed out on a silent connection");
+  }
+}
+
+void ConnectionChannel::handle_drain() {
+  if (std::exchange(is_reply_queue_full_, false)) update_reading_state();
+  drained_signal_.notify_all();
+}
+
+void ConnectionChannel::update_reading_state() {
+  connection_->set_reading_paused(is_paused_by_user_ || is_reply_queue_full_ ||
+                                  unanswered_request_count_ >= kMaxRequestsInFlight);
+}
+
+void ConnectionChannel::close_with_reason(const std::string& reason) {
+  if (is_closed()) return;
+  const auto self = shared_from_this();  // The owner may hold the last other reference.
+  close_reason_ = reason;
+  std::exchange(connection_, nullptr)->close();
+  for (auto& [request_id, call] : std::exchange(pending_calls_, {})) {
+    scheduler_.cancel_timer(call.timer_id);
+    call.on_reply(make_closed_error());
+  }
+  closed_signal_.notify_all();
+  drained_signal_.notify_all();
+  owner_.remove_channel(*this);
+}
+
+Failure ConnectionChannel::make_closed_error() const {
+  return make_error(ErrorCode::kUnavailable, "{}: address={}", close_reason_, peer_address_);
+}
+
+Future<bool> ConnectionChannel::wait_until_closed() {
+  return is_closed() ? make_ready_future(true) : closed_signal_.wait();
+}
+
+Future<bool> ConnectionChannel::wait_until_drained() {
+  return get_queued_bytes() == 0 ? make_ready_future(true) : drained_signal_.wait();
+}
+
+void ConnectionChannel::flush() {
+  if (!is_closed()) connection_->flush();
+}
+
+size_t ConnectionChannel::get_queued_bytes() const {
+  return is_closed() ? 0 : connection_->get_queued_bytes();
+}
+
+void ConnectionChannel::set_reading_paused(bool is_paused) {
+  is_paused_by_user_ = is_paused;
+  if (!is_closed()) update_reading_state();
+}
+
+}  // namespace pagestore

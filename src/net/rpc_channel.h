@@ -1,0 +1,89 @@
+// The implementation of RpcChannel. Internal to this directory.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "net/rpc.h"
+
+namespace pagestore {
+
+// Frame types that no message may use. A frame of any other type is a request, or a notification
+// if its request_id is 0.
+constexpr uint16_t kReplyFrameType = 0xFFFF;
+constexpr uint16_t kErrorFrameType = 0xFFFE;
+
+// A channel stops reading while it has this many unanswered requests, and from the arrival of a
+// request while this many bytes are queued for the peer until they have drained.
+constexpr size_t kMaxRequestsInFlight = 16384;
+constexpr size_t kMaxQueuedReplyBytes = 8 * kMiB;
+
+class ConnectionChannel final : public RpcChannel,
+                                public std::enable_shared_from_this<ConnectionChannel> {
+ public:
+  // Not called after the channel has closed.
+  class Owner {
+   public:
+    virtual ~Owner() = default;
+    virtual void dispatch_frame(const std::shared_ptr<ConnectionChannel>& channel, Frame frame) = 0;
+    virtual void remove_channel(const ConnectionChannel& channel) = 0;
+  };
+
+  // peer_address is empty for an accepted connection.
+  ConnectionChannel(Scheduler& scheduler, Owner& owner, uint64_t id, Address peer_address,
+                    bool is_shared);
+
+  void start(std::shared_ptr<Connection> connection);
+  // Ends a request that dispatch_frame delivered.
+  void send_reply(uint64_t request_id, Result<Buffer> reply);
+  [[nodiscard]] const Address& get_peer_address() const { return peer_address_; }
+  [[nodiscard]] bool is_shared() const { return is_shared_; }
+
+  [[nodiscard]] uint64_t get_id() const override { return id_; }
+  [[nodiscard]] bool is_closed() const override { return connection_ == nullptr; }
+  void close() override { close_with_reason("the connection was closed locally"); }
+  Future<bool> wait_until_closed() override;
+  Future<bool> wait_until_drained() override;
+  void flush() override;
+  [[nodiscard]] size_t get_queued_bytes() const override;
+  void set_reading_paused(bool is_paused) override;
+
+ private:
+  struct PendingCall {
+    ReplyHandler on_reply;
+    TimerId timer_id = TimerId::kNone;
+    Duration timeout{};
+    uint64_t received_frame_count = 0;  // When the request was sent.
+    uint16_t type = 0;
+  };
+
+  Scheduler& get_scheduler() override { return scheduler_; }
+  void send_request(uint16_t type, Buffer payload, Duration timeout,
+                    ReplyHandler on_reply) override;
+  void send_notification(uint16_t type, Buffer payload) override;
+
+  void handle_frame(Frame frame);
+  void complete_call(Frame frame);
+  void expire_call(uint64_t request_id);
+  void handle_drain();
+  void update_reading_state();
+  void close_with_reason(const std::string& reason);
+  [[nodiscard]] Failure make_closed_error() const;
+
+  Scheduler& scheduler_;
+  Owner& owner_;
+  const uint64_t id_;
+  const Address peer_address_;
+  const bool is_shared_;
+  std::shared_ptr<Connection> connection_;
+  std::string close_reason_;
+  absl::btree_map<uint64_t, PendingCall> pending_calls_;
+  uint64_t last_request_id_ = 0;
+  uint64_t received_frame_count_ = 0;
+  size_t unanswered_request_count_ = 0;
+  bool is_paused_by_user_ = false;
+  bool is_reply_queue_full_ = false;
+  Signal closed_signal_;
+  Signal drained_signal_;
+};
+
+}  // namespace pagestore
