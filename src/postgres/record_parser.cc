@@ -86,9 +86,8 @@ bool has_duplicate_pages(std::span<const BlockReference> blocks) {
   return false;
 }
 
-// InlinedVector::clear would also release the heap storage.
 void clear_effects(RecordEffects& effects) {
-  effects.blocks.erase(effects.blocks.begin(), effects.blocks.end());
+  effects.blocks.clear();
   effects.vm_clears.clear();
   effects.fsm_candidate.reset();
   effects.created_fork.reset();
@@ -106,9 +105,11 @@ void collect_block_effects(const ResourceManager& manager, const WalRecord& reco
         block.image.is_applied ? ReferenceKind::kInitialized
                                : classify_reference(manager, record.info, record.main_data, block);
     if (kind == ReferenceKind::kUnchanged) continue;
-    effects.blocks.push_back({.block_index = static_cast<uint8_t>(index),
-                              .is_base = kind == ReferenceKind::kInitialized,
-                              .extends_fork = kind != ReferenceKind::kOrdinary});
+    // Filled in place: copying a temporary would load bytes that were just stored one by one.
+    BlockEffect& effect = effects.blocks.emplace_back();
+    effect.block_index = index;
+    effect.is_base = kind == ReferenceKind::kInitialized;
+    effect.extends_fork = kind != ReferenceKind::kOrdinary;
   }
 }
 

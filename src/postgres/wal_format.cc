@@ -2,15 +2,44 @@
 
 #include <algorithm>
 
+#if defined(__x86_64__)
+#include <nmmintrin.h>
+#endif
+
 namespace pagestore::postgres {
 namespace {
 
 constexpr size_t kTimelineOffset = 8;
 constexpr size_t kWalLogHintsOffset = 24;
 
+#if defined(__x86_64__)
+// Up to this size, two calls of the vectorized library cost more than a scalar loop. See
+// journal/wal-decoding.md.
+constexpr size_t kMaxScalarCrcSize = 256;
+
+[[gnu::target("sse4.2")]] uint32_t compute_short_record_crc(ByteSpan record) {
+  const uint8_t* address = record.data() + sizeof(RecordHeader);
+  const uint8_t* const end = record.data() + record.size();
+  uint64_t state = UINT32_MAX;
+  for (; end - address >= 8; address += 8) state = _mm_crc32_u64(state, load<uint64_t>(address));
+  if ((record.size() & 4) != 0) state = _mm_crc32_u32(state, load<uint32_t>(address));
+  address += record.size() & 4;
+  if ((record.size() & 2) != 0) state = _mm_crc32_u16(state, load<uint16_t>(address));
+  if ((record.size() & 1) != 0) state = _mm_crc32_u8(state, end[-1]);
+  state = _mm_crc32_u64(state, load<uint64_t>(record.data()));
+  state = _mm_crc32_u64(state, load<uint64_t>(record.data() + 8));
+  return ~_mm_crc32_u32(state, load<uint32_t>(record.data() + 16));
+}
+#endif
+
 }  // namespace
 
 uint32_t compute_record_crc(ByteSpan record) {
+#if defined(__x86_64__)
+  if (record.size() <= kMaxScalarCrcSize && __builtin_cpu_supports("sse4.2")) {
+    return compute_short_record_crc(record);
+  }
+#endif
   return compute_crc32c(record.first(offsetof(RecordHeader, crc)),
                         compute_crc32c(record.subspan(sizeof(RecordHeader))));
 }
