@@ -33,6 +33,14 @@ ByteSpan get_needed_data(const BlockReference& block) {
   return block.image.is_applied ? ByteSpan() : block.data;
 }
 
+// Fills the element in place: copying a temporary would load bytes that were just stored
+// separately.
+void add_tag(BlockChange& change, const BlockReference& block) {
+  BlockTag& tag = change.tags.emplace_back();
+  tag.id = block.id;
+  tag.block = block.key.block;
+}
+
 uint8_t* put_sized_bytes(uint8_t* address, ByteSpan bytes) {
   return std::ranges::copy(bytes, store_varint(address, bytes.size())).out;
 }
@@ -75,7 +83,7 @@ void read_change(ByteReader& reader, BlockChange& change) {
   BlockReference& block = change.block;
   block.id = type & kSixBitMask;
   block.will_initialize = (flags & kWillInitialize) != 0;
-  change.tags.push_back({block.id, block.key.block});
+  add_tag(change, block);
   if ((flags & kHasOtherTags) != 0) read_other_tags(reader, change);
   change.main_data = reader.read_bytes(reader.read_varint());
   if ((flags & kHasImage) != 0) {
@@ -102,7 +110,7 @@ BlockChange make_block_change(const WalCursor& cursor, const WalRecord& record,
                      .block = record.blocks[block_index]};
   change.block.data = get_needed_data(change.block);
   for (const BlockReference& block : record.blocks) {
-    change.tags.push_back({block.id, block.key.block});
+    add_tag(change, block);
   }
   return change;
 }

@@ -160,11 +160,11 @@ RecordReader::Stop RecordReader::read_page_header() {
 inline RecordReader::Stop RecordReader::check_link(const RecordHeader& header) {
   const Lsn previous_lsn{header.previous_lsn};
   const Lsn expected_lsn = cursor_.last_record_lsn;
-  if (expected_lsn.value == 0 ? previous_lsn < record_start_lsn_ : previous_lsn == expected_lsn)
+  if (expected_lsn.value == 0 ? previous_lsn < get_record_lsn() : previous_lsn == expected_lsn)
       [[likely]] {
     return std::nullopt;
   }
-  return report(Outcome::kInvalid, record_start_lsn_,
+  return report(Outcome::kInvalid, get_record_lsn(),
                 fmt::format("gap or diverged history: record has previous_lsn={} expected={}",
                             previous_lsn, expected_lsn));
 }
@@ -176,7 +176,7 @@ inline RecordReader::Stop RecordReader::read_record_start() {
   if (unread.size() < std::min(page_remainder, sizeof(RecordHeader))) {
     return Outcome::kNeedsMoreBytes;
   }
-  record_start_lsn_ = position_;
+  decoded_.record.start_lsn = position_;
   const size_t size = load<uint32_t>(unread.data());
   if (size < sizeof(RecordHeader) || size > kMaxRecordSize) [[unlikely]] {
     if (is_all_zeros(unread.first(std::min(page_remainder, unread.size())))) {
@@ -212,23 +212,22 @@ RecordReader::Outcome RecordReader::finish_record(ByteSpan bytes) {
   const auto stored_crc = load<uint32_t>(bytes.data() + offsetof(RecordHeader, crc));
   if (crc_check_ == WalDecoder::CrcCheck::kVerify) {
     if (const uint32_t crc = compute_record_crc(bytes); crc != stored_crc) [[unlikely]] {
-      return report(Outcome::kInvalid, record_start_lsn_,
+      return report(Outcome::kInvalid, get_record_lsn(),
                     fmt::format("torn or corrupt record: computed CRC={:#010x} stored={:#010x}",
                                 crc, stored_crc));
     }
   }
   WalRecord& record = decoded_.record;
-  record.start_lsn = record_start_lsn_;
   record.end_lsn = position_;
   const char* defect = parse_record(bytes, blocks_, record);
   if (defect == nullptr) defect = derive_effects(*version_, record, decoded_.effects);
   if (defect != nullptr) [[unlikely]] {
-    return report(Outcome::kInvalid, record_start_lsn_,
+    return report(Outcome::kInvalid, get_record_lsn(),
                   fmt::format("{}: record_type={} record_size={}", defect,
                               get_record_type_name(record, cursor_.major_version), bytes.size()));
   }
   cursor_.end_lsn = record_end_lsn_ = position_;
-  cursor_.last_record_lsn = record_start_lsn_;
+  cursor_.last_record_lsn = get_record_lsn();
   cursor_.last_record_crc = stored_crc;
   cursor_.timeline = page_timeline_;
   if (record.resource_manager == kXlogId) {

@@ -61,6 +61,7 @@ class RecordReader {
   [[nodiscard]] size_t get_page_remainder() const {
     return kWalPageSize - position_.value % kWalPageSize;
   }
+  [[nodiscard]] Lsn get_record_lsn() const { return decoded_.record.start_lsn; }
   Stop start_reading();
   Stop bind_cursor();
   Stop check_page_header(const WalPageHeader& header);
@@ -78,7 +79,6 @@ class RecordReader {
   ByteSpan input_;
   Lsn input_lsn_;
   Lsn position_;  // The next byte to read.
-  Lsn record_start_lsn_;
   Lsn record_end_lsn_;
   uint32_t page_timeline_ = 0;
 

@@ -60,4 +60,29 @@ std::string get_record_type_name(uint16_t major_version, uint8_t resource_manage
   return fmt::format("{}/{}", manager->name, type_name);
 }
 
+std::set<std::string> list_page_changing_types(const WalVersion& version) {
+  std::set<std::string> names{"XLOG/FPI",
+                              "XLOG/FPI_FOR_HINT",
+                              "Storage/TRUNCATE",
+                              "Transaction/COMMIT",
+                              "Transaction/ABORT",
+                              "Transaction/COMMIT_PREPARED",
+                              "Transaction/ABORT_PREPARED",
+                              "Database/CREATE_FILE_COPY",
+                              "Database/DROP"};
+  for (const ResourceManager* manager : version.managers) {
+    if (manager == &kXlogManager || manager->redo == nullptr) continue;
+    for (unsigned info = 0; info <= kRecordTypeMask; info += 0x10) {
+      const std::string_view type_name = manager->get_type_name(info);
+      if (!type_name.empty()) names.insert(fmt::format("{}/{}", manager->name, type_name));
+    }
+  }
+  // The last has a name but is never written; the others have no block reference.
+  for (const char* name : {"Heap/TRUNCATE", "Heap2/REWRITE", "Heap2/NEW_CID", "Btree/REUSE_PAGE",
+                           "Gist/PAGE_REUSE", "Gist/ASSIGN_LSN", "Heap/HOT_UPDATE+INIT"}) {
+    names.erase(name);
+  }
+  return names;
+}
+
 }  // namespace pagestore::postgres

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <set>
 #include <string>
 
 #include "postgres/redo/resource_manager.h"
@@ -29,5 +30,8 @@ struct WalVersion {
 // Returns "Heap/INSERT". Numbers stand for an unknown resource manager or type.
 [[nodiscard]] std::string get_record_type_name(uint16_t major_version, uint8_t resource_manager,
                                                uint8_t info);
+
+// Returns the names of all record types that can change, add or remove a relation page.
+[[nodiscard]] std::set<std::string> list_page_changing_types(const WalVersion& version);
 
 }  // namespace pagestore::postgres
