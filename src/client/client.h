@@ -52,7 +52,7 @@ class Client {
 
  private:
   std::unique_ptr<Database> make_database(DatabaseRoute route);
-  Task<Result<DatabaseRoute>> fetch_route(std::string name);
+  Task<Result<DatabaseRoute>> fetch_route(std::string name, uint64_t known_revision);
 
   Runtime& runtime_;
   RpcEndpoint& endpoint_;

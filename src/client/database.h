@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "client/route_cache.h"
+#include "client/shard_caller.h"
 #include "client/writer.h"
 #include "protocol/log_messages.h"
 #include "protocol/shard_messages.h"
@@ -55,11 +56,33 @@ class Database {
   [[nodiscard]] const DatabaseRoute& get_route() const { return routes_.get_route(); }
   [[nodiscard]] RouteCache& get_route_cache() { return routes_; }
   // Returns the number of refusals that reads have followed.
-  [[nodiscard]] uint64_t get_refusal_count() const;
+  [[nodiscard]] uint64_t get_refusal_count() const { return refusal_count_; }
 
  private:
+  template <typename Request>
+  using Items = std::vector<typename Request::Item>;
+
+  template <typename Request>
+  Task<Result<Items<Request>>> read_keys(Request request, size_t max_key_count);
+  template <typename Request>
+  Task<Status> read_missing_items(const Request& request, size_t max_key_count,
+                                  std::vector<size_t>& missing_indexes, Items<Request>& items);
+  template <typename Request>
+  Task<Result<Items<Request>>> read_from_shard(Request request);
+  Task<Result<std::vector<ForkId>>> list_candidate_forks(Lsn lsn);
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_leader(Request request, Duration first_timeout);
+  template <typename T>
+  Result<T> unwrap_response(Result<ReadResponse<T>> response);
+  [[nodiscard]] ReadTarget make_target(const ShardInfo& shard, Lsn lsn) const;
+  [[nodiscard]] Status check_readable(Lsn lsn) const;
+
   Runtime& runtime_;
+  RpcEndpoint& endpoint_;
+  const Duration retry_timeout_;
   RouteCache routes_;
+  ShardCaller shard_caller_;
+  uint64_t refusal_count_ = 0;
 };
 
 }  // namespace pagestore

@@ -1,19 +1,54 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+
 #include "net/rpc.h"
 #include "protocol/route.h"
 
 namespace pagestore {
 
-// The newest known route and map of one database.
+// The newest known route and map of one database. The map can be newer than the rest of the route,
+// because acknowledgements and refusals carry it without the controller.
 class RouteCache {
  public:
-  using Fetcher = absl::AnyInvocable<Task<Result<DatabaseRoute>>()>;
+  // Returns a route, if possible one with a revision above the argument.
+  using Fetcher = absl::AnyInvocable<Task<Result<DatabaseRoute>>(uint64_t)>;
+  using AddressList = absl::InlinedVector<const Address*, 3>;
 
+  RouteCache(Runtime& runtime, RpcEndpoint& endpoint, DatabaseRoute route, Fetcher fetch_route)
+      : runtime_(runtime),
+        endpoint_(endpoint),
+        route_(std::move(route)),
+        fetch_route_(std::move(fetch_route)) {}
+
+  // References into the route are valid until the caller next suspends or updates it.
   [[nodiscard]] const DatabaseRoute& get_route() const { return route_; }
+  // Returns kNotFound once a refresh has shown that the database is deleted.
+  [[nodiscard]] Status check_exists() const;
+
+  // Both keep whatever is newer, and connect to the servers of staged shards.
+  void update_route(DatabaseRoute route);
+  void update_map(ShardMap map);
+  // Fetches the route in the background, at a bounded rate.
+  void request_refresh();
+
+  // Returns the replicas of a shard, the primary first. May be empty.
+  [[nodiscard]] AddressList get_replica_addresses(ShardId shard_id) const;
+  Result<Address> get_leader_address() const;
 
  private:
+  Task<> refresh();
+  void connect_to_staged_shards();
+
+  Runtime& runtime_;
+  RpcEndpoint& endpoint_;
   DatabaseRoute route_;
+  Fetcher fetch_route_;
+  bool is_deleted_ = false;
+  TimePoint next_refresh_time_ = TimePoint::min();
+  TaskGroup refresh_tasks_;
 };
 
 }  // namespace pagestore

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "client/route_cache.h"
 #include "protocol/log_messages.h"
 
@@ -8,8 +10,13 @@ namespace pagestore {
 // The one writer of a database's log.
 class Writer {
  public:
+  static constexpr size_t kMaxUnacknowledgedBytes = 512 * kMiB;
+
+  Writer(Runtime& runtime, RpcEndpoint& endpoint, RouteCache& routes, uint64_t writer_epoch,
+         const postgres::WalCursor& initial_cursor, Duration retry_timeout);
+
   // Returns the end of the log when the writer was opened.
-  [[nodiscard]] const postgres::WalCursor& get_initial_cursor() const;
+  [[nodiscard]] const postgres::WalCursor& get_initial_cursor() const { return initial_cursor_; }
 
   // Sends content at once, behind the earlier appends, and resends it across leader changes.
   // Returns an LSN at or above its end once it is saved. After a failure, such as kFenced or
@@ -20,7 +27,42 @@ class Writer {
   // Returns when fewer than max_bytes are unacknowledged, or the writer has failed.
   Task<> wait_for_capacity(size_t max_bytes = 16 * kMiB);
 
-  static constexpr size_t kMaxUnacknowledgedBytes = 512 * kMiB;
+ private:
+  struct PendingAppend {
+    AppendEntry entry;
+    size_t byte_count = 0;
+    Promise<Result<Lsn>> promise;
+  };
+
+  void send(const AppendEntry& entry);
+  void resend_all();
+  Task<> receive_response(uint64_t sequence, uint64_t attempt,
+                          Future<Result<AppendRequest::Response>> future);
+  void acknowledge(uint64_t last_sequence, Lsn end_lsn);
+  void fail(uint64_t first_sequence, const Error& error);
+  Task<> monitor_progress();
+
+  Runtime& runtime_;
+  RpcEndpoint& endpoint_;
+  RouteCache& routes_;
+  const uint64_t writer_epoch_;
+  const postgres::WalCursor initial_cursor_;
+  const Duration retry_timeout_;
+
+  std::deque<PendingAppend> pending_;
+  size_t pending_bytes_ = 0;
+  uint64_t next_sequence_ = 1;
+  std::optional<Error> failure_;
+  Signal capacity_signal_;
+
+  // An attempt sends every pending append, in order, on one channel to the leader of one epoch.
+  uint64_t attempt_ = 0;
+  uint64_t attempt_epoch_ = 0;
+  RpcChannelPtr channel_;  // Null between attempts.
+  TimePoint progress_time_;
+  Error last_error_;
+  TaskGroup monitor_task_;
+  TaskGroup response_tasks_;
 };
 
 }  // namespace pagestore

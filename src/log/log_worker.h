@@ -9,7 +9,8 @@
 namespace pagestore {
 
 // The log replicas of one worker of a log server. Answers protocol/log_messages.h,
-// UpdateRoutesRequest and PingRequest. May be destroyed at any time, which is equivalent to a crash.
+// UpdateRoutesRequest and PingRequest. May be destroyed at any time, which is equivalent to a
+// crash.
 class LogWorker : public LogSource {
  public:
   // Returns at once. The worker recovers its journal and loads its routes in the background, and

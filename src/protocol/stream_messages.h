@@ -28,6 +28,8 @@ struct Unsubscribe {
 
   DatabaseId database_id = DatabaseId::kNone;
   ShardId shard_id = ShardId::kNone;
+  // The shard has no buffer space and will subscribe again. Its lag still throttles the writer.
+  bool is_temporary = false;
 };
 
 // The committed entries in (from, to] for some of the shards that subscribe on this channel. A
@@ -57,6 +59,12 @@ struct StreamEnd {
   DatabaseId database_id = DatabaseId::kNone;
   ShardId shard_id = ShardId::kNone;
   Error cause;
+};
+
+// Detects a silently broken channel, which would otherwise look like an idle log.
+struct ProbeStreamRequest {
+  static constexpr uint16_t kType = 204;
+  using Response = EmptyResponse;
 };
 
 }  // namespace pagestore

@@ -13,6 +13,9 @@ namespace pagestore {
 struct Value {
   // Page keys.
   std::optional<Page> page;  // Absent if the page has no version.
+  // The first delta that found no page, or 0. Recovery skips such a delta while it replays a base
+  // backup, whose page is truncated or dropped later. Until then the page cannot be read.
+  Lsn orphan_delta_lsn;
   // The page's last FSM update above history_start_lsn. Earlier ones are found by reading the key
   // at history_start_lsn, which is 0 if the key has no earlier version.
   std::optional<FsmUpdate> fsm_update;
@@ -33,14 +36,17 @@ using ValuePtr = std::shared_ptr<const Value>;
 [[nodiscard]] constexpr bool is_dependent(const PageKey& key) { return key.fork == Fork::kFsm; }
 
 // Applies one key's pieces in ascending order of LSN, and checks the result against the digest of
-// the last piece. Returns kCorruption, with the key and LSN, if that fails, if a piece is
-// malformed or impossible, or if a delta has no page to apply to. Thread-safe.
+// the last piece. Returns kCorruption, with the key and LSN, if that fails, or if a piece is
+// malformed or impossible. Thread-safe.
 Status apply_pieces(std::span<const Piece> pieces, Value& value);
+
+// Returns the integer that is the whole payload of piece.
+Result<BlockNumber> read_block_payload(const Piece& piece);
 
 // Completes a value after its last apply_pieces.
 void seal_value(Value& value);
 
-// Appends the payload of a kImage piece, which apply_pieces turns back into a sealed value.
+// Appends the payload of a kImage piece, which apply_pieces turns back into the value.
 void append_image(Bytes& output, const Value& value);
 
 }  // namespace pagestore

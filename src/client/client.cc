@@ -1,0 +1,59 @@
+#include "client/client.h"
+
+namespace pagestore {
+namespace {
+
+constexpr Duration kRefreshTimeout = 500ms;
+constexpr Duration kCreateTimeout = 30s;
+constexpr Duration kSplitTimeout = 600s;
+
+Task<> forward_newer_route(Future<Result<DatabaseRoute>> future, uint64_t known_revision,
+                           std::shared_ptr<size_t> pending_count,
+                           Promise<Result<DatabaseRoute>> promise) {
+  Result<DatabaseRoute> route = co_await future;
+  const bool is_decisive =
+      route ? route->revision > known_revision : route.error().code == ErrorCode::kNotFound;
+  if (--*pending_count == 0 || is_decisive) promise.set_value(std::move(route));
+}
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Database>>> Client::create_database(CreateDatabaseRequest request) {
+  request.request_token = runtime_.get_random();
+  CO_ASSIGN_OR_RETURN(DatabaseRoute route,
+                      co_await call_controller(std::move(request), kCreateTimeout));
+  co_return make_database(std::move(route));
+}
+
+Task<Result<SplitShardRequest::Response>> Client::split_shard(SplitShardRequest request) {
+  request.request_token = runtime_.get_random();
+  return call_controller(std::move(request), kSplitTimeout);
+}
+
+Task<Result<std::unique_ptr<Database>>> Client::open_database(std::string name) {
+  CO_ASSIGN_OR_RETURN(DatabaseRoute route,
+                      co_await call_controller(GetRouteRequest{std::move(name)}));
+  co_return make_database(std::move(route));
+}
+
+std::unique_ptr<Database> Client::make_database(DatabaseRoute route) {
+  RouteCache::Fetcher fetcher = [this, name = route.name](uint64_t known_revision) {
+    return fetch_route(name, known_revision);
+  };
+  return std::make_unique<Database>(runtime_, endpoint_, std::move(route), std::move(fetcher),
+                                    options_.retry_timeout);
+}
+
+// Asks every seed at once, so that a paused or outdated one does not delay a failover.
+Task<Result<DatabaseRoute>> Client::fetch_route(std::string name, uint64_t known_revision) {
+  const Promise<Result<DatabaseRoute>> promise(runtime_);
+  const auto pending_count = std::make_shared<size_t>(options_.seed_addresses.size());
+  TaskGroup tasks;
+  for (const Address& address : options_.seed_addresses) {
+    tasks.spawn(forward_newer_route(endpoint_.call(address, GetRouteRequest{name}, kRefreshTimeout),
+                                    known_revision, pending_count, promise));
+  }
+  co_return co_await promise.get_future();
+}
+
+}  // namespace pagestore

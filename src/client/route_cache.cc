@@ -1,0 +1,76 @@
+#include "client/route_cache.h"
+
+namespace pagestore {
+namespace {
+
+constexpr Duration kMinRefreshInterval = 25ms;
+constexpr size_t kMaxRefreshCount = 32;
+
+}  // namespace
+
+Status RouteCache::check_exists() const {
+  if (!is_deleted_) return {};
+  return make_error(ErrorCode::kNotFound, "database '{}' has been deleted", route_.name);
+}
+
+void RouteCache::update_route(DatabaseRoute route) {
+  if (route.revision <= route_.revision) return update_map(std::move(route.map));
+  if (route.map.version < route_.map.version) route.map = std::move(route_.map);
+  route_ = std::move(route);
+  connect_to_staged_shards();
+}
+
+void RouteCache::update_map(ShardMap map) {
+  if (map.version <= route_.map.version) return;
+  route_.map = std::move(map);
+  connect_to_staged_shards();
+}
+
+void RouteCache::connect_to_staged_shards() {
+  for (const ShardInfo& shard : route_.map.shards) {
+    if (shard.state != ShardState::kStaged) continue;
+    for (const Address* address : get_replica_addresses(shard.id)) {
+      std::ignore = endpoint_.get_channel(*address);
+    }
+  }
+}
+
+void RouteCache::request_refresh() {
+  // Refreshes overlap, so that one that waits for a paused node does not delay the next.
+  const TimePoint now = runtime_.get_time();
+  if (now < next_refresh_time_ || refresh_tasks_.get_task_count() >= kMaxRefreshCount) return;
+  next_refresh_time_ = now + kMinRefreshInterval;
+  refresh_tasks_.spawn(refresh());
+}
+
+Task<> RouteCache::refresh() {
+  // Callers may hold references into the route, so it must not change within their call.
+  co_await yield_to_io(runtime_);
+  Result<DatabaseRoute> route = co_await fetch_route_(route_.revision);
+  if (route && route->database_id == route_.database_id) {
+    update_route(std::move(*route));
+  } else if (route ? route->database_id > route_.database_id
+                   : route.error().code == ErrorCode::kNotFound) {
+    is_deleted_ = true;
+  }
+}
+
+RouteCache::AddressList RouteCache::get_replica_addresses(ShardId shard_id) const {
+  AddressList addresses;
+  if (const ShardPlacement* placement = route_.find_placement(shard_id)) {
+    for (const WorkerLocation& replica : placement->replicas) addresses.push_back(&replica.address);
+  } else if (const ShardInfo* shard = route_.map.find_shard(shard_id);
+             shard != nullptr && !shard->initial_address.empty()) {
+    addresses.push_back(&shard->initial_address);
+  }
+  return addresses;
+}
+
+Result<Address> RouteCache::get_leader_address() const {
+  if (const LogMember* leader = route_.find_log_member(route_.log.leader_name)) {
+    return leader->location.address;
+  }
+  return make_error(ErrorCode::kUnavailable, "the log of database '{}' has no leader", route_.name);
+}
+
+}  // namespace pagestore

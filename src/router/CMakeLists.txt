@@ -1,0 +1,1 @@
+add_component(router LIBRARIES pagestore_log TEST_LIBRARIES pagestore_hooks)

@@ -1,0 +1,306 @@
+#include "router/database_streams.h"
+
+#include <algorithm>
+
+#include "base/metrics.h"
+
+namespace pagestore {
+namespace {
+
+// A subscriber without progress for this long is presumed dead, and does not throttle the writer.
+constexpr Duration kProgressTimeout = 1500ms;
+
+struct Metrics {
+  Counter& sent_bytes =
+      get_counter("stream_sent_bytes_total", "Encoded bytes of the frames sent to shards");
+  Counter& catch_up_bytes =
+      get_counter("stream_catch_up_bytes_total", "Log bytes routed by catch-up cursors");
+};
+
+Metrics& get_metrics() {
+  static Metrics metrics;
+  return metrics;
+}
+
+bool has_ended(const ShardMap& map, ShardId shard_id) {
+  const ShardInfo* shard = map.find_shard(shard_id);
+  return shard != nullptr &&
+         (shard->state == ShardState::kSealed || shard->state == ShardState::kAborted);
+}
+
+void add_batch(StreamFrame& frame, ShardId shard_id, HashRange range, const RoutedBatch& batch) {
+  if (batch.pieces.empty()) {
+    frame.idle_shard_ids.push_back(shard_id);
+  } else {
+    frame.batches.push_back({shard_id, range, batch.pieces, batch.crc});
+  }
+}
+
+void send_frame(RpcChannel& channel, const StreamFrame& frame) {
+  const size_t queued_bytes = channel.get_queued_bytes();
+  channel.notify(frame);
+  get_metrics().sent_bytes.Increment(
+      static_cast<double>(std::max(channel.get_queued_bytes(), queued_bytes) - queued_bytes));
+}
+
+}  // namespace
+
+DatabaseStreams::DatabaseStreams(Scheduler& scheduler, LogSource& source, DatabaseId database_id,
+                                 uint32_t stripe_size_pages, const StreamOptions& options)
+    : scheduler_(scheduler),
+      source_(source),
+      database_id_(database_id),
+      stripe_size_pages_(stripe_size_pages),
+      options_(options) {}
+
+DatabaseStreams::SubscriberPtr DatabaseStreams::find_subscriber(const RpcChannel& channel,
+                                                                ShardId shard_id) const {
+  const auto iterator = std::ranges::find_if(subscribers_, [&](const SubscriberPtr& subscriber) {
+    return subscriber->shard_id == shard_id && subscriber->channel.get() == &channel;
+  });
+  return iterator != subscribers_.end() ? *iterator : nullptr;
+}
+
+// The caller holds a reference to subscriber.
+void DatabaseStreams::set_mode(Subscriber& subscriber, Mode mode) {
+  const auto is_lagging = [](Mode value) {
+    return value == Mode::kCatchingUp || value == Mode::kPaused;
+  };
+  if (subscriber.mode == Mode::kLive) {
+    subscriber.position = live_position_;
+    subscriber.progress_time = scheduler_.get_time();
+  }
+  if (subscriber.mode == Mode::kLive || mode == Mode::kLive) are_live_targets_current_ = false;
+  lagging_count_ = lagging_count_ - is_lagging(subscriber.mode) + is_lagging(mode);
+  subscriber.mode = mode;
+  if (mode == Mode::kEnded) {
+    std::erase_if(subscribers_, [&](const auto& other) { return other.get() == &subscriber; });
+  }
+}
+
+void DatabaseStreams::subscribe(const SubscribeRequest& request, const RpcChannelPtr& channel) {
+  const auto subscriber = std::make_shared<Subscriber>(Subscriber{.shard_id = request.shard_id,
+                                                                  .range = request.range,
+                                                                  .channel = channel,
+                                                                  .position = request.position});
+  if (const SubscriberPtr previous = find_subscriber(*channel, request.shard_id)) {
+    subscriber->throttles_writer = previous->throttles_writer;
+    set_mode(*previous, Mode::kEnded);
+  }
+  subscriber->progress_time = scheduler_.get_time();
+  subscribers_.push_back(subscriber);
+  ++lagging_count_;
+  catch_up_tasks_.spawn(catch_up(subscriber));
+}
+
+void DatabaseStreams::unsubscribe(const RpcChannel& channel, ShardId shard_id, bool is_temporary) {
+  if (const SubscriberPtr subscriber = find_subscriber(channel, shard_id)) {
+    set_mode(*subscriber, is_temporary ? Mode::kPaused : Mode::kEnded);
+  }
+}
+
+void DatabaseStreams::remove_channel(const RpcChannel& channel) {
+  for (const SubscriberPtr& subscriber : std::vector(subscribers_)) {
+    if (subscriber->channel.get() == &channel) set_mode(*subscriber, Mode::kEnded);
+  }
+  update_live_targets();  // Releases the channel.
+}
+
+void DatabaseStreams::end_stream(Subscriber& subscriber, const Error& cause) {
+  subscriber.channel->notify(StreamEnd{database_id_, subscriber.shard_id, cause});
+  set_mode(subscriber, Mode::kEnded);
+}
+
+void DatabaseStreams::end_all_streams(const Error& cause) {
+  for (const SubscriberPtr& subscriber : std::vector(subscribers_)) end_stream(*subscriber, cause);
+}
+
+void DatabaseStreams::start_catch_up(const SubscriberPtr& subscriber) {
+  set_mode(*subscriber, Mode::kCatchingUp);
+  catch_up_tasks_.spawn(catch_up(subscriber));
+}
+
+Task<> DatabaseStreams::catch_up(SubscriberPtr subscriber) {
+  // on_commit may be running, in which case live_position_ is not yet the commit position.
+  co_await yield_to_io(scheduler_);
+  std::optional<Router> router;
+  std::optional<Lsn> previous_commit_lsn;
+  while (subscriber->mode == Mode::kCatchingUp) {
+    const LogStatus* status = source_.find_status(database_id_);
+    if (status == nullptr) {
+      co_return end_stream(*subscriber, {ErrorCode::kUnavailable, "the log replica has stopped"});
+    }
+    const LogPosition commit_position = status->commit_position;
+    if (subscriber->position == commit_position) {
+      if (live_position_ != commit_position) discard_live_cursor();
+      live_position_ = commit_position;
+      subscriber->throttles_writer = true;
+      set_mode(*subscriber, Mode::kLive);
+      co_return send_frame(*subscriber->channel, {.database_id = database_id_,
+                                                  .from = commit_position,
+                                                  .to = commit_position,
+                                                  .is_live = true,
+                                                  .idle_shard_ids = {subscriber->shard_id}});
+    }
+    if (router) co_await yield_to_io(scheduler_);
+    if (subscriber->channel->get_queued_bytes() > options_.max_queued_bytes / 8) {
+      co_await subscriber->channel->wait_until_drained();
+      continue;
+    }
+    // Each step outruns the writer, however busy the event loop is.
+    const uint64_t growth_bytes =
+        commit_position.lsn - previous_commit_lsn.value_or(commit_position.lsn);
+    previous_commit_lsn = commit_position.lsn;
+    const size_t step_bytes = options_.catch_up_step_bytes + 2 * std::min(growth_bytes, 2 * kMiB);
+    const auto entries =
+        co_await source_.read_entries(database_id_, subscriber->position.index + 1, step_bytes);
+    if (subscriber->mode != Mode::kCatchingUp) break;
+    if (!router) router.emplace(stripe_size_pages_).set_targets({&subscriber->range, 1});
+    const Status result =
+        entries ? send_stored_entries(*router, *subscriber, *entries) : Failure(entries.error());
+    if (!result) co_return end_stream(*subscriber, result.error());
+  }
+}
+
+Status DatabaseStreams::send_stored_entries(Router& router, Subscriber& subscriber,
+                                            const std::vector<LogEntryPtr>& entries) {
+  if (entries.empty() || entries.front()->start_cursor.end_lsn != subscriber.position.lsn) {
+    return make_error(ErrorCode::kUnavailable, "position={} of shard_id={} is not in this log",
+                      subscriber.position, subscriber.shard_id);
+  }
+  StreamFrame frame{.database_id = database_id_, .from = subscriber.position};
+  bool is_last = false;
+  for (size_t index = 0; index < entries.size() && !is_last; ++index) {
+    const LogEntry& entry = *entries[index];
+    RETURN_IF_ERROR(router.add_entry(entry));
+    frame.to = entry.position;
+    if (const auto* map_entry = std::get_if<MapEntry>(&entry.body)) {
+      frame.map = map_entry->map;
+      is_last = has_ended(map_entry->map, subscriber.shard_id);
+    }
+  }
+  add_batch(frame, subscriber.shard_id, subscriber.range, router.take_batches().front());
+  send_frame(*subscriber.channel, frame);
+  get_metrics().catch_up_bytes.Increment(static_cast<double>(frame.to.lsn - frame.from.lsn));
+  subscriber.position = frame.to;
+  subscriber.progress_time = scheduler_.get_time();
+  if (is_last) set_mode(subscriber, Mode::kEnded);
+  return {};
+}
+
+void DatabaseStreams::discard_live_cursor() {
+  live_router_.reset();
+  prepared_entries_.clear();
+}
+
+void DatabaseStreams::update_live_targets() {
+  if (std::exchange(are_live_targets_current_, true)) return;
+  live_subscribers_.clear();
+  live_ranges_.clear();
+  for (const SubscriberPtr& subscriber : subscribers_) {
+    if (subscriber->mode != Mode::kLive) continue;
+    live_subscribers_.push_back(subscriber);
+    // Replicas of one shard share a batch.
+    subscriber->target_index =
+        std::ranges::find(live_ranges_, subscriber->range) - live_ranges_.begin();
+    if (subscriber->target_index == live_ranges_.size()) live_ranges_.push_back(subscriber->range);
+  }
+  std::ranges::sort(live_subscribers_, {}, [](const SubscriberPtr& entry) {
+    return std::pair(entry->channel->get_id(), entry->shard_id);
+  });
+  // The cursor cannot route the prepared entries again, because it has learned sizes from them.
+  if (!prepared_entries_.empty() || live_ranges_.empty()) discard_live_cursor();
+  if (live_router_) live_router_->set_targets(live_ranges_);
+}
+
+Status DatabaseStreams::prepare_entry(const LogEntry& entry) {
+  if (!live_router_) {
+    live_router_ = std::make_unique<Router>(stripe_size_pages_);
+    live_router_->set_targets(live_ranges_);
+  }
+  if (Status status = live_router_->add_entry(entry); !status) {
+    discard_live_cursor();
+    return status;
+  }
+  prepared_entries_.push_back({entry.position, live_router_->take_batches()});
+  return {};
+}
+
+void DatabaseStreams::on_append(const LogEntry& entry) {
+  update_live_targets();
+  if (live_subscribers_.empty() ||
+      entry.position.index != live_position_.index + prepared_entries_.size() + 1) {
+    return;
+  }
+  std::ignore = prepare_entry(entry);  // on_commit repeats it and reports the error.
+}
+
+void DatabaseStreams::on_commit(const std::vector<LogEntryPtr>& entries) {
+  has_recent_commit_ = true;
+  for (const LogEntryPtr& entry : entries) {
+    update_live_targets();
+    if (live_subscribers_.empty()) return;
+    if (entry->position.index != live_position_.index + 1) {
+      for (const SubscriberPtr& subscriber : live_subscribers_) start_catch_up(subscriber);
+      continue;
+    }
+    if (!prepared_entries_.empty() && prepared_entries_.front().position != entry->position) {
+      discard_live_cursor();  // Another leader has replaced the prepared entries.
+    }
+    if (prepared_entries_.empty()) {
+      if (const Status status = prepare_entry(*entry); !status) {
+        return end_all_streams(status.error());
+      }
+    }
+    send_live_entry(*entry, prepared_entries_.front().batches);
+    prepared_entries_.pop_front();
+  }
+}
+
+void DatabaseStreams::send_live_entry(const LogEntry& entry,
+                                      const std::vector<RoutedBatch>& batches) {
+  StreamFrame frame{
+      .database_id = database_id_, .from = live_position_, .to = entry.position, .is_live = true};
+  if (const auto* map_entry = std::get_if<MapEntry>(&entry.body)) frame.map = map_entry->map;
+  live_position_ = entry.position;
+  for (size_t index = 0; index < live_subscribers_.size(); ++index) {
+    const Subscriber& subscriber = *live_subscribers_[index];
+    add_batch(frame, subscriber.shard_id, subscriber.range, batches[subscriber.target_index]);
+    if (index + 1 == live_subscribers_.size() ||
+        live_subscribers_[index + 1]->channel != subscriber.channel) {
+      send_frame(*subscriber.channel, frame);
+      frame.batches.clear();
+      frame.idle_shard_ids.clear();
+    }
+  }
+  for (const SubscriberPtr& subscriber : live_subscribers_) {
+    if (frame.map && has_ended(*frame.map, subscriber->shard_id)) {
+      set_mode(*subscriber, Mode::kEnded);
+    } else if (subscriber->channel->get_queued_bytes() > options_.max_queued_bytes) {
+      start_catch_up(subscriber);
+    }
+  }
+}
+
+bool DatabaseStreams::should_throttle() {
+  const LogStatus* status = lagging_count_ > 0 ? source_.find_status(database_id_) : nullptr;
+  if (status == nullptr) return false;
+  bool is_any_lagging = false;
+  for (const SubscriberPtr& subscriber : subscribers_) {
+    if (subscriber->mode == Mode::kLive || !subscriber->throttles_writer ||
+        status->commit_position.lsn <= subscriber->position.lsn + options_.max_lag_bytes) {
+      continue;
+    }
+    subscriber->throttles_writer =
+        scheduler_.get_time() - subscriber->progress_time < kProgressTimeout;
+    is_any_lagging |= subscriber->throttles_writer;
+  }
+  return is_any_lagging;
+}
+
+bool DatabaseStreams::release_idle_cursor() {
+  if (!std::exchange(has_recent_commit_, false)) discard_live_cursor();
+  return live_router_ == nullptr;
+}
+
+}  // namespace pagestore

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "log/log_source.h"
+#include "protocol/stream_messages.h"
+#include "router/router.h"
+
+namespace pagestore {
+
+struct StreamOptions {
+  // A live subscriber whose channel has queued more than this moves to a cursor of its own.
+  size_t max_queued_bytes = 32 * kMiB;
+  // The writer is throttled while a subscriber that makes progress lags by more than this.
+  uint64_t max_lag_bytes = 256 * kMiB;
+  // Log bytes that a catch-up cursor routes before it yields to appends.
+  size_t catch_up_step_bytes = 128 * kKiB;
+};
+
+// The subscribers of one log replica.
+//
+// Live subscribers are all at the commit position and share one cursor, which routes an entry
+// while the log replicates it. Any other subscriber has its own cursor on the stored log, and
+// becomes live when that reaches the commit position.
+class DatabaseStreams {
+ public:
+  DatabaseStreams(Scheduler& scheduler, LogSource& source, DatabaseId database_id,
+                  uint32_t stripe_size_pages, const StreamOptions& options);
+
+  // request.position is at or below the commit position.
+  void subscribe(const SubscribeRequest& request, const RpcChannelPtr& channel);
+  void unsubscribe(const RpcChannel& channel, ShardId shard_id, bool is_temporary);
+  void remove_channel(const RpcChannel& channel);
+  void end_all_streams(const Error& cause);
+
+  // As in LogObserver.
+  void on_append(const LogEntry& entry);
+  void on_commit(const std::vector<LogEntryPtr>& entries);
+  [[nodiscard]] bool should_throttle();
+
+  // Frees the live cursor if no entry was committed since the last call. Returns true if it is
+  // free.
+  bool release_idle_cursor();
+
+ private:
+  enum class Mode : uint8_t { kCatchingUp, kLive, kPaused, kEnded };
+
+  struct Subscriber {
+    ShardId shard_id = ShardId::kNone;
+    HashRange range;
+    RpcChannelPtr channel;
+    Mode mode = Mode::kCatchingUp;
+    LogPosition position;     // Of the last frame sent; not maintained while live.
+    TimePoint progress_time;  // When position was set.
+    // It has been live, so it lags because the writer is faster than the shard.
+    bool throttles_writer = false;
+    size_t target_index = 0;  // Into the live cursor's batches.
+  };
+  using SubscriberPtr = std::shared_ptr<Subscriber>;
+
+  struct PreparedEntry {
+    LogPosition position;
+    std::vector<RoutedBatch> batches;
+  };
+
+  [[nodiscard]] SubscriberPtr find_subscriber(const RpcChannel& channel, ShardId shard_id) const;
+  void set_mode(Subscriber& subscriber, Mode mode);
+  void end_stream(Subscriber& subscriber, const Error& cause);
+  void start_catch_up(const SubscriberPtr& subscriber);
+  Task<> catch_up(SubscriberPtr subscriber);
+  Status send_stored_entries(Router& router, Subscriber& subscriber,
+                             const std::vector<LogEntryPtr>& entries);
+  void update_live_targets();
+  Status prepare_entry(const LogEntry& entry);
+  void send_live_entry(const LogEntry& entry, const std::vector<RoutedBatch>& batches);
+  void discard_live_cursor();
+
+  Scheduler& scheduler_;
+  LogSource& source_;
+  const DatabaseId database_id_;
+  const uint32_t stripe_size_pages_;
+  const StreamOptions& options_;
+
+  std::vector<SubscriberPtr> subscribers_;
+  size_t lagging_count_ = 0;  // Subscribers that catch up or are paused.
+
+  // Derived from subscribers_ by update_live_targets.
+  bool are_live_targets_current_ = true;
+  std::vector<SubscriberPtr> live_subscribers_;  // Grouped by channel.
+  std::vector<HashRange> live_ranges_;
+
+  LogPosition live_position_;
+  std::unique_ptr<Router> live_router_;
+  std::list<PreparedEntry> prepared_entries_;  // Consecutive, from live_position_ on.
+  bool has_recent_commit_ = false;
+  TaskGroup catch_up_tasks_;
+};
+
+}  // namespace pagestore

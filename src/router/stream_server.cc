@@ -1,0 +1,122 @@
+#include "router/stream_server.h"
+
+namespace pagestore {
+namespace {
+
+constexpr Duration kCursorIdleInterval = 30s;
+
+Task<Result<EmptyResponse>> answer_probe(ProbeStreamRequest /*request*/,
+                                         RpcChannelPtr /*channel*/) {
+  co_return EmptyResponse{};
+}
+
+Status check_subscription(const SubscribeRequest& request, const LogStatus* status) {
+  const ShardInfo* shard = status != nullptr ? status->map.find_shard(request.shard_id) : nullptr;
+  if (shard == nullptr || request.position.index > status->commit_position.index) {
+    return make_error(ErrorCode::kUnavailable,
+                      "this log replica of database_id={} has not committed shard_id={} and "
+                      "position={}",
+                      request.database_id, request.shard_id, request.position);
+  }
+  if (shard->range != request.range || status->map.stripe_size_pages != request.stripe_size_pages) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "shard_id={} has range={} and stripe_size_pages={}, not range={} and "
+                      "stripe_size_pages={}",
+                      shard->id, shard->range, status->map.stripe_size_pages, request.range,
+                      request.stripe_size_pages);
+  }
+  return {};
+}
+
+}  // namespace
+
+StreamServer::StreamServer(Scheduler& scheduler, RpcEndpoint& endpoint, LogSource& source,
+                           StreamOptions options)
+    : scheduler_(scheduler), endpoint_(endpoint), source_(source), options_(options) {
+  endpoint.handle_request<SubscribeRequest>(tasks_,
+                                            std::bind_front(&StreamServer::subscribe, this));
+  endpoint.handle_request<ProbeStreamRequest>(tasks_, answer_probe);
+  endpoint.handle_notification<Unsubscribe>(
+      [this](const Unsubscribe& request, const RpcChannelPtr& channel) {
+        if (DatabaseStreams* streams = find_streams(request.database_id)) {
+          streams->unsubscribe(*channel, request.shard_id, request.is_temporary);
+        }
+      });
+}
+
+StreamServer::~StreamServer() {
+  for (const uint16_t type :
+       {SubscribeRequest::kType, ProbeStreamRequest::kType, Unsubscribe::kType}) {
+    endpoint_.remove_handler(type);
+  }
+}
+
+DatabaseStreams* StreamServer::find_streams(DatabaseId database_id) {
+  const auto iterator = databases_.find(database_id);
+  return iterator != databases_.end() ? iterator->second.get() : nullptr;
+}
+
+Task<Result<SubscribeRequest::Response>> StreamServer::subscribe(SubscribeRequest request,
+                                                                 RpcChannelPtr channel) {
+  const LogStatus* status = source_.find_status(request.database_id);
+  CO_RETURN_IF_ERROR(check_subscription(request, status));
+  SubscribeRequest::Response response{status->map};
+  const ShardInfo& shard = *response.map.find_shard(request.shard_id);
+  if (shard.state == ShardState::kAborted || request.position.lsn >= shard.end_lsn) {
+    co_return response;
+  }
+  std::unique_ptr<DatabaseStreams>& streams = databases_[request.database_id];
+  if (!streams) {
+    streams = std::make_unique<DatabaseStreams>(scheduler_, source_, request.database_id,
+                                                request.stripe_size_pages, options_);
+  }
+  streams->subscribe(request, channel);
+  const auto [entry, is_new_channel] = database_ids_by_channel_.try_emplace(channel->get_id());
+  entry->second.insert(request.database_id);
+  if (is_new_channel) tasks_.spawn(remove_channel_on_close(channel));
+  co_return response;
+}
+
+Task<> StreamServer::remove_channel_on_close(RpcChannelPtr channel) {
+  co_await channel->wait_until_closed();
+  const auto entry = database_ids_by_channel_.extract(channel->get_id());
+  for (const DatabaseId database_id : entry.mapped()) {
+    if (DatabaseStreams* streams = find_streams(database_id)) streams->remove_channel(*channel);
+  }
+}
+
+void StreamServer::on_append(DatabaseId database_id, const LogEntryPtr& entry) {
+  if (DatabaseStreams* streams = find_streams(database_id)) streams->on_append(*entry);
+}
+
+void StreamServer::on_commit(DatabaseId database_id, const std::vector<LogEntryPtr>& entries) {
+  DatabaseStreams* streams = find_streams(database_id);
+  if (streams == nullptr) return;
+  streams->on_commit(entries);
+  active_database_ids_.insert(database_id);
+  if (release_task_.get_task_count() == 0) release_task_.spawn(release_idle_cursors());
+}
+
+void StreamServer::on_remove(DatabaseId database_id) {
+  if (DatabaseStreams* streams = find_streams(database_id)) {
+    streams->end_all_streams({ErrorCode::kUnavailable, "the log replica has been removed"});
+    databases_.erase(database_id);
+  }
+}
+
+bool StreamServer::should_throttle(DatabaseId database_id) {
+  DatabaseStreams* streams = find_streams(database_id);
+  return streams != nullptr && streams->should_throttle();
+}
+
+Task<> StreamServer::release_idle_cursors() {
+  while (!active_database_ids_.empty()) {
+    co_await sleep_for(scheduler_, kCursorIdleInterval);
+    absl::erase_if(active_database_ids_, [this](DatabaseId database_id) {
+      DatabaseStreams* streams = find_streams(database_id);
+      return streams == nullptr || streams->release_idle_cursor();
+    });
+  }
+}
+
+}  // namespace pagestore

@@ -1,0 +1,1 @@
+add_component(shard LIBRARIES pagestore_client pagestore_metadata pagestore_storage)

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "shard/hosted_database.h"
+#include "storage/shard_store.h"
+
+namespace pagestore {
+
+// Reads into store's caches the pages of range that the primary of source_id has cached. Reads one
+// page at a time, so that other shards of the worker keep their latency. Ignores failures.
+Task<> load_hot_pages(const WorkerContext& context, HostedDatabase& database, ShardId source_id,
+                      HashRange range, ShardStore& store);
+
+}  // namespace pagestore

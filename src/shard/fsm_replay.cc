@@ -1,0 +1,147 @@
+#include "shard/fsm_replay.h"
+
+#include <algorithm>
+#include <bitset>
+
+#include "postgres/free_space_map.h"
+
+namespace pagestore {
+namespace {
+
+struct SlotUpdate {
+  BlockNumber heap_block = 0;
+  FsmUpdate update;
+};
+
+Result<std::vector<PageKey>> get_distinct_heap_keys(std::span<const Piece> candidates) {
+  std::bitset<postgres::kSlotsPerFsmPage> seen_slots;
+  std::vector<PageKey> keys;
+  for (const Piece& piece : candidates) {
+    ASSIGN_OR_RETURN(const BlockNumber heap_block, read_block_payload(piece));
+    const size_t slot = heap_block % postgres::kSlotsPerFsmPage;
+    if (!seen_slots[slot]) keys.push_back({piece.key.relation, Fork::kMain, heap_block});
+    seen_slots[slot] = true;
+  }
+  return keys;
+}
+
+// Extends updates, which hold the last one of each heap block, by all earlier ones.
+Task<Status> add_earlier_updates(Database& database, RelationId relation, Lsn after_lsn,
+                                 std::vector<SlotUpdate>& updates) {
+  for (size_t index = 0; index < updates.size(); ++index) {
+    const SlotUpdate later = updates[index];
+    const PageKey key{relation, Fork::kMain, later.heap_block};
+    CO_ASSIGN_OR_RETURN(const auto earlier,
+                        co_await database.get_fsm_updates({key}, after_lsn, later.update.lsn - 1));
+    if (earlier.front()) updates.push_back({later.heap_block, *earlier.front()});
+  }
+  co_return {};
+}
+
+// Applies the updates that consecutive kFsmCandidate pieces stand for, up to lsn.
+Task<Status> apply_candidates(Database& database, std::span<const Piece> candidates, Lsn lsn,
+                              Value& value) {
+  const Lsn after_lsn = candidates.front().lsn - 1;
+  CO_ASSIGN_OR_RETURN(const std::vector<PageKey> keys, get_distinct_heap_keys(candidates));
+  CO_ASSIGN_OR_RETURN(const auto last_updates,
+                      co_await database.get_fsm_updates(keys, after_lsn, lsn));
+  std::vector<SlotUpdate> updates;
+  for (size_t index = 0; index < keys.size(); ++index) {
+    if (last_updates[index]) updates.push_back({keys[index].block, *last_updates[index]});
+  }
+  // A page that a base backup copied in mid-write remembers overwritten values in its inner nodes.
+  if (value.page && !postgres::is_fsm_tree_consistent(*value.page)) {
+    CO_RETURN_IF_ERROR(
+        co_await add_earlier_updates(database, keys.front().relation, after_lsn, updates));
+  }
+  std::ranges::sort(updates, {}, [](const SlotUpdate& slot) { return slot.update.lsn; });
+  if (!updates.empty() && !value.page) value.page.emplace();
+  for (const SlotUpdate& slot : updates) {
+    postgres::set_fsm_leaf_slot(*value.page, slot.heap_block, slot.update.value);
+  }
+  co_return {};
+}
+
+Task<Status> apply_upper_tail(Database& database, const Piece& piece, Value& value) {
+  CO_ASSIGN_OR_RETURN(const BlockNumber heap_block_count, read_block_payload(piece));
+  const ForkId fork_id = piece.key.get_fork_id();
+  const BlockNumber leaf_block = postgres::get_fsm_leaf_block(heap_block_count);
+  CO_ASSIGN_OR_RETURN(const ForkSize previous_size,
+                      co_await database.get_size(fork_id, piece.lsn - 1));
+  if (previous_size.block_count <= leaf_block) co_return {};
+
+  const BlockNumber child_block = piece.key.block == postgres::kFsmRootBlock
+                                      ? postgres::get_fsm_middle_block(heap_block_count)
+                                      : leaf_block;
+  CO_ASSIGN_OR_RETURN(const PageData child,
+                      co_await database.get_page(make_page_key(fork_id, child_block), piece.lsn));
+  const uint8_t child_value = postgres::get_fsm_root_value(load<Page>(child.bytes.data()));
+  if (!value.page) value.page.emplace();
+  postgres::truncate_fsm_upper_page(*value.page, piece.key.block, heap_block_count, child_value);
+  co_return {};
+}
+
+Task<Status> apply_other_piece(Database& database, const Piece& piece, Value& value) {
+  if (piece.kind == PieceKind::kFsmUpperTail) {
+    co_return co_await apply_upper_tail(database, piece, value);
+  }
+  // Truncation hides the pages that show how long the fork was, so its size is resolved first.
+  if (piece.kind == PieceKind::kSizeTruncation) {
+    CO_ASSIGN_OR_RETURN(value.size,
+                        co_await resolve_fork_size(database, piece.key.get_fork_id(), value.size,
+                                                   value.candidate_block_count, piece.lsn - 1));
+  }
+  co_return apply_pieces({&piece, 1}, value);
+}
+
+}  // namespace
+
+Task<Status> apply_fsm_pieces(Database& database, PageKey key, std::span<const Piece> pieces,
+                              Lsn lsn, Value& value) {
+  while (!pieces.empty()) {
+    const size_t candidate_count =
+        std::ranges::find_if(
+            pieces, [](const Piece& piece) { return piece.kind != PieceKind::kFsmCandidate; }) -
+        pieces.begin();
+    Status status;
+    if (candidate_count == 0) {
+      status = co_await apply_other_piece(database, pieces.front(), value);
+    } else {
+      const Lsn end_lsn = candidate_count < pieces.size() ? pieces[candidate_count].lsn - 1 : lsn;
+      status = co_await apply_candidates(database, pieces.first(candidate_count), end_lsn, value);
+    }
+    if (!status) {
+      // Retention passes a piece only after an image has replaced it, which a retry finds.
+      const ErrorCode code = status.error().code;
+      co_return make_error(code == ErrorCode::kLsnTooOld ? ErrorCode::kUnavailable : code,
+                           "cannot resolve key={} at lsn={}: {}", key, lsn, status.error());
+    }
+    pieces = pieces.subspan(std::max<size_t>(candidate_count, 1));
+  }
+  co_return {};
+}
+
+Task<Result<ForkSize>> resolve_fork_size(Database& database, ForkId fork_id, ForkSize size,
+                                         BlockNumber candidate_block_count, Lsn lsn) {
+  for (BlockNumber count = candidate_block_count; count > size.block_count; --count) {
+    CO_ASSIGN_OR_RETURN(const PageData page,
+                        co_await database.get_page(make_page_key(fork_id, count - 1), lsn));
+    if (page.is_present) co_return ForkSize{.exists = true, .block_count = count};
+  }
+  co_return size;
+}
+
+Task<Result<std::optional<FsmUpdate>>> find_fsm_update(ShardStore& store, PageKey heap_key,
+                                                       Lsn after_lsn, Lsn lsn) {
+  while (lsn > after_lsn) {
+    CO_ASSIGN_OR_RETURN(const ValuePtr value, co_await store.read_value(heap_key, lsn));
+    if (value->fsm_update) {
+      if (value->fsm_update->lsn <= after_lsn) break;
+      co_return value->fsm_update;
+    }
+    lsn = std::min(value->history_start_lsn, lsn - 1);
+  }
+  co_return std::optional<FsmUpdate>();
+}
+
+}  // namespace pagestore

@@ -1,0 +1,26 @@
+// Replay of the free space map (FSM), whose values depend on pages that other shards own.
+//
+// Each function reads other keys through database. The dependencies are acyclic: an upper page
+// reads the page below it and an earlier size, a size reads pages, and a leaf reads heap pages.
+#pragma once
+
+#include <span>
+
+#include "client/database.h"
+#include "storage/shard_store.h"
+
+namespace pagestore {
+
+// Implements ShardStoreHost::apply_dependent_pieces.
+Task<Status> apply_fsm_pieces(Database& database, PageKey key, std::span<const Piece> pieces,
+                              Lsn lsn, Value& value);
+
+// Returns the size of a fork at lsn, given the value of its size key there.
+Task<Result<ForkSize>> resolve_fork_size(Database& database, ForkId fork_id, ForkSize size,
+                                         BlockNumber candidate_block_count, Lsn lsn);
+
+// Returns the last FSM update of a heap page in (after_lsn, lsn].
+Task<Result<std::optional<FsmUpdate>>> find_fsm_update(ShardStore& store, PageKey heap_key,
+                                                       Lsn after_lsn, Lsn lsn);
+
+}  // namespace pagestore

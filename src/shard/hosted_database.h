@@ -1,0 +1,35 @@
+#pragma once
+
+#include "client/database.h"
+#include "metadata/worker_context.h"
+
+namespace pagestore {
+
+// What the shard replicas of one database on one worker share: the route, the newest committed map
+// and a client for reads from other shards.
+class HostedDatabase {
+ public:
+  HostedDatabase(const WorkerContext& context, DatabaseRoute route)
+      : client_(context.runtime, context.endpoint, std::move(route), report_no_route,
+                kMaxReplayWait) {}
+
+  [[nodiscard]] Database& get_client() { return client_; }
+  // Valid until the caller next suspends.
+  [[nodiscard]] const DatabaseRoute& get_route() const { return client_.get_route(); }
+  [[nodiscard]] const ShardMap& get_map() const { return get_route().map; }
+  [[nodiscard]] DatabaseId get_id() const { return get_route().database_id; }
+
+  void update_route(DatabaseRoute route) {
+    client_.get_route_cache().update_route(std::move(route));
+  }
+  void update_map(ShardMap map) { client_.get_route_cache().update_map(std::move(map)); }
+
+ private:
+  static Task<Result<DatabaseRoute>> report_no_route(uint64_t /*known_revision*/) {
+    co_return make_error(ErrorCode::kUnavailable, "the controller sends routes unasked");
+  }
+
+  Database client_;
+};
+
+}  // namespace pagestore

@@ -1,0 +1,203 @@
+#include "shard/read_service.h"
+
+#include "base/metrics.h"
+#include "base/test_hook.h"
+#include "shard/fsm_replay.h"
+
+namespace pagestore {
+namespace {
+
+// Keys of one request that are read together, before the worker turns to other requests.
+constexpr size_t kKeysPerStep = 16;
+
+struct Metrics {
+  Counter& keys = get_counter("shard_read_keys_total", "Keys read");
+  Counter& failed_keys = get_counter("shard_failed_keys_total", "Keys whose read failed");
+  Counter& refusals = get_counter("shard_refusals_total", "Reads of keys that are owned elsewhere");
+  Counter& waits = get_counter("shard_replay_waits_total", "Reads that waited for their LSN");
+};
+
+Metrics& get_metrics() {
+  static Metrics metrics;
+  return metrics;
+}
+
+template <typename Request>
+Status check_keys(const Request& request) {
+  constexpr bool kReadsPages = std::is_same_v<Request, GetPagesRequest>;
+  constexpr size_t kMaxKeyCount = kReadsPages ? kMaxPagesPerRead : kMaxKeysPerRequest;
+  if (request.keys.size() > kMaxKeyCount) {
+    return make_error(ErrorCode::kInvalidArgument, "key_count={} exceeds the limit of {}",
+                      request.keys.size(), kMaxKeyCount);
+  }
+  for (const PageKey& key : request.keys) {
+    const bool has_wrong_type = !std::is_same_v<Request, ExplainRequest> &&
+                                key.is_size_key() != std::is_same_v<Request, GetSizesRequest>;
+    if (has_wrong_type || key.fork > Fork::kInit) {
+      return make_error(ErrorCode::kInvalidArgument, "key={} is not valid for this read", key);
+    }
+  }
+  return {};
+}
+
+// Returns lsn, unless a planted defect has admitted a read beyond the store's position.
+Lsn get_read_lsn(const ShardStore& store, Lsn lsn) {
+  return std::min(lsn, store.get_position().lsn);
+}
+
+Task<Result<PageReply>> read_item(ShardStore& store, Database& /*database*/,
+                                  const GetPagesRequest& request, PageKey key) {
+  const Lsn lsn = request.target.lsn;
+  CO_ASSIGN_OR_RETURN(const ValuePtr value,
+                      co_await store.read_value(key, get_read_lsn(store, lsn)));
+  if (value->orphan_delta_lsn != Lsn{}) {
+    co_return make_error(ErrorCode::kCorruption,
+                         "key={} at lsn={} has a delta at lsn={} but no page to apply it to", key,
+                         lsn, value->orphan_delta_lsn);
+  }
+  co_return PageReply{
+      .page = value->page ? Buffer(value, *value->page) : Buffer(),
+      .crc = compute_reply_crc(value->page_crc, request.target.database_id, key, lsn)};
+}
+
+Task<Result<ForkSize>> read_item(ShardStore& store, Database& database,
+                                 const GetSizesRequest& request, PageKey key) {
+  CO_ASSIGN_OR_RETURN(const ValuePtr value,
+                      co_await store.read_value(key, get_read_lsn(store, request.target.lsn)));
+  co_return co_await resolve_fork_size(database, key.get_fork_id(), value->size,
+                                       value->candidate_block_count, request.target.lsn);
+}
+
+auto read_item(ShardStore& store, Database& /*database*/, const GetFsmUpdatesRequest& request,
+               PageKey key) {
+  return find_fsm_update(store, key, request.after_lsn, request.target.lsn);
+}
+
+auto read_item(ShardStore& store, Database& /*database*/, const ExplainRequest& request,
+               PageKey key) {
+  return store.explain(key, request.target.lsn);
+}
+
+template <typename Item>
+KeyResult<Item> make_key_result(Result<Item> result) {
+  if (result) return KeyResult<Item>(std::in_place_index<0>, std::move(*result));
+  get_metrics().failed_keys.Increment();
+  return std::move(result.error());
+}
+
+}  // namespace
+
+ReadService::ReadService(const WorkerContext& context, const ReplicaTable& replicas)
+    : context_(context),
+      replicas_(replicas),
+      serves_above_cutover_(is_test_hook_active("defect.shard.serve_above_cutover")) {
+  const auto handle_keys = [&]<typename Request>(std::type_identity<Request>) {
+    context.endpoint.handle_request<Request>(
+        tasks_, std::bind_front(&ReadService::read_keys<Request>, this));
+  };
+  handle_keys(std::type_identity<GetPagesRequest>());
+  handle_keys(std::type_identity<GetSizesRequest>());
+  handle_keys(std::type_identity<GetFsmUpdatesRequest>());
+  handle_keys(std::type_identity<ExplainRequest>());
+  context.endpoint.handle_request<ListForksRequest>(
+      tasks_, std::bind_front(&ReadService::list_forks, this));
+}
+
+ReadService::~ReadService() {
+  for (const uint16_t type :
+       {GetPagesRequest::kType, GetSizesRequest::kType, GetFsmUpdatesRequest::kType,
+        ExplainRequest::kType, ListForksRequest::kType}) {
+    context_.endpoint.remove_handler(type);
+  }
+}
+
+std::optional<Refusal> ReadService::check_ownership(const ShardReplica& replica,
+                                                    const ReadTarget& target,
+                                                    std::span<const PageKey> keys) const {
+  const ShardMap& map = replica.get_database().get_map();
+  const ShardInfo& shard = replica.get_info();
+  const auto foreign_key = std::ranges::find_if(keys, [&](const PageKey& key) {
+    return !shard.range.contains(compute_stripe_hash(key, map.stripe_size_pages));
+  });
+  std::string cause;
+  if (foreign_key != keys.end()) {
+    cause = fmt::format("key={}", *foreign_key);
+  } else if (target.range != shard.range) {
+    cause = fmt::format("range={}", target.range);
+  } else if (replica.can_decide(target.lsn) && !shard.owns_lsn(target.lsn) &&
+             !(serves_above_cutover_ && shard.state == ShardState::kSealed)) {
+    cause = fmt::format("lsn={}", target.lsn);
+  } else {
+    return std::nullopt;
+  }
+  get_metrics().refusals.Increment();
+  return Refusal{
+      .message = fmt::format(
+          "shard_id={} does not own {}: state={} range={} start_lsn={} end_lsn={} map_version={}",
+          shard.id, cause, shard.state, shard.range, shard.start_lsn,
+          shard.end_lsn == kMaxLsn ? "none" : to_string(shard.end_lsn), map.version),
+      .map = map.version > target.map_version ? std::optional(map) : std::nullopt};
+}
+
+Task<Result<ReadService::Admission>> ReadService::admit(const ReadTarget& target,
+                                                        std::span<const PageKey> keys) {
+  CO_ASSIGN_OR_RETURN(ReplicaTable::ReplicaPtr replica,
+                      replicas_.get_replica(target.database_id, target.shard_id));
+  std::optional<Refusal> refusal = check_ownership(*replica, target, keys);
+  if (!refusal && !replica->can_decide(target.lsn)) {
+    get_metrics().waits.Increment();
+    CO_RETURN_IF_ERROR(co_await replica->wait_until_decidable(
+        target.lsn, context_.runtime.get_time() + kMaxReplayWait));
+    refusal = check_ownership(*replica, target, keys);
+  }
+  if (refusal) co_return Admission(std::move(*refusal));
+  if (const Lsn retention_lsn = replica->get_database().get_route().retention_lsn;
+      target.lsn < retention_lsn) {
+    co_return make_error(ErrorCode::kLsnTooOld, "lsn={} is below retention_lsn={}", target.lsn,
+                         retention_lsn);
+  }
+  co_return Admission(std::move(replica));
+}
+
+template <typename Request>
+Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
+                                                                RpcChannelPtr /*channel*/) {
+  using Item = typename Request::Item;
+  using Response = typename Request::Response;
+  CO_RETURN_IF_ERROR(check_keys(request));
+  CO_ASSIGN_OR_RETURN(Admission admission, co_await admit(request.target, request.keys));
+  if (auto* refusal = std::get_if<Refusal>(&admission)) co_return Response(std::move(*refusal));
+  ShardReplica& replica = *std::get<ReplicaTable::ReplicaPtr>(admission);
+  const std::shared_ptr<ShardStore> store = replica.get_store();
+  Database& database = replica.get_database().get_client();
+  replica.count_reads(request.keys.size());
+  get_metrics().keys.Increment(static_cast<double>(request.keys.size()));
+
+  std::vector<KeyResult<Item>> results;
+  results.reserve(request.keys.size());
+  while (results.size() < request.keys.size()) {
+    if (!results.empty()) co_await yield_to_io(context_.runtime);
+    const size_t end_index = std::min(results.size() + kKeysPerStep, request.keys.size());
+    std::vector<Task<Result<Item>>> tasks;
+    for (size_t index = results.size(); index < end_index; ++index) {
+      tasks.push_back(read_item(*store, database, request, request.keys[index]));
+    }
+    for (Result<Item>& result : co_await wait_for_all(context_.runtime, std::move(tasks))) {
+      results.push_back(make_key_result(std::move(result)));
+    }
+  }
+  co_return Response(std::move(results));
+}
+
+Task<Result<ListForksRequest::Response>> ReadService::list_forks(ListForksRequest request,
+                                                                 RpcChannelPtr /*channel*/) {
+  using Response = ListForksRequest::Response;
+  CO_ASSIGN_OR_RETURN(Admission admission, co_await admit(request.target, {}));
+  if (auto* refusal = std::get_if<Refusal>(&admission)) co_return Response(std::move(*refusal));
+  const std::shared_ptr<ShardStore> store =
+      std::get<ReplicaTable::ReplicaPtr>(admission)->get_store();
+  CO_ASSIGN_OR_RETURN(std::vector<ForkId> fork_ids, co_await store->list_forks(request.target.lsn));
+  co_return Response(std::move(fork_ids));
+}
+
+}  // namespace pagestore

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "shard/replica_table.h"
+
+namespace pagestore {
+
+// Answers the reads of protocol/shard_messages.h: waits for the LSN, decides ownership, and reads
+// the store. Destroy it before replicas.
+class ReadService {
+ public:
+  ReadService(const WorkerContext& context, const ReplicaTable& replicas);
+  ~ReadService();
+
+ private:
+  // A replica that may answer a request, or the reason why it refuses.
+  using Admission = std::variant<ReplicaTable::ReplicaPtr, Refusal>;
+
+  Task<Result<Admission>> admit(const ReadTarget& target, std::span<const PageKey> keys);
+  [[nodiscard]] std::optional<Refusal> check_ownership(const ShardReplica& replica,
+                                                       const ReadTarget& target,
+                                                       std::span<const PageKey> keys) const;
+  template <typename Request>
+  Task<Result<typename Request::Response>> read_keys(Request request, RpcChannelPtr channel);
+  Task<Result<ListForksRequest::Response>> list_forks(ListForksRequest request,
+                                                      RpcChannelPtr channel);
+
+  const WorkerContext& context_;
+  const ReplicaTable& replicas_;
+  const bool serves_above_cutover_;
+  TaskGroup tasks_;
+};
+
+}  // namespace pagestore

@@ -1,0 +1,279 @@
+#include "shard/shard_replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/metrics.h"
+#include "base/test_hook.h"
+#include "shard/cache_warmer.h"
+#include "shard/fsm_replay.h"
+
+namespace pagestore {
+namespace {
+
+constexpr Duration kSubscribeTimeout = 2s;
+constexpr Duration kBufferPollInterval = 5ms;
+// How long a stream stays at a follower, which learns of commits later than the leader.
+constexpr Duration kFollowerStreamDuration = 2s;
+// The first attempts go to the leader; the later ones alternate with the other members.
+constexpr size_t kLeaderAttemptCount = 4;
+
+Counter& get_rejected_frame_counter() {
+  static Counter& counter = get_counter("shard_rejected_frames_total",
+                                        "Stream frames with a wrong position, range or checksum");
+  return counter;
+}
+
+}  // namespace
+
+ShardReplica::ShardReplica(const ReplicaContext& context, std::shared_ptr<HostedDatabase> database,
+                           ShardId shard_id, ManifestPointer pointer)
+    : context_(context),
+      database_(std::move(database)),
+      shard_id_(shard_id),
+      skips_position_check_(is_test_hook_active("defect.shard.skip_position_check")),
+      skips_replay_wait_(is_test_hook_active("defect.shard.skip_replay_wait")),
+      progress_signal_(context.worker.runtime),
+      stream_signal_(context.worker.runtime) {
+  open_store(std::move(pointer));
+  stream_task_.spawn(follow_log());
+  // A primary that already owns keys fills its caches on demand.
+  is_warm_ = is_primary_ && get_info().state != ShardState::kStaged;
+  if (!is_warm_) warm_task_.spawn(warm_caches());
+}
+
+void ShardReplica::open_store(ManifestPointer pointer) {
+  if (store_) store_->set_primary(false);
+  const ShardIdentity identity{database_->get_id(), shard_id_, get_info().range,
+                               database_->get_map().stripe_size_pages};
+  store_ = context_.engine.open_store(identity, std::move(pointer), *this);
+  configure_store();
+}
+
+void ShardReplica::configure_store() {
+  const DatabaseRoute& route = database_->get_route();
+  const ShardPlacement* placement = route.find_placement(shard_id_);
+  is_primary_ = placement != nullptr && !placement->replicas.empty() &&
+                context_.worker.is_at(placement->replicas.front());
+  store_->set_primary(is_primary_);
+  store_->set_retention(route.retention_lsn, route.retention_target_lsn);
+}
+
+void ShardReplica::apply_route() {
+  configure_store();
+  if (database_->get_route().log.epoch != stream_epoch_ && stream_task_.get_task_count() > 0) {
+    stream_task_.cancel_all();
+    close_stream(/*is_temporary=*/false);
+    stream_task_.spawn(follow_log());
+  }
+  progress_signal_.notify_all();
+}
+
+void ShardReplica::stop() {
+  is_stopped_ = true;
+  stream_task_.cancel_all();
+  warm_task_.cancel_all();
+  close_stream(/*is_temporary=*/false);
+  is_primary_ = false;
+  store_->set_primary(false);
+  progress_signal_.notify_all();
+}
+
+bool ShardReplica::has_reached_end() const {
+  const ShardInfo& info = get_info();
+  return (info.state == ShardState::kAborted || store_->get_position().lsn >= info.end_lsn) &&
+         store_->get_pointer().map_version <= database_->get_map().version;
+}
+
+bool ShardReplica::can_decide(Lsn lsn) const {
+  const ShardInfo& info = get_info();
+  if (info.state != ShardState::kStaged && !info.owns_lsn(lsn)) return true;
+  // Frames bring the map up to their position; a manifest names the version that belongs to its
+  // own.
+  return skips_replay_wait_ || (store_->get_position().lsn >= lsn &&
+                                store_->get_pointer().map_version <= database_->get_map().version);
+}
+
+Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, TimePoint deadline) {
+  while (!can_decide(lsn)) {
+    if (is_stopped_) {
+      co_return make_error(ErrorCode::kUnavailable, "shard_id={} has left this server", shard_id_);
+    }
+    if (!co_await progress_signal_.wait_until(deadline) && !can_decide(lsn)) {
+      co_return make_error(ErrorCode::kTimeout,
+                           "shard_id={} has replayed up to lsn={}, and did not reach lsn={} "
+                           "within {} s",
+                           shard_id_, store_->get_position().lsn, lsn, kMaxReplayWait / 1s);
+    }
+  }
+  co_return {};
+}
+
+Task<> ShardReplica::follow_log() {
+  Runtime& runtime = context_.worker.runtime;
+  Backoff backoff(runtime, 5ms, 200ms);
+  size_t attempt_index = 0;
+  while (!has_reached_end()) {
+    stream_epoch_ = database_->get_route().log.epoch;
+    if (context_.engine.is_write_buffer_full(*store_)) {
+      co_await sleep_for(runtime, kBufferPollInterval);
+      continue;
+    }
+    if (is_log_released_) {
+      if (Result<ManifestPointer> pointer = co_await load_pointer()) {
+        is_log_released_ = false;
+        if (pointer->position.index > store_->get_position().index) open_store(std::move(*pointer));
+      }
+    }
+    const uint64_t first_index = store_->get_position().index;
+    if (const Status status = co_await subscribe(attempt_index); !status) {
+      spdlog::debug("subscription failed: database_id={} shard_id={}: {}", database_->get_id(),
+                    shard_id_, status.error());
+    }
+    if (store_->get_position().index > first_index) {
+      attempt_index = 0;
+      backoff.reset();
+    } else {
+      ++attempt_index;
+      co_await backoff.sleep();
+    }
+  }
+  close_stream(/*is_temporary=*/false);
+  progress_signal_.notify_all();
+}
+
+// Returns when the stream has ended.
+Task<Status> ShardReplica::subscribe(size_t attempt_index) {
+  const DatabaseRoute& route = database_->get_route();
+  const bool asks_leader =
+      attempt_index < kLeaderAttemptCount || attempt_index % 2 == 1 || route.log.members.empty();
+  const LogMember* member = asks_leader
+                                ? route.find_log_member(route.log.leader_name)
+                                : &route.log.members[attempt_index / 2 % route.log.members.size()];
+  if (member == nullptr) co_return make_error(ErrorCode::kUnavailable, "the log has no leader");
+  const bool is_leader = member->location.node_name == route.log.leader_name;
+
+  const RpcChannelPtr channel = context_.channels.get_channel(member->location.address);
+  if (channel != channel_) close_stream(/*is_temporary=*/false);
+  channel_ = channel;
+  stream_state_ = StreamState::kRequested;
+  const SubscribeRequest request{route.database_id, shard_id_, get_info().range,
+                                 route.map.stripe_size_pages, store_->get_position()};
+  Result<SubscribeRequest::Response> response = co_await channel->call(request, kSubscribeTimeout);
+  if (!response) {
+    close_stream(/*is_temporary=*/false);
+    co_return Failure(std::move(response.error()));
+  }
+  database_->update_map(std::move(response->map));
+  progress_signal_.notify_all();
+  if (stream_state_ == StreamState::kRequested) stream_state_ = StreamState::kOpen;
+  if (stream_state_ != StreamState::kOpen || has_reached_end()) co_return {};
+  if (is_leader) {
+    co_await stream_signal_.wait();
+  } else {
+    co_await stream_signal_.wait_until(context_.worker.runtime.get_time() +
+                                       kFollowerStreamDuration);
+  }
+  co_return {};
+}
+
+void ShardReplica::close_stream(bool is_temporary) {
+  if (channel_) channel_->notify(Unsubscribe{database_->get_id(), shard_id_, is_temporary});
+  if (!is_temporary) channel_ = nullptr;
+  stream_state_ = StreamState::kNone;
+  is_live_ = false;
+  stream_signal_.notify_all();
+}
+
+void ShardReplica::on_stream_end(const RpcChannel& channel, const Error& cause) {
+  if (&channel != channel_.get()) return;
+  is_log_released_ |= cause.code == ErrorCode::kLsnTooOld;
+  close_stream(/*is_temporary=*/false);
+}
+
+void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
+                            const StreamFrame::Batch* batch) {
+  if (&channel != channel_.get() || stream_state_ == StreamState::kNone) return;
+  if (const Status status = ingest(frame, batch); !status) {
+    get_rejected_frame_counter().Increment();
+    // A wrong position is normal after a resubscription, or after adopting a newer manifest.
+    const bool is_expected = status.error().code == ErrorCode::kConflict;
+    spdlog::log(is_expected ? spdlog::level::debug : spdlog::level::err,
+                "rejected a frame: database_id={} shard_id={}: {}", database_->get_id(), shard_id_,
+                status.error());
+    // Frames of the previous stream precede the response to the new subscription.
+    if (is_expected && stream_state_ == StreamState::kRequested) return;
+    return close_stream(/*is_temporary=*/true);
+  }
+  is_live_ = frame.is_live;
+  progress_signal_.notify_all();
+  if (has_reached_end()) {
+    close_stream(/*is_temporary=*/false);
+  } else if (batch != nullptr && context_.engine.is_write_buffer_full(*store_)) {
+    close_stream(/*is_temporary=*/true);
+  }
+}
+
+Status ShardReplica::ingest(const StreamFrame& frame, const StreamFrame::Batch* batch) {
+  if (frame.from != store_->get_position() &&
+      !(skips_position_check_ && frame.to.index > store_->get_position().index)) {
+    return make_error(ErrorCode::kConflict, "from={} is not position={}", frame.from,
+                      store_->get_position());
+  }
+  if (batch == nullptr) return frame.to == frame.from ? Status() : store_->ingest(frame.to, {});
+  if (const uint32_t crc = compute_crc32c(batch->pieces);
+      crc != batch->crc || batch->range != get_info().range) {
+    return make_error(ErrorCode::kCorruption,
+                      "batch has range={} and crc={:08x}; expected range={} and crc={:08x}",
+                      batch->range, crc, get_info().range, batch->crc);
+  }
+  ingested_bytes_ += batch->pieces.size();
+  return store_->ingest(frame.to, batch->pieces);
+}
+
+Task<> ShardReplica::warm_caches() {
+  // Warm caches only reduce latency, so a failure is not retried.
+  const std::shared_ptr<ShardStore> store = store_;
+  std::ignore = co_await store->prefetch_layers();
+  while (!is_caught_up()) co_await progress_signal_.wait();
+  const ShardInfo& info = get_info();
+  const ShardId source_id = info.state == ShardState::kStaged ? info.parent_id : shard_id_;
+  co_await load_hot_pages(context_.worker, *database_, source_id, info.range, *store);
+  is_warm_ = true;
+}
+
+ShardStatus ShardReplica::get_status() const {
+  ShardStatus status;
+  store_->fill_status(status);
+  status.is_caught_up = is_caught_up();
+  status.is_warm = is_warm_;
+  status.read_count = read_count_;
+  return status;
+}
+
+Task<Status> ShardReplica::apply_dependent_pieces(PageKey key, std::span<const Piece> pieces,
+                                                  Lsn lsn, Value& value) {
+  return apply_fsm_pieces(database_->get_client(), key, pieces, lsn, value);
+}
+
+Task<Result<ManifestPointer>> ShardReplica::load_pointer() {
+  CO_ASSIGN_OR_RETURN(
+      const auto pointers,
+      co_await load_manifest_pointers(context_.worker.metadata_store, database_->get_id()));
+  co_return find_start_pointer(pointers, get_info());
+}
+
+Task<Result<ManifestPointer>> ShardReplica::publish_pointer(ManifestPointer pointer) {
+  pointer.map_version = std::max(pointer.map_version, database_->get_map().version);
+  return publish_manifest_pointer(context_.worker, database_->get_id(), shard_id_,
+                                  std::move(pointer));
+}
+
+Result<ManifestPointer> find_start_pointer(const std::vector<ShardPointer>& pointers,
+                                           const ShardInfo& shard) {
+  const auto entry = std::ranges::find(pointers, shard.id, &ShardPointer::shard_id);
+  if (entry != pointers.end()) return entry->pointer;
+  if (shard.parent_id == ShardId::kNone) return ManifestPointer();
+  return make_error(ErrorCode::kUnavailable, "shard_id={} has no manifest pointer", shard.id);
+}
+
+}  // namespace pagestore

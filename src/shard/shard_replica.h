@@ -1,0 +1,99 @@
+#pragma once
+
+#include <memory>
+
+#include "metadata/worker_catalog.h"
+#include "protocol/stream_messages.h"
+#include "shard/hosted_database.h"
+#include "shard/stream_channels.h"
+#include "storage/shard_store.h"
+
+namespace pagestore {
+
+// The parts of a worker that its replicas use. They outlive the replicas.
+struct ReplicaContext {
+  const WorkerContext& worker;
+  StorageEngine& engine;
+  StreamChannels& channels;
+};
+
+// One replica of one shard: follows the log into a ShardStore, and knows which LSNs it may serve.
+// Reads hold a reference, so it can outlive its placement; stop() ends its own activity.
+class ShardReplica : private ShardStoreHost {
+ public:
+  ShardReplica(const ReplicaContext& context, std::shared_ptr<HostedDatabase> database,
+               ShardId shard_id, ManifestPointer pointer);
+
+  // Applies the database's current route: the role, the retention LSNs and the log's leader.
+  void apply_route();
+  void stop();
+
+  // Stream events. batch is null if the frame has no pieces for this shard.
+  void on_frame(const RpcChannel& channel, const StreamFrame& frame,
+                const StreamFrame::Batch* batch);
+  void on_stream_end(const RpcChannel& channel, const Error& cause);
+
+  // Returns true if the store and the map are both known through lsn, or if the shard can never
+  // own lsn. Only then does get_info().owns_lsn(lsn) decide between answering and refusing.
+  [[nodiscard]] bool can_decide(Lsn lsn) const;
+  // Returns kTimeout at deadline.
+  Task<Status> wait_until_decidable(Lsn lsn, TimePoint deadline);
+
+  // Valid until the caller next suspends.
+  [[nodiscard]] const ShardInfo& get_info() const {
+    return *database_->get_map().find_shard(shard_id_);
+  }
+  [[nodiscard]] HostedDatabase& get_database() const { return *database_; }
+  [[nodiscard]] std::shared_ptr<ShardStore> get_store() const { return store_; }
+  [[nodiscard]] bool is_primary() const { return is_primary_; }
+  [[nodiscard]] ShardStatus get_status() const;
+
+  void count_reads(size_t count) { read_count_ += count; }
+  [[nodiscard]] uint64_t get_read_count() const { return read_count_; }
+  [[nodiscard]] uint64_t get_ingested_bytes() const { return ingested_bytes_; }
+
+ private:
+  enum class StreamState : uint8_t { kNone, kRequested, kOpen };
+
+  Task<Status> apply_dependent_pieces(PageKey key, std::span<const Piece> pieces, Lsn lsn,
+                                      Value& value) override;
+  Task<Result<ManifestPointer>> load_pointer() override;
+  Task<Result<ManifestPointer>> publish_pointer(ManifestPointer pointer) override;
+
+  void open_store(ManifestPointer pointer);
+  void configure_store();
+  [[nodiscard]] bool has_reached_end() const;
+  [[nodiscard]] bool is_caught_up() const { return is_live_ || has_reached_end(); }
+  Task<> follow_log();
+  Task<Status> subscribe(size_t attempt_index);
+  void close_stream(bool is_temporary);
+  Status ingest(const StreamFrame& frame, const StreamFrame::Batch* batch);
+  Task<> warm_caches();
+
+  const ReplicaContext& context_;
+  const std::shared_ptr<HostedDatabase> database_;
+  const ShardId shard_id_;
+  const bool skips_position_check_;
+  const bool skips_replay_wait_;
+  bool is_primary_ = false;
+  bool is_stopped_ = false;
+  bool is_live_ = false;
+  bool is_warm_ = false;
+  bool is_log_released_ = false;  // The log no longer has the entry after the store's position.
+  StreamState stream_state_ = StreamState::kNone;
+  uint64_t stream_epoch_ = 0;  // Of the route when the stream was requested.
+  RpcChannelPtr channel_;
+  uint64_t read_count_ = 0;
+  uint64_t ingested_bytes_ = 0;
+  Signal progress_signal_;
+  Signal stream_signal_;
+  std::shared_ptr<ShardStore> store_;
+  TaskGroup stream_task_;
+  TaskGroup warm_task_;
+};
+
+// Returns the pointer of shard. Only a shard without a parent can start without a stored one.
+Result<ManifestPointer> find_start_pointer(const std::vector<ShardPointer>& pointers,
+                                           const ShardInfo& shard);
+
+}  // namespace pagestore

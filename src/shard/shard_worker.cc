@@ -1,0 +1,169 @@
+#include "shard/shard_worker.h"
+
+#include <spdlog/spdlog.h>
+
+#include "protocol/controller_messages.h"
+#include "shard/activity_meter.h"
+#include "shard/read_service.h"
+
+namespace pagestore {
+namespace {
+
+constexpr size_t kMaxHotKeyCount = 8192;
+
+class DefaultShardWorker : public ShardWorker {
+ public:
+  DefaultShardWorker(const WorkerContext& context, StorageOptions storage_options)
+      : context_(context),
+        engine_(StorageEngine::create(context.runtime, context.object_store,
+                                      std::move(storage_options))),
+        channels_(context.runtime, context.endpoint,
+                  std::bind_front(&DefaultShardWorker::on_channel_closed, this)),
+        replica_context_{context, *engine_, channels_},
+        replicas_(replica_context_),
+        reads_(context, replicas_) {
+    handle_request<UpdateRoutesRequest>(&DefaultShardWorker::update_routes);
+    handle_request<PingRequest>(&DefaultShardWorker::answer_ping);
+    handle_request<GetRouteRequest>(&DefaultShardWorker::get_route);
+    handle_request<GetShardStatusRequest>(&DefaultShardWorker::get_shard_status);
+    handle_request<FlushShardRequest>(&DefaultShardWorker::flush_shard);
+    handle_request<GetHotKeysRequest>(&DefaultShardWorker::get_hot_keys);
+    handle_notification<StreamFrame>(&DefaultShardWorker::on_frame);
+    handle_notification<StreamEnd>(&DefaultShardWorker::on_stream_end);
+    tasks_.spawn(load_routes());
+  }
+
+  ~DefaultShardWorker() override {
+    for (const uint16_t type : handled_types_) context_.endpoint.remove_handler(type);
+  }
+
+ private:
+  template <typename Request, typename Method>
+  void handle_request(Method method) {
+    handled_types_.push_back(Request::kType);
+    context_.endpoint.handle_request<Request>(
+        tasks_, [this, method](Request request, const RpcChannelPtr& /*channel*/) {
+          return (this->*method)(std::move(request));
+        });
+  }
+
+  template <typename Notification, typename Method>
+  void handle_notification(Method method) {
+    handled_types_.push_back(Notification::kType);
+    context_.endpoint.handle_notification<Notification>(std::bind_front(method, this));
+  }
+
+  Task<> load_routes() {
+    Backoff backoff(context_.runtime, 20ms, 1s);
+    Result<std::vector<DatabaseRoute>> routes = co_await load_worker_routes(context_);
+    while (!routes) {
+      spdlog::warn("cannot load the routes from etcd: {}", routes.error());
+      co_await backoff.sleep();
+      routes = co_await load_worker_routes(context_);
+    }
+    for (DatabaseRoute& route : *routes) replicas_.apply_route(std::move(route));
+    has_loaded_routes_ = true;
+  }
+
+  // An update that overtook the load could be undone by it, so the controller has to repeat it.
+  [[nodiscard]] Status check_routes_loaded() const {
+    if (has_loaded_routes_) return {};
+    return make_error(ErrorCode::kUnavailable, "{} is loading its routes", context_.node.name);
+  }
+
+  Task<Result<EmptyResponse>> update_routes(UpdateRoutesRequest request) {
+    CO_RETURN_IF_ERROR(check_routes_loaded());
+    for (DatabaseRoute& route : request.routes) replicas_.apply_route(std::move(route));
+    for (const DatabaseId id : request.deleted_database_ids) replicas_.remove_database(id);
+    co_return EmptyResponse{};
+  }
+
+  Task<Result<PingRequest::Response>> answer_ping(PingRequest /*request*/) {
+    CO_RETURN_IF_ERROR(check_routes_loaded());
+    co_return PingRequest::Response{
+        .node_name = context_.node.name,
+        .incarnation = context_.node.incarnation,
+        .shards = activity_meter_.get_activity(replicas_, context_.runtime.get_time())};
+  }
+
+  Task<Result<DatabaseRoute>> get_route(GetRouteRequest request) {
+    if (const HostedDatabase* database = replicas_.find_database(request.name)) {
+      co_return database->get_route();
+    }
+    co_return make_error(ErrorCode::kNotLeader, "{} has no route of database '{}'",
+                         context_.node.name, request.name);
+  }
+
+  Task<Result<ShardStatus>> get_shard_status(GetShardStatusRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto replica,
+                        replicas_.get_replica(request.database_id, request.shard_id));
+    co_return replica->get_status();
+  }
+
+  Task<Result<ManifestPointer>> flush_shard(FlushShardRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto replica,
+                        replicas_.get_replica(request.database_id, request.shard_id));
+    if (!replica->is_primary()) {
+      co_return make_error(ErrorCode::kNotLeader, "{} is not the primary of shard_id={}",
+                           context_.node.name, request.shard_id);
+    }
+    const std::shared_ptr<ShardStore> store = replica->get_store();
+    co_return co_await store->flush();
+  }
+
+  Task<Result<std::vector<PageKey>>> get_hot_keys(GetHotKeysRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto replica,
+                        replicas_.get_replica(request.database_id, request.shard_id));
+    co_return replica->get_store()->get_hot_keys(request.range, kMaxHotKeyCount);
+  }
+
+  void on_frame(const StreamFrame& frame, const RpcChannelPtr& channel) {
+    // The map comes first: no replica may reach a position without the map of that position.
+    if (HostedDatabase* database =
+            frame.map ? replicas_.find_database(frame.database_id) : nullptr) {
+      database->update_map(*frame.map);
+    }
+    const auto deliver = [&](ShardId shard_id, const StreamFrame::Batch* batch) {
+      if (ShardReplica* replica = replicas_.find_replica(frame.database_id, shard_id)) {
+        replica->on_frame(*channel, frame, batch);
+      }
+    };
+    for (const StreamFrame::Batch& batch : frame.batches) deliver(batch.shard_id, &batch);
+    for (const ShardId shard_id : frame.idle_shard_ids) deliver(shard_id, nullptr);
+  }
+
+  void on_stream_end(const StreamEnd& end, const RpcChannelPtr& channel) {
+    if (ShardReplica* replica = replicas_.find_replica(end.database_id, end.shard_id)) {
+      replica->on_stream_end(*channel, end.cause);
+    }
+  }
+
+  void on_channel_closed(const RpcChannel& channel) {
+    const Error cause{ErrorCode::kUnavailable, "the channel is closed"};
+    for (const auto& [key, replica] : replicas_.get_replicas())
+      replica->on_stream_end(channel, cause);
+  }
+
+  const WorkerContext& context_;
+  const std::unique_ptr<StorageEngine> engine_;
+  StreamChannels channels_;
+  const ReplicaContext replica_context_;
+  ReplicaTable replicas_;
+  ReadService reads_;
+  ActivityMeter activity_meter_;
+  std::vector<uint16_t> handled_types_;
+  bool has_loaded_routes_ = false;
+  TaskGroup tasks_;
+};
+
+}  // namespace
+
+std::unique_ptr<ShardWorker> ShardWorker::create(const WorkerContext& context,
+                                                 ShardWorkerOptions options) {
+  if (options.storage.cache_directory.empty()) {
+    options.storage.cache_directory = context.data_directory + "/cache";
+  }
+  return std::make_unique<DefaultShardWorker>(context, std::move(options.storage));
+}
+
+}  // namespace pagestore

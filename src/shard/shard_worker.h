@@ -1,0 +1,22 @@
+#pragma once
+
+#include <memory>
+
+#include "metadata/worker_context.h"
+#include "storage/shard_store.h"
+
+namespace pagestore {
+
+struct ShardWorkerOptions {
+  StorageOptions storage;  // An empty cache_directory selects one below the worker's directory.
+};
+
+// One worker of a shard server. Loads its routes from etcd, then follows the controller's updates.
+class ShardWorker {
+ public:
+  [[nodiscard]] static std::unique_ptr<ShardWorker> create(const WorkerContext& context,
+                                                           ShardWorkerOptions options);
+  virtual ~ShardWorker() = default;
+};
+
+}  // namespace pagestore

@@ -1,0 +1,172 @@
+#include "storage/value.h"
+
+#include <algorithm>
+
+#include "postgres/block_change.h"
+#include "postgres/free_space_map.h"
+#include "postgres/page_mask.h"
+#include "postgres/visibility_map.h"
+
+namespace pagestore {
+namespace {
+
+constexpr uint8_t kImageHasPage = 0x01;
+constexpr uint8_t kImageHasFsmUpdate = 0x02;
+constexpr uint8_t kImageForkExists = 0x04;
+
+Failure make_malformed_error() { return make_error(ErrorCode::kCorruption, "malformed payload"); }
+
+Page& get_or_create_page(Value& value) { return value.page ? *value.page : value.page.emplace(); }
+
+// Forgets everything that precedes a base piece.
+void start_history(const Piece& piece, Value& value) {
+  value.orphan_delta_lsn = {};
+  value.fsm_update.reset();
+  value.history_start_lsn = piece.lsn - 1;
+}
+
+Status apply_block(const Piece& piece, Value& value) {
+  ASSIGN_OR_RETURN(const postgres::BlockChange change,
+                   postgres::decode_block_change(piece.payload, piece.key, piece.lsn));
+  if (piece.kind == PieceKind::kBlockBase) {
+    start_history(piece, value);
+    value.page.emplace();
+  }
+  const Result<postgres::RedoResult> result =
+      postgres::redo_block(change, get_or_create_page(value));
+  if (result) [[likely]] {
+    if (result->fsm_value) value.fsm_update = {piece.lsn, *result->fsm_value};
+    return {};
+  }
+  if (result.error().code != ErrorCode::kNotFound) return Failure(result.error());
+  value.page.reset();
+  if (value.orphan_delta_lsn == Lsn{}) value.orphan_delta_lsn = piece.lsn;
+  return {};
+}
+
+Status set_page(ByteSpan bytes, Value& value) {
+  if (bytes.size() != kPageSize) return make_malformed_error();
+  std::memcpy(get_or_create_page(value).data(), bytes.data(), kPageSize);
+  return {};
+}
+
+Status apply_vm_clear(const Piece& piece, Value& value) {
+  ByteReader reader(piece.payload);
+  while (!reader.is_at_end()) {
+    const auto heap_block = static_cast<BlockNumber>(reader.read_varint());
+    const auto bits = static_cast<uint8_t>(reader.read_varint());
+    if (reader.has_failed()) return make_malformed_error();
+    postgres::clear_vm_bits(get_or_create_page(value), heap_block, bits);
+  }
+  return {};
+}
+
+Status apply_image(const Piece& piece, Value& value) {
+  ByteReader reader(piece.payload);
+  const auto flags = reader.read_fixed<uint8_t>();
+  value.history_start_lsn = {reader.read_varint()};
+  value.orphan_delta_lsn = {reader.read_varint()};
+  value.size = {.exists = (flags & kImageForkExists) != 0,
+                .block_count = static_cast<BlockNumber>(reader.read_varint())};
+  value.candidate_block_count = reader.read_varint();
+  value.fsm_update.reset();
+  if ((flags & kImageHasFsmUpdate) != 0) {
+    value.fsm_update = {{reader.read_varint()}, reader.read_fixed<uint8_t>()};
+  }
+  if (reader.has_failed()) return make_malformed_error();
+  if ((flags & kImageHasPage) != 0) return set_page(reader.get_remaining(), value);
+  value.page.reset();
+  return {};
+}
+
+// Applies a piece whose payload is one block count.
+Status apply_block_count(const Piece& piece, Value& value) {
+  ASSIGN_OR_RETURN(const BlockNumber count, read_block_payload(piece));
+  switch (piece.kind) {
+    case PieceKind::kVmTail:
+      if (value.page) postgres::clear_vm_tail(*value.page, count);
+      return {};
+    case PieceKind::kFsmLeafTail:
+      if (value.page) postgres::clear_fsm_leaf_tail(*value.page, count);
+      return {};
+    case PieceKind::kSizeExtension:
+      value.size = {.exists = true, .block_count = std::max(value.size.block_count, count)};
+      return {};
+    case PieceKind::kSizeTruncation:
+      value.size.exists |= piece.key.fork == Fork::kMain;
+      value.size.block_count = std::min(value.size.block_count, count);
+      value.candidate_block_count = std::min(value.candidate_block_count, count);
+      return {};
+    case PieceKind::kSizeCandidate:
+      value.candidate_block_count = std::max(value.candidate_block_count, count);
+      return {};
+    default:
+      return make_error(ErrorCode::kCorruption, "the kind cannot be replayed on one key");
+  }
+}
+
+Status apply_piece(const Piece& piece, Value& value) {
+  switch (piece.kind) {
+    case PieceKind::kBlockDelta:
+    case PieceKind::kBlockBase:
+      return apply_block(piece, value);
+    case PieceKind::kImportedPage:
+      start_history(piece, value);
+      return set_page(piece.payload, value);
+    case PieceKind::kVmClear:
+      return apply_vm_clear(piece, value);
+    case PieceKind::kImage:
+      return apply_image(piece, value);
+    default:
+      return apply_block_count(piece, value);
+  }
+}
+
+Status check_after_digest(const Piece& piece, const Value& value) {
+  if (!piece.digests || !value.page) return {};
+  const uint32_t digest = postgres::compute_page_digest(piece.key.fork, *value.page);
+  if (digest == piece.digests->after) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "replayed page differs from its writer's: key={} lsn={} digest={:08x} "
+                    "expected_digest={:08x}",
+                    piece.key, piece.lsn, digest, piece.digests->after);
+}
+
+}  // namespace
+
+Result<BlockNumber> read_block_payload(const Piece& piece) {
+  ByteReader reader(piece.payload);
+  const uint64_t number = reader.read_varint();
+  if (reader.has_failed() || !reader.is_at_end() || number > kSizeBlock) {
+    return make_malformed_error();
+  }
+  return static_cast<BlockNumber>(number);
+}
+
+Status apply_pieces(std::span<const Piece> pieces, Value& value) {
+  for (const Piece& piece : pieces) {
+    if (const Status status = apply_piece(piece, value); !status) [[unlikely]] {
+      return make_error(ErrorCode::kCorruption, "replay failed: key={} lsn={} kind={}: {}",
+                        piece.key, piece.lsn, piece.kind, status.error().message);
+    }
+  }
+  return pieces.empty() ? Status() : check_after_digest(pieces.back(), value);
+}
+
+void seal_value(Value& value) { value.page_crc = value.page ? compute_crc32c(*value.page) : 0; }
+
+void append_image(Bytes& output, const Value& value) {
+  output.push_back((value.page ? kImageHasPage : 0) | (value.fsm_update ? kImageHasFsmUpdate : 0) |
+                   (value.size.exists ? kImageForkExists : 0));
+  append_varint(output, value.history_start_lsn.value);
+  append_varint(output, value.orphan_delta_lsn.value);
+  append_varint(output, value.size.block_count);
+  append_varint(output, value.candidate_block_count);
+  if (value.fsm_update) {
+    append_varint(output, value.fsm_update->lsn.value);
+    output.push_back(value.fsm_update->value);
+  }
+  if (value.page) output.append(*value.page);
+}
+
+}  // namespace pagestore
