@@ -7,7 +7,8 @@
 
 namespace pagestore {
 
-// A Runtime on the operating system's sockets, files and clock. One per thread.
+// A Runtime on the operating system's sockets, files and clock. One per thread. Objects that use it
+// must be destroyed before it. Its destructor waits for running disk operations and offloaded work.
 class SystemRuntime : public Runtime {
  public:
   static Result<std::unique_ptr<SystemRuntime>> create();

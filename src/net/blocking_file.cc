@@ -1,0 +1,164 @@
+#include "net/blocking_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <climits>
+#include <filesystem>
+
+#include "net/thread_pool.h"
+
+namespace pagestore {
+
+Failure make_io_error(std::string_view operation, const std::string& path, int error_number) {
+  return make_error(error_number == ENOENT ? ErrorCode::kNotFound : ErrorCode::kIoError,
+                    "{} failed: {}: path={}", operation,
+                    std::generic_category().message(error_number), path);
+}
+
+IoBuffer::IoBuffer(size_t byte_count, bool is_aligned)
+    : storage(std::make_shared_for_overwrite<uint8_t[]>(byte_count +
+                                                        (is_aligned ? kDirectIoAlignment : 0))) {
+  const auto address = reinterpret_cast<uintptr_t>(storage.get());
+  bytes = {storage.get() + (is_aligned ? -address % kDirectIoAlignment : 0), byte_count};
+}
+
+IoBuffer IoBuffer::concatenate_aligned(const std::vector<Buffer>& buffers) {
+  IoBuffer output(get_total_size(buffers), true);
+  uint8_t* address = output.bytes.data();
+  for (const Buffer& buffer : buffers) address = std::copy(buffer.begin(), buffer.end(), address);
+  return output;
+}
+
+size_t get_total_size(const std::vector<Buffer>& buffers) {
+  size_t byte_count = 0;
+  for (const Buffer& buffer : buffers) byte_count += buffer.size();
+  return byte_count;
+}
+
+Result<std::shared_ptr<BlockingFile>> BlockingFile::open(std::string path, OpenOptions options) {
+  const int flags =
+      O_CLOEXEC | (options.creates_file ? O_CREAT : 0) | (options.is_direct ? O_DIRECT : 0);
+  int descriptor = ::open(path.c_str(), flags | O_RDWR, 0666);
+  if (descriptor < 0 && !options.creates_file && (errno == EACCES || errno == EROFS)) {
+    descriptor = ::open(path.c_str(), flags | O_RDONLY);
+  }
+  if (descriptor < 0) return make_io_error("open", path, errno);
+  return std::make_shared<BlockingFile>(descriptor, std::move(path), options.is_direct);
+}
+
+BlockingFile::~BlockingFile() {
+  ThreadPool::get_io_pool().submit([descriptor = descriptor_] { ::close(descriptor); });
+}
+
+Result<Buffer> BlockingFile::read(uint64_t offset, size_t byte_count) const {
+  ASSIGN_OR_RETURN(const uint64_t file_size, get_size());
+  if (offset >= file_size) return Buffer();
+  const uint64_t available_bytes = file_size - offset;
+  const uint64_t padding_bytes = is_direct_ ? -available_bytes % kDirectIoAlignment : 0;
+  const IoBuffer buffer(std::min(byte_count, available_bytes + padding_bytes), is_direct_);
+  size_t read_bytes = 0;
+  while (read_bytes < std::min(byte_count, available_bytes)) {
+    const ssize_t result = ::pread(descriptor_, &buffer.bytes[read_bytes],
+                                   buffer.bytes.size() - read_bytes, offset + read_bytes);
+    if (result < 0) return make_io_error("read", path_, errno);
+    if (result == 0) break;
+    read_bytes += result;
+  }
+  return buffer.get_prefix(read_bytes);
+}
+
+Status BlockingFile::write(uint64_t offset, std::vector<Buffer> buffers) const {
+  if (is_direct_) {
+    const IoBuffer buffer = IoBuffer::concatenate_aligned(buffers);
+    buffers = {buffer.get_prefix(buffer.bytes.size())};
+  }
+  std::vector<iovec> segments;
+  for (const Buffer& buffer : buffers) {
+    if (!buffer.empty()) segments.push_back({const_cast<uint8_t*>(buffer.data()), buffer.size()});
+  }
+  for (size_t index = 0; index < segments.size();) {
+    const int count = std::min<size_t>(segments.size() - index, IOV_MAX);
+    const ssize_t result = ::pwritev(descriptor_, &segments[index], count, offset);
+    if (result < 0) return make_io_error("write", path_, errno);
+    offset += result;
+    for (size_t written_bytes = result; written_bytes > 0;) {
+      iovec& segment = segments[index];
+      const size_t consumed_bytes = std::min(written_bytes, segment.iov_len);
+      segment = {static_cast<uint8_t*>(segment.iov_base) + consumed_bytes,
+                 segment.iov_len - consumed_bytes};
+      written_bytes -= consumed_bytes;
+      if (segment.iov_len == 0) ++index;
+    }
+  }
+  return {};
+}
+
+Status BlockingFile::sync() const {
+  if (::fdatasync(descriptor_) != 0) return make_io_error("fdatasync", path_, errno);
+  return {};
+}
+
+Status BlockingFile::resize(uint64_t byte_count) const {
+  if (::ftruncate(descriptor_, byte_count) != 0) return make_io_error("ftruncate", path_, errno);
+  return {};
+}
+
+Result<uint64_t> BlockingFile::get_size() const {
+  struct stat attributes{};
+  if (::fstat(descriptor_, &attributes) != 0) return make_io_error("fstat", path_, errno);
+  return attributes.st_size;
+}
+
+Result<std::vector<std::string>> list_directory_blocking(const std::string& directory) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error);
+       !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  if (error) return make_io_error("list directory", directory, error.value());
+  std::sort(names.begin(), names.end());
+  return names;
+}
+
+Status create_directories_blocking(const std::string& directory) {
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  if (error) return make_io_error("create directory", directory, error.value());
+  // A directory that exists is not necessarily durable: its creator may have crashed, or may still
+  // be running. An ancestor that this process cannot write to has no entry that it created.
+  std::filesystem::path path = std::filesystem::canonical(directory, error);
+  if (error) return make_io_error("resolve directory", directory, error.value());
+  while (path.has_relative_path()) {
+    path = path.parent_path();
+    if (::access(path.c_str(), R_OK | W_OK) != 0) break;
+    RETURN_IF_ERROR(sync_directory_blocking(path));
+  }
+  return {};
+}
+
+Status sync_directory_blocking(const std::string& directory) {
+  const int descriptor = ::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) return make_io_error("open", directory, errno);
+  const int error_number = ::fsync(descriptor) == 0 ? 0 : errno;
+  ::close(descriptor);
+  if (error_number != 0) return make_io_error("fsync", directory, error_number);
+  return {};
+}
+
+Status rename_blocking(const std::string& old_path, const std::string& new_path) {
+  if (std::rename(old_path.c_str(), new_path.c_str()) == 0) return {};
+  const int error_number = errno;
+  return make_io_error("rename to " + new_path, old_path, error_number);
+}
+
+Status remove_blocking(const std::string& path) {
+  if (std::remove(path.c_str()) == 0 || errno == ENOENT) return {};
+  return make_io_error("remove", path, errno);
+}
+
+}  // namespace pagestore

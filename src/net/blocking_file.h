@@ -1,0 +1,63 @@
+// Blocking file operations, for threads of the I/O pool.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "runtime/disk.h"
+
+namespace pagestore {
+
+// Returns kNotFound for ENOENT, otherwise kIoError.
+[[nodiscard]] Failure make_io_error(std::string_view operation, const std::string& path,
+                                    int error_number);
+
+// Uninitialized memory that is aligned for direct I/O if requested.
+struct IoBuffer {
+  IoBuffer(size_t byte_count, bool is_aligned);
+  [[nodiscard]] static IoBuffer concatenate_aligned(const std::vector<Buffer>& buffers);
+  [[nodiscard]] Buffer get_prefix(size_t byte_count) const {
+    return {storage, bytes.first(byte_count)};
+  }
+
+  std::shared_ptr<uint8_t[]> storage;
+  MutableByteSpan bytes;
+};
+
+[[nodiscard]] size_t get_total_size(const std::vector<Buffer>& buffers);
+
+// An open descriptor. Thread-safe. The methods have the contracts of File.
+class BlockingFile {
+ public:
+  static Result<std::shared_ptr<BlockingFile>> open(std::string path, OpenOptions options);
+  BlockingFile(int descriptor, std::string path, bool is_direct)
+      : descriptor_(descriptor), path_(std::move(path)), is_direct_(is_direct) {}
+  BlockingFile(const BlockingFile&) = delete;
+  // Does not block: the last close of a removed file frees its blocks, so the pool closes it.
+  ~BlockingFile();
+
+  [[nodiscard]] int get_descriptor() const { return descriptor_; }
+  [[nodiscard]] const std::string& get_path() const { return path_; }
+  [[nodiscard]] bool is_direct() const { return is_direct_; }
+
+  Result<Buffer> read(uint64_t offset, size_t byte_count) const;
+  Status write(uint64_t offset, std::vector<Buffer> buffers) const;
+  Status sync() const;
+  Status resize(uint64_t byte_count) const;
+  Result<uint64_t> get_size() const;
+
+ private:
+  const int descriptor_;
+  const std::string path_;
+  const bool is_direct_;
+};
+
+// These have the contracts of Disk.
+Result<std::vector<std::string>> list_directory_blocking(const std::string& directory);
+Status create_directories_blocking(const std::string& directory);
+Status sync_directory_blocking(const std::string& directory);
+Status rename_blocking(const std::string& old_path, const std::string& new_path);
+Status remove_blocking(const std::string& path);
+
+}  // namespace pagestore

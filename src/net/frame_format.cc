@@ -1,0 +1,84 @@
+#include "net/frame_format.h"
+
+#include <algorithm>
+#include <atomic>
+
+namespace pagestore {
+
+namespace {
+
+constexpr size_t kReceiveBufferBytes = 256 * kKiB;
+constexpr size_t kMinReadBytes = 16 * kKiB;
+
+Status verify_header(const FrameHeader& header) {
+  if (header.protocol_version != kProtocolVersion) {
+    return make_error(ErrorCode::kCorruption,
+                      "unsupported protocol: protocol_version={} expected_version={}",
+                      header.protocol_version, kProtocolVersion);
+  }
+  if (header.header_crc != compute_header_crc(header)) {
+    return make_error(ErrorCode::kCorruption, "frame header CRC mismatch");
+  }
+  if (header.payload_bytes > kMaxFramePayloadBytes) {
+    return make_error(ErrorCode::kCorruption, "frame is too large: payload_bytes={} limit={}",
+                      header.payload_bytes, kMaxFramePayloadBytes);
+  }
+  return {};
+}
+
+}  // namespace
+
+FrameHeader make_frame_header(const Frame& frame) {
+  CHECK(frame.payload.size() <= kMaxFramePayloadBytes, "payload_bytes={}", frame.payload.size());
+  FrameHeader header{.type = frame.type,
+                     .payload_bytes = static_cast<uint32_t>(frame.payload.size()),
+                     .request_id = frame.request_id,
+                     .payload_crc = compute_crc32c(frame.payload)};
+  header.header_crc = compute_header_crc(header);
+  return header;
+}
+
+uint32_t compute_header_crc(const FrameHeader& header) {
+  return compute_crc32c(
+      {reinterpret_cast<const uint8_t*>(&header), offsetof(FrameHeader, header_crc)});
+}
+
+MutableByteSpan FrameParser::prepare_read() {
+  const size_t unparsed_bytes = end_offset_ - start_offset_;
+  const size_t required_bytes = std::max(incomplete_frame_bytes_, kMinReadBytes);
+  const size_t new_capacity = std::max(required_bytes, kReceiveBufferBytes);
+  const bool is_reusable = storage_.use_count() == 1 && capacity_ == new_capacity;
+  // Rewinding an empty buffer keeps it in the CPU's cache.
+  if (capacity_ - start_offset_ < required_bytes || (is_reusable && unparsed_bytes == 0)) {
+    std::shared_ptr<uint8_t[]> storage = storage_;
+    // Another thread may have released the last payload.
+    std::atomic_thread_fence(std::memory_order_acquire);
+    if (!is_reusable) storage = std::make_shared_for_overwrite<uint8_t[]>(new_capacity);
+    if (unparsed_bytes != 0) std::memmove(storage.get(), &storage_[start_offset_], unparsed_bytes);
+    storage_ = std::move(storage);
+    capacity_ = new_capacity;
+    start_offset_ = 0;
+    end_offset_ = unparsed_bytes;
+  }
+  return {storage_.get() + end_offset_, capacity_ - end_offset_};
+}
+
+Result<std::optional<Frame>> FrameParser::take_frame() {
+  const size_t unparsed_bytes = end_offset_ - start_offset_;
+  if (unparsed_bytes < std::max(sizeof(FrameHeader), incomplete_frame_bytes_)) return std::nullopt;
+  const auto header = load<FrameHeader>(&storage_[start_offset_]);
+  RETURN_IF_ERROR(verify_header(header));
+  incomplete_frame_bytes_ = sizeof(FrameHeader) + header.payload_bytes;
+  if (unparsed_bytes < incomplete_frame_bytes_) return std::nullopt;
+
+  const ByteSpan payload(storage_.get() + start_offset_ + sizeof(FrameHeader),
+                         header.payload_bytes);
+  if (compute_crc32c(payload) != header.payload_crc) {
+    return make_error(ErrorCode::kCorruption, "frame payload CRC mismatch: type={} byte_count={}",
+                      header.type, payload.size());
+  }
+  start_offset_ += std::exchange(incomplete_frame_bytes_, 0);
+  return Frame{header.type, header.request_id, Buffer(storage_, payload)};
+}
+
+}  // namespace pagestore

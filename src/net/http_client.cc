@@ -1,0 +1,139 @@
+#include "net/http_client.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <curl/curl.h>
+
+#include <atomic>
+#include <mutex>
+
+#include "net/http_transfer.h"
+#include "net/system_runtime.h"
+#include "net/thread_pool.h"
+
+namespace pagestore {
+
+namespace {
+
+// Runs transfers concurrently with one connection cache. It never ends.
+class TransferThread {
+ public:
+  static TransferThread& get_instance() {
+    static auto* const instance = new TransferThread();
+    return *instance;
+  }
+
+  void submit(std::unique_ptr<HttpTransfer> transfer) {
+    const std::lock_guard lock(mutex_);
+    submitted_transfers_.push_back(std::move(transfer));
+    curl_multi_wakeup(multi_);
+  }
+
+ private:
+  static constexpr long kMaxCachedConnectionCount = 256;
+  static constexpr int kMaxPollMs = 1000;
+
+  TransferThread() {
+    curl_global_init(CURL_GLOBAL_DEFAULT);
+    multi_ = curl_multi_init();
+    CHECK(multi_ != nullptr);
+    curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, kMaxCachedConnectionCount);
+    start_service_thread("http", ThreadRole::kBlockingIo, [this] { run_transfers(); });
+  }
+
+  [[noreturn]] void run_transfers() {
+    while (true) {
+      start_submitted_transfers();
+      int running_count = 0;
+      curl_multi_perform(multi_, &running_count);
+      int message_count = 0;
+      while (const CURLMsg* message = curl_multi_info_read(multi_, &message_count)) {
+        const CURLcode code = message->data.result;
+        const auto entry = running_transfers_.extract(message->easy_handle);
+        curl_multi_remove_handle(multi_, entry.key());
+        entry.mapped()->finish(code);
+      }
+      curl_multi_poll(multi_, nullptr, 0, kMaxPollMs, nullptr);
+    }
+  }
+
+  void start_submitted_transfers() {
+    std::unique_lock lock(mutex_);
+    auto transfers = std::exchange(submitted_transfers_, {});
+    lock.unlock();
+    for (std::unique_ptr<HttpTransfer>& transfer : transfers) {
+      CURL* handle = transfer->prepare();
+      if (handle == nullptr) continue;
+      curl_multi_add_handle(multi_, handle);
+      running_transfers_.emplace(handle, std::move(transfer));
+    }
+  }
+
+  CURLM* multi_ = nullptr;
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<HttpTransfer>> submitted_transfers_;
+  absl::flat_hash_map<CURL*, std::unique_ptr<HttpTransfer>> running_transfers_;
+};
+
+class CurlClient final : public HttpClient {
+ public:
+  explicit CurlClient(SystemRuntime& runtime) : runtime_(runtime) { link_->client = this; }
+
+  ~CurlClient() override {
+    const std::lock_guard lock(link_->mutex);
+    link_->client = nullptr;
+  }
+
+  Future<Result<HttpResponse>> send(HttpRequest request) override {
+    const uint64_t transfer_id = ++last_transfer_id_;
+    const auto& promise = promises_.try_emplace(transfer_id, runtime_).first->second;
+    TransferThread::get_instance().submit(std::make_unique<HttpTransfer>(
+        std::move(request), [link = link_] { return link->client == nullptr; },
+        [link = link_, transfer_id](Result<HttpResponse> response) {
+          post_response(link, transfer_id, std::move(response));
+        }));
+    return promise.get_future();
+  }
+
+ private:
+  // Lets the transfer thread find the client for as long as it exists.
+  struct Link {
+    std::mutex mutex;
+    std::atomic<CurlClient*> client;
+  };
+
+  static void post_response(const std::shared_ptr<Link>& link, uint64_t transfer_id,
+                            Result<HttpResponse> response) {
+    const std::lock_guard lock(link->mutex);
+    if (link->client == nullptr) return;
+    link->client.load()->runtime_.post_from_any_thread(
+        [link, transfer_id, response = std::move(response)]() mutable {
+          if (CurlClient* client = link->client) {
+            client->promises_.extract(transfer_id).mapped().set_value(std::move(response));
+          }
+        });
+  }
+
+  SystemRuntime& runtime_;
+  std::shared_ptr<Link> link_ = std::make_shared<Link>();
+  absl::flat_hash_map<uint64_t, Promise<Result<HttpResponse>>> promises_;
+  uint64_t last_transfer_id_ = 0;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<HttpClient>> HttpClient::create(Scheduler& scheduler) {
+  auto* runtime = dynamic_cast<SystemRuntime*>(&scheduler);
+  if (runtime == nullptr) {
+    return make_error(ErrorCode::kInvalidArgument, "HttpClient requires a SystemRuntime");
+  }
+  return std::make_unique<CurlClient>(*runtime);
+}
+
+std::string percent_encode(std::string_view text) {
+  if (text.empty()) return {};
+  const std::unique_ptr<char, decltype(&curl_free)> encoded(
+      curl_easy_escape(nullptr, text.data(), text.size()), curl_free);
+  return encoded.get();
+}
+
+}  // namespace pagestore

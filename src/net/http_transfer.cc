@@ -1,0 +1,131 @@
+#include "net/http_transfer.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "net/blocking_file.h"
+
+namespace pagestore {
+
+namespace {
+
+constexpr long kConnectTimeoutMs = 3000;
+// A transfer fails if it moves less than kMinBytesPerSecond for this long.
+constexpr long kStallSeconds = 15;
+constexpr long kMinBytesPerSecond = 1024;
+constexpr long kTransferBufferBytes = 128 * kKiB;
+
+ErrorCode get_error_code(CURLcode code) {
+  switch (code) {
+    case CURLE_OPERATION_TIMEDOUT:
+      return ErrorCode::kTimeout;
+    case CURLE_UNSUPPORTED_PROTOCOL:
+    case CURLE_URL_MALFORMAT:
+    case CURLE_PEER_FAILED_VERIFICATION:
+    case CURLE_WRITE_ERROR:
+      return ErrorCode::kInvalidArgument;
+    case CURLE_READ_ERROR:
+      return ErrorCode::kIoError;
+    default:
+      return ErrorCode::kUnavailable;
+  }
+}
+
+}  // namespace
+
+CURL* HttpTransfer::prepare() {
+  handle_.reset(curl_easy_init());
+  CHECK(handle_ != nullptr);
+  set_connection_options();
+  set_headers();
+  set_option(CURLOPT_ERRORBUFFER, error_text_.data());
+  set_option(CURLOPT_WRITEDATA, this);
+  set_option(CURLOPT_WRITEFUNCTION, append_response_bytes);
+  set_option(CURLOPT_NOPROGRESS, 0L);
+  set_option(CURLOPT_XFERINFODATA, this);
+  set_option(
+      CURLOPT_XFERINFOFUNCTION, +[](void* self, curl_off_t, curl_off_t, curl_off_t, curl_off_t) {
+        return static_cast<int>(static_cast<HttpTransfer*>(self)->is_abandoned_());
+      });
+  Status status = set_body();
+  if (status) return handle_.get();
+  on_response_(Failure(std::move(status.error())));
+  return nullptr;
+}
+
+void HttpTransfer::set_connection_options() {
+  set_option(CURLOPT_URL, request_.url.c_str());
+  set_option(CURLOPT_PROTOCOLS_STR, "http,https");
+  set_option(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
+  set_option(CURLOPT_PROXY, "");
+  set_option(CURLOPT_NOSIGNAL, 1L);
+  set_option(CURLOPT_TIMEOUT_MS, std::max<long>(request_.timeout / 1ms, 1));
+  set_option(CURLOPT_CONNECTTIMEOUT_MS, kConnectTimeoutMs);
+  set_option(CURLOPT_LOW_SPEED_TIME, kStallSeconds);
+  set_option(CURLOPT_LOW_SPEED_LIMIT, kMinBytesPerSecond);
+  set_option(CURLOPT_BUFFERSIZE, kTransferBufferBytes);
+  set_option(CURLOPT_UPLOAD_BUFFERSIZE, kTransferBufferBytes);
+  set_option(
+      CURLOPT_SOCKOPTFUNCTION, +[](void* /*data*/, curl_socket_t descriptor, curlsocktype) {
+        ::fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+        return int{CURL_SOCKOPT_OK};
+      });
+}
+
+void HttpTransfer::set_headers() {
+  set_option(CURLOPT_CUSTOMREQUEST, request_.method.c_str());
+  for (const std::string& header : request_.headers) {
+    headers_.reset(curl_slist_append(headers_.release(), header.c_str()));
+  }
+  set_option(CURLOPT_HTTPHEADER, headers_.get());
+  if (request_.method == "HEAD") set_option(CURLOPT_NOBODY, 1L);
+  if (const std::optional<AwsSigning>& signing = request_.signing) {
+    set_option(CURLOPT_AWS_SIGV4,
+               fmt::format("aws:amz:{}:{}", signing->region, signing->service).c_str());
+    set_option(CURLOPT_USERNAME, signing->access_key_id.c_str());
+    set_option(CURLOPT_PASSWORD, signing->secret_access_key.c_str());
+  }
+}
+
+Status HttpTransfer::set_body() {
+  if (!request_.body_path.empty()) {
+    body_file_.reset(std::fopen(request_.body_path.c_str(), "rbe"));
+    struct stat attributes{};
+    if (body_file_ == nullptr || ::fstat(fileno(body_file_.get()), &attributes) != 0) {
+      return make_io_error("open", request_.body_path, errno);
+    }
+    set_option(CURLOPT_UPLOAD, 1L);
+    set_option(CURLOPT_READDATA, body_file_.get());
+    set_option(CURLOPT_INFILESIZE_LARGE, curl_off_t{attributes.st_size});
+  } else if (request_.method == "POST" || request_.method == "PUT") {
+    set_option(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request_.body.size()));
+    set_option(CURLOPT_POSTFIELDS, request_.body.empty() ? "" : to_text(request_.body).data());
+  }
+  return {};
+}
+
+size_t HttpTransfer::append_response_bytes(char* bytes, size_t size, size_t count,
+                                           HttpTransfer* self) {
+  const size_t byte_count = size * count;
+  if (self->response_body_.size() + byte_count > self->request_.max_response_bytes) return 0;
+  self->response_body_.append(to_bytes({bytes, byte_count}));
+  return byte_count;
+}
+
+void HttpTransfer::finish(CURLcode code) {
+  if (code == CURLE_OK) {
+    long status_code = 0;
+    curl_easy_getinfo(handle_.get(), CURLINFO_RESPONSE_CODE, &status_code);
+    return on_response_(HttpResponse{static_cast<int>(status_code), std::move(response_body_)});
+  }
+  std::string reason = error_text_[0] != '\0' ? error_text_.data() : curl_easy_strerror(code);
+  if (code == CURLE_WRITE_ERROR) {
+    reason = fmt::format("the response exceeds max_response_bytes={}", request_.max_response_bytes);
+  }
+  on_response_(
+      make_error(get_error_code(code), "{} {}: {}", request_.method, request_.url, reason));
+}
+
+}  // namespace pagestore

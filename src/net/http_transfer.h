@@ -1,0 +1,54 @@
+#pragma once
+
+#include <curl/curl.h>
+
+#include <array>
+#include <cstdio>
+
+#include "net/http_client.h"
+
+namespace pagestore {
+
+// One request and its libcurl handle. After construction it is used by the transfer thread only.
+class HttpTransfer {
+ public:
+  using ResponseHandler = absl::AnyInvocable<void(Result<HttpResponse>)>;
+
+  // The transfer is aborted within about a second after is_abandoned returns true.
+  HttpTransfer(HttpRequest request, absl::AnyInvocable<bool()> is_abandoned,
+               ResponseHandler on_response)
+      : request_(std::move(request)),
+        is_abandoned_(std::move(is_abandoned)),
+        on_response_(std::move(on_response)) {}
+
+  // Returns the configured handle, or null after reporting a failure to on_response.
+  CURL* prepare();
+  // Calls on_response.
+  void finish(CURLcode code);
+
+ private:
+  template <auto kFunction>
+  struct Deleter {
+    void operator()(auto* pointer) const { kFunction(pointer); }
+  };
+
+  template <typename T>
+  void set_option(CURLoption option, T value) {
+    curl_easy_setopt(handle_.get(), option, value);
+  }
+  void set_connection_options();
+  void set_headers();
+  Status set_body();
+  static size_t append_response_bytes(char* bytes, size_t size, size_t count, HttpTransfer* self);
+
+  HttpRequest request_;
+  absl::AnyInvocable<bool()> is_abandoned_;
+  ResponseHandler on_response_;
+  Bytes response_body_;
+  std::array<char, CURL_ERROR_SIZE> error_text_{};
+  std::unique_ptr<std::FILE, Deleter<std::fclose>> body_file_;
+  std::unique_ptr<curl_slist, Deleter<curl_slist_free_all>> headers_;
+  std::unique_ptr<CURL, Deleter<curl_easy_cleanup>> handle_;
+};
+
+}  // namespace pagestore

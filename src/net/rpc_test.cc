@@ -1,0 +1,206 @@
+// Runs each test on the simulator and on the operating system's sockets.
+#include "net/rpc.h"
+
+#include <gmock/gmock.h>
+
+#include "net/rpc_channel.h"
+#include "net/system_runtime.h"
+#include "simulation/simulator.h"
+
+namespace pagestore {
+namespace {
+
+using testing::HasSubstr;
+
+struct EchoRequest {
+  static constexpr uint16_t kType = 1;
+  using Response = Buffer;
+  Buffer content;
+};
+
+struct BlockingRequest {
+  static constexpr uint16_t kType = 2;
+  using Response = EmptyResponse;
+};
+
+struct GenerateRequest {
+  static constexpr uint16_t kType = 3;
+  using Response = Buffer;
+  uint64_t byte_count = 0;
+};
+
+struct NumberNotification {
+  static constexpr uint16_t kType = 4;
+  uint64_t number = 0;
+};
+
+Buffer make_content(size_t byte_count) {
+  Bytes bytes(byte_count);
+  for (size_t index = 0; index < byte_count; ++index) bytes[index] = index * 31 + byte_count;
+  return bytes;
+}
+
+class RpcTest : public testing::TestWithParam<bool> {
+ protected:
+  RpcTest() {
+    address_ = server_->listen("127.0.0.1:0").value();
+    server_->handle_request<EchoRequest>(
+        tasks_, [](EchoRequest request, const RpcChannelPtr&) { return echo(request.content); });
+    server_->handle_request<BlockingRequest>(
+        tasks_, [this](BlockingRequest, const RpcChannelPtr&) { return block(); });
+    server_->handle_request<GenerateRequest>(
+        tasks_, [this](GenerateRequest request, RpcChannelPtr channel) {
+          ++request_count_;
+          max_queued_bytes_ = std::max(max_queued_bytes_, channel->get_queued_bytes());
+          return echo(make_content(request.byte_count));
+        });
+  }
+
+  static Task<Result<Buffer>> echo(Buffer content) {
+    if (content.empty()) co_return make_error(ErrorCode::kWrongShard, "empty content");
+    co_return content;
+  }
+
+  Task<Result<EmptyResponse>> block() {
+    ++request_count_;
+    if (is_blocking_) co_await unblocked_.wait();
+    co_return EmptyResponse{};
+  }
+
+  template <typename T>
+  static Task<T> await_future(Future<T> future) {
+    co_return co_await future;
+  }
+
+  template <typename T>
+  T wait_for(Future<T> future) {
+    Task<T> task = await_future(std::move(future));
+    return GetParam() ? simulator_.run_task(std::move(task)) : system_->run_task(std::move(task));
+  }
+
+  void run_for(Duration duration) {
+    const Promise<bool> promise(runtime_);
+    runtime_.start_timer(duration, [promise] { promise.set_value(true); });
+    wait_for(promise.get_future());
+  }
+
+  void wait_until(absl::FunctionRef<bool()> condition) {
+    for (int attempt = 0; attempt < 60000 && !condition(); ++attempt) run_for(1ms);
+    ASSERT_TRUE(condition());
+  }
+
+  Simulator simulator_;
+  std::unique_ptr<SystemRuntime> system_ = SystemRuntime::create().value();
+  Runtime& runtime_ = GetParam() ? simulator_.add_node("node").get_runtime() : *system_;
+  std::unique_ptr<RpcEndpoint> server_ = RpcEndpoint::create(runtime_);
+  std::unique_ptr<RpcEndpoint> client_ = RpcEndpoint::create(runtime_);
+  Address address_;
+  size_t request_count_ = 0;
+  size_t max_queued_bytes_ = 0;
+  bool is_blocking_ = true;
+  Signal unblocked_{runtime_};
+  TaskGroup tasks_;
+};
+
+TEST_P(RpcTest, PipelinedCallsOfEverySizeReturnTheirOwnReplies) {
+  std::vector<std::pair<Buffer, Future<Result<Buffer>>>> calls;
+  for (size_t byte_count = 1; byte_count < 20 * kMiB; byte_count += byte_count / 3 + 1) {
+    const Buffer content = make_content(byte_count);
+    calls.emplace_back(content, client_->call(address_, EchoRequest{content}, 60s));
+  }
+  for (auto& [content, future] : calls) EXPECT_TRUE(wait_for(std::move(future)).value() == content);
+}
+
+TEST_P(RpcTest, HandlerErrorReachesCaller) {
+  const Error error = wait_for(client_->call(address_, EchoRequest{}, 60s)).error();
+  EXPECT_EQ(error.code, ErrorCode::kWrongShard);
+  EXPECT_EQ(error.message, "empty content");
+}
+
+TEST_P(RpcTest, MissingHandlerIsUnavailable) {
+  server_->remove_handler(EchoRequest::kType);
+  const Error error = wait_for(client_->call(address_, EchoRequest{}, 60s)).error();
+  EXPECT_THAT(to_string(error), HasSubstr("unavailable: no handler: type=1"));
+}
+
+TEST_P(RpcTest, TimeoutClosesSilentSharedChannelAndNextCallReconnects) {
+  const RpcChannelPtr channel = client_->get_channel(address_);
+  EXPECT_EQ(wait_for(channel->call(BlockingRequest{}, 20ms)).error().code, ErrorCode::kTimeout);
+  EXPECT_TRUE(channel->is_closed());
+  EXPECT_TRUE(wait_for(client_->call(address_, EchoRequest{make_content(1)}, 60s)));
+}
+
+TEST_P(RpcTest, ServerDestructionFailsPendingCallsAndRefusesNewOnes) {
+  auto future = client_->call(address_, BlockingRequest{}, 60s);
+  wait_until([&] { return request_count_ == 1; });
+  server_.reset();
+  EXPECT_EQ(wait_for(std::move(future)).error().code, ErrorCode::kUnavailable);
+  const Error error = wait_for(client_->call(address_, BlockingRequest{}, 60s)).error();
+  EXPECT_EQ(error.code, ErrorCode::kUnavailable);
+  EXPECT_THAT(error.message, HasSubstr(address_));
+}
+
+TEST_P(RpcTest, CancelledHandlerAnswersUnavailable) {
+  auto future = client_->call(address_, BlockingRequest{}, 60s);
+  wait_until([&] { return request_count_ == 1; });
+  tasks_.cancel_all();
+  EXPECT_EQ(wait_for(std::move(future)).error().code, ErrorCode::kUnavailable);
+}
+
+TEST_P(RpcTest, NotificationsSentBeforeCloseArriveInOrder) {
+  std::vector<uint64_t> numbers;
+  RpcChannelPtr server_channel;
+  server_->handle_notification<NumberNotification>(
+      [&](NumberNotification notification, const RpcChannelPtr& channel) {
+        numbers.push_back(notification.number);
+        server_channel = channel;
+      });
+  const RpcChannelPtr channel = client_->open_channel(address_);
+  channel->notify(NumberNotification{0});
+  wait_for(channel->wait_until_drained());
+  for (uint64_t number = 1; number < 4; ++number) channel->notify(NumberNotification{number});
+  channel->close();
+  wait_until([&] { return server_channel != nullptr && server_channel->is_closed(); });
+  EXPECT_THAT(numbers, testing::ElementsAre(0, 1, 2, 3));
+}
+
+TEST_P(RpcTest, UnansweredRequestsAreBounded) {
+  std::vector<Future<Result<EmptyResponse>>> futures;
+  futures.reserve(kMaxRequestsInFlight + 100);
+  for (size_t index = 0; index < kMaxRequestsInFlight + 100; ++index) {
+    futures.push_back(client_->call(address_, BlockingRequest{}, 120s));
+  }
+  wait_until([&] { return request_count_ >= kMaxRequestsInFlight; });
+  run_for(20ms);
+  EXPECT_EQ(request_count_, kMaxRequestsInFlight);
+  is_blocking_ = false;
+  unblocked_.notify_all();
+  for (auto& future : futures) ASSERT_TRUE(wait_for(std::move(future)));
+}
+
+TEST_P(RpcTest, ReplyQueueIsBoundedWhileClientDoesNotRead) {
+  constexpr size_t kCallCount = 100;
+  const RpcChannelPtr channel = client_->open_channel(address_);
+  channel->set_reading_paused(true);
+  std::vector<Future<Result<Buffer>>> futures;
+  futures.reserve(kCallCount);
+  for (size_t index = 0; index < kCallCount; ++index) {
+    futures.push_back(channel->call(GenerateRequest{kMiB}, 120s));
+  }
+  wait_until([&] { return max_queued_bytes_ >= kMaxQueuedReplyBytes; });
+  run_for(50ms);
+  EXPECT_LT(request_count_, kCallCount);
+  channel->set_reading_paused(false);
+  for (auto& future : futures) ASSERT_EQ(wait_for(std::move(future)).value().size(), kMiB);
+  EXPECT_LT(max_queued_bytes_, kMaxQueuedReplyBytes + 2 * kMiB);
+}
+
+TEST_P(RpcTest, ListenOnUsedAddressFails) {
+  EXPECT_THAT(client_->listen(address_).error().message, HasSubstr(address_));
+}
+
+INSTANTIATE_TEST_SUITE_P(Runtimes, RpcTest, testing::Bool(),
+                         [](const auto& info) { return info.param ? "Simulated" : "System"; });
+
+}  // namespace
+}  // namespace pagestore

@@ -1,0 +1,170 @@
+#include "net/system_disk.h"
+
+#include <climits>
+
+#include "net/blocking_file.h"
+
+namespace pagestore {
+
+namespace {
+
+// The event loop copies at most this much for one operation, which takes about 20 microseconds.
+constexpr size_t kMaxInlineBytes = 256 * kKiB;
+
+using OperationKind = IoRing::Operation::Kind;
+
+class SystemFile final : public File {
+ public:
+  SystemFile(JobRunner& runner, IoRing* ring, std::shared_ptr<BlockingFile> file)
+      : runner_(runner), ring_(ring), file_(std::move(file)) {}
+
+  Future<Result<Buffer>> read(uint64_t offset, size_t byte_count) override {
+    auto read_blocking = [file = file_, offset, byte_count] {
+      return file->read(offset, byte_count);
+    };
+    if (byte_count > kMaxInlineBytes) return runner_.run_blocking(std::move(read_blocking));
+    IoBuffer buffer(byte_count, file_->is_direct());
+    if (const std::optional<size_t> read_bytes = read_cached_bytes(offset, buffer.bytes)) {
+      return make_ready_future<Result<Buffer>>(buffer.get_prefix(*read_bytes));
+    }
+    if (ring_ == nullptr) return runner_.run_blocking(std::move(read_blocking));
+
+    const Promise<Result<Buffer>> promise(runner_.get_scheduler());
+    auto on_complete = [&runner = runner_, promise, buffer, read_blocking](int result) {
+      if (std::cmp_equal(result, buffer.bytes.size())) {
+        return promise.set_value(buffer.get_prefix(result));
+      }
+      runner.run_blocking(promise, read_blocking);  // Tells the end of the file from an error.
+    };
+    ring_->enqueue({OperationKind::kRead,
+                    file_->get_descriptor(),
+                    offset,
+                    {{buffer.bytes.data(), byte_count}},
+                    std::move(on_complete)});
+    return promise.get_future();
+  }
+
+  Future<Status> write(uint64_t offset, std::vector<Buffer> buffers) override {
+    return start_write(OperationKind::kWrite, offset, std::move(buffers));
+  }
+
+  Future<Status> write_durably(uint64_t offset, std::vector<Buffer> buffers) override {
+    return start_write(OperationKind::kWriteDurably, offset, std::move(buffers));
+  }
+
+  Future<Status> sync() override {
+    if (ring_ == nullptr) return runner_.run_blocking([file = file_] { return file->sync(); });
+    const Promise<Status> promise(runner_.get_scheduler());
+    ring_->enqueue(
+        {OperationKind::kSync, file_->get_descriptor(), 0, {}, [promise, file = file_](int result) {
+           if (result == 0) return promise.set_value({});
+           promise.set_value(make_io_error("fdatasync", file->get_path(), -result));
+         }});
+    return promise.get_future();
+  }
+
+  Future<Status> resize(uint64_t byte_count) override {
+    return runner_.run_blocking([file = file_, byte_count] { return file->resize(byte_count); });
+  }
+
+  // The inode of an open file is in memory, so fstat does not block.
+  Future<Result<uint64_t>> get_size() override { return make_ready_future(file_->get_size()); }
+
+ private:
+  // Returns nothing if the read would block.
+  [[nodiscard]] std::optional<size_t> read_cached_bytes(uint64_t offset,
+                                                        MutableByteSpan output) const {
+    if (file_->is_direct()) return std::nullopt;
+    size_t read_bytes = 0;
+    while (read_bytes < output.size()) {
+      const iovec segment{&output[read_bytes], output.size() - read_bytes};
+      const ssize_t result =
+          ::preadv2(file_->get_descriptor(), &segment, 1, offset + read_bytes, RWF_NOWAIT);
+      if (result < 0) return std::nullopt;
+      if (result == 0) break;
+      read_bytes += result;
+    }
+    return read_bytes;
+  }
+
+  static auto make_blocking_write(std::shared_ptr<BlockingFile> file, OperationKind kind,
+                                  uint64_t offset, std::vector<Buffer> buffers) {
+    return
+        [file = std::move(file), kind, offset, buffers = std::move(buffers)]() mutable -> Status {
+          RETURN_IF_ERROR(file->write(offset, std::move(buffers)));
+          return kind == OperationKind::kWriteDurably ? file->sync() : Status();
+        };
+  }
+
+  Future<Status> start_write(OperationKind kind, uint64_t offset, std::vector<Buffer> buffers) {
+    const size_t byte_count = get_total_size(buffers);
+    if (ring_ == nullptr || byte_count > kMaxInlineBytes || buffers.size() > IOV_MAX) {
+      return runner_.run_blocking(make_blocking_write(file_, kind, offset, std::move(buffers)));
+    }
+    if (file_->is_direct())
+      buffers = {IoBuffer::concatenate_aligned(buffers).get_prefix(byte_count)};
+    IoRing::Operation operation{kind, file_->get_descriptor(), offset};
+    for (const Buffer& buffer : buffers) {
+      operation.segments.push_back({const_cast<uint8_t*>(buffer.data()), buffer.size()});
+    }
+    const Promise<Status> promise(runner_.get_scheduler());
+    operation.on_complete = [&runner = runner_, file = file_, promise, kind, offset, byte_count,
+                             buffers = std::move(buffers)](int result) mutable {
+      if (result < 0) return promise.set_value(make_io_error("write", file->get_path(), -result));
+      if (std::cmp_equal(result, byte_count)) return promise.set_value({});
+      runner.run_blocking(promise, make_blocking_write(file, kind, offset, std::move(buffers)));
+    };
+    ring_->enqueue(std::move(operation));
+    return promise.get_future();
+  }
+
+  JobRunner& runner_;
+  IoRing* ring_;
+  std::shared_ptr<BlockingFile> file_;
+};
+
+class SystemDisk final : public Disk {
+ public:
+  SystemDisk(JobRunner& runner, IoRing* ring) : runner_(runner), ring_(ring) {}
+
+  Future<Result<std::shared_ptr<File>>> open(std::string path, OpenOptions options) override {
+    return runner_.run_blocking(
+        [&runner = runner_, ring = ring_, path, options]() -> Result<std::shared_ptr<File>> {
+          ASSIGN_OR_RETURN(auto file, BlockingFile::open(path, options));
+          return std::make_shared<SystemFile>(runner, ring, std::move(file));
+        });
+  }
+
+  Future<Result<std::vector<std::string>>> list_directory(std::string directory) override {
+    return runner_.run_blocking([directory] { return list_directory_blocking(directory); });
+  }
+
+  Future<Status> create_directories(std::string directory) override {
+    return runner_.run_blocking([directory] { return create_directories_blocking(directory); });
+  }
+
+  Future<Status> sync_directory(std::string directory) override {
+    return runner_.run_blocking([directory] { return sync_directory_blocking(directory); });
+  }
+
+  Future<Status> rename(std::string old_path, std::string new_path) override {
+    return runner_.run_blocking(
+        [old_path, new_path] { return rename_blocking(old_path, new_path); });
+  }
+
+  Future<Status> remove(std::string path) override {
+    return runner_.run_blocking([path] { return remove_blocking(path); });
+  }
+
+ private:
+  JobRunner& runner_;
+  IoRing* ring_;
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> create_system_disk(JobRunner& runner, IoRing* ring) {
+  return std::make_unique<SystemDisk>(runner, ring);
+}
+
+}  // namespace pagestore

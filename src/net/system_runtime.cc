@@ -1,0 +1,229 @@
+#include "net/system_runtime.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <random>
+
+#include "net/system_disk.h"
+#include "net/tcp_network.h"
+#include "net/timer_queue.h"
+
+namespace pagestore {
+
+namespace {
+
+// Pending I/O is handled before due timers, but delays them by about this much at most.
+constexpr Duration kMaxIoDurationBeforeTimers = 200us;
+constexpr Duration kMaxTimerDelay = 24h * 365 * 10;
+
+// Container runtimes commonly forbid io_uring.
+std::unique_ptr<IoRing> create_ring_if_permitted() {
+  Result<std::unique_ptr<IoRing>> ring = IoRing::create();
+  if (ring) return std::move(*ring);
+  spdlog::debug("files are accessed through threads: {}", ring.error());
+  return nullptr;
+}
+
+std::mt19937_64 create_random_generator() {
+  std::random_device device;
+  std::seed_seq seed{device(), device(), device(), device()};
+  return std::mt19937_64(seed);
+}
+
+class EventLoopRuntime final : public SystemRuntime, private JobRunner {
+ public:
+  EventLoopRuntime() {
+    if (ring_ == nullptr) return;
+    ring_readiness_.assign(::fcntl(ring_->get_descriptor(), F_DUPFD_CLOEXEC, 0));
+    watch_ring();
+  }
+
+  ~EventLoopRuntime() override {
+    std::unique_lock lock(job_mutex_);
+    job_finished_.wait(lock, [this] { return running_job_count_ == 0; });
+    lock.unlock();
+    // The destructors of callbacks may use every part of the runtime.
+    std::exchange(job_completions_, {});
+    while (!posted_callbacks_.empty() || !timers_.is_empty()) {
+      std::exchange(posted_callbacks_, {});
+      while (!timers_.is_empty()) timers_.take_first();
+    }
+    context_.shutdown();
+  }
+
+  void run() override {
+    std::call_once(thread_role_flag_, set_thread_role, ThreadRole::kEventLoop);
+    run_ready_work();
+    while (!is_stop_requested_.load(std::memory_order_acquire)) run_iteration();
+    is_stop_requested_ = false;
+  }
+
+  void stop() override {
+    is_stop_requested_ = true;
+    boost::asio::post(context_, [] {});
+  }
+
+  void post_from_any_thread(Callback callback) override {
+    boost::asio::post(context_, std::move(callback));
+  }
+
+  void set_busy_poll_duration(Duration duration) override { busy_poll_duration_ = duration; }
+
+  TimePoint get_time() override { return std::chrono::steady_clock::now(); }
+  uint64_t get_unix_time_ms() override {
+    return std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  }
+  uint64_t get_random() override { return random_generator_(); }
+  Network& get_network() override { return network_; }
+  Disk& get_disk() override { return *disk_; }
+
+  void post(Callback callback) override { posted_callbacks_.push_back(std::move(callback)); }
+
+  TimerId start_timer(Duration delay, Callback callback) override {
+    return timers_.add(get_time() + std::clamp<Duration>(delay, 0s, kMaxTimerDelay),
+                       std::move(callback));
+  }
+
+  void cancel_timer(TimerId id) override { timers_.remove(id); }
+
+  void offload(Callback work, Callback completion) override {
+    run_job(ThreadPool::get_background_pool(), std::move(work), std::move(completion));
+  }
+
+ private:
+  // Allows destroying the pending handlers while the other members still exist.
+  struct IoContext : boost::asio::io_context {
+    IoContext() : io_context(1) {}
+    using io_context::shutdown;
+  };
+
+  Scheduler& get_scheduler() override { return *this; }
+
+  // completion stays on this thread, so that it is also destroyed here.
+  void run_job(ThreadPool& pool, Callback work, Callback completion) override {
+    const uint64_t job_id = ++last_job_id_;
+    job_completions_.emplace(job_id, std::move(completion));
+    ++running_job_count_;
+    pool.submit([this, job_id, work = std::move(work)]() mutable {
+      work();
+      work = nullptr;
+      boost::asio::post(context_, [this, job_id] { job_completions_.extract(job_id).mapped()(); });
+      const std::lock_guard lock(job_mutex_);
+      if (--running_job_count_ == 0) job_finished_.notify_all();
+    });
+  }
+
+  void run_iteration() {
+    const TimePoint now = get_time();
+    if (std::exchange(has_handled_event_, false)) busy_poll_end_ = now + busy_poll_duration_;
+    if (timers_.get_first_deadline() <= now) {
+      while (context_.poll_one() != 0) {
+        run_ready_work();
+        if (get_time() - now > kMaxIoDurationBeforeTimers) break;
+      }
+      run_timers_due_by(now);
+      has_handled_event_ = true;
+    } else if (now < busy_poll_end_ || has_refused_submission_) {
+      has_handled_event_ = context_.poll_one() != 0;
+    } else {
+      arm_wakeup_timer();
+      has_handled_event_ = context_.run_one() != 0;
+    }
+    run_ready_work();
+  }
+
+  void run_timers_due_by(TimePoint time) {
+    while (timers_.get_first_deadline() <= time) {
+      timers_.take_first()();
+      run_posted_callbacks();
+    }
+  }
+
+  // Runs everything that needs no poll. Sockets are written before the disk, so that a replica
+  // starts its own write as early as possible.
+  void run_ready_work() {
+    do {
+      do {
+        run_posted_callbacks();
+      } while (network_.flush_connections());
+      if (ring_ != nullptr) has_refused_submission_ = !ring_->process_operations();
+    } while (!posted_callbacks_.empty());
+    network_.start_reads();
+  }
+
+  void run_posted_callbacks() {
+    while (!posted_callbacks_.empty()) {
+      running_callbacks_.swap(posted_callbacks_);
+      for (Callback& callback : running_callbacks_) std::exchange(callback, nullptr)();
+      running_callbacks_.clear();
+    }
+  }
+
+  // An earlier wakeup is left in place, so that starting and cancelling the timeout of a call
+  // costs no system call.
+  void arm_wakeup_timer() {
+    const TimePoint deadline = timers_.get_first_deadline();
+    if (deadline >= wakeup_time_) return;
+    wakeup_time_ = deadline;
+    wakeup_timer_.expires_at(deadline);
+    wakeup_timer_.async_wait([this](const boost::system::error_code& error) {
+      if (!error) wakeup_time_ = TimePoint::max();
+    });
+  }
+
+  // The handler only wakes the loop, which then takes the completions.
+  void watch_ring() {
+    ring_readiness_.async_wait(boost::asio::posix::descriptor_base::wait_read,
+                               [this](const boost::system::error_code& error) {
+                                 if (error) return;
+                                 run_ready_work();
+                                 watch_ring();
+                               });
+  }
+
+  std::vector<Callback> posted_callbacks_;
+  std::vector<Callback> running_callbacks_;
+  TimerQueue timers_;
+  IoContext context_;
+  boost::asio::executor_work_guard<IoContext::executor_type> work_guard_{context_.get_executor()};
+  boost::asio::steady_timer wakeup_timer_{context_};
+  TimePoint wakeup_time_ = TimePoint::max();
+  TcpNetwork network_{context_, *this};
+  std::unique_ptr<IoRing> ring_ = create_ring_if_permitted();
+  boost::asio::posix::stream_descriptor ring_readiness_{context_};
+  bool has_refused_submission_ = false;
+  std::unique_ptr<Disk> disk_ = create_system_disk(*this, ring_.get());
+  std::mt19937_64 random_generator_ = create_random_generator();
+
+  std::atomic<bool> is_stop_requested_ = false;
+  std::once_flag thread_role_flag_;
+  Duration busy_poll_duration_{};
+  TimePoint busy_poll_end_;
+  bool has_handled_event_ = false;
+
+  absl::flat_hash_map<uint64_t, Callback> job_completions_;
+  uint64_t last_job_id_ = 0;
+  std::mutex job_mutex_;
+  std::condition_variable job_finished_;
+  std::atomic<size_t> running_job_count_ = 0;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<SystemRuntime>> SystemRuntime::create() {
+  try {
+    return std::make_unique<EventLoopRuntime>();
+  } catch (const boost::system::system_error& error) {
+    return make_error(ErrorCode::kIoError, "cannot create an event loop: {}", error.what());
+  }
+}
+
+}  // namespace pagestore

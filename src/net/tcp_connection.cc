@@ -1,0 +1,216 @@
+#include "net/tcp_connection.h"
+
+#include <fcntl.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <climits>
+
+namespace pagestore {
+
+namespace {
+
+// A connection fails after this long without an acknowledgement from the peer's kernel.
+constexpr int kUserTimeoutMs = 10'000;
+constexpr int kKeepaliveIntervalSeconds = 3;
+
+Error make_socket_error(const boost::system::error_code& error) {
+  return {ErrorCode::kUnavailable,
+          error == boost::asio::error::eof ? "connection closed by the peer" : error.message()};
+}
+
+}  // namespace
+
+void configure_socket(int descriptor) {
+  const auto set_option = [descriptor](int level, int name, int value) {
+    ::setsockopt(descriptor, level, name, &value, sizeof(value));
+  };
+  ::fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+  // Also on outgoing connections, so that their TIME_WAIT state blocks no listener.
+  set_option(SOL_SOCKET, SO_REUSEADDR, 1);
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIntervalSeconds);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUserTimeoutMs);
+}
+
+std::shared_ptr<Connection> TcpConnection::create_handle() {
+  return {this, [self = shared_from_this()](Connection* connection) mutable {
+            connection->close();
+            self.reset();
+          }};
+}
+
+void TcpConnection::connect(std::deque<Endpoint> endpoints) {
+  if (is_closed_) return;
+  const Endpoint endpoint = endpoints.front();
+  endpoints.pop_front();
+  boost::system::error_code error;
+  std::ignore = socket_.close(error);
+  if (!socket_.open(endpoint.protocol(), error)) configure_socket(socket_.native_handle());
+  socket_.async_connect(endpoint, [self = shared_from_this(), endpoints = std::move(endpoints)](
+                                      boost::system::error_code error) mutable {
+    if (self->is_closed_) return;
+    // TCP connects a socket to itself if it draws the unused target port as its own.
+    if (!error && self->socket_.local_endpoint(error) == self->socket_.remote_endpoint(error)) {
+      error = boost::asio::error::connection_refused;
+    }
+    if (!error) return self->handle_establishment();
+    if (!endpoints.empty()) return self->connect(std::move(endpoints));
+    self->fail(make_socket_error(error));
+  });
+}
+
+void TcpConnection::adopt_socket(boost::asio::ip::tcp::socket socket) {
+  socket_ = std::move(socket);
+  configure_socket(socket_.native_handle());
+  handle_establishment();
+}
+
+void TcpConnection::handle_establishment() {
+  is_established_ = true;
+  if (queued_bytes_ != 0) schedule_flush();
+  schedule_delivery();
+}
+
+void TcpConnection::fail(Error error) {
+  if (!failure_) failure_ = std::move(error);
+  schedule_delivery();
+}
+
+void TcpConnection::start(Handlers handlers) {
+  if (is_closed_) return;
+  handlers_ = std::make_shared<Handlers>(std::move(handlers));
+  schedule_delivery();
+}
+
+void TcpConnection::close() {
+  if (is_closed_) return;
+  flush();
+  is_closed_ = true;
+  boost::system::error_code error;
+  std::ignore = socket_.close(error);
+  queued_frames_.clear();
+  queued_bytes_ = 0;
+  const std::shared_ptr<Handlers> handlers = std::exchange(handlers_, nullptr);
+}
+
+void TcpConnection::send(Frame frame) {
+  if (is_closed_) return;
+  queued_bytes_ += sizeof(FrameHeader) + frame.payload.size();
+  queued_frames_.push_back({make_frame_header(frame), std::move(frame.payload)});
+  schedule_flush();
+}
+
+void TcpConnection::schedule_flush() {
+  if (std::exchange(is_flush_scheduled_, true)) return;
+  network_.unflushed_connections_.push_back(shared_from_this());
+}
+
+void TcpConnection::run_scheduled_flush() {
+  is_flush_scheduled_ = false;
+  flush();
+  if (queued_bytes_ != 0 || handlers_ == nullptr || !handlers_->on_drain) return;
+  const std::shared_ptr<Handlers> handlers = handlers_;
+  handlers->on_drain();
+}
+
+void TcpConnection::flush() {
+  while (is_established_ && !is_write_blocked_ && !queued_frames_.empty()) {
+    const ssize_t result = write_queued_frames();
+    if (result >= 0) {
+      remove_written_bytes(result);
+    } else if (errno == EAGAIN) {
+      wait_until_writable();
+    } else if (errno != EINTR) {
+      is_write_blocked_ = true;
+      fail(make_socket_error({errno, boost::system::system_category()}));
+    }
+  }
+}
+
+// Boost.Asio passes at most 64 segments to one call, so this calls the kernel itself.
+ssize_t TcpConnection::write_queued_frames() {
+  std::array<iovec, IOV_MAX> segments;
+  size_t segment_count = 0;
+  size_t skipped_bytes = first_frame_written_bytes_;
+  const auto add_segment = [&](const void* address, size_t byte_count) {
+    const size_t offset = std::min(skipped_bytes, byte_count);
+    skipped_bytes -= offset;
+    if (offset == byte_count) return;
+    segments[segment_count++] = {static_cast<uint8_t*>(const_cast<void*>(address)) + offset,
+                                 byte_count - offset};
+  };
+  for (const QueuedFrame& frame : queued_frames_) {
+    if (segment_count + 2 > segments.size()) break;
+    add_segment(&frame.header, sizeof(frame.header));
+    add_segment(frame.payload.data(), frame.payload.size());
+  }
+  const msghdr message{.msg_iov = segments.data(), .msg_iovlen = segment_count};
+  return ::sendmsg(socket_.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
+void TcpConnection::remove_written_bytes(size_t byte_count) {
+  queued_bytes_ -= byte_count;
+  first_frame_written_bytes_ += byte_count;
+  while (!queued_frames_.empty()) {
+    const size_t frame_bytes = sizeof(FrameHeader) + queued_frames_.front().payload.size();
+    if (first_frame_written_bytes_ < frame_bytes) break;
+    first_frame_written_bytes_ -= frame_bytes;
+    queued_frames_.pop_front();
+  }
+}
+
+void TcpConnection::wait_until_writable() {
+  is_write_blocked_ = true;
+  socket_.async_wait(boost::asio::socket_base::wait_write,
+                     [self = shared_from_this()](const boost::system::error_code& error) {
+                       if (error) return self->fail(make_socket_error(error));
+                       self->is_write_blocked_ = false;
+                       self->schedule_flush();
+                     });
+}
+
+void TcpConnection::set_reading_paused(bool is_paused) {
+  if (std::exchange(is_reading_paused_, is_paused) && !is_paused) schedule_delivery();
+}
+
+void TcpConnection::schedule_delivery() {
+  if (handlers_ == nullptr) return;
+  network_.scheduler_.post([self = shared_from_this()] { self->deliver_frames(); });
+}
+
+void TcpConnection::deliver_frames() {
+  const std::shared_ptr<Handlers> handlers = handlers_;  // A handler may close the connection.
+  if (handlers == nullptr) return;
+  while (!is_closed_ && !is_reading_paused_) {
+    Result<std::optional<Frame>> frame = parser_.take_frame();
+    if (!frame) failure_ = std::move(frame.error());
+    if (!frame || !*frame) break;
+    handlers->on_frame(std::move(**frame));
+  }
+  if (is_closed_) return;
+  if (failure_) {
+    close();
+    if (handlers->on_close) handlers->on_close(*failure_);
+  } else if (is_established_ && !is_reading_paused_ && !is_reading_) {
+    is_reading_ = true;
+    network_.connections_to_read_.push_back(shared_from_this());
+  }
+}
+
+void TcpConnection::start_read() {
+  if (is_closed_) return;
+  const MutableByteSpan space = parser_.prepare_read();
+  socket_.async_read_some(
+      boost::asio::buffer(space.data(), space.size()),
+      [self = shared_from_this()](const boost::system::error_code& error, size_t byte_count) {
+        self->is_reading_ = false;
+        self->parser_.commit_read(byte_count);
+        if (error && !self->failure_) self->failure_ = make_socket_error(error);
+        self->deliver_frames();
+      });
+}
+
+}  // namespace pagestore

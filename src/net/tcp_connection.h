@@ -1,0 +1,71 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <deque>
+
+#include "net/frame_format.h"
+#include "net/tcp_network.h"
+
+namespace pagestore {
+
+// Sets the options of a listening or connected socket. Accepted sockets inherit them, except for
+// close-on-exec.
+void configure_socket(int descriptor);
+
+// Outlives the user's handle while asynchronous operations refer to it.
+class TcpConnection final : public Connection, public std::enable_shared_from_this<TcpConnection> {
+ public:
+  using Endpoint = boost::asio::ip::tcp::endpoint;
+
+  explicit TcpConnection(TcpNetwork& network) : network_(network), socket_(network.context_) {}
+
+  // Returns a reference whose last copy closes the connection.
+  [[nodiscard]] std::shared_ptr<Connection> create_handle();
+  // Tries endpoints in order.
+  void connect(std::deque<Endpoint> endpoints);
+  void adopt_socket(boost::asio::ip::tcp::socket socket);
+  // Calls on_close from the event loop.
+  void fail(Error error);
+  // Called by the network for each connection that has requested it.
+  void run_scheduled_flush();
+  void start_read();
+
+  void start(Handlers handlers) override;
+  void send(Frame frame) override;
+  void flush() override;
+  [[nodiscard]] size_t get_queued_bytes() const override { return queued_bytes_; }
+  void set_reading_paused(bool is_paused) override;
+  void close() override;
+
+ private:
+  struct QueuedFrame {
+    FrameHeader header;
+    Buffer payload;
+  };
+
+  void handle_establishment();
+  void schedule_flush();
+  // Returns the result of one sendmsg call.
+  ssize_t write_queued_frames();
+  void remove_written_bytes(size_t byte_count);
+  void wait_until_writable();
+  void schedule_delivery();
+  void deliver_frames();
+
+  TcpNetwork& network_;
+  boost::asio::ip::tcp::socket socket_;
+  std::shared_ptr<Handlers> handlers_;
+  FrameParser parser_;
+  std::deque<QueuedFrame> queued_frames_;
+  size_t first_frame_written_bytes_ = 0;
+  size_t queued_bytes_ = 0;
+  std::optional<Error> failure_;
+  bool is_established_ = false;
+  bool is_closed_ = false;
+  bool is_reading_ = false;
+  bool is_reading_paused_ = false;
+  bool is_flush_scheduled_ = false;
+  bool is_write_blocked_ = false;
+};
+
+}  // namespace pagestore

@@ -1,0 +1,157 @@
+#include "net/tcp_network.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/io_context.hpp>
+#include <charconv>
+
+#include "net/tcp_connection.h"
+#include "runtime/synchronization.h"
+
+namespace pagestore {
+
+namespace {
+
+using boost::asio::ip::tcp;
+
+constexpr Duration kAcceptRetryDelay = 100ms;
+
+struct HostAndPort {
+  std::string host;
+  uint16_t port = 0;
+};
+
+Result<HostAndPort> parse_address(const Address& address) {
+  const size_t colon_index = address.rfind(':');
+  if (colon_index != Address::npos && colon_index != 0) {
+    HostAndPort parsed{.host = address.substr(0, colon_index)};
+    if (parsed.host.starts_with('[') && parsed.host.ends_with(']')) {
+      parsed.host = parsed.host.substr(1, parsed.host.size() - 2);
+    }
+    const char* end = address.data() + address.size();
+    const auto result = std::from_chars(address.data() + colon_index + 1, end, parsed.port);
+    if (result.ec == std::errc() && result.ptr == end) return parsed;
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "address must be HOST:PORT with a port of at most 65535: address=\"{}\"",
+                    address);
+}
+
+void resolve_and_connect(boost::asio::io_context& context, const HostAndPort& target,
+                         const std::shared_ptr<TcpConnection>& connection) {
+  boost::system::error_code error;
+  const auto ip_address = boost::asio::ip::make_address(target.host, error);
+  if (!error) return connection->connect({{ip_address, target.port}});
+  const auto resolver = std::make_shared<tcp::resolver>(context);
+  resolver->async_resolve(target.host, std::to_string(target.port), tcp::resolver::numeric_service,
+                          [resolver, connection](const boost::system::error_code& error,
+                                                 const tcp::resolver::results_type& results) {
+                            if (error)
+                              return connection->fail({ErrorCode::kUnavailable, error.message()});
+                            connection->connect({results.begin(), results.end()});
+                          });
+}
+
+}  // namespace
+
+class TcpNetwork::Acceptor : public std::enable_shared_from_this<Acceptor> {
+ public:
+  class Handle final : public Listener {
+   public:
+    Handle(std::shared_ptr<Acceptor> acceptor, Address address)
+        : acceptor_(std::move(acceptor)), address_(std::move(address)) {}
+    ~Handle() override { acceptor_->close(); }
+    [[nodiscard]] Address get_address() const override { return address_; }
+
+   private:
+    std::shared_ptr<Acceptor> acceptor_;
+    Address address_;
+  };
+
+  Acceptor(TcpNetwork& network, AcceptHandler on_accept)
+      : network_(network),
+        acceptor_(network.context_),
+        on_accept_(std::move(on_accept)),
+        retry_timer_(network.scheduler_) {}
+
+  // Returns the bound port.
+  uint16_t bind(const HostAndPort& target, boost::system::error_code& error) {
+    const auto results = tcp::resolver(network_.context_)
+                             .resolve(target.host, std::to_string(target.port),
+                                      tcp::resolver::numeric_service, error);
+    if (error || acceptor_.open(results.begin()->endpoint().protocol(), error)) return 0;
+    configure_socket(acceptor_.native_handle());
+    if (acceptor_.bind(*results.begin(), error) || acceptor_.listen(SOMAXCONN, error)) return 0;
+    return acceptor_.local_endpoint(error).port();
+  }
+
+  void start_accept() {
+    acceptor_.async_accept(
+        [self = shared_from_this()](const boost::system::error_code& error, tcp::socket socket) {
+          if (self->acceptor_.is_open()) self->handle_accept(error, std::move(socket));
+        });
+  }
+
+ private:
+  void handle_accept(const boost::system::error_code& error, tcp::socket socket) {
+    if (error) {
+      spdlog::warn("accept failed: {}", error.message());
+      return retry_timer_.start(kAcceptRetryDelay, [this] { start_accept(); });
+    }
+    start_accept();
+    const auto connection = std::make_shared<TcpConnection>(network_);
+    connection->adopt_socket(std::move(socket));
+    on_accept_(connection->create_handle());
+  }
+
+  void close() {
+    retry_timer_.cancel();
+    boost::system::error_code error;
+    std::ignore = acceptor_.close(error);
+  }
+
+  TcpNetwork& network_;
+  tcp::acceptor acceptor_;
+  AcceptHandler on_accept_;
+  Timer retry_timer_;
+};
+
+Result<std::unique_ptr<Listener>> TcpNetwork::listen(const Address& address,
+                                                     AcceptHandler on_accept) {
+  ASSIGN_OR_RETURN(const HostAndPort target, parse_address(address));
+  const auto acceptor = std::make_shared<Acceptor>(*this, std::move(on_accept));
+  boost::system::error_code error;
+  const uint16_t port = acceptor->bind(target, error);
+  if (error) {
+    return make_error(ErrorCode::kUnavailable, "cannot listen: {}: address={}", error.message(),
+                      address);
+  }
+  acceptor->start_accept();
+  return std::make_unique<Acceptor::Handle>(
+      acceptor, fmt::format("{}:{}", address.substr(0, address.rfind(':')), port));
+}
+
+std::shared_ptr<Connection> TcpNetwork::connect(const Address& address) {
+  const auto connection = std::make_shared<TcpConnection>(*this);
+  if (Result<HostAndPort> target = parse_address(address)) {
+    resolve_and_connect(context_, *target, connection);
+  } else {
+    connection->fail(std::move(target.error()));
+  }
+  return connection->create_handle();
+}
+
+bool TcpNetwork::flush_connections() {
+  if (unflushed_connections_.empty()) return false;
+  flushing_connections_.swap(unflushed_connections_);
+  for (const auto& connection : flushing_connections_) connection->run_scheduled_flush();
+  flushing_connections_.clear();
+  return true;
+}
+
+void TcpNetwork::start_reads() {
+  for (const auto& connection : connections_to_read_) connection->start_read();
+  connections_to_read_.clear();
+}
+
+}  // namespace pagestore

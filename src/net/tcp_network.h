@@ -1,0 +1,42 @@
+#pragma once
+
+#include <vector>
+
+#include "runtime/network.h"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace pagestore {
+
+class TcpConnection;
+
+// Connections and listeners must be destroyed before the network.
+class TcpNetwork final : public Network {
+ public:
+  TcpNetwork(boost::asio::io_context& context, Scheduler& scheduler)
+      : context_(context), scheduler_(scheduler) {}
+
+  Result<std::unique_ptr<Listener>> listen(const Address& address,
+                                           AcceptHandler on_accept) override;
+  std::shared_ptr<Connection> connect(const Address& address) override;
+
+  // Writes the frames that connections have queued. Returns false if there were none.
+  bool flush_connections();
+  // Resumes reading on the connections that have delivered all their frames. It belongs after the
+  // flush: its system calls then delay no reply, and receive buffers are more often free for reuse.
+  void start_reads();
+
+ private:
+  friend class TcpConnection;
+  class Acceptor;
+
+  boost::asio::io_context& context_;
+  Scheduler& scheduler_;
+  std::vector<std::shared_ptr<TcpConnection>> unflushed_connections_;
+  std::vector<std::shared_ptr<TcpConnection>> flushing_connections_;
+  std::vector<std::shared_ptr<TcpConnection>> connections_to_read_;
+};
+
+}  // namespace pagestore
