@@ -1,1 +1,3 @@
-add_component(router LIBRARIES pagestore_log TEST_LIBRARIES pagestore_hooks)
+add_component(router
+  LIBRARIES pagestore_log
+  TEST_LIBRARIES pagestore_generator pagestore_simulation)

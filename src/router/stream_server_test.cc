@@ -1,0 +1,222 @@
+#include "router/stream_server.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "postgres/wal_test_support.h"
+#include "simulation/simulator.h"
+
+namespace pagestore {
+namespace {
+
+using postgres::test_support::append_record;
+using postgres::test_support::make_insert;
+
+constexpr DatabaseId kDatabaseId{7};
+constexpr uint32_t kStripeSizePages = 1;
+constexpr BlockNumber kBlockCount = 40;
+const Address kLogAddress = "log:1";
+
+// A log in memory. Each WAL entry changes each of kBlockCount pages once.
+class MemoryLog : public LogSource {
+ public:
+  const LogStatus* find_status(DatabaseId /*database_id*/) override { return &status; }
+
+  Task<Result<std::vector<LogEntryPtr>>> read_entries(DatabaseId /*database_id*/,
+                                                      uint64_t first_index,
+                                                      size_t /*max_bytes*/) override {
+    co_return std::vector{entries.at(first_index - 1)};
+  }
+
+  LogEntryPtr make_wal_entry(postgres::WalWriter& writer, uint64_t epoch,
+                             BlockNumber first_block = 0) const {
+    const postgres::WalCursor cursor = writer.get_cursor();
+    for (BlockNumber block = 0; block < kBlockCount; ++block) {
+      append_record(writer, make_insert(first_block + block, 1, "row"));
+    }
+    return std::make_shared<LogEntry>(
+        LogEntry{{epoch, entries.size() + 1, writer.get_cursor().end_lsn},
+                 cursor,
+                 AppendEntry{.content = WalChunk{cursor.end_lsn, writer.take_chunk()}}});
+  }
+
+  LogStatus status{.commit_position = {.lsn = postgres::make_initial_cursor().end_lsn},
+                   .map = make_initial_map(4, kStripeSizePages).value()};
+  std::vector<LogEntryPtr> entries;
+};
+
+class StreamServerTest : public testing::Test {
+ protected:
+  struct Stream {
+    LogPosition position;
+    std::vector<std::pair<Lsn, BlockNumber>> changes;
+    uint64_t map_version = 0;
+  };
+
+  StreamServerTest() {
+    CHECK(log_endpoint->listen(kLogAddress));
+    shard_endpoint->handle_notification<StreamFrame>(
+        [this](const StreamFrame& frame, const RpcChannelPtr& /*channel*/) {
+          ++frame_count;
+          for (const auto& batch : frame.batches) receive(frame, batch.shard_id, batch.pieces);
+          for (const ShardId shard_id : frame.idle_shard_ids) receive(frame, shard_id, {});
+        });
+  }
+
+  void receive(const StreamFrame& frame, ShardId shard_id, ByteSpan pieces) {
+    Stream& stream = streams.at(shard_id);
+    ASSERT_EQ(frame.from, stream.position);
+    stream.position = frame.to;
+    if (frame.map) stream.map_version = frame.map->version;
+    for (PieceReader reader(pieces); !reader.is_at_end();) {
+      Piece piece;
+      ASSERT_TRUE(reader.read(piece));
+      if (!piece.key.is_size_key()) stream.changes.emplace_back(piece.lsn, piece.key.block);
+    }
+  }
+
+  LogPosition get_position(uint64_t index) {
+    return index > 0 ? log.entries[index - 1]->position : MemoryLog().status.commit_position;
+  }
+
+  Future<Result<SubscribeRequest::Response>> subscribe(uint32_t shard_number, uint64_t index) {
+    const ShardId shard_id{shard_number};
+    streams[shard_id] = {.position = get_position(index)};
+    return channel->call(SubscribeRequest{kDatabaseId, shard_id,
+                                          log.status.map.find_shard(shard_id)->range,
+                                          kStripeSizePages, get_position(index)},
+                         1s);
+  }
+
+  void commit(const LogEntryPtr& entry) {
+    server.on_append(kDatabaseId, entry);
+    log.entries.push_back(entry);
+    log.status.commit_position = entry->position;
+    server.on_commit(kDatabaseId, {entry});
+  }
+
+  void commit_wal(size_t entry_count, Duration interval = 20us) {
+    for (size_t index = 0; index < entry_count; ++index) {
+      commit(log.make_wal_entry(writer, 2));
+      simulator.run_for(interval);
+    }
+  }
+
+  void commit_map_change(const MapChange& change) {
+    const Lsn lsn = writer.get_cursor().end_lsn;
+    log.status.map = apply_map_change(log.status.map, change, lsn).value();
+    commit(std::make_shared<LogEntry>(
+        LogEntry{{2, log.entries.size() + 1, lsn}, writer.get_cursor(), MapEntry{log.status.map}}));
+  }
+
+  // Expects exactly the shard's changes in the entries (first_index, last_index].
+  void expect_stream(uint32_t shard_number, uint64_t first_index, uint64_t last_index) {
+    simulator.run_for(1s);
+    const HashRange range = log.status.map.find_shard(ShardId{shard_number})->range;
+    std::vector<std::pair<Lsn, BlockNumber>> expected_changes;
+    for (uint64_t index = first_index; index < last_index; ++index) {
+      const auto* chunk = log.entries[index]->find_content<WalChunk>();
+      if (chunk == nullptr) continue;
+      postgres::WalDecoder decoder;
+      decoder.start_chunk(log.entries[index]->start_cursor, chunk->bytes);
+      while (const auto* decoded = decoder.read_record().value()) {
+        const PageKey& key = decoded->record.blocks[0].key;
+        if (!range.contains(compute_stripe_hash(key, kStripeSizePages))) continue;
+        expected_changes.emplace_back(decoded->record.end_lsn, key.block);
+      }
+    }
+    ASSERT_FALSE(expected_changes.empty());
+    const Stream& stream = streams.at(ShardId{shard_number});
+    EXPECT_EQ(stream.changes, expected_changes);
+    EXPECT_EQ(stream.position, get_position(last_index));
+  }
+
+  Simulator simulator;
+  Runtime& log_runtime = simulator.add_node("log").get_runtime();
+  std::unique_ptr<RpcEndpoint> log_endpoint = RpcEndpoint::create(log_runtime);
+  std::unique_ptr<RpcEndpoint> shard_endpoint =
+      RpcEndpoint::create(simulator.add_node("shard").get_runtime());
+  RpcChannelPtr channel = shard_endpoint->get_channel(kLogAddress);
+  MemoryLog log;
+  StreamServer server{log_runtime, *log_endpoint, log, {.max_lag_bytes = 20 * kKiB}};
+  postgres::WalWriter writer;
+  std::map<ShardId, Stream> streams;
+  size_t frame_count = 0;
+};
+
+// Known bug 14: one subscriber moved the shared cursor past another's position.
+TEST_F(StreamServerTest, SubscribersAtDifferentPositionsEachGetTheirOwnSuffix) {
+  commit_wal(30);
+  ASSERT_TRUE(simulator.run_task(subscribe(1, 30)));
+  std::ignore = subscribe(2, 3);
+  std::ignore = subscribe(3, 17);
+  commit_wal(200);
+  expect_stream(1, 30, 230);
+  expect_stream(2, 3, 230);
+  expect_stream(3, 17, 230);
+}
+
+TEST_F(StreamServerTest, LiveShardsOfOneChannelShareOneFrame) {
+  for (uint32_t shard_number = 1; shard_number <= 4; ++shard_number) {
+    ASSERT_TRUE(simulator.run_task(subscribe(shard_number, 0)));
+  }
+  simulator.run_for(1s);
+  frame_count = 0;
+  commit_wal(10);
+  expect_stream(4, 0, 10);
+  EXPECT_EQ(frame_count, 10);
+}
+
+TEST_F(StreamServerTest, NeverSendsEntryThatAnotherLeaderReplaced) {
+  ASSERT_TRUE(simulator.run_task(subscribe(1, 0)));
+  commit_wal(2, 1s);
+  postgres::WalWriter deposed_writer(writer.get_cursor());
+  server.on_append(kDatabaseId, log.make_wal_entry(deposed_writer, 1, 1000));
+  commit_wal(2);
+  expect_stream(1, 0, 4);
+}
+
+TEST_F(StreamServerTest, ParentsStreamEndsAtCommitAndChildsContinues) {
+  ASSERT_TRUE(simulator.run_task(subscribe(1, 0)));
+  commit_wal(5);
+  commit_map_change(StageSplit{ShardId{5}, ShardId{1}, 0x20000000});
+  ASSERT_TRUE(simulator.run_task(subscribe(5, 2)));
+  commit_wal(5);
+  commit_map_change(CommitSplit{ShardId{5}});
+  commit_wal(5);
+  expect_stream(1, 0, 12);
+  expect_stream(5, 2, 17);
+  EXPECT_EQ(streams[ShardId{1}].map_version, 3);
+  EXPECT_EQ(streams[ShardId{5}].map_version, 3);
+
+  ASSERT_TRUE(simulator.run_task(subscribe(1, 1)));
+  expect_stream(1, 1, 12);
+}
+
+// Known bug 19: a shard ingested under another stripe size.
+TEST_F(StreamServerTest, RefusesOtherStripeSizeRangeAndUncommittedPosition) {
+  const HashRange range = log.status.map.shards[0].range;
+  const auto get_code = [&](const SubscribeRequest& request) {
+    return simulator.run_task(channel->call(request, 1s)).error().code;
+  };
+  EXPECT_EQ(get_code({kDatabaseId, ShardId{1}, range, 2048}), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(get_code({kDatabaseId, ShardId{2}, range, 1}), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(get_code({kDatabaseId, ShardId{1}, range, 1, {.index = 1}}), ErrorCode::kUnavailable);
+}
+
+TEST_F(StreamServerTest, LaggingShardThrottlesWriterUntilItSeemsDead) {
+  ASSERT_TRUE(simulator.run_task(subscribe(1, 0)));
+  commit_wal(1, 1s);
+  channel->notify(Unsubscribe{kDatabaseId, ShardId{1}, /*is_temporary=*/true});
+  simulator.run_for(10ms);
+  commit_wal(2);
+  EXPECT_FALSE(server.should_throttle(kDatabaseId));
+  commit_wal(20);
+  EXPECT_TRUE(server.should_throttle(kDatabaseId));
+  simulator.run_for(2s);
+  EXPECT_FALSE(server.should_throttle(kDatabaseId));
+}
+
+}  // namespace
+}  // namespace pagestore

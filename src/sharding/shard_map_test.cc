@@ -1,0 +1,107 @@
+#include "sharding/shard_map.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <random>
+
+namespace pagestore {
+namespace {
+
+constexpr ShardId kParentId{1};
+constexpr ShardId kSplitId{3};
+constexpr Lsn kCutoverLsn{9000};
+const StageSplit kStage{.split_id = kSplitId, .parent_id = kParentId, .cut_hash = 0x40000000};
+
+ShardMap make_staged_map() {
+  return apply_map_change(make_initial_map(2, 8).value(), kStage, Lsn{100}).value();
+}
+
+PageKey find_key_in_range(HashRange range) {
+  PageKey key{{{1663, 5}, 16384}};
+  while (!range.contains(compute_stripe_hash(key, 8))) ++key.block;
+  return key;
+}
+
+TEST(StripeHashTest, ValuesAreFrozen) {
+  EXPECT_EQ(compute_stripe_hash({{{1663, 5}, 16384}, Fork::kMain, 0}, 2048), 0x883C1699);
+  EXPECT_EQ(compute_stripe_hash({{{1, 2}, 0xFFFFFFFF}, Fork::kVm, 0xFFFFFFFE}, 7), 0x00B1C6C5);
+}
+
+TEST(StripeHashTest, IgnoresDirectoryAndPutsSizeKeyInStripeZero) {
+  const StripeHash hash = compute_stripe_hash({{{1663, 5}, 16384}, Fork::kFsm, 7}, 8);
+  EXPECT_EQ(compute_stripe_hash({{{77, 99}, 16384}, Fork::kFsm, 0}, 8), hash);
+  EXPECT_EQ(compute_stripe_hash({{{1663, 5}, 16384}, Fork::kFsm, kSizeBlock}, 8), hash);
+  EXPECT_NE(compute_stripe_hash({{{1663, 5}, 16384}, Fork::kFsm, 8}, 8), hash);
+}
+
+TEST(ShardMapTest, InitialMapRefusesZeroAndExcessiveParameters) {
+  EXPECT_FALSE(make_initial_map(0, 8));
+  EXPECT_FALSE(make_initial_map(kMaxInitialShardCount + 1, 8));
+  EXPECT_FALSE(make_initial_map(8, 0));
+}
+
+TEST(ShardMapTest, FindOwnerReturnsChildOnlyAboveCutoverLsn) {
+  const ShardMap staged_map = make_staged_map();
+  const PageKey key = find_key_in_range(staged_map.find_shard(kSplitId)->range);
+  EXPECT_EQ(staged_map.find_owner(key, kMaxLsn)->id, kParentId);
+  const ShardMap map = apply_map_change(staged_map, CommitSplit{kSplitId}, kCutoverLsn).value();
+  EXPECT_EQ(map.find_owner(key, Lsn{0})->id, kParentId);
+  EXPECT_EQ(map.find_owner(key, kCutoverLsn)->id, kParentId);
+  EXPECT_EQ(map.find_owner(key, kCutoverLsn + 1)->id, kSplitId);
+}
+
+TEST(ShardMapTest, FirstDecisionIsFinalAndRepeatable) {
+  const std::array<MapChange, 2> decisions{CommitSplit{kSplitId}, AbortSplit{kSplitId}};
+  for (size_t index = 0; index < decisions.size(); ++index) {
+    const ShardMap map = apply_map_change(make_staged_map(), decisions[index], kCutoverLsn).value();
+    EXPECT_EQ(apply_map_change(map, decisions[index], kCutoverLsn + 8).value(), map);
+    EXPECT_EQ(apply_map_change(map, kStage, kCutoverLsn + 8).value(), map);
+    EXPECT_EQ(apply_map_change(map, decisions[1 - index], kCutoverLsn).error().code,
+              ErrorCode::kConflict);
+  }
+}
+
+TEST(ShardMapTest, RefusesImpossibleChanges) {
+  const auto get_code = [](const MapChange& change) {
+    return apply_map_change(make_staged_map(), change, kCutoverLsn).error().code;
+  };
+  EXPECT_EQ(get_code(StageSplit{ShardId{5}, kParentId, 0x100}), ErrorCode::kConflict);
+  EXPECT_EQ(get_code(StageSplit{ShardId{5}, kSplitId, 0x100}), ErrorCode::kConflict);
+  EXPECT_EQ(get_code(StageSplit{ShardId{6}, ShardId{2}, 0x90000000}), ErrorCode::kConflict);
+  EXPECT_EQ(get_code(StageSplit{ShardId{5}, ShardId{2}, 0x80000000}), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(get_code(StageSplit{ShardId{5}, ShardId{9}, 1}), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(get_code(CommitSplit{get_right_child_id(kSplitId)}), ErrorCode::kConflict);
+  EXPECT_EQ(get_code(CommitSplit{kParentId}), ErrorCode::kConflict);
+}
+
+TEST(ShardMapTest, EachHashHasOneOwnerAtEachLsnAfterRandomSplits) {
+  std::mt19937 random(1);
+  ShardMap map = make_initial_map(7, 1).value();
+  Lsn lsn;
+  for (int step = 0; step < 300; ++step) {
+    const ShardInfo shard = map.shards[random() % map.shards.size()];
+    const StripeHash middle = shard.range.first / 2 + shard.range.last / 2 + 1;
+    const std::array<MapChange, 4> changes{StageSplit{map.get_next_shard_id(), shard.id, middle},
+                                           CommitSplit{shard.id}, CommitSplit{shard.id},
+                                           AbortSplit{shard.id}};
+    lsn = lsn + random() % 2;
+    map = apply_map_change(map, changes[random() % changes.size()], lsn).value_or(map);
+  }
+  ASSERT_GT(std::ranges::count(map.shards, ShardState::kSealed, &ShardInfo::state), 3);
+  for (const ShardInfo& boundary : map.shards) {
+    for (const StripeHash hash : {boundary.range.first, boundary.range.last}) {
+      for (Lsn read_lsn; read_lsn <= lsn + 1; read_lsn = read_lsn + 1) {
+        ASSERT_EQ(std::ranges::count_if(map.shards,
+                                        [&](const ShardInfo& shard) {
+                                          return shard.range.contains(hash) &&
+                                                 shard.owns_lsn(read_lsn);
+                                        }),
+                  1);
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace pagestore
