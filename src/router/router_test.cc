@@ -26,7 +26,7 @@ struct Delivery {
   PageKey key;
   Lsn lsn;
 
-  friend auto operator<=>(const Delivery&, const Delivery&) = default;
+  friend bool operator==(const Delivery&, const Delivery&) = default;
   friend std::ostream& operator<<(std::ostream& stream, const Delivery& delivery) {
     return stream << fmt::format("shard_id={} {} key={} lsn={}", delivery.shard_id, delivery.kind,
                                  delivery.key, delivery.lsn);
@@ -57,9 +57,10 @@ class RouterTest : public testing::Test {
   std::vector<Delivery> route(const std::vector<TestRecord>& records) {
     const postgres::WalCursor cursor = writer.get_cursor();
     for (const TestRecord& record : records) append_record(writer, record);
-    return route_entry(map, router,
-                       {.start_cursor = cursor,
-                        .body = AppendEntry{.content = WalChunk{cursor.end_lsn, writer.take_chunk()}}});
+    return route_entry(
+        map, router,
+        {.start_cursor = cursor,
+         .body = AppendEntry{.content = WalChunk{cursor.end_lsn, writer.take_chunk()}}});
   }
 
   // Returns the delivery of a piece of the last record to the owner of its key.
@@ -91,17 +92,17 @@ class RouterTest : public testing::Test {
 
 // Known bug 1: VM clears were sent to every shard.
 TEST_F(RouterTest, InsertReachesOnlyOwnersOfHeapVmAndFsmPages) {
-  ASSERT_THAT((std::set{find_owner(Fork::kMain, 9), find_owner(Fork::kVm, 0),
-                        find_owner(Fork::kFsm, 2)}),
-              SizeIs(3));
+  ASSERT_THAT(
+      (std::set{find_owner(Fork::kMain, 9), find_owner(Fork::kVm, 0), find_owner(Fork::kFsm, 2)}),
+      SizeIs(3));
   const TestRecord insert = make_insert(9, 2, "a", postgres::heap::kClearsVmBits);
   std::vector<Delivery> deliveries = route({insert});
-  EXPECT_THAT(deliveries,
-              UnorderedElementsAre(make_delivery(PieceKind::kBlockDelta, Fork::kMain, 9),
-                                   make_delivery(PieceKind::kVmClear, Fork::kVm, 0),
-                                   make_delivery(PieceKind::kFsmCandidate, Fork::kFsm, 2),
-                                   make_delivery(PieceKind::kSizeExtension, Fork::kVm, kSizeBlock),
-                                   make_delivery(PieceKind::kSizeCandidate, Fork::kFsm, kSizeBlock)));
+  EXPECT_THAT(deliveries, UnorderedElementsAre(
+                              make_delivery(PieceKind::kBlockDelta, Fork::kMain, 9),
+                              make_delivery(PieceKind::kVmClear, Fork::kVm, 0),
+                              make_delivery(PieceKind::kFsmCandidate, Fork::kFsm, 2),
+                              make_delivery(PieceKind::kSizeExtension, Fork::kVm, kSizeBlock),
+                              make_delivery(PieceKind::kSizeCandidate, Fork::kFsm, kSizeBlock)));
   deliveries = route({insert});
   EXPECT_THAT(deliveries,
               UnorderedElementsAre(make_delivery(PieceKind::kBlockDelta, Fork::kMain, 9),
@@ -116,7 +117,8 @@ TEST_F(RouterTest, UpdateGivesOneClearForEachVmPage) {
                 postgres::heap::kUpdate,
                 pack_values(postgres::heap::UpdateData{{.flags = 3}}),
                 {make_block(0, new_block, make_tuple_data("a")), make_block(1, 5)}}});
-    std::erase_if(deliveries, [](const Delivery& entry) { return entry.kind != PieceKind::kVmClear; });
+    std::erase_if(deliveries,
+                  [](const Delivery& entry) { return entry.kind != PieceKind::kVmClear; });
     return deliveries;
   };
   std::vector<Delivery> clears = route_update(6);
@@ -135,7 +137,9 @@ TEST_F(RouterTest, CoalescesFsmCandidatesWithinEntryButNotAcrossTruncation) {
   EXPECT_EQ(count_candidates({insert, make_truncation(20), insert}), 2);
 }
 
-TEST_F(RouterTest, PagelessRecordReachesNoShard) { EXPECT_THAT(route({make_message(99)}), IsEmpty()); }
+TEST_F(RouterTest, PagelessRecordReachesNoShard) {
+  EXPECT_THAT(route({make_message(99)}), IsEmpty());
+}
 
 TEST_F(RouterTest, BarriersOfKnownRelationReachOnlyOwnersOfItsStripes) {
   route({make_creation(), make_insert(5, 1, "a")});
@@ -217,15 +221,16 @@ TEST_F(RouterTest, EachPieceOfGeneratedLogReachesExactlyItsOwner) {
             record.end_lsn);
       }
       if (const auto& key = effects.fsm_candidate) {
-        expected_leaves.insert({key->relation, Fork::kFsm, postgres::get_fsm_leaf_block(key->block)});
+        expected_leaves.insert(
+            {key->relation, Fork::kFsm, postgres::get_fsm_leaf_block(key->block)});
       }
     }
 
     std::set<std::pair<PageKey, Lsn>> changes;
     std::set<std::pair<PageKey, Lsn>> versions;
     std::set<PageKey> leaves;
-    for (const Delivery& delivery :
-         route_entry(map, router, {.start_cursor = cursor, .body = AppendEntry{.content = chunk}})) {
+    for (const Delivery& delivery : route_entry(
+             map, router, {.start_cursor = cursor, .body = AppendEntry{.content = chunk}})) {
       ++counts[static_cast<size_t>(delivery.kind)];
       if (is_barrier(delivery.kind)) continue;
       ASSERT_EQ(delivery.shard_id, map.find_owner(delivery.key, delivery.lsn)->id) << delivery;
@@ -236,8 +241,9 @@ TEST_F(RouterTest, EachPieceOfGeneratedLogReachesExactlyItsOwner) {
     ASSERT_EQ(changes, expected_changes);
     ASSERT_EQ(leaves, expected_leaves);
   }
-  for (const PieceKind kind : {PieceKind::kBlockDelta, PieceKind::kVmClear, PieceKind::kFsmCandidate,
-                               PieceKind::kTruncateFork, PieceKind::kDropRelation}) {
+  for (const PieceKind kind :
+       {PieceKind::kBlockDelta, PieceKind::kVmClear, PieceKind::kFsmCandidate,
+        PieceKind::kTruncateFork, PieceKind::kDropRelation}) {
     EXPECT_GT(counts[static_cast<size_t>(kind)], 0) << to_string(kind);
   }
 }

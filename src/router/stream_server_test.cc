@@ -83,10 +83,10 @@ class StreamServerTest : public testing::Test {
   Future<Result<SubscribeRequest::Response>> subscribe(uint32_t shard_number, uint64_t index) {
     const ShardId shard_id{shard_number};
     streams[shard_id] = {.position = get_position(index)};
-    return channel->call(SubscribeRequest{kDatabaseId, shard_id,
-                                          log.status.map.find_shard(shard_id)->range,
-                                          kStripeSizePages, get_position(index)},
-                         1s);
+    return channel->call(
+        SubscribeRequest{kDatabaseId, shard_id, log.status.map.find_shard(shard_id)->range,
+                         kStripeSizePages, get_position(index)},
+        1s);
   }
 
   void commit(const LogEntryPtr& entry) {
