@@ -1,0 +1,196 @@
+#include "object_store/directory_store.h"
+
+#include <algorithm>
+#include <filesystem>
+#include <map>
+#include <set>
+
+#include "net/blocking_file.h"
+#include "runtime/synchronization.h"
+
+namespace pagestore {
+
+namespace {
+
+namespace fs = std::filesystem;
+
+// Syncing each chunk keeps a large upload from queuing much data ahead of other users of the disk.
+constexpr size_t kCopyChunkBytes = 2 * kMiB;
+constexpr size_t kMaxOpenFileCount = 64;
+constexpr Duration kOpenFileLifetime = 1s;
+constexpr size_t kMaxKnownDirectoryCount = 4096;
+// No object name starts with '.'.
+constexpr std::string_view kTemporaryPrefix = ".upload-";
+constexpr auto kAbandonedUploadAge = 1h;
+
+// Removes abandoned uploads on the way. Files may disappear concurrently.
+Result<std::vector<ObjectInfo>> list_files(const std::string& root, const std::string& prefix) {
+  std::vector<ObjectInfo> objects;
+  std::error_code error;
+  fs::recursive_directory_iterator entry(root + "/" + prefix, error);
+  if (error == std::errc::no_such_file_or_directory && fs::is_directory(root, error))
+    return objects;
+  for (; !error && entry != fs::recursive_directory_iterator(); entry.increment(error)) {
+    std::error_code entry_error;
+    std::string name = entry->path().string().substr(root.size() + 1);
+    if (entry->path().filename().string().starts_with(kTemporaryPrefix)) {
+      const auto write_time = entry->last_write_time(entry_error);
+      if (!entry_error && fs::file_time_type::clock::now() - write_time > kAbandonedUploadAge) {
+        fs::remove(entry->path(), entry_error);
+      }
+    } else if (entry->is_regular_file(entry_error) && validate_object_name(name)) {
+      const uint64_t byte_count = entry->file_size(entry_error);
+      if (!entry_error) objects.push_back({std::move(name), byte_count});
+    }
+    if (entry_error && entry_error != std::errc::no_such_file_or_directory) {
+      return make_io_error("stat", entry->path(), entry_error.value());
+    }
+  }
+  if (error) return make_io_error("list directory", root + "/" + prefix, error.value());
+  std::ranges::sort(objects, {}, &ObjectInfo::name);
+  return objects;
+}
+
+template <typename T>
+Result<T> convert_to_store_error(Result<T> result) {
+  if (!result) result.error().code = ErrorCode::kUnavailable;
+  return result;
+}
+
+Task<Status> copy_file(std::shared_ptr<File> source, std::shared_ptr<File> target) {
+  for (uint64_t offset = 0;; offset += kCopyChunkBytes) {
+    CO_ASSIGN_OR_RETURN(const Buffer chunk, co_await source->read(offset, kCopyChunkBytes));
+    CO_RETURN_IF_ERROR(co_await target->write_durably(offset, {chunk}));
+    if (chunk.size() < kCopyChunkBytes) co_return Status();
+  }
+}
+
+class DirectoryStore final : public ObjectStore {
+ public:
+  DirectoryStore(Runtime& runtime, std::string root)
+      : runtime_(runtime),
+        disk_(runtime.get_disk()),
+        root_(std::move(root)),
+        close_timer_(runtime) {}
+
+  Task<Status> put(std::string name, Buffer content) override {
+    return upload(std::move(name), std::move(content), nullptr);
+  }
+
+  Task<Status> put_file(std::string name, std::string path) override {
+    CO_ASSIGN_OR_RETURN(std::shared_ptr<File> source, co_await disk_.open(path, {}));
+    co_return co_await upload(std::move(name), {}, std::move(source));
+  }
+
+  Task<Result<Buffer>> get(std::string name) override {
+    CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, co_await open_object(name));
+    co_return convert_to_store_error(co_await file->read(0, std::numeric_limits<size_t>::max()));
+  }
+
+  Task<Result<Buffer>> get_range(std::string name, uint64_t offset, size_t byte_count) override {
+    const auto entry = open_files_.find(name);
+    std::shared_ptr<File> file = entry == open_files_.end() ? nullptr : entry->second;
+    if (file == nullptr) {
+      CO_ASSIGN_OR_RETURN(file, co_await open_object(name));
+      keep_file_open(name, file);
+    }
+    co_return convert_to_store_error(co_await file->read(offset, byte_count));
+  }
+
+  Task<Result<std::vector<ObjectInfo>>> list(std::string prefix) override {
+    CO_RETURN_IF_ERROR(validate_object_prefix(prefix));
+    co_return convert_to_store_error(co_await run_offloaded(
+        runtime_, [root = root_, prefix] { return list_files(root, prefix); }));
+  }
+
+  // Not synced: an object that returns after a power loss is garbage again.
+  Task<Status> remove(std::string name) override {
+    CO_RETURN_IF_ERROR(validate_object_name(name));
+    Status status = co_await disk_.remove(get_path(name));
+    open_files_.erase(name);
+    co_return convert_to_store_error(std::move(status));
+  }
+
+ private:
+  [[nodiscard]] std::string get_path(const std::string& name) const { return root_ + "/" + name; }
+
+  // A missing root is an outage, and says nothing about the objects.
+  Task<Status> check_root() {
+    co_return convert_to_store_error(co_await disk_.sync_directory(root_));
+  }
+
+  Task<Result<std::shared_ptr<File>>> open_object(std::string name) {
+    CO_RETURN_IF_ERROR(validate_object_name(name));
+    Result<std::shared_ptr<File>> file = co_await disk_.open(get_path(name), {});
+    if (file || file.error().code != ErrorCode::kNotFound) co_return convert_to_store_error(file);
+    CO_RETURN_IF_ERROR(co_await check_root());
+    co_return file;
+  }
+
+  void keep_file_open(const std::string& name, std::shared_ptr<File> file) {
+    if (open_files_.size() == kMaxOpenFileCount) {
+      open_files_.erase(std::next(open_files_.begin(), runtime_.get_random() % kMaxOpenFileCount));
+    }
+    if (open_files_.empty()) close_timer_.start(kOpenFileLifetime, [this] { open_files_.clear(); });
+    open_files_[name] = std::move(file);
+  }
+
+  // Stores source if it is not null, otherwise content.
+  Task<Status> upload(std::string name, Buffer content, std::shared_ptr<File> source) {
+    CO_RETURN_IF_ERROR(validate_object_name(name));
+    const std::string directory = fs::path(get_path(name)).parent_path();
+    const std::string temporary_path =
+        fmt::format("{}/{}{:016x}", directory, kTemporaryPrefix, runtime_.get_random());
+    Status status = co_await prepare_directory(directory);
+    if (status) status = co_await write_file(temporary_path, std::move(content), std::move(source));
+    if (status) status = co_await disk_.rename(temporary_path, get_path(name));
+    if (status) status = co_await disk_.sync_directory(directory);
+    open_files_.erase(name);
+    if (!status) {
+      known_directories_.erase(directory);
+      std::ignore = co_await disk_.remove(temporary_path);
+    }
+    co_return convert_to_store_error(std::move(status));
+  }
+
+  Task<Status> prepare_directory(std::string directory) {
+    if (known_directories_.contains(directory)) co_return Status();
+    CO_RETURN_IF_ERROR(co_await check_root());
+    CO_RETURN_IF_ERROR(co_await disk_.create_directories(directory));
+    if (known_directories_.size() == kMaxKnownDirectoryCount) known_directories_.clear();
+    known_directories_.insert(std::move(directory));
+    co_return Status();
+  }
+
+  Task<Status> write_file(std::string path, Buffer content, std::shared_ptr<File> source) {
+    CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
+                        co_await disk_.open(path, {.creates_file = true}));
+    if (source != nullptr) CO_RETURN_IF_ERROR(co_await copy_file(source, file));
+    for (size_t offset = 0; offset < content.size(); offset += kCopyChunkBytes) {
+      const size_t byte_count = std::min(kCopyChunkBytes, content.size() - offset);
+      CO_RETURN_IF_ERROR(
+          co_await file->write_durably(offset, {content.get_slice(offset, byte_count)}));
+    }
+    co_return Status();
+  }
+
+  Runtime& runtime_;
+  Disk& disk_;
+  const std::string root_;
+  std::set<std::string> known_directories_;
+  std::map<std::string, std::shared_ptr<File>> open_files_;
+  Timer close_timer_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ObjectStore>> open_directory_store(Runtime& runtime,
+                                                          const std::string& root_directory) {
+  std::error_code error;
+  fs::create_directories(root_directory, error);
+  const fs::path root = error ? fs::path() : fs::canonical(root_directory, error);
+  if (error) return make_io_error("open object store", root_directory, error.value());
+  return std::make_unique<DirectoryStore>(runtime, root);
+}
+
+}  // namespace pagestore

@@ -1,0 +1,211 @@
+#include "object_store/s3_store.h"
+
+#include <algorithm>
+#include <pugixml.hpp>
+
+#include "runtime/synchronization.h"
+
+namespace pagestore {
+
+namespace {
+
+constexpr size_t kMaxConcurrentRequestCount = 64;
+// HttpClient also ends a transfer that stalls, so the long timeout rarely matters.
+constexpr Duration kSmallRequestTimeout = 5s;
+constexpr Duration kLargeRequestTimeout = 10min;
+constexpr size_t kMaxSmallRequestBytes = kMiB;
+
+enum HttpStatus : int {
+  kPartialContent = 206,
+  kMultipleChoices = 300,
+  kNotFound = 404,
+  kRequestTimeout = 408,
+  kConflict = 409,
+  kRangeNotSatisfiable = 416,
+  kTooManyRequests = 429,
+  kInternalServerError = 500,
+};
+
+Duration get_timeout(size_t byte_count) {
+  return byte_count <= kMaxSmallRequestBytes ? kSmallRequestTimeout : kLargeRequestTimeout;
+}
+
+// Encodes each component and keeps the slashes.
+std::string encode_path(std::string_view path) {
+  const size_t slash_index = path.find('/');
+  if (slash_index == std::string_view::npos) return percent_encode(path);
+  return percent_encode(path.substr(0, slash_index)) + "/" +
+         encode_path(path.substr(slash_index + 1));
+}
+
+Failure make_response_error(const HttpRequest& request, const HttpResponse& response) {
+  pugi::xml_document document;
+  document.load_buffer(response.body.data(), response.body.size());
+  const std::string_view s3_code = document.child("Error").child_value("Code");
+  const int status = response.status_code;
+  ErrorCode code = ErrorCode::kInvalidArgument;
+  if (status == kNotFound && s3_code == "NoSuchKey") {
+    code = ErrorCode::kNotFound;
+  } else if (status >= kInternalServerError || status == kRequestTimeout || status == kConflict ||
+             status == kTooManyRequests || s3_code == "RequestTimeout") {
+    code = ErrorCode::kUnavailable;
+  }
+  return make_error(code, "{} {}: status_code={} {}: {}", request.method, request.url, status,
+                    s3_code, document.child("Error").child_value("Message"));
+}
+
+// Appends the objects of one ListObjectsV2 response, and returns the continuation token, which is
+// empty after the last page.
+Result<std::string> parse_listing(const Buffer& body, const std::string& key_prefix,
+                                  std::vector<ObjectInfo>& objects) {
+  pugi::xml_document document;
+  const bool is_parsed = document.load_buffer(body.data(), body.size());
+  const pugi::xml_node listing = document.child("ListBucketResult");
+  const bool is_truncated = listing.child("IsTruncated").text().as_bool();
+  std::string token = is_truncated ? listing.child_value("NextContinuationToken") : "";
+  if (!is_parsed || !listing || (is_truncated && token.empty())) {
+    return make_error(ErrorCode::kUnavailable, "malformed S3 listing: byte_count={}", body.size());
+  }
+  for (const pugi::xml_node entry : listing.children("Contents")) {
+    const std::string key = entry.child_value("Key");
+    if (!key.starts_with(key_prefix)) continue;
+    ObjectInfo object{key.substr(key_prefix.size()), entry.child("Size").text().as_ullong()};
+    if (validate_object_name(object.name)) objects.push_back(std::move(object));
+  }
+  return token;
+}
+
+class S3Store final : public ObjectStore {
+ public:
+  S3Store(Runtime& runtime, std::unique_ptr<HttpClient> client, S3Options options,
+          std::string bucket_url, std::string key_prefix)
+      : runtime_(runtime),
+        client_(std::move(client)),
+        options_(std::move(options)),
+        bucket_url_(std::move(bucket_url)),
+        key_prefix_(std::move(key_prefix)),
+        request_permits_(runtime, kMaxConcurrentRequestCount) {}
+
+  Task<Status> put(std::string name, Buffer content) override {
+    return upload(std::move(name), {.body = content, .timeout = get_timeout(content.size())});
+  }
+
+  Task<Status> put_file(std::string name, std::string path) override {
+    return upload(std::move(name), {.body_path = std::move(path), .timeout = kLargeRequestTimeout});
+  }
+
+  Task<Result<Buffer>> get(std::string name) override {
+    CO_ASSIGN_OR_RETURN(const HttpResponse response,
+                        co_await send_object_request(name, {.timeout = kLargeRequestTimeout}));
+    co_return response.body;
+  }
+
+  Task<Result<Buffer>> get_range(std::string name, uint64_t offset, size_t byte_count) override {
+    constexpr uint64_t kMaxOffset = uint64_t{1} << 60;
+    offset = std::min(offset, kMaxOffset);
+    const uint64_t last_offset = offset + std::clamp<uint64_t>(byte_count, 1, kMaxOffset) - 1;
+    const HttpRequest request{.headers = {fmt::format("Range: bytes={}-{}", offset, last_offset)},
+                              .timeout = get_timeout(byte_count)};
+    CO_ASSIGN_OR_RETURN(const HttpResponse response, co_await send_object_request(name, request));
+    if (response.status_code == kRangeNotSatisfiable) co_return Buffer();
+    // HTTP allows a server to ignore the range.
+    const Buffer& body = response.body;
+    const size_t start =
+        response.status_code == kPartialContent ? 0 : std::min(offset, body.size());
+    co_return body.get_slice(start, std::min(byte_count, body.size() - start));
+  }
+
+  Task<Result<std::vector<ObjectInfo>>> list(std::string prefix) override {
+    CO_RETURN_IF_ERROR(validate_object_prefix(prefix));
+    std::vector<ObjectInfo> objects;
+    std::string token;
+    do {
+      // libcurl signs the query as it is written, so the parameters are in sorted order.
+      const std::string url =
+          fmt::format("{}?{}list-type=2&prefix={}", bucket_url_,
+                      token.empty() ? "" : "continuation-token=" + percent_encode(token) + "&",
+                      percent_encode(key_prefix_ + prefix));
+      CO_ASSIGN_OR_RETURN(
+          const HttpResponse response,
+          co_await send_with_retries({.url = url, .timeout = kLargeRequestTimeout}));
+      CO_ASSIGN_OR_RETURN(token, parse_listing(response.body, key_prefix_, objects));
+    } while (!token.empty());
+    std::ranges::sort(objects, {}, &ObjectInfo::name);
+    co_return objects;
+  }
+
+  Task<Status> remove(std::string name) override {
+    Result<HttpResponse> response =
+        co_await send_object_request(name, {.method = "DELETE", .timeout = kSmallRequestTimeout});
+    if (response || response.error().code == ErrorCode::kNotFound) co_return Status();
+    co_return Failure(std::move(response.error()));
+  }
+
+ private:
+  Task<Status> upload(std::string name, HttpRequest request) {
+    request.method = "PUT";
+    request.headers.emplace_back("Content-Type: application/octet-stream");
+    CO_RETURN_IF_ERROR(co_await send_object_request(std::move(name), std::move(request)));
+    co_return Status();
+  }
+
+  Task<Result<HttpResponse>> send_object_request(std::string name, HttpRequest request) {
+    CO_RETURN_IF_ERROR(validate_object_name(name));
+    request.url = bucket_url_ + "/" + encode_path(key_prefix_ + name);
+    co_return co_await send_with_retries(std::move(request));
+  }
+
+  // Returns a response with a status of 2xx or 416.
+  Task<Result<HttpResponse>> send_with_retries(HttpRequest request) {
+    request.signing = options_.signing;
+    // Every stored format has its own checksums.
+    request.headers.emplace_back("x-amz-content-sha256: UNSIGNED-PAYLOAD");
+    const TimePoint deadline = runtime_.get_time() + options_.retry_duration;
+    const Semaphore::Permit permit = co_await request_permits_.acquire();
+    if (runtime_.get_time() > deadline) {
+      co_return make_error(ErrorCode::kTimeout, "{} {}: too many concurrent requests",
+                           request.method, request.url);
+    }
+    Backoff backoff(runtime_, 20ms, 1s);
+    while (true) {
+      Result<HttpResponse> response = co_await client_->send(request);
+      if (response && response->status_code >= kMultipleChoices &&
+          response->status_code != kRangeNotSatisfiable) {
+        response = make_response_error(request, *response);
+      }
+      if (response || !is_transient(response.error().code)) co_return response;
+      const Duration delay = backoff.take_delay();
+      if (runtime_.get_time() + delay > deadline) co_return response;
+      co_await sleep_for(runtime_, delay);
+    }
+  }
+
+  Runtime& runtime_;
+  const std::unique_ptr<HttpClient> client_;
+  const S3Options options_;
+  const std::string bucket_url_;
+  const std::string key_prefix_;  // Empty, or ends in '/'.
+  Semaphore request_permits_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ObjectStore>> open_s3_store(Runtime& runtime, S3Options options) {
+  const std::string url = options.url.ends_with('/') ? options.url : options.url + "/";
+  const size_t host_index = url.find("://") + 3;
+  const size_t bucket_index = url.find('/', host_index) + 1;
+  const size_t bucket_end_index = url.find('/', bucket_index);
+  if ((!url.starts_with("http://") && !url.starts_with("https://")) ||
+      bucket_index <= host_index + 1 || bucket_end_index == std::string::npos ||
+      !validate_object_name(url.substr(bucket_index, bucket_end_index - bucket_index))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "an object store URL must be http(s)://HOST[:PORT]/BUCKET[/PREFIX]: url={}",
+                      options.url);
+  }
+  ASSIGN_OR_RETURN(std::unique_ptr<HttpClient> client, HttpClient::create(runtime));
+  return std::make_unique<S3Store>(runtime, std::move(client), std::move(options),
+                                   url.substr(0, bucket_end_index),
+                                   url.substr(bucket_end_index + 1));
+}
+
+}  // namespace pagestore
