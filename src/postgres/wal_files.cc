@@ -73,6 +73,15 @@ Status check_history_contains(const TimelineHistory& history, const WalCursor& c
   return {};
 }
 
+Lsn get_last_equivalent_lsn(const WalCursor& cursor) {
+  if (cursor.end_lsn == Lsn{}) return {};
+  // A record that changes a page is longer than its header.
+  const Lsn lsn = cursor.end_lsn + sizeof(RecordHeader);
+  const Lsn page_lsn = lsn - lsn.value % kWalPageSize;
+  if (page_lsn < cursor.end_lsn) return lsn;
+  return lsn + get_wal_page_header_size(page_lsn, cursor.segment_size);
+}
+
 std::optional<Lsn> find_last_crc_lsn(const WalCursor& cursor) {
   if (cursor.last_record_lsn == Lsn{}) return std::nullopt;
   const Lsn crc_lsn = cursor.last_record_lsn + offsetof(RecordHeader, crc);

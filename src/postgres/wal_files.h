@@ -48,6 +48,10 @@ Result<TimelineHistory> parse_timeline_history(uint32_t timeline, std::string_vi
 // Returns kInvalidWal unless the stream that ends at the bound cursor is a prefix of history.
 Status check_history_contains(const TimelineHistory& history, const WalCursor& cursor);
 
+// Returns the highest LSN at which no page can differ from its state at the cursor, whatever record
+// follows. The server's functions return such LSNs after a page header and for a segment switch.
+[[nodiscard]] Lsn get_last_equivalent_lsn(const WalCursor& cursor);
+
 // Returns the position of the stored CRC of the cursor's last record, if that record is known.
 [[nodiscard]] std::optional<Lsn> find_last_crc_lsn(const WalCursor& cursor);
 

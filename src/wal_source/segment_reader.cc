@@ -108,7 +108,8 @@ Status SegmentReader::check_end_of_wal() {
 }
 
 bool SegmentReader::has_reached_until_lsn() const {
-  return chunker_->get_stop_reason() == StopReason::kReachedUntilLsn;
+  return chunker_->get_stop_reason() == StopReason::kReachedUntilLsn ||
+         options_.chunker.until_lsn <= postgres::get_last_equivalent_lsn(get_cursor());
 }
 
 Lsn SegmentReader::estimate_end_lsn() const {

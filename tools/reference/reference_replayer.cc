@@ -73,6 +73,11 @@ struct ReferenceReplayer::State {
     return entry == forks.end() || !entry->second.exists ? nullptr : &entry->second;
   }
 
+  [[nodiscard]] bool is_selected(const RelationId& relation) const {
+    return relation.relation_number >= options.first_relation_number &&
+           relation.relation_number <= last_relation_number;
+  }
+
   Status apply_block(const BlockChange& change, const postgres::BlockEffect& effect,
                      const postgres::RecordEffects& effects);
   Status apply_record(const WalCursor& cursor, const DecodedRecord& decoded);
@@ -85,6 +90,7 @@ struct ReferenceReplayer::State {
   Options options;
   postgres::WalDecoder decoder;
   absl::flat_hash_map<ForkId, StoredFork> forks;
+  uint32_t last_relation_number = std::numeric_limits<uint32_t>::max();
   Lsn applied_lsn;
   uint16_t major_version = 0;
   TypeCounts record_counts{};
@@ -96,6 +102,7 @@ Status ReferenceReplayer::State::apply_block(const BlockChange& change,
                                              const postgres::BlockEffect& effect,
                                              const postgres::RecordEffects& effects) {
   const PageKey& key = change.block.key;
+  if (!is_selected(key.relation)) return {};
   StoredFork& fork = forks[key.get_fork_id()];
   fork.exists |= effect.extends_fork;
   StoredPage& page = fork.get_or_create_page(key.block, effect.extends_fork);
@@ -181,6 +188,7 @@ Status ReferenceReplayer::State::apply_record(const WalCursor& cursor,
                                               const DecodedRecord& decoded) {
   const auto& [record, effects] = decoded;
   for (const postgres::VmClear& clear : effects.vm_clears) {
+    if (!is_selected(clear.relation)) continue;
     StoredFork& fork = create_fork({clear.relation, Fork::kVm});
     postgres::clear_vm_bits(fork.get_or_create_page(postgres::get_vm_block(clear.heap_block)).bytes,
                             clear.heap_block, clear.bits);
@@ -191,8 +199,12 @@ Status ReferenceReplayer::State::apply_record(const WalCursor& cursor,
     RETURN_IF_ERROR(apply_block(change, effect, effects));
     runs_redo |= !change.block.image.is_applied;
   }
-  if (effects.created_fork) create_fork(*effects.created_fork);
-  if (effects.truncation) truncate_relation(*effects.truncation);
+  if (effects.created_fork && is_selected(effects.created_fork->relation)) {
+    create_fork(*effects.created_fork);
+  }
+  if (effects.truncation && is_selected(effects.truncation->relation)) {
+    truncate_relation(*effects.truncation);
+  }
   if (effects.directory_copy) copy_directory(*effects.directory_copy);
   for (const RelationId& relation : effects.dropped_relations) {
     for (const Fork fork : kAllForks) forks.erase({relation, fork});
@@ -217,6 +229,7 @@ ReferenceReplayer::ReferenceReplayer(const Options& options) : state_(std::make_
 ReferenceReplayer::~ReferenceReplayer() = default;
 
 void ReferenceReplayer::import_fork_size(const ForkId& fork_id, BlockNumber block_count) {
+  if (!state_->is_selected(fork_id.relation)) return;
   StoredFork& fork = state_->create_fork(fork_id);
   fork.shorten(block_count);
   fork.block_count = block_count;
@@ -224,6 +237,7 @@ void ReferenceReplayer::import_fork_size(const ForkId& fork_id, BlockNumber bloc
 
 void ReferenceReplayer::import_page(const PageKey& key, const Page& page) {
   CHECK(!key.is_size_key());
+  if (!state_->is_selected(key.relation)) return;
   state_->create_fork(key.get_fork_id()).get_or_create_page(key.block) = {.bytes = page};
 }
 
@@ -240,6 +254,25 @@ Result<WalCursor> ReferenceReplayer::apply_chunk(const WalCursor& cursor, ByteSp
       RETURN_IF_ERROR(state_->apply_record(applied_cursor, *decoded));
     }
   }
+}
+
+uint32_t ReferenceReplayer::limit_page_count(size_t max_page_count) {
+  size_t page_count = 0;
+  for (const auto& [fork_id, fork] : state_->forks) page_count += fork.pages.size();
+  if (page_count <= max_page_count) return state_->last_relation_number;
+
+  std::map<uint32_t, size_t> page_counts;
+  for (const auto& [fork_id, fork] : state_->forks) {
+    page_counts[fork_id.relation.relation_number] += fork.pages.size();
+  }
+  while (page_count > max_page_count && page_counts.size() > 1) {
+    const auto highest = page_counts.extract(std::prev(page_counts.end()));
+    page_count -= highest.mapped();
+    state_->last_relation_number = highest.key() - 1;
+  }
+  absl::erase_if(state_->forks,
+                 [&](const auto& entry) { return !state_->is_selected(entry.first.relation); });
+  return state_->last_relation_number;
 }
 
 std::vector<ForkId> ReferenceReplayer::list_forks() const {

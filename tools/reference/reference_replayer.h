@@ -22,6 +22,8 @@ class ReferenceReplayer {
   struct Options {
     // Compare each redo result with the record's wal_consistency_checking image, if it has one.
     bool checks_verification_images = true;
+    // Relations with a lower number are ignored. See limit_page_count.
+    uint32_t first_relation_number = 0;
   };
 
   ReferenceReplayer();
@@ -39,6 +41,11 @@ class ReferenceReplayer {
   // and kCorruption if redo is impossible or differs from a verification image.
   Result<postgres::WalCursor> apply_chunk(const postgres::WalCursor& cursor, ByteSpan chunk,
                                           Lsn until_lsn = kMaxLsn);
+
+  // If more than max_page_count pages are stored, discards the relations with the highest numbers
+  // and ignores those numbers from then on, but keeps at least one number. Returns the highest
+  // number that is not ignored. Relations with different numbers never depend on each other.
+  uint32_t limit_page_count(size_t max_page_count);
 
   // Returns the existing forks in ascending order.
   [[nodiscard]] std::vector<ForkId> list_forks() const;

@@ -1,0 +1,69 @@
+#include "cli/import_base_backup.h"
+
+#include "cli/append_pipeline.h"
+#include "cli/progress.h"
+
+namespace pagestore {
+namespace {
+
+constexpr size_t kTargetChunkSize = kMiB;
+constexpr size_t kMaxSizesPerChunk = 16384;
+
+// Returns a chunk without runs at the end of the backup.
+Result<ImportChunk> read_page_chunk(postgres::BaseBackupReader& reader) {
+  ImportChunk chunk{.lsn = reader.get_cursor().end_lsn};
+  for (size_t size = 0; size < kTargetChunkSize;) {
+    ASSIGN_OR_RETURN(auto run, reader.read_run((kTargetChunkSize - size) / kPageSize));
+    if (!run) break;
+    size += run->pages.size();
+    chunk.runs.push_back({run->first_key, std::move(run->pages)});
+  }
+  return chunk;
+}
+
+Task<Status> import_sizes(AppendPipeline& pipeline, const postgres::BaseBackupReader& reader) {
+  std::span forks = reader.get_forks();
+  while (!forks.empty()) {
+    ImportChunk chunk{.lsn = reader.get_cursor().end_lsn};
+    for (const auto& fork : forks.first(std::min(forks.size(), kMaxSizesPerChunk))) {
+      chunk.sizes.push_back({fork.fork_id, fork.block_count});
+    }
+    forks = forks.subspan(chunk.sizes.size());
+    CO_RETURN_IF_ERROR(co_await pipeline.append(std::move(chunk), [] {}));
+  }
+  co_return {};
+}
+
+Task<Status> import_pages(Runtime& runtime, AppendPipeline& pipeline, ProgressReporter& progress,
+                          std::shared_ptr<postgres::BaseBackupReader> reader) {
+  const auto start_read = [&] {
+    return run_offloaded(runtime, [reader] { return read_page_chunk(*reader); });
+  };
+  for (auto next_chunk = start_read();;) {
+    CO_ASSIGN_OR_RETURN(ImportChunk chunk, co_await next_chunk);
+    if (chunk.runs.empty()) co_return {};
+    next_chunk = start_read();
+    size_t size = 0;
+    for (const ImportChunk::PageRun& run : chunk.runs) size += run.pages.size();
+    CO_RETURN_IF_ERROR(co_await pipeline.append(
+        std::move(chunk), [&progress, size] { progress.add_completed(size); }));
+  }
+}
+
+}  // namespace
+
+Task<Status> import_base_backup(Runtime& runtime, Database& database,
+                                postgres::BaseBackupReader reader) {
+  const postgres::WalCursor cursor = reader.get_cursor();
+  ProgressReporter progress("Importing", ProgressReporter::Unit::kBytes, reader.get_page_bytes());
+  CO_ASSIGN_OR_RETURN(const std::unique_ptr<Writer> writer, co_await database.open_writer());
+  AppendPipeline pipeline(runtime, *writer);
+  CO_RETURN_IF_ERROR(co_await import_sizes(pipeline, reader));
+  CO_RETURN_IF_ERROR(
+      co_await import_pages(runtime, pipeline, progress,
+                            std::make_shared<postgres::BaseBackupReader>(std::move(reader))));
+  CO_RETURN_IF_ERROR(co_await pipeline.append(ImportEnd{cursor}, [] {}));
+  co_return co_await pipeline.wait_until_idle();
+}
+
+}  // namespace pagestore

@@ -1,0 +1,113 @@
+#include "cli/snapshot_reader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "postgres/wal_files.h"
+
+namespace pagestore {
+namespace {
+
+constexpr size_t kPagesPerBatch = kMaxPagesPerRead;
+constexpr size_t kConcurrentBatchCount = 16;
+// Each attempt waits kMaxReplayWait.
+constexpr int kMaxAttemptCount = 12;
+constexpr Duration kLeaseRenewalInterval = 5s;
+constexpr uint64_t kLeaseSeconds = 20;
+
+template <typename StartAttempt, typename ResultTask = std::invoke_result_t<StartAttempt>>
+ResultTask retry_on_timeout(StartAttempt start_attempt) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    auto result = co_await start_attempt();
+    if (result || result.error().code != ErrorCode::kTimeout || attempt_count == kMaxAttemptCount) {
+      co_return result;
+    }
+    spdlog::info("retrying: {}", result.error());
+  }
+}
+
+}  // namespace
+
+Result<Lsn> resolve_read_lsn(const LogStatus& status, Lsn lsn) {
+  const postgres::WalCursor& cursor = status.cursor;
+  if (lsn > postgres::get_last_equivalent_lsn(cursor)) {
+    return make_error(ErrorCode::kInvalidArgument, "lsn={} is beyond the end of the log, {}", lsn,
+                      cursor.end_lsn);
+  }
+  return std::min(lsn, cursor.end_lsn);
+}
+
+struct SnapshotReader::Scan {
+  // Returns no keys after the last batch.
+  std::vector<PageKey> take_keys() {
+    std::vector<PageKey> keys;
+    while (!forks.empty() && keys.size() < kPagesPerBatch) {
+      if (next_block < forks.front().block_count) {
+        keys.push_back(make_page_key(forks.front().fork_id, next_block++));
+      } else {
+        forks = forks.subspan(1);
+        next_block = 0;
+      }
+    }
+    return keys;
+  }
+
+  std::span<const ForkListing> forks;  // Those that are not finished.
+  BlockNumber next_block = 0;
+  BatchConsumer consume_batch;
+  ProgressReporter& progress;
+};
+
+SnapshotReader::SnapshotReader(ClientContext& context, Database& database, Lsn lsn)
+    : context_(context), database_(database), lsn_(lsn) {
+  lease_task_.spawn(renew_lease());
+}
+
+// Reads do not depend on the controller: without a lease they fail only if retention passes lsn_.
+Task<> SnapshotReader::renew_lease() {
+  while (true) {
+    co_await sleep_for(context_.runtime, kLeaseRenewalInterval);
+    std::ignore = co_await context_.client.call_controller(
+        LeaseLsnRequest{database_.get_route().database_id, lsn_, kLeaseSeconds});
+  }
+}
+
+Task<Result<std::vector<ForkListing>>> SnapshotReader::list_forks() {
+  return retry_on_timeout([this] { return database_.list_forks(lsn_); });
+}
+
+Task<Status> SnapshotReader::read_pages(std::span<const ForkListing> forks,
+                                        BatchConsumer consume_batch, ProgressReporter& progress) {
+  Scan scan{.forks = forks, .consume_batch = std::move(consume_batch), .progress = progress};
+  std::vector<Task<Status>> tasks;
+  while (tasks.size() < kConcurrentBatchCount) tasks.push_back(read_batches(scan));
+  for (const Status& status : co_await wait_for_all(context_.runtime, std::move(tasks))) {
+    CO_RETURN_IF_ERROR(status);
+  }
+  co_return {};
+}
+
+Task<Status> SnapshotReader::read_batches(Scan& scan) {
+  for (auto keys = scan.take_keys(); !keys.empty(); keys = scan.take_keys()) {
+    const auto pages = co_await retry_on_timeout([&] { return database_.get_pages(keys, lsn_); });
+    Status status = pages.map([](const auto& /*value*/) {});
+    if (status) {
+      // This task is never cancelled, so the work may borrow from it.
+      status = co_await run_offloaded(context_.runtime,
+                                      [&] { return scan.consume_batch(keys, *pages); });
+    }
+    if (!status) {
+      scan.forks = {};
+      co_return status;
+    }
+    scan.progress.add_completed(keys.size());
+  }
+  co_return {};
+}
+
+uint64_t count_pages(std::span<const ForkListing> forks) {
+  uint64_t page_count = 0;
+  for (const ForkListing& fork : forks) page_count += fork.block_count;
+  return page_count;
+}
+
+}  // namespace pagestore

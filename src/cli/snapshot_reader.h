@@ -1,0 +1,45 @@
+// Reads all of a database at one LSN.
+#pragma once
+
+#include <functional>
+
+#include "cli/client_command.h"
+#include "cli/progress.h"
+
+namespace pagestore {
+
+// Returns the LSN at which to read in order to see the log of status as of lsn, or
+// kInvalidArgument if lsn is beyond the end of that log.
+Result<Lsn> resolve_read_lsn(const LogStatus& status, Lsn lsn);
+
+// Waits for shards that are still replaying up to the LSN, and holds a lease on it.
+class SnapshotReader {
+ public:
+  // Is called on the thread pool, concurrently and in any order. keys are ascending.
+  using BatchConsumer =
+      std::function<Status(std::span<const PageKey> keys, std::span<const PageData> pages)>;
+
+  SnapshotReader(ClientContext& context, Database& database, Lsn lsn);
+
+  Task<Result<std::vector<ForkListing>>> list_forks();
+
+  // Passes every page of forks to consume_batch, with a bounded number of batches in flight.
+  // Returns when no call of consume_batch is running, also after a failure.
+  Task<Status> read_pages(std::span<const ForkListing> forks, BatchConsumer consume_batch,
+                          ProgressReporter& progress);
+
+ private:
+  struct Scan;
+
+  Task<> renew_lease();
+  Task<Status> read_batches(Scan& scan);
+
+  ClientContext& context_;
+  Database& database_;
+  Lsn lsn_;
+  TaskGroup lease_task_;
+};
+
+[[nodiscard]] uint64_t count_pages(std::span<const ForkListing> forks);
+
+}  // namespace pagestore

@@ -1,0 +1,217 @@
+#include <mutex>
+#include <nlohmann/json.hpp>
+
+#include "cli/log_replay.h"
+#include "cli/snapshot_reader.h"
+
+namespace pagestore {
+namespace {
+
+using reference::ReferenceReplayer;
+
+constexpr size_t kMaxListedDifferences = 100;
+constexpr uint32_t kMaxRelationNumber = std::numeric_limits<uint32_t>::max();
+
+// Counts all differences, and keeps the descriptions of the lowest keys. add is thread-safe.
+class DifferenceList {
+ public:
+  void add(const PageKey& key, std::string description) {
+    const std::scoped_lock lock(mutex_);
+    ++count_;
+    descriptions_.emplace(key, std::move(description));
+    if (descriptions_.size() > kMaxListedDifferences) {
+      descriptions_.erase(std::prev(descriptions_.end()));
+    }
+  }
+
+  [[nodiscard]] uint64_t get_count() const { return count_; }
+  [[nodiscard]] const auto& get_descriptions() const { return descriptions_; }
+
+ private:
+  std::mutex mutex_;
+  uint64_t count_ = 0;
+  std::map<PageKey, std::string> descriptions_;
+};
+
+std::vector<ForkListing> select_forks(std::span<const ForkListing> forks, uint32_t first_number,
+                                      uint32_t last_number) {
+  std::vector<ForkListing> selected;
+  std::ranges::copy_if(forks, std::back_inserter(selected), [&](const ForkListing& fork) {
+    const uint32_t number = fork.fork_id.relation.relation_number;
+    return number >= first_number && number <= last_number;
+  });
+  return selected;
+}
+
+void compare_sizes(const ReferenceReplayer& replayer, std::span<const ForkListing> forks,
+                   DifferenceList& differences) {
+  for (const auto& [fork_id, block_count] : forks) {
+    const std::optional<BlockNumber> expected = replayer.get_fork_size(fork_id);
+    if (expected == block_count) continue;
+    differences.add(make_size_key(fork_id),
+                    fmt::format("block_count={} expected={}", block_count,
+                                expected ? std::to_string(*expected) : "no such fork"));
+  }
+  for (const ForkId& fork_id : replayer.list_forks()) {
+    if (std::ranges::binary_search(forks, fork_id, {}, &ForkListing::fork_id)) continue;
+    differences.add(make_size_key(fork_id),
+                    fmt::format("the fork is missing; expected block_count={}",
+                                *replayer.get_fork_size(fork_id)));
+  }
+}
+
+Status compare_pages(const ReferenceReplayer& replayer, DifferenceList& differences,
+                     std::span<const PageKey> keys, std::span<const PageData> pages) {
+  for (size_t index = 0; index < keys.size(); ++index) {
+    const Result<Page> expected = replayer.get_page(keys[index]);
+    const Buffer& actual = pages[index].bytes;
+    if (!expected) {
+      differences.add(keys[index], "the reference failed: " + expected.error().message);
+    } else if (!std::ranges::equal(actual, *expected)) {
+      const auto [actual_byte, expected_byte] = std::ranges::mismatch(actual, *expected);
+      differences.add(keys[index],
+                      fmt::format("first difference at offset={}: byte={:#04x} expected={:#04x}",
+                                  actual_byte - actual.begin(), *actual_byte, *expected_byte));
+    }
+  }
+  return {};
+}
+
+class VerifyCommand : public ClientCommand {
+ public:
+  void declare_arguments(ArgumentList& arguments) override {
+    arguments.add_positional("NAME", name_, "The database");
+    arguments.add_required_option("--lsn", "LSN", lsn_,
+                                  "Include the records that end at or below LSN");
+    arguments.add_option("--memory-mib", "MIB", memory_mib_,
+                         "Memory for expected pages; a larger database takes several passes");
+  }
+
+ protected:
+  Task<Status> run_with_client(ClientContext& context) override {
+    CO_ASSIGN_OR_RETURN(const auto database, co_await context.client.open_database(name_));
+    CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database->get_log_status());
+    CO_ASSIGN_OR_RETURN(const Lsn read_lsn, resolve_read_lsn(status, lsn_));
+    replay_ = {.first_index = std::max<uint64_t>(status.first_index, 1),
+               .last_index = status.commit_position.index,
+               .until_lsn = read_lsn,
+               .max_page_count = memory_mib_ * kMiB / kPageSize};
+    if (replay_.first_index > 1) {
+      // The retention LSN advances before the log is released, so this one is late enough.
+      CO_ASSIGN_OR_RETURN(const auto route,
+                          co_await context.client.call_controller(GetRouteRequest{name_}));
+      replay_.base_lsn = route.retention_lsn;
+    }
+    SnapshotReader reader(context, *database, read_lsn);
+    CO_ASSIGN_OR_RETURN(forks_, co_await reader.list_forks());
+    for (uint64_t first_number = 0; first_number <= kMaxRelationNumber; ++pass_count_) {
+      CO_ASSIGN_OR_RETURN(const uint64_t last_number,
+                          co_await run_pass(context, *database, reader, first_number));
+      first_number = last_number + 1;
+    }
+    print_report(context.options);
+    if (differences_.get_count() == 0) co_return {};
+    co_return make_error(
+        ErrorCode::kCorruption, "{} pages and sizes differ at lsn={}; first key={}",
+        differences_.get_count(), lsn_, differences_.get_descriptions().begin()->first);
+  }
+
+ private:
+  // Verifies as many relation numbers from first_number as fit in memory, and returns the last.
+  Task<Result<uint32_t>> run_pass(ClientContext& context, Database& database,
+                                  SnapshotReader& reader, uint32_t first_number) {
+    ReferenceReplayer replayer({.first_relation_number = first_number});
+    if (replay_.base_lsn != Lsn{}) {
+      CO_RETURN_IF_ERROR(co_await load_base_pages(context, database, first_number, replayer));
+    }
+    CO_RETURN_IF_ERROR(co_await replay_log(context.runtime, database, replay_, replayer));
+    const uint32_t last_number = replayer.limit_page_count(replay_.max_page_count);
+    record_counts_ = replayer.get_record_counts();
+    redo_counts_ = replayer.get_redo_counts();
+    verified_image_count_ += replayer.get_verified_image_count();
+
+    const std::vector<ForkListing> forks = select_forks(forks_, first_number, last_number);
+    compare_sizes(replayer, forks, differences_);
+    ProgressReporter progress("Comparing", ProgressReporter::Unit::kPages, count_pages(forks));
+    CO_RETURN_IF_ERROR(co_await reader.read_pages(
+        forks, std::bind_front(compare_pages, std::cref(replayer), std::ref(differences_)),
+        progress));
+    co_return last_number;
+  }
+
+  // Replaces the released part of the log with the cluster's own pages at base_lsn.
+  Task<Status> load_base_pages(ClientContext& context, Database& database, uint32_t first_number,
+                               ReferenceReplayer& replayer) const {
+    SnapshotReader reader(context, database, replay_.base_lsn);
+    CO_ASSIGN_OR_RETURN(const auto all_forks, co_await reader.list_forks());
+    std::vector<ForkListing> forks = select_forks(all_forks, first_number, kMaxRelationNumber);
+    std::ranges::sort(forks, {}, [](const ForkListing& fork) {
+      return std::pair(fork.fork_id.relation.relation_number, fork.fork_id);
+    });
+    std::mutex mutex;
+    const auto import_batch = [&](std::span<const PageKey> keys, std::span<const PageData> pages) {
+      const std::scoped_lock lock(mutex);
+      for (size_t index = 0; index < keys.size(); ++index) {
+        replayer.import_page(keys[index], load<Page>(pages[index].bytes.data()));
+      }
+      return Status();
+    };
+    ProgressReporter progress("Loading", ProgressReporter::Unit::kPages);
+    for (const ForkListing& fork : forks) replayer.import_fork_size(fork.fork_id, fork.block_count);
+    // Loads a sixteenth of the memory limit at a time, until the replayer ignores the rest.
+    for (std::span rest = forks; !rest.empty();) {
+      const uint32_t last_number = replayer.limit_page_count(replay_.max_page_count);
+      if (rest.front().fork_id.relation.relation_number > last_number) break;
+      size_t fork_count = 0;
+      for (size_t page_count = 0;
+           fork_count < rest.size() && page_count <= replay_.max_page_count / 16; ++fork_count) {
+        page_count += rest[fork_count].block_count;
+      }
+      CO_RETURN_IF_ERROR(
+          co_await reader.read_pages(rest.first(fork_count), import_batch, progress));
+      rest = rest.subspan(fork_count);
+    }
+    co_return {};
+  }
+
+  void print_report(const GlobalOptions& options) const {
+    Json document{
+        {"lsn", to_string(lsn_)},          {"base_lsn", to_string(replay_.base_lsn)},
+        {"fork_count", forks_.size()},     {"page_count", count_pages(forks_)},
+        {"pass_count", pass_count_},       {"difference_count", differences_.get_count()},
+        {"differences", Json::array()},    {"verified_image_count", verified_image_count_},
+        {"record_counts", record_counts_}, {"redo_counts", redo_counts_}};
+    std::string text;
+    for (const auto& [key, description] : differences_.get_descriptions()) {
+      document["differences"].push_back({{"key", to_string(key)}, {"description", description}});
+      text += fmt::format("{}: {}\n", key, description);
+    }
+    if (replay_.base_lsn != Lsn{}) {
+      text += fmt::format(
+          "The start of the log has been released. The cluster's own pages at {} were taken as "
+          "correct, so only the changes after that LSN are verified.\n",
+          replay_.base_lsn);
+    }
+    text += fmt::format("Compared {} pages of {} forks at {}: {} differences", count_pages(forks_),
+                        forks_.size(), lsn_, differences_.get_count());
+    options.print_result(document, text);
+  }
+
+  std::string name_;
+  Lsn lsn_;
+  uint32_t memory_mib_ = 4096;
+
+  LogReplayOptions replay_;
+  std::vector<ForkListing> forks_;
+  DifferenceList differences_;
+  uint64_t pass_count_ = 0;
+  uint64_t verified_image_count_ = 0;
+  std::map<std::string, uint64_t> record_counts_;
+  std::map<std::string, uint64_t> redo_counts_;
+};
+
+const CommandRegistration<VerifyCommand> kRegistration(
+    "verify", "Compare every page and size at an LSN with a single-process replay of the log");
+
+}  // namespace
+}  // namespace pagestore

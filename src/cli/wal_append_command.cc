@@ -1,0 +1,110 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/append_pipeline.h"
+#include "cli/client_command.h"
+#include "cli/progress.h"
+#include "wal_source/segment_reader.h"
+
+namespace pagestore {
+namespace {
+
+using wal_source::SegmentReader;
+
+class WalAppendCommand : public ClientCommand {
+ public:
+  void declare_arguments(ArgumentList& arguments) override {
+    arguments.add_positional("NAME", name_, "The database");
+    arguments.add_required_option("--wal-directory", "DIR", directory_,
+                                  "A WAL archive or a pg_wal directory");
+    arguments.add_option("--until-lsn", "LSN", until_lsn_,
+                         "Append the records that end at or below LSN (default: all)");
+    arguments.add_option("--timeline", "N", timeline_,
+                         "Follow the history of this timeline (default: the newest)");
+  }
+
+ protected:
+  Task<Status> run_with_client(ClientContext& context) override {
+    CO_ASSIGN_OR_RETURN(const auto database, co_await context.client.open_database(name_));
+    // A directory that is refused must not fence the current writer.
+    CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database->get_log_status());
+    CO_RETURN_IF_ERROR(open_reader(status.cursor));
+
+    CO_ASSIGN_OR_RETURN(const auto writer, co_await database->open_writer());
+    CO_ASSIGN_OR_RETURN(auto opened_reader, open_reader(writer->get_initial_cursor()));
+    const auto reader = std::make_shared<SegmentReader>(std::move(opened_reader));
+    end_lsn_ = writer->get_initial_cursor().end_lsn;
+    Status result = co_await append_chunks(context.runtime, *writer, reader);
+    if (result) result = check_end(*reader);
+    if (!result) {
+      co_return make_error(result.error().code, "{}; appended {} records, acknowledged up to {}",
+                           result.error().message, record_count_, end_lsn_);
+    }
+    print_summary(context.options, *reader);
+    co_return {};
+  }
+
+ private:
+  Result<SegmentReader> open_reader(const postgres::WalCursor& cursor) const {
+    return SegmentReader::open(
+        directory_, cursor,
+        {.chunker = {.until_lsn = until_lsn_.value_or(kMaxLsn)}, .timeline = timeline_});
+  }
+
+  // Returns a read error only after everything before it has been acknowledged.
+  Task<Status> append_chunks(Runtime& runtime, Writer& writer,
+                             std::shared_ptr<SegmentReader> reader) {
+    Lsn progress_lsn = reader->get_start_lsn();
+    ProgressReporter progress("Appending", ProgressReporter::Unit::kBytes,
+                              reader->estimate_end_lsn() - progress_lsn);
+    AppendPipeline pipeline(runtime, writer);
+    const auto start_read = [&] {
+      return run_offloaded(runtime, [reader] { return reader->read_chunk(); });
+    };
+    auto chunk = co_await start_read();
+    while (chunk && chunk->has_value() && pipeline.get_status()) {
+      auto next_chunk = start_read();
+      const auto count_chunk = [&, end_lsn = (*chunk)->end_cursor.end_lsn,
+                                record_count = (*chunk)->record_count] {
+        progress.add_completed(end_lsn - std::exchange(progress_lsn, end_lsn));
+        record_count_ += record_count;
+        end_lsn_ = end_lsn;
+      };
+      std::ignore = co_await pipeline.append(make_append_content(**chunk), count_chunk);
+      chunk = co_await next_chunk;
+    }
+    CO_RETURN_IF_ERROR(co_await pipeline.wait_until_idle());
+    CO_RETURN_IF_ERROR(chunk);
+    co_return {};
+  }
+
+  Status check_end(const SegmentReader& reader) const {
+    if (!until_lsn_ || reader.has_reached_until_lsn()) return {};
+    const std::string& torn_tail = reader.get_torn_tail();
+    return make_error(ErrorCode::kInvalidWal, "--until-lsn {} is beyond the end of the WAL in {}{}",
+                      *until_lsn_, directory_, torn_tail.empty() ? "" : " (" + torn_tail + ")");
+  }
+
+  void print_summary(const GlobalOptions& options, const SegmentReader& reader) const {
+    Json document{{"end_lsn", to_string(end_lsn_)}, {"record_count", record_count_}};
+    if (const std::string& torn_tail = reader.get_torn_tail(); !torn_tail.empty()) {
+      fmt::print(stderr, "The torn record at the end of the WAL is not appended: {}\n", torn_tail);
+      document["torn_tail"] = torn_tail;
+    }
+    options.print_result(
+        document, fmt::format("Appended {} records; the log ends at {}", record_count_, end_lsn_));
+  }
+
+  std::string name_;
+  std::string directory_;
+  std::optional<Lsn> until_lsn_;
+  std::optional<uint32_t> timeline_;
+
+  Lsn end_lsn_;
+  uint64_t record_count_ = 0;
+};
+
+const CommandRegistration<WalAppendCommand> kRegistration(
+    "wal append", "Append PostgreSQL WAL segment files, starting at the end of the log");
+
+}  // namespace
+}  // namespace pagestore

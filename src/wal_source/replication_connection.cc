@@ -1,0 +1,171 @@
+#include "wal_source/replication_connection.h"
+
+#include <libpq-fe.h>
+#include <poll.h>
+
+#include <algorithm>
+#include <array>
+
+namespace pagestore::wal_source {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kCommandTimeout = 10s;
+// The type, the start LSN, the server's end LSN and the time.
+constexpr size_t kWalMessageHeaderSize = 25;
+// The type, the server's end LSN, the time and the reply flag.
+constexpr size_t kKeepaliveMessageSize = 18;
+// From 1970 to 2000, the epoch of PostgreSQL's timestamps.
+constexpr auto kEpochOffset = 946'684'800s;
+
+std::string_view remove_newline(std::string_view message) {
+  return message.substr(0, message.find_last_not_of('\n') + 1);
+}
+
+ErrorCode classify_sql_state(std::string_view state) {
+  if (state == "42710") return ErrorCode::kAlreadyExists;
+  if (state == "58P01") return ErrorCode::kInvalidWal;  // undefined_file
+  // Class 42 has syntax and permission errors; 53400 is configuration_limit_exceeded.
+  if (state.starts_with("42") || state == "53400") return ErrorCode::kInvalidArgument;
+  return ErrorCode::kUnavailable;
+}
+
+Result<ReplicationConnection::Message> parse_message(const Buffer& bytes) {
+  const uint8_t* data = bytes.data();
+  if (data[0] == 'k' && bytes.size() == kKeepaliveMessageSize) {
+    return ReplicationConnection::Message{.requests_reply = data[kKeepaliveMessageSize - 1] != 0};
+  }
+  if (data[0] != 'w' || bytes.size() < kWalMessageHeaderSize) {
+    return make_error(ErrorCode::kCorruption, "unexpected replication message: type={} size={}",
+                      data[0], bytes.size());
+  }
+  return ReplicationConnection::Message{
+      .start_lsn = Lsn{__builtin_bswap64(load<uint64_t>(data + 1))},
+      .wal = bytes.get_slice(kWalMessageHeaderSize, bytes.size() - kWalMessageHeaderSize)};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ReplicationConnection>> ReplicationConnection::connect(
+    const std::string& conninfo) {
+  char* syntax_error = nullptr;
+  PQconninfoFree(PQconninfoParse(conninfo.c_str(), &syntax_error));
+  if (const std::unique_ptr<char, void (*)(void*)> message(syntax_error, PQfreemem); message) {
+    return make_error(ErrorCode::kInvalidArgument, "invalid connection string: {}",
+                      remove_newline(message.get()));
+  }
+  // conninfo is expanded at the position of dbname, and later values override earlier ones.
+  const std::array<const char*, 5> keywords{"connect_timeout", "fallback_application_name",
+                                            "dbname", "replication", nullptr};
+  const std::array<const char*, 5> values{"5", "pagestore", conninfo.c_str(), "true", nullptr};
+  auto connection = std::make_unique<ReplicationConnection>(
+      PQconnectdbParams(keywords.data(), values.data(), /*expand_dbname=*/1));
+  if (PQstatus(connection->connection_) != CONNECTION_OK ||
+      PQsetnonblocking(connection->connection_, 1) != 0) {
+    return connection->make_connection_error();
+  }
+  return connection;
+}
+
+ReplicationConnection::~ReplicationConnection() { PQfinish(connection_); }
+
+Failure ReplicationConnection::make_connection_error() const {
+  return make_error(ErrorCode::kUnavailable, "source: {}",
+                    remove_newline(PQerrorMessage(connection_)));
+}
+
+Status ReplicationConnection::receive_input(Lock& lock, Clock::time_point deadline) {
+  const int flush_result = PQflush(connection_);
+  if (flush_result < 0) return make_connection_error();
+  pollfd descriptor{.fd = PQsocket(connection_), .events = POLLIN};
+  if (flush_result != 0) descriptor.events |= POLLOUT;
+  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+  lock.unlock();
+  ::poll(&descriptor, 1, static_cast<int>(std::max(timeout, 0ms).count()));
+  lock.lock();
+  if (PQconsumeInput(connection_) == 0) return make_connection_error();
+  return {};
+}
+
+Result<ReplicationConnection::QueryResult> ReplicationConnection::wait_for_result(Lock& lock) {
+  const Clock::time_point deadline = Clock::now() + kCommandTimeout;
+  while (PQisBusy(connection_) != 0) {
+    if (Clock::now() >= deadline) {
+      return make_error(ErrorCode::kUnavailable, "source: no answer within {} s",
+                        kCommandTimeout.count());
+    }
+    RETURN_IF_ERROR(receive_input(lock, deadline));
+  }
+  return QueryResult(PQgetResult(connection_), PQclear);
+}
+
+Result<ReplicationConnection::Row> ReplicationConnection::run_command(const std::string& command,
+                                                                      int column_count) {
+  Lock lock(mutex_);
+  if (PQsendQuery(connection_, command.c_str()) == 0) return make_connection_error();
+  Result<Row> row = make_error(ErrorCode::kUnavailable, "source: no result of {}", command);
+  while (true) {
+    ASSIGN_OR_RETURN(const QueryResult result, wait_for_result(lock));
+    if (result == nullptr) return row;
+    if (PQresultStatus(result.get()) == PGRES_COPY_BOTH) return Row();
+    if (const char* state = PQresultErrorField(result.get(), PG_DIAG_SQLSTATE)) {
+      row = make_error(classify_sql_state(state), "source: {}: {}", command,
+                       remove_newline(PQresultErrorMessage(result.get())));
+    } else if (PQntuples(result.get()) > 0 && PQnfields(result.get()) >= column_count) {
+      row = Row();
+      for (int column = 0; column < column_count; ++column) {
+        row->emplace_back(PQgetvalue(result.get(), 0, column));
+      }
+    }
+  }
+}
+
+std::string ReplicationConnection::get_parameter(const char* name) const {
+  const char* value = PQparameterStatus(connection_, name);
+  return value != nullptr ? value : "";
+}
+
+Result<std::optional<ReplicationConnection::Message>> ReplicationConnection::read_message(
+    std::chrono::milliseconds timeout) {
+  const Clock::time_point deadline = Clock::now() + timeout;
+  Lock lock(mutex_);
+  char* data = nullptr;
+  int size = PQgetCopyData(connection_, &data, /*async=*/1);
+  for (bool has_expired = false; size == 0 && !has_expired;) {
+    RETURN_IF_ERROR(receive_input(lock, deadline));
+    size = PQgetCopyData(connection_, &data, /*async=*/1);
+    has_expired = Clock::now() >= deadline;
+  }
+  if (size == 0) return std::nullopt;
+  if (size > 0) {
+    const ByteSpan bytes = to_bytes({data, static_cast<size_t>(size)});
+    return parse_message(Buffer(std::shared_ptr<const void>(data, PQfreemem), bytes));
+  }
+  if (size != -1) return make_connection_error();
+  ASSIGN_OR_RETURN(const QueryResult result, wait_for_result(lock));
+  if (const char* state = PQresultErrorField(result.get(), PG_DIAG_SQLSTATE)) {
+    return make_error(classify_sql_state(state), "source: {}",
+                      remove_newline(PQresultErrorMessage(result.get())));
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "source: the stream ended with a shutdown or a timeline switch");
+}
+
+void ReplicationConnection::send_status(Lsn flushed_lsn, bool requests_reply) {
+  const auto time = std::chrono::system_clock::now().time_since_epoch() - kEpochOffset;
+  const uint64_t lsn = flushed_lsn.value;
+  Bytes message;
+  message.push_back('r');
+  for (const uint64_t field : {lsn, lsn, lsn, static_cast<uint64_t>(time / 1us)}) {
+    store(message.extend(sizeof(field)), __builtin_bswap64(field));
+  }
+  message.push_back(requests_reply ? 1 : 0);
+  const Lock lock(mutex_);
+  if (PQputCopyData(connection_, reinterpret_cast<const char*>(message.data()),
+                    static_cast<int>(message.size())) == 1) {
+    PQflush(connection_);
+  }
+}
+
+}  // namespace pagestore::wal_source

@@ -1,0 +1,66 @@
+// A physical replication connection through libpq.
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/lsn.h"
+
+struct pg_conn;
+struct pg_result;
+
+namespace pagestore::wal_source {
+
+// Every wait is bounded. An error that another connection may not repeat is kUnavailable. One
+// thread calls the methods, except that any thread may call send_status.
+class ReplicationConnection {
+ public:
+  using Row = std::vector<std::string>;
+
+  struct Message {
+    Lsn start_lsn;
+    Buffer wal;  // Empty in a keepalive message.
+    bool requests_reply = false;
+  };
+
+  // Returns kInvalidArgument if conninfo is malformed. application_name defaults to "pagestore".
+  static Result<std::unique_ptr<ReplicationConnection>> connect(const std::string& conninfo);
+
+  explicit ReplicationConnection(pg_conn* connection) : connection_(connection) {}
+  ReplicationConnection(const ReplicationConnection&) = delete;
+  ~ReplicationConnection();
+
+  // Runs a command and returns the first column_count values of its first row. Returns
+  // kAlreadyExists for a duplicate object. After START_REPLICATION, call read_message.
+  Result<Row> run_command(const std::string& command, int column_count = 0);
+
+  // Returns a parameter that the server reports, such as "server_version"; empty if it is unknown.
+  [[nodiscard]] std::string get_parameter(const char* name) const;
+
+  // Returns nullopt if no message arrives within timeout, kUnavailable at the end of the stream,
+  // and kInvalidWal if the server has removed the requested WAL.
+  Result<std::optional<Message>> read_message(std::chrono::milliseconds timeout);
+
+  // Reports flushed_lsn as written, flushed and applied. Never blocks; read_message reports a
+  // failure.
+  void send_status(Lsn flushed_lsn, bool requests_reply);
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  using Lock = std::unique_lock<std::mutex>;
+  using QueryResult = std::unique_ptr<pg_result, void (*)(pg_result*)>;
+
+  Status receive_input(Lock& lock, Clock::time_point deadline);
+  Result<QueryResult> wait_for_result(Lock& lock);
+  [[nodiscard]] Failure make_connection_error() const;
+
+  std::mutex mutex_;
+  pg_conn* connection_;
+};
+
+}  // namespace pagestore::wal_source

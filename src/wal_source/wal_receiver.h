@@ -1,0 +1,62 @@
+// Reads validated chunks from a live server.
+#pragma once
+
+#include <atomic>
+
+#include "postgres/wal_chunker.h"
+#include "wal_source/replication_connection.h"
+
+namespace pagestore::wal_source {
+
+// One stream on one timeline. After kUnavailable, which includes the end of a timeline, open a new
+// receiver at the cursor of the last chunk. One thread at a time calls read_chunks.
+class WalReceiver {
+ public:
+  struct Options {
+    std::string conninfo;
+    std::string slot_name;  // A physical slot, created if it is missing; empty for none.
+  };
+
+  // Starts at cursor, or at the server's current segment if cursor is unbound. Returns kInvalidWal
+  // if the server is another cluster, or its history does not contain cursor.
+  static Result<std::shared_ptr<WalReceiver>> open(const Options& options,
+                                                   const postgres::WalCursor& cursor);
+
+  WalReceiver(std::unique_ptr<ReplicationConnection> connection, const postgres::WalCursor& cursor,
+              Lsn stream_lsn);
+
+  // Returns the whole records that have arrived; none if timeout passes first. The server
+  // disconnects unless this is called well within its wal_sender_timeout.
+  Result<std::vector<postgres::WalChunk>> read_chunks(std::chrono::milliseconds timeout);
+
+  // Tells the server that its WAL up to lsn is durable, which releases synchronous commits and
+  // advances the slot. Thread-safe; does not block.
+  void report_flushed(Lsn lsn);
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  Status receive_messages(std::chrono::milliseconds timeout);
+  Status consume_message(const ReplicationConnection::Message& message);
+  void send_status(bool requests_reply);
+
+  std::unique_ptr<ReplicationConnection> connection_;
+  postgres::WalCursor start_cursor_;
+  postgres::WalChunker chunker_;
+  Lsn stream_lsn_;            // The next byte from the server.
+  Bytes last_record_prefix_;  // The first bytes of a stream that starts at the last record's CRC.
+  // Nothing is reported to a server that may have a different history.
+  std::atomic<bool> is_history_checked_;
+  std::atomic<Lsn> flushed_lsn_;
+  std::optional<Error> pending_error_;
+  Clock::time_point message_time_ = Clock::now();
+  Clock::time_point ping_time_ = message_time_;
+};
+
+// Returns whether name is valid for a replication slot.
+[[nodiscard]] bool is_valid_slot_name(std::string_view name);
+
+// Returns "pagestore_" and database_name, with the changes that make it a valid slot name.
+[[nodiscard]] std::string make_slot_name(std::string_view database_name);
+
+}  // namespace pagestore::wal_source
