@@ -65,7 +65,7 @@ class ByteReader {
     for (int shift = 0; shift < 64; shift += 7) {
       const auto byte = read_fixed<uint8_t>();
       value |= static_cast<uint64_t>(byte & 0x7F) << shift;
-      if (byte < 0x80) return value;
+      if (byte < (shift == 63 ? 2 : 0x80)) return value;
     }
     set_failed();
     return 0;
@@ -117,6 +117,7 @@ void read_value(ByteReader& reader, const Buffer& source, T& value) {
     value = static_cast<T>(number);
   } else if constexpr (std::signed_integral<T>) {
     const uint64_t number = reader.read_varint();
+    if (number > std::numeric_limits<std::make_unsigned_t<T>>::max()) reader.set_failed();
     value = static_cast<T>((number >> 1) ^ (0 - (number & 1)));
   } else if constexpr (std::same_as<T, std::string>) {
     value = to_text(reader.read_bytes(reader.read_varint()));

@@ -22,6 +22,7 @@ namespace {
 
 // Pending I/O is handled before due timers, but delays them by about this much at most.
 constexpr Duration kMaxIoDurationBeforeTimers = 200us;
+constexpr Duration kWakeupLatency = 60us;
 constexpr Duration kMaxTimerDelay = 24h * 365 * 10;
 
 // Container runtimes commonly forbid io_uring.
@@ -131,7 +132,7 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
       }
       run_timers_due_by(now);
       has_handled_event_ = true;
-    } else if (now < busy_poll_end_ || has_refused_submission_) {
+    } else if (now < busy_poll_end_ || now >= get_wakeup_deadline() || has_refused_submission_) {
       has_handled_event_ = context_.poll_one() != 0;
     } else {
       arm_wakeup_timer();
@@ -167,10 +168,16 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
     }
   }
 
+  // A loop that may poll wakes early, and polls until the timer is due.
+  [[nodiscard]] TimePoint get_wakeup_deadline() const {
+    if (timers_.is_empty()) return TimePoint::max();
+    return timers_.get_first_deadline() - std::min(busy_poll_duration_, kWakeupLatency);
+  }
+
   // An earlier wakeup is left in place, so that starting and cancelling the timeout of a call
   // costs no system call.
   void arm_wakeup_timer() {
-    const TimePoint deadline = timers_.get_first_deadline();
+    const TimePoint deadline = get_wakeup_deadline();
     if (deadline >= wakeup_time_) return;
     wakeup_time_ = deadline;
     wakeup_timer_.expires_at(deadline);

@@ -1,1 +1,1 @@
-add_component(runtime LIBRARIES pagestore_base)
+add_component(runtime LIBRARIES pagestore_base TEST_LIBRARIES pagestore_simulation)

@@ -11,15 +11,20 @@ Task<> sleep_for(Scheduler& scheduler, Duration delay) {
   co_await promise.get_future();
 }
 
-Future<bool> Signal::wait() { return waiters_.emplace_back(scheduler_).get_future(); }
+Promise<bool> Signal::add_waiter() {
+  if (waiters_.size() == waiters_.capacity()) {
+    std::erase_if(waiters_, [](const Promise<bool>& waiter) { return waiter.is_abandoned(); });
+    waiters_.reserve(2 * waiters_.size());  // Keeps the cost of the scans linear.
+  }
+  return waiters_.emplace_back(scheduler_);
+}
+
+Future<bool> Signal::wait() { return add_waiter().get_future(); }
 
 Task<bool> Signal::wait_until(TimePoint deadline) {
   const TimePoint now = scheduler_.get_time();
   if (now >= deadline) co_return false;
-  if (waiters_.size() == waiters_.capacity()) {
-    std::erase_if(waiters_, [](const Promise<bool>& waiter) { return waiter.is_abandoned(); });
-  }
-  const Promise<bool> promise = waiters_.emplace_back(scheduler_);
+  const Promise<bool> promise = add_waiter();
   Timer timer(scheduler_);
   timer.start(deadline - now, [&promise] { promise.set_value(false); });
   co_return co_await promise.get_future();

@@ -47,6 +47,8 @@ class Signal {
   void notify_all();
 
  private:
+  Promise<bool> add_waiter();
+
   Scheduler& scheduler_;
   std::vector<Promise<bool>> waiters_;
 };

@@ -1,0 +1,84 @@
+#include "base/codec.h"
+
+#include <gmock/gmock.h>
+
+namespace pagestore {
+namespace {
+
+using testing::HasSubstr;
+
+struct Empty {
+  friend bool operator==(Empty, Empty) = default;
+};
+
+struct Sample {
+  bool flag = false;
+  int64_t signed_number = 0;
+  uint64_t unsigned_number = 0;
+  ErrorCode code{};
+  std::string text;
+  Buffer bytes;
+  std::vector<std::optional<uint16_t>> numbers;
+  std::variant<Empty, std::string> alternative;
+
+  friend bool operator==(const Sample&, const Sample&) = default;
+};
+
+Buffer make_buffer(const std::vector<uint8_t>& bytes) { return Buffer::copy_from(bytes); }
+
+Sample make_sample() {
+  return {true,   INT64_MIN,           UINT64_MAX,           ErrorCode::kFenced,
+          "text", make_buffer({1, 2}), {65535, std::nullopt}, "second"};
+}
+
+TEST(CodecTest, EveryFieldKindRoundTrips) {
+  EXPECT_TRUE(decode<Sample>(encode(make_sample())).value() == make_sample());
+  EXPECT_TRUE(decode<Sample>(encode(Sample{})).value() == Sample{});
+}
+
+TEST(CodecTest, EncodingIsStable) {
+  EXPECT_TRUE(encode(uint32_t{300}) == make_buffer({0xAC, 0x02}));
+  EXPECT_TRUE(encode(int32_t{-2}) == make_buffer({3}));
+  EXPECT_TRUE(encode(std::optional<std::string>("a")) == make_buffer({1, 1, 'a'}));
+}
+
+TEST(CodecTest, DecodedBufferSharesTheSource) {
+  const Buffer source = encode(make_buffer({1, 2, 3}));
+  EXPECT_EQ(decode<Buffer>(source).value().data(), source.data() + 1);
+}
+
+TEST(CodecTest, TruncatedAndExtendedInputsAreRefused) {
+  const Buffer source = encode(make_sample());
+  for (size_t byte_count = 0; byte_count < source.size(); ++byte_count) {
+    EXPECT_FALSE(decode<Sample>(source.get_slice(0, byte_count))) << byte_count;
+  }
+  Bytes extended(source);
+  extended.push_back(0);
+  EXPECT_EQ(decode<Sample>(std::move(extended)).error().code, ErrorCode::kCorruption);
+}
+
+TEST(CodecTest, ValuesOutOfRangeAreRefused) {
+  EXPECT_FALSE(decode<uint8_t>(encode(256U)));
+  EXPECT_FALSE(decode<bool>(encode(2U)));
+  EXPECT_FALSE(decode<int8_t>(encode(128)));
+  EXPECT_FALSE(decode<int8_t>(encode(-129)));
+  EXPECT_FALSE(decode<uint64_t>(make_buffer({255, 255, 255, 255, 255, 255, 255, 255, 255, 2})));
+  EXPECT_FALSE((decode<std::variant<Empty, bool>>(encode(2U))));
+  EXPECT_FALSE(decode<std::vector<uint64_t>>(encode(UINT64_MAX)));
+  EXPECT_FALSE(decode<std::string>(encode(UINT64_MAX)));
+}
+
+TEST(CodecTest, EnvelopeDetectsEveryBitFlipAndNamesVersionMismatch) {
+  constexpr Format kFormat{"TEST", 3};
+  const Buffer source = encode_versioned(kFormat, make_sample());
+  EXPECT_TRUE(decode_versioned<Sample>(kFormat, source).value() == make_sample());
+  for (size_t bit_index = 0; bit_index < source.size() * 8; ++bit_index) {
+    Bytes damaged(source);
+    damaged[bit_index / 8] ^= 1 << bit_index % 8;
+    EXPECT_FALSE(decode_versioned<Sample>(kFormat, std::move(damaged))) << bit_index;
+  }
+  EXPECT_THAT(decode_versioned<Sample>({"TEST", 4}, source).error().message, HasSubstr("version"));
+}
+
+}  // namespace
+}  // namespace pagestore
