@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "net/blocking_file.h"
+#include "net/file_handle.h"
 
 namespace pagestore {
 

@@ -2,7 +2,7 @@
 
 #include <climits>
 
-#include "net/blocking_file.h"
+#include "net/file_handle.h"
 
 namespace pagestore {
 
@@ -15,7 +15,7 @@ using OperationKind = IoRing::Operation::Kind;
 
 class SystemFile final : public File {
  public:
-  SystemFile(JobRunner& runner, IoRing* ring, std::shared_ptr<BlockingFile> file)
+  SystemFile(JobRunner& runner, IoRing* ring, std::shared_ptr<FileHandle> file)
       : runner_(runner), ring_(ring), file_(std::move(file)) {}
 
   Future<Result<Buffer>> read(uint64_t offset, size_t byte_count) override {
@@ -87,7 +87,7 @@ class SystemFile final : public File {
     return read_bytes;
   }
 
-  static auto make_blocking_write(std::shared_ptr<BlockingFile> file, OperationKind kind,
+  static auto make_blocking_write(std::shared_ptr<FileHandle> file, OperationKind kind,
                                   uint64_t offset, std::vector<Buffer> buffers) {
     return
         [file = std::move(file), kind, offset, buffers = std::move(buffers)]() mutable -> Status {
@@ -120,7 +120,7 @@ class SystemFile final : public File {
 
   JobRunner& runner_;
   IoRing* ring_;
-  std::shared_ptr<BlockingFile> file_;
+  std::shared_ptr<FileHandle> file_;
 };
 
 class SystemDisk final : public Disk {
@@ -130,7 +130,7 @@ class SystemDisk final : public Disk {
   Future<Result<std::shared_ptr<File>>> open(std::string path, OpenOptions options) override {
     return runner_.run_blocking(
         [&runner = runner_, ring = ring_, path, options]() -> Result<std::shared_ptr<File>> {
-          ASSIGN_OR_RETURN(auto file, BlockingFile::open(path, options));
+          ASSIGN_OR_RETURN(auto file, FileHandle::open(path, options));
           return std::make_shared<SystemFile>(runner, ring, std::move(file));
         });
   }

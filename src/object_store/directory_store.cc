@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "net/blocking_file.h"
+#include "net/file_handle.h"
 #include "runtime/synchronization.h"
 
 namespace pagestore {

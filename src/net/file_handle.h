@@ -28,14 +28,14 @@ struct IoBuffer {
 [[nodiscard]] size_t get_total_size(const std::vector<Buffer>& buffers);
 
 // An open descriptor. Thread-safe. The methods have the contracts of File.
-class BlockingFile {
+class FileHandle {
  public:
-  static Result<std::shared_ptr<BlockingFile>> open(std::string path, OpenOptions options);
-  BlockingFile(int descriptor, std::string path, bool is_direct)
+  static Result<std::shared_ptr<FileHandle>> open(std::string path, OpenOptions options);
+  FileHandle(int descriptor, std::string path, bool is_direct)
       : descriptor_(descriptor), path_(std::move(path)), is_direct_(is_direct) {}
-  BlockingFile(const BlockingFile&) = delete;
+  FileHandle(const FileHandle&) = delete;
   // Does not block: the last close of a removed file frees its blocks, so the pool closes it.
-  ~BlockingFile();
+  ~FileHandle();
 
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
   [[nodiscard]] const std::string& get_path() const { return path_; }

@@ -1,4 +1,4 @@
-#include "net/blocking_file.h"
+#include "net/file_handle.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -39,7 +39,7 @@ size_t get_total_size(const std::vector<Buffer>& buffers) {
   return byte_count;
 }
 
-Result<std::shared_ptr<BlockingFile>> BlockingFile::open(std::string path, OpenOptions options) {
+Result<std::shared_ptr<FileHandle>> FileHandle::open(std::string path, OpenOptions options) {
   const int flags =
       O_CLOEXEC | (options.creates_file ? O_CREAT : 0) | (options.is_direct ? O_DIRECT : 0);
   int descriptor = ::open(path.c_str(), flags | O_RDWR, 0666);
@@ -47,14 +47,14 @@ Result<std::shared_ptr<BlockingFile>> BlockingFile::open(std::string path, OpenO
     descriptor = ::open(path.c_str(), flags | O_RDONLY);
   }
   if (descriptor < 0) return make_io_error("open", path, errno);
-  return std::make_shared<BlockingFile>(descriptor, std::move(path), options.is_direct);
+  return std::make_shared<FileHandle>(descriptor, std::move(path), options.is_direct);
 }
 
-BlockingFile::~BlockingFile() {
+FileHandle::~FileHandle() {
   ThreadPool::get_io_pool().submit([descriptor = descriptor_] { ::close(descriptor); });
 }
 
-Result<Buffer> BlockingFile::read(uint64_t offset, size_t byte_count) const {
+Result<Buffer> FileHandle::read(uint64_t offset, size_t byte_count) const {
   ASSIGN_OR_RETURN(const uint64_t file_size, get_size());
   if (offset >= file_size) return Buffer();
   const uint64_t available_bytes = file_size - offset;
@@ -71,7 +71,7 @@ Result<Buffer> BlockingFile::read(uint64_t offset, size_t byte_count) const {
   return buffer.get_prefix(read_bytes);
 }
 
-Status BlockingFile::write(uint64_t offset, std::vector<Buffer> buffers) const {
+Status FileHandle::write(uint64_t offset, std::vector<Buffer> buffers) const {
   if (is_direct_) {
     const IoBuffer buffer = IoBuffer::concatenate_aligned(buffers);
     buffers = {buffer.get_prefix(buffer.bytes.size())};
@@ -97,17 +97,17 @@ Status BlockingFile::write(uint64_t offset, std::vector<Buffer> buffers) const {
   return {};
 }
 
-Status BlockingFile::sync() const {
+Status FileHandle::sync() const {
   if (::fdatasync(descriptor_) != 0) return make_io_error("fdatasync", path_, errno);
   return {};
 }
 
-Status BlockingFile::resize(uint64_t byte_count) const {
+Status FileHandle::resize(uint64_t byte_count) const {
   if (::ftruncate(descriptor_, byte_count) != 0) return make_io_error("ftruncate", path_, errno);
   return {};
 }
 
-Result<uint64_t> BlockingFile::get_size() const {
+Result<uint64_t> FileHandle::get_size() const {
   struct stat attributes{};
   if (::fstat(descriptor_, &attributes) != 0) return make_io_error("fstat", path_, errno);
   return attributes.st_size;
