@@ -2,7 +2,8 @@ find_package(CLI11 REQUIRED GLOBAL)
 find_package(nlohmann_json REQUIRED GLOBAL)
 pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET GLOBAL jemalloc)
 add_component(cli
-  LIBRARIES pagestore_client
+  LIBRARIES pagestore_bench
+            pagestore_client
             pagestore_node
             pagestore_reference pagestore_wal_source
             CLI11::CLI11 nlohmann_json::nlohmann_json)

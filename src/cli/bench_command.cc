@@ -1,0 +1,98 @@
+#include "cli/client_command.h"
+#include "tools/bench/machine.h"
+#include "tools/bench/report.h"
+#include "tools/bench/wal_export.h"
+
+namespace pagestore {
+namespace {
+
+class BenchCommand : public Command {
+ public:
+  void declare_arguments(ArgumentList& arguments) override {
+    arguments.add_required_option("--workload", "FILE", workload_path_,
+                                  "Workload in TOML; see docs/benchmark.md");
+    arguments.add_option("--seed", "N", seed_, "Seed of the log and the reads");
+    arguments.add_option("--duration", "SECONDS", duration_seconds_,
+                         "Length of the measurement; the timeline moves in proportion");
+    arguments.add_option("--scale", "FACTOR", scale_, "Multiply the sizes and the rates");
+    arguments.add_flag("--scale-to-machine", scales_to_machine_,
+                       "Reduce the sizes and the rates to this machine's cores and memory");
+    arguments.add_option("--write-wal", "DIR", wal_directory_,
+                         "Write the first database's WAL as segment files, without a cluster");
+  }
+
+  Status check_usage(const GlobalOptions& /*options*/) override {
+    if (duration_seconds_ && !(*duration_seconds_ >= 0.1 && *duration_seconds_ <= 604'800)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--duration is {}, but must be between 0.1 and 604800", *duration_seconds_);
+    }
+    if (!(scale_ >= 1e-6 && scale_ <= 100)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--scale is {}, but must be between 0.000001 and 100", scale_);
+    }
+    return {};
+  }
+
+  Status run(const GlobalOptions& options) override {
+    ASSIGN_OR_RETURN(const bench::Workload workload, load_adjusted_workload());
+    if (!wal_directory_.empty()) return write_wal(options, workload);
+
+    bench::BenchmarkTarget target;
+    if (options.controller_addresses.empty()) target.cluster_directory = options.cluster_directory;
+    if (!options.controller_addresses.empty() || !options.cluster_directory.empty()) {
+      ASSIGN_OR_RETURN(const ClientOptions client_options, make_client_options(options));
+      target.seed_addresses = client_options.seed_addresses;
+    }
+    ASSIGN_OR_RETURN(const bench::BenchmarkResult result, bench::run_benchmark(workload, target));
+    Json report = bench::make_report(workload, result);
+    report["scale"] = scale_;
+    options.print_result(report, bench::format_summary(report));
+    return bench::check_result(result);
+  }
+
+ private:
+  Result<bench::Workload> load_adjusted_workload() {
+    ASSIGN_OR_RETURN(bench::Workload workload, bench::load_workload(workload_path_));
+    workload.seed = seed_.value_or(workload.seed);
+    if (duration_seconds_) bench::set_duration(workload, *duration_seconds_);
+    if (scales_to_machine_) {
+      scale_ *= bench::compute_machine_scale(workload, bench::get_core_count(),
+                                             bench::get_memory_bytes());
+      fmt::print(stderr, "scale {:.3g} for {} cores and {} GiB\n", scale_, bench::get_core_count(),
+                 bench::get_memory_bytes() / kGiB);
+    }
+    bench::scale_workload(workload, scale_);
+    return workload;
+  }
+
+  Status write_wal(const GlobalOptions& options, const bench::Workload& workload) const {
+    ASSIGN_OR_RETURN(const bench::WalExport wal, bench::export_wal(workload, wal_directory_));
+    const uint64_t byte_count = wal.end_lsn - wal.preload_end_lsn;
+    const double mb_per_second = byte_count / 1e6 / wal.elapsed_seconds;
+    options.print_result(
+        {{"start_lsn", to_string(wal.start_lsn)},
+         {"preload_end_lsn", to_string(wal.preload_end_lsn)},
+         {"end_lsn", to_string(wal.end_lsn)},
+         {"record_count", wal.record_count},
+         {"log_mb_per_s", mb_per_second}},
+        fmt::format("Wrote the preload from {} to {}, then {} records of {} bytes up to {} at "
+                    "{:.0f} MB/s",
+                    wal.start_lsn, wal.preload_end_lsn, wal.record_count,
+                    byte_count / std::max<uint64_t>(wal.record_count, 1), wal.end_lsn,
+                    mb_per_second));
+    return {};
+  }
+
+  std::string workload_path_;
+  std::optional<uint64_t> seed_;
+  std::optional<double> duration_seconds_;
+  double scale_ = 1;
+  bool scales_to_machine_ = false;
+  std::string wal_directory_;
+};
+
+const CommandRegistration<BenchCommand> kBenchRegistration(
+    "bench", "Run a workload, check every answer and report rates and latencies");
+
+}  // namespace
+}  // namespace pagestore

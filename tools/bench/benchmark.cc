@@ -1,0 +1,264 @@
+#include "tools/bench/benchmark.h"
+
+#include <csignal>
+#include <filesystem>
+
+#include "tools/bench/blocking_client.h"
+#include "tools/bench/floor.h"
+#include "tools/bench/generator_fleet.h"
+#include "tools/bench/machine.h"
+
+namespace pagestore::bench {
+namespace {
+
+// Lets every generator receive the start time before its first request is due.
+constexpr Duration kStartDelay = 300ms;
+// How long after the measurement a split or a fault may take to finish.
+constexpr Duration kEventTimeout = 120s;
+
+std::atomic<bool> is_interrupted = false;
+
+Status check_interrupt() {
+  if (is_interrupted) return make_error(ErrorCode::kUnavailable, "interrupted by a signal");
+  return {};
+}
+
+// A local cluster in a new temporary directory, which is removed on destruction.
+class TemporaryCluster {
+ public:
+  ~TemporaryCluster() {
+    if (directory_.empty()) return;
+    const Status status = LocalCluster(directory_).stop();
+    if (!status) fmt::print(stderr, "cannot stop the cluster {}: {}\n", directory_, status.error());
+    std::error_code error;
+    std::filesystem::remove_all(directory_, error);
+  }
+
+  Result<BenchmarkTarget> start_cluster(const LocalClusterOptions& options) {
+    std::string path = get_temporary_directory() + "/pagestore-bench-XXXXXX";
+    if (mkdtemp(path.data()) == nullptr) return make_system_error("mkdtemp " + path);
+    directory_ = path;
+    fmt::print(stderr, "starting a cluster in {}\n", directory_);
+    const LocalCluster cluster(directory_);
+    RETURN_IF_ERROR(cluster.start(options));
+    ASSIGN_OR_RETURN(const LocalClusterStatus status, cluster.get_status());
+    return BenchmarkTarget{status.get_seed_addresses(), directory_};
+  }
+
+ private:
+  std::string directory_;
+};
+
+class Coordinator {
+ public:
+  Coordinator(const Workload& workload, const std::vector<DatabaseSpec>& databases,
+              const GeneratorFleet& fleet, const BenchmarkTarget& target)
+      : workload_(workload),
+        databases_(databases),
+        fleet_(fleet),
+        shared_state_(fleet.get_shared_state()),
+        cluster_{target.seed_addresses},
+        floor_directory_(target.cluster_directory.empty() ? get_temporary_directory()
+                                                          : target.cluster_directory),
+        busy_polls_(
+            workload.busy_polls.value_or(get_core_count() >= 8 * workload.generator_count)) {
+    if (!target.cluster_directory.empty()) cluster_.local_cluster.emplace(target.cluster_directory);
+  }
+
+  Result<BenchmarkResult> run_phases() {
+    RETURN_IF_ERROR(check_timeline(workload_, cluster_));
+    RETURN_IF_ERROR(choose_name_suffix());
+    RETURN_IF_ERROR(measure_floors());
+    RETURN_IF_ERROR(run_preload());
+    RETURN_IF_ERROR(run_load());
+    result_.checked_reads = shared_state_.sum_counter(&LiveCounters::checked_reads);
+    result_.wrong_reads = shared_state_.sum_counter(&LiveCounters::wrong_reads);
+    result_.failed_reads = shared_state_.sum_counter(&LiveCounters::failed_reads);
+    measure_stored_bytes();
+    result_.usage_by_role = monitor_.get_usage();
+    return std::move(result_);
+  }
+
+ private:
+  // A repeated run on one cluster creates NAME-run2, NAME-run3 and so on.
+  Status choose_name_suffix() {
+    for (int run_number = 2;; ++run_number) {
+      const Result<DatabaseRoute> route =
+          fetch_route(cluster_.seed_addresses, {}, databases_.front().name + cluster_.name_suffix);
+      if (!route && route.error().code == ErrorCode::kNotFound) return {};
+      RETURN_IF_ERROR(route);
+      cluster_.name_suffix = fmt::format("-run{}", run_number);
+    }
+  }
+
+  // Reads have the rate of the whole workload, and commits those of its busiest database.
+  Status measure_floors() {
+    if (workload_.floor_seconds == 0) return {};
+    fmt::print(stderr, "measuring the floors of this machine\n");
+    FloorOptions options{floor_directory_, workload_.floor_seconds, 0, busy_polls_};
+    for (const DatabaseSpec& spec : databases_)
+      options.requests_per_second += spec.get_total_read_rate();
+    if (options.requests_per_second > 0) {
+      ASSIGN_OR_RETURN(result_.read_floor, measure_read_floor(options));
+    }
+    RETURN_IF_ERROR(check_interrupt());
+    const auto get_log_rate = [](const DatabaseSpec& spec) {
+      return spec.log_bytes_per_second.get_max_rate();
+    };
+    const DatabaseSpec& busiest = *std::ranges::max_element(databases_, {}, get_log_rate);
+    if (get_log_rate(busiest) == 0) return {};
+    options.requests_per_second = 1 / busiest.append_interval_seconds;
+    const double append_bytes = get_log_rate(busiest) * busiest.append_interval_seconds;
+    ASSIGN_OR_RETURN(result_.commit_floor,
+                     measure_commit_floor(options, std::clamp<size_t>(append_bytes, 1, 64 * kMiB)));
+    return check_interrupt();
+  }
+
+  Status run_preload() {
+    const TimePoint start_time = get_current_time();
+    TimePoint print_time = start_time;
+    RETURN_IF_ERROR(fleet_.broadcast_command(
+        SetupCommand{cluster_.seed_addresses, cluster_.name_suffix, busy_polls_}));
+    RETURN_IF_ERROR(fleet_.collect_replies([&] {
+      if (get_current_time() >= print_time) {
+        print_time += 2s;
+        fmt::print(stderr, "preload: {} of {} databases, {:.0f} MB\n",
+                   shared_state_.sum_counter(&LiveCounters::preloaded_databases), databases_.size(),
+                   shared_state_.sum_counter(&LiveCounters::preloaded_bytes) / 1e6);
+      }
+      return check_interrupt();
+    }));
+    result_.preload_seconds = to_seconds(get_current_time() - start_time);
+    result_.preloaded_bytes = shared_state_.sum_counter(&LiveCounters::preloaded_bytes);
+    fmt::print(stderr, "preloaded {:.0f} MB in {:.1f} s; warming up for {:g} s\n",
+               result_.preloaded_bytes / 1e6, result_.preload_seconds, workload_.warmup_seconds);
+    return {};
+  }
+
+  Status run_load() {
+    window_.start_time = get_current_time() + kStartDelay + to_duration(workload_.warmup_seconds);
+    window_.end_time = window_.get_time_at(workload_.duration_seconds);
+    RETURN_IF_ERROR(
+        fleet_.broadcast_command(StartCommand{window_.start_time.time_since_epoch().count()}));
+    TimelineRunner timeline(workload_, cluster_, window_, shared_state_);
+    ASSIGN_OR_RETURN(result_.statistics, fleet_.collect_replies([this] {
+      take_due_samples();
+      return check_interrupt();
+    }));
+    take_due_samples();
+    while (!timeline.is_finished() && get_current_time() < window_.end_time + kEventTimeout) {
+      RETURN_IF_ERROR(check_interrupt());
+      std::this_thread::sleep_for(10ms);
+    }
+    result_.events = timeline.take_outcomes();
+    return {};
+  }
+
+  // Samples at the start of the measurement, and at the end of each of its seconds.
+  void take_due_samples() {
+    while (sample_count_ < workload_.duration_seconds + 1) {
+      const double seconds = std::min<double>(sample_count_, workload_.duration_seconds);
+      if (window_.get_time_at(seconds) > get_current_time() + 60ms) return;
+      std::this_thread::sleep_until(window_.get_time_at(seconds));
+      print_progress(seconds);
+      std::vector<MonitoredProcess> processes;
+      for (const pid_t id : fleet_.get_process_ids()) processes.push_back({"generator", id});
+      for (const LocalNodeStatus& node : get_cluster_status().nodes) {
+        processes.push_back({node.role, node.pid});
+      }
+      monitor_.add_sample(processes);
+      ++sample_count_;
+    }
+  }
+
+  void print_progress(double seconds) {
+    const uint64_t log_bytes = shared_state_.sum_counter(&LiveCounters::acknowledged_bytes);
+    const uint64_t read_count = shared_state_.sum_counter(&LiveCounters::checked_reads);
+    if (sample_count_ > 0) {
+      fmt::print(stderr, "{:4g}/{:g} s: log +{:.1f} MB, checked reads +{}, wrong {}, failed {}\n",
+                 seconds, workload_.duration_seconds, (log_bytes - printed_log_bytes_) / 1e6,
+                 read_count - printed_read_count_,
+                 shared_state_.sum_counter(&LiveCounters::wrong_reads),
+                 shared_state_.sum_counter(&LiveCounters::failed_reads));
+    }
+    printed_log_bytes_ = log_bytes;
+    printed_read_count_ = read_count;
+  }
+
+  // Is empty unless the cluster is local.
+  [[nodiscard]] LocalClusterStatus get_cluster_status() const {
+    if (!cluster_.local_cluster) return {};
+    return cluster_.local_cluster->get_status().value_or(LocalClusterStatus());
+  }
+
+  void measure_stored_bytes() {
+    const LocalClusterStatus status = get_cluster_status();
+    for (const LocalNodeStatus& node : status.nodes) {
+      monitor_.add_directory(node.role, node.data_directory);
+    }
+    monitor_.add_directory("object-store", status.object_store_location);
+  }
+
+  const Workload& workload_;
+  const std::vector<DatabaseSpec>& databases_;
+  const GeneratorFleet& fleet_;
+  SharedState& shared_state_;
+  ClusterAccess cluster_;
+  std::string floor_directory_;
+  bool busy_polls_;
+  MeasurementWindow window_;
+  ResourceMonitor monitor_;
+  size_t sample_count_ = 0;
+  uint64_t printed_log_bytes_ = 0;
+  uint64_t printed_read_count_ = 0;
+  BenchmarkResult result_;
+};
+
+// The model of every database with writes stays in memory.
+Status check_memory(const std::vector<DatabaseSpec>& databases) {
+  uint64_t model_bytes = 0;
+  for (const DatabaseSpec& spec : databases) {
+    RETURN_IF_ERROR(generator::validate_options(spec.compute));
+    model_bytes += spec.compute.page_count * kPageSize;
+  }
+  if (model_bytes < get_memory_bytes()) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the generators need {} MiB for the databases' pages, but the machine has {} "
+                    "MiB; use --scale or --scale-to-machine",
+                    model_bytes / kMiB, get_memory_bytes() / kMiB);
+}
+
+}  // namespace
+
+Result<BenchmarkResult> run_benchmark(const Workload& workload, const BenchmarkTarget& target) {
+  const std::vector<DatabaseSpec> databases = list_databases(workload);
+  RETURN_IF_ERROR(check_memory(databases));
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
+    std::signal(signal_number, [](int) { is_interrupted = true; });
+  }
+  TemporaryCluster temporary_cluster;
+  ASSIGN_OR_RETURN(const auto fleet, GeneratorFleet::start(workload, databases));
+  BenchmarkTarget actual_target = target;
+  if (target.seed_addresses.empty()) {
+    ASSIGN_OR_RETURN(actual_target, temporary_cluster.start_cluster(workload.cluster));
+  }
+  return Coordinator(workload, databases, *fleet, actual_target).run_phases();
+}
+
+Status check_result(const BenchmarkResult& result) {
+  const Statistics& statistics = result.statistics;
+  if (!statistics.error_messages.empty()) {
+    return make_error(result.wrong_reads > 0 ? ErrorCode::kCorruption : ErrorCode::kUnavailable,
+                      "wrong_reads={} failed_reads={} failed_writers={}; first error: {}",
+                      result.wrong_reads, result.failed_reads, statistics.failed_writer_count,
+                      statistics.error_messages.front());
+  }
+  for (const EventOutcome& event : result.events) {
+    if (event.status) continue;
+    return make_error(event.status.error().code, "an event of the timeline failed: {}",
+                      event.status.error().message);
+  }
+  return {};
+}
+
+}  // namespace pagestore::bench

@@ -1,0 +1,36 @@
+// Coordinates a run: the cluster, the floors, the generator processes and the timeline.
+#pragma once
+
+#include "tools/bench/resource_monitor.h"
+#include "tools/bench/timeline.h"
+
+namespace pagestore::bench {
+
+// If both are empty, the run starts and removes a cluster in the temporary directory.
+struct BenchmarkTarget {
+  std::vector<Address> seed_addresses;
+  std::string cluster_directory;  // Of a local cluster; enables faults and resource figures.
+};
+
+struct BenchmarkResult {
+  Statistics statistics;
+  // These include the warm-up.
+  uint64_t checked_reads = 0;
+  uint64_t wrong_reads = 0;
+  uint64_t failed_reads = 0;
+  uint64_t preloaded_bytes = 0;
+  double preload_seconds = 0;
+  Histogram read_floor;
+  Histogram commit_floor;
+  std::vector<EventOutcome> events;
+  std::map<std::string, RoleUsage> usage_by_role;
+};
+
+// Prints progress on standard error. SIGINT, SIGTERM and SIGHUP make it clean up and fail. The
+// caller must not have started a thread. Wrong and failed reads are part of the result.
+Result<BenchmarkResult> run_benchmark(const Workload& workload, const BenchmarkTarget& target);
+
+// Returns a failure that names the first cause unless every request and event has succeeded.
+Status check_result(const BenchmarkResult& result);
+
+}  // namespace pagestore::bench

@@ -1,0 +1,23 @@
+// The monotonic clock, which all processes of a machine share.
+#pragma once
+
+#include "runtime/scheduler.h"
+
+namespace pagestore::bench {
+
+[[nodiscard]] inline TimePoint get_current_time() { return std::chrono::steady_clock::now(); }
+
+[[nodiscard]] inline double to_seconds(Duration duration) {
+  return std::chrono::duration<double>(duration).count();
+}
+
+[[nodiscard]] inline Duration to_duration(double seconds) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+}
+
+// Rounds up; 0 for a negative duration.
+[[nodiscard]] inline uint64_t to_microseconds(Duration duration) {
+  return std::max<int64_t>(0, std::chrono::ceil<std::chrono::microseconds>(duration).count());
+}
+
+}  // namespace pagestore::bench

@@ -1,0 +1,129 @@
+#include "tools/bench/recorder.h"
+
+#include <cmath>
+
+namespace pagestore::bench {
+namespace {
+
+constexpr Duration kSplitWindowAfterCutover = 2s;
+// Keeps the reads that are in flight at the end from lowering the achieved rate.
+constexpr Duration kCompletionGracePeriod = 50ms;
+
+}  // namespace
+
+Statistics make_empty_statistics(const Workload& workload) {
+  Statistics statistics;
+  statistics.reads_by_class.resize(kReadClassNames.size());
+  statistics.traffic_by_group.resize(workload.groups.size());
+  statistics.traffic_by_second.resize(static_cast<size_t>(std::ceil(workload.duration_seconds)));
+  statistics.events.resize(workload.timeline.size());
+  return statistics;
+}
+
+Recorder::Recorder(const Workload& workload, const DatabaseSpec& database,
+                   const MeasurementWindow& window, const SharedState& shared_state,
+                   Statistics& statistics)
+    : workload_(workload),
+      database_(database),
+      window_(window),
+      shared_state_(shared_state),
+      statistics_(statistics) {
+  for (size_t index = 0; index < workload.timeline.size(); ++index) {
+    const TimelineEvent& event = workload.timeline[index];
+    if (event.action == Action::kSplit && event.database_name == database.name) {
+      split_event_indexes_.push_back(index);
+    }
+  }
+}
+
+void Recorder::record_read(ReadClass read_class, RequestTimes times, size_t page_count,
+                           const PageKey& key, Lsn lsn, const ShardMap& map) {
+  record_stall(times, &EventStatistics::max_read_us);
+  if (!window_.contains(times.scheduled)) return;
+  const uint64_t latency_us = times.get_latency_us();
+  statistics_.reads_by_class[static_cast<size_t>(read_class)].add_value(latency_us);
+  statistics_.traffic_by_group[database_.group_index].reads.add_value(latency_us);
+  get_second(times.scheduled).reads.add_value(latency_us);
+  if (page_count > 0 && times.completed < window_.end_time + kCompletionGracePeriod) {
+    ++statistics_.timely_read_count;
+    if (!key.is_size_key()) statistics_.page_count += page_count;
+  }
+  if (read_class == ReadClass::kJustAcknowledged) {
+    for (const size_t index : split_event_indexes_) record_split_read(index, times, key, map);
+  }
+  if (!database_.has_shard_figures || read_class == ReadClass::kScan) return;
+  while (shards_.size() < map.shards.size()) shards_.push_back({map.shards[shards_.size()].id});
+  if (const ShardInfo* owner = map.find_owner(key, lsn)) {
+    shards_[owner - map.shards.data()].reads.add_value(latency_us);
+  }
+}
+
+void Recorder::record_commit(RequestTimes times, size_t byte_count, size_t record_count,
+                             const ShardMap& map) {
+  record_stall(times, &EventStatistics::max_commit_us);
+  TrafficStatistics& group = statistics_.traffic_by_group[database_.group_index];
+  if (window_.contains(times.scheduled)) {
+    group.commits.add_value(times.get_latency_us());
+    get_second(times.scheduled).commits.add_value(times.get_latency_us());
+  }
+  if (window_.contains(times.completed)) {
+    for (TrafficStatistics* traffic : {&group, &get_second(times.completed)}) {
+      traffic->log_bytes += byte_count;
+      traffic->record_count += record_count;
+      ++traffic->append_count;
+    }
+  }
+  for (const size_t index : split_event_indexes_) {
+    const ShardInfo* shard = map.find_shard(workload_.timeline[index].shard_id);
+    std::optional<uint64_t>& cutover_time_us = statistics_.events[index].cutover_time_us;
+    if (!cutover_time_us && shard != nullptr && shard->state == ShardState::kSealed) {
+      cutover_time_us = to_microseconds(times.completed - window_.start_time);
+    }
+  }
+}
+
+TrafficStatistics& Recorder::get_second(TimePoint time) {
+  return statistics_.traffic_by_second[(time - window_.start_time) / 1s];
+}
+
+void Recorder::record_stall(RequestTimes times, uint64_t EventStatistics::* max_latency_us) {
+  const std::vector<TimelineEvent>& timeline = workload_.timeline;
+  TimePoint end_time = TimePoint::max();
+  for (size_t index = timeline.size(); index-- > 0 && times.scheduled < end_time;) {
+    const TimePoint start_time = window_.get_time_at(timeline[index].at_seconds);
+    if (times.completed >= start_time) {
+      uint64_t& value = statistics_.events[index].*max_latency_us;
+      value = std::max(value, times.get_latency_us());
+    }
+    // Simultaneous events share one interval.
+    if (index > 0 && timeline[index - 1].at_seconds < timeline[index].at_seconds) {
+      end_time = start_time;
+    }
+  }
+}
+
+void Recorder::record_split_read(size_t event_index, RequestTimes times, const PageKey& key,
+                                 const ShardMap& map) {
+  const TimelineEvent& event = workload_.timeline[event_index];
+  const ShardInfo* shard = map.find_shard(event.shard_id);
+  if (shard == nullptr || !shard->range.contains(compute_stripe_hash(key, map.stripe_size_pages))) {
+    return;
+  }
+  EventStatistics& statistics = statistics_.events[event_index];
+  if (times.scheduled < window_.get_time_at(event.at_seconds)) {
+    statistics.reads_before_split.add_value(times.get_latency_us());
+    return;
+  }
+  // Without writes, the cutover is known only from the end of the split.
+  TimePoint cutover_time = times.scheduled;
+  if (statistics.cutover_time_us) {
+    cutover_time = window_.start_time + std::chrono::microseconds(*statistics.cutover_time_us);
+  } else if (const int64_t finish_time = shared_state_.event_finish_times[event_index]) {
+    cutover_time = TimePoint(Duration(finish_time));
+  }
+  if (times.scheduled <= cutover_time + kSplitWindowAfterCutover) {
+    statistics.reads_during_split.add_value(times.get_latency_us());
+  }
+}
+
+}  // namespace pagestore::bench

@@ -1,0 +1,186 @@
+#include "tools/bench/report.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace pagestore::bench {
+namespace {
+
+double round_figure(double value) { return std::round(value * 1000) / 1000; }
+
+Json describe_quantile(const Histogram& histogram, double fraction) {
+  return histogram.count == 0 ? Json() : Json(histogram.get_quantile(fraction));
+}
+
+Json describe_latencies(const Histogram& histogram) {
+  return {{"count", histogram.count},
+          {"p50_us", describe_quantile(histogram, 0.5)},
+          {"p99_us", describe_quantile(histogram, 0.99)},
+          {"p999_us", describe_quantile(histogram, 0.999)},
+          {"max_us", describe_quantile(histogram, 1)}};
+}
+
+// Appends the figures of traffic to the fields of element.
+Json describe_traffic(Json element, const TrafficStatistics& traffic, double seconds) {
+  element["log_mb_per_s"] = round_figure(traffic.log_bytes / 1e6 / seconds);
+  element["reads"] = describe_latencies(traffic.reads);
+  element["commits"] = describe_latencies(traffic.commits);
+  return element;
+}
+
+Json describe_databases(std::vector<DatabaseStatistics> databases) {
+  std::ranges::sort(databases, {}, &DatabaseStatistics::name);
+  Json elements = Json::array();
+  for (const DatabaseStatistics& database : databases) {
+    Json shards = Json::array();
+    for (const ShardStatistics& shard : database.shards) {
+      shards.push_back({{"id", shard.shard_id}, {"reads", describe_latencies(shard.reads)}});
+    }
+    elements.push_back(
+        {{"name", database.name}, {"end_lsn", to_string(database.end_lsn)}, {"shards", shards}});
+  }
+  return elements;
+}
+
+Json describe_event(const TimelineEvent& event, const EventOutcome& outcome,
+                    const EventStatistics& statistics) {
+  Json element{{"action", kActionNames[static_cast<size_t>(event.action)]},
+               {"at_seconds", event.at_seconds},
+               {"elapsed_seconds", round_figure(outcome.elapsed_seconds)},
+               {"error", outcome.status ? Json() : Json(to_string(outcome.status.error()))},
+               {"max_read_stall_us", statistics.max_read_us},
+               {"max_commit_stall_us", statistics.max_commit_us}};
+  if (event.action != Action::kSplit) {
+    element["node"] = outcome.node_name;
+    return element;
+  }
+  element["database"] = event.database_name;
+  element["shard"] = event.shard_id;
+  if (outcome.split) {
+    element["cutover_lsn"] = to_string(outcome.split->cutover_lsn);
+    element["children"] = {outcome.split->left_id, outcome.split->right_id};
+  }
+  if (statistics.cutover_time_us) {
+    element["cutover_seconds"] = round_figure(*statistics.cutover_time_us / 1e6);
+  }
+  element["reads_before_split"] = describe_latencies(statistics.reads_before_split);
+  element["reads_during_split"] = describe_latencies(statistics.reads_during_split);
+  return element;
+}
+
+Json describe_role(const RoleUsage& usage, double seconds) {
+  Json memory_by_second = Json::array();
+  Json cpu_by_second = Json::array();
+  uint64_t max_resident_bytes = 0;
+  double previous_cpu_seconds = 0;
+  for (size_t index = 0; index < usage.resident_bytes.size(); ++index) {
+    max_resident_bytes = std::max(max_resident_bytes, usage.resident_bytes[index]);
+    memory_by_second.push_back(usage.resident_bytes[index] / kMiB);
+    const double cpu_seconds = usage.cumulative_cpu_seconds[index];
+    cpu_by_second.push_back(
+        round_figure(cpu_seconds - std::exchange(previous_cpu_seconds, cpu_seconds)));
+  }
+  return {{"process_count", usage.process_count},
+          {"cpu_cores", round_figure(usage.cpu_seconds / seconds)},
+          {"max_memory_mib", max_resident_bytes / kMiB},
+          {"disk_read_mb_per_s", round_figure(usage.disk_read_bytes / 1e6 / seconds)},
+          {"disk_write_mb_per_s", round_figure(usage.disk_written_bytes / 1e6 / seconds)},
+          {"stored_mib", usage.stored_bytes / kMiB},
+          {"cpu_seconds_by_second", cpu_by_second},
+          {"memory_mib_by_second", memory_by_second}};
+}
+
+Json describe_headline(const Workload& workload, const BenchmarkResult& result,
+                       const TrafficStatistics& total) {
+  uint64_t database_count = 0;
+  uint64_t shard_count = 0;
+  for (const DatabaseGroup& group : workload.groups) {
+    database_count += group.count;
+    shard_count += uint64_t{group.count} * group.mean_database.shard_count;
+  }
+  Histogram split_reads;
+  for (const EventStatistics& event : result.statistics.events) {
+    split_reads.add_histogram(event.reads_during_split);
+  }
+  const double seconds = workload.duration_seconds;
+  return {{"database_count", database_count},
+          {"shard_count", shard_count},
+          {"generator_count", workload.generator_count},
+          {"floor_read_p99_us", describe_quantile(result.read_floor, 0.99)},
+          {"log_mb_per_s", round_figure(total.log_bytes / 1e6 / seconds)},
+          {"reads_per_s", round_figure(result.statistics.timely_read_count / seconds)},
+          {"checked_reads", result.checked_reads},
+          {"wrong_reads", result.wrong_reads},
+          {"failed_reads", result.failed_reads},
+          {"completed_splits",
+           std::ranges::count_if(
+               result.events, [](const EventOutcome& event) { return event.split.has_value(); })},
+          {"split_read_p99_us", describe_quantile(split_reads, 0.99)},
+          {"split_read_p999_us", describe_quantile(split_reads, 0.999)},
+          {"split_read_max_us", describe_quantile(split_reads, 1)},
+          {"commit_p99_us", describe_quantile(total.commits, 0.99)},
+          {"floor_commit_p99_us", describe_quantile(result.commit_floor, 0.99)}};
+}
+
+Json describe_totals(const Workload& workload, const BenchmarkResult& result,
+                     const TrafficStatistics& total) {
+  const Statistics& statistics = result.statistics;
+  const double seconds = workload.duration_seconds;
+  return {{"seed", workload.seed},
+          {"duration_seconds", seconds},
+          {"preload_mb", round_figure(result.preloaded_bytes / 1e6)},
+          {"preload_seconds", round_figure(result.preload_seconds)},
+          {"records_per_s", round_figure(total.record_count / seconds)},
+          {"mean_record_bytes", total.log_bytes / std::max<uint64_t>(total.record_count, 1)},
+          {"appends_per_s", round_figure(total.append_count / seconds)},
+          {"read_mb_per_s", round_figure(statistics.page_count * kPageSize / 1e6 / seconds)},
+          {"refusals", statistics.refusal_count},
+          {"failed_writers", statistics.failed_writer_count},
+          {"late_appends", statistics.late_append_count},
+          {"errors", statistics.error_messages},
+          {"reads", describe_latencies(total.reads)},
+          {"commits", describe_latencies(total.commits)},
+          {"ingest_lag", describe_latencies(statistics.ingest_lag)},
+          {"send_delay", describe_latencies(statistics.send_delay)},
+          {"floor_reads", describe_latencies(result.read_floor)},
+          {"floor_commits", describe_latencies(result.commit_floor)}};
+}
+
+}  // namespace
+
+Json make_report(const Workload& workload, const BenchmarkResult& result) {
+  const Statistics& statistics = result.statistics;
+  const double seconds = workload.duration_seconds;
+  TrafficStatistics total;
+  for (const TrafficStatistics& traffic : statistics.traffic_by_group) add_traffic(total, traffic);
+  Json report = describe_headline(workload, result, total);
+  report.update(describe_totals(workload, result, total));
+
+  report["read_classes"] = Json::object();
+  for (size_t index = 0; index < kReadClassNames.size(); ++index) {
+    if (statistics.reads_by_class[index].count == 0) continue;
+    report["read_classes"][std::string(kReadClassNames[index])] =
+        describe_latencies(statistics.reads_by_class[index]);
+  }
+  for (size_t index = 0; index < workload.groups.size(); ++index) {
+    report["groups"].push_back(
+        describe_traffic({{"name", workload.groups[index].mean_database.name}},
+                         statistics.traffic_by_group[index], seconds));
+  }
+  report["databases"] = describe_databases(statistics.databases);
+  report["events"] = Json::array();
+  for (size_t index = 0; index < workload.timeline.size(); ++index) {
+    report["events"].push_back(
+        describe_event(workload.timeline[index], result.events[index], statistics.events[index]));
+  }
+  for (const auto& [role, usage] : result.usage_by_role) {
+    report["roles"][role] = describe_role(usage, seconds);
+  }
+  for (size_t index = 0; index < statistics.traffic_by_second.size(); ++index) {
+    report["seconds"].push_back(describe_traffic(
+        {{"second", index}}, statistics.traffic_by_second[index], std::min(1.0, seconds - index)));
+  }
+  return report;
+}
+
+}  // namespace pagestore::bench

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "tools/bench/benchmark.h"
+
+namespace pagestore::bench {
+
+using Json = nlohmann::ordered_json;
+
+// Returns the document that docs/benchmark.md describes. A latency without samples is null.
+[[nodiscard]] Json make_report(const Workload& workload, const BenchmarkResult& result);
+
+// Returns the main figures of report as text.
+[[nodiscard]] std::string format_summary(const Json& report);
+
+}  // namespace pagestore::bench

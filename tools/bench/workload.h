@@ -1,0 +1,111 @@
+// A benchmark's description; see docs/benchmark.md. Times count from the start of the measurement.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "node/local_cluster.h"
+#include "sharding/shard_map.h"
+#include "tools/generator/compute_options.h"
+
+namespace pagestore::bench {
+
+enum class ReadClass : uint8_t {
+  kJustAcknowledged,
+  kCacheMiss,
+  kLaggingReplica,
+  kHistory,
+  kScan,
+  kSize,
+  kMapPage,
+};
+constexpr std::array<std::string_view, 7> kReadClassNames{
+    "just_acknowledged", "cache_miss", "lagging_replica", "history", "scan", "size", "map_page"};
+
+// Linear between its points, and constant before the first and after the last.
+struct RateCurve {
+  struct Point {
+    double seconds = 0;
+    double rate = 0;
+  };
+  std::vector<Point> points;  // In ascending order of time; empty for the rate 0.
+
+  [[nodiscard]] double get_rate(double seconds) const;
+  [[nodiscard]] double get_max_rate() const;
+};
+
+struct DatabaseSpec {
+  std::string name;
+  uint32_t group_index = 0;
+  bool has_shard_figures = false;  // The report has its shards, and samples its ingest lag.
+  uint32_t shard_count = 8;
+  uint64_t retention_seconds = 24 * 3600;
+  generator::ComputeOptions compute;
+  RateCurve log_bytes_per_second;
+  double append_interval_seconds = 0.001;
+  std::array<double, kReadClassNames.size()> reads_per_second{};
+  double replica_lag_seconds = 1;
+  double history_seconds = 60;
+  uint32_t pages_per_scan = 128;
+
+  [[nodiscard]] double get_read_rate(ReadClass read_class) const {
+    return reads_per_second[static_cast<size_t>(read_class)];
+  }
+  [[nodiscard]] double get_total_read_rate() const;
+};
+
+struct DatabaseGroup {
+  DatabaseSpec mean_database;
+  uint32_t count = 1;
+  // The size and the rates of the i-th database are proportional to i^-exponent.
+  double size_exponent = 0;
+  double activity_exponent = 0;
+};
+
+enum class Action : uint8_t { kSplit, kKill, kPause, kRestart };
+constexpr std::array<std::string_view, 4> kActionNames{"split", "kill", "pause", "restart"};
+
+struct TimelineEvent {
+  double at_seconds = 0;
+  Action action = Action::kSplit;
+  std::string database_name;
+  ShardId shard_id{1};
+  // A fault names a node, or a role whose node serves the database and the shard.
+  std::string node_name;
+  std::string role;
+  std::optional<double> duration_seconds;
+};
+
+constexpr size_t kMaxTimelineEvents = 256;
+constexpr size_t kMaxGeneratorCount = 1000;
+
+struct Workload {
+  uint64_t seed = 1;
+  double duration_seconds = 30;
+  double warmup_seconds = 2;
+  double floor_seconds = 3;
+  uint32_t generator_count = 1;
+  std::optional<bool> busy_polls;  // Default: if the machine has cores to spare.
+  LocalClusterOptions cluster;
+  std::vector<DatabaseGroup> groups;
+  std::vector<TimelineEvent> timeline;  // In ascending order of time.
+};
+
+// Errors are kInvalidArgument, and name source_name, the line and the key.
+Result<Workload> parse_workload(std::string_view text, const std::string& source_name);
+Result<Workload> load_workload(const std::string& path);
+
+// Returns the databases of all groups. Their names are NAME, or NAME-1, NAME-2... if count > 1.
+[[nodiscard]] std::vector<DatabaseSpec> list_databases(const Workload& workload);
+
+// Also moves the timeline and the rate curves in proportion.
+void set_duration(Workload& workload, double duration_seconds);
+
+// Multiplies the count of each group of several databases, and the size and rates of the others.
+void scale_workload(Workload& workload, double factor);
+
+// Returns the factor, at most 1, at which a machine can run workload and a local cluster.
+[[nodiscard]] double compute_machine_scale(const Workload& workload, size_t core_count,
+                                           uint64_t memory_bytes);
+
+}  // namespace pagestore::bench
