@@ -181,7 +181,7 @@ void PageView::delete_items(ByteSpan numbers) {
 
 // Packs the items against the special space in line pointer order. Requires check_header().
 void PageView::compact_storage() {
-  const size_t item_count = get_item_count();
+  uint8_t* const bytes = page_.data();
   const size_t lower = get_lower();
   const size_t old_upper = get_upper();
   const size_t special_offset = get_special_offset();
@@ -192,11 +192,13 @@ void PageView::compact_storage() {
   size_t run_start = 0;
   size_t run_size = 0;
   const auto copy_run = [&] {
-    if (run_size != 0) std::memcpy(moved.data() + upper, page_.data() + run_start, run_size);
+    if (run_size != 0) std::memcpy(moved.data() + upper, bytes + run_start, run_size);
     run_size = 0;
   };
-  for (size_t number = 1; number <= item_count; ++number) {
-    LinePointer pointer = load_line_pointer(number);
+  for (size_t offset = kPageHeaderSize; offset + kLinePointerSize <= lower;
+       offset += kLinePointerSize) {
+    const auto bits = load<uint32_t>(bytes + offset);
+    const LinePointer pointer = LinePointer::unpack(bits);
     if (pointer.length == 0) continue;
     const size_t size = align_to_8(pointer.length);
     const size_t item_end = pointer.offset + size;
@@ -213,28 +215,30 @@ void PageView::compact_storage() {
     run_start = pointer.offset;
     run_size += size;
     upper -= size;
-    pointer.offset = upper;
-    store_line_pointer(number, pointer);
+    store<uint32_t>(bytes + offset, bits - pointer.offset + upper);
   }
   copy_run();
-  if (moved_end != 0) std::memcpy(page_.data() + upper, moved.data() + upper, moved_end - upper);
+  if (moved_end != 0) std::memcpy(bytes + upper, moved.data() + upper, moved_end - upper);
   set_upper(upper);
 }
 
 void PageView::repair_fragmentation() {
   if (!check_header()) return;
   const size_t item_count = get_item_count();
-  size_t used_count = 0;
-  size_t last_used_number = 0;
-  for (size_t number = 1; number <= item_count; ++number) {
-    const LinePointer pointer = load_line_pointer(number);
-    const bool is_used = pointer.state != ItemState::kUnused;
-    store_line_pointer(number, is_used ? pointer : LinePointer{});
+  // The loop works on packed line pointers and has no branch, so that it is vectorized.
+  constexpr uint32_t kStateBits = LinePointer{.state = ItemState::kDead}.pack();
+  uint8_t* const pointers = get_line_pointer_address(1);
+  uint32_t used_count = 0;
+  for (size_t index = 0; index < item_count; ++index) {
+    const auto bits = load<uint32_t>(pointers + index * kLinePointerSize);
+    const bool is_used = (bits & kStateBits) != 0;
+    store<uint32_t>(pointers + index * kLinePointerSize, is_used ? bits : 0);
     used_count += is_used;
-    last_used_number = is_used ? number : last_used_number;
   }
-  set_lower(get_lower() - (item_count - last_used_number) * kLinePointerSize);
-  set_free_line_pointer_flag(used_count < last_used_number);
+  size_t kept_count = item_count;
+  while (kept_count > 0 && load_line_pointer(kept_count).state == ItemState::kUnused) --kept_count;
+  set_lower(get_lower() - (item_count - kept_count) * kLinePointerSize);
+  set_free_line_pointer_flag(used_count < kept_count);
   compact_storage();
 }
 

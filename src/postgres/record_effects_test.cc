@@ -4,6 +4,7 @@
 
 #include "postgres/wal_decoder.h"
 #include "postgres/wal_test_support.h"
+#include "postgres/wal_version.h"
 
 namespace pagestore::postgres::test_support {
 namespace {
@@ -98,6 +99,14 @@ TEST(RecordEffectsTest, DatabaseRecordsCopyAndDropDirectories) {
   EXPECT_THAT(
       decode_effects({kDatabaseId, 0x20, pack_values(9U, 2U, 1663U, 77U)}).dropped_directories,
       ElementsAre(DirectoryId{1663, 9}, DirectoryId{77, 9}));
+}
+
+TEST(RecordEffectsTest, PageChangingTypesExcludeRecordsWithoutEffects) {
+  const std::set<std::string> names = list_page_changing_types(*find_wal_version(15));
+  EXPECT_THAT(names, testing::IsSupersetOf({"Heap/INSERT+INIT", "Btree/DEDUP", "XLOG/FPI"}));
+  for (const char* name : {"XLOG/SWITCH", "Heap2/NEW_CID", "Btree/REUSE_PAGE", "Standby/LOCK"}) {
+    EXPECT_FALSE(names.contains(name)) << name;
+  }
 }
 
 }  // namespace

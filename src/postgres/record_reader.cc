@@ -7,8 +7,13 @@
 namespace pagestore::postgres {
 namespace {
 
-// A buffer that a large record has grown is released at the next start_stream.
 constexpr size_t kMaxRetainedFragmentSize = kMiB;
+
+// Releases the memory of a large record.
+void clear_fragments(Bytes& fragments) {
+  if (fragments.size() > kMaxRetainedFragmentSize) fragments = Bytes();
+  fragments.clear();
+}
 
 bool is_all_zeros(ByteSpan bytes) {
   return std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; });
@@ -46,7 +51,7 @@ void RecordReader::start_stream(const WalCursor& cursor) {
   missing_size_ = 0;
   skips_fragments_ = false;
   decoded_.record = {};
-  if (fragments_.size() > kMaxRetainedFragmentSize) fragments_ = Bytes();
+  clear_fragments(fragments_);
   set_input({});
 }
 
@@ -188,7 +193,7 @@ inline RecordReader::Stop RecordReader::read_record_start() {
     if (const Stop stop = check_link(load<RecordHeader>(unread.data()))) return stop;
   }
   if (size > page_remainder) [[unlikely]] {
-    fragments_.clear();
+    clear_fragments(fragments_);
     missing_size_ = size;
     return std::nullopt;
   }
