@@ -40,8 +40,9 @@ bool decompress_pglz(ByteSpan input, MutableByteSpan output) {
 
 bool decompress_lz4(ByteSpan input, MutableByteSpan output) {
   const int size = static_cast<int>(output.size());
-  return LZ4_decompress_safe(to_text(input).data(), reinterpret_cast<char*>(output.data()),
-                             static_cast<int>(input.size()), size) == size;
+  return LZ4_decompress_safe(reinterpret_cast<const char*>(input.data()),
+                             reinterpret_cast<char*>(output.data()), static_cast<int>(input.size()),
+                             size) == size;
 }
 
 bool decompress_zstd(ByteSpan input, MutableByteSpan output) {

@@ -18,8 +18,9 @@ TEST(BlockImageTest, RestoresEachLibraryCompressionAndRefusesTruncatedInput) {
   const BlockImage plain = make_block_image(page, true, content);
   std::array<char, kPageSize> lz4_bytes{};
   std::array<char, kPageSize> zstd_bytes{};
-  const size_t lz4_size = LZ4_compress_default(to_text(content).data(), lz4_bytes.data(),
-                                               static_cast<int>(content.size()), kPageSize);
+  const size_t lz4_size =
+      LZ4_compress_default(reinterpret_cast<const char*>(content.data()), lz4_bytes.data(),
+                           static_cast<int>(content.size()), kPageSize);
   const size_t zstd_size =
       ZSTD_compress(zstd_bytes.data(), kPageSize, content.data(), content.size(), 1);
   for (const auto& [compression, bytes] :
