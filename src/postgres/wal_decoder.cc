@@ -60,17 +60,6 @@ Result<WalCursor> validate_chunk(const WalCursor& cursor, ByteSpan chunk) {
   }
 }
 
-Status check_segment_header(const WalCursor& cursor, ByteSpan segment_prefix) {
-  if (segment_prefix.size() < sizeof(WalSegmentHeader)) {
-    return make_error(ErrorCode::kInvalidWal, "segment of {} bytes has no header",
-                      segment_prefix.size());
-  }
-  const auto header = load<WalSegmentHeader>(segment_prefix.data());
-  const std::string mismatch = find_identity_mismatch(cursor, header);
-  if (mismatch.empty()) return {};
-  return make_error(ErrorCode::kInvalidWal, "lsn={}: {}", Lsn{header.page.page_lsn}, mismatch);
-}
-
 std::string get_record_type_name(const WalRecord& record, uint16_t major_version) {
   return get_record_type_name(major_version, record.resource_manager, record.info);
 }

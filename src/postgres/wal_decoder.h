@@ -47,10 +47,6 @@ class WalDecoder {
 // Decodes every record of chunk and returns the cursor after it.
 Result<WalCursor> validate_chunk(const WalCursor& cursor, ByteSpan chunk);
 
-// Checks that the first bytes of a segment belong to the cluster of the bound cursor. A stream that
-// starts within a segment does not include that header, so its source must check it.
-Status check_segment_header(const WalCursor& cursor, ByteSpan segment_prefix);
-
 // Returns the names that pg_waldump prints for the resource manager and the type: "Heap/INSERT".
 [[nodiscard]] std::string get_record_type_name(const WalRecord& record,
                                                uint16_t major_version = 15);

@@ -154,10 +154,8 @@ TEST_F(WalDecoderTest, RefusesBytesAfterSegmentSwitch) {
 
 TEST_F(WalDecoderTest, RefusesAnotherCluster) {
   write_messages({50});
-  EXPECT_TRUE(check_segment_header(cursor, chunk));
   cursor.system_identifier = 43;
   expect_refused("another cluster: system_identifier=42 expected=43");
-  EXPECT_THAT(check_segment_header(cursor, chunk).error().message, HasSubstr("another cluster"));
 }
 
 TEST_F(WalDecoderTest, RefusesAnotherMajorVersion) {
