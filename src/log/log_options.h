@@ -8,11 +8,60 @@ namespace pagestore {
 // Sizes and timeouts of one log worker. The defaults suit production.
 struct LogOptions {
   // Size of one journal segment; a multiple of 4 KiB.
-  size_t segment_bytes = 16 * kMiB;
+  size_t segment_bytes = 8 * kMiB;
+  // Size limit of one journal write.
+  size_t max_frame_bytes = kMiB;
+  size_t max_concurrent_writes = 2;
+  size_t max_spare_segment_count = 8;
+  // The journal keeps at least this much recent history before it recycles segments.
+  size_t retained_journal_bytes = 256 * kMiB;
+  // Appends wait while the journal is larger than this, or indexes more entries than this.
+  size_t max_journal_bytes = 4 * kGiB;
+  size_t max_entry_count = 4'000'000;
+  // Appends wait while the worker has more bytes than this on their way to its disk.
+  size_t max_unsynced_bytes = 128 * kMiB;
+  // Appends to one log wait while it has more uncommitted bytes than this.
+  size_t max_uncommitted_bytes = 64 * kMiB;
+  // Appends are refused while the worker holds more waiting appends than this.
+  size_t max_waiting_append_bytes = 512 * kMiB;
+  // Recent entries that stay in memory, over all logs.
+  size_t cache_bytes = 128 * kMiB;
+  // Larger inputs are validated and checksummed on the thread pool.
+  size_t max_inline_bytes = 512 * kKiB;
+
+  // Target size of one archive object.
+  size_t archive_object_bytes = 16 * kMiB;
+  // An archive directory holds this many consecutive entries. Part of the stored format.
+  uint64_t archive_directory_entry_count = 65536;
+  // A committed tail of up to this size is copied forward in the journal instead of archived.
+  size_t max_copied_tail_bytes = 16 * kKiB;
+
+  // Target size of one replication request, and the limit of unanswered bytes to one peer.
+  size_t max_batch_bytes = kMiB;
+  size_t replication_window_bytes = 16 * kMiB;
+  // Timeout of a small request to a peer. A large one gets more time.
+  Duration peer_timeout = 1s;
+  // How long a client's request waits for an election, for capacity or for its commit.
+  Duration request_timeout = 5s;
 };
 
 // Returns sizes so small that a test with a few hundred kilobytes of log recycles segments,
 // archives, evicts and catches up.
-[[nodiscard]] inline LogOptions make_tiny_log_options() { return {.segment_bytes = 32 * kKiB}; }
+[[nodiscard]] inline LogOptions make_tiny_log_options() {
+  return {.segment_bytes = 64 * kKiB,
+          .max_frame_bytes = 16 * kKiB,
+          .max_spare_segment_count = 2,
+          .retained_journal_bytes = 128 * kKiB,
+          .max_journal_bytes = 16 * kMiB,
+          .max_unsynced_bytes = 256 * kKiB,
+          .max_uncommitted_bytes = 128 * kKiB,
+          .cache_bytes = 32 * kKiB,
+          .max_inline_bytes = 4 * kKiB,
+          .archive_object_bytes = 32 * kKiB,
+          .archive_directory_entry_count = 64,
+          .max_copied_tail_bytes = 2 * kKiB,
+          .max_batch_bytes = 8 * kKiB,
+          .replication_window_bytes = 64 * kKiB};
+}
 
 }  // namespace pagestore

@@ -44,10 +44,9 @@ struct LogPlacement {
   std::vector<LogMember> members;
   // Former members that may still be voters according to the log.
   std::vector<LogMember> leaving_members;
-  // The voters of the log while it is empty: a copy of the first value of members. Cleared before
-  // the creation is reported and before a leaving member is dropped, after which no leader starts
-  // an empty log.
-  std::vector<LogMember> initial_members;
+  // The log has committed its first entries, so no leader may start it empty. The controller sets
+  // this before it reports the creation, and does not replace members until then.
+  bool is_created = false;
 };
 
 struct ShardPlacement {

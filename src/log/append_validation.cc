@@ -1,0 +1,165 @@
+#include "log/append_validation.h"
+
+#include <algorithm>
+
+#include "postgres/wal_decoder.h"
+#include "postgres/wal_format.h"
+#include "postgres/wal_version.h"
+
+namespace pagestore {
+namespace {
+
+// Walks a chunk's digest array along with its records.
+class DigestChecker {
+ public:
+  explicit DigestChecker(ByteSpan digests) : remaining_(digests) {}
+
+  Status check_record(uint32_t record_index, const postgres::DecodedRecord& decoded) {
+    for (; remaining_.size() >= sizeof(RecordDigest);
+         remaining_ = remaining_.subspan(sizeof(RecordDigest))) {
+      const auto digest = load<RecordDigest>(remaining_.data());
+      if (digest.record_index > record_index) break;
+      if (digest.record_index < record_index) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "digest of record_index={} follows one of record_index={}",
+                          uint32_t{digest.record_index}, record_index);
+      }
+      if (!has_target(decoded, digest.target)) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "digest names target={}, which record_index={} at lsn={} does not have",
+                          uint32_t{digest.target}, record_index, decoded.record.start_lsn);
+      }
+    }
+    return {};
+  }
+
+  Status check_end(uint32_t record_count) const {
+    if (remaining_.empty()) return {};
+    if (remaining_.size() < sizeof(RecordDigest)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "digest array ends with a partial digest: byte_count={}",
+                        remaining_.size());
+    }
+    return make_error(ErrorCode::kInvalidArgument,
+                      "digest names record_index={}, but the chunk has record_count={}",
+                      uint32_t{load<RecordDigest>(remaining_.data()).record_index}, record_count);
+  }
+
+ private:
+  static bool has_target(const postgres::DecodedRecord& decoded, uint32_t target) {
+    if (target >= RecordDigest::kFirstVmClearTarget) {
+      return target - RecordDigest::kFirstVmClearTarget < decoded.effects.vm_clears.size();
+    }
+    return std::ranges::any_of(decoded.record.blocks,
+                               [&](const auto& block) { return block.id == target; });
+  }
+
+  ByteSpan remaining_;
+};
+
+Status check_start(const LogTail& tail, const WalChunk& chunk) {
+  if (tail.import_lsn != Lsn{}) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "WAL cannot follow the unfinished import of lsn={}", tail.import_lsn);
+  }
+  if (chunk.bytes.empty()) return make_error(ErrorCode::kInvalidWal, "the WAL chunk is empty");
+  Lsn expected_lsn = tail.cursor.end_lsn;
+  if (expected_lsn == Lsn{} && chunk.bytes.size() >= sizeof(postgres::WalPageHeader)) {
+    expected_lsn = Lsn{load<postgres::WalPageHeader>(chunk.bytes.data()).page_lsn};
+  }
+  if (chunk.start_lsn == expected_lsn) return {};
+  return make_error(ErrorCode::kInvalidWal, "WAL is not contiguous: start_lsn={} expected_lsn={}",
+                    chunk.start_lsn, expected_lsn);
+}
+
+Status apply_content(LogTail& tail, const WalChunk& chunk) {
+  RETURN_IF_ERROR(check_start(tail, chunk));
+  thread_local postgres::WalDecoder decoder;
+  decoder.start_chunk(tail.cursor, chunk.bytes);
+  DigestChecker digests(chunk.digests);
+  uint32_t record_count = 0;
+  while (true) {
+    ASSIGN_OR_RETURN(const postgres::DecodedRecord* decoded, decoder.read_record());
+    if (decoded == nullptr) break;
+    RETURN_IF_ERROR(digests.check_record(record_count++, *decoded));
+  }
+  RETURN_IF_ERROR(digests.check_end(record_count));
+  if (record_count == 0) {
+    return make_error(ErrorCode::kInvalidWal, "the chunk at lsn={} has no record", chunk.start_lsn);
+  }
+  tail.cursor = decoder.get_cursor();
+  return {};
+}
+
+Status check_import(const LogTail& tail, Lsn lsn) {
+  if (tail.cursor.end_lsn != Lsn{}) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "an import needs an empty log, but the log ends at lsn={}",
+                      tail.cursor.end_lsn);
+  }
+  if (lsn == Lsn{} || lsn.value % 8 != 0 || lsn.value > kMaxLsn.value / 2) {
+    return make_error(ErrorCode::kInvalidArgument, "import lsn={} is not a record boundary", lsn);
+  }
+  if (tail.import_lsn != Lsn{} && tail.import_lsn != lsn) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "import lsn={} differs from the unfinished import of lsn={}", lsn,
+                      tail.import_lsn);
+  }
+  return {};
+}
+
+Status check_fork(Fork fork) {
+  if (std::ranges::find(kAllForks, fork) != kAllForks.end()) return {};
+  return make_error(ErrorCode::kInvalidArgument, "unknown fork={}", static_cast<int>(fork));
+}
+
+Status apply_content(LogTail& tail, const ImportChunk& chunk) {
+  RETURN_IF_ERROR(check_import(tail, chunk.lsn));
+  for (const ImportChunk::ForkSize& size : chunk.sizes)
+    RETURN_IF_ERROR(check_fork(size.fork_id.fork));
+  for (const ImportChunk::PageRun& run : chunk.runs) {
+    RETURN_IF_ERROR(check_fork(run.first_key.fork));
+    if (run.pages.empty() || run.pages.size() % kPageSize != 0 ||
+        run.first_key.block + run.pages.size() / kPageSize > kSizeBlock) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "run at first_key={} of byte_count={} is not a range of whole pages",
+                        run.first_key, run.pages.size());
+    }
+  }
+  tail.import_lsn = chunk.lsn;
+  return {};
+}
+
+Status apply_content(LogTail& tail, const ImportEnd& end) {
+  RETURN_IF_ERROR(check_import(tail, end.cursor.end_lsn));
+  if (postgres::find_wal_version(end.cursor.major_version) == nullptr ||
+      !postgres::is_valid_segment_size(end.cursor.segment_size)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "unsupported import: major_version={} segment_size={}",
+                      end.cursor.major_version, end.cursor.segment_size);
+  }
+  tail.import_lsn = {};
+  tail.cursor = end.cursor;
+  return {};
+}
+
+}  // namespace
+
+size_t count_content_bytes(const AppendContent& content) {
+  size_t byte_count = sizeof(AppendEntry);
+  if (const auto* wal = std::get_if<WalChunk>(&content)) {
+    byte_count += wal->bytes.size() + wal->digests.size();
+  } else if (const auto* import = std::get_if<ImportChunk>(&content)) {
+    byte_count += import->sizes.size() * sizeof(ImportChunk::ForkSize);
+    for (const ImportChunk::PageRun& run : import->runs) byte_count += run.pages.size();
+  }
+  return byte_count;
+}
+
+Result<LogTail> validate_append(LogTail tail, const AppendContent& content) {
+  RETURN_IF_ERROR(std::visit([&](const auto& part) { return apply_content(tail, part); }, content));
+  tail.position.lsn = tail.cursor.end_lsn;
+  return tail;
+}
+
+}  // namespace pagestore

@@ -1,0 +1,223 @@
+#include "log/archive.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/codec.h"
+#include "base/metrics.h"
+#include "runtime/synchronization.h"
+
+namespace pagestore {
+namespace {
+
+constexpr Format kIndexFormat{"PSLA", 1};
+constexpr size_t kFirstReadBytes = 16 * kKiB;
+constexpr size_t kMaxRecentObjectCount = 32;
+constexpr size_t kMaxConcurrentRemovals = 16;
+constexpr size_t kNumberLength = 16;
+
+struct ObjectIndex {
+  struct Entry {
+    uint64_t end_offset = 0;  // From the first payload.
+    uint32_t crc = 0;
+  };
+
+  DatabaseId database_id = DatabaseId::kNone;
+  uint64_t first_index = 0;
+  std::vector<Entry> entries;
+
+  [[nodiscard]] uint64_t get_start_offset(size_t entry_index) const {
+    return entry_index == 0 ? 0 : entries[entry_index - 1].end_offset;
+  }
+};
+
+std::string get_log_prefix(DatabaseId database_id) {
+  return fmt::format("databases/{}/log/", database_id);
+}
+
+Buffer assemble_object(ObjectIndex index, const std::vector<Buffer>& payloads) {
+  uint64_t offset = 0;
+  for (const Buffer& payload : payloads) {
+    offset += payload.size();
+    index.entries.push_back({offset, compute_crc32c(payload)});
+  }
+  const Buffer encoded_index = encode_versioned(kIndexFormat, index);
+  Bytes content;
+  content.reserve(sizeof(uint32_t) + encoded_index.size() + offset);
+  append_fixed(content, static_cast<uint32_t>(encoded_index.size()));
+  content.append(encoded_index);
+  for (const Buffer& payload : payloads) content.append(payload);
+  return content;
+}
+
+std::optional<Archive::ObjectRange> parse_object_name(const std::string& name) {
+  const std::string_view file_name = std::string_view(name).substr(name.rfind('/') + 1);
+  if (file_name.size() != 3 * kNumberLength + 2) return std::nullopt;
+  std::array<uint64_t, 3> numbers{};
+  for (size_t index = 0; index < numbers.size(); ++index) {
+    const char* start = &file_name[index * (kNumberLength + 1)];
+    if (std::from_chars(start, start + kNumberLength, numbers[index], 16).ptr !=
+        start + kNumberLength) {
+      return std::nullopt;
+    }
+  }
+  return Archive::ObjectRange{name, numbers[0], numbers[1], Lsn{numbers[2]}};
+}
+
+}  // namespace
+
+struct Archive::OpenObject {
+  ObjectRange range;
+  ObjectIndex index;
+  uint64_t payload_offset = 0;
+
+  // bytes holds the entries in [begin, end).
+  [[nodiscard]] Result<std::vector<Buffer>> split_payloads(const Buffer& bytes, size_t begin,
+                                                           size_t end) const {
+    std::vector<Buffer> payloads;
+    for (size_t entry = begin; entry < end; ++entry) {
+      const uint64_t offset = index.get_start_offset(entry) - index.get_start_offset(begin);
+      const uint64_t byte_count = index.entries[entry].end_offset - index.get_start_offset(entry);
+      if (offset + byte_count > bytes.size() ||
+          compute_crc32c(bytes.get_slice(offset, byte_count)) != index.entries[entry].crc) {
+        if (!payloads.empty()) break;
+        return make_error(ErrorCode::kCorruption, "checksum mismatch: object={} index={}",
+                          range.name, range.first_index + entry);
+      }
+      payloads.push_back(bytes.get_slice(offset, byte_count));
+    }
+    return payloads;
+  }
+};
+
+uint64_t Archive::get_directory_end(uint64_t index) const {
+  const uint64_t entry_count = options_.archive_directory_entry_count;
+  return (index / entry_count + 1) * entry_count - 1;
+}
+
+std::string Archive::get_directory(DatabaseId database_id, uint64_t index) const {
+  return fmt::format("{}{:012x}/", get_log_prefix(database_id),
+                     index / options_.archive_directory_entry_count);
+}
+
+Task<Status> Archive::write_object(DatabaseId database_id, LogPosition last_position,
+                                   std::vector<Buffer> payloads) {
+  static Counter& archived_bytes =
+      get_counter("log_archived_bytes_total", "Bytes of log written to the object store.");
+  const uint64_t first_index = last_position.index + 1 - payloads.size();
+  CHECK(last_position.index <= get_directory_end(first_index));
+  const std::string name =
+      fmt::format("{}{:016x}-{:016x}-{:016x}", get_directory(database_id, first_index), first_index,
+                  last_position.index, last_position.lsn.value);
+  const Buffer content = co_await run_offloaded(
+      scheduler_, [database_id, first_index, payloads = std::move(payloads)] {
+        return assemble_object({database_id, first_index}, payloads);
+      });
+  CO_RETURN_IF_ERROR(co_await store_.put(name, content));
+  archived_bytes.Increment(static_cast<double>(content.size()));
+  co_return {};
+}
+
+Task<Result<std::vector<Buffer>>> Archive::read_payloads(DatabaseId database_id,
+                                                         uint64_t first_index, size_t max_bytes) {
+  const auto is_covering = [first_index](const ObjectRange& range) {
+    return range.first_index <= first_index && first_index <= range.last_index;
+  };
+  const auto recent = std::ranges::find_if(recent_objects_, [&](const OpenObjectPtr& object) {
+    return object->index.database_id == database_id && is_covering(object->range);
+  });
+  if (recent != recent_objects_.end()) {
+    auto payloads = co_await read_object(*recent, first_index, max_bytes);
+    if (payloads || is_transient(payloads.error().code)) co_return payloads;
+  }
+  CO_ASSIGN_OR_RETURN(const auto ranges, co_await list_objects(database_id, first_index));
+  Failure failure = make_error(ErrorCode::kNotFound, "the archive of database_id={} lacks index={}",
+                               database_id, first_index);
+  for (const ObjectRange& range : ranges) {
+    if (!is_covering(range)) continue;
+    const Result<OpenObjectPtr> object = co_await open_object(database_id, range);
+    if (!object) {
+      failure = Failure(object.error());
+      continue;
+    }
+    auto payloads = co_await read_object(*object, first_index, max_bytes);
+    if (!payloads) {
+      failure = Failure(payloads.error());
+      continue;
+    }
+    recent_objects_.push_front(*object);
+    if (recent_objects_.size() > kMaxRecentObjectCount) recent_objects_.pop_back();
+    co_return payloads;
+  }
+  co_return failure;
+}
+
+Task<Result<Archive::OpenObjectPtr>> Archive::open_object(DatabaseId database_id,
+                                                          ObjectRange range) {
+  CO_ASSIGN_OR_RETURN(Buffer head, co_await store_.get_range(range.name, 0, kFirstReadBytes));
+  const size_t index_bytes = ByteReader(head).read_fixed<uint32_t>();
+  const size_t payload_offset = sizeof(uint32_t) + index_bytes;
+  if (payload_offset > head.size()) {
+    CO_ASSIGN_OR_RETURN(head, co_await store_.get_range(range.name, 0, payload_offset));
+  }
+  Result<ObjectIndex> index = make_error(ErrorCode::kCorruption, "the object is truncated");
+  if (payload_offset <= head.size()) {
+    index =
+        decode_versioned<ObjectIndex>(kIndexFormat, head.get_slice(sizeof(uint32_t), index_bytes));
+  }
+  if (index && (index->database_id != database_id || index->first_index != range.first_index ||
+                index->entries.size() != range.last_index - range.first_index + 1)) {
+    index = make_error(ErrorCode::kCorruption, "it belongs to database_id={} first_index={}",
+                       index->database_id, index->first_index);
+  }
+  if (!index) {
+    co_return make_error(ErrorCode::kCorruption, "invalid index in object={}: {}", range.name,
+                         index.error().message);
+  }
+  co_return std::make_shared<const OpenObject>(
+      OpenObject{std::move(range), std::move(*index), payload_offset});
+}
+
+Task<Result<std::vector<Buffer>>> Archive::read_object(OpenObjectPtr object, uint64_t first_index,
+                                                       size_t max_bytes) {
+  const ObjectIndex& index = object->index;
+  const size_t begin = first_index - index.first_index;
+  const uint64_t start_offset = index.get_start_offset(begin);
+  size_t end = begin + 1;
+  while (end < index.entries.size() && index.get_start_offset(end) - start_offset < max_bytes)
+    ++end;
+  CO_ASSIGN_OR_RETURN(
+      const Buffer bytes,
+      co_await store_.get_range(object->range.name, object->payload_offset + start_offset,
+                                index.get_start_offset(end) - start_offset));
+  co_return co_await run_offloaded(scheduler_, [object, bytes, begin, end] {
+    return object->split_payloads(bytes, begin, end);
+  });
+}
+
+Task<Result<std::vector<Archive::ObjectRange>>> Archive::list_objects(
+    DatabaseId database_id, std::optional<uint64_t> index) {
+  const std::string prefix =
+      index ? get_directory(database_id, *index) : get_log_prefix(database_id);
+  CO_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects, co_await store_.list(prefix));
+  std::vector<ObjectRange> ranges;
+  for (const ObjectInfo& object : objects) {
+    if (auto range = parse_object_name(object.name)) ranges.push_back(std::move(*range));
+  }
+  co_return ranges;
+}
+
+Task<Status> Archive::remove_objects(std::vector<ObjectRange> objects) {
+  for (size_t next = 0; next < objects.size();) {
+    std::vector<Task<Status>> removals;
+    while (next < objects.size() && removals.size() < kMaxConcurrentRemovals) {
+      removals.push_back(store_.remove(objects[next++].name));
+    }
+    for (const Status& status : co_await wait_for_all(scheduler_, std::move(removals))) {
+      CO_RETURN_IF_ERROR(status);
+    }
+  }
+  co_return {};
+}
+
+}  // namespace pagestore

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <deque>
+
+#include "log/log_options.h"
+#include "object_store/object_store.h"
+#include "protocol/log_entry.h"
+
+namespace pagestore {
+
+// Committed entries in the object store, as objects named
+//
+//   databases/<id>/log/<directory number>/<first index>-<last index>-<last LSN>
+//
+// The name determines the content, so any number of replicas, zombies included, may write at once;
+// objects may overlap. An object is a 4-byte index size, the index in an envelope, and the
+// payloads.
+class Archive {
+ public:
+  struct ObjectRange {
+    std::string name;
+    uint64_t first_index = 0;
+    uint64_t last_index = 0;
+    Lsn last_lsn;
+  };
+
+  Archive(Scheduler& scheduler, ObjectStore& store, const LogOptions& options)
+      : scheduler_(scheduler), store_(store), options_(options) {}
+
+  // Returns the highest index that may share an object with index.
+  [[nodiscard]] uint64_t get_directory_end(uint64_t index) const;
+
+  // Stores the consecutive entries that end at last_position.
+  Task<Status> write_object(DatabaseId database_id, LogPosition last_position,
+                            std::vector<Buffer> payloads);
+
+  // Returns at least one verified payload, and about max_bytes, or kNotFound.
+  Task<Result<std::vector<Buffer>>> read_payloads(DatabaseId database_id, uint64_t first_index,
+                                                  size_t max_bytes);
+
+  // Lists the directory that holds index, or every directory. The result is sorted by first index.
+  Task<Result<std::vector<ObjectRange>>> list_objects(DatabaseId database_id,
+                                                      std::optional<uint64_t> index);
+  Task<Status> remove_objects(std::vector<ObjectRange> objects);
+
+ private:
+  struct OpenObject;
+  using OpenObjectPtr = std::shared_ptr<const OpenObject>;
+
+  [[nodiscard]] std::string get_directory(DatabaseId database_id, uint64_t index) const;
+  Task<Result<OpenObjectPtr>> open_object(DatabaseId database_id, ObjectRange range);
+  Task<Result<std::vector<Buffer>>> read_object(OpenObjectPtr object, uint64_t first_index,
+                                                size_t max_bytes);
+
+  Scheduler& scheduler_;
+  ObjectStore& store_;
+  const LogOptions& options_;
+  std::deque<OpenObjectPtr> recent_objects_;
+};
+
+}  // namespace pagestore

@@ -1,0 +1,187 @@
+#include "log/election.h"
+
+#include <spdlog/spdlog.h>
+
+#include "log/follower.h"
+
+namespace pagestore {
+namespace {
+
+std::pair<uint64_t, uint64_t> get_log_end(const FenceRequest::Vote& vote) {
+  return {vote.outline.epochs.front().epoch, vote.outline.epochs.front().last_index};
+}
+
+}  // namespace
+
+bool VoteCount::is_quorum() const {
+  const size_t majority =
+      get_majority(current_count + recovering_count + lost_count + missing_count);
+  return current_count >= majority ||
+         (missing_count == 0 && lost_count <= 1 && current_count + recovering_count > 0);
+}
+
+Election::Election(ReplicaPtr replica, PeerLinks& links, uint64_t epoch)
+    : environment_(replica->get_environment()),
+      replica_(std::move(replica)),
+      links_(links),
+      epoch_(epoch),
+      start_time_(environment_.runtime.get_time()),
+      vote_signal_(environment_.runtime),
+      retry_signal_(environment_.runtime) {}
+
+Task<Result<Voters>> Election::run() {
+  Backoff backoff(environment_.runtime, 10ms, 500ms);
+  while (true) {
+    CO_RETURN_IF_ERROR(co_await collect_quorum());
+    const Participant& best = find_best_participant();
+    Voters voters = get_voters(best);
+    const Status status = co_await adopt_log(best);
+    CO_RETURN_IF_ERROR(check_not_cancelled());
+    if (status) co_return voters;
+    spdlog::warn("cannot fetch the log of database_id={} from node={}: {}",
+                 replica_->get_database_id(), best.member.location.node_name, status.error());
+    co_await backoff.sleep();
+  }
+}
+
+void Election::cancel() {
+  is_cancelled_ = true;
+  vote_signal_.notify_all();
+}
+
+Status Election::check_not_cancelled() const {
+  if (!is_cancelled_) return {};
+  return make_error(ErrorCode::kNotLeader, "epoch={} has ended", epoch_);
+}
+
+bool Election::is_isolated() const {
+  const size_t reachable_count = std::ranges::count_if(
+      participants_, [](const Participant& participant) { return !participant.is_unreachable; });
+  return reachable_count == 1 && participants_.size() > 1 &&
+         environment_.runtime.get_time() >= start_time_ + environment_.options.peer_timeout;
+}
+
+// Every listed member is asked, so that the best log is found; only its voters are counted.
+Task<Status> Election::collect_quorum() {
+  CO_RETURN_IF_ERROR(check_not_cancelled());
+  participants_.clear();
+  participants_.push_back({environment_.self, replica_->make_vote()});
+  TaskGroup requests;
+  while (true) {
+    const Voters voters = get_voters(find_best_participant());
+    add_participants(replica_->find_route()->log.members, requests);
+    add_participants(replica_->find_route()->log.leaving_members, requests);
+    add_participants(voters, requests);
+    if (count_votes(voters).is_quorum()) co_return {};
+    co_await vote_signal_.wait_until(environment_.runtime.get_time() +
+                                     environment_.options.peer_timeout);
+    CO_RETURN_IF_ERROR(check_not_cancelled());
+  }
+}
+
+void Election::add_participants(const std::vector<LogMember>& members, TaskGroup& requests) {
+  for (const LogMember& member : members) {
+    if (std::ranges::none_of(participants_, [&](const Participant& participant) {
+          return is_same_member(participant.member, member);
+        })) {
+      requests.spawn(request_vote(participants_.emplace_back(Participant{member})));
+    }
+  }
+}
+
+Task<> Election::request_vote(Participant& participant) {
+  Backoff backoff(environment_.runtime, 4ms, 500ms);
+  while (!is_cancelled_) {
+    participant.member = replica_->resolve_member(participant.member);
+    const std::shared_ptr<PeerLink> link = links_.get_link(participant.member);
+    Result<FenceRequest::Vote> vote = co_await link->fence({replica_->get_database_id(), epoch_});
+    participant.is_unreachable = !vote;
+    if (!vote && vote.error().code == ErrorCode::kFenced) {
+      participant.has_other_disk = true;
+      break;
+    }
+    if (vote && vote->outcome == ReplicaOutcome::kAccepted && !vote->outline.epochs.empty()) {
+      participant.vote = std::move(*vote);
+      break;
+    }
+    if (vote && vote->outcome == ReplicaOutcome::kNewerEpoch) is_cancelled_ = true;
+    if (!is_cancelled_) {
+      co_await retry_signal_.wait_until(environment_.runtime.get_time() + backoff.take_delay());
+    }
+  }
+  vote_signal_.notify_all();
+}
+
+const Election::Participant& Election::find_best_participant() const {
+  const Participant* best = &participants_.front();
+  for (const Participant& participant : participants_) {
+    if (participant.vote && get_log_end(*participant.vote) > get_log_end(*best->vote)) {
+      best = &participant;
+    }
+  }
+  return *best;
+}
+
+// The result is empty, which is never a quorum, if the log has been created and no replica has it.
+Voters Election::get_voters(const Participant& best) const {
+  if (!best.vote->voters.empty()) return best.vote->voters;
+  const LogPlacement& placement = replica_->find_route()->log;
+  return may_be_empty(placement) ? placement.members : Voters{};
+}
+
+VoteCount Election::count_votes(const Voters& voters) const {
+  VoteCount count;
+  for (const LogMember& voter : voters) {
+    const auto participant = std::ranges::find_if(participants_, [&](const Participant& candidate) {
+      return is_same_member(candidate.member, voter);
+    });
+    const std::optional<FenceRequest::Vote>& vote = participant->vote;
+    if (!vote) {
+      const bool is_lost =
+          participant->has_other_disk || replica_->resolve_member(voter).is_disk_lost;
+      ++(is_lost ? count.lost_count : count.missing_count);
+    } else if (vote->is_incomplete) {
+      ++count.lost_count;
+    } else if (vote->is_recovering && !environment_.defects.votes_while_recovering) {
+      ++count.recovering_count;
+    } else {
+      ++count.current_count;
+    }
+  }
+  return count;
+}
+
+Task<Status> Election::adopt_log(const Participant& source) {
+  const FenceRequest::Vote& vote = *source.vote;
+  const uint64_t last_index = get_log_end(vote).second;
+  FetchLogRequest request{replica_->get_database_id(), epoch_, vote.instance_id};
+  uint64_t index =
+      std::max(replica_->find_common_index(vote.outline), replica_->get_commit_index());
+  // The size of the response is unknown, so the timeout allows for the largest append.
+  const Duration timeout = environment_.get_peer_timeout(kMaxAppendBytes / 8);
+  while (index < last_index) {
+    request.first_index = index + 1;
+    const LogPosition previous = replica_->get_state(index).tail.position;
+    CO_ASSIGN_OR_RETURN(FetchLogRequest::Response response,
+                        co_await environment_.context.endpoint.call(source.member.location.address,
+                                                                    request, timeout));
+    CO_RETURN_IF_ERROR(check_not_cancelled());
+    if (response.snapshot) {
+      replica_->install_snapshot(*response.snapshot);
+      index = response.snapshot->tail.position.index;
+      continue;
+    }
+    index += response.entries.size();
+    if (response.entries.empty() ||
+        !store_entries(*replica_, previous, std::move(response.entries))) {
+      co_return make_error(ErrorCode::kConflict, "the entries do not follow position={}", previous);
+    }
+    if (environment_.journal.get_unsynced_bytes() > environment_.options.max_unsynced_bytes) {
+      co_await environment_.journal.wait_until_durable(replica_->get_last_ticket());
+      CO_RETURN_IF_ERROR(check_not_cancelled());
+    }
+  }
+  co_return {};
+}
+
+}  // namespace pagestore

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <deque>
+
+#include "log/peer_link.h"
+#include "log/replica.h"
+
+namespace pagestore {
+
+// How the voters of a log have answered a fence.
+struct VoteCount {
+  size_t current_count = 0;  // Fenced, and not recovering.
+  size_t recovering_count = 0;
+  size_t lost_count = 0;  // Known to have lost entries.
+  size_t missing_count = 0;
+
+  // Returns true if one of the fenced voters has every committed entry, provided that at most one
+  // voter has lost entries: a majority is current, or all but at most one lost voter are fenced.
+  [[nodiscard]] bool is_quorum() const;
+};
+
+// Makes the replica of an appointed leader hold the most up-to-date log of a fenced quorum.
+class Election {
+ public:
+  Election(ReplicaPtr replica, PeerLinks& links, uint64_t epoch);
+
+  // Retries until it can return the voters of the adopted log. Returns kNotLeader once a newer
+  // epoch exists or cancel has been called.
+  Task<Result<Voters>> run();
+  void cancel();
+  // Asks the replicas that have not answered again, without delay.
+  void retry_now() { retry_signal_.notify_all(); }
+  // Returns true if requests to too many voters have been failing.
+  [[nodiscard]] bool is_isolated() const;
+
+ private:
+  struct Participant {
+    LogMember member;
+    std::optional<FenceRequest::Vote> vote;
+    bool has_other_disk = false;
+    bool is_unreachable = false;
+  };
+
+  Task<Status> collect_quorum();
+  void add_participants(const std::vector<LogMember>& members, TaskGroup& requests);
+  Task<> request_vote(Participant& participant);
+  [[nodiscard]] const Participant& find_best_participant() const;
+  [[nodiscard]] Voters get_voters(const Participant& best) const;
+  [[nodiscard]] VoteCount count_votes(const Voters& voters) const;
+  Task<Status> adopt_log(const Participant& source);
+  [[nodiscard]] Status check_not_cancelled() const;
+
+  LogEnvironment& environment_;
+  ReplicaPtr replica_;
+  PeerLinks& links_;
+  uint64_t epoch_;
+  TimePoint start_time_;
+  bool is_cancelled_ = false;
+  std::deque<Participant> participants_;  // The first is this replica.
+  Signal vote_signal_;
+  Signal retry_signal_;
+};
+
+}  // namespace pagestore

@@ -1,0 +1,220 @@
+#include "log/entry_reader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/metrics.h"
+
+namespace pagestore {
+namespace {
+
+constexpr size_t kMaxReadEntryCount = 1024;
+constexpr size_t kMaxReadBytes = 16 * kMiB;
+
+Task<bool> verify_payload(LogEnvironment& environment, Buffer payload, uint32_t expected_crc) {
+  auto verify = [payload, expected_crc] { return compute_crc32c(payload) == expected_crc; };
+  if (payload.size() <= environment.options.max_inline_bytes) co_return verify();
+  co_return co_await run_offloaded(environment.runtime, std::move(verify));
+}
+
+// Returns the payloads in order. One that is unreadable or fails its checksum is empty.
+Task<std::vector<StoredEntry>> read_local_entries(Replica& replica, uint64_t first_index,
+                                                  uint64_t last_index) {
+  LogEnvironment& environment = replica.get_environment();
+  std::vector<StoredEntry> entries;
+  std::vector<JournalLocation> locations;
+  for (uint64_t index = first_index; index <= last_index; ++index) {
+    const Replica::Slot& slot = replica.get_slot(index);
+    const auto cached = slot.cached_payload.lock();
+    entries.push_back({replica.get_summary(index), cached ? *cached : Buffer()});
+    if (!cached) locations.push_back(slot.location);
+  }
+  if (locations.empty()) co_return entries;
+  const auto payloads = co_await environment.journal.read_payloads(std::move(locations));
+  auto payload = payloads.begin();
+  size_t verified_bytes = 0;
+  for (StoredEntry& entry : entries) {
+    if (!entry.payload.empty()) continue;
+    const Buffer bytes = (payload++)->value_or(Buffer());
+    if (co_await verify_payload(environment, bytes, entry.summary.payload_crc))
+      entry.payload = bytes;
+    verified_bytes += bytes.size();
+    if (verified_bytes > 2 * kMiB) {
+      verified_bytes = 0;
+      co_await yield_to_io(environment.runtime);
+    }
+  }
+  co_return entries;
+}
+
+Task<Result<Buffer>> read_archived_payload(Replica& replica, LogPosition position) {
+  CO_ASSIGN_OR_RETURN(const std::vector<Buffer> payloads,
+                      co_await replica.get_environment().archive.read_payloads(
+                          replica.get_database_id(), position.index, 1));
+  CO_ASSIGN_OR_RETURN(const LogEntryPtr entry, decode_entry(payloads.front()));
+  if (entry->position == position) co_return payloads.front();
+  co_return make_error(ErrorCode::kNotFound, "the log has position={} in place of position={}",
+                       entry->position, position);
+}
+
+std::vector<LogMember> get_peers(const Replica& replica) {
+  std::vector<LogMember> peers;
+  const DatabaseRoute* route = replica.find_route();
+  if (route == nullptr) return peers;
+  for (const auto* members : {&route->log.members, &route->log.leaving_members}) {
+    for (const LogMember& member : *members) {
+      if (!member.is_disk_lost && !is_same_member(member, replica.get_environment().self)) {
+        peers.push_back(member);
+      }
+    }
+  }
+  return peers;
+}
+
+// Returns kNotFound if every peer has said that its log lacks the entry.
+Task<Result<Buffer>> fetch_payload(Replica& replica, EntrySummary summary, size_t byte_count) {
+  LogEnvironment& environment = replica.get_environment();
+  const FetchPayloadRequest request{replica.get_database_id(), summary.get_position()};
+  const std::vector<LogMember> peers = get_peers(replica);
+  bool is_absent = !peers.empty();
+  for (const LogMember& peer : peers) {
+    const Result<Buffer> payload = co_await environment.context.endpoint.call(
+        peer.location.address, request, environment.get_peer_timeout(byte_count));
+    if (payload && co_await verify_payload(environment, *payload, summary.payload_crc)) {
+      co_return payload;
+    }
+    is_absent = is_absent && !payload && payload.error().code == ErrorCode::kNotFound;
+  }
+  const Result<Buffer> payload = co_await read_archived_payload(replica, request.position);
+  if (payload) co_return payload;
+  co_return make_error(is_absent ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
+                       "no readable copy of database_id={} position={}", request.database_id,
+                       request.position);
+}
+
+Task<Result<Buffer>> repair_entry(Replica& replica, EntrySummary summary) {
+  static Counter& repairs =
+      get_counter("log_repaired_entries_total", "Unreadable journal entries that were replaced.");
+  const LogPosition position = summary.get_position();
+  const Replica::Slot* slot = replica.find_slot(position);
+  if (slot == nullptr) {
+    co_return make_error(ErrorCode::kUnavailable, "position={} left the journal during the read",
+                         position);
+  }
+  // The first read may have failed only because the entry moved, or for a transient cause.
+  const size_t byte_count = slot->payload_bytes;
+  const auto entries = co_await read_local_entries(replica, position.index, position.index);
+  if (!entries.front().payload.empty()) co_return entries.front().payload;
+
+  const Result<Buffer> payload = co_await fetch_payload(replica, summary, byte_count);
+  if (payload) {
+    spdlog::warn("repaired journal entry: database_id={} position={}", replica.get_database_id(),
+                 position);
+    repairs.Increment();
+    replica.rewrite_entry(position, *payload);
+    co_return payload;
+  }
+  spdlog::error("unreadable journal entry: {}", payload.error().message);
+  if (payload.error().code == ErrorCode::kNotFound && replica.find_slot(position) != nullptr &&
+      position.index > replica.get_commit_index()) {
+    replica.drop_unreadable_suffix(position.index);
+  }
+  co_return make_error(ErrorCode::kUnavailable, "{}", payload.error().message);
+}
+
+Task<Result<std::vector<Buffer>>> read_committed_payloads(ReplicaPtr replica, uint64_t first_index,
+                                                          size_t max_bytes) {
+  if (first_index > replica->get_base_index()) {
+    const uint64_t last_index =
+        replica->find_batch_end(first_index, replica->get_commit_index(), max_bytes);
+    auto entries = co_await read_journal_entries(replica, first_index, last_index);
+    if (entries) {
+      std::vector<Buffer> payloads;
+      for (StoredEntry& entry : *entries) payloads.push_back(std::move(entry.payload));
+      co_return payloads;
+    }
+    if (first_index > replica->get_base_index()) co_return Failure(std::move(entries.error()));
+  }
+  co_return co_await replica->get_environment().archive.read_payloads(replica->get_database_id(),
+                                                                      first_index, max_bytes);
+}
+
+Status check_not_released(const Replica& replica, uint64_t index) {
+  const uint64_t first_index = replica.get_committed_state().tail.first_index;
+  if (index >= first_index) return {};
+  return make_error(ErrorCode::kLsnTooOld, "index={} is below first_index={} of database_id={}",
+                    index, first_index, replica.get_database_id());
+}
+
+}  // namespace
+
+std::vector<StoredEntry> get_cached_entries(const Replica& replica, uint64_t first_index,
+                                            uint64_t last_index) {
+  std::vector<StoredEntry> entries;
+  for (uint64_t index = first_index; index <= last_index && entries.size() < kMaxReadEntryCount;
+       ++index) {
+    const auto payload = replica.get_slot(index).cached_payload.lock();
+    if (!payload) break;
+    entries.push_back({replica.get_summary(index), *payload});
+  }
+  return entries;
+}
+
+Task<Result<std::vector<StoredEntry>>> read_journal_entries(ReplicaPtr replica,
+                                                            uint64_t first_index,
+                                                            uint64_t last_index) {
+  if (first_index <= replica->get_base_index() || last_index > replica->get_last_index()) {
+    co_return make_error(ErrorCode::kUnavailable, "indexes {} to {} are not in the journal",
+                         first_index, last_index);
+  }
+  last_index = std::min(last_index, first_index + kMaxReadEntryCount - 1);
+  std::vector<StoredEntry> entries = co_await read_local_entries(*replica, first_index, last_index);
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (!entries[index].payload.empty()) continue;
+    const Result<Buffer> payload = co_await repair_entry(*replica, entries[index].summary);
+    if (payload) {
+      entries[index].payload = *payload;
+    } else if (index > 0) {
+      entries.resize(index);
+    } else {
+      co_return Failure(payload.error());
+    }
+  }
+  co_return entries;
+}
+
+Task<Result<std::vector<LogEntryPtr>>> read_committed_entries(ReplicaPtr replica,
+                                                              uint64_t first_index,
+                                                              size_t max_bytes) {
+  CO_RETURN_IF_ERROR(check_not_released(*replica, first_index));
+  std::vector<LogEntryPtr> entries;
+  const uint64_t commit_index = replica->get_commit_index();
+  if (first_index > commit_index) co_return entries;
+  const auto payloads =
+      co_await read_committed_payloads(replica, first_index, std::min(max_bytes, kMaxReadBytes));
+  if (!payloads) {
+    CO_RETURN_IF_ERROR(check_not_released(*replica, first_index));
+    if (payloads.error().code != ErrorCode::kNotFound) co_return Failure(payloads.error());
+    // This replica may not know of a release yet.
+    co_return make_error(ErrorCode::kUnavailable, "{}", payloads.error().message);
+  }
+  for (const Buffer& payload : *payloads) {
+    if (first_index + entries.size() > commit_index || entries.size() == kMaxReadEntryCount) break;
+    CO_ASSIGN_OR_RETURN(LogEntryPtr entry, decode_entry(payload));
+    entries.push_back(std::move(entry));
+  }
+  co_return entries;
+}
+
+Task<Result<Buffer>> read_payload_for_peer(ReplicaPtr replica, LogPosition position) {
+  if (position.index <= replica->get_base_index()) {
+    co_return co_await read_archived_payload(*replica, position);
+  }
+  if (replica->find_slot(position) == nullptr) {
+    co_return make_error(ErrorCode::kNotFound, "the log lacks position={}", position);
+  }
+  const auto entries = co_await read_local_entries(*replica, position.index, position.index);
+  if (!entries.front().payload.empty()) co_return entries.front().payload;
+  co_return make_error(ErrorCode::kCorruption, "the entry at position={} is unreadable", position);
+}
+
+}  // namespace pagestore

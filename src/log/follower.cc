@@ -1,0 +1,155 @@
+#include "log/follower.h"
+
+#include "log/entry_reader.h"
+
+namespace pagestore {
+namespace {
+
+// A smaller payload is copied, so that the cache does not pin a whole receive buffer for it.
+constexpr size_t kMinSharedPayloadBytes = 32 * kKiB;
+constexpr size_t kMaxWaitingRequestCount = 16384;
+
+// A follower's limits are higher than a leader's, so that a leader normally stops first, and an
+// election can complete while appends wait.
+Status check_capacity(const LogEnvironment& environment,
+                      const std::vector<ReplicateRequest::Item>& items) {
+  const Journal& journal = environment.journal;
+  const LogOptions& options = environment.options;
+  if (!journal.is_healthy())
+    return make_error(ErrorCode::kIoError, "the journal's disk is failing");
+  const bool is_full = journal.get_unsynced_bytes() > 2 * options.max_unsynced_bytes ||
+                       journal.get_live_bytes() > options.max_journal_bytes / 4 * 5 ||
+                       environment.entry_count > options.max_entry_count / 4 * 5;
+  const bool has_entries =
+      std::ranges::any_of(items, [](const auto& item) { return !item.entries.empty(); });
+  if ((is_full && has_entries) || journal.get_waiter_count() > kMaxWaitingRequestCount) {
+    return make_error(ErrorCode::kOverloaded, "journal_bytes={} unsynced_bytes={}",
+                      journal.get_live_bytes(), journal.get_unsynced_bytes());
+  }
+  return {};
+}
+
+ReplicaOutcome check_sender(Replica* replica, const ReplicateRequest::Item& item) {
+  if (replica == nullptr || replica->find_route() == nullptr) return ReplicaOutcome::kNoReplica;
+  if (!replica->promise_epoch(item.epoch)) return ReplicaOutcome::kNewerEpoch;
+  if (item.instance_id != replica->get_instance_id()) return ReplicaOutcome::kMismatch;
+  return ReplicaOutcome::kAccepted;
+}
+
+struct ItemResult {
+  ReplicaOutcome outcome = ReplicaOutcome::kNoReplica;
+  uint64_t last_index = 0;
+};
+
+ItemResult store_item(Replica* replica, ReplicateRequest::Item& item) {
+  const ItemResult result{check_sender(replica, item), item.previous.index + item.entries.size()};
+  if (result.outcome != ReplicaOutcome::kAccepted) return result;
+  if (item.snapshot) replica->install_snapshot(*item.snapshot);
+  if (!store_entries(*replica, item.previous, std::move(item.entries))) {
+    return {ReplicaOutcome::kMismatch};
+  }
+  return result;
+}
+
+// Called when the item's entries are durable. The replica may have changed meanwhile.
+ReplicateRequest::Reply make_reply(Replica* replica, const ReplicateRequest::Item& item,
+                                   const ItemResult& result) {
+  ReplicateRequest::Reply reply{result.outcome};
+  if (reply.outcome == ReplicaOutcome::kNoReplica) return reply;
+  if (const ReplicaOutcome outcome = check_sender(replica, item);
+      outcome != ReplicaOutcome::kAccepted) {
+    reply.outcome = outcome;
+  }
+  if (reply.outcome == ReplicaOutcome::kMismatch) reply.outline = replica->make_outline();
+  if (reply.outcome == ReplicaOutcome::kAccepted && result.last_index >= item.recovery_index) {
+    replica->finish_recovery();
+  }
+  reply.instance_id = replica->get_instance_id();
+  reply.is_recovering = replica->is_recovering();
+  return reply;
+}
+
+}  // namespace
+
+FenceRequest::Vote fence_replica(Replica* replica, uint64_t epoch) {
+  if (replica == nullptr) return {ReplicaOutcome::kNoReplica};
+  if (!replica->promise_epoch(epoch)) return {ReplicaOutcome::kNewerEpoch};
+  return replica->make_vote();
+}
+
+bool store_entries(Replica& replica, LogPosition previous, std::vector<StoredEntry> entries) {
+  if (!replica.contains(previous)) return false;
+  for (StoredEntry& entry : entries) {
+    if (entry.summary.get_position().index != previous.index + 1 ||
+        entry.summary.previous_epoch != previous.epoch) {
+      return false;
+    }
+    if (entry.payload.size() < kMinSharedPayloadBytes)
+      entry.payload = Buffer::copy_from(entry.payload);
+    replica.store_entry(entry);
+    previous = entry.summary.get_position();
+  }
+  return true;
+}
+
+Task<Result<ReplicateRequest::Response>> accept_items(LogEnvironment& environment,
+                                                      std::vector<ReplicaPtr> replicas,
+                                                      std::vector<ReplicateRequest::Item> items) {
+  CO_RETURN_IF_ERROR(check_capacity(environment, items));
+  std::vector<ItemResult> results;
+  Journal::Ticket ticket = 0;
+  for (size_t index = 0; index < items.size(); ++index) {
+    results.push_back(store_item(replicas[index].get(), items[index]));
+    if (results.back().outcome != ReplicaOutcome::kAccepted) continue;
+    ticket = std::max(ticket, replicas[index]->get_last_ticket());
+  }
+  environment.journal.flush();
+  for (size_t index = 0; index < items.size(); ++index) {
+    if (results[index].outcome != ReplicaOutcome::kAccepted ||
+        check_sender(replicas[index].get(), items[index]) != ReplicaOutcome::kAccepted) {
+      continue;
+    }
+    replicas[index]->advance_commit_index(
+        std::min(items[index].commit_index, results[index].last_index));
+    replicas[index]->advance_archived_index(items[index].archived_index);
+  }
+  if (!environment.defects.acknowledges_before_sync) {
+    co_await environment.journal.wait_until_durable(ticket);
+  }
+
+  ReplicateRequest::Response replies;
+  for (size_t index = 0; index < items.size(); ++index) {
+    const bool was_incomplete = replicas[index] && replicas[index]->is_incomplete();
+    replies.push_back(make_reply(replicas[index].get(), items[index], results[index]));
+    if (was_incomplete && !replicas[index]->is_incomplete()) {
+      ticket = environment.journal.get_last_ticket();  // The record that clears the flag.
+    }
+  }
+  if (!environment.defects.acknowledges_before_sync) {
+    co_await environment.journal.wait_until_durable(ticket);
+  }
+  co_return replies;
+}
+
+Task<Result<FetchLogRequest::Response>> read_log_for_candidate(ReplicaPtr replica,
+                                                               FetchLogRequest request) {
+  // While both hold, only the candidate could have changed the log, and it has not.
+  if (!replica || replica->get_promised_epoch() != request.epoch ||
+      replica->get_instance_id() != request.instance_id || request.first_index == 0 ||
+      request.first_index > replica->get_last_index()) {
+    co_return make_error(ErrorCode::kConflict, "the replica of database_id={} has changed",
+                         request.database_id);
+  }
+  if (request.first_index <= replica->get_base_index()) {
+    co_return FetchLogRequest::Response{
+        make_state_change(replica->get_state(replica->get_base_index()))};
+  }
+  const uint64_t last_index =
+      replica->find_batch_end(request.first_index, replica->get_last_index(),
+                              4 * replica->get_environment().options.max_batch_bytes);
+  CO_ASSIGN_OR_RETURN(std::vector<StoredEntry> entries,
+                      co_await read_journal_entries(replica, request.first_index, last_index));
+  co_return FetchLogRequest::Response{.entries = std::move(entries)};
+}
+
+}  // namespace pagestore

@@ -1,0 +1,25 @@
+// How a replica answers the requests of leaders and candidates.
+#pragma once
+
+#include "log/replica.h"
+
+namespace pagestore {
+
+// In these functions a null replica stands for a log of which the worker is no member.
+
+[[nodiscard]] FenceRequest::Vote fence_replica(Replica* replica, uint64_t epoch);
+
+// replicas[i] belongs to items[i]. Stores all entries before it first suspends, and returns when
+// they are durable.
+Task<Result<ReplicateRequest::Response>> accept_items(LogEnvironment& environment,
+                                                      std::vector<ReplicaPtr> replicas,
+                                                      std::vector<ReplicateRequest::Item> items);
+
+Task<Result<FetchLogRequest::Response>> read_log_for_candidate(ReplicaPtr replica,
+                                                               FetchLogRequest request);
+
+// Stores the entries that follow previous in a log that has every committed entry. Returns false,
+// and may have stored only a prefix, if they do not continue the replica's log.
+bool store_entries(Replica& replica, LogPosition previous, std::vector<StoredEntry> entries);
+
+}  // namespace pagestore

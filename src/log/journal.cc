@@ -1,0 +1,240 @@
+// The write path of the journal.
+#include "log/journal.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/codec.h"
+#include "base/metrics.h"
+
+namespace pagestore {
+namespace {
+
+// Keeps the buffers of one write below the kernel's limit of 1,024.
+constexpr size_t kMaxFrameRecordCount = 512;
+
+}  // namespace
+
+Journal::Journal(Runtime& runtime, std::string directory, std::string_view disk_uuid,
+                 const LogOptions& options)
+    : runtime_(runtime),
+      options_(options),
+      crc_seed_(compute_crc32c(to_bytes(disk_uuid))),
+      pool_(runtime, std::move(directory), options),
+      append_signal_(runtime),
+      completion_signal_(runtime),
+      growth_signal_(runtime) {
+  CHECK(options.segment_bytes >= kDirectIoAlignment &&
+            options.segment_bytes % kDirectIoAlignment == 0 &&
+            options.max_frame_bytes >= kDirectIoAlignment,
+        "segment_bytes={} max_frame_bytes={}", options.segment_bytes, options.max_frame_bytes);
+}
+
+Journal::Ticket Journal::append(uint64_t key, Buffer metadata, Buffer payload,
+                                DurabilityHandler on_durable) {
+  unsynced_bytes_ += sizeof(PendingRecord) + metadata.size() + payload.size();
+  pending_.push_back({.record = {key, std::move(metadata)},
+                      .payload = std::move(payload),
+                      .on_durable = std::move(on_durable)});
+  append_signal_.notify_all();
+  return get_last_ticket();
+}
+
+void Journal::flush() {
+  while (has_unwritten_data() && is_segment_writable() &&
+         frames_.size() < options_.max_concurrent_writes) {
+    write_frame();
+    completion_signal_.notify_all();
+  }
+}
+
+Future<bool> Journal::wait_until_durable(Ticket ticket) {
+  if (ticket <= durable_ticket_) return make_ready_future(true);
+  return waiters_.emplace(ticket, runtime_)->second.get_future();
+}
+
+std::optional<Journal::ClosedSegment> Journal::find_oldest_closed_segment() const {
+  if (segments_.empty()) return std::nullopt;
+  const auto& [sequence, segment] = *segments_.begin();
+  if (sequence >= durable_end_.sequence) return std::nullopt;
+  if (!pending_.empty() && !pending_.front().record.location.empty() &&
+      pending_.front().record.location.front().segment_sequence <= sequence) {
+    return std::nullopt;
+  }
+  return ClosedSegment{sequence, {segment.keys.begin(), segment.keys.end()}};
+}
+
+void Journal::release_oldest_segment() {
+  released_segments_.insert(segments_.extract(segments_.begin()));
+  first_live_sequence_ = segments_.begin()->first;
+  append_signal_.notify_all();
+}
+
+bool Journal::has_unwritten_data() const {
+  return framed_record_count_ < pending_.size() ||
+         (!released_segments_.empty() && written_first_live_sequence_ < first_live_sequence_);
+}
+
+bool Journal::is_segment_writable() const {
+  return file_ != nullptr && write_offset_ < options_.segment_bytes;
+}
+
+Task<> Journal::start_writes() {
+  while (true) {
+    co_await append_signal_.wait();
+    flush();
+    if (frames_.empty()) completion_signal_.notify_all();
+  }
+}
+
+// A new segment starts only when the previous one has no write in progress, so that its frames can
+// state the previous one's final length.
+Task<> Journal::complete_writes() {
+  Backoff backoff(runtime_, 10ms, 1s);
+  while (true) {
+    flush();
+    Status status;
+    if (!frames_.empty()) {
+      status = co_await frames_.front().write;
+      const PendingFrame frame = std::move(frames_.front());
+      frames_.pop_front();
+      if (status) {
+        backoff.reset();
+        complete_frame(frame);
+      }
+    } else if (has_unwritten_data()) {
+      status = co_await start_segment();
+    } else {
+      co_await completion_signal_.wait();
+    }
+    if (status) continue;
+    report_failure(status.error());
+    co_await abandon_segment();
+    co_await backoff.sleep();
+  }
+}
+
+Task<Status> Journal::start_segment() {
+  file_ = nullptr;
+  CO_ASSIGN_OR_RETURN(SegmentFile storage, co_await pool_.take_file());
+  file_ = storage.file;
+  nonce_ = runtime_.get_random();
+  previous_segment_ = durable_end_;
+  write_offset_ = durable_offset_ = 0;
+  segments_.emplace(++sequence_, Segment{std::move(storage)});
+  if (segments_.size() == 1) first_live_sequence_ = sequence_;
+  growth_signal_.notify_all();
+  co_return {};
+}
+
+void Journal::report_failure(const Error& error) {
+  static Counter& failures =
+      get_counter("log_journal_failures_total", "Journal writes that failed.");
+  failures.Increment();
+  if (is_healthy_) spdlog::error("journal write failed; using another segment: {}", error);
+  is_healthy_ = false;
+}
+
+Task<> Journal::abandon_segment() {
+  if (std::exchange(file_, nullptr) == nullptr) co_return;
+  for (; !frames_.empty(); frames_.pop_front()) std::ignore = co_await frames_.front().write;
+  for (PendingRecord& pending : pending_) {
+    pending.framed_bytes = 0;
+    pending.record.location.clear();
+  }
+  framed_record_count_ = 0;
+  written_first_live_sequence_ = 0;
+  const auto segment = segments_.find(sequence_);
+  segment->second.has_failed = true;
+  if (durable_offset_ == 0) {
+    pool_.remove_file(segment->second.storage);
+    segments_.erase(segment);
+  }
+}
+
+void Journal::write_frame() {
+  static Counter& written_bytes =
+      get_counter("log_journal_written_bytes_total", "Bytes written to journals, with padding.");
+  std::vector<Buffer> payloads;
+  std::vector<JournalRecord> records;
+  const size_t record_count = fill_frame(payloads, records);
+  FrameHeader header{.segment_sequence = sequence_,
+                     .segment_nonce = nonce_,
+                     .first_live_sequence = first_live_sequence_,
+                     .previous_segment = previous_segment_,
+                     .offset = static_cast<uint32_t>(write_offset_),
+                     .durable_offset = static_cast<uint32_t>(durable_offset_)};
+  std::vector<Buffer> parts = encode_frame(header, crc_seed_, payloads, records);
+  write_offset_ += header.get_frame_bytes();
+  written_first_live_sequence_ = first_live_sequence_;
+  frames_.push_back({file_->write_durably(header.offset, std::move(parts)), write_offset_,
+                     record_count, first_live_sequence_});
+  written_bytes.Increment(static_cast<double>(header.get_frame_bytes()));
+}
+
+// Metadata is never split. If it alone exceeds the free space, the frame extends the file.
+size_t Journal::fill_frame(std::vector<Buffer>& payloads, std::vector<JournalRecord>& records) {
+  size_t free_bytes = std::min(options_.segment_bytes - write_offset_, options_.max_frame_bytes) -
+                      sizeof(FrameHeader) - kMaxVarintBytes;
+  size_t offset = write_offset_ + sizeof(FrameHeader);
+  while (framed_record_count_ < pending_.size() && records.size() < kMaxFrameRecordCount) {
+    PendingRecord& pending = pending_[framed_record_count_];
+    JournalLocation& location = pending.record.location;
+    const bool is_first_in_frame = payloads.empty() && records.empty();
+    const size_t byte_count = std::min(pending.payload.size() - pending.framed_bytes, free_bytes);
+    if (byte_count > 0 || location.empty()) {
+      location.push_back(
+          {sequence_, static_cast<uint32_t>(offset), static_cast<uint32_t>(byte_count)});
+    }
+    if (byte_count > 0)
+      payloads.push_back(pending.payload.get_slice(pending.framed_bytes, byte_count));
+    pending.framed_bytes += byte_count;
+    offset += byte_count;
+    free_bytes -= byte_count;
+    if (pending.framed_bytes < pending.payload.size()) break;
+    const size_t directory_bytes =
+        estimate_directory_bytes(pending.record.metadata.size(), location.size());
+    if (directory_bytes > free_bytes && !(is_first_in_frame && byte_count == 0)) break;
+    free_bytes -= std::min(free_bytes, directory_bytes);
+    records.push_back(pending.record);
+    ++framed_record_count_;
+  }
+  return records.size();
+}
+
+void Journal::complete_frame(const PendingFrame& frame) {
+  if (!is_healthy_) spdlog::info("journal writes succeed again");
+  is_healthy_ = true;
+  durable_offset_ = frame.end_offset;
+  durable_end_ = {sequence_, durable_offset_};
+  flush();  // Before the handlers, which may compute for long.
+  for (size_t index = 0; index < frame.record_count; ++index) {
+    PendingRecord pending = std::move(pending_.front());
+    pending_.pop_front();
+    --framed_record_count_;
+    ++durable_ticket_;
+    unsynced_bytes_ -=
+        sizeof(PendingRecord) + pending.record.metadata.size() + pending.payload.size();
+    add_key(pending.record);
+    if (pending.on_durable) pending.on_durable(durable_ticket_, std::move(pending.record.location));
+  }
+  while (!waiters_.empty() && waiters_.begin()->first <= durable_ticket_) {
+    waiters_.extract(waiters_.begin()).mapped().set_value(true);
+  }
+  while (!released_segments_.empty() &&
+         released_segments_.begin()->first < frame.first_live_sequence) {
+    Segment segment = std::move(released_segments_.extract(released_segments_.begin()).mapped());
+    if (segment.has_failed) {
+      pool_.remove_file(std::move(segment.storage));
+    } else {
+      pool_.recycle_file(std::move(segment.storage));
+    }
+  }
+}
+
+// A record that starts in an unreadable segment is attributed to the next one.
+void Journal::add_key(const JournalRecord& record) {
+  const auto segment = segments_.lower_bound(record.location.front().segment_sequence);
+  if (segment != segments_.end()) segment->second.keys.insert(record.key);
+}
+
+}  // namespace pagestore

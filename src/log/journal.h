@@ -1,0 +1,140 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <deque>
+#include <map>
+
+#include "log/journal_format.h"
+#include "log/segment_pool.h"
+
+namespace pagestore {
+
+// Receives the content of a journal, oldest first.
+class JournalVisitor {
+ public:
+  virtual ~JournalVisitor() = default;
+  virtual void on_record(const JournalRecord& record, bool is_payload_suspect) = 0;
+  // Records of unknown keys were durable at this point, and are unreadable.
+  virtual void on_damage() = 0;
+};
+
+// A sequence of records that become durable in order, with group commit. A record has a key, small
+// metadata, which is checksummed and replayed, and a payload, which the caller verifies on reading.
+//
+// After a failed write the segment is abandoned, and the records that were not yet durable are
+// written again from memory to another file.
+class Journal {
+ public:
+  // Numbers the records of one run of the process, from 1.
+  using Ticket = uint64_t;
+  using DurabilityHandler = absl::AnyInvocable<void(Ticket, JournalLocation)>;
+
+  struct ClosedSegment {
+    uint64_t sequence = 0;
+    std::vector<uint64_t> keys;  // Of the records that start in it.
+  };
+
+  // Frames that were written under another disk_uuid are ignored.
+  Journal(Runtime& runtime, std::string directory, std::string_view disk_uuid,
+          const LogOptions& options);
+
+  // Replays the journal. Nothing else may be called before this has succeeded; after a failure it
+  // may be called again with a new visitor.
+  Task<Status> open(JournalVisitor& visitor);
+
+  // The write starts at flush, or before the loop polls. on_durable is called from the event loop.
+  Ticket append(uint64_t key, Buffer metadata, Buffer payload, DurabilityHandler on_durable);
+  void flush();
+  Future<bool> wait_until_durable(Ticket ticket);
+
+  // Returns the payloads, unverified; one whose segment has been released is an error or garbage.
+  Task<std::vector<Result<Buffer>>> read_payloads(std::vector<JournalLocation> locations);
+
+  // Returns the oldest segment, unless it is still in use for writing.
+  [[nodiscard]] std::optional<ClosedSegment> find_oldest_closed_segment() const;
+  // Gives that segment up. Whatever replaces its records must be durable.
+  void release_oldest_segment();
+  // Becomes ready when the journal starts another segment.
+  Future<bool> wait_for_growth() { return growth_signal_.wait(); }
+
+  [[nodiscard]] size_t get_live_bytes() const { return segments_.size() * options_.segment_bytes; }
+  [[nodiscard]] size_t get_unsynced_bytes() const { return unsynced_bytes_; }
+  [[nodiscard]] size_t get_waiter_count() const { return waiters_.size(); }
+  [[nodiscard]] Ticket get_last_ticket() const { return durable_ticket_ + pending_.size(); }
+  // False from a failed write until the next successful one.
+  [[nodiscard]] bool is_healthy() const { return is_healthy_; }
+
+ private:
+  struct Segment {
+    SegmentFile storage;
+    absl::btree_set<uint64_t> keys;
+    bool has_failed = false;
+  };
+  struct PendingRecord {
+    JournalRecord record;
+    Buffer payload;
+    size_t framed_bytes = 0;
+    DurabilityHandler on_durable;
+  };
+  struct PendingFrame {
+    Future<Status> write;
+    uint64_t end_offset = 0;
+    size_t record_count = 0;
+    uint64_t first_live_sequence = 0;
+  };
+  struct RecoveredFile;
+
+  // journal_recovery.cc
+  Task<Result<RecoveredFile>> identify_file(SegmentFile storage);
+  Task<Result<ParsedSegment>> load_segment(const RecoveredFile& file);
+  Task<Status> replay_files(std::vector<RecoveredFile>& files, JournalVisitor& visitor);
+  Task<> replay_segment(const ParsedSegment& parsed, JournalVisitor& visitor);
+
+  // journal.cc
+  Task<> start_writes();
+  Task<> complete_writes();
+  Task<Status> start_segment();
+  Task<> abandon_segment();
+  void report_failure(const Error& error);
+  [[nodiscard]] bool has_unwritten_data() const;
+  [[nodiscard]] bool is_segment_writable() const;
+  void write_frame();
+  size_t fill_frame(std::vector<Buffer>& payloads, std::vector<JournalRecord>& records);
+  void complete_frame(const PendingFrame& frame);
+  void add_key(const JournalRecord& record);
+
+  Runtime& runtime_;
+  const LogOptions& options_;
+  uint32_t crc_seed_;
+  SegmentPool pool_;
+  std::map<uint64_t, Segment> segments_;
+  // Released, but not reusable until a frame that says so is durable.
+  std::map<uint64_t, Segment> released_segments_;
+  uint64_t first_live_sequence_ = 0;
+  uint64_t written_first_live_sequence_ = 0;
+
+  // The segment that is being written, if file_ is set.
+  std::shared_ptr<File> file_;
+  uint64_t sequence_ = 0;
+  uint64_t nonce_ = 0;
+  uint64_t write_offset_ = 0;
+  uint64_t durable_offset_ = 0;
+  SegmentEnd previous_segment_;
+  SegmentEnd durable_end_;
+  bool is_healthy_ = true;
+
+  std::deque<PendingRecord> pending_;
+  size_t framed_record_count_ = 0;  // The prefix of pending_ that is in frames_.
+  std::deque<PendingFrame> frames_;
+  size_t unsynced_bytes_ = 0;
+  Ticket durable_ticket_ = 0;
+  std::multimap<Ticket, Promise<bool>> waiters_;
+
+  Signal append_signal_;
+  Signal completion_signal_;
+  Signal growth_signal_;
+  TaskGroup tasks_;
+};
+
+}  // namespace pagestore

@@ -1,0 +1,174 @@
+#include "log/journal_cleaner.h"
+
+#include <spdlog/spdlog.h>
+
+#include "log/entry_reader.h"
+
+namespace pagestore {
+namespace {
+
+constexpr size_t kMaxConcurrentUploadsPerLog = 4;
+constexpr size_t kMaxConcurrentEvacuations = 32;
+// The journal grows until copies are at most about this fraction of what it writes.
+constexpr size_t kInverseCopyFraction = 4;
+
+Task<Status> upload_object(ReplicaPtr replica, uint64_t first_index, uint64_t last_index) {
+  LogEnvironment& environment = replica->get_environment();
+  const Semaphore::Permit permit = co_await environment.upload_permits.acquire();
+  std::vector<Buffer> payloads;
+  LogPosition last_position;
+  while (last_position.index < last_index) {
+    if (last_index > replica->get_commit_index()) {
+      co_return make_error(ErrorCode::kUnavailable, "the replica has left the log");
+    }
+    CO_ASSIGN_OR_RETURN(
+        std::vector<StoredEntry> entries,
+        co_await read_journal_entries(replica, first_index + payloads.size(), last_index));
+    last_position = entries.back().summary.get_position();
+    for (StoredEntry& entry : entries) payloads.push_back(std::move(entry.payload));
+    if (last_position.index < last_index) co_await yield_to_io(environment.runtime);
+  }
+  co_return co_await environment.archive.write_object(replica->get_database_id(), last_position,
+                                                      std::move(payloads));
+}
+
+}  // namespace
+
+Task<Status> archive_entries(ReplicaPtr replica, size_t max_remaining_bytes) {
+  LogEnvironment& environment = replica->get_environment();
+  const Semaphore::Permit permit = co_await replica->get_archive_mutex().acquire();
+  const uint64_t commit_index = replica->get_commit_index();
+  while (commit_index <= replica->get_commit_index()) {
+    std::vector<Task<Status>> uploads;
+    std::vector<uint64_t> last_indexes;
+    for (uint64_t index = replica->get_archived_index();
+         replica->count_bytes(index, commit_index) > max_remaining_bytes &&
+         uploads.size() < kMaxConcurrentUploadsPerLog;
+         index = last_indexes.back()) {
+      const uint64_t limit =
+          std::min(commit_index, environment.archive.get_directory_end(index + 1));
+      last_indexes.push_back(
+          replica->find_batch_end(index + 1, limit, environment.options.archive_object_bytes));
+      uploads.push_back(upload_object(replica, index + 1, last_indexes.back()));
+    }
+    if (uploads.empty()) break;
+    const auto statuses = co_await wait_for_all(environment.runtime, std::move(uploads));
+    for (size_t index = 0; index < statuses.size(); ++index) {
+      CO_RETURN_IF_ERROR(statuses[index]);
+      replica->advance_archived_index(last_indexes[index]);
+    }
+  }
+  co_return {};
+}
+
+Task<> JournalCleaner::run() {
+  Journal& journal = environment_.journal;
+  Backoff backoff(environment_.runtime, 20ms, 1s);
+  while (true) {
+    if (!exceeds_target_size()) {
+      co_await journal.wait_for_growth();
+      continue;
+    }
+    std::optional<Journal::ClosedSegment> segment = journal.find_oldest_closed_segment();
+    if (!segment) {
+      co_await backoff.sleep();
+      continue;
+    }
+    const uint64_t earlier_copied_bytes = copied_bytes_;
+    if (const Status status = co_await clean_segment(std::move(*segment)); !status) {
+      spdlog::warn("cannot release a journal segment: journal_bytes={}: {}",
+                   journal.get_live_bytes(), status.error());
+      co_await backoff.sleep();
+      continue;
+    }
+    copied_bytes_history_.push_back(earlier_copied_bytes);
+    while (copied_bytes_history_.size() * environment_.options.segment_bytes >
+           journal.get_live_bytes()) {
+      copied_bytes_history_.pop_front();
+    }
+    // Cleaning that frees little, for example because no log can commit, must not spin.
+    if (copied_bytes_ - earlier_copied_bytes > environment_.options.segment_bytes / 2 &&
+        is_under_pressure()) {
+      co_await backoff.sleep();
+    } else {
+      backoff.reset();
+    }
+  }
+}
+
+bool JournalCleaner::is_under_pressure() const {
+  return environment_.journal.get_live_bytes() > environment_.options.max_journal_bytes / 2 ||
+         environment_.entry_count > environment_.options.max_entry_count / 2;
+}
+
+bool JournalCleaner::exceeds_target_size() const {
+  const LogOptions& options = environment_.options;
+  const uint64_t live_copied_bytes =
+      copied_bytes_history_.empty() ? 0 : copied_bytes_ - copied_bytes_history_.front();
+  // Each release writes at least one frame, so a journal of two segments would clean itself.
+  const size_t live_bytes = environment_.journal.get_live_bytes();
+  return live_bytes > 2 * options.segment_bytes &&
+         (is_under_pressure() ||
+          live_bytes > options.retained_journal_bytes + kInverseCopyFraction * live_copied_bytes);
+}
+
+Task<Status> JournalCleaner::clean_segment(Journal::ClosedSegment segment) {
+  Journal& journal = environment_.journal;
+  for (size_t next = 0; next < segment.keys.size();) {
+    std::vector<Task<Status>> evacuations;
+    while (next < segment.keys.size() && evacuations.size() < kMaxConcurrentEvacuations) {
+      if (ReplicaPtr replica = find_replica_(DatabaseId{segment.keys[next++]})) {
+        evacuations.push_back(evacuate_replica(std::move(replica), segment.sequence));
+      }
+    }
+    for (const Status& status :
+         co_await wait_for_all(environment_.runtime, std::move(evacuations))) {
+      CO_RETURN_IF_ERROR(status);
+    }
+    co_await yield_to_io(environment_.runtime);
+  }
+  co_await journal.wait_until_durable(journal.get_last_ticket());
+  journal.release_oldest_segment();
+  co_return {};
+}
+
+Task<Status> JournalCleaner::evacuate_replica(ReplicaPtr replica, uint64_t sequence) {
+  const uint64_t last_index = replica->find_last_index_in_segment(sequence);
+  if (last_index == replica->get_base_index() && !replica->has_checkpoint_in_segment(sequence)) {
+    co_return {};
+  }
+  if (last_index > replica->get_archived_index()) {
+    const size_t max_tail_bytes =
+        is_under_pressure() ? 0 : environment_.options.max_copied_tail_bytes;
+    CO_RETURN_IF_ERROR(co_await archive_entries(replica, max_tail_bytes));
+  }
+  replica->trim(std::min(last_index, replica->get_archived_index()));
+  const size_t unsynced_bytes = environment_.journal.get_unsynced_bytes();
+  replica->write_checkpoint();
+  copied_bytes_ += environment_.journal.get_unsynced_bytes() - unsynced_bytes;
+  co_return co_await copy_entries(replica, sequence);
+}
+
+Task<Status> JournalCleaner::copy_entries(ReplicaPtr replica, uint64_t sequence) {
+  Journal& journal = environment_.journal;
+  const uint64_t last_pinned_index = replica->find_last_index_in_segment(sequence);
+  for (uint64_t index = 0;;) {
+    index = std::max(index, replica->get_base_index());
+    const uint64_t last_index = std::min(last_pinned_index, replica->get_last_index());
+    if (index >= last_index) co_return {};
+    CO_ASSIGN_OR_RETURN(
+        const std::vector<StoredEntry> entries,
+        co_await read_journal_entries(
+            replica, index + 1,
+            replica->find_batch_end(index + 1, last_index, environment_.options.max_frame_bytes)));
+    const size_t unsynced_bytes = journal.get_unsynced_bytes();
+    for (const StoredEntry& entry : entries) {
+      replica->rewrite_entry(entry.summary.get_position(), entry.payload);
+    }
+    copied_bytes_ += journal.get_unsynced_bytes() - unsynced_bytes;
+    index += entries.size();
+    if (index < last_index) co_await journal.wait_until_durable(replica->get_last_ticket());
+  }
+}
+
+}  // namespace pagestore

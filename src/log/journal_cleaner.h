@@ -1,0 +1,39 @@
+// Moves entries out of old journal segments: into the archive, or forward in the journal.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "log/replica.h"
+
+namespace pagestore {
+
+// Archives committed entries until at most max_remaining_bytes are left, or an upload fails.
+Task<Status> archive_entries(ReplicaPtr replica, size_t max_remaining_bytes);
+
+// Releases the oldest segments whenever the journal exceeds its target size.
+class JournalCleaner {
+ public:
+  // Returns nullptr for a deleted database.
+  using ReplicaFinder = absl::AnyInvocable<ReplicaPtr(DatabaseId)>;
+
+  JournalCleaner(LogEnvironment& environment, ReplicaFinder find_replica)
+      : environment_(environment), find_replica_(std::move(find_replica)) {}
+
+  // Never returns.
+  Task<> run();
+
+ private:
+  [[nodiscard]] bool is_under_pressure() const;
+  [[nodiscard]] bool exceeds_target_size() const;
+  Task<Status> clean_segment(Journal::ClosedSegment segment);
+  Task<Status> evacuate_replica(ReplicaPtr replica, uint64_t sequence);
+  Task<Status> copy_entries(ReplicaPtr replica, uint64_t sequence);
+
+  LogEnvironment& environment_;
+  ReplicaFinder find_replica_;
+  // Bytes that cleaning has written, in total and at each of the last releases.
+  uint64_t copied_bytes_ = 0;
+  std::deque<uint64_t> copied_bytes_history_;
+};
+
+}  // namespace pagestore

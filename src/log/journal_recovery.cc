@@ -1,0 +1,127 @@
+// Finds the live segments of a journal and replays them.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "log/journal.h"
+
+namespace pagestore {
+namespace {
+
+constexpr size_t kRecordsPerYield = 128;
+
+Task<Result<Buffer>> read_whole_file(File& file) {
+  CO_ASSIGN_OR_RETURN(const uint64_t byte_count, co_await file.get_size());
+  const size_t aligned_bytes = byte_count / kDirectIoAlignment * kDirectIoAlignment;
+  if (aligned_bytes == 0) co_return Buffer();
+  co_return co_await file.read(0, aligned_bytes);
+}
+
+}  // namespace
+
+struct Journal::RecoveredFile {
+  SegmentFile storage;
+  FrameHeader identity;  // segment_sequence is 0 if the file has no frame.
+  std::optional<uint64_t> known_end;
+  bool is_live = false;
+  bool follows_missing_segment = false;
+};
+
+Task<Status> Journal::open(JournalVisitor& visitor) {
+  segments_.clear();
+  CO_ASSIGN_OR_RETURN(const std::vector<SegmentFile> storages, co_await pool_.open_files());
+  std::vector<RecoveredFile> files;
+  for (const SegmentFile& storage : storages) {
+    CO_ASSIGN_OR_RETURN(RecoveredFile file, co_await identify_file(storage));
+    files.push_back(std::move(file));
+  }
+  std::ranges::sort(files, {}, [](const auto& file) { return file.identity.segment_sequence; });
+  if (!files.empty() && files.back().identity.segment_sequence != 0) {
+    CO_RETURN_IF_ERROR(co_await replay_files(files, visitor));
+  }
+  for (RecoveredFile& file : files) {
+    if (!file.is_live) pool_.recycle_file(std::move(file.storage));
+  }
+  tasks_.spawn(start_writes());
+  tasks_.spawn(complete_writes());
+  co_return {};
+}
+
+Task<Result<Journal::RecoveredFile>> Journal::identify_file(SegmentFile storage) {
+  CO_ASSIGN_OR_RETURN(const Buffer first_block, co_await storage.file->read(0, kDirectIoAlignment));
+  std::optional<FrameHeader> header = find_frame_header(first_block, 0, crc_seed_);
+  if (!header) {
+    CO_ASSIGN_OR_RETURN(const Buffer content, co_await read_whole_file(*storage.file));
+    header = find_newest_frame_header(content, crc_seed_);
+  }
+  if (header && header->version != FrameHeader::kVersion) {
+    co_return make_error(ErrorCode::kCorruption,
+                         "unsupported journal format: path={} version={} supported_version={}",
+                         storage.path, header->version, FrameHeader::kVersion);
+  }
+  co_return RecoveredFile{std::move(storage), header.value_or(FrameHeader{})};
+}
+
+Task<Result<ParsedSegment>> Journal::load_segment(const RecoveredFile& file) {
+  CO_ASSIGN_OR_RETURN(const Buffer content, co_await read_whole_file(*file.storage.file));
+  co_return co_await run_offloaded(
+      runtime_, [content, identity = file.identity, end = file.known_end, seed = crc_seed_] {
+        return parse_segment(content, identity, end, seed);
+      });
+}
+
+Task<Status> Journal::replay_files(std::vector<RecoveredFile>& files, JournalVisitor& visitor) {
+  // A killed process may have left readable frames that are not durable.
+  CO_RETURN_IF_ERROR(co_await files.back().storage.file->sync());
+  CO_ASSIGN_OR_RETURN(const ParsedSegment last_segment, co_await load_segment(files.back()));
+  sequence_ = files.back().identity.segment_sequence;
+  durable_end_ = {sequence_, last_segment.end_offset};
+  first_live_sequence_ = last_segment.first_live_sequence;
+
+  // Follows the links backwards. A segment that they skip was abandoned before any frame was
+  // durable.
+  RecoveredFile* successor = &files.back();
+  successor->is_live = true;
+  for (auto file = files.rbegin() + 1; file != files.rend(); ++file) {
+    const SegmentEnd& link = successor->identity.previous_segment;
+    const uint64_t sequence = file->identity.segment_sequence;
+    if (sequence < first_live_sequence_) break;
+    if (sequence > link.sequence) continue;
+    successor->follows_missing_segment = sequence < link.sequence;
+    if (sequence == link.sequence) file->known_end = link.offset;
+    file->is_live = true;
+    successor = &*file;
+  }
+  successor->follows_missing_segment = successor->identity.segment_sequence > first_live_sequence_;
+
+  for (const RecoveredFile& file : files) {
+    if (!file.is_live) continue;
+    segments_.emplace(file.identity.segment_sequence, Segment{file.storage});
+    if (file.follows_missing_segment) {
+      spdlog::error("the journal segment before path={} is missing", file.storage.path);
+      visitor.on_damage();
+    }
+    if (&file == &files.back()) break;
+    CO_ASSIGN_OR_RETURN(const ParsedSegment parsed, co_await load_segment(file));
+    co_await replay_segment(parsed, visitor);
+  }
+  co_await replay_segment(last_segment, visitor);
+  co_return {};
+}
+
+Task<> Journal::replay_segment(const ParsedSegment& parsed, JournalVisitor& visitor) {
+  size_t record_count = 0;
+  for (const ParsedSegment::Item& item : parsed.items) {
+    if (item.record && !item.record->location.empty()) {
+      add_key(*item.record);
+      visitor.on_record(*item.record, item.is_payload_suspect);
+    } else {
+      spdlog::error("the journal has an unreadable frame: path={}",
+                    segments_.rbegin()->second.storage.path);
+      visitor.on_damage();
+    }
+    if (++record_count % kRecordsPerYield == 0) co_await yield_to_io(runtime_);
+  }
+}
+
+}  // namespace pagestore

@@ -1,0 +1,50 @@
+#include "log/journal_replay.h"
+
+namespace pagestore {
+
+void JournalReplay::PartialLog::set_end(const LogPosition& position, size_t damage_count) {
+  entries.erase(entries.upper_bound(position.index), entries.end());
+  last_position = position;
+  preceding_damage_count = damage_count;
+}
+
+void JournalReplay::on_record(const JournalRecord& record, bool is_payload_suspect) {
+  Result<ReplicaRecord> decoded = decode<ReplicaRecord>(record.metadata);
+  if (!decoded) return on_damage();
+  const DatabaseId database_id{record.key};
+  if (auto* entry = std::get_if<EntryRecord>(&*decoded)) {
+    PartialLog& log = logs_[database_id];
+    const LogPosition position = entry->summary.get_position();
+    if (!entry->is_copy) log.set_end(position, damage_count_);
+    log.entries[position.index] = {std::move(*entry), record.location, is_payload_suspect};
+  } else if (auto* checkpoint = std::get_if<CheckpointRecord>(&*decoded)) {
+    PartialLog& log = logs_[database_id];
+    log.set_end(checkpoint->last_position, damage_count_);
+    log.base = std::move(checkpoint->base);
+    log.entries.erase(log.entries.begin(), log.entries.upper_bound(log.base.tail.position.index));
+    log.is_incomplete = checkpoint->is_incomplete;
+    log.checkpoint_segment = record.location.front().segment_sequence;
+  } else {
+    logs_.erase(database_id);
+  }
+}
+
+std::optional<std::pair<DatabaseId, RecoveredLog>> JournalReplay::take_log() {
+  if (logs_.empty()) return std::nullopt;
+  auto node = logs_.extract(logs_.begin());
+  PartialLog& partial = node.mapped();
+  RecoveredLog log{.base = std::move(partial.base),
+                   .checkpoint_segment = partial.checkpoint_segment};
+  LogPosition position = log.base.tail.position;
+  for (auto& [index, entry] : partial.entries) {
+    const EntrySummary& summary = entry.record.summary;
+    if (index != position.index + 1 || summary.previous_epoch != position.epoch) break;
+    position = summary.get_position();
+    log.entries.push_back(std::move(entry));
+  }
+  log.is_incomplete = partial.is_incomplete || position != partial.last_position ||
+                      partial.preceding_damage_count < damage_count_;
+  return std::pair(node.key(), std::move(log));
+}
+
+}  // namespace pagestore

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <map>
+
+#include "log/election.h"
+#include "log/follower_stream.h"
+#include "protocol/node_messages.h"
+
+namespace pagestore {
+
+// Leads one log for one epoch: wins the election, replicates and commits entries, moves the
+// membership towards the route's, and answers clients. Has no timer while the log is idle.
+// The caller of a coroutine keeps the Leader alive.
+class Leader final : public std::enable_shared_from_this<Leader>, private StreamOwner {
+ public:
+  // on_activity is called when poll_activity has something to report again.
+  Leader(ReplicaPtr replica, PeerLinks& links, Callback on_activity);
+
+  // Starts the election for the epoch of the replica's route.
+  void start();
+  // Fails the waiting requests with kNotLeader, and changes the replica no more.
+  void stop();
+  void handle_route_change();
+  void handle_handshake_request(const LogMember& sender, InstanceId instance_id);
+
+  [[nodiscard]] uint64_t get_epoch() const { return epoch_; }
+  // Returns nothing, and clears the activity, once the log has been idle for a few seconds.
+  [[nodiscard]] std::optional<LogActivity> poll_activity();
+
+  // leader_requests.cc
+  Task<Result<OpenWriterRequest::Response>> open_writer();
+  Task<Result<AppendRequest::Response>> append(AppendRequest request);
+  Task<Result<ShardMap>> change_map(MapChange change);
+  Task<Result<LogStatus>> get_status();
+  Task<Result<EmptyResponse>> release_entries(ReleaseLogRequest request);
+
+ private:
+  using EntryBody = decltype(LogEntry::body);
+  struct Waiter {
+    Promise<Status> promise;
+    TimePoint deadline;
+  };
+  // By the index or the confirmation round that they wait for.
+  using Waiters = std::multimap<uint64_t, Waiter>;
+  struct EncodedEntry {
+    Buffer payload;
+    uint32_t crc = 0;
+  };
+
+  // leader.cc
+  Task<> take_office(std::shared_ptr<Leader> self);
+  [[nodiscard]] LogState make_next_state() const;
+  [[nodiscard]] LogEntry make_entry(const LogState& state, EntryBody body) const;
+  [[nodiscard]] static EncodedEntry encode_entry(const LogEntry& entry);
+  uint64_t propose(const LogState& state, EntryBody body);
+  uint64_t replicate_entry(const LogState& state, const EncodedEntry& encoded);
+  uint64_t propose_voters(Voters voters);
+  void update_streams();
+  void reconcile_membership();
+  [[nodiscard]] const LogMember* choose_removed_voter() const;
+  [[nodiscard]] FollowerStream* find_stream(const LogMember& member) const;
+  [[nodiscard]] bool is_caught_up(const LogMember& member) const;
+  template <typename Getter>
+  [[nodiscard]] uint64_t find_quorum_value(uint64_t own_value, Getter get_value) const;
+  void advance_commit_index();
+  Task<> archive_backlog(std::shared_ptr<Leader> self);
+  void on_follower_progress() override;
+  void on_newer_epoch() override { stop(); }
+  [[nodiscard]] uint64_t get_confirmation_round() const override { return confirmation_round_; }
+  Future<Status> wait_for_commit(uint64_t index);
+  // Succeeds if no newer leader had committed anything at the call.
+  Future<Status> confirm_leadership();
+  Future<Status> add_waiter(Waiters& waiters, uint64_t value);
+  void expire_waiters();
+  void mark_active();
+  [[nodiscard]] bool needs_new_leader() const;
+  [[nodiscard]] Status check_leading() const;
+  [[nodiscard]] const Voters& get_voters() const { return *voters_; }
+
+  // leader_requests.cc
+  Task<Status> wait_until_ready();
+  Task<Status> wait_for_capacity(TimePoint deadline);
+  Task<Result<uint64_t>> propose_append(AppendEntry entry, size_t byte_count);
+  [[nodiscard]] Result<bool> is_repeated(const AppendEntry& entry) const;
+  Task<Result<std::vector<Archive::ObjectRange>>> list_releasable_objects(
+      ReleaseLogRequest request);
+
+  LogEnvironment& environment_;
+  ReplicaPtr replica_;
+  PeerLinks& links_;
+  uint64_t epoch_;
+  bool is_stopped_ = false;
+  std::unique_ptr<Election> election_;
+
+  // Set when the election is won.
+  std::shared_ptr<const Voters> voters_;
+  uint64_t first_own_index_ = 0;
+  uint64_t ready_index_ = 0;  // Clients are served once this is committed.
+  uint64_t membership_index_ = 0;
+  std::vector<std::shared_ptr<FollowerStream>> streams_;
+
+  Signal election_signal_;
+  Semaphore proposal_mutex_;       // Keeps proposals in arrival order across their waits.
+  bool is_tail_reserved_ = false;  // The next entry is being prepared on the thread pool.
+  Semaphore release_mutex_;
+  uint64_t confirmation_round_ = 0;
+  Waiters commit_waiters_;
+  Waiters confirmation_waiters_;
+  Timer expiry_timer_;
+  bool is_expiry_timer_running_ = false;
+  bool is_archiving_ = false;
+  // Archive objects below this index have been removed by this leader; 0 before the first release.
+  uint64_t swept_index_ = 0;
+
+  Callback on_activity_;
+  std::optional<TimePoint> activity_time_;
+};
+
+}  // namespace pagestore

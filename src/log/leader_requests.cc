@@ -1,0 +1,239 @@
+// The leader's answers to clients.
+#include <absl/cleanup/cleanup.h>
+
+#include "base/metrics.h"
+#include "log/append_validation.h"
+#include "log/leader.h"
+
+namespace pagestore {
+namespace {
+
+constexpr Duration kPollInterval = 2ms;
+
+}  // namespace
+
+Task<Status> Leader::wait_until_ready() {
+  const TimePoint deadline = environment_.runtime.get_time() + environment_.options.request_timeout;
+  while (!is_stopped_ && !voters_) {
+    if (!co_await election_signal_.wait_until(deadline)) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "the election of database_id={} in epoch={} lacks a quorum",
+                           replica_->get_database_id(), epoch_);
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await wait_for_commit(ready_index_));
+  co_return check_leading();
+}
+
+Task<Status> Leader::wait_for_capacity(TimePoint deadline) {
+  const LogOptions& options = environment_.options;
+  const Journal& journal = environment_.journal;
+  while (true) {
+    CO_RETURN_IF_ERROR(check_leading());
+    const uint64_t uncommitted_bytes =
+        replica_->count_bytes(replica_->get_commit_index(), replica_->get_last_index());
+    if (uncommitted_bytes <= options.max_uncommitted_bytes &&
+        journal.get_unsynced_bytes() <= options.max_unsynced_bytes &&
+        journal.get_live_bytes() <= options.max_journal_bytes &&
+        environment_.entry_count <= options.max_entry_count) {
+      co_return {};
+    }
+    if (environment_.runtime.get_time() >= deadline) {
+      co_return make_error(
+          ErrorCode::kOverloaded,
+          "the log is full: uncommitted_bytes={} unsynced_bytes={} journal_bytes={} entry_count={}",
+          uncommitted_bytes, journal.get_unsynced_bytes(), journal.get_live_bytes(),
+          environment_.entry_count);
+    }
+    co_await sleep_for(environment_.runtime, kPollInterval);
+  }
+}
+
+Task<Result<OpenWriterRequest::Response>> Leader::open_writer() {
+  CO_RETURN_IF_ERROR(co_await wait_until_ready());
+  LogState state;
+  {
+    const Semaphore::Permit permit = co_await proposal_mutex_.acquire();
+    CO_RETURN_IF_ERROR(check_leading());
+    state = make_next_state();
+    ++state.tail.writer_epoch;
+    state.tail.sequence = 0;
+    propose(state, WriterEntry{state.tail.writer_epoch});
+  }
+  CO_RETURN_IF_ERROR(co_await wait_for_commit(state.tail.position.index));
+  co_return OpenWriterRequest::Response{state.tail.writer_epoch, state.tail.cursor, *state.map};
+}
+
+Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request) {
+  const size_t byte_count = count_content_bytes(request.entry.content);
+  if (byte_count > kMaxAppendBytes) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "append of byte_count={} exceeds the limit of {} bytes", byte_count,
+                         kMaxAppendBytes);
+  }
+  CO_ASSIGN_OR_RETURN(const uint64_t index,
+                      co_await propose_append(std::move(request.entry), byte_count));
+  const Lsn end_lsn = replica_->get_state(index).tail.position.lsn;
+  CO_RETURN_IF_ERROR(co_await wait_for_commit(index));
+
+  const TimePoint deadline =
+      environment_.runtime.get_time() + environment_.options.request_timeout / 2;
+  while (!is_stopped_ && environment_.observer != nullptr &&
+         environment_.observer->should_throttle(request.database_id) &&
+         environment_.runtime.get_time() < deadline) {
+    co_await sleep_for(environment_.runtime, kPollInterval);
+  }
+  AppendRequest::Response response{end_lsn};
+  const std::shared_ptr<const ShardMap>& map = replica_->get_committed_state().map;
+  if (map && map->version > request.map_version) response.map = *map;
+  co_return response;
+}
+
+Result<bool> Leader::is_repeated(const AppendEntry& entry) const {
+  const LogTail& tail = replica_->get_last_state().tail;
+  if (entry.writer_epoch == 0 || entry.sequence == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "writer_epoch={} and sequence={} start at 1",
+                      entry.writer_epoch, entry.sequence);
+  }
+  if (entry.writer_epoch < tail.writer_epoch) {
+    if (environment_.defects.ignores_writer_fencing) return false;
+    return make_error(ErrorCode::kFenced, "writer_epoch={} has been replaced by writer_epoch={}",
+                      entry.writer_epoch, tail.writer_epoch);
+  }
+  if (entry.writer_epoch > tail.writer_epoch) {
+    return make_error(ErrorCode::kNotLeader, "writer_epoch={} is unknown to the leader of epoch={}",
+                      entry.writer_epoch, epoch_);
+  }
+  if (entry.sequence > tail.sequence + 1) {
+    return make_error(ErrorCode::kConflict, "sequence={} does not follow last_sequence={}",
+                      entry.sequence, tail.sequence);
+  }
+  return entry.sequence <= tail.sequence;
+}
+
+// Returns the last index of the log, which is at or after the entry.
+Task<Result<uint64_t>> Leader::propose_append(AppendEntry entry, size_t byte_count) {
+  static Counter& appended_bytes =
+      get_counter("log_appended_bytes_total", "Bytes of accepted appends, without repetitions.");
+  const LogOptions& options = environment_.options;
+  if (environment_.waiting_append_bytes > options.max_waiting_append_bytes) {
+    co_return make_error(ErrorCode::kOverloaded, "waiting_append_bytes={} exceeds the limit of {}",
+                         environment_.waiting_append_bytes, options.max_waiting_append_bytes);
+  }
+  environment_.waiting_append_bytes += byte_count;
+  const absl::Cleanup release = [&] { environment_.waiting_append_bytes -= byte_count; };
+  const TimePoint deadline = environment_.runtime.get_time() + options.request_timeout;
+  const Semaphore::Permit permit = co_await proposal_mutex_.acquire();
+  if (environment_.runtime.get_time() >= deadline) {
+    co_return make_error(ErrorCode::kOverloaded, "the append waited behind others for too long");
+  }
+  CO_RETURN_IF_ERROR(co_await wait_until_ready());
+  CO_ASSIGN_OR_RETURN(const bool is_repetition, is_repeated(entry));
+  if (is_repetition) co_return replica_->get_last_index();
+  CO_RETURN_IF_ERROR(co_await wait_for_capacity(deadline));
+
+  LogState state = make_next_state();
+  state.tail.sequence = entry.sequence;
+  auto prepare = [tail = state.tail, log_entry = make_entry(state, std::move(entry))]() mutable
+      -> Result<std::pair<LogTail, EncodedEntry>> {
+    ASSIGN_OR_RETURN(tail, validate_append(tail, std::get<AppendEntry>(log_entry.body).content));
+    log_entry.position = tail.position;
+    return std::pair(tail, encode_entry(log_entry));
+  };
+  Result<std::pair<LogTail, EncodedEntry>> prepared;
+  if (byte_count <= options.max_inline_bytes) {
+    prepared = prepare();
+  } else {
+    is_tail_reserved_ = true;
+    prepared = co_await run_offloaded(environment_.runtime, std::move(prepare));
+    is_tail_reserved_ = false;
+    CO_RETURN_IF_ERROR(check_leading());
+  }
+  if (prepared) {
+    state.tail = prepared->first;
+    appended_bytes.Increment(static_cast<double>(byte_count));
+    replicate_entry(state, prepared->second);
+  }
+  reconcile_membership();
+  if (!prepared) co_return Failure(std::move(prepared.error()));
+  co_return replica_->get_last_index();
+}
+
+Task<Result<ShardMap>> Leader::change_map(MapChange change) {
+  CO_RETURN_IF_ERROR(co_await wait_until_ready());
+  Result<ShardMap> map;
+  bool is_changed = false;
+  {
+    const Semaphore::Permit permit = co_await proposal_mutex_.acquire();
+    CO_RETURN_IF_ERROR(check_leading());
+    LogState state = make_next_state();
+    map = apply_map_change(*state.map, change, state.tail.position.lsn);
+    is_changed = map && map->version != state.map->version;
+    if (is_changed) {
+      state.map = std::make_shared<const ShardMap>(*map);
+      propose(state, MapEntry{*map});
+    }
+  }
+  // A refusal or a repetition also depends on entries that may be uncommitted or outdated.
+  CO_RETURN_IF_ERROR(co_await wait_for_commit(replica_->get_last_index()));
+  if (!is_changed) CO_RETURN_IF_ERROR(co_await confirm_leadership());
+  co_return map;
+}
+
+Task<Result<LogStatus>> Leader::get_status() {
+  CO_RETURN_IF_ERROR(co_await wait_until_ready());
+  CO_RETURN_IF_ERROR(co_await confirm_leadership());
+  CO_RETURN_IF_ERROR(check_leading());
+  co_return *replica_->find_status();
+}
+
+// The first release of each leader lists everything, which also finds what a crash left behind.
+Task<Result<std::vector<Archive::ObjectRange>>> Leader::list_releasable_objects(
+    ReleaseLogRequest request) {
+  Archive& archive = environment_.archive;
+  const uint64_t first_index = replica_->get_committed_state().tail.first_index;
+  const uint64_t end_index = std::min(request.first_index, replica_->get_commit_index() + 1);
+  std::vector<Archive::ObjectRange> releasable;
+  for (uint64_t index = swept_index_;;) {
+    CO_ASSIGN_OR_RETURN(const auto objects,
+                        co_await archive.list_objects(
+                            request.database_id, index == 0 ? std::nullopt : std::optional(index)));
+    bool has_retained_object = false;
+    for (const Archive::ObjectRange& object : objects) {
+      if (object.last_index < first_index ||
+          (object.last_index < end_index && object.last_lsn < request.retention_lsn)) {
+        releasable.push_back(object);
+      } else {
+        has_retained_object = true;
+      }
+    }
+    if (index == 0 || has_retained_object) co_return releasable;
+    index = archive.get_directory_end(index) + 1;
+    if (index >= end_index) co_return releasable;
+  }
+}
+
+// Releases whole archive objects only. The new first index is committed before they are removed.
+Task<Result<EmptyResponse>> Leader::release_entries(ReleaseLogRequest request) {
+  CO_RETURN_IF_ERROR(co_await wait_until_ready());
+  const Semaphore::Permit release_permit = co_await release_mutex_.acquire();
+  CO_ASSIGN_OR_RETURN(auto objects, co_await list_releasable_objects(request));
+  uint64_t first_index = 1;
+  for (const auto& object : objects) first_index = std::max(first_index, object.last_index + 1);
+  {
+    const Semaphore::Permit permit = co_await proposal_mutex_.acquire();
+    CO_RETURN_IF_ERROR(check_leading());
+    if (LogState state = make_next_state(); first_index > state.tail.first_index) {
+      state.tail.first_index = first_index;
+      propose(state, MembershipEntry{get_voters()});
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await wait_for_commit(replica_->get_last_index()));
+  first_index = replica_->get_committed_state().tail.first_index;
+  CO_RETURN_IF_ERROR(co_await environment_.archive.remove_objects(std::move(objects)));
+  // An object that straddles first_index is in the same directory.
+  swept_index_ = std::max<uint64_t>(1, first_index - 1);
+  co_return EmptyResponse{};
+}
+
+}  // namespace pagestore

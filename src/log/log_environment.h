@@ -1,0 +1,82 @@
+#pragma once
+
+#include <deque>
+
+#include "base/test_hook.h"
+#include "log/archive.h"
+#include "log/journal.h"
+#include "log/log_source.h"
+#include "metadata/worker_context.h"
+
+namespace pagestore {
+
+// Keeps the most recently inserted payloads alive. Their users hold weak references.
+class PayloadCache {
+ public:
+  explicit PayloadCache(size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+
+  std::shared_ptr<const Buffer> insert(Buffer payload) {
+    used_bytes_ += payload.size() + kOverheadBytes;
+    auto inserted = payloads_.emplace_back(std::make_shared<const Buffer>(std::move(payload)));
+    for (; used_bytes_ > capacity_bytes_; payloads_.pop_front()) {
+      used_bytes_ -= payloads_.front()->size() + kOverheadBytes;
+    }
+    return inserted;
+  }
+
+ private:
+  static constexpr size_t kOverheadBytes = 256;
+
+  size_t capacity_bytes_;
+  size_t used_bytes_ = 0;
+  std::deque<std::shared_ptr<const Buffer>> payloads_;
+};
+
+// Rules that tests remove to prove that their checkers notice.
+struct LogDefects {
+  bool acknowledges_before_sync = is_test_hook_active("defect.log.acknowledge_before_sync");
+  bool votes_while_recovering = is_test_hook_active("defect.log.vote_while_recovering");
+  bool skips_previous_entry_check = is_test_hook_active("defect.log.skip_previous_entry_check");
+  bool commits_without_own_epoch = is_test_hook_active("defect.log.commit_without_own_epoch");
+  bool ignores_writer_fencing = is_test_hook_active("defect.log.ignore_writer_fencing");
+};
+
+// What all replicas of one worker share.
+struct LogEnvironment {
+  LogEnvironment(WorkerContext& worker_context, const LogOptions& log_options)
+      : context(worker_context),
+        runtime(context.runtime),
+        options(log_options),
+        self{{context.node.name, context.worker_index}, context.node.disk_uuid},
+        journal(runtime, context.data_directory + "/journal", context.node.disk_uuid, options),
+        archive(runtime, context.object_store, options),
+        cache(options.cache_bytes),
+        upload_permits(runtime, kMaxConcurrentUploads) {}
+
+  // Returns the timeout of a request to a peer that waits behind byte_count bytes.
+  [[nodiscard]] Duration get_peer_timeout(size_t byte_count) const {
+    constexpr Duration kTimePerByte = 100ns;  // 10 MB/s.
+    return options.peer_timeout + kTimePerByte * static_cast<int64_t>(byte_count);
+  }
+
+  static constexpr size_t kMaxConcurrentUploads = 8;
+
+  WorkerContext& context;
+  Runtime& runtime;
+  const LogOptions options;
+  const LogDefects defects;
+  const LogMember self;  // Without an address.
+  LogObserver* observer = nullptr;
+  // Called when a replica needs a handshake with its leader.
+  absl::AnyInvocable<void(DatabaseId)> on_new_instance;
+  Journal journal;
+  Archive archive;
+  PayloadCache cache;
+  Semaphore upload_permits;
+  size_t entry_count = 0;  // In the journal, over all logs.
+  size_t waiting_append_bytes = 0;
+  // Every task of the replicas. Each holds shared references to the objects that it uses.
+  TaskGroup tasks;
+};
+
+}  // namespace pagestore

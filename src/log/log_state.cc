@@ -1,0 +1,34 @@
+#include "log/log_state.h"
+
+#include <algorithm>
+
+namespace pagestore {
+
+bool is_same_member(const LogMember& left, const LogMember& right) {
+  return left.location.worker_index == right.location.worker_index &&
+         left.location.node_name == right.location.node_name && left.disk_uuid == right.disk_uuid;
+}
+
+const LogMember* find_member(const std::vector<LogMember>& members, const LogMember& member) {
+  const auto match = std::ranges::find_if(
+      members, [&](const LogMember& candidate) { return is_same_member(candidate, member); });
+  return match != members.end() ? &*match : nullptr;
+}
+
+bool has_same_members(const Voters& left, const Voters& right) {
+  return std::ranges::is_permutation(left, right, is_same_member);
+}
+
+StateChange make_state_change(const LogState& state, const LogState& previous) {
+  StateChange change{state.tail};
+  if (state.map != previous.map) change.map = *state.map;
+  if (state.voters != previous.voters) change.voters = *state.voters;
+  return change;
+}
+
+LogState apply_state_change(const StateChange& change, const LogState& previous) {
+  return {change.tail, change.map ? std::make_shared<const ShardMap>(*change.map) : previous.map,
+          change.voters ? std::make_shared<const Voters>(*change.voters) : previous.voters};
+}
+
+}  // namespace pagestore

@@ -1,0 +1,198 @@
+// Dispatches the requests of a log worker.
+#include "log/log_worker.h"
+
+#include "log/entry_reader.h"
+#include "log/follower.h"
+#include "log/journal_cleaner.h"
+#include "log/replica_table.h"
+
+namespace pagestore {
+namespace {
+
+constexpr size_t kRoutesPerYield = 32;
+// A peer or the controller waits this long for a starting worker, instead of retrying later.
+constexpr Duration kMaxLoadWait = 200ms;
+
+class LogWorkerImpl final : public LogWorker {
+ public:
+  LogWorkerImpl(WorkerContext& context, const LogOptions& options)
+      : environment_(context, options),
+        table_(environment_),
+        cleaner_(environment_, [this](DatabaseId id) { return table_.find_stored_replica(id); }),
+        load_signal_(context.runtime) {
+    register_handlers<UpdateRoutesRequest, PingRequest, OpenWriterRequest, AppendRequest,
+                      ChangeMapRequest, GetLogStatusRequest, ReadLogRequest, ReleaseLogRequest,
+                      FenceRequest, ReplicateRequest, RequestHandshakeRequest, FetchLogRequest,
+                      FetchPayloadRequest>();
+    environment_.tasks.spawn(run());
+  }
+
+  ~LogWorkerImpl() override { environment_.tasks.cancel_all(); }
+
+  void set_observer(LogObserver& observer) override { environment_.observer = &observer; }
+
+  const LogStatus* find_status(DatabaseId database_id) override {
+    const ReplicaPtr replica = table_.find_member_replica(database_id);
+    return replica ? replica->find_status() : nullptr;
+  }
+
+  Task<Result<std::vector<LogEntryPtr>>> read_entries(DatabaseId database_id, uint64_t first_index,
+                                                      size_t max_bytes) override {
+    CO_ASSIGN_OR_RETURN(const ReplicaPtr replica, get_replica(database_id));
+    co_return co_await read_committed_entries(replica, first_index, max_bytes);
+  }
+
+ private:
+  template <typename... Requests>
+  void register_handlers() {
+    (environment_.context.endpoint.handle_request<Requests>(
+         environment_.tasks,
+         [this](Requests request, const RpcChannelPtr& /*channel*/) {
+           return dispatch(std::move(request));
+         }),
+     ...);
+  }
+
+  template <typename Request>
+  Task<Result<typename Request::Response>> dispatch(Request request) {
+    if (!is_loaded_ &&
+        !co_await load_signal_.wait_until(environment_.runtime.get_time() + kMaxLoadWait)) {
+      co_return make_error(ErrorCode::kUnavailable, "log server node={} is starting",
+                           environment_.context.node.name);
+    }
+    co_return co_await handle(std::move(request));
+  }
+
+  Task<> run() {
+    co_await table_.load();
+    is_loaded_ = true;
+    load_signal_.notify_all();
+    co_await cleaner_.run();
+  }
+
+  [[nodiscard]] Result<ReplicaPtr> get_replica(DatabaseId database_id) const {
+    if (ReplicaPtr replica = table_.find_member_replica(database_id)) return replica;
+    return make_error(ErrorCode::kUnavailable, "node={} has no replica of database_id={}",
+                      environment_.context.node.name, database_id);
+  }
+
+  [[nodiscard]] Result<std::shared_ptr<Leader>> get_leader(DatabaseId database_id) const {
+    if (auto leader = table_.find_leader(database_id)) return leader;
+    return make_error(ErrorCode::kNotLeader, "node={} does not lead database_id={}",
+                      environment_.context.node.name, database_id);
+  }
+
+  [[nodiscard]] Status check_recipient(const LogMember& recipient) const {
+    const NodeIdentity& node = environment_.context.node;
+    if (!environment_.context.is_at(recipient.location)) {
+      return make_error(ErrorCode::kUnavailable, "request for node={} worker_index={} reached {}",
+                        recipient.location.node_name, recipient.location.worker_index, node.name);
+    }
+    if (recipient.disk_uuid == node.disk_uuid) return {};
+    return make_error(ErrorCode::kFenced, "node={} has disk_uuid={} in place of disk_uuid={}",
+                      node.name, node.disk_uuid, recipient.disk_uuid);
+  }
+
+  Task<Result<EmptyResponse>> handle(UpdateRoutesRequest request) {
+    size_t route_count = 0;
+    for (DatabaseRoute& route : request.routes) {
+      table_.update_route(std::move(route));
+      if (++route_count % kRoutesPerYield == 0) co_await yield_to_io(environment_.runtime);
+    }
+    for (const DatabaseId id : request.deleted_database_ids) table_.delete_database(id);
+    co_return EmptyResponse{};
+  }
+
+  Task<Result<PingRequest::Response>> handle(PingRequest /*request*/) {
+    co_return PingRequest::Response{.node_name = environment_.context.node.name,
+                                    .incarnation = environment_.context.node.incarnation,
+                                    .is_healthy = environment_.journal.is_healthy(),
+                                    .logs = table_.collect_activities()};
+  }
+
+  Task<Result<OpenWriterRequest::Response>> handle(OpenWriterRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    co_return co_await leader->open_writer();
+  }
+
+  Task<Result<AppendRequest::Response>> handle(AppendRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    co_return co_await leader->append(std::move(request));
+  }
+
+  Task<Result<ShardMap>> handle(ChangeMapRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    co_return co_await leader->change_map(std::move(request.change));
+  }
+
+  Task<Result<LogStatus>> handle(GetLogStatusRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    co_return co_await leader->get_status();
+  }
+
+  Task<Result<EmptyResponse>> handle(ReleaseLogRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    co_return co_await leader->release_entries(request);
+  }
+
+  Task<Result<ReadLogRequest::Response>> handle(ReadLogRequest request) {
+    CO_ASSIGN_OR_RETURN(
+        const std::vector<LogEntryPtr> entries,
+        co_await read_entries(request.database_id, request.first_index, request.max_bytes));
+    ReadLogRequest::Response response;
+    for (const LogEntryPtr& entry : entries) response.push_back(*entry);
+    co_return response;
+  }
+
+  Task<Result<FenceRequest::Response>> handle(FenceRequest request) {
+    CO_RETURN_IF_ERROR(check_recipient(request.recipient));
+    FenceRequest::Response votes;
+    for (const FenceRequest::Item& item : request.items) {
+      votes.push_back(
+          fence_replica(table_.find_member_replica(item.database_id).get(), item.epoch));
+    }
+    co_return votes;
+  }
+
+  Task<Result<ReplicateRequest::Response>> handle(ReplicateRequest request) {
+    CO_RETURN_IF_ERROR(check_recipient(request.recipient));
+    std::vector<ReplicaPtr> replicas;
+    replicas.reserve(request.items.size());
+    for (const ReplicateRequest::Item& item : request.items) {
+      replicas.push_back(table_.find_member_replica(item.database_id));
+    }
+    co_return co_await accept_items(environment_, std::move(replicas), std::move(request.items));
+  }
+
+  Task<Result<EmptyResponse>> handle(RequestHandshakeRequest request) {
+    for (const RequestHandshakeRequest::Item& item : request.items) {
+      if (const auto leader = table_.find_leader(item.database_id)) {
+        leader->handle_handshake_request(request.sender, item.instance_id);
+      }
+    }
+    co_return EmptyResponse{};
+  }
+
+  Task<Result<FetchLogRequest::Response>> handle(FetchLogRequest request) {
+    return read_log_for_candidate(table_.find_member_replica(request.database_id), request);
+  }
+
+  Task<Result<Buffer>> handle(FetchPayloadRequest request) {
+    CO_ASSIGN_OR_RETURN(const ReplicaPtr replica, get_replica(request.database_id));
+    co_return co_await read_payload_for_peer(replica, request.position);
+  }
+
+  LogEnvironment environment_;
+  ReplicaTable table_;
+  JournalCleaner cleaner_;
+  bool is_loaded_ = false;
+  Signal load_signal_;
+};
+
+}  // namespace
+
+std::unique_ptr<LogWorker> LogWorker::create(WorkerContext& context, LogOptions options) {
+  return std::make_unique<LogWorkerImpl>(context, options);
+}
+
+}  // namespace pagestore

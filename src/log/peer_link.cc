@@ -1,0 +1,226 @@
+#include "log/peer_link.h"
+
+#include <spdlog/spdlog.h>
+
+#include "log/follower_stream.h"
+
+namespace pagestore {
+namespace {
+
+constexpr size_t kMaxBatchItemCount = 64;
+constexpr size_t kMaxUnansweredRequestCount = 256;
+constexpr size_t kItemOverheadBytes = 128;
+// A busy log announces its commit index with its next entry, well within this delay.
+constexpr Duration kCoalescingDelay = 1ms;
+
+template <typename Reply>
+Status check_reply_count(const Result<std::vector<Reply>>& replies, size_t expected_count) {
+  if (!replies) return Failure(replies.error());
+  if (replies->size() == expected_count) return {};
+  return make_error(ErrorCode::kCorruption, "reply_count={} expected={}", replies->size(),
+                    expected_count);
+}
+
+}  // namespace
+
+PeerLink::PeerLink(LogEnvironment& environment, LogMember peer)
+    : environment_(environment),
+      peer_(std::move(peer)),
+      backoff_(environment.runtime, 10ms, 200ms),
+      sender_signal_(environment.runtime) {}
+
+Future<Result<FenceRequest::Vote>> PeerLink::fence(FenceRequest::Item item) {
+  fences_.push_back({item, Promise<Result<FenceRequest::Vote>>(environment_.runtime)});
+  Future<Result<FenceRequest::Vote>> future = fences_.back().promise.get_future();
+  send_soon();
+  return future;
+}
+
+void PeerLink::enqueue(std::shared_ptr<FollowerStream> stream) {
+  queue_.push_back(std::move(stream));
+  start_sender();
+}
+
+void PeerLink::send_now() {
+  if (send_batch()) environment_.context.endpoint.get_channel(peer_.location.address)->flush();
+  if (!queue_.empty() && has_window()) send_soon();
+}
+
+void PeerLink::send_soon() {
+  if (queue_.empty() && fences_.empty()) return;
+  start_sender();
+  is_urgent_ = true;
+  sender_signal_.notify_all();
+}
+
+void PeerLink::cancel_backoff() {
+  retry_time_ = {};
+  send_soon();
+}
+
+void PeerLink::start_sender() {
+  if (!std::exchange(is_sender_running_, true)) {
+    environment_.tasks.spawn(run_sender(shared_from_this()));
+  }
+}
+
+Task<> PeerLink::run_sender(std::shared_ptr<PeerLink> self) {
+  Runtime& runtime = environment_.runtime;
+  do {
+    if (is_urgent_) {
+      co_await yield_to_io(runtime);
+    } else if (has_window() || unanswered_request_count_ == 0) {
+      co_await sender_signal_.wait_until(
+          std::max(runtime.get_time() + kCoalescingDelay, retry_time_));
+    } else {
+      co_await sender_signal_.wait();
+    }
+    std::vector<PendingFence> fences;
+    for (; !fences_.empty() && fences.size() < kMaxBatchItemCount; fences_.pop_front()) {
+      fences.push_back(std::move(fences_.front()));
+    }
+    if (!fences.empty()) environment_.tasks.spawn(exchange_fences(self, std::move(fences)));
+    send_batch();
+    is_urgent_ = !fences_.empty() || (!queue_.empty() && has_window());
+  } while (!queue_.empty() || !fences_.empty());
+  is_sender_running_ = false;
+}
+
+bool PeerLink::has_window() const {
+  if (has_failed_) {
+    return unanswered_request_count_ == 0 && environment_.runtime.get_time() >= retry_time_;
+  }
+  return unanswered_bytes_ < environment_.options.replication_window_bytes &&
+         unanswered_request_count_ < kMaxUnansweredRequestCount;
+}
+
+void PeerLink::Batch::add_item(std::shared_ptr<FollowerStream> stream,
+                               ReplicateRequest::Item item) {
+  byte_count += kItemOverheadBytes;
+  for (const StoredEntry& entry : item.entries) {
+    byte_count += kItemOverheadBytes + entry.payload.size();
+  }
+  sent_items.push_back({stream, stream->get_generation(), item.previous.index + item.entries.size(),
+                        stream->get_sent_round()});
+  request.items.push_back(std::move(item));
+}
+
+bool PeerLink::send_batch() {
+  const size_t max_bytes = environment_.options.max_batch_bytes;
+  Batch batch;
+  std::vector<std::shared_ptr<FollowerStream>> streams;
+  while (!queue_.empty() && has_window() && batch.byte_count < max_bytes &&
+         batch.sent_items.size() < kMaxBatchItemCount) {
+    const std::shared_ptr<FollowerStream> stream = std::move(queue_.front());
+    queue_.pop_front();
+    if (!stream->leave_queue()) continue;
+    if (std::optional<ReplicateRequest::Item> item =
+            stream->take_item(max_bytes - batch.byte_count)) {
+      batch.add_item(stream, std::move(*item));
+      streams.push_back(stream);
+    } else {
+      environment_.tasks.spawn(load_and_send(shared_from_this(), stream));
+    }
+  }
+  if (streams.empty()) return false;
+  environment_.tasks.spawn(exchange_batch(shared_from_this(), std::move(batch)));
+  for (const auto& stream : streams) stream->schedule();
+  return true;
+}
+
+// A load occupies the window, which bounds the memory of all loads for this peer.
+Task<> PeerLink::load_and_send(std::shared_ptr<PeerLink> self,
+                               std::shared_ptr<FollowerStream> stream) {
+  unanswered_bytes_ += environment_.options.max_batch_bytes;
+  ++unanswered_request_count_;
+  std::optional<ReplicateRequest::Item> item = co_await stream->load_item();
+  unanswered_bytes_ -= environment_.options.max_batch_bytes;
+  --unanswered_request_count_;
+  if (item) {
+    Batch batch;
+    batch.add_item(stream, std::move(*item));
+    environment_.tasks.spawn(exchange_batch(self, std::move(batch)));
+  }
+  stream->schedule();
+  send_soon();
+}
+
+Task<> PeerLink::exchange_batch([[maybe_unused]] std::shared_ptr<PeerLink> self, Batch batch) {
+  const RpcChannelPtr channel = environment_.context.endpoint.get_channel(peer_.location.address);
+  // Requests that have timed out no longer occupy the window, but may still be queued.
+  if (has_failed_ && channel->get_queued_bytes() > environment_.options.replication_window_bytes) {
+    channel->close();
+  }
+  unanswered_bytes_ += batch.byte_count;
+  ++unanswered_request_count_;
+  batch.request.recipient = peer_;
+  auto future = channel->call(std::exchange(batch.request, {}),
+                              environment_.get_peer_timeout(unanswered_bytes_));
+  const Result<ReplicateRequest::Response> replies = co_await future;
+  unanswered_bytes_ -= batch.byte_count;
+  --unanswered_request_count_;
+
+  const Status status = check_reply_count(replies, batch.sent_items.size());
+  if (status) {
+    is_reachable_ = true;
+    has_failed_ = false;
+    retry_time_ = {};
+    backoff_.reset();
+  } else {
+    handle_failure(status.error());
+  }
+  const bool was_blocked = !queue_.empty();
+  for (size_t index = 0; index < batch.sent_items.size(); ++index) {
+    const SentItem& sent = batch.sent_items[index];
+    if (sent.generation != sent.stream->get_generation()) continue;
+    if (status) {
+      sent.stream->handle_reply((*replies)[index], sent.last_index, sent.confirmation_round);
+    } else {
+      sent.stream->restart();
+    }
+  }
+  if (was_blocked) send_soon();
+}
+
+void PeerLink::handle_failure(const Error& error) {
+  if (!has_failed_) {
+    spdlog::warn("replication to node={} address={} failed: {}", peer_.location.node_name,
+                 peer_.location.address, error);
+  }
+  has_failed_ = true;
+  is_reachable_ = error.code == ErrorCode::kOverloaded;
+  if (unanswered_request_count_ == 0) {
+    retry_time_ = environment_.runtime.get_time() + backoff_.take_delay();
+  }
+}
+
+Task<> PeerLink::exchange_fences([[maybe_unused]] std::shared_ptr<PeerLink> self,
+                                 std::vector<PendingFence> fences) {
+  FenceRequest request{peer_};
+  for (const PendingFence& fence : fences) request.items.push_back(fence.item);
+  Result<FenceRequest::Response> votes = co_await environment_.context.endpoint.call(
+      peer_.location.address, request, environment_.get_peer_timeout(unanswered_bytes_));
+  const Status status = check_reply_count(votes, fences.size());
+  if (status) cancel_backoff();
+  for (size_t index = 0; index < fences.size(); ++index) {
+    if (status) {
+      fences[index].promise.set_value(std::move((*votes)[index]));
+    } else {
+      fences[index].promise.set_value(Failure(status.error()));
+    }
+  }
+}
+
+std::shared_ptr<PeerLink> PeerLinks::get_link(const LogMember& peer) {
+  const std::tuple key(peer.location.address, peer.location.node_name, peer.location.worker_index,
+                       peer.disk_uuid);
+  if (const auto known = links_.find(key); known != links_.end()) {
+    if (auto link = known->second.lock()) return link;
+  }
+  std::erase_if(links_, [](const auto& item) { return item.second.expired(); });
+  auto link = std::make_shared<PeerLink>(environment_, peer);
+  links_[key] = link;
+  return link;
+}
+
+}  // namespace pagestore

@@ -1,0 +1,348 @@
+#include "log/replica.h"
+
+#include <algorithm>
+
+namespace pagestore {
+namespace {
+
+// Bounds the size of a message. Older epochs are covered by the commit index.
+constexpr size_t kMaxOutlineEpochCount = 16;
+// Bounds the work of one call of on_commit.
+constexpr size_t kMaxNotifiedEntryCount = 4096;
+
+InstanceId make_instance_id(Scheduler& scheduler) { return InstanceId{scheduler.get_random() | 1}; }
+
+}  // namespace
+
+Result<LogEntryPtr> decode_entry(const Buffer& payload) {
+  ASSIGN_OR_RETURN(LogEntry entry, decode<LogEntry>(payload));
+  return std::make_shared<const LogEntry>(std::move(entry));
+}
+
+Replica::Replica(LogEnvironment& environment, DatabaseId database_id, RecoveredLog recovered)
+    : environment_(environment),
+      database_id_(database_id),
+      instance_id_(make_instance_id(environment.runtime)),
+      is_incomplete_(recovered.is_incomplete),
+      base_(apply_state_change(recovered.base)),
+      archived_index_(get_base_index()),
+      commit_index_(get_base_index()),
+      durable_index_(get_base_index() + recovered.entries.size()),
+      checkpoint_segment_(recovered.checkpoint_segment),
+      archive_mutex_(environment.runtime, 1) {
+  for (RecoveredLog::Entry& entry : recovered.entries) {
+    uint64_t payload_bytes = 0;
+    for (const JournalExtent& extent : entry.location) payload_bytes += extent.byte_count;
+    Slot& slot = push_slot(entry.record.summary, payload_bytes);
+    slot.is_copy = entry.record.is_copy;
+    slot.location = std::move(entry.location);
+    commit_index_ = std::max(commit_index_, entry.record.commit_index);
+    archived_index_ = std::max(archived_index_, entry.record.archived_index);
+  }
+}
+
+void Replica::set_route(DatabaseRoute route) {
+  route.shards = {};
+  if (get_committed_state().map) route.map.shards = {};
+  route_ = std::make_unique<DatabaseRoute>(std::move(route));
+  promise_epoch(route_->log.epoch);
+}
+
+LogMember Replica::resolve_member(const LogMember& member) const {
+  if (!route_) return member;
+  for (const auto* members : {&route_->log.members, &route_->log.leaving_members}) {
+    if (const LogMember* listed = find_member(*members, member)) return *listed;
+  }
+  LogMember resolved = member;
+  const LogMember* same_node = route_->find_log_member(member.location.node_name);
+  if (same_node != nullptr && same_node->disk_uuid != member.disk_uuid) {
+    resolved.location.address = same_node->location.address;
+  }
+  return resolved;
+}
+
+bool Replica::promise_epoch(uint64_t epoch) {
+  if (epoch > promised_epoch_) {
+    promised_epoch_ = epoch;
+    notify_deposed();
+  }
+  return epoch == promised_epoch_;
+}
+
+void Replica::notify_deposed() {
+  Listeners listeners = std::exchange(listeners_, {});
+  if (listeners.on_deposed) listeners.on_deposed();
+}
+
+void Replica::finish_recovery() {
+  is_recovering_ = false;
+  if (std::exchange(is_incomplete_, false)) write_checkpoint();
+}
+
+const LogState& Replica::get_state(uint64_t index) const {
+  return index == get_base_index() ? base_ : get_slot(index).state;
+}
+
+const Replica::Slot& Replica::get_slot(uint64_t index) const {
+  CHECK(index > get_base_index() && index <= get_last_index(),
+        "index={} base_index={} last_index={}", index, get_base_index(), get_last_index());
+  return slots_[index - get_base_index() - 1];
+}
+
+EntrySummary Replica::get_summary(uint64_t index) const {
+  const Slot& slot = get_slot(index);
+  const LogState& previous = get_state(index - 1);
+  return {make_state_change(slot.state, previous), previous.tail.position.epoch, slot.payload_crc};
+}
+
+const Replica::Slot* Replica::find_slot(const LogPosition& position) const {
+  if (position.index <= get_base_index() || position.index > get_last_index()) return nullptr;
+  const Slot& slot = get_slot(position.index);
+  return slot.state.tail.position.epoch == position.epoch ? &slot : nullptr;
+}
+
+uint64_t Replica::count_bytes(uint64_t after_index, uint64_t last_index) const {
+  if (after_index >= last_index) return 0;
+  const Slot& first = get_slot(after_index + 1);
+  return get_slot(last_index).cumulative_bytes - first.cumulative_bytes + first.payload_bytes;
+}
+
+uint64_t Replica::find_batch_end(uint64_t first_index, uint64_t last_index,
+                                 size_t max_bytes) const {
+  uint64_t low = first_index;
+  while (low < last_index) {
+    const uint64_t middle = low + (last_index - low) / 2;
+    if (count_bytes(first_index - 1, middle) >= max_bytes) {
+      last_index = middle;
+    } else {
+      low = middle + 1;
+    }
+  }
+  return low;
+}
+
+const LogStatus* Replica::find_status() {
+  const LogState& state = get_committed_state();
+  if (!route_ || !state.map || !state.voters) return nullptr;
+  if (!status_) status_ = std::make_unique<LogStatus>();
+  if (status_state_.map != state.map) status_->map = *state.map;
+  if (status_state_.voters != state.voters) status_->voters = *state.voters;
+  status_->commit_position = state.tail.position;
+  status_->cursor = state.tail.cursor;
+  status_->first_index = state.tail.first_index;
+  status_state_ = state;
+  return status_.get();
+}
+
+FenceRequest::Vote Replica::make_vote() const {
+  const LogState& state = get_last_state();
+  return {.outcome = ReplicaOutcome::kAccepted,
+          .instance_id = instance_id_,
+          .is_recovering = is_recovering_,
+          .is_incomplete = is_incomplete_,
+          .outline = make_outline(),
+          .voters = state.voters ? *state.voters : Voters{}};
+}
+
+// Returns the base index if there is none after it.
+uint64_t Replica::find_last_index_up_to_epoch(uint64_t epoch) const {
+  const auto end = std::ranges::partition_point(
+      slots_, [&](const Slot& slot) { return slot.state.tail.position.epoch <= epoch; });
+  return get_base_index() + (end - slots_.begin());
+}
+
+LogOutline Replica::make_outline() const {
+  LogOutline outline{.commit_index = commit_index_};
+  for (uint64_t index = get_last_index(); outline.epochs.size() < kMaxOutlineEpochCount;) {
+    const uint64_t epoch = get_state(index).tail.position.epoch;
+    outline.epochs.push_back({epoch, index});
+    if (epoch == base_.tail.position.epoch) break;
+    index = find_last_index_up_to_epoch(epoch - 1);
+  }
+  return outline;
+}
+
+// The entries of one epoch start at the same index in every log that has any of them.
+uint64_t Replica::find_common_index(const LogOutline& other) const {
+  for (const auto& [epoch, other_index] : other.epochs) {
+    if (environment_.defects.skips_previous_entry_check) {
+      return std::min(get_last_index(), other_index);
+    }
+    const uint64_t index = find_last_index_up_to_epoch(epoch);
+    if (get_state(index).tail.position.epoch == epoch) return std::min(index, other_index);
+  }
+  return std::min(commit_index_, other.commit_index);
+}
+
+bool Replica::contains(const LogPosition& position) const {
+  if (environment_.defects.skips_previous_entry_check) return position.index <= get_last_index();
+  return position.index <= get_base_index() || find_slot(position) != nullptr;
+}
+
+Replica::Slot& Replica::push_slot(const EntrySummary& summary, uint64_t payload_bytes) {
+  const uint64_t preceding_bytes = slots_.empty() ? 0 : slots_.back().cumulative_bytes;
+  ++environment_.entry_count;
+  return slots_.emplace_back(Slot{.state = apply_state_change(summary.change, get_last_state()),
+                                  .payload_crc = summary.payload_crc,
+                                  .payload_bytes = payload_bytes,
+                                  .cumulative_bytes = preceding_bytes + payload_bytes});
+}
+
+void Replica::store_entry(const StoredEntry& entry) {
+  const LogPosition& position = entry.summary.get_position();
+  if (position.index <= commit_index_ || find_slot(position) != nullptr) return;
+  CHECK(position.index <= get_last_index() + 1, "position={} last_index={}", position,
+        get_last_index());
+  truncate(position.index - 1);
+  write_entry(push_slot(entry.summary, entry.payload.size()), entry.summary, entry.payload, false);
+}
+
+void Replica::rewrite_entry(const LogPosition& position, Buffer payload) {
+  if (find_slot(position) == nullptr) return;
+  Slot& slot = slots_[position.index - get_base_index() - 1];
+  if (slot.location.empty()) return;
+  write_entry(slot, get_summary(position.index), std::move(payload), true);
+}
+
+void Replica::write_entry(Slot& slot, EntrySummary summary, Buffer payload, bool is_copy) {
+  const uint64_t index = summary.get_position().index;
+  auto pinned =
+      is_copy ? std::make_shared<const Buffer>(payload) : environment_.cache.insert(payload);
+  if (slot.cached_payload.expired()) slot.cached_payload = pinned;
+  slot.is_copy = is_copy;
+  const ReplicaRecord record =
+      EntryRecord{std::move(summary), is_copy, std::min(commit_index_, index),
+                  std::min(archived_index_, index)};
+  last_ticket_ = slot.ticket = environment_.journal.append(
+      static_cast<uint64_t>(database_id_), encode(record), std::move(payload),
+      [self = shared_from_this(), index, pinned](Journal::Ticket ticket, JournalLocation location) {
+        self->mark_durable(index, ticket, std::move(location));
+      });
+}
+
+void Replica::mark_durable(uint64_t index, Journal::Ticket ticket, JournalLocation location) {
+  if (index <= get_base_index() || index > get_last_index()) return;
+  Slot& slot = slots_[index - get_base_index() - 1];
+  if (slot.ticket != ticket) return;
+  slot.location = std::move(location);
+  if (index <= durable_index_) return;
+  durable_index_ = index;
+  if (listeners_.on_durable) listeners_.on_durable();
+}
+
+void Replica::truncate(uint64_t last_index) {
+  for (; get_last_index() > last_index; slots_.pop_back()) --environment_.entry_count;
+  durable_index_ = std::min(durable_index_, last_index);
+}
+
+void Replica::reset(LogState base) {
+  truncate(get_base_index());
+  base_ = std::move(base);
+  archived_index_ = commit_index_ = get_base_index();
+  durable_index_ = 0;
+}
+
+void Replica::install_snapshot(const StateChange& snapshot) {
+  const LogPosition& position = snapshot.tail.position;
+  if (contains(position)) {
+    advance_commit_index(position.index);
+    advance_archived_index(position.index);
+    return;
+  }
+  reset(apply_state_change(snapshot));
+  write_checkpoint();
+  if (environment_.observer != nullptr && base_.map) {
+    environment_.observer->on_commit(database_id_, {});
+  }
+}
+
+void Replica::advance_commit_index(uint64_t index) {
+  if (index <= commit_index_) return;
+  const uint64_t previous_index = std::exchange(commit_index_, index);
+  const LogState& state = get_committed_state();
+  advance_archived_index(state.tail.first_index - 1);
+  if (environment_.observer == nullptr || !state.map) return;
+  std::vector<LogEntryPtr> entries;
+  for (; index > previous_index && entries.size() < kMaxNotifiedEntryCount; --index) {
+    const auto payload = get_slot(index).cached_payload.lock();
+    if (!payload) break;
+    Result<LogEntryPtr> entry = decode_entry(*payload);
+    if (!entry) break;
+    entries.push_back(std::move(*entry));
+  }
+  std::ranges::reverse(entries);
+  environment_.observer->on_commit(database_id_, entries);
+}
+
+void Replica::advance_archived_index(uint64_t index) {
+  archived_index_ = std::max(archived_index_, std::min(index, commit_index_));
+}
+
+void Replica::trim(uint64_t index) {
+  CHECK(index <= archived_index_, "index={} archived_index={}", index, archived_index_);
+  for (; get_base_index() < index; slots_.pop_front()) {
+    base_ = std::move(slots_.front().state);
+    --environment_.entry_count;
+  }
+}
+
+void Replica::write_checkpoint() {
+  if (is_deleted_) return;
+  const ReplicaRecord record =
+      CheckpointRecord{make_state_change(base_), get_last_state().tail.position, is_incomplete_};
+  last_ticket_ = environment_.journal.append(
+      static_cast<uint64_t>(database_id_), encode(record), {},
+      [self = shared_from_this()](Journal::Ticket /*ticket*/, const JournalLocation& location) {
+        self->checkpoint_segment_ = location.front().segment_sequence;
+      });
+}
+
+// Apart from copies, entries are in journal order.
+uint64_t Replica::find_last_index_in_segment(uint64_t sequence) const {
+  uint64_t last_index = get_base_index();
+  for (const Slot& slot : slots_) {
+    if (!slot.location.empty() && slot.location.front().segment_sequence <= sequence) {
+      last_index = slot.state.tail.position.index;
+    } else if (!slot.is_copy) {
+      break;
+    }
+  }
+  return last_index;
+}
+
+bool Replica::has_checkpoint_in_segment(uint64_t sequence) const {
+  return checkpoint_segment_ != 0 && checkpoint_segment_ <= sequence;
+}
+
+void Replica::start_incomplete_instance() {
+  instance_id_ = make_instance_id(environment_.runtime);
+  is_recovering_ = is_incomplete_ = true;
+  notify_deposed();
+  write_checkpoint();
+  environment_.on_new_instance(database_id_);
+}
+
+void Replica::drop_unreadable_suffix(uint64_t index) {
+  CHECK(index > commit_index_, "index={} commit_index={}", index, commit_index_);
+  truncate(index - 1);
+  start_incomplete_instance();
+}
+
+void Replica::leave_log() {
+  const bool was_member = std::exchange(route_, nullptr) != nullptr;
+  reset({});
+  status_ = nullptr;
+  status_state_ = {};
+  start_incomplete_instance();
+  if (was_member && environment_.observer != nullptr)
+    environment_.observer->on_remove(database_id_);
+}
+
+void Replica::delete_log() {
+  is_deleted_ = true;
+  leave_log();
+  environment_.journal.append(static_cast<uint64_t>(database_id_),
+                              encode(ReplicaRecord(DeletionRecord{})), {}, {});
+}
+
+}  // namespace pagestore

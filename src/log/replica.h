@@ -1,0 +1,168 @@
+#pragma once
+
+#include <deque>
+
+#include "log/log_environment.h"
+#include "log/replication_messages.h"
+
+namespace pagestore {
+
+// The result of replaying the journal records of one log.
+struct RecoveredLog {
+  struct Entry {
+    EntryRecord record;
+    JournalLocation location;
+    bool is_payload_suspect = false;
+  };
+
+  StateChange base;
+  std::vector<Entry> entries;  // Consecutive, starting after base.
+  bool is_incomplete = false;
+  uint64_t checkpoint_segment = 0;  // 0 without a checkpoint.
+};
+
+// One worker's copy of one log: the state at a base index, up to which everything is committed and
+// archived, and the entries after it, which are in the journal. Performs no network I/O.
+class Replica : public std::enable_shared_from_this<Replica> {
+ public:
+  struct Slot {
+    LogState state;
+    uint32_t payload_crc = 0;
+    bool is_copy = false;
+    uint64_t payload_bytes = 0;
+    uint64_t cumulative_bytes = 0;  // Of the payloads up to this one, from an arbitrary origin.
+    Journal::Ticket ticket = 0;     // Of the newest record.
+    JournalLocation location;       // Empty until the entry is durable.
+    std::weak_ptr<const Buffer> cached_payload;  // Never expires before the entry is durable.
+  };
+
+  // The replica starts as recovering.
+  Replica(LogEnvironment& environment, DatabaseId database_id, RecoveredLog recovered);
+
+  [[nodiscard]] LogEnvironment& get_environment() const { return environment_; }
+  [[nodiscard]] DatabaseId get_database_id() const { return database_id_; }
+
+  // Null unless the worker is a member. Its map is kept only while the log has none.
+  [[nodiscard]] const DatabaseRoute* find_route() const { return route_.get(); }
+  void set_route(DatabaseRoute route);
+  // Returns member as the route lists it now, which may be with another address.
+  [[nodiscard]] LogMember resolve_member(const LogMember& member) const;
+
+  // The replica refuses leaders of lower epochs. This is not stored, because etcd has it.
+  [[nodiscard]] uint64_t get_promised_epoch() const { return promised_epoch_; }
+  // Returns false if a higher epoch has been promised.
+  bool promise_epoch(uint64_t epoch);
+
+  [[nodiscard]] InstanceId get_instance_id() const { return instance_id_; }
+  // The replica may have lost entries that it acknowledged, and counts in no majority.
+  [[nodiscard]] bool is_recovering() const { return is_recovering_; }
+  // The replica is known to have lost entries, and counts as a lost disk. Survives restarts.
+  [[nodiscard]] bool is_incomplete() const { return is_incomplete_; }
+  void finish_recovery();
+
+  [[nodiscard]] uint64_t get_base_index() const { return base_.tail.position.index; }
+  [[nodiscard]] uint64_t get_last_index() const { return get_base_index() + slots_.size(); }
+  [[nodiscard]] uint64_t get_commit_index() const { return commit_index_; }
+  [[nodiscard]] uint64_t get_archived_index() const { return archived_index_; }
+  [[nodiscard]] uint64_t get_durable_index() const { return durable_index_; }
+  [[nodiscard]] Journal::Ticket get_last_ticket() const { return last_ticket_; }
+  // index is between the base index and the last index.
+  [[nodiscard]] const LogState& get_state(uint64_t index) const;
+  [[nodiscard]] const LogState& get_last_state() const { return get_state(get_last_index()); }
+  [[nodiscard]] const LogState& get_committed_state() const { return get_state(commit_index_); }
+  // index is above the base index.
+  [[nodiscard]] const Slot& get_slot(uint64_t index) const;
+  [[nodiscard]] EntrySummary get_summary(uint64_t index) const;
+  // Returns nullptr unless the journal has the entry at position.
+  [[nodiscard]] const Slot* find_slot(const LogPosition& position) const;
+  // Returns the payload bytes of the entries in (after_index, last_index].
+  [[nodiscard]] uint64_t count_bytes(uint64_t after_index, uint64_t last_index) const;
+  // Returns the index at which the entries from first_index reach max_bytes, at most last_index.
+  [[nodiscard]] uint64_t find_batch_end(uint64_t first_index, uint64_t last_index,
+                                        size_t max_bytes) const;
+  // Returns nullptr until the first map is committed.
+  [[nodiscard]] const LogStatus* find_status();
+
+  [[nodiscard]] FenceRequest::Vote make_vote() const;
+  [[nodiscard]] LogOutline make_outline() const;
+  // Returns an index up to which this log and the other one agree. One of them must contain every
+  // committed entry.
+  [[nodiscard]] uint64_t find_common_index(const LogOutline& other) const;
+  // Returns true if this log agrees, up to position, with a log that has every committed entry.
+  [[nodiscard]] bool contains(const LogPosition& position) const;
+
+  // entry's predecessor is in the log. Replaces a conflicting suffix; skips an entry that it has.
+  void store_entry(const StoredEntry& entry);
+  // Replaces the log, unless it contains the snapshot's position, which is committed and archived.
+  void install_snapshot(const StateChange& snapshot);
+  // Both ignore a lower value. The first notifies the observer.
+  void advance_commit_index(uint64_t index);
+  void advance_archived_index(uint64_t index);
+
+  // Writes the entry at position again, if the journal still has it.
+  void rewrite_entry(const LogPosition& position, Buffer payload);
+  // Moves the base up to index, which is archived.
+  void trim(uint64_t index);
+  void write_checkpoint();
+  // Returns the last index whose entry starts in a segment up to sequence, or the base index.
+  [[nodiscard]] uint64_t find_last_index_in_segment(uint64_t sequence) const;
+  [[nodiscard]] bool has_checkpoint_in_segment(uint64_t sequence) const;
+
+  // Drops the uncommitted entries from index. The replica becomes incomplete.
+  void drop_unreadable_suffix(uint64_t index);
+  // Drops the log and the route. The replica becomes incomplete.
+  void leave_log();
+  // Drops everything for good.
+  void delete_log();
+
+  struct Listeners {
+    Callback on_durable;  // The durable index has advanced.
+    Callback on_deposed;  // The promised epoch or the instance has changed.
+  };
+  // For the leader on this worker.
+  void set_listeners(Listeners listeners) { listeners_ = std::move(listeners); }
+
+  // Serializes archiving.
+  [[nodiscard]] Semaphore& get_archive_mutex() { return archive_mutex_; }
+
+ private:
+  Slot& push_slot(const EntrySummary& summary, uint64_t payload_bytes);
+  void write_entry(Slot& slot, EntrySummary summary, Buffer payload, bool is_copy);
+  void mark_durable(uint64_t index, Journal::Ticket ticket, JournalLocation location);
+  void truncate(uint64_t last_index);
+  void reset(LogState base);
+  void start_incomplete_instance();
+  void notify_deposed();
+  [[nodiscard]] uint64_t find_last_index_up_to_epoch(uint64_t epoch) const;
+
+  LogEnvironment& environment_;
+  DatabaseId database_id_;
+  std::unique_ptr<DatabaseRoute> route_;
+  uint64_t promised_epoch_ = 0;
+  InstanceId instance_id_;
+  bool is_recovering_ = true;
+  bool is_incomplete_;
+  bool is_deleted_ = false;
+
+  LogState base_;
+  std::deque<Slot> slots_;
+  // base index <= archived_index_ <= commit_index_ <= last index.
+  uint64_t archived_index_;
+  uint64_t commit_index_;
+  uint64_t durable_index_;
+  Journal::Ticket last_ticket_ = 0;
+  uint64_t checkpoint_segment_;
+
+  // A cache of find_status, and the state that it was made from.
+  std::unique_ptr<LogStatus> status_;
+  LogState status_state_;
+  Listeners listeners_;
+  Semaphore archive_mutex_;
+};
+
+using ReplicaPtr = std::shared_ptr<Replica>;
+
+// Decodes a payload whose checksum has been verified.
+[[nodiscard]] Result<LogEntryPtr> decode_entry(const Buffer& payload);
+
+}  // namespace pagestore

@@ -1,0 +1,292 @@
+#include "log/replica_table.h"
+
+#include <spdlog/spdlog.h>
+
+#include "log/entry_reader.h"
+#include "log/journal_replay.h"
+#include "metadata/worker_catalog.h"
+
+namespace pagestore {
+namespace {
+
+constexpr size_t kLogsPerYield = 32;
+constexpr size_t kMaxConcurrentJoins = 16;
+constexpr size_t kMaxHandshakeItemCount = 256;
+// Marks a joining route whose database has been deleted.
+constexpr uint64_t kDeletedRevision = std::numeric_limits<uint64_t>::max();
+
+}  // namespace
+
+ReplicaTable::ReplicaTable(LogEnvironment& environment)
+    : environment_(environment),
+      links_(environment),
+      join_permits_(environment.runtime, kMaxConcurrentJoins),
+      recovery_signal_(environment.runtime) {
+  environment.on_new_instance = [this](DatabaseId database_id) { watch_recovery(database_id); };
+}
+
+Task<> ReplicaTable::load() {
+  co_await recover_journal();
+  co_await load_routes();
+  environment_.tasks.spawn(request_handshakes());
+  environment_.tasks.spawn(repair_suspect_entries());
+}
+
+Task<> ReplicaTable::recover_journal() {
+  Backoff backoff(environment_.runtime, 100ms, 5s);
+  JournalReplay replay;
+  while (true) {
+    const Status status = co_await environment_.journal.open(replay);
+    if (status) break;
+    spdlog::error("cannot recover the journal: {}", status.error());
+    replay = {};
+    co_await backoff.sleep();
+  }
+  has_journal_damage_ = replay.has_damage();
+  while (auto recovered = replay.take_log()) {
+    auto& [database_id, log] = *recovered;
+    for (const RecoveredLog::Entry& entry : log.entries) {
+      if (!entry.is_payload_suspect) continue;
+      suspect_entries_.emplace_back(database_id, entry.record.summary.get_position());
+    }
+    const auto replica = std::make_shared<Replica>(environment_, database_id, std::move(log));
+    // The flag must outlast the damaged segment.
+    if (replica->is_incomplete() && has_journal_damage_) replica->write_checkpoint();
+    logs_[database_id].replica = replica;
+    if (logs_.size() % kLogsPerYield == 0) co_await yield_to_io(environment_.runtime);
+  }
+}
+
+Task<> ReplicaTable::load_routes() {
+  Backoff backoff(environment_.runtime, 20ms, 500ms);
+  Result<std::vector<DatabaseRoute>> routes;
+  while (!(routes = co_await load_worker_routes(environment_.context))) {
+    spdlog::warn("cannot load the routes: {}", routes.error());
+    co_await backoff.sleep();
+  }
+  size_t route_count = 0;
+  for (DatabaseRoute& route : *routes) {
+    apply_route(std::move(route), RouteOrigin::kStart);
+    if (++route_count % kLogsPerYield == 0) co_await yield_to_io(environment_.runtime);
+  }
+  for (const auto& [database_id, log] : logs_) {
+    Replica& replica = *log.replica;
+    const bool has_left = replica.get_last_index() == 0 && replica.is_incomplete();
+    if (replica.find_route() == nullptr && !has_left) replica.leave_log();
+  }
+}
+
+// Reading an entry repairs it.
+Task<> ReplicaTable::repair_suspect_entries() {
+  Backoff backoff(environment_.runtime, 100ms, 10s);
+  while (!suspect_entries_.empty()) {
+    for (const auto& [database_id, position] : std::exchange(suspect_entries_, {})) {
+      const ReplicaPtr replica = find_member_replica(database_id);
+      if (!replica || replica->find_slot(position) == nullptr) continue;
+      if (!co_await read_journal_entries(replica, position.index, position.index)) {
+        suspect_entries_.emplace_back(database_id, position);
+      }
+    }
+    co_await backoff.sleep();
+  }
+}
+
+bool ReplicaTable::is_member(const DatabaseRoute& route) const {
+  return find_member(route.log.members, environment_.self) != nullptr ||
+         find_member(route.log.leaving_members, environment_.self) != nullptr;
+}
+
+bool ReplicaTable::is_appointed(const DatabaseRoute& route) const {
+  const NodeIdentity& node = environment_.context.node;
+  return route.log.leader_name == node.name && route.log.leader_incarnation == node.incarnation;
+}
+
+void ReplicaTable::update_route(DatabaseRoute route) {
+  const DatabaseId database_id = route.database_id;
+  if (const auto joining = joining_routes_.find(database_id); joining != joining_routes_.end()) {
+    if (route.revision > joining->second.revision) joining->second = std::move(route);
+  } else if (find_member_replica(database_id) || !is_member(route)) {
+    apply_route(std::move(route), RouteOrigin::kLater);
+  } else {
+    joining_routes_.emplace(database_id, std::move(route));
+    environment_.tasks.spawn(join_log(database_id));
+  }
+}
+
+// The route may have been delayed, and an earlier replica may have promised a higher epoch. So a
+// new replica, like a restarted one, takes its epoch from etcd.
+Task<> ReplicaTable::join_log(DatabaseId database_id) {
+  const Semaphore::Permit permit = co_await join_permits_.acquire();
+  Backoff backoff(environment_.runtime, 20ms, 500ms);
+  while (true) {
+    Result<DatabaseRoute> current =
+        co_await load_route(environment_.context.metadata_store, database_id);
+    if (!current && current.error().code != ErrorCode::kNotFound) {
+      co_await backoff.sleep();
+      continue;
+    }
+    DatabaseRoute received = std::move(joining_routes_.extract(database_id).mapped());
+    if (!current || received.revision == kDeletedRevision) co_return;
+    apply_route(received.revision > current->revision ? std::move(received) : std::move(*current),
+                RouteOrigin::kLater);
+    co_return;
+  }
+}
+
+void ReplicaTable::apply_route(DatabaseRoute route, RouteOrigin origin) {
+  const DatabaseId database_id = route.database_id;
+  const auto known = logs_.find(database_id);
+  if (known != logs_.end() && route.revision <= known->second.revision) return;
+  refused_appointments_.erase(database_id);
+  if (!is_member(route)) {
+    const LogMember* former_self = route.find_log_member(environment_.context.node.name);
+    if (is_appointed(route) && former_self != nullptr &&
+        environment_.context.is_at(former_self->location)) {
+      refused_appointments_[database_id] = {
+          .database_id = database_id, .epoch = route.log.epoch, .needs_new_leader = true};
+    }
+    if (known == logs_.end() || known->second.replica->find_route() == nullptr) return;
+    known->second.revision = route.revision;
+    stop_leader(known->second);
+    const ReplicaPtr replica = known->second.replica;
+    return replica->leave_log();
+  }
+  Log& log = logs_[database_id];
+  if (!log.replica) log.replica = create_replica(route, origin);
+  log.revision = route.revision;
+  log.replica->set_route(std::move(route));
+  update_leader(log);
+  if (log.replica->is_recovering()) watch_recovery(database_id);
+}
+
+ReplicaPtr ReplicaTable::create_replica(const DatabaseRoute& route, RouteOrigin origin) {
+  const bool may_have_had_records = origin == RouteOrigin::kStart;
+  const auto replica = std::make_shared<Replica>(
+      environment_, route.database_id,
+      RecoveredLog{.is_incomplete = may_have_had_records && has_journal_damage_});
+  if (replica->is_incomplete()) replica->write_checkpoint();
+  // A log that was created after this start cannot have entries that this replica has forgotten.
+  if (!may_have_had_records && may_be_empty(route.log)) replica->finish_recovery();
+  return replica;
+}
+
+void ReplicaTable::update_leader(Log& log) {
+  const DatabaseRoute& route = *log.replica->find_route();
+  if (log.leader && log.leader->get_epoch() == route.log.epoch) {
+    return log.leader->handle_route_change();
+  }
+  stop_leader(log);
+  if (!is_appointed(route)) return;
+  if (route.log.epoch <= log.led_epoch) {
+    refused_appointments_[route.database_id] = {
+        .database_id = route.database_id, .epoch = route.log.epoch, .needs_new_leader = true};
+    return;
+  }
+  log.led_epoch = route.log.epoch;
+  log.leader = std::make_shared<Leader>(log.replica, links_,
+                                        [this, id = route.database_id] { active_ids_.insert(id); });
+  log.leader->start();
+}
+
+void ReplicaTable::stop_leader(Log& log) {
+  if (const auto leader = std::exchange(log.leader, nullptr)) leader->stop();
+}
+
+void ReplicaTable::delete_database(DatabaseId database_id) {
+  refused_appointments_.erase(database_id);
+  if (const auto joining = joining_routes_.find(database_id); joining != joining_routes_.end()) {
+    joining->second.revision = kDeletedRevision;
+  }
+  auto node = logs_.extract(database_id);
+  if (!node) return;
+  if (node.mapped().leader) environment_.tasks.spawn(remove_archive(database_id));
+  stop_leader(node.mapped());
+  node.mapped().replica->delete_log();
+}
+
+// One attempt. The controller removes whatever remains under the database's prefix.
+Task<> ReplicaTable::remove_archive(DatabaseId database_id) {
+  const Semaphore::Permit permit = co_await environment_.upload_permits.acquire();
+  auto objects = co_await environment_.archive.list_objects(database_id, std::nullopt);
+  if (objects) std::ignore = co_await environment_.archive.remove_objects(std::move(*objects));
+}
+
+ReplicaPtr ReplicaTable::find_stored_replica(DatabaseId database_id) const {
+  const auto log = logs_.find(database_id);
+  return log != logs_.end() ? log->second.replica : nullptr;
+}
+
+ReplicaPtr ReplicaTable::find_member_replica(DatabaseId database_id) const {
+  ReplicaPtr replica = find_stored_replica(database_id);
+  return replica && replica->find_route() != nullptr ? replica : nullptr;
+}
+
+std::shared_ptr<Leader> ReplicaTable::find_leader(DatabaseId database_id) const {
+  const auto log = logs_.find(database_id);
+  return log != logs_.end() ? log->second.leader : nullptr;
+}
+
+std::vector<LogActivity> ReplicaTable::collect_activities() {
+  std::vector<LogActivity> activities;
+  for (auto id = active_ids_.begin(); id != active_ids_.end();) {
+    const std::shared_ptr<Leader> leader = find_leader(*id);
+    if (const auto activity = leader ? leader->poll_activity() : std::nullopt) {
+      activities.push_back(*activity);
+      ++id;
+    } else {
+      id = active_ids_.erase(id);
+    }
+  }
+  for (const auto& [database_id, activity] : refused_appointments_) activities.push_back(activity);
+  return activities;
+}
+
+void ReplicaTable::watch_recovery(DatabaseId database_id) {
+  if (!recovering_ids_.insert(database_id).second) return;
+  has_new_recovering_replica_ = true;
+  recovery_signal_.notify_all();
+}
+
+Task<> ReplicaTable::request_handshakes() {
+  Backoff backoff(environment_.runtime, 100ms, 1s);
+  while (true) {
+    while (recovering_ids_.empty()) co_await recovery_signal_.wait();
+    if (std::exchange(has_new_recovering_replica_, false)) backoff.reset();
+    const TimePoint start_time = environment_.runtime.get_time();
+    co_await send_handshake_requests();
+    // Spends at most a tenth of the time here, even while replicas keep joining.
+    co_await sleep_for(environment_.runtime, 9 * (environment_.runtime.get_time() - start_time));
+    if (!has_new_recovering_replica_) {
+      co_await recovery_signal_.wait_until(environment_.runtime.get_time() + backoff.take_delay());
+    }
+  }
+}
+
+Task<> ReplicaTable::send_handshake_requests() {
+  std::map<Address, RequestHandshakeRequest> requests;
+  const auto send = [this](const Address& address, RequestHandshakeRequest& request) {
+    request.sender = environment_.self;
+    std::ignore = environment_.context.endpoint.call(address, std::exchange(request, {}),
+                                                     environment_.options.request_timeout);
+  };
+  size_t visited_count = 0;
+  for (const DatabaseId id : std::vector(recovering_ids_.begin(), recovering_ids_.end())) {
+    if (++visited_count % kMaxHandshakeItemCount == 0) co_await yield_to_io(environment_.runtime);
+    const ReplicaPtr replica = find_member_replica(id);
+    if (!replica || !replica->is_recovering()) {
+      recovering_ids_.erase(id);
+      continue;
+    }
+    const DatabaseRoute& route = *replica->find_route();
+    const LogMember* leader = route.find_log_member(route.log.leader_name);
+    if (leader == nullptr || environment_.context.is_at(leader->location)) continue;
+    RequestHandshakeRequest& request = requests[leader->location.address];
+    request.items.push_back({id, replica->get_instance_id()});
+    if (request.items.size() == kMaxHandshakeItemCount) send(leader->location.address, request);
+  }
+  for (auto& [address, request] : requests) {
+    if (!request.items.empty()) send(address, request);
+  }
+}
+
+}  // namespace pagestore

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "log/leader.h"
+
+namespace pagestore {
+
+// The replicas and leaders of one worker, kept in accordance with its journal and its routes.
+class ReplicaTable {
+ public:
+  explicit ReplicaTable(LogEnvironment& environment);
+
+  // Replays the journal and reads the routes from etcd, retrying until both succeed.
+  Task<> load();
+
+  void update_route(DatabaseRoute route);
+  void delete_database(DatabaseId database_id);
+
+  // These return nullptr if there is none.
+  [[nodiscard]] ReplicaPtr find_member_replica(DatabaseId database_id) const;
+  [[nodiscard]] std::shared_ptr<Leader> find_leader(DatabaseId database_id) const;
+  // Includes the record that remains of a log that the worker has left.
+  [[nodiscard]] ReplicaPtr find_stored_replica(DatabaseId database_id) const;
+
+  [[nodiscard]] std::vector<LogActivity> collect_activities();
+
+ private:
+  struct Log {
+    ReplicaPtr replica;
+    std::shared_ptr<Leader> leader;  // Stays, even if stopped, until the route has a newer epoch.
+    uint64_t led_epoch = 0;
+    uint64_t revision = 0;
+  };
+  enum class RouteOrigin : uint8_t { kStart, kLater };
+
+  Task<> recover_journal();
+  Task<> load_routes();
+  Task<> repair_suspect_entries();
+  Task<> remove_archive(DatabaseId database_id);
+  Task<> join_log(DatabaseId database_id);
+  [[nodiscard]] bool is_member(const DatabaseRoute& route) const;
+  [[nodiscard]] bool is_appointed(const DatabaseRoute& route) const;
+  void apply_route(DatabaseRoute route, RouteOrigin origin);
+  ReplicaPtr create_replica(const DatabaseRoute& route, RouteOrigin origin);
+  void update_leader(Log& log);
+  void stop_leader(Log& log);
+  void watch_recovery(DatabaseId database_id);
+  Task<> request_handshakes();
+  Task<> send_handshake_requests();
+
+  LogEnvironment& environment_;
+  PeerLinks links_;
+  absl::btree_map<DatabaseId, Log> logs_;
+  // The newest routes of logs whose epoch is being read from etcd.
+  absl::btree_map<DatabaseId, DatabaseRoute> joining_routes_;
+  Semaphore join_permits_;
+  bool has_journal_damage_ = false;
+  std::vector<std::pair<DatabaseId, LogPosition>> suspect_entries_;
+
+  absl::btree_set<DatabaseId> active_ids_;
+  // Appointments of a former disk of this worker.
+  absl::btree_map<DatabaseId, LogActivity> refused_appointments_;
+  absl::btree_set<DatabaseId> recovering_ids_;
+  bool has_new_recovering_replica_ = false;
+  Signal recovery_signal_;
+};
+
+}  // namespace pagestore

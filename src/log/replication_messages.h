@@ -1,0 +1,109 @@
+// Requests between log workers. Types 150 to 199. Each batches items of many databases.
+//
+// A request with a recipient fails with kFenced if that node has another disk.
+#pragma once
+
+#include "log/log_state.h"
+#include "net/rpc.h"
+
+namespace pagestore {
+
+enum class ReplicaOutcome : uint8_t {
+  kAccepted,
+  kNoReplica,
+  kNewerEpoch,
+  kMismatch,  // Another instance, or the entry before the item's entries is missing.
+};
+
+// Identifies one uninterrupted life of a replica's log. A restart, or any loss of entries, starts
+// another instance, which is recovering.
+enum class InstanceId : uint64_t { kNone = 0 };
+
+// Makes each replica refuse older epochs, and describe its log.
+struct FenceRequest {
+  static constexpr uint16_t kType = 150;
+  struct Item {
+    DatabaseId database_id = DatabaseId::kNone;
+    uint64_t epoch = 0;
+  };
+  struct Vote {
+    ReplicaOutcome outcome = ReplicaOutcome::kNoReplica;
+    InstanceId instance_id = InstanceId::kNone;
+    bool is_recovering = true;
+    bool is_incomplete = true;
+    LogOutline outline;
+    Voters voters;  // At the end of the log.
+  };
+  using Response = std::vector<Vote>;
+
+  LogMember recipient;
+  std::vector<Item> items;
+};
+
+// Answered when the entries are durable.
+struct ReplicateRequest {
+  static constexpr uint16_t kType = 151;
+  struct Item {
+    DatabaseId database_id = DatabaseId::kNone;
+    uint64_t epoch = 0;
+    // kNone in a handshake, which is answered with kMismatch.
+    InstanceId instance_id = InstanceId::kNone;
+    // The leader's last index at the handshake with that instance.
+    uint64_t recovery_index = 0;
+    uint64_t commit_index = 0;
+    uint64_t archived_index = 0;
+    LogPosition previous;
+    // The state at previous, if the leader's journal starts there.
+    std::optional<StateChange> snapshot;
+    std::vector<StoredEntry> entries;
+  };
+  struct Reply {
+    ReplicaOutcome outcome = ReplicaOutcome::kNoReplica;
+    InstanceId instance_id = InstanceId::kNone;
+    bool is_recovering = true;
+    LogOutline outline;  // Only with kMismatch.
+  };
+  using Response = std::vector<Reply>;
+
+  LogMember recipient;
+  std::vector<Item> items;
+};
+
+// From recovering replicas to their leader, which cannot notice a restart while a log is idle.
+struct RequestHandshakeRequest {
+  static constexpr uint16_t kType = 152;
+  struct Item {
+    DatabaseId database_id = DatabaseId::kNone;
+    InstanceId instance_id = InstanceId::kNone;
+  };
+  using Response = EmptyResponse;
+
+  LogMember sender;
+  std::vector<Item> items;
+};
+
+// From a candidate to the fenced replica whose log it adopts.
+struct FetchLogRequest {
+  static constexpr uint16_t kType = 153;
+  struct Response {
+    std::optional<StateChange> snapshot;  // In place of entries that have left the journal.
+    std::vector<StoredEntry> entries;
+  };
+
+  DatabaseId database_id = DatabaseId::kNone;
+  uint64_t epoch = 0;
+  InstanceId instance_id = InstanceId::kNone;
+  uint64_t first_index = 0;
+};
+
+// Asks for the payload of an entry that the sender cannot read. Returns kNotFound only if the
+// replica's log does not contain that entry.
+struct FetchPayloadRequest {
+  static constexpr uint16_t kType = 154;
+  using Response = Buffer;
+
+  DatabaseId database_id = DatabaseId::kNone;
+  LogPosition position;
+};
+
+}  // namespace pagestore

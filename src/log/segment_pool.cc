@@ -1,0 +1,108 @@
+#include "log/segment_pool.h"
+
+#include <spdlog/spdlog.h>
+
+#include <charconv>
+
+namespace pagestore {
+namespace {
+
+constexpr std::string_view kFilePrefix = "segment-";
+// Small enough not to delay a concurrent journal write by much.
+constexpr size_t kZeroWriteBytes = 256 * kKiB;
+
+}  // namespace
+
+SegmentPool::SegmentPool(Runtime& runtime, std::string directory, const LogOptions& options)
+    : runtime_(runtime), directory_(std::move(directory)), options_(options) {}
+
+Task<Result<std::vector<SegmentFile>>> SegmentPool::open_files() {
+  Disk& disk = runtime_.get_disk();
+  CO_RETURN_IF_ERROR(co_await disk.create_directories(directory_));
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> names,
+                      co_await disk.list_directory(directory_));
+  std::vector<SegmentFile> files;
+  for (const std::string& name : names) {
+    if (!name.starts_with(kFilePrefix)) continue;
+    uint64_t number = 0;
+    std::from_chars(name.data() + kFilePrefix.size(), name.data() + name.size(), number);
+    next_file_number_ = std::max(next_file_number_, number + 1);
+    SegmentFile& segment = files.emplace_back(SegmentFile{directory_ + "/" + name});
+    CO_ASSIGN_OR_RETURN(segment.file, co_await disk.open(segment.path, {.is_direct = true}));
+  }
+  // A killed process may have created a file without syncing its name.
+  if (!files.empty()) CO_RETURN_IF_ERROR(co_await disk.sync_directory(directory_));
+  co_return files;
+}
+
+Task<Result<SegmentFile>> SegmentPool::take_file() {
+  recent_take_times_.push_back(runtime_.get_time());
+  Result<SegmentFile> segment;
+  if (spare_files_.empty()) {
+    segment = co_await create_file();
+  } else {
+    segment = std::move(spare_files_.front());
+    spare_files_.pop_front();
+  }
+  if (segment && preparation_.get_task_count() == 0) preparation_.spawn(prepare_spare_files());
+  co_return segment;
+}
+
+void SegmentPool::recycle_file(SegmentFile segment) {
+  if (spare_files_.size() >= options_.max_spare_segment_count) return remove_file(segment);
+  spare_files_.push_back(std::move(segment));
+}
+
+// A file that survives a failed removal is a spare file after the next start.
+void SegmentPool::remove_file(SegmentFile segment) {
+  std::ignore = runtime_.get_disk().remove(segment.path);
+}
+
+Task<Result<SegmentFile>> SegmentPool::create_file() {
+  Disk& disk = runtime_.get_disk();
+  SegmentFile segment{fmt::format("{}/{}{:08}", directory_, kFilePrefix, next_file_number_++)};
+  CO_ASSIGN_OR_RETURN(segment.file,
+                      co_await disk.open(segment.path, {.creates_file = true, .is_direct = true}));
+  if (const Status status = co_await disk.sync_directory(directory_); !status) {
+    remove_file(segment);
+    co_return Failure(status.error());
+  }
+  co_return segment;
+}
+
+Task<Status> SegmentPool::write_zeros(std::shared_ptr<File> file) {
+  Bytes bytes(std::min(kZeroWriteBytes, options_.segment_bytes));
+  std::memset(bytes.data(), 0, bytes.size());
+  const Buffer zeros = std::move(bytes);
+  for (size_t offset = 0; offset < options_.segment_bytes; offset += zeros.size()) {
+    const size_t byte_count = std::min(zeros.size(), options_.segment_bytes - offset);
+    CO_RETURN_IF_ERROR(co_await file->write(offset, {zeros.get_slice(0, byte_count)}));
+  }
+  co_return co_await file->sync();
+}
+
+// After a failure, the next take_file starts over.
+Task<> SegmentPool::prepare_spare_files() {
+  while (spare_files_.size() < get_target_spare_count()) {
+    Result<SegmentFile> segment = co_await create_file();
+    if (!segment) co_return;
+    if (const Status status = co_await write_zeros(segment->file); !status) {
+      spdlog::warn("cannot prepare a journal segment: {}", status.error());
+      remove_file(*segment);
+      co_return;
+    }
+    spare_files_.push_back(std::move(*segment));
+  }
+}
+
+size_t SegmentPool::get_target_spare_count() {
+  const TimePoint oldest_time = runtime_.get_time() - 1s;
+  while (!recent_take_times_.empty() && recent_take_times_.front() < oldest_time) {
+    recent_take_times_.pop_front();
+  }
+  // Half of the limit is left for recycled files.
+  const size_t limit = std::max<size_t>(1, options_.max_spare_segment_count / 2);
+  return std::clamp<size_t>(recent_take_times_.size(), 1, limit);
+}
+
+}  // namespace pagestore

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "log/log_options.h"
+#include "runtime/runtime.h"
+#include "runtime/synchronization.h"
+
+namespace pagestore {
+
+// The name of a file says nothing about its content, so that recycling changes no directory.
+struct SegmentFile {
+  std::string path;
+  std::shared_ptr<File> file;
+};
+
+// Supplies the journal with files whose blocks are already written, because a durable write to such
+// a file needs no update of file system metadata. Keeps as many spare files as were taken in the
+// last second, and at least one.
+class SegmentPool {
+ public:
+  SegmentPool(Runtime& runtime, std::string directory, const LogOptions& options);
+
+  // Creates the directory, and returns the files in it. The caller recycles those it does not need.
+  Task<Result<std::vector<SegmentFile>>> open_files();
+
+  // Returns a spare file, or a new empty one if none is ready.
+  Task<Result<SegmentFile>> take_file();
+  void recycle_file(SegmentFile segment);
+  void remove_file(SegmentFile segment);
+
+ private:
+  Task<Result<SegmentFile>> create_file();
+  Task<Status> write_zeros(std::shared_ptr<File> file);
+  Task<> prepare_spare_files();
+  [[nodiscard]] size_t get_target_spare_count();
+
+  Runtime& runtime_;
+  std::string directory_;
+  const LogOptions& options_;
+  uint64_t next_file_number_ = 1;
+  std::deque<SegmentFile> spare_files_;
+  std::deque<TimePoint> recent_take_times_;
+  TaskGroup preparation_;
+};
+
+}  // namespace pagestore
