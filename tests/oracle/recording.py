@@ -1,0 +1,93 @@
+"""A base backup with its WAL, and what stock recovery makes of them."""
+
+import random
+import re
+import tempfile
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from tests.oracle.comparison import ForkIndex, index_forks
+from tests.support import postgres
+from tests.support.postgres import PostgresServer
+
+WORKLOAD_PATHS = sorted((Path(__file__).parent / "workloads").glob("*.sql"))
+
+
+@dataclass(frozen=True)
+class Recording:
+    backup_directory: Path
+    wal_directory: Path
+
+    @classmethod
+    def start(cls, server: PostgresServer, *backup_options: str) -> "Recording":
+        backup_directory = server.data_directory.with_suffix(".backup")
+        return cls(server.take_base_backup(backup_directory, *backup_options), server.wal_directory)
+
+    def get_consistent_lsn(self) -> int:
+        return postgres.read_backup_end_lsn(self.backup_directory)
+
+    def has_hint_logging(self) -> bool:
+        control_data = postgres.run_program("pg_controldata", self.backup_directory)[0]
+        return bool(re.search(r"wal_log_hints setting: +on|checksum version: +1", control_data))
+
+    def find_record_lsn(self, lsn: int) -> int:
+        """Returns the start of the first record at or after lsn."""
+        return postgres.list_records(self.wal_directory, lsn, "--limit=1")[0][0]
+
+    def sample_lsns(self, last_lsn: int, count: int, seed: int) -> list[int]:
+        """Returns last_lsn and up to count record boundaries between the backup's end and it."""
+        generator = random.Random(seed)
+        first_lsn = self.get_consistent_lsn()
+        lsns = {
+            self.find_record_lsn(generator.randrange(first_lsn, last_lsn)) for _ in range(count)
+        }
+        return sorted(lsns | {last_lsn})
+
+    @contextmanager
+    def recover_forks(self, lsn: int) -> Iterator[ForkIndex]:
+        """Yields the expected forks at lsn.
+
+        With hint logging, recovery loses free space map updates at buffer eviction, so those forks
+        come from a second recovery without it.
+        """
+        with tempfile.TemporaryDirectory(dir=self.backup_directory.parent) as name:
+            postgres.grant_to_server_user(Path(name))
+
+            def recover(disables_hint_logging: bool) -> ForkIndex:
+                output_directory = Path(name) / str(int(disables_hint_logging))
+                postgres.recover_to_lsn(
+                    self.backup_directory,
+                    self.wal_directory,
+                    lsn,
+                    output_directory,
+                    disables_hint_logging,
+                )
+                return index_forks(output_directory)
+
+            variants = [False, True] if self.has_hint_logging() else [False]
+            with ThreadPoolExecutor() as executor:
+                results = list(executor.map(recover, variants))
+            yield {
+                **{name: files for name, files in results[0].items() if not name.endswith("_fsm")},
+                **{name: files for name, files in results[-1].items() if name.endswith("_fsm")},
+            }
+
+
+def run_workloads(server: PostgresServer, is_concurrent: bool = False) -> None:
+    """Runs every workloads/*.sql. A concurrent run gives each its own database."""
+
+    def run_in_new_database(path: Path) -> None:
+        server.run_sql(f"CREATE DATABASE workload_{path.stem} TEMPLATE template0")
+        server.run_sql(path.read_text(), f"workload_{path.stem}")
+
+    if is_concurrent:
+        with ThreadPoolExecutor(len(WORKLOAD_PATHS)) as executor:
+            list(executor.map(run_in_new_database, WORKLOAD_PATHS))
+        return
+    for index, path in enumerate(WORKLOAD_PATHS):
+        server.run_sql(path.read_text())
+        if index % 3 == 2:
+            server.run_sql("CHECKPOINT")

@@ -1,0 +1,262 @@
+"""Stock PostgreSQL 15 servers on Unix sockets, base backups, and recovery to an LSN."""
+
+import os
+import re
+import shutil
+import signal
+import struct
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+BIN_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
+TIMEOUT_SECONDS = 900
+# PostgreSQL refuses to run as root.
+SERVER_USER = "postgres" if os.geteuid() == 0 else None
+
+Settings = Mapping[str, object]
+
+DEFAULT_SETTINGS: Settings = {
+    "allow_in_place_tablespaces": "on",
+    "autovacuum": "off",
+    "dynamic_shared_memory_type": "mmap",
+    "fsync": "off",
+    "listen_addresses": "",
+    "max_locks_per_transaction": 1024,
+    "max_prepared_transactions": 16,
+    "max_wal_size": "100GB",
+    "shared_buffers": "64MB",
+    "wal_init_zero": "off",
+    # pg_wal keeps every segment, so that it serves as the archive.
+    "wal_keep_size": "100GB",
+}
+
+# No process may read a relation after the promotion, because reads set hint bits. The promotion is
+# what writes the dirty buffers.
+RECOVERY_SETTINGS: Settings = {
+    "autovacuum": "off",
+    "hot_standby": "off",
+    "max_logical_replication_workers": 0,
+    "recovery_target_action": "promote",
+    "recovery_target_inclusive": "off",
+    "shared_buffers": "256MB",
+}
+
+
+def parse_lsn(text: str) -> int:
+    high, low = text.split("/")
+    return int(high, 16) << 32 | int(low, 16)
+
+
+def format_lsn(lsn: int) -> str:
+    return f"{lsn >> 32:X}/{lsn & 0xFFFFFFFF:X}"
+
+
+def wait_until(condition: Callable[[], object], description: str) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {TIMEOUT_SECONDS} s for {description}")
+        time.sleep(0.02)
+
+
+def grant_to_server_user(path: Path) -> None:
+    if SERVER_USER:
+        subprocess.run(["chown", "-R", f"{SERVER_USER}:", path], check=True)
+
+
+@contextmanager
+def create_scratch_directory() -> Iterator[Path]:
+    """Unlike pytest's tmp_path, the server's user can write it, and a socket path in it fits."""
+    with tempfile.TemporaryDirectory(prefix="pagestore-") as name:
+        grant_to_server_user(Path(name))
+        yield Path(name)
+
+
+def start_program(name: str, *arguments: object, **options: Any) -> "subprocess.Popen[str]":
+    """Starts a PostgreSQL program as the server's user, without the caller's PG* variables."""
+    return subprocess.Popen(
+        [BIN_DIRECTORY / name, *map(str, arguments)],
+        user=SERVER_USER,
+        group=SERVER_USER,
+        cwd="/",
+        env={"PATH": os.defpath, "LC_ALL": "C"},
+        text=True,
+        **options,
+    )
+
+
+def run_program(name: str, *arguments: object, input_text: str = "") -> tuple[str, str]:
+    """Returns the standard output and the standard error of a successful run."""
+    pipe = subprocess.PIPE
+    with start_program(name, *arguments, stdin=pipe, stdout=pipe, stderr=pipe) as process:
+        try:
+            output, errors = process.communicate(input_text, TIMEOUT_SECONDS)
+        finally:
+            process.kill()
+    if process.returncode != 0:
+        raise RuntimeError(f"{name} exited with status {process.returncode}: {errors[-2000:]}")
+    return output, errors
+
+
+class PostgresServer:
+    """A server process on an existing data directory. Leaving the context ends the process."""
+
+    def __init__(self, data_directory: Path) -> None:
+        self.data_directory = data_directory
+        self.wal_directory = data_directory / "pg_wal"
+        self.log_path = data_directory.with_suffix(".log")
+        self.socket_directory = data_directory.with_suffix(".socket")
+        self.socket_directory.mkdir(exist_ok=True)
+        grant_to_server_user(self.socket_directory)
+        self.conninfo = f"host={self.socket_directory} user=postgres"
+        self._process: subprocess.Popen[str] | None = None
+
+    @classmethod
+    def initialize(
+        cls, data_directory: Path, settings: Settings, initdb_options: Sequence[str] = ()
+    ) -> "PostgresServer":
+        common_options = ["--no-sync", "--auth=trust", "--username=postgres", "--encoding=UTF8"]
+        run_program("initdb", *common_options, *initdb_options, data_directory)
+        server = cls(data_directory)
+        server.add_settings({**DEFAULT_SETTINGS, **settings})
+        return server
+
+    @classmethod
+    def copy_from(cls, source_directory: Path, data_directory: Path) -> "PostgresServer":
+        """Linked tablespaces become in-place tablespaces, so the copy shares no file."""
+        subprocess.run(["cp", "-RL", source_directory, data_directory], check=True)
+        data_directory.chmod(0o700)
+        grant_to_server_user(data_directory)
+        return cls(data_directory)
+
+    def __enter__(self) -> "PostgresServer":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.crash()
+
+    def add_settings(self, settings: Settings) -> None:
+        with (self.data_directory / "postgresql.conf").open("a") as file:
+            file.writelines(f"{name} = '{value}'\n" for name, value in settings.items())
+
+    def start(self, *options: str, ready_message: str = "ready to accept connections") -> None:
+        assert self._process is None
+        with self.log_path.open("w") as log_file:
+            arguments = ["-D", self.data_directory, "-k", self.socket_directory, *options]
+            process = self._process = start_program("postgres", *arguments, stderr=log_file)
+
+        def is_ready() -> bool:
+            if process.poll() is not None:
+                raise RuntimeError(f"postgres exited:\n{self.read_log()[-3000:]}")
+            return ready_message in self.read_log()
+
+        wait_until(is_ready, f"the server in {self.data_directory}")
+
+    def read_log(self) -> str:
+        return self.log_path.read_text(errors="replace")
+
+    def stop(self, signal_number: int = signal.SIGINT) -> None:
+        if self._process is not None:
+            self._process.send_signal(signal_number)
+            self._process.wait(TIMEOUT_SECONDS)
+            self._process = None
+
+    def crash(self) -> None:
+        """Ends every server process without writing buffers or a checkpoint."""
+        self.stop(signal.SIGQUIT)
+
+    def get_psql_arguments(self, database: str = "postgres") -> list[str]:
+        return ["-XAtq", f"--dbname={self.conninfo} dbname={database}"]
+
+    def run_sql(self, script: str, database: str = "postgres") -> str:
+        """Runs a psql script in one session, stops at the first error, and returns the output."""
+        arguments = [*self.get_psql_arguments(database), "--set=ON_ERROR_STOP=1"]
+        return run_program("psql", *arguments, input_text=script)[0].strip()
+
+    def run_pgbench(self, *arguments: object) -> None:
+        run_program("pgbench", *arguments, f"{self.conninfo} dbname=postgres")
+
+    def mark_lsn(self) -> int:
+        """Returns the current record boundary, after flushing a record beyond it.
+
+        Recovery needs that record in order to stop.
+        """
+        script = "SELECT pg_current_wal_insert_lsn();\nSELECT pg_logical_emit_message(true, '', '')"
+        return parse_lsn(self.run_sql(f"SET synchronous_commit = local;\n{script}").split()[0])
+
+    def take_base_backup(self, backup_directory: Path, *options: str) -> Path:
+        common_options = ["--checkpoint=fast", "--no-sync", "--wal-method=none"]
+        run_program(
+            "pg_basebackup", "-d", self.conninfo, "-D", backup_directory, *common_options, *options
+        )
+        return backup_directory
+
+
+def read_backup_end_lsn(backup_directory: Path) -> int:
+    manifest = (backup_directory / "backup_manifest").read_text()
+    return max(map(parse_lsn, re.findall(r'"End-LSN": "(\S+)"', manifest)))
+
+
+def list_records(wal_directory: Path, start_lsn: int, *options: object) -> list[tuple[int, str]]:
+    """Returns the start LSN and pg_waldump's line for the records from start_lsn on."""
+    arguments = ["--path", wal_directory, "--start", format_lsn(start_lsn), *options]
+    lines = run_program("pg_waldump", *arguments)[0].splitlines()
+    matches = [re.search(r"^rmgr: .*? lsn: (\S+),", line) for line in lines]
+    return [(parse_lsn(match[1]), match.string) for match in matches if match]
+
+
+def compute_crc32c(data: bytes | bytearray) -> int:
+    crc = 0xFFFFFFFF
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ (0x82F63B78 if crc & 1 else 0)
+    return crc ^ 0xFFFFFFFF
+
+
+def set_control_field(data_directory: Path, offset: int, value: int) -> None:
+    """Replaces a 32-bit field of pg_control, and updates the file's CRC."""
+    crc_offset = 288
+    path = data_directory / "global/pg_control"
+    content = bytearray(path.read_bytes())
+    struct.pack_into("<I", content, offset, value)
+    struct.pack_into("<I", content, crc_offset, compute_crc32c(content[:crc_offset]))
+    path.write_bytes(content)
+
+
+def recover_to_lsn(
+    backup_directory: Path,
+    wal_directory: Path,
+    lsn: int,
+    output_directory: Path,
+    disables_hint_logging: bool = False,
+) -> None:
+    """Leaves in output_directory what stock recovery makes of the records that start below lsn.
+
+    A complete record must start at or after lsn. Recovery always runs in one step, because a
+    resumed recovery computes free space map values from newer heap pages.
+    """
+    with PostgresServer.copy_from(backup_directory, output_directory) as server:
+        server.add_settings(
+            {
+                **RECOVERY_SETTINGS,
+                "recovery_target_lsn": format_lsn(lsn),
+                "restore_command": f"cp {wal_directory}/%f %p 2>/dev/null",
+            }
+        )
+        if disables_hint_logging:
+            server.add_settings({"wal_log_hints": "off"})
+            checksum_version_offset = 252
+            set_control_field(output_directory, checksum_version_offset, 0)
+        (output_directory / "standby.signal").unlink(missing_ok=True)
+        (output_directory / "recovery.signal").touch()
+        server.start()
+        server.stop()
+        log = server.read_log()
+    if "recovery stopping before WAL location" not in log or "system is shut down" not in log:
+        raise RuntimeError(f"recovery to lsn={format_lsn(lsn)} failed:\n{log[-3000:]}")
