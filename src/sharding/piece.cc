@@ -72,12 +72,14 @@ Status PieceReader::read(Piece& piece) {
   piece.kind = static_cast<PieceKind>(header & kKindMask);
   piece.key = {relation, static_cast<Fork>(header >> kForkShift & kForkMask),
                static_cast<BlockNumber>(reader_.read_varint() - 1)};
-  piece.lsn = previous_lsn_ = previous_lsn_ + reader_.read_varint();
+  piece.lsn = previous_lsn_ + reader_.read_varint();
+  if (piece.lsn < previous_lsn_) reader_.set_failed();  // The sum has overflowed.
+  previous_lsn_ = piece.lsn;
   piece.digests.reset();
   if ((header & kHasDigests) != 0) piece.digests = reader_.read_fixed<PageDigests>();
   piece.payload = reader_.read_bytes(reader_.read_varint());
   if (reader_.has_failed()) [[unlikely]] {
-    return make_error(ErrorCode::kCorruption, "truncated piece: kind={} key={} lsn={}", piece.kind,
+    return make_error(ErrorCode::kCorruption, "malformed piece: kind={} key={} lsn={}", piece.kind,
                       piece.key, piece.lsn);
   }
   return {};
