@@ -41,7 +41,7 @@ struct AddNodeRecord {
   ItemNumber old_item;
   ItemNumber new_item;
   uint8_t is_new_page;
-  int8_t parent_reference_id;  // -1 if the tuple stays on its page.
+  uint8_t parent_reference_id;  // 255 if the tuple stays on its page.
   NodeAddress parent;
   WriterState writer;
 };

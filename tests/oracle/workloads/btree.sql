@@ -40,6 +40,17 @@ INSERT INTO btree_duplicates
     SELECT id, id % 2, id % 30, CASE WHEN id % 30 > 20 THEN repeat('x', id % 30) END
     FROM generate_series(6001, 10000) id;
 
+-- With few posting tuples on a page, some splits put the new tuple first on the right page while
+-- the posting tuple that it divides stays on the left.
+CREATE TABLE btree_wide_duplicates (id int, key int) WITH (autovacuum_enabled = off);
+CREATE INDEX btree_wide_duplicates_key ON btree_wide_duplicates
+    ((btree_make_key(key) || btree_make_key(-key)));
+INSERT INTO btree_wide_duplicates SELECT id, 1 + id % 20 FROM generate_series(1, 2000) id;
+DELETE FROM btree_wide_duplicates WHERE random() < 0.3;
+VACUUM btree_wide_duplicates;
+INSERT INTO btree_wide_duplicates
+    SELECT id, 1 + (random() * 19)::int FROM generate_series(1, 600) id;
+
 -- Updates that leave a key unchanged cause bottom-up deletion: DELETE.
 CREATE TABLE btree_versions (id int PRIMARY KEY, bucket int, version int)
     WITH (autovacuum_enabled = off);

@@ -21,6 +21,7 @@ VACUUM hash_rows;
 -- Reuse of the freed overflow pages.
 INSERT INTO hash_rows SELECT id, 2 FROM generate_series(11501, 13500) id;
 DELETE FROM hash_rows WHERE key = 1 OR random() < 0.2;
+SELECT count(id) FROM hash_rows WHERE key = 2;  -- Makes DELETE clear the dead tuples flag.
 VACUUM hash_rows;
 
 -- More than 512 initial buckets take the multi-phase formula of INIT_META_PAGE.

@@ -36,3 +36,7 @@ INSERT INTO spgist_texts
     SELECT id, spgist_make_text(1 + id % 12, id::text) FROM generate_series(5001, 6500) id;
 DELETE FROM spgist_texts WHERE id % 7 > 0;
 VACUUM spgist_texts;
+-- Long keys that reach dead chains on full pages: MOVE_LEAFS that replaces a dead tuple.
+INSERT INTO spgist_texts
+    SELECT id, spgist_make_text(1, id::text) || repeat(md5(id::text), 40)
+    FROM generate_series(5001, 5600) id;
