@@ -11,6 +11,7 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 set(PAGESTORE_SANITIZERS "" CACHE STRING "Value of -fsanitize=, for example address,undefined")
+option(PAGESTORE_FUZZING "Instrument all code for libFuzzer, and build the *_fuzz.cc programs")
 
 add_compile_options(-O2 -gline-tables-only -gdwarf-4 -fno-omit-frame-pointer -Wall -Wextra -Werror
                     -Wno-missing-field-initializers -Wno-missing-designated-field-initializers)
@@ -18,6 +19,10 @@ add_link_options(-fuse-ld=mold)
 if(PAGESTORE_SANITIZERS)
   add_compile_options(-fsanitize=${PAGESTORE_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${PAGESTORE_SANITIZERS})
+endif()
+if(PAGESTORE_FUZZING)
+  # The assertions catch an index beyond a span or an array that stays within its allocation.
+  add_compile_options(-fsanitize=fuzzer-no-link -D_GLIBCXX_ASSERTIONS)
 endif()
 
 find_package(PkgConfig REQUIRED)

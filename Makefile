@@ -3,11 +3,15 @@ BUILD_DIRECTORY ?= build
 SANITIZERS ?=
 # CMake target to build.
 TARGET ?= all
+# Time for which `make fuzz` runs each fuzzer.
+FUZZ_SECONDS ?= 300
+# Further options of the first CMake run in BUILD_DIRECTORY.
+CMAKE_OPTIONS ?=
 JOB_COUNT ?= $(shell nproc)
 # Debian's interpreter, which sees the modules installed by apt.
 PYTHON := /usr/bin/python3
 
-.PHONY: build dependencies test-dependencies configure test demo lint format clean
+.PHONY: build dependencies test-dependencies configure test fuzzers fuzz demo lint format clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --target $(TARGET)
@@ -21,12 +25,21 @@ test-dependencies:
 configure: dependencies
 	@test -f $(BUILD_DIRECTORY)/build.ninja || cmake -S . -B $(BUILD_DIRECTORY) -G Ninja \
 		-DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_CXX_COMPILER_LAUNCHER=ccache \
-		-DPAGESTORE_SANITIZERS=$(SANITIZERS)
+		-DPAGESTORE_SANITIZERS=$(SANITIZERS) $(CMAKE_OPTIONS)
 
-test: test-dependencies build
+test: test-dependencies build fuzzers
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-failure
 	PAGESTORE_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) $(PYTHON) -m pytest \
 		--numprocesses $$(( ($(JOB_COUNT) + 3) / 4 ))
+
+fuzzers: test-dependencies
+	$(MAKE) build BUILD_DIRECTORY=$(BUILD_DIRECTORY)/fuzz SANITIZERS=address,undefined \
+		CMAKE_OPTIONS=-DPAGESTORE_FUZZING=ON TARGET=fuzzers
+
+fuzz: fuzzers
+	$(MAKE) build TARGET=make_fuzz_seeds
+	PAGESTORE_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) PAGESTORE_FUZZ_SECONDS=$(FUZZ_SECONDS) \
+		$(PYTHON) -m pytest --numprocesses $(JOB_COUNT) --maxprocesses 5 -rP tests/fuzz
 
 demo: build
 	scripts/demo.sh $(BUILD_DIRECTORY)/pagestore

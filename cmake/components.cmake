@@ -2,11 +2,15 @@
 #   pagestore_NAME  a static library of every .cc file except *_test.cc, *_main.cc and *_fuzz.cc
 #   NAME_test       a GoogleTest program of every *_test.cc file, registered with CTest
 #   PROGRAM         one program for each PROGRAM_main.cc
+#   PROGRAM_fuzz    one libFuzzer program for each PROGRAM_fuzz.cc, if PAGESTORE_FUZZING is on; the
+#                   target `fuzzers` builds them all
+add_custom_target(fuzzers)
 function(add_component name)
   cmake_parse_arguments(PARSE_ARGV 1 component "" "" "LIBRARIES;TEST_LIBRARIES")
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS *_test.cc)
   file(GLOB_RECURSE main_sources CONFIGURE_DEPENDS *_main.cc)
+  file(GLOB_RECURSE fuzz_sources CONFIGURE_DEPENDS *_fuzz.cc)
   list(FILTER sources EXCLUDE REGEX "_(test|main|fuzz)\\.cc$")
 
   if(sources)
@@ -32,5 +36,18 @@ function(add_component name)
     string(REGEX REPLACE "_main$" "" program ${stem})
     add_executable(${program} ${main_source})
     target_link_libraries(${program} PRIVATE pagestore_${name})
+  endforeach()
+
+  foreach(fuzz_source IN LISTS fuzz_sources)
+    cmake_path(GET fuzz_source STEM fuzzer)
+    if(PAGESTORE_FUZZING)
+      add_executable(${fuzzer} ${fuzz_source})
+      target_link_options(${fuzzer} PRIVATE -fsanitize=fuzzer)
+      add_dependencies(fuzzers ${fuzzer})
+    else()
+      # Gives clang-tidy a compile command.
+      add_library(${fuzzer} OBJECT EXCLUDE_FROM_ALL ${fuzz_source})
+    endif()
+    target_link_libraries(${fuzzer} PRIVATE pagestore_${name})
   endforeach()
 endfunction()

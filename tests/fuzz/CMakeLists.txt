@@ -1,0 +1,20 @@
+find_package(CLI11 REQUIRED GLOBAL)
+add_component(fuzz LIBRARIES pagestore_protocol pagestore_reference CLI11::CLI11)
+
+# message_list.h names every struct of src/protocol that has a message type, so that a new message
+# is fuzzed without a change here.
+file(GLOB protocol_headers CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/protocol/*.h)
+if(PAGESTORE_FUZZING)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${protocol_headers})
+endif()
+foreach(header IN LISTS protocol_headers)
+  string(APPEND includes "#include \"${header}\"\n")
+  file(READ ${header} text)
+  string(REGEX MATCHALL "struct [A-Za-z]+ {\n  static constexpr uint16_t kType " structs "${text}")
+  list(TRANSFORM structs REPLACE "struct ([A-Za-z]+) .*" "pagestore::\\1")
+  list(APPEND messages ${structs})
+endforeach()
+list(JOIN messages ", " messages)
+file(CONFIGURE OUTPUT generated/message_list.h CONTENT
+     "#pragma once\n#include <tuple>\n${includes}using MessageList = std::tuple<${messages}>;\n")
+target_include_directories(pagestore_fuzz SYSTEM PUBLIC ${CMAKE_CURRENT_BINARY_DIR}/generated)
