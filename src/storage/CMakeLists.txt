@@ -1,1 +1,2 @@
-add_component(storage LIBRARIES pagestore_protocol pagestore_object_store)
+add_component(storage LIBRARIES pagestore_protocol pagestore_object_store
+              TEST_LIBRARIES pagestore_simulation pagestore_hooks)

@@ -7,20 +7,10 @@
 
 #include "object_store/object_store.h"
 #include "protocol/shard_messages.h"
+#include "storage/storage_options.h"
 #include "storage/value.h"
 
 namespace pagestore {
-
-// Budgets of one worker, shared by all of its shards.
-struct StorageOptions {
-  std::string cache_directory;
-  size_t page_cache_bytes = 256 * kMiB;
-  size_t block_cache_bytes = 128 * kMiB;
-  size_t write_buffer_bytes = 256 * kMiB;
-  uint64_t disk_cache_bytes = 32 * kGiB;
-  size_t flush_threshold_bytes = 64 * kMiB;  // Of one shard's in-memory layer.
-  Duration max_flush_age = 60s;
-};
 
 // What a ShardStore needs from the shard that owns it.
 class ShardStoreHost {
@@ -52,7 +42,8 @@ class ShardStore {
   virtual ~ShardStore() = default;
 
   // The store reflects every entry up to here. It can also advance to the position of a manifest
-  // that a secondary adopts.
+  // that a secondary adopts. It returns to get_pointer().position if the cache disk loses a layer
+  // that is not yet published, so that the caller ingests those entries again.
   [[nodiscard]] virtual const LogPosition& get_position() const = 0;
   [[nodiscard]] virtual const ManifestPointer& get_pointer() const = 0;
 
@@ -61,22 +52,28 @@ class ShardStore {
   virtual Status ingest(const LogPosition& to, const Buffer& pieces) = 0;
 
   // Returns the sealed value of key at lsn <= get_position().lsn. The caller checks ownership and
-  // the retention LSN. Returns kLsnTooOld if the history has been dropped.
+  // the retention LSN. Returns kLsnTooOld if the history has been dropped, and kUnavailable for a
+  // higher lsn.
   virtual Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn) = 0;
   // Returns what ExplainRequest and ListForksRequest return.
   virtual Task<Result<std::vector<VersionDescription>>> explain(PageKey key, Lsn lsn) = 0;
   virtual Task<Result<std::vector<ForkId>>> list_forks(Lsn lsn) = 0;
 
-  // A primary flushes, compacts and publishes by itself, after claiming a new writer term. A
-  // secondary, the initial role, follows the published manifests to release its in-memory layers.
+  // A primary flushes, compacts and publishes by itself, and claims a new writer term when it first
+  // has such work. kFenced from publish_pointer demotes it. A secondary, the initial role, follows
+  // the published manifests to release its in-memory layers.
   virtual void set_primary(bool is_primary) = 0;
   // A primary prepares target_lsn (ManifestPointer::prepared_lsn) once it has reached it, and
-  // drops the history below retention_lsn.
+  // drops the history below retention_lsn. Neither value decreases. retention_lsn should be an LSN
+  // that every shard has prepared exactly: reads between two prepared LSNs can need other keys'
+  // history down to the lower one.
   virtual void set_retention(Lsn retention_lsn, Lsn target_lsn) = 0;
-  // Returns when a manifest at or beyond the present position is published.
+  // Returns when a manifest at or beyond the present position is published. Returns
+  // kNotLeader on a secondary, and kTimeout after StorageOptions::flush_timeout.
   virtual Task<Result<ManifestPointer>> flush() = 0;
 
   // Loads the manifest, the indexes and, within the disk budget, the shard's range of the layers.
+  // From then on, a secondary also loads the layers of each manifest that it adopts.
   virtual Task<Status> prefetch_layers() = 0;
   [[nodiscard]] virtual std::vector<PageKey> get_hot_keys(HashRange range, size_t max_count) = 0;
   // Sets position, manifest, stored_bytes, ingested_bytes, piece_counts and median_hash.

@@ -1,0 +1,368 @@
+#include "storage/disk_cache.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace pagestore::storage {
+namespace {
+
+constexpr size_t kMaxPendingStoreCount = 256;
+constexpr int kFetchAttemptCount = 2;
+
+std::string make_local_name(std::string object_name) {
+  std::ranges::replace(object_name, '/', '+');
+  return object_name;
+}
+
+// bytes start at the first block.
+bool are_blocks_intact(std::span<const IndexEntry> blocks, ByteSpan bytes) {
+  return std::ranges::all_of(blocks, [&](const IndexEntry& entry) {
+    const BlockReference& block = entry.block;
+    const size_t offset = block.offset - blocks.front().block.offset;
+    return offset + block.byte_count <= bytes.size() &&
+           compute_crc32c(bytes.subspan(offset, block.byte_count)) == block.crc;
+  });
+}
+
+// Like get_slice, but cut short at the end of bytes.
+Buffer get_available_slice(const Buffer& bytes, size_t offset, size_t byte_count) {
+  if (offset >= bytes.size()) return {};
+  return bytes.get_slice(offset, std::min(byte_count, bytes.size() - offset));
+}
+
+}  // namespace
+
+DiskCache::DiskCache(Runtime& runtime, ObjectStore& object_store, const StorageOptions& options,
+                     StorageMetrics& metrics)
+    : runtime_(runtime),
+      object_store_(object_store),
+      options_(options),
+      metrics_(metrics),
+      directory_listed_(runtime) {
+  tasks_.spawn(register_existing_files());
+}
+
+DiskCache::~DiskCache() { metrics_.disk_cache_bytes.Decrement(used_bytes_); }
+
+DiskCache::Extent DiskCache::get_extent(std::span<const IndexEntry> blocks) {
+  const BlockReference& last = blocks.back().block;
+  return {blocks.front().block.offset, uint64_t{last.offset} + last.byte_count};
+}
+
+DiskCache::Extent DiskCache::align_extent(Extent extent, uint64_t alignment) {
+  return {extent.offset / alignment * alignment,
+          (extent.end + alignment - 1) / alignment * alignment};
+}
+
+Task<> DiskCache::register_existing_files() {
+  Disk& disk = runtime_.get_disk();
+  const auto names = co_await disk.list_directory(options_.cache_directory);
+  std::vector<LayerFilePtr> files;
+  for (const std::string& name : names.value_or(std::vector<std::string>())) {
+    files.push_back(find_or_add_file(name));
+    files.back()->is_from_previous_run_ = true;
+  }
+  is_directory_listed_ = true;
+  directory_listed_.notify_all();
+  for (const LayerFilePtr& file : files) {
+    const auto handle = co_await disk.open(file->path_, {});
+    if (!handle) continue;
+    // The length overestimates a sparse file.
+    const Result<uint64_t> byte_count = co_await (*handle)->get_size();
+    if (byte_count && file->is_from_previous_run_) set_local_bytes(*file, *byte_count);
+  }
+  make_space(0);
+}
+
+LayerFilePtr DiskCache::find_or_add_file(const std::string& local_name) {
+  const std::string path = options_.cache_directory + "/" + local_name;
+  LayerFilePtr& file = files_[path];
+  if (!file) file = std::make_shared<LayerFile>(runtime_, ++last_file_id_, path);
+  return file;
+}
+
+LayerFilePtr DiskCache::get_reference(const LayerFile& file) const { return files_.at(file.path_); }
+
+LayerFilePtr DiskCache::get_file(const std::string& name, uint64_t byte_count) {
+  LayerFilePtr file = find_or_add_file(make_local_name(name));
+  file->name_ = name;
+  file->byte_count_ = byte_count;
+  file->is_uploaded_ = true;
+  file->is_obsolete_ = false;
+  file->is_lost_ = false;
+  unpin_file(*file);
+  return file;
+}
+
+LayerFilePtr DiskCache::create_file(const std::string& name) {
+  LayerFilePtr file = get_file(name, 0);
+  if (file->is_from_previous_run_) evict_file(*file);
+  file->is_uploaded_ = false;
+  file->is_pinned_ = true;
+  return file;
+}
+
+void DiskCache::unpin_file(LayerFile& file) {
+  if (std::exchange(file.is_pinned_, false)) pinned_bytes_ -= file.local_bytes_;
+}
+
+Task<Result<std::shared_ptr<File>>> DiskCache::open_file(LayerFile& file) {
+  while (!is_directory_listed_) co_await directory_listed_.wait();
+  const Semaphore::Permit permit = co_await file.path_mutex_.acquire();
+  if (file.handle_) co_return file.handle_;
+  const uint64_t eviction_count = file.eviction_count_;
+  const OpenOptions open_options{.creates_file = true, .is_direct = options_.uses_direct_io};
+  Disk& disk = runtime_.get_disk();
+  auto handle = co_await disk.open(file.path_, open_options);
+  if (!handle && handle.error().code == ErrorCode::kNotFound) {
+    CO_RETURN_IF_ERROR(co_await disk.create_directories(options_.cache_directory));
+    handle = co_await disk.open(file.path_, open_options);
+  }
+  if (!handle || file.eviction_count_ != eviction_count) co_return handle;
+  file.handle_ = *handle;
+  file.open_entry_ = open_files_.insert(open_files_.end(), &file);
+  if (open_files_.size() > options_.max_open_file_count) close_file(*open_files_.front());
+  co_return handle;
+}
+
+void DiskCache::close_file(LayerFile& file) {
+  if (std::exchange(file.handle_, nullptr)) open_files_.erase(file.open_entry_);
+}
+
+bool DiskCache::has_blocks(const LayerFile& file, std::span<const IndexEntry> blocks) const {
+  const Extent extent = get_extent(blocks);
+  const size_t last_index = (extent.end - 1) / options_.fetch_chunk_bytes;
+  if (last_index >= file.present_chunks_.size()) return false;
+  for (size_t index = extent.offset / options_.fetch_chunk_bytes; index <= last_index; ++index) {
+    if (!file.present_chunks_[index]) return false;
+  }
+  return true;
+}
+
+Task<Result<Buffer>> DiskCache::read_local(LayerFile& file, Extent extent) {
+  std::shared_ptr<File> handle = file.handle_;
+  if (handle) {
+    open_files_.splice(open_files_.end(), open_files_, file.open_entry_);
+  } else {
+    CO_ASSIGN_OR_RETURN(handle, co_await open_file(file));
+  }
+  if (file.recency_entry_) {
+    local_files_.splice(local_files_.end(), local_files_, *file.recency_entry_);
+  }
+  const Extent aligned =
+      options_.uses_direct_io ? align_extent(extent, kDirectIoAlignment) : extent;
+  CO_ASSIGN_OR_RETURN(const Buffer bytes,
+                      co_await handle->read(aligned.offset, aligned.end - aligned.offset));
+  co_return get_available_slice(bytes, extent.offset - aligned.offset, extent.end - extent.offset);
+}
+
+Task<Result<Buffer>> DiskCache::read_block(LayerFile& file, BlockReference block) {
+  const IndexEntry entry{.block = block};
+  co_return co_await read_blocks(file, {&entry, 1}, ReadPattern::kPoint);
+}
+
+Task<Result<Buffer>> DiskCache::read_blocks(LayerFile& file, std::span<const IndexEntry> blocks,
+                                            ReadPattern pattern) {
+  while (!is_directory_listed_) co_await directory_listed_.wait();
+  bool is_corrupt = false;
+  if (file.is_from_previous_run_ || has_blocks(file, blocks)) {
+    Result<Buffer> bytes = co_await read_local(file, get_extent(blocks));
+    if (bytes && are_blocks_intact(blocks, *bytes)) [[likely]]
+      co_return bytes;
+    is_corrupt = bytes.has_value();
+    if (is_corrupt) {
+      report_mismatch(file, blocks, *bytes);
+    } else {
+      metrics_.disk_errors.Increment();
+      if (!file.is_uploaded_) co_return bytes;
+    }
+  }
+  Result<Buffer> fetched =
+      make_error(ErrorCode::kUnavailable,
+                 "local layer file fails its CRC before its upload: path={}", file.path_);
+  if (file.is_uploaded_) fetched = co_await fetch_blocks(file, blocks, pattern);
+  if (!fetched && is_corrupt && file.is_pinned_ &&
+      (!file.is_uploaded_ || fetched.error().code == ErrorCode::kNotFound)) {
+    file.is_lost_ = true;
+  }
+  co_return fetched;
+}
+
+void DiskCache::report_mismatch(const LayerFile& file, std::span<const IndexEntry> blocks,
+                                ByteSpan bytes) {
+  const Extent extent = get_extent(blocks);
+  if (!has_blocks(file, blocks)) {
+    // Zeros, or bytes of several chunks, may be a chunk that was never fetched.
+    const Extent chunks = align_extent(extent, options_.fetch_chunk_bytes);
+    if (chunks.end - chunks.offset > options_.fetch_chunk_bytes ||
+        std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; })) {
+      return;
+    }
+  }
+  metrics_.disk_corruptions.Increment();
+  spdlog::warn("cached layer block fails its CRC: path={} offset={} byte_count={}", file.path_,
+               extent.offset, extent.end - extent.offset);
+}
+
+Task<Result<Buffer>> DiskCache::fetch_blocks(LayerFile& file, std::span<const IndexEntry> blocks,
+                                             ReadPattern pattern) {
+  const Extent extent = get_extent(blocks);
+  Extent fetched = extent;
+  if (pattern == ReadPattern::kScan) {
+    fetched.end = std::max(extent.end, extent.offset + options_.scan_fetch_bytes);
+  }
+  fetched = align_extent(fetched, options_.fetch_chunk_bytes);
+  for (int attempt = 0; attempt < kFetchAttemptCount; ++attempt) {
+    CO_ASSIGN_OR_RETURN(
+        const Buffer chunks,
+        co_await object_store_.get_range(file.name_, fetched.offset, fetched.end - fetched.offset));
+    metrics_.fetched_bytes.Increment(chunks.size());
+    const Buffer bytes =
+        get_available_slice(chunks, extent.offset - fetched.offset, extent.end - extent.offset);
+    if (!are_blocks_intact(blocks, bytes)) continue;
+    if (pattern == ReadPattern::kScan) {
+      co_await store_fetched_bytes(get_reference(file), fetched.offset, chunks);
+    } else if (pending_store_count_ < kMaxPendingStoreCount) {
+      tasks_.spawn(store_fetched_bytes(get_reference(file), fetched.offset, chunks));
+    }
+    co_return bytes;
+  }
+  metrics_.object_corruptions.Increment();
+  co_return make_error(ErrorCode::kCorruption,
+                       "stored layer block fails its CRC: name={} offset={} byte_count={}",
+                       file.name_, extent.offset, extent.end - extent.offset);
+}
+
+Task<> DiskCache::store_fetched_bytes(LayerFilePtr file, uint64_t offset, Buffer bytes) {
+  // A short reply must not mark the rest of its last chunk as present.
+  const uint64_t end = offset + bytes.size();
+  if (end != file->byte_count_ && end % options_.fetch_chunk_bytes != 0) co_return;
+  if (!make_space(bytes.size())) co_return;
+  if (pending_store_count_ >= kMaxPendingStoreCount) co_return;
+  ++pending_store_count_;
+  const std::shared_ptr<void> counter_guard(nullptr, [this](void*) { --pending_store_count_; });
+  (void)co_await write_local(*file, offset, std::move(bytes));
+}
+
+Task<Status> DiskCache::write_local(LayerFile& file, uint64_t offset, Buffer bytes) {
+  const uint64_t eviction_count = file.eviction_count_;
+  const Extent extent = align_extent({offset, offset + bytes.size()}, options_.fetch_chunk_bytes);
+  const auto handle = co_await open_file(file);
+  const Status status =
+      handle ? co_await (*handle)->write(offset, {std::move(bytes)}) : Failure(handle.error());
+  if (!status) metrics_.disk_errors.Increment();
+  if (file.eviction_count_ != eviction_count) {
+    if (file.local_bytes_ == 0) evict_file(file);
+    co_return status;
+  }
+  const size_t chunk_bytes = options_.fetch_chunk_bytes;
+  uint64_t local_bytes = std::max<uint64_t>(file.local_bytes_, 1);
+  if (status) {
+    std::vector<bool>& chunks = file.present_chunks_;
+    chunks.resize(std::max(chunks.size(), extent.end / chunk_bytes));
+    for (size_t index = extent.offset / chunk_bytes; index < extent.end / chunk_bytes; ++index) {
+      if (!chunks[index]) local_bytes += chunk_bytes;
+      chunks[index] = true;
+    }
+  }
+  set_local_bytes(file,
+                  file.is_pinned_ ? file.byte_count_ : std::min(local_bytes, file.byte_count_));
+  make_space(0);
+  co_return status;
+}
+
+Task<Status> DiskCache::append_to_file(LayerFile& file, Buffer bytes, uint32_t file_crc) {
+  make_space(bytes.size());
+  const uint64_t offset = std::exchange(file.byte_count_, file.byte_count_ + bytes.size());
+  file.crc_ = file_crc;
+  co_return co_await write_local(file, offset, std::move(bytes));
+}
+
+Task<Status> DiskCache::upload_file(LayerFile& file) {
+  if (file.is_uploaded_) co_return {};
+  const Status status = co_await object_store_.put_file(file.name_, file.path_);
+  if (!status && is_transient(status.error().code)) co_return status;
+  // The check follows the upload, so it also covers damage while the upload was waiting.
+  CO_RETURN_IF_ERROR(co_await verify_local_file(file));
+  file.is_uploaded_ = file.is_uploaded_ || status.has_value();
+  co_return status;
+}
+
+Task<Status> DiskCache::verify_local_file(LayerFile& file) {
+  close_file(file);  // The upload has read the path, which may no longer be the open file.
+  uint32_t crc = 0;
+  for (uint64_t offset = 0; offset < file.byte_count_; offset += options_.scan_read_bytes) {
+    const uint64_t end = std::min<uint64_t>(offset + options_.scan_read_bytes, file.byte_count_);
+    CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await read_local(file, {offset, end}));
+    crc = compute_crc32c(bytes, crc);
+    co_await yield_to_io(runtime_);
+  }
+  if (crc == file.crc_) co_return {};
+  metrics_.disk_corruptions.Increment();
+  file.is_lost_ = file.is_pinned_;
+  co_return make_error(ErrorCode::kCorruption,
+                       "new layer file fails its CRC: path={} crc={:08x} expected_crc={:08x}",
+                       file.path_, crc, file.crc_);
+}
+
+void DiskCache::set_local_bytes(LayerFile& file, uint64_t byte_count) {
+  const auto increase = static_cast<int64_t>(byte_count - file.local_bytes_);
+  used_bytes_ += increase;
+  if (file.is_pinned_) pinned_bytes_ += increase;
+  metrics_.disk_cache_bytes.Increment(increase);
+  file.local_bytes_ = byte_count;
+  if (file.recency_entry_) local_files_.erase(*std::exchange(file.recency_entry_, std::nullopt));
+  if (byte_count > 0) file.recency_entry_ = local_files_.insert(local_files_.end(), &file);
+}
+
+bool DiskCache::make_space(uint64_t byte_count) {
+  auto cursor = local_files_.begin();
+  while (used_bytes_ + byte_count > options_.disk_cache_bytes) {
+    if (cursor == local_files_.end()) return false;
+    LayerFile& file = **cursor++;
+    if (!file.is_pinned_) evict_file(file);
+  }
+  return true;
+}
+
+void DiskCache::evict_file(LayerFile& file) {
+  close_file(file);
+  set_local_bytes(file, 0);
+  file.present_chunks_.clear();
+  file.is_from_previous_run_ = false;
+  ++file.eviction_count_;
+  released_paths_.insert(file.path_);
+  tasks_.spawn(remove_local_file(get_reference(file)));
+}
+
+Task<> DiskCache::remove_local_file(LayerFilePtr file) {
+  const Semaphore::Permit permit = co_await file->path_mutex_.acquire();
+  close_file(*file);
+  if (!co_await runtime_.get_disk().remove(file->path_)) metrics_.disk_errors.Increment();
+}
+
+void DiskCache::release_file(LayerFile& file, bool is_obsolete) {
+  file.is_obsolete_ |= is_obsolete;
+  released_paths_.insert(file.path_);
+}
+
+bool DiskCache::remove_unused_files() {
+  for (const std::string& path : std::exchange(released_paths_, {})) {
+    const auto entry = files_.find(path);
+    if (entry == files_.end()) continue;
+    LayerFile& file = *entry->second;
+    if (entry->second.use_count() > 1) {
+      if (file.is_obsolete_) released_paths_.insert(path);
+    } else if (file.is_obsolete_ || file.is_pinned_) {
+      evict_file(file);
+      file.is_obsolete_ = file.is_pinned_ = false;
+    } else if (file.local_bytes_ == 0) {
+      close_file(file);
+      files_.erase(entry);
+    }
+  }
+  return !released_paths_.empty();
+}
+
+}  // namespace pagestore::storage

@@ -1,0 +1,137 @@
+#include "storage/layer_format.h"
+
+#include <algorithm>
+
+namespace pagestore::storage {
+namespace {
+
+// The header byte of a piece. With neither key flag, the piece has the previous piece's key.
+constexpr uint8_t kKindMask = 0x0F;
+constexpr uint8_t kHasDigests = 0x10;
+constexpr uint8_t kHasFullKey = 0x20;
+constexpr uint8_t kHasPageIncrement = 0x40;
+constexpr size_t kMaxPieceHeaderBytes =
+    1 + sizeof(LayerKey) + 2 * kMaxVarintBytes + sizeof(PageDigests);
+
+constexpr size_t kFilterLineBits = 512;
+constexpr size_t kFilterBitsPerItem = 12;
+constexpr int kFilterProbeCount = 7;
+
+size_t get_filter_line_index(uint64_t key_hash, size_t line_count) {
+  return (key_hash >> 32) * line_count >> 32;
+}
+
+// Calls visit(word_index, mask) for each bit of one item in its line.
+template <typename Visitor>
+void visit_filter_bits(uint64_t key_hash, bool is_base_item, Visitor visit) {
+  uint64_t bits = mix_bits(is_base_item ? ~key_hash : key_hash);
+  for (int index = 0; index < kFilterProbeCount; ++index, bits /= kFilterLineBits) {
+    visit(bits % kFilterLineBits / 64, uint64_t{1} << (bits % 64));
+  }
+}
+
+template <typename T>
+void append_array(Bytes& output, std::span<const T> elements) {
+  append_fixed(output, static_cast<uint32_t>(elements.size()));
+  output.append({reinterpret_cast<const uint8_t*>(elements.data()), elements.size_bytes()});
+}
+
+template <typename T>
+void read_array(ByteReader& reader, std::vector<T>& elements) {
+  const ByteSpan bytes = reader.read_bytes(size_t{reader.read_fixed<uint32_t>()} * sizeof(T));
+  elements.resize(bytes.size() / sizeof(T));
+  std::ranges::copy(bytes, reinterpret_cast<uint8_t*>(elements.data()));
+}
+
+}  // namespace
+
+void IndexBlock::append_encoding(Bytes& output, std::span<const IndexEntry> entries,
+                                 std::span<const FilterItem> filter_items) {
+  const size_t item_count =
+      filter_items.size() + std::ranges::count(filter_items, true, &FilterItem::has_base);
+  std::vector<FilterLine> filter(item_count * kFilterBitsPerItem / kFilterLineBits + 1);
+  for (const FilterItem& item : filter_items) {
+    FilterLine& line = filter[get_filter_line_index(item.key_hash, filter.size())];
+    const auto set_bit = [&](size_t word_index, uint64_t mask) { line.words[word_index] |= mask; };
+    visit_filter_bits(item.key_hash, false, set_bit);
+    if (item.has_base) visit_filter_bits(item.key_hash, true, set_bit);
+  }
+  append_array(output, entries);
+  append_array<FilterLine>(output, filter);
+}
+
+Result<IndexBlock> IndexBlock::decode(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  IndexBlock block;
+  read_array(reader, block.entries_);
+  read_array(reader, block.filter_);
+  if (!reader.is_at_end() || block.entries_.empty() || block.filter_.empty()) {
+    return make_malformed_block_error();
+  }
+  return block;
+}
+
+const IndexEntry& IndexBlock::find_entry(const LayerKey& key, Lsn lsn) const {
+  const auto starts_at_or_before = [&](const IndexEntry& entry) {
+    return std::tie(entry.first_key, entry.first_lsn) <= std::tie(key, lsn);
+  };
+  return *(std::partition_point(entries_.begin() + 1, entries_.end(), starts_at_or_before) - 1);
+}
+
+bool IndexBlock::test_filter(uint64_t key_hash, bool is_base_item) const {
+  const FilterLine& line = filter_[get_filter_line_index(key_hash, filter_.size())];
+  uint64_t missing_bits = 0;
+  visit_filter_bits(key_hash, is_base_item, [&](size_t word_index, uint64_t mask) {
+    missing_bits |= mask & ~line.words[word_index];
+  });
+  return missing_bits == 0;
+}
+
+void DataBlockWriter::append(Bytes& output, const KeyedPiece& item) {
+  const auto& [key, piece] = item;
+  output.reserve(output.size() + kMaxPieceHeaderBytes + piece.payload.size());
+  uint8_t* cursor = output.end();
+  uint8_t& header = *cursor++;
+  header = static_cast<uint8_t>(piece.kind) | (piece.digests ? kHasDigests : 0);
+  if (key.prefix != previous_key_.prefix || key.directory != previous_key_.directory) {
+    header |= kHasFullKey;
+    store(cursor, key);
+    cursor += sizeof(key);
+  } else if (key.page != previous_key_.page) {
+    header |= kHasPageIncrement;
+    cursor = store_varint(cursor, key.page - previous_key_.page);
+  }
+  cursor = store_varint(cursor, key == previous_key_ ? piece.lsn - previous_lsn_ : piece.lsn.value);
+  if (piece.digests) {
+    store(cursor, *piece.digests);
+    cursor += sizeof(PageDigests);
+  }
+  cursor = store_varint(cursor, piece.payload.size());
+  output.resize(cursor - output.data());
+  output.append(piece.payload);
+  previous_key_ = key;
+  previous_lsn_ = piece.lsn;
+}
+
+bool DataBlockReader::read(KeyedPiece& item) {
+  if (reader_.is_at_end()) return false;
+  auto& [key, piece] = item;
+  const auto header = reader_.read_fixed<uint8_t>();
+  if ((header & (kHasFullKey | kHasPageIncrement)) != 0) {
+    if ((header & kHasFullKey) != 0) {
+      key = reader_.read_fixed<LayerKey>();
+    } else {
+      key.page += reader_.read_varint();
+    }
+    piece.key = key.get_page_key();
+    piece.lsn = {};
+  }
+  piece.kind = static_cast<PieceKind>(header & kKindMask);
+  piece.lsn = piece.lsn + reader_.read_varint();
+  piece.digests.reset();
+  if ((header & kHasDigests) != 0) piece.digests = reader_.read_fixed<PageDigests>();
+  piece.payload = reader_.read_bytes(reader_.read_varint());
+  return !reader_.has_failed();
+}
+
+}  // namespace pagestore::storage

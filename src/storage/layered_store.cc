@@ -1,0 +1,188 @@
+#include "storage/layered_store.h"
+
+#include <algorithm>
+
+#include "storage/explain.h"
+#include "storage/key_enumeration.h"
+
+namespace pagestore::storage {
+namespace {
+
+constexpr size_t kPrefetchDistance = 12;
+constexpr size_t kLoadSampleSize = 512;
+// A read costs about as much as this many pieces.
+constexpr uint32_t kReadWeight = 16;
+constexpr uint32_t kSamplingInterval = 127;
+
+}  // namespace
+
+void LoadSample::add_hash(StripeHash hash) {
+  if (hashes_.size() < kLoadSampleSize) {
+    hashes_.push_back(hash);
+  } else {
+    hashes_[next_index_++ % kLoadSampleSize] = hash;
+  }
+}
+
+std::optional<StripeHash> LoadSample::compute_median() const {
+  std::vector<StripeHash> hashes = hashes_;
+  std::sort(hashes.begin(), hashes.end());
+  std::optional<StripeHash> median;
+  size_t best_smaller_count = 0;
+  for (size_t index = 1; index < hashes.size(); ++index) {
+    const size_t smaller_count = std::min(index, hashes.size() - index);
+    if (hashes[index] == hashes[index - 1] || smaller_count <= best_smaller_count) continue;
+    best_smaller_count = smaller_count;
+    median = hashes[index] - (hashes[index] - hashes[index - 1]) / 2;
+  }
+  return median;
+}
+
+LayeredStore::LayeredStore(StorageContext& context, std::vector<ParsedPiece>& parsed_pieces,
+                           const ShardIdentity& identity, ManifestPointer pointer,
+                           ShardStoreHost& host, uint64_t store_id)
+    : parsed_pieces_(parsed_pieces),
+      state_(context, identity, std::move(pointer), host, store_id),
+      image_builder_(state_),
+      maintenance_(state_) {
+  state_.on_change = [this] { maintenance_.start_tasks(); };
+  state_.on_unload = [this] {
+    image_builder_.release_memory();
+    load_sample_ = {};
+  };
+  state_.reader.on_long_dependent_chain = [this](const PageKey& key) {
+    image_builder_.request_dependent_image(key);
+  };
+}
+
+Status LayeredStore::check_piece(const Piece& piece, Lsn previous_lsn) const {
+  const ShardIdentity& identity = state_.identity;
+  if (piece.lsn < previous_lsn || piece.kind == PieceKind::kImage) [[unlikely]] {
+    return make_error(ErrorCode::kCorruption,
+                      "piece is out of order or an image: kind={} key={} lsn={} min_lsn={}",
+                      piece.kind, piece.key, piece.lsn, previous_lsn);
+  }
+  if (is_barrier(piece.kind)) return parse_barrier(piece).map([](const Barrier&) {});
+  const StripeHash hash = compute_stripe_hash(piece.key, identity.stripe_size_pages);
+  if (identity.range.contains(hash)) [[likely]]
+    return {};
+  return make_error(ErrorCode::kCorruption,
+                    "piece is outside the shard's range: key={} lsn={} hash={:08x} range={}",
+                    piece.key, piece.lsn, hash, identity.range);
+}
+
+Status LayeredStore::parse_pieces(const Buffer& pieces) {
+  parsed_pieces_.clear();
+  Lsn previous_lsn = state_.position.lsn + 1;
+  for (PieceReader reader(pieces); !reader.is_at_end();) {
+    auto& [piece, key_hash] = parsed_pieces_.emplace_back();
+    RETURN_IF_ERROR(reader.read(piece));
+    RETURN_IF_ERROR(check_piece(piece, previous_lsn));
+    previous_lsn = piece.lsn;
+    key_hash = compute_key_hash(piece.key);
+  }
+  return {};
+}
+
+void LayeredStore::sample_load(const PageKey& key, uint32_t weight) {
+  unsampled_weight_ += weight;
+  if (unsampled_weight_ < kSamplingInterval) return;
+  unsampled_weight_ -= kSamplingInterval;
+  load_sample_.add_hash(compute_stripe_hash(key, state_.identity.stripe_size_pages));
+}
+
+void LayeredStore::insert_parsed_pieces(MemoryLayer& layer) {
+  const auto image_delta_count = static_cast<uint32_t>(state_.context.options.image_delta_count);
+  const std::span<const ParsedPiece> parsed = parsed_pieces_;
+  for (const ParsedPiece& item : parsed.first(std::min(kPrefetchDistance, parsed.size()))) {
+    layer.prefetch_key(item.key_hash);
+  }
+  for (size_t index = 0; index < parsed.size(); ++index) {
+    if (index + kPrefetchDistance < parsed.size()) {
+      layer.prefetch_key(parsed[index + kPrefetchDistance].key_hash);
+    }
+    const auto& [piece, key_hash] = parsed[index];
+    ++piece_counts_[static_cast<size_t>(piece.kind)];
+    if (is_barrier(piece.kind)) {
+      layer.add_barrier(*parse_barrier(piece));
+      continue;
+    }
+    const uint32_t delta_count = layer.add_piece(piece, key_hash);
+    sample_load(piece.key, 1);
+    if (is_dependent(piece.key)) {
+      image_builder_.count_dependent_piece(piece);
+    } else if (delta_count >= image_delta_count && delta_count % image_delta_count == 0) {
+      image_builder_.request_image(piece.key, piece.lsn);
+    }
+  }
+}
+
+Status LayeredStore::ingest(const LogPosition& to, const Buffer& pieces) {
+  const LogPosition& position = state_.position;
+  if (to.index < position.index || to.lsn < position.lsn ||
+      (to.index == position.index && !pieces.empty())) {
+    return make_error(ErrorCode::kCorruption, "batch does not follow the position: to={} from={}",
+                      to_string(to), to_string(position));
+  }
+  RETURN_IF_ERROR(parse_pieces(pieces));
+  if (!pieces.empty()) insert_parsed_pieces(state_.get_active_layer());
+  state_.position = to;
+  if (!pieces.empty()) {
+    ingested_bytes_ += pieces.size();
+    state_.context.metrics.ingested_bytes.Increment(pieces.size());
+    state_.finish_insertion();
+  }
+  maintenance_.start_tasks();
+  return {};
+}
+
+Task<Result<ValuePtr>> LayeredStore::read_value(PageKey key, Lsn lsn) {
+  sample_load(key, kReadWeight);
+  return state_.read_value(key, lsn);
+}
+
+Task<Result<std::vector<VersionDescription>>> LayeredStore::explain(PageKey key, Lsn lsn) {
+  return state_.read_layers<std::vector<VersionDescription>>(
+      [this, key, lsn](const LayerSet& layers) {
+        return describe_versions(state_.reader, layers, key, lsn);
+      });
+}
+
+Task<Result<std::vector<ForkId>>> LayeredStore::list_forks(Lsn lsn) {
+  co_return co_await state_.read_layers<std::vector<ForkId>>(
+      [this, lsn](const LayerSet& layers) -> Task<Result<std::vector<ForkId>>> {
+        if (lsn > state_.position.lsn) return state_.refuse_future_lsn<std::vector<ForkId>>(lsn);
+        return storage::list_forks(state_.context, layers, state_.identity.range, lsn);
+      });
+}
+
+void LayeredStore::set_primary(bool is_primary) {
+  if (std::exchange(state_.is_primary, is_primary) != is_primary) state_.notify_change();
+}
+
+void LayeredStore::set_retention(Lsn retention_lsn, Lsn target_lsn) {
+  if (retention_lsn > state_.retention_lsn) {
+    state_.retention_lsn = retention_lsn;
+    maintenance_.request_compaction_check();
+  }
+  state_.target_lsn = std::max(state_.target_lsn, target_lsn);
+  maintenance_.start_tasks();
+}
+
+Task<Status> LayeredStore::prefetch_layers() {
+  state_.prefetches_adopted_layers = true;
+  co_return co_await state_.read_layers<void>([this](const LayerSet& layers) {
+    return prefetch_layer_set(state_.context, layers.layers, state_.identity.range);
+  });
+}
+
+void LayeredStore::fill_status(ShardStatus& status) const {
+  status.position = state_.position;
+  status.manifest = state_.pointer;
+  status.stored_bytes = state_.get_stored_bytes();
+  status.ingested_bytes = ingested_bytes_;
+  status.piece_counts.assign(piece_counts_.begin(), piece_counts_.end());
+  status.median_hash = load_sample_.compute_median();
+}
+
+}  // namespace pagestore::storage

@@ -1,0 +1,68 @@
+// The implementation of ShardStore.
+#pragma once
+
+#include "storage/image_builder.h"
+#include "storage/maintenance.h"
+
+namespace pagestore::storage {
+
+// A sample of the stripe hashes of recent reads and pieces.
+class LoadSample {
+ public:
+  void add_hash(StripeHash hash);
+  // Returns the lowest hash of the upper part of the most even division, if there is one.
+  [[nodiscard]] std::optional<StripeHash> compute_median() const;
+
+ private:
+  std::vector<StripeHash> hashes_;
+  uint32_t next_index_ = 0;
+};
+
+struct ParsedPiece {
+  Piece piece;
+  uint64_t key_hash = 0;
+};
+
+class LayeredStore final : public ShardStore {
+ public:
+  // parsed_pieces is scratch space, which the stores of a worker share.
+  LayeredStore(StorageContext& context, std::vector<ParsedPiece>& parsed_pieces,
+               const ShardIdentity& identity, ManifestPointer pointer, ShardStoreHost& host,
+               uint64_t store_id);
+
+  [[nodiscard]] const LogPosition& get_position() const override { return state_.position; }
+  [[nodiscard]] const ManifestPointer& get_pointer() const override { return state_.pointer; }
+  Status ingest(const LogPosition& to, const Buffer& pieces) override;
+  Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn) override;
+  Task<Result<std::vector<VersionDescription>>> explain(PageKey key, Lsn lsn) override;
+  Task<Result<std::vector<ForkId>>> list_forks(Lsn lsn) override;
+  void set_primary(bool is_primary) override;
+  void set_retention(Lsn retention_lsn, Lsn target_lsn) override;
+  Task<Result<ManifestPointer>> flush() override { return maintenance_.flush(); }
+  Task<Status> prefetch_layers() override;
+  [[nodiscard]] std::vector<PageKey> get_hot_keys(HashRange range, size_t max_count) override {
+    return state_.reader.get_cached_keys(range, max_count);
+  }
+  void fill_status(ShardStatus& status) const override;
+
+  [[nodiscard]] size_t get_buffered_bytes() const { return state_.get_buffered_bytes(); }
+
+ private:
+  // Fills parsed_pieces_.
+  Status parse_pieces(const Buffer& pieces);
+  Status check_piece(const Piece& piece, Lsn previous_lsn) const;
+  void insert_parsed_pieces(MemoryLayer& layer);
+  // Adds key to the load sample once the weights have reached its interval.
+  void sample_load(const PageKey& key, uint32_t weight);
+
+  std::vector<ParsedPiece>& parsed_pieces_;
+  uint64_t ingested_bytes_ = 0;
+  std::array<uint64_t, kPieceKindCount> piece_counts_{};
+  uint32_t unsampled_weight_ = 0;
+  LoadSample load_sample_;
+  StoreState state_;
+  ImageBuilder image_builder_;
+  Maintenance maintenance_;
+};
+
+}  // namespace pagestore::storage

@@ -1,0 +1,317 @@
+#include "storage/maintenance.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "storage/layer_builder.h"
+#include "storage/retention.h"
+
+namespace pagestore::storage {
+namespace {
+
+constexpr Duration kFirstRetryDelay = 20ms;
+constexpr Duration kMaxRetryDelay = 2s;
+constexpr Duration kCompactionRetryDelay = 5s;
+constexpr Duration kUnpublishedBytesPollInterval = 50ms;
+constexpr uint32_t kMaxCompactionCount = 3;
+
+// Replaces the adjacent layers `inputs` by output, which may be null.
+void replace_layers(LayerSet& layers, const std::vector<StoredLayerEntry>& inputs,
+                    const LayerPtr& output) {
+  auto cursor = layers.layers.end();
+  if (!inputs.empty()) {
+    cursor = std::ranges::find(layers.layers, inputs.front().layer, &StoredLayerEntry::layer);
+    CHECK(static_cast<size_t>(layers.layers.end() - cursor) >= inputs.size());
+    cursor = layers.layers.erase(cursor, cursor + inputs.size());
+  }
+  if (output) layers.layers.insert(cursor, {output});
+}
+
+void discard_layer(StorageContext& context, const LayerPtr& layer) {
+  if (!layer) return;
+  for (const LayerFilePtr& file : layer->files) context.disk_cache.release_file(*file, true);
+}
+
+// Counts one waiter or task for the lifetime of a coroutine frame.
+template <typename Count>
+class ScopedIncrement {
+ public:
+  explicit ScopedIncrement(Count& count) : count_(++count) {}
+  ScopedIncrement(const ScopedIncrement&) = delete;
+  ~ScopedIncrement() { --count_; }
+
+ private:
+  Count& count_;
+};
+
+}  // namespace
+
+const std::array<Maintenance::Activity, Maintenance::kActivityCount> Maintenance::kActivities{{
+    {"publication", &Maintenance::needs_publisher, &Maintenance::claim_or_publish},
+    {"flush", &Maintenance::needs_flush, &Maintenance::flush_oldest_layer},
+    {"retention", &Maintenance::needs_preparation, &Maintenance::prepare_target},
+    {"compaction", &Maintenance::needs_compaction_check, &Maintenance::start_compactions},
+    {"pointer poll", &Maintenance::needs_polling, &Maintenance::poll_pointer},
+}};
+
+void Maintenance::start_tasks() {
+  for (size_t index = 0; index < kActivityCount; ++index) {
+    if (is_running_[index] || !(this->*kActivities[index].is_needed)()) continue;
+    is_running_[index] = true;
+    tasks_.spawn(run_activity(index));
+  }
+  if (state_.is_primary && !is_age_timer_running_) start_age_timer();
+}
+
+Task<> Maintenance::run_activity(size_t index) {
+  const Activity& activity = kActivities[index];
+  Backoff backoff(state_.context.runtime, kFirstRetryDelay, kMaxRetryDelay);
+  co_await yield_to_io(state_.context.runtime);
+  while ((this->*activity.is_needed)()) {
+    const Status status = co_await (this->*activity.step)();
+    if (!status && has_lost_file()) state_.rewind_to_pointer();
+    state_.notify_change();
+    if (status) {
+      backoff.reset();
+    } else {
+      report_failure(activity.name, status.error());
+      co_await backoff.sleep();
+    }
+  }
+  is_running_[index] = false;
+}
+
+void Maintenance::report_failure(const char* activity_name, const Error& error) {
+  if (error.code == ErrorCode::kNotLeader) return;
+  state_.context.metrics.background_failures.Increment();
+  last_failure_ = fmt::format("{} failed: {}", activity_name, error);
+  spdlog::warn("database_id={} shard_id={}: {}", static_cast<uint64_t>(state_.identity.database_id),
+               static_cast<uint64_t>(state_.identity.shard_id), last_failure_);
+}
+
+bool Maintenance::has_lost_file() const {
+  return std::ranges::any_of(state_.get_layers()->layers, [](const StoredLayerEntry& entry) {
+    return std::ranges::any_of(entry.layer->files, &LayerFile::is_lost);
+  });
+}
+
+void Maintenance::start_age_timer() {
+  const uint64_t index = std::max(state_.pointer.position.index, publisher_.get_requested_index());
+  if (state_.position.index <= index && state_.find_active_layer() == nullptr) return;
+  is_age_timer_running_ = true;
+  age_timer_.start(state_.context.options.max_flush_age, [this] {
+    is_age_timer_running_ = false;
+    if (!state_.is_primary) return;
+    // A shard that is flushed by size has no old data, and restarts the timer.
+    if (state_.pointer.position.index < aged_index_ || state_.position.index == aged_index_) {
+      request_flush();
+    }
+    start_tasks();
+  });
+  aged_index_ = state_.position.index;
+}
+
+void Maintenance::request_flush() {
+  state_.freeze_active_layer();
+  publisher_.request_publication();
+}
+
+Task<Result<ManifestPointer>> Maintenance::flush() {
+  const ScopedIncrement waiter(flush_waiter_count_);
+  const uint64_t index = state_.position.index;
+  const TimePoint deadline =
+      state_.context.runtime.get_time() + state_.context.options.flush_timeout;
+  if (state_.is_primary) request_flush();
+  start_tasks();
+  while (!has_term() || state_.pointer.position.index < index) {
+    if (!state_.is_primary) {
+      co_return make_error(ErrorCode::kNotLeader, "cannot flush a secondary: shard_id={}",
+                           static_cast<uint64_t>(state_.identity.shard_id));
+    }
+    if (!co_await state_.changed.wait_until(deadline)) {
+      co_return make_error(ErrorCode::kTimeout,
+                           "flush timed out: index={} published_index={} last_failure=\"{}\"",
+                           index, state_.pointer.position.index, last_failure_);
+    }
+  }
+  co_return state_.pointer;
+}
+
+bool Maintenance::needs_publisher() const {
+  if (!state_.is_primary) return false;
+  if (state_.writer_term != 0) return publisher_.needs_publication();
+  return state_.get_buffered_bytes() > 0 || state_.has_orphan_layer() || flush_waiter_count_ > 0 ||
+         publisher_.needs_publication() || has_reached_target() || needs_compaction_check_;
+}
+
+Task<Status> Maintenance::claim_or_publish() {
+  if (state_.writer_term == 0) {
+    CO_RETURN_IF_ERROR(co_await publisher_.claim_term());
+    // Flushes need the manifest, and go on if the object store fails later.
+    if (state_.get_buffered_bytes() > 0) co_return co_await state_.load_layers();
+    co_return {};
+  }
+  CO_RETURN_IF_ERROR(co_await publisher_.publish_layers());
+  needs_compaction_check_ |= !state_.get_layers()->layers.empty();
+  co_return {};
+}
+
+bool Maintenance::needs_flush() const {
+  const auto& memory_layers = state_.get_layers()->memory_layers;
+  return has_term() && (state_.has_orphan_layer() ||
+                        (!memory_layers.empty() && memory_layers.front().layer->is_frozen()));
+}
+
+Task<Status> Maintenance::flush_oldest_layer() {
+  StorageContext& context = state_.context;
+  const uint64_t term = state_.writer_term;
+  if (state_.layers_version != state_.published_version &&
+      context.disk_cache.get_pinned_bytes() >= context.options.max_unpublished_bytes) {
+    co_await sleep_for(context.runtime, kUnpublishedBytesPollInterval);
+    co_return {};
+  }
+  CO_RETURN_IF_ERROR(co_await state_.load_layers());
+  const Semaphore::Permit permit = co_await context.flush_permits.acquire();
+  if (!state_.is_writer(term)) co_return {};
+
+  const Publisher::Reservation reservation(publisher_);
+  MergeJob job{.writer_term = term,
+               .allocate_name = std::bind_front(&Publisher::allocate_name, &publisher_)};
+  std::ranges::copy_if(state_.get_layers()->layers, std::back_inserter(job.stored_inputs),
+                       &StoredLayerEntry::is_orphan);
+  const std::vector<StoredLayerEntry> orphans = job.stored_inputs;
+  if (orphans.empty()) job.memory_input = state_.get_layers()->memory_layers.front();
+  const Result<LayerPtr> layer = co_await build_layer(state_, std::move(job));
+  if (state_.writer_term != term) {
+    if (layer) discard_layer(context, *layer);
+    co_return {};
+  }
+  if (!layer) {
+    if (layer.error().code == ErrorCode::kCorruption) state_.rewind_to_pointer();
+    co_return Failure(layer.error());
+  }
+  LayerSet layers = *state_.get_layers();
+  if (orphans.empty()) layers.memory_layers.erase(layers.memory_layers.begin());
+  replace_layers(layers, orphans, *layer);
+  state_.set_layers(std::move(layers));
+  ++state_.layers_version;
+  co_return {};
+}
+
+bool Maintenance::has_reached_target() const {
+  return state_.target_lsn > state_.prepared_lsn && state_.position.lsn >= state_.target_lsn;
+}
+
+bool Maintenance::needs_preparation() const {
+  return has_term() && has_reached_target() && !state_.has_orphan_layer();
+}
+
+Task<Status> Maintenance::prepare_target() {
+  const ScopedIncrement job(state_.running_job_count);
+  co_return co_await prepare_retention(state_, state_.writer_term, state_.target_lsn);
+}
+
+bool Maintenance::needs_compaction_check() const { return has_term() && needs_compaction_check_; }
+
+Lsn Maintenance::get_cutoff_lsn() const {
+  return compute_cutoff_lsn(*state_.get_layers(),
+                            std::min(state_.retention_lsn, state_.pointer.prepared_lsn));
+}
+
+Task<Status> Maintenance::start_compactions() {
+  CO_RETURN_IF_ERROR(co_await state_.load_layers());
+  needs_compaction_check_ = false;
+  const StorageOptions& options = state_.context.options;
+  const LayerSetPtr layers = state_.get_layers();
+  std::vector<LayerSummary> summaries =
+      summarize_layers(*layers, state_.identity.range, get_cutoff_lsn(),
+                       state_.context.runtime.get_unix_time_ms(), options);
+  while (has_term() && compaction_count_ < kMaxCompactionCount) {
+    for (size_t index = 0; index < summaries.size(); ++index) {
+      const Layer* const layer = layers->layers[index].layer.get();
+      summaries[index].is_available = layer->info.end_index <= state_.pointer.position.index &&
+                                      std::ranges::all_of(layer->files, &LayerFile::is_uploaded) &&
+                                      std::ranges::count(compaction_inputs_, layer) == 0;
+    }
+    const std::optional<MergeWindow> window = choose_merge_window(summaries, options);
+    if (!window) break;
+    std::vector<StoredLayerEntry> inputs;
+    double byte_count = 0;
+    for (size_t index = window->begin_index; index < window->end_index; ++index) {
+      inputs.push_back(layers->layers[index]);
+      byte_count += summaries[index].get_byte_count();
+    }
+    const bool is_large =
+        byte_count > 2.0 * options.compaction_fanout * options.flush_threshold_bytes;
+    tasks_.spawn(run_compaction(std::move(inputs), is_large));
+  }
+  co_return {};
+}
+
+Task<> Maintenance::run_compaction(std::vector<StoredLayerEntry> inputs, bool is_large) {
+  StorageContext& context = state_.context;
+  const uint64_t term = state_.writer_term;
+  ++compaction_count_;
+  ++state_.running_job_count;
+  for (const StoredLayerEntry& entry : inputs) compaction_inputs_.push_back(entry.layer.get());
+  co_await yield_to_io(context.runtime);
+  Status status;
+  {
+    const Semaphore::Permit permit =
+        co_await (is_large ? context.large_merge_permits : context.small_merge_permits).acquire();
+    if (state_.is_writer(term)) status = co_await compact_layers(inputs, term);
+  }
+  if (!status) {
+    report_failure("compaction", status.error());
+    co_await sleep_for(context.runtime, kCompactionRetryDelay);
+    // Objects of a replaced writer can be collected.
+    if (status.error().code == ErrorCode::kNotFound) (void)co_await state_.refresh_pointer();
+  }
+  for (const StoredLayerEntry& entry : inputs) std::erase(compaction_inputs_, entry.layer.get());
+  --compaction_count_;
+  --state_.running_job_count;
+  needs_compaction_check_ = true;
+  state_.notify_change();
+}
+
+Task<Status> Maintenance::compact_layers(std::vector<StoredLayerEntry> inputs, uint64_t term) {
+  const Publisher::Reservation reservation(publisher_);
+  const Lsn cutoff_lsn = get_cutoff_lsn();
+  MergeJob job{.stored_inputs = inputs,
+               .cutoff_lsn = cutoff_lsn,
+               .is_compaction = true,
+               .writer_term = term,
+               .allocate_name = std::bind_front(&Publisher::allocate_name, &publisher_)};
+  CO_ASSIGN_OR_RETURN(const LayerPtr layer, co_await build_layer(state_, std::move(job)));
+  if (state_.writer_term != term) {
+    discard_layer(state_.context, layer);
+    co_return {};
+  }
+  LayerSet layers = *state_.get_layers();
+  replace_layers(layers, inputs, layer);
+  layers.oldest_lsn = std::max(layers.oldest_lsn, cutoff_lsn);
+  std::erase_if(layers.materialized_copies,
+                [&](const MaterializedCopy& copy) { return copy.copy_lsn < layers.oldest_lsn; });
+  state_.set_layers(std::move(layers));
+  ++state_.layers_version;
+  co_return {};
+}
+
+bool Maintenance::needs_polling() const {
+  return !state_.is_primary && (state_.get_buffered_bytes() > 0 || state_.has_orphan_layer() ||
+                                state_.layers_version != state_.published_version);
+}
+
+Task<Status> Maintenance::poll_pointer() {
+  Runtime& runtime = state_.context.runtime;
+  const StorageOptions& options = state_.context.options;
+  const TimePoint deadline = runtime.get_time() + options.max_flush_age / 4;
+  co_await sleep_for(runtime, options.pointer_poll_interval);
+  while (needs_polling() && !state_.is_short_of_memory()) {
+    if (!co_await state_.changed.wait_until(deadline)) break;
+  }
+  co_return co_await state_.refresh_pointer();
+}
+
+}  // namespace pagestore::storage

@@ -1,0 +1,71 @@
+// The background tasks of one store. A primary flushes, compacts, prepares retention and
+// publishes. A secondary follows the published pointer.
+#pragma once
+
+#include "storage/compaction_policy.h"
+#include "storage/publisher.h"
+
+namespace pagestore::storage {
+
+// Tasks are never cancelled while the store exists. Each checks after a suspension that the writer
+// term in which it started is still the shard's, and discards its result otherwise.
+class Maintenance {
+ public:
+  explicit Maintenance(StoreState& state)
+      : state_(state), publisher_(state), age_timer_(state.context.runtime) {}
+
+  // Starts the tasks that the state calls for. They do their work from the event loop.
+  void start_tasks();
+  void request_compaction_check() {
+    needs_compaction_check_ = !state_.is_settled && !state_.pointer.object_name.empty();
+  }
+  // As ShardStore::flush.
+  Task<Result<ManifestPointer>> flush();
+
+ private:
+  // One kind of task, which repeats `step` while is_needed.
+  struct Activity {
+    const char* name;
+    bool (Maintenance::*is_needed)() const;
+    Task<Status> (Maintenance::*step)();
+  };
+  static constexpr size_t kActivityCount = 5;
+  static const std::array<Activity, kActivityCount> kActivities;
+
+  Task<> run_activity(size_t index);
+  void report_failure(const char* activity_name, const Error& error);
+  void start_age_timer();
+  void request_flush();
+  [[nodiscard]] bool has_term() const { return state_.is_writer(state_.writer_term); }
+  [[nodiscard]] bool has_lost_file() const;
+
+  [[nodiscard]] bool needs_publisher() const;
+  Task<Status> claim_or_publish();
+  [[nodiscard]] bool needs_flush() const;
+  Task<Status> flush_oldest_layer();
+  [[nodiscard]] bool has_reached_target() const;
+  [[nodiscard]] bool needs_preparation() const;
+  Task<Status> prepare_target();
+  [[nodiscard]] bool needs_compaction_check() const;
+  Task<Status> start_compactions();
+  Task<> run_compaction(std::vector<StoredLayerEntry> inputs, bool is_large);
+  Task<Status> compact_layers(std::vector<StoredLayerEntry> inputs, uint64_t term);
+  [[nodiscard]] Lsn get_cutoff_lsn() const;
+  [[nodiscard]] bool needs_polling() const;
+  Task<Status> poll_pointer();
+
+  StoreState& state_;
+  Publisher publisher_;
+  std::array<bool, kActivityCount> is_running_{};
+  bool needs_compaction_check_ = false;
+  bool is_age_timer_running_ = false;
+  uint64_t aged_index_ = 0;  // The position when the age timer started.
+  uint32_t flush_waiter_count_ = 0;
+  uint32_t compaction_count_ = 0;
+  std::vector<const Layer*> compaction_inputs_;
+  std::string last_failure_;
+  Timer age_timer_;
+  TaskGroup tasks_;
+};
+
+}  // namespace pagestore::storage

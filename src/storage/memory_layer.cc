@@ -1,0 +1,199 @@
+#include "storage/memory_layer.h"
+
+#include <algorithm>
+
+namespace pagestore::storage {
+namespace {
+
+constexpr size_t kMinChunkBytes = 1 * kKiB;
+constexpr size_t kMaxChunkBytes = 120 * kKiB;
+constexpr size_t kBarrierBytes = 128;  // With its share of the index.
+
+}  // namespace
+
+Piece MemoryLayer::Entry::get_piece(const PageKey& key) const {
+  return {kind,
+          key,
+          lsn,
+          has_digests ? std::optional(digests) : std::nullopt,
+          {reinterpret_cast<const uint8_t*>(this + 1), payload_bytes}};
+}
+
+MemoryLayer::Slot& MemoryLayer::Table::probe(const PageKey& key, uint64_t key_hash) const {
+  size_t index = key_hash & mask;
+  while (slots[index].is_used() && slots[index].key != key) index = (index + 1) & mask;
+  return slots[index];
+}
+
+void MemoryLayer::grow_table(Table& table) {
+  const size_t old_capacity = table.slots ? table.mask + 1 : 0;
+  const size_t capacity = std::max<size_t>(4, 2 * old_capacity);
+  const auto old_slots = std::exchange(table.slots, std::make_unique<Slot[]>(capacity));
+  table.mask = capacity - 1;
+  for (const Slot& slot : std::span(old_slots.get(), old_capacity)) {
+    if (slot.is_used()) table.probe(slot.key, compute_key_hash(slot.key)) = slot;
+  }
+  byte_count_ += (capacity - old_capacity) * sizeof(Slot);
+}
+
+MemoryLayer::Slot& MemoryLayer::find_or_add_slot(const PageKey& key, uint64_t key_hash) {
+  Table& table = tables_[get_table_index(key_hash)];
+  if (table.used_count * 3 >= table.mask * 2) [[unlikely]]
+    grow_table(table);
+  Slot& slot = table.probe(key, key_hash);
+  if (!slot.is_used()) {
+    slot.key = key;
+    ++table.used_count;
+    if (key.is_size_key()) size_keys_.push_back(key);
+  }
+  return slot;
+}
+
+MemoryLayer::History& MemoryLayer::get_history(Slot& slot) {
+  if (slot.history_number == 0) {
+    histories_.emplace_back();
+    slot.history_number = histories_.size();
+  }
+  return histories_[slot.history_number - 1];
+}
+
+uint8_t* MemoryLayer::allocate_bytes(size_t byte_count) {
+  byte_count = (byte_count + alignof(Entry) - 1) & ~(alignof(Entry) - 1);
+  if (byte_count > free_bytes_) [[unlikely]] {
+    const size_t chunk_bytes =
+        std::max(byte_count, std::clamp(byte_count_ / 16, kMinChunkBytes, kMaxChunkBytes));
+    free_address_ =
+        chunks_.emplace_back(std::make_unique_for_overwrite<uint8_t[]>(chunk_bytes)).get();
+    free_bytes_ = chunk_bytes;
+    byte_count_ += chunk_bytes;
+  }
+  free_bytes_ -= byte_count;
+  return std::exchange(free_address_, free_address_ + byte_count);
+}
+
+uint32_t MemoryLayer::add_piece(const Piece& piece, uint64_t key_hash) {
+  Slot& slot = find_or_add_slot(piece.key, key_hash);
+  uint8_t* const address = allocate_bytes(sizeof(Entry) + piece.payload.size());
+  slot.newest_entry = new (address) Entry{slot.newest_entry,
+                                          piece.lsn,
+                                          piece.digests.value_or(PageDigests{}),
+                                          static_cast<uint32_t>(piece.payload.size()),
+                                          piece.kind,
+                                          piece.digests.has_value()};
+  std::ranges::copy(piece.payload, address + sizeof(Entry));
+  if (++slot.entry_count % kCheckpointInterval == 0) {
+    get_history(slot).checkpoints.push_back(slot.newest_entry);
+  }
+  include_lsn(piece.lsn);
+  slot.delta_count = is_base(piece.kind) ? 0 : slot.delta_count + 1;
+  return slot.delta_count;
+}
+
+void MemoryLayer::add_barrier(const Barrier& barrier) {
+  barriers_.add(barrier);
+  byte_count_ += kBarrierBytes;
+  include_lsn(barrier.lsn);
+}
+
+void MemoryLayer::add_image(const PageKey& key, Lsn lsn, ValuePtr value) {
+  std::vector<Image>& images = get_history(find_or_add_slot(key, compute_key_hash(key))).images;
+  const auto successor = std::ranges::lower_bound(images, lsn, {}, &Image::lsn);
+  if (successor != images.end() && successor->lsn == lsn) return;
+  images.insert(successor, {lsn, std::move(value)});
+  byte_count_ += sizeof(Value);
+  include_lsn(lsn);
+}
+
+bool MemoryLayer::has_newer_piece(const PageKey& key, uint64_t key_hash, Lsn after_lsn) const {
+  const Table& table = tables_[get_table_index(key_hash)];
+  if (max_lsn_ <= after_lsn || !table.slots) return false;
+  const Slot& slot = table.probe(key, key_hash);
+  return slot.newest_entry != nullptr && slot.newest_entry->lsn > after_lsn;
+}
+
+MemoryLayer::Versions MemoryLayer::find_versions(const PageKey& key, uint64_t key_hash,
+                                                 Lsn lsn) const {
+  const Table& table = tables_[get_table_index(key_hash)];
+  if (min_lsn_ > lsn || !table.slots) return {};
+  const Slot& slot = table.probe(key, key_hash);
+  Versions versions{slot.newest_entry};
+  if (slot.history_number != 0) {
+    const History& history = histories_[slot.history_number - 1];
+    const auto image = std::ranges::upper_bound(history.images, lsn, {}, &Image::lsn);
+    if (image != history.images.begin()) versions.image = &*(image - 1);
+    if (!history.checkpoints.empty() && history.checkpoints.back()->lsn > lsn) {
+      versions.entry = *std::ranges::upper_bound(history.checkpoints, lsn, {}, &Entry::lsn);
+    }
+  }
+  while (versions.entry != nullptr && versions.entry->lsn > lsn) {
+    versions.entry = versions.entry->previous;
+  }
+  return versions;
+}
+
+Lsn MemoryLayer::find_last_lsn(const PageKey& key, Lsn lsn) const {
+  const auto [entry, image] = find_versions(key, compute_key_hash(key), lsn);
+  return std::max(entry != nullptr ? entry->lsn : Lsn{}, image != nullptr ? image->lsn : Lsn{});
+}
+
+void MemoryLayer::collect_versions(const PageKey& key, uint64_t key_hash, Lsn covered_lsn, Lsn lsn,
+                                   Chain& chain) const {
+  if (max_lsn_ <= chain.after_lsn) return;
+  auto [entry, image] = find_versions(key, key_hash, lsn);
+  if (image != nullptr && image->lsn > std::max(chain.after_lsn, covered_lsn)) {
+    chain.set_base_value(image->value, image->lsn);
+  }
+  for (; entry != nullptr && entry->lsn > std::max(chain.after_lsn, covered_lsn);
+       entry = entry->previous) {
+    chain.add_piece(entry->get_piece(key));
+  }
+}
+
+MemoryLayer::Cursor::Cursor(const MemoryLayer& layer, uint32_t stripe_size_pages) : layer_(layer) {
+  CHECK(layer.is_frozen());
+  for (const Table& table : layer.tables_) {
+    for (const Slot& slot : std::span(table.slots.get(), table.slots ? table.mask + 1 : 0)) {
+      if (slot.is_used()) slots_.emplace_back(make_layer_key(slot.key, stripe_size_pages), &slot);
+    }
+  }
+  std::sort(slots_.begin(), slots_.end(),
+            [](const auto& left, const auto& right) { return left.first < right.first; });
+}
+
+void MemoryLayer::Cursor::load_next_key() {
+  constexpr size_t kPrefetchDistance = 8;
+  if (next_slot_index_ + 2 * kPrefetchDistance < slots_.size()) {
+    __builtin_prefetch(slots_[next_slot_index_ + 2 * kPrefetchDistance].second);
+    __builtin_prefetch(slots_[next_slot_index_ + kPrefetchDistance].second->newest_entry);
+  }
+  const Slot& slot = *slots_[next_slot_index_++].second;
+  for (const Entry* entry = slot.newest_entry; entry != nullptr; entry = entry->previous) {
+    entries_.push_back(entry);
+  }
+  if (slot.history_number != 0) images_ = layer_.histories_[slot.history_number - 1].images;
+}
+
+bool MemoryLayer::Cursor::read(KeyedPiece& output, std::vector<Buffer>& buffers) {
+  if (entries_.empty() && images_.empty()) {
+    if (next_slot_index_ == slots_.size()) return false;
+    load_next_key();
+  }
+  const auto& [key, slot] = slots_[next_slot_index_ - 1];
+  output.key = key;
+  if (images_.empty() || (!entries_.empty() && entries_.back()->lsn < images_.front().lsn)) {
+    output.piece = entries_.back()->get_piece(slot->key);
+    entries_.pop_back();
+    return true;
+  }
+  const Image& image = images_.front();
+  images_ = images_.subspan(1);
+  has_corrupt_image_ |= !is_intact(*image.value);
+  if (!entries_.empty() && entries_.back()->lsn == image.lsn) entries_.pop_back();
+  Bytes payload;
+  append_image(payload, *image.value);
+  output.piece = {PieceKind::kImage, slot->key, image.lsn, std::nullopt,
+                  buffers.emplace_back(std::move(payload))};
+  return true;
+}
+
+}  // namespace pagestore::storage

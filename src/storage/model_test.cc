@@ -1,0 +1,386 @@
+// Compares stores with LogModel under random pieces, roles, splits, retention and faults.
+// PAGESTORE_SEED_COUNT and PAGESTORE_FIRST_SEED choose the runs.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "storage/testing/test_cluster.h"
+#include "tests/hooks/hooks.h"
+
+namespace pagestore::storage::testing {
+namespace {
+
+constexpr int kStepCount = 600;
+constexpr uint32_t kDirectoryCount = 3;
+constexpr uint32_t kRelationCount = 3;
+constexpr BlockNumber kBlockCount = 6;
+constexpr size_t kMaxShardCount = 4;
+
+DirectoryId make_directory(uint32_t index) { return {1663, 5 + index}; }
+
+std::vector<PageKey> make_all_keys() {
+  std::vector<PageKey> keys;
+  for (uint32_t index = 0; index < kDirectoryCount * kRelationCount; ++index) {
+    const RelationId relation{make_directory(index / kRelationCount), 100 + index % kRelationCount};
+    for (const Fork fork : {Fork::kMain, Fork::kFsm}) {
+      keys.push_back({relation, fork, kSizeBlock});
+      for (BlockNumber block = 0; block < (fork == Fork::kMain ? kBlockCount : 2); ++block) {
+        keys.push_back({relation, fork, block});
+      }
+    }
+  }
+  return keys;
+}
+
+StorageOptions make_random_options(uint64_t seed) {
+  RandomSource random(~seed);
+  StorageOptions options = make_tiny_options();
+  options.page_cache_bytes = random.draw_between(0, 3) * 200 * kKiB;
+  options.disk_cache_bytes = random.draw_boolean(0.3) ? 128 * kKiB : 8 * kMiB;
+  options.flush_threshold_bytes = random.draw_between(10, 100) * kKiB;
+  options.max_flush_age = random.draw_duration(100ms, 2s);
+  options.uses_direct_io = random.draw_boolean(0.3);
+  options.index_leaf_entry_count = random.draw_between(1, 12);
+  options.target_file_bytes = random.draw_between(4, 64) * kKiB;
+  options.image_delta_count = random.draw_between(3, 40);
+  options.compaction_fanout = random.draw_between(2, 5);
+  options.idle_timeout = random.draw_duration(50ms, 1s);
+  return options;
+}
+
+class RandomRun {
+ public:
+  RandomRun(uint64_t seed, bool has_faults)
+      : cluster_(seed, make_random_options(seed)),
+        random_(cluster_.simulator.get_random_source()),
+        has_faults_(has_faults) {}
+
+  Status run() {
+    cluster_.add_primary();
+    cluster_.add_replica();
+    if (random_.draw_boolean(0.5)) RETURN_IF_ERROR(import_keys());
+    for (int step = 0; step < kStepCount; ++step) {
+      if (has_faults_ && step % 50 == 0) set_faults(random_.draw_boolean(0.7));
+      RETURN_IF_ERROR(run_step());
+      cluster_.simulator.run_for(
+          random_.draw_duration(0ms, random_.draw_boolean(0.03) ? 2s : 20ms));
+      RETURN_IF_ERROR(background_status_);
+    }
+    return check_final_state();
+  }
+
+  [[nodiscard]] uint64_t get_trace_hash() const { return cluster_.simulator.get_trace_hash(); }
+
+ private:
+  Status import_keys() {
+    for (size_t index = 0; index < keys_.size() / 2; ++index) {
+      const PageKey& key = keys_[index];
+      cluster_.log.append_import(
+          {key.is_size_key() ? make_size_piece(PieceKind::kSizeExtension, key.get_fork_id(), 3)
+                             : make_imported_page(key, random_.draw_bits())},
+          Lsn{1000}, index + 1 == keys_.size() / 2);
+      RETURN_IF_ERROR(ingest_at(choose_replica()));
+      if (random_.draw_boolean(0.05)) change_roles();
+      cluster_.simulator.run_for(random_.draw_duration(0ms, 10ms));
+    }
+    return {};
+  }
+
+  OwnedPiece make_random_barrier(const PageKey& key) {
+    const DirectoryId& directory = key.relation.directory;
+    switch (random_.draw_below(6)) {
+      case 0:
+        return {PieceKind::kDropDirectory, {{directory}}};
+      case 1:
+      case 2: {
+        const uint32_t offset = random_.draw_between(1, kDirectoryCount - 1);
+        return make_copy(directory,
+                         make_directory((directory.database_oid - 5 + offset) % kDirectoryCount));
+      }
+      case 3:
+        return {PieceKind::kDropRelation, {key.relation}};
+      default:
+        return {PieceKind::kTruncateFork, {key.relation, key.fork, key.block % kBlockCount}};
+    }
+  }
+
+  OwnedPiece make_random_piece() {
+    // Low indexes are far more frequent.
+    const PageKey& key = keys_[random_.draw_below(random_.draw_boolean(0.5) ? 10 : keys_.size())];
+    if (random_.draw_boolean(0.006)) return make_random_barrier(key);
+    if (key.is_size_key()) {
+      const auto kind = static_cast<PieceKind>(random_.draw_between(8, 10));
+      return make_size_piece(kind, key.get_fork_id(), random_.draw_below(1000));
+    }
+    if (random_.draw_boolean(0.06)) return make_base(key, random_.draw_bits());
+    if (is_dependent(key)) return make_candidate(key, random_.draw_bits(), random_.draw_below(3));
+    return make_delta(key, random_.draw_bits());
+  }
+
+  void append_entries() {
+    for (uint64_t count = random_.draw_between(1, 3); count > 0; --count) {
+      std::vector<OwnedPiece> pieces(random_.draw_below(20));
+      for (OwnedPiece& piece : pieces) piece = make_random_piece();
+      cluster_.log.append_entry(std::move(pieces), 2);
+    }
+  }
+
+  TestReplica& choose_replica() {
+    while (true) {
+      TestReplica& replica = *random_.draw_element(cluster_.replicas);
+      if (replica.store) return replica;
+    }
+  }
+
+  Status ingest_at(TestReplica& replica) {
+    if (replica.engine->is_write_buffer_full(*replica.store)) return {};
+    return replica.ingest_log(cluster_.log.get_position().index - random_.draw_below(2));
+  }
+
+  Status run_step() {
+    append_entries();
+    for (const auto& replica : cluster_.replicas) {
+      if (replica->store && random_.draw_boolean(0.8)) RETURN_IF_ERROR(ingest_at(*replica));
+    }
+    for (int count = 0; count < 4; ++count) start_read(choose_replica());
+    const uint64_t choice = random_.draw_below(200);
+    if (choice < 8) change_roles();
+    if (choice == 8) split_shard();
+    if (choice >= 10 && choice < 20) advance_retention();
+    if (choice >= 20 && choice < 30) tasks_.spawn(collect_objects());
+    if (choice >= 30 && choice < 36 && has_faults_) corrupt_cache(choose_replica());
+    if (choice >= 40 && choice < 44) start_fork_check(choose_replica());
+    if (choice == 44) {
+      TestReplica& replica = choose_replica();
+      reads_[&replica].spawn(prefetch_layers(replica));
+    }
+    return {};
+  }
+
+  static Task<> prefetch_layers(TestReplica& replica) {
+    (void)co_await replica.store->prefetch_layers();
+  }
+  Task<> collect_objects() { (void)co_await cluster_.collect(); }
+
+  [[nodiscard]] static bool owns_key(const TestReplica& replica, const PageKey& key) {
+    return replica.identity.range.contains(compute_stripe_hash(key, kStripeSizePages));
+  }
+
+  std::optional<Lsn> choose_lsn(const TestReplica& replica) {
+    const Lsn last_lsn = replica.store->get_position().lsn;
+    if (last_lsn < cluster_.retention_lsn) return std::nullopt;
+    const uint64_t range = last_lsn - cluster_.retention_lsn;
+    if (random_.draw_boolean(0.4)) return last_lsn;
+    return last_lsn - random_.draw_between(0, random_.draw_boolean(0.5) ? range : range % 200);
+  }
+
+  // Without faults, a read fails only if retention has passed the LSN at which it started.
+  void record_status(const Status& status, Lsn initial_retention_lsn) {
+    if (status || !background_status_) return;
+    const ErrorCode code = status.error().code;
+    if (code == ErrorCode::kLsnTooOld && initial_retention_lsn < cluster_.retention_lsn) return;
+    if (has_faults_ && (is_transient(code) || code == ErrorCode::kIoError)) return;
+    background_status_ = status;
+  }
+
+  Task<> check_read(TestReplica& replica, PageKey key, Lsn lsn) {
+    const Lsn retention_lsn = cluster_.retention_lsn;
+    record_status(co_await cluster_.check_value(replica, key, lsn), retention_lsn);
+  }
+
+  void start_read(TestReplica& replica) {
+    const PageKey& key = keys_[random_.draw_below(random_.draw_boolean(0.3) ? 10 : keys_.size())];
+    const std::optional<Lsn> lsn = choose_lsn(replica);
+    if (lsn && owns_key(replica, key)) reads_[&replica].spawn(check_read(replica, key, *lsn));
+  }
+
+  Task<Status> check_forks(TestReplica& replica, Lsn lsn) {
+    CO_ASSIGN_OR_RETURN(const std::vector<ForkId> forks, co_await replica.store->list_forks(lsn));
+    for (const PageKey& key : keys_) {
+      if (key.is_size_key() && owns_key(replica, key) &&
+          cluster_.log.compute_value(key, lsn)->size.exists &&
+          std::ranges::count(forks, key.get_fork_id()) != 1) {
+        co_return make_error(ErrorCode::kConflict, "fork is not listed: key={} lsn={}", key, lsn);
+      }
+    }
+    co_return {};
+  }
+
+  Task<> record_fork_check(TestReplica& replica, Lsn lsn) {
+    const Lsn retention_lsn = cluster_.retention_lsn;
+    record_status(co_await check_forks(replica, lsn), retention_lsn);
+  }
+
+  void start_fork_check(TestReplica& replica) {
+    if (const auto lsn = choose_lsn(replica))
+      reads_[&replica].spawn(record_fork_check(replica, *lsn));
+  }
+
+  void restart(TestReplica& replica, bool wipes_disk) {
+    reads_.erase(&replica);
+    replica.crash(random_.draw_boolean(0.5) ? CrashKind::kPowerLoss : CrashKind::kProcessKill);
+    if (wipes_disk) replica.node.get_disk().wipe();
+    replica.start();
+    replica.store->set_primary(cluster_.shards[replica.identity.shard_id].primary == &replica);
+  }
+
+  void change_roles() {
+    TestReplica& replica = choose_replica();
+    if (random_.draw_boolean(0.4)) return restart(replica, random_.draw_boolean(0.3));
+    const TestReplica* const former = cluster_.shards[replica.identity.shard_id].primary;
+    if (random_.draw_boolean(0.5)) former->store->set_primary(false);
+    cluster_.promote(replica);
+  }
+
+  void split_shard() {
+    if (cluster_.shards.size() >= kMaxShardCount) return;
+    const ShardIdentity parent = choose_replica().identity;
+    const StripeHash cut = parent.range.first + (parent.range.last - parent.range.first) / 2;
+    for (const HashRange range :
+         {HashRange{parent.range.first, cut}, {cut + 1, parent.range.last}}) {
+      cluster_.add_child(parent.shard_id, ++last_shard_number_, range);
+      cluster_.add_replica(last_shard_number_, range);
+    }
+    for (const auto& replica : cluster_.replicas) {
+      if (replica->identity.shard_id != parent.shard_id) continue;
+      reads_.erase(replica.get());
+      replica->crash();
+    }
+    cluster_.shards.erase(parent.shard_id);
+    cluster_.removed_shard_ids.push_back(parent.shard_id);
+  }
+
+  [[nodiscard]] bool is_target_prepared() const {
+    return std::ranges::all_of(cluster_.shards, [&](const auto& shard) {
+      return shard.second.pointer.prepared_lsn >= cluster_.target_lsn;
+    });
+  }
+
+  void advance_retention() {
+    if (!is_target_prepared()) return;
+    const uint64_t last_index = cluster_.log.get_position().index;
+    const uint64_t index = last_index - random_.draw_below(std::min<uint64_t>(last_index, 100));
+    cluster_.set_retention(
+        cluster_.target_lsn,
+        std::max(cluster_.target_lsn, cluster_.log.get_entry(index).position.lsn));
+  }
+
+  void corrupt_cache(TestReplica& replica) {
+    SimulatedDisk& disk = replica.node.get_disk();
+    for (const std::string& path : disk.get_file_paths()) {
+      const size_t byte_count = disk.read_file(path)->size();
+      if (byte_count > 0 && random_.draw_boolean(0.3))
+        disk.flip_bit(path, random_.draw_below(byte_count));
+    }
+  }
+
+  void set_faults(bool is_enabled) {
+    const auto draw_probability = [&] {
+      return is_enabled && random_.draw_boolean(0.5) ? 0.05 : 0;
+    };
+    for (ServiceFaults* faults :
+         {&cluster_.pointer_faults, &cluster_.simulator.get_object_store_state().faults}) {
+      *faults = {.max_latency = random_.draw_duration(1ms, 20ms),
+                 .is_unavailable = is_enabled && random_.draw_boolean(0.1),
+                 .failure_probability = draw_probability(),
+                 .ambiguous_failure_probability = 2 * draw_probability(),
+                 .failure_delay = 50ms,
+                 .max_effect_delay = 300ms};
+    }
+    for (const auto& replica : cluster_.replicas) {
+      replica->node.get_disk().get_faults() = {
+          .max_latency = 1ms,
+          .cached_read_probability = 0.5,
+          .read_failure_probability = draw_probability() / 5,
+          .write_failure_probability = draw_probability() / 5,
+          .capacity_bytes = is_enabled && random_.draw_boolean(0.1) ? 64 * kKiB : UINT64_MAX};
+    }
+  }
+
+  Status check_all_keys(TestReplica& replica) {
+    const Lsn last_lsn = cluster_.log.get_position().lsn;
+    for (const PageKey& key : keys_) {
+      if (!owns_key(replica, key)) continue;
+      for (const Lsn lsn : {cluster_.retention_lsn, last_lsn}) {
+        RETURN_IF_ERROR(cluster_.simulator.run_task(cluster_.check_value(replica, key, lsn)));
+      }
+    }
+    return cluster_.simulator.run_task(check_forks(replica, last_lsn));
+  }
+
+  // Once the faults end, everything is published, and the objects alone give every value.
+  Status check_final_state() {
+    set_faults(false);
+    Simulator& simulator = cluster_.simulator;
+    for (int second = 0; second < 20; ++second) {
+      for (const auto& replica : cluster_.replicas) {
+        if (replica->store) RETURN_IF_ERROR(replica->ingest_log());
+      }
+      simulator.run_for(1s);
+    }
+    for (const auto& [shard_id, shard] : cluster_.shards) {
+      if (shard.pointer.position == cluster_.log.get_position() && is_target_prepared()) continue;
+      return make_error(ErrorCode::kTimeout, "shard {} has published only {}",
+                        static_cast<uint32_t>(shard_id), to_string(shard.pointer.position));
+    }
+    RETURN_IF_ERROR(simulator.run_task(cluster_.collect()));
+    for (const auto& replica : cluster_.replicas) {
+      if (!replica->store) continue;
+      RETURN_IF_ERROR(check_all_keys(*replica));
+      restart(*replica, true);
+      RETURN_IF_ERROR(check_all_keys(*replica));
+    }
+    return background_status_;
+  }
+
+  TestCluster cluster_;
+  RandomSource& random_;
+  bool has_faults_;
+  const std::vector<PageKey> keys_ = make_all_keys();
+  uint32_t last_shard_number_ = 1;
+  Status background_status_;
+  std::map<const TestReplica*, TaskGroup> reads_;
+  TaskGroup tasks_;
+};
+
+uint64_t get_setting(const char* name, uint64_t default_value) {
+  const char* const text = std::getenv(name);
+  return text == nullptr ? default_value : std::strtoull(text, nullptr, 10);
+}
+
+void run_seeds(bool has_faults) {
+  const uint64_t first_seed = get_setting("PAGESTORE_FIRST_SEED", 1);
+  for (uint64_t index = 0; index < get_setting("PAGESTORE_SEED_COUNT", 15); ++index) {
+    const Status status = RandomRun(first_seed + index, has_faults).run();
+    EXPECT_TRUE(status) << "seed=" << first_seed + index << ": " << to_string(status.error());
+  }
+}
+
+TEST(StorageModelTest, MatchesModelWithoutFaults) { run_seeds(false); }
+
+TEST(StorageModelTest, MatchesModelWithFaults) { run_seeds(true); }
+
+TEST(StorageModelTest, SeedReproducesRun) {
+  RandomRun first(3, true);
+  RandomRun second(3, true);
+  ASSERT_TRUE(first.run());
+  ASSERT_TRUE(second.run());
+  EXPECT_EQ(first.get_trace_hash(), second.get_trace_hash());
+}
+
+class StorageDefectTest : public ::testing::TestWithParam<const char*> {};
+
+TEST_P(StorageDefectTest, ModelDetectsDefect) {
+  const ScopedTestHook hook(fmt::format("defect.storage.{}", GetParam()));
+  uint64_t seed = 1;
+  while (seed <= 20 && RandomRun(seed, false).run()) ++seed;
+  EXPECT_LE(seed, 20);
+}
+
+INSTANTIATE_TEST_SUITE_P(, StorageDefectTest,
+                         ::testing::Values("ignore_barriers", "publish_unflushed_position",
+                                           "collect_unpublished_upload"));
+
+}  // namespace
+}  // namespace pagestore::storage::testing

@@ -1,0 +1,185 @@
+#include "storage/retention.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "storage/key_enumeration.h"
+
+namespace pagestore::storage {
+namespace {
+
+constexpr size_t kConcurrentImageCount = 8;
+
+bool is_empty(const Value& value) {
+  return !value.page && value.size == ForkSize{} && value.candidate_block_count == 0 &&
+         value.orphan_delta_lsn == Lsn{};
+}
+
+// Returns the directories from which keys can reach the destination of copies.back().
+std::set<DirectoryId> get_source_directories(std::span<const Barrier> copies) {
+  std::set<DirectoryId> directories{copies.back().source};
+  for (auto copy = copies.rbegin() + 1; copy != copies.rend(); ++copy) {
+    if (directories.contains(copy->key.relation.directory)) directories.insert(copy->source);
+  }
+  return directories;
+}
+
+class Preparation {
+ public:
+  Preparation(StoreState& state, uint64_t writer_term, Lsn target_lsn)
+      : state_(state), writer_term_(writer_term), target_lsn_(target_lsn) {}
+
+  Task<Status> run() {
+    CO_RETURN_IF_ERROR(co_await state_.load_layers());
+    // The scans then need no in-memory layer, and the published position reaches target_lsn.
+    const auto& memory_layers = state_.get_layers()->memory_layers;
+    if (!memory_layers.empty() && memory_layers.front().layer->get_start().lsn < target_lsn_) {
+      CO_RETURN_IF_ERROR(co_await flush_memory_layers());
+    }
+    CO_RETURN_IF_ERROR(co_await image_dependent_keys());
+    const std::vector<Barrier> copies = state_.get_layers()->get_copies(target_lsn_);
+    std::set<Lsn> copy_lsns;
+    for (size_t index = 0; index < copies.size(); ++index) {
+      if (state_.get_layers()->is_materialized(copies[index], target_lsn_)) continue;
+      copy_lsns.insert(copies[index].lsn);
+      CO_RETURN_IF_ERROR(co_await image_copied_keys(std::span(copies).first(index + 1)));
+    }
+    if (needs_flush_) CO_RETURN_IF_ERROR(co_await flush_memory_layers());
+    CO_RETURN_IF_ERROR(check_role());
+    record_materialized_copies(copy_lsns);
+    state_.prepared_lsn = target_lsn_;
+    co_return {};
+  }
+
+ private:
+  Status check_role() const {
+    if (state_.is_writer(writer_term_)) return {};
+    return make_error(ErrorCode::kNotLeader, "writer term has ended: writer_term={}", writer_term_);
+  }
+
+  Task<Status> flush_memory_layers() {
+    CO_RETURN_IF_ERROR(check_role());
+    if (state_.get_layers()->memory_layers.empty()) co_return {};
+    const auto last_layer = state_.get_layers()->memory_layers.back().layer;
+    state_.freeze_active_layer();
+    state_.notify_change();
+    while (state_.is_writer(writer_term_) &&
+           std::ranges::count(state_.get_layers()->memory_layers, last_layer,
+                              &MemoryLayerEntry::layer) > 0) {
+      co_await state_.changed.wait();
+    }
+    co_return check_role();
+  }
+
+  Task<Status> image_dependent_keys() {
+    PieceScanner scanner(state_.context, *state_.get_layers(),
+                         {state_.identity.range, KeyClass::kFsmPage}, state_.prepared_lsn,
+                         target_lsn_);
+    while (true) {
+      CO_ASSIGN_OR_RETURN(const std::vector<Piece> pieces, co_await scanner.read_next_pieces());
+      if (pieces.empty()) co_return {};
+      std::vector<PageKey> keys;
+      for (const Piece& piece : pieces) {
+        if (is_dependent(piece.key) && piece.kind != PieceKind::kImage) keys.push_back(piece.key);
+      }
+      CO_RETURN_IF_ERROR(co_await image_keys(keys));
+    }
+  }
+
+  // Images the keys that inherit through copies.back().
+  Task<Status> image_copied_keys(std::span<const Barrier> copies) {
+    const std::set<DirectoryId> sources = get_source_directories(copies);
+    PieceScanner scanner(state_.context, *state_.get_layers(), {state_.identity.range}, {},
+                         copies.back().lsn);
+    while (true) {
+      CO_ASSIGN_OR_RETURN(const std::vector<Piece> pieces, co_await scanner.read_next_pieces());
+      if (pieces.empty()) co_return {};
+      std::vector<PageKey> keys;
+      for (const Piece& piece : pieces) {
+        if (!sources.contains(piece.key.relation.directory)) continue;
+        keys.emplace_back(piece.key).relation.directory = copies.back().key.relation.directory;
+      }
+      CO_RETURN_IF_ERROR(co_await image_keys(keys));
+    }
+  }
+
+  Task<Status> image_keys(std::span<const PageKey> keys) {
+    Runtime& runtime = state_.context.runtime;
+    while (!keys.empty()) {
+      while (state_.is_writer(writer_term_) && state_.get_layers()->memory_layers.size() > 2) {
+        co_await state_.changed.wait();
+      }
+      CO_RETURN_IF_ERROR(check_role());
+      std::vector<Task<Status>> tasks;
+      for (; !keys.empty() && tasks.size() < kConcurrentImageCount; keys = keys.subspan(1)) {
+        tasks.push_back(image_key(keys.front()));
+      }
+      for (const Status& status : co_await wait_for_all(runtime, std::move(tasks))) {
+        if (!status) co_return status;
+      }
+      co_await yield_to_io(runtime);
+    }
+    co_return check_role();
+  }
+
+  Task<Status> image_key(PageKey key) {
+    const LayerSetPtr layers = state_.get_layers();
+    CO_RETURN_IF_ERROR(check_role());
+    CO_ASSIGN_OR_RETURN(const Chain chain,
+                        co_await state_.reader.gather_chain(*layers, key, target_lsn_));
+    needs_flush_ |= chain.base_value != nullptr;  // An image that is only in memory.
+    const bool has_pieces = !chain.pieces.empty() && chain.pieces.back().kind != PieceKind::kImage;
+    const bool inherits = chain.barrier && chain.barrier->is_copy() &&
+                          !layers->is_materialized(*chain.barrier, target_lsn_);
+    if (!inherits && !(is_dependent(key) && has_pieces)) co_return {};
+
+    Result<ValuePtr> value = co_await state_.reader.read_value(*layers, key, target_lsn_, true);
+    CO_RETURN_IF_ERROR(check_role());
+    if (!value) {
+      const ErrorCode code = value.error().code;
+      if (code != ErrorCode::kCorruption && code != ErrorCode::kLsnTooOld) {
+        co_return Failure(value.error());
+      }
+      spdlog::error("cannot image key={} lsn={}: {}", key, target_lsn_, value.error());
+      state_.context.metrics.image_failures.Increment();
+      if (inherits) failed_copy_lsns_.insert(chain.barrier->lsn);
+    } else if (has_pieces || !is_empty(**value)) {
+      state_.add_image(key, target_lsn_, std::move(*value));
+      state_.context.metrics.retention_images.Increment();
+      needs_flush_ = true;
+    }
+    co_return {};
+  }
+
+  void record_materialized_copies(const std::set<Lsn>& copy_lsns) {
+    if (copy_lsns.empty()) return;
+    LayerSet layers = *state_.get_layers();
+    for (const Lsn copy_lsn : copy_lsns) {
+      if (failed_copy_lsns_.contains(copy_lsn)) continue;
+      layers.materialized_copies.push_back({copy_lsn, target_lsn_});
+    }
+    state_.set_layers(std::move(layers));
+    ++state_.layers_version;
+  }
+
+  StoreState& state_;
+  uint64_t writer_term_;
+  Lsn target_lsn_;
+  bool needs_flush_ = false;
+  std::set<Lsn> failed_copy_lsns_;
+};
+
+}  // namespace
+
+Task<Status> prepare_retention(StoreState& state, uint64_t writer_term, Lsn target_lsn) {
+  if (state.is_settled) {
+    state.prepared_lsn = target_lsn;
+    co_return {};
+  }
+  Preparation preparation(state, writer_term, target_lsn);
+  co_return co_await preparation.run();
+}
+
+}  // namespace pagestore::storage

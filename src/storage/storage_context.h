@@ -1,0 +1,71 @@
+#pragma once
+
+#include "storage/cache.h"
+#include "storage/disk_cache.h"
+#include "storage/value.h"
+
+namespace pagestore::storage {
+
+struct IndexCacheKey {
+  uint64_t file_id = 0;
+  uint32_t offset = 0;
+
+  [[nodiscard]] uint64_t get_hash() const { return mix_bits(mix_bits(file_id << 32 | offset)); }
+  friend bool operator==(const IndexCacheKey&, const IndexCacheKey&) = default;
+};
+
+struct PageCacheKey {
+  uint64_t hash = 0;  // Of the other fields.
+  uint64_t store_id = 0;
+  PageKey key;
+
+  [[nodiscard]] uint64_t get_hash() const { return hash; }
+  friend bool operator==(const PageCacheKey&, const PageCacheKey&) = default;
+};
+
+// The value of a key at every LSN from first_lsn to last_lsn.
+struct CachedValue {
+  ValuePtr value;
+  Lsn first_lsn;
+  Lsn last_lsn;
+};
+
+using IndexBlockPtr = std::shared_ptr<const IndexBlock>;
+
+class StoreState;
+
+// What the shards of one worker share.
+class StorageContext {
+ public:
+  StorageContext(Runtime& runtime, ObjectStore& object_store, StorageOptions options);
+
+  // Destroys object on the thread pool once its other references are gone.
+  void retire(std::shared_ptr<const void> object);
+  // Soon releases the retired objects and the local files that have no reference.
+  void schedule_cleanup();
+
+  Runtime& runtime;
+  ObjectStore& object_store;
+  const StorageOptions options;
+  StorageMetrics metrics;
+  DiskCache disk_cache;
+  Cache<IndexCacheKey, IndexBlockPtr> index_cache;
+  Cache<PageCacheKey, CachedValue> page_cache;
+  Semaphore flush_permits;
+  // Separate, so that merges of many gigabytes never delay those of new layers.
+  Semaphore small_merge_permits;
+  Semaphore large_merge_permits;
+  // The shards that have in-memory layers, by store ID, and the total size of those.
+  std::map<uint64_t, StoreState*> buffering_shards;
+  size_t buffered_bytes = 0;
+  TimePoint next_pressure_check_time;
+
+ private:
+  void run_cleanup();
+
+  std::vector<std::shared_ptr<const void>> retired_objects_;
+  bool is_cleanup_scheduled_ = false;
+  Timer cleanup_timer_;
+};
+
+}  // namespace pagestore::storage

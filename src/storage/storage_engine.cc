@@ -1,0 +1,40 @@
+#include "storage/layered_store.h"
+
+namespace pagestore {
+namespace {
+
+class LayeredEngine final : public StorageEngine {
+ public:
+  LayeredEngine(Runtime& runtime, ObjectStore& object_store, StorageOptions options)
+      : context_(runtime, object_store, std::move(options)) {}
+
+  std::unique_ptr<ShardStore> open_store(const ShardIdentity& identity, ManifestPointer pointer,
+                                         ShardStoreHost& host) override {
+    return std::make_unique<storage::LayeredStore>(context_, parsed_pieces_, identity,
+                                                   std::move(pointer), host, ++last_store_id_);
+  }
+
+  [[nodiscard]] bool is_write_buffer_full(const ShardStore& store) const override {
+    if (context_.buffered_bytes <= context_.options.write_buffer_bytes) return false;
+    // At least half of the mean share.
+    const size_t byte_count = static_cast<const storage::LayeredStore&>(store).get_buffered_bytes();
+    return 2 * byte_count * context_.buffering_shards.size() >= context_.buffered_bytes;
+  }
+
+ private:
+  storage::StorageContext context_;
+  std::vector<storage::ParsedPiece> parsed_pieces_;
+  uint64_t last_store_id_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<StorageEngine> StorageEngine::create(Runtime& runtime, ObjectStore& object_store,
+                                                     StorageOptions options) {
+  CHECK(!options.cache_directory.empty() && options.compaction_fanout >= 2 &&
+        options.image_delta_count >= 2 && options.fetch_chunk_bytes > 0 &&
+        options.max_open_file_count > 0 && options.target_file_bytes <= 2 * kGiB);
+  return std::make_unique<LayeredEngine>(runtime, object_store, std::move(options));
+}
+
+}  // namespace pagestore

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "base/metrics.h"
+
+namespace pagestore::storage {
+
+// All instances refer to the same metrics of the process.
+struct StorageMetrics {
+  Counter& cache_hits = get_read_counter("hit");
+  Counter& cache_updates = get_read_counter("update");
+  Counter& cache_misses = get_read_counter("miss");
+  Counter& layer_probes =
+      get_counter("storage_layer_probes_total", "Lookups of a key in the filter of a layer.");
+  Counter& block_reads =
+      get_counter("storage_block_reads_total", "Reads of data blocks for single keys.");
+  Counter& index_reads = get_counter("storage_index_reads_total", "Misses of the index cache.");
+  Counter& replayed_pieces = get_counter("storage_replayed_pieces_total", "Applied by reads.");
+  Counter& ingested_bytes = get_counter("storage_ingested_bytes_total", "Bytes of pieces.");
+  Counter& flushed_bytes = get_write_counter("flush");
+  Counter& compacted_bytes = get_write_counter("compaction");
+  Counter& fetched_bytes =
+      get_counter("storage_fetched_bytes_total", "Layer bytes read from the object store.");
+  Counter& ingest_images = get_image_counter("ingest");
+  Counter& merge_images = get_image_counter("merge");
+  Counter& dependent_images = get_image_counter("dependent");
+  Counter& retention_images = get_image_counter("retention");
+  Counter& image_failures =
+      get_counter("storage_image_failures_total", "Images omitted because replay failed.");
+  Counter& memory_corruptions = get_corruption_counter("memory");
+  Counter& disk_corruptions = get_corruption_counter("disk_cache");
+  Counter& object_corruptions = get_corruption_counter("object_store");
+  Counter& disk_errors = get_counter("storage_disk_errors_total", "Failures of the cache disk.");
+  Counter& publications = get_counter("storage_publications_total", "Published pointers.");
+  Counter& background_failures =
+      get_counter("storage_background_failures_total", "Failed flushes, merges and publications.");
+  Gauge& layers = get_gauge("storage_layers", "Stored layers of the loaded shards.");
+  Gauge& write_buffer_bytes = get_gauge("storage_write_buffer_bytes", "Of in-memory layers.");
+  Gauge& disk_cache_bytes = get_gauge("storage_disk_cache_bytes", "Of local layer files.");
+
+ private:
+  static Counter& get_read_counter(const std::string& outcome) {
+    return get_counter("storage_reads_total", "Reads of a value, by page cache outcome.",
+                       {{"cache", outcome}});
+  }
+  static Counter& get_write_counter(const std::string& cause) {
+    return get_counter("storage_written_bytes_total", "Bytes of new layer files.",
+                       {{"cause", cause}});
+  }
+  static Counter& get_image_counter(const std::string& cause) {
+    return get_counter("storage_images_total", "Images created.", {{"cause", cause}});
+  }
+  static Counter& get_corruption_counter(const std::string& location) {
+    return get_counter("storage_corruptions_total", "Blocks and pages that failed their CRC.",
+                       {{"location", location}});
+  }
+};
+
+}  // namespace pagestore::storage

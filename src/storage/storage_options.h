@@ -1,0 +1,55 @@
+#pragma once
+
+#include <string>
+
+#include "base/bytes.h"
+#include "runtime/scheduler.h"
+
+namespace pagestore {
+
+// The settings of one worker. Its shards share the budgets.
+struct StorageOptions {
+  std::string cache_directory;
+  size_t page_cache_bytes = 256 * kMiB;
+  size_t block_cache_bytes = 128 * kMiB;  // Index blocks with their filters.
+  size_t write_buffer_bytes = 256 * kMiB;
+  uint64_t disk_cache_bytes = 32 * kGiB;
+  size_t flush_threshold_bytes = 64 * kMiB;  // Of one shard's in-memory layer.
+  Duration max_flush_age = 60s;
+
+  // Flushes pause while this many bytes of local layer files await publication.
+  uint64_t max_unpublished_bytes = 4 * kGiB;
+  size_t max_open_file_count = 512;
+  // Bypasses the kernel's cache for layer files. fetch_chunk_bytes must then be a multiple of
+  // kDirectIoAlignment.
+  bool uses_direct_io = false;
+  // The unit in which a point read and a scan fetch a layer file from the object store. The second
+  // is a multiple of the first.
+  size_t fetch_chunk_bytes = 128 * kKiB;
+  size_t scan_fetch_bytes = 4 * kMiB;
+  size_t scan_read_bytes = 256 * kKiB;  // Of one local read of a scan.
+
+  // A data block ends before the next key or base piece once it has target_block_bytes, and before
+  // any piece once it has max_block_bytes.
+  size_t target_block_bytes = 4 * kKiB;
+  size_t max_block_bytes = 16 * kKiB;
+  size_t index_leaf_entry_count = 128;
+  size_t target_file_bytes = 256 * kMiB;
+  size_t merge_step_bytes = 1 * kMiB;  // Of pieces that one offloaded step of a merge encodes.
+
+  // A key gets an image after this many deltas.
+  size_t image_delta_count = 128;
+  size_t dependent_image_piece_count = 4096;
+  Duration dependent_image_interval = 50ms;  // Between two such images of one shard.
+
+  size_t compaction_fanout = 8;
+  size_t max_layer_count = 24;  // Beyond it, layers of dissimilar size are merged too.
+  // The longest time for which the pages of dropped relations outlast the retention LSN.
+  Duration barrier_reclaim_interval = 24h;
+
+  Duration pointer_poll_interval = 100ms;  // Of a secondary that is short of memory.
+  Duration flush_timeout = 60s;
+  Duration idle_timeout = 5min;  // Until an unused shard releases its manifest.
+};
+
+}  // namespace pagestore

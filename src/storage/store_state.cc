@@ -1,0 +1,304 @@
+#include "storage/store_state.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace pagestore::storage {
+namespace {
+
+constexpr Duration kPressureCheckInterval = 5ms;
+constexpr Duration kMaxAdoptionPrefetchWait = 1s;
+constexpr int kLoadAttemptCount = 4;
+
+bool is_above_pressure_threshold(const StorageContext& context) {
+  return context.buffered_bytes > context.options.write_buffer_bytes / 4 * 3;
+}
+
+template <typename Entry>
+bool contains_layer(const std::vector<Entry>& entries, const Entry& entry) {
+  return std::ranges::find(entries, entry.layer, &Entry::layer) != entries.end();
+}
+
+Task<> prefetch_and_notify(StorageContext& context, std::vector<StoredLayerEntry> layers,
+                           HashRange range, std::shared_ptr<Signal> finished) {
+  co_await yield_to_io(context.runtime);
+  (void)co_await prefetch_layer_set(context, std::move(layers), range);  // Reads fetch the rest.
+  finished->notify_all();
+}
+
+uint64_t estimate_stored_bytes(const LayerSet& layers, HashRange range) {
+  double byte_count = 0;
+  for (const StoredLayerEntry& entry : layers.layers) {
+    const double share = entry.layer->get_share(range);
+    entry.layer->info.visit_files(
+        [&](const FileInfo& file) { byte_count += share * file.byte_count; });
+  }
+  return static_cast<uint64_t>(byte_count);
+}
+
+Task<Result<ValuePtr>> return_value(ValuePtr value) { co_return value; }
+
+}  // namespace
+
+StoreState::StoreState(StorageContext& context, const ShardIdentity& identity,
+                       ManifestPointer pointer, ShardStoreHost& host, uint64_t store_id)
+    : context(context),
+      identity(identity),
+      host(host),
+      reader(context, host, identity.stripe_size_pages, store_id),
+      changed(context.runtime),
+      position(pointer.position),
+      pointer(std::move(pointer)),
+      prepared_lsn(this->pointer.prepared_lsn),
+      store_id_(store_id),
+      layers_(std::make_shared<LayerSet>(LayerSet{.is_loaded = this->pointer.object_name.empty()})),
+      load_mutex_(context.runtime, 1),
+      idle_timer_(context.runtime) {}
+
+StoreState::~StoreState() { set_layers({}); }
+
+void StoreState::notify_change() {
+  changed.notify_all();
+  on_change();
+}
+
+void StoreState::set_layers(LayerSet layers) {
+  for (const MemoryLayerEntry& entry : layers_->memory_layers) {
+    if (!contains_layer(layers.memory_layers, entry)) context.retire(entry.layer);
+  }
+  for (const StoredLayerEntry& entry : layers_->layers) {
+    if (contains_layer(layers.layers, entry)) continue;
+    context.retire(entry.layer->barriers);
+    for (const LayerFilePtr& file : entry.layer->files)
+      context.disk_cache.release_file(*file, layers.is_loaded);
+  }
+  context.metrics.layers.Increment(static_cast<double>(layers.layers.size()) -
+                                   static_cast<double>(layers_->layers.size()));
+  layers_ = std::make_shared<const LayerSet>(std::move(layers));
+  if (layers_->is_loaded) stored_bytes_ = estimate_stored_bytes(*layers_, identity.range);
+  is_settled = false;
+  update_buffered_bytes();
+  if (!layers_->layers.empty()) start_idle_timer();
+}
+
+Task<Status> StoreState::load_layers() {
+  const Semaphore::Permit permit = co_await load_mutex_.acquire();
+  is_recently_used = true;
+  for (int attempt = 0; attempt < kLoadAttemptCount && !layers_->is_loaded; ++attempt) {
+    const std::string name = pointer.object_name;
+    Result<LayerSet> layers = co_await load_layer_set(context, pointer, layers_);
+    if (layers_->is_loaded || name != pointer.object_name) continue;
+    if (layers) {
+      layers->memory_layers = layers_->memory_layers;
+      set_layers(std::move(*layers));
+    } else if (layers.error().code == ErrorCode::kNotFound) {
+      CO_RETURN_IF_ERROR(co_await refresh_pointer());
+    } else {
+      co_return Failure(layers.error());
+    }
+  }
+  if (layers_->is_loaded) co_return {};
+  co_return make_error(ErrorCode::kUnavailable, "manifest or barrier file is missing: manifest={}",
+                       pointer.object_name);
+}
+
+Task<Result<ValuePtr>> StoreState::read_value(PageKey key, Lsn lsn) {
+  is_recently_used = true;
+  if (layers_->is_loaded && lsn <= position.lsn) {
+    if (ValuePtr value = reader.find_current_value(*layers_, key, lsn)) {
+      return return_value(std::move(value));
+    }
+  }
+  return read_layers<ValuePtr>([this, key, lsn](const LayerSet& layers) {
+    if (lsn > position.lsn) return refuse_future_lsn<ValuePtr>(lsn);
+    return reader.read_value(layers, key, lsn, lsn == position.lsn);
+  });
+}
+
+MemoryLayer* StoreState::find_active_layer() const {
+  if (layers_->memory_layers.empty()) return nullptr;
+  MemoryLayer* const layer = layers_->memory_layers.back().layer.get();
+  return layer->is_frozen() ? nullptr : layer;
+}
+
+MemoryLayer& StoreState::get_active_layer() {
+  if (find_active_layer() == nullptr) {
+    LayerSet layers = *layers_;
+    layers.memory_layers.push_back({std::make_shared<MemoryLayer>(position)});
+    set_layers(std::move(layers));
+  }
+  return *find_active_layer();
+}
+
+void StoreState::freeze_active_layer() {
+  if (MemoryLayer* const layer = find_active_layer()) layer->freeze();
+}
+
+void StoreState::update_buffered_bytes() {
+  size_t byte_count = 0;
+  for (const auto& entry : layers_->memory_layers) byte_count += entry.layer->get_byte_count();
+  if (byte_count == buffered_bytes_) return;
+  if (buffered_bytes_ == 0) context.buffering_shards.emplace(store_id_, this);
+  if (byte_count == 0) context.buffering_shards.erase(store_id_);
+  const auto increase = static_cast<int64_t>(byte_count - buffered_bytes_);
+  context.buffered_bytes += increase;
+  context.metrics.write_buffer_bytes.Increment(increase);
+  buffered_bytes_ = byte_count;
+}
+
+void StoreState::finish_insertion() {
+  is_recently_used = true;
+  find_active_layer()->set_end_index(position.index);
+  update_buffered_bytes();
+  if (find_active_layer()->get_byte_count() >= context.options.flush_threshold_bytes) {
+    freeze_active_layer();
+    notify_change();
+  }
+  if (is_above_pressure_threshold(context)) relieve_memory_pressure();
+}
+
+void StoreState::relieve_memory_pressure() {
+  const TimePoint now = context.runtime.get_time();
+  if (now < context.next_pressure_check_time && context.buffering_shards.size() > 16) return;
+  context.next_pressure_check_time = now + kPressureCheckInterval;
+  std::vector<std::pair<size_t, StoreState*>> active_sizes;
+  size_t active_bytes = 0;
+  for (const auto& [store_id, shard] : context.buffering_shards) {
+    if (const MemoryLayer* const layer = shard->find_active_layer()) {
+      active_sizes.emplace_back(layer->get_byte_count(), shard);
+      active_bytes += layer->get_byte_count();
+    }
+  }
+  // Frozen layers are about to be released anyway.
+  const size_t max_active_bytes = context.options.write_buffer_bytes / 2;
+  if (active_bytes <= max_active_bytes) return;
+  std::sort(active_sizes.begin(), active_sizes.end(),
+            [](const auto& left, const auto& right) { return left.first > right.first; });
+  for (const auto& [byte_count, shard] : active_sizes) {
+    shard->freeze_active_layer();
+    shard->notify_change();
+    active_bytes -= byte_count;
+    if (active_bytes <= max_active_bytes) return;
+  }
+}
+
+bool StoreState::is_short_of_memory() const {
+  const size_t threshold_bytes = context.options.flush_threshold_bytes;
+  return buffered_bytes_ >= threshold_bytes / 2 ||
+         (is_above_pressure_threshold(context) &&
+          buffered_bytes_ * context.buffering_shards.size() >= context.buffered_bytes);
+}
+
+void StoreState::add_image(const PageKey& key, Lsn lsn, ValuePtr value) {
+  // Below prepared_lsn, a merge may drop a barrier that hides the image.
+  if (lsn < prepared_lsn || lsn > position.lsn) return;
+  get_active_layer().add_image(key, lsn, std::move(value));
+  finish_insertion();
+  on_change();
+}
+
+Task<Status> StoreState::refresh_pointer() {
+  Result<ManifestPointer> loaded = co_await host.load_pointer();
+  if (!loaded && loaded.error().code != ErrorCode::kNotFound) co_return Failure(loaded.error());
+  if (loaded && loaded->revision > pointer.revision) {
+    if (writer_term == 0 || loaded->writer_term != writer_term) {
+      co_return co_await adopt_pointer(std::move(*loaded));
+    }
+    pointer = std::move(*loaded);  // A publication whose outcome was unknown.
+    notify_change();
+  } else if (writer_term == 0 && !layers_->memory_layers.empty() &&
+             layers_->memory_layers.front().layer->get_end_index() <= pointer.position.index) {
+    LayerSet layers = *layers_;  // A layer of nothing but images.
+    layers.memory_layers.erase(layers.memory_layers.begin());
+    set_layers(std::move(layers));
+  }
+  co_return {};
+}
+
+Task<Status> StoreState::adopt_pointer(ManifestPointer newer) {
+  LayerSet layers{.is_loaded = newer.object_name.empty()};
+  if (layers_->is_loaded && newer.object_name == pointer.object_name && writer_term == 0) {
+    layers = *layers_;
+    layers.memory_layers.clear();
+    std::erase_if(layers.layers, [](const StoredLayerEntry& entry) { return entry.is_orphan; });
+  } else if (layers_->is_loaded) {
+    Result<LayerSet> loaded = co_await load_layer_set(context, newer, layers_);
+    if (!loaded) {
+      co_return make_error(ErrorCode::kUnavailable, "cannot adopt manifest {}: {}",
+                           newer.object_name, loaded.error());
+    }
+    layers = std::move(*loaded);
+    std::vector<StoredLayerEntry> added = layers.layers;
+    std::erase_if(added, [&](auto& entry) { return contains_layer(layers_->layers, entry); });
+    if (prefetches_adopted_layers && !is_primary && !added.empty()) {
+      const auto finished = std::make_shared<Signal>(context.runtime);
+      prefetch_tasks_.spawn(
+          prefetch_and_notify(context, std::move(added), identity.range, finished));
+      co_await finished->wait_until(context.runtime.get_time() + kMaxAdoptionPrefetchWait);
+    }
+    if (newer.revision <= pointer.revision) co_return {};
+  }
+  pointer = std::move(newer);
+  prepared_lsn = pointer.prepared_lsn;
+  if (pointer.position.index > position.index) position = pointer.position;
+  writer_term = 0;
+  published_version = layers_version;
+  append_uncovered_layers(layers);
+  set_layers(std::move(layers));
+  notify_change();
+  co_return {};
+}
+
+void StoreState::append_uncovered_layers(LayerSet& layers) {
+  const LogPosition& covered = pointer.position;
+  for (const StoredLayerEntry& entry : layers_->layers) {
+    if (entry.layer->info.end_index > covered.index) {
+      layers.layers.push_back({entry.layer, covered.lsn, true});
+    }
+  }
+  freeze_active_layer();
+  for (const MemoryLayerEntry& entry : layers_->memory_layers) {
+    if (entry.layer->get_end_index() > covered.index) {
+      layers.memory_layers.push_back({entry.layer, covered.lsn});
+    }
+  }
+}
+
+void StoreState::rewind_to_pointer() {
+  spdlog::error("unpublished data is damaged and will be ingested again: shard_id={} position={}",
+                static_cast<uint64_t>(identity.shard_id), to_string(pointer.position));
+  position = pointer.position;
+  prepared_lsn = pointer.prepared_lsn;
+  writer_term = 0;
+  published_version = layers_version;
+  set_layers({.is_loaded = pointer.object_name.empty()});
+  notify_change();
+}
+
+void StoreState::start_idle_timer() {
+  if (std::exchange(is_idle_timer_running_, true)) return;
+  idle_timer_.start(context.options.idle_timeout, [this] { unload_if_idle(); });
+}
+
+void StoreState::unload_if_idle() {
+  is_idle_timer_running_ = false;
+  if (layers_->layers.empty()) return;
+  if (std::exchange(is_recently_used, false) || running_job_count > 0 || buffered_bytes_ > 0 ||
+      has_orphan_layer() || layers_version != published_version) {
+    start_idle_timer();
+    return;
+  }
+  const Lsn expired_lsn = std::min(retention_lsn, pointer.prepared_lsn);
+  const Lsn folded_lsn = layers_->layers.front().layer->info.folded_lsn;
+  const bool is_all_expired =
+      std::ranges::all_of(layers_->layers, [&](const StoredLayerEntry& entry) {
+        const LayerInfo& info = entry.layer->info;
+        return info.max_lsn <= expired_lsn && (!info.barrier_file || info.max_lsn <= folded_lsn);
+      });
+  set_layers({});
+  is_settled = is_all_expired;
+  on_unload();
+}
+
+}  // namespace pagestore::storage

@@ -1,0 +1,243 @@
+// Stores on simulated nodes, with a model of the log and of the pointers in etcd.
+#pragma once
+
+#include <spdlog/spdlog.h>
+
+#include "simulation/simulator.h"
+#include "storage/shard_store.h"
+#include "storage/testing/log_model.h"
+
+namespace pagestore::storage::testing {
+
+constexpr DatabaseId kDatabaseId{7};
+constexpr uint32_t kStripeSizePages = 2;
+
+inline StorageOptions make_tiny_options() {
+  return {.cache_directory = "cache",
+          .page_cache_bytes = 160 * kKiB,
+          .block_cache_bytes = 16 * kKiB,
+          .write_buffer_bytes = 1 * kMiB,
+          .disk_cache_bytes = 8 * kMiB,
+          .flush_threshold_bytes = 48 * kKiB,
+          .max_flush_age = 2s,
+          .max_unpublished_bytes = 1 * kMiB,
+          .max_open_file_count = 8,
+          .fetch_chunk_bytes = 4 * kKiB,
+          .scan_fetch_bytes = 16 * kKiB,
+          .scan_read_bytes = 8 * kKiB,
+          .target_block_bytes = 128,
+          .max_block_bytes = 256,
+          .index_leaf_entry_count = 4,
+          .target_file_bytes = 32 * kKiB,
+          .merge_step_bytes = 4 * kKiB,
+          .image_delta_count = 8,
+          .dependent_image_piece_count = 16,
+          .compaction_fanout = 3,
+          .max_layer_count = 6,
+          .barrier_reclaim_interval = 1s,
+          .idle_timeout = 3s};
+}
+
+class TestCluster;
+
+// One store with its own node and engine.
+class TestReplica final : public ShardStoreHost {
+ public:
+  TestReplica(TestCluster& cluster, SimulatedNode& node, const ShardIdentity& identity)
+      : node(node), identity(identity), cluster_(cluster) {}
+
+  // Opens the store as a secondary at the stored pointer.
+  void start();
+  void crash(CrashKind kind = CrashKind::kPowerLoss) {
+    node.crash(kind, [this] {
+      store.reset();
+      engine.reset();
+    });
+  }
+  // Ingests the model's entries up to last_index, or to the end.
+  Status ingest_log(uint64_t last_index = UINT64_MAX);
+
+  Task<Status> apply_dependent_pieces(PageKey key, std::span<const Piece> pieces, Lsn lsn,
+                                      Value& value) override;
+  Task<Result<ManifestPointer>> load_pointer() override;
+  Task<Result<ManifestPointer>> publish_pointer(ManifestPointer pointer) override;
+
+  SimulatedNode& node;
+  const ShardIdentity identity;
+  std::unique_ptr<StorageEngine> engine;
+  std::unique_ptr<ShardStore> store;
+  size_t dependent_piece_count = 0;  // Passed to apply_dependent_pieces.
+
+ private:
+  TestCluster& cluster_;
+};
+
+class TestCluster {
+ public:
+  struct ShardRecord {
+    ManifestPointer pointer;
+    const TestReplica* primary = nullptr;
+  };
+
+  explicit TestCluster(uint64_t seed = 1, StorageOptions options = make_tiny_options())
+      : simulator(seed), options(std::move(options)), control_node(simulator.add_node("control")) {
+    spdlog::set_level(spdlog::level::off);
+  }
+
+  TestReplica& add_replica(uint32_t shard_number = 1, HashRange range = {}) {
+    const ShardIdentity identity{kDatabaseId, ShardId{shard_number}, range, kStripeSizePages};
+    SimulatedNode& node = simulator.add_node(fmt::format("node{}", replicas.size()));
+    replicas.push_back(std::make_unique<TestReplica>(*this, node, identity));
+    replicas.back()->start();
+    return *replicas.back();
+  }
+  // Does not tell the former primary.
+  void promote(TestReplica& replica) {
+    shards[replica.identity.shard_id].primary = &replica;
+    replica.store->set_primary(true);
+  }
+  TestReplica& add_primary(uint32_t shard_number = 1, HashRange range = {}) {
+    promote(add_replica(shard_number, range));
+    return *replicas.back();
+  }
+  // Returns the primary of a new shard that starts from the pointer of parent.
+  TestReplica& add_child(ShardId parent_id, uint32_t shard_number, HashRange range) {
+    ManifestPointer& pointer = shards[ShardId{shard_number}].pointer = shards[parent_id].pointer;
+    pointer.revision = ++revision;
+    return add_primary(shard_number, range);
+  }
+
+  Result<ManifestPointer> store_pointer(const TestReplica& replica, ManifestPointer pointer) {
+    const auto shard = shards.find(replica.identity.shard_id);
+    if (shard == shards.end() || shard->second.primary != &replica) {
+      return make_error(ErrorCode::kFenced, "the replica is not the primary");
+    }
+    if (shard->second.pointer.revision != pointer.revision) {
+      return make_error(ErrorCode::kConflict, "stale revision={}", pointer.revision);
+    }
+    CHECK(pointer.position.index >= shard->second.pointer.position.index);
+    CHECK(pointer.prepared_lsn >= shard->second.pointer.prepared_lsn);
+    pointer.revision = ++revision;
+    return shard->second.pointer = pointer;
+  }
+
+  Task<Result<size_t>> collect() {
+    return collect_objects(control_node.get_runtime(), control_node.get_object_store(), kDatabaseId,
+                           [this] { return load_roots(); });
+  }
+
+  void set_retention(Lsn new_retention_lsn, Lsn new_target_lsn) {
+    retention_lsn = new_retention_lsn;
+    target_lsn = new_target_lsn;
+    for (const auto& replica : replicas) {
+      if (replica->store) replica->store->set_retention(retention_lsn, target_lsn);
+    }
+  }
+
+  // Returns the error of the read, or kConflict if its value differs from the model's.
+  Task<Status> check_value(TestReplica& replica, PageKey key, Lsn lsn) {
+    CO_ASSIGN_OR_RETURN(const ValuePtr actual, co_await replica.store->read_value(key, lsn));
+    const Result<Value> expected = log.compute_value(key, lsn);
+    const auto get_fields = [this](const Value& value) {
+      return std::tuple(value.page_crc, value.size, value.candidate_block_count,
+                        value.orphan_delta_lsn, std::max(value.history_start_lsn, retention_lsn));
+    };
+    if (expected && expected->page == actual->page &&
+        get_fields(*expected) == get_fields(*actual)) {
+      co_return {};
+    }
+    co_return make_error(ErrorCode::kConflict, "wrong value: node={} key={} lsn={} has_page={}",
+                         replica.node.get_name(), key, lsn, actual->page.has_value());
+  }
+
+  Simulator simulator;
+  const StorageOptions options;
+  SimulatedNode& control_node;
+  LogModel log;
+  std::map<ShardId, ShardRecord> shards;
+  std::vector<ShardId> removed_shard_ids;
+  uint64_t revision = 0;
+  ServiceFaults pointer_faults;
+  Lsn retention_lsn;
+  Lsn target_lsn;
+  std::vector<std::unique_ptr<TestReplica>> replicas;
+
+ private:
+  Task<Result<CollectionRoots>> load_roots() {
+    co_await sleep_for(control_node.get_runtime(), 1ms);
+    CollectionRoots roots{.removed_shard_ids = removed_shard_ids};
+    for (const auto& [shard_id, shard] : shards)
+      roots.pointers.emplace_back(shard_id, shard.pointer);
+    co_return roots;
+  }
+};
+
+inline void TestReplica::start() {
+  engine = StorageEngine::create(node.get_runtime(), node.get_object_store(), cluster_.options);
+  store = engine->open_store(identity, cluster_.shards[identity.shard_id].pointer, *this);
+  store->set_retention(cluster_.retention_lsn, cluster_.target_lsn);
+}
+
+inline Status TestReplica::ingest_log(uint64_t last_index) {
+  last_index = std::min(last_index, cluster_.log.get_position().index);
+  while (store->get_position().index < last_index) {
+    const LogModel::Entry& entry = cluster_.log.get_entry(store->get_position().index + 1);
+    PieceWriter writer;
+    for (const OwnedPiece& piece : entry.pieces) {
+      if (is_barrier(piece.kind) ||
+          identity.range.contains(compute_stripe_hash(piece.key, kStripeSizePages))) {
+        writer.append(piece.get_piece());
+      }
+    }
+    RETURN_IF_ERROR(store->ingest(entry.position, writer.take_bytes()));
+  }
+  return {};
+}
+
+inline Task<Status> TestReplica::apply_dependent_pieces(PageKey key, std::span<const Piece> pieces,
+                                                        Lsn lsn, Value& value) {
+  CHECK(is_dependent(key) && !pieces.empty());
+  dependent_piece_count += pieces.size();
+  co_await sleep_for(node.get_runtime(),
+                     cluster_.simulator.get_random_source().draw_duration(0ms, 1ms));
+  if (pieces.front().lsn <= cluster_.retention_lsn) {
+    co_return make_error(ErrorCode::kLsnTooOld, "dependent piece was not prepared: key={} lsn={}",
+                         key, pieces.front().lsn);
+  }
+  co_return apply_test_pieces(pieces, lsn, value);
+}
+
+inline Task<Result<ManifestPointer>> TestReplica::load_pointer() {
+  const ServiceFaults& faults = cluster_.pointer_faults;
+  RandomSource& random = cluster_.simulator.get_random_source();
+  const auto shard = cluster_.shards.find(identity.shard_id);
+  const ManifestPointer pointer =
+      shard == cluster_.shards.end() ? ManifestPointer{} : shard->second.pointer;
+  co_await sleep_for(node.get_runtime(),
+                     random.draw_duration(faults.min_latency, faults.max_latency));
+  if (faults.is_unavailable || random.draw_boolean(faults.failure_probability)) {
+    co_return make_error(ErrorCode::kUnavailable, "injected failure of load_pointer");
+  }
+  co_return pointer;
+}
+
+inline Task<Result<ManifestPointer>> TestReplica::publish_pointer(ManifestPointer pointer) {
+  const ServiceFaults& faults = cluster_.pointer_faults;
+  RandomSource& random = cluster_.simulator.get_random_source();
+  co_await sleep_for(node.get_runtime(),
+                     random.draw_duration(faults.min_latency, faults.max_latency));
+  if (faults.is_unavailable || random.draw_boolean(faults.failure_probability)) {
+    co_return make_error(ErrorCode::kUnavailable, "injected failure of publish_pointer");
+  }
+  if (random.draw_boolean(faults.ambiguous_failure_probability)) {
+    cluster_.control_node.get_runtime().start_timer(
+        random.draw_duration(0ms, faults.max_effect_delay),
+        [this, pointer] { (void)cluster_.store_pointer(*this, pointer); });
+    co_return make_error(ErrorCode::kTimeout, "injected timeout of publish_pointer");
+  }
+  const Result<ManifestPointer> result = cluster_.store_pointer(*this, std::move(pointer));
+  co_await sleep_for(node.get_runtime(), random.draw_duration(0ms, faults.max_latency));
+  co_return result;
+}
+
+}  // namespace pagestore::storage::testing

@@ -1,0 +1,245 @@
+#include "storage/version_reader.h"
+
+#include "base/test_hook.h"
+
+namespace pagestore::storage {
+namespace {
+
+// Longer chains are replayed on the thread pool.
+constexpr size_t kMaxInlinePieceCount = 768;
+
+Status check_history(const LayerSet& layers, const PageKey& key, Lsn lsn) {
+  if (lsn >= layers.oldest_lsn) return {};
+  return make_error(ErrorCode::kLsnTooOld, "history has been dropped: key={} lsn={} oldest_lsn={}",
+                    key, lsn, layers.oldest_lsn);
+}
+
+// Returns true if the layer can hold a piece in (after_lsn, lsn].
+bool overlaps(const StoredLayerEntry& entry, Lsn after_lsn, Lsn lsn) {
+  const LayerInfo& info = entry.layer->info;
+  return info.max_lsn > after_lsn && info.min_lsn <= lsn && entry.covered_lsn < lsn;
+}
+
+KeyQuery limit_query(KeyQuery query, const StoredLayerEntry& entry, const Chain& chain) {
+  query.after_lsn = std::max(chain.after_lsn, entry.covered_lsn);
+  return query;
+}
+
+// Returns the LSN of the chain's last change.
+Lsn get_version_lsn(const Chain& chain) {
+  if (!chain.pieces.empty()) return chain.pieces.back().lsn;
+  return chain.barrier ? chain.barrier->lsn : chain.after_lsn;
+}
+
+}  // namespace
+
+VersionReader::VersionReader(StorageContext& context, ShardStoreHost& host,
+                             uint32_t stripe_size_pages, uint64_t store_id)
+    : context_(context),
+      host_(host),
+      stripe_size_pages_(stripe_size_pages),
+      ignores_barriers_(is_test_hook_active("defect.storage.ignore_barriers")),
+      store_id_(store_id),
+      store_hash_(mix_bits(store_id)) {}
+
+CachedValue* VersionReader::find_cached_base(const LayerSet& layers, const PageCacheKey& cache_key,
+                                             Lsn lsn) {
+  CachedValue* const cached = context_.page_cache.peek(cache_key);
+  if (cached == nullptr || cached->first_lsn > lsn) return nullptr;
+  // Barriers below oldest_lsn may have been dropped.
+  return cached->last_lsn >= layers.oldest_lsn ? cached : nullptr;
+}
+
+ValuePtr VersionReader::find_current_value(const LayerSet& layers, const PageKey& key, Lsn lsn) {
+  const uint64_t key_hash = compute_key_hash(key);
+  const PageCacheKey cache_key = make_cache_key(key, key_hash);
+  if (!layers.memory_layers.empty()) layers.memory_layers.back().layer->prefetch_key(key_hash);
+  if (context_.page_cache.find(cache_key) == nullptr || lsn < layers.oldest_lsn) return nullptr;
+  CachedValue* const cached = find_cached_base(layers, cache_key, lsn);
+  if (cached == nullptr) return nullptr;
+  if (!is_intact(*cached->value)) [[unlikely]] {
+    context_.metrics.memory_corruptions.Increment();
+    context_.page_cache.erase(cache_key);
+    return nullptr;
+  }
+  if (lsn > cached->last_lsn) {
+    for (const StoredLayerEntry& entry : layers.layers) {
+      if (overlaps(entry, cached->last_lsn, lsn)) return nullptr;
+    }
+    if (layers.find_barrier(key, cached->last_lsn, lsn)) return nullptr;
+    for (const MemoryLayerEntry& entry : layers.memory_layers) {
+      if (entry.layer->has_newer_piece(key, key_hash, cached->last_lsn)) return nullptr;
+    }
+    cached->last_lsn = lsn;
+  }
+  context_.metrics.cache_hits.Increment();
+  return cached->value;
+}
+
+void VersionReader::cache_value(const PageKey& key, CachedValue entry) {
+  const PageCacheKey cache_key = make_cache_key(key, compute_key_hash(key));
+  CachedValue* const cached = context_.page_cache.peek(cache_key);
+  if (cached == nullptr) {
+    context_.page_cache.insert(cache_key, std::move(entry), sizeof(Value));
+  } else if (entry.last_lsn > cached->last_lsn) {
+    *cached = std::move(entry);
+  }
+}
+
+std::vector<PageKey> VersionReader::get_cached_keys(HashRange range, size_t max_count) const {
+  std::vector<PageKey> keys;
+  context_.page_cache.visit_keys([&](const PageCacheKey& entry) {
+    if (keys.size() == max_count) return false;
+    if (entry.store_id == store_id_ &&
+        range.contains(compute_stripe_hash(entry.key, stripe_size_pages_))) {
+      keys.push_back(entry.key);
+    }
+    return true;
+  });
+  return keys;
+}
+
+void VersionReader::collect_from_memory(const LayerSet& layers, const PageKey& key,
+                                        uint64_t key_hash, Lsn lsn, Chain& chain) const {
+  const std::optional<Barrier> barrier = layers.find_barrier(key, chain.after_lsn, lsn);
+  if (barrier && !ignores_barriers_) chain.set_barrier(*barrier);
+  for (size_t index = layers.memory_layers.size(); index-- > 0;) {
+    const MemoryLayerEntry& entry = layers.memory_layers[index];
+    entry.layer->collect_versions(key, key_hash, entry.covered_lsn, lsn, chain);
+  }
+}
+
+Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, Lsn lsn,
+                                           Chain& chain, std::vector<const Layer*>* buffer_layers) {
+  const KeyQuery query{make_layer_key(key, stripe_size_pages_), compute_key_hash(key), {}, lsn};
+  collect_from_memory(layers, key, query.key_hash, lsn, chain);
+  // Each round concurrently reads the layers down to the first that probably has a base.
+  for (size_t remaining_count = layers.layers.size(); remaining_count > 0;) {
+    std::vector<Task<Result<LayerVersions>>> reads;
+    absl::InlinedVector<const Layer*, 8> read_layers;
+    size_t probe_count = 0;
+    for (auto result = ProbeResult::kAbsent;
+         remaining_count > 0 && result != ProbeResult::kHasBase;) {
+      const StoredLayerEntry& entry = layers.layers[--remaining_count];
+      if (!overlaps(entry, chain.after_lsn, lsn)) continue;
+      ++probe_count;
+      result = probe_layer(context_, *entry.layer, query);
+      if (result == ProbeResult::kAbsent) continue;
+      reads.push_back(read_layer(context_, *entry.layer, limit_query(query, entry, chain)));
+      read_layers.push_back(entry.layer.get());
+    }
+    if (probe_count > 0) context_.metrics.layer_probes.Increment(probe_count);
+    if (reads.empty()) break;
+    auto results = co_await wait_for_all(context_.runtime, std::move(reads));
+    for (size_t index = 0; index < results.size(); ++index) {
+      // A newer layer's base can make the failure of an older layer irrelevant.
+      if (read_layers[index]->info.max_lsn <= chain.after_lsn) continue;
+      if (!results[index]) co_return Failure(std::move(results[index].error()));
+      for (const Piece& piece : results[index]->pieces) chain.add_piece(piece);
+      for (Buffer& buffer : results[index]->buffers) chain.buffers.push_back(std::move(buffer));
+      if (buffer_layers != nullptr) buffer_layers->resize(chain.buffers.size(), read_layers[index]);
+    }
+  }
+  finish_chain(chain);
+  co_return {};
+}
+
+Task<Result<Chain>> VersionReader::gather_chain(const LayerSet& layers, PageKey key, Lsn lsn,
+                                                std::vector<const Layer*>* buffer_layers) {
+  CO_RETURN_IF_ERROR(check_history(layers, key, lsn));
+  Chain chain;
+  CO_RETURN_IF_ERROR(co_await complete_chain(layers, key, lsn, chain, buffer_layers));
+  co_return chain;
+}
+
+Task<Status> VersionReader::resolve_copy(const LayerSet& layers, PageKey key, Lsn lsn,
+                                         Chain& chain) {
+  if (!chain.barrier || !chain.barrier->is_copy()) co_return {};
+  const Barrier copy = *chain.barrier;
+  // The key has no image of the materialization, so it has inherited nothing.
+  if (layers.is_materialized(copy, lsn)) co_return {};
+  key.relation.directory = copy.source;
+  CO_ASSIGN_OR_RETURN(const ValuePtr source, co_await read_value(layers, key, copy.lsn, false));
+  auto value = std::make_shared<Value>(*source);
+  value->fsm_update.reset();
+  value->history_start_lsn = copy.lsn - 1;
+  chain.set_base_value(std::move(value), copy.lsn - 1);
+  co_return {};
+}
+
+Task<Result<Chain>> VersionReader::load_chain(const LayerSet& layers, PageKey key, Lsn lsn,
+                                              bool uses_cache) {
+  CO_RETURN_IF_ERROR(check_history(layers, key, lsn));
+  Chain chain;
+  const CachedValue* const cached =
+      uses_cache ? find_cached_base(layers, make_cache_key(key, compute_key_hash(key)), lsn)
+                 : nullptr;
+  if (cached != nullptr) chain.set_base_value(cached->value, std::min(cached->last_lsn, lsn));
+  CO_RETURN_IF_ERROR(co_await complete_chain(layers, key, lsn, chain, nullptr));
+  CO_RETURN_IF_ERROR(co_await resolve_copy(layers, key, lsn, chain));
+  co_return chain;
+}
+
+Task<Result<ValuePtr>> VersionReader::replay_dependent_chain(PageKey key, Lsn lsn,
+                                                             const Chain& chain) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Value> value, make_initial_value(key, chain));
+  std::span<const Piece> pieces = chain.pieces;
+  if (!pieces.empty() && pieces.front().kind == PieceKind::kImage) {
+    CO_RETURN_IF_ERROR(apply_pieces(pieces.first(1), *value));
+    pieces = pieces.subspan(1);
+  }
+  if (pieces.size() >= context_.options.dependent_image_piece_count) on_long_dependent_chain(key);
+  if (!pieces.empty()) {
+    CO_RETURN_IF_ERROR(co_await host_.apply_dependent_pieces(key, pieces, lsn, *value));
+  }
+  seal_value(*value);
+  co_return value;
+}
+
+Task<Result<ValuePtr>> VersionReader::replay_long_chain(const LayerSet& layers, PageKey key,
+                                                        Chain chain) {
+  co_return co_await run_offloaded(
+      context_.runtime, [key, chain = std::move(chain), payload_owners = layers.memory_layers] {
+        return replay_chain(key, chain);
+      });
+}
+
+Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey key, Lsn lsn,
+                                                 bool is_entry_end) {
+  CO_RETURN_IF_ERROR(check_history(layers, key, lsn));
+  Chain chain;
+  CachedValue cached;
+  if (const auto* entry =
+          find_cached_base(layers, make_cache_key(key, compute_key_hash(key)), lsn)) {
+    cached = *entry;
+    chain.set_base_value(cached.value, std::min(cached.last_lsn, lsn));
+  }
+  CO_RETURN_IF_ERROR(co_await complete_chain(layers, key, lsn, chain, nullptr));
+  const bool has_cached_base = cached.value && chain.base_value == cached.value;
+  if (has_cached_base && chain.pieces.empty() && is_intact(*cached.value)) {
+    context_.metrics.cache_hits.Increment();
+    cache_value(key, {cached.value, cached.first_lsn, lsn});
+    co_return cached.value;
+  }
+  (has_cached_base ? context_.metrics.cache_updates : context_.metrics.cache_misses).Increment();
+  context_.metrics.replayed_pieces.Increment(chain.pieces.size());
+  // A dependent piece can take effect at any later LSN of its log entry.
+  const bool has_dependent_pieces =
+      is_dependent(key) && !chain.pieces.empty() && chain.pieces.back().kind != PieceKind::kImage;
+  const Lsn first_lsn =
+      has_dependent_pieces ? lsn : std::max(get_version_lsn(chain), layers.oldest_lsn);
+  if (chain.barrier) CO_RETURN_IF_ERROR(co_await resolve_copy(layers, key, lsn, chain));
+
+  Result<ValuePtr> value;
+  if (is_dependent(key)) {
+    value = co_await replay_dependent_chain(key, lsn, chain);
+  } else if (chain.pieces.size() > kMaxInlinePieceCount) {
+    value = co_await replay_long_chain(layers, key, std::move(chain));
+  } else {
+    value = replay_chain(key, chain);
+  }
+  if (value && (is_entry_end || !has_dependent_pieces)) cache_value(key, {*value, first_lsn, lsn});
+  co_return value;
+}
+
+}  // namespace pagestore::storage

@@ -1,0 +1,59 @@
+// Reconstruction of one key at one LSN from the page cache and a set of layers.
+#pragma once
+
+#include "storage/layer_reader.h"
+#include "storage/shard_store.h"
+
+namespace pagestore::storage {
+
+// In every method, `layers` is loaded, holds all pieces up to lsn, and outlives the call and its
+// result. They return kLsnTooOld below layers.oldest_lsn, and kNotFound if an object is missing.
+class VersionReader {
+ public:
+  VersionReader(StorageContext& context, ShardStoreHost& host, uint32_t stripe_size_pages,
+                uint64_t store_id);
+
+  // Returns the cached value if no layer can have changed it, and null otherwise.
+  [[nodiscard]] ValuePtr find_current_value(const LayerSet& layers, const PageKey& key, Lsn lsn);
+  // is_entry_end tells that lsn ends a log entry, so that a dependent key's value may be cached.
+  Task<Result<ValuePtr>> read_value(const LayerSet& layers, PageKey key, Lsn lsn,
+                                    bool is_entry_end);
+  // Returns the stored versions, finished, without consulting the page cache. If buffer_layers is
+  // not null, it receives the layer of each of the chain's buffers.
+  Task<Result<Chain>> gather_chain(const LayerSet& layers, PageKey key, Lsn lsn,
+                                   std::vector<const Layer*>* buffer_layers = nullptr);
+  // Returns a chain for replay_chain. key is not dependent.
+  Task<Result<Chain>> load_chain(const LayerSet& layers, PageKey key, Lsn lsn, bool uses_cache);
+
+  // Has no effect if the key is cached at a higher LSN.
+  void cache_value(const PageKey& key, CachedValue entry);
+  [[nodiscard]] std::vector<PageKey> get_cached_keys(HashRange range, size_t max_count) const;
+
+  // Called when a read replays at least dependent_image_piece_count pieces of a dependent key.
+  absl::AnyInvocable<void(const PageKey&)> on_long_dependent_chain;
+
+ private:
+  [[nodiscard]] PageCacheKey make_cache_key(const PageKey& key, uint64_t key_hash) const {
+    return {key_hash ^ store_hash_, store_id_, key};
+  }
+  // Returns the cache's entry if it can be the base of a read at lsn.
+  CachedValue* find_cached_base(const LayerSet& layers, const PageCacheKey& cache_key, Lsn lsn);
+  void collect_from_memory(const LayerSet& layers, const PageKey& key, uint64_t key_hash, Lsn lsn,
+                           Chain& chain) const;
+  // Adds every version above chain.after_lsn, and finishes the chain.
+  Task<Status> complete_chain(const LayerSet& layers, PageKey key, Lsn lsn, Chain& chain,
+                              std::vector<const Layer*>* buffer_layers);
+  // Replaces a copy barrier by the value that the key inherits.
+  Task<Status> resolve_copy(const LayerSet& layers, PageKey key, Lsn lsn, Chain& chain);
+  Task<Result<ValuePtr>> replay_dependent_chain(PageKey key, Lsn lsn, const Chain& chain);
+  Task<Result<ValuePtr>> replay_long_chain(const LayerSet& layers, PageKey key, Chain chain);
+
+  StorageContext& context_;
+  ShardStoreHost& host_;
+  uint32_t stripe_size_pages_;
+  bool ignores_barriers_;
+  uint64_t store_id_;
+  uint64_t store_hash_;
+};
+
+}  // namespace pagestore::storage
