@@ -131,6 +131,7 @@ void BtreeModel::insert_entry(uint64_t key, TupleId row) {
     path_.push_back(&relation_.get_page(get_child_block(downlink)));
   }
   ModelPage& leaf = *path_.back();
+  leaf.prefetch_bytes();
   if (leaf.get_free_bytes() < tuple_bytes_ &&
       (relation_.get_block_count() >= max_page_count_ || session_.random.draw_below(2) == 0)) {
     delete_entries(leaf);

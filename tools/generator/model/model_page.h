@@ -85,6 +85,11 @@ struct ModelPage {
     return gap < kLinePointerBytes ? 0 : gap - kLinePointerBytes;
   }
 
+  // Starts to load the whole page, which the digest of its next change reads anyway.
+  void prefetch_bytes() const {
+    for (size_t offset = 0; offset < kPageSize; offset += 64) __builtin_prefetch(&bytes[offset]);
+  }
+
   void initialize(size_t special_bytes = 0);
   // Allocates an item at number, which is unused or one past the last. Returns its storage.
   MutableByteSpan allocate_item(ItemNumber number, size_t length);

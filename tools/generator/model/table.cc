@@ -55,6 +55,7 @@ bool Table::preload_page() {
 ModelPage& Table::run_operation(Operation operation, uint64_t drift) {
   const bool is_vacuum = operation == Operation::kVacuum || operation == Operation::kFreeze;
   ModelPage& page = is_vacuum ? choose_vacuum_page(drift) : choose_heap_page(drift);
+  page.prefetch_bytes();
   if (is_vacuum) {
     vacuum_page(session_, get_heap(), page, operation == Operation::kFreeze);
   } else if (operation == Operation::kHotUpdate) {
