@@ -32,26 +32,28 @@ ModelPage& Catalog::get_or_create_page(Relation& relation, Fork fork, BlockNumbe
   auto& pages = relation.forks[static_cast<size_t>(fork)];
   if (!pages) pages.emplace();
   while (pages->size() <= block) {
-    uint32_t slot = pages_.size();
-    if (free_slots_.empty()) {
-      pages_.emplace_back();
-    } else {
-      slot = free_slots_.back();
-      free_slots_.pop_back();
-      pages_[slot] = {};
-    }
-    ModelPage& page = pages_[slot];
-    page.slot = slot;
+    ModelPage& page = allocate_page();
     page.key = {relation.id, fork, static_cast<BlockNumber>(pages->size())};
     pages->push_back(&page);
   }
   return *(*pages)[block];
 }
 
+ModelPage& Catalog::allocate_page() {
+  if (free_pages_.empty()) {
+    ModelPage& page = arena_.allocate_page();
+    page.slot = slot_count_++;
+    return page;
+  }
+  ModelPage& page = *free_pages_.back();
+  free_pages_.pop_back();
+  return page = {.slot = page.slot};
+}
+
 void Catalog::truncate_fork(Relation& relation, Fork fork, BlockNumber block_count) {
   auto& pages = relation.forks[static_cast<size_t>(fork)];
   for (; pages && pages->size() > block_count; pages->pop_back()) {
-    free_slots_.push_back(pages->back()->slot);
+    free_pages_.push_back(pages->back());
   }
 }
 

@@ -1,13 +1,12 @@
 // The relations and pages of one partition.
 #pragma once
 
-#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
 #include <vector>
 
-#include "tools/generator/model/model_page.h"
+#include "tools/generator/model/page_arena.h"
 
 namespace pagestore::generator {
 
@@ -50,12 +49,15 @@ class Catalog {
   [[nodiscard]] uint32_t get_created_relation_count() const { return created_relation_count_; }
 
  private:
+  ModelPage& allocate_page();
+
   uint32_t partition_index_;
   uint32_t partition_count_;
   uint32_t created_relation_count_ = 0;
   std::map<RelationId, Relation> relations_;
-  std::deque<ModelPage> pages_;  // Indexed by slot.
-  std::vector<uint32_t> free_slots_;
+  PageArena arena_;
+  uint32_t slot_count_ = 0;
+  std::vector<ModelPage*> free_pages_;
 };
 
 }  // namespace pagestore::generator

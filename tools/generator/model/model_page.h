@@ -43,7 +43,7 @@ struct ModelPage {
   uint32_t digest = 0;
   uint64_t checkpoint_number = 0;  // Of the last full-page image.
   uint64_t cache_load_number = 0;  // 0 if the page has never been in the compute's cache.
-  alignas(16) Page bytes{};
+  alignas(64) Page bytes{};
 
   template <typename T>
   [[nodiscard]] T get_field(size_t offset) const {
