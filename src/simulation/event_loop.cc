@@ -74,8 +74,7 @@ void EventQueue::run_posted_callbacks() {
   while (!posted_callbacks_.empty() && !is_paused_) {
     Callback callback = std::move(posted_callbacks_.front());
     posted_callbacks_.pop_front();
-    ++loop_.event_count_;
-    callback();
+    run_callback(std::move(callback));
   }
   is_ready_ = false;
 }
@@ -89,10 +88,16 @@ bool EventQueue::fire_timer(TimerId id) {
   }
   Callback callback = std::move(entry->second);
   timer_callbacks_.erase(entry);
-  ++loop_.event_count_;
   loop_.add_to_trace(loop_.time_.time_since_epoch().count() ^ static_cast<uint64_t>(id) << 32);
-  callback();
+  run_callback(std::move(callback));
   return true;
+}
+
+void EventQueue::run_callback(Callback callback) {
+  ++loop_.event_count_;
+  loop_.running_queue_name_ = name_;
+  callback();
+  loop_.running_queue_name_ = {};
 }
 
 }  // namespace pagestore

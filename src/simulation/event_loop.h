@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <queue>
+#include <string>
 #include <vector>
 
 #include "runtime/scheduler.h"
@@ -26,6 +27,9 @@ class EventLoop {
   // deadline, advances the time to deadline and returns false.
   bool run_next_event(TimePoint deadline);
 
+  // Returns the name of the queue whose callback is running; empty outside of callbacks.
+  [[nodiscard]] std::string_view get_running_queue_name() const { return running_queue_name_; }
+
   void add_to_trace(uint64_t value) { trace_hash_ = RandomSource::mix_bits(trace_hash_ + value); }
   [[nodiscard]] uint64_t get_trace_hash() const { return trace_hash_; }
   [[nodiscard]] uint64_t get_event_count() const { return event_count_; }
@@ -44,6 +48,7 @@ class EventLoop {
   };
 
   RandomSource random_;
+  std::string_view running_queue_name_;
   TimePoint time_{1h};
   uint64_t last_timer_id_ = 0;
   uint64_t trace_hash_ = 1;
@@ -55,7 +60,7 @@ class EventLoop {
 // The posted callbacks and timers of one process. Must exist for as long as its loop runs.
 class EventQueue {
  public:
-  explicit EventQueue(EventLoop& loop) : loop_(loop) {}
+  EventQueue(EventLoop& loop, std::string name) : loop_(loop), name_(std::move(name)) {}
   EventQueue(const EventQueue&) = delete;
 
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
@@ -74,11 +79,13 @@ class EventQueue {
   friend class EventLoop;
 
   void mark_ready();
+  void run_callback(Callback callback);
   void run_posted_callbacks();
   // Returns false if the timer was cancelled or has been deferred by a pause.
   bool fire_timer(TimerId id);
 
   EventLoop& loop_;
+  const std::string name_;
   std::deque<Callback> posted_callbacks_;
   absl::flat_hash_map<TimerId, Callback> timer_callbacks_;
   std::vector<TimerId> deferred_timers_;

@@ -37,6 +37,12 @@ void NetworkFabric::partition(const std::string& first_host, const std::string& 
   block_link(second_host, first_host);
 }
 
+void NetworkFabric::unblock_link(const std::string& from_host, const std::string& to_host) {
+  blocked_links_.extract({from_host, to_host});
+}
+
+void NetworkFabric::end_isolation(const std::string& host) { isolated_hosts_.extract(host); }
+
 void NetworkFabric::heal() {
   blocked_links_.clear();
   isolated_hosts_.clear();

@@ -43,6 +43,9 @@ class NetworkFabric {
   void partition(const std::string& first_host, const std::string& second_host);
   // Blocks the links between host and all other hosts, including the services.
   void isolate(const std::string& host) { isolated_hosts_.insert(host); }
+  // Each undoes one call of block_link or isolate.
+  void unblock_link(const std::string& from_host, const std::string& to_host);
+  void end_isolation(const std::string& host);
   // Unblocks every link.
   void heal();
   [[nodiscard]] bool is_blocked(const std::string& from_host, const std::string& to_host) const;
@@ -72,8 +75,8 @@ class NetworkFabric {
 
   EventLoop& loop_;
   NetworkFaults faults_;
-  std::set<std::pair<std::string, std::string>> blocked_links_;
-  std::set<std::string> isolated_hosts_;
+  std::multiset<std::pair<std::string, std::string>> blocked_links_;
+  std::multiset<std::string> isolated_hosts_;
   std::map<Address, std::shared_ptr<Binding>> bindings_;
   std::vector<std::weak_ptr<SimulatedSocket>> sockets_;
   uint32_t last_port_ = 30000;

@@ -1,5 +1,7 @@
 #include "simulation/simulated_socket.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace pagestore {
@@ -128,6 +130,8 @@ void SimulatedSocket::deliver_packet() {
     peer->schedule_flush();
   }
   if (!incoming_packets_.empty()) schedule_delivery(0s);
+  spdlog::trace("frame from {}: type={} request_id={} payload_bytes={}", peer_host_, frame->type,
+                frame->request_id, frame->payload.size());
   events_.get_loop().add_to_trace(compute_frame_hash(*frame));
   const std::shared_ptr<Handlers> handlers = handlers_;  // The handler may close the socket.
   handlers->on_frame(std::move(*frame));

@@ -12,7 +12,7 @@ constexpr Duration kMaxOffloadDuration = 500us;
 SimulatedNode::SimulatedNode(Simulator& simulator, std::string name)
     : name_(std::move(name)),
       fabric_(simulator.fabric_),
-      events_(simulator.loop_),
+      events_(simulator.loop_, name_),
       disk_(*this, simulator.loop_) {
   const ServiceRoute route{name_, *this, simulator.service_events_, fabric_};
   object_store_ = create_simulated_object_store(route, simulator.object_store_state_, disk_);

@@ -71,7 +71,8 @@ class Simulator {
  public:
   static constexpr Duration kDefaultTimeout = 10min;
 
-  explicit Simulator(uint64_t seed = 1) : loop_(seed), fabric_(loop_), service_events_(loop_) {}
+  explicit Simulator(uint64_t seed = 1)
+      : loop_(seed), fabric_(loop_), service_events_(loop_, "services") {}
   ~Simulator();
 
   // name is unique, and identifies the node in the faults of get_network().
@@ -105,6 +106,9 @@ class Simulator {
 
   // Returns a hash of the times and order of all events, frames and writes so far.
   [[nodiscard]] uint64_t get_trace_hash() const { return loop_.get_trace_hash(); }
+  [[nodiscard]] std::string_view get_running_node_name() const {
+    return loop_.get_running_queue_name();
+  }
   [[nodiscard]] uint64_t get_event_count() const { return loop_.get_event_count(); }
 
  private:

@@ -1,0 +1,204 @@
+#include "tools/checker/history.h"
+
+#include <algorithm>
+
+#include "postgres/page_mask.h"
+#include "tools/reference/reference_replayer.h"
+
+namespace pagestore::checker {
+
+namespace {
+
+constexpr size_t kMaxViolationCount = 20;
+
+std::string describe_value(const KeyValueDigest& value) {
+  return value ? fmt::format("{:#x}", *value) : "absent";
+}
+
+class HistoryChecker {
+ public:
+  explicit HistoryChecker(const History& history) : history_(history) {}
+
+  std::vector<Violation> run_checks() {
+    if (derive_log()) {
+      check_stored_chunks();
+      check_answers();
+    }
+    check_maps();
+    for (const ReadEvent& read : history_.reads) {
+      if (!read.result) check_failed_read(read);
+    }
+    return std::move(violations_);
+  }
+
+ private:
+  template <typename... Arguments>
+  void report(const char* promise, fmt::format_string<Arguments...> format,
+              Arguments&&... arguments) {
+    if (violations_.size() == kMaxViolationCount) return;
+    violations_.push_back({promise, fmt::format(format, std::forward<Arguments>(arguments)...)});
+  }
+
+  [[nodiscard]] postgres::WalCursor get_end_cursor() const {
+    return log_.empty() ? postgres::WalCursor() : log_.back()->end_cursor;
+  }
+
+  // The log holds each writer's appends up to the cursor at which the next writer was opened.
+  bool derive_log() {
+    const std::vector<WriterSession>& sessions = history_.sessions;
+    for (size_t index = 0; index < sessions.size(); ++index) {
+      const postgres::WalCursor& cursor = sessions[index].initial_cursor;
+      if (cursor.end_lsn != get_end_cursor().end_lsn ||
+          cursor.last_record_crc != get_end_cursor().last_record_crc) {
+        report("P1", "writer {} was opened at lsn={} with crc={:08x}, but the log ended at lsn={}",
+               index, cursor.end_lsn, cursor.last_record_crc, get_end_cursor().end_lsn);
+        return false;
+      }
+      add_session_to_log(index, index + 1 == sessions.size()
+                                    ? kMaxLsn
+                                    : sessions[index + 1].initial_cursor.end_lsn);
+    }
+    return true;
+  }
+
+  void add_session_to_log(size_t session_index, Lsn end_lsn) {
+    for (const AppendEvent& append : history_.sessions[session_index].appends) {
+      const bool is_in_log = append.end_cursor.end_lsn <= end_lsn;
+      if (is_in_log) log_.push_back(&append);
+      if (!append.acknowledged_lsn) continue;
+      if (!is_in_log) {
+        report("P1", "writer {} got lsn={} acknowledged, but the next writer was opened at lsn={}",
+               session_index, append.end_cursor.end_lsn, end_lsn);
+      } else if (*append.acknowledged_lsn < append.end_cursor.end_lsn) {
+        report("P1", "an append that ends at lsn={} was acknowledged with lsn={}",
+               append.end_cursor.end_lsn, *append.acknowledged_lsn);
+      }
+    }
+  }
+
+  void check_stored_chunks() {
+    for (const WalChunk& chunk : history_.stored_chunks) {
+      const auto append =
+          std::ranges::lower_bound(log_, chunk.start_lsn, {},
+                                   [](const AppendEvent* event) { return event->chunk.start_lsn; });
+      if (append == log_.end() || (*append)->chunk.bytes != chunk.bytes ||
+          (*append)->chunk.digests != chunk.digests) {
+        report("P1", "the stored entry at lsn={} differs from the append", chunk.start_lsn);
+      }
+    }
+  }
+
+  void check_answers() {
+    std::multimap<Lsn, std::variant<const ReadEvent*, const ListingEvent*>> answers;
+    for (const ReadEvent& read : history_.reads) {
+      if (read.result) answers.emplace(read.lsn, &read);
+    }
+    for (const ListingEvent& listing : history_.listings) answers.emplace(listing.lsn, &listing);
+    for (const auto& [lsn, answer] : answers) {
+      if (lsn > get_end_cursor().end_lsn) {
+        report("P5", "a read at lsn={} was answered, but the log ends at lsn={}", lsn,
+               get_end_cursor().end_lsn);
+        continue;
+      }
+      replay_until(lsn);
+      std::visit([this](const auto* event) { check_answer(*event); }, answer);
+    }
+  }
+
+  void replay_until(Lsn lsn) {
+    if (std::exchange(replayed_lsn_, lsn) == lsn) return;
+    for (; replayed_count_ < log_.size(); ++replayed_count_) {
+      const AppendEvent& append = *log_[replayed_count_];
+      if (append.chunk.start_lsn >= lsn) break;
+      const auto cursor = replayer_.apply_chunk(
+          replayed_count_ == 0 ? postgres::WalCursor() : log_[replayed_count_ - 1]->end_cursor,
+          append.chunk.bytes, lsn);
+      CHECK(cursor, "the workload's own log is invalid: {}", cursor.error());
+      if (append.end_cursor.end_lsn > lsn) break;
+    }
+  }
+
+  void check_answer(const ReadEvent& read) {
+    const PageKey& key = read.key;
+    const KeyValueDigest expected =
+        key.is_size_key()
+            ? replayer_.get_fork_size(key.get_fork_id())
+            : postgres::compute_page_digest(key.fork, replayer_.get_page(key).value());
+    if (*read.result == expected) return;
+    // These keys depend on pieces that the router derives.
+    const bool is_implicit = key.is_size_key() || key.fork != Fork::kMain;
+    report(is_implicit ? "P6" : "P2", "key={} at lsn={} from shard_id={} is {}, expected {}", key,
+           read.lsn, read.shard_id, describe_value(*read.result), describe_value(expected));
+  }
+
+  void check_answer(const ListingEvent& listing) {
+    if (listing.fork_ids == replayer_.list_forks()) return;
+    report("P6", "the listing at lsn={} has {} forks, which are not the expected {}", listing.lsn,
+           listing.fork_ids.size(), replayer_.list_forks().size());
+  }
+
+  void check_maps() {
+    if (history_.maps.empty()) return;
+    const ShardMap& final_map = history_.maps.back();
+    for (const ShardMap& map : history_.maps) {
+      for (const ShardInfo& shard : map.shards) {
+        if (is_earlier_state(shard, final_map.find_shard(shard.id))) continue;
+        report("P3", "shard_id={} was {} in map version {}, which the final map contradicts",
+               shard.id, to_string(shard.state), map.version);
+      }
+    }
+    for (const ReadEvent& read : history_.reads) {
+      if (!read.result || read.shard_id == ShardId::kNone) continue;
+      const ShardInfo* owner = final_map.find_owner(read.key, read.lsn);
+      if (owner != nullptr && owner->id == read.shard_id) continue;
+      report("P3", "shard_id={} answered key={} at lsn={}, whose owner is shard_id={}",
+             read.shard_id, read.key, read.lsn, owner != nullptr ? owner->id : ShardId::kNone);
+    }
+  }
+
+  static bool is_earlier_state(const ShardInfo& shard, const ShardInfo* later) {
+    if (later == nullptr || later->range != shard.range) return false;
+    if (shard.state == ShardState::kStaged) return true;
+    if (shard.state != ShardState::kActive) return shard == *later;
+    return later->start_lsn == shard.start_lsn &&
+           (later->state == ShardState::kActive || later->state == ShardState::kSealed);
+  }
+
+  void check_failed_read(const ReadEvent& read) {
+    const Error& error = read.result.error();
+    if (is_transient(error.code)) return;
+    const bool is_too_old = error.code == ErrorCode::kLsnTooOld;
+    if (is_too_old &&
+        read.lsn < get_highest_sent_lsn(read.end_time - history_.guaranteed_retention)) {
+      return;
+    }
+    // Replicas and the object store always hold an intact copy, so a shard can rebuild any page.
+    report(is_too_old ? "retention" : "P4", "key={} at lsn={} from shard_id={} failed: {}",
+           read.key, read.lsn, read.shard_id, error);
+  }
+
+  [[nodiscard]] Lsn get_highest_sent_lsn(TimePoint time) const {
+    Lsn lsn;
+    for (const WriterSession& session : history_.sessions) {
+      const auto next =
+          std::ranges::upper_bound(session.appends, time, {}, &AppendEvent::send_time);
+      if (next != session.appends.begin()) lsn = std::max(lsn, std::prev(next)->end_cursor.end_lsn);
+    }
+    return lsn;
+  }
+
+  const History& history_;
+  std::vector<const AppendEvent*> log_;
+  reference::ReferenceReplayer replayer_;
+  size_t replayed_count_ = 0;
+  Lsn replayed_lsn_;
+  std::vector<Violation> violations_;
+};
+
+}  // namespace
+
+std::vector<Violation> check_history(const History& history) {
+  return HistoryChecker(history).run_checks();
+}
+
+}  // namespace pagestore::checker

@@ -1,0 +1,65 @@
+// What the clients of one database sent and got back.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/log_entry.h"
+#include "runtime/scheduler.h"
+
+namespace pagestore::checker {
+
+struct AppendEvent {
+  WalChunk chunk;
+  postgres::WalCursor end_cursor;
+  TimePoint send_time;
+  std::optional<Lsn> acknowledged_lsn;
+};
+
+// One successful open_writer call, and the appends of that writer in order.
+struct WriterSession {
+  postgres::WalCursor initial_cursor;
+  std::vector<AppendEvent> appends;
+};
+
+// The digest of a masked page, or the block count of a fork; absent if the fork does not exist.
+using KeyValueDigest = std::optional<uint32_t>;
+
+struct ReadEvent {
+  PageKey key;
+  Lsn lsn;
+  // The shard that was asked directly, or kNone for a read through the client library.
+  ShardId shard_id = ShardId::kNone;
+  TimePoint end_time;
+  Result<KeyValueDigest> result;
+};
+
+struct ListingEvent {
+  Lsn lsn;
+  std::vector<ForkId> fork_ids;
+};
+
+struct History {
+  // A read may be refused as too old only if the log had passed its LSN this long before.
+  Duration guaranteed_retention{};
+  // In the order of their opening. Each was opened after its predecessor's open call had returned.
+  std::vector<WriterSession> sessions;
+  std::vector<ReadEvent> reads;
+  std::vector<ListingEvent> listings;
+  // Every distinct map that a client has seen. The last one is read after all other events.
+  std::vector<ShardMap> maps;
+  // WAL entries read back from log replicas.
+  std::vector<WalChunk> stored_chunks;
+};
+
+struct Violation {
+  std::string promise;  // "P1" to "P6", "retention" or "recovery".
+  std::string description;
+};
+
+// Compares history with a reference replay of the log that it implies. See README.md.
+[[nodiscard]] std::vector<Violation> check_history(const History& history);
+
+}  // namespace pagestore::checker

@@ -1,0 +1,89 @@
+#pragma once
+
+#include "tools/checker/recording_client.h"
+#include "tools/checker/wal_branch.h"
+
+namespace pagestore::checker {
+
+struct WorkloadOptions {
+  ClientOptions client;
+  CreateDatabaseRequest database;
+  generator::ComputeOptions compute;  // Its seed also determines the workload's choices.
+  Duration max_clock_skew{};          // Between the wall clocks of two controllers.
+  size_t max_append_bytes = 4 * kKiB;
+  // Mean intervals between two actions of a kind. Zero disables the action.
+  Duration append_interval = 20ms;
+  Duration read_interval = 20ms;
+  Duration takeover_interval = 2s;  // A new writer is opened while the old one continues.
+  Duration split_interval = 1s;
+  Duration migration_interval = 3s;
+  Duration flush_interval = 1s;
+  size_t max_shard_count = 16;  // Of the map, with sealed and aborted shards.
+};
+
+// Random appends, reads, splits and migrations on one new database, which tolerate any failure and
+// are recorded for check_history.
+class Workload {
+ public:
+  // Each runtime gets one client. All of them run on the calling thread.
+  Workload(const std::vector<Runtime*>& runtimes, WorkloadOptions options);
+
+  Task<Status> create_database();
+  void start_load();
+  // Abandons the calls in progress.
+  void stop_load();
+  // For a cluster without faults, after stop_load. Appends once, and records reads of everything.
+  // Returns the last failure unless the cluster has recovered completely by deadline.
+  Task<Status> verify_recovery(TimePoint deadline);
+
+  [[nodiscard]] const History& get_history() const { return history_; }
+
+ private:
+  struct Session {
+    size_t index = 0;  // In History::sessions.
+    std::unique_ptr<WalBranch> branch;
+    std::unique_ptr<Writer> writer;
+    bool has_failed = false;
+  };
+  using SessionPtr = std::shared_ptr<Session>;
+  using Action = Task<> (Workload::*)(RecordingClient&);
+
+  Task<> repeat_action(Action action, Duration mean_interval, size_t max_concurrency);
+  Task<> sleep_randomly(Duration mean_interval);
+  RecordingClient& choose_client();
+
+  Task<> run_writers();
+  Task<Result<SessionPtr>> open_session(RecordingClient& client);
+  Task<> run_session(SessionPtr session);
+  Task<Status> append_once(Session& session);
+
+  Lsn choose_lsn(RecordingClient& client);
+  PageKey choose_key();
+  Task<> read_through_client(RecordingClient& client);
+  Task<> read_directly(RecordingClient& client);
+  Task<> read_log_replica(RecordingClient& client);
+  Task<Result<ShardInfo>> choose_active_shard(RecordingClient& client);
+  Task<> split_shard(RecordingClient& client);
+  Task<> migrate_shard(RecordingClient& client);
+  Task<> flush_shard(RecordingClient& client);
+
+  Task<Status> commit_last_append();
+  Task<Status> verify_placement();
+  Task<Status> verify_pages();
+  Task<Status> verify_owners();
+  Task<Status> read_all_pages(Lsn lsn);
+
+  const WorkloadOptions options_;
+  Runtime& runtime_;
+  generator::Random random_;
+  History history_;
+  std::vector<std::unique_ptr<RecordingClient>> clients_;
+  SessionPtr last_session_;
+  std::vector<PageKey> probed_keys_;
+  std::vector<Lsn> acknowledged_lsns_;
+  Lsn last_acknowledged_lsn_;
+  Lsn last_sent_lsn_;
+  TaskGroup tasks_;
+};
+
+}  // namespace pagestore::checker
