@@ -1,0 +1,195 @@
+#include "wal_source/segment_reader.h"
+
+#include <gmock/gmock.h>
+
+#include "net/temporary_directory.h"
+#include "postgres/wal_test_support.h"
+
+namespace pagestore::wal_source {
+namespace {
+
+namespace fs = std::filesystem;
+using postgres::kWalPageSize;
+using postgres::WalCursor;
+using testing::AllOf;
+using testing::HasSubstr;
+
+constexpr uint32_t kSegmentSize = kMiB;
+constexpr Lsn kStartLsn{4 * kMiB};
+
+struct ReadOutcome {
+  WalCursor cursor;
+  std::string error;
+  std::string torn_tail;
+};
+
+// The directory has three segments of records, the last of them half full.
+class SegmentReaderTest : public testing::Test {
+ protected:
+  SegmentReaderTest() {
+    postgres::WalWriter writer(cursors[0]);
+    while (writer.get_chunk_size() < 5 * kSegmentSize / 2) {
+      append_record(writer, postgres::test_support::make_message(3000));
+      cursors.push_back(writer.get_cursor());
+    }
+    stream = writer.take_chunk();
+    const size_t padding_size = 3 * kSegmentSize - stream.size();
+    std::fill_n(stream.extend(padding_size), padding_size, 0);
+    for (size_t index = 0; index < 3; ++index) write_file(get_path(index), get_segment(index));
+  }
+
+  [[nodiscard]] ByteSpan get_segment(size_t index) const {
+    return ByteSpan(stream).subspan(index * kSegmentSize, kSegmentSize);
+  }
+
+  [[nodiscard]] std::string get_path(size_t index, uint32_t timeline = 1) const {
+    return directory / postgres::get_segment_file_name(timeline, kStartLsn + index * kSegmentSize,
+                                                       kSegmentSize);
+  }
+
+  static void write_file(const fs::path& path, ByteSpan bytes, uint64_t offset = 0) {
+    ASSERT_TRUE(BlockingFile::open(path, O_WRONLY | O_CREAT)->write_at(offset, bytes));
+  }
+
+  // Returns the cursor after the last record that ends at or below the offset in the stream.
+  [[nodiscard]] WalCursor find_cursor(uint64_t offset) const {
+    return *std::prev(
+        std::ranges::upper_bound(cursors, kStartLsn + offset, {}, &WalCursor::end_lsn));
+  }
+
+  [[nodiscard]] ReadOutcome read_all(const WalCursor& cursor,
+                                     const SegmentReader::Options& options = {}) const {
+    auto reader = SegmentReader::open(directory, cursor, options);
+    if (!reader) return {cursor, reader.error().message};
+    auto chunk = reader->read_chunk();
+    while (chunk && *chunk) chunk = reader->read_chunk();
+    return {reader->get_cursor(), chunk ? "" : chunk.error().message, reader->get_torn_tail()};
+  }
+
+  void expect_whole_stream(const WalCursor& cursor) const {
+    const ReadOutcome outcome = read_all(cursor);
+    EXPECT_EQ(outcome.cursor, cursors.back());
+    EXPECT_EQ(outcome.error + outcome.torn_tail, "");
+  }
+
+  void expect_refusal_at(uint64_t offset, const std::string& cause) const {
+    const ReadOutcome outcome = read_all(cursors[0]);
+    EXPECT_EQ(outcome.cursor, find_cursor(offset));
+    EXPECT_THAT(outcome.error,
+                AllOf(HasSubstr(to_string(outcome.cursor.end_lsn)), HasSubstr(cause)));
+  }
+
+  TemporaryDirectory temporary;
+  fs::path directory = temporary.get_path();
+  std::vector<WalCursor> cursors{postgres::make_initial_cursor(42, kStartLsn, kSegmentSize)};
+  Bytes stream;
+  const Page zeros{};
+};
+
+TEST_F(SegmentReaderTest, ResumesAtEveryKindOfCursor) {
+  for (const WalCursor& cursor : {WalCursor{}, cursors[0], cursors[400], cursors.back()}) {
+    expect_whole_stream(cursor);
+  }
+}
+
+TEST_F(SegmentReaderTest, UntilLsnIncludesOnlyRecordsThatEndAtOrBelowIt) {
+  const Lsn lsn = cursors[500].end_lsn;
+  EXPECT_EQ(read_all({}, {.chunker = {.until_lsn = lsn}}).cursor, cursors[500]);
+  EXPECT_EQ(read_all({}, {.chunker = {.until_lsn = lsn - 1}}).cursor, cursors[499]);
+}
+
+TEST_F(SegmentReaderTest, IgnoresRecycledPreallocatedAndUnrelatedFiles) {
+  write_file(get_path(3), get_segment(0));
+  write_file(get_path(4), zeros);
+  write_file(get_path(1) + ".partial", zeros);
+  write_file(get_path(0) + ".00000028.backup", to_bytes("START WAL LOCATION"));
+  fs::create_directory(directory / "archive_status");
+  fs::rename(get_path(2), get_path(2) + ".partial");
+  expect_whole_stream(cursors[0]);
+}
+
+TEST_F(SegmentReaderTest, ReportsATornTailWithoutAnError) {
+  for (const size_t size : {size_t{20000}, 2 * kWalPageSize, size_t{0}}) {
+    fs::resize_file(get_path(2), size);
+    const ReadOutcome outcome = read_all(cursors[0]);
+    EXPECT_EQ(outcome.cursor, find_cursor(2 * kSegmentSize + size));
+    EXPECT_EQ(outcome.error, "");
+    EXPECT_THAT(outcome.torn_tail, HasSubstr(to_string(outcome.cursor.end_lsn)));
+  }
+}
+
+TEST_F(SegmentReaderTest, RefusesAMissingSegment) {
+  fs::remove(get_path(1));
+  expect_refusal_at(kSegmentSize, "000000010000000000000005 is missing");
+}
+
+TEST_F(SegmentReaderTest, RefusesAMissingFirstSegment) {
+  fs::remove(get_path(0));
+  expect_refusal_at(0, "000000010000000000000004 is missing");
+}
+
+TEST_F(SegmentReaderTest, RefusesATruncatedSegment) {
+  fs::resize_file(get_path(1), 100000);
+  expect_refusal_at(kSegmentSize + 100000, "has no WAL at offset 100000");
+}
+
+TEST_F(SegmentReaderTest, RefusesAZeroedPageInTheLastSegment) {
+  write_file(get_path(2), zeros, 10 * kWalPageSize);
+  expect_refusal_at(2 * kSegmentSize + 10 * kWalPageSize, "gap");
+}
+
+TEST_F(SegmentReaderTest, RefusesZerosFromARecordToTheEndOfItsPage) {
+  const uint64_t offset = cursors[100].end_lsn - kStartLsn;
+  write_file(get_path(0), ByteSpan(zeros).subspan(offset % kWalPageSize), offset);
+  expect_refusal_at(offset, "gap");
+}
+
+TEST_F(SegmentReaderTest, RefusesARecycledSegmentInTheMiddle) {
+  write_file(get_path(1), get_segment(0));
+  expect_refusal_at(kSegmentSize, "gap");
+}
+
+TEST_F(SegmentReaderTest, RefusesACorruptRecord) {
+  write_file(get_path(1), to_bytes("damage"), 5000);
+  expect_refusal_at(kSegmentSize + 5000, "CRC");
+}
+
+TEST_F(SegmentReaderTest, RefusesAnotherClusterAndADivergedHistory) {
+  WalCursor cursor = cursors[400];
+  ++cursor.last_record_crc;
+  EXPECT_THAT(read_all(cursor).error, HasSubstr("diverged history"));
+  ++cursor.system_identifier;
+  EXPECT_THAT(read_all(cursor).error, HasSubstr("another cluster"));
+}
+
+TEST_F(SegmentReaderTest, RefusesCompressedSegmentsAndAnEmptyDirectory) {
+  fs::rename(get_path(2), get_path(2) + ".gz");
+  EXPECT_THAT(read_all({}).error, HasSubstr("compressed"));
+  directory /= "empty";
+  fs::create_directory(directory);
+  EXPECT_THAT(read_all({}).error, HasSubstr("no WAL segment files"));
+}
+
+TEST_F(SegmentReaderTest, FollowsTheNewestTimelineUnlessAnotherIsSelected) {
+  const WalCursor fork_cursor = cursors[400];
+  const uint64_t fork_offset = (fork_cursor.end_lsn - kStartLsn) % kSegmentSize;
+  WalCursor new_cursor = fork_cursor;
+  new_cursor.timeline = 2;
+  postgres::WalWriter writer(new_cursor);
+  append_record(writer, postgres::test_support::make_message(20000));
+  write_file(get_path(1, 2), get_segment(1).first(fork_offset));
+  write_file(get_path(1, 2), writer.take_chunk(), fork_offset);
+  EXPECT_THAT(read_all(cursors[0]).error, HasSubstr("00000002.history"));
+
+  write_file(directory / "00000002.history", to_bytes(fmt::format("1\t{}\n", fork_cursor.end_lsn)));
+  for (const WalCursor& cursor : {WalCursor{}, cursors[0], fork_cursor}) {
+    const ReadOutcome outcome = read_all(cursor);
+    EXPECT_EQ(outcome.cursor, writer.get_cursor());
+    EXPECT_EQ(outcome.error, "");
+  }
+  EXPECT_THAT(read_all(cursors[401]).error, HasSubstr("diverged history"));
+  EXPECT_EQ(read_all(cursors[401], {.timeline = 1}).cursor, cursors.back());
+}
+
+}  // namespace
+}  // namespace pagestore::wal_source
