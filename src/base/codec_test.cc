@@ -27,8 +27,14 @@ struct Sample {
 Buffer make_buffer(const std::vector<uint8_t>& bytes) { return Buffer::copy_from(bytes); }
 
 Sample make_sample() {
-  return {true,   INT64_MIN,           UINT64_MAX,           ErrorCode::kFenced,
-          "text", make_buffer({1, 2}), {65535, std::nullopt}, "second"};
+  return {true,
+          INT64_MIN,
+          UINT64_MAX,
+          ErrorCode::kFenced,
+          "text",
+          make_buffer({1, 2}),
+          {65535, std::nullopt},
+          "second"};
 }
 
 TEST(CodecTest, EveryFieldKindRoundTrips) {

@@ -24,7 +24,9 @@ struct Samples {
 
   void print(const std::string& name, const std::string& suffix = {}) {
     std::ranges::sort(latencies);
-    const auto get_us = [&](double quantile) { return latencies[latencies.size() * quantile] / 1.0us; };
+    const auto get_us = [&](double quantile) {
+      return latencies[latencies.size() * quantile] / 1.0us;
+    };
     fmt::print("{:<52} {:>8}/s  p50 {:>7.1f} us  p99 {:>7.1f} us  {}\n", name,
                latencies.size() * 1s / kRunDuration, get_us(0.5), get_us(0.99), suffix);
   }
@@ -32,7 +34,8 @@ struct Samples {
 
 // Awaits start_operation() repeatedly.
 template <typename StartOperation>
-Task<bool> repeat_operation(Scheduler& scheduler, Samples& samples, StartOperation start_operation) {
+Task<bool> repeat_operation(Scheduler& scheduler, Samples& samples,
+                            StartOperation start_operation) {
   const TimePoint end_time = scheduler.get_time() + kRunDuration;
   for (TimePoint time = scheduler.get_time(); time < end_time;) {
     CHECK((co_await start_operation()).has_value());

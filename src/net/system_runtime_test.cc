@@ -157,7 +157,8 @@ TEST_F(SystemRuntimeTest, DirectoryOperationsFollowTheContract) {
 
 TEST_F(SystemRuntimeTest, MalformedAddressesAreNamed) {
   for (const char* address : {"", "127.0.0.1", ":1", "127.0.0.1:65536", "127.0.0.1:1x"}) {
-    EXPECT_THAT(runtime_->get_network().listen(address, {}).error().message, HasSubstr("HOST:PORT"));
+    EXPECT_THAT(runtime_->get_network().listen(address, {}).error().message,
+                HasSubstr("HOST:PORT"));
     EXPECT_THAT(wait_for_closure(address).message, HasSubstr("HOST:PORT"));
   }
 }

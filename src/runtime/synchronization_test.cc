@@ -127,7 +127,8 @@ TEST_F(SynchronizationTest, WaitForAllRunsConcurrentlyAndKeepsOrder) {
   const TimePoint start_time = scheduler_.get_time();
   std::vector<Task<int>> tasks;
   for (const int value : {3, 1, 2}) tasks.push_back(return_after(value * 1s, value));
-  EXPECT_THAT(simulator_.run_task(wait_for_all(scheduler_, std::move(tasks))), ElementsAre(3, 1, 2));
+  EXPECT_THAT(simulator_.run_task(wait_for_all(scheduler_, std::move(tasks))),
+              ElementsAre(3, 1, 2));
   EXPECT_EQ(scheduler_.get_time() - start_time, 3s);
 }
 

@@ -42,7 +42,11 @@ Status check_keys(const Request& request) {
 
 // Returns lsn, unless a planted defect has admitted a read beyond the store's position.
 Lsn get_read_lsn(const ShardStore& store, Lsn lsn) {
-  return std::min(lsn, store.get_position().lsn);
+  const Lsn end_lsn = store.get_position().lsn;
+  const bool is_clamped =
+      lsn > end_lsn && (is_test_hook_active("defect.shard.skip_replay_wait") ||
+                        is_test_hook_active("defect.shard.serve_above_cutover"));
+  return is_clamped ? end_lsn : lsn;
 }
 
 Task<Result<PageReply>> read_item(ShardStore& store, Database& /*database*/,
