@@ -10,6 +10,8 @@ namespace {
 
 // The completion queue is twice as large, so it cannot overflow.
 constexpr unsigned kMaxInFlightCount = 256;
+// The device sees no operation of a submission before the kernel has prepared all of them.
+constexpr unsigned kMaxSubmissionCount = 4;
 
 void prepare_entry(io_uring_sqe* entry, const IoRing::Operation& operation) {
   using Kind = IoRing::Operation::Kind;
@@ -62,6 +64,7 @@ void IoRing::prepare_queued_operations() {
     prepare_entry(entry, *queued_operations_.front());
     io_uring_sqe_set_data(entry, queued_operations_.front().release());
     queued_operations_.pop_front();
+    if (io_uring_sq_ready(ring_.get()) >= kMaxSubmissionCount) io_uring_submit(ring_.get());
   }
 }
 

@@ -1,5 +1,6 @@
 // Measures SystemRuntime: RPC on loopback, timer error, and disk latency in $TMPDIR.
 #include <algorithm>
+#include <atomic>
 #include <ctime>
 #include <thread>
 
@@ -27,8 +28,9 @@ struct Samples {
     const auto get_us = [&](double quantile) {
       return latencies[latencies.size() * quantile] / 1.0us;
     };
-    fmt::print("{:<52} {:>8}/s  p50 {:>7.1f} us  p99 {:>7.1f} us  {}\n", name,
-               latencies.size() * 1s / kRunDuration, get_us(0.5), get_us(0.99), suffix);
+    fmt::print("{:<52} {:>8}/s  p50 {:>7.1f} us  p99 {:>7.1f} us  p99.9 {:>7.1f} us  {}\n", name,
+               latencies.size() * 1s / kRunDuration, get_us(0.5), get_us(0.99), get_us(0.999),
+               suffix);
   }
 };
 
@@ -101,6 +103,23 @@ void measure_rpc(size_t client_count, size_t depth, Duration busy_poll_duration)
                         (cpu_time.tv_sec * 1e6 + cpu_time.tv_nsec / 1e3) / all.latencies.size()));
 }
 
+// Restrict the process to a few CPUs to see the effect of the thread priorities.
+void measure_rpc_beside_offloaded_work() {
+  constexpr int kJobCount = 4;
+  std::atomic<bool> is_finished = false;
+  const auto runtime = SystemRuntime::create().value();
+  for (int index = 0; index < kJobCount; ++index) {
+    runtime->offload(
+        [&is_finished] {
+          while (!is_finished) continue;
+        },
+        [] {});
+  }
+  fmt::print("beside {} offloaded busy loops:\n", kJobCount);
+  measure_rpc(1, 1, 0s);
+  is_finished = true;
+}
+
 Task<Status> sleep_briefly(Scheduler& scheduler) {
   co_await sleep_for(scheduler, 500us);
   co_return Status();
@@ -138,6 +157,8 @@ void measure_disk(SystemRuntime& runtime, bool is_direct) {
 
 int main() {
   using namespace pagestore;
+  measure_rpc_beside_offloaded_work();
+  fmt::print("alone:\n");
   measure_rpc(1, 1, 0s);
   measure_rpc(1, 1, 200us);
   measure_rpc(8, 1, 0s);

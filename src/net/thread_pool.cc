@@ -3,13 +3,12 @@
 #include <pthread.h>
 #include <sched.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
 #include <thread>
+#include <tuple>
 
 namespace pagestore {
 
@@ -17,34 +16,15 @@ namespace {
 
 constexpr size_t kMaxIoThreadCount = 64;
 constexpr int kBackgroundNiceIncrement = 10;
-// Since Linux 6.12 a waking thread preempts one that has a longer time slice.
-constexpr Duration kEventLoopTimeSlice = 200us;
-
-// The first version of struct sched_attr, which glibc 2.36 does not declare.
-struct SchedulingAttributes {
-  uint32_t size = sizeof(SchedulingAttributes);
-  uint32_t policy = SCHED_OTHER;
-  uint64_t flags = 0;
-  int32_t nice = 0;
-  uint32_t priority = 0;
-  uint64_t runtime_ns = 0;
-  uint64_t deadline_ns = 0;
-  uint64_t period_ns = 0;
-};
 
 }  // namespace
 
 void set_thread_role(ThreadRole role) {
-  SchedulingAttributes attributes{.nice = getpriority(PRIO_PROCESS, 0)};
-  if (role == ThreadRole::kEventLoop) {
-    prctl(PR_SET_TIMERSLACK, 1);
-    if (sched_getscheduler(0) != SCHED_OTHER) return;  // The operator has chosen a policy.
-    attributes.runtime_ns = kEventLoopTimeSlice.count();
-  } else if (role == ThreadRole::kBackground) {
-    attributes.policy = SCHED_BATCH;
-    attributes.nice = std::min(attributes.nice + kBackgroundNiceIncrement, PRIO_MAX - 1);
-  }
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
+  if (role == ThreadRole::kEventLoop) ::prctl(PR_SET_TIMERSLACK, 1);
+  if (role != ThreadRole::kBackground) return;
+  const sched_param parameters{};
+  ::sched_setscheduler(0, SCHED_BATCH, &parameters);
+  std::ignore = ::nice(kBackgroundNiceIncrement);  // On Linux this affects one thread.
 }
 
 void start_service_thread(const char* name, ThreadRole role, Callback body) {

@@ -10,7 +10,7 @@
 namespace pagestore {
 
 enum class ThreadRole : uint8_t {
-  kEventLoop,   // Preempts the other roles on wakeup, and has exact timers.
+  kEventLoop,   // Has no timer slack.
   kBlockingIo,  // The kernel's default scheduling.
   kBackground,  // Low priority.
 };
