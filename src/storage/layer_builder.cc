@@ -85,7 +85,7 @@ class LayerBuilder {
   [[nodiscard]] MergeRules make_rules() const {
     MergeRules rules{.start_lsn = layer_.info.start_lsn,
                      .cutoff_lsn = job_.cutoff_lsn,
-                     .barrier_cutoff_lsn = job_.cutoff_lsn,
+
                      .oldest_readable_lsn = layers_.oldest_lsn};
     for (const StoredLayerEntry& entry : layers_.layers) {
       const auto& barriers = entry.layer->barriers;
@@ -94,11 +94,11 @@ class LayerBuilder {
         rules.input_barriers.push_back(barriers);
         rules.includes_oldest_layer |= &entry == layers_.layers.data();
       } else {
-        rules.barrier_cutoff_lsn = std::min(rules.barrier_cutoff_lsn, entry.layer->info.min_lsn);
+        rules.min_other_lsn = std::min(rules.min_other_lsn, entry.layer->info.min_lsn);
       }
     }
     for (const MemoryLayerEntry& entry : layers_.memory_layers) {
-      rules.barrier_cutoff_lsn = std::min(rules.barrier_cutoff_lsn, entry.layer->get_min_lsn());
+      rules.min_other_lsn = std::min(rules.min_other_lsn, entry.layer->get_min_lsn());
     }
     if (job_.memory_input) {
       const auto& layer = job_.memory_input->layer;
@@ -106,7 +106,7 @@ class LayerBuilder {
       rules.all_barriers.push_back(rules.input_barriers.back());
       rules.includes_oldest_layer = layers_.layers.empty();
     }
-    (rules.includes_oldest_layer ? rules.start_lsn : rules.barrier_cutoff_lsn) = {};
+    if (rules.includes_oldest_layer) rules.start_lsn = {};
     return rules;
   }
 

@@ -157,6 +157,7 @@ Task<Result<std::vector<ForkId>>> LayeredStore::list_forks(Lsn lsn) {
 }
 
 void LayeredStore::set_primary(bool is_primary) {
+  state_.promotion_count += is_primary;
   if (std::exchange(state_.is_primary, is_primary) != is_primary) state_.notify_change();
 }
 

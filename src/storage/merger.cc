@@ -179,12 +179,18 @@ void Merger::discard_encoded_pieces() {
   input_.release_buffers();
 }
 
+bool Merger::is_obsolete(const Barrier& barrier) const {
+  if (!rules_.includes_oldest_layer || barrier.lsn >= rules_.cutoff_lsn) return false;
+  // Until the images of a copy's materialization are merged too, its barrier tells later merges
+  // that the oldest deltas of a key do not apply to an empty value.
+  return rules_.min_other_lsn > (barrier.is_copy() ? rules_.cutoff_lsn : barrier.lsn);
+}
+
 void Merger::finish_layer() {
   std::vector<Barrier> barriers;
   for (const auto& set : rules_.input_barriers) {
-    std::ranges::copy_if(
-        set->get_barriers(), std::back_inserter(barriers),
-        [&](const Barrier& barrier) { return barrier.lsn >= rules_.barrier_cutoff_lsn; });
+    std::ranges::copy_if(set->get_barriers(), std::back_inserter(barriers),
+                         [&](const Barrier& barrier) { return !is_obsolete(barrier); });
   }
   std::sort(barriers.begin(), barriers.end(),
             [](const Barrier& left, const Barrier& right) { return left.lsn < right.lsn; });

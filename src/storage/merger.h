@@ -14,8 +14,8 @@ struct MergeRules {
   bool includes_oldest_layer = false;
   // Versions that no read at or above this LSN needs are dropped.
   Lsn cutoff_lsn;
-  // Barriers below this LSN hide nothing once the merge is done, and are dropped.
-  Lsn barrier_cutoff_lsn;
+  // The lowest LSN in any layer that is not an input.
+  Lsn min_other_lsn = kMaxLsn;
   // Bases can be requested at or above this LSN.
   Lsn oldest_readable_lsn;
   std::vector<std::shared_ptr<const BarrierSet>> input_barriers;
@@ -87,6 +87,7 @@ class Merger {
   void encode_piece(const LayerKey& key, const Piece& piece);
   // Keeps the pieces of the open segment, with their own copy of the payloads.
   void discard_encoded_pieces();
+  [[nodiscard]] bool is_obsolete(const Barrier& barrier) const;
   void finish_layer();
 
   size_t image_delta_count_;

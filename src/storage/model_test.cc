@@ -320,9 +320,15 @@ class RandomRun {
       simulator.run_for(1s);
     }
     for (const auto& [shard_id, shard] : cluster_.shards) {
-      if (shard.pointer.position == cluster_.log.get_position() && is_target_prepared()) continue;
-      return make_error(ErrorCode::kTimeout, "shard {} has published only {}",
-                        static_cast<uint32_t>(shard_id), to_string(shard.pointer.position));
+      if (shard.pointer.position == cluster_.log.get_position() &&
+          shard.pointer.prepared_lsn >= cluster_.target_lsn)
+        continue;
+      return make_error(ErrorCode::kTimeout,
+                        "publication is stuck: shard_id={} position={} log_position={} "
+                        "prepared_lsn={} target_lsn={}",
+                        static_cast<uint32_t>(shard_id), to_string(shard.pointer.position),
+                        to_string(cluster_.log.get_position()), shard.pointer.prepared_lsn,
+                        cluster_.target_lsn);
     }
     RETURN_IF_ERROR(simulator.run_task(cluster_.collect()));
     for (const auto& replica : cluster_.replicas) {

@@ -42,10 +42,15 @@ bool Publisher::needs_publication() const {
 }
 
 Task<Result<ManifestPointer>> Publisher::publish_pointer(ManifestPointer pointer) {
+  const uint32_t promotion_count = state_.promotion_count;
   Result<ManifestPointer> result = co_await state_.host.publish_pointer(std::move(pointer));
   is_outcome_unknown_ = !result;
   if (result) state_.context.metrics.publications.Increment();
-  if (!result && result.error().code == ErrorCode::kFenced) state_.is_primary = false;
+  // The refusal can be older than the last promotion.
+  if (!result && result.error().code == ErrorCode::kFenced &&
+      promotion_count == state_.promotion_count) {
+    state_.is_primary = false;
+  }
   co_return result;
 }
 

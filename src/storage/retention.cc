@@ -1,8 +1,10 @@
 #include "storage/retention.h"
 
+#include <absl/container/btree_set.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "storage/key_enumeration.h"
@@ -11,19 +13,27 @@ namespace pagestore::storage {
 namespace {
 
 constexpr size_t kConcurrentImageCount = 8;
+constexpr size_t kMaxVisitedKeyCount = 65536;
 
 bool is_empty(const Value& value) {
   return !value.page && value.size == ForkSize{} && value.candidate_block_count == 0 &&
          value.orphan_delta_lsn == Lsn{};
 }
 
-// Returns the directories from which keys can reach the destination of copies.back().
-std::set<DirectoryId> get_source_directories(std::span<const Barrier> copies) {
-  std::set<DirectoryId> directories{copies.back().source};
-  for (auto copy = copies.rbegin() + 1; copy != copies.rend(); ++copy) {
-    if (directories.contains(copy->key.relation.directory)) directories.insert(copy->source);
+using Destinations = std::map<DirectoryId, std::set<DirectoryId>>;
+
+// Maps each directory to those that can inherit its keys through a series of copies, which are in
+// ascending order of LSN.
+Destinations find_destinations(std::span<const Barrier> copies) {
+  Destinations destinations;
+  for (const Barrier& copy : copies) {
+    const DirectoryId& destination = copy.key.relation.directory;
+    for (auto& [source, reached] : destinations) {
+      if (reached.contains(copy.source)) reached.insert(destination);
+    }
+    destinations[copy.source].insert(destination);
   }
-  return directories;
+  return destinations;
 }
 
 class Preparation {
@@ -39,12 +49,17 @@ class Preparation {
       CO_RETURN_IF_ERROR(co_await flush_memory_layers());
     }
     CO_RETURN_IF_ERROR(co_await image_dependent_keys());
-    const std::vector<Barrier> copies = state_.get_layers()->get_copies(target_lsn_);
+    std::vector<Barrier> copies = state_.get_layers()->get_copies(target_lsn_);
     std::set<Lsn> copy_lsns;
-    for (size_t index = 0; index < copies.size(); ++index) {
-      if (state_.get_layers()->is_materialized(copies[index], target_lsn_)) continue;
-      copy_lsns.insert(copies[index].lsn);
-      CO_RETURN_IF_ERROR(co_await image_copied_keys(std::span(copies).first(index + 1)));
+    for (const Barrier& copy : copies) {
+      if (!state_.get_layers()->is_materialized(copy, target_lsn_)) copy_lsns.insert(copy.lsn);
+    }
+    if (!copy_lsns.empty()) {
+      // A copy that was materialized before every remaining one has left its keys as images.
+      std::erase_if(copies, [&](const Barrier& copy) {
+        return state_.get_layers()->is_materialized(copy, *copy_lsns.begin());
+      });
+      CO_RETURN_IF_ERROR(co_await image_copied_keys(copies));
     }
     if (needs_flush_) CO_RETURN_IF_ERROR(co_await flush_memory_layers());
     CO_RETURN_IF_ERROR(check_role());
@@ -88,9 +103,10 @@ class Preparation {
     }
   }
 
-  // Images the keys that inherit through copies.back().
+  // Images the keys that inherit through any of copies.
   Task<Status> image_copied_keys(std::span<const Barrier> copies) {
-    const std::set<DirectoryId> sources = get_source_directories(copies);
+    const Destinations destinations = find_destinations(copies);
+    absl::btree_set<PageKey> visited_keys;  // Spares most of the repeated lookups of a small copy.
     PieceScanner scanner(state_.context, *state_.get_layers(), {state_.identity.range}, {},
                          copies.back().lsn);
     while (true) {
@@ -98,8 +114,14 @@ class Preparation {
       if (pieces.empty()) co_return {};
       std::vector<PageKey> keys;
       for (const Piece& piece : pieces) {
-        if (!sources.contains(piece.key.relation.directory)) continue;
-        keys.emplace_back(piece.key).relation.directory = copies.back().key.relation.directory;
+        const auto entry = destinations.find(piece.key.relation.directory);
+        if (entry == destinations.end()) continue;
+        for (const DirectoryId& destination : entry->second) {
+          const PageKey key{
+              {destination, piece.key.relation.relation_number}, piece.key.fork, piece.key.block};
+          if (!visited_keys.contains(key)) keys.push_back(key);
+          if (visited_keys.size() < kMaxVisitedKeyCount) visited_keys.insert(key);
+        }
       }
       CO_RETURN_IF_ERROR(co_await image_keys(keys));
     }

@@ -71,6 +71,7 @@ class StoreState {
   Lsn retention_lsn;
   Lsn target_lsn;
   bool is_primary = false;
+  uint32_t promotion_count = 0;
   uint64_t writer_term = 0;  // Nonzero from a successful claim until another writer is seen.
   // These differ while the stored layers differ from those of the pointer's manifest.
   uint64_t layers_version = 0;
@@ -108,17 +109,16 @@ Task<Result<T>> StoreState::read_layers(Read read) {
     if (!layers_->is_loaded) CO_RETURN_IF_ERROR(co_await load_layers());
     const LayerSetPtr layers = layers_;
     Result<T> result = co_await read(*layers);
-    if (result) [[likely]]
+    // After kLsnTooOld, a newer manifest can have the images that replace another key's history.
+    if (result || (result.error().code != ErrorCode::kNotFound &&
+                   result.error().code != ErrorCode::kLsnTooOld)) {
       co_return result;
-    // A newer manifest can have the images that replace another key's dropped history.
-    const bool may_lack_images =
-        result.error().code == ErrorCode::kLsnTooOld && attempt == 1 && !is_writer(writer_term);
-    if (result.error().code != ErrorCode::kNotFound && !may_lack_images) co_return result;
-    if (attempt == kAttemptCount) {
-      co_return make_error(ErrorCode::kUnavailable, "layer object is missing: {}",
-                           result.error().message);
     }
-    if (layers == layers_) CO_RETURN_IF_ERROR(co_await refresh_pointer());
+    if (attempt < kAttemptCount) CO_RETURN_IF_ERROR(co_await refresh_pointer());
+    if (attempt < kAttemptCount && layers != layers_) continue;
+    if (result.error().code == ErrorCode::kLsnTooOld) co_return result;
+    co_return make_error(ErrorCode::kUnavailable, "layer object is missing: {}",
+                         result.error().message);
   }
 }
 

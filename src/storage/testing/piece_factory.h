@@ -22,11 +22,13 @@ struct OwnedPiece {
   [[nodiscard]] Piece get_piece() const { return {kind, key, lsn, digests, payload}; }
 };
 
-inline Page make_page(uint64_t content) {
+// hole_offset is pd_lower; pd_upper is kContentOffset.
+inline Page make_page(uint64_t content, uint16_t hole_offset = 24) {
   constexpr size_t kLowerOffset = 12;
   Page page{};
   // pd_lower, pd_upper, pd_special, and the page size with the layout version.
-  store(&page[kLowerOffset], std::array<uint16_t, 4>{24, kContentOffset, kPageSize, kPageSize | 4});
+  store(&page[kLowerOffset],
+        std::array<uint16_t, 4>{hole_offset, kContentOffset, kPageSize, kPageSize | 4});
   store(&page[kContentOffset], content);
   return page;
 }
@@ -48,7 +50,7 @@ inline OwnedPiece make_base(const PageKey& key, uint64_t content) {
 }
 
 inline OwnedPiece make_imported_page(const PageKey& key, uint64_t content) {
-  return {PieceKind::kImportedPage, key, Buffer::copy_from(make_page(content))};
+  return {PieceKind::kImportedPage, key, Buffer::copy_from(make_page(content, kContentOffset))};
 }
 
 // Overwrites byte_count bytes, at most 128, at an offset that depends on content.

@@ -1,6 +1,7 @@
 // Stores on simulated nodes, with a model of the log and of the pointers in etcd.
 #pragma once
 
+#include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 
 #include "simulation/simulator.h"
@@ -82,6 +83,7 @@ class TestCluster {
   explicit TestCluster(uint64_t seed = 1, StorageOptions options = make_tiny_options())
       : simulator(seed), options(std::move(options)), control_node(simulator.add_node("control")) {
     spdlog::set_level(spdlog::level::off);
+    spdlog::cfg::load_env_levels();
   }
 
   TestReplica& add_replica(uint32_t shard_number = 1, HashRange range = {}) {
@@ -138,16 +140,13 @@ class TestCluster {
   Task<Status> check_value(TestReplica& replica, PageKey key, Lsn lsn) {
     CO_ASSIGN_OR_RETURN(const ValuePtr actual, co_await replica.store->read_value(key, lsn));
     const Result<Value> expected = log.compute_value(key, lsn);
-    const auto get_fields = [this](const Value& value) {
-      return std::tuple(value.page_crc, value.size, value.candidate_block_count,
-                        value.orphan_delta_lsn, std::max(value.history_start_lsn, retention_lsn));
-    };
     if (expected && expected->page == actual->page &&
-        get_fields(*expected) == get_fields(*actual)) {
+        format_value(*expected) == format_value(*actual)) {
       co_return {};
     }
-    co_return make_error(ErrorCode::kConflict, "wrong value: node={} key={} lsn={} has_page={}",
-                         replica.node.get_name(), key, lsn, actual->page.has_value());
+    co_return make_error(ErrorCode::kConflict, "node={} key={} lsn={}: actual {}, expected {}",
+                         replica.node.get_name(), key, lsn, format_value(*actual),
+                         expected ? format_value(*expected) : to_string(expected.error()));
   }
 
   Simulator simulator;
@@ -163,6 +162,13 @@ class TestCluster {
   std::vector<std::unique_ptr<TestReplica>> replicas;
 
  private:
+  // history_start_lsn is unspecified below the retention LSN.
+  [[nodiscard]] std::string format_value(const Value& value) const {
+    return fmt::format("(crc={:08x} size={}/{}/{} orphan={} start={})", value.page_crc,
+                       value.size.exists, value.size.block_count, value.candidate_block_count,
+                       value.orphan_delta_lsn, std::max(value.history_start_lsn, retention_lsn));
+  }
+
   Task<Result<CollectionRoots>> load_roots() {
     co_await sleep_for(control_node.get_runtime(), 1ms);
     CollectionRoots roots{.removed_shard_ids = removed_shard_ids};
