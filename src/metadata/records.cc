@@ -89,7 +89,6 @@ DatabaseRoute make_route(const Stored<DatabaseRecord>& database, ServerLookup fi
   route.log.members = locate_members(record.log.members);
   route.log.leaving_members = locate_members(record.log.leaving_members);
   route.log.is_created = record.log.is_created;
-  route.log.initial_members = locate_members(record.log.initial_members);
   for (const ShardRecord& shard : record.shards) {
     ShardPlacement& placement = route.shards.emplace_back();
     placement.shard_id = shard.shard_id;

@@ -78,7 +78,6 @@ struct LogRecord {
   uint64_t leader_incarnation = 0;
   std::vector<LogMemberRecord> members;
   std::vector<LogMemberRecord> leaving_members;
-  std::vector<LogMemberRecord> initial_members;
   bool is_created = false;
 };
 
