@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kReceiveBufferBytes = 256 * kKiB;
 constexpr size_t kMinReadBytes = 16 * kKiB;
 
-Status verify_header(const FrameHeader& header) {
+Status verify_header(const WireHeader& header) {
   if (header.protocol_version != kProtocolVersion) {
     return make_error(ErrorCode::kCorruption,
                       "unsupported protocol: protocol_version={} expected_version={}",
@@ -28,19 +28,19 @@ Status verify_header(const FrameHeader& header) {
 
 }  // namespace
 
-FrameHeader make_frame_header(const Frame& frame) {
+WireHeader make_frame_header(const Frame& frame) {
   CHECK(frame.payload.size() <= kMaxFramePayloadBytes, "payload_bytes={}", frame.payload.size());
-  FrameHeader header{.type = frame.type,
-                     .payload_bytes = static_cast<uint32_t>(frame.payload.size()),
-                     .request_id = frame.request_id,
-                     .payload_crc = compute_crc32c(frame.payload)};
+  WireHeader header{.type = frame.type,
+                    .payload_bytes = static_cast<uint32_t>(frame.payload.size()),
+                    .request_id = frame.request_id,
+                    .payload_crc = compute_crc32c(frame.payload)};
   header.header_crc = compute_header_crc(header);
   return header;
 }
 
-uint32_t compute_header_crc(const FrameHeader& header) {
+uint32_t compute_header_crc(const WireHeader& header) {
   return compute_crc32c(
-      {reinterpret_cast<const uint8_t*>(&header), offsetof(FrameHeader, header_crc)});
+      {reinterpret_cast<const uint8_t*>(&header), offsetof(WireHeader, header_crc)});
 }
 
 MutableByteSpan FrameParser::prepare_read() {
@@ -65,14 +65,13 @@ MutableByteSpan FrameParser::prepare_read() {
 
 Result<std::optional<Frame>> FrameParser::take_frame() {
   const size_t unparsed_bytes = end_offset_ - start_offset_;
-  if (unparsed_bytes < std::max(sizeof(FrameHeader), incomplete_frame_bytes_)) return std::nullopt;
-  const auto header = load<FrameHeader>(&storage_[start_offset_]);
+  if (unparsed_bytes < std::max(sizeof(WireHeader), incomplete_frame_bytes_)) return std::nullopt;
+  const auto header = load<WireHeader>(&storage_[start_offset_]);
   RETURN_IF_ERROR(verify_header(header));
-  incomplete_frame_bytes_ = sizeof(FrameHeader) + header.payload_bytes;
+  incomplete_frame_bytes_ = sizeof(WireHeader) + header.payload_bytes;
   if (unparsed_bytes < incomplete_frame_bytes_) return std::nullopt;
 
-  const ByteSpan payload(storage_.get() + start_offset_ + sizeof(FrameHeader),
-                         header.payload_bytes);
+  const ByteSpan payload(storage_.get() + start_offset_ + sizeof(WireHeader), header.payload_bytes);
   if (compute_crc32c(payload) != header.payload_crc) {
     return make_error(ErrorCode::kCorruption, "frame payload CRC mismatch: type={} byte_count={}",
                       header.type, payload.size());

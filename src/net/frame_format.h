@@ -10,7 +10,7 @@ namespace pagestore {
 
 constexpr uint16_t kProtocolVersion = 1;
 
-struct FrameHeader {
+struct WireHeader {
   uint16_t protocol_version = kProtocolVersion;
   uint16_t type = 0;
   uint32_t payload_bytes = 0;
@@ -18,10 +18,10 @@ struct FrameHeader {
   uint32_t payload_crc = 0;
   uint32_t header_crc = 0;  // Of the preceding fields.
 };
-static_assert(sizeof(FrameHeader) == 24);
+static_assert(sizeof(WireHeader) == 24);
 
-[[nodiscard]] FrameHeader make_frame_header(const Frame& frame);
-[[nodiscard]] uint32_t compute_header_crc(const FrameHeader& header);
+[[nodiscard]] WireHeader make_frame_header(const Frame& frame);
+[[nodiscard]] uint32_t compute_header_crc(const WireHeader& header);
 
 // Cuts received bytes into frames whose payloads share the receive buffer.
 class FrameParser {

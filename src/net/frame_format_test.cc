@@ -63,7 +63,7 @@ TEST(FrameFormatTest, EveryBitFlipIsDetected) {
 }
 
 TEST(FrameFormatTest, OversizedLengthAndOtherVersionAreNamed) {
-  const auto get_message = [](FrameHeader header) {
+  const auto get_message = [](WireHeader header) {
     header.header_crc = compute_header_crc(header);
     Bytes stream;
     append_fixed(stream, header);

@@ -98,7 +98,7 @@ void TcpConnection::close() {
 
 void TcpConnection::send(Frame frame) {
   if (is_closed_) return;
-  queued_bytes_ += sizeof(FrameHeader) + frame.payload.size();
+  queued_bytes_ += sizeof(WireHeader) + frame.payload.size();
   queued_frames_.push_back({make_frame_header(frame), std::move(frame.payload)});
   schedule_flush();
 }
@@ -155,7 +155,7 @@ void TcpConnection::remove_written_bytes(size_t byte_count) {
   queued_bytes_ -= byte_count;
   first_frame_written_bytes_ += byte_count;
   while (!queued_frames_.empty()) {
-    const size_t frame_bytes = sizeof(FrameHeader) + queued_frames_.front().payload.size();
+    const size_t frame_bytes = sizeof(WireHeader) + queued_frames_.front().payload.size();
     if (first_frame_written_bytes_ < frame_bytes) break;
     first_frame_written_bytes_ -= frame_bytes;
     queued_frames_.pop_front();

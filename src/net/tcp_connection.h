@@ -39,7 +39,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
 
  private:
   struct QueuedFrame {
-    FrameHeader header;
+    WireHeader header;
     Buffer payload;
   };
 

@@ -2,7 +2,7 @@
 
 namespace pagestore {
 
-const std::vector<ShardActivity>& ActivityMeter::get_activity(const ReplicaTable& replicas,
+const std::vector<ShardActivity>& ActivityMeter::get_activity(const ShardReplicaTable& replicas,
                                                               TimePoint now) {
   const Duration interval = now - sample_time_.value_or(now - 1s);
   if (interval < 1s) return activity_;

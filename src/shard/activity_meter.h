@@ -11,7 +11,7 @@ namespace pagestore {
 class ActivityMeter {
  public:
   // Returns the replicas that were active in the last completed interval of at least one second.
-  const std::vector<ShardActivity>& get_activity(const ReplicaTable& replicas, TimePoint now);
+  const std::vector<ShardActivity>& get_activity(const ShardReplicaTable& replicas, TimePoint now);
 
  private:
   struct Sample {
@@ -20,7 +20,7 @@ class ActivityMeter {
   };
 
   std::optional<TimePoint> sample_time_;
-  absl::flat_hash_map<ReplicaTable::ReplicaKey, Sample> samples_;  // Of replicas ever active.
+  absl::flat_hash_map<ShardReplicaTable::ReplicaKey, Sample> samples_;  // Of replicas ever active.
   std::vector<ShardActivity> activity_;
 };
 

@@ -91,7 +91,7 @@ KeyResult<Item> make_key_result(Result<Item> result) {
 
 }  // namespace
 
-ReadService::ReadService(const WorkerContext& context, const ReplicaTable& replicas)
+ReadService::ReadService(const WorkerContext& context, const ShardReplicaTable& replicas)
     : context_(context),
       replicas_(replicas),
       serves_above_cutover_(is_test_hook_active("defect.shard.serve_above_cutover")) {
@@ -145,7 +145,7 @@ std::optional<Refusal> ReadService::check_ownership(const ShardReplica& replica,
 
 Task<Result<ReadService::Admission>> ReadService::admit(const ReadTarget& target,
                                                         std::span<const PageKey> keys) {
-  CO_ASSIGN_OR_RETURN(ReplicaTable::ReplicaPtr replica,
+  CO_ASSIGN_OR_RETURN(ShardReplicaTable::ReplicaPtr replica,
                       replicas_.get_replica(target.database_id, target.shard_id));
   std::optional<Refusal> refusal = check_ownership(*replica, target, keys);
   if (!refusal && !replica->can_decide(target.lsn)) {
@@ -171,7 +171,7 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   CO_RETURN_IF_ERROR(check_keys(request));
   CO_ASSIGN_OR_RETURN(Admission admission, co_await admit(request.target, request.keys));
   if (auto* refusal = std::get_if<Refusal>(&admission)) co_return Response(std::move(*refusal));
-  ShardReplica& replica = *std::get<ReplicaTable::ReplicaPtr>(admission);
+  ShardReplica& replica = *std::get<ShardReplicaTable::ReplicaPtr>(admission);
   const std::shared_ptr<ShardStore> store = replica.get_store();
   Database& database = replica.get_database().get_client();
   replica.count_reads(request.keys.size());
@@ -199,7 +199,7 @@ Task<Result<ListForksRequest::Response>> ReadService::list_forks(ListForksReques
   CO_ASSIGN_OR_RETURN(Admission admission, co_await admit(request.target, {}));
   if (auto* refusal = std::get_if<Refusal>(&admission)) co_return Response(std::move(*refusal));
   const std::shared_ptr<ShardStore> store =
-      std::get<ReplicaTable::ReplicaPtr>(admission)->get_store();
+      std::get<ShardReplicaTable::ReplicaPtr>(admission)->get_store();
   CO_ASSIGN_OR_RETURN(std::vector<ForkId> fork_ids, co_await store->list_forks(request.target.lsn));
   co_return Response(std::move(fork_ids));
 }

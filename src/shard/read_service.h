@@ -8,12 +8,12 @@ namespace pagestore {
 // the store. Destroy it before replicas.
 class ReadService {
  public:
-  ReadService(const WorkerContext& context, const ReplicaTable& replicas);
+  ReadService(const WorkerContext& context, const ShardReplicaTable& replicas);
   ~ReadService();
 
  private:
   // A replica that may answer a request, or the reason why it refuses.
-  using Admission = std::variant<ReplicaTable::ReplicaPtr, Refusal>;
+  using Admission = std::variant<ShardReplicaTable::ReplicaPtr, Refusal>;
 
   Task<Result<Admission>> admit(const ReadTarget& target, std::span<const PageKey> keys);
   [[nodiscard]] std::optional<Refusal> check_ownership(const ShardReplica& replica,
@@ -25,7 +25,7 @@ class ReadService {
                                                       RpcChannelPtr channel);
 
   const WorkerContext& context_;
-  const ReplicaTable& replicas_;
+  const ShardReplicaTable& replicas_;
   const bool serves_above_cutover_;
   TaskGroup tasks_;
 };

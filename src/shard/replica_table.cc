@@ -9,33 +9,33 @@ constexpr size_t kMaxConcurrentAttachCount = 8;
 
 }  // namespace
 
-ReplicaTable::ReplicaTable(const ReplicaContext& context)
+ShardReplicaTable::ShardReplicaTable(const ReplicaContext& context)
     : context_(context), attach_permits_(context.worker.runtime, kMaxConcurrentAttachCount) {}
 
-ShardReplica* ReplicaTable::find_replica(DatabaseId database_id, ShardId shard_id) const {
+ShardReplica* ShardReplicaTable::find_replica(DatabaseId database_id, ShardId shard_id) const {
   const auto entry = replicas_.find({database_id, shard_id});
   return entry != replicas_.end() ? entry->second.get() : nullptr;
 }
 
-Result<ReplicaTable::ReplicaPtr> ReplicaTable::get_replica(DatabaseId database_id,
-                                                           ShardId shard_id) const {
+Result<ShardReplicaTable::ReplicaPtr> ShardReplicaTable::get_replica(DatabaseId database_id,
+                                                                     ShardId shard_id) const {
   const auto entry = replicas_.find({database_id, shard_id});
   if (entry != replicas_.end()) return entry->second;
   return make_error(ErrorCode::kUnavailable, "shard_id={} of database_id={} is not attached at {}",
                     shard_id, database_id, context_.worker.node.name);
 }
 
-HostedDatabase* ReplicaTable::find_database(DatabaseId database_id) const {
+HostedDatabase* ShardReplicaTable::find_database(DatabaseId database_id) const {
   const auto entry = databases_.find(database_id);
   return entry != databases_.end() ? entry->second.get() : nullptr;
 }
 
-const HostedDatabase* ReplicaTable::find_database(const std::string& name) const {
+const HostedDatabase* ShardReplicaTable::find_database(const std::string& name) const {
   const auto entry = database_ids_by_name_.find(name);
   return entry != database_ids_by_name_.end() ? find_database(entry->second) : nullptr;
 }
 
-bool ReplicaTable::is_placed_here(const DatabaseRoute& route, ShardId shard_id) const {
+bool ShardReplicaTable::is_placed_here(const DatabaseRoute& route, ShardId shard_id) const {
   const ShardPlacement* placement = route.find_placement(shard_id);
   return placement != nullptr && route.map.find_shard(shard_id) != nullptr &&
          std::ranges::any_of(placement->replicas, [&](const WorkerLocation& location) {
@@ -43,7 +43,7 @@ bool ReplicaTable::is_placed_here(const DatabaseRoute& route, ShardId shard_id) 
          });
 }
 
-void ReplicaTable::apply_route(DatabaseRoute route) {
+void ShardReplicaTable::apply_route(DatabaseRoute route) {
   const DatabaseId database_id = route.database_id;
   HostedDatabase* database = find_database(database_id);
   const auto final_revision = final_revisions_.find(database_id);
@@ -73,7 +73,7 @@ void ReplicaTable::apply_route(DatabaseRoute route) {
     tasks_.spawn(attach_replicas(database_id));
 }
 
-void ReplicaTable::remove_database(DatabaseId database_id) {
+void ShardReplicaTable::remove_database(DatabaseId database_id) {
   final_revisions_[database_id] = std::numeric_limits<uint64_t>::max();
   const HostedDatabase* database = find_database(database_id);
   if (database == nullptr) return;
@@ -84,7 +84,7 @@ void ReplicaTable::remove_database(DatabaseId database_id) {
   databases_.erase(database_id);
 }
 
-void ReplicaTable::update_replicas(DatabaseId database_id, const DatabaseRoute* route) {
+void ShardReplicaTable::update_replicas(DatabaseId database_id, const DatabaseRoute* route) {
   auto entry = replicas_.lower_bound({database_id, ShardId::kNone});
   while (entry != replicas_.end() && entry->first.first == database_id) {
     if (route != nullptr && is_placed_here(*route, entry->first.second)) {
@@ -97,7 +97,7 @@ void ReplicaTable::update_replicas(DatabaseId database_id, const DatabaseRoute* 
   }
 }
 
-std::vector<ShardId> ReplicaTable::get_unattached_shard_ids(DatabaseId database_id) const {
+std::vector<ShardId> ShardReplicaTable::get_unattached_shard_ids(DatabaseId database_id) const {
   std::vector<ShardId> shard_ids;
   const HostedDatabase* database = find_database(database_id);
   if (database == nullptr) return shard_ids;
@@ -110,7 +110,7 @@ std::vector<ShardId> ReplicaTable::get_unattached_shard_ids(DatabaseId database_
   return shard_ids;
 }
 
-Task<> ReplicaTable::attach_replicas(DatabaseId database_id) {
+Task<> ShardReplicaTable::attach_replicas(DatabaseId database_id) {
   Backoff backoff(context_.worker.runtime, 10ms, 500ms);
   while (!get_unattached_shard_ids(database_id).empty()) {
     Result<std::vector<ShardPointer>> pointers;

@@ -11,12 +11,12 @@
 namespace pagestore {
 
 // The shard replicas of one worker. Attaches and stops them to match the routes.
-class ReplicaTable {
+class ShardReplicaTable {
  public:
   using ReplicaPtr = std::shared_ptr<ShardReplica>;
   using ReplicaKey = std::pair<DatabaseId, ShardId>;
 
-  explicit ReplicaTable(const ReplicaContext& context);
+  explicit ShardReplicaTable(const ReplicaContext& context);
 
   void apply_route(DatabaseRoute route);
   void remove_database(DatabaseId database_id);

@@ -148,7 +148,7 @@ class DefaultShardWorker : public ShardWorker {
   const std::unique_ptr<StorageEngine> engine_;
   StreamChannels channels_;
   const ReplicaContext replica_context_;
-  ReplicaTable replicas_;
+  ShardReplicaTable replicas_;
   ReadService reads_;
   ActivityMeter activity_meter_;
   std::vector<uint16_t> handled_types_;
