@@ -15,6 +15,11 @@ constexpr size_t kMaxHandshakeItemCount = 256;
 // Marks a joining route whose database has been deleted.
 constexpr uint64_t kDeletedRevision = std::numeric_limits<uint64_t>::max();
 
+// The replica of a new log is not recovering, but the leader may have tried it before it existed.
+bool needs_handshake(const Replica& replica) {
+  return replica.is_recovering() || replica.get_last_index() == 0;
+}
+
 }  // namespace
 
 ReplicaTable::ReplicaTable(LogEnvironment& environment)
@@ -156,7 +161,7 @@ void ReplicaTable::apply_route(DatabaseRoute route, RouteOrigin origin) {
   log.revision = route.revision;
   log.replica->set_route(std::move(route));
   update_leader(log);
-  if (log.replica->is_recovering()) watch_recovery(database_id);
+  if (needs_handshake(*log.replica)) watch_recovery(database_id);
 }
 
 ReplicaPtr ReplicaTable::create_replica(const DatabaseRoute& route, RouteOrigin origin) {
@@ -273,7 +278,7 @@ Task<> ReplicaTable::send_handshake_requests() {
   for (const DatabaseId id : std::vector(recovering_ids_.begin(), recovering_ids_.end())) {
     if (++visited_count % kMaxHandshakeItemCount == 0) co_await yield_to_io(environment_.runtime);
     const ReplicaPtr replica = find_member_replica(id);
-    if (!replica || !replica->is_recovering()) {
+    if (!replica || !needs_handshake(*replica)) {
       recovering_ids_.erase(id);
       continue;
     }
