@@ -61,11 +61,16 @@ void ShardReplica::configure_store() {
 void ShardReplica::apply_route() {
   configure_store();
   if (database_->get_route().log.epoch != stream_epoch_ && stream_task_.get_task_count() > 0) {
-    stream_task_.cancel_all();
-    close_stream(/*is_temporary=*/false);
-    stream_task_.spawn(follow_log());
+    restart_stream();
   }
   progress_signal_.notify_all();
+}
+
+void ShardReplica::restart_stream() {
+  if (is_stopped_) return;
+  stream_task_.cancel_all();
+  close_stream(/*is_temporary=*/false);
+  stream_task_.spawn(follow_log());
 }
 
 void ShardReplica::stop() {

@@ -59,11 +59,13 @@ class ShardReplica : private ShardStoreHost {
                                       Value& value) override;
   Task<Result<ManifestPointer>> load_pointer() override;
   Task<Result<ManifestPointer>> publish_pointer(ManifestPointer pointer) override;
+  void on_rewind() override { restart_stream(); }
 
   void open_store(ManifestPointer pointer);
   void configure_store();
   [[nodiscard]] bool has_reached_end() const;
   [[nodiscard]] bool is_caught_up() const { return is_live_ || has_reached_end(); }
+  void restart_stream();
   Task<> follow_log();
   Task<Status> subscribe(size_t attempt_index);
   void close_stream(bool is_temporary);

@@ -175,7 +175,7 @@ Task<Result<Buffer>> DiskCache::read_blocks(LayerFile& file, std::span<const Ind
       report_mismatch(file, blocks, *bytes);
     } else {
       metrics_.disk_errors.Increment();
-      if (!file.is_uploaded_) co_return bytes;
+      if (!file.is_uploaded_) co_return make_error(ErrorCode::kUnavailable, "{}", bytes.error());
     }
   }
   Result<Buffer> fetched =

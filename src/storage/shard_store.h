@@ -25,6 +25,8 @@ class ShardStoreHost {
   virtual Task<Result<ManifestPointer>> load_pointer() = 0;
   // As publish_manifest_pointer. Also sets map_version.
   virtual Task<Result<ManifestPointer>> publish_pointer(ManifestPointer pointer) = 0;
+  // The store has lost unpublished data, and its position has returned to that of its pointer.
+  virtual void on_rewind() {}
 };
 
 struct ShardIdentity {

@@ -274,6 +274,7 @@ void StoreState::rewind_to_pointer() {
   published_version = layers_version;
   set_layers({.is_loaded = pointer.object_name.empty()});
   notify_change();
+  host.on_rewind();
 }
 
 void StoreState::start_idle_timer() {
