@@ -31,7 +31,7 @@ void print_summary(const History& history, size_t violation_count) {
       history.sessions.size(), acknowledged_count,
       std::ranges::count_if(history.reads,
                             [](const auto& read) { return read.result.has_value(); }),
-      history.maps.empty() ? 0 : history.maps.back().shards.size(), violation_count);
+      history.final_map ? history.final_map->shards.size() : 0, violation_count);
 }
 
 int run_program(int argument_count, char** arguments) {

@@ -138,8 +138,8 @@ class HistoryChecker {
   }
 
   void check_maps() {
-    if (history_.maps.empty()) return;
-    const ShardMap& final_map = history_.maps.back();
+    if (!history_.final_map) return;
+    const ShardMap& final_map = *history_.final_map;
     for (const ShardMap& map : history_.maps) {
       for (const ShardInfo& shard : map.shards) {
         if (is_earlier_state(shard, final_map.find_shard(shard.id))) continue;

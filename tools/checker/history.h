@@ -48,8 +48,10 @@ struct History {
   std::vector<WriterSession> sessions;
   std::vector<ReadEvent> reads;
   std::vector<ListingEvent> listings;
-  // Every distinct map that a client has seen. The last one is read after all other events.
+  // Every distinct map that a client has seen.
   std::vector<ShardMap> maps;
+  // Read from the log after all other events. Ownership is checked only if it is present.
+  std::optional<ShardMap> final_map;
   // WAL entries read back from log replicas.
   std::vector<WalChunk> stored_chunks;
 };

@@ -26,7 +26,8 @@ class HistoryTest : public testing::Test {
     cutover_lsn_ = cursor.end_lsn;
     ShardMap map = make_initial_map(1, 1).value();
     map = apply_map_change(map, StageSplit{ShardId{2}, ShardId{1}, 1U << 31}, cutover_lsn_).value();
-    history_.maps = {map, apply_map_change(map, CommitSplit{ShardId{2}}, cutover_lsn_).value()};
+    history_.maps = {map};
+    history_.final_map = apply_map_change(map, CommitSplit{ShardId{2}}, cutover_lsn_).value();
   }
 
   void add_appends(WalBranch& branch, size_t count, bool is_saved) {

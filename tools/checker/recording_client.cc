@@ -159,8 +159,7 @@ Task<Result<DatabaseRoute>> RecordingClient::fetch_route() {
 
 Task<Result<LogStatus>> RecordingClient::fetch_log_status() {
   CO_ASSIGN_OR_RETURN(LogStatus status, co_await database_->get_log_status());
-  std::erase(history_.maps, status.map);  // It becomes the last map.
-  history_.maps.push_back(status.map);
+  record_map(status.map);
   co_return status;
 }
 

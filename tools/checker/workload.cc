@@ -42,6 +42,7 @@ Task<Status> Workload::create_database() {
 
 void Workload::start_load() {
   const Duration read_interval = options_.read_interval;
+  history_.final_map.reset();
   tasks_.spawn(run_writers());
   tasks_.spawn(
       repeat_action(&Workload::read_through_client, read_interval, kMaxConcurrentReadCount));

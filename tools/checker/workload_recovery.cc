@@ -117,7 +117,8 @@ Task<Status> Workload::verify_owners() {
     }
     co_await client.read_from_all_shards(key, lsn);
   }
-  CO_RETURN_IF_ERROR(co_await client.fetch_log_status());
+  CO_ASSIGN_OR_RETURN(const LogStatus status, co_await client.fetch_log_status());
+  history_.final_map = status.map;
   co_return Status();
 }
 
