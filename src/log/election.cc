@@ -16,8 +16,11 @@ std::pair<uint64_t, uint64_t> get_log_end(const FenceRequest::Vote& vote) {
 bool VoteCount::is_quorum() const {
   const size_t majority =
       get_majority(current_count + recovering_count + lost_count + missing_count);
-  return current_count >= majority ||
-         (missing_count == 0 && lost_count <= 1 && current_count + recovering_count > 0);
+  if (current_count >= majority) return true;
+  if (missing_count > 0 || current_count + recovering_count == 0) return false;
+  // A voter that seems lost may instead have left the log, in a change of membership that a
+  // rolled-back voter has forgotten. Then only the member that replaced it has the later entries.
+  return lost_count == 0 || (lost_count == 1 && missing_learner_count == 0);
 }
 
 Election::Election(ReplicaPtr replica, PeerLinks& links, uint64_t epoch)
@@ -72,7 +75,12 @@ Task<Status> Election::collect_quorum() {
     add_participants(replica_->find_route()->log.members, requests);
     add_participants(replica_->find_route()->log.leaving_members, requests);
     add_participants(voters, requests);
-    if (count_votes(voters).is_quorum()) co_return {};
+    const bool is_quorum = count_votes(voters).is_quorum();
+    if (spdlog::should_log(spdlog::level::debug)) {
+      spdlog::debug("election of database_id={} epoch={} is_quorum={}:{}",
+                    replica_->get_database_id(), epoch_, is_quorum, describe_votes(voters));
+    }
+    if (is_quorum) co_return {};
     co_await vote_signal_.wait_until(environment_.runtime.get_time() +
                                      environment_.options.peer_timeout);
     CO_RETURN_IF_ERROR(check_not_cancelled());
@@ -130,17 +138,16 @@ Voters Election::get_voters(const Participant& best) const {
 }
 
 VoteCount Election::count_votes(const Voters& voters) const {
+  const LogPlacement& placement = replica_->find_route()->log;
   VoteCount count;
-  for (const LogMember& voter : voters) {
-    const auto participant = std::ranges::find_if(participants_, [&](const Participant& candidate) {
-      return is_same_member(candidate.member, voter);
-    });
-    const std::optional<FenceRequest::Vote>& vote = participant->vote;
-    if (!vote) {
-      const bool is_lost =
-          participant->has_other_disk || replica_->resolve_member(voter).is_disk_lost;
-      ++(is_lost ? count.lost_count : count.missing_count);
-    } else if (vote->is_incomplete) {
+  for (const auto& [member, vote, has_other_disk, is_unreachable] : participants_) {
+    const bool is_missing =
+        !vote && !has_other_disk && !replica_->resolve_member(member).is_disk_lost;
+    if (find_member(voters, member) == nullptr) {
+      count.missing_learner_count += is_missing && is_listed(placement, member);
+    } else if (is_missing) {
+      ++count.missing_count;
+    } else if (!vote || vote->is_incomplete) {
       ++count.lost_count;
     } else if (vote->is_recovering && !environment_.defects.votes_while_recovering) {
       ++count.recovering_count;
@@ -149,6 +156,23 @@ VoteCount Election::count_votes(const Voters& voters) const {
     }
   }
   return count;
+}
+
+std::string Election::describe_votes(const Voters& voters) const {
+  std::string text;
+  for (const auto& [member, vote, has_other_disk, is_unreachable] : participants_) {
+    std::string state = has_other_disk ? "lost" : "missing";
+    if (vote) {
+      state = fmt::format(
+          "{} epoch={} index={}",
+          vote->is_incomplete ? "incomplete" : (vote->is_recovering ? "recovering" : "current"),
+          get_log_end(*vote).first, get_log_end(*vote).second);
+    }
+    text += fmt::format(" ({} node={} {})",
+                        find_member(voters, member) != nullptr ? "voter" : "learner",
+                        member.location.node_name, state);
+  }
+  return text;
 }
 
 Task<Status> Election::adopt_log(const Participant& source) {

@@ -13,6 +13,8 @@ struct VoteCount {
   size_t recovering_count = 0;
   size_t lost_count = 0;  // Known to have lost entries.
   size_t missing_count = 0;
+  // Members of the route that have not answered, and are no voters of the best log so far.
+  size_t missing_learner_count = 0;
 
   // Returns true if one of the fenced voters has every committed entry, provided that at most one
   // voter has lost entries: a majority is current, or all but at most one lost voter are fenced.
@@ -47,6 +49,7 @@ class Election {
   [[nodiscard]] const Participant& find_best_participant() const;
   [[nodiscard]] Voters get_voters(const Participant& best) const;
   [[nodiscard]] VoteCount count_votes(const Voters& voters) const;
+  [[nodiscard]] std::string describe_votes(const Voters& voters) const;
   Task<Status> adopt_log(const Participant& source);
   [[nodiscard]] Status check_not_cancelled() const;
 

@@ -114,9 +114,15 @@ Task<Result<Buffer>> repair_entry(Replica& replica, EntrySummary summary) {
     co_return payload;
   }
   spdlog::error("unreadable journal entry: {}", payload.error().message);
-  if (payload.error().code == ErrorCode::kNotFound && replica.find_slot(position) != nullptr &&
-      position.index > replica.get_commit_index()) {
-    replica.drop_unreadable_suffix(position.index);
+  if (replica.find_slot(position) != nullptr) {
+    if (position.index <= replica.get_archived_index()) {
+      // It may have been released. Without it, a follower that needs it gets a snapshot.
+      replica.trim(position.index);
+      replica.write_checkpoint();
+    } else if (payload.error().code == ErrorCode::kNotFound &&
+               position.index > replica.get_commit_index()) {
+      replica.drop_unreadable_suffix(position.index);
+    }
   }
   co_return make_error(ErrorCode::kUnavailable, "{}", payload.error().message);
 }

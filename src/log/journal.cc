@@ -43,6 +43,7 @@ void Journal::flush() {
   while (has_unwritten_data() && is_segment_writable() &&
          frames_.size() < options_.max_concurrent_writes) {
     write_frame();
+    runtime_.get_disk().submit_queued();
     completion_signal_.notify_all();
   }
 }

@@ -120,8 +120,9 @@ ParsedSegment parse_segment(const Buffer& segment, const FrameHeader& identity,
     if (!was_durable && !content.is_payload_valid) break;
     if (header.offset != parsed.end_offset || !content.records) parsed.items.emplace_back();
     parsed.end_offset = header.offset + header.get_frame_bytes();
+    if (!content.records) continue;
     is_suspect = is_suspect || !content.is_payload_valid;
-    if (!content.records || content.records->empty()) continue;
+    if (content.records->empty()) continue;
     for (JournalRecord& record : *content.records) {
       parsed.items.push_back({std::move(record), is_suspect});
     }

@@ -15,6 +15,11 @@ const LogMember* find_member(const std::vector<LogMember>& members, const LogMem
   return match != members.end() ? &*match : nullptr;
 }
 
+bool is_listed(const LogPlacement& placement, const LogMember& member) {
+  return find_member(placement.members, member) != nullptr ||
+         find_member(placement.leaving_members, member) != nullptr;
+}
+
 bool has_same_members(const Voters& left, const Voters& right) {
   return std::ranges::is_permutation(left, right, is_same_member);
 }

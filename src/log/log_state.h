@@ -14,6 +14,8 @@ using Voters = std::vector<LogMember>;
 // Returns nullptr if members does not contain member.
 [[nodiscard]] const LogMember* find_member(const std::vector<LogMember>& members,
                                            const LogMember& member);
+// Returns true if member is among the desired or the leaving members.
+[[nodiscard]] bool is_listed(const LogPlacement& placement, const LogMember& member);
 [[nodiscard]] bool has_same_members(const Voters& left, const Voters& right);
 [[nodiscard]] constexpr size_t get_majority(size_t voter_count) { return voter_count / 2 + 1; }
 

@@ -97,8 +97,7 @@ Task<> ReplicaTable::repair_suspect_entries() {
 }
 
 bool ReplicaTable::is_member(const DatabaseRoute& route) const {
-  return find_member(route.log.members, environment_.self) != nullptr ||
-         find_member(route.log.leaving_members, environment_.self) != nullptr;
+  return is_listed(route.log, environment_.self);
 }
 
 bool ReplicaTable::is_appointed(const DatabaseRoute& route) const {
@@ -143,25 +142,31 @@ void ReplicaTable::apply_route(DatabaseRoute route, RouteOrigin origin) {
   const auto known = logs_.find(database_id);
   if (known != logs_.end() && route.revision <= known->second.revision) return;
   refused_appointments_.erase(database_id);
-  if (!is_member(route)) {
-    const LogMember* former_self = route.find_log_member(environment_.context.node.name);
-    if (is_appointed(route) && former_self != nullptr &&
-        environment_.context.is_at(former_self->location)) {
-      refused_appointments_[database_id] = {
-          .database_id = database_id, .epoch = route.log.epoch, .needs_new_leader = true};
-    }
-    if (known == logs_.end() || known->second.replica->find_route() == nullptr) return;
-    known->second.revision = route.revision;
-    stop_leader(known->second);
-    const ReplicaPtr replica = known->second.replica;
-    return replica->leave_log();
-  }
+  if (!is_member(route)) return apply_foreign_route(route);
   Log& log = logs_[database_id];
   if (!log.replica) log.replica = create_replica(route, origin);
   log.revision = route.revision;
   log.replica->set_route(std::move(route));
   update_leader(log);
   if (needs_handshake(*log.replica)) watch_recovery(database_id);
+}
+
+void ReplicaTable::apply_foreign_route(const DatabaseRoute& route) {
+  const auto known = logs_.find(route.database_id);
+  const LogMember* same_node = route.find_log_member(environment_.context.node.name);
+  const bool is_for_this_worker =
+      same_node != nullptr ? environment_.context.is_at(same_node->location) : known != logs_.end();
+  if (is_appointed(route) && is_for_this_worker) refuse_appointment(route);
+  if (known == logs_.end()) return;
+  Log& log = known->second;
+  log.revision = route.revision;
+  stop_leader(log);
+  if (log.replica->find_route() != nullptr) log.replica->leave_log();
+}
+
+void ReplicaTable::refuse_appointment(const DatabaseRoute& route) {
+  refused_appointments_[route.database_id] = {
+      .database_id = route.database_id, .epoch = route.log.epoch, .needs_new_leader = true};
 }
 
 ReplicaPtr ReplicaTable::create_replica(const DatabaseRoute& route, RouteOrigin origin) {
@@ -182,11 +187,7 @@ void ReplicaTable::update_leader(Log& log) {
   }
   stop_leader(log);
   if (!is_appointed(route)) return;
-  if (route.log.epoch <= log.led_epoch) {
-    refused_appointments_[route.database_id] = {
-        .database_id = route.database_id, .epoch = route.log.epoch, .needs_new_leader = true};
-    return;
-  }
+  if (route.log.epoch <= log.led_epoch) return refuse_appointment(route);
   log.led_epoch = route.log.epoch;
   log.leader = std::make_shared<Leader>(log.replica, links_,
                                         [this, id = route.database_id] { active_ids_.insert(id); });

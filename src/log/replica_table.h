@@ -43,6 +43,9 @@ class ReplicaTable {
   [[nodiscard]] bool is_member(const DatabaseRoute& route) const;
   [[nodiscard]] bool is_appointed(const DatabaseRoute& route) const;
   void apply_route(DatabaseRoute route, RouteOrigin origin);
+  // For a route that does not list this worker with its present disk.
+  void apply_foreign_route(const DatabaseRoute& route);
+  void refuse_appointment(const DatabaseRoute& route);
   ReplicaPtr create_replica(const DatabaseRoute& route, RouteOrigin origin);
   void update_leader(Log& log);
   void stop_leader(Log& log);
@@ -60,7 +63,7 @@ class ReplicaTable {
   std::vector<std::pair<DatabaseId, LogPosition>> suspect_entries_;
 
   absl::btree_set<DatabaseId> active_ids_;
-  // Appointments of a former disk of this worker.
+  // Appointments for which this worker has no replica, or whose epoch it has already led.
   absl::btree_map<DatabaseId, LogActivity> refused_appointments_;
   absl::btree_set<DatabaseId> recovering_ids_;
   bool has_new_recovering_replica_ = false;

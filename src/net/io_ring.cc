@@ -68,10 +68,14 @@ void IoRing::prepare_queued_operations() {
   }
 }
 
+void IoRing::submit_queued_operations() {
+  prepare_queued_operations();
+  if (io_uring_sq_ready(ring_.get()) > 0) io_uring_submit(ring_.get());
+}
+
 bool IoRing::process_operations() {
   while (in_flight_count_ > 0 || !queued_operations_.empty()) {
-    prepare_queued_operations();
-    if (io_uring_sq_ready(ring_.get()) > 0) io_uring_submit(ring_.get());
+    submit_queued_operations();
     if (io_uring_cq_ready(ring_.get()) == 0) break;
     io_uring_cqe* completion = nullptr;
     while (io_uring_peek_cqe(ring_.get(), &completion) == 0) {

@@ -34,6 +34,8 @@ class IoRing {
   // Returns a descriptor that is readable while there are completions.
   [[nodiscard]] int get_descriptor() const;
   void enqueue(Operation operation);
+  // Calls no handler.
+  void submit_queued_operations();
   // Submits the queued operations and calls the handlers of the completed ones. Returns false if
   // the kernel has refused a submission, which the next call repeats.
   bool process_operations();

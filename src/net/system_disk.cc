@@ -135,6 +135,10 @@ class SystemDisk final : public Disk {
         });
   }
 
+  void submit_queued() override {
+    if (ring_ != nullptr) ring_->submit_queued_operations();
+  }
+
   Future<Result<std::vector<std::string>>> list_directory(std::string directory) override {
     return runner_.run_blocking([directory] { return list_directory_blocking(directory); });
   }

@@ -53,6 +53,8 @@ class Disk {
   virtual Future<Status> rename(std::string old_path, std::string new_path) = 0;
   // Succeeds if path does not exist.
   virtual Future<Status> remove(std::string path) = 0;
+  // Starts the queued operations now, not before the loop polls. For use before a long computation.
+  virtual void submit_queued() {}
 };
 
 }  // namespace pagestore

@@ -69,7 +69,7 @@ class Appointer {
   void update_members(DatabaseRoute& route) {
     LogPlacement& log = route.log;
     const LogActivity activity = get_activity(route);
-    if (activity.has_desired_members && activity.route_revision == route.revision) {
+    if (activity.has_desired_members && activity.route_revision >= route.revision) {
       completed_replacement_count += log.leaving_members.size();
       log.leaving_members.clear();
       log.is_created = true;

@@ -44,6 +44,7 @@ class CommitHistory : public LogObserver {
                               known->second.position, entry.position));
   }
   void add_violation(std::string description) {
+    spdlog::debug("violation: {}", description);
     if (first_violation.empty()) first_violation = std::move(description);
   }
 
@@ -64,6 +65,7 @@ class LogServer {
 
   void start() {
     ++identity.incarnation;
+    spdlog::debug("start node={} disk_uuid={}", identity.name, identity.disk_uuid);
     node.get_disk().add_directories("data");
     endpoint_ = RpcEndpoint::create(node.get_runtime());
     CHECK(endpoint_->listen(get_address()));
@@ -74,6 +76,7 @@ class LogServer {
     worker->set_observer(observer_);
   }
   void crash(CrashKind kind = CrashKind::kPowerLoss) {
+    spdlog::debug("crash node={} kind={}", identity.name, static_cast<int>(kind));
     node.crash(kind, [this] {
       worker.reset();
       endpoint_.reset();
@@ -109,7 +112,7 @@ class LogCluster {
         client_node(simulator.add_node("client")),
         runtime(client_node.get_runtime()),
         endpoint(RpcEndpoint::create(runtime)) {
-    spdlog::set_level(std::getenv("PAGESTORE_TEST_VERBOSE") != nullptr ? spdlog::level::info
+    spdlog::set_level(std::getenv("PAGESTORE_TEST_VERBOSE") != nullptr ? spdlog::level::debug
                                                                        : spdlog::level::off);
     for (size_t index = 0; index < server_count; ++index) {
       servers.emplace_back(simulator, fmt::format("log{}", index), options, history).start();

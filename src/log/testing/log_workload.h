@@ -26,13 +26,20 @@ class LogWorkload {
     const LogPlacement placement = cluster_.routes.at(id_).log;
     if (!status || !placement.leaving_members.empty() ||
         !has_same_members(status->voters, placement.members)) {
+      spdlog::debug("database_id={} is not ready: epoch={} leader={} leaving_count={} {}", id_,
+                    placement.epoch, placement.leader_name, placement.leaving_members.size(),
+                    status ? "" : status.error().message);
       co_return false;
     }
     const uint64_t last_index = status->commit_position.index;
     for (const LogMember& member : placement.members) {
       for (uint64_t index = status->first_index; index <= last_index;) {
         const uint64_t next_index = co_await read_entries(member.location.address, index);
-        if (next_index == index) co_return false;
+        if (next_index == index) {
+          spdlog::debug("database_id={} lacks index={} at node={}", id_, index,
+                        member.location.node_name);
+          co_return false;
+        }
         index = next_index;
       }
     }

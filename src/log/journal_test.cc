@@ -1,0 +1,171 @@
+#include "log/journal.h"
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "simulation/simulator.h"
+
+namespace pagestore {
+namespace {
+
+// The key of a record is its number, from 1, and determines its payload.
+class JournalFixture : private JournalVisitor {
+ public:
+  explicit JournalFixture(uint64_t seed = 1) : simulator(seed), node(simulator.add_node("node")) {
+    spdlog::set_level(spdlog::level::off);
+    options_.max_concurrent_writes = 4;
+    reopen();
+  }
+
+  void reopen(CrashKind kind = CrashKind::kPowerLoss, std::string_view disk_uuid = "uuid") {
+    node.crash(kind, [this] { journal.reset(); });
+    records.clear();
+    damage_count = suspect_count = 0;
+    journal = std::make_unique<Journal>(node.get_runtime(), "journal", disk_uuid, options_);
+    CHECK(simulator.run_task(journal->open(*this)));
+    last_key = records.empty() ? 0 : records.back().key;
+  }
+
+  static Buffer make_payload(uint64_t key, size_t byte_count) {
+    Bytes bytes(byte_count);
+    std::ranges::fill(bytes, static_cast<uint8_t>(key));
+    return bytes;
+  }
+  Journal::Ticket append(size_t byte_count, size_t metadata_bytes = 10) {
+    const uint64_t key = ++last_key;
+    return journal->append(key, make_payload(key, metadata_bytes), make_payload(key, byte_count),
+                           [this, key](auto&&...) { durable_key = key; });
+  }
+  void append_durably(size_t record_count) {
+    for (size_t index = 0; index < record_count; ++index) {
+      simulator.run_task(journal->wait_until_durable(append(1000)));
+    }
+  }
+
+  void expect_consecutive_records() {
+    for (size_t index = 0; index < records.size(); ++index) {
+      ASSERT_EQ(records[index].key, records.front().key + index);
+      const auto payloads = simulator.run_task(journal->read_payloads({records[index].location}));
+      ASSERT_EQ(payloads[0].value(), make_payload(records[index].key, payloads[0]->size()));
+    }
+  }
+
+  Simulator simulator;
+  SimulatedNode& node;
+  std::vector<JournalRecord> records;
+  size_t damage_count = 0;
+  size_t suspect_count = 0;
+  uint64_t last_key = 0;
+  uint64_t durable_key = 0;
+
+ private:
+  void on_record(const JournalRecord& record, bool is_payload_suspect) override {
+    records.push_back(record);
+    suspect_count += is_payload_suspect;
+  }
+  void on_damage() override { ++damage_count; }
+
+  LogOptions options_ = make_tiny_log_options();
+
+ public:
+  std::unique_ptr<Journal> journal;
+};
+
+TEST(JournalTest, CrashKeepsPrefixWithEveryDurableRecordAndReportsNoDamage) {
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    SCOPED_TRACE(seed);
+    JournalFixture fixture(seed);
+    RandomSource& random = fixture.simulator.get_random_source();
+    for (int round = 0; round < 6; ++round) {
+      fixture.node.get_disk().get_faults() = {
+          .max_latency = 2ms, .write_failure_probability = seed % 2 == 0 ? 0.05 : 0};
+      for (int step = 0; step < 20; ++step) {
+        fixture.append(random.draw_below(random.draw_boolean(0.05) ? 200'000 : 5000),
+                       random.draw_below(random.draw_boolean(0.05) ? 100'000 : 200));
+        fixture.simulator.run_for(random.draw_duration(0s, 5ms));
+      }
+      fixture.node.get_disk().get_faults() = {};
+      fixture.reopen(static_cast<CrashKind>(random.draw_below(3)));
+      ASSERT_GE(fixture.last_key, fixture.durable_key);
+      ASSERT_EQ(fixture.records.size(), fixture.last_key);
+      ASSERT_EQ(fixture.damage_count + fixture.suspect_count, 0);
+      fixture.expect_consecutive_records();
+      fixture.durable_key = fixture.last_key;
+    }
+  }
+}
+
+TEST(JournalTest, RecycledSegmentShowsNoStaleRecord) {
+  JournalFixture fixture;
+  for (int round = 0; round < 20; ++round) {
+    fixture.append_durably(21);
+    while (fixture.journal->find_oldest_closed_segment()) fixture.journal->release_oldest_segment();
+  }
+  fixture.append_durably(1);
+  EXPECT_LE(fixture.node.get_disk().get_file_paths().size(), 4);
+  fixture.reopen();
+  EXPECT_EQ(fixture.last_key, 421);
+  EXPECT_LE(fixture.records.size(), 17);
+  EXPECT_EQ(fixture.damage_count, 0);
+  fixture.expect_consecutive_records();
+}
+
+TEST(JournalTest, CorruptionIsReportedAndLaterRecordsAreKept) {
+  struct Case {
+    const char* path;
+    uint64_t offset;
+    bool is_in_payload;
+  };
+  for (const auto& [path, offset, is_in_payload] : {
+           Case{"journal/segment-00000001", 8192 + 500, true},
+           Case{"journal/segment-00000001", 8192 + 1085, false},    // The directory.
+           Case{"journal/segment-00000001", 15 * 4096 + 9, false},  // The last header.
+           Case{"journal/segment-00000002", 9, false},  // The first header of the last segment.
+       }) {
+    SCOPED_TRACE(offset);
+    JournalFixture fixture;
+    fixture.append_durably(20);
+    fixture.node.get_disk().flip_bit(path, offset);
+    fixture.reopen();
+    EXPECT_EQ(fixture.last_key, 20);
+    EXPECT_EQ(fixture.records.size(), is_in_payload ? 20 : 19);
+    EXPECT_EQ(fixture.suspect_count > 0, is_in_payload);
+    EXPECT_EQ(fixture.damage_count > 0, !is_in_payload);
+  }
+}
+
+TEST(JournalTest, MissingSegmentIsDamage) {
+  for (const char* path : {"journal/segment-00000001", "journal/segment-00000002"}) {
+    JournalFixture fixture;
+    fixture.append_durably(40);
+    ASSERT_TRUE(fixture.simulator.run_task(fixture.node.get_disk().remove(path)));
+    fixture.reopen(CrashKind::kProcessKill);
+    EXPECT_EQ(fixture.damage_count, 1);
+    EXPECT_EQ(fixture.records.size(), 24);
+  }
+}
+
+TEST(JournalTest, FramesOfAnotherDiskAreIgnored) {
+  JournalFixture fixture;
+  fixture.append_durably(3);
+  fixture.reopen(CrashKind::kPowerLoss, "other");
+  EXPECT_TRUE(fixture.records.empty());
+}
+
+TEST(JournalTest, FullDiskIsUnhealthyUntilSpaceReturns) {
+  JournalFixture fixture;
+  fixture.node.get_disk().get_faults().capacity_bytes = 128 * kKiB;
+  const Journal::Ticket ticket = fixture.append(300 * kKiB);
+  fixture.simulator.run_for(10s);
+  EXPECT_FALSE(fixture.journal->is_healthy());
+  EXPECT_EQ(fixture.durable_key, 0);
+  fixture.node.get_disk().get_faults() = {};
+  fixture.simulator.run_task(fixture.journal->wait_until_durable(ticket));
+  EXPECT_TRUE(fixture.journal->is_healthy());
+  fixture.reopen();
+  EXPECT_EQ(fixture.records.size(), 1);
+  fixture.expect_consecutive_records();
+}
+
+}  // namespace
+}  // namespace pagestore

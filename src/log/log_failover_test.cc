@@ -1,0 +1,275 @@
+// Scripted failures of replicas.
+#include "log/election.h"
+#include "log/testing/log_scenario.h"
+#include "tests/hooks/hooks.h"
+
+namespace pagestore::log_testing {
+namespace {
+
+// Keeps every entry in the journal.
+LogOptions make_unarchived_options() {
+  LogOptions options = make_tiny_log_options();
+  options.retained_journal_bytes = options.archive_object_bytes = 8 * kMiB;
+  return options;
+}
+
+void flip_journal_bit(LogScenario& log, size_t server_index, uint64_t offset) {
+  log.servers[server_index].crash();
+  log.servers[server_index].node.get_disk().flip_bit("data/journal/segment-00000002", offset);
+  log.servers[server_index].start();
+}
+
+TEST(VoteCountTest, QuorumIsCurrentMajorityOrAllButOneLostVoter) {
+  EXPECT_TRUE((VoteCount{.current_count = 2, .missing_count = 1}.is_quorum()));
+  EXPECT_TRUE((VoteCount{.recovering_count = 3, .missing_learner_count = 1}.is_quorum()));
+  EXPECT_TRUE((VoteCount{.recovering_count = 2, .lost_count = 1}.is_quorum()));
+  EXPECT_FALSE(
+      (VoteCount{.recovering_count = 2, .lost_count = 1, .missing_learner_count = 1}.is_quorum()));
+  EXPECT_FALSE(
+      (VoteCount{.current_count = 1, .recovering_count = 1, .missing_count = 1}.is_quorum()));
+  EXPECT_FALSE((VoteCount{.current_count = 1, .lost_count = 2}.is_quorum()));
+  EXPECT_FALSE((VoteCount{.current_count = 2, .missing_count = 2}.is_quorum()));
+  EXPECT_FALSE((VoteCount{.lost_count = 1}.is_quorum()));
+  EXPECT_FALSE(VoteCount{}.is_quorum());
+}
+
+TEST(LogFailoverTest, CommitsResumeWithinMillisecondsOfAppointment) {
+  LogScenario log;
+  log.append(10);
+  log.servers[0].crash();
+  const TimePoint start_time = log.simulator.get_time();
+  log.appoint(1);
+  log.append(1);
+  EXPECT_LT(log.simulator.get_time() - start_time, 20ms);
+}
+
+TEST(LogFailoverTest, PausedFollowerStallsNothingAndCatchesUpFromSnapshot) {
+  LogScenario log;
+  log.servers[2].node.pause();
+  const TimePoint start_time = log.simulator.get_time();
+  log.append(500, 3000);
+  EXPECT_LT(log.simulator.get_time() - start_time, 500 * 2ms);
+  log.simulator.run_for(20s);
+  log.servers[2].node.resume();
+  log.expect_complete_log(2);
+}
+
+TEST(LogFailoverTest, NewLeaderFetchesWhatItLacks) {
+  LogScenario log;
+  log.separate(2);
+  log.append(300, 3000);
+  log.servers[0].crash();
+  log.simulator.get_network().heal();
+  log.appoint(2);
+  log.append(1);
+  log.expect_complete_log(2);
+}
+
+TEST(LogFailoverTest, RestartedFollowerOfIdleLogRecoversAndVotes) {
+  LogScenario log;
+  log.append(3);
+  log.simulator.run_for(1s);
+  log.restart(1);
+  log.simulator.run_for(3s);
+  log.servers[0].crash();
+  log.appoint(1);
+  log.append(1);
+}
+
+TEST(LogFailoverTest, RolledBackReplicaVotesOnlyWithAllThree) {
+  LogScenario log;
+  log.append(1);
+  const DiskSnapshot snapshot = log.servers[1].node.get_disk().take_snapshot();
+  log.separate(2);
+  log.append(5);
+  log.servers[0].crash();
+  log.servers[1].crash();
+  log.servers[1].node.get_disk().restore_snapshot(snapshot);
+  log.servers[1].start();
+  log.simulator.get_network().heal();
+  log.appoint(2);
+  EXPECT_EQ(get_error_code(log.get_status()), ErrorCode::kUnavailable);
+  log.servers[0].start();
+  log.expect_complete_log(1);
+}
+
+TEST(LogFailoverTest, TwoRestartedReplicasElectOnceThirdDiskIsLost) {
+  LogScenario log;
+  log.append(5);
+  log.servers[0].crash();
+  log.restart(1);
+  log.restart(2);
+  log.appoint(1);
+  EXPECT_FALSE(log.get_status());
+  log.change_route([](LogPlacement& placement) { placement.members[0].is_disk_lost = true; });
+  log.append(1);
+  log.expect_complete_log(2);
+}
+
+TEST(LogFailoverTest, CreatedLogIsNeverStartedEmpty) {
+  for (const bool keeps_uuids : {false, true}) {
+    LogScenario log;
+    log.append(5);
+    for (LogServer& server : log.servers) {
+      server.crash();
+      keeps_uuids ? server.node.get_disk().wipe() : server.replace_disk();
+      server.start();
+    }
+    log.change_route([&](LogPlacement& placement) {
+      if (!keeps_uuids) placement.leaving_members = placement.members;
+      for (size_t index = 0; index < 3; ++index)
+        placement.members[index] = log.servers[index].get_member();
+    });
+    log.appoint(0);
+    EXPECT_EQ(get_error_code(log.get_status()), ErrorCode::kUnavailable);
+  }
+}
+
+TEST(LogFailoverTest, DeposedLeaderAnswersNoStatusAndAsksForSuccessor) {
+  LogScenario log;
+  log.append(1);
+  log.separate(0);
+  EXPECT_EQ(get_error_code(log.get_status()), ErrorCode::kUnavailable);
+  std::ignore = log.call(log.make_append(), 100ms);
+  EXPECT_TRUE(log.ping(0).logs.at(0).needs_new_leader);
+}
+
+TEST(LogFailoverTest, MemberIsReplacedThroughLearner) {
+  LogScenario log(make_tiny_log_options(), 4);
+  log.append(200, 3000);
+  log.servers[2].crash();
+  log.servers[3].node.pause();
+  log.change_route([&](LogPlacement& placement) {
+    placement.leaving_members = {std::exchange(placement.members[2], log.servers[3].get_member())};
+  });
+  log.append(5);
+  EXPECT_FALSE(log.ping(0).logs.at(0).has_desired_members);
+  log.servers[3].node.resume();
+  log.expect_complete_log(3);
+  EXPECT_TRUE(log.ping(0).logs.at(0).has_desired_members);
+  std::vector<size_t> voter_counts;
+  for (const auto& [index, entry] : log.history.logs[kDatabaseId]) {
+    if (const auto* membership = std::get_if<MembershipEntry>(&entry.body)) {
+      voter_counts.push_back(membership->voters.size());
+    }
+  }
+  EXPECT_EQ(voter_counts, (std::vector<size_t>{3, 4, 3}));
+}
+
+// Server 0 has left the log, server 1 is rolled back to before that, and server 2 never saw it.
+TEST(LogFailoverTest, FormerMemberDoesNotRestoreOutdatedMembership) {
+  LogScenario log(make_tiny_log_options(), 4);
+  log.append(1);
+  const DiskSnapshot snapshot = log.servers[1].node.get_disk().take_snapshot();
+  log.servers[2].crash();
+  log.change_route([&](LogPlacement& placement) {
+    placement.leaving_members = {std::exchange(placement.members[0], log.servers[3].get_member())};
+  });
+  log.simulator.run_for(1s);
+  log.appoint(1);
+  log.change_route([](LogPlacement& placement) { placement.leaving_members.clear(); });
+  log.append(5);
+  log.servers[3].crash();
+  log.servers[1].crash();
+  log.servers[1].node.get_disk().restore_snapshot(snapshot);
+  log.servers[1].start();
+  log.servers[2].start();
+  log.change_route([&](LogPlacement& placement) {
+    placement.leaving_members = {std::exchange(placement.members[0], log.servers[0].get_member())};
+  });
+  log.appoint(2);
+  EXPECT_EQ(get_error_code(log.get_status()), ErrorCode::kUnavailable);
+  log.servers[3].start();
+  log.expect_complete_log(2);
+}
+
+TEST(LogFailoverTest, CorruptPayloadIsRepairedFromPeer) {
+  LogScenario log(make_unarchived_options());
+  log.append(40, 3000);
+  flip_journal_bit(log, 1, 1000);
+  log.simulator.run_for(3s);
+  log.servers[0].crash();
+  log.servers[2].crash();
+  log.restart(1);
+  log.simulator.run_for(1s);
+  const auto entries =
+      log.simulator.run_task(log.servers[1].worker->read_entries(kDatabaseId, 1, kMiB));
+  EXPECT_GE(entries.value().size(), 40);  // The commit of the last entries is not stored.
+}
+
+TEST(LogFailoverTest, CorruptHeaderMakesEntriesUnknown) {
+  LogScenario log(make_unarchived_options());
+  log.separate(2);
+  log.append(40, 3000);
+  flip_journal_bit(log, 1, 20);
+  flip_journal_bit(log, 0, 20);
+  log.simulator.get_network().heal();
+  log.appoint(2);
+  EXPECT_EQ(get_error_code(log.get_status()), ErrorCode::kUnavailable);
+}
+
+TEST(LogFailoverTest, ReplicaWithCorruptHeaderRecoversFromLeader) {
+  LogScenario log(make_unarchived_options());
+  log.append(40, 3000);
+  for (const size_t server_index : {1, 2}) {
+    flip_journal_bit(log, server_index, 20);
+    log.expect_complete_log(server_index);
+  }
+  for (size_t index = 0; index < 3; ++index) log.restart(index);
+  log.appoint(1);
+  log.append(1);
+}
+
+TEST(LogFailoverTest, FailingDiskStopsCountingAndIsReported) {
+  LogScenario log;
+  log.servers[0].node.get_disk().get_faults().write_failure_probability = 1;
+  log.append(3);
+  EXPECT_FALSE(log.ping(0).is_healthy);
+  EXPECT_TRUE(log.ping(0).logs.at(0).needs_new_leader);
+  log.servers[1].node.get_disk().get_faults().write_failure_probability = 1;
+  const AppendRequest request = log.make_append();
+  EXPECT_EQ(get_error_code(log.call(request)), ErrorCode::kUnavailable);
+
+  for (LogServer& server : log.servers) server.node.get_disk().get_faults() = {};
+  EXPECT_TRUE(log.call(request));
+  log.simulator.run_for(3s);
+  EXPECT_TRUE(log.ping(0).is_healthy);
+  log.restart(0);
+  log.appoint(0);
+  log.expect_complete_log(0);
+}
+
+// Figure 8 of the Raft paper: an entry of an earlier epoch reaches a majority, then is overwritten.
+std::string run_overwritten_majority_schedule() {
+  LogScenario log;
+  log.append(1);
+  const auto append_alone = [&](size_t server_index, size_t byte_count) {
+    log.separate(server_index);
+    postgres::WalWriter writer(log.wal_writer.get_cursor());
+    EXPECT_FALSE(
+        log.call(AppendRequest{kDatabaseId, 1, {1, 2, make_chunk(writer, byte_count)}}, 50ms));
+  };
+  const auto elect_without = [&](size_t leader_index, size_t absent_index) {
+    log.simulator.get_network().heal();
+    log.separate(absent_index);
+    log.appoint(leader_index);
+    EXPECT_TRUE(log.get_status());
+  };
+  append_alone(0, 1000);
+  log.simulator.run_for(20s);  // Ends the connections that hold the entry back.
+  elect_without(2, 0);
+  append_alone(2, 2000);
+  log.simulator.run_for(20s);
+  elect_without(0, 2);
+  elect_without(2, 0);
+  return std::exchange(log.history.first_violation, {});
+}
+
+TEST(LogFailoverTest, EntryOfEarlierEpochIsNotCommittedByCounting) {
+  EXPECT_EQ(run_overwritten_majority_schedule(), "");
+  const ScopedTestHook defect("defect.log.commit_without_own_epoch");
+  EXPECT_NE(run_overwritten_majority_schedule(), "");
+}
+
+}  // namespace
+}  // namespace pagestore::log_testing

@@ -1,0 +1,207 @@
+// Requests of clients and of the controller, without faults of the replicas.
+#include "log/testing/log_scenario.h"
+
+namespace pagestore::log_testing {
+namespace {
+
+TEST(LogWorkerTest, FirstLeaderWritesInitialMap) {
+  LogScenario log;
+  const LogStatus status = log.get_status().value();
+  EXPECT_EQ(status.map, log.routes.at(kDatabaseId).map);
+  EXPECT_EQ(status.voters.size(), 3);
+  EXPECT_EQ(std::get<MapEntry>(log.history.logs[kDatabaseId].at(2).body).map, status.map);
+}
+
+TEST(LogWorkerTest, WorksWithOneOrTwoServers) {
+  for (const size_t server_count : {1, 2}) {
+    LogScenario log(make_tiny_log_options(), server_count);
+    log.append(100);
+    log.restart(0);
+    log.appoint(0);
+    log.append(1);
+    log.expect_complete_log(server_count - 1);
+  }
+}
+
+TEST(LogWorkerTest, RepeatedAppendIsStoredOnceAcrossLeaders) {
+  LogScenario log;
+  const AppendRequest request = log.make_append();
+  ASSERT_TRUE(log.call(request));
+  log.appoint(1);
+  const uint64_t last_index = log.get_status()->commit_position.index;
+  EXPECT_EQ(log.call(request).value().end_lsn, log.wal_writer.get_cursor().end_lsn);
+  EXPECT_EQ(log.get_status()->commit_position.index, last_index);
+  log.append(1);
+}
+
+TEST(LogWorkerTest, RefusedAppendChangesNothing) {
+  LogScenario log;
+  log.append(1);
+  const LogPosition position = log.get_status()->commit_position;
+  const AppendRequest valid = log.make_append(20'000);
+  AppendRequest corrupt = valid;
+  Bytes bytes(std::get<WalChunk>(valid.entry.content).bytes);
+  bytes[5000] ^= 1;
+  std::get<WalChunk>(corrupt.entry.content).bytes = std::move(bytes);
+  EXPECT_EQ(get_error_code(log.call(corrupt)), ErrorCode::kInvalidWal);
+  EXPECT_EQ(get_error_code(log.call(log.make_append())), ErrorCode::kConflict);
+  EXPECT_EQ(log.get_status()->commit_position, position);
+  EXPECT_TRUE(log.call(valid));
+}
+
+TEST(LogWorkerTest, NewWriterFencesPreviousOne) {
+  LogScenario log;
+  log.append(1);
+  const AppendRequest request = log.make_append();
+  log.open_writer();
+  EXPECT_EQ(get_error_code(log.call(request)), ErrorCode::kFenced);
+}
+
+TEST(LogWorkerTest, SplitDecisionIsFinalAndReachesWriter) {
+  LogScenario log;
+  log.append(1);
+  const Lsn cutover_lsn = log.wal_writer.get_cursor().end_lsn;
+  ASSERT_TRUE(log.call(ChangeMapRequest{kDatabaseId, StageSplit{ShardId{3}, ShardId{1}, 1000}}));
+  const ShardMap map = log.call(ChangeMapRequest{kDatabaseId, CommitSplit{ShardId{3}}}).value();
+  EXPECT_EQ(map.find_shard(ShardId{1})->end_lsn, cutover_lsn);
+  log.appoint(2);
+  EXPECT_EQ(log.call(log.make_append()).value().map, map);
+  EXPECT_EQ(log.call(ChangeMapRequest{kDatabaseId, CommitSplit{ShardId{3}}}).value(), map);
+  EXPECT_EQ(get_error_code(log.call(ChangeMapRequest{kDatabaseId, AbortSplit{ShardId{3}}})),
+            ErrorCode::kConflict);
+}
+
+TEST(LogWorkerTest, ThrottlingDelaysAcknowledgement) {
+  LogScenario log;
+  log.history.is_throttling = true;
+  auto response = log.call_leader(log.make_append());
+  log.simulator.run_for(100ms);
+  EXPECT_FALSE(response.is_ready());
+  log.history.is_throttling = false;
+  EXPECT_TRUE(log.simulator.run_task(std::move(response), 10ms));
+}
+
+TEST(LogWorkerTest, EntryLargerThanSegmentSurvivesRestart) {
+  LogScenario log;
+  log.simulator.get_object_store_state().faults.is_unavailable = true;
+  log.append(2, 3 * kMiB);
+  for (size_t index = 0; index < 3; ++index) log.restart(index);
+  log.appoint(1);
+  log.expect_complete_log(1);
+}
+
+TEST(LogWorkerTest, JournalStaysSmallAndArchiveServesOldEntries) {
+  LogScenario log;
+  log.append(1000, 3000);
+  for (size_t index = 0; index < 3; ++index) {
+    log.expect_complete_log(index);
+    EXPECT_LE(log.servers[index].node.get_disk().get_used_bytes(), 512 * kKiB);
+  }
+}
+
+TEST(LogWorkerTest, IdleLogPinsNoSegmentAndSurvivesRestart) {
+  LogScenario log;
+  log.append(1, 400);
+  const DatabaseId busy_id{2};
+  log.publish(log.make_first_route(busy_id));
+  const uint64_t writer_epoch = log.call(OpenWriterRequest{busy_id})->writer_epoch;
+  postgres::WalWriter writer;
+  for (uint64_t sequence = 1; sequence <= 500; ++sequence) {
+    ASSERT_TRUE(
+        log.call(AppendRequest{busy_id, 1, {writer_epoch, sequence, make_chunk(writer, 3000)}}));
+  }
+  EXPECT_LE(log.servers[1].node.get_disk().get_used_bytes(), 512 * kKiB);
+  EXPECT_TRUE(
+      log.simulator.get_object_store_state().objects.begin()->first.starts_with("databases/2/"));
+  for (size_t index = 0; index < 3; ++index) log.restart(index);
+  log.appoint(1);
+  log.expect_complete_log(2);
+}
+
+TEST(LogWorkerTest, ObjectStoreOutageEndsInBackpressure) {
+  LogOptions options = make_tiny_log_options();
+  options.max_journal_bytes = kMiB;
+  LogScenario log(options);
+  log.simulator.get_object_store_state().faults.is_unavailable = true;
+  AppendRequest request;
+  Result<AppendRequest::Response> response;
+  while (response && log.sequence < 1000) response = log.call(request = log.make_append(10'000));
+  EXPECT_EQ(get_error_code(response), ErrorCode::kOverloaded);
+  EXPECT_LE(log.servers[0].node.get_disk().get_used_bytes(), kMiB + 256 * kKiB);
+  log.appoint(1);
+  EXPECT_TRUE(log.get_status());
+
+  log.simulator.get_object_store_state().faults.is_unavailable = false;
+  EXPECT_TRUE(log.call(request));
+  log.expect_complete_log(2);
+}
+
+TEST(LogWorkerTest, ReleaseRespectsIndexAndRetentionLsn) {
+  LogScenario log;
+  log.append(200, 3000);
+  const LogPosition middle = log.get_status()->commit_position;
+  log.append(200, 3000);
+  const auto& objects = log.simulator.get_object_store_state().objects;
+  const size_t object_count = objects.size();
+  ASSERT_TRUE(log.call(ReleaseLogRequest{kDatabaseId, 100, middle.lsn}));
+  EXPECT_LE(log.get_status()->first_index, 100);
+  EXPECT_GT(log.get_status()->first_index, 80);
+  ASSERT_TRUE(log.call(ReleaseLogRequest{kDatabaseId, 400, middle.lsn}));
+
+  log.appoint(1);
+  const LogStatus status = log.get_status().value();
+  EXPECT_LE(status.first_index, middle.index);
+  EXPECT_GT(status.first_index, middle.index - 20);
+  EXPECT_LT(objects.size(), object_count * 2 / 3);
+  EXPECT_EQ(get_error_code(log.call(ReadLogRequest{kDatabaseId, status.first_index - 1, 1})),
+            ErrorCode::kLsnTooOld);
+  log.expect_complete_log(2, status.first_index);
+  ASSERT_TRUE(log.call(ReleaseLogRequest{kDatabaseId, 400, middle.lsn}));
+  EXPECT_EQ(log.get_status()->commit_position, status.commit_position);
+}
+
+TEST(LogWorkerTest, CorruptArchiveObjectIsAnError) {
+  LogScenario log;
+  log.append(200, 3000);
+  for (auto& [name, content] : log.simulator.get_object_store_state().objects) {
+    Bytes bytes(content);
+    for (size_t offset = 300; offset < bytes.size(); offset += 500) bytes[offset] ^= 1;
+    content = std::move(bytes);
+  }
+  EXPECT_EQ(get_error_code(log.call(ReadLogRequest{kDatabaseId, 10, 1})), ErrorCode::kCorruption);
+}
+
+TEST(LogWorkerTest, DeletionRemovesReplicasAndArchive) {
+  LogScenario log;
+  log.append(100, 3000);
+  log.simulator.run_for(1s);
+  const DatabaseRoute route = log.routes.at(kDatabaseId);
+  log.simulator.get_metadata_store_state().entries.erase(make_database_key(kDatabaseId));
+  for (const LogServer& server : log.servers) {
+    for (const UpdateRoutesRequest& request :
+         {UpdateRoutesRequest{{}, {kDatabaseId}}, UpdateRoutesRequest{{route}}}) {
+      ASSERT_TRUE(log.simulator.run_task(log.endpoint->call(server.get_address(), request, 1s)));
+    }
+  }
+  log.simulator.run_for(1s);
+  EXPECT_EQ(log.history.removal_count, 3);
+  EXPECT_EQ(log.servers[1].worker->find_status(kDatabaseId), nullptr);
+  EXPECT_EQ(get_error_code(log.call(log.make_append())), ErrorCode::kNotLeader);
+  EXPECT_TRUE(log.simulator.get_object_store_state().objects.empty());
+}
+
+TEST(LogWorkerTest, IdleLogsCauseNoEventsAndAreNotReported) {
+  LogScenario log;
+  for (uint64_t number = 2; number <= 200; ++number) {
+    log.publish(log.make_first_route(DatabaseId{number}, number % 3));
+  }
+  log.append(1);
+  log.simulator.run_for(30s);
+  const uint64_t event_count = log.simulator.get_event_count();
+  log.simulator.run_for(1h);
+  EXPECT_EQ(log.simulator.get_event_count(), event_count);
+  EXPECT_TRUE(log.ping(0).logs.empty());
+}
+
+}  // namespace
+}  // namespace pagestore::log_testing
