@@ -1,0 +1,1 @@
+add_component(controller LIBRARIES pagestore_metadata pagestore_storage)

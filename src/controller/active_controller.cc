@@ -1,0 +1,253 @@
+#include "controller/active_controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/metrics.h"
+
+namespace pagestore {
+namespace {
+
+// A controller that has not written for this long may have been replaced, and refuses requests.
+constexpr Duration kMaxTermAge = 3s;
+constexpr Duration kRegistrationPollInterval = 100ms;
+constexpr size_t kDatabasesPerListing = 4096;
+constexpr size_t kDatabasesPerYield = 256;
+
+void report_failovers(const DatabaseRecord& previous, const DatabaseRecord& current) {
+  if (current.log.epoch != previous.log.epoch) {
+    get_counter("controller_leader_appointments_total", "Replaced log leaders").Increment();
+    spdlog::debug("database_id={}: epoch={} leader={}", current.id, current.log.epoch,
+                  current.log.leader_name);
+  }
+  for (const ShardRecord& shard : current.shards) {
+    const ShardRecord* before = previous.find_shard(shard.shard_id);
+    if (before == nullptr || before->replicas.front() == shard.replicas.front()) continue;
+    get_counter("controller_primary_changes_total", "Failovers and promotions of shards")
+        .Increment();
+    spdlog::debug("database_id={} shard_id={}: primary={}", current.id, shard.shard_id,
+                  shard.replicas.front().node_name);
+  }
+}
+
+}  // namespace
+
+ActiveController::ActiveController(WorkerContext& worker, const ControllerOptions& options,
+                                   Term term)
+    : term_(std::move(term)),
+      writer_(worker.runtime, term_, catalog_, *this),
+      monitor_(worker.runtime, worker.endpoint, options, *this),
+      placer_(worker.runtime, catalog_, monitor_),
+      context_{worker.runtime,
+               worker.endpoint,
+               worker.metadata_store,
+               worker.object_store,
+               options,
+               catalog_,
+               writer_,
+               monitor_,
+               placer_} {}
+
+Task<Error> ActiveController::run() {
+  tasks_.spawn(load_and_poll());
+  // A controller that reaches no server lets its term lapse, so that a standby can try.
+  co_return co_await writer_.run(context_.options.renewal_interval,
+                                 [this] { return !monitor_.is_isolated(); });
+}
+
+bool ActiveController::is_serving() const {
+  return is_loaded_ && context_.runtime.get_time() - term_.get_commit_time() < kMaxTermAge;
+}
+
+Task<> ActiveController::load_and_poll() {
+  for (Backoff backoff(context_.runtime, 50ms, 1s);; co_await backoff.sleep()) {
+    const Status status = co_await load_catalog();
+    if (status) break;
+    spdlog::error("loading the catalog: {}", status.error());
+  }
+  spdlog::info("term={} is active: database_count={} server_count={}", term_.get_number(),
+               catalog_.get_name_index().size(), catalog_.get_servers().size());
+  Gauge& database_gauge = get_gauge("controller_databases", "Databases in the catalog");
+  while (true) {
+    const Status status = co_await registry_.adopt_registrations();
+    if (!status) spdlog::debug("reading the registrations: {}", status.error());
+    is_loaded_ = true;
+    database_gauge.Set(static_cast<double>(catalog_.get_name_index().size()));
+    co_await sleep_for(context_.runtime, kRegistrationPollInterval);
+  }
+}
+
+// No earlier controller can write after this term's first transaction, so the listing is final.
+Task<Status> ActiveController::load_catalog() {
+  CO_ASSIGN_OR_RETURN(const Snapshot snapshot,
+                      co_await context_.metadata_store.list(kRoutingPrefix));
+  CO_ASSIGN_OR_RETURN(auto servers, decode_records<ServerRecord>(snapshot, kServerPrefix));
+  CO_ASSIGN_OR_RETURN(auto databases, decode_records<DatabaseRecord>(snapshot, kDatabasePrefix));
+  for (auto& server : servers) catalog_.put_server(std::move(server));
+  for (size_t index = 0; index < databases.size(); ++index) {
+    catalog_.add_usage(databases[index].record, 1);
+    catalog_.put_database(std::move(databases[index]));
+    if (index % kDatabasesPerYield == 0) co_await yield_to_io(context_.runtime);
+  }
+  // The parts are notified without suspension, so no edit overtakes the notification of its record.
+  for (const auto& [name, server] : catalog_.get_servers())
+    on_server_change(nullptr, server.record);
+  for (const auto& [id, database] : catalog_.get_databases()) {
+    on_database_change(nullptr, database.record);
+  }
+  co_return {};
+}
+
+void ActiveController::on_database_change(const DatabaseRecord* previous,
+                                          const DatabaseRecord& current) {
+  using enum RoutePublisher::Priority;
+  // After a takeover every route is sent once, because the predecessor may have omitted some.
+  publisher_.publish_route(current, is_loaded_ || previous != nullptr ? kChange : kReconciliation);
+  if (previous != nullptr) {
+    publisher_.publish_route(*previous, kChange);
+    report_failovers(*previous, current);
+  } else {
+    warm_replicas_.adopt_database(current);
+  }
+  if (!current.is_deleted) reconciler_.schedule_database(current.id);
+  lifecycle_.on_database_change(previous, current);
+  splits_.on_database_change(previous, current);
+  migrator_.on_database_change(current);
+  retention_.on_database_change(previous, current);
+}
+
+void ActiveController::on_server_change(const ServerRecord* previous, const ServerRecord& current) {
+  const NodeRecord& node = current.node;
+  if (previous == nullptr || previous->node.incarnation != node.incarnation) {
+    monitor_.watch_server(node);
+  }
+  if (previous != nullptr && previous->node.worker_addresses != node.worker_addresses) {
+    for (const DatabaseId id : catalog_.find_server(node.name)->database_ids) {
+      publisher_.publish_route(*catalog_.find_database(id), RoutePublisher::Priority::kChange);
+    }
+  }
+  reconciler_.schedule_server(node.name);
+  migrator_.on_server_change(current);
+}
+
+void ActiveController::on_health_change(const std::string& node_name, ServerHealth health) {
+  get_counter("controller_health_changes_total", "Changes of the health of servers",
+              {{"health", to_string(health)}})
+      .Increment();
+  reconciler_.schedule_server(node_name);
+}
+
+const DatabaseRecord* ActiveController::find_reported_database(const WorkerId& worker,
+                                                               DatabaseId database_id) {
+  const DatabaseRecord* database = catalog_.find_database(database_id);
+  if (database != nullptr) {
+    reconciler_.record_activity(database_id);
+  } else if (term_.has_allocated(database_id)) {
+    // A superseded controller does not know newer databases, and must not report them as deleted.
+    publisher_.publish_route_to(worker, database_id, RoutePublisher::Priority::kChange);
+  }
+  return database;
+}
+
+void ActiveController::on_ping_response(const WorkerId& worker,
+                                        const PingRequest::Response& response) {
+  constexpr auto kPriority = RoutePublisher::Priority::kChange;
+  publisher_.resume_worker(worker);
+  for (const LogActivity& activity : response.logs) {
+    const DatabaseRecord* database = find_reported_database(worker, activity.database_id);
+    if (database == nullptr) continue;
+    if (activity.epoch < database->log.epoch) {
+      publisher_.publish_route_to(worker, database->id, kPriority);
+    }
+    reconciler_.handle_log_report(*database, activity);
+    if (activity.commit_lsn != Lsn{}) retention_.record_activity(*database);
+  }
+  for (const ShardActivity& activity : response.shards) {
+    const DatabaseRecord* database = find_reported_database(worker, activity.database_id);
+    if (database == nullptr) continue;
+    const ShardRecord* shard = database->find_shard(activity.shard_id);
+    if (shard == nullptr || std::ranges::count(shard->replicas, worker) == 0) {
+      publisher_.publish_route_to(worker, database->id, kPriority);
+      continue;
+    }
+    warm_replicas_.record_activity(*database, activity);
+    if (activity.ingested_bytes_per_second != 0) retention_.record_activity(*database);
+  }
+}
+
+Task<Result<DatabaseRoute>> ActiveController::handle_request(GetRouteRequest request) {
+  // A superseded controller must not deny a database that its successor has created.
+  if (catalog_.find_database(request.name) == nullptr) {
+    CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
+  }
+  const DatabaseRecord* database = catalog_.find_database(request.name);
+  if (database == nullptr) co_return make_missing_database_error(request.name);
+  co_return catalog_.get_route(database->id);
+}
+
+Task<Result<std::vector<DatabaseRoute>>> ActiveController::handle_request(
+    GetWorkerRoutesRequest request) {
+  CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
+  const WorkerId worker{request.node_name, request.worker_index};
+  std::vector<DatabaseRoute> routes;
+  if (const CatalogServer* server = catalog_.find_server(request.node_name)) {
+    for (const DatabaseId id : server->database_ids) {
+      if (!std::ranges::binary_search(catalog_.find_database(id)->list_workers(), worker)) continue;
+      CO_ASSIGN_OR_RETURN(routes.emplace_back(), catalog_.get_route(id));
+    }
+  }
+  co_return routes;
+}
+
+Task<Result<std::vector<DatabaseSummary>>> ActiveController::handle_request(
+    ListDatabasesRequest request) {
+  CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
+  const Catalog::NameIndex& names = catalog_.get_name_index();
+  std::vector<DatabaseSummary> summaries;
+  for (auto entry = names.upper_bound(request.after_name);
+       entry != names.end() && summaries.size() < kDatabasesPerListing; ++entry) {
+    const DatabaseRecord& database = *catalog_.find_database(entry->second);
+    const auto active_count =
+        std::ranges::count(database.map.shards, ShardState::kActive, &ShardInfo::state);
+    summaries.push_back({database.id, database.name, static_cast<uint32_t>(active_count),
+                         database.map.stripe_size_pages, database.retention.window_seconds});
+  }
+  co_return summaries;
+}
+
+Task<Result<std::vector<ServerSummary>>> ActiveController::handle_request(
+    ListServersRequest /*request*/) {
+  co_return registry_.list_servers();
+}
+
+Task<Result<DatabaseRoute>> ActiveController::handle_request(CreateDatabaseRequest request) {
+  return lifecycle_.create_database(std::move(request));
+}
+
+Task<Result<EmptyResponse>> ActiveController::handle_request(DeleteDatabaseRequest request) {
+  return lifecycle_.delete_database(request);
+}
+
+Task<Result<SplitShardRequest::Response>> ActiveController::handle_request(
+    SplitShardRequest request) {
+  CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
+  co_return co_await splits_.split_shard(std::move(request));
+}
+
+Task<Result<EmptyResponse>> ActiveController::handle_request(LeaseLsnRequest request) {
+  CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
+  co_return co_await retention_.lease_lsn(request);
+}
+
+Task<Result<EmptyResponse>> ActiveController::handle_request(ChangeServerRequest request) {
+  CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
+  co_return co_await registry_.change_server(std::move(request));
+}
+
+Task<Result<DatabaseRoute>> ActiveController::handle_request(MigrateShardRequest request) {
+  CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
+  co_return co_await migrator_.migrate_shard(std::move(request));
+}
+
+}  // namespace pagestore

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "controller/database_lifecycle.h"
+#include "controller/reconciler.h"
+#include "controller/retention_manager.h"
+#include "controller/route_publisher.h"
+#include "controller/server_registry.h"
+#include "controller/shard_migrator.h"
+#include "controller/split_coordinator.h"
+#include "controller/warm_replica_policy.h"
+
+namespace pagestore {
+
+// All state of one term. It connects the parts, and is destroyed when the term is lost.
+class ActiveController final : private CatalogObserver, private MonitorObserver {
+ public:
+  ActiveController(WorkerContext& worker, const ControllerOptions& options, Term term);
+
+  // Loads the catalog and controls the cluster. Returns why the term was lost.
+  Task<Error> run();
+
+  // Returns true if the catalog is loaded and the term was confirmed within the last few seconds.
+  [[nodiscard]] bool is_serving() const;
+  [[nodiscard]] uint64_t get_term_number() const { return term_.get_number(); }
+  // Tasks that use this object run here.
+  [[nodiscard]] TaskGroup& get_tasks() { return tasks_; }
+
+  Task<Result<DatabaseRoute>> handle_request(CreateDatabaseRequest request);
+  Task<Result<DatabaseRoute>> handle_request(GetRouteRequest request);
+  Task<Result<SplitShardRequest::Response>> handle_request(SplitShardRequest request);
+  Task<Result<EmptyResponse>> handle_request(DeleteDatabaseRequest request);
+  Task<Result<EmptyResponse>> handle_request(LeaseLsnRequest request);
+  Task<Result<std::vector<DatabaseRoute>>> handle_request(GetWorkerRoutesRequest request);
+  Task<Result<std::vector<DatabaseSummary>>> handle_request(ListDatabasesRequest request);
+  Task<Result<std::vector<ServerSummary>>> handle_request(ListServersRequest request);
+  Task<Result<EmptyResponse>> handle_request(ChangeServerRequest request);
+  Task<Result<DatabaseRoute>> handle_request(MigrateShardRequest request);
+
+ private:
+  Task<> load_and_poll();
+  Task<Status> load_catalog();
+  // Returns the database, or nullptr after correcting a worker that should not have it.
+  const DatabaseRecord* find_reported_database(const WorkerId& worker, DatabaseId database_id);
+
+  void on_database_change(const DatabaseRecord* previous, const DatabaseRecord& current) override;
+  void on_server_change(const ServerRecord* previous, const ServerRecord& current) override;
+  void on_health_change(const std::string& node_name, ServerHealth health) override;
+  void on_ping_response(const WorkerId& worker, const PingRequest::Response& response) override;
+
+  Term term_;
+  bool is_loaded_ = false;
+  Catalog catalog_;
+  CatalogWriter writer_;
+  ServerMonitor monitor_;
+  Placer placer_;
+  TermContext context_;
+  ServerRegistry registry_{context_};
+  RoutePublisher publisher_{context_};
+  Reconciler reconciler_{context_};
+  DatabaseLifecycle lifecycle_{context_};
+  SplitCoordinator splits_{context_};
+  ShardMigrator migrator_{context_};
+  WarmReplicaPolicy warm_replicas_{context_};
+  RetentionManager retention_{context_};
+  TaskGroup tasks_;
+};
+
+}  // namespace pagestore

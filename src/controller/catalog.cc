@@ -1,0 +1,121 @@
+#include "controller/catalog.h"
+
+namespace pagestore {
+
+WorkerUsage CatalogServer::get_total_usage() const {
+  WorkerUsage total;
+  for (const WorkerUsage& worker : usage) {
+    total.replica_count += worker.replica_count;
+    total.leader_count += worker.leader_count;
+  }
+  return total;
+}
+
+const DatabaseRecord* Catalog::find_database(DatabaseId database_id) const {
+  const auto entry = databases_.find(database_id);
+  if (entry == databases_.end() || entry->second.record.is_deleted) return nullptr;
+  return &entry->second.record;
+}
+
+const DatabaseRecord* Catalog::find_database(const std::string& name) const {
+  const auto entry = name_index_.find(name);
+  return entry != name_index_.end() ? find_database(entry->second) : nullptr;
+}
+
+const CatalogServer* Catalog::find_server(const std::string& node_name) const {
+  const auto entry = servers_.find(node_name);
+  return entry != servers_.end() ? &entry->second : nullptr;
+}
+
+Address Catalog::get_address(const WorkerId& worker) const {
+  const CatalogServer* server = find_server(worker.node_name);
+  if (server == nullptr) return {};
+  const std::vector<Address>& addresses = server->record.node.worker_addresses;
+  return worker.worker_index < addresses.size() ? addresses[worker.worker_index] : Address();
+}
+
+Result<DatabaseRoute> Catalog::get_route(DatabaseId database_id) const {
+  if (find_database(database_id) == nullptr) return make_missing_database_error(database_id);
+  return make_route(databases_.at(database_id),
+                    [this](const std::string& node_name) { return find_server(node_name); });
+}
+
+const std::vector<const CatalogServer*>& Catalog::get_servers(NodeRole role) const {
+  return role == NodeRole::kLogServer ? log_servers_ : shard_servers_;
+}
+
+std::optional<ServerRecord> Catalog::put_server(Stored<ServerRecord> server) {
+  const NodeRecord& node = server.record.node;
+  const auto [entry, is_new] = servers_.try_emplace(node.name);
+  CatalogServer& current = entry->second;
+  std::optional<ServerRecord> previous;
+  if (is_new) {
+    (node.role == NodeRole::kLogServer ? log_servers_ : shard_servers_).push_back(&current);
+  } else {
+    previous = std::move(current.record);
+  }
+  current.usage.resize(std::max(current.usage.size(), node.worker_addresses.size()));
+  current.record = std::move(server.record);
+  current.revision = server.revision;
+  return previous;
+}
+
+std::optional<DatabaseRecord> Catalog::put_database(Stored<DatabaseRecord> database) {
+  const auto [entry, is_new] = databases_.try_emplace(database.record.id);
+  std::optional<DatabaseRecord> previous;
+  if (!is_new) {
+    previous = std::move(entry->second.record);
+    update_indexes(*previous, /*is_present=*/false);
+  }
+  entry->second = std::move(database);
+  update_indexes(entry->second.record, /*is_present=*/true);
+  return previous;
+}
+
+void Catalog::update_indexes(const DatabaseRecord& database, bool is_present) {
+  if (database.is_deleted) return;
+  if (is_present) {
+    name_index_[database.name] = database.id;
+  } else {
+    name_index_.erase(database.name);
+  }
+  for (const WorkerId& worker : database.list_workers()) {
+    absl::btree_set<DatabaseId>& database_ids = servers_.at(worker.node_name).database_ids;
+    if (is_present) {
+      database_ids.insert(database.id);
+    } else {
+      database_ids.erase(database.id);
+    }
+  }
+}
+
+void Catalog::add_usage(const DatabaseRecord& database, int sign) {
+  if (database.is_deleted) return;
+  const auto add_replica = [&](const WorkerId& worker, bool is_leader) {
+    std::vector<WorkerUsage>& usage = servers_.at(worker.node_name).usage;
+    usage.resize(std::max<size_t>(usage.size(), worker.worker_index + 1));
+    usage[worker.worker_index].replica_count += sign;
+    if (is_leader) usage[worker.worker_index].leader_count += sign;
+  };
+  for (const LogMemberRecord& member : database.log.members) {
+    add_replica(member.worker, member.worker.node_name == database.log.leader_name);
+  }
+  for (const LogMemberRecord& member : database.log.leaving_members) {
+    add_replica(member.worker, /*is_leader=*/false);
+  }
+  for (const ShardRecord& shard : database.shards) {
+    for (const WorkerId& replica : shard.replicas) {
+      add_replica(replica, replica == shard.replicas.front());
+    }
+  }
+}
+
+Failure make_missing_database_error(DatabaseId database_id) {
+  return make_error(ErrorCode::kNotFound, "database_id={} does not exist", database_id);
+}
+
+Failure make_missing_database_error(const std::string& name) {
+  return make_error(ErrorCode::kNotFound, "database {:?} does not exist", name);
+}
+
+}  // namespace pagestore

@@ -1,0 +1,107 @@
+#include "controller/controller.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/metrics.h"
+#include "controller/active_controller.h"
+
+namespace pagestore {
+namespace {
+
+// Bounds the requests that wait for etcd or for workers.
+constexpr size_t kMaxPendingRequestCount = 16384;
+
+// Answers kNotLeader if the end of the term cancels task.
+template <typename Response>
+Task<> run_within_term(Task<Result<Response>> task, Promise<Result<Response>> promise) {
+  struct CancellationGuard {
+    const Promise<Result<Response>>& promise;
+    ~CancellationGuard() {
+      if (promise.has_value()) return;
+      promise.set_value(make_error(ErrorCode::kNotLeader, "the controller has lost its term"));
+    }
+  } const guard{promise};
+  promise.set_value(co_await task);
+}
+
+class ElectedController final : public Controller {
+ public:
+  ElectedController(WorkerContext& context, ControllerOptions options)
+      : context_(context), options_(options) {
+    forward_requests<CreateDatabaseRequest, GetRouteRequest, SplitShardRequest,
+                     DeleteDatabaseRequest, LeaseLsnRequest, GetWorkerRoutesRequest,
+                     ListDatabasesRequest, ListServersRequest, ChangeServerRequest,
+                     MigrateShardRequest>();
+    request_types_.push_back(GetControllerStatusRequest::kType);
+    context_.endpoint.handle_request<GetControllerStatusRequest>(
+        tasks_,
+        [this](auto /*request*/, const RpcChannelPtr& /*channel*/) { return get_status(); });
+    tasks_.spawn(run_terms());
+  }
+
+  ~ElectedController() override {
+    for (const uint16_t type : request_types_) context_.endpoint.remove_handler(type);
+  }
+
+  [[nodiscard]] bool is_active() const override { return active_ && active_->is_serving(); }
+
+ private:
+  template <typename... Requests>
+  void forward_requests() {
+    const auto handler = [this](auto request, const RpcChannelPtr& /*channel*/) {
+      return forward_request(std::move(request));
+    };
+    (context_.endpoint.handle_request<Requests>(tasks_, handler), ...);
+    (request_types_.push_back(Requests::kType), ...);
+  }
+
+  template <typename Request, typename Response = typename Request::Response>
+  Task<Result<Response>> forward_request(Request request) {
+    if (!is_active()) {
+      co_return make_error(ErrorCode::kNotLeader, "controller {} is {}", context_.node.name,
+                           active_ ? "loading, or cut off from etcd or the servers" : "a standby");
+    }
+    if (tasks_.get_task_count() > kMaxPendingRequestCount) {
+      co_return make_error(ErrorCode::kOverloaded, "controller {} has pending_request_count={}",
+                           context_.node.name, tasks_.get_task_count());
+    }
+    const Promise<Result<Response>> promise(context_.runtime);
+    active_->get_tasks().spawn(
+        run_within_term(active_->handle_request(std::move(request)), promise));
+    co_return co_await promise.get_future();
+  }
+
+  Task<Result<GetControllerStatusRequest::Response>> get_status() const {
+    co_return GetControllerStatusRequest::Response{context_.node.name, is_active(),
+                                                   active_ ? active_->get_term_number() : 0};
+  }
+
+  Task<> run_terms() {
+    Gauge& term_gauge = get_gauge("controller_term", "The term that is held; 0 on a standby");
+    while (true) {
+      term_gauge.Set(0);
+      Term term = co_await Term::acquire(context_, options_);
+      spdlog::info("controller {} has acquired term={}", context_.node.name, term.get_number());
+      term_gauge.Set(static_cast<double>(term.get_number()));
+      active_ = std::make_unique<ActiveController>(context_, options_, std::move(term));
+      const Error cause = co_await active_->run();
+      active_.reset();
+      spdlog::warn("controller {} becomes a standby: {}", context_.node.name, cause);
+      co_await sleep_for(context_.runtime, options_.renewal_interval);
+    }
+  }
+
+  WorkerContext& context_;
+  ControllerOptions options_;
+  std::vector<uint16_t> request_types_;
+  std::unique_ptr<ActiveController> active_;
+  TaskGroup tasks_;
+};
+
+}  // namespace
+
+std::unique_ptr<Controller> Controller::create(WorkerContext& context, ControllerOptions options) {
+  return std::make_unique<ElectedController>(context, options);
+}
+
+}  // namespace pagestore

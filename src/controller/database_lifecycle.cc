@@ -1,0 +1,217 @@
+#include "controller/database_lifecycle.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "controller/placement_repair.h"
+
+namespace pagestore {
+namespace {
+
+constexpr size_t kMaxDatabaseNameBytes = 255;
+constexpr uint64_t kMaxRetentionSeconds = 100ULL * 365 * 24 * 3600;
+constexpr size_t kConcurrentRemovalCount = 16;
+
+Task<Status> delete_objects(const TermContext& context, DatabaseId database_id) {
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<ObjectInfo> objects,
+      co_await context.object_store.list(fmt::format("databases/{}/", database_id)));
+  for (size_t index = 0; index < objects.size();) {
+    std::vector<Task<Status>> removals;
+    for (; index < objects.size() && removals.size() < kConcurrentRemovalCount; ++index) {
+      removals.push_back(context.object_store.remove(objects[index].name));
+    }
+    for (const Status& status : co_await wait_for_all(context.runtime, std::move(removals))) {
+      CO_RETURN_IF_ERROR(status);
+    }
+  }
+  co_return {};
+}
+
+Task<Status> delete_pointers(const TermContext& context, DatabaseId database_id) {
+  CO_ASSIGN_OR_RETURN(Snapshot pointers,
+                      co_await context.metadata_store.list(make_pointer_prefix(database_id)));
+  while (!pointers.entries.empty()) {
+    std::vector<Transaction::Write> deletions;
+    while (!pointers.entries.empty() && deletions.size() < CatalogWriter::kMaxExtraWriteCount) {
+      deletions.push_back({std::move(pointers.entries.back().key)});
+      pointers.entries.pop_back();
+    }
+    CO_RETURN_IF_ERROR(co_await context.writer.update_deleted_database(
+        database_id, [deletions = std::move(deletions)](auto& edit) -> Status {
+          edit.extra_writes = deletions;
+          return {};
+        }));
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Status validate_database_name(std::string_view name) {
+  if (name.empty() || name.size() > kMaxDatabaseNameBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the database name has byte_count={}, which is not between 1 and {}",
+                      name.size(), kMaxDatabaseNameBytes);
+  }
+  if (std::ranges::any_of(name, [](unsigned char byte) { return byte < 0x20 || byte == 0x7F; })) {
+    return make_error(ErrorCode::kInvalidArgument, "database name {:?} has a control character",
+                      name);
+  }
+  return {};
+}
+
+Status DatabaseLifecycle::place_database(DatabaseRecord& database) const {
+  std::vector<WorkerId> log_workers;
+  while (log_workers.size() < kLogMemberCount) {
+    const std::optional<WorkerId> worker = context_.placer.choose_log_worker(log_workers);
+    if (!worker) {
+      return make_error(
+          ErrorCode::kUnavailable,
+          "a new database needs {} log servers that are up and not draining; found {}",
+          kLogMemberCount, log_workers.size());
+    }
+    log_workers.push_back(*worker);
+    database.log.members.push_back(
+        {*worker, context_.catalog.find_server(worker->node_name)->record.node.disk_uuid});
+  }
+  database.log.initial_members = database.log.members;
+  CHECK(repair_log(context_, database));
+  for (const ShardInfo& shard : database.map.shards) {
+    const std::optional<WorkerId> worker = context_.placer.choose_shard_worker(database, {});
+    if (!worker) {
+      return make_error(ErrorCode::kUnavailable, "no shard server is up and not draining");
+    }
+    database.shards.push_back({shard.id, {*worker}});
+  }
+  return {};
+}
+
+Task<Result<DatabaseRoute>> DatabaseLifecycle::create_database(CreateDatabaseRequest request) {
+  CO_RETURN_IF_ERROR(validate_database_name(request.name));
+  if (request.retention_seconds > kMaxRetentionSeconds) {
+    co_return make_error(ErrorCode::kInvalidArgument, "retention_seconds={} is above {}",
+                         request.retention_seconds, kMaxRetentionSeconds);
+  }
+  CO_ASSIGN_OR_RETURN(ShardMap map,
+                      make_initial_map(request.shard_count, request.stripe_size_pages));
+  const TimePoint deadline = context_.runtime.get_time() + kMaxHandlerWait;
+  const Status status = co_await context_.writer.create_database(
+      request.name, [this, request, map = std::move(map)](CatalogWriter::DatabaseEdit& edit) {
+        edit.record.creation_token = request.request_token;
+        edit.record.map = map;
+        edit.record.retention.window_seconds = request.retention_seconds;
+        return place_database(edit.record);
+      });
+  const DatabaseRecord* database = context_.catalog.find_database(request.name);
+  if (database == nullptr || database->creation_token != request.request_token) {
+    co_return status ? make_missing_database_error(request.name) : Failure(status.error());
+  }
+  const DatabaseId database_id = database->id;
+  CO_RETURN_IF_ERROR(co_await wait_until_serving(database_id, deadline));
+  co_return context_.catalog.get_route(database_id);
+}
+
+Task<Status> DatabaseLifecycle::wait_until_serving(DatabaseId database_id,
+                                                   TimePoint deadline) const {
+  for (const DatabaseRecord* database = context_.catalog.find_database(database_id);
+       database != nullptr && !database->log.initial_members.empty();
+       database = context_.catalog.find_database(database_id)) {
+    if (!co_await context_.writer.wait_for_change(deadline)) {
+      co_return make_error(ErrorCode::kTimeout, "the log of database_id={} has no leader yet",
+                           database_id);
+    }
+  }
+  Backoff backoff(context_.runtime, 2ms, 200ms);
+  while (true) {
+    Status status = co_await check_shards_attached(database_id);
+    if (status || !is_transient(status.error().code)) co_return status;
+    if (context_.runtime.get_time() >= deadline) co_return status;
+    co_await backoff.sleep();
+  }
+}
+
+Task<Status> DatabaseLifecycle::check_shards_attached(DatabaseId database_id) const {
+  const DatabaseRecord* database = context_.catalog.find_database(database_id);
+  if (database == nullptr) co_return make_missing_database_error(database_id);
+  // A worker attaches all of its shards of one route together, so one of them stands for all.
+  std::map<WorkerId, ShardId> shard_ids;
+  for (const ShardRecord& shard : database->shards) {
+    shard_ids.emplace(shard.replicas.front(), shard.shard_id);
+  }
+  std::vector<Future<Result<ShardStatus>>> replies;
+  replies.reserve(shard_ids.size());
+  for (const auto& [worker, shard_id] : shard_ids) {
+    replies.push_back(
+        context_.call_worker(worker, GetShardStatusRequest{database_id, shard_id}, 1s));
+  }
+  for (Future<Result<ShardStatus>>& reply : replies) CO_RETURN_IF_ERROR(co_await reply);
+  co_return {};
+}
+
+Task<Result<EmptyResponse>> DatabaseLifecycle::delete_database(DeleteDatabaseRequest request) {
+  Status status = co_await context_.writer.update_database(
+      request.database_id, [](CatalogWriter::DatabaseEdit& edit) -> Status {
+        edit.record.is_deleted = true;
+        return {};
+      });
+  if (!status && status.error().code == ErrorCode::kNotFound) {
+    status = co_await context_.writer.confirm_term();
+  }
+  CO_RETURN_IF_ERROR(status);
+  co_return EmptyResponse{};
+}
+
+void DatabaseLifecycle::on_database_change(const DatabaseRecord* previous,
+                                           const DatabaseRecord& current) {
+  if (current.is_deleted) {
+    if (previous == nullptr || !previous->is_deleted) tasks_.spawn(purge_database(current.id));
+  } else if (previous == nullptr && !current.log.initial_members.empty()) {
+    tasks_.spawn(confirm_log_start(current.id));
+  }
+}
+
+// Clears initial_members once the log has a committed entry.
+Task<> DatabaseLifecycle::confirm_log_start(DatabaseId database_id) {
+  co_await yield_to_io(context_.runtime);  // The leader gets its route first.
+  const auto clear_members = [](CatalogWriter::DatabaseEdit& edit) -> Status {
+    edit.record.log.initial_members.clear();
+    return {};
+  };
+  Backoff backoff(context_.runtime, 100ms, 5s);
+  while (context_.catalog.find_database(database_id) != nullptr) {
+    if (co_await context_.call_log_leader(GetLogStatusRequest{database_id}, TimePoint::max()) &&
+        co_await context_.writer.update_database(database_id, clear_members)) {
+      co_return;
+    }
+    co_await backoff.sleep();
+  }
+}
+
+Task<Status> DatabaseLifecycle::delete_stored_data(DatabaseId database_id) {
+  const Semaphore::Permit permit = co_await purge_permits_.acquire();
+  CO_RETURN_IF_ERROR(co_await delete_pointers(context_, database_id));
+  co_return co_await delete_objects(context_, database_id);
+}
+
+Task<> DatabaseLifecycle::purge_database(DatabaseId database_id) {
+  // The first pass waits until the workers have normally received the deletion.
+  for (const Duration delay : {Duration(500ms), context_.options.deletion_grace_period}) {
+    co_await sleep_for(context_.runtime, delay);
+    for (Backoff backoff(context_.runtime, 1s, 60s);; co_await backoff.sleep()) {
+      const Status status = co_await delete_stored_data(database_id);
+      if (status) break;
+      spdlog::warn("deleting the data of database_id={}: {}", database_id, status.error());
+    }
+  }
+  const auto erase_record = [](CatalogWriter::DatabaseEdit& edit) -> Status {
+    edit.erases_record = true;
+    return {};
+  };
+  while (!co_await context_.writer.update_deleted_database(database_id, erase_record)) {
+    co_await sleep_for(context_.runtime, 1s);
+  }
+}
+
+}  // namespace pagestore

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "controller/term_context.h"
+#include "protocol/controller_messages.h"
+
+namespace pagestore {
+
+// A name has 1 to 255 bytes without control characters. It is never part of a key or a path.
+Status validate_database_name(std::string_view name);
+
+// Creates and deletes databases, and completes what an earlier controller began.
+class DatabaseLifecycle {
+ public:
+  explicit DatabaseLifecycle(const TermContext& context) : context_(context) {}
+
+  Task<Result<DatabaseRoute>> create_database(CreateDatabaseRequest request);
+  Task<Result<EmptyResponse>> delete_database(DeleteDatabaseRequest request);
+
+  void on_database_change(const DatabaseRecord* previous, const DatabaseRecord& current);
+
+ private:
+  Status place_database(DatabaseRecord& database) const;
+  Task<Status> wait_until_serving(DatabaseId database_id, TimePoint deadline) const;
+  Task<Status> check_shards_attached(DatabaseId database_id) const;
+  Task<> confirm_log_start(DatabaseId database_id);
+  Task<> purge_database(DatabaseId database_id);
+  Task<Status> delete_stored_data(DatabaseId database_id);
+
+  const TermContext& context_;
+  Semaphore purge_permits_{context_.runtime, 8};
+  TaskGroup tasks_;
+};
+
+}  // namespace pagestore

@@ -1,0 +1,184 @@
+#include "controller/placement_repair.h"
+
+#include <algorithm>
+
+namespace pagestore {
+namespace {
+
+// A server that has been up for less may still be recovering its logs.
+constexpr Duration kSettledUptime = 3s;
+
+const ServerRecord& get_server(const TermContext& context, const WorkerId& worker) {
+  return context.catalog.find_server(worker.node_name)->record;
+}
+
+bool can_lead(const TermContext& context, const LogMemberRecord& member) {
+  return !member.is_disk_lost && context.monitor.is_up(member.worker.node_name);
+}
+
+void appoint_leader(const TermContext& context, LogRecord& log, const LogMemberRecord& member) {
+  ++log.epoch;
+  log.leader_name = member.worker.node_name;
+  log.leader_incarnation = get_server(context, member.worker).node.incarnation;
+}
+
+void mark_lost_disks(const TermContext& context, LogRecord& log) {
+  for (auto* members : {&log.members, &log.leaving_members, &log.initial_members}) {
+    for (LogMemberRecord& member : *members) {
+      const ServerRecord& server = get_server(context, member.worker);
+      member.is_disk_lost |= server.is_lost || server.node.disk_uuid != member.disk_uuid;
+    }
+  }
+}
+
+// The successor becomes the last member. Returns false if no server is available.
+bool replace_member(const TermContext& context, LogRecord& log, size_t member_index) {
+  std::vector<WorkerId> other_workers;
+  for (size_t index = 0; index < log.members.size(); ++index) {
+    if (index != member_index) other_workers.push_back(log.members[index].worker);
+  }
+  const std::optional<WorkerId> worker = context.placer.choose_log_worker(other_workers);
+  if (!worker) return false;
+  LogMemberRecord successor{*worker, get_server(context, *worker).node.disk_uuid};
+  const auto returning = std::ranges::find_if(log.leaving_members, [&](const auto& member) {
+    return member.worker.node_name == worker->node_name && !member.is_disk_lost;
+  });
+  if (returning != log.leaving_members.end()) {
+    successor = *returning;
+    log.leaving_members.erase(returning);
+  }
+  log.leaving_members.push_back(log.members[member_index]);
+  log.members.erase(log.members.begin() + static_cast<ptrdiff_t>(member_index));
+  log.members.push_back(successor);
+  return true;
+}
+
+// Replaces at most one member; the resulting change of the record causes the next repair.
+bool repair_members(const TermContext& context, LogRecord& log) {
+  for (size_t index = 0; index < log.members.size(); ++index) {
+    const LogMemberRecord& member = log.members[index];
+    const bool is_gone = member.is_disk_lost ||
+                         context.monitor.get_health(member.worker.node_name) == ServerHealth::kLost;
+    // A draining member still works, so it waits until no other change is under way.
+    const bool can_drain = log.leaving_members.empty() && log.initial_members.empty();
+    if (is_gone || (can_drain && get_server(context, member.worker).is_draining)) {
+      return replace_member(context, log, index);
+    }
+  }
+  return true;
+}
+
+const LogMemberRecord* choose_leader(const TermContext& context, const LogRecord& log) {
+  const auto get_rank = [&](const LogMemberRecord& member) {
+    const CatalogServer& server = *context.catalog.find_server(member.worker.node_name);
+    const bool is_joining = !log.leaving_members.empty() && &member == &log.members.back();
+    return std::tuple(is_joining, server.record.is_draining,
+                      context.monitor.get_uptime(member.worker.node_name) < kSettledUptime,
+                      server.usage[member.worker.worker_index].leader_count);
+  };
+  const LogMemberRecord* best = nullptr;
+  for (const LogMemberRecord& member : log.members) {
+    if (can_lead(context, member) && (best == nullptr || get_rank(member) < get_rank(*best))) {
+      best = &member;
+    }
+  }
+  return best;
+}
+
+bool repair_leader(const TermContext& context, LogRecord& log) {
+  const auto leader = std::ranges::find_if(log.members, [&](const LogMemberRecord& member) {
+    return member.worker.node_name == log.leader_name;
+  });
+  bool is_leading = false;
+  if (leader != log.members.end()) {
+    const ServerRecord& server = get_server(context, leader->worker);
+    is_leading = !leader->is_disk_lost && server.node.incarnation == log.leader_incarnation &&
+                 context.monitor.get_health(log.leader_name) <= ServerHealth::kUnknown;
+    if (is_leading && !server.is_draining) return true;
+  }
+  const LogMemberRecord* successor = choose_leader(context, log);
+  if (successor == nullptr) return false;
+  if (is_leading && get_server(context, successor->worker).is_draining) return false;
+  appoint_leader(context, log, *successor);
+  return true;
+}
+
+ServerHealth get_replica_health(const TermContext& context, const WorkerId& replica) {
+  // A server that returns with a new disk can have fewer workers.
+  if (get_server(context, replica).is_lost || context.catalog.get_address(replica).empty()) {
+    return ServerHealth::kLost;
+  }
+  return context.monitor.get_health(replica.node_name);
+}
+
+bool fail_over_shard(const TermContext& context, const DatabaseRecord& database,
+                     ShardRecord& shard) {
+  std::vector<WorkerId>& replicas = shard.replicas;
+  const auto get_health = [&](const WorkerId& replica) {
+    return get_replica_health(context, replica);
+  };
+  const auto has_failed = [&](const WorkerId& replica) {
+    return get_health(replica) >= ServerHealth::kFailed;
+  };
+  const auto survivor = std::ranges::find(replicas, ServerHealth::kUp, get_health);
+  if (survivor != replicas.end()) {
+    if (get_health(replicas.front()) >= ServerHealth::kSuspected) {
+      std::rotate(replicas.begin(), survivor, survivor + 1);
+    }
+    std::erase_if(replicas, has_failed);
+  } else if (std::ranges::all_of(replicas, has_failed)) {
+    const std::optional<WorkerId> worker = context.placer.choose_shard_worker(database, {});
+    if (!worker) return false;
+    replicas = {*worker};
+  }
+  return true;
+}
+
+bool adjust_replica_count(const TermContext& context, const DatabaseRecord& database,
+                          ShardRecord& shard) {
+  if (shard.find_replica(shard.leaving_node_name) == nullptr) shard.leaving_node_name.clear();
+  const size_t expected_count =
+      1 + (shard.needs_warm_replica ? 1 : 0) + (shard.leaving_node_name.empty() ? 0 : 1);
+  while (shard.replicas.size() > expected_count) {
+    const bool is_last_leaving = shard.replicas.back().node_name == shard.leaving_node_name;
+    shard.replicas.erase(shard.replicas.end() - (is_last_leaving ? 2 : 1));
+  }
+  while (shard.replicas.size() < expected_count) {
+    const auto worker = context.placer.choose_shard_worker(database, shard.replicas);
+    if (!worker) return false;
+    shard.replicas.push_back(*worker);
+  }
+  return true;
+}
+
+}  // namespace
+
+bool repair_log(const TermContext& context, DatabaseRecord& database) {
+  mark_lost_disks(context, database.log);
+  const bool has_members = repair_members(context, database.log);
+  return repair_leader(context, database.log) && has_members;
+}
+
+void rotate_log_leader(const TermContext& context, DatabaseRecord& database) {
+  LogRecord& log = database.log;
+  std::vector<LogMemberRecord> candidates;
+  std::ranges::copy_if(log.members, std::back_inserter(candidates),
+                       [&](const LogMemberRecord& member) { return can_lead(context, member); });
+  if (2 * candidates.size() <= log.members.size()) return;
+  const auto leader = std::ranges::find_if(candidates, [&](const LogMemberRecord& member) {
+    return member.worker.node_name == log.leader_name;
+  });
+  const size_t next_index = (leader - candidates.begin() + 1) % candidates.size();
+  appoint_leader(context, log, candidates[next_index]);
+}
+
+bool repair_shards(const TermContext& context, DatabaseRecord& database) {
+  bool is_complete = true;
+  for (ShardRecord& shard : database.shards) {
+    is_complete &= fail_over_shard(context, database, shard);
+    is_complete &= adjust_replica_count(context, database, shard);
+  }
+  return is_complete;
+}
+
+}  // namespace pagestore

@@ -1,0 +1,22 @@
+// The rules that bring one database's placement in line with the health of the servers. They do no
+// I/O, and change nothing in a placement that needs no repair.
+#pragma once
+
+#include "controller/term_context.h"
+
+namespace pagestore {
+
+constexpr size_t kLogMemberCount = 3;
+
+// Marks lost disks, replaces lost and draining members, and appoints a leader if the present one
+// cannot lead. Returns false if a repair has to wait for a server.
+[[nodiscard]] bool repair_log(const TermContext& context, DatabaseRecord& database);
+
+// Appoints the next member that is up, if a majority is up.
+void rotate_log_leader(const TermContext& context, DatabaseRecord& database);
+
+// Promotes and replaces the replicas of servers that are down, and adjusts the number of replicas.
+// Returns false if a repair has to wait for a server.
+[[nodiscard]] bool repair_shards(const TermContext& context, DatabaseRecord& database);
+
+}  // namespace pagestore

@@ -1,0 +1,107 @@
+#include "controller/placer.h"
+
+#include <algorithm>
+
+namespace pagestore {
+namespace {
+
+constexpr size_t kSampleCount = 16;
+// Relative to one busy shard, or to one more shard of the same database.
+constexpr double kIdleShardCost = 0.02;
+
+uint32_t get_worker_count(const CatalogServer& server) {
+  return static_cast<uint32_t>(server.record.node.worker_addresses.size());
+}
+
+}  // namespace
+
+bool Placer::accepts_replicas(const std::string& node_name) const {
+  const CatalogServer* server = catalog_.find_server(node_name);
+  return server != nullptr && !server->record.is_draining && !server->record.is_lost &&
+         monitor_.is_up(node_name);
+}
+
+std::vector<const CatalogServer*> Placer::sample_candidates(
+    NodeRole role, const std::vector<WorkerId>& other_replicas) const {
+  std::vector<const CatalogServer*> servers = catalog_.get_servers(role);
+  std::vector<const CatalogServer*> candidates;
+  // A partial Fisher-Yates shuffle.
+  for (size_t index = 0; index < servers.size() && candidates.size() < kSampleCount; ++index) {
+    if (servers.size() > kSampleCount) {
+      std::swap(servers[index], servers[index + runtime_.get_random() % (servers.size() - index)]);
+    }
+    const std::string& name = servers[index]->record.node.name;
+    if (std::ranges::count(other_replicas, name, &WorkerId::node_name) == 0 &&
+        accepts_replicas(name)) {
+      candidates.push_back(servers[index]);
+    }
+  }
+  return candidates;
+}
+
+std::optional<WorkerId> Placer::choose_worker(NodeRole role,
+                                              const std::vector<WorkerId>& other_replicas,
+                                              const CostFunction& get_cost) const {
+  const CatalogServer* best_server = nullptr;
+  std::pair<ptrdiff_t, double> best_rank;
+  for (const CatalogServer* server : sample_candidates(role, other_replicas)) {
+    const auto is_in_same_zone = [&](const WorkerId& replica) {
+      return catalog_.find_server(replica.node_name)->record.node.zone == server->record.node.zone;
+    };
+    double cost = 0;
+    for (uint32_t index = 0; index < get_worker_count(*server); ++index) {
+      cost += get_cost(*server, index);
+    }
+    const std::pair rank(std::ranges::count_if(other_replicas, is_in_same_zone),
+                         cost / get_worker_count(*server));
+    if (best_server == nullptr || rank < best_rank) {
+      best_server = server;
+      best_rank = rank;
+    }
+  }
+  if (best_server == nullptr) return std::nullopt;
+  return choose_worker_on(*best_server, get_cost);
+}
+
+WorkerId Placer::choose_worker_on(const CatalogServer& server, const CostFunction& get_cost) {
+  uint32_t best_index = 0;
+  for (uint32_t index = 1; index < get_worker_count(server); ++index) {
+    if (get_cost(server, index) < get_cost(server, best_index)) best_index = index;
+  }
+  return {server.record.node.name, best_index};
+}
+
+Placer::CostFunction Placer::make_shard_cost(const DatabaseRecord& database) const {
+  std::map<WorkerId, int> sibling_counts;
+  for (const ShardRecord& shard : database.shards) {
+    if (database.map.find_shard(shard.shard_id)->state == ShardState::kSealed) continue;
+    for (const WorkerId& replica : shard.replicas) ++sibling_counts[replica];
+  }
+  return [this, sibling_counts = std::move(sibling_counts)](const CatalogServer& server,
+                                                            uint32_t worker_index) {
+    const WorkerId worker{server.record.node.name, worker_index};
+    const auto siblings = sibling_counts.find(worker);
+    return (siblings != sibling_counts.end() ? siblings->second : 0) + monitor_.get_load(worker) +
+           kIdleShardCost * static_cast<double>(server.usage[worker_index].replica_count);
+  };
+}
+
+std::optional<WorkerId> Placer::choose_log_worker(
+    const std::vector<WorkerId>& other_replicas) const {
+  return choose_worker(NodeRole::kLogServer, other_replicas,
+                       [](const CatalogServer& server, uint32_t worker_index) {
+                         return static_cast<double>(server.usage[worker_index].replica_count);
+                       });
+}
+
+std::optional<WorkerId> Placer::choose_shard_worker(
+    const DatabaseRecord& database, const std::vector<WorkerId>& other_replicas) const {
+  return choose_worker(NodeRole::kShardServer, other_replicas, make_shard_cost(database));
+}
+
+WorkerId Placer::choose_shard_worker_on(const DatabaseRecord& database,
+                                        const CatalogServer& server) const {
+  return choose_worker_on(server, make_shard_cost(database));
+}
+
+}  // namespace pagestore

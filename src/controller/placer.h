@@ -1,0 +1,45 @@
+#pragma once
+
+#include "controller/catalog.h"
+#include "controller/server_monitor.h"
+
+namespace pagestore {
+
+// Chooses workers for new replicas. Among the servers that accept replicas it prefers one outside
+// the zones of the other replicas, and then the least loaded one. In a large fleet it compares a
+// random sample, so that a choice costs the same for any number of servers.
+class Placer {
+ public:
+  Placer(Runtime& runtime, const Catalog& catalog, const ServerMonitor& monitor)
+      : runtime_(runtime), catalog_(catalog), monitor_(monitor) {}
+
+  // Returns true if the server is up, and neither draining nor lost.
+  [[nodiscard]] bool accepts_replicas(const std::string& node_name) const;
+
+  // Each returns a worker on another server than those of other_replicas, if there is one.
+  [[nodiscard]] std::optional<WorkerId> choose_log_worker(
+      const std::vector<WorkerId>& other_replicas) const;
+  // Also spreads the shards of database over servers and workers.
+  [[nodiscard]] std::optional<WorkerId> choose_shard_worker(
+      const DatabaseRecord& database, const std::vector<WorkerId>& other_replicas) const;
+  [[nodiscard]] WorkerId choose_shard_worker_on(const DatabaseRecord& database,
+                                                const CatalogServer& server) const;
+
+ private:
+  using CostFunction = absl::AnyInvocable<double(const CatalogServer&, uint32_t) const>;
+
+  [[nodiscard]] CostFunction make_shard_cost(const DatabaseRecord& database) const;
+  [[nodiscard]] std::vector<const CatalogServer*> sample_candidates(
+      NodeRole role, const std::vector<WorkerId>& other_replicas) const;
+  [[nodiscard]] std::optional<WorkerId> choose_worker(NodeRole role,
+                                                      const std::vector<WorkerId>& other_replicas,
+                                                      const CostFunction& get_cost) const;
+  [[nodiscard]] static WorkerId choose_worker_on(const CatalogServer& server,
+                                                 const CostFunction& get_cost);
+
+  Runtime& runtime_;
+  const Catalog& catalog_;
+  const ServerMonitor& monitor_;
+};
+
+}  // namespace pagestore

@@ -1,0 +1,96 @@
+#include "controller/reconciler.h"
+
+#include "controller/placement_repair.h"
+
+namespace pagestore {
+namespace {
+
+// About two transactions, so that an urgent repair never waits behind a long queue.
+constexpr size_t kMaxQueuedRepairCount = 180;
+constexpr Duration kActivityLifetime = 30s;
+// Gives each appointed leader time for its election before the next one is tried.
+constexpr Duration kMinReportInterval = 500ms;
+
+}  // namespace
+
+Reconciler::Reconciler(const TermContext& context) : context_(context) {
+  tasks_.spawn(run_repairs());
+  tasks_.spawn(expire_activity());
+}
+
+void Reconciler::schedule_database(DatabaseId database_id) {
+  (activity_times_.contains(database_id) ? urgent_ids_ : idle_ids_).insert(database_id);
+  signal_.notify_all();
+}
+
+void Reconciler::schedule_server(const std::string& node_name) {
+  for (const DatabaseId id : context_.catalog.find_server(node_name)->database_ids) {
+    schedule_database(id);
+  }
+  for (const DatabaseId id : std::exchange(blocked_ids_, {})) schedule_database(id);
+}
+
+void Reconciler::record_activity(DatabaseId database_id) {
+  activity_times_[database_id] = context_.runtime.get_time();
+  if (idle_ids_.erase(database_id) != 0) urgent_ids_.insert(database_id);
+}
+
+void Reconciler::handle_log_report(const DatabaseRecord& database, const LogActivity& activity) {
+  const bool has_left = activity.has_desired_members && !database.log.leaving_members.empty();
+  if (activity.epoch != database.log.epoch || (!activity.needs_new_leader && !has_left)) return;
+  const TimePoint now = context_.runtime.get_time();
+  const auto [entry, is_first] = report_times_.try_emplace(database.id, now);
+  if (!is_first && now - entry->second < kMinReportInterval) return;
+  entry->second = now;
+  reports_[database.id] = activity;
+  schedule_database(database.id);
+}
+
+Status Reconciler::repair_database(CatalogWriter::DatabaseEdit& edit) {
+  DatabaseRecord& database = edit.record;
+  const auto report = reports_.extract(database.id);
+  const auto is_reported = [&](bool LogActivity::* flag) {
+    return report && report.mapped().epoch == database.log.epoch && report.mapped().*flag;
+  };
+  if (is_reported(&LogActivity::has_desired_members) &&
+      report.mapped().route_revision >= edit.revision) {
+    database.log.leaving_members.clear();
+    database.log.initial_members.clear();
+  }
+  const bool is_log_complete = repair_log(context_, database);
+  if (is_reported(&LogActivity::needs_new_leader)) rotate_log_leader(context_, database);
+  if (!repair_shards(context_, database) || !is_log_complete) blocked_ids_.insert(database.id);
+  return {};
+}
+
+Task<> Reconciler::run_repairs() {
+  while (true) {
+    while (urgent_ids_.empty() && idle_ids_.empty()) co_await signal_.wait();
+    absl::btree_set<DatabaseId>& ids = urgent_ids_.empty() ? idle_ids_ : urgent_ids_;
+    std::vector<std::pair<DatabaseId, Future<Status>>> repairs;
+    while (repairs.size() < kMaxQueuedRepairCount && !ids.empty()) {
+      const DatabaseId id = ids.extract(ids.begin()).value();
+      repairs.emplace_back(id, context_.writer.update_database(
+                                   id, [this](auto& edit) { return repair_database(edit); }));
+    }
+    for (auto& [id, repair] : repairs) {
+      const Status status = co_await repair;
+      if (status) continue;
+      reports_.erase(id);
+      if (is_transient(status.error().code)) idle_ids_.insert(id);
+    }
+    co_await yield_to_io(context_.runtime);
+  }
+}
+
+Task<> Reconciler::expire_activity() {
+  while (true) {
+    co_await sleep_for(context_.runtime, kActivityLifetime);
+    const TimePoint oldest_time = context_.runtime.get_time() - kActivityLifetime;
+    for (auto* times : {&activity_times_, &report_times_}) {
+      absl::erase_if(*times, [&](const auto& entry) { return entry.second < oldest_time; });
+    }
+  }
+}
+
+}  // namespace pagestore

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "controller/term_context.h"
+
+namespace pagestore {
+
+// Applies placement_repair.h to the databases that an event may have affected, active databases
+// first. Nothing is done for a database without such an event.
+class Reconciler {
+ public:
+  explicit Reconciler(const TermContext& context);
+
+  void schedule_database(DatabaseId database_id);
+  // Schedules the databases with a replica on the server, and those whose repair had to wait.
+  void schedule_server(const std::string& node_name);
+
+  // Notes that the database is in use.
+  void record_activity(DatabaseId database_id);
+  // Acts on the report of a log's appointed leader.
+  void handle_log_report(const DatabaseRecord& database, const LogActivity& activity);
+
+ private:
+  Task<> run_repairs();
+  Task<> expire_activity();
+  Status repair_database(CatalogWriter::DatabaseEdit& edit);
+
+  const TermContext& context_;
+  absl::btree_set<DatabaseId> urgent_ids_;
+  absl::btree_set<DatabaseId> idle_ids_;
+  absl::btree_set<DatabaseId> blocked_ids_;  // Their repair waits for a server.
+  absl::flat_hash_map<DatabaseId, TimePoint> activity_times_;
+  absl::flat_hash_map<DatabaseId, TimePoint> report_times_;  // Of the last report acted on.
+  absl::btree_map<DatabaseId, LogActivity> reports_;         // For the next repair.
+  Signal signal_{context_.runtime};
+  TaskGroup tasks_;
+};
+
+}  // namespace pagestore

@@ -1,0 +1,197 @@
+#include "controller/retention_manager.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/metrics.h"
+#include "controller/retention_rules.h"
+#include "storage/shard_store.h"
+
+namespace pagestore {
+namespace {
+
+constexpr uint64_t kMaxLeaseSeconds = 30ULL * 24 * 3600;
+// Shards flush and compact for a while after the last append. In collection intervals.
+constexpr int kSettlingIntervalCount = 5;
+// Spreads the first rounds after a takeover: 100 databases a second.
+constexpr Duration kTakeoverRoundSpacing = 10ms;
+
+Task<Result<CollectionRoots>> load_roots(const TermContext& context, DatabaseId database_id) {
+  const DatabaseRecord* database = context.catalog.find_database(database_id);
+  if (database == nullptr) co_return make_missing_database_error(database_id);
+  // Removal is permanent, so even the catalog of a superseded controller is safe for this.
+  CollectionRoots roots;
+  for (const ShardInfo& shard : database->map.shards) {
+    if (database->find_shard(shard.id) == nullptr) roots.removed_shard_ids.push_back(shard.id);
+  }
+  CO_ASSIGN_OR_RETURN(std::vector<ShardPointer> pointers,
+                      co_await load_manifest_pointers(context.metadata_store, database_id));
+  for (ShardPointer& entry : pointers) {
+    roots.pointers.emplace_back(entry.shard_id, std::move(entry.pointer));
+  }
+  co_return roots;
+}
+
+}  // namespace
+
+RetentionManager::RetentionManager(const TermContext& context) : context_(context) {
+  tasks_.spawn(dispatch_rounds());
+}
+
+Task<Result<EmptyResponse>> RetentionManager::lease_lsn(LeaseLsnRequest request) {
+  if (request.duration_seconds > kMaxLeaseSeconds) {
+    co_return make_error(ErrorCode::kInvalidArgument, "duration_seconds={} is above {}",
+                         request.duration_seconds, kMaxLeaseSeconds);
+  }
+  CO_RETURN_IF_ERROR(co_await context_.writer.update_database(
+      request.database_id, [this, request](CatalogWriter::DatabaseEdit& edit) {
+        const uint64_t now_ms = context_.runtime.get_unix_time_ms();
+        const TimedLsn lease{now_ms + 1000 * request.duration_seconds, request.lsn};
+        return add_lease(edit.record.retention, lease, now_ms);
+      }));
+  co_return EmptyResponse{};
+}
+
+Duration RetentionManager::get_round_interval(const DatabaseRecord& database) const {
+  return std::min(context_.options.collection_interval, get_sample_interval(database.retention));
+}
+
+void RetentionManager::record_activity(const DatabaseRecord& database) {
+  const TimePoint now = context_.runtime.get_time();
+  states_[database.id].activity_time = now;
+  schedule_round(database.id, now + get_round_interval(database));
+}
+
+void RetentionManager::on_database_change(const DatabaseRecord* previous,
+                                          const DatabaseRecord& current) {
+  if (current.is_deleted) return;
+  if (previous != nullptr) {
+    if (previous->map.version != current.map.version ||
+        previous->retention.lsn != current.retention.lsn) {
+      record_activity(current);
+    }
+  } else if (current.log.initial_members.empty()) {
+    // The previous controller may have missed the last changes.
+    const Duration delay = kTakeoverRoundSpacing * static_cast<int64_t>(states_.size());
+    schedule_round(current.id, context_.runtime.get_time() + get_round_interval(current) + delay);
+  }
+}
+
+void RetentionManager::schedule_round(DatabaseId database_id, TimePoint due_time) {
+  DatabaseState& state = states_[database_id];
+  if (state.is_running || due_time >= state.due_time) return;
+  schedule_.erase({state.due_time, database_id});
+  state.due_time = due_time;
+  const auto entry = schedule_.emplace(due_time, database_id).first;
+  if (entry == schedule_.begin()) signal_.notify_all();
+}
+
+Task<> RetentionManager::dispatch_rounds() {
+  while (true) {
+    Semaphore::Permit permit = co_await permits_.acquire();
+    while (schedule_.empty() || schedule_.begin()->first > context_.runtime.get_time()) {
+      co_await signal_.wait_until(schedule_.empty() ? context_.runtime.get_time() + 1h
+                                                    : schedule_.begin()->first);
+    }
+    const DatabaseId database_id = schedule_.extract(schedule_.begin()).value().second;
+    tasks_.spawn(run_round(database_id, std::move(permit)));
+  }
+}
+
+Task<> RetentionManager::run_round(DatabaseId database_id, Semaphore::Permit /*permit*/) {
+  DatabaseState& state = states_.at(database_id);
+  state.due_time = TimePoint::max();
+  state.is_running = true;
+  const Status status = co_await maintain_database(database_id, state);
+  state.is_running = false;
+  if (!status && context_.catalog.find_database(database_id) != nullptr) {
+    spdlog::warn("retention of database_id={}: {}", database_id, status.error());
+  }
+  schedule_next_round(database_id, state, !status);
+}
+
+void RetentionManager::schedule_next_round(DatabaseId database_id, DatabaseState& state,
+                                           bool has_failed) {
+  const DatabaseRecord* database = context_.catalog.find_database(database_id);
+  if (database == nullptr) {
+    states_.erase(database_id);
+    return;
+  }
+  const RetentionRecord& retention = database->retention;
+  const TimePoint now = context_.runtime.get_time();
+  const Duration settling_time = kSettlingIntervalCount * context_.options.collection_interval;
+  Duration delay = get_round_interval(*database);
+  if (!has_failed && state.activity_time < now - settling_time &&
+      retention.lsn == retention.target_lsn) {
+    if (retention.samples.empty()) {
+      states_.erase(database_id);
+      return;
+    }
+    uint64_t due_ms = retention.samples.front().unix_time_ms + 1000 * retention.window_seconds;
+    if (needs_sample(retention, state.commit_lsn)) {
+      const uint64_t interval_ms = get_sample_interval(retention) / 1ms;
+      due_ms = std::min(due_ms, retention.samples.back().unix_time_ms + interval_ms);
+    }
+    const auto wait_ms = static_cast<int64_t>(due_ms - context_.runtime.get_unix_time_ms());
+    delay = std::max<Duration>(delay, wait_ms * 1ms);
+  }
+  schedule_round(database_id, now + delay);
+}
+
+Task<Status> RetentionManager::maintain_database(DatabaseId database_id, DatabaseState& state) {
+  CO_ASSIGN_OR_RETURN(const LogStatus log,
+                      co_await context_.call_log_leader(GetLogStatusRequest{database_id},
+                                                        context_.runtime.get_time() + 2s));
+  state.commit_lsn = log.commit_position.lsn;
+  CO_ASSIGN_OR_RETURN(const std::vector<ShardPointer> pointers,
+                      co_await load_manifest_pointers(context_.metadata_store, database_id));
+  CO_RETURN_IF_ERROR(co_await context_.writer.update_database(
+      database_id, [this, pointers, commit_lsn = state.commit_lsn](auto& edit) -> Status {
+        const uint64_t now_ms = context_.runtime.get_unix_time_ms();
+        add_sample(edit.record.retention, {now_ms, commit_lsn});
+        advance_retention(edit.record, pointers, now_ms);
+        for (const ShardId shard_id :
+             retire_sealed_shards(edit.record, CatalogWriter::kMaxExtraWriteCount)) {
+          edit.extra_writes.push_back({make_pointer_key(edit.record.id, shard_id)});
+        }
+        return {};
+      }));
+  CO_RETURN_IF_ERROR(co_await release_log(database_id, state, pointers));
+  co_return co_await collect_garbage(database_id, state, pointers);
+}
+
+// A child that is placed after pointers was read starts from a later pointer of its parent.
+Task<Status> RetentionManager::release_log(DatabaseId database_id, DatabaseState& state,
+                                           const std::vector<ShardPointer>& pointers) {
+  const DatabaseRecord* database = context_.catalog.find_database(database_id);
+  if (database == nullptr) co_return make_missing_database_error(database_id);
+  const std::pair bound(find_min_published_index(*database, pointers), database->retention.lsn);
+  if (bound.first == 0 || bound.second == Lsn{} || bound == state.released_bound) co_return {};
+  CO_RETURN_IF_ERROR(co_await context_.call_log_leader(
+      ReleaseLogRequest{database_id, bound.first, bound.second}, context_.runtime.get_time() + 2s));
+  state.released_bound = bound;
+  co_return {};
+}
+
+Task<Status> RetentionManager::collect_garbage(DatabaseId database_id, DatabaseState& state,
+                                               const std::vector<ShardPointer>& pointers) {
+  std::pair<uint64_t, size_t> version(0, pointers.size());
+  for (const ShardPointer& entry : pointers) {
+    version.first = std::max(version.first, entry.pointer.revision);
+  }
+  if (version == state.collected_version) co_return {};
+  const TimePoint now = context_.runtime.get_time();
+  // Pointers that have changed since a collection show that the shards are still publishing.
+  if (state.collected_version.first != 0) state.activity_time = now;
+  if (state.collection_time > now - context_.options.collection_interval) co_return {};
+  CO_ASSIGN_OR_RETURN(
+      const size_t deleted_count,
+      co_await collect_objects(context_.runtime, context_.object_store, database_id,
+                               [this, database_id] { return load_roots(context_, database_id); }));
+  get_counter("controller_collected_objects_total", "Unreferenced objects deleted")
+      .Increment(static_cast<double>(deleted_count));
+  state.collected_version = version;
+  state.collection_time = now;
+  co_return {};
+}
+
+}  // namespace pagestore

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "controller/term_context.h"
+#include "metadata/worker_catalog.h"
+#include "protocol/controller_messages.h"
+
+namespace pagestore {
+
+// Advances retention LSNs, releases log and collects objects. A database gets periodic rounds while
+// it changes, and afterwards one round for each sample that leaves its window; then none.
+class RetentionManager {
+ public:
+  explicit RetentionManager(const TermContext& context);
+
+  Task<Result<EmptyResponse>> lease_lsn(LeaseLsnRequest request);
+
+  // Notes that the database's log or shards have changed.
+  void record_activity(const DatabaseRecord& database);
+  void on_database_change(const DatabaseRecord* previous, const DatabaseRecord& current);
+
+ private:
+  struct DatabaseState {
+    TimePoint due_time = TimePoint::max();
+    TimePoint activity_time = TimePoint::min();
+    TimePoint collection_time = TimePoint::min();
+    bool is_running = false;
+    Lsn commit_lsn;
+    // The highest pointer revision and the placed shard count at the last collection.
+    std::pair<uint64_t, size_t> collected_version;
+    std::pair<uint64_t, Lsn> released_bound;  // The last ReleaseLogRequest.
+  };
+
+  [[nodiscard]] Duration get_round_interval(const DatabaseRecord& database) const;
+  void schedule_round(DatabaseId database_id, TimePoint due_time);
+  void schedule_next_round(DatabaseId database_id, DatabaseState& state, bool has_failed);
+  Task<> dispatch_rounds();
+  Task<> run_round(DatabaseId database_id, Semaphore::Permit permit);
+  Task<Status> maintain_database(DatabaseId database_id, DatabaseState& state);
+  Task<Status> release_log(DatabaseId database_id, DatabaseState& state,
+                           const std::vector<ShardPointer>& pointers);
+  Task<Status> collect_garbage(DatabaseId database_id, DatabaseState& state,
+                               const std::vector<ShardPointer>& pointers);
+
+  const TermContext& context_;
+  std::map<DatabaseId, DatabaseState> states_;
+  absl::btree_set<std::pair<TimePoint, DatabaseId>> schedule_;
+  Signal signal_{context_.runtime};
+  Semaphore permits_{context_.runtime, 16};
+  TaskGroup tasks_;
+};
+
+}  // namespace pagestore

@@ -1,0 +1,111 @@
+#include "controller/retention_rules.h"
+
+#include <algorithm>
+
+namespace pagestore {
+namespace {
+
+// History is kept for up to one sample interval longer than the window.
+constexpr int kSamplesPerWindow = 16;
+constexpr Duration kMinSampleInterval = 500ms;
+constexpr size_t kMaxSampleCount = 4 * kSamplesPerWindow;
+constexpr size_t kMaxLeaseCount = 256;
+
+ManifestPointer find_pointer(const std::vector<ShardPointer>& pointers, ShardId shard_id) {
+  const auto entry = std::ranges::find(pointers, shard_id, &ShardPointer::shard_id);
+  return entry != pointers.end() ? entry->pointer : ManifestPointer{};
+}
+
+bool ends_below(const DatabaseRecord& database, const ShardRecord& shard, Lsn lsn) {
+  return database.map.find_shard(shard.shard_id)->end_lsn < lsn;
+}
+
+void remove_expired_leases(RetentionRecord& retention, uint64_t now_ms) {
+  std::erase_if(retention.leases, [&](const auto& lease) { return lease.unix_time_ms <= now_ms; });
+}
+
+}  // namespace
+
+Duration get_sample_interval(const RetentionRecord& retention) {
+  const Duration window = std::chrono::seconds(retention.window_seconds);
+  return std::max(window / kSamplesPerWindow, kMinSampleInterval);
+}
+
+bool needs_sample(const RetentionRecord& retention, Lsn commit_lsn) {
+  return commit_lsn >
+         (retention.samples.empty() ? retention.target_lsn : retention.samples.back().lsn);
+}
+
+void add_sample(RetentionRecord& retention, TimedLsn sample) {
+  std::vector<TimedLsn>& samples = retention.samples;
+  if (!needs_sample(retention, sample.lsn)) return;
+  const uint64_t interval_ms = get_sample_interval(retention) / 1ms;
+  if (!samples.empty() && sample.unix_time_ms < samples.back().unix_time_ms + interval_ms) return;
+  // Samples accumulate behind a lease or a slow shard. Dropping one only keeps history longer.
+  if (samples.size() == kMaxSampleCount) samples.erase(samples.begin());
+  samples.push_back(sample);
+}
+
+Status add_lease(RetentionRecord& retention, TimedLsn lease, uint64_t now_ms) {
+  if (lease.lsn < retention.lsn) {
+    return make_error(ErrorCode::kLsnTooOld, "lsn={} is below retention_lsn={}", lease.lsn,
+                      retention.lsn);
+  }
+  remove_expired_leases(retention, now_ms);
+  if (const auto same = std::ranges::find(retention.leases, lease.lsn, &TimedLsn::lsn);
+      same != retention.leases.end()) {
+    same->unix_time_ms = std::max(same->unix_time_ms, lease.unix_time_ms);
+  } else if (retention.leases.size() < kMaxLeaseCount) {
+    retention.leases.push_back(lease);
+  } else {
+    return make_error(ErrorCode::kOverloaded, "the database has lease_count={}", kMaxLeaseCount);
+  }
+  return {};
+}
+
+void advance_retention(DatabaseRecord& database, const std::vector<ShardPointer>& pointers,
+                       uint64_t now_ms) {
+  RetentionRecord& retention = database.retention;
+  remove_expired_leases(retention, now_ms);
+  Lsn leased_lsn = kMaxLsn;
+  for (const TimedLsn& lease : retention.leases) leased_lsn = std::min(leased_lsn, lease.lsn);
+  const auto is_prepared = [&](const ShardRecord& shard) {
+    return ends_below(database, shard, retention.target_lsn) ||
+           find_pointer(pointers, shard.shard_id).prepared_lsn >= retention.target_lsn;
+  };
+  // The target stays fixed until all shards have prepared it: one that skipped it would have no
+  // images for the reads between it and the next target.
+  if (retention.target_lsn > leased_lsn || !std::ranges::all_of(database.shards, is_prepared))
+    return;
+  retention.lsn = retention.target_lsn;
+  const auto first_kept = std::ranges::find_if(retention.samples, [&](const TimedLsn& sample) {
+    return sample.unix_time_ms + 1000 * retention.window_seconds > now_ms ||
+           sample.lsn > leased_lsn;
+  });
+  if (first_kept == retention.samples.begin()) return;
+  retention.target_lsn = std::prev(first_kept)->lsn;
+  retention.samples.erase(retention.samples.begin(), first_kept);
+}
+
+std::vector<ShardId> retire_sealed_shards(DatabaseRecord& database, size_t max_count) {
+  std::vector<ShardId> retired_ids;
+  std::erase_if(database.shards, [&](const ShardRecord& shard) {
+    if (retired_ids.size() == max_count || !ends_below(database, shard, database.retention.lsn)) {
+      return false;
+    }
+    retired_ids.push_back(shard.shard_id);
+    return true;
+  });
+  return retired_ids;
+}
+
+uint64_t find_min_published_index(const DatabaseRecord& database,
+                                  const std::vector<ShardPointer>& pointers) {
+  uint64_t index = std::numeric_limits<uint64_t>::max();
+  for (const ShardRecord& shard : database.shards) {
+    index = std::min(index, find_pointer(pointers, shard.shard_id).position.index);
+  }
+  return index;
+}
+
+}  // namespace pagestore

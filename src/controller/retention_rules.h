@@ -1,0 +1,35 @@
+// The rules by which a database's retention LSN advances. They do no I/O.
+#pragma once
+
+#include "metadata/records.h"
+#include "metadata/worker_catalog.h"
+
+namespace pagestore {
+
+// Returns the minimum time between two samples of the commit LSN.
+[[nodiscard]] Duration get_sample_interval(const RetentionRecord& retention);
+
+// Returns true if commit_lsn is above every sample and the target.
+[[nodiscard]] bool needs_sample(const RetentionRecord& retention, Lsn commit_lsn);
+
+// Records that the log had reached sample.lsn by sample.unix_time_ms, unless that adds nothing or
+// the previous sample is too recent.
+void add_sample(RetentionRecord& retention, TimedLsn sample);
+
+// Returns kLsnTooOld if lease.lsn is below the retention LSN.
+Status add_lease(RetentionRecord& retention, TimedLsn lease, uint64_t now_ms);
+
+// Moves the retention LSN to the target if no lease is below it and every shard that serves it has
+// prepared it. Then chooses the next target: the newest sample outside the window and the leases.
+void advance_retention(DatabaseRecord& database, const std::vector<ShardPointer>& pointers,
+                       uint64_t now_ms);
+
+// Removes the placements of at most max_count sealed shards that end below the retention LSN, and
+// returns their IDs.
+[[nodiscard]] std::vector<ShardId> retire_sealed_shards(DatabaseRecord& database, size_t max_count);
+
+// Returns the lowest published log index of the placed shards; 0 if one has no pointer.
+[[nodiscard]] uint64_t find_min_published_index(const DatabaseRecord& database,
+                                                const std::vector<ShardPointer>& pointers);
+
+}  // namespace pagestore

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "controller/term_context.h"
+
+namespace pagestore {
+
+// Brings the routes of workers up to date. For each worker it keeps the set of databases whose
+// current route the worker has not acknowledged, and sends them in batches, one at a time.
+class RoutePublisher {
+ public:
+  enum class Priority : uint8_t { kChange, kReconciliation };
+
+  explicit RoutePublisher(const TermContext& context) : context_(context) {}
+
+  // Sends the route to every worker that database names.
+  void publish_route(const DatabaseRecord& database, Priority priority);
+  // Sends the current route, or the deletion, to one worker.
+  void publish_route_to(const WorkerId& worker, DatabaseId database_id, Priority priority);
+  // Continues with a worker that may have become reachable.
+  void resume_worker(const WorkerId& worker);
+
+ private:
+  struct Queue {
+    std::array<absl::btree_set<DatabaseId>, 2> database_ids;  // Indexed by Priority.
+    bool is_sending = false;
+  };
+
+  Task<> send_routes(WorkerId worker, Queue& queue);
+
+  const TermContext& context_;
+  std::map<WorkerId, Queue> queues_;  // Only workers with unacknowledged routes.
+  TaskGroup tasks_;
+};
+
+}  // namespace pagestore

@@ -1,0 +1,180 @@
+#include "controller/server_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace pagestore {
+namespace {
+
+constexpr Duration kPingTimeout = 2s;
+constexpr Duration kMaxWorkerPingPeriod = 800ms;
+constexpr Duration kIsolationTimeout = 3s;
+// Multiplies the suspicion timeout while most servers are late at once, which indicates an
+// overloaded machine or network rather than failures.
+constexpr int kCommonDelayFactor = 5;
+// The traffic that counts as a load of 1.
+constexpr double kUnitReadsPerSecond = 5000;
+constexpr double kUnitBytesPerSecond = 15e6;
+
+double compute_load(const PingRequest::Response& response) {
+  double load = 0;
+  for (const ShardActivity& shard : response.shards) {
+    load += shard.reads_per_second / kUnitReadsPerSecond +
+            static_cast<double>(shard.ingested_bytes_per_second) / kUnitBytesPerSecond;
+  }
+  return load;
+}
+
+}  // namespace
+
+std::string to_string(ServerHealth health) {
+  constexpr std::array kNames{"up", "unknown", "suspected", "failed", "lost"};
+  return kNames.at(static_cast<size_t>(health));
+}
+
+Duration ServerMonitor::ServerState::get_silence() const {
+  return std::ranges::min(workers, {}, &WorkerState::silence).silence;
+}
+
+ServerMonitor::ServerMonitor(Runtime& runtime, RpcEndpoint& endpoint,
+                             const ControllerOptions& options, MonitorObserver& observer)
+    : runtime_(runtime), endpoint_(endpoint), options_(options), observer_(observer) {
+  tasks_.spawn(run_ticks());
+}
+
+void ServerMonitor::watch_server(const NodeRecord& node) {
+  const auto [entry, is_new] = servers_.try_emplace(node.name);
+  ServerState& server = entry->second;
+  server.pings.cancel_all();
+  server.node = node;
+  server.is_restarting = !is_new;
+  server.workers.assign(node.worker_addresses.size(), {});
+  if (server.health == ServerHealth::kUp) {
+    server.health = ServerHealth::kUnknown;
+    server.time_in_state = {};
+  }
+  for (uint32_t index = 0; index < server.workers.size(); ++index) {
+    server.pings.spawn(run_pings(server, index));
+  }
+}
+
+Task<> ServerMonitor::run_pings(ServerState& server, uint32_t worker_index) {
+  const auto worker_count = static_cast<int64_t>(server.workers.size());
+  const Duration period = std::min(options_.ping_interval * worker_count, kMaxWorkerPingPeriod);
+  const Duration phase = period * worker_index / worker_count;
+  Backoff backoff(runtime_, 10ms, period);
+  while (true) {
+    co_await ping_worker(server, worker_index);
+    update_health(server);
+    if (server.workers[worker_index].outcome != PingOutcome::kHealthy) {
+      co_await backoff.sleep();
+      continue;
+    }
+    backoff.reset();
+    const Duration now = runtime_.get_time().time_since_epoch();
+    co_await sleep_for(runtime_, period - (now + phase) % period);
+  }
+}
+
+Task<> ServerMonitor::ping_worker(ServerState& server, uint32_t worker_index) {
+  const RpcChannelPtr channel = endpoint_.get_channel(server.node.worker_addresses[worker_index]);
+  const auto response = co_await channel->call(PingRequest{}, kPingTimeout);
+  WorkerState& worker = server.workers[worker_index];
+  if (!response && response.error().code == ErrorCode::kTimeout) {
+    worker.outcome = PingOutcome::kTimeout;
+    co_return;
+  }
+  worker.silence = {};
+  if (!response) {
+    worker.outcome = channel->is_closed() ? PingOutcome::kRefused : PingOutcome::kStarting;
+  } else if (response->node_name != server.node.name ||
+             response->incarnation != server.node.incarnation) {
+    worker.outcome = PingOutcome::kRefused;
+  } else {
+    worker.outcome = response->is_healthy ? PingOutcome::kHealthy : PingOutcome::kUnhealthy;
+    worker.load = compute_load(*response);
+    observer_.on_ping_response({server.node.name, worker_index}, *response);
+  }
+}
+
+Task<> ServerMonitor::run_ticks() {
+  const Duration tick = options_.ping_interval / 2;
+  while (true) {
+    const TimePoint start_time = runtime_.get_time();
+    co_await sleep_for(runtime_, tick);
+    advance_time(std::min(runtime_.get_time() - start_time, tick * 5 / 4));
+  }
+}
+
+void ServerMonitor::advance_time(Duration elapsed) {
+  size_t answering_count = 0;
+  size_t late_count = 0;
+  is_isolated_ = !servers_.empty();
+  for (auto& [name, server] : servers_) {
+    server.time_in_state += elapsed;
+    for (WorkerState& worker : server.workers) worker.silence += elapsed;
+    const Duration silence = server.get_silence();
+    if (silence < kIsolationTimeout) is_isolated_ = false;
+    if (server.health > ServerHealth::kUnknown) continue;
+    ++answering_count;
+    if (silence > 2 * options_.ping_interval) ++late_count;
+  }
+  const bool is_delay_common = 2 * late_count > answering_count;
+  suspicion_timeout_ = options_.suspicion_timeout * (is_delay_common ? kCommonDelayFactor : 1);
+  for (auto& [name, server] : servers_) update_health(server);
+}
+
+ServerHealth ServerMonitor::compute_health(const ServerState& server) const {
+  bool is_down = server.get_silence() > suspicion_timeout_;
+  bool has_all_replies = true;
+  for (const WorkerState& worker : server.workers) {
+    is_down |= worker.outcome > PingOutcome::kHealthy;
+    has_all_replies &= worker.outcome != PingOutcome::kNone;
+  }
+  if (!is_down && has_all_replies) return ServerHealth::kUp;
+  if (!is_down) return server.health;
+  const Duration downtime = server.health == ServerHealth::kUp ? Duration() : server.time_in_state;
+  if (downtime >= options_.log_replacement_delay) return ServerHealth::kLost;
+  const Duration failover_delay = options_.shard_failover_delay * (server.is_restarting ? 2 : 1);
+  return downtime >= failover_delay ? ServerHealth::kFailed : ServerHealth::kSuspected;
+}
+
+void ServerMonitor::update_health(ServerState& server) {
+  const ServerHealth health = compute_health(server);
+  if (health == server.health) return;
+  if (health == ServerHealth::kUp || server.health == ServerHealth::kUp) server.time_in_state = {};
+  if (health == ServerHealth::kUp) server.is_restarting = false;
+  server.health = health;
+  spdlog::info("server {} incarnation={} is {}", server.node.name, server.node.incarnation, health);
+  observer_.on_health_change(server.node.name, health);
+}
+
+ServerHealth ServerMonitor::get_health(const std::string& node_name) const {
+  const auto entry = servers_.find(node_name);
+  return entry != servers_.end() ? entry->second.health : ServerHealth::kUnknown;
+}
+
+Duration ServerMonitor::get_uptime(const std::string& node_name) const {
+  return is_up(node_name) ? servers_.at(node_name).time_in_state : Duration();
+}
+
+const ServerMonitor::WorkerState* ServerMonitor::find_worker(const WorkerId& worker) const {
+  const auto entry = servers_.find(worker.node_name);
+  if (entry == servers_.end() || worker.worker_index >= entry->second.workers.size())
+    return nullptr;
+  return &entry->second.workers[worker.worker_index];
+}
+
+bool ServerMonitor::is_reachable(const WorkerId& worker) const {
+  const WorkerState* state = find_worker(worker);
+  return state != nullptr &&
+         (state->outcome == PingOutcome::kHealthy || state->outcome == PingOutcome::kUnhealthy);
+}
+
+double ServerMonitor::get_load(const WorkerId& worker) const {
+  const WorkerState* state = find_worker(worker);
+  return state != nullptr ? state->load : 0;
+}
+
+}  // namespace pagestore

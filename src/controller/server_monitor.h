@@ -1,0 +1,93 @@
+#pragma once
+
+#include <map>
+
+#include "controller/controller_options.h"
+#include "metadata/records.h"
+#include "protocol/node_messages.h"
+
+namespace pagestore {
+
+// In ascending order of downtime.
+enum class ServerHealth : uint8_t {
+  kUp,
+  kUnknown,    // The first pings are in flight.
+  kSuspected,  // Down for less than shard_failover_delay.
+  kFailed,     // Down for less than log_replacement_delay.
+  kLost,
+};
+[[nodiscard]] std::string to_string(ServerHealth health);
+
+class MonitorObserver {
+ public:
+  virtual ~MonitorObserver() = default;
+
+  virtual void on_health_change(const std::string& node_name, ServerHealth health) = 0;
+  virtual void on_ping_response(const WorkerId& worker, const PingRequest::Response& response) = 0;
+};
+
+// The failure detector. It pings every worker; a server is up while all of its workers serve.
+//
+// Time is counted in the monitor's own ticks, so a pause of the controller adds no silence.
+class ServerMonitor {
+ public:
+  ServerMonitor(Runtime& runtime, RpcEndpoint& endpoint, const ControllerOptions& options,
+                MonitorObserver& observer);
+
+  // Starts to ping node instead of its earlier incarnation.
+  void watch_server(const NodeRecord& node);
+
+  [[nodiscard]] ServerHealth get_health(const std::string& node_name) const;
+  [[nodiscard]] bool is_up(const std::string& node_name) const {
+    return get_health(node_name) == ServerHealth::kUp;
+  }
+  // Returns how long the server has been up without interruption.
+  [[nodiscard]] Duration get_uptime(const std::string& node_name) const;
+  // Returns true if the expected incarnation answered the last ping, healthy or not.
+  [[nodiscard]] bool is_reachable(const WorkerId& worker) const;
+  // Returns the worker's recent traffic; 1 is about one busy shard.
+  [[nodiscard]] double get_load(const WorkerId& worker) const;
+  // Returns true if every server has been silent for seconds, so the fault is probably local.
+  [[nodiscard]] bool is_isolated() const { return is_isolated_; }
+
+ private:
+  enum class PingOutcome : uint8_t { kNone, kHealthy, kUnhealthy, kStarting, kRefused, kTimeout };
+
+  struct WorkerState {
+    PingOutcome outcome = PingOutcome::kNone;
+    Duration silence{};
+    double load = 0;
+  };
+
+  struct ServerState {
+    NodeRecord node;
+    ServerHealth health = ServerHealth::kUnknown;
+    Duration time_in_state{};  // Uptime if the server is up, and otherwise downtime.
+    bool is_restarting = false;
+    std::vector<WorkerState> workers;
+    TaskGroup pings;
+
+    [[nodiscard]] Duration get_silence() const;
+  };
+
+  Task<> run_ticks();
+  Task<> run_pings(ServerState& server, uint32_t worker_index);
+  Task<> ping_worker(ServerState& server, uint32_t worker_index);
+  void advance_time(Duration elapsed);
+  [[nodiscard]] ServerHealth compute_health(const ServerState& server) const;
+  void update_health(ServerState& server);
+  [[nodiscard]] const WorkerState* find_worker(const WorkerId& worker) const;
+
+  Runtime& runtime_;
+  RpcEndpoint& endpoint_;
+  const ControllerOptions& options_;
+  MonitorObserver& observer_;
+  Duration suspicion_timeout_ = options_.suspicion_timeout;
+  bool is_isolated_ = false;
+  std::map<std::string, ServerState> servers_;
+  TaskGroup tasks_;
+};
+
+}  // namespace pagestore
+
+PAGESTORE_FORMAT_WITH_TO_STRING(pagestore::ServerHealth);

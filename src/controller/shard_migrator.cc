@@ -1,0 +1,197 @@
+#include "controller/shard_migrator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/metrics.h"
+
+namespace pagestore {
+namespace {
+
+Failure make_missing_shard_error(const DatabaseRecord& database, ShardId shard_id) {
+  return make_error(ErrorCode::kInvalidArgument, "database {:?} has no placed shard_id={}",
+                    database.name, shard_id);
+}
+
+void remove_replica(ShardRecord& shard, const std::string& node_name) {
+  std::erase_if(shard.replicas,
+                [&](const WorkerId& replica) { return replica.node_name == node_name; });
+}
+
+}  // namespace
+
+Result<const ShardRecord*> ShardMigrator::find_shard(DatabaseId database_id,
+                                                     ShardId shard_id) const {
+  const DatabaseRecord* database = context_.catalog.find_database(database_id);
+  if (database == nullptr) return make_missing_database_error(database_id);
+  if (const ShardRecord* shard = database->find_shard(shard_id)) return shard;
+  return make_missing_shard_error(*database, shard_id);
+}
+
+Task<Result<DatabaseRoute>> ShardMigrator::migrate_shard(MigrateShardRequest request) {
+  const TimePoint deadline = context_.runtime.get_time() + kMaxHandlerWait;
+  CO_RETURN_IF_ERROR(co_await context_.writer.update_database(
+      request.database_id,
+      [this, request](auto& edit) { return record_migration(edit.record, request); }));
+  do {
+    CO_ASSIGN_OR_RETURN(const ShardRecord* shard,
+                        find_shard(request.database_id, request.shard_id));
+    if (shard->find_replica(request.source_node_name) == nullptr) {
+      co_return context_.catalog.get_route(request.database_id);
+    }
+    if (shard->leaving_node_name != request.source_node_name) {
+      co_return make_error(ErrorCode::kConflict,
+                           "shard_id={} stays on {}, because no new replica became ready",
+                           request.shard_id, request.source_node_name);
+    }
+  } while (co_await context_.writer.wait_for_change(deadline));
+  co_return make_error(ErrorCode::kTimeout, "the migration of shard_id={} is still running",
+                       request.shard_id);
+}
+
+Status ShardMigrator::record_migration(DatabaseRecord& database,
+                                       const MigrateShardRequest& request) const {
+  ShardRecord* shard = database.find_shard(request.shard_id);
+  if (shard == nullptr) return make_missing_shard_error(database, request.shard_id);
+  const std::string& source_name = request.source_node_name;
+  const std::string& target_name = request.target_node_name;
+  if (shard->find_replica(source_name) == nullptr || shard->leaving_node_name == source_name) {
+    return {};  // A repeated request.
+  }
+  if (!shard->leaving_node_name.empty()) {
+    return make_error(ErrorCode::kConflict, "shard_id={} is already migrating from {}",
+                      shard->shard_id, shard->leaving_node_name);
+  }
+  std::optional<WorkerId> target;
+  if (target_name.empty()) {
+    if (shard->replicas.size() == 1) {
+      target = context_.placer.choose_shard_worker(database, shard->replicas);
+      if (!target) return make_error(ErrorCode::kConflict, "no other shard server is available");
+    }
+  } else {
+    const CatalogServer* server = context_.catalog.find_server(target_name);
+    if (server == nullptr || server->record.node.role != NodeRole::kShardServer ||
+        target_name == source_name) {
+      return make_error(ErrorCode::kInvalidArgument, "{:?} is not a shard server other than {}",
+                        target_name, source_name);
+    }
+    if (!context_.placer.accepts_replicas(target_name)) {
+      return make_error(ErrorCode::kConflict, "shard server {} is down or draining", target_name);
+    }
+    const WorkerId* existing = shard->find_replica(target_name);
+    target = existing ? *existing : context_.placer.choose_shard_worker_on(database, *server);
+  }
+  if (target && *target != shard->replicas.front()) {
+    remove_replica(*shard, target->node_name);
+    shard->replicas.insert(shard->replicas.begin() + 1, *target);
+  }
+  shard->leaving_node_name = source_name;
+  return {};
+}
+
+void ShardMigrator::on_database_change(const DatabaseRecord& current) {
+  if (current.is_deleted) return;
+  for (const ShardRecord& shard : current.shards) {
+    if (!shard.leaving_node_name.empty() &&
+        running_migrations_.emplace(current.id, shard.shard_id).second) {
+      tasks_.spawn(drive_migration(current.id, shard.shard_id));
+    }
+  }
+}
+
+Task<> ShardMigrator::drive_migration(DatabaseId database_id, ShardId shard_id) {
+  // Lets the reconciler add the replica that replaces a warm one.
+  co_await sleep_for(context_.runtime, 10ms);
+  for (auto shard = find_shard(database_id, shard_id);
+       shard && !(*shard)->leaving_node_name.empty(); shard = find_shard(database_id, shard_id)) {
+    const std::string source_name = (*shard)->leaving_node_name;
+    const Status status = co_await replace_replica(database_id, shard_id, source_name);
+    if (status) {
+      get_counter("controller_migrations_total", "Finished migrations of replicas").Increment();
+      continue;
+    }
+    spdlog::warn("database_id={} shard_id={}: abandoning the migration from {}: {}", database_id,
+                 shard_id, source_name, status.error());
+    static_cast<void>(co_await update_shard(database_id, shard_id, [source_name](auto& record) {
+      if (record.leaving_node_name == source_name) record.leaving_node_name.clear();
+    }));
+    co_await sleep_for(context_.runtime, 10ms);
+  }
+  running_migrations_.erase({database_id, shard_id});
+}
+
+Task<Status> ShardMigrator::replace_replica(DatabaseId database_id, ShardId shard_id,
+                                            std::string source_name) {
+  CO_RETURN_IF_ERROR(co_await context_.wait_until_replicas_ready(
+      database_id, [shard_id, source_name](const DatabaseRecord& database) {
+        std::vector<TermContext::ShardReplica> successors;
+        if (const ShardRecord* shard = database.find_shard(shard_id)) {
+          for (const WorkerId& replica : shard->replicas) {
+            if (replica.node_name != source_name) successors.push_back({shard_id, replica});
+          }
+        }
+        return successors;
+      }));
+  co_await context_.hold_at_hook("hold.migration.ready");
+  CO_RETURN_IF_ERROR(co_await update_shard(database_id, shard_id, [source_name](auto& shard) {
+    if (shard.leaving_node_name != source_name) return;
+    std::ranges::stable_partition(
+        shard.replicas, [&](const WorkerId& replica) { return replica.node_name != source_name; });
+  }));
+  co_await context_.hold_at_hook("hold.migration.promoted");
+  co_await sleep_for(context_.runtime, context_.options.replica_removal_delay);
+  co_return co_await update_shard(database_id, shard_id, [source_name](ShardRecord& shard) {
+    // If a failover has made the source the primary again, the migration starts over.
+    if (shard.leaving_node_name != source_name || shard.replicas.front().node_name == source_name) {
+      return;
+    }
+    remove_replica(shard, source_name);
+    shard.leaving_node_name.clear();
+  });
+}
+
+Future<Status> ShardMigrator::update_shard(DatabaseId database_id, ShardId shard_id,
+                                           absl::AnyInvocable<void(ShardRecord&)> editor) const {
+  return context_.writer.update_database(
+      database_id, [shard_id, editor = std::move(editor)](auto& edit) mutable -> Status {
+        if (ShardRecord* shard = edit.record.find_shard(shard_id)) editor(*shard);
+        return {};
+      });
+}
+
+void ShardMigrator::on_server_change(const ServerRecord& current) {
+  if (current.is_draining && current.node.role == NodeRole::kShardServer &&
+      running_drains_.insert(current.node.name).second) {
+    tasks_.spawn(drain_server(current.node.name));
+  }
+}
+
+Task<> ShardMigrator::drain_server(std::string node_name) {
+  const CatalogServer& server = *context_.catalog.find_server(node_name);
+  // Each pass also finds the replicas whose migration failed, and children of running splits.
+  for (co_await yield_to_io(context_.runtime); server.record.is_draining;
+       co_await sleep_for(context_.runtime, 1s)) {
+    std::vector<MigrateShardRequest> requests;
+    for (const DatabaseId database_id : server.database_ids) {
+      for (const ShardRecord& shard : context_.catalog.find_database(database_id)->shards) {
+        if (shard.find_replica(node_name) == nullptr || !shard.leaving_node_name.empty()) continue;
+        requests.push_back({database_id, shard.shard_id, node_name});
+      }
+    }
+    for (MigrateShardRequest& request : requests) {
+      Semaphore::Permit permit = co_await drain_permits_.acquire();
+      if (server.record.is_draining) {
+        tasks_.spawn(drain_replica(std::move(request), std::move(permit)));
+      }
+    }
+  }
+  running_drains_.erase(node_name);
+}
+
+Task<> ShardMigrator::drain_replica(MigrateShardRequest request, Semaphore::Permit /*permit*/) {
+  const Result<DatabaseRoute> route = co_await migrate_shard(request);
+  if (!route) spdlog::debug("draining {}: {}", request.source_node_name, route.error());
+}
+
+}  // namespace pagestore

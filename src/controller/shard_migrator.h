@@ -1,0 +1,40 @@
+#pragma once
+
+#include <set>
+
+#include "controller/term_context.h"
+#include "protocol/admin_messages.h"
+
+namespace pagestore {
+
+// Moves shard replicas without interrupting reads: it adds the new replica, waits until that has
+// caught up and is warm, promotes it, and removes the old one after a delay. A migration is
+// recorded as ShardRecord::leaving_node_name, so any controller completes it.
+class ShardMigrator {
+ public:
+  explicit ShardMigrator(const TermContext& context) : context_(context) {}
+
+  Task<Result<DatabaseRoute>> migrate_shard(MigrateShardRequest request);
+
+  void on_database_change(const DatabaseRecord& current);
+  // Starts to migrate the replicas of a draining shard server.
+  void on_server_change(const ServerRecord& current);
+
+ private:
+  Result<const ShardRecord*> find_shard(DatabaseId database_id, ShardId shard_id) const;
+  Status record_migration(DatabaseRecord& database, const MigrateShardRequest& request) const;
+  Task<> drive_migration(DatabaseId database_id, ShardId shard_id);
+  Task<Status> replace_replica(DatabaseId database_id, ShardId shard_id, std::string source_name);
+  Future<Status> update_shard(DatabaseId database_id, ShardId shard_id,
+                              absl::AnyInvocable<void(ShardRecord&)> editor) const;
+  Task<> drain_server(std::string node_name);
+  Task<> drain_replica(MigrateShardRequest request, Semaphore::Permit permit);
+
+  const TermContext& context_;
+  std::set<std::pair<DatabaseId, ShardId>> running_migrations_;
+  std::set<std::string> running_drains_;
+  Semaphore drain_permits_{context_.runtime, context_.options.max_concurrent_drain_count};
+  TaskGroup tasks_;
+};
+
+}  // namespace pagestore

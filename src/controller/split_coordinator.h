@@ -1,0 +1,36 @@
+#pragma once
+
+#include "controller/term_context.h"
+#include "protocol/controller_messages.h"
+
+namespace pagestore {
+
+// Drives each recorded split to its end, one split per database at a time. The log decides the
+// outcome, and every step can be repeated by any controller; README.md lists the steps.
+class SplitCoordinator {
+ public:
+  explicit SplitCoordinator(const TermContext& context) : context_(context) {}
+
+  Task<Result<SplitShardRequest::Response>> split_shard(SplitShardRequest request);
+
+  void on_database_change(const DatabaseRecord* previous, const DatabaseRecord& current);
+
+ private:
+  Task<Result<StripeHash>> choose_cut_hash(const DatabaseRecord& database, ShardId shard_id) const;
+  Status record_split(DatabaseRecord& database, const SplitShardRequest& request,
+                      StripeHash cut_hash) const;
+  Result<SplitShardRequest::Response> report_split(const DatabaseRecord& database,
+                                                   ShardId split_id) const;
+
+  Task<> drive_split(DatabaseId database_id, SplitRecord split);
+  Task<Result<ShardMap>> decide_split(DatabaseId database_id, const SplitRecord& split);
+  Task<Status> prepare_children(DatabaseId database_id, const SplitRecord& split, ShardMap map);
+  Task<Status> place_children(DatabaseId database_id, const SplitRecord& split, ShardMap map);
+  Task<Result<ShardMap>> change_map(DatabaseId database_id, MapChange change) const;
+
+  const TermContext& context_;
+  Semaphore permits_{context_.runtime, context_.options.max_concurrent_split_count};
+  TaskGroup tasks_;
+};
+
+}  // namespace pagestore

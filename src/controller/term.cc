@@ -1,0 +1,91 @@
+#include "controller/term.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/test_hook.h"
+#include "protocol/admin_messages.h"
+
+namespace pagestore {
+namespace {
+
+constexpr Duration kProbeTimeout = 300ms;
+
+// Decides whether to replace a holder that has not written for silence.
+Task<bool> is_holder_gone(WorkerContext& context, const ControllerOptions& options,
+                          std::string holder_name, Duration silence) {
+  if (holder_name.empty() || holder_name == context.node.name) co_return true;
+  if (silence < 2 * options.renewal_interval) co_return false;
+  const auto holder =
+      co_await load_record<NodeRecord>(context.metadata_store, make_node_key(holder_name));
+  if (!holder) co_return false;
+  if (holder->record.worker_addresses.empty()) co_return true;
+  const auto status = co_await context.endpoint.call(holder->record.worker_addresses.front(),
+                                                     GetControllerStatusRequest{}, kProbeTimeout);
+  // A holder that waits for a slow etcd is not replaced: its successor would wait as well.
+  if (status && status->is_active && status->node_name == holder_name) co_return false;
+  const bool is_refused = !status && status.error().code == ErrorCode::kUnavailable;
+  co_return is_refused || silence >= options.takeover_timeout;
+}
+
+}  // namespace
+
+Task<Term> Term::acquire(WorkerContext& context, const ControllerOptions& options) {
+  Runtime& runtime = context.runtime;
+  uint64_t seen_revision = 0;
+  TimePoint change_time = runtime.get_time();
+  for (;; co_await sleep_for(runtime, options.renewal_interval / 2)) {
+    const auto current = co_await load_record<TermRecord>(context.metadata_store, kTermKey);
+    // Nobody can write while etcd is unavailable, so that time does not count as silence.
+    if (!current || current->revision != seen_revision) change_time = runtime.get_time();
+    if (!current) continue;
+    seen_revision = current->revision;
+    const Duration silence = runtime.get_time() - change_time;
+    if (!co_await is_holder_gone(context, options, current->record.node_name, silence)) continue;
+    const TermRecord record{.node_name = context.node.name,
+                            .incarnation = context.node.incarnation,
+                            .term = current->record.term + 1,
+                            .last_database_id = current->record.last_database_id};
+    const Result<uint64_t> revision = co_await context.metadata_store.commit(
+        {{{kTermKey, seen_revision}}, {{kTermKey, encode_record(record)}}});
+    if (revision) co_return Term(context, record, *revision);
+  }
+}
+
+Task<Result<uint64_t>> Term::commit(Transaction transaction) {
+  ++record_.transaction_count;
+  const TermRecord proposed = record_;
+  if (!is_test_hook_active("defect.controller.write_without_term")) {
+    transaction.conditions.push_back({kTermKey, revision_});
+  }
+  transaction.writes.push_back({kTermKey, encode_record(proposed)});
+  Backoff backoff(context_.runtime, 10ms, 200ms);
+  while (true) {
+    // All attempts compare the same revision, so at most one of them takes effect.
+    Result<uint64_t> revision = co_await context_.metadata_store.commit(transaction);
+    if (!revision && revision.error().code == ErrorCode::kConflict) {
+      revision = co_await resolve_conflict(proposed);
+    }
+    if (revision) {
+      revision_ = *revision;
+      committed_database_id_ = proposed.last_database_id;
+      commit_time_ = context_.runtime.get_time();
+    }
+    if (revision || !is_transient(revision.error().code)) co_return revision;
+    spdlog::debug("term={}: repeating a transaction: {}", record_.term, revision.error());
+    co_await backoff.sleep();
+  }
+}
+
+Task<Result<uint64_t>> Term::resolve_conflict(TermRecord proposed) {
+  CO_ASSIGN_OR_RETURN(const auto current,
+                      co_await load_record<TermRecord>(context_.metadata_store, kTermKey));
+  // An earlier attempt took effect, and its reply was lost.
+  if (current.record == proposed) co_return current.revision;
+  if (current.revision == revision_) {
+    co_return make_error(ErrorCode::kConflict, "a condition of the transaction does not hold");
+  }
+  co_return make_error(ErrorCode::kFenced, "term={} has been replaced by term={} of {}",
+                       proposed.term, current.record.term, current.record.node_name);
+}
+
+}  // namespace pagestore

@@ -1,0 +1,48 @@
+// The right to write the routing state. Safety depends on etcd's transactions alone; the timeouts
+// only decide when a standby tries to take the term.
+#pragma once
+
+#include "controller/controller_options.h"
+#include "metadata/records.h"
+#include "metadata/worker_context.h"
+
+namespace pagestore {
+
+class Term {
+ public:
+  // Waits as a standby, and returns when this controller has replaced the term record.
+  static Task<Term> acquire(WorkerContext& context, const ControllerOptions& options);
+
+  // Commits transaction together with a new term record, on the condition that the previous one is
+  // unchanged. Retries until the outcome is known. Returns kConflict if a condition of transaction
+  // fails, and kFenced if another controller has taken the term. Calls must not overlap.
+  Task<Result<uint64_t>> commit(Transaction transaction);
+
+  // The ID is never returned again, provided that it is used only in a later commit.
+  [[nodiscard]] DatabaseId allocate_database_id() { return DatabaseId{++record_.last_database_id}; }
+
+  // Returns false for an ID that only a later term can have allocated.
+  [[nodiscard]] bool has_allocated(DatabaseId id) const {
+    return id <= DatabaseId{committed_database_id_};
+  }
+
+  [[nodiscard]] uint64_t get_number() const { return record_.term; }
+  [[nodiscard]] TimePoint get_commit_time() const { return commit_time_; }
+
+ private:
+  Term(WorkerContext& context, TermRecord record, uint64_t revision)
+      : context_(context),
+        record_(std::move(record)),
+        revision_(revision),
+        commit_time_(context.runtime.get_time()) {}
+
+  Task<Result<uint64_t>> resolve_conflict(TermRecord proposed);
+
+  WorkerContext& context_;
+  TermRecord record_;
+  uint64_t revision_;
+  uint64_t committed_database_id_ = record_.last_database_id;
+  TimePoint commit_time_;
+};
+
+}  // namespace pagestore

@@ -1,0 +1,48 @@
+#include "controller/term_context.h"
+
+#include "base/test_hook.h"
+
+namespace pagestore {
+
+Result<WorkerId> TermContext::find_log_leader(DatabaseId database_id) const {
+  const DatabaseRecord* database = catalog.find_database(database_id);
+  if (database == nullptr) return make_missing_database_error(database_id);
+  for (const auto* members : {&database->log.members, &database->log.leaving_members}) {
+    for (const LogMemberRecord& member : *members) {
+      if (member.worker.node_name == database->log.leader_name) return member.worker;
+    }
+  }
+  return WorkerId{};  // call_worker reports it as unavailable.
+}
+
+Task<Status> TermContext::wait_until_replicas_ready(DatabaseId database_id,
+                                                    ReplicaSelector select) const {
+  const TimePoint start_time = runtime.get_time();
+  Backoff backoff(runtime, 4ms, 50ms);
+  while (runtime.get_time() - start_time < options.catch_up_timeout) {
+    const DatabaseRecord* database = catalog.find_database(database_id);
+    if (database == nullptr) co_return make_missing_database_error(database_id);
+    std::vector<Future<Result<ShardStatus>>> replies;
+    for (const ShardReplica& replica : select(*database)) {
+      replies.push_back(
+          call_worker(replica.worker, GetShardStatusRequest{database_id, replica.shard_id}, 1s));
+    }
+    if (replies.empty()) co_return make_error(ErrorCode::kConflict, "there is no new replica");
+    const bool requires_warmth = runtime.get_time() - start_time < options.warm_up_timeout;
+    bool are_all_ready = true;
+    for (Future<Result<ShardStatus>>& reply : replies) {
+      const Result<ShardStatus> status = co_await reply;
+      are_all_ready &= status && status->is_caught_up && (status->is_warm || !requires_warmth);
+    }
+    if (are_all_ready) co_return {};
+    co_await backoff.sleep();
+  }
+  co_return make_error(ErrorCode::kTimeout, "the new replicas have not caught up in {} s",
+                       options.catch_up_timeout / 1s);
+}
+
+Task<> TermContext::hold_at_hook(std::string_view hook_name) const {
+  while (is_test_hook_active(hook_name)) co_await sleep_for(runtime, 10ms);
+}
+
+}  // namespace pagestore

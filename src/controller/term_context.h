@@ -1,0 +1,72 @@
+// What the parts of the active controller share during one term.
+#pragma once
+
+#include "controller/catalog_writer.h"
+#include "controller/placer.h"
+#include "protocol/log_messages.h"
+#include "protocol/shard_messages.h"
+
+namespace pagestore {
+
+// How long a handler waits for an operation before it returns kTimeout. The operation continues,
+// and the client repeats its request.
+constexpr Duration kMaxHandlerWait = 30s;
+
+struct TermContext {
+  Runtime& runtime;
+  RpcEndpoint& endpoint;
+  MetadataStore& metadata_store;
+  ObjectStore& object_store;
+  const ControllerOptions& options;
+  const Catalog& catalog;
+  CatalogWriter& writer;
+  const ServerMonitor& monitor;
+  const Placer& placer;
+
+  template <typename Request, typename Response = typename Request::Response>
+  Future<Result<Response>> call_worker(const WorkerId& worker, const Request& request,
+                                       Duration timeout) const {
+    const Address address = catalog.get_address(worker);
+    if (!address.empty()) return endpoint.call(address, request, timeout);
+    return make_ready_future<Result<Response>>(make_error(ErrorCode::kUnavailable,
+                                                          "node={} has no worker_index={}",
+                                                          worker.node_name, worker.worker_index));
+  }
+
+  // Sends an idempotent request to the appointed leader of request.database_id, and repeats it
+  // after transient failures until deadline. Returns kNotFound once the database is deleted.
+  template <typename Request>
+  Task<Result<typename Request::Response>> call_log_leader(Request request,
+                                                           TimePoint deadline) const {
+    Backoff backoff(runtime, 2ms, 200ms);
+    while (true) {
+      CO_ASSIGN_OR_RETURN(const WorkerId leader, find_log_leader(request.database_id));
+      auto response = co_await call_worker(leader, request, 1s);
+      // A leader that has not received the route yet may answer kNotFound.
+      if (!response && response.error().code == ErrorCode::kNotFound) {
+        response.error().code = ErrorCode::kUnavailable;
+      }
+      if (response || !is_transient(response.error().code)) co_return response;
+      if (runtime.get_time() >= deadline) co_return response;
+      co_await backoff.sleep();
+    }
+  }
+
+  Result<WorkerId> find_log_leader(DatabaseId database_id) const;
+
+  struct ShardReplica {
+    ShardId shard_id = ShardId::kNone;
+    WorkerId worker;
+  };
+  using ReplicaSelector = absl::AnyInvocable<std::vector<ShardReplica>(const DatabaseRecord&)>;
+
+  // Returns when the selected replicas have caught up and are warm, or have caught up and
+  // warm_up_timeout has passed. The selection is repeated for each poll, so it follows failovers.
+  // Returns kTimeout after catch_up_timeout, and kConflict if the selection is empty.
+  Task<Status> wait_until_replicas_ready(DatabaseId database_id, ReplicaSelector select) const;
+
+  // Waits while the test hook of this name is active.
+  Task<> hold_at_hook(std::string_view hook_name) const;
+};
+
+}  // namespace pagestore

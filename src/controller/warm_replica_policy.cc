@@ -1,0 +1,77 @@
+#include "controller/warm_replica_policy.h"
+
+namespace pagestore {
+namespace {
+
+constexpr Duration kPolicyInterval = 500ms;
+// A longer gap between two reports above the threshold ends a run. Above the ping period.
+constexpr Duration kMaxReportGap = 1500ms;
+
+}  // namespace
+
+WarmReplicaPolicy::WarmReplicaPolicy(const TermContext& context) : context_(context) {
+  tasks_.spawn(run_policy());
+}
+
+void WarmReplicaPolicy::record_activity(const DatabaseRecord& database,
+                                        const ShardActivity& activity) {
+  const uint32_t threshold = context_.options.warm_replica_reads_per_second;
+  if (threshold == 0 || 4 * uint64_t{activity.reads_per_second} < threshold) return;
+  const ShardKey key{database.id, activity.shard_id};
+  const TimePoint now = context_.runtime.get_time();
+  if (activity.reads_per_second >= threshold) {
+    BusyShard& shard = shards_.try_emplace(key, BusyShard{now, now, now}).first->second;
+    if (now - shard.last_busy_time > kMaxReportGap) shard.busy_start_time = now;
+    shard.last_busy_time = now;
+  }
+  if (const auto entry = shards_.find(key); entry != shards_.end()) {
+    entry->second.last_used_time = now;
+  }
+}
+
+void WarmReplicaPolicy::adopt_database(const DatabaseRecord& database) {
+  const TimePoint now = context_.runtime.get_time();
+  for (const ShardRecord& shard : database.shards) {
+    if (shard.needs_warm_replica) shards_[{database.id, shard.shard_id}] = {now, now, now};
+  }
+}
+
+Task<> WarmReplicaPolicy::run_policy() {
+  const ControllerOptions& options = context_.options;
+  while (true) {
+    co_await sleep_for(context_.runtime, kPolicyInterval);
+    const TimePoint now = context_.runtime.get_time();
+    std::vector<Future<Status>> edits;
+    for (auto entry = shards_.begin(); entry != shards_.end();) {
+      const auto& [key, state] = *entry;
+      const DatabaseRecord* database = context_.catalog.find_database(key.first);
+      const ShardRecord* shard = database != nullptr ? database->find_shard(key.second) : nullptr;
+      const bool is_idle = now - state.last_used_time >= options.warm_replica_idle_timeout;
+      if (shard == nullptr || (is_idle && !shard->needs_warm_replica)) {
+        entry = shards_.erase(entry);
+        continue;
+      }
+      const bool is_busy =
+          now - state.last_busy_time <= kMaxReportGap &&
+          state.last_busy_time - state.busy_start_time >= options.warm_replica_delay;
+      const bool is_splitting = database->split && database->split->stage.parent_id == key.second;
+      if (shard->needs_warm_replica ? is_idle : is_busy && !is_splitting) {
+        edits.push_back(set_warm_replica(key, !shard->needs_warm_replica));
+      }
+      ++entry;
+    }
+    // A failed edit is repeated in the next round.
+    for (Future<Status>& edit : edits) static_cast<void>(co_await edit);
+  }
+}
+
+Future<Status> WarmReplicaPolicy::set_warm_replica(ShardKey key, bool is_needed) const {
+  return context_.writer.update_database(key.first, [key, is_needed](auto& edit) -> Status {
+    if (ShardRecord* shard = edit.record.find_shard(key.second)) {
+      shard->needs_warm_replica = is_needed;
+    }
+    return {};
+  });
+}
+
+}  // namespace pagestore

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "controller/term_context.h"
+
+namespace pagestore {
+
+// Sets ShardRecord::needs_warm_replica from the read rates that workers report, with the hysteresis
+// of ControllerOptions. Keeps state only for shards that are, or recently were, busy.
+class WarmReplicaPolicy {
+ public:
+  explicit WarmReplicaPolicy(const TermContext& context);
+
+  void record_activity(const DatabaseRecord& database, const ShardActivity& activity);
+  // Takes over the warm replicas of an earlier controller.
+  void adopt_database(const DatabaseRecord& database);
+
+ private:
+  using ShardKey = std::pair<DatabaseId, ShardId>;
+  struct BusyShard {
+    TimePoint busy_start_time;  // Of the present run of reports above the threshold.
+    TimePoint last_busy_time;
+    TimePoint last_used_time;  // Of a report above a quarter of the threshold.
+  };
+
+  Task<> run_policy();
+  Future<Status> set_warm_replica(ShardKey key, bool is_needed) const;
+
+  const TermContext& context_;
+  absl::btree_map<ShardKey, BusyShard> shards_;
+  TaskGroup tasks_;
+};
+
+}  // namespace pagestore
