@@ -43,6 +43,23 @@ Status parse_argument(std::string_view text, std::vector<std::string>& values) {
   return {};
 }
 
+void ArgumentList::add_duration(std::string name, std::chrono::nanoseconds& value,
+                                std::string description) {
+  using Seconds = std::chrono::duration<double>;
+  static constexpr double kMaxSeconds = 1e8;
+  const auto parse = [&value](std::string_view text) -> Status {
+    double seconds = 0;
+    if (!parse_argument(text, seconds) || seconds < 0 || seconds > kMaxSeconds) {
+      return make_error(ErrorCode::kInvalidArgument, "'{}' is not a number of seconds from 0 to {}",
+                        text, kMaxSeconds);
+    }
+    value = std::chrono::duration_cast<std::chrono::nanoseconds>(Seconds(seconds));
+    return {};
+  };
+  description += fmt::format(" (default {})", Seconds(value).count());
+  arguments_.push_back({std::move(name), "SECONDS", std::move(description), false, parse});
+}
+
 void ArgumentList::add_flag(std::string name, bool& value, std::string description) {
   const auto set_value = [&value](std::string_view /*text*/) -> Status {
     value = true;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <charconv>
+#include <chrono>
 #include <concepts>
 #include <functional>
 #include <optional>
@@ -66,6 +67,8 @@ class ArgumentList {
     add_value(std::move(name), std::move(value_name), value, std::move(description), true);
   }
 
+  // The value is given in seconds, with an optional fraction.
+  void add_duration(std::string name, std::chrono::nanoseconds& value, std::string description);
   void add_flag(std::string name, bool& value, std::string description);
 
   [[nodiscard]] const std::vector<Argument>& get_arguments() const { return arguments_; }

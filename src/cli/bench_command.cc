@@ -56,10 +56,9 @@ class BenchCommand : public Command {
     workload.seed = seed_.value_or(workload.seed);
     if (duration_seconds_) bench::set_duration(workload, *duration_seconds_);
     if (scales_to_machine_) {
-      scale_ *= bench::compute_machine_scale(workload, bench::get_core_count(),
-                                             bench::get_memory_bytes());
-      fmt::print(stderr, "scale {:.3g} for {} cores and {} GiB\n", scale_, bench::get_core_count(),
-                 bench::get_memory_bytes() / kGiB);
+      scale_ *= bench::compute_machine_scale(workload, get_core_count(), get_memory_bytes());
+      fmt::print(stderr, "scale {:.3g} for {} cores and {} GiB\n", scale_, get_core_count(),
+                 get_memory_bytes() / kGiB);
     }
     bench::scale_workload(workload, scale_);
     return workload;

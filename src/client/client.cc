@@ -4,8 +4,6 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kRefreshTimeout = 500ms;
-constexpr Duration kCreateTimeout = 30s;
-constexpr Duration kSplitTimeout = 600s;
 
 Task<> forward_newer_route(Future<Result<DatabaseRoute>> future, uint64_t known_revision,
                            std::shared_ptr<size_t> pending_count,
@@ -20,14 +18,13 @@ Task<> forward_newer_route(Future<Result<DatabaseRoute>> future, uint64_t known_
 
 Task<Result<std::unique_ptr<Database>>> Client::create_database(CreateDatabaseRequest request) {
   request.request_token = runtime_.get_random();
-  CO_ASSIGN_OR_RETURN(DatabaseRoute route,
-                      co_await call_controller(std::move(request), kCreateTimeout));
+  CO_ASSIGN_OR_RETURN(DatabaseRoute route, co_await call_controller(std::move(request)));
   co_return make_database(std::move(route));
 }
 
 Task<Result<SplitShardRequest::Response>> Client::split_shard(SplitShardRequest request) {
   request.request_token = runtime_.get_random();
-  return call_controller(std::move(request), kSplitTimeout);
+  return call_controller(std::move(request), kMaxShardOperationTime);
 }
 
 Task<Result<std::unique_ptr<Database>>> Client::open_database(std::string name) {

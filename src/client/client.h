@@ -29,21 +29,31 @@ class Client {
 
   Task<Result<std::unique_ptr<Database>>> open_database(std::string name);
 
-  // Sends an idempotent request to the active controller, with retries.
+  // Sends an idempotent request to the active controller, with retries. A controller answers
+  // kTimeout after a short wait while an operation is running, so that a paused one is noticed;
+  // such answers extend the retries up to operation_timeout.
   template <typename Request>
   Task<Result<typename Request::Response>> call_controller(Request request,
-                                                           Duration attempt_timeout = 2s) {
-    const TimePoint deadline = runtime_.get_time() + options_.retry_timeout + attempt_timeout;
+                                                           Duration operation_timeout = {}) {
+    const TimePoint operation_deadline = runtime_.get_time() + operation_timeout;
+    TimePoint deadline = runtime_.get_time() + options_.retry_timeout;
     Backoff backoff(runtime_, 5ms, 200ms);
     while (true) {
       Error error{ErrorCode::kInvalidArgument, "no controller address is configured"};
       for (size_t attempt = 0; attempt < options_.seed_addresses.size(); ++attempt) {
         const size_t index = (seed_index_ + attempt) % options_.seed_addresses.size();
-        auto response =
-            co_await endpoint_.call(options_.seed_addresses[index], request, attempt_timeout);
+        const RpcChannelPtr channel = endpoint_.get_channel(options_.seed_addresses[index]);
+        auto response = co_await channel->call(request, kControllerAttemptTimeout);
         if (response) seed_index_ = index;
         if (response || !is_transient(response.error().code)) co_return response;
-        if (attempt == 0) error = std::move(response.error());
+        const ErrorCode code = response.error().code;
+        const bool is_answer = !channel->is_closed() && code != ErrorCode::kNotLeader;
+        if (attempt == 0 || is_answer) error = std::move(response.error());
+        if (is_answer && code == ErrorCode::kTimeout) {
+          const TimePoint extended = runtime_.get_time() + options_.retry_timeout;
+          deadline = std::max(deadline, std::min(extended, operation_deadline));
+          backoff.reset();
+        }
       }
       if (!is_transient(error.code) || runtime_.get_time() >= deadline) co_return Failure(error);
       co_await backoff.sleep();

@@ -49,7 +49,7 @@ class ElectedController final : public Controller {
   template <typename... Requests>
   void forward_requests() {
     const auto handler = [this](auto request, const RpcChannelPtr& /*channel*/) {
-      return forward_request(std::move(request));
+      return this->forward_request(std::move(request));
     };
     (context_.endpoint.handle_request<Requests>(tasks_, handler), ...);
     (request_types_.push_back(Requests::kType), ...);

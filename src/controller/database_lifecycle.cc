@@ -76,7 +76,6 @@ Status DatabaseLifecycle::place_database(DatabaseRecord& database) const {
     database.log.members.push_back(
         {*worker, context_.catalog.find_server(worker->node_name)->record.node.disk_uuid});
   }
-  database.log.initial_members = database.log.members;
   CHECK(repair_log(context_, database));
   for (const ShardInfo& shard : database.map.shards) {
     const std::optional<WorkerId> worker = context_.placer.choose_shard_worker(database, {});
@@ -116,7 +115,7 @@ Task<Result<DatabaseRoute>> DatabaseLifecycle::create_database(CreateDatabaseReq
 Task<Status> DatabaseLifecycle::wait_until_serving(DatabaseId database_id,
                                                    TimePoint deadline) const {
   for (const DatabaseRecord* database = context_.catalog.find_database(database_id);
-       database != nullptr && !database->log.initial_members.empty();
+       database != nullptr && !database->log.is_created;
        database = context_.catalog.find_database(database_id)) {
     if (!co_await context_.writer.wait_for_change(deadline)) {
       co_return make_error(ErrorCode::kTimeout, "the log of database_id={} has no leader yet",
@@ -167,22 +166,22 @@ void DatabaseLifecycle::on_database_change(const DatabaseRecord* previous,
                                            const DatabaseRecord& current) {
   if (current.is_deleted) {
     if (previous == nullptr || !previous->is_deleted) tasks_.spawn(purge_database(current.id));
-  } else if (previous == nullptr && !current.log.initial_members.empty()) {
+  } else if (previous == nullptr && !current.log.is_created) {
     tasks_.spawn(confirm_log_start(current.id));
   }
 }
 
-// Clears initial_members once the log has a committed entry.
+// Sets is_created once the log has a committed entry.
 Task<> DatabaseLifecycle::confirm_log_start(DatabaseId database_id) {
   co_await yield_to_io(context_.runtime);  // The leader gets its route first.
-  const auto clear_members = [](CatalogWriter::DatabaseEdit& edit) -> Status {
-    edit.record.log.initial_members.clear();
+  const auto mark_created = [](CatalogWriter::DatabaseEdit& edit) -> Status {
+    edit.record.log.is_created = true;
     return {};
   };
   Backoff backoff(context_.runtime, 100ms, 5s);
   while (context_.catalog.find_database(database_id) != nullptr) {
     if (co_await context_.call_log_leader(GetLogStatusRequest{database_id}, TimePoint::max()) &&
-        co_await context_.writer.update_database(database_id, clear_members)) {
+        co_await context_.writer.update_database(database_id, mark_created)) {
       co_return;
     }
     co_await backoff.sleep();

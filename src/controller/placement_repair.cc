@@ -23,7 +23,7 @@ void appoint_leader(const TermContext& context, LogRecord& log, const LogMemberR
 }
 
 void mark_lost_disks(const TermContext& context, LogRecord& log) {
-  for (auto* members : {&log.members, &log.leaving_members, &log.initial_members}) {
+  for (auto* members : {&log.members, &log.leaving_members}) {
     for (LogMemberRecord& member : *members) {
       const ServerRecord& server = get_server(context, member.worker);
       member.is_disk_lost |= server.is_lost || server.node.disk_uuid != member.disk_uuid;
@@ -55,12 +55,13 @@ bool replace_member(const TermContext& context, LogRecord& log, size_t member_in
 
 // Replaces at most one member; the resulting change of the record causes the next repair.
 bool repair_members(const TermContext& context, LogRecord& log) {
+  if (!log.is_created) return true;
   for (size_t index = 0; index < log.members.size(); ++index) {
     const LogMemberRecord& member = log.members[index];
     const bool is_gone = member.is_disk_lost ||
                          context.monitor.get_health(member.worker.node_name) == ServerHealth::kLost;
     // A draining member still works, so it waits until no other change is under way.
-    const bool can_drain = log.leaving_members.empty() && log.initial_members.empty();
+    const bool can_drain = log.leaving_members.empty();
     if (is_gone || (can_drain && get_server(context, member.worker).is_draining)) {
       return replace_member(context, log, index);
     }

@@ -6,8 +6,6 @@
 
 namespace pagestore {
 
-constexpr size_t kLogMemberCount = 3;
-
 // Marks lost disks, replaces lost and draining members, and appoints a leader if the present one
 // cannot lead. Returns false if a repair has to wait for a server.
 [[nodiscard]] bool repair_log(const TermContext& context, DatabaseRecord& database);

@@ -55,7 +55,6 @@ Status Reconciler::repair_database(CatalogWriter::DatabaseEdit& edit) {
   if (is_reported(&LogActivity::has_desired_members) &&
       report.mapped().route_revision >= edit.revision) {
     database.log.leaving_members.clear();
-    database.log.initial_members.clear();
   }
   const bool is_log_complete = repair_log(context_, database);
   if (is_reported(&LogActivity::needs_new_leader)) rotate_log_leader(context_, database);

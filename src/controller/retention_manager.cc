@@ -69,7 +69,7 @@ void RetentionManager::on_database_change(const DatabaseRecord* previous,
         previous->retention.lsn != current.retention.lsn) {
       record_activity(current);
     }
-  } else if (current.log.initial_members.empty()) {
+  } else if (current.log.is_created) {
     // The previous controller may have missed the last changes.
     const Duration delay = kTakeoverRoundSpacing * static_cast<int64_t>(states_.size());
     schedule_round(current.id, context_.runtime.get_time() + get_round_interval(current) + delay);

@@ -136,8 +136,8 @@ Task<Status> ShardMigrator::replace_replica(DatabaseId database_id, ShardId shar
   co_await context_.hold_at_hook("hold.migration.ready");
   CO_RETURN_IF_ERROR(co_await update_shard(database_id, shard_id, [source_name](auto& shard) {
     if (shard.leaving_node_name != source_name) return;
-    std::ranges::stable_partition(
-        shard.replicas, [&](const WorkerId& replica) { return replica.node_name != source_name; });
+    const auto source = std::ranges::find(shard.replicas, source_name, &WorkerId::node_name);
+    if (source != shard.replicas.end()) std::rotate(source, source + 1, shard.replicas.end());
   }));
   co_await context_.hold_at_hook("hold.migration.promoted");
   co_await sleep_for(context_.runtime, context_.options.replica_removal_delay);
@@ -190,7 +190,10 @@ Task<> ShardMigrator::drain_server(std::string node_name) {
 }
 
 Task<> ShardMigrator::drain_replica(MigrateShardRequest request, Semaphore::Permit /*permit*/) {
-  const Result<DatabaseRoute> route = co_await migrate_shard(request);
+  Result<DatabaseRoute> route;
+  do {
+    route = co_await migrate_shard(request);
+  } while (!route && route.error().code == ErrorCode::kTimeout);
   if (!route) spdlog::debug("draining {}: {}", request.source_node_name, route.error());
 }
 

@@ -228,7 +228,7 @@ Task<Status> SplitCoordinator::place_children(DatabaseId database_id, const Spli
 Task<Result<ShardMap>> SplitCoordinator::change_map(DatabaseId database_id,
                                                     MapChange change) const {
   return context_.call_log_leader(ChangeMapRequest{database_id, std::move(change)},
-                                  context_.runtime.get_time() + kMaxHandlerWait);
+                                  context_.runtime.get_time() + 10s);
 }
 
 }  // namespace pagestore

@@ -3,14 +3,11 @@
 
 #include "controller/catalog_writer.h"
 #include "controller/placer.h"
+#include "protocol/controller_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/shard_messages.h"
 
 namespace pagestore {
-
-// How long a handler waits for an operation before it returns kTimeout. The operation continues,
-// and the client repeats its request.
-constexpr Duration kMaxHandlerWait = 30s;
 
 struct TermContext {
   Runtime& runtime;

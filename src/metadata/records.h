@@ -72,6 +72,8 @@ struct LogMemberRecord {
   bool is_disk_lost = false;
 };
 
+constexpr size_t kLogMemberCount = 3;
+
 struct LogRecord {
   uint64_t epoch = 0;
   std::string leader_name;

@@ -5,6 +5,7 @@
 
 #include <sys/types.h>
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -24,6 +25,8 @@ struct LocalClusterOptions {
   std::optional<uint32_t> log_worker_count;          // Of each log server.
   std::optional<uint64_t> shard_server_memory_mib;   // The budget of each shard server.
   std::optional<std::string> object_store_location;  // Default: DIRECTORY/objects.
+  // Further command-line arguments of the nodes of a role, such as "shard-server".
+  std::map<std::string, std::vector<std::string>> arguments_by_role;
 };
 
 struct LocalNodeStatus {

@@ -10,6 +10,13 @@ namespace pagestore {
 
 constexpr uint64_t kDefaultRetentionSeconds = 24 * 3600;
 
+// How long a controller waits for an operation before it answers kTimeout. The operation continues,
+// and the client repeats its request.
+constexpr Duration kMaxHandlerWait = 1s;
+constexpr Duration kControllerAttemptTimeout = 2500ms;
+// How long a client waits for a split or a migration.
+constexpr Duration kMaxShardOperationTime = 30min;
+
 // Returns when the log has a leader and the shards are attached.
 struct CreateDatabaseRequest {
   static constexpr uint16_t kType = 50;

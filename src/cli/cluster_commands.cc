@@ -1,0 +1,108 @@
+// cluster up, down, status and start-node.
+#include <nlohmann/json.hpp>
+
+#include "cli/command.h"
+#include "cli/text_table.h"
+#include "node/local_cluster.h"
+
+namespace pagestore {
+namespace {
+
+// Acts on the cluster, and prints its status afterwards.
+class LocalClusterCommand : public Command {
+ public:
+  void declare_arguments(ArgumentList& /*arguments*/) override {}
+
+  Status check_usage(const GlobalOptions& options) override {
+    if (!options.cluster_directory.empty()) return {};
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--cluster DIR or PAGESTORE_CLUSTER is required");
+  }
+
+  Status run(const GlobalOptions& options) final {
+    const LocalCluster cluster(options.cluster_directory);
+    RETURN_IF_ERROR(change_cluster(cluster));
+    ASSIGN_OR_RETURN(const LocalClusterStatus status, cluster.get_status());
+    Json nodes = Json::array();
+    for (const LocalNodeStatus& node : status.nodes) {
+      nodes.push_back({{"name", node.name},
+                       {"role", node.role},
+                       {"pid", node.pid != 0 ? Json(node.pid) : Json()},
+                       {"address", node.address},
+                       {"data_directory", node.data_directory},
+                       {"metrics_url", node.metrics_url},
+                       {"log_file", node.log_file}});
+    }
+    options.print_result({{"nodes", nodes}, {"object_store", status.object_store_location}},
+                         format_table(nodes, {"name", "role", "pid", "address", "metrics_url"}));
+    return {};
+  }
+
+ protected:
+  virtual Status change_cluster(const LocalCluster& /*cluster*/) { return {}; }
+};
+
+class UpCommand final : public LocalClusterCommand {
+ public:
+  void declare_arguments(ArgumentList& arguments) override {
+    arguments.add_option("--log-servers", "N", options_.log_server_count, "At least 3 (default 3)");
+    arguments.add_option("--shard-servers", "N", options_.shard_server_count,
+                         "Default 4, or 2 below 8 cores");
+    arguments.add_option("--controllers", "N", options_.controller_count,
+                         "Default 2, or 1 below 16 cores");
+    arguments.add_option("--etcd-members", "N", options_.etcd_member_count, "1 or 3 (default 1)");
+    arguments.add_option("--workers", "N", options_.worker_count,
+                         "Threads of each shard server (default 2, or 1 below 16 cores)");
+    arguments.add_option("--log-workers", "N", options_.log_worker_count,
+                         "Threads of each log server (default 1)");
+    arguments.add_option("--memory-mib", "N", options_.shard_server_memory_mib,
+                         "Memory budget of each shard server");
+    arguments.add_option("--object-store", "LOCATION", options_.object_store_location,
+                         "Directory or S3 URL (default DIR/objects)");
+    for (auto& [role, values] : arguments_by_role_) {
+      arguments.add_option("--" + role + "-options", "OPTION=VALUE,...", values,
+                           "Further options of `pagestore " + role + "`, without the dashes");
+    }
+  }
+
+ private:
+  Status change_cluster(const LocalCluster& cluster) override {
+    for (const auto& [role, values] : arguments_by_role_) {
+      for (const std::string& value : values)
+        options_.arguments_by_role[role].push_back("--" + value);
+    }
+    return cluster.start(options_);
+  }
+
+  LocalClusterOptions options_;
+  std::map<std::string, std::vector<std::string>> arguments_by_role_{
+      {"controller", {}}, {"log-server", {}}, {"shard-server", {}}};
+};
+
+class DownCommand final : public LocalClusterCommand {
+  Status change_cluster(const LocalCluster& cluster) override { return cluster.stop(); }
+};
+
+class StartNodeCommand final : public LocalClusterCommand {
+ public:
+  void declare_arguments(ArgumentList& arguments) override {
+    arguments.add_positional("NAME", name_, "A node of `cluster status`");
+  }
+
+ private:
+  Status change_cluster(const LocalCluster& cluster) override { return cluster.start_node(name_); }
+
+  std::string name_;
+};
+
+const CommandRegistration<UpCommand> kUpRegistration(
+    "cluster up", "Start the nodes that are not running, creating the cluster if it is new");
+const CommandRegistration<DownCommand> kDownRegistration("cluster down",
+                                                         "Stop all nodes and keep the data");
+const CommandRegistration<LocalClusterCommand> kStatusRegistration("cluster status",
+                                                                   "List the nodes and their PIDs");
+const CommandRegistration<StartNodeCommand> kStartNodeRegistration(
+    "cluster start-node", "Start one stopped or killed node");
+
+}  // namespace
+}  // namespace pagestore

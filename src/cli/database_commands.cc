@@ -1,0 +1,187 @@
+// database create, show, list, delete and lease.
+#include <nlohmann/json.hpp>
+
+#include "cli/client_command.h"
+#include "cli/import_base_backup.h"
+#include "cli/shard_description.h"
+#include "cli/text_table.h"
+#include "protocol/admin_messages.h"
+
+namespace pagestore {
+namespace {
+
+Json list_member_names(const std::vector<LogMember>& members) {
+  Json names = Json::array();
+  for (const LogMember& member : members) names.push_back(member.location.node_name);
+  return names;
+}
+
+// The commit LSN and the map come from the log, which can be ahead of the controller.
+Task<Status> print_database(const ClientContext& context, Database& database) {
+  CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database.get_log_status());
+  const DatabaseRoute& route = database.get_route();
+  Json shards = Json::array();
+  for (const ShardInfo& shard : log.map.shards) {
+    const bool is_retired = shard.end_lsn < route.retention_lsn;
+    if (shard.state == ShardState::kAborted || is_retired) continue;
+    shards.push_back(describe_shard(route, shard));
+  }
+  const Json document{{"name", route.name},
+                      {"id", route.database_id},
+                      {"commit_lsn", to_string(log.commit_position.lsn)},
+                      {"retention_lsn", to_string(route.retention_lsn)},
+                      {"stripe_size", log.map.stripe_size_pages},
+                      {"map_version", log.map.version},
+                      {"log",
+                       {{"leader", route.log.leader_name},
+                        {"epoch", route.log.epoch},
+                        {"members", list_member_names(log.voters)},
+                        {"leaving_members", list_member_names(route.log.leaving_members)}}},
+                      {"shards", shards}};
+  context.options.print_result(
+      document,
+      fmt::format("database {}: commit LSN {}, retention LSN {}, stripe size {}, log leader {}\n{}",
+                  route.name, log.commit_position.lsn, route.retention_lsn,
+                  log.map.stripe_size_pages, route.log.leader_name, format_shard_table(shards)));
+  co_return {};
+}
+
+class CreateCommand final : public ClientCommand {
+ public:
+  void declare_arguments(ArgumentList& arguments) override {
+    arguments.add_positional("NAME", request_.name, "The new database");
+    arguments.add_required_option("--shards", "N", request_.shard_count, "Initial shard count");
+    arguments.add_option("--stripe-size", "PAGES", request_.stripe_size_pages,
+                         "Consecutive pages that stay on one shard");
+    arguments.add_option("--retention", "SECONDS", request_.retention_seconds,
+                         "How long old page versions stay readable");
+    arguments.add_option("--from-base-backup", "DIR", backup_directory_,
+                         "Import a plain-format pg_basebackup");
+  }
+
+  Status check_usage(const GlobalOptions& options) override {
+    RETURN_IF_ERROR(make_initial_map(request_.shard_count, request_.stripe_size_pages));
+    return ClientCommand::check_usage(options);
+  }
+
+ private:
+  Task<Status> run_with_client(ClientContext& context) override {
+    std::optional<postgres::BaseBackupReader> reader;
+    if (backup_directory_) {
+      CO_ASSIGN_OR_RETURN(reader, postgres::BaseBackupReader::open(*backup_directory_));
+    }
+    CO_ASSIGN_OR_RETURN(const auto database, co_await context.client.create_database(request_));
+    if (reader) {
+      Status import = co_await import_base_backup(context.runtime, *database, std::move(*reader));
+      if (!import) {
+        const auto deletion = co_await context.client.call_controller(
+            DeleteDatabaseRequest{database->get_route().database_id});
+        import.error().message += deletion ? "; the database has been deleted again"
+                                           : "; run `database delete` before another attempt";
+        co_return import;
+      }
+    }
+    co_return co_await print_database(context, *database);
+  }
+
+  CreateDatabaseRequest request_;
+  std::optional<std::string> backup_directory_;
+};
+
+class ShowCommand final : public ClientCommand {
+ public:
+  void declare_arguments(ArgumentList& arguments) override {
+    arguments.add_positional("NAME", name_, "The database");
+  }
+
+ private:
+  Task<Status> run_with_client(ClientContext& context) override {
+    CO_ASSIGN_OR_RETURN(const auto database, co_await context.client.open_database(name_));
+    co_return co_await print_database(context, *database);
+  }
+
+  std::string name_;
+};
+
+class ListCommand final : public ClientCommand {
+ public:
+  void declare_arguments(ArgumentList& /*arguments*/) override {}
+
+ private:
+  Task<Status> run_with_client(ClientContext& context) override {
+    Json databases = Json::array();
+    for (ListDatabasesRequest request;;) {
+      CO_ASSIGN_OR_RETURN(const auto summaries, co_await context.client.call_controller(request));
+      if (summaries.empty()) break;
+      for (const DatabaseSummary& summary : summaries) {
+        databases.push_back({{"name", summary.name},
+                             {"id", summary.database_id},
+                             {"shard_count", summary.active_shard_count},
+                             {"stripe_size", summary.stripe_size_pages},
+                             {"retention_seconds", summary.retention_seconds}});
+      }
+      request.after_name = summaries.back().name;
+    }
+    context.options.print_result(
+        {{"databases", databases}},
+        format_table(databases, {"name", "id", "shard_count", "stripe_size", "retention_seconds"}));
+    co_return {};
+  }
+};
+
+class DeleteCommand final : public ClientCommand {
+ public:
+  void declare_arguments(ArgumentList& arguments) override {
+    arguments.add_positional("NAME", name_, "The database");
+  }
+
+ private:
+  Task<Status> run_with_client(ClientContext& context) override {
+    Client& client = context.client;
+    CO_ASSIGN_OR_RETURN(const auto route, co_await client.call_controller(GetRouteRequest{name_}));
+    CO_RETURN_IF_ERROR(co_await client.call_controller(DeleteDatabaseRequest{route.database_id}));
+    context.options.print_result({{"name", name_}, {"id", route.database_id}},
+                                 fmt::format("deleted database {}", name_));
+    co_return {};
+  }
+
+  std::string name_;
+};
+
+class LeaseCommand final : public ClientCommand {
+ public:
+  void declare_arguments(ArgumentList& arguments) override {
+    arguments.add_positional("NAME", name_, "The database");
+    arguments.add_required_option("--lsn", "LSN", request_.lsn, "The LSN that stays readable");
+    arguments.add_required_option("--duration", "SECONDS", request_.duration_seconds,
+                                  "At most 30 days; repeat the command to extend the lease");
+  }
+
+ private:
+  Task<Status> run_with_client(ClientContext& context) override {
+    Client& client = context.client;
+    CO_ASSIGN_OR_RETURN(const auto route, co_await client.call_controller(GetRouteRequest{name_}));
+    request_.database_id = route.database_id;
+    CO_RETURN_IF_ERROR(co_await client.call_controller(request_));
+    context.options.print_result(
+        {{"lsn", to_string(request_.lsn)}, {"duration_seconds", request_.duration_seconds}},
+        fmt::format("LSN {} stays readable for {} s", request_.lsn, request_.duration_seconds));
+    co_return {};
+  }
+
+  std::string name_;
+  LeaseLsnRequest request_;
+};
+
+const CommandRegistration<CreateCommand> kCreateRegistration(
+    "database create", "Create a database, empty or from a base backup");
+const CommandRegistration<ShowCommand> kShowRegistration("database show",
+                                                         "Print the LSNs, the log and the shards");
+const CommandRegistration<ListCommand> kListRegistration("database list", "List all databases");
+const CommandRegistration<DeleteCommand> kDeleteRegistration("database delete",
+                                                             "Delete a database and all its data");
+const CommandRegistration<LeaseCommand> kLeaseRegistration(
+    "database lease", "Keep an LSN readable beyond the retention window");
+
+}  // namespace
+}  // namespace pagestore

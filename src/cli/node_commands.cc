@@ -1,0 +1,118 @@
+// node list, drain, undrain and mark-lost.
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "cli/client_command.h"
+#include "cli/progress.h"
+#include "cli/text_table.h"
+#include "metadata/records.h"
+#include "protocol/admin_messages.h"
+
+namespace pagestore {
+namespace {
+
+constexpr Duration kMaxDrainStall = 15min;
+
+Json describe_server(const ServerSummary& server) {
+  return {{"name", server.name},
+          {"role", server.role},
+          {"zone", server.zone},
+          {"address", server.address},
+          {"worker_count", server.worker_count},
+          {"incarnation", server.incarnation},
+          {"is_up", server.is_up},
+          {"is_draining", server.is_draining},
+          {"is_lost", server.is_lost},
+          {"replica_count", server.replica_count},
+          {"leader_count", server.leader_count}};
+}
+
+std::string format_server_table(const Json& servers) {
+  return format_table(servers, {"name", "role", "zone", "address", "is_up", "is_draining",
+                                "is_lost", "replica_count", "leader_count"});
+}
+
+// Log replicas can leave only if enough other log servers exist; leaderships always can.
+uint64_t count_movable_replicas(const ServerSummary& server,
+                                const std::vector<ServerSummary>& all) {
+  const size_t target_count = std::ranges::count_if(all, [&](const ServerSummary& other) {
+    return other.role == server.role && !other.is_draining && !other.is_lost;
+  });
+  const bool lacks_target =
+      server.role == to_string(NodeRole::kLogServer) && target_count < kLogMemberCount;
+  return lacks_target ? server.leader_count : server.replica_count;
+}
+
+class ListCommand final : public ClientCommand {
+ public:
+  void declare_arguments(ArgumentList& /*arguments*/) override {}
+
+ private:
+  Task<Status> run_with_client(ClientContext& context) override {
+    CO_ASSIGN_OR_RETURN(const auto summaries,
+                        co_await context.client.call_controller(ListServersRequest{}));
+    Json servers = Json::array();
+    for (const ServerSummary& server : summaries) servers.push_back(describe_server(server));
+    context.options.print_result({{"nodes", servers}}, format_server_table(servers));
+    co_return {};
+  }
+};
+
+template <ServerAction kAction>
+class ChangeCommand final : public ClientCommand {
+ public:
+  void declare_arguments(ArgumentList& arguments) override {
+    arguments.add_positional("NAME", name_, "A log or shard server");
+  }
+
+ private:
+  Task<Status> run_with_client(ClientContext& context) override {
+    CO_RETURN_IF_ERROR(
+        co_await context.client.call_controller(ChangeServerRequest{name_, kAction}));
+    CO_ASSIGN_OR_RETURN(const ServerSummary server, co_await wait_until_drained(context));
+    const Json document = describe_server(server);
+    context.options.print_result(document, format_server_table(Json::array({document})));
+    co_return {};
+  }
+
+  // Returns at once if the server is not draining.
+  Task<Result<ServerSummary>> wait_until_drained(ClientContext& context) const {
+    ProgressReporter progress("replicas moved", ProgressReporter::Unit::kItems);
+    std::optional<uint64_t> lowest_count;
+    TimePoint progress_time = context.runtime.get_time();
+    for (;; co_await sleep_for(context.runtime, 100ms)) {
+      CO_ASSIGN_OR_RETURN(const auto servers,
+                          co_await context.client.call_controller(ListServersRequest{}));
+      const auto server = std::ranges::find(servers, name_, &ServerSummary::name);
+      if (server == servers.end()) continue;  // A superseded controller answered.
+      const uint64_t count = count_movable_replicas(*server, servers);
+      if (kAction != ServerAction::kDrain || count == 0) co_return *server;
+      if (!server->is_draining) {
+        co_return make_error(ErrorCode::kConflict, "{} was undrained meanwhile", name_);
+      }
+      if (!lowest_count) progress.set_total_count(lowest_count.emplace(count));
+      if (count < *lowest_count) progress_time = context.runtime.get_time();
+      progress.add_completed(*lowest_count - std::min(count, *lowest_count));
+      lowest_count = std::min(count, *lowest_count);
+      if (context.runtime.get_time() - progress_time > kMaxDrainStall) {
+        co_return make_error(ErrorCode::kTimeout,
+                             "{} has kept replica_count={} for {} minutes, and is still draining",
+                             name_, count, kMaxDrainStall / 1min);
+      }
+    }
+  }
+
+  std::string name_;
+};
+
+const CommandRegistration<ListCommand> kListRegistration(
+    "node list", "List the log and shard servers as the controller sees them");
+const CommandRegistration<ChangeCommand<ServerAction::kDrain>> kDrainRegistration(
+    "node drain", "Move all replicas off a server, and return when they have moved");
+const CommandRegistration<ChangeCommand<ServerAction::kUndrain>> kUndrainRegistration(
+    "node undrain", "Let a server accept replicas again");
+const CommandRegistration<ChangeCommand<ServerAction::kMarkLost>> kMarkLostRegistration(
+    "node mark-lost", "Declare that the disk of a stopped server is gone for good");
+
+}  // namespace
+}  // namespace pagestore

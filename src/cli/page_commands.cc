@@ -1,0 +1,139 @@
+// page get, explain and size.
+#include <absl/strings/escaping.h>
+
+#include <cstring>
+#include <nlohmann/json.hpp>
+
+#include "cli/client_command.h"
+#include "cli/shard_description.h"
+#include "cli/text_table.h"
+
+namespace pagestore {
+namespace {
+
+class ForkCommand : public ClientCommand {
+ public:
+  void declare_arguments(ArgumentList& arguments) override {
+    arguments.add_positional("NAME", name_, "The database");
+    arguments.add_required_option("--relation", "SPC/DB/REL", key_.relation,
+                                  "Tablespace OID, database OID and relation file number");
+    arguments.add_option("--fork", "FORK", key_.fork, "main, fsm, vm or init (default main)");
+    arguments.add_option("--lsn", "LSN", lsn_, "Default: the end of the committed log");
+  }
+
+ protected:
+  virtual Task<Status> read_at(const GlobalOptions& options, Database& database, Lsn lsn) = 0;
+
+  PageKey key_;
+
+ private:
+  Task<Status> run_with_client(ClientContext& context) final {
+    CO_ASSIGN_OR_RETURN(const auto database, co_await context.client.open_database(name_));
+    if (!lsn_) {
+      CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database->get_log_status());
+      lsn_ = log.commit_position.lsn;
+    }
+    co_return co_await read_at(context.options, *database, *lsn_);
+  }
+
+  std::string name_;
+  std::optional<Lsn> lsn_;
+};
+
+class PageCommand : public ForkCommand {
+ public:
+  void declare_arguments(ArgumentList& arguments) override {
+    ForkCommand::declare_arguments(arguments);
+    arguments.add_required_option("--block", "N", key_.block, "Block number");
+    arguments.add_option("--shard", "ID", shard_id_, "Ask this shard only, without retry");
+  }
+
+  Status check_usage(const GlobalOptions& options) override {
+    if (key_.is_size_key()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--block {} is above the last block number, {}", key_.block,
+                        kSizeBlock - 1);
+    }
+    return ForkCommand::check_usage(options);
+  }
+
+ protected:
+  Task<Result<PageData>> read_page(Database& database, Lsn lsn) const {
+    if (shard_id_) return database.get_page_from_shard(ShardId{*shard_id_}, key_, lsn);
+    return database.get_page(key_, lsn);
+  }
+
+  std::optional<uint32_t> shard_id_;
+};
+
+class GetCommand final : public PageCommand {
+  Task<Status> read_at(const GlobalOptions& options, Database& database, Lsn lsn) override {
+    CO_ASSIGN_OR_RETURN(const PageData page, co_await read_page(database, lsn));
+    if (options.prints_json) {
+      options.print_result({{"lsn", to_string(lsn)},
+                            {"is_present", page.is_present},
+                            {"base64", absl::Base64Escape(std::string(to_text(page.bytes)))}},
+                           "");
+    } else if (std::fwrite(page.bytes.data(), page.bytes.size(), 1, stdout) != 1 ||
+               std::fflush(stdout) != 0) {
+      co_return make_error(ErrorCode::kIoError, "writing standard output: {}",
+                           std::strerror(errno));
+    }
+    co_return {};
+  }
+};
+
+class ExplainCommand final : public PageCommand {
+  Task<Status> read_at(const GlobalOptions& options, Database& database, Lsn lsn) override {
+    // Only the owner explains a page, so any other shard's refusal is the answer.
+    if (shard_id_) {
+      const Result<PageData> page = co_await read_page(database, lsn);
+      if (!page && page.error().code != ErrorCode::kCorruption) co_return Failure(page.error());
+    }
+    CO_ASSIGN_OR_RETURN(const auto descriptions, co_await database.explain(key_, lsn));
+    Json versions = Json::array();
+    for (const VersionDescription& version : descriptions) {
+      versions.push_back({{"lsn", to_string(version.lsn)},
+                          {"kind", to_string(version.kind)},
+                          {"record_type", version.record_type},
+                          {"byte_count", version.byte_count},
+                          {"source", version.source}});
+    }
+    const DatabaseRoute& route = database.get_route();
+    const Json owner = describe_shard(route, *route.map.find_owner(key_, lsn));
+    const std::string hash =
+        fmt::format("{:08x}", compute_stripe_hash(key_, route.map.stripe_size_pages));
+    options.print_result({{"key", to_string(key_)},
+                          {"lsn", to_string(lsn)},
+                          {"stripe_hash", hash},
+                          {"owner", owner},
+                          {"versions", versions}},
+                         fmt::format("page {} at LSN {} has stripe hash {} and this owner:\n{}\n{}",
+                                     key_, lsn, hash, format_shard_table(Json::array({owner})),
+                                     format_table(versions, {"lsn", "kind", "record_type",
+                                                             "byte_count", "source"})));
+    co_return {};
+  }
+};
+
+class SizeCommand final : public ForkCommand {
+  Task<Status> read_at(const GlobalOptions& options, Database& database, Lsn lsn) override {
+    const ForkId fork_id = key_.get_fork_id();
+    CO_ASSIGN_OR_RETURN(const ForkSize size, co_await database.get_size(fork_id, lsn));
+    options.print_result(
+        {{"lsn", to_string(lsn)}, {"exists", size.exists}, {"block_count", size.block_count}},
+        size.exists ? fmt::format("{} has {} blocks at LSN {}", fork_id, size.block_count, lsn)
+                    : fmt::format("{} does not exist at LSN {}", fork_id, lsn));
+    co_return {};
+  }
+};
+
+const CommandRegistration<GetCommand> kGetRegistration(
+    "page get", "Write the 8,192 bytes of a page to standard output");
+const CommandRegistration<ExplainCommand> kExplainRegistration(
+    "page explain", "Print a page's owner, its base image and its deltas");
+const CommandRegistration<SizeCommand> kSizeRegistration("page size",
+                                                         "Print the block count of a fork");
+
+}  // namespace
+}  // namespace pagestore

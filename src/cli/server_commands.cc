@@ -1,0 +1,68 @@
+// controller, log-server and shard-server: one node in the foreground.
+#include "cli/command.h"
+#include "node/node_host.h"
+
+namespace pagestore {
+namespace {
+
+void declare_controller_arguments(ArgumentList& arguments, ControllerOptions& options) {
+  arguments.add_duration("--suspicion-timeout", options.suspicion_timeout,
+                         "Silence after which a server loses its leaderships");
+  arguments.add_duration("--shard-failover-delay", options.shard_failover_delay,
+                         "Downtime after which a server's shards move");
+  arguments.add_duration("--log-replacement-delay", options.log_replacement_delay,
+                         "Downtime after which a server's log replicas are rebuilt elsewhere");
+  arguments.add_option("--warm-replica-reads", "N", options.warm_replica_reads_per_second,
+                       "Reads per second at which a shard gets a second replica; 0 for never");
+  arguments.add_duration("--catch-up-timeout", options.catch_up_timeout,
+                         "Time after which a split or migration is abandoned");
+  arguments.add_duration("--collection-interval", options.collection_interval,
+                         "Period of retention and object collection in a changing database");
+}
+
+template <NodeRole kRole>
+class ServerCommand final : public Command {
+ public:
+  void declare_arguments(ArgumentList& arguments) override {
+    arguments.add_required_option("--name", "NAME", options_.name, "Unique in the cluster");
+    arguments.add_required_option("--data-directory", "DIR", options_.data_directory,
+                                  "Created if it is missing");
+    arguments.add_required_option("--etcd", "HOST:PORT,...", options_.etcd_endpoints,
+                                  "Client endpoints of the etcd members");
+    arguments.add_required_option("--object-store", "LOCATION", options_.object_store_location,
+                                  "A directory, or http(s)://HOST:PORT/BUCKET[/PREFIX] for S3");
+    arguments.add_option("--listen", "HOST:PORT", options_.listen_address,
+                         "Worker i uses PORT + i, and /metrics the next (default 127.0.0.1:0)");
+    arguments.add_option("--advertise-host", "HOST", options_.advertised_host,
+                         "The host that others connect to (default that of --listen)");
+    arguments.add_option("--zone", "NAME", options_.zone, "Failure domain");
+    if (kRole == NodeRole::kController) {
+      return declare_controller_arguments(arguments, options_.role_options.controller);
+    }
+    arguments.add_option("--workers", "N", options_.worker_count,
+                         "Threads; fixed when the data directory is created");
+    arguments.add_option("--busy-poll-us", "N", options_.busy_poll_us,
+                         "How long a worker polls without sleeping after an event");
+    if (kRole == NodeRole::kShardServer) {
+      arguments.add_option("--memory-mib", "N", options_.memory_mib,
+                           "Memory budget (default half of the machine's)");
+      arguments.add_option("--disk-cache-mib", "N", options_.disk_cache_mib,
+                           "Budget for cached layers in the data directory");
+    }
+  }
+
+  Status run(const GlobalOptions& /*options*/) override { return run_node(options_); }
+
+ private:
+  NodeOptions options_{.role = kRole};
+};
+
+const CommandRegistration<ServerCommand<NodeRole::kController>> kControllerRegistration(
+    "controller", "Run a controller in the foreground");
+const CommandRegistration<ServerCommand<NodeRole::kLogServer>> kLogServerRegistration(
+    "log-server", "Run a log server in the foreground");
+const CommandRegistration<ServerCommand<NodeRole::kShardServer>> kShardServerRegistration(
+    "shard-server", "Run a shard server in the foreground");
+
+}  // namespace
+}  // namespace pagestore

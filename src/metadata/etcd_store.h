@@ -1,0 +1,17 @@
+#pragma once
+
+#include <memory>
+
+#include "metadata/metadata_store.h"
+#include "runtime/runtime.h"
+
+namespace pagestore {
+
+// Returns a store on the v3 JSON gateway of an etcd cluster. Each endpoint is HOST:PORT or an http
+// or https URL. Performs no I/O. The store uses one endpoint until that fails; a read then tries
+// the others, whereas a commit returns the failure, because a repetition could report a conflict
+// with its own first attempt.
+Result<std::unique_ptr<MetadataStore>> open_etcd_store(Runtime& runtime,
+                                                       std::vector<std::string> endpoints);
+
+}  // namespace pagestore

@@ -1,0 +1,181 @@
+#include "node/node_host.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <charconv>
+#include <csignal>
+
+#include "base/machine.h"
+#include "metadata/etcd_store.h"
+#include "metadata/node_registration.h"
+#include "net/system_runtime.h"
+#include "node/admin_server.h"
+#include "node/directory_lock.h"
+#include "node/node_probe.h"
+#include "node/worker_thread.h"
+
+namespace pagestore {
+namespace {
+
+constexpr uint64_t kMinWorkerMemoryMib = 32;
+constexpr Duration kHealthTimeout = 1s;
+
+struct ListenPlan {
+  std::string host;
+  std::string advertised_host;
+  uint32_t first_port = 0;
+
+  [[nodiscard]] uint32_t get_port(uint32_t index) const {
+    return first_port == 0 ? 0 : first_port + index;
+  }
+};
+
+Result<ListenPlan> plan_listeners(const NodeOptions& options, uint32_t worker_count) {
+  const std::string_view address = options.listen_address;
+  const size_t colon_index = address.rfind(':');
+  ListenPlan plan{.host = std::string(address.substr(0, colon_index))};
+  const std::string_view port = address.substr(colon_index + 1);
+  const auto [end, error] = std::from_chars(port.begin(), port.end(), plan.first_port);
+  if (colon_index == std::string::npos || plan.host.empty() || error != std::errc() ||
+      end != port.end() || plan.first_port > 65535 - worker_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--listen {:?} is not HOST:PORT with a port of at most {}", address,
+                      65535 - worker_count);
+  }
+  plan.advertised_host = options.advertised_host.empty() ? plan.host : options.advertised_host;
+  if (plan.advertised_host == "0.0.0.0" || plan.advertised_host == "[::]") {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "other nodes cannot connect to {}: give --advertise-host",
+                      plan.advertised_host);
+  }
+  return plan;
+}
+
+Result<uint32_t> choose_worker_count(SystemRuntime& runtime, const NodeOptions& options) {
+  if (options.role == NodeRole::kController) return 1;
+  ASSIGN_OR_RETURN(const std::optional<uint32_t> stored_count,
+                   runtime.run_task(load_worker_count(runtime.get_disk(), options.data_directory)));
+  // The other cores are left to the thread pool and the kernel.
+  const uint32_t divisor = options.role == NodeRole::kLogServer ? 4 : 2;
+  const uint32_t default_count = std::clamp<uint32_t>(get_core_count() / divisor, 1, 32);
+  const uint32_t count = options.worker_count.value_or(stored_count.value_or(default_count));
+  if (count == 0 || count > kMaxWorkerCount) {
+    return make_error(ErrorCode::kInvalidArgument, "--workers {} is not between 1 and {}", count,
+                      kMaxWorkerCount);
+  }
+  return count;
+}
+
+Status divide_storage_budgets(NodeOptions& options, uint32_t worker_count) {
+  const uint64_t memory_mib = options.memory_mib.value_or(get_memory_bytes() / kMiB / 2);
+  if (memory_mib < kMinWorkerMemoryMib * worker_count || memory_mib > kGiB) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--memory-mib {} is not between {} (for {} workers) and {}", memory_mib,
+                      kMinWorkerMemoryMib * worker_count, worker_count, kGiB);
+  }
+  // The remaining fifth is for compaction, network buffers and the allocator.
+  const size_t worker_bytes = memory_mib * kMiB / worker_count;
+  StorageOptions& storage = options.role_options.shard.storage;
+  storage.page_cache_bytes = worker_bytes / 100 * 40;
+  storage.block_cache_bytes = worker_bytes / 100 * 15;
+  storage.write_buffer_bytes = worker_bytes / 100 * 25;
+  storage.flush_threshold_bytes =
+      std::min(storage.flush_threshold_bytes, storage.write_buffer_bytes / 4);
+  if (options.disk_cache_mib)
+    storage.disk_cache_bytes = *options.disk_cache_mib * kMiB / worker_count;
+  return {};
+}
+
+// Call before any other thread exists, so that all of them inherit the signal mask.
+void exit_on_termination_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  std::thread([signals] {
+    int signal_number = 0;
+    sigwait(&signals, &signal_number);
+    spdlog::info("exiting on signal {}", signal_number);
+    std::_Exit(0);
+  }).detach();
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+class NodeHost {
+ public:
+  NodeHost(NodeOptions options, SystemRuntime& runtime)
+      : options_(std::move(options)), runtime_(runtime) {}
+
+  Status run() {
+    ASSIGN_OR_RETURN(const uint32_t worker_count, choose_worker_count(runtime_, options_));
+    ASSIGN_OR_RETURN(const ListenPlan plan, plan_listeners(options_, worker_count));
+    if (options_.role == NodeRole::kShardServer) {
+      RETURN_IF_ERROR(divide_storage_budgets(options_, worker_count));
+    }
+    NodeRegistration registration{options_.name, options_.role, options_.zone,
+                                  options_.data_directory};
+    for (uint32_t index = 0; index < worker_count; ++index) {
+      workers_.push_back(std::make_unique<WorkerThread>(
+          options_, index, fmt::format("{}:{}", plan.host, plan.get_port(index))));
+      ASSIGN_OR_RETURN(const Address bound, workers_.back()->wait_until_listening());
+      registration.worker_addresses.push_back(plan.advertised_host +
+                                              bound.substr(bound.rfind(':')));
+    }
+    addresses_ = registration.worker_addresses;
+    ASSIGN_OR_RETURN(const auto admin_server,
+                     AdminServer::start(plan.host, plan.get_port(worker_count),
+                                        [this] { return check_health_from_any_thread(); }));
+    ASSIGN_OR_RETURN(const auto store, open_etcd_store(runtime_, options_.etcd_endpoints));
+    ASSIGN_OR_RETURN(const NodeIdentity identity,
+                     runtime_.run_task(register_node(runtime_, *store, registration)));
+    for (const auto& worker : workers_) worker->start_serving(identity);
+    spdlog::info("{} {} incarnation={} disk_uuid={} addresses={} metrics=http://{}:{}/metrics",
+                 options_.role, identity.name, identity.incarnation, identity.disk_uuid,
+                 fmt::join(addresses_, ","), plan.advertised_host, admin_server->get_port());
+    while (true) runtime_.run();
+  }
+
+ private:
+  Status check_health_from_any_thread() {
+    auto promise = std::make_shared<std::promise<Status>>();
+    std::future<Status> result = promise->get_future();
+    runtime_.post_from_any_thread([this, promise] { tasks_.spawn(check_health(promise)); });
+    if (result.wait_for(2 * kHealthTimeout) == std::future_status::ready) return result.get();
+    return make_error(ErrorCode::kTimeout, "the node does not answer");
+  }
+
+  Task<> check_health(std::shared_ptr<std::promise<Status>> promise) {
+    const Result<NodeProbe> probe =
+        co_await probe_node(*endpoint_, options_.role, options_.name, addresses_, kHealthTimeout);
+    promise->set_value(probe ? Status() : Failure(probe.error()));
+  }
+
+  NodeOptions options_;
+  SystemRuntime& runtime_;
+  std::unique_ptr<RpcEndpoint> endpoint_ = RpcEndpoint::create(runtime_);
+  std::vector<Address> addresses_;
+  std::vector<std::unique_ptr<WorkerThread>> workers_;
+  TaskGroup tasks_;
+};
+
+}  // namespace
+
+Status run_node(NodeOptions options) {
+  exit_on_termination_signals();
+  raise_descriptor_limit();
+  RETURN_IF_ERROR(validate_identifier("node name", options.name));
+  // A predecessor that has just been killed may still be exiting.
+  ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::acquire(options.data_directory, 2s));
+  ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create());
+  return NodeHost(std::move(options), *runtime).run();
+}
+
+}  // namespace pagestore

@@ -1,0 +1,32 @@
+// Runs one controller, log server or shard server as this process.
+#pragma once
+
+#include "node/role_worker.h"
+
+namespace pagestore {
+
+struct NodeOptions {
+  NodeRole role = NodeRole::kController;
+  std::string name;
+  std::string zone;
+  // Worker i listens on this port plus i, and /metrics and /health on the port after the workers'.
+  // Port 0 selects free ports.
+  Address listen_address = "127.0.0.1:0";
+  std::string advertised_host;  // Default: the host of listen_address.
+  std::string data_directory;
+  std::vector<std::string> etcd_endpoints;
+  std::string object_store_location;
+  // Default: the count in an existing data directory, and otherwise scaled to the machine.
+  std::optional<uint32_t> worker_count;
+  // Budgets of a shard server, divided among its workers.
+  std::optional<uint64_t> memory_mib;  // Default: half of the machine's.
+  std::optional<uint64_t> disk_cache_mib;
+  uint32_t busy_poll_us = 0;
+  RoleOptions role_options;
+};
+
+// Returns only if the node cannot start. SIGTERM and SIGINT end the process at once with status 0:
+// everything acknowledged is durable, so the only way to stop is the tested one, a crash.
+Status run_node(NodeOptions options);
+
+}  // namespace pagestore

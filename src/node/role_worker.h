@@ -1,0 +1,30 @@
+// The one definition of what a worker of each role consists of, for processes and the simulator.
+#pragma once
+
+#include "controller/controller_options.h"
+#include "log/log_options.h"
+#include "metadata/records.h"
+#include "router/database_streams.h"
+#include "shard/shard_worker.h"
+
+namespace pagestore {
+
+// Per worker. Each role uses its own members.
+struct RoleOptions {
+  ControllerOptions controller;
+  LogOptions log;
+  StreamOptions streams;
+  ShardWorkerOptions shard;
+};
+
+// Destroying it is equivalent to a crash.
+class RoleWorker {
+ public:
+  virtual ~RoleWorker() = default;
+};
+
+// context.node is the result of register_node, and context must outlive the worker.
+[[nodiscard]] std::unique_ptr<RoleWorker> create_role_worker(NodeRole role, WorkerContext& context,
+                                                             const RoleOptions& options);
+
+}  // namespace pagestore

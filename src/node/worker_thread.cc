@@ -1,0 +1,48 @@
+#include "node/worker_thread.h"
+
+#include "metadata/etcd_store.h"
+#include "metadata/node_registration.h"
+#include "net/system_runtime.h"
+
+namespace pagestore {
+
+WorkerThread::WorkerThread(const NodeOptions& options, uint32_t worker_index,
+                           Address listen_address)
+    : options_(options), worker_index_(worker_index), thread_([this, listen_address] {
+        if (const Status status = run(listen_address); !status) {
+          bound_address_.set_value(Failure(status.error()));
+        }
+      }) {}
+
+WorkerThread::~WorkerThread() {
+  identity_.set_value(std::nullopt);
+  thread_.join();
+}
+
+// Fails only before it has reported the bound address.
+Status WorkerThread::run(const Address& listen_address) {
+  pthread_setname_np(pthread_self(), fmt::format("worker-{}", worker_index_).c_str());
+  ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create());
+  runtime->set_busy_poll_duration(std::chrono::microseconds(options_.busy_poll_us));
+  ASSIGN_OR_RETURN(const auto metadata_store, open_etcd_store(*runtime, options_.etcd_endpoints));
+  ASSIGN_OR_RETURN(const auto object_store,
+                   open_object_store(*runtime, options_.object_store_location));
+  const std::unique_ptr<RpcEndpoint> endpoint = RpcEndpoint::create(*runtime);
+  ASSIGN_OR_RETURN(Address bound_address, endpoint->listen(listen_address));
+  bound_address_.set_value(std::move(bound_address));
+
+  std::optional<NodeIdentity> identity = identity_.get_future().get();
+  if (!identity) return {};
+  WorkerContext context{
+      .runtime = *runtime,
+      .endpoint = *endpoint,
+      .metadata_store = *metadata_store,
+      .object_store = *object_store,
+      .node = std::move(*identity),
+      .worker_index = worker_index_,
+      .data_directory = get_worker_directory(options_.data_directory, worker_index_)};
+  const auto worker = create_role_worker(options_.role, context, options_.role_options);
+  while (true) runtime->run();
+}
+
+}  // namespace pagestore

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <future>
+#include <thread>
+
+#include "node/node_host.h"
+
+namespace pagestore {
+
+// One worker of a node process, with its own event loop and clients of etcd and the object store.
+// It listens first, because the registration needs its address, and serves after the registration.
+class WorkerThread {
+ public:
+  // options must outlive the worker.
+  WorkerThread(const NodeOptions& options, uint32_t worker_index, Address listen_address);
+  // Only before start_serving; afterwards the thread runs until the process exits.
+  ~WorkerThread();
+
+  // Returns the bound address. Call once.
+  Result<Address> wait_until_listening() { return bound_address_.get_future().get(); }
+  void start_serving(NodeIdentity identity) { identity_.set_value(std::move(identity)); }
+
+ private:
+  Status run(const Address& listen_address);
+
+  const NodeOptions& options_;
+  uint32_t worker_index_;
+  std::promise<Result<Address>> bound_address_;
+  std::promise<std::optional<NodeIdentity>> identity_;
+  std::thread thread_;
+};
+
+}  // namespace pagestore
