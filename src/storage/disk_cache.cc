@@ -131,7 +131,10 @@ void DiskCache::close_file(LayerFile& file) {
 }
 
 bool DiskCache::has_blocks(const LayerFile& file, std::span<const IndexEntry> blocks) const {
-  const Extent extent = get_extent(blocks);
+  return has_extent(file, get_extent(blocks));
+}
+
+bool DiskCache::has_extent(const LayerFile& file, Extent extent) const {
   const size_t last_index = (extent.end - 1) / options_.fetch_chunk_bytes;
   if (last_index >= file.present_chunks_.size()) return false;
   for (size_t index = extent.offset / options_.fetch_chunk_bytes; index <= last_index; ++index) {
@@ -157,9 +160,10 @@ Task<Result<Buffer>> DiskCache::read_local(LayerFile& file, Extent extent) {
   co_return get_available_slice(bytes, extent.offset - aligned.offset, extent.end - extent.offset);
 }
 
-Task<Result<Buffer>> DiskCache::read_block(LayerFile& file, BlockReference block) {
+Task<Result<Buffer>> DiskCache::read_block(LayerFile& file, BlockReference block,
+                                           ReadPattern pattern) {
   const IndexEntry entry{.block = block};
-  co_return co_await read_blocks(file, {&entry, 1}, ReadPattern::kPoint);
+  co_return co_await read_blocks(file, {&entry, 1}, pattern);
 }
 
 Task<Result<Buffer>> DiskCache::read_blocks(LayerFile& file, std::span<const IndexEntry> blocks,
@@ -208,11 +212,12 @@ void DiskCache::report_mismatch(const LayerFile& file, std::span<const IndexEntr
 Task<Result<Buffer>> DiskCache::fetch_blocks(LayerFile& file, std::span<const IndexEntry> blocks,
                                              ReadPattern pattern) {
   const Extent extent = get_extent(blocks);
-  Extent fetched = extent;
-  if (pattern == ReadPattern::kScan) {
-    fetched.end = std::max(extent.end, extent.offset + options_.scan_fetch_bytes);
+  Extent fetched = align_extent(extent, options_.fetch_chunk_bytes);
+  while (pattern == ReadPattern::kScan && fetched.end < file.byte_count_ &&
+         fetched.end - fetched.offset < options_.scan_fetch_bytes &&
+         !has_extent(file, {fetched.end, fetched.end + 1})) {
+    fetched.end += options_.fetch_chunk_bytes;
   }
-  fetched = align_extent(fetched, options_.fetch_chunk_bytes);
   for (int attempt = 0; attempt < kFetchAttemptCount; ++attempt) {
     CO_ASSIGN_OR_RETURN(
         const Buffer chunks,

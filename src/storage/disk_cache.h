@@ -68,7 +68,8 @@ class DiskCache {
   // verified. Returns kNotFound if the object has been deleted.
   Task<Result<Buffer>> read_blocks(LayerFile& file, std::span<const IndexEntry> blocks,
                                    ReadPattern pattern);
-  Task<Result<Buffer>> read_block(LayerFile& file, BlockReference block);
+  Task<Result<Buffer>> read_block(LayerFile& file, BlockReference block,
+                                  ReadPattern pattern = ReadPattern::kPoint);
   // Returns true if the blocks have been stored locally by this process.
   [[nodiscard]] bool has_blocks(const LayerFile& file, std::span<const IndexEntry> blocks) const;
 
@@ -98,6 +99,7 @@ class DiskCache {
 
   [[nodiscard]] static Extent get_extent(std::span<const IndexEntry> blocks);
   [[nodiscard]] static Extent align_extent(Extent extent, uint64_t alignment);
+  [[nodiscard]] bool has_extent(const LayerFile& file, Extent extent) const;
   Task<> register_existing_files();
   LayerFilePtr find_or_add_file(const std::string& local_name);
   Task<Result<std::shared_ptr<File>>> open_file(LayerFile& file);

@@ -25,11 +25,13 @@ const IndexBlockPtr* find_cached_index(StorageContext& context, const LayerFile&
 }
 
 Task<Result<IndexBlockPtr>> load_index(StorageContext& context, LayerFile& file,
-                                       BlockReference block) {
+                                       BlockReference block,
+                                       ReadPattern pattern = ReadPattern::kPoint) {
   const IndexCacheKey cache_key{file.get_id(), block.offset};
   if (const IndexBlockPtr* cached = context.index_cache.peek(cache_key)) co_return *cached;
   context.metrics.index_reads.Increment();
-  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await context.disk_cache.read_block(file, block));
+  CO_ASSIGN_OR_RETURN(const Buffer bytes,
+                      co_await context.disk_cache.read_block(file, block, pattern));
   CO_ASSIGN_OR_RETURN(IndexBlock decoded, IndexBlock::decode(bytes));
   const auto index = std::make_shared<const IndexBlock>(std::move(decoded));
   context.index_cache.insert(cache_key, index, bytes.size());
@@ -135,7 +137,8 @@ Task<Result<bool>> LayerScanner::load_next_leaf() {
     CO_ASSIGN_OR_RETURN(root_, co_await load_index(context_, get_file(), file.root));
     remaining_leaves_ = root_->get_entries();
   }
-  CO_ASSIGN_OR_RETURN(leaf_, co_await load_index(context_, get_file(), remaining_leaves_[0].block));
+  CO_ASSIGN_OR_RETURN(leaf_, co_await load_index(context_, get_file(), remaining_leaves_[0].block,
+                                                 ReadPattern::kScan));
   remaining_leaves_ = remaining_leaves_.subspan(1);
   remaining_blocks_ = leaf_->get_entries();
   co_return true;

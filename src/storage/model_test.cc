@@ -309,16 +309,27 @@ class RandomRun {
     return cluster_.simulator.run_task(check_forks(replica, last_lsn));
   }
 
-  // Once the faults end, everything is published, and the objects alone give every value.
-  Status check_final_state() {
-    set_faults(false);
+  // Returns when the object store has had no call for longer than any timer of the stores.
+  Status run_until_idle() {
     Simulator& simulator = cluster_.simulator;
-    for (int second = 0; second < 20; ++second) {
+    const TimePoint deadline = simulator.get_time() + 5min;
+    uint64_t call_count = 0;
+    for (int idle_seconds = 0; idle_seconds < 10; ++idle_seconds) {
       for (const auto& replica : cluster_.replicas) {
         if (replica->store) RETURN_IF_ERROR(replica->ingest_log());
       }
       simulator.run_for(1s);
+      if (call_count != simulator.get_object_store_state().call_count) idle_seconds = 0;
+      call_count = simulator.get_object_store_state().call_count;
+      if (simulator.get_time() > deadline) return make_error(ErrorCode::kTimeout, "never idle");
     }
+    return {};
+  }
+
+  // Once the faults end, everything is published, and the objects alone give every value.
+  Status check_final_state() {
+    set_faults(false);
+    RETURN_IF_ERROR(run_until_idle());
     for (const auto& [shard_id, shard] : cluster_.shards) {
       if (shard.pointer.position == cluster_.log.get_position() &&
           shard.pointer.prepared_lsn >= cluster_.target_lsn)
@@ -330,7 +341,7 @@ class RandomRun {
                         to_string(cluster_.log.get_position()), shard.pointer.prepared_lsn,
                         cluster_.target_lsn);
     }
-    RETURN_IF_ERROR(simulator.run_task(cluster_.collect()));
+    RETURN_IF_ERROR(cluster_.simulator.run_task(cluster_.collect()));
     for (const auto& replica : cluster_.replicas) {
       if (!replica->store) continue;
       RETURN_IF_ERROR(check_all_keys(*replica));

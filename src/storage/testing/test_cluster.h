@@ -136,17 +136,20 @@ class TestCluster {
     }
   }
 
-  // Returns the error of the read, or kConflict if its value differs from the model's.
-  Task<Status> check_value(TestReplica& replica, PageKey key, Lsn lsn) {
-    CO_ASSIGN_OR_RETURN(const ValuePtr actual, co_await replica.store->read_value(key, lsn));
+  // Returns kConflict if actual differs from the model's value.
+  Status compare_with_model(const PageKey& key, Lsn lsn, const Value& actual) const {
     const Result<Value> expected = log.compute_value(key, lsn);
-    if (expected && expected->page == actual->page &&
-        format_value(*expected) == format_value(*actual)) {
-      co_return {};
+    if (expected && expected->page == actual.page &&
+        format_value(*expected) == format_value(actual)) {
+      return {};
     }
-    co_return make_error(ErrorCode::kConflict, "node={} key={} lsn={}: actual {}, expected {}",
-                         replica.node.get_name(), key, lsn, format_value(*actual),
-                         expected ? format_value(*expected) : to_string(expected.error()));
+    return make_error(ErrorCode::kConflict, "key={} lsn={}: actual {}, expected {}", key, lsn,
+                      format_value(actual),
+                      expected ? format_value(*expected) : to_string(expected.error()));
+  }
+  Task<Status> check_value(TestReplica& replica, PageKey key, Lsn lsn) const {
+    CO_ASSIGN_OR_RETURN(const ValuePtr actual, co_await replica.store->read_value(key, lsn));
+    co_return compare_with_model(key, lsn, *actual);
   }
 
   Simulator simulator;
