@@ -1,9 +1,13 @@
 find_package(CLI11 REQUIRED GLOBAL)
 add_component(fuzz LIBRARIES pagestore_protocol pagestore_reference CLI11::CLI11)
+# pagestore_router would add the log service and the etcd client to the instrumented build.
+set(router_sources batch_builder.cc router.cc target_index.cc)
+list(TRANSFORM router_sources PREPEND ${PROJECT_SOURCE_DIR}/src/router/)
+target_sources(wal_fuzz PRIVATE ${router_sources})
 
-# message_list.h names every struct of src/protocol that has a message type, so that a new message
-# is fuzzed without a change here.
-file(GLOB protocol_headers CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/protocol/*.h)
+# message_list.h names every struct of a *_messages.h file that has a message type, so that a new
+# message is fuzzed without a change here.
+file(GLOB protocol_headers CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/*/*_messages.h)
 if(PAGESTORE_FUZZING)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${protocol_headers})
 endif()

@@ -79,7 +79,12 @@ WalStream build_wal_stream(const WalInput& input, ByteSpan records) {
   Bytes bytes = builder.take_bytes();
   bytes.resize(bytes.size() - std::min<size_t>(bytes.size(), input.removed_byte_count));
   for (const WalInput::BitFlip& flip : input.bit_flips) {
-    if (flip.offset < bytes.size()) bytes[flip.offset] ^= flip.mask;
+    size_t offset = flip.offset;
+    if (flip.page_header_number != 0) {
+      offset = (0 - cursor.end_lsn.value) % kWalPageSize +
+               (flip.page_header_number - 1) % 2 * kWalPageSize + offset % sizeof(WalSegmentHeader);
+    }
+    if (offset < bytes.size()) bytes[offset] ^= flip.mask;
   }
   return {input.leading_word_count == 0 ? WalCursor{} : cursor, std::move(bytes)};
 }

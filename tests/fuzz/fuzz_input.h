@@ -18,7 +18,9 @@ struct RedoInput {
 struct WalInput {
   struct BitFlip {
     uint16_t offset = 0;
-    uint16_t mask = 0;
+    uint8_t mask = 0;
+    // If not 0, offset is within the stream's first (odd) or second (even) page header.
+    uint8_t page_header_number = 0;
   };
 
   // The stream starts this many 8-byte words before a segment. With 0, the cursor is unbound.

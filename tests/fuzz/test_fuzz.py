@@ -2,12 +2,12 @@
 
 import os
 import re
-import shutil
 import subprocess
-import tempfile
 from pathlib import Path
 
 import pytest
+
+from tests.support.postgres import PostgresServer, create_scratch_directory
 
 TESTS_DIRECTORY = Path(__file__).parent.parent
 BUILD_DIRECTORY = Path(os.environ.get("PAGESTORE_BUILD_DIRECTORY", "build")).resolve()
@@ -37,50 +37,24 @@ RESOURCE_MANAGERS = {
     "Sequence",
     "XLOG",
 }
-POSTGRES_BIN_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
-
-
-def run_postgres_program(name, *arguments):
-    user = "postgres" if os.geteuid() == 0 else None  # The server refuses to run as root.
-    subprocess.run([POSTGRES_BIN_DIRECTORY / name, *arguments], user=user, cwd="/", check=True)
-
-
-def write_seed_wal(directory):
-    """Runs the seed workloads on a new server, and returns the paths of their WAL segments."""
-    data_directory = directory / "data"
-    if os.geteuid() == 0:
-        shutil.chown(directory, "postgres")
-    run_postgres_program(
-        "initdb", "--no-sync", "--auth=trust", "--username=postgres", data_directory
-    )
-    options = f"-h '' -k {directory} -c fsync=off -c autovacuum=off -c wal_keep_size=1GB"
-    run_postgres_program(
-        "pg_ctl", "start", "-D", data_directory, "-l", directory / "log", "-o", options
-    )
-    try:
-        scripts = [TESTS_DIRECTORY / f"oracle/workloads/{name}.sql" for name in INDEX_WORKLOADS]
-        scripts.append(TESTS_DIRECTORY / "fuzz/seed_workload.sql")
-        subprocess.run(
-            [POSTGRES_BIN_DIRECTORY / "psql", "-Xq", "-h", directory, "-U", "postgres"]
-            + ["--set=ON_ERROR_STOP=1", "--command=SELECT pg_switch_wal()"]
-            + [f"--file={script}" for script in scripts],
-            check=True,
-        )
-    finally:
-        run_postgres_program("pg_ctl", "stop", "-D", data_directory)
-    # The first segment is that of initdb, which does not log all of its changes.
-    return sorted(data_directory.glob("pg_wal/0*"))[1:]
 
 
 @pytest.fixture(scope="module")
 def seed_directory():
-    with tempfile.TemporaryDirectory() as directory:
-        seeds = Path(directory) / "seeds"
-        segments = write_seed_wal(Path(directory))
-        subprocess.run(
-            [BUILD_DIRECTORY / "make_fuzz_seeds", "--output", seeds, *segments], check=True
-        )
-        yield seeds
+    scripts = [TESTS_DIRECTORY / f"oracle/workloads/{name}.sql" for name in INDEX_WORKLOADS]
+    scripts.append(TESTS_DIRECTORY / "fuzz/seed_workload.sql")
+    with create_scratch_directory() as directory:
+        with PostgresServer.initialize(directory / "data", {}) as server:
+            server.start()
+            server.run_sql("SELECT pg_switch_wal()")
+            for script in scripts:
+                server.run_sql(script.read_text())
+            server.stop()
+        # The first segment is that of initdb, which does not log all of its changes.
+        segments = sorted(server.wal_directory.glob("0*"))[1:]
+        generator = BUILD_DIRECTORY / "make_fuzz_seeds"
+        subprocess.run([generator, "--output", directory / "seeds", *segments], check=True)
+        yield directory / "seeds"
 
 
 @pytest.mark.parametrize("fuzzer_name", FUZZERS)

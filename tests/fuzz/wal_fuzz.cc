@@ -1,4 +1,4 @@
-// Fuzzes WalChunker, WalDecoder and the stored form of block changes.
+// Fuzzes WalChunker, WalDecoder, the stored form of block changes and Router.
 #include <algorithm>
 #include <vector>
 
@@ -6,6 +6,7 @@
 #include "postgres/block_change.h"
 #include "postgres/wal_chunker.h"
 #include "postgres/wal_decoder.h"
+#include "router/router.h"
 #include "tests/fuzz/fuzz_input.h"
 
 namespace pagestore::fuzz {
@@ -32,7 +33,7 @@ void check_stored_change(const WalCursor& cursor, const WalRecord& record, size_
 }
 
 // The decoder must accept each chunk of the chunker, and agree on its end.
-void check_chunk(const WalChunk& chunk) {
+void check_chunk(const postgres::WalChunk& chunk) {
   WalDecoder decoder;
   decoder.start_chunk(chunk.start_cursor, chunk.bytes);
   for (size_t record_count = 0;; ++record_count) {
@@ -55,7 +56,7 @@ WalCursor split_into_chunks(const WalStream& stream, size_t slice_size, size_t t
     const size_t size = std::min(slice_size, remaining.size());
     chunker.append_bytes(remaining.first(size));
     remaining = remaining.subspan(size);
-    Result<std::optional<WalChunk>> chunk = chunker.read_chunk();
+    Result<std::optional<postgres::WalChunk>> chunk = chunker.read_chunk();
     for (; chunk && *chunk; chunk = chunker.read_chunk()) check_chunk(**chunk);
     if (!chunk) {
       CHECK(chunk.error().code == ErrorCode::kInvalidWal);
@@ -63,6 +64,20 @@ WalCursor split_into_chunks(const WalStream& stream, size_t slice_size, size_t t
     }
   }
   return chunker.get_cursor();
+}
+
+// The log acknowledges every valid chunk, so the router must be able to route it.
+void check_routing(const WalCursor& cursor, ByteSpan chunk, Lsn end_lsn) {
+  constexpr std::array<HashRange, 2> kRanges{{{0, 0x7FFFFFFF}, {0x80000000, 0xFFFFFFFF}}};
+  Router router(/*stripe_size_pages=*/4);
+  router.set_targets(kRanges);
+  const pagestore::WalChunk content{cursor.end_lsn, Buffer(nullptr, chunk)};
+  const Status status = router.add_entry({{1, 1, end_lsn}, cursor, AppendEntry{1, 1, content}});
+  CHECK(status.has_value(), "{}", status.error());
+  for (const RoutedBatch& batch : router.take_batches()) {
+    PieceReader reader(batch.pieces);
+    for (Piece piece; !reader.is_at_end();) CHECK(reader.read(piece) && piece.lsn <= end_lsn);
+  }
 }
 
 void check_stream(const WalInput& input, ByteSpan records) {
@@ -76,6 +91,7 @@ void check_stream(const WalInput& input, ByteSpan records) {
   const std::vector<uint8_t> chunk(stream.bytes.begin(), stream.bytes.end());
   const Result<WalCursor> validated = validate_chunk(stream.cursor, chunk);
   CHECK(validated ? *validated == end_cursor : validated.error().code == ErrorCode::kInvalidWal);
+  if (validated) check_routing(stream.cursor, chunk, end_cursor.end_lsn);
 }
 
 }  // namespace
