@@ -1,0 +1,201 @@
+"""A local cluster of real processes, driven through the command line."""
+
+import contextlib
+import json
+import os
+import select
+import shutil
+import signal
+import subprocess
+import time
+import urllib.request
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TypeVar
+
+T = TypeVar("T")
+
+REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
+BUILD_DIRECTORY = REPOSITORY_DIRECTORY / os.environ.get("PAGESTORE_BUILD_DIRECTORY", "build")
+COMMAND_TIMEOUT_SECONDS = 300.0
+
+
+def wait_until(condition: Callable[[], T], description: str, timeout_seconds: float = 60) -> T:
+    """Polls condition and returns its first true result, or raises TimeoutError."""
+    deadline = time.monotonic() + timeout_seconds
+    while not (result := condition()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {timeout_seconds} s until {description}")
+        time.sleep(0.05)
+    return result
+
+
+def fetch_url(url: str) -> str:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(url, timeout=30) as response:
+        return str(response.read().decode())
+
+
+@dataclass(frozen=True)
+class Node:
+    """One entry of `cluster status`. pid is None if the node is not running."""
+
+    name: str
+    role: str
+    pid: int | None
+    address: str
+    data_directory: str
+    metrics_url: str
+    log_file: str
+
+
+class Cluster:
+    """As a context manager it stops the nodes and removes the directory on exit.
+
+    With has_hooks the nodes run `pagestore_testing`, and the hook methods work.
+    """
+
+    def __init__(self, directory: Path, has_hooks: bool = False) -> None:
+        self.directory = directory
+        self.program = BUILD_DIRECTORY / ("pagestore_testing" if has_hooks else "pagestore")
+        self.hook_directory = directory / "hooks"
+        self.environment = os.environ | {
+            "PAGESTORE_CLUSTER": str(directory),
+            "PAGESTORE_HOOK_DIRECTORY": str(self.hook_directory),
+        }
+        self._processes: list[subprocess.Popen[str]] = []
+
+    def __enter__(self) -> "Cluster":
+        return self
+
+    def __exit__(self, *_exception: object) -> None:
+        for process in self._processes:
+            with process:
+                process.kill()
+        if (self.directory / "cluster.json").exists():
+            self.stop()
+        # pytest shows this output if the test has failed.
+        for log_file in sorted(self.directory.glob("logs/*.log")):
+            last_lines = log_file.read_text(errors="replace").splitlines()[-30:]
+            print(f"--- {log_file.name}", *last_lines, sep="\n")
+        shutil.rmtree(self.directory, ignore_errors=True)
+
+    def start(self, *options: object) -> None:
+        """Runs `cluster up` with options."""
+        self.run("cluster", "up", *options)
+
+    def stop(self) -> None:
+        self.run("cluster", "down")
+
+    def run(self, *arguments: object, check: bool = True) -> subprocess.CompletedProcess[bytes]:
+        """Runs the program. With check, a failure raises RuntimeError with its standard error."""
+        command = [str(self.program), *map(str, arguments)]
+        result = subprocess.run(
+            command, env=self.environment, capture_output=True, timeout=COMMAND_TIMEOUT_SECONDS
+        )
+        if check and result.returncode != 0:
+            error_text = result.stderr.decode(errors="replace")
+            raise RuntimeError(f"{command} exited with status {result.returncode}: {error_text}")
+        return result
+
+    def run_json(self, *arguments: object) -> Any:
+        return json.loads(self.run("--json", *arguments).stdout)
+
+    def start_command(self, *arguments: object) -> subprocess.Popen[str]:
+        """Starts the program with --json in the background, with pipes for its output."""
+        command = [str(self.program), "--json", *map(str, arguments)]
+        process = subprocess.Popen(
+            command, env=self.environment, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
+        )
+        self._processes.append(process)
+        return process
+
+    def show_database(self, name: str) -> Any:
+        return self.run_json("database", "show", name)
+
+    def list_nodes(self, role: str | None = None) -> list[Node]:
+        nodes = [Node(**node) for node in self.run_json("cluster", "status")["nodes"]]
+        return [node for node in nodes if role in (None, node.role)]
+
+    def get_node(self, name: str) -> Node:
+        return {node.name: node for node in self.list_nodes()}[name]
+
+    def signal_nodes(self, signal_number: int, *names: str) -> None:
+        """Signals those of the nodes that are running. After SIGKILL it waits for their exit."""
+        pids = {node.name: node.pid for node in self.list_nodes()}
+        with contextlib.ExitStack() as stack:
+            descriptors = [os.pidfd_open(pid) for name in names if (pid := pids[name])]
+            for descriptor in descriptors:
+                stack.callback(os.close, descriptor)
+                signal.pidfd_send_signal(descriptor, signal_number)
+            for descriptor in descriptors if signal_number == signal.SIGKILL else []:
+                if not select.select([descriptor], [], [], 60)[0]:
+                    raise TimeoutError(f"one of {names} has not exited 60 s after SIGKILL")
+
+    def kill_node(self, *names: str) -> None:
+        self.signal_nodes(signal.SIGKILL, *names)
+
+    def kill_all_nodes(self) -> None:
+        self.kill_node(*(node.name for node in self.list_nodes()))
+
+    def pause_node(self, *names: str) -> None:
+        self.signal_nodes(signal.SIGSTOP, *names)
+
+    def resume_node(self, *names: str) -> None:
+        self.signal_nodes(signal.SIGCONT, *names)
+
+    def start_node(self, name: str) -> None:
+        self.run("cluster", "start-node", name)
+
+    def restart_node(self, name: str) -> None:
+        self.kill_node(name)
+        self.start_node(name)
+
+    def erase_disk(self, name: str) -> None:
+        """Kills the node and removes its data directory."""
+        self.kill_node(name)
+        shutil.rmtree(self.get_node(name).data_directory)
+
+    def read_metrics(self, name: str) -> dict[str, float]:
+        """Returns a node's samples by name with labels, for example 'pagestore_x{kind="y"}'."""
+        lines = fetch_url(self.get_node(name).metrics_url).splitlines()
+        samples = (line.rpartition(" ") for line in lines if line and not line.startswith("#"))
+        return {key: float(value) for key, _, value in samples}
+
+    def find_active_controller(self, excluded_name: str = "") -> str:
+        """Waits until a running controller holds a term, and returns the one with the highest.
+
+        A paused controller must be named as excluded_name.
+        """
+
+        def find_holder() -> str:
+            terms = {
+                node.name: self.read_metrics(node.name).get("pagestore_controller_term", 0)
+                for node in self.list_nodes("controller")
+                if node.pid and node.name != excluded_name
+            }
+            return max(terms, key=terms.__getitem__) if any(terms.values()) else ""
+
+        return wait_until(find_holder, "a controller is active")
+
+    def activate_hook(self, hook_name: str) -> None:
+        self.hook_directory.mkdir(parents=True, exist_ok=True)
+        (self.hook_directory / f"{hook_name}.reached").unlink(missing_ok=True)
+        (self.hook_directory / hook_name).touch()
+
+    def deactivate_hook(self, hook_name: str) -> None:
+        (self.hook_directory / hook_name).unlink(missing_ok=True)
+
+    def wait_for_hook(self, hook_name: str) -> None:
+        """Returns when a node has evaluated the active hook."""
+        marker = self.hook_directory / f"{hook_name}.reached"
+        wait_until(marker.exists, f"a node reaches {hook_name}")
+
+    @contextlib.contextmanager
+    def hold_at_hook(self, hook_name: str) -> Iterator[None]:
+        self.activate_hook(hook_name)
+        try:
+            yield
+        finally:
+            self.deactivate_hook(hook_name)
