@@ -237,6 +237,10 @@ void DatabaseStreams::on_append(const LogEntry& entry) {
 
 void DatabaseStreams::on_commit(const std::vector<LogEntryPtr>& entries) {
   has_recent_commit_ = true;
+  if (entries.empty()) {
+    update_live_targets();
+    for (const SubscriberPtr& subscriber : live_subscribers_) start_catch_up(subscriber);
+  }
   for (const LogEntryPtr& entry : entries) {
     update_live_targets();
     if (live_subscribers_.empty()) return;
