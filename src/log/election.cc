@@ -81,9 +81,25 @@ Task<Status> Election::collect_quorum() {
                     replica_->get_database_id(), epoch_, is_quorum, describe_votes(voters));
     }
     if (is_quorum) co_return {};
-    co_await vote_signal_.wait_until(environment_.runtime.get_time() +
-                                     environment_.options.peer_timeout);
+    if (!co_await vote_signal_.wait_until(environment_.runtime.get_time() +
+                                          environment_.options.peer_timeout)) {
+      log_votes(voters);
+    }
     CO_RETURN_IF_ERROR(check_not_cancelled());
+  }
+}
+
+void Election::log_votes(const Voters& voters) const {
+  for (const Participant& participant : participants_) {
+    const std::optional<FenceRequest::Vote>& vote = participant.vote;
+    spdlog::debug("no quorum: database_id={} epoch={} node={} disk_uuid={} is_voter={} vote={}",
+                  replica_->get_database_id(), epoch_, participant.member.location.node_name,
+                  participant.member.disk_uuid, find_member(voters, participant.member) != nullptr,
+                  vote ? fmt::format("(epoch={} index={} is_recovering={} is_incomplete={})",
+                                     get_log_end(*vote).first, get_log_end(*vote).second,
+                                     vote->is_recovering, vote->is_incomplete)
+                  : participant.has_other_disk ? "other disk"
+                                               : "none");
   }
 }
 
