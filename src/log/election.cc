@@ -81,25 +81,9 @@ Task<Status> Election::collect_quorum() {
                     replica_->get_database_id(), epoch_, is_quorum, describe_votes(voters));
     }
     if (is_quorum) co_return {};
-    if (!co_await vote_signal_.wait_until(environment_.runtime.get_time() +
-                                          environment_.options.peer_timeout)) {
-      log_votes(voters);
-    }
+    co_await vote_signal_.wait_until(environment_.runtime.get_time() +
+                                     environment_.options.peer_timeout);
     CO_RETURN_IF_ERROR(check_not_cancelled());
-  }
-}
-
-void Election::log_votes(const Voters& voters) const {
-  for (const Participant& participant : participants_) {
-    const std::optional<FenceRequest::Vote>& vote = participant.vote;
-    spdlog::debug("no quorum: database_id={} epoch={} node={} disk_uuid={} is_voter={} vote={}",
-                  replica_->get_database_id(), epoch_, participant.member.location.node_name,
-                  participant.member.disk_uuid, find_member(voters, participant.member) != nullptr,
-                  vote ? fmt::format("(epoch={} index={} is_recovering={} is_incomplete={})",
-                                     get_log_end(*vote).first, get_log_end(*vote).second,
-                                     vote->is_recovering, vote->is_incomplete)
-                  : participant.has_other_disk ? "other disk"
-                                               : "none");
   }
 }
 
@@ -120,9 +104,10 @@ Task<> Election::request_vote(Participant& participant) {
     const std::shared_ptr<PeerLink> link = links_.get_link(participant.member);
     Result<FenceRequest::Vote> vote = co_await link->fence({replica_->get_database_id(), epoch_});
     participant.is_unreachable = !vote;
-    if (!vote && vote.error().code == ErrorCode::kFenced) {
-      participant.has_other_disk = true;
-      break;
+    // The node is asked again, because it may restart with its former disk.
+    if (!vote && vote.error().code == ErrorCode::kFenced &&
+        !std::exchange(participant.has_other_disk, true)) {
+      vote_signal_.notify_all();
     }
     if (vote && vote->outcome == ReplicaOutcome::kAccepted && !vote->outline.epochs.empty()) {
       participant.vote = std::move(*vote);

@@ -44,7 +44,6 @@ class Election {
   };
 
   Task<Status> collect_quorum();
-  void log_votes(const Voters& voters) const;
   void add_participants(const std::vector<LogMember>& members, TaskGroup& requests);
   Task<> request_vote(Participant& participant);
   [[nodiscard]] const Participant& find_best_participant() const;

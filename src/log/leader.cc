@@ -212,7 +212,15 @@ void Leader::reconcile_membership() {
       return find_member(voters, member) == nullptr && is_caught_up(member);
     });
     if (learner == desired.end()) return;
-    voters.push_back(*learner);
+    // A lost voter leaves first. Otherwise the loss of the new one would leave two of four.
+    const auto lost_voter = std::ranges::find_if(voters, [&](const LogMember& voter) {
+      return find_member(desired, voter) == nullptr && replica_->resolve_member(voter).is_disk_lost;
+    });
+    if (lost_voter != voters.end() && voters.size() == desired.size()) {
+      voters.erase(lost_voter);
+    } else {
+      voters.push_back(*learner);
+    }
   }
   propose_voters(std::move(voters));
   update_streams();
