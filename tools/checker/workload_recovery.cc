@@ -15,7 +15,7 @@ Status ignore_expiry(Status status) {
 bool has_same_members(const std::vector<LogMember>& left, const std::vector<LogMember>& right) {
   return std::ranges::is_permutation(left, right, [](const auto& first, const auto& second) {
     return first.location.node_name == second.location.node_name &&
-           first.disk_uuid == second.disk_uuid && !first.is_disk_lost && !second.is_disk_lost;
+           first.disk_uuid == second.disk_uuid;
   });
 }
 
@@ -56,6 +56,7 @@ Task<Status> Workload::verify_placement() {
                          status.map.version, route.map.version);
   }
   if (status.voters.size() != kLogReplicaCount || !route.log.leaving_members.empty() ||
+      std::ranges::any_of(route.log.members, &LogMember::is_disk_lost) ||
       !has_same_members(status.voters, route.log.members)) {
     co_return make_error(ErrorCode::kUnavailable,
                          "the membership is changing: voter_count={} leaving_count={}",

@@ -1,0 +1,230 @@
+#include "tests/simulation/cluster_run.h"
+
+#include <spdlog/sinks/base_sink.h>
+#include <spdlog/spdlog.h>
+
+#include "metadata/records.h"
+#include "tests/simulation/fault_injector.h"
+#include "tests/simulation/random_options.h"
+
+namespace pagestore::simulation {
+
+namespace {
+
+constexpr Duration kRecoveryTimeout = 60s;
+constexpr size_t kClientCount = 2;
+
+// Redirects spdlog while it exists.
+class SimulationLog {
+ public:
+  SimulationLog(const Simulator& simulator, const std::string& level) {
+    auto logger = std::make_shared<spdlog::logger>("simulation", std::make_shared<Sink>(simulator));
+    logger->set_level(spdlog::level::from_str(level));
+    spdlog::set_default_logger(std::move(logger));
+  }
+  ~SimulationLog() { spdlog::set_default_logger(previous_logger_); }
+
+ private:
+  class Sink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+   public:
+    explicit Sink(const Simulator& simulator)
+        : simulator_(simulator), start_time_(simulator.get_time()) {}
+
+   private:
+    void sink_it_(const spdlog::details::log_msg& message) override {
+      fmt::print(stderr, "{:10.6f} {:<12} {}\n", (simulator_.get_time() - start_time_) / 1.0s,
+                 simulator_.get_running_node_name(), message.payload);
+    }
+    void flush_() override {}
+
+    const Simulator& simulator_;
+    const TimePoint start_time_;
+  };
+
+  std::shared_ptr<spdlog::logger> previous_logger_ = spdlog::default_logger();
+};
+
+void add_history_statistics(const checker::History& history, RunStatistics& statistics) {
+  statistics.writer_count += history.sessions.size();
+  for (const checker::WriterSession& session : history.sessions) {
+    for (const checker::AppendEvent& append : session.appends) {
+      statistics.acknowledged_append_count += append.acknowledged_lsn.has_value();
+    }
+  }
+  for (const checker::ReadEvent& read : history.reads) {
+    statistics.answered_read_count += read.result.has_value();
+    statistics.expired_read_count +=
+        !read.result && read.result.error().code == ErrorCode::kLsnTooOld;
+  }
+  if (!history.final_map) return;
+  const std::vector<ShardInfo>& shards = history.final_map->shards;
+  statistics.committed_split_count +=
+      std::ranges::count(shards, ShardState::kSealed, &ShardInfo::state);
+  statistics.aborted_split_count +=
+      std::ranges::count(shards, ShardState::kAborted, &ShardInfo::state) / 2;
+}
+
+void log_database_records(const MetadataStoreState& metadata) {
+  for (const auto& [key, entry] : metadata.entries) {
+    if (!key.starts_with(kDatabasePrefix)) continue;
+    const DatabaseRecord database = decode_record<DatabaseRecord>(entry)->record;
+    const LogRecord& log = database.log;
+    spdlog::info("{}: database_id={} epoch={} leader={} retention_lsn={}", database.name,
+                 database.id, log.epoch, log.leader_name, database.retention.lsn);
+    for (const auto* members : {&log.members, &log.leaving_members}) {
+      for (const LogMemberRecord& member : *members) {
+        spdlog::info("  member={} disk_uuid={} is_disk_lost={} is_leaving={}",
+                     member.worker.node_name, member.disk_uuid, member.is_disk_lost,
+                     members != &log.members);
+      }
+    }
+    for (const ShardRecord& shard : database.shards) {
+      for (const WorkerId& replica : shard.replicas) {
+        spdlog::info("  shard_id={} replica={}", shard.shard_id, replica.node_name);
+      }
+    }
+  }
+}
+
+class ClusterRun {
+ public:
+  ClusterRun(uint64_t seed, const std::string& log_level)
+      : simulator_(seed),
+        log_(simulator_, log_level),
+        random_(simulator_.get_random_source()),
+        server_options_(draw_server_options(random_)) {
+    add_servers("controller", NodeRole::kController, 2, 1);
+    add_servers("log", NodeRole::kLogServer, random_.draw_between(3, 4),
+                random_.draw_between(1, 2));
+    add_servers("shard", NodeRole::kShardServer, random_.draw_between(2, 3),
+                random_.draw_between(1, 2));
+    set_healthy_conditions();
+    add_workloads();
+  }
+
+  RunResult run() {
+    const TimePoint start_time = simulator_.get_time();
+    Status status = create_databases();
+    for (uint64_t round_count = random_.draw_between(1, 2); status && round_count > 0;
+         --round_count) {
+      status = run_round();
+    }
+    for (const auto& workload : workloads_) {
+      std::ranges::move(check_history(workload->get_history()),
+                        std::back_inserter(result_.violations));
+      add_history_statistics(workload->get_history(), result_.statistics);
+    }
+    if (!status) result_.violations.push_back({"recovery", to_string(status.error())});
+    log_database_records(simulator_.get_metadata_store_state());
+    result_.statistics.event_count = simulator_.get_event_count();
+    result_.statistics.virtual_time_ms = (simulator_.get_time() - start_time) / 1ms;
+    result_.trace_hash = simulator_.get_trace_hash();
+    return result_;
+  }
+
+ private:
+  void add_servers(const char* prefix, NodeRole role, size_t server_count, uint32_t worker_count) {
+    for (size_t index = 1; index <= server_count; ++index) {
+      servers_.push_back(&owned_servers_.emplace_back(
+          simulator_, fmt::format("{}{}", prefix, index), role, worker_count, server_options_));
+    }
+  }
+
+  void set_healthy_conditions() {
+    simulator_.get_network().get_faults() = {
+        .max_latency = random_.draw_duration(50us, 3ms),
+        .socket_buffer_bytes = kKiB << random_.draw_between(2, 10)};
+    simulator_.get_object_store_state().faults.max_latency = random_.draw_duration(1ms, 40ms);
+    simulator_.get_metadata_store_state().faults.max_latency = random_.draw_duration(1ms, 10ms);
+    const DiskFaults disk_faults{.max_latency = random_.draw_duration(100us, 8ms),
+                                 .cached_read_probability = random_.draw_below(3) / 2.0};
+    if (random_.draw_boolean(0.2)) max_clock_skew_ = 2s;
+    for (SimulatedServer* server : servers_) {
+      server->get_node().get_disk().get_faults() = disk_faults;
+      server->get_node().set_clock_offset(random_.draw_duration(0s, max_clock_skew_));
+    }
+  }
+
+  void add_workloads() {
+    std::vector<Runtime*> runtimes;
+    for (size_t index = 1; index <= kClientCount; ++index) {
+      client_hosts_.push_back(fmt::format("client{}", index));
+      runtimes.push_back(&simulator_.add_node(client_hosts_.back()).get_runtime());
+    }
+    const size_t database_count = random_.draw_boolean(0.3) ? 2 : 1;
+    for (size_t index = 1; index <= database_count; ++index) {
+      checker::WorkloadOptions options = draw_workload_options(random_, database_count);
+      options.database.name = fmt::format("database{}", index);
+      options.max_clock_skew = max_clock_skew_;
+      for (const SimulatedServer* server : servers_) {
+        if (server->get_role() == NodeRole::kLogServer) continue;
+        options.client.seed_addresses.push_back(server->get_address());
+      }
+      workloads_.push_back(std::make_unique<checker::Workload>(runtimes, std::move(options)));
+    }
+  }
+
+  Status create_databases() {
+    for (const auto& workload : workloads_) {
+      RETURN_IF_ERROR(simulator_.run_task(workload->create_database()));
+    }
+    return {};
+  }
+
+  Status run_round() {
+    FaultInjector injector(simulator_, servers_, client_hosts_);
+    for (const auto& workload : workloads_) workload->start_load();
+    injector.run_with_faults(random_.draw_duration(1s, 8s));
+    injector.heal();
+    result_.statistics.fault_count += injector.get_fault_count();
+    simulator_.run_for(random_.draw_duration(0s, 1s));
+    for (const auto& workload : workloads_) workload->stop_load();
+    const TimePoint deadline = simulator_.get_time() + kRecoveryTimeout;
+    for (const auto& workload : workloads_) {
+      RETURN_IF_ERROR(simulator_.run_task(workload->verify_recovery(deadline)));
+    }
+    return {};
+  }
+
+  Simulator simulator_;
+  SimulationLog log_;
+  RandomSource& random_;
+  const ServerOptions server_options_;
+  std::list<SimulatedServer> owned_servers_;
+  std::vector<SimulatedServer*> servers_;
+  std::vector<std::string> client_hosts_;
+  Duration max_clock_skew_{};
+  std::vector<std::unique_ptr<checker::Workload>> workloads_;
+  RunResult result_;
+};
+
+}  // namespace
+
+RunStatistics& RunStatistics::operator+=(const RunStatistics& other) {
+  fault_count += other.fault_count;
+  writer_count += other.writer_count;
+  acknowledged_append_count += other.acknowledged_append_count;
+  answered_read_count += other.answered_read_count;
+  expired_read_count += other.expired_read_count;
+  committed_split_count += other.committed_split_count;
+  aborted_split_count += other.aborted_split_count;
+  event_count += other.event_count;
+  virtual_time_ms += other.virtual_time_ms;
+  return *this;
+}
+
+std::string to_string(const RunStatistics& statistics) {
+  return fmt::format(
+      "faults={} writers={} acknowledged_appends={} answered_reads={} expired_reads={} "
+      "committed_splits={} aborted_splits={} events={} virtual_seconds={}",
+      statistics.fault_count, statistics.writer_count, statistics.acknowledged_append_count,
+      statistics.answered_read_count, statistics.expired_read_count,
+      statistics.committed_split_count, statistics.aborted_split_count, statistics.event_count,
+      statistics.virtual_time_ms / 1000);
+}
+
+RunResult run_cluster(uint64_t seed, const std::string& log_level) {
+  return ClusterRun(seed, log_level).run();
+}
+
+}  // namespace pagestore::simulation

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <map>
+
+#include "tests/simulation/simulated_server.h"
+
+namespace pagestore::simulation {
+
+// Injects random, overlapping faults for one round. Only one log server loses or corrupts durable
+// data in a round, so the cluster must recover before the next one.
+class FaultInjector {
+ public:
+  FaultInjector(Simulator& simulator, std::vector<SimulatedServer*> servers,
+                std::vector<std::string> client_hosts);
+
+  // Runs the simulator for duration, with a random subset of the kinds of fault.
+  void run_with_faults(Duration duration);
+  // Ends every fault, and starts every server.
+  void heal();
+  [[nodiscard]] size_t get_fault_count() const { return fault_count_; }
+
+ private:
+  using Fault = void (FaultInjector::*)();
+
+  void run_until_next_fault(Duration mean_interval);
+  // Runs the simulator and the scheduled actions until condition holds, or for timeout.
+  void run_until(absl::FunctionRef<bool()> condition, Duration timeout);
+  void schedule(Duration delay, Callback action);
+  Duration draw_fault_duration();
+
+  SimulatedServer& choose_server();
+  SimulatedServer& choose_server(NodeRole role);
+  std::vector<SimulatedServer*> get_servers(NodeRole role);
+  // Returns null if no log has a leader.
+  SimulatedServer* find_log_leader();
+  std::string choose_host();
+  [[nodiscard]] uint64_t get_routing_revision() const;
+
+  void crash_and_restart(SimulatedServer& server, Duration downtime);
+  void isolate_for(const std::string& host, Duration duration);
+  void damage_disk(SimulatedServer& server);
+  void flip_bits(SimulatedServer& server);
+  void degrade_service(ServiceFaults& faults);
+
+  void crash_server();
+  void crash_group();
+  void pause_server();
+  void isolate_host();
+  void block_link();
+  void split_network();
+  void reset_connections();
+  void degrade_network();
+  void slow_down_disk();
+  void fail_disk();
+  void lose_disk();
+  void lose_disk_of_only_follower();
+  void corrupt_disk();
+  void degrade_object_store();
+  void degrade_metadata_store();
+
+  Simulator& simulator_;
+  RandomSource& random_;
+  std::vector<SimulatedServer*> servers_;
+  std::vector<std::string> hosts_;
+  SimulatedServer* unreliable_log_server_;
+  std::map<std::string, std::vector<DiskSnapshot>> snapshots_;  // By server name.
+  // What each fault returns to.
+  const NetworkFaults healthy_network_;
+  const DiskFaults healthy_disk_;
+  const ServiceFaults healthy_object_store_;
+  const ServiceFaults healthy_metadata_store_;
+  std::multimap<TimePoint, Callback> scheduled_actions_;
+  size_t fault_count_ = 0;
+};
+
+}  // namespace pagestore::simulation

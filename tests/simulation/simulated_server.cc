@@ -1,0 +1,74 @@
+#include "tests/simulation/simulated_server.h"
+
+#include <spdlog/spdlog.h>
+
+namespace pagestore::simulation {
+
+namespace {
+
+constexpr Duration kRestartDelay = 500ms;
+
+}  // namespace
+
+SimulatedServer::SimulatedServer(Simulator& simulator, const std::string& name, NodeRole role,
+                                 uint32_t worker_count, const ServerOptions& options)
+    : node_(simulator.add_node(name)),
+      options_(options),
+      registration_{.name = name, .role = role, .zone = name, .data_directory = kDataDirectory} {
+  for (uint32_t index = 0; index < worker_count; ++index) {
+    registration_.worker_addresses.push_back(fmt::format("{}:{}", name, index + 1));
+  }
+  start();
+}
+
+void SimulatedServer::start() {
+  if (!std::exchange(is_running_, true)) startup_task_.spawn(run_startup());
+}
+
+void SimulatedServer::crash(CrashKind kind) {
+  is_running_ = false;
+  node_.crash(kind, [this] {
+    startup_task_.cancel_all();
+    workers_.clear();
+  });
+}
+
+Task<> SimulatedServer::run_startup() {
+  while (true) {
+    const Result<NodeIdentity> identity =
+        co_await register_node(node_.get_runtime(), node_.get_metadata_store(), registration_);
+    if (identity) {
+      for (uint32_t index = 0; index < identity->worker_count; ++index)
+        add_worker(*identity, index);
+      co_return;
+    }
+    spdlog::warn("start failed: {}", identity.error());
+    co_await sleep_for(node_.get_runtime(), kRestartDelay);
+  }
+}
+
+void SimulatedServer::add_worker(const NodeIdentity& identity, uint32_t worker_index) {
+  Runtime& runtime = node_.get_runtime();
+  Worker& worker = workers_.emplace_back();
+  worker.endpoint = RpcEndpoint::create(runtime);
+  CHECK(worker.endpoint->listen(registration_.worker_addresses[worker_index]));
+  WorkerContext& context = worker.context.emplace(
+      runtime, *worker.endpoint, node_.get_metadata_store(), node_.get_object_store(), identity,
+      worker_index, get_worker_directory(kDataDirectory, worker_index));
+  switch (registration_.role) {
+    case NodeRole::kLogServer:
+      worker.log_worker = LogWorker::create(context, options_.log);
+      worker.stream_server = std::make_unique<StreamServer>(runtime, *worker.endpoint,
+                                                            *worker.log_worker, options_.stream);
+      worker.log_worker->set_observer(*worker.stream_server);
+      break;
+    case NodeRole::kShardServer:
+      worker.shard_worker = ShardWorker::create(context, options_.shard);
+      break;
+    case NodeRole::kController:
+      worker.controller = Controller::create(context, options_.controller);
+      break;
+  }
+}
+
+}  // namespace pagestore::simulation

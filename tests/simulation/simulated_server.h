@@ -1,0 +1,62 @@
+#pragma once
+
+#include <list>
+
+#include "controller/controller.h"
+#include "log/log_worker.h"
+#include "metadata/node_registration.h"
+#include "router/stream_server.h"
+#include "shard/shard_worker.h"
+#include "simulation/simulator.h"
+
+namespace pagestore::simulation {
+
+struct ServerOptions {
+  LogOptions log;
+  StreamOptions stream;
+  ShardWorkerOptions shard;
+  ControllerOptions controller;
+};
+
+// One node with the production workers of its role, and a supervisor that retries a failed start.
+class SimulatedServer {
+ public:
+  static constexpr const char* kDataDirectory = "/data";
+
+  // Starts the process. options outlives the server.
+  SimulatedServer(Simulator& simulator, const std::string& name, NodeRole role,
+                  uint32_t worker_count, const ServerOptions& options);
+  ~SimulatedServer() { crash(CrashKind::kProcessKill); }
+
+  // Has no effect if the process is running.
+  void start();
+  void crash(CrashKind kind);
+
+  [[nodiscard]] bool is_running() const { return is_running_; }
+  [[nodiscard]] SimulatedNode& get_node() { return node_; }
+  [[nodiscard]] const std::string& get_name() const { return registration_.name; }
+  [[nodiscard]] NodeRole get_role() const { return registration_.role; }
+  [[nodiscard]] const Address& get_address() const { return registration_.worker_addresses[0]; }
+
+ private:
+  struct Worker {
+    std::unique_ptr<RpcEndpoint> endpoint;
+    std::optional<WorkerContext> context;
+    std::unique_ptr<LogWorker> log_worker;
+    std::unique_ptr<StreamServer> stream_server;
+    std::unique_ptr<ShardWorker> shard_worker;
+    std::unique_ptr<Controller> controller;
+  };
+
+  Task<> run_startup();
+  void add_worker(const NodeIdentity& identity, uint32_t worker_index);
+
+  SimulatedNode& node_;
+  const ServerOptions& options_;
+  NodeRegistration registration_;
+  bool is_running_ = false;
+  std::list<Worker> workers_;
+  TaskGroup startup_task_;
+};
+
+}  // namespace pagestore::simulation
