@@ -11,7 +11,8 @@ struct LogOptions {
   size_t segment_bytes = 8 * kMiB;
   // Size limit of one journal write.
   size_t max_frame_bytes = kMiB;
-  size_t max_concurrent_writes = 2;
+  size_t max_concurrent_writes = 4;
+  // Up to half of these are written ahead of need; the others are recycled segments.
   size_t max_spare_segment_count = 8;
   // The journal keeps at least this much recent history before it recycles segments.
   size_t retained_journal_bytes = 256 * kMiB;

@@ -101,8 +101,8 @@ size_t SegmentPool::get_target_spare_count() {
     recent_take_times_.pop_front();
   }
   // Half of the limit is left for recycled files.
-  const size_t limit = std::max<size_t>(1, options_.max_spare_segment_count / 2);
-  return std::clamp<size_t>(recent_take_times_.size(), 1, limit);
+  return std::min(std::max<size_t>(recent_take_times_.size(), 1),
+                  options_.max_spare_segment_count / 2);
 }
 
 }  // namespace pagestore

@@ -1,0 +1,6 @@
+find_package(CLI11 REQUIRED GLOBAL)
+add_component(log_benchmark LIBRARIES pagestore_log pagestore_generator CLI11::CLI11)
+if(NOT PAGESTORE_SANITIZERS)
+  pkg_check_modules(log_jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+  target_link_libraries(log_benchmark PRIVATE PkgConfig::log_jemalloc)
+endif()
