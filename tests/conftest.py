@@ -25,3 +25,12 @@ def start_cluster(tmp_path_factory):
 def cluster(start_cluster):
     """A cluster that has the same size on every machine."""
     return start_cluster("--controllers=2", "--shard-servers=3", "--workers=2", "--memory-mib=1024")
+
+
+def pytest_terminal_summary(terminalreporter):
+    """Prints what tests have passed to record_property("summary", text), also from workers."""
+    for outcome in ("passed", "failed"):
+        for report in terminalreporter.getreports(outcome):
+            if summary := dict(report.user_properties).get("summary"):
+                terminalreporter.section(report.head_line)
+                terminalreporter.line(summary)

@@ -48,7 +48,7 @@ Task<Status> replay_log(Runtime& runtime, Database& database, LogReplayOptions o
   ProgressReporter progress("Replaying", ProgressReporter::Unit::kBytes);
   auto next_entries = co_await database.read_log(options.first_index, kReadSize);
   while (true) {
-    CO_ASSIGN_OR_RETURN(const std::vector<LogEntry> entries, std::move(next_entries));
+    CO_ASSIGN_OR_RETURN(const std::vector<LogEntry> entries, std::exchange(next_entries, {}));
     if (entries.empty()) {
       co_return make_error(ErrorCode::kUnavailable, "the log ends before its committed index={}",
                            options.last_index);

@@ -5,7 +5,7 @@ import re
 import tempfile
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -14,6 +14,8 @@ from tests.support import postgres
 from tests.support.postgres import PostgresServer
 
 WORKLOAD_PATHS = sorted((Path(__file__).parent / "workloads").glob("*.sql"))
+# Most of a short log of large segments is the padding after segment switches.
+MAX_SAMPLE_ATTEMPT_COUNT = 500
 
 
 @dataclass(frozen=True)
@@ -33,18 +35,19 @@ class Recording:
         control_data = postgres.run_program("pg_controldata", self.backup_directory)[0]
         return bool(re.search(r"wal_log_hints setting: +on|checksum version: +1", control_data))
 
-    def find_record_lsn(self, lsn: int) -> int:
-        """Returns the start of the first record at or after lsn."""
-        return postgres.list_records(self.wal_directory, lsn, "--limit=1")[0][0]
-
     def sample_lsns(self, last_lsn: int, count: int, seed: int) -> list[int]:
         """Returns last_lsn and up to count record boundaries between the backup's end and it."""
         generator = random.Random(seed)
         first_lsn = self.get_consistent_lsn()
-        lsns = {
-            self.find_record_lsn(generator.randrange(first_lsn, last_lsn)) for _ in range(count)
-        }
-        return sorted(lsns | {last_lsn})
+        lsns = {last_lsn}
+        for _ in range(MAX_SAMPLE_ATTEMPT_COUNT):
+            if len(lsns) > count:
+                break
+            with suppress(RuntimeError):
+                lsn = generator.randrange(first_lsn, last_lsn)
+                lsns.add(postgres.find_record(self.wal_directory, lsn)[0])
+        assert len(lsns) > min(count, 1)
+        return sorted(lsns)
 
     @contextmanager
     def recover_forks(self, lsn: int) -> Iterator[ForkIndex]:

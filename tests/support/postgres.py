@@ -7,11 +7,12 @@ import signal
 import struct
 import subprocess
 import tempfile
-import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
+
+from tests.support.cluster import wait_until
 
 BIN_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
 TIMEOUT_SECONDS = 900
@@ -23,6 +24,8 @@ Settings = Mapping[str, object]
 DEFAULT_SETTINGS: Settings = {
     "allow_in_place_tablespaces": "on",
     "autovacuum": "off",
+    # A buffer that the background writer has pinned would make VACUUM skip its page.
+    "bgwriter_lru_maxpages": 0,
     "dynamic_shared_memory_type": "mmap",
     "fsync": "off",
     "listen_addresses": "",
@@ -54,14 +57,6 @@ def parse_lsn(text: str) -> int:
 
 def format_lsn(lsn: int) -> str:
     return f"{lsn >> 32:X}/{lsn & 0xFFFFFFFF:X}"
-
-
-def wait_until(condition: Callable[[], object], description: str) -> None:
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not condition():
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"waited {TIMEOUT_SECONDS} s for {description}")
-        time.sleep(0.02)
 
 
 def grant_to_server_user(path: Path) -> None:
@@ -155,7 +150,7 @@ class PostgresServer:
                 raise RuntimeError(f"postgres exited:\n{self.read_log()[-3000:]}")
             return ready_message in self.read_log()
 
-        wait_until(is_ready, f"the server in {self.data_directory}")
+        wait_until(is_ready, f"the server in {self.data_directory} is ready", TIMEOUT_SECONDS)
 
     def read_log(self) -> str:
         return self.log_path.read_text(errors="replace")
@@ -202,12 +197,21 @@ def read_backup_end_lsn(backup_directory: Path) -> int:
     return max(map(parse_lsn, re.findall(r'"End-LSN": "(\S+)"', manifest)))
 
 
-def list_records(wal_directory: Path, start_lsn: int, *options: object) -> list[tuple[int, str]]:
-    """Returns the start LSN and pg_waldump's line for the records from start_lsn on."""
-    arguments = ["--path", wal_directory, "--start", format_lsn(start_lsn), *options]
-    lines = run_program("pg_waldump", *arguments)[0].splitlines()
-    matches = [re.search(r"^rmgr: .*? lsn: (\S+),", line) for line in lines]
-    return [(parse_lsn(match[1]), match.string) for match in matches if match]
+def find_record(wal_directory: Path, lsn: int, *filter_options: str) -> tuple[int, str]:
+    """Returns the start LSN and pg_waldump's line for the first record at or after lsn.
+
+    Raises RuntimeError if lsn is in the padding after a segment switch.
+    """
+    # Unless it is given file names, pg_waldump may take its settings from a preallocated segment.
+    names_by_lsn = {}
+    for path in wal_directory.glob("[0-9A-F]" * 24):
+        with path.open("rb") as file:
+            names_by_lsn[int.from_bytes(file.read(16)[8:], "little")] = path.name
+    first_name = names_by_lsn[max(start for start in names_by_lsn if start <= lsn)]
+    last_name = names_by_lsn[max(names_by_lsn)]
+    options = [f"--path={wal_directory}", f"--start={format_lsn(lsn)}", "--limit=1"]
+    line = run_program("pg_waldump", *options, *filter_options, first_name, last_name)[0]
+    return parse_lsn(re.findall(r" lsn: (\S+),", line)[0]), line
 
 
 def compute_crc32c(data: bytes | bytearray) -> int:

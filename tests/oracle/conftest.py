@@ -1,0 +1,39 @@
+import itertools
+from contextlib import ExitStack
+
+import pytest
+
+from tests.oracle.database import OracleDatabase
+from tests.support import postgres
+
+
+@pytest.fixture
+def scratch_directory():
+    with postgres.create_scratch_directory() as directory:
+        yield directory
+
+
+@pytest.fixture
+def start_server(scratch_directory):
+    indexes = itertools.count()
+    with ExitStack() as stack:
+
+        def start(settings=None, initdb_options=()):
+            directory = scratch_directory / f"server_{next(indexes)}"
+            server = postgres.PostgresServer.initialize(directory, settings or {}, initdb_options)
+            stack.enter_context(server).start()
+            return server
+
+        yield start
+
+
+@pytest.fixture
+def create_database(cluster):
+    indexes = itertools.count()
+
+    def create(recording, shard_count, stripe_size, name=None):
+        database = OracleDatabase(cluster, name or f"oracle_{next(indexes)}", recording)
+        database.create(shard_count, stripe_size)
+        return database
+
+    return create

@@ -1,0 +1,173 @@
+"""wal follow against a live server."""
+
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from tests.oracle.recording import Recording
+from tests.support import postgres
+from tests.support.cluster import wait_until
+from tests.support.postgres import PostgresServer
+
+SYNCHRONOUS = "ALTER SYSTEM SET synchronous_standby_names = 'pagestore'; SELECT pg_reload_conf()"
+INSERTION = "INSERT INTO items SELECT generate_series(1, 20000);"
+
+
+@pytest.fixture
+def server(start_server):
+    server = start_server({}, ["--wal-segsize=1"])
+    server.run_sql("CREATE TABLE items (id int)")
+    return server
+
+
+@pytest.fixture
+def database(server, create_database):
+    return create_database(Recording.start(server), 4, 7)
+
+
+@pytest.fixture
+def start_follower(database):
+    def start(conninfo, *options):
+        arguments = [database.name, f"--source={conninfo}", *options]
+        return database.cluster.start_command("wal", "follow", *arguments)
+
+    return start
+
+
+def wait_for_lsn(database, follower, lsn):
+    def has_arrived():
+        assert follower.poll() is None, follower.stderr.read()
+        return database.get_commit_lsn() > lsn
+
+    wait_until(has_arrived, f"the log contains lsn={postgres.format_lsn(lsn)}")
+
+
+def read_failure(follower):
+    errors = follower.communicate(timeout=postgres.TIMEOUT_SECONDS)[1]
+    assert follower.returncode == 1
+    return errors
+
+
+def make_synchronous(server):
+    server.run_sql(SYNCHRONOUS)
+    query = "SELECT sync_state FROM pg_stat_replication"
+    wait_until(lambda: server.run_sql(query) == "sync", "the standby is synchronous")
+
+
+def commit_and_check(server, database):
+    """A commit that has returned must be in the log."""
+    script = f"BEGIN; {INSERTION} SELECT pg_current_wal_insert_lsn(); COMMIT"
+    lsn = postgres.parse_lsn(server.run_sql(script))
+    assert database.get_commit_lsn() > lsn
+
+
+def start_blocked_commit(server, database, executor):
+    commit = executor.submit(commit_and_check, server, database)
+    query = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+    wait_until(lambda: commit.done() or server.run_sql(query) == "1", "a commit waits")
+    assert not commit.done()
+    return commit
+
+
+def test_synchronous_standby_survives_restarts_of_both_sides(server, database, start_follower):
+    follower = start_follower(server.conninfo)
+    make_synchronous(server)
+    commit_and_check(server, database)
+
+    for stop_server in (server.stop, server.crash):
+        stop_server()
+        server.start()
+        commit_and_check(server, database)
+
+    with ThreadPoolExecutor() as executor:
+        follower.kill()
+        commit = start_blocked_commit(server, database, executor)
+        follower = start_follower(server.conninfo)
+        commit.result()
+
+        database.cluster.kill_all_nodes()
+        commit = start_blocked_commit(server, database, executor)
+        database.cluster.start()
+        commit.result()
+
+    database.split_shard()
+    commit_and_check(server, database)
+    lsn = server.mark_lsn()
+    wait_for_lsn(database, follower, lsn)
+    follower.send_signal(signal.SIGTERM)
+    assert follower.wait(postgres.TIMEOUT_SECONDS) == 0
+    database.compare_with_recovery(lsn)
+
+
+def test_slot_keeps_wal_while_the_follower_is_stopped(server, database, start_follower):
+    def write_and_remove_segments():
+        server.run_sql(f"{INSERTION} SELECT pg_switch_wal(); CHECKPOINT;" * 3)
+        return server.mark_lsn()
+
+    follower = start_follower(server.conninfo)
+    wait_for_lsn(database, follower, server.mark_lsn())
+    follower.kill()
+    server.run_sql("ALTER SYSTEM SET wal_keep_size = 0; SELECT pg_reload_conf()")
+    lsn = write_and_remove_segments()
+    follower = start_follower(server.conninfo)
+    wait_for_lsn(database, follower, lsn)
+    database.verify(lsn)
+
+    follower.kill()
+    wait_until(
+        lambda: server.run_sql("SELECT active FROM pg_replication_slots") == "f", "the slot is free"
+    )
+    server.run_sql("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
+    write_and_remove_segments()
+    assert "has already been removed" in read_failure(start_follower(server.conninfo))
+
+
+def test_follows_a_standby_through_its_promotion(
+    server, database, start_follower, scratch_directory
+):
+    backup_directory = database.recording.backup_directory
+    with PostgresServer.copy_from(backup_directory, scratch_directory / "standby") as standby:
+        standby.add_settings({"primary_conninfo": server.conninfo})
+        (standby.data_directory / "standby.signal").touch()
+        standby.start(ready_message="ready to accept read-only connections")
+        follower = start_follower(standby.conninfo)
+        server.run_sql(INSERTION)
+        wait_for_lsn(database, follower, server.mark_lsn())
+        standby.run_sql(
+            f"SELECT pg_promote(); {INSERTION} DELETE FROM items WHERE id > 100; VACUUM"
+        )
+        lsn = standby.mark_lsn()
+        wait_for_lsn(database, follower, lsn)
+    follower.kill()
+    database.recording = Recording(backup_directory, standby.wal_directory)
+    database.compare_with_recovery(lsn)
+    assert "diverged history" in read_failure(start_follower(server.conninfo))
+
+
+def test_copy_of_the_server_with_other_records_is_refused(
+    server, database, start_follower, scratch_directory
+):
+    server.stop()
+    with PostgresServer.copy_from(server.data_directory, scratch_directory / "copy") as copy:
+        server.start()
+        server.run_sql("INSERT INTO items VALUES (1)")
+        database.append()
+        copy.start()
+        copy.run_sql(INSERTION)
+        assert "diverged history" in read_failure(start_follower(copy.conninfo))
+
+
+def test_another_writer_stops_the_follower(server, database, start_follower):
+    follower = start_follower(server.conninfo)
+    wait_for_lsn(database, follower, server.mark_lsn())
+    database.append()
+    server.run_sql(INSERTION)
+    assert "fenced" in read_failure(follower)
+
+
+def test_bad_sources_are_refused(start_server, start_follower, scratch_directory):
+    assert "another cluster" in read_failure(start_follower(start_server().conninfo))
+    assert "invalid connection string" in read_failure(start_follower("nonsense"))
+    follower = start_follower(f"host={scratch_directory}", "--startup-timeout=0")
+    assert "No such file or directory" in read_failure(follower)
