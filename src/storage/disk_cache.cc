@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kMaxPendingStoreCount = 256;
 constexpr int kFetchAttemptCount = 2;
+constexpr size_t kVerificationReadBytes = 2 * kMiB;
 
 std::string make_local_name(std::string object_name) {
   std::ranges::replace(object_name, '/', '+');
@@ -297,11 +298,10 @@ Task<Status> DiskCache::upload_file(LayerFile& file) {
 Task<Status> DiskCache::verify_local_file(LayerFile& file) {
   close_file(file);  // The upload has read the path, which may no longer be the open file.
   uint32_t crc = 0;
-  for (uint64_t offset = 0; offset < file.byte_count_; offset += options_.scan_read_bytes) {
-    const uint64_t end = std::min<uint64_t>(offset + options_.scan_read_bytes, file.byte_count_);
+  for (uint64_t offset = 0; offset < file.byte_count_; offset += kVerificationReadBytes) {
+    const uint64_t end = std::min<uint64_t>(offset + kVerificationReadBytes, file.byte_count_);
     CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await read_local(file, {offset, end}));
-    crc = compute_crc32c(bytes, crc);
-    co_await yield_to_io(runtime_);
+    crc = co_await run_offloaded(runtime_, [bytes, crc] { return compute_crc32c(bytes, crc); });
   }
   if (crc == file.crc_) co_return {};
   metrics_.disk_corruptions.Increment();

@@ -5,7 +5,7 @@
 namespace pagestore::storage {
 namespace {
 
-constexpr size_t kMaxRequestedKeyCount = 4096;
+constexpr size_t kMaxRequestedKeyCount = 512;
 constexpr size_t kMaxRequestedLsnCount = 32;
 constexpr size_t kMaxConcurrentKeyCount = 64;
 constexpr size_t kKeysBetweenYields = 4;
@@ -36,7 +36,7 @@ std::vector<Image> replay_images(const PageKey& key, const Chain& chain,
 }  // namespace
 
 void ImageBuilder::request_image(const PageKey& key, Lsn lsn) {
-  if (requested_lsns_.size() >= kMaxRequestedKeyCount) return;
+  if (requested_lsns_.size() >= kMaxRequestedKeyCount && !requested_lsns_.contains(key)) return;
   std::vector<Lsn>& lsns = requested_lsns_[key];
   if (lsns.size() == kMaxRequestedLsnCount) lsns.pop_back();
   lsns.push_back(lsn);

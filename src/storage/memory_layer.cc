@@ -7,7 +7,8 @@ namespace {
 
 constexpr size_t kMinChunkBytes = 1 * kKiB;
 constexpr size_t kMaxChunkBytes = 120 * kKiB;
-constexpr size_t kBarrierBytes = 128;  // With its share of the index.
+constexpr size_t kPrefetchBytes = 1 * kKiB;  // Ahead of the next entry.
+constexpr size_t kBarrierBytes = 128;        // With its share of the index.
 
 }  // namespace
 
@@ -20,9 +21,15 @@ Piece MemoryLayer::Entry::get_piece(const PageKey& key) const {
 }
 
 MemoryLayer::Slot& MemoryLayer::Table::probe(const PageKey& key, uint64_t key_hash) const {
-  size_t index = key_hash & mask;
-  while (slots[index].is_used() && slots[index].key != key) index = (index + 1) & mask;
-  return slots[index];
+  const uint64_t directory = pack_directory(key.relation.directory);
+  const uint64_t page = pack_page(key);
+  for (size_t index = key_hash & mask;; index = (index + 1) & mask) {
+    Slot& slot = slots[index];
+    if ((slot.page == page && slot.directory == directory && Fork(slot.fork) == key.fork) ||
+        !slot.is_used()) {
+      return slot;
+    }
+  }
 }
 
 void MemoryLayer::grow_table(Table& table) {
@@ -31,7 +38,7 @@ void MemoryLayer::grow_table(Table& table) {
   const auto old_slots = std::exchange(table.slots, std::make_unique<Slot[]>(capacity));
   table.mask = capacity - 1;
   for (const Slot& slot : std::span(old_slots.get(), old_capacity)) {
-    if (slot.is_used()) table.probe(slot.key, compute_key_hash(slot.key)) = slot;
+    if (slot.is_used()) table.probe(slot.get_key(), compute_key_hash(slot.get_key())) = slot;
   }
   byte_count_ += (capacity - old_capacity) * sizeof(Slot);
 }
@@ -42,7 +49,9 @@ MemoryLayer::Slot& MemoryLayer::find_or_add_slot(const PageKey& key, uint64_t ke
     grow_table(table);
   Slot& slot = table.probe(key, key_hash);
   if (!slot.is_used()) {
-    slot.key = key;
+    slot.directory = pack_directory(key.relation.directory);
+    slot.page = pack_page(key);
+    slot.fork = static_cast<uint32_t>(key.fork);
     ++table.used_count;
     if (key.is_size_key()) size_keys_.push_back(key);
   }
@@ -53,6 +62,7 @@ MemoryLayer::History& MemoryLayer::get_history(Slot& slot) {
   if (slot.history_number == 0) {
     histories_.emplace_back();
     slot.history_number = histories_.size();
+    CHECK(slot.history_number != 0);
   }
   return histories_[slot.history_number - 1];
 }
@@ -68,6 +78,10 @@ uint8_t* MemoryLayer::allocate_bytes(size_t byte_count) {
     byte_count_ += chunk_bytes;
   }
   free_bytes_ -= byte_count;
+  for (size_t offset = kPrefetchBytes; offset < std::min(free_bytes_, kPrefetchBytes + 192);
+       offset += 64) {
+    __builtin_prefetch(free_address_ + offset, 1);
+  }
   return std::exchange(free_address_, free_address_ + byte_count);
 }
 
@@ -81,9 +95,7 @@ uint32_t MemoryLayer::add_piece(const Piece& piece, uint64_t key_hash) {
                                           piece.kind,
                                           piece.digests.has_value()};
   std::ranges::copy(piece.payload, address + sizeof(Entry));
-  if (++slot.entry_count % kCheckpointInterval == 0) {
-    get_history(slot).checkpoints.push_back(slot.newest_entry);
-  }
+  if (++slot.entry_count == 0) get_history(slot).checkpoints.push_back(slot.newest_entry);
   include_lsn(piece.lsn);
   slot.delta_count = is_base(piece.kind) ? 0 : slot.delta_count + 1;
   return slot.delta_count;
@@ -153,7 +165,8 @@ MemoryLayer::Cursor::Cursor(const MemoryLayer& layer, uint32_t stripe_size_pages
   CHECK(layer.is_frozen());
   for (const Table& table : layer.tables_) {
     for (const Slot& slot : std::span(table.slots.get(), table.slots ? table.mask + 1 : 0)) {
-      if (slot.is_used()) slots_.emplace_back(make_layer_key(slot.key, stripe_size_pages), &slot);
+      if (slot.is_used())
+        slots_.emplace_back(make_layer_key(slot.get_key(), stripe_size_pages), &slot);
     }
   }
   std::sort(slots_.begin(), slots_.end(),
@@ -178,10 +191,10 @@ bool MemoryLayer::Cursor::read(KeyedPiece& output, std::vector<Buffer>& buffers)
     if (next_slot_index_ == slots_.size()) return false;
     load_next_key();
   }
-  const auto& [key, slot] = slots_[next_slot_index_ - 1];
+  const LayerKey& key = slots_[next_slot_index_ - 1].first;
   output.key = key;
   if (images_.empty() || (!entries_.empty() && entries_.back()->lsn < images_.front().lsn)) {
-    output.piece = entries_.back()->get_piece(slot->key);
+    output.piece = entries_.back()->get_piece(key.get_page_key());
     entries_.pop_back();
     return true;
   }
@@ -191,7 +204,7 @@ bool MemoryLayer::Cursor::read(KeyedPiece& output, std::vector<Buffer>& buffers)
   if (!entries_.empty() && entries_.back()->lsn == image.lsn) entries_.pop_back();
   Bytes payload;
   append_image(payload, *image.value);
-  output.piece = {PieceKind::kImage, slot->key, image.lsn, std::nullopt,
+  output.piece = {PieceKind::kImage, key.get_page_key(), image.lsn, std::nullopt,
                   buffers.emplace_back(std::move(payload))};
   return true;
 }

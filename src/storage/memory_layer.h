@@ -22,6 +22,7 @@ class MemoryLayer {
   void prefetch_key(uint64_t key_hash) const {
     const Table& table = tables_[get_table_index(key_hash)];
     __builtin_prefetch(table.slots.get() + (key_hash & table.mask), 1);
+    __builtin_prefetch(table.slots.get() + ((key_hash + 1) & table.mask), 1);
   }
   // The LSNs of one key do not decrease. Returns the number of the key's deltas since its last base
   // piece in this layer.
@@ -51,7 +52,6 @@ class MemoryLayer {
 
  private:
   static constexpr size_t kTableCount = 256;
-  static constexpr uint32_t kCheckpointInterval = 64;
 
   // Followed by the payload.
   struct Entry {
@@ -70,17 +70,21 @@ class MemoryLayer {
   };
   // Exists for the keys with an image or a long list of entries. Both vectors ascend in LSN.
   struct History {
-    std::vector<const Entry*> checkpoints;  // Every kCheckpointInterval-th entry.
+    std::vector<const Entry*> checkpoints;  // Every 64th entry.
     std::vector<Image> images;
   };
-  struct Slot {
-    PageKey key;
-    uint32_t history_number = 0;  // Index into histories_ plus one.
+  // Two fit in a cache line.
+  struct alignas(32) Slot {
+    uint64_t directory = 0;  // As in LayerKey.
+    uint64_t page = 0;
     const Entry* newest_entry = nullptr;
-    uint32_t entry_count = 0;
     uint32_t delta_count = 0;
+    uint32_t history_number : 24 = 0;  // Index into histories_ plus one.
+    uint32_t fork : 2 = 0;
+    uint32_t entry_count : 6 = 0;  // Wraps to 0 at each checkpoint.
 
-    [[nodiscard]] bool is_used() const { return (entry_count | history_number) != 0; }
+    [[nodiscard]] bool is_used() const { return newest_entry != nullptr || history_number != 0; }
+    [[nodiscard]] PageKey get_key() const { return LayerKey{fork, directory, page}.get_page_key(); }
   };
   // Linear probing.
   struct Table {

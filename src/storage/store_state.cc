@@ -199,6 +199,18 @@ void StoreState::add_image(const PageKey& key, Lsn lsn, ValuePtr value) {
 }
 
 Task<Status> StoreState::refresh_pointer() {
+  // A manifest can be replaced and collected while it is being adopted.
+  for (int attempt = 1;; ++attempt) {
+    const Status status = co_await try_refresh_pointer();
+    if (status || status.error().code != ErrorCode::kNotFound) co_return status;
+    if (attempt == kLoadAttemptCount) {
+      co_return make_error(ErrorCode::kUnavailable, "cannot adopt the published manifest: {}",
+                           status.error().message);
+    }
+  }
+}
+
+Task<Status> StoreState::try_refresh_pointer() {
   Result<ManifestPointer> loaded = co_await host.load_pointer();
   if (!loaded && loaded.error().code != ErrorCode::kNotFound) co_return Failure(loaded.error());
   if (loaded && loaded->revision > pointer.revision) {
@@ -223,12 +235,7 @@ Task<Status> StoreState::adopt_pointer(ManifestPointer newer) {
     layers.memory_layers.clear();
     std::erase_if(layers.layers, [](const StoredLayerEntry& entry) { return entry.is_orphan; });
   } else if (layers_->is_loaded) {
-    Result<LayerSet> loaded = co_await load_layer_set(context, newer, layers_);
-    if (!loaded) {
-      co_return make_error(ErrorCode::kUnavailable, "cannot adopt manifest {}: {}",
-                           newer.object_name, loaded.error());
-    }
-    layers = std::move(*loaded);
+    CO_ASSIGN_OR_RETURN(layers, co_await load_layer_set(context, newer, layers_));
     std::vector<StoredLayerEntry> added = layers.layers;
     std::erase_if(added, [&](auto& entry) { return contains_layer(layers_->layers, entry); });
     if (prefetches_adopted_layers && !is_primary && !added.empty()) {

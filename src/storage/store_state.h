@@ -83,6 +83,7 @@ class StoreState {
   size_t running_job_count = 0;  // Of tasks that need the manifest to stay loaded.
 
  private:
+  Task<Status> try_refresh_pointer();
   Task<Status> adopt_pointer(ManifestPointer newer);
   // Appends to `layers` the unpublished layers that extend beyond the pointer.
   void append_uncovered_layers(LayerSet& layers);
