@@ -1,5 +1,5 @@
+#include "base/machine.h"
 #include "cli/client_command.h"
-#include "tools/bench/machine.h"
 #include "tools/bench/report.h"
 #include "tools/bench/wal_export.h"
 

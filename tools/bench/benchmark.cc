@@ -3,10 +3,10 @@
 #include <csignal>
 #include <filesystem>
 
+#include "base/machine.h"
 #include "tools/bench/blocking_client.h"
 #include "tools/bench/floor.h"
 #include "tools/bench/generator_fleet.h"
-#include "tools/bench/machine.h"
 
 namespace pagestore::bench {
 namespace {
@@ -17,6 +17,11 @@ constexpr Duration kStartDelay = 300ms;
 constexpr Duration kEventTimeout = 120s;
 
 std::atomic<bool> is_interrupted = false;
+
+std::string get_temporary_directory() {
+  const char* directory = std::getenv("TMPDIR");
+  return directory != nullptr && *directory != '\0' ? directory : "/tmp";
+}
 
 Status check_interrupt() {
   if (is_interrupted) return make_error(ErrorCode::kUnavailable, "interrupted by a signal");

@@ -26,14 +26,14 @@ std::string format_rates(const Json& report) {
 
 std::string format_latency_row(std::string_view label, const Json& latencies) {
   if (latencies.at("count") == 0) return "";
-  return fmt::format("{:<36}{:>10}{:>9}{:>9}{:>9}{:>9}\n", label, get_text(latencies, "count"),
+  return fmt::format("{:<34} {:>9} {:>8} {:>8} {:>8} {:>8}\n", label, get_text(latencies, "count"),
                      get_text(latencies, "p50_us"), get_text(latencies, "p99_us"),
                      get_text(latencies, "p999_us"), get_text(latencies, "max_us"));
 }
 
 std::string format_latencies(const Json& report) {
-  std::string text = fmt::format("\n{:<36}{:>10}{:>9}{:>9}{:>9}{:>9}\n", "Latency in microseconds",
-                                 "count", "p50", "p99", "p99.9", "max");
+  std::string text = fmt::format("\n{:<34} {:>9} {:>8} {:>8} {:>8} {:>8}\n",
+                                 "Latency in microseconds", "count", "p50", "p99", "p99.9", "max");
   for (const auto& [name, latencies] : report.at("read_classes").items()) {
     text += format_latency_row("read: " + name, latencies);
   }

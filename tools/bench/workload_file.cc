@@ -13,7 +13,7 @@ namespace {
 constexpr double kMaxSeconds = 7 * 24 * 3600;
 constexpr double kMaxMib = 512 * 1024;
 constexpr double kMaxLogMbPerSecond = 10'000;
-constexpr double kPagesPerMib = kMiB / kPageSize;
+constexpr double kPagesPerMib = double{kMiB} / kPageSize;
 
 void read_mib(TableReader& reader, std::string_view key, double units_per_mib, uint64_t& value) {
   if (const auto mib = reader.find_number(key, /*is_integer=*/false, 0, kMaxMib)) {
