@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "metadata/records.h"
+#include "tests/simulation/administrator.h"
 #include "tests/simulation/fault_injector.h"
 #include "tests/simulation/random_options.h"
 
@@ -12,6 +13,8 @@ namespace pagestore::simulation {
 namespace {
 
 constexpr Duration kRecoveryTimeout = 60s;
+// A log whose other replicas have restarted cannot elect until a missing one is declared lost.
+constexpr Duration kOperatorDelay = 20s;
 constexpr size_t kClientCount = 2;
 
 // Redirects spdlog while it exists.
@@ -105,10 +108,9 @@ class ClusterRun {
   RunResult run() {
     const TimePoint start_time = simulator_.get_time();
     Status status = create_databases();
-    for (uint64_t round_count = random_.draw_between(1, 2); status && round_count > 0;
-         --round_count) {
-      status = run_round();
-    }
+    if (status && random_.draw_boolean(0.4)) status = run_round(false);
+    if (status) status = run_round(random_.draw_boolean(0.25));
+    if (status) status = run_final_phase();
     for (const auto& workload : workloads_) {
       std::ranges::move(check_history(workload->get_history()),
                         std::back_inserter(result_.violations));
@@ -151,6 +153,8 @@ class ClusterRun {
       client_hosts_.push_back(fmt::format("client{}", index));
       runtimes.push_back(&simulator_.add_node(client_hosts_.back()).get_runtime());
     }
+    administrator_.emplace(simulator_, *runtimes.front(),
+                           std::vector{servers_[0]->get_address(), servers_[1]->get_address()});
     const size_t database_count = random_.draw_boolean(0.3) ? 2 : 1;
     for (size_t index = 1; index <= database_count; ++index) {
       checker::WorkloadOptions options = draw_workload_options(random_, database_count);
@@ -171,19 +175,66 @@ class ClusterRun {
     return {};
   }
 
-  Status run_round() {
-    FaultInjector injector(simulator_, servers_, client_hosts_);
+  Status run_round(bool may_destroy) {
+    FaultInjector injector(simulator_, servers_, client_hosts_,
+                           [this] { return workloads_.front()->get_acknowledged_count(); });
+    std::vector<std::string> server_names;
+    for (const SimulatedServer* server : servers_) {
+      if (server->get_role() != NodeRole::kController) server_names.push_back(server->get_name());
+    }
+    administrator_->start_actions(std::move(server_names));
     for (const auto& workload : workloads_) workload->start_load();
-    injector.run_with_faults(random_.draw_duration(1s, 8s));
+    injector.run_with_faults(random_.draw_duration(1s, 8s), may_destroy);
     injector.heal();
     result_.statistics.fault_count += injector.get_fault_count();
     simulator_.run_for(random_.draw_duration(0s, 1s));
     for (const auto& workload : workloads_) workload->stop_load();
+    administrator_->stop_actions();
+    return verify_recovery();
+  }
+
+  Status verify_recovery() {
+    for (const SimulatedServer* server : servers_) {
+      if (server->is_destroyed() && server->get_role() == NodeRole::kLogServer) {
+        administrator_->mark_lost_later(server->get_name(), kOperatorDelay);
+      }
+    }
     const TimePoint deadline = simulator_.get_time() + kRecoveryTimeout;
     for (const auto& workload : workloads_) {
       RETURN_IF_ERROR(simulator_.run_task(workload->verify_recovery(deadline)));
     }
     return {};
+  }
+
+  Status run_final_phase() {
+    if (random_.draw_boolean(0.2)) {
+      return simulator_.run_task(
+          administrator_->delete_all_databases(simulator_.get_time() + kRecoveryTimeout));
+    }
+    if (random_.draw_boolean(0.1)) read_damaged_objects();
+    return {};
+  }
+
+  // Damage to the only copy is beyond repair. Reads may then fail, but never be wrong.
+  void read_damaged_objects() {
+    spdlog::info("fault: damaged objects");
+    for (auto& [name, content] : simulator_.get_object_store_state().objects) {
+      if (content.empty() || random_.draw_boolean(0.7)) continue;
+      Bytes bytes(content);
+      bytes[random_.draw_below(bytes.size())] ^= 1 << random_.draw_below(8);
+      content = std::move(bytes);
+    }
+    for (SimulatedServer* server : servers_) {
+      if (server->get_role() != NodeRole::kShardServer) continue;
+      server->crash(CrashKind::kProcessKill);
+      server->get_node().get_disk().wipe();
+      server->start();
+    }
+    for (const auto& workload : workloads_) {
+      workload->record_object_damage();
+      workload->start_load();
+    }
+    simulator_.run_for(2s);
   }
 
   Simulator simulator_;
@@ -195,6 +246,7 @@ class ClusterRun {
   std::vector<std::string> client_hosts_;
   Duration max_clock_skew_{};
   std::vector<std::unique_ptr<checker::Workload>> workloads_;
+  std::optional<Administrator> administrator_;
   RunResult result_;
 };
 

@@ -8,6 +8,7 @@ namespace pagestore::simulation {
 
 namespace {
 
+constexpr size_t kLogReplicaCount = 3;
 constexpr std::array kCrashKinds{CrashKind::kProcessKill, CrashKind::kPowerLoss,
                                  CrashKind::kPowerLossDroppingAllUnsynced};
 constexpr std::array kRoles{NodeRole::kLogServer, NodeRole::kLogServer, NodeRole::kShardServer,
@@ -16,11 +17,13 @@ constexpr std::array kRoles{NodeRole::kLogServer, NodeRole::kLogServer, NodeRole
 }  // namespace
 
 FaultInjector::FaultInjector(Simulator& simulator, std::vector<SimulatedServer*> servers,
-                             std::vector<std::string> client_hosts)
+                             std::vector<std::string> client_hosts,
+                             std::function<size_t()> get_acknowledged_count)
     : simulator_(simulator),
       random_(simulator.get_random_source()),
       servers_(std::move(servers)),
       hosts_(std::move(client_hosts)),
+      get_acknowledged_count_(std::move(get_acknowledged_count)),
       unreliable_log_server_(&choose_server(NodeRole::kLogServer)),
       healthy_network_(simulator.get_network().get_faults()),
       healthy_disk_(servers_.front()->get_node().get_disk().get_faults()),
@@ -30,7 +33,7 @@ FaultInjector::FaultInjector(Simulator& simulator, std::vector<SimulatedServer*>
   hosts_.insert(hosts_.end(), {kObjectStoreHost, kMetadataStoreHost});
 }
 
-void FaultInjector::run_with_faults(Duration duration) {
+void FaultInjector::run_with_faults(Duration duration, bool may_destroy) {
   using Self = FaultInjector;
   std::vector<Fault> faults;
   for (const Fault fault :
@@ -41,7 +44,9 @@ void FaultInjector::run_with_faults(Duration duration) {
         &Self::degrade_metadata_store}) {
     if (random_.draw_boolean(0.4)) faults.push_back(fault);
   }
-  const Duration mean_interval = random_.draw_duration(200ms, 1500ms);
+  if (may_destroy) faults.push_back(&Self::destroy_server);
+  const Duration mean_interval =
+      random_.draw_duration(400ms, 1500ms) / (1 << random_.draw_below(3));
   const TimePoint end_time = simulator_.get_time() + duration;
   while (simulator_.get_time() < end_time) {
     SimulatedServer& server = random_.draw_boolean(0.5) ? *unreliable_log_server_ : choose_server();
@@ -60,30 +65,26 @@ void FaultInjector::heal() {
     scheduled_actions_.extract(scheduled_actions_.begin()).mapped()();
 }
 
-// Half of the faults come shortly after a change of a route or of the set of objects, because
-// protocols with several steps are then in progress.
+// Most faults come shortly after an acknowledgement, or after a change of a route or of the set of
+// objects, because protocols with several steps are then in progress.
 void FaultInjector::run_until_next_fault(Duration mean_interval) {
   const auto is_never = [] { return false; };
-  if (random_.draw_boolean(0.5)) {
-    return run_until(is_never, random_.draw_duration(0s, 2 * mean_interval));
-  }
   run_until(is_never, random_.draw_duration(0s, mean_interval));
   const MetadataStoreState& metadata = simulator_.get_metadata_store_state();
   const ObjectStoreState& objects = simulator_.get_object_store_state();
   const uint64_t start_revision = metadata.revision;
   const size_t object_count = objects.objects.size();
-  if (random_.draw_boolean(0.3)) {
-    run_until([&] { return objects.objects.size() != object_count; }, mean_interval);
-  } else {
-    uint64_t seen_revision = start_revision;
-    run_until(
-        [&] {
-          return std::exchange(seen_revision, metadata.revision) != metadata.revision &&
-                 get_routing_revision() > start_revision;
-        },
-        mean_interval);
-  }
-  run_until(is_never, random_.draw_duration(0s, 20ms) / (1 << random_.draw_below(6)));
+  const size_t acknowledged_count = get_acknowledged_count_();
+  uint64_t seen_revision = start_revision;
+  const std::array<std::function<bool()>, 4> triggers{
+      is_never, [&] { return objects.objects.size() != object_count; },
+      [&] { return get_acknowledged_count_() != acknowledged_count; },
+      [&] {
+        return std::exchange(seen_revision, metadata.revision) != metadata.revision &&
+               get_routing_revision() > start_revision;
+      }};
+  run_until(random_.draw_element(triggers), mean_interval);
+  run_until(is_never, random_.draw_duration(0s, 40ms) / (1 << random_.draw_below(10)));
 }
 
 void FaultInjector::run_until(absl::FunctionRef<bool()> condition, Duration timeout) {
@@ -214,6 +215,19 @@ void FaultInjector::crash_group() {
        random_.draw_boolean(0.3) ? servers_ : get_servers(random_.draw_element(kRoles))) {
     crash_and_restart(*server, random_.draw_duration(0s, max_downtime));
   }
+}
+
+void FaultInjector::destroy_server() {
+  SimulatedServer* server = &choose_server();
+  const std::vector<SimulatedServer*> peers = get_servers(server->get_role());
+  if (server->get_role() == NodeRole::kLogServer) {
+    if (peers.size() <= kLogReplicaCount) return;
+    server = unreliable_log_server_;
+  }
+  if (std::ranges::any_of(peers, &SimulatedServer::is_destroyed)) return;
+  spdlog::info("fault: destruction of {}", server->get_name());
+  server->destroy();
+  if (random_.draw_boolean(0.5)) simulator_.get_network().isolate(server->get_name());
 }
 
 void FaultInjector::pause_server() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "tests/simulation/simulated_server.h"
@@ -10,12 +11,15 @@ namespace pagestore::simulation {
 // data in a round, so the cluster must recover before the next one.
 class FaultInjector {
  public:
+  // get_acknowledged_count returns the number of appends that clients have seen acknowledged.
   FaultInjector(Simulator& simulator, std::vector<SimulatedServer*> servers,
-                std::vector<std::string> client_hosts);
+                std::vector<std::string> client_hosts,
+                std::function<size_t()> get_acknowledged_count);
 
-  // Runs the simulator for duration, with a random subset of the kinds of fault.
-  void run_with_faults(Duration duration);
-  // Ends every fault, and starts every server.
+  // Runs the simulator for duration, with a random subset of the kinds of fault. If may_destroy is
+  // true, one server of each role may be destroyed, and no other round can follow.
+  void run_with_faults(Duration duration, bool may_destroy);
+  // Ends every fault, and starts every server that is not destroyed.
   void heal();
   [[nodiscard]] size_t get_fault_count() const { return fault_count_; }
 
@@ -44,6 +48,7 @@ class FaultInjector {
 
   void crash_server();
   void crash_group();
+  void destroy_server();
   void pause_server();
   void isolate_host();
   void block_link();
@@ -62,6 +67,7 @@ class FaultInjector {
   RandomSource& random_;
   std::vector<SimulatedServer*> servers_;
   std::vector<std::string> hosts_;
+  std::function<size_t()> get_acknowledged_count_;
   SimulatedServer* unreliable_log_server_;
   std::map<std::string, std::vector<DiskSnapshot>> snapshots_;  // By server name.
   // What each fault returns to.

@@ -57,11 +57,11 @@ ControllerOptions draw_controller_options(RandomSource& random) {
   options.warm_replica_reads_per_second = random.draw_boolean(0.5) ? 5 : 0;
   options.warm_replica_delay = 500ms;
   options.warm_replica_idle_timeout = 2s;
-  options.catch_up_timeout = draw_scaled<Duration>(random, 1s, 16s);
+  options.catch_up_timeout = draw_scaled<Duration>(random, 500ms, 8s);
   options.warm_up_timeout = draw_scaled<Duration>(random, 100ms, 2s);
   options.replica_removal_delay = draw_scaled<Duration>(random, 100ms, 1s);
   options.collection_interval = draw_scaled<Duration>(random, 250ms, 2s);
-  options.deletion_grace_period = 2s;
+  options.deletion_grace_period = 6s;  // Above the delay of an ambiguous write.
   return options;
 }
 
@@ -96,6 +96,8 @@ checker::WorkloadOptions draw_workload_options(RandomSource& random, size_t data
   options.database.shard_count = random.draw_between(1, 4);
   options.database.stripe_size_pages = random.draw_boolean(0.1) ? 2048 : draw_scaled(random, 1, 4);
   if (random.draw_boolean(0.7)) options.database.retention_seconds = random.draw_between(1, 3);
+  if (random.draw_boolean(0.25))
+    options.base_backup_log_bytes = draw_scaled(random, 32 * kKiB, 128 * kKiB);
   options.max_append_bytes = draw_scaled(random, kKiB, 4 * kKiB);
   options.append_interval = database_count * draw_scaled<Duration>(random, 20ms, 80ms);
   options.read_interval = database_count * draw_scaled<Duration>(random, 25ms, 100ms);

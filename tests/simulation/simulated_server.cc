@@ -22,7 +22,12 @@ SimulatedServer::SimulatedServer(Simulator& simulator, const std::string& name, 
 }
 
 void SimulatedServer::start() {
-  if (!std::exchange(is_running_, true)) startup_task_.spawn(run_startup());
+  if (!is_destroyed_ && !std::exchange(is_running_, true)) startup_task_.spawn(run_startup());
+}
+
+void SimulatedServer::destroy() {
+  is_destroyed_ = true;
+  crash(CrashKind::kPowerLoss);
 }
 
 void SimulatedServer::crash(CrashKind kind) {

@@ -28,11 +28,12 @@ class SimulatedServer {
                   uint32_t worker_count, const ServerOptions& options);
   ~SimulatedServer() { crash(CrashKind::kProcessKill); }
 
-  // Has no effect if the process is running.
+  // Has no effect if the process is running or the server is destroyed.
   void start();
   void crash(CrashKind kind);
+  void destroy();
 
-  [[nodiscard]] bool is_running() const { return is_running_; }
+  [[nodiscard]] bool is_destroyed() const { return is_destroyed_; }
   [[nodiscard]] SimulatedNode& get_node() { return node_; }
   [[nodiscard]] const std::string& get_name() const { return registration_.name; }
   [[nodiscard]] NodeRole get_role() const { return registration_.role; }
@@ -55,6 +56,7 @@ class SimulatedServer {
   const ServerOptions& options_;
   NodeRegistration registration_;
   bool is_running_ = false;
+  bool is_destroyed_ = false;
   std::list<Worker> workers_;
   TaskGroup startup_task_;
 };

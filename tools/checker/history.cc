@@ -40,7 +40,7 @@ class HistoryChecker {
   }
 
   [[nodiscard]] postgres::WalCursor get_end_cursor() const {
-    return log_.empty() ? postgres::WalCursor() : log_.back()->end_cursor;
+    return log_.empty() ? history_.base_cursor : log_.back()->end_cursor;
   }
 
   // The log holds each writer's appends up to the cursor at which the next writer was opened.
@@ -88,7 +88,20 @@ class HistoryChecker {
     }
   }
 
+  void import_base_backup() {
+    for (const ImportChunk::ForkSize& size : history_.base_backup.sizes) {
+      replayer_.import_fork_size(size.fork_id, size.block_count);
+    }
+    for (const ImportChunk::PageRun& run : history_.base_backup.runs) {
+      PageKey key = run.first_key;
+      for (size_t offset = 0; offset < run.pages.size(); offset += kPageSize, ++key.block) {
+        replayer_.import_page(key, load<Page>(run.pages.data() + offset));
+      }
+    }
+  }
+
   void check_answers() {
+    import_base_backup();
     std::multimap<Lsn, std::variant<const ReadEvent*, const ListingEvent*>> answers;
     for (const ReadEvent& read : history_.reads) {
       if (read.result) answers.emplace(read.lsn, &read);
@@ -111,7 +124,7 @@ class HistoryChecker {
       const AppendEvent& append = *log_[replayed_count_];
       if (append.chunk.start_lsn >= lsn) break;
       const auto cursor = replayer_.apply_chunk(
-          replayed_count_ == 0 ? postgres::WalCursor() : log_[replayed_count_ - 1]->end_cursor,
+          replayed_count_ == 0 ? history_.base_cursor : log_[replayed_count_ - 1]->end_cursor,
           append.chunk.bytes, lsn);
       CHECK(cursor, "the workload's own log is invalid: {}", cursor.error());
       if (append.end_cursor.end_lsn > lsn) break;
@@ -166,15 +179,23 @@ class HistoryChecker {
 
   void check_failed_read(const ReadEvent& read) {
     const Error& error = read.result.error();
-    if (is_transient(error.code)) return;
     const bool is_too_old = error.code == ErrorCode::kLsnTooOld;
-    if (is_too_old &&
-        read.lsn < get_highest_sent_lsn(read.end_time - history_.guaranteed_retention)) {
-      return;
-    }
-    // Replicas and the object store always hold an intact copy, so a shard can rebuild any page.
+    // While the object store is intact, a shard can rebuild any page.
+    const bool is_allowed =
+        is_too_old ? may_have_expired(read.lsn, read.end_time)
+                   : is_transient(error.code) || read.end_time >= history_.object_damage_time;
+    if (is_allowed) return;
     report(is_too_old ? "retention" : "P4", "key={} at lsn={} from shard_id={} failed: {}",
            read.key, read.lsn, read.shard_id, error);
+  }
+
+  [[nodiscard]] bool may_have_expired(Lsn lsn, TimePoint time) const {
+    return lsn < get_highest_sent_lsn(time - history_.guaranteed_retention) &&
+           std::ranges::none_of(
+               history_.leases,
+               [&](const LeaseEvent& lease) {
+                 return lease.lsn <= lsn && time < lease.expiry_time;
+               });
   }
 
   [[nodiscard]] Lsn get_highest_sent_lsn(TimePoint time) const {

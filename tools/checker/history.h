@@ -41,13 +41,24 @@ struct ListingEvent {
   std::vector<ForkId> fork_ids;
 };
 
+struct LeaseEvent {
+  Lsn lsn;
+  TimePoint expiry_time;  // The earliest that the clocks allow.
+};
+
 struct History {
+  // The base backup and the cursor at its end; empty and unbound if the database started empty.
+  ImportChunk base_backup;
+  postgres::WalCursor base_cursor;
+  // From this time on, the object store may hold damaged objects, and reads may fail for good.
+  TimePoint object_damage_time = TimePoint::max();
   // A read may be refused as too old only if the log had passed its LSN this long before.
   Duration guaranteed_retention{};
   // In the order of their opening. Each was opened after its predecessor's open call had returned.
   std::vector<WriterSession> sessions;
   std::vector<ReadEvent> reads;
   std::vector<ListingEvent> listings;
+  std::vector<LeaseEvent> leases;
   // Every distinct map that a client has seen.
   std::vector<ShardMap> maps;
   // Read from the log after all other events. Ownership is checked only if it is present.

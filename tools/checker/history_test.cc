@@ -124,6 +124,8 @@ TEST_F(HistoryTest, LsnExpiresOnlyAfterTheRetentionWindow) {
   EXPECT_THAT(get_violated_promises(), ElementsAre("retention"));
   read.end_time += 7s;
   EXPECT_THAT(get_violated_promises(), IsEmpty());
+  history_.leases.push_back({read.lsn, read.end_time + 1s});
+  EXPECT_THAT(get_violated_promises(), ElementsAre("retention"));
 }
 
 }  // namespace

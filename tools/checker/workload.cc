@@ -19,6 +19,20 @@ Task<> discard_result(Task<T> task) {
   std::ignore = co_await task;
 }
 
+ImportChunk make_base_backup(const generator::Compute& compute) {
+  ImportChunk backup{.lsn = compute.get_cursor().end_lsn};
+  for (const ForkId& fork_id : compute.list_forks()) {
+    const BlockNumber block_count = *compute.get_fork_size(fork_id);
+    backup.sizes.push_back({fork_id, block_count});
+    for (BlockNumber block = 0; block < block_count; ++block) {
+      const PageKey key = make_page_key(fork_id, block);
+      const Page page = compute.get_page(key);
+      if (page != Page{}) backup.runs.push_back({key, Buffer::copy_from(page)});
+    }
+  }
+  return backup;
+}
+
 }  // namespace
 
 Workload::Workload(const std::vector<Runtime*>& runtimes, WorkloadOptions options)
@@ -37,6 +51,28 @@ Task<Status> Workload::create_database() {
   for (size_t index = 1; index < clients_.size(); ++index) {
     CO_RETURN_IF_ERROR(co_await clients_[index]->open_database(options_.database.name));
   }
+  co_return options_.base_backup_log_bytes == 0 ? Status() : co_await import_base_backup();
+}
+
+Task<Status> Workload::import_base_backup() {
+  last_session_ = std::make_shared<Session>();
+  last_session_->branch = std::make_unique<WalBranch>(options_.compute);
+  const generator::Compute& compute = last_session_->branch->get_compute();
+  for (size_t byte_count = 0; byte_count < options_.base_backup_log_bytes;) {
+    byte_count +=
+        last_session_->branch->generate_append(options_.max_append_bytes).chunk.bytes.size();
+  }
+  history_.base_backup = make_base_backup(compute);
+  history_.base_cursor = compute.get_cursor();
+  CO_ASSIGN_OR_RETURN(const auto writer, co_await choose_client().get_database().open_writer());
+  const ImportChunk& backup = history_.base_backup;
+  std::ignore = writer->append(ImportChunk{backup.lsn, backup.sizes});
+  for (const ImportChunk::PageRun& run : backup.runs) {
+    std::ignore = writer->append(ImportChunk{backup.lsn, {}, {run}});
+  }
+  CO_ASSIGN_OR_RETURN(last_acknowledged_lsn_,
+                      co_await writer->append(ImportEnd{compute.get_cursor()}));
+  acknowledged_lsns_.push_back(backup.lsn);
   co_return Status();
 }
 
@@ -51,6 +87,7 @@ void Workload::start_load() {
   tasks_.spawn(repeat_action(&Workload::split_shard, options_.split_interval, 2));
   tasks_.spawn(repeat_action(&Workload::migrate_shard, options_.migration_interval, 2));
   tasks_.spawn(repeat_action(&Workload::flush_shard, options_.flush_interval, 2));
+  tasks_.spawn(repeat_action(&Workload::lease_lsn, options_.lease_interval, 2));
 }
 
 void Workload::stop_load() {
@@ -231,6 +268,18 @@ Task<> Workload::flush_shard(RecordingClient& client) {
   std::ignore = co_await client.get_endpoint().call(
       placement.replicas.front().address, FlushShardRequest{route.database_id, placement.shard_id},
       kAdministrationTimeout);
+}
+
+Task<> Workload::lease_lsn(RecordingClient& client) {
+  if (acknowledged_lsns_.empty()) co_return;
+  const LeaseLsnRequest request{client.get_database().get_route().database_id,
+                                acknowledged_lsns_[random_.draw_below(acknowledged_lsns_.size())],
+                                random_.draw_between(1, 5)};
+  const TimePoint expiry_time =
+      runtime_.get_time() + request.duration_seconds * 1s - options_.max_clock_skew;
+  if (co_await client.get_client().call_controller(request)) {
+    history_.leases.push_back({request.lsn, expiry_time});
+  }
 }
 
 }  // namespace pagestore::checker

@@ -10,6 +10,8 @@ struct WorkloadOptions {
   CreateDatabaseRequest database;
   generator::ComputeOptions compute;  // Its seed also determines the workload's choices.
   Duration max_clock_skew{};          // Between the wall clocks of two controllers.
+  // If not 0, the database starts from a base backup of the compute after this much log.
+  size_t base_backup_log_bytes = 0;
   size_t max_append_bytes = 4 * kKiB;
   // Mean intervals between two actions of a kind. Zero disables the action.
   Duration append_interval = 20ms;
@@ -18,6 +20,7 @@ struct WorkloadOptions {
   Duration split_interval = 1s;
   Duration migration_interval = 3s;
   Duration flush_interval = 1s;
+  Duration lease_interval = 4s;
   size_t max_shard_count = 16;  // Of the map, with sealed and aborted shards.
 };
 
@@ -36,6 +39,8 @@ class Workload {
   // Returns the last failure unless the cluster has recovered completely by deadline.
   Task<Status> verify_recovery(TimePoint deadline);
 
+  void record_object_damage() { history_.object_damage_time = runtime_.get_time(); }
+  [[nodiscard]] size_t get_acknowledged_count() const { return acknowledged_lsns_.size(); }
   [[nodiscard]] const History& get_history() const { return history_; }
 
  private:
@@ -52,6 +57,7 @@ class Workload {
   Task<> sleep_randomly(Duration mean_interval);
   RecordingClient& choose_client();
 
+  Task<Status> import_base_backup();
   Task<> run_writers();
   Task<Result<SessionPtr>> open_session(RecordingClient& client);
   Task<> run_session(SessionPtr session);
@@ -66,6 +72,7 @@ class Workload {
   Task<> split_shard(RecordingClient& client);
   Task<> migrate_shard(RecordingClient& client);
   Task<> flush_shard(RecordingClient& client);
+  Task<> lease_lsn(RecordingClient& client);
 
   Task<Status> commit_last_append();
   Task<Status> verify_placement();
