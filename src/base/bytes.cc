@@ -1,15 +1,29 @@
 #include "base/bytes.h"
 
 #include <isa-l/crc.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 
 namespace pagestore {
+namespace {
+
+// The page faults of filling a very large array would otherwise stall an event loop for long.
+void request_huge_pages(uint8_t* data, size_t size) {
+  constexpr size_t kHugePageSize = 2 * kMiB;
+  constexpr size_t kMinSize = 16 * kMiB;
+  if (size < kMinSize) return;
+  const size_t offset = -reinterpret_cast<uintptr_t>(data) % kHugePageSize;
+  ::madvise(data + offset, (size - offset) / kHugePageSize * kHugePageSize, MADV_HUGEPAGE);
+}
+
+}  // namespace
 
 void Bytes::grow(size_t minimum_capacity) {
   constexpr size_t kSmallestCapacity = 64;
   const size_t capacity = std::max({minimum_capacity, 2 * capacity_, kSmallestCapacity});
   auto data = std::make_unique_for_overwrite<uint8_t[]>(capacity);
+  request_huge_pages(data.get(), capacity);
   if (size_ > 0) std::memcpy(data.get(), data_.get(), size_);
   data_ = std::move(data);
   capacity_ = capacity;
