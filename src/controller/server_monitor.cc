@@ -13,6 +13,9 @@ constexpr Duration kIsolationTimeout = 3s;
 // Multiplies the suspicion timeout while most servers are late at once, which indicates an
 // overloaded machine or network rather than failures.
 constexpr int kCommonDelayFactor = 5;
+// The same factor applies for this long to a server that was only slow. Otherwise an append that
+// stalls each leader in turn, such as a 100 MB record, is repeated without end.
+constexpr Duration kSlowPeriod = 10s;
 // The traffic that counts as a load of 1.
 constexpr double kUnitReadsPerSecond = 5000;
 constexpr double kUnitBytesPerSecond = 15e6;
@@ -85,6 +88,10 @@ Task<> ServerMonitor::ping_worker(ServerState& server, uint32_t worker_index) {
     worker.outcome = PingOutcome::kTimeout;
     co_return;
   }
+  if (response && worker.silence > options_.suspicion_timeout &&
+      worker.silence <= options_.suspicion_timeout * kCommonDelayFactor) {
+    server.slow_period_remainder = kSlowPeriod;
+  }
   worker.silence = {};
   if (!response) {
     worker.outcome = channel->is_closed() ? PingOutcome::kRefused : PingOutcome::kStarting;
@@ -113,6 +120,7 @@ void ServerMonitor::advance_time(Duration elapsed) {
   is_isolated_ = !servers_.empty();
   for (auto& [name, server] : servers_) {
     server.time_in_state += elapsed;
+    server.slow_period_remainder = std::max(server.slow_period_remainder - elapsed, Duration());
     for (WorkerState& worker : server.workers) worker.silence += elapsed;
     const Duration silence = server.get_silence();
     if (silence < kIsolationTimeout) is_isolated_ = false;
@@ -126,7 +134,10 @@ void ServerMonitor::advance_time(Duration elapsed) {
 }
 
 ServerHealth ServerMonitor::compute_health(const ServerState& server) const {
-  bool is_down = server.get_silence() > suspicion_timeout_;
+  const Duration timeout = server.slow_period_remainder > 0s
+                               ? options_.suspicion_timeout * kCommonDelayFactor
+                               : suspicion_timeout_;
+  bool is_down = server.get_silence() > timeout;
   bool has_all_replies = true;
   for (const WorkerState& worker : server.workers) {
     is_down |= worker.outcome > PingOutcome::kHealthy;

@@ -64,6 +64,7 @@ class ServerMonitor {
     ServerHealth health = ServerHealth::kUnknown;
     Duration time_in_state{};  // Uptime if the server is up, and otherwise downtime.
     bool is_restarting = false;
+    Duration slow_period_remainder{};  // Positive after the server was suspected while only slow.
     std::vector<WorkerState> workers;
     TaskGroup pings;
 
