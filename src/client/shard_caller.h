@@ -42,7 +42,8 @@ class ShardCaller {
         race.addresses.erase(std::ranges::find(race.addresses, address));
       }
       if (delay > kHedgeDelay) routes_.request_refresh();
-      delay = std::min(4 * delay, kMaxPollDelay);
+      if (!race.overdue_token) race.overdue_token = overdue_token_;
+      delay = std::min(4 * delay, get_max_poll_delay());
       if (is_shard_superseded(request.target)) {
         co_return make_error(ErrorCode::kWrongShard, "shard_id={} was split during the read",
                              request.target.shard_id);
@@ -52,7 +53,6 @@ class ShardCaller {
 
  private:
   static constexpr Duration kHedgeDelay = 5ms;
-  static constexpr Duration kMaxPollDelay = 50ms;
 
   using AddressSet = absl::InlinedVector<Address, 2>;
 
@@ -63,6 +63,7 @@ class ShardCaller {
     AddressSet unavailable_addresses;  // Asked again while another replica is silent.
     std::optional<Response> response;
     std::optional<Error> error;
+    std::shared_ptr<char> overdue_token;
     TaskGroup tasks;
   };
 
@@ -82,6 +83,10 @@ class ShardCaller {
     race.signal.notify_all();
   }
 
+  // Bounds the rate at which all overdue calls together look for another replica.
+  [[nodiscard]] Duration get_max_poll_delay() const {
+    return std::max<Duration>(50ms, overdue_token_.use_count() * 20us);
+  }
   [[nodiscard]] const Address* find_next_replica(ShardId shard_id, const AddressSet& excluded);
   [[nodiscard]] bool is_shard_superseded(const ReadTarget& target) const;
   [[nodiscard]] static Failure make_unplaced_error(const ReadTarget& target);
@@ -96,6 +101,8 @@ class ShardCaller {
   RpcEndpoint& endpoint_;
   RouteCache& routes_;
   std::vector<Suspicion> suspicions_;
+  // Each call that has outlasted kHedgeDelay holds one reference.
+  std::shared_ptr<char> overdue_token_ = std::make_shared<char>();
 };
 
 }  // namespace pagestore

@@ -20,7 +20,8 @@ namespace pagestore {
 
 namespace {
 
-// Pending I/O is handled before due timers, but delays them by about this much at most.
+// Pending I/O is handled before due timers, but delays them by about this much at most, or by twice
+// the duration of the previous batch of timers, so that a backlog of timers cannot starve I/O.
 constexpr Duration kMaxIoDurationBeforeTimers = 200us;
 constexpr Duration kWakeupLatency = 60us;
 constexpr Duration kMaxTimerDelay = 24h * 365 * 10;
@@ -128,9 +129,12 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
     if (timers_.get_first_deadline() <= now) {
       while (context_.poll_one() != 0) {
         run_ready_work();
-        if (get_time() - now > kMaxIoDurationBeforeTimers) break;
+        if (get_time() - now > std::max(kMaxIoDurationBeforeTimers, 2 * timer_batch_duration_))
+          break;
       }
+      const TimePoint batch_start_time = get_time();
       run_timers_due_by(now);
+      timer_batch_duration_ = get_time() - batch_start_time;
       has_handled_event_ = true;
     } else if (now < busy_poll_end_ || now >= get_wakeup_deadline() || has_refused_submission_) {
       has_handled_event_ = context_.poll_one() != 0;
@@ -196,6 +200,7 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
                                });
   }
 
+  Duration timer_batch_duration_{};
   std::vector<Callback> posted_callbacks_;
   std::vector<Callback> running_callbacks_;
   TimerQueue timers_;

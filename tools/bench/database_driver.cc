@@ -6,6 +6,7 @@ namespace {
 constexpr size_t kMaxUnacknowledgedPreloadBytes = 16 * kMiB;
 // Above this, appends are sent late. Their latency still counts from the scheduled time.
 constexpr size_t kMaxUnacknowledgedBytes = 128 * kMiB;
+constexpr uint64_t kMaxAppendsWithoutPolling = 8;
 constexpr Duration kPreloadReplayTimeout = 300s;
 
 }  // namespace
@@ -83,9 +84,8 @@ Task<> DatabaseDriver::send_appends() {
   for (uint64_t tick = 1; tick <= pipeline_.get_last_tick() && writer_status_; ++tick) {
     const TimePoint scheduled_time = window.get_time_at(pipeline_.get_tick_seconds(tick));
     if (scheduled_time >= window.end_time || get_current_time() >= window.end_time) break;
-    // An overdue append yields too, so that reads and replies are not delayed by a backlog.
-    co_await sleep_for(context_.runtime,
-                       std::max(scheduled_time - get_current_time(), Duration::zero()));
+    // A backlog of overdue appends must not keep the loop from reads and replies.
+    if (tick % kMaxAppendsWithoutPolling == 0) co_await yield_to_io(context_.runtime);
     co_await context_.sleep_until(scheduled_time);
     co_await writer_->wait_for_capacity(kMaxUnacknowledgedBytes);
     generator::Append append = (co_await wait_for_append(window.contains(scheduled_time))).append;
