@@ -233,7 +233,7 @@ TEST_F(LayeredStoreTest, ChildFetchesOnlyItsRangeAndRewritesNothing) {
   EXPECT_EQ(get_object_bytes(), parent_bytes);
   ShardStatus status;
   child.store->fill_status(status);
-  EXPECT_NEAR(status.stored_bytes, parent_bytes / 2, parent_bytes / 20);
+  EXPECT_NEAR(status.stored_bytes, 0.5 * parent_bytes, 0.05 * parent_bytes);
 
   cluster.simulator.get_object_store_state().faults.is_unavailable = true;
   expect_values(child, 3000);
@@ -412,6 +412,24 @@ TEST_F(LayeredStoreTest, HandlesManyDroppedRelations) {
   EXPECT_TRUE(read(replica, dropped_key, created_lsn)->page);
   EXPECT_FALSE(read(replica, dropped_key, get_last_lsn())->page);
   expect_values(replica, 1);
+}
+
+TEST_F(LayeredStoreTest, ShardsOfOneWorkerShareTheWriteBuffer) {
+  constexpr uint32_t kShardCount = 64;
+  constexpr uint32_t kRangeWidth = UINT32_MAX / kShardCount + 1;
+  SimulatedNode& node = cluster.simulator.add_node("shared");
+  for (uint32_t index = 0; index < kShardCount; ++index) {
+    cluster.add_primary(1 + index, {index * kRangeWidth, index * kRangeWidth + (kRangeWidth - 1)},
+                        &node);
+  }
+  const double initial_bytes = metrics.write_buffer_bytes.Value();
+  for (int round = 0; round < 60; ++round) {
+    write_pages(1000, 1);
+    run_for(20ms);
+    EXPECT_LE(metrics.write_buffer_bytes.Value() - initial_bytes,
+              1.5 * cluster.options.write_buffer_bytes);
+  }
+  for (const auto& replica : cluster.replicas) expect_values(*replica, 1000);
 }
 
 TEST(LoadSampleTest, MedianDividesLoadMostEvenly) {

@@ -217,12 +217,25 @@ class RandomRun {
       reads_[&replica].spawn(record_fork_check(replica, *lsn));
   }
 
+  // Restarts every store of the replica's node.
   void restart(TestReplica& replica, bool wipes_disk) {
-    reads_.erase(&replica);
+    std::vector<TestReplica*> neighbors;
+    for (const auto& other : cluster_.replicas) {
+      if (other->store && &other->node == &replica.node) neighbors.push_back(other.get());
+    }
+    for (TestReplica* neighbor : neighbors) reads_.erase(neighbor);
     replica.crash(random_.draw_boolean(0.5) ? CrashKind::kPowerLoss : CrashKind::kProcessKill);
     if (wipes_disk) replica.node.get_disk().wipe();
-    replica.start();
-    replica.store->set_primary(cluster_.shards[replica.identity.shard_id].primary == &replica);
+    for (TestReplica* neighbor : neighbors) {
+      neighbor->start();
+      neighbor->store->set_primary(cluster_.shards[neighbor->identity.shard_id].primary ==
+                                   neighbor);
+    }
+  }
+
+  // Returns the node of a running store, or null for a new one.
+  SimulatedNode* choose_node() {
+    return random_.draw_boolean(0.6) ? &choose_replica().node : nullptr;
   }
 
   void change_roles() {
@@ -239,13 +252,13 @@ class RandomRun {
     const StripeHash cut = parent.range.first + (parent.range.last - parent.range.first) / 2;
     for (const HashRange range :
          {HashRange{parent.range.first, cut}, {cut + 1, parent.range.last}}) {
-      cluster_.add_child(parent.shard_id, ++last_shard_number_, range);
+      cluster_.add_child(parent.shard_id, ++last_shard_number_, range, choose_node());
       cluster_.add_replica(last_shard_number_, range);
     }
     for (const auto& replica : cluster_.replicas) {
       if (replica->identity.shard_id != parent.shard_id) continue;
       reads_.erase(replica.get());
-      replica->crash();
+      replica->store.reset();
     }
     cluster_.shards.erase(parent.shard_id);
     cluster_.removed_shard_ids.push_back(parent.shard_id);

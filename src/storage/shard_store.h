@@ -36,7 +36,7 @@ struct ShardIdentity {
   uint32_t stripe_size_pages = 0;
 };
 
-// Holds no memory, descriptor or timer beyond a few hundred bytes while it is idle, and loads its
+// Holds no memory, descriptor or timer beyond about a kilobyte while it is idle, and loads its
 // manifest on first use. A split child inherits its parent's layers, and can read its range of
 // them at any retained LSN. The caller cancels its calls before it destroys the store.
 class ShardStore {

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kPressureCheckInterval = 5ms;
 constexpr Duration kMaxAdoptionPrefetchWait = 1s;
 constexpr int kLoadAttemptCount = 4;
+constexpr size_t kMaxPrefetchCount = 8;
 
 bool is_above_pressure_threshold(const StorageContext& context) {
   return context.buffered_bytes > context.options.write_buffer_bytes / 4 * 3;
@@ -18,13 +19,6 @@ bool is_above_pressure_threshold(const StorageContext& context) {
 template <typename Entry>
 bool contains_layer(const std::vector<Entry>& entries, const Entry& entry) {
   return std::ranges::find(entries, entry.layer, &Entry::layer) != entries.end();
-}
-
-Task<> prefetch_and_notify(StorageContext& context, std::vector<StoredLayerEntry> layers,
-                           HashRange range, std::shared_ptr<Signal> finished) {
-  co_await yield_to_io(context.runtime);
-  (void)co_await prefetch_layer_set(context, std::move(layers), range);  // Reads fetch the rest.
-  finished->notify_all();
 }
 
 uint64_t estimate_stored_bytes(const LayerSet& layers, HashRange range) {
@@ -228,6 +222,19 @@ Task<Status> StoreState::try_refresh_pointer() {
   co_return {};
 }
 
+Task<> StoreState::prefetch_added_layers(std::vector<StoredLayerEntry> layers) {
+  if (prefetch_tasks_.get_task_count() >= kMaxPrefetchCount) co_return;
+  // After a failure, reads fetch what they need.
+  const Future<Status> prefetch =
+      start_task(context.runtime, prefetch_tasks_,
+                 prefetch_layer_set(context, std::move(layers), identity.range));
+  const TimePoint deadline = context.runtime.get_time() + kMaxAdoptionPrefetchWait;
+  while (!prefetch.is_ready() && !is_above_pressure_threshold(context) &&
+         context.runtime.get_time() < deadline) {
+    co_await sleep_for(context.runtime, kPressureCheckInterval);
+  }
+}
+
 Task<Status> StoreState::adopt_pointer(ManifestPointer newer) {
   LayerSet layers{.is_loaded = newer.object_name.empty()};
   if (layers_->is_loaded && newer.object_name == pointer.object_name && writer_term == 0) {
@@ -239,10 +246,7 @@ Task<Status> StoreState::adopt_pointer(ManifestPointer newer) {
     std::vector<StoredLayerEntry> added = layers.layers;
     std::erase_if(added, [&](auto& entry) { return contains_layer(layers_->layers, entry); });
     if (prefetches_adopted_layers && !is_primary && !added.empty()) {
-      const auto finished = std::make_shared<Signal>(context.runtime);
-      prefetch_tasks_.spawn(
-          prefetch_and_notify(context, std::move(added), identity.range, finished));
-      co_await finished->wait_until(context.runtime.get_time() + kMaxAdoptionPrefetchWait);
+      co_await prefetch_added_layers(std::move(added));
     }
     if (newer.revision <= pointer.revision) co_return {};
   }

@@ -53,6 +53,7 @@ class StoreFixture : public ::testing::Test {
   void write_pages(BlockNumber page_count, size_t round_count) {
     for (; round_count > 0; --round_count) {
       std::vector<OwnedPiece> pieces;
+      pieces.reserve(page_count);
       for (BlockNumber block = 0; block < page_count; ++block) {
         pieces.push_back(block < created_page_count_ ? make_delta(make_key(block), draw_content())
                                                      : make_base(make_key(block), draw_content()));

@@ -41,7 +41,7 @@ inline StorageOptions make_tiny_options() {
 
 class TestCluster;
 
-// One store with its own node and engine.
+// One store. Those of one node share an engine.
 class TestReplica final : public ShardStoreHost {
  public:
   TestReplica(TestCluster& cluster, SimulatedNode& node, const ShardIdentity& identity)
@@ -49,12 +49,8 @@ class TestReplica final : public ShardStoreHost {
 
   // Opens the store as a secondary at the stored pointer.
   void start();
-  void crash(CrashKind kind = CrashKind::kPowerLoss) {
-    node.crash(kind, [this] {
-      store.reset();
-      engine.reset();
-    });
-  }
+  // Also destroys the other stores of the node.
+  void crash(CrashKind kind = CrashKind::kPowerLoss);
   // Ingests the model's entries up to last_index, or to the end.
   Status ingest_log(uint64_t last_index = UINT64_MAX);
 
@@ -65,7 +61,7 @@ class TestReplica final : public ShardStoreHost {
 
   SimulatedNode& node;
   const ShardIdentity identity;
-  std::unique_ptr<StorageEngine> engine;
+  std::shared_ptr<StorageEngine> engine;
   std::unique_ptr<ShardStore> store;
   size_t dependent_piece_count = 0;  // Passed to apply_dependent_pieces.
 
@@ -86,10 +82,12 @@ class TestCluster {
     spdlog::cfg::load_env_levels();
   }
 
-  TestReplica& add_replica(uint32_t shard_number = 1, HashRange range = {}) {
+  // A null node selects a new one.
+  TestReplica& add_replica(uint32_t shard_number = 1, HashRange range = {},
+                           SimulatedNode* node = nullptr) {
     const ShardIdentity identity{kDatabaseId, ShardId{shard_number}, range, kStripeSizePages};
-    SimulatedNode& node = simulator.add_node(fmt::format("node{}", replicas.size()));
-    replicas.push_back(std::make_unique<TestReplica>(*this, node, identity));
+    if (node == nullptr) node = &simulator.add_node(fmt::format("node{}", replicas.size()));
+    replicas.push_back(std::make_unique<TestReplica>(*this, *node, identity));
     replicas.back()->start();
     return *replicas.back();
   }
@@ -98,15 +96,17 @@ class TestCluster {
     shards[replica.identity.shard_id].primary = &replica;
     replica.store->set_primary(true);
   }
-  TestReplica& add_primary(uint32_t shard_number = 1, HashRange range = {}) {
-    promote(add_replica(shard_number, range));
+  TestReplica& add_primary(uint32_t shard_number = 1, HashRange range = {},
+                           SimulatedNode* node = nullptr) {
+    promote(add_replica(shard_number, range, node));
     return *replicas.back();
   }
   // Returns the primary of a new shard that starts from the pointer of parent.
-  TestReplica& add_child(ShardId parent_id, uint32_t shard_number, HashRange range) {
+  TestReplica& add_child(ShardId parent_id, uint32_t shard_number, HashRange range,
+                         SimulatedNode* node = nullptr) {
     ManifestPointer& pointer = shards[ShardId{shard_number}].pointer = shards[parent_id].pointer;
     pointer.revision = ++revision;
-    return add_primary(shard_number, range);
+    return add_primary(shard_number, range, node);
   }
 
   Result<ManifestPointer> store_pointer(const TestReplica& replica, ManifestPointer pointer) {
@@ -181,8 +181,22 @@ class TestCluster {
   }
 };
 
+inline void TestReplica::crash(CrashKind kind) {
+  node.crash(kind, [this] {
+    for (const auto& replica : cluster_.replicas) {
+      if (&replica->node != &node) continue;
+      replica->store.reset();
+      replica->engine.reset();
+    }
+  });
+}
+
 inline void TestReplica::start() {
-  engine = StorageEngine::create(node.get_runtime(), node.get_object_store(), cluster_.options);
+  for (const auto& replica : cluster_.replicas) {
+    if (&replica->node == &node && replica->engine) engine = replica->engine;
+  }
+  if (!engine)
+    engine = StorageEngine::create(node.get_runtime(), node.get_object_store(), cluster_.options);
   store = engine->open_store(identity, cluster_.shards[identity.shard_id].pointer, *this);
   store->set_retention(cluster_.retention_lsn, cluster_.target_lsn);
 }
