@@ -1,1 +1,3 @@
-add_component(controller LIBRARIES pagestore_metadata pagestore_storage)
+add_component(controller
+  LIBRARIES pagestore_metadata pagestore_storage
+  TEST_LIBRARIES pagestore_cluster_simulation pagestore_generator pagestore_hooks)

@@ -160,6 +160,11 @@ Task<Result<ShardMap>> SplitCoordinator::decide_split(DatabaseId database_id,
   // Even a split that will be aborted is staged first, so that a delayed StageSplit of an earlier
   // controller has no effect. For a resumed split, this returns the log's present state.
   CO_ASSIGN_OR_RETURN(ShardMap map, co_await change_map(database_id, split.stage));
+  if (is_test_hook_active("defect.controller.decide_split_outside_log")) {
+    map = context_.catalog.get_databases().at(database_id).record.map;
+    CO_ASSIGN_OR_RETURN(map, apply_map_change(map, split.stage, Lsn{}));
+    co_return apply_map_change(map, AbortSplit{split_id}, Lsn{});
+  }
   if (map.find_shard(split_id)->state != ShardState::kStaged) co_return map;
   co_await context_.hold_at_hook("hold.split.staged");
   CO_RETURN_IF_ERROR(co_await prepare_children(database_id, split, map));
@@ -175,10 +180,7 @@ Task<Result<ShardMap>> SplitCoordinator::decide_split(DatabaseId database_id,
   co_await context_.hold_at_hook("hold.split.ready");
   const MapChange decision =
       readiness ? MapChange(CommitSplit{split_id}) : MapChange(AbortSplit{split_id});
-  if (is_test_hook_active("defect.controller.decide_split_outside_log")) {
-    static_cast<void>(co_await change_map(database_id, decision));
-    co_return apply_map_change(map, decision, Lsn{});
-  }
+  
   // kConflict means that another controller has decided otherwise; the repetition finds that out.
   co_return co_await change_map(database_id, decision);
 }

@@ -1,0 +1,125 @@
+#include "controller/retention_rules.h"
+#include "controller/testing/cluster_fixture.h"
+
+namespace pagestore {
+namespace {
+
+DatabaseRecord make_two_shard_database() {
+  return {.map = *make_initial_map(2, 1),
+          .shards = {{ShardId{1}}, {ShardId{2}}},
+          .retention = {.window_seconds = 10, .samples = {{1000, Lsn{100}}, {5000, Lsn{200}}}}};
+}
+
+std::vector<ShardPointer> make_pointers(uint64_t first_lsn, uint64_t second_lsn) {
+  return {{ShardId{1}, {.prepared_lsn = {first_lsn}}}, {ShardId{2}, {.prepared_lsn = {second_lsn}}}};
+}
+
+TEST(RetentionRulesTest, TargetIsNewestSampleOutsideWindow) {
+  DatabaseRecord database = make_two_shard_database();
+  advance_retention(database, {}, 10'999);
+  EXPECT_EQ(database.retention.target_lsn, Lsn{});
+  advance_retention(database, {}, 11'000);
+  EXPECT_EQ(database.retention.target_lsn, Lsn{100});
+  EXPECT_EQ(database.retention.lsn, Lsn{});
+}
+
+TEST(RetentionRulesTest, TargetStaysUntilEveryShardHasPreparedIt) {
+  DatabaseRecord database = make_two_shard_database();
+  advance_retention(database, {}, 11'000);
+  advance_retention(database, make_pointers(100, 99), 20'000);
+  EXPECT_EQ(database.retention.lsn, Lsn{});
+  EXPECT_EQ(database.retention.target_lsn, Lsn{100});
+  advance_retention(database, make_pointers(100, 100), 20'000);
+  EXPECT_EQ(database.retention.lsn, Lsn{100});
+  EXPECT_EQ(database.retention.target_lsn, Lsn{200});
+}
+
+TEST(RetentionRulesTest, LeaseBelowPendingTargetHoldsRetentionUntilItExpires) {
+  DatabaseRecord database = make_two_shard_database();
+  advance_retention(database, {}, 11'000);
+  EXPECT_SUCCESS(add_lease(database.retention, {12'000, Lsn{99}}, 11'000));
+  advance_retention(database, make_pointers(100, 100), 11'999);
+  EXPECT_EQ(database.retention.lsn, Lsn{});
+  advance_retention(database, make_pointers(100, 100), 12'000);
+  EXPECT_EQ(database.retention.lsn, Lsn{100});
+  EXPECT_EQ(get_error_code(add_lease(database.retention, {20'000, Lsn{99}}, 12'000)),
+            ErrorCode::kLsnTooOld);
+}
+
+TEST(RetentionRulesTest, ParentRetiresOnlyAboveItsCutoverLsn) {
+  DatabaseRecord database = make_two_shard_database();
+  database.map.shards[0].end_lsn = Lsn{100};
+  database.retention.lsn = Lsn{100};
+  EXPECT_THAT(retire_sealed_shards(database, 8), testing::IsEmpty());
+  database.retention.lsn = Lsn{101};
+  EXPECT_THAT(retire_sealed_shards(database, 8), testing::ElementsAre(ShardId{1}));
+}
+
+class RetentionTest : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    create_database(2, /*retention_seconds=*/10);
+  }
+
+  void append_for(Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 100ms) {
+      append_log();
+      simulator_.run_for(100ms);
+    }
+  }
+
+  std::optional<ErrorCode> read_at(Lsn lsn) {
+    const PageKey key = make_page_key(compute_.list_forks().front(), 0);
+    return get_error_code(simulator_.run_task(database_->get_page(key, lsn)));
+  }
+};
+
+TEST_F(RetentionTest, HistoryOutsideWindowIsRefusedAndItsSpaceReturns) {
+  append_for(5s);
+  const Lsn old_lsn = get_end_lsn();
+  const auto old_objects = simulator_.get_object_store_state().objects;
+  EXPECT_SUCCESS(simulator_.run_task(start_split(1)));
+  append_for(9s);
+  EXPECT_EQ(read_at(old_lsn), std::nullopt);
+  kill_node("c1");
+  append_for(20s);
+  EXPECT_EQ(read_at(old_lsn), ErrorCode::kLsnTooOld);
+  EXPECT_THAT(list_replica_names(1), testing::IsEmpty());
+  EXPECT_EQ(read_record<PointerRecord>(make_pointer_key(get_database_id(), ShardId{1})).revision, 0);
+  EXPECT_GT(simulator_.run_task(database_->get_log_status())->first_index, 1);
+  EXPECT_TRUE(std::ranges::any_of(old_objects, [&](const auto& object) {
+    return object.first.find("/shards/") != std::string::npos &&
+           !simulator_.get_object_store_state().objects.contains(object.first);
+  }));
+  // A new replica has nothing but the objects and the log that remain.
+  kill_node(list_replica_names(3).front());
+  verify_pages();
+}
+
+TEST_F(RetentionTest, LeaseSurvivesTakeoverAndExpires) {
+  const Lsn leased_lsn = append_log();
+  EXPECT_SUCCESS(call_controller(LeaseLsnRequest{get_database_id(), leased_lsn, 40}));
+  kill_node("c1");
+  append_for(30s);
+  EXPECT_EQ(read_at(leased_lsn), std::nullopt);
+  wait_until([&] { return read_database().retention.lsn > leased_lsn; });
+  EXPECT_EQ(get_error_code(call_controller(LeaseLsnRequest{get_database_id(), leased_lsn, 40})),
+            ErrorCode::kLsnTooOld);
+}
+
+TEST_F(RetentionTest, IdleDatabaseReachesEndOfLogAndThenCausesNoWork) {
+  append_for(2s);
+  wait_until([&] { return read_database().retention.lsn == get_end_lsn(); });
+  simulator_.run_for(60s);
+  const uint64_t call_count = simulator_.get_object_store_state().call_count;
+  const std::string key = make_database_key(get_database_id());
+  const uint64_t revision = read_record<DatabaseRecord>(key).revision;
+  simulator_.run_for(120s);
+  EXPECT_EQ(simulator_.get_object_store_state().call_count, call_count);
+  EXPECT_EQ(read_record<DatabaseRecord>(key).revision, revision);
+  verify_pages();
+}
+
+}  // namespace
+}  // namespace pagestore

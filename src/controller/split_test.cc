@@ -1,0 +1,211 @@
+#include "controller/testing/cluster_fixture.h"
+#include "tests/hooks/hooks.h"
+
+namespace pagestore {
+namespace {
+
+class SplitTest : public ClusterFixture {
+ protected:
+  // Returns true if etcd has the log's map, and placements and pointers for exactly its live shards.
+  bool is_catalog_consistent() {
+    wait_until([&] { return !read_database().split; });
+    const DatabaseRecord database = read_database();
+    const auto log = simulator_.run_task(database_->get_log_status());
+    if (!log || log->map != database.map) return false;
+    return std::ranges::all_of(database.map.shards, [&](const ShardInfo& shard) {
+      const bool is_live = shard.state != ShardState::kAborted;
+      const bool has_pointer =
+          read_record<PointerRecord>(make_pointer_key(database.id, shard.id)).revision != 0;
+      return shard.state != ShardState::kStaged &&
+             (database.find_shard(shard.id) != nullptr) == is_live &&
+             (shard.parent_id == ShardId::kNone || has_pointer == is_live);
+    });
+  }
+
+  ShardState read_state(uint32_t shard_id) {
+    return read_database().map.find_shard(ShardId{shard_id})->state;
+  }
+
+  // Pauses c1 at step, lets c2 finish the split, and resumes c1.
+  void split_with_paused_controller(const std::string& step) {
+    std::optional<ScopedTestHook> hold("hold.split." + step);
+    auto split = start_split(1);
+    simulator_.run_for(1s);
+    ASSERT_TRUE(read_database().split);
+    append_log();
+    get_server("c1").get_node().pause();
+    hold.reset();
+    wait_until([&] { return !read_database().split; });
+    append_log();
+    get_server("c1").get_node().resume();
+    simulator_.run_for(5s);
+    const auto result = simulator_.run_task(std::move(split));
+    EXPECT_EQ(result.has_value(), read_state(1) == ShardState::kSealed);
+  }
+
+  void make_standby_abort_splits() {
+    standby_options_ = options_;
+    standby_options_->controller.catch_up_timeout = 0s;
+  }
+};
+
+TEST_F(SplitTest, ChildrenStartOnParentWorkerAndAnotherServerAndSplitAgainAtOnce) {
+  start_cluster();
+  create_database(1);
+  const WorkerId parent = read_database().shards.front().replicas.front();
+  const Lsn end_lsn = append_log();
+  const auto split = simulator_.run_task(start_split(1));
+  ASSERT_TRUE(split) << to_string(split.error());
+  EXPECT_EQ(split->cutover_lsn, end_lsn);
+  EXPECT_EQ(read_database().find_shard(split->left_id)->replicas.front(), parent);
+  EXPECT_NE(list_replica_names(3).front(), parent.node_name);
+  auto left = start_split(2);
+  auto right = start_split(3);
+  EXPECT_SUCCESS(simulator_.run_task(std::move(left)));
+  EXPECT_SUCCESS(simulator_.run_task(std::move(right)));
+  EXPECT_EQ(std::ranges::count(read_database().map.shards, ShardState::kActive, &ShardInfo::state), 4);
+  EXPECT_TRUE(is_catalog_consistent());
+  verify_pages();
+}
+
+TEST_F(SplitTest, InvalidRequestChangesNothingAndRepeatedRequestSplitsOnce) {
+  start_cluster();
+  create_database(2);
+  const auto split = [&](SplitShardRequest request) { return get_error_code(call_controller(request)); };
+  EXPECT_EQ(split({1, "missing", ShardId{1}}), ErrorCode::kNotFound);
+  EXPECT_EQ(split({2, kName, ShardId{3}}), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(split({3, kName, ShardId{1}, 0x90000000}), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(read_database().map.version, 1);
+  EXPECT_EQ(split({4, kName, ShardId{1}, 0x10}), std::nullopt);
+  EXPECT_EQ(split({4, kName, ShardId{1}, 0x10}), std::nullopt);
+  EXPECT_EQ(split({5, kName, ShardId{1}}), ErrorCode::kConflict);
+  EXPECT_EQ(read_database().map.find_shard(ShardId{4})->range.first, 0x10);
+  EXPECT_EQ(read_database().map.shards.size(), 4);
+}
+
+TEST_F(SplitTest, SplitCompletesWhileRepliesOfEtcdAreLost) {
+  start_cluster();
+  create_database(1);
+  ServiceFaults& faults = simulator_.get_metadata_store_state().faults;
+  faults.ambiguous_failure_probability = 0.3;
+  faults.failure_delay = 50ms;
+  for (const uint32_t shard_id : {1, 2, 4, 6}) EXPECT_SUCCESS(simulator_.run_task(start_split(shard_id)));
+  faults = {};
+  EXPECT_TRUE(is_catalog_consistent());
+  verify_pages();
+}
+
+TEST_F(SplitTest, StripeSizeSurvivesRestartOfAllNodesAndSplitBehindOldMap) {
+  start_cluster();
+  create_database(1);
+  for (auto& [name, server] : servers_) server.crash(CrashKind::kPowerLoss);
+  for (auto& [name, server] : servers_) server.start();
+  const auto old_client = simulator_.run_task(client_.open_database(kName));
+  auto split = start_split(1);
+  while (!split.is_ready()) verify_pages();
+  const Lsn lsn = append_log();
+  ASSERT_EQ((*old_client)->get_route().map.version, 1);
+  const PageKey key = make_page_key(compute_.list_forks().front(), 3);
+  const auto page = simulator_.run_task((*old_client)->get_page(key, lsn));
+  ASSERT_TRUE(page) << to_string(page.error());
+  EXPECT_EQ(postgres::compute_page_digest(load<Page>(page->bytes.data()), key.fork),
+            postgres::compute_page_digest(compute_.get_page(key), key.fork));
+  EXPECT_EQ((*old_client)->get_route().map.stripe_size_pages, kStripeSizePages);
+  EXPECT_TRUE(is_catalog_consistent());
+}
+
+TEST_F(SplitTest, DeletionDuringSplitLeavesNoRecord) {
+  start_cluster();
+  create_database(1);
+  std::optional<ScopedTestHook> hold("hold.split.flushed");
+  auto split = start_split(1);
+  simulator_.run_for(1s);
+  EXPECT_SUCCESS(call_controller(DeleteDatabaseRequest{get_database_id()}));
+  hold.reset();
+  EXPECT_EQ(get_error_code(simulator_.run_task(std::move(split))), ErrorCode::kNotFound);
+  wait_until([&] { return read_database().id == DatabaseId::kNone; });
+  EXPECT_THAT(simulator_.run_task(node_.get_metadata_store().list("pagestore/pointers/"))->entries,
+              testing::IsEmpty());
+}
+
+// The successor aborts a split that the log has committed.
+TEST_F(SplitTest, DecisionOutsideLogIsDetected) {
+  start_cluster();
+  create_database(1);
+  std::optional<ScopedTestHook> hold("hold.split.decided");
+  auto split = start_split(1);
+  simulator_.run_for(1s);
+  kill_node("c1");
+  hold.reset();
+  const ScopedTestHook defect("defect.controller.decide_split_outside_log");
+  EXPECT_FALSE(is_catalog_consistent());
+}
+
+const auto kSteps = testing::Values("recorded", "staged", "flushed", "placed", "ready", "decided");
+
+class SplitStepTest : public SplitTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(SplitStepTest, SuccessorCommitsBehindPausedController) {
+  start_cluster();
+  create_database(2);
+  split_with_paused_controller(GetParam());
+  EXPECT_EQ(read_state(1), ShardState::kSealed);
+  EXPECT_TRUE(is_catalog_consistent());
+  verify_pages();
+}
+
+// The paused controller intends to commit. Exactly one decision must remain.
+TEST_P(SplitStepTest, SuccessorAbortsUnlessLogHasCommitted) {
+  make_standby_abort_splits();
+  start_cluster();
+  create_database(2);
+  split_with_paused_controller(GetParam());
+  const bool was_committed = GetParam() == std::string_view("decided");
+  EXPECT_EQ(read_state(3), was_committed ? ShardState::kActive : ShardState::kAborted);
+  EXPECT_TRUE(is_catalog_consistent());
+  verify_pages();
+  kill_node("c2");
+  EXPECT_SUCCESS(simulator_.run_task(start_split(was_committed ? 3 : 1)));
+  verify_pages();
+}
+
+INSTANTIATE_TEST_SUITE_P(AllSteps, SplitStepTest, kSteps, [](const auto& info) { return info.param; });
+
+class SplitFaultTest : public SplitTest,
+                       public testing::WithParamInterface<std::tuple<const char*, const char*>> {};
+
+TEST_P(SplitFaultTest, SplitCompletesWithoutKilledNode) {
+  const std::string step = std::get<0>(GetParam());
+  const std::string victim = std::get<1>(GetParam());
+  start_cluster();
+  create_database(2);
+  std::optional<ScopedTestHook> hold("hold.split." + step);
+  auto split = start_split(1);
+  simulator_.run_for(1s);
+  append_log();
+  const DatabaseRecord database = read_database();
+  if (victim == "all") {
+    for (auto& [name, server] : servers_) server.crash(CrashKind::kPowerLoss);
+    for (auto& [name, server] : servers_) server.start();
+  } else {
+    kill_node(std::map<std::string, std::string>{{"parent", list_replica_names(1).front()},
+                                                 {"child", database.split->right_worker.node_name},
+                                                 {"leader", database.log.leader_name},
+                                                 {"controller", "c1"}}
+                  .at(victim));
+  }
+  hold.reset();
+  EXPECT_SUCCESS(simulator_.run_task(std::move(split), 15s));
+  EXPECT_TRUE(is_catalog_consistent());
+  verify_pages();
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    AllSteps, SplitFaultTest,
+    testing::Combine(kSteps, testing::Values("parent", "child", "leader", "controller", "all")),
+    [](const auto& info) {
+      return fmt::format("{}_{}", std::get<0>(info.param), std::get<1>(info.param));
+    });
+
+}  // namespace
+}  // namespace pagestore

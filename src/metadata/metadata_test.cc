@@ -1,0 +1,115 @@
+#include <gtest/gtest.h>
+
+#include "metadata/node_registration.h"
+#include "metadata/route_fixture.h"
+#include "metadata/worker_catalog.h"
+#include "simulation/simulator.h"
+
+namespace pagestore {
+namespace {
+
+constexpr DatabaseId kDatabaseId{5};
+
+class MetadataTest : public testing::Test {
+ protected:
+  Result<NodeIdentity> register_as(NodeRegistration registration) {
+    return simulator_.run_task(register_node(node_.get_runtime(), store_, std::move(registration)));
+  }
+
+  WorkerContext make_context(NodeIdentity identity) {
+    return {node_.get_runtime(), *endpoint_, store_, node_.get_object_store(), std::move(identity)};
+  }
+
+  DatabaseRoute store_replicas(DatabaseId database_id, std::vector<WorkerLocation> replicas) {
+    return *simulator_.run_task(store_route(store_, {.database_id = database_id,
+                                                     .map = *make_initial_map(1, 1),
+                                                     .shards = {{ShardId{1}, std::move(replicas)}}}));
+  }
+
+  Result<ManifestPointer> publish(const WorkerContext& context, uint64_t revision) {
+    return simulator_.run_task(publish_manifest_pointer(context, kDatabaseId, ShardId{1},
+                                                        {.object_name = "m", .revision = revision}));
+  }
+
+  Simulator simulator_;
+  SimulatedNode& node_ = simulator_.add_node("a");
+  MetadataStore& store_ = node_.get_metadata_store();
+  std::unique_ptr<RpcEndpoint> endpoint_ = RpcEndpoint::create(node_.get_runtime());
+  const NodeRegistration registration_{"a", NodeRole::kShardServer, "", "/data", {"a:1", "a:2"}};
+  const WorkerLocation own_worker_{"a", 0, "a:1"};
+  const WorkerLocation other_worker_{"b", 0, "b:1"};
+};
+
+TEST_F(MetadataTest, IncarnationRisesAndDiskUuidLastsAsLongAsDisk) {
+  const NodeIdentity first = *register_as(registration_);
+  node_.crash(CrashKind::kPowerLoss);
+  simulator_.get_metadata_store_state().faults.ambiguous_failure_probability = 0.3;
+  const NodeIdentity second = *register_as(registration_);
+  EXPECT_GT(second.incarnation, first.incarnation);
+  EXPECT_EQ(second.disk_uuid, first.disk_uuid);
+  node_.get_disk().wipe();
+  const NodeIdentity third = *register_as(registration_);
+  EXPECT_GT(third.incarnation, second.incarnation);
+  EXPECT_NE(third.disk_uuid, first.disk_uuid);
+}
+
+TEST_F(MetadataTest, RegistrationRefusesDirectoryOfAnotherNodeOrCluster) {
+  ASSERT_TRUE(register_as(registration_));
+  std::vector<NodeRegistration> mismatches(4, registration_);
+  mismatches[0].name = "b";
+  mismatches[1].role = NodeRole::kLogServer;
+  mismatches[2].worker_addresses.pop_back();
+  mismatches[3].name = "a/b";
+  for (const NodeRegistration& mismatch : mismatches) {
+    EXPECT_EQ(register_as(mismatch).error().code, ErrorCode::kInvalidArgument);
+  }
+  simulator_.get_metadata_store_state().entries.clear();
+  EXPECT_EQ(register_as(registration_).error().code, ErrorCode::kInvalidArgument);
+}
+
+TEST_F(MetadataTest, PublicationRequiresPrimaryIncarnationAndRevision) {
+  const WorkerContext context = make_context(*register_as(registration_));
+  store_replicas(kDatabaseId, {other_worker_, own_worker_});
+  EXPECT_EQ(publish(context, 0).error().code, ErrorCode::kFenced);
+  store_replicas(kDatabaseId, {own_worker_, other_worker_});
+  const uint64_t revision = publish(context, 0)->revision;
+  EXPECT_EQ(publish(context, 0).error().code, ErrorCode::kConflict);
+  const WorkerContext successor = make_context(*register_as(registration_));
+  EXPECT_EQ(publish(context, revision).error().code, ErrorCode::kFenced);
+  const uint64_t last_revision = publish(successor, revision)->revision;
+  const auto pointers = *simulator_.run_task(load_manifest_pointers(store_, kDatabaseId));
+  ASSERT_EQ(pointers.size(), 1);
+  EXPECT_EQ(pointers.front().pointer.revision, last_revision);
+}
+
+TEST_F(MetadataTest, PublicationIsFencedByFailoverBetweenItsCheckAndItsWrite) {
+  const WorkerContext context = make_context(*register_as(registration_));
+  store_replicas(kDatabaseId, {own_worker_});
+  MetadataStoreState& etcd = simulator_.get_metadata_store_state();
+  const uint64_t call_count = etcd.call_count;
+  TaskGroup tasks;
+  auto publication = start_task(node_.get_runtime(), tasks,
+                                publish_manifest_pointer(context, kDatabaseId, ShardId{1}, {}));
+  // The third call is the commit, which has been sent but has not arrived.
+  ASSERT_TRUE(simulator_.run_until([&] { return etcd.call_count == call_count + 3; }));
+  KeyValue& entry = etcd.entries.at(make_database_key(kDatabaseId));
+  DatabaseRecord database = decode_record<DatabaseRecord>(entry)->record;
+  database.shards.front().replicas = {{"b", 0}};
+  entry = {entry.key, encode_record(database), ++etcd.revision};
+  EXPECT_EQ(simulator_.run_task(std::move(publication)).error().code, ErrorCode::kFenced);
+}
+
+TEST_F(MetadataTest, WorkerLoadsItsOwnRoutesAndRevisionRisesWithAddress) {
+  const WorkerContext context = make_context(*register_as(registration_));
+  const DatabaseRoute stored = store_replicas(kDatabaseId, {own_worker_, other_worker_});
+  store_replicas(DatabaseId{50}, {{"a", 1, "a:2"}, {"b", 0, "b:9"}});
+  const std::vector<DatabaseRoute> routes = *simulator_.run_task(load_worker_routes(context));
+  ASSERT_EQ(routes.size(), 1);
+  EXPECT_EQ(routes.front().shards.front().replicas.back().address, "b:9");
+  EXPECT_GT(routes.front().revision, stored.revision);
+  EXPECT_EQ(encode(*simulator_.run_task(load_route(store_, kDatabaseId))), encode(routes.front()));
+  EXPECT_EQ(simulator_.run_task(load_route(store_, DatabaseId{6})).error().code, ErrorCode::kNotFound);
+}
+
+}  // namespace
+}  // namespace pagestore
