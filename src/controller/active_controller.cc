@@ -57,7 +57,7 @@ Task<Error> ActiveController::run() {
 }
 
 bool ActiveController::is_serving() const {
-  return is_loaded_ && context_.runtime.get_time() - term_.get_commit_time() < kMaxTermAge;
+  return is_ready_ && context_.runtime.get_time() - term_.get_commit_time() < kMaxTermAge;
 }
 
 Task<> ActiveController::load_and_poll() {
@@ -72,7 +72,7 @@ Task<> ActiveController::load_and_poll() {
   while (true) {
     const Status status = co_await registry_.adopt_registrations();
     if (!status) spdlog::debug("reading the registrations: {}", status.error());
-    is_loaded_ = true;
+    is_ready_ = true;
     database_gauge.Set(static_cast<double>(catalog_.get_name_index().size()));
     co_await sleep_for(context_.runtime, kRegistrationPollInterval);
   }
@@ -96,16 +96,16 @@ Task<Status> ActiveController::load_catalog() {
   for (const auto& [id, database] : catalog_.get_databases()) {
     on_database_change(nullptr, database.record);
   }
+  is_loaded_ = true;
+  tasks_.spawn(publisher_.publish_all_routes());
   co_return {};
 }
 
 void ActiveController::on_database_change(const DatabaseRecord* previous,
                                           const DatabaseRecord& current) {
-  using enum RoutePublisher::Priority;
-  // After a takeover every route is sent once, because the predecessor may have omitted some.
-  publisher_.publish_route(current, is_loaded_ || previous != nullptr ? kChange : kReconciliation);
+  if (is_loaded_) publisher_.publish_route(current);
   if (previous != nullptr) {
-    publisher_.publish_route(*previous, kChange);
+    publisher_.publish_route(*previous);
     report_failovers(*previous, current);
   } else {
     warm_replicas_.adopt_database(current);
@@ -124,7 +124,7 @@ void ActiveController::on_server_change(const ServerRecord* previous, const Serv
   }
   if (previous != nullptr && previous->node.worker_addresses != node.worker_addresses) {
     for (const DatabaseId id : catalog_.find_server(node.name)->database_ids) {
-      publisher_.publish_route(*catalog_.find_database(id), RoutePublisher::Priority::kChange);
+      publisher_.publish_route(*catalog_.find_database(id));
     }
   }
   reconciler_.schedule_server(node.name);
@@ -145,20 +145,19 @@ const DatabaseRecord* ActiveController::find_reported_database(const WorkerId& w
     reconciler_.record_activity(database_id);
   } else if (term_.has_allocated(database_id)) {
     // A superseded controller does not know newer databases, and must not report them as deleted.
-    publisher_.publish_route_to(worker, database_id, RoutePublisher::Priority::kChange);
+    publisher_.publish_route_to(worker, database_id);
   }
   return database;
 }
 
 void ActiveController::on_ping_response(const WorkerId& worker,
                                         const PingRequest::Response& response) {
-  constexpr auto kPriority = RoutePublisher::Priority::kChange;
   publisher_.resume_worker(worker);
   for (const LogActivity& activity : response.logs) {
     const DatabaseRecord* database = find_reported_database(worker, activity.database_id);
     if (database == nullptr) continue;
     if (activity.epoch < database->log.epoch) {
-      publisher_.publish_route_to(worker, database->id, kPriority);
+      publisher_.publish_route_to(worker, database->id);
     }
     reconciler_.handle_log_report(*database, activity);
     if (activity.commit_lsn != Lsn{}) retention_.record_activity(*database);
@@ -168,7 +167,7 @@ void ActiveController::on_ping_response(const WorkerId& worker,
     if (database == nullptr) continue;
     const ShardRecord* shard = database->find_shard(activity.shard_id);
     if (shard == nullptr || std::ranges::count(shard->replicas, worker) == 0) {
-      publisher_.publish_route_to(worker, database->id, kPriority);
+      publisher_.publish_route_to(worker, database->id);
       continue;
     }
     warm_replicas_.record_activity(*database, activity);

@@ -49,6 +49,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
 
   Term term_;
   bool is_loaded_ = false;
+  bool is_ready_ = false;  // The registrations have been read as well.
   Catalog catalog_;
   CatalogWriter writer_;
   ServerMonitor monitor_;

@@ -1,4 +1,6 @@
 // Failover, replacement of log members, warm replicas, migration and drain. Times are virtual.
+#include <ranges>
+
 #include "controller/testing/cluster_fixture.h"
 #include "tests/hooks/hooks.h"
 
@@ -162,9 +164,10 @@ TEST_F(FailoverTest, MigrationDelaysNoReadAndSurvivesTakeover) {
   const std::string source = list_replica_names(1).front();
   const std::string target = source == "s3" ? "s2" : "s3";
   std::optional<ScopedTestHook> hold("hold.migration.ready");
-  auto migration = start_task(
-      node_.get_runtime(), tasks_,
-      client_.call_controller(MigrateShardRequest{get_database_id(), ShardId{1}, source, target}, 1min));
+  auto migration =
+      start_task(node_.get_runtime(), tasks_,
+                 client_.call_controller(
+                     MigrateShardRequest{get_database_id(), ShardId{1}, source, target}, 1min));
   simulator_.run_for(1s);
   EXPECT_THAT(list_replica_names(1), ElementsAre(source, target));
   kill_node("c1");

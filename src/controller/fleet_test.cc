@@ -10,7 +10,8 @@ namespace {
 class MockServer {
  public:
   MockServer(SimulatedNode& node, NodeRole role, std::string zone) : node_(node) {
-    tasks_.spawn(start({node.get_name(), role, std::move(zone), "/data", {node.get_name() + ":1"}}));
+    tasks_.spawn(
+        start({node.get_name(), role, std::move(zone), "/data", {node.get_name() + ":1"}}));
   }
 
   [[nodiscard]] SimulatedNode& get_node() { return node_; }
@@ -29,12 +30,16 @@ class MockServer {
     endpoint_->handle_request<PingRequest>(tasks_, [identity](auto, const auto&) {
       return reply_with(PingRequest::Response{identity.name, identity.incarnation});
     });
-    endpoint_->handle_request<GetLogStatusRequest>(tasks_, [](auto, const auto&) { return reply_with(LogStatus{}); });
-    endpoint_->handle_request<GetShardStatusRequest>(tasks_, [](auto, const auto&) { return reply_with(ShardStatus{}); });
-    endpoint_->handle_request<UpdateRoutesRequest>(tasks_, [this](const auto& request, const auto&) {
-      for (const DatabaseRoute& route : request.routes) revisions_[route.database_id] = route.revision;
-      return reply_with(EmptyResponse{});
-    });
+    endpoint_->handle_request<GetLogStatusRequest>(
+        tasks_, [](auto, const auto&) { return reply_with(LogStatus{}); });
+    endpoint_->handle_request<GetShardStatusRequest>(
+        tasks_, [](auto, const auto&) { return reply_with(ShardStatus{}); });
+    endpoint_->handle_request<UpdateRoutesRequest>(
+        tasks_, [this](const auto& request, const auto&) {
+          for (const DatabaseRoute& route : request.routes)
+            revisions_[route.database_id] = route.revision;
+          return reply_with(EmptyResponse{});
+        });
   }
 
   SimulatedNode& node_;
@@ -64,9 +69,11 @@ class FleetTest : public ClusterFixture {
     for (int first = 0; first < database_count; first += kConcurrency) {
       std::vector<Task<Result<DatabaseRoute>>> calls;
       for (int index = first; index < std::min(first + kConcurrency, database_count); ++index) {
-        calls.push_back(client_.call_controller(CreateDatabaseRequest{1, fmt::format("d{}", index), 8}));
+        calls.push_back(
+            client_.call_controller(CreateDatabaseRequest{1, fmt::format("d{}", index), 8}));
       }
-      for (const auto& route : simulator_.run_task(wait_for_all(node_.get_runtime(), std::move(calls)))) {
+      for (const auto& route :
+           simulator_.run_task(wait_for_all(node_.get_runtime(), std::move(calls)))) {
         ASSERT_TRUE(route) << to_string(route.error());
         std::set<int> zones;
         for (const LogMember& member : route->log.members) {
@@ -97,7 +104,8 @@ class FleetTest : public ClusterFixture {
 
   void run_fleet(int database_count, int log_server_count, int shard_server_count) {
     start_fleet(log_server_count, shard_server_count);
-    EXPECT_LT(measure_phase("create", [&] { create_databases(database_count); }), database_count / 10);
+    EXPECT_LT(measure_phase("create", [&] { create_databases(database_count); }),
+              database_count / 10);
     EXPECT_LT(same_zone_count_, database_count / 100);
     size_t etcd_bytes = 0;
     for (const auto& [key, entry] : simulator_.get_metadata_store_state().entries) {
@@ -123,8 +131,9 @@ class FleetTest : public ClusterFixture {
       EXPECT_LT(wait_until([&] { return is_controller_active("c2"); }), 2s);
       simulator_.run_for(1s);
     });
-    EXPECT_GE(std::next(mocks_.rbegin())->get_route_count(),
-              read_summary(std::next(mocks_.rbegin())->get_node().get_name()).replica_count * 9 / 10);
+    EXPECT_GE(
+        std::next(mocks_.rbegin())->get_route_count(),
+        read_summary(std::next(mocks_.rbegin())->get_node().get_name()).replica_count * 9 / 10);
   }
 
   std::list<MockServer> mocks_;
@@ -134,7 +143,9 @@ class FleetTest : public ClusterFixture {
 TEST_F(FleetTest, WorkIsBatchedAndBalancedAndIdleDatabasesCauseNone) { run_fleet(2000, 9, 50); }
 
 // Prints the figures of docs/operations.md. Run it with --gtest_also_run_disabled_tests.
-TEST_F(FleetTest, DISABLED_ThirtyThousandDatabasesOnOneThousandServers) { run_fleet(30'000, 30, 1000); }
+TEST_F(FleetTest, DISABLED_ThirtyThousandDatabasesOnOneThousandServers) {
+  run_fleet(30'000, 30, 1000);
+}
 
 }  // namespace
 }  // namespace pagestore

@@ -11,7 +11,8 @@ DatabaseRecord make_two_shard_database() {
 }
 
 std::vector<ShardPointer> make_pointers(uint64_t first_lsn, uint64_t second_lsn) {
-  return {{ShardId{1}, {.prepared_lsn = {first_lsn}}}, {ShardId{2}, {.prepared_lsn = {second_lsn}}}};
+  return {{ShardId{1}, {.prepared_lsn = {first_lsn}}},
+          {ShardId{2}, {.prepared_lsn = {second_lsn}}}};
 }
 
 TEST(RetentionRulesTest, TargetIsNewestSampleOutsideWindow) {
@@ -86,7 +87,8 @@ TEST_F(RetentionTest, HistoryOutsideWindowIsRefusedAndItsSpaceReturns) {
   append_for(20s);
   EXPECT_EQ(read_at(old_lsn), ErrorCode::kLsnTooOld);
   EXPECT_THAT(list_replica_names(1), testing::IsEmpty());
-  EXPECT_EQ(read_record<PointerRecord>(make_pointer_key(get_database_id(), ShardId{1})).revision, 0);
+  EXPECT_EQ(read_record<PointerRecord>(make_pointer_key(get_database_id(), ShardId{1})).revision,
+            0);
   EXPECT_GT(simulator_.run_task(database_->get_log_status())->first_index, 1);
   EXPECT_TRUE(std::ranges::any_of(old_objects, [&](const auto& object) {
     return object.first.find("/shards/") != std::string::npos &&

@@ -6,20 +6,35 @@ namespace {
 constexpr Duration kPushTimeout = 5s;
 // Bounds the size of one request, and so the delay that it causes on the worker.
 constexpr size_t kShardsPerRequest = 1024;
+// The rate of publish_all_routes.
+constexpr size_t kDatabasesPerStep = 250;
+constexpr Duration kStepInterval = 25ms;
 
 }  // namespace
 
-void RoutePublisher::publish_route(const DatabaseRecord& database, Priority priority) {
+void RoutePublisher::publish_route(const DatabaseRecord& database) {
   for (const WorkerId& worker : database.list_workers()) {
-    publish_route_to(worker, database.id, priority);
+    publish_route_to(worker, database.id);
   }
 }
 
-void RoutePublisher::publish_route_to(const WorkerId& worker, DatabaseId database_id,
-                                      Priority priority) {
+void RoutePublisher::publish_route_to(const WorkerId& worker, DatabaseId database_id) {
   if (context_.catalog.get_address(worker).empty()) return;
-  queues_[worker].database_ids[static_cast<size_t>(priority)].insert(database_id);
+  queues_[worker].database_ids.insert(database_id);
   resume_worker(worker);
+}
+
+Task<> RoutePublisher::publish_all_routes() {
+  const Catalog::Databases& databases = context_.catalog.get_databases();
+  for (DatabaseId last_id = DatabaseId::kNone;;
+       co_await sleep_for(context_.runtime, kStepInterval)) {
+    auto entry = databases.upper_bound(last_id);
+    for (size_t count = 0; count < kDatabasesPerStep; ++count, ++entry) {
+      if (entry == databases.end()) co_return;
+      publish_route(entry->second.record);
+      last_id = entry->first;
+    }
+  }
 }
 
 void RoutePublisher::resume_worker(const WorkerId& worker) {
@@ -32,21 +47,20 @@ void RoutePublisher::resume_worker(const WorkerId& worker) {
 }
 
 Task<> RoutePublisher::send_routes(WorkerId worker, Queue& queue) {
+  absl::btree_set<DatabaseId>& pending = queue.database_ids;
   Backoff backoff(context_.runtime, 10ms, 500ms);
   // A transaction is applied record by record; routes are built only after all of it.
   co_await yield_to_io(context_.runtime);
   while (context_.monitor.is_reachable(worker)) {
-    const auto pending =
-        std::ranges::find_if_not(queue.database_ids, [](const auto& ids) { return ids.empty(); });
-    if (pending == queue.database_ids.end()) {
+    if (pending.empty()) {
       queues_.erase(worker);
       co_return;
     }
     UpdateRoutesRequest request;
     std::vector<DatabaseId> sent_ids;
-    for (size_t shard_count = 0; shard_count < kShardsPerRequest && !pending->empty();) {
-      sent_ids.push_back(*pending->begin());
-      pending->erase(pending->begin());
+    for (size_t shard_count = 0; shard_count < kShardsPerRequest && !pending.empty();) {
+      sent_ids.push_back(*pending.begin());
+      pending.erase(pending.begin());
       if (Result<DatabaseRoute> route = context_.catalog.get_route(sent_ids.back())) {
         shard_count += route->map.shards.size();
         request.routes.push_back(std::move(*route));
@@ -56,7 +70,7 @@ Task<> RoutePublisher::send_routes(WorkerId worker, Queue& queue) {
       }
     }
     if (co_await context_.call_worker(worker, request, kPushTimeout)) continue;
-    pending->insert(sent_ids.begin(), sent_ids.end());
+    pending.insert(sent_ids.begin(), sent_ids.end());
     co_await backoff.sleep();
   }
   queue.is_sending = false;

@@ -8,20 +8,20 @@ namespace pagestore {
 // current route the worker has not acknowledged, and sends them in batches, one at a time.
 class RoutePublisher {
  public:
-  enum class Priority : uint8_t { kChange, kReconciliation };
-
   explicit RoutePublisher(const TermContext& context) : context_(context) {}
 
   // Sends the route to every worker that database names.
-  void publish_route(const DatabaseRecord& database, Priority priority);
+  void publish_route(const DatabaseRecord& database);
   // Sends the current route, or the deletion, to one worker.
-  void publish_route_to(const WorkerId& worker, DatabaseId database_id, Priority priority);
+  void publish_route_to(const WorkerId& worker, DatabaseId database_id);
+  // Sends every route once, at a bounded rate, because an earlier controller may have omitted some.
+  Task<> publish_all_routes();
   // Continues with a worker that may have become reachable.
   void resume_worker(const WorkerId& worker);
 
  private:
   struct Queue {
-    std::array<absl::btree_set<DatabaseId>, 2> database_ids;  // Indexed by Priority.
+    absl::btree_set<DatabaseId> database_ids;
     bool is_sending = false;
   };
 

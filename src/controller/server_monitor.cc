@@ -81,11 +81,19 @@ Task<> ServerMonitor::run_pings(ServerState& server, uint32_t worker_index) {
 }
 
 Task<> ServerMonitor::ping_worker(ServerState& server, uint32_t worker_index) {
-  const RpcChannelPtr channel = endpoint_.get_channel(server.node.worker_addresses[worker_index]);
-  const auto response = co_await channel->call(PingRequest{}, kPingTimeout);
+  const Address& address = server.node.worker_addresses[worker_index];
+  RpcChannelPtr channel = endpoint_.get_channel(address);
+  auto response = co_await channel->call(PingRequest{}, kPingTimeout);
+  // A reset, or the timeout of another call, also closes the channel. Only the failure of a new
+  // connection shows that the process is gone.
+  if (!response && response.error().code == ErrorCode::kUnavailable && channel->is_closed()) {
+    channel = endpoint_.get_channel(address);
+    response = co_await channel->call(PingRequest{}, kPingTimeout);
+  }
   WorkerState& worker = server.workers[worker_index];
   if (!response && response.error().code == ErrorCode::kTimeout) {
-    worker.outcome = PingOutcome::kTimeout;
+    // After a pause of this process the timer can fire although the reply has arrived.
+    if (worker.silence >= kPingTimeout * 3 / 4) worker.outcome = PingOutcome::kTimeout;
     co_return;
   }
   if (response && worker.silence > options_.suspicion_timeout &&
@@ -128,8 +136,12 @@ void ServerMonitor::advance_time(Duration elapsed) {
     ++answering_count;
     if (silence > 2 * options_.ping_interval) ++late_count;
   }
-  const bool is_delay_common = 2 * late_count > answering_count;
-  suspicion_timeout_ = options_.suspicion_timeout * (is_delay_common ? kCommonDelayFactor : 1);
+  // The longer timeout outlasts the common delay, because servers recover from it one by one.
+  common_delay_remainder_ = 2 * late_count > answering_count
+                                ? options_.suspicion_timeout
+                                : std::max(common_delay_remainder_ - elapsed, Duration());
+  suspicion_timeout_ =
+      options_.suspicion_timeout * (common_delay_remainder_ > 0s ? kCommonDelayFactor : 1);
   for (auto& [name, server] : servers_) update_health(server);
 }
 

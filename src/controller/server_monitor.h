@@ -84,6 +84,7 @@ class ServerMonitor {
   const ControllerOptions& options_;
   MonitorObserver& observer_;
   Duration suspicion_timeout_ = options_.suspicion_timeout;
+  Duration common_delay_remainder_{};
   bool is_isolated_ = false;
   std::map<std::string, ServerState> servers_;
   TaskGroup tasks_;

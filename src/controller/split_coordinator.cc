@@ -180,7 +180,7 @@ Task<Result<ShardMap>> SplitCoordinator::decide_split(DatabaseId database_id,
   co_await context_.hold_at_hook("hold.split.ready");
   const MapChange decision =
       readiness ? MapChange(CommitSplit{split_id}) : MapChange(AbortSplit{split_id});
-  
+
   // kConflict means that another controller has decided otherwise; the repetition finds that out.
   co_return co_await change_map(database_id, decision);
 }

@@ -6,7 +6,8 @@ namespace {
 
 class SplitTest : public ClusterFixture {
  protected:
-  // Returns true if etcd has the log's map, and placements and pointers for exactly its live shards.
+  // Returns true if etcd has the log's map, and placements and pointers for exactly its live
+  // shards.
   bool is_catalog_consistent() {
     wait_until([&] { return !read_database().split; });
     const DatabaseRecord database = read_database();
@@ -63,7 +64,8 @@ TEST_F(SplitTest, ChildrenStartOnParentWorkerAndAnotherServerAndSplitAgainAtOnce
   auto right = start_split(3);
   EXPECT_SUCCESS(simulator_.run_task(std::move(left)));
   EXPECT_SUCCESS(simulator_.run_task(std::move(right)));
-  EXPECT_EQ(std::ranges::count(read_database().map.shards, ShardState::kActive, &ShardInfo::state), 4);
+  EXPECT_EQ(std::ranges::count(read_database().map.shards, ShardState::kActive, &ShardInfo::state),
+            4);
   EXPECT_TRUE(is_catalog_consistent());
   verify_pages();
 }
@@ -71,7 +73,9 @@ TEST_F(SplitTest, ChildrenStartOnParentWorkerAndAnotherServerAndSplitAgainAtOnce
 TEST_F(SplitTest, InvalidRequestChangesNothingAndRepeatedRequestSplitsOnce) {
   start_cluster();
   create_database(2);
-  const auto split = [&](SplitShardRequest request) { return get_error_code(call_controller(request)); };
+  const auto split = [&](SplitShardRequest request) {
+    return get_error_code(call_controller(request));
+  };
   EXPECT_EQ(split({1, "missing", ShardId{1}}), ErrorCode::kNotFound);
   EXPECT_EQ(split({2, kName, ShardId{3}}), ErrorCode::kInvalidArgument);
   EXPECT_EQ(split({3, kName, ShardId{1}, 0x90000000}), ErrorCode::kInvalidArgument);
@@ -89,7 +93,8 @@ TEST_F(SplitTest, SplitCompletesWhileRepliesOfEtcdAreLost) {
   ServiceFaults& faults = simulator_.get_metadata_store_state().faults;
   faults.ambiguous_failure_probability = 0.3;
   faults.failure_delay = 50ms;
-  for (const uint32_t shard_id : {1, 2, 4, 6}) EXPECT_SUCCESS(simulator_.run_task(start_split(shard_id)));
+  for (const uint32_t shard_id : {1, 2, 4, 6})
+    EXPECT_SUCCESS(simulator_.run_task(start_split(shard_id)));
   faults = {};
   EXPECT_TRUE(is_catalog_consistent());
   verify_pages();
@@ -108,8 +113,8 @@ TEST_F(SplitTest, StripeSizeSurvivesRestartOfAllNodesAndSplitBehindOldMap) {
   const PageKey key = make_page_key(compute_.list_forks().front(), 3);
   const auto page = simulator_.run_task((*old_client)->get_page(key, lsn));
   ASSERT_TRUE(page) << to_string(page.error());
-  EXPECT_EQ(postgres::compute_page_digest(load<Page>(page->bytes.data()), key.fork),
-            postgres::compute_page_digest(compute_.get_page(key), key.fork));
+  EXPECT_EQ(postgres::compute_page_digest(key.fork, load<Page>(page->bytes.data())),
+            postgres::compute_page_digest(key.fork, compute_.get_page(key)));
   EXPECT_EQ((*old_client)->get_route().map.stripe_size_pages, kStripeSizePages);
   EXPECT_TRUE(is_catalog_consistent());
 }
@@ -169,7 +174,8 @@ TEST_P(SplitStepTest, SuccessorAbortsUnlessLogHasCommitted) {
   verify_pages();
 }
 
-INSTANTIATE_TEST_SUITE_P(AllSteps, SplitStepTest, kSteps, [](const auto& info) { return info.param; });
+INSTANTIATE_TEST_SUITE_P(AllSteps, SplitStepTest, kSteps,
+                         [](const auto& info) { return info.param; });
 
 class SplitFaultTest : public SplitTest,
                        public testing::WithParamInterface<std::tuple<const char*, const char*>> {};
@@ -200,12 +206,13 @@ TEST_P(SplitFaultTest, SplitCompletesWithoutKilledNode) {
   verify_pages();
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    AllSteps, SplitFaultTest,
-    testing::Combine(kSteps, testing::Values("parent", "child", "leader", "controller", "all")),
-    [](const auto& info) {
-      return fmt::format("{}_{}", std::get<0>(info.param), std::get<1>(info.param));
-    });
+INSTANTIATE_TEST_SUITE_P(AllSteps, SplitFaultTest,
+                         testing::Combine(kSteps, testing::Values("parent", "child", "leader",
+                                                                  "controller", "all")),
+                         [](const auto& info) {
+                           return fmt::format("{}_{}", std::get<0>(info.param),
+                                              std::get<1>(info.param));
+                         });
 
 }  // namespace
 }  // namespace pagestore

@@ -63,7 +63,9 @@ TEST_F(TermTest, ControllerThatReachesNoServerIsReplacedAndMovesNothing) {
   EXPECT_EQ(encode_record(database), record);
 }
 
-TEST_F(TermTest, SupersededControllerCannotWrite) { EXPECT_EQ(create_through_both_controllers(), 1); }
+TEST_F(TermTest, SupersededControllerCannotWrite) {
+  EXPECT_EQ(create_through_both_controllers(), 1);
+}
 
 TEST_F(TermTest, WriteWithoutTermIsDetected) {
   const ScopedTestHook defect("defect.controller.write_without_term");
@@ -80,7 +82,8 @@ TEST_F(TermTest, LostRepliesOfEtcdNeitherDuplicateNorLoseDatabases) {
   faults = {};
   simulator_.run_for(3s);
   EXPECT_EQ(call_controller(ListDatabasesRequest{})->size(), 40);
-  EXPECT_EQ(simulator_.run_task(node_.get_metadata_store().list(kDatabasePrefix))->entries.size(), 40);
+  EXPECT_EQ(simulator_.run_task(node_.get_metadata_store().list(kDatabasePrefix))->entries.size(),
+            40);
 }
 
 TEST_F(TermTest, AppendsAndReadsContinueWithoutEtcdAndControllers) {
@@ -122,8 +125,9 @@ TEST_F(TermTest, DeletionReturnsAllSpaceEvenIfControllerDies) {
   kill_node("c1");
   wait_until([&] { return read_database().id == DatabaseId::kNone; });
   EXPECT_THAT(simulator_.get_object_store_state().objects, testing::IsEmpty());
-  EXPECT_THAT(*simulator_.run_task(load_manifest_pointers(node_.get_metadata_store(), get_database_id())),
-              testing::IsEmpty());
+  EXPECT_THAT(
+      *simulator_.run_task(load_manifest_pointers(node_.get_metadata_store(), get_database_id())),
+      testing::IsEmpty());
   EXPECT_EQ(get_error_code(call_controller(GetRouteRequest{kName})), ErrorCode::kNotFound);
   EXPECT_GT(call_controller(CreateDatabaseRequest{9, kName, 1})->database_id, get_database_id());
 }

@@ -21,14 +21,15 @@ class MetadataTest : public testing::Test {
   }
 
   DatabaseRoute store_replicas(DatabaseId database_id, std::vector<WorkerLocation> replicas) {
-    return *simulator_.run_task(store_route(store_, {.database_id = database_id,
-                                                     .map = *make_initial_map(1, 1),
-                                                     .shards = {{ShardId{1}, std::move(replicas)}}}));
+    return *simulator_.run_task(
+        store_route(store_, {.database_id = database_id,
+                             .map = *make_initial_map(1, 1),
+                             .shards = {{ShardId{1}, std::move(replicas)}}}));
   }
 
   Result<ManifestPointer> publish(const WorkerContext& context, uint64_t revision) {
-    return simulator_.run_task(publish_manifest_pointer(context, kDatabaseId, ShardId{1},
-                                                        {.object_name = "m", .revision = revision}));
+    return simulator_.run_task(publish_manifest_pointer(
+        context, kDatabaseId, ShardId{1}, {.object_name = "m", .revision = revision}));
   }
 
   Simulator simulator_;
@@ -108,7 +109,8 @@ TEST_F(MetadataTest, WorkerLoadsItsOwnRoutesAndRevisionRisesWithAddress) {
   EXPECT_EQ(routes.front().shards.front().replicas.back().address, "b:9");
   EXPECT_GT(routes.front().revision, stored.revision);
   EXPECT_EQ(encode(*simulator_.run_task(load_route(store_, kDatabaseId))), encode(routes.front()));
-  EXPECT_EQ(simulator_.run_task(load_route(store_, DatabaseId{6})).error().code, ErrorCode::kNotFound);
+  EXPECT_EQ(simulator_.run_task(load_route(store_, DatabaseId{6})).error().code,
+            ErrorCode::kNotFound);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <gmock/gmock.h>
+#include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 
 #include "client/client.h"
@@ -12,10 +13,10 @@
 #include "tools/generator/compute.h"
 
 // Expects that a Result has a value, and shows its error otherwise.
-#define EXPECT_SUCCESS(...)                                                \
-  do {                                                                     \
-    const auto& checked_result = (__VA_ARGS__);                            \
-    EXPECT_TRUE(checked_result) << to_string(checked_result.error());      \
+#define EXPECT_SUCCESS(...)                                           \
+  do {                                                                \
+    const auto& checked_result = (__VA_ARGS__);                       \
+    EXPECT_TRUE(checked_result) << to_string(checked_result.error()); \
   } while (false)
 
 namespace pagestore {
@@ -33,6 +34,7 @@ class ClusterFixture : public testing::Test {
 
   ClusterFixture() {
     spdlog::set_level(spdlog::level::err);
+    spdlog::cfg::load_env_levels();
     options_.log = make_tiny_log_options();
     options_.controller.collection_interval = 1s;
     options_.controller.deletion_grace_period = 2s;
@@ -119,8 +121,8 @@ class ClusterFixture : public testing::Test {
     ASSERT_TRUE(pages) << to_string(pages.error());
     for (size_t index = 0; index < keys.size(); ++index) {
       const auto actual = load<Page>((*pages)[index].bytes.data());
-      EXPECT_EQ(postgres::compute_page_digest(actual, Fork::kMain),
-                postgres::compute_page_digest(compute_.get_page(keys[index]), Fork::kMain))
+      EXPECT_EQ(postgres::compute_page_digest(Fork::kMain, actual),
+                postgres::compute_page_digest(Fork::kMain, compute_.get_page(keys[index])))
           << to_string(keys[index]);
     }
   }
