@@ -109,13 +109,15 @@ Task<Status> Archive::write_object(DatabaseId database_id, LogPosition last_posi
   const std::string name =
       fmt::format("{}{:016x}-{:016x}-{:016x}", get_directory(database_id, first_index), first_index,
                   last_position.index, last_position.lsn.value);
-  const Buffer content = co_await run_offloaded(
+  Buffer content = co_await run_offloaded(
       scheduler_, [database_id, first_index, payloads = std::move(payloads)] {
         return assemble_object({database_id, first_index}, payloads);
       });
-  CO_RETURN_IF_ERROR(co_await store_.put(name, content));
-  archived_bytes.Increment(static_cast<double>(content.size()));
-  co_return {};
+  const Status status = co_await store_.put(name, content);
+  if (status) archived_bytes.Increment(static_cast<double>(content.size()));
+  // Freeing this much memory returns it to the kernel, which takes about a millisecond.
+  scheduler_.offload([released = std::move(content)] {}, [] {});
+  co_return status;
 }
 
 Task<Result<std::vector<Buffer>>> Archive::read_payloads(DatabaseId database_id,

@@ -99,23 +99,37 @@ uint64_t Leader::propose(const LogState& state, EntryBody body) {
   return replicate_entry(state, encode_entry(make_entry(state, std::move(body))));
 }
 
+// The appends of one socket read share their sends and their write. Under overload a read returns
+// more of them, so the cost of each falls.
 uint64_t Leader::replicate_entry(const LogState& state, const EncodedEntry& encoded) {
+  if (unsent_payloads_.empty()) {
+    environment_.runtime.post([weak_self = weak_from_this()] {
+      if (const auto self = weak_self.lock()) self->send_entries();
+    });
+  }
+  unsent_payloads_.push_back(encoded.payload);
   const LogState& previous = replica_->get_last_state();
   replica_->store_entry(
       {{make_state_change(state, previous), previous.tail.position.epoch, encoded.crc},
        encoded.payload});
+  mark_active();
+  return state.tail.position.index;
+}
+
+void Leader::send_entries() {
+  const std::vector<Buffer> payloads = std::exchange(unsent_payloads_, {});
+  if (payloads.empty() || is_stopped_) return;
   for (const auto& stream : streams_) {
     stream->schedule();
     stream->get_link().send_now();
   }
   environment_.journal.flush();
-  mark_active();
-  if (environment_.observer != nullptr) {
-    if (const Result<LogEntryPtr> entry = decode_entry(encoded.payload)) {
+  if (environment_.observer == nullptr) return;
+  for (const Buffer& payload : payloads) {
+    if (const Result<LogEntryPtr> entry = decode_entry(payload)) {
       environment_.observer->on_append(replica_->get_database_id(), *entry);
     }
   }
-  return state.tail.position.index;
 }
 
 // As in Raft, a membership takes effect when it is appended.

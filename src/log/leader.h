@@ -54,6 +54,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   [[nodiscard]] static EncodedEntry encode_entry(const LogEntry& entry);
   uint64_t propose(const LogState& state, EntryBody body);
   uint64_t replicate_entry(const LogState& state, const EncodedEntry& encoded);
+  void send_entries();
   uint64_t propose_voters(Voters voters);
   void update_streams();
   void reconcile_membership();
@@ -98,6 +99,8 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   uint64_t ready_index_ = 0;  // Clients are served once this is committed.
   uint64_t membership_index_ = 0;
   std::vector<std::shared_ptr<FollowerStream>> streams_;
+
+  std::vector<Buffer> unsent_payloads_;
 
   Signal election_signal_;
   Semaphore proposal_mutex_;       // Keeps proposals in arrival order across their waits.

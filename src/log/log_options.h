@@ -26,7 +26,7 @@ struct LogOptions {
   // Appends are refused while the worker holds more waiting appends than this.
   size_t max_waiting_append_bytes = 512 * kMiB;
   // Recent entries that stay in memory, over all logs.
-  size_t cache_bytes = 128 * kMiB;
+  size_t cache_bytes = 64 * kMiB;
   // Larger inputs are validated and checksummed on the thread pool.
   size_t max_inline_bytes = 512 * kKiB;
 
