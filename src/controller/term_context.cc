@@ -24,8 +24,9 @@ Task<Status> TermContext::wait_until_replicas_ready(DatabaseId database_id,
     if (database == nullptr) co_return make_missing_database_error(database_id);
     std::vector<Future<Result<ShardStatus>>> replies;
     for (const ShardReplica& replica : select(*database)) {
-      replies.push_back(
-          call_worker(replica.worker, GetShardStatusRequest{database_id, replica.shard_id}, 1s));
+      replies.push_back(call_worker(
+          replica.worker,
+          GetShardStatusRequest{database_id, replica.shard_id, /*starts_warm_up=*/true}, 1s));
     }
     if (replies.empty()) co_return make_error(ErrorCode::kConflict, "there is no new replica");
     const bool requires_warmth = runtime.get_time() - start_time < options.warm_up_timeout;

@@ -14,8 +14,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Syncing each chunk keeps a large upload from queuing much data ahead of other users of the disk.
-constexpr size_t kCopyChunkBytes = 2 * kMiB;
+// Uploads are written one such chunk at a time and past the kernel's cache, so that they queue
+// little data ahead of other users of the disk, and evict nothing.
+constexpr size_t kCopyChunkBytes = 512 * kKiB;
 constexpr size_t kMaxOpenFileCount = 64;
 constexpr Duration kOpenFileLifetime = 1s;
 constexpr size_t kMaxKnownDirectoryCount = 4096;
@@ -57,12 +58,10 @@ Result<T> convert_to_store_error(Result<T> result) {
   return result;
 }
 
-Task<Status> copy_file(std::shared_ptr<File> source, std::shared_ptr<File> target) {
-  for (uint64_t offset = 0;; offset += kCopyChunkBytes) {
-    CO_ASSIGN_OR_RETURN(const Buffer chunk, co_await source->read(offset, kCopyChunkBytes));
-    CO_RETURN_IF_ERROR(co_await target->write_durably(offset, {chunk}));
-    if (chunk.size() < kCopyChunkBytes) co_return Status();
-  }
+// Direct I/O needs whole blocks; the caller cuts the file to its length afterwards.
+std::vector<Buffer> pad_chunk(const Buffer& chunk) {
+  static constexpr std::array<uint8_t, kDirectIoAlignment> kZeros{};
+  return {chunk, Buffer(nullptr, ByteSpan(kZeros).first(-chunk.size() % kDirectIoAlignment))};
 }
 
 class DirectoryStore final : public ObjectStore {
@@ -164,14 +163,23 @@ class DirectoryStore final : public ObjectStore {
 
   Task<Status> write_file(std::string path, Buffer content, std::shared_ptr<File> source) {
     CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
-                        co_await disk_.open(path, {.creates_file = true}));
-    if (source != nullptr) CO_RETURN_IF_ERROR(co_await copy_file(source, file));
-    for (size_t offset = 0; offset < content.size(); offset += kCopyChunkBytes) {
-      const size_t byte_count = std::min(kCopyChunkBytes, content.size() - offset);
-      CO_RETURN_IF_ERROR(
-          co_await file->write_durably(offset, {content.get_slice(offset, byte_count)}));
+                        co_await disk_.open(path, {.creates_file = true, .is_direct = true}));
+    uint64_t byte_count = content.size();
+    if (source != nullptr) {
+      CO_ASSIGN_OR_RETURN(byte_count, co_await source->get_size());
     }
-    co_return Status();
+    for (uint64_t offset = 0; offset < byte_count; offset += kCopyChunkBytes) {
+      const size_t chunk_bytes = std::min(kCopyChunkBytes, byte_count - offset);
+      Buffer chunk;
+      if (source != nullptr) {
+        CO_ASSIGN_OR_RETURN(chunk, co_await source->read(offset, chunk_bytes));
+      } else {
+        chunk = content.get_slice(offset, chunk_bytes);
+      }
+      CO_RETURN_IF_ERROR(co_await file->write(offset, pad_chunk(chunk)));
+    }
+    CO_RETURN_IF_ERROR(co_await file->resize(byte_count));
+    co_return co_await file->sync();
   }
 
   Runtime& runtime_;

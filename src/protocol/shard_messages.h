@@ -140,6 +140,8 @@ struct GetShardStatusRequest {
 
   DatabaseId database_id = DatabaseId::kNone;
   ShardId shard_id = ShardId::kNone;
+  // The replica is about to take over the shard's reads, and fills its caches for them.
+  bool starts_warm_up = false;
 };
 
 // Primary only. Returns after a manifest at or beyond the shard's present position is published.

@@ -36,9 +36,6 @@ ShardReplica::ShardReplica(const ReplicaContext& context, std::shared_ptr<Hosted
       stream_signal_(context.worker.runtime) {
   open_store(std::move(pointer));
   stream_task_.spawn(follow_log());
-  // A primary that already owns keys fills its caches on demand.
-  is_warm_ = is_primary_ && get_info().state != ShardState::kStaged;
-  if (!is_warm_) warm_task_.spawn(warm_caches());
 }
 
 void ShardReplica::open_store(ManifestPointer pointer) {
@@ -58,8 +55,15 @@ void ShardReplica::configure_store() {
   store_->set_retention(route.retention_lsn, route.retention_target_lsn);
 }
 
+void ShardReplica::start_warm_up() {
+  if (!is_warm_ && !is_stopped_ && warm_task_.get_task_count() == 0)
+    warm_task_.spawn(warm_caches());
+}
+
 void ShardReplica::apply_route() {
+  const bool was_primary = is_primary_;
   configure_store();
+  if (is_primary_ && !was_primary) start_warm_up();
   if (database_->get_route().log.epoch != stream_epoch_ && stream_task_.get_task_count() > 0) {
     restart_stream();
   }

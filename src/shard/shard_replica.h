@@ -26,6 +26,9 @@ class ShardReplica : private ShardStoreHost {
 
   // Applies the database's current route: the role, the retention LSNs and the log's leader.
   void apply_route();
+  // Copies the shard's layers to the local disk and loads its hot pages, once. A replica that never
+  // does so fills its caches on demand.
+  void start_warm_up();
   void stop();
 
   // Stream events. batch is null if the frame has no pieces for this shard.

@@ -97,6 +97,7 @@ class DefaultShardWorker : public ShardWorker {
   Task<Result<ShardStatus>> get_shard_status(GetShardStatusRequest request) {
     CO_ASSIGN_OR_RETURN(const auto replica,
                         replicas_.get_replica(request.database_id, request.shard_id));
+    if (request.starts_warm_up) replica->start_warm_up();
     co_return replica->get_status();
   }
 

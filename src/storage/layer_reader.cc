@@ -80,11 +80,6 @@ void skip_unselected(std::span<const IndexEntry>& entries, const KeySelection& s
   }
 }
 
-Task<Status> prefetch_layer(StorageContext& context, LayerPtr layer, HashRange range) {
-  LayerScanner scanner(context, std::move(layer), {range});
-  co_return co_await scanner.prefetch_blocks();
-}
-
 }  // namespace
 
 ProbeResult probe_layer(StorageContext& context, const Layer& layer, const KeyQuery& query) {
@@ -174,12 +169,17 @@ Task<Result<Buffer>> LayerScanner::read_next_blocks() {
 Task<Status> LayerScanner::prefetch_blocks() {
   DiskCache& disk_cache = context_.disk_cache;
   const double max_bytes = context_.options.disk_cache_bytes * kMaxPrefetchedDiskShare;
+  const Duration fetch_interval =
+      Duration(1s) * context_.options.scan_fetch_bytes / context_.options.prefetch_bytes_per_second;
   IndexBlockPtr previous_leaf;
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto entries, co_await find_next_blocks());
     if (entries.empty()) co_return {};
     if (!disk_cache.has_blocks(get_file(), entries) && disk_cache.get_used_bytes() < max_bytes) {
+      const TimePoint end_time = context_.runtime.get_time() + fetch_interval;
       CO_RETURN_IF_ERROR(co_await disk_cache.read_blocks(get_file(), entries, ReadPattern::kScan));
+      co_await sleep_for(context_.runtime,
+                         std::max<Duration>(end_time - context_.runtime.get_time(), 0s));
     } else if (std::exchange(previous_leaf, leaf_) == leaf_) {
       continue;
     }
@@ -189,16 +189,11 @@ Task<Status> LayerScanner::prefetch_blocks() {
 
 Task<Status> prefetch_layer_set(StorageContext& context, std::vector<StoredLayerEntry> layers,
                                 HashRange range) {
-  constexpr size_t kConcurrentLayerCount = 4;
+  const Semaphore::Permit permit = co_await context.prefetch_permits.acquire();
   // Newest first, because the disk budget can end the prefetch.
-  for (auto entry = layers.rbegin(); entry != layers.rend();) {
-    std::vector<Task<Status>> tasks;
-    for (; entry != layers.rend() && tasks.size() < kConcurrentLayerCount; ++entry) {
-      tasks.push_back(prefetch_layer(context, entry->layer, range));
-    }
-    for (const Status& status : co_await wait_for_all(context.runtime, std::move(tasks))) {
-      if (!status) co_return status;
-    }
+  for (auto entry = layers.rbegin(); entry != layers.rend(); ++entry) {
+    LayerScanner scanner(context, entry->layer, {range});
+    CO_RETURN_IF_ERROR(co_await scanner.prefetch_blocks());
   }
   co_return {};
 }

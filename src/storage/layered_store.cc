@@ -132,6 +132,7 @@ Status LayeredStore::ingest(const LogPosition& to, const Buffer& pieces) {
     state_.context.metrics.ingested_bytes.Increment(pieces.size());
     state_.finish_insertion();
   }
+  maintenance_.limit_unflushed_log();
   maintenance_.start_tasks();
   return {};
 }
@@ -171,7 +172,6 @@ void LayeredStore::set_retention(Lsn retention_lsn, Lsn target_lsn) {
 }
 
 Task<Status> LayeredStore::prefetch_layers() {
-  state_.prefetches_adopted_layers = true;
   co_return co_await state_.read_layers<void>([this](const LayerSet& layers) {
     return prefetch_layer_set(state_.context, layers.layers, state_.identity.range);
   });

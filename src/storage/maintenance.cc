@@ -112,7 +112,16 @@ void Maintenance::start_age_timer() {
   aged_index_ = state_.position.index;
 }
 
+void Maintenance::limit_unflushed_log() {
+  // The shard's hashes spread the flushes of one database's shards over time.
+  const uint64_t half_bytes = state_.context.options.max_unflushed_log_bytes / 2;
+  const uint64_t max_bytes = half_bytes + mix_bits(state_.identity.range.last) % half_bytes;
+  const Lsn flushed_lsn = std::max(state_.pointer.position.lsn, flush_request_lsn_);
+  if (state_.is_primary && state_.position.lsn > flushed_lsn + max_bytes) request_flush();
+}
+
 void Maintenance::request_flush() {
+  flush_request_lsn_ = state_.position.lsn;
   state_.freeze_active_layer();
   publisher_.request_publication();
 }

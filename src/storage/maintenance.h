@@ -19,6 +19,8 @@ class Maintenance {
   void request_compaction_check() {
     needs_compaction_check_ = !state_.is_settled && !state_.pointer.object_name.empty();
   }
+  // Requests a flush if the position is far beyond the published one.
+  void limit_unflushed_log();
   // As ShardStore::flush.
   Task<Result<ManifestPointer>> flush();
 
@@ -60,6 +62,7 @@ class Maintenance {
   bool needs_compaction_check_ = false;
   bool is_age_timer_running_ = false;
   uint64_t aged_index_ = 0;  // The position when the age timer started.
+  Lsn flush_request_lsn_;
   uint32_t flush_waiter_count_ = 0;
   uint32_t compaction_count_ = 0;
   std::vector<const Layer*> compaction_inputs_;

@@ -22,6 +22,7 @@ StorageContext::StorageContext(Runtime& runtime, ObjectStore& object_store, Stor
       flush_permits(runtime, kConcurrentFlushCount),
       small_merge_permits(runtime, kConcurrentMergeCount),
       large_merge_permits(runtime, kConcurrentMergeCount),
+      prefetch_permits(runtime, 1),
       cleanup_timer_(runtime) {}
 
 void StorageContext::retire(std::shared_ptr<const void> object) {

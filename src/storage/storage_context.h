@@ -55,6 +55,7 @@ class StorageContext {
   // Separate, so that merges of many gigabytes never delay those of new layers.
   Semaphore small_merge_permits;
   Semaphore large_merge_permits;
+  Semaphore prefetch_permits;
   // The shards that have in-memory layers, by store ID, and the total size of those.
   std::map<uint64_t, StoreState*> buffering_shards;
   size_t buffered_bytes = 0;

@@ -14,8 +14,11 @@ struct StorageOptions {
   size_t block_cache_bytes = 128 * kMiB;  // Index blocks with their filters.
   size_t write_buffer_bytes = 256 * kMiB;
   uint64_t disk_cache_bytes = 32 * kGiB;
-  size_t flush_threshold_bytes = 64 * kMiB;  // Of one shard's in-memory layer.
+  size_t flush_threshold_bytes = 128 * kMiB;  // Of one shard's in-memory layer.
   Duration max_flush_age = 60s;
+  // A shard also flushes after half to all of this much of its database's log, all of which a
+  // replica that replaces it has to read.
+  uint64_t max_unflushed_log_bytes = 2 * kGiB;
 
   // Flushes pause while this many bytes of local layer files await publication.
   uint64_t max_unpublished_bytes = 4 * kGiB;
@@ -26,7 +29,8 @@ struct StorageOptions {
   // The unit in which a point read and a scan fetch a layer file from the object store. The second
   // is a multiple of the first.
   size_t fetch_chunk_bytes = 128 * kKiB;
-  size_t scan_fetch_bytes = 4 * kMiB;
+  size_t scan_fetch_bytes = 2 * kMiB;
+  size_t prefetch_bytes_per_second = 200 * kMiB;
   size_t scan_read_bytes = 256 * kKiB;  // Of one local read of a scan.
 
   // A data block ends before the next key or base piece once it has target_block_bytes, and before

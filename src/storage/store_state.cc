@@ -8,9 +8,7 @@ namespace pagestore::storage {
 namespace {
 
 constexpr Duration kPressureCheckInterval = 5ms;
-constexpr Duration kMaxAdoptionPrefetchWait = 1s;
 constexpr int kLoadAttemptCount = 4;
-constexpr size_t kMaxPrefetchCount = 8;
 
 bool is_above_pressure_threshold(const StorageContext& context) {
   return context.buffered_bytes > context.options.write_buffer_bytes / 4 * 3;
@@ -222,19 +220,6 @@ Task<Status> StoreState::try_refresh_pointer() {
   co_return {};
 }
 
-Task<> StoreState::prefetch_added_layers(std::vector<StoredLayerEntry> layers) {
-  if (prefetch_tasks_.get_task_count() >= kMaxPrefetchCount) co_return;
-  // After a failure, reads fetch what they need.
-  const Future<Status> prefetch =
-      start_task(context.runtime, prefetch_tasks_,
-                 prefetch_layer_set(context, std::move(layers), identity.range));
-  const TimePoint deadline = context.runtime.get_time() + kMaxAdoptionPrefetchWait;
-  while (!prefetch.is_ready() && !is_above_pressure_threshold(context) &&
-         context.runtime.get_time() < deadline) {
-    co_await sleep_for(context.runtime, kPressureCheckInterval);
-  }
-}
-
 Task<Status> StoreState::adopt_pointer(ManifestPointer newer) {
   LayerSet layers{.is_loaded = newer.object_name.empty()};
   if (layers_->is_loaded && newer.object_name == pointer.object_name && writer_term == 0) {
@@ -243,11 +228,6 @@ Task<Status> StoreState::adopt_pointer(ManifestPointer newer) {
     std::erase_if(layers.layers, [](const StoredLayerEntry& entry) { return entry.is_orphan; });
   } else if (layers_->is_loaded) {
     CO_ASSIGN_OR_RETURN(layers, co_await load_layer_set(context, newer, layers_));
-    std::vector<StoredLayerEntry> added = layers.layers;
-    std::erase_if(added, [&](auto& entry) { return contains_layer(layers_->layers, entry); });
-    if (prefetches_adopted_layers && !is_primary && !added.empty()) {
-      co_await prefetch_added_layers(std::move(added));
-    }
     if (newer.revision <= pointer.revision) co_return {};
   }
   pointer = std::move(newer);

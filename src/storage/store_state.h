@@ -78,14 +78,12 @@ class StoreState {
   uint64_t published_version = 0;
   // The manifest is not loaded, and has nothing that retention could still image or drop.
   bool is_settled = false;
-  bool prefetches_adopted_layers = false;
   bool is_recently_used = false;
   size_t running_job_count = 0;  // Of tasks that need the manifest to stay loaded.
 
  private:
   Task<Status> try_refresh_pointer();
   // Waits briefly, and not while memory is short. The prefetch then continues in the background.
-  Task<> prefetch_added_layers(std::vector<StoredLayerEntry> layers);
   Task<Status> adopt_pointer(ManifestPointer newer);
   // Appends to `layers` the unpublished layers that extend beyond the pointer.
   void append_uncovered_layers(LayerSet& layers);
@@ -101,7 +99,6 @@ class StoreState {
   bool is_idle_timer_running_ = false;
   Semaphore load_mutex_;
   Timer idle_timer_;
-  TaskGroup prefetch_tasks_;
 };
 
 template <typename T, typename Read>
