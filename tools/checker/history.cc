@@ -27,6 +27,9 @@ class HistoryChecker {
     check_maps();
     for (const ReadEvent& read : history_.reads) {
       if (!read.result) check_failed_read(read);
+      if (read.duration <= history_.max_read_duration) continue;
+      report("P5", "key={} at lsn={} from shard_id={} took {} ms", read.key, read.lsn,
+             read.shard_id, read.duration / 1ms);
     }
     return std::move(violations_);
   }
@@ -65,6 +68,11 @@ class HistoryChecker {
     for (const AppendEvent& append : history_.sessions[session_index].appends) {
       const bool is_in_log = append.end_cursor.end_lsn <= end_lsn;
       if (is_in_log) log_.push_back(&append);
+      if (append.error_code && !is_transient(*append.error_code) &&
+          *append.error_code != ErrorCode::kFenced) {
+        report("P1", "a valid append that ends at lsn={} was refused: {}",
+               append.end_cursor.end_lsn, Error{*append.error_code, ""});
+      }
       if (!append.acknowledged_lsn) continue;
       if (!is_in_log) {
         report("P1", "writer {} got lsn={} acknowledged, but the next writer was opened at lsn={}",

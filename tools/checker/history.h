@@ -16,6 +16,7 @@ struct AppendEvent {
   postgres::WalCursor end_cursor;
   TimePoint send_time;
   std::optional<Lsn> acknowledged_lsn;
+  std::optional<ErrorCode> error_code;
 };
 
 // One successful open_writer call, and the appends of that writer in order.
@@ -34,6 +35,7 @@ struct ReadEvent {
   ShardId shard_id = ShardId::kNone;
   TimePoint end_time;
   Result<KeyValueDigest> result;
+  Duration duration{};
 };
 
 struct ListingEvent {
@@ -54,6 +56,8 @@ struct History {
   TimePoint object_damage_time = TimePoint::max();
   // A read may be refused as too old only if the log had passed its LSN this long before.
   Duration guaranteed_retention{};
+  // No read may take longer, retries included.
+  Duration max_read_duration = Duration::max();
   // In the order of their opening. Each was opened after its predecessor's open call had returned.
   std::vector<WriterSession> sessions;
   std::vector<ReadEvent> reads;

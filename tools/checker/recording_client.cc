@@ -63,14 +63,16 @@ Task<Status> RecordingClient::open_database(std::string name) {
 
 template <typename Item>
 Status RecordingClient::record_reads(const std::vector<PageKey>& keys, Lsn lsn, ShardId shard_id,
-                                     const Result<std::vector<Item>>& items) {
+                                     TimePoint start_time, const Result<std::vector<Item>>& items) {
+  const TimePoint now = runtime_.get_time();
   if (!items) {
-    history_.reads.push_back({keys[0], lsn, shard_id, runtime_.get_time(), Failure(items.error())});
+    history_.reads.push_back(
+        {keys[0], lsn, shard_id, now, Failure(items.error()), now - start_time});
     return Failure(items.error());
   }
   for (size_t index = 0; index < keys.size(); ++index) {
-    history_.reads.push_back({keys[index], lsn, shard_id, runtime_.get_time(),
-                              digest_item(keys[index], items->at(index))});
+    history_.reads.push_back({keys[index], lsn, shard_id, now,
+                              digest_item(keys[index], items->at(index)), now - start_time});
   }
   return {};
 }
@@ -84,18 +86,21 @@ Task<Status> RecordingClient::read_keys(std::vector<PageKey> keys, Lsn lsn) {
     if (key.is_size_key()) fork_ids.push_back(key.get_fork_id());
   }
   if (!page_keys.empty()) {
+    const TimePoint start_time = runtime_.get_time();
     const auto pages = co_await database_->get_pages(page_keys, lsn);
-    CO_RETURN_IF_ERROR(record_reads(page_keys, lsn, ShardId::kNone, pages));
+    CO_RETURN_IF_ERROR(record_reads(page_keys, lsn, ShardId::kNone, start_time, pages));
   }
   if (size_keys.empty()) co_return Status();
-  co_return record_reads(size_keys, lsn, ShardId::kNone,
-                         co_await database_->get_sizes(fork_ids, lsn));
+  const TimePoint start_time = runtime_.get_time();
+  const auto sizes = co_await database_->get_sizes(fork_ids, lsn);
+  co_return record_reads(size_keys, lsn, ShardId::kNone, start_time, sizes);
 }
 
 template <typename Request>
 Task<Status> RecordingClient::call_replica(Address address, Request request) {
+  const TimePoint start_time = runtime_.get_time();
   auto response = co_await endpoint_->call(address, request, ShardCaller::kCallTimeout);
-  co_return record_reads(request.keys, request.target.lsn, request.target.shard_id,
+  co_return record_reads(request.keys, request.target.lsn, request.target.shard_id, start_time,
                          unwrap_only_item<typename Request::Item>(std::move(response)));
 }
 

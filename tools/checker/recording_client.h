@@ -28,6 +28,7 @@ class RecordingClient {
   // Both update the cached route.
   Task<Result<DatabaseRoute>> fetch_route();
   Task<Result<LogStatus>> fetch_log_status();
+  void record_map(const ShardMap& map);
 
   [[nodiscard]] Runtime& get_runtime() { return runtime_; }
   [[nodiscard]] RpcEndpoint& get_endpoint() { return *endpoint_; }
@@ -37,10 +38,9 @@ class RecordingClient {
  private:
   template <typename Item>
   Status record_reads(const std::vector<PageKey>& keys, Lsn lsn, ShardId shard_id,
-                      const Result<std::vector<Item>>& items);
+                      TimePoint start_time, const Result<std::vector<Item>>& items);
   template <typename Request>
   Task<Status> call_replica(Address address, Request request);
-  void record_map(const ShardMap& map);
 
   Runtime& runtime_;
   History& history_;

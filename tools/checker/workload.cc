@@ -41,6 +41,7 @@ Workload::Workload(const std::vector<Runtime*>& runtimes, WorkloadOptions option
       random_(options_.compute.seed, 1000) {
   history_.guaranteed_retention =
       options_.database.retention_seconds * 1s - options_.max_clock_skew;
+  history_.max_read_duration = options_.max_read_duration;
   for (Runtime* runtime : runtimes) {
     clients_.push_back(std::make_unique<RecordingClient>(*runtime, options_.client, history_));
   }
@@ -85,6 +86,8 @@ void Workload::start_load() {
   tasks_.spawn(repeat_action(&Workload::read_directly, 4 * read_interval, kMaxConcurrentReadCount));
   tasks_.spawn(repeat_action(&Workload::read_log_replica, 50 * read_interval, 1));
   tasks_.spawn(repeat_action(&Workload::split_shard, options_.split_interval, 2));
+  tasks_.spawn(
+      repeat_action(&Workload::read_around_cutover, 8 * read_interval, kMaxConcurrentReadCount));
   tasks_.spawn(repeat_action(&Workload::migrate_shard, options_.migration_interval, 2));
   tasks_.spawn(repeat_action(&Workload::flush_shard, options_.flush_interval, 2));
   tasks_.spawn(repeat_action(&Workload::lease_lsn, options_.lease_interval, 2));
@@ -169,8 +172,12 @@ Task<Status> Workload::append_once(Session& session) {
   spdlog::debug("append of writer {} of {} up to lsn={}: {}", session.index, options_.database.name,
                 append.end_lsn, lsn ? "acknowledged" : to_string(lsn.error()));
   session.has_failed |= !lsn;
-  if (!lsn) co_return Failure(lsn.error());
-  history_.sessions[session.index].appends[append_index].acknowledged_lsn = *lsn;
+  AppendEvent& event = history_.sessions[session.index].appends[append_index];
+  if (!lsn) {
+    event.error_code = lsn.error().code;
+    co_return Failure(lsn.error());
+  }
+  event.acknowledged_lsn = *lsn;
   acknowledged_lsns_.push_back(append.end_lsn);
   last_acknowledged_lsn_ = std::max(last_acknowledged_lsn_, *lsn);
   co_return Status();
@@ -246,6 +253,7 @@ Task<> Workload::split_shard(RecordingClient& client) {
     const auto response = co_await client.get_client().split_shard(request);
     spdlog::debug("split of shard_id={} of {}: {}", request.shard_id, request.name,
                   response ? to_string(response->cutover_lsn) : to_string(response.error()));
+    if (response) client.record_map(response->route.map);
     if (!response || random_.draw_below(3) != 0) break;
     client.get_database().get_route_cache().update_route(response->route);
     request = {.name = request.name, .shard_id = response->right_id};  // A child splits at once.

@@ -21,7 +21,8 @@ struct WorkloadOptions {
   Duration migration_interval = 3s;
   Duration flush_interval = 1s;
   Duration lease_interval = 4s;
-  size_t max_shard_count = 16;  // Of the map, with sealed and aborted shards.
+  Duration max_read_duration = Duration::max();  // See History.
+  size_t max_shard_count = 16;                   // Of the map, with sealed and aborted shards.
 };
 
 // Random appends, reads, splits and migrations on one new database, which tolerate any failure and
@@ -38,6 +39,9 @@ class Workload {
   // For a cluster without faults, after stop_load. Appends once, and records reads of everything.
   // Returns the last failure unless the cluster has recovered completely by deadline.
   Task<Status> verify_recovery(TimePoint deadline);
+
+  // After verify_recovery. Succeeds if a shard refuses an LSN beyond the log's end within max_wait.
+  Task<Status> verify_replay_wait(Duration max_wait);
 
   void record_object_damage() { history_.object_damage_time = runtime_.get_time(); }
   [[nodiscard]] size_t get_acknowledged_count() const { return acknowledged_lsns_.size(); }
@@ -67,6 +71,8 @@ class Workload {
   PageKey choose_key();
   Task<> read_through_client(RecordingClient& client);
   Task<> read_directly(RecordingClient& client);
+  std::optional<PageKey> choose_key_in_range(HashRange range);
+  Task<> read_around_cutover(RecordingClient& client);
   Task<> read_log_replica(RecordingClient& client);
   Task<Result<ShardInfo>> choose_active_shard(RecordingClient& client);
   Task<> split_shard(RecordingClient& client);
@@ -77,6 +83,7 @@ class Workload {
   Task<Status> commit_last_append();
   Task<Status> verify_placement();
   Task<Status> verify_pages();
+  Task<Status> verify_cutovers();
   Task<Status> verify_owners();
   Task<Status> read_all_pages(Lsn lsn);
 

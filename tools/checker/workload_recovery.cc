@@ -25,6 +25,7 @@ Task<Status> Workload::verify_recovery(TimePoint deadline) {
   const std::array steps{std::pair(&Workload::commit_last_append, "append"),
                          std::pair(&Workload::verify_placement, "placement"),
                          std::pair(&Workload::verify_pages, "pages"),
+                         std::pair(&Workload::verify_cutovers, "cutovers"),
                          std::pair(&Workload::verify_owners, "owners")};
   for (const auto& [step, name] : steps) {
     Backoff backoff(runtime_, 100ms, 1s);
