@@ -289,9 +289,10 @@ Task<Result<typename Request::Response>> Database::call_leader(Request request,
     } else {
       response = Failure(address.error());
     }
-    if (response || !retry.allows_retry(response.error())) co_return response;
+    if (response || !is_transient(response.error().code)) co_return response;
+    routes_.request_refresh();  // Also after the last attempt, for the next call.
+    if (!retry.allows_retry(response.error())) co_return response;
     if (response.error().code == ErrorCode::kTimeout) timeout *= 2;
-    routes_.request_refresh();
     co_await retry.sleep();
   }
 }
