@@ -8,3 +8,19 @@ target_link_libraries(simulate_cluster PRIVATE pagestore_hooks CLI11::CLI11)
 if(NOT PAGESTORE_SANITIZERS)
   target_link_libraries(simulate_cluster PRIVATE PkgConfig::jemalloc)
 endif()
+
+add_test(NAME simulated_seeds COMMAND simulate_cluster --seed-count 1000 --jobs 4)
+set_tests_properties(simulated_seeds PROPERTIES PROCESSORS 4)
+
+# Each test ends at the first seed that exposes its planted defect.
+foreach(defect
+    controller.decide_split_outside_log controller.write_without_term
+    log.acknowledge_before_sync log.ignore_writer_fencing log.skip_previous_entry_check
+    log.vote_while_recovering router.drop_fsm_candidates router.drop_vm_clears
+    shard.serve_above_cutover shard.skip_position_check shard.skip_replay_wait
+    storage.collect_unpublished_upload storage.ignore_barriers storage.publish_unflushed_position)
+  add_test(NAME simulated_defect.${defect}
+           COMMAND simulate_cluster --defect defect.${defect} --seed-count 5000 --jobs 1
+                   --max-failures 1)
+  set_tests_properties(simulated_defect.${defect} PROPERTIES PASS_REGULAR_EXPRESSION " failed=1 ")
+endforeach()

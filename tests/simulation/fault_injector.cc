@@ -37,11 +37,11 @@ void FaultInjector::run_with_faults(Duration duration, bool may_destroy) {
   using Self = FaultInjector;
   std::vector<Fault> faults;
   for (const Fault fault :
-       {&Self::crash_server, &Self::crash_server, &Self::crash_group, &Self::pause_server,
-        &Self::isolate_host, &Self::block_link, &Self::split_network, &Self::reset_connections,
-        &Self::degrade_network, &Self::slow_down_disk, &Self::fail_disk, &Self::lose_disk,
-        &Self::lose_disk_of_only_follower, &Self::corrupt_disk, &Self::degrade_object_store,
-        &Self::degrade_metadata_store}) {
+       {&Self::crash_server, &Self::crash_server, &Self::crash_group, &Self::interrupt_elections,
+        &Self::pause_server, &Self::isolate_host, &Self::block_link, &Self::split_network,
+        &Self::reset_connections, &Self::degrade_network, &Self::slow_down_disk, &Self::fail_disk,
+        &Self::lose_disk, &Self::lose_disk_of_only_follower, &Self::corrupt_disk,
+        &Self::degrade_object_store, &Self::degrade_metadata_store}) {
     if (random_.draw_boolean(0.4)) faults.push_back(fault);
   }
   if (may_destroy) faults.push_back(&Self::destroy_server);
@@ -228,6 +228,28 @@ void FaultInjector::destroy_server() {
   spdlog::info("fault: destruction of {}", server->get_name());
   server->destroy();
   if (random_.draw_boolean(0.5)) simulator_.get_network().isolate(server->get_name());
+}
+
+// Cuts off several successive leaders, each during its election or its first entries.
+void FaultInjector::interrupt_elections() {
+  for (uint64_t count = random_.draw_between(2, 5); count > 0; --count) {
+    SimulatedServer* leader = find_log_leader();
+    if (leader == nullptr) return;
+    if (random_.draw_boolean(0.3)) {
+      crash_and_restart(*leader, random_.draw_duration(0s, 500ms));
+    } else {
+      isolate_for(leader->get_name(), random_.draw_duration(400ms, 800ms));
+    }
+    const MetadataStoreState& metadata = simulator_.get_metadata_store_state();
+    uint64_t seen_revision = metadata.revision;
+    run_until(
+        [&] {
+          return std::exchange(seen_revision, metadata.revision) != metadata.revision &&
+                 find_log_leader() != leader;
+        },
+        1s);
+    run_until([] { return false; }, random_.draw_duration(0s, 40ms));
+  }
 }
 
 void FaultInjector::pause_server() {

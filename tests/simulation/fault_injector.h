@@ -49,6 +49,7 @@ class FaultInjector {
   void crash_server();
   void crash_group();
   void destroy_server();
+  void interrupt_elections();
   void pause_server();
   void isolate_host();
   void block_link();

@@ -112,7 +112,7 @@ Task<Status> RecordingClient::read_from_replica(Address address, ShardInfo shard
   return call_replica(std::move(address), GetPagesRequest{target, {key}});
 }
 
-Task<> RecordingClient::read_from_all_shards(PageKey key, Lsn lsn) {
+Task<size_t> RecordingClient::read_from_all_shards(PageKey key, Lsn lsn) {
   const ShardMap& map = database_->get_route().map;
   record_map(map);
   for (const ShardInfo& shard : map.shards) {
@@ -125,7 +125,8 @@ Task<> RecordingClient::read_from_all_shards(PageKey key, Lsn lsn) {
   for (const auto& [shard_id, address] : seen_replicas_) {
     reads.push_back(read_from_replica(address, *map.find_shard(shard_id), key, lsn));
   }
-  co_await wait_for_all(runtime_, std::move(reads));
+  co_return std::ranges::count_if(co_await wait_for_all(runtime_, std::move(reads)),
+                                  &Status::has_value);
 }
 
 Task<Result<std::vector<ForkListing>>> RecordingClient::list_forks(Lsn lsn) {

@@ -20,8 +20,9 @@ class RecordingClient {
   Task<Status> read_keys(std::vector<PageKey> keys, Lsn lsn);
   // Sends one request, without retry. A refusal is kWrongShard.
   Task<Status> read_from_replica(Address address, ShardInfo shard, PageKey key, Lsn lsn);
-  // Asks, for every known shard, each server that has ever been seen to host it.
-  Task<> read_from_all_shards(PageKey key, Lsn lsn);
+  // Asks, for every known shard, each server that has ever been seen to host it. Returns the
+  // number of answers.
+  Task<size_t> read_from_all_shards(PageKey key, Lsn lsn);
   Task<Result<std::vector<ForkListing>>> list_forks(Lsn lsn);
   // Reads the log from first_index to last_index at one replica.
   Task<Status> read_stored_log(Address address, uint64_t first_index, uint64_t last_index);

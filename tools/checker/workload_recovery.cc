@@ -105,6 +105,7 @@ Task<Status> Workload::verify_owners() {
       lsns.insert({shard.end_lsn, shard.end_lsn + 1});
     }
   }
+  std::vector<Task<size_t>> reads_of_all_shards;  // Concurrent, because a former host may be gone.
   for (const Lsn lsn : lsns) {
     if (probed_keys_.empty() || lsn < route.retention_lsn) continue;
     const PageKey key = choose_key();
@@ -117,8 +118,9 @@ Task<Status> Workload::verify_owners() {
       CO_RETURN_IF_ERROR(
           ignore_expiry(co_await client.read_from_replica(replica.address, owner, key, lsn)));
     }
-    co_await client.read_from_all_shards(key, lsn);
+    reads_of_all_shards.push_back(client.read_from_all_shards(key, lsn));
   }
+  co_await wait_for_all(runtime_, std::move(reads_of_all_shards));
   CO_ASSIGN_OR_RETURN(const LogStatus status, co_await client.fetch_log_status());
   history_.final_map = status.map;
   co_return Status();

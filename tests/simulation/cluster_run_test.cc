@@ -1,0 +1,41 @@
+#include "tests/simulation/cluster_run.h"
+
+#include <gmock/gmock.h>
+
+#include "base/metrics.h"
+
+namespace pagestore::simulation {
+namespace {
+
+TEST(ClusterRunTest, SeedDeterminesTheTrace) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    const uint64_t trace_hash = run_cluster(seed).trace_hash;
+    EXPECT_NE(run_cluster(seed + 100).trace_hash, trace_hash) << seed;
+    EXPECT_EQ(run_cluster(seed).trace_hash, trace_hash) << seed;
+  }
+}
+
+// Guards against a change of the budgets or of the workload that leaves a mechanism unused.
+TEST(ClusterRunTest, RunsExerciseEveryBackgroundMechanism) {
+  RunStatistics total;
+  for (uint64_t seed = 1; seed <= 60; ++seed) total += run_cluster(seed).statistics;
+  EXPECT_GT(total.fault_count, 300);
+  EXPECT_GT(total.acknowledged_append_count, 3000);
+  EXPECT_GT(total.answered_read_count, 10000);
+  EXPECT_GT(total.expired_read_count, 0);
+  EXPECT_GT(total.committed_split_count, 60);
+  const std::string metrics = format_metrics();
+  for (const char* name :
+       {"log_archived_bytes_total", "log_repaired_entries_total", "log_journal_failures_total",
+        "stream_catch_up_bytes_total", "shard_refusals_total", "storage_fetched_bytes_total",
+        R"(storage_written_bytes_total\{cause="flush"\})",
+        R"(storage_written_bytes_total\{cause="compaction"\})",
+        R"(storage_images_total\{cause="retention"\})",
+        R"(storage_corruptions_total\{location="disk_cache"\})", "storage_collected_objects_total",
+        "controller_leader_appointments_total", "controller_primary_changes_total"}) {
+    EXPECT_THAT(metrics, testing::ContainsRegex(fmt::format("\npagestore_{} [1-9]", name)));
+  }
+}
+
+}  // namespace
+}  // namespace pagestore::simulation
