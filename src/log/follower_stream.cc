@@ -37,7 +37,11 @@ void FollowerStream::schedule() {
 }
 
 void FollowerStream::handle_handshake_request(InstanceId instance_id) {
-  if (instance_id != instance_id_ || phase_ == Phase::kAwaitingHandshake) restart();
+  is_handshake_requested_ = true;
+  if (phase_ == Phase::kNoReplica ||
+      (phase_ != Phase::kAwaitingHandshake && instance_id != instance_id_)) {
+    restart();
+  }
   link_->cancel_backoff();
 }
 
@@ -66,6 +70,7 @@ bool FollowerStream::leave_queue() {
 std::optional<ReplicateRequest::Item> FollowerStream::take_item(size_t max_bytes) {
   if (phase_ == Phase::kNeedsHandshake) {
     phase_ = Phase::kAwaitingHandshake;
+    is_handshake_requested_ = false;
     return ReplicateRequest::Item{replica_->get_database_id(), epoch_};
   }
   if (sent_index_ < replica_->get_base_index()) {
@@ -120,9 +125,9 @@ void FollowerStream::handle_reply(const ReplicateRequest::Reply& reply, uint64_t
   if (reply.outcome == ReplicaOutcome::kNewerEpoch) return owner_.on_newer_epoch();
   if (reply.outcome == ReplicaOutcome::kMismatch) return complete_handshake(reply);
   if (reply.outcome != ReplicaOutcome::kAccepted) {
-    // The follower asks for a handshake once it has a replica.
+    if (is_handshake_requested_) return restart();
     ++generation_;
-    phase_ = Phase::kAwaitingHandshake;
+    phase_ = Phase::kNoReplica;
     return;
   }
   match_index_ = std::max(match_index_, last_index);

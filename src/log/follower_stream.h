@@ -55,7 +55,8 @@ class FollowerStream : public std::enable_shared_from_this<FollowerStream> {
  private:
   enum class Phase : uint8_t {
     kNeedsHandshake,
-    kAwaitingHandshake,  // Also while the follower has no replica.
+    kAwaitingHandshake,
+    kNoReplica,  // Until the follower asks for a handshake.
     kStreaming,
     kLoading,
     kClosed,
@@ -74,6 +75,7 @@ class FollowerStream : public std::enable_shared_from_this<FollowerStream> {
   Phase phase_ = Phase::kNeedsHandshake;
   uint64_t generation_ = 0;
   bool is_queued_ = false;
+  bool is_handshake_requested_ = false;  // Since the last handshake was sent.
   bool is_item_due_ = false;  // The follower must be told its recovery index, even without entries.
 
   InstanceId instance_id_ = InstanceId::kNone;

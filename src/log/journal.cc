@@ -31,6 +31,7 @@ Journal::Journal(Runtime& runtime, std::string directory, std::string_view disk_
 
 Journal::Ticket Journal::append(uint64_t key, Buffer metadata, Buffer payload,
                                 DurabilityHandler on_durable) {
+  if (pending_.empty()) progress_time_ = runtime_.get_time();
   unsynced_bytes_ += sizeof(PendingRecord) + metadata.size() + payload.size();
   pending_.push_back({.record = {key, std::move(metadata)},
                       .payload = std::move(payload),
@@ -68,6 +69,11 @@ void Journal::release_oldest_segment() {
   released_segments_.insert(segments_.extract(segments_.begin()));
   first_live_sequence_ = segments_.begin()->first;
   append_signal_.notify_all();
+}
+
+bool Journal::is_healthy() const {
+  return is_healthy_ &&
+         (pending_.empty() || runtime_.get_time() < progress_time_ + options_.disk_stall_timeout);
 }
 
 bool Journal::has_unwritten_data() const {
@@ -205,6 +211,7 @@ size_t Journal::fill_frame(std::vector<Buffer>& payloads, std::vector<JournalRec
 void Journal::complete_frame(const PendingFrame& frame) {
   if (!is_healthy_) spdlog::info("journal writes succeed again");
   is_healthy_ = true;
+  progress_time_ = runtime_.get_time();
   durable_offset_ = frame.end_offset;
   durable_end_ = {sequence_, durable_offset_};
   flush();  // Before the handlers, which may compute for long.

@@ -62,8 +62,8 @@ class Journal {
   [[nodiscard]] size_t get_unsynced_bytes() const { return unsynced_bytes_; }
   [[nodiscard]] size_t get_waiter_count() const { return waiters_.size(); }
   [[nodiscard]] Ticket get_last_ticket() const { return durable_ticket_ + pending_.size(); }
-  // False from a failed write until the next successful one.
-  [[nodiscard]] bool is_healthy() const { return is_healthy_; }
+  // False from a failed or stalled write until the next successful one.
+  [[nodiscard]] bool is_healthy() const;
 
  private:
   struct Segment {
@@ -123,6 +123,7 @@ class Journal {
   SegmentEnd previous_segment_;
   SegmentEnd durable_end_;
   bool is_healthy_ = true;
+  TimePoint progress_time_;  // Since then, a record has waited and no write has completed.
 
   std::deque<PendingRecord> pending_;
   size_t framed_record_count_ = 0;  // The prefix of pending_ that is in frames_.

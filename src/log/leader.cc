@@ -24,6 +24,11 @@ Leader::Leader(ReplicaPtr replica, PeerLinks& links, Callback on_activity)
       expiry_timer_(environment_.runtime),
       on_activity_(std::move(on_activity)) {}
 
+// A queued stream and its link refer to each other.
+Leader::~Leader() {
+  for (const auto& stream : streams_) stream->close();
+}
+
 void Leader::start() {
   mark_active();
   if (replica_->get_promised_epoch() != epoch_) {

@@ -16,6 +16,8 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   // on_activity is called when poll_activity has something to report again.
   Leader(ReplicaPtr replica, PeerLinks& links, Callback on_activity);
 
+  ~Leader() override;
+
   // Starts the election for the epoch of the replica's route.
   void start();
   // Fails the waiting requests with kNotLeader, and changes the replica no more.

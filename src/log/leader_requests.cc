@@ -51,10 +51,11 @@ Task<Status> Leader::wait_for_capacity(TimePoint deadline) {
 
 Task<Result<OpenWriterRequest::Response>> Leader::open_writer() {
   CO_RETURN_IF_ERROR(co_await wait_until_ready());
+  const TimePoint deadline = environment_.runtime.get_time() + environment_.options.request_timeout;
   LogState state;
   {
     const Semaphore::Permit permit = co_await proposal_mutex_.acquire();
-    CO_RETURN_IF_ERROR(check_leading());
+    CO_RETURN_IF_ERROR(co_await wait_for_capacity(deadline));
     state = make_next_state();
     ++state.tail.writer_epoch;
     state.tail.sequence = 0;

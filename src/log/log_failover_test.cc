@@ -239,6 +239,15 @@ TEST(LogFailoverTest, FailingDiskStopsCountingAndIsReported) {
   log.expect_complete_log(0);
 }
 
+TEST(LogFailoverTest, StalledDiskIsReported) {
+  LogScenario log;
+  log.servers[0].node.get_disk().get_faults() = {.min_latency = 1h, .max_latency = 1h};
+  log.append(3);
+  EXPECT_TRUE(log.ping(0).is_healthy);
+  log.simulator.run_for(11s);
+  EXPECT_FALSE(log.ping(0).is_healthy);
+}
+
 // Figure 8 of the Raft paper: an entry of an earlier epoch reaches a majority, then is overwritten.
 std::string run_overwritten_majority_schedule() {
   LogScenario log;

@@ -44,6 +44,8 @@ struct LogOptions {
   Duration peer_timeout = 1s;
   // How long a client's request waits for an election, for capacity or for its commit.
   Duration request_timeout = 5s;
+  // A disk that completes no write for this long counts as failing.
+  Duration disk_stall_timeout = 10s;
 };
 
 // Returns sizes so small that a test with a few hundred kilobytes of log recycles segments,

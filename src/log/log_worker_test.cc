@@ -171,7 +171,7 @@ TEST(LogWorkerTest, CorruptArchiveObjectIsAnError) {
   EXPECT_EQ(get_error_code(log.call(ReadLogRequest{kDatabaseId, 10, 1})), ErrorCode::kCorruption);
 }
 
-TEST(LogWorkerTest, DeletionRemovesReplicasAndArchive) {
+TEST(LogWorkerTest, DeletionRemovesReplicasDespiteDelayedRoute) {
   LogScenario log;
   log.append(100, 3000);
   log.simulator.run_for(1s);
@@ -187,7 +187,9 @@ TEST(LogWorkerTest, DeletionRemovesReplicasAndArchive) {
   EXPECT_EQ(log.history.removal_count, 3);
   EXPECT_EQ(log.servers[1].worker->find_status(kDatabaseId), nullptr);
   EXPECT_EQ(get_error_code(log.call(log.make_append())), ErrorCode::kNotLeader);
-  EXPECT_TRUE(log.simulator.get_object_store_state().objects.empty());
+  log.restart(1);
+  log.simulator.run_for(1s);
+  EXPECT_EQ(log.servers[1].worker->find_status(kDatabaseId), nullptr);
 }
 
 TEST(LogWorkerTest, IdleLogsCauseNoEventsAndAreNotReported) {

@@ -205,16 +205,9 @@ void ReplicaTable::delete_database(DatabaseId database_id) {
   }
   auto node = logs_.extract(database_id);
   if (!node) return;
-  if (node.mapped().leader) environment_.tasks.spawn(remove_archive(database_id));
+
   stop_leader(node.mapped());
   node.mapped().replica->delete_log();
-}
-
-// One attempt. The controller removes whatever remains under the database's prefix.
-Task<> ReplicaTable::remove_archive(DatabaseId database_id) {
-  const Semaphore::Permit permit = co_await environment_.upload_permits.acquire();
-  auto objects = co_await environment_.archive.list_objects(database_id, std::nullopt);
-  if (objects) std::ignore = co_await environment_.archive.remove_objects(std::move(*objects));
 }
 
 ReplicaPtr ReplicaTable::find_stored_replica(DatabaseId database_id) const {
@@ -261,7 +254,8 @@ Task<> ReplicaTable::request_handshakes() {
     const TimePoint start_time = environment_.runtime.get_time();
     co_await send_handshake_requests();
     // Spends at most a tenth of the time here, even while replicas keep joining.
-    co_await sleep_for(environment_.runtime, 9 * (environment_.runtime.get_time() - start_time));
+    const Duration duration = environment_.runtime.get_time() - start_time;
+    co_await sleep_for(environment_.runtime, std::min<Duration>(9 * duration, 1s));
     if (!has_new_recovering_replica_) {
       co_await recovery_signal_.wait_until(environment_.runtime.get_time() + backoff.take_delay());
     }

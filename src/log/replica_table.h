@@ -16,6 +16,7 @@ class ReplicaTable {
   Task<> load();
 
   void update_route(DatabaseRoute route);
+  // The controller removes the archive.
   void delete_database(DatabaseId database_id);
 
   // These return nullptr if there is none.
@@ -38,7 +39,7 @@ class ReplicaTable {
   Task<> recover_journal();
   Task<> load_routes();
   Task<> repair_suspect_entries();
-  Task<> remove_archive(DatabaseId database_id);
+
   Task<> join_log(DatabaseId database_id);
   [[nodiscard]] bool is_member(const DatabaseRoute& route) const;
   [[nodiscard]] bool is_appointed(const DatabaseRoute& route) const;

@@ -22,7 +22,17 @@ def run_verifier(directory, model_name, definitions, optimization):
     options = [f"-D{definition}" for definition in definitions]
     for command in (
         ["spin", *options, "-a", str(SPEC_DIRECTORY / model_name)],
-        ["gcc", optimization, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=4096", "pan.c", "-o", "pan"],
+        [
+            "gcc",
+            optimization,
+            "-w",
+            "-DSAFETY",
+            "-DNOREDUCE",
+            "-DMEMLIM=4096",
+            "pan.c",
+            "-o",
+            "pan",
+        ],
         ["./pan", "-m100000", "-w24", "-n"],
     ):
         result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
