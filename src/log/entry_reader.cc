@@ -16,9 +16,12 @@ Task<bool> verify_payload(LogEnvironment& environment, Buffer payload, uint32_t 
   co_return co_await run_offloaded(environment.runtime, std::move(verify));
 }
 
-// Returns the payloads in order. One that is unreadable or fails its checksum is empty.
-Task<std::vector<StoredEntry>> read_local_entries(Replica& replica, uint64_t first_index,
-                                                  uint64_t last_index) {
+struct LocalEntries {
+  std::vector<StoredEntry> entries;  // A payload that is unreadable or fails its checksum is empty.
+  bool has_io_error = false;
+};
+
+Task<LocalEntries> read_local_entries(Replica& replica, uint64_t first_index, uint64_t last_index) {
   LogEnvironment& environment = replica.get_environment();
   std::vector<StoredEntry> entries;
   std::vector<JournalLocation> locations;
@@ -28,7 +31,7 @@ Task<std::vector<StoredEntry>> read_local_entries(Replica& replica, uint64_t fir
     entries.push_back({replica.get_summary(index), cached ? *cached : Buffer()});
     if (!cached) locations.push_back(slot.location);
   }
-  if (locations.empty()) co_return entries;
+  if (locations.empty()) co_return {std::move(entries)};
   const auto payloads = co_await environment.journal.read_payloads(std::move(locations));
   auto payload = payloads.begin();
   size_t verified_bytes = 0;
@@ -43,7 +46,9 @@ Task<std::vector<StoredEntry>> read_local_entries(Replica& replica, uint64_t fir
       co_await yield_to_io(environment.runtime);
     }
   }
-  co_return entries;
+  co_return {std::move(entries), std::ranges::any_of(payloads, [](const Result<Buffer>& bytes) {
+               return !bytes && bytes.error().code == ErrorCode::kIoError;
+             })};
 }
 
 Task<Result<Buffer>> read_archived_payload(Replica& replica, LogPosition position) {
@@ -102,7 +107,8 @@ Task<Result<Buffer>> repair_entry(Replica& replica, EntrySummary summary) {
   }
   // The first read may have failed only because the entry moved, or for a transient cause.
   const size_t byte_count = slot->payload_bytes;
-  const auto entries = co_await read_local_entries(replica, position.index, position.index);
+  const auto [entries, has_io_error] =
+      co_await read_local_entries(replica, position.index, position.index);
   if (!entries.front().payload.empty()) co_return entries.front().payload;
 
   const Result<Buffer> payload = co_await fetch_payload(replica, summary, byte_count);
@@ -119,8 +125,9 @@ Task<Result<Buffer>> repair_entry(Replica& replica, EntrySummary summary) {
       // It may have been released. Without it, a follower that needs it gets a snapshot.
       replica.trim(position.index);
       replica.write_checkpoint();
-    } else if (payload.error().code == ErrorCode::kNotFound &&
+    } else if (payload.error().code == ErrorCode::kNotFound && !has_io_error &&
                position.index > replica.get_commit_index()) {
+      // This makes the replica count as a lost disk, which an I/O error does not justify.
       replica.drop_unreadable_suffix(position.index);
     }
   }
@@ -173,7 +180,8 @@ Task<Result<std::vector<StoredEntry>>> read_journal_entries(ReplicaPtr replica,
                          first_index, last_index);
   }
   last_index = std::min(last_index, first_index + kMaxReadEntryCount - 1);
-  std::vector<StoredEntry> entries = co_await read_local_entries(*replica, first_index, last_index);
+  std::vector<StoredEntry> entries =
+      (co_await read_local_entries(*replica, first_index, last_index)).entries;
   for (size_t index = 0; index < entries.size(); ++index) {
     if (!entries[index].payload.empty()) continue;
     const Result<Buffer> payload = co_await repair_entry(*replica, entries[index].summary);
