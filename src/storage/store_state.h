@@ -83,7 +83,6 @@ class StoreState {
 
  private:
   Task<Status> try_refresh_pointer();
-  // Waits briefly, and not while memory is short. The prefetch then continues in the background.
   Task<Status> adopt_pointer(ManifestPointer newer);
   // Appends to `layers` the unpublished layers that extend beyond the pointer.
   void append_uncovered_layers(LayerSet& layers);
