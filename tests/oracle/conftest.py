@@ -31,9 +31,9 @@ def start_server(scratch_directory):
 def create_database(cluster):
     indexes = itertools.count()
 
-    def create(recording, shard_count, stripe_size, name=None):
+    def create(recording, shard_count, stripe_size, keeps_history=True, name=None):
         database = OracleDatabase(cluster, name or f"oracle_{next(indexes)}", recording)
-        database.create(shard_count, stripe_size)
+        database.create(shard_count, stripe_size, keeps_history)
         return database
 
     return create

@@ -10,8 +10,8 @@ from typing import Any
 
 from tests.oracle.comparison import compare_forks, index_forks
 from tests.oracle.recording import Recording
-from tests.support.cluster import Cluster
-from tests.support.postgres import format_lsn, parse_lsn
+from tests.support.cluster import Cluster, wait_until
+from tests.support.postgres import TIMEOUT_SECONDS, format_lsn, parse_lsn
 
 
 class OracleDatabase:
@@ -22,6 +22,7 @@ class OracleDatabase:
         self.name = name
         self.recording = recording
         self._random = random.Random(0)
+        self._keeps_history = True
 
     def run_command(self, *words: str) -> bytes:
         """words are the command's name, followed by options in the form --name=value."""
@@ -30,8 +31,10 @@ class OracleDatabase:
     def run_json_command(self, *words: str) -> Any:
         return json.loads(self.run_command(*words, "--json"))
 
-    def create(self, shard_count: int, stripe_size: int) -> None:
+    def create(self, shard_count: int, stripe_size: int, keeps_history: bool) -> None:
+        self._keeps_history = keeps_history
         options = [f"--shards={shard_count}", f"--stripe-size={stripe_size}"]
+        options += [] if keeps_history else ["--retention=0"]
         backup_option = f"--from-base-backup={self.recording.backup_directory}"
         self.run_command("database", "create", *options, backup_option)
 
@@ -42,6 +45,15 @@ class OracleDatabase:
 
     def get_commit_lsn(self) -> int:
         return parse_lsn(self.run_json_command("database", "show")["commit_lsn"])
+
+    def wait_for_retention(self) -> None:
+        """Waits until the history below the end of the log is no longer readable."""
+
+        def has_caught_up() -> bool:
+            description = self.run_json_command("database", "show")
+            return bool(description["retention_lsn"] == description["commit_lsn"])
+
+        wait_until(has_caught_up, "the retention LSN is the commit LSN", TIMEOUT_SECONDS)
 
     def split_shard(self) -> int:
         """Splits a random active shard and returns the cutover LSN."""
@@ -90,5 +102,5 @@ class OracleDatabase:
         # Before its end, a base backup can lack pages that the WAL refers to.
         consistent_lsn = self.recording.get_consistent_lsn()
         for lsn in sorted(set(cutover_lsns) - set(lsns)):
-            if lsn >= consistent_lsn:
+            if lsn >= consistent_lsn and self._keeps_history:
                 self.verify(lsn)

@@ -5,8 +5,10 @@ import shutil
 import pytest
 
 from tests.oracle.comparison import PAGE_SIZE, compare_forks, index_forks
+from tests.oracle.database import OracleDatabase
 from tests.oracle.recording import Recording
 from tests.support import postgres
+from tests.support.cluster import wait_until
 from tests.support.postgres import format_lsn
 
 WORKLOAD = """
@@ -149,3 +151,41 @@ def test_verify_covers_a_database_larger_than_its_memory(start_server, create_da
     one_pass, several_passes = database.verify(lsn), database.verify(lsn, "--memory-mib=4")
     assert one_pass["pass_count"] == 1 and several_passes["pass_count"] >= 7
     assert one_pass["page_count"] == several_passes["page_count"]
+
+
+def test_verify_starts_from_stored_pages_once_the_log_is_released(start_server, start_cluster):
+    server = start_server()
+    cluster = start_cluster(
+        "--workers=2", "--memory-mib=1024", "--controller-options=collection-interval=0.2"
+    )
+    database = OracleDatabase(cluster, "released", Recording.start(server))
+    database.create(4, 7, keeps_history=False)
+    server.run_sql(f"{WORKLOAD} CREATE DATABASE copy")
+    database.append()
+    base_lsn = database.get_commit_lsn()
+    database.run_command("database", "lease", f"--lsn={format_lsn(base_lsn)}", "--duration=3600")
+    database.wait_for_retention()
+    wait_until(lambda: database.verify(base_lsn)["base_lsn"] != "0/0", "the log is released")
+
+    server.run_sql("DELETE FROM items WHERE id > 15000; VACUUM items")
+    lsn = server.mark_lsn()
+    database.append(lsn)
+    report = database.verify(lsn, "--memory-mib=8")
+    assert report["base_lsn"] == format_lsn(base_lsn) and report["pass_count"] > 1
+    assert report["record_counts"]["Heap/DELETE"] == 4995
+    assert b"has been released" in database.run_command("verify", f"--lsn={format_lsn(lsn)}")
+
+
+def test_dropped_vm_clears_fail_both_comparisons(start_server, start_cluster):
+    server = start_server()
+    cluster = start_cluster("--workers=2", "--memory-mib=1024", has_hooks=True)
+    cluster.activate_hook("defect.router.drop_vm_clears")
+    database = OracleDatabase(cluster, "defective", Recording.start(server))
+    database.create(4, 7, keeps_history=True)
+    server.run_sql(WORKLOAD)
+    lsn = server.mark_lsn()
+    database.append(lsn)
+    with pytest.raises(AssertionError, match="_vm: block=0 differs"):
+        database.compare_with_recovery(lsn)
+    with pytest.raises(RuntimeError, match=r"first key=1663/5/\d+:vm:0"):
+        database.verify(lsn, "--memory-mib=8")

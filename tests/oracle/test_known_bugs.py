@@ -16,10 +16,10 @@ FSM_FIRST_SLOT_OFFSET = 28 + 4095
 class Scenario:
     """A server, and a database of 8 shards that starts from its base backup."""
 
-    def __init__(self, server, create_database, stripe_size=1):
+    def __init__(self, server, create_database, stripe_size=1, keeps_history=True):
         self.server = server
         self.run_sql = server.run_sql
-        self.database = create_database(Recording.start(server), 8, stripe_size)
+        self.database = create_database(Recording.start(server), 8, stripe_size, keeps_history)
 
     def create_table(self, page_count):
         """Creates the table items with one row on each page; id is the block number."""
@@ -93,13 +93,16 @@ def test_truncation_keeps_the_vm_bits_before_the_cut(scenario):
 
 
 def test_map_forks_of_a_large_table_are_truncated_exactly(start_server, create_database):
-    scenario = Scenario(start_server({"full_page_writes": "off"}), create_database)
+    scenario = Scenario(
+        start_server({"full_page_writes": "off"}), create_database, keeps_history=False
+    )
     scenario.create_table(HEAP_BLOCKS_PER_VM_PAGE + 4000)
     scenario.run_sql("VACUUM items")
     for page_count in (HEAP_BLOCKS_PER_VM_PAGE + 1500, HEAP_BLOCKS_PER_VM_PAGE):
         scenario.truncate_table(page_count)
         scenario.run_sql("UPDATE items SET body = body WHERE id % 1000 = 0; VACUUM items")
         lsn = scenario.compare_now()
+    scenario.database.wait_for_retention()
     scenario.database.restart_cluster()
     scenario.database.compare_with_recovery(lsn)
 

@@ -40,6 +40,12 @@ CONFIGURATIONS = {
 }
 
 
+def list_seeds(default_range):
+    """PAGESTORE_ORACLE_SEEDS is one seed, or an inclusive range such as 1-200."""
+    first, _, last = os.environ.get("PAGESTORE_ORACLE_SEEDS", default_range).partition("-")
+    return range(int(first), int(last or first) + 1)
+
+
 def compare_workloads(start_server, create_database, configuration):
     server = start_server(configuration.settings, configuration.initdb_options)
     recording = Recording.start(server)
@@ -89,15 +95,17 @@ def test_pgbench_with_vacuum_matches_stock_recovery(start_server, create_databas
     create_database(recording, 8, stripe_size).ingest_and_compare(lsns)
 
 
-def test_base_backup_under_load_matches_stock_recovery(start_server, create_database):
+@pytest.mark.parametrize("seed", list_seeds("1"))
+def test_base_backup_under_load_matches_stock_recovery(start_server, create_database, seed):
     # A small buffer pool writes pages during the backup, so the copies are newer than its start.
-    server = start_server({"shared_buffers": "1MB", "deadlock_timeout": "50ms"})
-    server.run_sql(random_workload.ScriptGenerator("backup").make_setup_script())
+    settings = random_workload.choose_settings(random.Random(seed))
+    server = start_server({**settings, "shared_buffers": "1MB"})
+    server.run_sql(random_workload.ScriptGenerator(str(seed)).make_setup_script())
     with ThreadPoolExecutor() as executor:
         backup = executor.submit(Recording.start, server, "--max-rate=10M")
         round_count = 0
         while not backup.done():
-            random_workload.run_sessions(server, f"backup/{round_count}", 3, 60)
+            random_workload.run_sessions(server, f"{seed}/{round_count}", 3, 60)
             round_count += 1
     recording = backup.result()
     server.run_sql("VACUUM")
@@ -117,13 +125,7 @@ def test_verification_images_match_redo(start_server, create_database):
     assert database.verify(lsn)["verified_image_count"] > 1000
 
 
-def list_seeds():
-    """PAGESTORE_ORACLE_SEEDS is one seed, or an inclusive range such as 1-200."""
-    first, _, last = os.environ.get("PAGESTORE_ORACLE_SEEDS", "1-4").partition("-")
-    return range(int(first), int(last or first) + 1)
-
-
-@pytest.mark.parametrize("seed", list_seeds())
+@pytest.mark.parametrize("seed", list_seeds("1-4"))
 def test_random_workload_matches_stock_recovery(start_server, create_database, seed):
     generator = random.Random(seed)
     server = start_server(
@@ -147,3 +149,19 @@ def test_random_workload_matches_stock_recovery(start_server, create_database, s
     server.stop()
     shard_count, stripe_size = generator.choice([1, 8, 64]), generator.choice([1, 7, 8, 2048])
     create_database(recording, shard_count, stripe_size).ingest_and_compare(lsns)
+
+
+@pytest.mark.parametrize("seed", list_seeds("1-2"))
+def test_pages_survive_the_removal_of_their_history(start_server, create_database, seed):
+    generator = random.Random(seed)
+    server = start_server(random_workload.choose_settings(generator))
+    server.run_sql(random_workload.ScriptGenerator(str(seed)).make_setup_script())
+    stripe_size = generator.choice([1, 7, 2048])
+    database = create_database(Recording.start(server), 8, stripe_size, keeps_history=False)
+    for phase in range(3):
+        random_workload.run_sessions(server, f"{seed}/{phase}", 2, 100)
+        lsn = server.mark_lsn()
+        database.ingest_and_compare([lsn])
+        database.wait_for_retention()
+    database.restart_cluster()
+    database.compare_with_recovery(lsn)
