@@ -226,7 +226,8 @@ Task<Result<Buffer>> read_payload_for_peer(ReplicaPtr replica, LogPosition posit
   if (replica->find_slot(position) == nullptr) {
     co_return make_error(ErrorCode::kNotFound, "the log lacks position={}", position);
   }
-  const auto entries = co_await read_local_entries(*replica, position.index, position.index);
+  const auto [entries, has_io_error] =
+      co_await read_local_entries(*replica, position.index, position.index);
   if (!entries.front().payload.empty()) co_return entries.front().payload;
   co_return make_error(ErrorCode::kCorruption, "the entry at position={} is unreadable", position);
 }
