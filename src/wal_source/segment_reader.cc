@@ -62,8 +62,7 @@ Result<std::optional<postgres::WalChunk>> SegmentReader::read_contiguous_chunk()
   while (true) {
     auto chunk = chunker_->read_chunk();
     if (!chunk || chunk->has_value()) return chunk;
-    if (has_reached_until_lsn()) return std::nullopt;
-    if (chunker_->get_stop_reason() == StopReason::kEndOfWal) break;
+    if (chunker_->get_stop_reason() != StopReason::kNeedsMoreBytes) break;
     // The file of a segment that ends with a switch record need not contain the padding.
     if (read_lsn_ < get_cursor().end_lsn) restart_at(get_cursor());
     ASSIGN_OR_RETURN(const size_t read_size, directory_.read_at(read_lsn_, read_buffer_));
@@ -71,7 +70,7 @@ Result<std::optional<postgres::WalChunk>> SegmentReader::read_contiguous_chunk()
     chunker_->append_bytes(ByteSpan(read_buffer_).first(read_size));
     read_lsn_ = read_lsn_ + read_size;
   }
-  RETURN_IF_ERROR(check_end_of_wal());
+  if (!has_reached_until_lsn()) RETURN_IF_ERROR(check_end_of_wal());
   return std::nullopt;
 }
 

@@ -210,7 +210,7 @@ class ScriptGenerator:
         index = self._random.randint(1, 2)
         strategy = self._random.choice(["FILE_COPY", "FILE_COPY", "WAL_LOG"])
         template = self._random.choice(["copy_0", f"copy_{3 - index}"])
-        # A failed \connect would end the script, so only copy_0, which is never dropped, is changed.
+        # A failed \connect ends the script, so it changes only copy_0, which is never dropped.
         return (
             f"DROP DATABASE IF EXISTS copy_{index};\n"
             f"CREATE DATABASE copy_{index} TEMPLATE {template} STRATEGY {strategy} "
