@@ -7,31 +7,10 @@ namespace {
 
 constexpr size_t kMaxRequestedKeyCount = 512;
 constexpr size_t kMaxRequestedLsnCount = 32;
-constexpr size_t kMaxConcurrentKeyCount = 64;
-constexpr size_t kKeysBetweenYields = 4;
+constexpr size_t kMaxConcurrentKeyCount = 256;
 constexpr size_t kMaxDependentKeyCount = 256;
-
-struct Image {
-  Lsn lsn;
-  ValuePtr value;
-};
-
-// Returns the value at each of lsns that is not below the chain's base, up to the first failure.
-std::vector<Image> replay_images(const PageKey& key, const Chain& chain,
-                                 std::span<const Lsn> lsns) {
-  std::vector<Image> images;
-  std::shared_ptr<Value> value = make_initial_value(key, chain).value_or(nullptr);
-  std::span<const Piece> pieces = chain.pieces;
-  for (const Lsn lsn : lsns) {
-    if (lsn < chain.after_lsn || (lsn == chain.after_lsn && lsn != lsns.back())) continue;
-    const size_t count = std::ranges::upper_bound(pieces, lsn, {}, &Piece::lsn) - pieces.begin();
-    if (!value || !apply_pieces(pieces.first(count), *value)) break;
-    pieces = pieces.subspan(count);
-    seal_value(*value);
-    images.push_back({lsn, lsn == lsns.back() ? value : std::make_shared<Value>(*value)});
-  }
-  return images;
-}
+// Waking a thread costs as much as preparing many jobs, so each round has one offloaded call.
+constexpr Duration kRoundInterval = 2ms;
 
 }  // namespace
 
@@ -40,68 +19,86 @@ void ImageBuilder::request_image(const PageKey& key, Lsn lsn) {
   std::vector<Lsn>& lsns = requested_lsns_[key];
   if (lsns.size() == kMaxRequestedLsnCount) lsns.pop_back();
   lsns.push_back(lsn);
-  start_dispatching();
+  if (!std::exchange(has_round_task_, true)) tasks_.spawn(run_rounds());
 }
 
-void ImageBuilder::start_dispatching() {
-  if (requested_lsns_.empty() || std::exchange(is_dispatching_, true)) return;
-  tasks_.spawn(dispatch_requests());
-}
-
-Task<> ImageBuilder::dispatch_requests() {
-  for (size_t started_count = kKeysBetweenYields; started_count == kKeysBetweenYields;) {
-    co_await yield_to_io(state_.context.runtime);
-    // The key with the most requests is first, so that a backlog does not delay the hottest page.
-    for (started_count = 0;
-         started_count < kKeysBetweenYields && keys_in_progress_.size() < kMaxConcurrentKeyCount;
-         ++started_count) {
-      auto chosen = requested_lsns_.end();
-      for (auto entry = requested_lsns_.begin(); entry != requested_lsns_.end(); ++entry) {
-        if ((chosen == requested_lsns_.end() || entry->second.size() > chosen->second.size()) &&
-            !keys_in_progress_.contains(entry->first)) {
-          chosen = entry;
-        }
+Task<> ImageBuilder::run_rounds() {
+  Runtime& runtime = state_.context.runtime;
+  while (!requested_lsns_.empty() || !keys_in_progress_.empty()) {
+    co_await sleep_for(runtime, kRoundInterval);
+    for (auto& [key, lsns] : std::exchange(requested_lsns_, {})) {
+      if (keys_in_progress_.size() >= kMaxConcurrentKeyCount ||
+          !keys_in_progress_.insert(key).second) {
+        continue;
       }
-      if (chosen == requested_lsns_.end()) break;
-      auto request = requested_lsns_.extract(chosen);
-      keys_in_progress_.insert(request.key());
-      tasks_.spawn(build_images(request.key(), std::move(request.mapped())));
+      tasks_.spawn(prepare_job(key, std::move(lsns)));
+      co_await yield_to_io(runtime);
     }
+    if (prepared_jobs_.empty()) continue;
+    const std::vector<Job> jobs =
+        co_await run_offloaded(runtime, [jobs = std::exchange(prepared_jobs_, {})]() mutable {
+          for (Job& job : jobs) replay_job(job);
+          return std::move(jobs);
+        });
+    for (const Job& job : jobs) add_images(job);
   }
-  is_dispatching_ = false;
+  has_round_task_ = false;
 }
 
-Task<> ImageBuilder::build_images(PageKey key, std::vector<Lsn> lsns) {
-  StorageContext& context = state_.context;
-  const Lsn lsn = lsns.back();
+Task<> ImageBuilder::prepare_job(PageKey key, std::vector<Lsn> lsns) {
   const bool is_loaded = state_.get_layers()->is_loaded || co_await state_.load_layers();
   const LayerSetPtr layers = state_.get_layers();
-  Result<Chain> chain = Failure(Error{});
-  if (is_loaded && lsn <= state_.position.lsn) {
-    // A cached value can be newer than the earlier LSNs.
-    chain = co_await state_.reader.load_chain(*layers, key, lsn, lsns.size() == 1);
-  }
-  if (chain) {
-    const std::vector<Image> images = co_await run_offloaded(
-        context.runtime, [key, chain = std::move(*chain), lsns = std::move(lsns),
-                          payload_owners = layers->memory_layers]() mutable {
-          return replay_images(key, std::exchange(chain, {}), lsns);
-        });
-    for (const Image& image : images) {
-      // The flush of a frozen layer adds its own images.
-      const MemoryLayer* const layer = state_.find_active_layer();
-      if (layer == nullptr || image.lsn <= layer->get_start().lsn) continue;
-      state_.add_image(key, image.lsn, image.value);
-      context.metrics.ingest_images.Increment();
-    }
-    if (!images.empty() && images.back().lsn == lsn) {
-      state_.reader.cache_value(key, {images.back().value, lsn, lsn});
-    } else {
-      context.metrics.image_failures.Increment();
+  const MemoryLayer* const layer = state_.find_active_layer();
+  // The flush of a frozen layer adds its own images.
+  std::erase_if(lsns, [&](Lsn lsn) {
+    return layer == nullptr || lsn <= layer->get_start().lsn || lsn > state_.position.lsn;
+  });
+  if (is_loaded && !lsns.empty()) {
+    Lsn base_lsn = std::max({layer->get_start().lsn, layer->find_image_lsn(key, lsns.front()),
+                             state_.reader.find_cached_lsn(*layers, key, lsns.front())});
+    if (const auto barrier = layers->find_barrier(key, base_lsn, lsns.back()))
+      base_lsn = barrier->lsn;
+    std::erase_if(lsns, [&](Lsn lsn) { return lsn < base_lsn; });
+    const MemoryLayer::PieceList pieces = layer->get_pieces(key, lsns.back());
+    if (Result<Chain> base = co_await state_.reader.load_chain(*layers, key, base_lsn)) {
+      prepared_jobs_.push_back(
+          {key, std::move(lsns), base_lsn, std::move(*base), pieces, layers->memory_layers});
+      co_return;
     }
   }
   keys_in_progress_.erase(key);
-  start_dispatching();
+}
+
+void ImageBuilder::replay_job(Job& job) {
+  std::shared_ptr<Value> value = make_initial_value(job.key, job.base).value_or(nullptr);
+  if (value && !apply_pieces(job.base.pieces, *value)) value.reset();
+  const std::vector<Piece> all_pieces = job.pieces.copy_pieces(job.base_lsn);
+  std::span<const Piece> pieces = all_pieces;
+  for (const Lsn lsn : job.lsns) {
+    const size_t count = std::ranges::upper_bound(pieces, lsn, {}, &Piece::lsn) - pieces.begin();
+    if (!value || !apply_pieces(pieces.first(count), *value)) break;
+    pieces = pieces.subspan(count);
+    seal_value(*value);
+    job.images.push_back(
+        {lsn == job.lsns.back() ? value : std::make_shared<Value>(*value), lsn, lsn});
+  }
+  job.base = {};
+}
+
+void ImageBuilder::add_images(const Job& job) {
+  StorageMetrics& metrics = state_.context.metrics;
+  for (const CachedValue& image : job.images) {
+    const MemoryLayer* const layer = state_.find_active_layer();
+    if (layer == nullptr || image.last_lsn <= layer->get_start().lsn) continue;
+    state_.add_image(job.key, image.last_lsn, image.value);
+    metrics.ingest_images.Increment();
+  }
+  if (job.images.size() == job.lsns.size()) {
+    state_.reader.cache_value(job.key, job.images.back());
+  } else {
+    metrics.image_failures.Increment();
+  }
+  keys_in_progress_.erase(job.key);
 }
 
 void ImageBuilder::count_dependent_piece(const Piece& piece) {

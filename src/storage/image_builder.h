@@ -23,17 +23,31 @@ class ImageBuilder {
   void release_memory() { dependent_piece_counts_ = {}; }
 
  private:
-  Task<> dispatch_requests();
-  Task<> build_images(PageKey key, std::vector<Lsn> lsns);
+  // The base is the key's value at base_lsn. The later pieces are visited on the thread pool.
+  struct Job {
+    PageKey key;
+    std::vector<Lsn> lsns;
+    Lsn base_lsn;
+    Chain base;
+    MemoryLayer::PieceList pieces;
+    std::vector<MemoryLayerEntry> payload_owners;
+    std::vector<CachedValue> images;  // The result.
+  };
+
+  // Thread-safe. Stops at the first failure.
+  static void replay_job(Job& job);
+  Task<> run_rounds();
+  Task<> prepare_job(PageKey key, std::vector<Lsn> lsns);
+  void add_images(const Job& job);
   Task<> build_dependent_images();
-  void start_dispatching();
 
   StoreState& state_;
   absl::btree_map<PageKey, std::vector<Lsn>> requested_lsns_;
   absl::btree_set<PageKey> keys_in_progress_;
   absl::flat_hash_map<PageKey, uint32_t> dependent_piece_counts_;
   std::vector<PageKey> dependent_keys_;  // In the order of their requests.
-  bool is_dispatching_ = false;
+  std::vector<Job> prepared_jobs_;
+  bool has_round_task_ = false;
   TaskGroup tasks_;
 };
 

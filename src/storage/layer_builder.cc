@@ -141,25 +141,30 @@ class LayerBuilder {
     std::span<const BaseRequest> requests;
     Bases bases;
     Signal progress;
+    Semaphore start_mutex;
     size_t started_count = 0;
   };
 
   Task<> load_next_bases(BaseLoad& load) {
     while (load.started_count < load.requests.size()) {
       const size_t index = load.started_count++;
+      {
+        // At most one load starts in each iteration of the event loop.
+        const Semaphore::Permit permit = co_await load.start_mutex.acquire();
+        co_await yield_to_io(context_.runtime);
+      }
       const auto& [key, lsn] = load.requests[index];
-      Result<Chain> chain = co_await state_.reader.load_chain(layers_, key, lsn, true);
+      Result<Chain> chain = co_await state_.reader.load_chain(layers_, key, lsn);
       if (chain) load.bases[index] = std::move(*chain);
-      co_await yield_to_io(context_.runtime);
       load.progress.notify_all();
     }
   }
 
   Task<Bases> load_bases(std::span<const BaseRequest> requests) {
-    BaseLoad load{requests, Bases(requests.size()), Signal(context_.runtime)};
+    BaseLoad load{requests, Bases(requests.size()), Signal(context_.runtime),
+                  Semaphore(context_.runtime, 1)};
     TaskGroup loaders;
     for (size_t index = 0; index < kConcurrentBaseCount && !skips_bases_; ++index) {
-      co_await yield_to_io(context_.runtime);
       loaders.spawn(load_next_bases(load));
     }
     const TimePoint deadline = context_.runtime.get_time() + kMaxBaseWait;

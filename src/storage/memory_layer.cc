@@ -143,6 +143,25 @@ MemoryLayer::Versions MemoryLayer::find_versions(const PageKey& key, uint64_t ke
   return versions;
 }
 
+MemoryLayer::PieceList MemoryLayer::get_pieces(const PageKey& key, Lsn lsn) const {
+  return {key, find_versions(key, compute_key_hash(key), lsn).entry};
+}
+
+std::vector<Piece> MemoryLayer::PieceList::copy_pieces(Lsn after_lsn) const {
+  std::vector<Piece> pieces;
+  for (const Entry* entry = newest_entry_; entry != nullptr && entry->lsn > after_lsn;
+       entry = entry->previous) {
+    pieces.push_back(entry->get_piece(key_));
+  }
+  std::reverse(pieces.begin(), pieces.end());
+  return pieces;
+}
+
+Lsn MemoryLayer::find_image_lsn(const PageKey& key, Lsn lsn) const {
+  const Image* const image = find_versions(key, compute_key_hash(key), lsn).image;
+  return image != nullptr ? image->lsn : Lsn{};
+}
+
 Lsn MemoryLayer::find_last_lsn(const PageKey& key, Lsn lsn) const {
   const auto [entry, image] = find_versions(key, compute_key_hash(key), lsn);
   return std::max(entry != nullptr ? entry->lsn : Lsn{}, image != nullptr ? image->lsn : Lsn{});

@@ -15,6 +15,7 @@ namespace pagestore::storage {
 class MemoryLayer {
  public:
   class Cursor;
+  class PieceList;
 
   explicit MemoryLayer(const LogPosition& start) : start_(start), end_index_(start.index) {}
 
@@ -35,6 +36,10 @@ class MemoryLayer {
 
   // Returns true if key has a piece above after_lsn.
   [[nodiscard]] bool has_newer_piece(const PageKey& key, uint64_t key_hash, Lsn after_lsn) const;
+  // Returns the pieces of key up to lsn, without visiting them.
+  [[nodiscard]] PieceList get_pieces(const PageKey& key, Lsn lsn) const;
+  // Returns the LSN of the last image of key up to lsn, or 0.
+  [[nodiscard]] Lsn find_image_lsn(const PageKey& key, Lsn lsn) const;
   // Returns the LSN of the last piece or image of key up to lsn, or 0.
   [[nodiscard]] Lsn find_last_lsn(const PageKey& key, Lsn lsn) const;
   // Adds to chain the versions of key in (max(chain.after_lsn, covered_lsn), lsn].
@@ -129,6 +134,20 @@ class MemoryLayer {
   std::vector<PageKey> size_keys_;
   BarrierSet barriers_;
   std::array<Table, kTableCount> tables_;
+};
+
+// May be used on any thread while the layer exists, even as that receives more pieces.
+class MemoryLayer::PieceList {
+ public:
+  PieceList(const PageKey& key, const Entry* newest_entry)
+      : key_(key), newest_entry_(newest_entry) {}
+
+  // Returns those above after_lsn, oldest first.
+  [[nodiscard]] std::vector<Piece> copy_pieces(Lsn after_lsn) const;
+
+ private:
+  PageKey key_;
+  const Entry* newest_entry_;
 };
 
 // Visits a frozen layer in the order of key and LSN. An image replaces the piece at its LSN.

@@ -31,6 +31,7 @@ struct Settings {
   double zipf_exponent = 0.99;
   double hottest_page_share = 0;
   uint32_t ingest_seconds = 10;
+  uint32_t warmup_seconds = 3;  // Of ingest_seconds, whose read latencies are not reported.
   uint32_t cold_read_count = 200'000;
   uint32_t cold_read_depth = 32;
   StorageOptions options;
@@ -269,12 +270,15 @@ class Benchmark final : ShardStoreHost {
       batches = co_await next_batches;
     }
     while (reads_.get_task_count() > 0) co_await sleep_for(runtime_, 1ms);
+    const size_t warmup_count =
+        std::min<size_t>(latencies_.size(), settings_.warmup_seconds * settings_.reads_per_second);
     const Duration ingest_time =
         std::accumulate(ingest_durations_.begin(), ingest_durations_.end(), Duration());
     fmt::print("ingest: {:.0f} ns/piece; batch {}\n",
                ingest_time / 1.0ns / settings_.pieces_per_second / settings_.ingest_seconds,
                format_percentiles(ingest_durations_));
-    fmt::print("reads during ingest: {}; {}\n", format_percentiles(latencies_),
+    fmt::print("reads during ingest: {}; {}\n",
+               format_percentiles({latencies_.begin() + warmup_count, latencies_.end()}),
                counts.format_per_read(latencies_.size()));
     CO_RETURN_IF_ERROR(co_await wait_until_idle());
     fmt::print("write amplification: {:.2f}; layers={} ingest_images={} merge_images={}\n",
@@ -356,6 +360,7 @@ int main(int argc, char** argv) {
   app.add_option("--zipf-exponent", settings.zipf_exponent);
   app.add_option("--hottest-page-share", settings.hottest_page_share);
   app.add_option("--ingest-seconds", settings.ingest_seconds)->check(CLI::PositiveNumber);
+  app.add_option("--warmup-seconds", settings.warmup_seconds);
   app.add_option("--cold-read-count", settings.cold_read_count);
   app.add_option("--cold-read-depth", settings.cold_read_depth)->check(CLI::PositiveNumber);
   app.add_option("--page-cache-bytes", options.page_cache_bytes);

@@ -23,8 +23,9 @@ struct StorageOptions {
   // Flushes pause while this many bytes of local layer files await publication.
   uint64_t max_unpublished_bytes = 4 * kGiB;
   size_t max_open_file_count = 512;
-  // Bypasses the kernel's cache for layer files. fetch_chunk_bytes must then be a multiple of
-  // kDirectIoAlignment.
+  // Bypasses the kernel's cache for layer files, which bounds the memory in use. It is off because
+  // reads of new layers then wait behind flushes (journal/storage-layers.md); turn it on if the
+  // kernel's cache must stay free. fetch_chunk_bytes must be a multiple of kDirectIoAlignment.
   bool uses_direct_io = false;
   // The unit in which a point read and a scan fetch a layer file from the object store. The second
   // is a multiple of the first.
@@ -41,8 +42,8 @@ struct StorageOptions {
   size_t target_file_bytes = 256 * kMiB;
   size_t merge_step_bytes = 1 * kMiB;  // Of pieces that one offloaded step of a merge encodes.
 
-  // A key gets an image after this many deltas.
-  size_t image_delta_count = 128;
+  // A key gets an image after this many deltas. See journal/storage-images.md.
+  size_t image_delta_count = 256;
   size_t dependent_image_piece_count = 4096;
   Duration dependent_image_interval = 50ms;  // Between two such images of one shard.
 

@@ -76,6 +76,12 @@ ValuePtr VersionReader::find_current_value(const LayerSet& layers, const PageKey
   return cached->value;
 }
 
+Lsn VersionReader::find_cached_lsn(const LayerSet& layers, const PageKey& key, Lsn lsn) {
+  const CachedValue* const cached =
+      find_cached_base(layers, make_cache_key(key, compute_key_hash(key)), lsn);
+  return cached != nullptr ? std::min(cached->last_lsn, lsn) : Lsn{};
+}
+
 void VersionReader::cache_value(const PageKey& key, CachedValue entry) {
   const PageCacheKey cache_key = make_cache_key(key, compute_key_hash(key));
   CachedValue* const cached = context_.page_cache.peek(cache_key);
@@ -167,13 +173,11 @@ Task<Status> VersionReader::resolve_copy(const LayerSet& layers, PageKey key, Ls
   co_return {};
 }
 
-Task<Result<Chain>> VersionReader::load_chain(const LayerSet& layers, PageKey key, Lsn lsn,
-                                              bool uses_cache) {
+Task<Result<Chain>> VersionReader::load_chain(const LayerSet& layers, PageKey key, Lsn lsn) {
   CO_RETURN_IF_ERROR(check_history(layers, key, lsn));
   Chain chain;
   const CachedValue* const cached =
-      uses_cache ? find_cached_base(layers, make_cache_key(key, compute_key_hash(key)), lsn)
-                 : nullptr;
+      find_cached_base(layers, make_cache_key(key, compute_key_hash(key)), lsn);
   if (cached != nullptr) chain.set_base_value(cached->value, std::min(cached->last_lsn, lsn));
   CO_RETURN_IF_ERROR(co_await complete_chain(layers, key, lsn, chain, nullptr));
   CO_RETURN_IF_ERROR(co_await resolve_copy(layers, key, lsn, chain));

@@ -22,8 +22,10 @@ class VersionReader {
   // not null, it receives the layer of each of the chain's buffers.
   Task<Result<Chain>> gather_chain(const LayerSet& layers, PageKey key, Lsn lsn,
                                    std::vector<const Layer*>* buffer_layers = nullptr);
+  // Returns the highest LSN up to lsn at which the page cache has the value of key, or 0.
+  [[nodiscard]] Lsn find_cached_lsn(const LayerSet& layers, const PageKey& key, Lsn lsn);
   // Returns a chain for replay_chain. key is not dependent.
-  Task<Result<Chain>> load_chain(const LayerSet& layers, PageKey key, Lsn lsn, bool uses_cache);
+  Task<Result<Chain>> load_chain(const LayerSet& layers, PageKey key, Lsn lsn);
 
   // Has no effect if the key is cached at a higher LSN.
   void cache_value(const PageKey& key, CachedValue entry);
