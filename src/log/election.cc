@@ -180,11 +180,12 @@ Task<Status> Election::adopt_log(const Participant& source) {
   const FenceRequest::Vote& vote = *source.vote;
   const uint64_t last_index = get_log_end(vote).second;
   FetchLogRequest request{replica_->get_database_id(), epoch_, vote.instance_id};
-  uint64_t index =
-      std::max(replica_->find_common_index(vote.outline), replica_->get_commit_index());
+  uint64_t index = replica_->find_common_index(vote.outline);
   // The size of the response is unknown, so the timeout allows for the largest append.
   const Duration timeout = environment_.get_peer_timeout(kMaxAppendBytes / 8);
-  while (index < last_index) {
+  // The replica's own log may be committed and trimmed beyond index during a fetch.
+  while (std::max(index, replica_->get_commit_index()) < last_index) {
+    index = std::max(index, replica_->get_commit_index());
     request.first_index = index + 1;
     const LogPosition previous = replica_->get_state(index).tail.position;
     CO_ASSIGN_OR_RETURN(FetchLogRequest::Response response,
