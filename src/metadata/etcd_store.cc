@@ -1,90 +1,64 @@
 #include "metadata/etcd_store.h"
 
-#include <absl/strings/escaping.h>
-#include <absl/strings/numbers.h>
+#include <algorithm>
+#include <deque>
+#include <set>
 
-#include <nlohmann/json.hpp>
-
-#include "net/http_client.h"
+#include "base/metrics.h"
+#include "metadata/etcd_messages.h"
 #include "runtime/synchronization.h"
 
 namespace pagestore {
 namespace {
 
-using nlohmann::json;
+using etcd::OperationReply;
 
-constexpr int kKeysPerPage = 2000;
-constexpr size_t kMaxInlineParseBytes = 16 * kKiB;
-constexpr int kGrpcInvalidArgument = 3;
 // With several endpoints, the shorter timeout limits the delay that a paused member causes.
 constexpr Duration kSingleEndpointTimeout = 5s;
 constexpr Duration kFailoverTimeout = 1500ms;
+constexpr Duration kMaxQueueTime = 5s;
+constexpr size_t kMaxInlineParseBytes = 16 * kKiB;
+// A batch and each transaction in it share etcd's limit of 128 operations.
+constexpr size_t kMaxBatchCount = 96;
+constexpr size_t kMaxNestedOperationCount = 128 - kMaxBatchCount;
+constexpr size_t kMaxNestedBytes = 8 * kKiB;
+// One slow reply, such as a page of a long listing, does not delay the other reads.
+constexpr size_t kReadSenderCount = 2;
 
-// The fields of a RangeResponse or a TxnResponse.
-struct EtcdReply {
-  Snapshot snapshot;
-  bool has_more = false;
-  bool has_succeeded = false;
+struct Operation {
+  std::string text;
+  std::vector<std::string> compared_keys;
+  std::vector<std::string> written_keys;
+  TimePoint deadline;  // For leaving the queue.
+  Promise<Result<OperationReply>> promise;
+
+  [[nodiscard]] bool can_nest() const {
+    return std::max(compared_keys.size(), written_keys.size()) <= kMaxNestedOperationCount &&
+           text.size() <= kMaxNestedBytes;
+  }
 };
 
-// The gateway writes 64-bit integers as strings and omits fields that have their default value.
-bool read_integer(const json& object, const char* name, uint64_t& value) {
-  return absl::SimpleAtoi(object.value(name, "0"), &value);
-}
-
-bool read_bytes(const json& object, const char* name, std::string& value) {
-  return absl::Base64Unescape(object.value(name, ""), &value);
-}
-
-Result<EtcdReply> parse_reply(const HttpResponse& response) try {
-  const json document = json::parse(response.body.begin(), response.body.end());
-  if (response.status_code != 200) {
-    const bool is_permanent = document.value("code", 0) == kGrpcInvalidArgument;
-    return make_error(is_permanent ? ErrorCode::kInvalidArgument : ErrorCode::kUnavailable, "{}",
-                      document.value("message", "no message"));
+// etcd evaluates all conditions of a request before its first write, so a transaction can join a
+// batch only if no earlier one writes a key that it uses.
+class Batch {
+ public:
+  [[nodiscard]] bool can_add(const Operation& operation) const {
+    if (operations_.empty()) return true;
+    const auto is_written = [&](const std::string& key) { return written_keys_.contains(key); };
+    return operations_.size() < kMaxBatchCount && operations_.front().can_nest() &&
+           operation.can_nest() && std::ranges::none_of(operation.compared_keys, is_written) &&
+           std::ranges::none_of(operation.written_keys, is_written);
   }
-  EtcdReply reply{.has_more = document.value("more", false),
-                  .has_succeeded = document.value("succeeded", false)};
-  bool is_valid = read_integer(document.at("header"), "revision", reply.snapshot.revision);
-  if (const auto entries = document.find("kvs"); entries != document.end()) {
-    for (const json& object : *entries) {
-      KeyValue& entry = reply.snapshot.entries.emplace_back();
-      is_valid &= read_bytes(object, "key", entry.key) &&
-                  read_bytes(object, "value", entry.value) &&
-                  read_integer(object, "mod_revision", entry.revision);
-    }
+  void add(Operation operation) {
+    written_keys_.insert(operation.written_keys.begin(), operation.written_keys.end());
+    operations_.push_back(std::move(operation));
   }
-  if (!is_valid) return make_error(ErrorCode::kUnavailable, "the reply has a malformed field");
-  return reply;
-} catch (const json::exception& error) {
-  return make_error(ErrorCode::kUnavailable, "http_status={} without a reply of etcd's v3 API: {}",
-                    response.status_code, error.what());
-}
+  [[nodiscard]] std::vector<Operation>& get_operations() { return operations_; }
 
-json make_transaction_request(const Transaction& transaction) {
-  json request{{"compare", json::array()}, {"success", json::array()}};
-  for (const Transaction::Condition& condition : transaction.conditions) {
-    request["compare"].push_back({{"key", absl::Base64Escape(condition.key)},
-                                  {"target", "MOD"},
-                                  {"result", "EQUAL"},
-                                  {"mod_revision", std::to_string(condition.revision)}});
-  }
-  for (const Transaction::Write& write : transaction.writes) {
-    json operation{{"key", absl::Base64Escape(write.key)}};
-    if (write.value) operation["value"] = absl::Base64Escape(*write.value);
-    request["success"].push_back(
-        {{write.value ? "request_put" : "request_delete_range", operation}});
-  }
-  return request;
-}
-
-// Returns the lowest key above all keys that start with prefix, in etcd's notation.
-std::string get_prefix_end(std::string prefix) {
-  while (!prefix.empty() && prefix.back() == '\xFF') prefix.pop_back();
-  if (prefix.empty()) return {'\0'};
-  ++prefix.back();
-  return prefix;
-}
+ private:
+  std::vector<Operation> operations_;
+  std::set<std::string> written_keys_;
+};
 
 class EtcdStore final : public MetadataStore {
  public:
@@ -92,31 +66,28 @@ class EtcdStore final : public MetadataStore {
       : runtime_(runtime), http_(std::move(http)), urls_(std::move(urls)) {}
 
   Task<Result<std::optional<KeyValue>>> get(std::string key) override {
-    const json request{{"key", absl::Base64Escape(key)}};
-    CO_ASSIGN_OR_RETURN(EtcdReply reply, co_await read_range(request));
+    CO_ASSIGN_OR_RETURN(OperationReply reply, co_await enqueue(reads_, etcd::encode_get(key)));
     if (reply.snapshot.entries.empty()) co_return std::nullopt;
     co_return std::move(reply.snapshot.entries.front());
   }
 
   Task<Result<Snapshot>> list(std::string prefix) override {
-    json request{{"key", absl::Base64Escape(prefix.empty() ? std::string{'\0'} : prefix)},
-                 {"range_end", absl::Base64Escape(get_prefix_end(prefix))},
-                 {"limit", kKeysPerPage}};
     Snapshot snapshot;
-    while (true) {
-      CO_ASSIGN_OR_RETURN(EtcdReply page, co_await read_range(request));
+    for (std::string first_key = prefix;; first_key = snapshot.entries.back().key + '\0') {
+      CO_ASSIGN_OR_RETURN(
+          OperationReply page,
+          co_await enqueue(reads_, etcd::encode_list(prefix, first_key, snapshot.revision)));
       // The header of a later page has the store's current revision, not the requested one.
       if (snapshot.revision == 0) snapshot.revision = page.snapshot.revision;
       std::ranges::move(page.snapshot.entries, std::back_inserter(snapshot.entries));
       if (!page.has_more || page.snapshot.entries.empty()) co_return snapshot;
-      request["key"] = absl::Base64Escape(snapshot.entries.back().key + '\0');
-      request["revision"] = std::to_string(snapshot.revision);
     }
   }
 
   Task<Result<uint64_t>> commit(Transaction transaction) override {
-    CO_ASSIGN_OR_RETURN(const EtcdReply reply,
-                        co_await send_request("txn", make_transaction_request(transaction).dump()));
+    CO_ASSIGN_OR_RETURN(
+        const OperationReply reply,
+        co_await enqueue(writes_, etcd::encode_transaction(transaction), transaction));
     if (!reply.has_succeeded) {
       co_return make_error(ErrorCode::kConflict, "a condition of the transaction does not hold");
     }
@@ -124,39 +95,99 @@ class EtcdStore final : public MetadataStore {
   }
 
  private:
-  Task<Result<EtcdReply>> read_range(const json& request) {
-    for (size_t attempt = 1;; ++attempt) {
-      Result<EtcdReply> reply = co_await send_request("range", request.dump());
-      if (reply || !is_transient(reply.error().code) || attempt == urls_.size()) co_return reply;
-    }
+  struct Queue {
+    bool is_write = false;
+    size_t free_sender_count = 0;
+    std::deque<Operation> operations;
+  };
+
+  Future<Result<OperationReply>> enqueue(Queue& queue, std::string text,
+                                         const Transaction& transaction = {}) {
+    Operation operation{.text = std::move(text),
+                        .deadline = runtime_.get_time() + kMaxQueueTime,
+                        .promise = Promise<Result<OperationReply>>(runtime_)};
+    for (const auto& condition : transaction.conditions)
+      operation.compared_keys.push_back(condition.key);
+    for (const auto& write : transaction.writes) operation.written_keys.push_back(write.key);
+    Future<Result<OperationReply>> future = operation.promise.get_future();
+    queue.operations.push_back(std::move(operation));
+    if (queue.free_sender_count > 0) tasks_.spawn(run_sender(queue));
+    return future;
   }
 
-  Task<Result<EtcdReply>> send_request(const char* method, std::string body) {
+  Batch take_batch(Queue& queue) {
+    Batch batch;
+    for (; !queue.operations.empty(); queue.operations.pop_front()) {
+      Operation& operation = queue.operations.front();
+      if (operation.promise.is_abandoned()) continue;
+      if (operation.deadline < runtime_.get_time()) {
+        operation.promise.set_value(make_error(ErrorCode::kTimeout,
+                                               "etcd {} is too slow: queued_request_count={}",
+                                               urls_[url_index_], queue.operations.size()));
+      } else if (batch.can_add(operation)) {
+        batch.add(std::move(operation));
+      } else {
+        break;
+      }
+    }
+    return batch;
+  }
+
+  Task<> run_sender(Queue& queue) {
+    --queue.free_sender_count;
+    co_await yield_to_io(runtime_);  // The other calls of this loop iteration join the batch.
+    for (Batch batch = take_batch(queue); !batch.get_operations().empty();
+         batch = take_batch(queue)) {
+      std::vector<Operation>& operations = batch.get_operations();
+      std::vector<std::string> texts;
+      texts.reserve(operations.size());
+      for (Operation& operation : operations) texts.push_back(std::move(operation.text));
+      auto replies = co_await send_batch(texts, queue.is_write);
+      for (size_t attempt = 1; !queue.is_write && !replies && attempt < urls_.size(); ++attempt) {
+        replies = co_await send_batch(texts, queue.is_write);
+      }
+      for (size_t index = 0; index < operations.size(); ++index) {
+        operations[index].promise.set_value(
+            replies ? Result<OperationReply>(std::move((*replies)[index]))
+                    : Failure(replies.error()));
+      }
+    }
+    ++queue.free_sender_count;
+  }
+
+  Task<Result<std::vector<OperationReply>>> send_batch(const std::vector<std::string>& texts,
+                                                       bool is_write) {
     const size_t url_index = url_index_;
+    request_counter_.Increment();
     Result<HttpResponse> response = co_await http_->send(
         {.method = "POST",
-         .url = fmt::format("{}/v3/kv/{}", urls_[url_index], method),
+         .url = urls_[url_index] + "/v3/kv/txn",
          .headers = {"Content-Type: application/json"},
-         .body = Buffer::copy_from(to_bytes(body)),
+         .body = Buffer::copy_from(to_bytes(etcd::encode_batch(texts, is_write))),
          .timeout = urls_.size() == 1 ? kSingleEndpointTimeout : kFailoverTimeout});
-    Result<EtcdReply> reply;
-    if (!response) {
-      reply = Failure(std::move(response.error()));
-    } else if (response->body.size() <= kMaxInlineParseBytes) {
-      reply = parse_reply(*response);
+    const auto decode_replies = [response, count = texts.size(), is_write] {
+      return response ? etcd::decode_batch(*response, count, is_write) : Failure(response.error());
+    };
+    Result<std::vector<OperationReply>> replies;
+    if (response && response->body.size() > kMaxInlineParseBytes) {
+      replies = co_await run_offloaded(runtime_, decode_replies);
     } else {
-      reply = co_await run_offloaded(runtime_, [page = *response] { return parse_reply(page); });
+      replies = decode_replies();
     }
-    if (reply) co_return reply;
+    if (replies) co_return replies;
     if (url_index_ == url_index) url_index_ = (url_index + 1) % urls_.size();
-    co_return make_error(reply.error().code, "etcd {}: {}", urls_[url_index],
-                         reply.error().message);
+    co_return make_error(replies.error().code, "etcd {}: {}", urls_[url_index],
+                         replies.error().message);
   }
 
   Runtime& runtime_;
   std::unique_ptr<HttpClient> http_;
   std::vector<std::string> urls_;
   size_t url_index_ = 0;
+  Counter& request_counter_ = get_counter("etcd_requests_total", "HTTP requests to etcd");
+  Queue reads_{.is_write = false, .free_sender_count = kReadSenderCount};
+  Queue writes_{.is_write = true, .free_sender_count = 1};
+  TaskGroup tasks_;
 };
 
 }  // namespace

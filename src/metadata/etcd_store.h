@@ -11,6 +11,9 @@ namespace pagestore {
 // or https URL. Performs no I/O. The store uses one endpoint until that fails; a read then tries
 // the others, whereas a commit returns the failure, because a repetition could report a conflict
 // with its own first attempt.
+//
+// At most three requests are in flight. Concurrent calls share one, so several transactions can get
+// the same revision; those never write the same key.
 Result<std::unique_ptr<MetadataStore>> open_etcd_store(Runtime& runtime,
                                                        std::vector<std::string> endpoints);
 

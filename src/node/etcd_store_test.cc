@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/metrics.h"
 #include "net/system_runtime.h"
 #include "net/temporary_directory.h"
 #include "node/cluster_starter.h"
@@ -73,6 +74,38 @@ TEST_F(EtcdStoreTest, PagedListingIsAtOneRevision) {
     EXPECT_EQ(snapshot.entries.front().revision, snapshot.revision);
     EXPECT_EQ(snapshot.entries.back().revision, snapshot.revision);
   }
+}
+
+TEST_F(EtcdStoreTest, ConcurrentTransactionsAreSerializedInFewRequests) {
+  const Counter& request_counter = get_counter("etcd_requests_total", "HTTP requests to etcd");
+  const double first_request_count = request_counter.Value();
+  // Of each four, the second and third lose against the first, and the fourth cannot succeed.
+  std::vector<Task<Result<uint64_t>>> commits;
+  for (int step = 0; step < 4; ++step) {
+    for (int index = 0; index < 200; ++index) {
+      const std::string key = fmt::format("k/{:03}", index);
+      const std::string written_key = step == 2 ? "other/" + key : key;
+      commits.push_back(
+          store_->commit({{{key, step == 3 ? 1U : 0U}}, {{written_key, std::to_string(step)}}}));
+    }
+  }
+  const auto revisions = runtime_->run_task(wait_for_all(*runtime_, std::move(commits)));
+  const Snapshot snapshot = *runtime_->run_task(store_->list(""));
+  ASSERT_EQ(snapshot.entries.size(), 200);
+  for (size_t index = 0; index < revisions.size(); ++index) {
+    if (index < 200) {
+      EXPECT_EQ(revisions[index].value_or(0), snapshot.entries[index].revision);
+    } else {
+      EXPECT_TRUE(!revisions[index] && revisions[index].error().code == ErrorCode::kConflict);
+    }
+  }
+  EXPECT_LT(request_counter.Value() - first_request_count, 20);
+
+  std::vector<Task<Result<uint64_t>>> rivals;
+  rivals.push_back(store_->commit({{{"a", 0}}, {{"b", ""}}}));
+  rivals.push_back(store_->commit({{{"b", 0}}, {{"a", ""}}}));
+  const auto outcomes = runtime_->run_task(wait_for_all(*runtime_, std::move(rivals)));
+  EXPECT_TRUE(outcomes[0] && !outcomes[1]);
 }
 
 TEST_F(EtcdStoreTest, StoppedEtcdIsUnavailable) {

@@ -98,7 +98,10 @@ bool Maintenance::has_lost_file() const {
 
 void Maintenance::start_age_timer() {
   const uint64_t index = std::max(state_.pointer.position.index, publisher_.get_requested_index());
-  if (state_.position.index <= index && state_.find_active_layer() == nullptr) return;
+  // Control entries alone, such as a new log leader's, do not make every idle shard publish.
+  const bool has_advanced =
+      state_.position.index > index && state_.position.lsn > state_.pointer.position.lsn;
+  if (!has_advanced && state_.find_active_layer() == nullptr) return;
   is_age_timer_running_ = true;
   age_timer_.start(state_.context.options.max_flush_age, [this] {
     is_age_timer_running_ = false;
