@@ -182,6 +182,8 @@ Task<Result<DatabaseRoute>> ActiveController::handle_request(GetRouteRequest req
   }
   const DatabaseRecord* database = catalog_.find_database(request.name);
   if (database == nullptr) co_return make_missing_database_error(request.name);
+  // A client that waits for a failover asks for the route, which moves its repair to the front.
+  reconciler_.record_activity(database->id);
   co_return catalog_.get_route(database->id);
 }
 

@@ -96,8 +96,9 @@ Task<> ServerMonitor::ping_worker(ServerState& server, uint32_t worker_index) {
     if (worker.silence >= kPingTimeout * 3 / 4) worker.outcome = PingOutcome::kTimeout;
     co_return;
   }
-  if (response && worker.silence > options_.suspicion_timeout &&
-      worker.silence <= options_.suspicion_timeout * kCommonDelayFactor) {
+  if (const Duration silence = server.get_silence();
+      response && silence > options_.suspicion_timeout &&
+      silence <= options_.suspicion_timeout * kCommonDelayFactor) {
     server.slow_period_remainder = kSlowPeriod;
   }
   worker.silence = {};
