@@ -61,6 +61,19 @@ TEST_F(LayeredStoreTest, ImportSurvivesRestartBeforeItsEnd) {
   expect_values(replica, 40);
 }
 
+TEST_F(LayeredStoreTest, ImageUsesPageThatWasImportedIntoEarlierLayer) {
+  TestReplica& replica = cluster.add_primary();
+  cluster.log.append_import({make_imported_page(make_key(0), 1)}, Lsn{5000}, false);
+  ASSERT_TRUE(replica.ingest_log());
+  flush(replica);
+  cluster.log.append_import({make_imported_page(make_key(1), 2)}, Lsn{5000}, true);
+  const CounterIncrease images(metrics.ingest_images);
+  write_deltas(make_key(0), cluster.options.image_delta_count);
+  run_for(100ms);
+  EXPECT_EQ(images.get_value(), 1);
+  expect_values(replica, 2);
+}
+
 TEST_F(LayeredStoreTest, HotPageNeedsFewDeltasAtAnyLsn) {
   TestReplica& replica = cluster.add_primary();
   const Lsn first_lsn = append({make_base(make_key(0), 1)});
