@@ -16,7 +16,7 @@ packages=(
 if [ "$1" = test ]; then
     packages+=(
         bzip2 ca-certificates clang-format-19 clang-tidy-19 curl gcc git libclang-rt-19-dev llvm-19
-        mypy postgresql-15 python3-pytest python3-pytest-xdist spin
+        mypy postgresql-15 procps python3-pytest python3-pytest-xdist spin
     )
 fi
 

@@ -1,4 +1,3 @@
-#include "base/machine.h"
 #include "cli/client_command.h"
 #include "tools/bench/report.h"
 #include "tools/bench/wal_export.h"
@@ -16,7 +15,7 @@ class BenchCommand : public Command {
                          "Length of the measurement; the timeline moves in proportion");
     arguments.add_option("--scale", "FACTOR", scale_, "Multiply the sizes and the rates");
     arguments.add_flag("--scale-to-machine", scales_to_machine_,
-                       "Reduce the sizes and the rates to this machine's cores and memory");
+                       "Reduce the sizes and the rates to this machine's cores, memory and disk");
     arguments.add_option("--write-wal", "DIR", wal_directory_,
                          "Write the first database's WAL as segment files, without a cluster");
   }
@@ -34,7 +33,7 @@ class BenchCommand : public Command {
   }
 
   Status run(const GlobalOptions& options) override {
-    ASSIGN_OR_RETURN(const bench::Workload workload, load_adjusted_workload());
+    ASSIGN_OR_RETURN(const bench::Workload workload, load_adjusted_workload(options));
     if (!wal_directory_.empty()) return write_wal(options, workload);
 
     bench::BenchmarkTarget target;
@@ -51,14 +50,16 @@ class BenchCommand : public Command {
   }
 
  private:
-  Result<bench::Workload> load_adjusted_workload() {
+  Result<bench::Workload> load_adjusted_workload(const GlobalOptions& options) {
     ASSIGN_OR_RETURN(bench::Workload workload, bench::load_workload(workload_path_));
     workload.seed = seed_.value_or(workload.seed);
     if (duration_seconds_) bench::set_duration(workload, *duration_seconds_);
     if (scales_to_machine_) {
-      scale_ *= bench::compute_machine_scale(workload, get_core_count(), get_memory_bytes());
-      fmt::print(stderr, "scale {:.3g} for {} cores and {} GiB\n", scale_, get_core_count(),
-                 get_memory_bytes() / kGiB);
+      ASSIGN_OR_RETURN(const auto machine, bench::measure_machine(options.cluster_directory));
+      scale_ *= bench::compute_machine_scale(workload, machine);
+      fmt::print(stderr, "scale {:.3g} for {} cores, {} GiB of memory and {} GiB of free disk\n",
+                 scale_, machine.core_count, machine.memory_bytes / kGiB,
+                 machine.free_disk_bytes / kGiB);
     }
     bench::scale_workload(workload, scale_);
     return workload;

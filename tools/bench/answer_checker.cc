@@ -6,7 +6,7 @@ namespace pagestore::bench {
 namespace {
 
 constexpr size_t kMaxQueuedAnswers = 16384;
-constexpr size_t kMaxMessages = 10;
+constexpr size_t kMaxMessages = 5;
 
 // Returns the value that Probe::expected_value predicts.
 std::optional<uint32_t> compute_actual_value(const Answer& answer) {

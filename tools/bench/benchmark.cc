@@ -23,6 +23,10 @@ std::string get_temporary_directory() {
   return directory != nullptr && *directory != '\0' ? directory : "/tmp";
 }
 
+std::string get_data_directory(const std::string& cluster_directory) {
+  return cluster_directory.empty() ? get_temporary_directory() : cluster_directory;
+}
+
 Status check_interrupt() {
   if (is_interrupted) return make_error(ErrorCode::kUnavailable, "interrupted by a signal");
   return {};
@@ -63,8 +67,7 @@ class Coordinator {
         fleet_(fleet),
         shared_state_(fleet.get_shared_state()),
         cluster_{target.seed_addresses},
-        floor_directory_(target.cluster_directory.empty() ? get_temporary_directory()
-                                                          : target.cluster_directory),
+        floor_directory_(get_data_directory(target.cluster_directory)),
         busy_polls_(
             workload.busy_polls.value_or(get_core_count() >= 8 * workload.generator_count)) {
     if (!target.cluster_directory.empty()) cluster_.local_cluster.emplace(target.cluster_directory);
@@ -248,6 +251,17 @@ Result<BenchmarkResult> run_benchmark(const Workload& workload, const BenchmarkT
     ASSIGN_OR_RETURN(actual_target, temporary_cluster.start_cluster(workload.cluster));
   }
   return Coordinator(workload, databases, *fleet, actual_target).run_phases();
+}
+
+Result<MachineResources> measure_machine(const std::string& cluster_directory) {
+  const std::string directory = get_data_directory(cluster_directory);
+  std::error_code error;
+  const uint64_t free_disk_bytes = std::filesystem::space(directory, error).available;
+  if (error) {
+    return make_error(ErrorCode::kIoError, "cannot get the free space of {}: {}", directory,
+                      error.message());
+  }
+  return MachineResources{get_core_count(), get_memory_bytes(), free_disk_bytes};
 }
 
 Status check_result(const BenchmarkResult& result) {

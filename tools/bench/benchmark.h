@@ -30,6 +30,9 @@ struct BenchmarkResult {
 // caller must not have started a thread. Wrong and failed reads are part of the result.
 Result<BenchmarkResult> run_benchmark(const Workload& workload, const BenchmarkTarget& target);
 
+// The disk is that of cluster_directory, or of the temporary directory if that is empty.
+Result<MachineResources> measure_machine(const std::string& cluster_directory);
+
 // Returns a failure that names the first cause unless every request and event has succeeded.
 Status check_result(const BenchmarkResult& result);
 

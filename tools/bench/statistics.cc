@@ -48,7 +48,7 @@ void Statistics::add_statistics(const Statistics& other) {
 }
 
 void Statistics::add_error_message(std::string message) {
-  constexpr size_t kMaxMessages = 20;
+  constexpr size_t kMaxMessages = 5;
   if (error_messages.size() < kMaxMessages) error_messages.push_back(std::move(message));
 }
 

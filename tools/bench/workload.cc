@@ -99,11 +99,13 @@ void scale_workload(Workload& workload, double factor) {
   }
 }
 
-double compute_machine_scale(const Workload& workload, size_t core_count, uint64_t memory_bytes) {
+double compute_machine_scale(const Workload& workload, const MachineResources& machine) {
   // Generous estimates for the generator and all servers together.
   constexpr double kLogBytesPerCoreSecond = 6e6;
   constexpr double kReadsPerCoreSecond = 5000;
   constexpr double kMemoryPerDatabaseByte = 8;
+  constexpr double kDiskPerLogByte = 8;
+  double required_disk = 0;
   double required_cores = 0;
   double required_memory = 0;
   for (const DatabaseGroup& group : workload.groups) {
@@ -111,10 +113,16 @@ double compute_machine_scale(const Workload& workload, size_t core_count, uint64
     required_cores +=
         group.count * (database.log_bytes_per_second.get_max_rate() / kLogBytesPerCoreSecond +
                        database.get_total_read_rate() / kReadsPerCoreSecond);
+    const double log_bytes = database.log_bytes_per_second.get_max_rate() *
+                             (workload.warmup_seconds + workload.duration_seconds);
+    required_disk +=
+        kDiskPerLogByte * group.count * (log_bytes + database.compute.page_count * kPageSize);
     required_memory +=
         kMemoryPerDatabaseByte * group.count * database.compute.page_count * kPageSize;
   }
-  return 1 / std::max({1.0, required_cores / core_count, required_memory / memory_bytes});
+  return 1 /
+         std::max({1.0, required_cores / machine.core_count, required_memory / machine.memory_bytes,
+                   required_disk / std::max<uint64_t>(machine.free_disk_bytes, 1)});
 }
 
 }  // namespace pagestore::bench

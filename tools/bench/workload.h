@@ -104,8 +104,14 @@ void set_duration(Workload& workload, double duration_seconds);
 // Multiplies the count of each group of several databases, and the size and rates of the others.
 void scale_workload(Workload& workload, double factor);
 
-// Returns the factor, at most 1, at which a machine can run workload and a local cluster.
-[[nodiscard]] double compute_machine_scale(const Workload& workload, size_t core_count,
-                                           uint64_t memory_bytes);
+struct MachineResources {
+  size_t core_count = 0;
+  uint64_t memory_bytes = 0;
+  uint64_t free_disk_bytes = 0;
+};
+
+// Returns the factor, at most 1, at which machine can run workload and a local cluster.
+[[nodiscard]] double compute_machine_scale(const Workload& workload,
+                                           const MachineResources& machine);
 
 }  // namespace pagestore::bench

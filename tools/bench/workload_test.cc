@@ -81,8 +81,9 @@ TEST(WorkloadTest, RateCurveInterpolatesAndFollowsTheDuration) {
 
 TEST(WorkloadTest, MainJobScalesDownOnlyOnASmallMachine) {
   Workload workload = load_workload(WORKLOAD_DIRECTORY "/main.toml").value();
-  EXPECT_EQ(compute_machine_scale(workload, 32, 125 * kGiB), 1);
-  scale_workload(workload, compute_machine_scale(workload, 2, 24 * kGiB));
+  EXPECT_EQ(compute_machine_scale(workload, {32, 125 * kGiB, 100 * kGiB}), 1);
+  EXPECT_LT(compute_machine_scale(workload, {32, 125 * kGiB, 10 * kGiB}), 0.2);
+  scale_workload(workload, compute_machine_scale(workload, {2, 24 * kGiB, 100 * kGiB}));
   const DatabaseSpec database = list_databases(workload).at(0);
   EXPECT_NEAR(database.log_bytes_per_second.get_max_rate(), 10e6, 1e6);
   EXPECT_EQ(database.compute.partition_count, 1);
