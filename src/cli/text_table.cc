@@ -13,8 +13,8 @@ std::string format_cell(const Json& value) {
     for (const Json& element : value) elements.push_back(format_cell(element));
     return fmt::format("{}", fmt::join(elements, ","));
   }
-  if (value.empty() || value == "") return "-";
-  return value.is_string() ? value.get<std::string>() : value.dump();
+  const std::string text = value.is_string() ? value.get<std::string>() : value.dump();
+  return value.empty() || text.empty() ? "-" : text;
 }
 
 }  // namespace

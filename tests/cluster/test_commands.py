@@ -2,10 +2,10 @@
 
 import base64
 import json
-import shutil
 
 import pytest
 
+from tests.support import postgres
 from tests.support.cluster import Cluster, wait_until
 
 PAGE = ["db", "--relation=1663/5/16384", "--fork=main", "--block=1"]
@@ -147,8 +147,20 @@ def test_retention_refuses_old_lsn_unless_leased(cluster, wal_directory):
     cluster.run("page", "get", *PAGE, "--lsn=0/1100000")
 
 
-def test_unreadable_base_backup_creates_no_database(cluster, wal_directory, tmp_path):
-    shutil.copytree(wal_directory, tmp_path / "backup")
-    create = ["database", "create", "db", "--shards=1", f"--from-base-backup={tmp_path}/backup"]
-    assert cluster.run(*create, check=False).returncode == 1
-    assert cluster.run_json("database", "list") == {"databases": []}
+def test_failed_import_leaves_no_database(cluster):
+    with postgres.create_scratch_directory() as directory:
+        with postgres.PostgresServer.initialize(directory / "server", {}, ()) as server:
+            server.start()
+            relation_path = server.run_sql("SELECT pg_relation_filepath('pg_proc')").strip()
+            backup_directory = server.take_base_backup(directory / "backup")
+        create = ["database", "create", "db", "--shards=2", "--from-base-backup"]
+        assert cluster.run(*create, directory, check=False).returncode == 1
+
+        relation_file = backup_directory / relation_path
+        content = relation_file.read_bytes()
+        relation_file.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+        assert b"deleted again" in cluster.run(*create, backup_directory, check=False).stderr
+        assert cluster.run_json("database", "list") == {"databases": []}
+
+        relation_file.write_bytes(content)
+        assert cluster.run_json(*create, backup_directory)["commit_lsn"] != "0/0"

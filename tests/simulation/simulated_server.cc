@@ -60,20 +60,9 @@ void SimulatedServer::add_worker(const NodeIdentity& identity, uint32_t worker_i
   WorkerContext& context = worker.context.emplace(
       runtime, *worker.endpoint, node_.get_metadata_store(), node_.get_object_store(), identity,
       worker_index, get_worker_directory(kDataDirectory, worker_index));
-  switch (registration_.role) {
-    case NodeRole::kLogServer:
-      worker.log_worker = LogWorker::create(context, options_.log);
-      worker.stream_server = std::make_unique<StreamServer>(runtime, *worker.endpoint,
-                                                            *worker.log_worker, options_.stream);
-      worker.log_worker->set_observer(*worker.stream_server);
-      break;
-    case NodeRole::kShardServer:
-      worker.shard_worker = ShardWorker::create(context, options_.shard);
-      break;
-    case NodeRole::kController:
-      worker.controller = Controller::create(context, options_.controller);
-      break;
-  }
+  worker.role_worker =
+      create_role_worker(registration_.role, context,
+                         {options_.controller, options_.log, options_.stream, options_.shard});
 }
 
 }  // namespace pagestore::simulation

@@ -2,11 +2,8 @@
 
 #include <list>
 
-#include "controller/controller.h"
-#include "log/log_worker.h"
 #include "metadata/node_registration.h"
-#include "router/stream_server.h"
-#include "shard/shard_worker.h"
+#include "node/role_worker.h"
 #include "simulation/simulator.h"
 
 namespace pagestore::simulation {
@@ -43,10 +40,7 @@ class SimulatedServer {
   struct Worker {
     std::unique_ptr<RpcEndpoint> endpoint;
     std::optional<WorkerContext> context;
-    std::unique_ptr<LogWorker> log_worker;
-    std::unique_ptr<StreamServer> stream_server;
-    std::unique_ptr<ShardWorker> shard_worker;
-    std::unique_ptr<Controller> controller;
+    std::unique_ptr<RoleWorker> role_worker;
   };
 
   Task<> run_startup();
