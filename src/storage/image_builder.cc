@@ -57,7 +57,7 @@ Task<> ImageBuilder::prepare_job(PageKey key, std::vector<Lsn> lsns) {
     Lsn base_lsn = std::max({layer->get_start().lsn, layer->find_image_lsn(key, lsns.front()),
                              state_.reader.find_cached_lsn(*layers, key, lsns.front())});
     // A layer that starts during an import lacks the pages that were imported earlier.
-    if (base_lsn == Lsn{}) base_lsn = lsns.front();
+    if (layer->get_start().lsn == Lsn{}) base_lsn = lsns.front();
     if (const auto barrier = layers->find_barrier(key, base_lsn, lsns.back()))
       base_lsn = barrier->lsn;
     std::erase_if(lsns, [&](Lsn lsn) { return lsn < base_lsn; });

@@ -67,6 +67,8 @@ TEST_F(LayeredStoreTest, ImageUsesPageThatWasImportedIntoEarlierLayer) {
   ASSERT_TRUE(replica.ingest_log());
   flush(replica);
   cluster.log.append_import({make_imported_page(make_key(1), 2)}, Lsn{5000}, true);
+  ASSERT_TRUE(replica.ingest_log());
+  EXPECT_FALSE(read(replica, make_key(0), Lsn{4999})->page);
   const CounterIncrease images(metrics.ingest_images);
   write_deltas(make_key(0), cluster.options.image_delta_count);
   run_for(100ms);
