@@ -2,6 +2,7 @@
 
 #include "cli/append_pipeline.h"
 #include "cli/progress.h"
+#include "postgres/state/backup_state.h"
 
 namespace pagestore {
 namespace {
@@ -10,8 +11,9 @@ constexpr size_t kTargetChunkSize = kMiB;
 constexpr size_t kMaxSizesPerChunk = 16384;
 
 // Returns a chunk without runs at the end of the backup.
-Result<ImportChunk> read_page_chunk(postgres::BaseBackupReader& reader) {
-  ImportChunk chunk{.lsn = reader.get_cursor().end_lsn};
+template <typename Reader>
+Result<ImportChunk> read_page_chunk(Reader& reader, Lsn lsn) {
+  ImportChunk chunk{.lsn = lsn};
   for (size_t size = 0; size < kTargetChunkSize;) {
     ASSIGN_OR_RETURN(auto run, reader.read_run((kTargetChunkSize - size) / kPageSize));
     if (!run) break;
@@ -21,10 +23,10 @@ Result<ImportChunk> read_page_chunk(postgres::BaseBackupReader& reader) {
   return chunk;
 }
 
-Task<Status> import_sizes(AppendPipeline& pipeline, const postgres::BaseBackupReader& reader) {
-  std::span forks = reader.get_forks();
+Task<Status> import_sizes(AppendPipeline& pipeline, Lsn lsn,
+                          std::span<const postgres::BaseBackupReader::ForkLength> forks) {
   while (!forks.empty()) {
-    ImportChunk chunk{.lsn = reader.get_cursor().end_lsn};
+    ImportChunk chunk{.lsn = lsn};
     for (const auto& fork : forks.first(std::min(forks.size(), kMaxSizesPerChunk))) {
       chunk.sizes.push_back({fork.fork_id, fork.block_count});
     }
@@ -34,10 +36,11 @@ Task<Status> import_sizes(AppendPipeline& pipeline, const postgres::BaseBackupRe
   co_return {};
 }
 
+template <typename Reader>
 Task<Status> import_pages(Runtime& runtime, AppendPipeline& pipeline, ProgressReporter& progress,
-                          std::shared_ptr<postgres::BaseBackupReader> reader) {
+                          Lsn lsn, std::shared_ptr<Reader> reader) {
   const auto start_read = [&] {
-    return run_offloaded(runtime, [reader] { return read_page_chunk(*reader); });
+    return run_offloaded(runtime, [reader, lsn] { return read_page_chunk(*reader, lsn); });
   };
   for (auto next_chunk = start_read();;) {
     CO_ASSIGN_OR_RETURN(ImportChunk chunk, co_await next_chunk);
@@ -55,12 +58,19 @@ Task<Status> import_pages(Runtime& runtime, AppendPipeline& pipeline, ProgressRe
 Task<Status> import_base_backup(Runtime& runtime, Database& database,
                                 postgres::BaseBackupReader reader) {
   const postgres::WalCursor cursor = reader.get_cursor();
+  CO_ASSIGN_OR_RETURN(auto opened_state, postgres::BackupStateReader::open(reader));
+  const auto state_reader = std::make_shared<postgres::BackupStateReader>(std::move(opened_state));
+  ProgressReporter state_progress("Importing state", ProgressReporter::Unit::kBytes);
   ProgressReporter progress("Importing", ProgressReporter::Unit::kBytes, reader.get_page_bytes());
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<Writer> writer, co_await database.open_writer());
   AppendPipeline pipeline(runtime, *writer);
-  CO_RETURN_IF_ERROR(co_await import_sizes(pipeline, reader));
+  const Lsn lsn = cursor.end_lsn;
+  CO_RETURN_IF_ERROR(co_await import_pages(runtime, pipeline, state_progress, lsn, state_reader));
+  const auto state_forks = state_reader->list_forks();
+  CO_RETURN_IF_ERROR(co_await import_sizes(pipeline, lsn, state_forks));
+  CO_RETURN_IF_ERROR(co_await import_sizes(pipeline, lsn, reader.get_forks()));
   CO_RETURN_IF_ERROR(
-      co_await import_pages(runtime, pipeline, progress,
+      co_await import_pages(runtime, pipeline, progress, lsn,
                             std::make_shared<postgres::BaseBackupReader>(std::move(reader))));
   CO_RETURN_IF_ERROR(co_await pipeline.append(ImportEnd{cursor}, [] {}));
   co_return co_await pipeline.wait_until_idle();

@@ -71,8 +71,13 @@ Task<> SnapshotReader::renew_lease() {
   }
 }
 
-Task<Result<std::vector<ForkListing>>> SnapshotReader::list_forks() {
-  return retry_on_timeout([this] { return database_.list_forks(lsn_); });
+Task<Result<std::vector<ForkListing>>> SnapshotReader::list_forks(postgres::ForkScope scope) {
+  return retry_on_timeout([this, scope] { return database_.list_forks(lsn_, scope); });
+}
+
+Task<Result<std::vector<PageData>>> SnapshotReader::get_pages(std::span<const PageKey> keys) {
+  return retry_on_timeout(
+      [this, keys] { return database_.get_pages({keys.begin(), keys.end()}, lsn_); });
 }
 
 Task<Status> SnapshotReader::read_pages(std::span<const ForkListing> forks,
@@ -88,7 +93,7 @@ Task<Status> SnapshotReader::read_pages(std::span<const ForkListing> forks,
 
 Task<Status> SnapshotReader::read_batches(Scan& scan) {
   for (auto keys = scan.take_keys(); !keys.empty(); keys = scan.take_keys()) {
-    const auto pages = co_await retry_on_timeout([&] { return database_.get_pages(keys, lsn_); });
+    const auto pages = co_await get_pages(keys);
     Status status = pages.map([](const auto& /*value*/) {});
     if (status) {
       // This task is never cancelled, so the work may borrow from it.

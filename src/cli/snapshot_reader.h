@@ -21,7 +21,9 @@ class SnapshotReader {
 
   SnapshotReader(ClientContext& context, Database& database, Lsn lsn);
 
-  Task<Result<std::vector<ForkListing>>> list_forks();
+  Task<Result<std::vector<ForkListing>>> list_forks(
+      postgres::ForkScope scope = postgres::ForkScope::kRelations);
+  Task<Result<std::vector<PageData>>> get_pages(std::span<const PageKey> keys);
 
   // Passes every page of forks to consume_batch, with a bounded number of batches in flight.
   // Returns when no call of consume_batch is running, also after a failure.

@@ -9,6 +9,7 @@ namespace {
 
 using reference::ReferenceReplayer;
 
+constexpr auto kScope = postgres::ForkScope::kRelationsAndState;
 constexpr size_t kMaxListedDifferences = 100;
 constexpr uint32_t kMaxRelationNumber = std::numeric_limits<uint32_t>::max();
 
@@ -52,7 +53,7 @@ void compare_sizes(const ReferenceReplayer& replayer, std::span<const ForkListin
                     fmt::format("block_count={} expected={}", block_count,
                                 expected ? std::to_string(*expected) : "no such fork"));
   }
-  for (const ForkId& fork_id : replayer.list_forks()) {
+  for (const ForkId& fork_id : replayer.list_forks(kScope)) {
     if (std::ranges::binary_search(forks, fork_id, {}, &ForkListing::fork_id)) continue;
     differences.add(make_size_key(fork_id),
                     fmt::format("the fork is missing; expected block_count={}",
@@ -103,7 +104,7 @@ class VerifyCommand : public ClientCommand {
       replay_.base_lsn = route.retention_lsn;
     }
     SnapshotReader reader(context, *database, read_lsn);
-    CO_ASSIGN_OR_RETURN(forks_, co_await reader.list_forks());
+    CO_ASSIGN_OR_RETURN(forks_, co_await reader.list_forks(kScope));
     for (uint64_t first_number = 0; first_number <= kMaxRelationNumber; ++pass_count_) {
       CO_ASSIGN_OR_RETURN(const uint64_t last_number,
                           co_await run_pass(context, *database, reader, first_number));
@@ -143,7 +144,7 @@ class VerifyCommand : public ClientCommand {
   Task<Status> load_base_pages(ClientContext& context, Database& database, uint32_t first_number,
                                ReferenceReplayer& replayer) const {
     SnapshotReader reader(context, database, replay_.base_lsn);
-    CO_ASSIGN_OR_RETURN(const auto all_forks, co_await reader.list_forks());
+    CO_ASSIGN_OR_RETURN(const auto all_forks, co_await reader.list_forks(kScope));
     std::vector<ForkListing> forks = select_forks(all_forks, first_number, kMaxRelationNumber);
     std::ranges::sort(forks, {}, [](const ForkListing& fork) {
       return std::pair(fork.fork_id.relation.relation_number, fork.fork_id);
@@ -152,6 +153,7 @@ class VerifyCommand : public ClientCommand {
     const auto import_batch = [&](std::span<const PageKey> keys, std::span<const PageData> pages) {
       const std::scoped_lock lock(mutex);
       for (size_t index = 0; index < keys.size(); ++index) {
+        if (!pages[index].is_present) continue;
         replayer.import_page(keys[index], load<Page>(pages[index].bytes.data()));
       }
       return Status();
@@ -175,12 +177,22 @@ class VerifyCommand : public ClientCommand {
   }
 
   void print_report(const GlobalOptions& options) const {
-    Json document{
-        {"lsn", to_string(lsn_)},          {"base_lsn", to_string(replay_.base_lsn)},
-        {"fork_count", forks_.size()},     {"page_count", count_pages(forks_)},
-        {"pass_count", pass_count_},       {"difference_count", differences_.get_count()},
-        {"differences", Json::array()},    {"verified_image_count", verified_image_count_},
-        {"record_counts", record_counts_}, {"redo_counts", redo_counts_}};
+    std::vector<ForkListing> forks = forks_;
+    std::erase_if(forks, [](const ForkListing& fork) {
+      return postgres::is_state_relation(fork.fork_id.relation);
+    });
+    const uint64_t state_page_count = count_pages(forks_) - count_pages(forks);
+    Json document{{"lsn", to_string(lsn_)},
+                  {"base_lsn", to_string(replay_.base_lsn)},
+                  {"fork_count", forks.size()},
+                  {"page_count", count_pages(forks)},
+                  {"state_page_count", state_page_count},
+                  {"pass_count", pass_count_},
+                  {"difference_count", differences_.get_count()},
+                  {"differences", Json::array()},
+                  {"verified_image_count", verified_image_count_},
+                  {"record_counts", record_counts_},
+                  {"redo_counts", redo_counts_}};
     std::string text;
     for (const auto& [key, description] : differences_.get_descriptions()) {
       document["differences"].push_back({{"key", to_string(key)}, {"description", description}});
@@ -192,8 +204,9 @@ class VerifyCommand : public ClientCommand {
           "correct, so only the changes after that LSN are verified.\n",
           replay_.base_lsn);
     }
-    text += fmt::format("Compared {} pages of {} forks at {}: {} differences", count_pages(forks_),
-                        forks_.size(), lsn_, differences_.get_count());
+    text += fmt::format("Compared {} pages of {} forks and {} state pages at {}: {} differences",
+                        count_pages(forks), forks.size(), state_page_count, lsn_,
+                        differences_.get_count());
     options.print_result(document, text);
   }
 

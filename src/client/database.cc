@@ -259,7 +259,7 @@ Task<Result<std::vector<ForkId>>> Database::list_candidate_forks(Lsn lsn) {
   co_return fork_ids;
 }
 
-Task<Result<std::vector<ForkListing>>> Database::list_forks(Lsn lsn) {
+Task<Result<std::vector<ForkListing>>> Database::list_forks(Lsn lsn, postgres::ForkScope scope) {
   RetryPolicy retry(runtime_, retry_timeout_);
   Result<std::vector<ForkId>> fork_ids = co_await list_candidate_forks(lsn);
   while (!fork_ids) {
@@ -267,6 +267,7 @@ Task<Result<std::vector<ForkListing>>> Database::list_forks(Lsn lsn) {
     co_await retry.sleep();
     fork_ids = co_await list_candidate_forks(lsn);
   }
+  std::erase_if(*fork_ids, [&](const ForkId& fork_id) { return !is_in_scope(fork_id, scope); });
   CO_ASSIGN_OR_RETURN(const auto sizes, co_await get_sizes(*fork_ids, lsn));
   std::vector<ForkListing> listings;
   for (size_t index = 0; index < sizes.size(); ++index) {

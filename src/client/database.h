@@ -6,6 +6,7 @@
 #include "client/route_cache.h"
 #include "client/shard_caller.h"
 #include "client/writer.h"
+#include "postgres/state/state_keys.h"
 #include "protocol/log_messages.h"
 #include "protocol/shard_messages.h"
 
@@ -37,8 +38,9 @@ class Database {
 
   Task<Result<ForkSize>> get_size(ForkId fork_id, Lsn lsn);
   Task<Result<std::vector<ForkSize>>> get_sizes(std::vector<ForkId> fork_ids, Lsn lsn);
-  // Returns every fork that exists at lsn, sorted.
-  Task<Result<std::vector<ForkListing>>> list_forks(Lsn lsn);
+  // Returns every fork of scope that exists at lsn, sorted.
+  Task<Result<std::vector<ForkListing>>> list_forks(
+      Lsn lsn, postgres::ForkScope scope = postgres::ForkScope::kRelations);
 
   // See ExplainRequest and GetFsmUpdatesRequest.
   Task<Result<std::vector<VersionDescription>>> explain(PageKey key, Lsn lsn);

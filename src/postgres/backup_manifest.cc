@@ -17,9 +17,11 @@ void add_entry(const json& entry, BackupManifest& manifest) {
   if (const auto end_lsn = parse_lsn(entry.value("End-LSN", ""))) {
     manifest.end_lsn = std::max(manifest.end_lsn, *end_lsn);
   }
-  const std::optional<ForkSegment> segment = parse_segment_path(entry.value("Path", ""));
-  if (!segment) return;
-  BackupManifest::FileEntry& file = manifest.relation_files[*segment];
+  const std::string path = entry.value("Path", "");
+  if (path.empty()) return;
+  const std::optional<ForkSegment> segment = parse_segment_path(path);
+  BackupManifest::FileEntry& file =
+      segment ? manifest.relation_files[*segment] : manifest.other_files[path];
   file.size = entry.at("Size").get<uint64_t>();
   if (entry.value("Checksum-Algorithm", "") != "CRC32C") return;
   // The digits are those of the little-endian bytes.

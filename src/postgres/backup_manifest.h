@@ -17,6 +17,7 @@ struct BackupManifest {
   };
 
   std::map<ForkSegment, FileEntry> relation_files;
+  std::map<std::string, FileEntry> other_files;  // By relative path.
   Lsn end_lsn;
 };
 

@@ -74,6 +74,7 @@ Result<WalCursor> read_start_cursor(const fs::path& directory) {
       .segment_size = control_file.wal_segment_size,
       .major_version = control_file.major_version,
       .has_hint_logging = control_file.has_data_checksums || control_file.has_wal_log_hints,
+      .tracks_commit_timestamps = control_file.parameters.tracks_commit_timestamps != 0,
       .consistent_lsn = kMaxLsn};
 }
 
@@ -114,6 +115,7 @@ Result<BaseBackupReader> BaseBackupReader::open(const fs::path& directory) {
   const Result<BackupManifest> manifest = read_backup_manifest(directory / "backup_manifest");
   if (manifest) {
     reader.cursor_.consistent_lsn = manifest->end_lsn;
+    reader.other_file_entries_ = manifest->other_files;
     for (const auto& [segment, entry] : manifest->relation_files) {
       if (std::ranges::binary_search(segments, segment)) continue;
       return make_error(ErrorCode::kCorruption, "{} is in backup_manifest but not in {}",
@@ -127,6 +129,12 @@ Result<BaseBackupReader> BaseBackupReader::open(const fs::path& directory) {
     RETURN_IF_ERROR(reader.add_file(segment, manifest ? &*manifest : nullptr));
   }
   return reader;
+}
+
+Lsn BaseBackupReader::get_label_lsn() const {
+  const Lsn lsn = cursor_.end_lsn;
+  const bool is_page_start = lsn.value % kWalPageSize == 0;
+  return is_page_start ? lsn + get_wal_page_header_size(lsn, cursor_.segment_size) : lsn;
 }
 
 Status BaseBackupReader::add_file(const ForkSegment& segment, const BackupManifest* manifest) {

@@ -32,6 +32,14 @@ class BaseBackupReader {
 
   // Returns the position at which replay of the backup starts.
   [[nodiscard]] const WalCursor& get_cursor() const { return cursor_; }
+  [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
+  // Returns the START WAL LOCATION of backup_label.
+  [[nodiscard]] Lsn get_label_lsn() const;
+  // Returns BackupManifest::other_files, which is empty without a manifest.
+  [[nodiscard]] const std::map<std::string, BackupManifest::FileEntry>& get_other_file_entries()
+      const {
+    return other_file_entries_;
+  }
   // Returns every fork in ascending order.
   [[nodiscard]] const std::vector<ForkLength>& get_forks() const { return forks_; }
   // Returns the total size of all runs.
@@ -53,6 +61,7 @@ class BaseBackupReader {
   std::filesystem::path directory_;
   WalCursor cursor_;
   std::vector<ForkLength> forks_;
+  std::map<std::string, BackupManifest::FileEntry> other_file_entries_;
   std::vector<SourceFile> files_;  // Those with at least one page.
   uint64_t page_bytes_ = 0;
 

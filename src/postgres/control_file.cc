@@ -8,10 +8,27 @@ namespace {
 
 constexpr uint16_t kMajorVersion = 15;
 constexpr size_t kSystemIdentifierOffset = 0;
+constexpr size_t kStatusOffset = 16;
+constexpr size_t kWalLevelOffset = 172;
 constexpr size_t kWalLogHintsOffset = 176;
+constexpr size_t kLimitsOffset = 180;
+constexpr size_t kCommitTimestampsOffset = 200;
 constexpr size_t kWalSegmentSizeOffset = 228;
 constexpr size_t kChecksumVersionOffset = 252;
-constexpr size_t kCrcOffset = 288;
+constexpr size_t kCrcOffset = kControlFileContentSize;
+constexpr size_t kFileSize = 8192;
+
+// The fields from kStatusOffset that a clean shutdown determines.
+struct ServerStatus {
+  uint64_t state = 1;  // Shut down.
+  int64_t unix_time = 0;
+  Lsn checkpoint_lsn;
+  Checkpoint checkpoint;
+  Lsn unlogged_lsn{1000};  // The first that PostgreSQL gives to a page of an unlogged index.
+  Lsn min_recovery_lsn;
+  std::array<uint8_t, 32> other_recovery_fields{};  // Overlaps wal_level.
+};
+static_assert(kStatusOffset + sizeof(ServerStatus) == kWalLogHintsOffset);
 
 // A 32-bit field with one supported value.
 struct FixedField {
@@ -52,17 +69,40 @@ Result<ControlFile> parse_control_file(ByteSpan bytes) {
                       stored_crc, computed_crc);
   }
   RETURN_IF_ERROR(check_fields(bytes, kBuildFields));
+  const auto status = load<ServerStatus>(&bytes[kStatusOffset]);
   const ControlFile control_file{
       .system_identifier = load<uint64_t>(&bytes[kSystemIdentifierOffset]),
       .major_version = kMajorVersion,
       .wal_segment_size = load<uint32_t>(&bytes[kWalSegmentSizeOffset]),
       .has_data_checksums = load<uint32_t>(&bytes[kChecksumVersionOffset]) != 0,
-      .has_wal_log_hints = bytes[kWalLogHintsOffset] != 0};
+      .has_wal_log_hints = bytes[kWalLogHintsOffset] != 0,
+      .min_recovery_lsn = status.min_recovery_lsn,
+      .checkpoint = status.checkpoint,
+      .parameters = {.limits = load<decltype(ServerParameters::limits)>(&bytes[kLimitsOffset]),
+                     .wal_level = load<uint32_t>(&bytes[kWalLevelOffset]),
+                     .has_wal_log_hints = bytes[kWalLogHintsOffset],
+                     .tracks_commit_timestamps = bytes[kCommitTimestampsOffset]}};
   if (!is_valid_segment_size(control_file.wal_segment_size)) {
     return make_error(ErrorCode::kCorruption, "pg_control has an invalid wal_segment_size={}",
                       control_file.wal_segment_size);
   }
   return control_file;
+}
+
+Bytes make_shutdown_control_file(
+    const std::array<uint8_t, kControlFileContentSize>& earlier_content,
+    const Checkpoint& checkpoint, const ServerParameters& parameters) {
+  std::array<uint8_t, kFileSize> bytes{};
+  store(bytes.data(), earlier_content);
+  store(&bytes[kStatusOffset], ServerStatus{.unix_time = checkpoint.unix_time,
+                                            .checkpoint_lsn = checkpoint.redo_lsn,
+                                            .checkpoint = checkpoint});
+  store(&bytes[kWalLevelOffset], parameters.wal_level);
+  bytes[kWalLogHintsOffset] = parameters.has_wal_log_hints;
+  store(&bytes[kLimitsOffset], parameters.limits);
+  bytes[kCommitTimestampsOffset] = parameters.tracks_commit_timestamps;
+  store(&bytes[kCrcOffset], compute_crc32c(ByteSpan(bytes).first(kCrcOffset)));
+  return Bytes(bytes);
 }
 
 }  // namespace pagestore::postgres

@@ -14,18 +14,6 @@ constexpr uint32_t kDefaultTablespaceOid = 1663;
 constexpr uint32_t kGlobalTablespaceOid = 1664;
 constexpr uint32_t kMaxSegmentNumber = kSizeBlock / kBlocksPerSegment;
 
-// Returns the directory that holds the tablespace's database directories.
-std::string get_tablespace_path(uint32_t tablespace_oid) {
-  if (tablespace_oid == kDefaultTablespaceOid) return "base";
-  return fmt::format("pg_tblspc/{}/PG_15_{}", tablespace_oid, kCatalogVersion);
-}
-
-std::string get_directory_path(const DirectoryId& directory) {
-  if (directory == DirectoryId{kGlobalTablespaceOid, 0}) return "global";
-  return fmt::format("{}/{}", get_tablespace_path(directory.tablespace_oid),
-                     directory.database_oid);
-}
-
 // Removes the text up to and including the first separator from text, and returns that prefix.
 std::string_view take_field(std::string_view& text, char separator) {
   const std::string_view field = text.substr(0, text.find(separator));
@@ -37,7 +25,27 @@ uint32_t take_number(std::string_view& text, char separator) {
   return parse_number<uint32_t>(take_field(text, separator)).value_or(0);
 }
 
-// Returns the names in directory that are OIDs.
+Status create_directory_tree(const fs::path& directory) {
+  std::error_code error;
+  fs::create_directories(directory, error);
+  if (!error) return {};
+  return make_error(ErrorCode::kIoError, "cannot create directory {}: {}", directory.string(),
+                    error.message());
+}
+
+}  // namespace
+
+std::string get_tablespace_path(uint32_t tablespace_oid) {
+  if (tablespace_oid == kDefaultTablespaceOid) return "base";
+  return fmt::format("pg_tblspc/{}/PG_15_{}", tablespace_oid, kCatalogVersion);
+}
+
+std::string get_directory_path(const DirectoryId& directory) {
+  if (directory == DirectoryId{kGlobalTablespaceOid, 0}) return "global";
+  return fmt::format("{}/{}", get_tablespace_path(directory.tablespace_oid),
+                     directory.database_oid);
+}
+
 Result<std::vector<uint32_t>> list_oids(const fs::path& directory) {
   ASSIGN_OR_RETURN(const std::vector<std::string> names, list_file_names(directory));
   std::vector<uint32_t> oids;
@@ -58,16 +66,6 @@ Result<std::vector<DirectoryId>> list_database_directories(const fs::path& data_
   }
   return directories;
 }
-
-Status create_directory_tree(const fs::path& directory) {
-  std::error_code error;
-  fs::create_directories(directory, error);
-  if (!error) return {};
-  return make_error(ErrorCode::kIoError, "cannot create directory {}: {}", directory.string(),
-                    error.message());
-}
-
-}  // namespace
 
 std::string get_segment_path(const ForkSegment& segment) {
   const auto& [relation, fork] = segment.fork_id;
@@ -168,6 +166,18 @@ Status DataDirectoryWriter::copy_init_fork(const RelationId& relation,
     }
   }
   return {};
+}
+
+Status DataDirectoryWriter::create_directory(std::string_view relative_path) const {
+  return create_directory_tree(directory_ / relative_path);
+}
+
+Status DataDirectoryWriter::write_file(std::string_view relative_path, ByteSpan content,
+                                       uint64_t offset) const {
+  const fs::path path = directory_ / relative_path;
+  RETURN_IF_ERROR(create_directory_tree(path.parent_path()));
+  ASSIGN_OR_RETURN(const auto file, BlockingFile::open(path, O_WRONLY | O_CREAT));
+  return file.write_at(offset, content);
 }
 
 Status DataDirectoryWriter::sync() const {

@@ -14,6 +14,20 @@ constexpr BlockNumber kBlocksPerSegment = kGiB / kPageSize;
 // Part of the name of a tablespace's directory.
 constexpr uint32_t kCatalogVersion = 202209061;
 
+constexpr std::string_view kRelationMapFileName = "pg_filenode.map";
+
+// Returns the directory that holds the tablespace's database directories, and one of those. Both
+// paths are relative to the data directory.
+[[nodiscard]] std::string get_tablespace_path(uint32_t tablespace_oid);
+[[nodiscard]] std::string get_directory_path(const DirectoryId& directory);
+
+// Returns the names in directory that are OIDs.
+Result<std::vector<uint32_t>> list_oids(const std::filesystem::path& directory);
+
+// Returns the directory global and the database directories of all tablespaces.
+Result<std::vector<DirectoryId>> list_database_directories(
+    const std::filesystem::path& data_directory);
+
 // One file of a fork.
 struct ForkSegment {
   ForkId fork_id;
@@ -48,6 +62,12 @@ class DataDirectoryWriter {
 
   // Creates the main fork of an unlogged relation from its init fork, as the end of recovery does.
   Status copy_init_fork(const RelationId& relation, BlockNumber block_count) const;
+
+  // Both create the missing parents. write_file keeps the other bytes of an existing file.
+  Status create_directory(std::string_view relative_path) const;
+  Status write_file(std::string_view relative_path, ByteSpan content, uint64_t offset = 0) const;
+
+  [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
 
   // Makes everything that has been written durable.
   Status sync() const;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/page_key.h"
+#include "postgres/state/state_effects.h"
 
 namespace pagestore::postgres {
 
@@ -51,6 +52,7 @@ struct RecordEffects {
   std::optional<DirectoryCopy> directory_copy;
   std::vector<RelationId> dropped_relations;
   std::vector<DirectoryId> dropped_directories;
+  StateEffects state;
 };
 
 }  // namespace pagestore::postgres

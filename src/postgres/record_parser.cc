@@ -95,6 +95,11 @@ void clear_effects(RecordEffects& effects) {
   effects.directory_copy.reset();
   effects.dropped_relations.clear();
   effects.dropped_directories.clear();
+  if (effects.state.is_empty()) return;
+  effects.state.changes.clear();
+  effects.state.operands.clear();
+  effects.state.creates_relation = false;
+  effects.state.dropped_relation.reset();
 }
 
 void collect_block_effects(const ResourceManager& manager, const WalRecord& record,
@@ -122,6 +127,7 @@ const char* parse_record(ByteSpan bytes, std::array<BlockReference, kMaxBlockRef
   record.transaction_id = header.transaction_id;
   record.resource_manager = header.resource_manager;
   record.info = header.info & kRecordTypeMask;
+  record.origin_id = 0;
 
   std::array<PayloadSizes, kMaxBlockReferences> sizes;
   size_t block_count = 0;
@@ -143,8 +149,10 @@ const char* parse_record(ByteSpan bytes, std::array<BlockReference, kMaxBlockRef
       main_data_size = id == kShortMainDataHeaderId ? reader.read_fixed<uint8_t>()
                                                     : reader.read_fixed<uint32_t>();
       break;
-    } else if (id == kOriginHeaderId || id == kTopLevelTransactionHeaderId) {
-      std::ignore = reader.read_bytes(id == kOriginHeaderId ? sizeof(uint16_t) : sizeof(uint32_t));
+    } else if (id == kOriginHeaderId) {
+      record.origin_id = reader.read_fixed<uint16_t>();
+    } else if (id == kTopLevelTransactionHeaderId) {
+      std::ignore = reader.read_fixed<uint32_t>();
     } else {
       return "invalid block reference ID";
     }

@@ -16,7 +16,7 @@ namespace pagestore::postgres {
                                        std::array<BlockReference, kMaxBlockReferences>& blocks,
                                        WalRecord& record);
 
-// Validates the record's type and shape, and replaces effects.
+// Validates the record's type and shape, and replaces effects. Leaves effects.state empty.
 [[nodiscard]] const char* derive_effects(const WalVersion& version, const WalRecord& record,
                                          RecordEffects& effects);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "postgres/record_parser.h"
+#include "postgres/state/state_decoder.h"
 
 namespace pagestore::postgres {
 namespace {
@@ -226,6 +227,9 @@ RecordReader::Outcome RecordReader::finish_record(ByteSpan bytes) {
   record.end_lsn = position_;
   const char* defect = parse_record(bytes, blocks_, record);
   if (defect == nullptr) defect = derive_effects(*version_, record, decoded_.effects);
+  if (defect == nullptr && can_change_state(record.resource_manager)) {
+    defect = collect_state_effects(cursor_, record, decoded_.effects.state);
+  }
   if (defect != nullptr) [[unlikely]] {
     return report(Outcome::kInvalid, get_record_lsn(),
                   fmt::format("{}: record_type={} record_size={}", defect,

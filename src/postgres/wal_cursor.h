@@ -18,6 +18,7 @@ struct WalCursor {
   uint32_t segment_size = 0;
   uint16_t major_version = 0;
   bool has_hint_logging = false;  // Data checksums or wal_log_hints.
+  bool tracks_commit_timestamps = false;
   // End of the base backup, below which stored pages may be newer than the stream. 0 without a
   // base backup; kMaxLsn if the backup does not state it.
   Lsn consistent_lsn;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "postgres/control_file.h"
+
 #if defined(__x86_64__)
 #include <nmmintrin.h>
 #endif
@@ -10,7 +12,6 @@ namespace pagestore::postgres {
 namespace {
 
 constexpr size_t kTimelineOffset = 8;
-constexpr size_t kWalLogHintsOffset = 24;
 
 #if defined(__x86_64__)
 // Up to this size, two calls of the vectorized library cost more than a scalar loop. See
@@ -51,9 +52,11 @@ void apply_xlog_record(WalCursor& cursor, uint8_t info, ByteSpan main_data) {
   } else if (info == kXlogShutdownCheckpoint || info == kXlogEndOfRecovery) {
     if (main_data.size() < kTimelineOffset + sizeof(uint32_t)) return;
     cursor.timeline = std::max(cursor.timeline, load<uint32_t>(&main_data[kTimelineOffset]));
-  } else if (info == kXlogParameterChange && main_data.size() > kWalLogHintsOffset) {
+  } else if (info == kXlogParameterChange && main_data.size() >= sizeof(ServerParameters)) {
+    const auto parameters = load<ServerParameters>(main_data.data());
+    cursor.tracks_commit_timestamps = parameters.tracks_commit_timestamps != 0;
     // The flag is never cleared, because it may also stand for data checksums.
-    cursor.has_hint_logging |= main_data[kWalLogHintsOffset] != 0;
+    cursor.has_hint_logging |= parameters.has_wal_log_hints != 0;
   }
 }
 

@@ -38,6 +38,7 @@ struct WalRecord {
   uint32_t transaction_id = 0;
   uint8_t resource_manager = 0;
   uint8_t info = 0;
+  uint16_t origin_id = 0;  // The replication origin, or 0.
   ByteSpan main_data;
   std::span<const BlockReference> blocks;  // In ascending order of id.
 };

@@ -2,6 +2,7 @@
 
 #include "postgres/redo/core_managers.h"
 #include "postgres/redo/index_managers.h"
+#include "postgres/state/state_redo.h"
 
 namespace pagestore::postgres {
 namespace {
@@ -51,6 +52,9 @@ std::string describe_page_magic(uint16_t page_magic) {
 }
 
 std::string get_record_type_name(uint16_t major_version, uint8_t resource_manager, uint8_t info) {
+  if (resource_manager == kStateManagerId) {
+    return fmt::format("State/{}", get_state_operation_name(info));
+  }
   const WalVersion* version = find_wal_version(major_version);
   const ResourceManager* manager =
       version == nullptr ? nullptr : version->find_manager(resource_manager);

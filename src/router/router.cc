@@ -5,6 +5,7 @@
 #include "base/test_hook.h"
 #include "postgres/block_change.h"
 #include "postgres/free_space_map.h"
+#include "postgres/state/state_redo.h"
 #include "postgres/visibility_map.h"
 
 namespace pagestore {
@@ -92,6 +93,7 @@ Status Router::add_wal(const postgres::WalCursor& cursor, const WalChunk& chunk)
     if (effects.fsm_candidate && !drops_fsm_candidates_) {
       add_fsm_candidate(*effects.fsm_candidate, lsn);
     }
+    if (!effects.state.is_empty()) add_state_changes(effects.state, lsn);
     if (has_file_operations(effects)) [[unlikely]]
       add_file_operations(effects, lsn);
   }
@@ -171,14 +173,35 @@ void Router::extend_fork(const ForkId& fork_id, BlockNumber block_count, Lsn lsn
   }
 }
 
+void Router::add_state_changes(const postgres::StateEffects& state, Lsn lsn) {
+  const auto& changes = state.changes;
+  if (state.creates_relation) mark_created(changes.front().key.relation, lsn);
+  for (size_t index = 0; index < changes.size(); ++index) {
+    const PageKey& key = changes[index].key;
+    if (const auto owners = batches_.find_owners(key); !owners.empty()) {
+      payload_.clear();
+      postgres::append_state_change(payload_, state, index);
+      const auto kind = changes[index].is_base ? PieceKind::kBlockBase : PieceKind::kBlockDelta;
+      batches_.add_piece({.kind = kind, .key = key, .lsn = lsn, .payload = payload_}, owners);
+    }
+    if (index + 1 == changes.size() || changes[index + 1].key.relation != key.relation) {
+      extend_fork(key.get_fork_id(), key.block + 1, lsn);
+    }
+  }
+  if (state.dropped_relation) drop_relation(*state.dropped_relation, lsn);
+}
+
+void Router::mark_created(const RelationId& relation, Lsn lsn) {
+  // Below consistent_lsn the base backup may already hold pages of the relation.
+  if (lsn > decoder_.get_cursor().consistent_lsn && !extents_.contains(relation)) {
+    extents_.get_extents(relation).is_complete = true;
+  }
+}
+
 void Router::add_file_operations(const postgres::RecordEffects& effects, Lsn lsn) {
   ++candidate_generation_;
   if (const auto& fork_id = effects.created_fork) {
-    // Below consistent_lsn the base backup may already hold pages of the relation.
-    if (fork_id->fork == Fork::kMain && lsn > decoder_.get_cursor().consistent_lsn &&
-        !extents_.contains(fork_id->relation)) {
-      extents_.get_extents(fork_id->relation).is_complete = true;
-    }
+    if (fork_id->fork == Fork::kMain) mark_created(fork_id->relation, lsn);
     extend_fork(*fork_id, 0, lsn);
   }
   if (effects.truncation) add_truncation(*effects.truncation, lsn);

@@ -40,6 +40,8 @@ class Router {
   void add_blocks(const postgres::DecodedRecord& decoded, const DigestReader& digests);
   void add_vm_clears(const postgres::DecodedRecord& decoded, const DigestReader& digests);
   void add_fsm_candidate(const PageKey& heap_key, Lsn lsn);
+  void add_state_changes(const postgres::StateEffects& state, Lsn lsn);
+  void mark_created(const RelationId& relation, Lsn lsn);
   void add_file_operations(const postgres::RecordEffects& effects, Lsn lsn);
   void add_truncation(const postgres::Truncation& truncation, Lsn lsn);
   void truncate_fork(const ForkId& fork_id, BlockNumber block_count, Lsn lsn);

@@ -7,6 +7,7 @@
 #include "postgres/block_change.h"
 #include "postgres/free_space_map.h"
 #include "postgres/redo/consistency_mask.h"
+#include "postgres/state/state_redo.h"
 #include "postgres/visibility_map.h"
 #include "postgres/wal_decoder.h"
 #include "postgres/wal_version.h"
@@ -80,6 +81,7 @@ struct ReferenceReplayer::State {
 
   Status apply_block(const BlockChange& change, const postgres::BlockEffect& effect,
                      const postgres::RecordEffects& effects);
+  Status apply_state(const postgres::StateEffects& state, Lsn end_lsn);
   Status apply_record(const WalCursor& cursor, const DecodedRecord& decoded);
   void truncate_vm(const postgres::Truncation& truncation);
   void truncate_fsm(const postgres::Truncation& truncation);
@@ -127,6 +129,17 @@ Status ReferenceReplayer::State::apply_block(const BlockChange& change,
         fsm.get_or_create_page(postgres::get_fsm_leaf_block(key.block)).bytes, key.block,
         *result->fsm_value);
   }
+  return {};
+}
+
+Status ReferenceReplayer::State::apply_state(const postgres::StateEffects& state, Lsn end_lsn) {
+  for (size_t index = 0; index < state.changes.size(); ++index) {
+    const PageKey& key = state.changes[index].key;
+    if (!is_selected(key.relation)) continue;
+    Page& page = create_fork(key.get_fork_id()).get_or_create_page(key.block).bytes;
+    RETURN_IF_ERROR(postgres::redo_block(postgres::make_state_change(state, index, end_lsn), page));
+  }
+  if (state.dropped_relation) forks.erase({*state.dropped_relation, Fork::kMain});
   return {};
 }
 
@@ -199,6 +212,7 @@ Status ReferenceReplayer::State::apply_record(const WalCursor& cursor,
     RETURN_IF_ERROR(apply_block(change, effect, effects));
     runs_redo |= !change.block.image.is_applied;
   }
+  RETURN_IF_ERROR(apply_state(effects.state, record.end_lsn));
   if (effects.created_fork && is_selected(effects.created_fork->relation)) {
     create_fork(*effects.created_fork);
   }
@@ -275,10 +289,10 @@ uint32_t ReferenceReplayer::limit_page_count(size_t max_page_count) {
   return state_->last_relation_number;
 }
 
-std::vector<ForkId> ReferenceReplayer::list_forks() const {
+std::vector<ForkId> ReferenceReplayer::list_forks(postgres::ForkScope scope) const {
   std::vector<ForkId> fork_ids;
   for (const auto& [fork_id, fork] : state_->forks) {
-    if (fork.exists) fork_ids.push_back(fork_id);
+    if (fork.exists && is_in_scope(fork_id, scope)) fork_ids.push_back(fork_id);
   }
   std::ranges::sort(fork_ids);
   return fork_ids;

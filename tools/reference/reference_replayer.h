@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/page_key.h"
 #include "base/result.h"
+#include "postgres/state/state_keys.h"
 #include "postgres/wal_cursor.h"
 
 namespace pagestore::reference {
@@ -47,8 +48,9 @@ class ReferenceReplayer {
   // number that is not ignored. Relations with different numbers never depend on each other.
   uint32_t limit_page_count(size_t max_page_count);
 
-  // Returns the existing forks in ascending order.
-  [[nodiscard]] std::vector<ForkId> list_forks() const;
+  // Returns the existing forks of scope in ascending order.
+  [[nodiscard]] std::vector<ForkId> list_forks(
+      postgres::ForkScope scope = postgres::ForkScope::kRelations) const;
   // Returns the length in blocks, or nullopt if the fork does not exist.
   [[nodiscard]] std::optional<BlockNumber> get_fork_size(const ForkId& fork_id) const;
   // Returns zeros for an absent page. Returns kCorruption if a change needed the page while it was

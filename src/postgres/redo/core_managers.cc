@@ -1,6 +1,7 @@
 #include "postgres/redo/core_managers.h"
 
 #include "base/codec.h"
+#include "postgres/transaction_record.h"
 #include "postgres/wal_format.h"
 
 namespace pagestore::postgres {
@@ -32,16 +33,6 @@ constexpr TypeNames kRelMapNames{"UPDATE"};
 constexpr TypeNames kStandbyNames{"LOCK", "RUNNING_XACTS", "INVALIDATIONS"};
 constexpr TypeNames kReplicationOriginNames{"SET", "DROP"};
 constexpr TypeNames kLogicalMessageNames{"MESSAGE"};
-
-constexpr uint8_t kTransactionCommit = 0x00;
-constexpr uint8_t kTransactionAbort = 0x20;
-constexpr uint8_t kTransactionCommitPrepared = 0x30;
-constexpr uint8_t kTransactionAbortPrepared = 0x40;
-constexpr uint8_t kTransactionHasSections = 0x80;
-// The optional sections of a commit or abort record, in stored order.
-constexpr uint32_t kHasDatabaseSection = 0x1;
-constexpr uint32_t kHasSubtransactionSection = 0x2;
-constexpr uint32_t kHasRelationSection = 0x4;
 
 constexpr uint8_t kStorageCreate = 0x10;
 constexpr uint32_t kTruncatesMain = 0x1;
@@ -85,23 +76,15 @@ std::string_view get_transaction_type_name(uint8_t info) {
 }
 
 const char* collect_transaction_effects(const WalRecord& record, RecordEffects& effects) {
-  const uint8_t type = record.info & ~kTransactionHasSections;
-  if (type == record.info ||
-      (type != kTransactionCommit && type != kTransactionAbort &&
-       type != kTransactionCommitPrepared && type != kTransactionAbortPrepared)) {
+  if ((record.info & kTransactionHasSections) == 0 || !is_transaction_end(record.info)) {
     return nullptr;
   }
-  ByteReader reader(record.main_data);
-  std::ignore = reader.read_fixed<int64_t>();  // The timestamp.
-  const auto sections = reader.read_fixed<uint32_t>();
-  if ((sections & kHasDatabaseSection) != 0) std::ignore = reader.read_fixed<DirectoryId>();
-  if ((sections & kHasSubtransactionSection) != 0) read_array(reader, sizeof(uint32_t));
-  if ((sections & kHasRelationSection) != 0) {
-    for (ByteReader relations(read_array(reader, sizeof(RelationId))); !relations.is_at_end();) {
-      effects.dropped_relations.push_back(relations.read_fixed<RelationId>());
-    }
+  TransactionEnd end;
+  if (!parse_transaction_end(record, end)) return "main data is too short";
+  for (ByteReader relations(end.dropped_relations); !relations.is_at_end();) {
+    effects.dropped_relations.push_back(relations.read_fixed<RelationId>());
   }
-  return find_read_defect(reader);
+  return nullptr;
 }
 
 const char* collect_storage_effects(const WalRecord& record, RecordEffects& effects) {

@@ -1,6 +1,7 @@
 // The part of redo that all resource managers share.
 #include "postgres/block_change.h"
 #include "postgres/block_image.h"
+#include "postgres/state/state_redo.h"
 #include "postgres/wal_version.h"
 
 namespace pagestore::postgres {
@@ -23,6 +24,10 @@ void apply_image(const ResourceManager& manager, const BlockChange& change, Page
 }  // namespace
 
 Result<RedoResult> redo_block(const BlockChange& change, Page& page) {
+  if (change.resource_manager == kStateManagerId) {
+    if (redo_state_change(change, page)) return RedoResult{};
+    return make_redo_error(ErrorCode::kCorruption, change, "malformed operands");
+  }
   const WalVersion* version = find_wal_version(change.major_version);
   const ResourceManager* manager =
       version == nullptr ? nullptr : version->find_manager(change.resource_manager);

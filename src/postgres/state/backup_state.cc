@@ -1,0 +1,231 @@
+#include "postgres/state/backup_state.h"
+
+#include <algorithm>
+
+#include "base/parse_number.h"
+#include "postgres/state/control_state.h"
+#include "postgres/state/origin_file.h"
+#include "postgres/state/state_file.h"
+#include "postgres/state/state_pages.h"
+
+namespace pagestore::postgres {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The entries of a data directory that are stored in another form, that a server rebuilds, or that
+// would make the restored server enter recovery.
+constexpr std::array<std::string_view, 26> kExcludedNames{"backup_label",     "backup_label.old",
+                                                          "backup_manifest",  "base",
+                                                          "current_logfiles", "global",
+                                                          "pg_commit_ts",     "pg_dynshmem",
+                                                          "pg_logical",       "pg_multixact",
+                                                          "pg_notify",        "pg_replslot",
+                                                          "pg_serial",        "pg_snapshots",
+                                                          "pg_stat",          "pg_stat_tmp",
+                                                          "pg_subtrans",      "pg_tblspc",
+                                                          "pg_twophase",      "pg_wal",
+                                                          "pg_xact",          "postmaster.opts",
+                                                          "recovery.signal",  "standby.signal",
+                                                          "tablespace_map",   "tablespace_map.old"};
+
+constexpr std::array kSlrus{kTransactionSlru, kOffsetSlru, kMemberSlru, kCommitTimestampSlru};
+
+Result<Bytes> convert_whole_file(const Bytes& content) { return encode_state_file(content); }
+
+// The stored form is the main data of the PREPARE record, which has no CRC.
+Result<Bytes> convert_prepared_file(const Bytes& content) {
+  const size_t size = std::max(content.size(), sizeof(uint32_t)) - sizeof(uint32_t);
+  return encode_state_file(ByteSpan(content).first(size));
+}
+
+Result<Bytes> convert_status_segment(const Bytes& content) {
+  Bytes pages;
+  for (size_t offset = 0; offset + kStatusByteCount <= content.size(); offset += kStatusByteCount) {
+    Page page{};
+    std::copy_n(content.begin() + offset, kStatusByteCount, page.begin());
+    pages.append(page);
+  }
+  return pages;
+}
+
+// Returns the names in directory that are hexadecimal numbers, with their values.
+Result<std::map<uint32_t, std::string>> list_numbered_files(const fs::path& directory) {
+  std::map<uint32_t, std::string> files;
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, list_file_names(directory));
+  for (const std::string& name : names) {
+    if (const auto number = parse_number<uint32_t>(name, 16)) files[*number] = name;
+  }
+  return files;
+}
+
+// Users edit configuration files in a backup, but never these.
+bool is_maintained_by_server(std::string_view path) {
+  return path.starts_with("pg_twophase/") || path.ends_with(kRelationMapFileName) ||
+         std::ranges::any_of(kSlrus,
+                             [&](const Slru& slru) { return path.starts_with(slru.directory); });
+}
+
+}  // namespace
+
+Result<BackupStateReader> BackupStateReader::open(const BaseBackupReader& relations) {
+  BackupStateReader reader;
+  reader.directory_ = relations.get_directory();
+  reader.manifest_entries_ = relations.get_other_file_entries();
+  std::erase_if(reader.manifest_entries_,
+                [](const auto& entry) { return !is_maintained_by_server(entry.first); });
+  reader.add_control_file(relations);
+  RETURN_IF_ERROR(reader.add_slru_files());
+  RETURN_IF_ERROR(reader.add_prepared_transactions());
+  RETURN_IF_ERROR(reader.add_database_directories());
+  uint32_t file_count = 0;
+  RETURN_IF_ERROR(reader.add_other_files("", file_count));
+  if (std::error_code error; fs::exists(reader.directory_ / kOriginFilePath, error)) {
+    reader.sources_.push_back({std::string(kOriginFilePath),
+                               make_state_key(StateKind::kReplicationOrigins, 0),
+                               parse_origin_file});
+  }
+  RETURN_IF_ERROR(reader.check_manifest_is_covered());
+  return reader;
+}
+
+void BackupStateReader::add_control_file(const BaseBackupReader& relations) {
+  const auto convert =
+      [start_lsn = relations.get_label_lsn(),
+       end_lsn = relations.get_cursor().consistent_lsn](const Bytes& content) -> Result<Bytes> {
+    ASSIGN_OR_RETURN(const ControlFile file, parse_control_file(content));
+    // A backup of a standby has no BACKUP_END record.
+    const bool uses_recovery_lsn = end_lsn == kMaxLsn && file.min_recovery_lsn != Lsn{};
+    const ControlState state{
+        .format_version = ControlState::kFormatVersion,
+        .backup_start_lsn = start_lsn,
+        .consistent_lsn = uses_recovery_lsn ? file.min_recovery_lsn : end_lsn,
+        .checkpoint = file.checkpoint,
+        .parameters = file.parameters,
+        .backup_control_file = load<decltype(state.backup_control_file)>(content.data())};
+    Bytes page;
+    append_fixed(page, state);
+    return page;
+  };
+  sources_.push_back({std::string(kControlFilePath), kControlKey, convert});
+}
+
+Status BackupStateReader::add_slru_files() {
+  for (const Slru& slru : kSlrus) {
+    const bool has_statuses = slru.kind == StateKind::kTransactionStatus;
+    const BlockNumber blocks_per_segment =
+        kSlruPagesPerSegment * (has_statuses ? kStatusPagesPerSlruPage : 1);
+    ASSIGN_OR_RETURN(const auto files, list_numbered_files(directory_ / slru.directory));
+    for (const auto& [number, name] : files) {
+      if (number > (slru.get_page_count() - 1) / kSlruPagesPerSegment) continue;
+      const auto convert = [has_statuses](Bytes content) {
+        content.resize(std::min(content.size(), kSlruPagesPerSegment * kPageSize));
+        return has_statuses ? convert_status_segment(content) : std::move(content);
+      };
+      sources_.push_back({fmt::format("{}/{}", slru.directory, name),
+                          make_state_key(slru.kind, number * blocks_per_segment), convert});
+    }
+  }
+  return {};
+}
+
+Status BackupStateReader::add_prepared_transactions() {
+  ASSIGN_OR_RETURN(const auto files, list_numbered_files(directory_ / "pg_twophase"));
+  for (const auto& [transaction_id, name] : files) {
+    sources_.push_back({"pg_twophase/" + name,
+                        {make_state_relation(StateKind::kPreparedTransaction, transaction_id)},
+                        convert_prepared_file});
+  }
+  return {};
+}
+
+Status BackupStateReader::add_database_directories() {
+  ASSIGN_OR_RETURN(const auto tablespace_oids, list_oids(directory_ / "pg_tblspc"));
+  for (const uint32_t oid : tablespace_oids) {
+    sources_.push_back({get_tablespace_path(oid),
+                        {make_state_relation(StateKind::kTablespace, oid)},
+                        convert_whole_file,
+                        true});
+  }
+  ASSIGN_OR_RETURN(const auto directories, list_database_directories(directory_));
+  for (const DirectoryId& directory : directories) {
+    std::string path = fmt::format("{}/{}", get_directory_path(directory), kRelationMapFileName);
+    if (std::error_code error; !fs::exists(directory_ / path, error)) continue;
+    sources_.push_back({std::move(path), {make_relation_map_id(directory)}, convert_whole_file});
+  }
+  return {};
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): the length limit of a path bounds the depth.
+Status BackupStateReader::add_other_files(const std::string& prefix, uint32_t& file_count) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, list_file_names(directory_ / prefix));
+  for (const std::string& name : names) {
+    const std::string path = prefix + name;
+    if (std::ranges::find(kExcludedNames, path) != kExcludedNames.end()) continue;
+    std::error_code error;
+    const bool is_directory = fs::is_directory(fs::symlink_status(directory_ / path, error));
+    if (!is_directory && !fs::is_regular_file(directory_ / path, error)) continue;
+    const auto convert = [path, is_directory](Bytes content) {
+      return encode_state_file(
+          encode_versioned(kBackupFileFormat, BackupFile{path, is_directory, std::move(content)}));
+    };
+    sources_.push_back(
+        {path, {make_state_relation(StateKind::kBackupFile, ++file_count)}, convert, is_directory});
+    if (is_directory) RETURN_IF_ERROR(add_other_files(path + "/", file_count));
+  }
+  return {};
+}
+
+Status BackupStateReader::check_manifest_is_covered() const {
+  for (const auto& [path, entry] : manifest_entries_) {
+    if (std::error_code error; fs::exists(directory_ / path, error)) continue;
+    return make_error(ErrorCode::kCorruption, "{} is in backup_manifest but not in {}", path,
+                      directory_.string());
+  }
+  return {};
+}
+
+Status BackupStateReader::load_source(const Source& source) {
+  Bytes content;
+  if (!source.is_directory) {
+    ASSIGN_OR_RETURN(content, read_whole_file(directory_ / source.path));
+  }
+  if (const auto entry = manifest_entries_.find(source.path); entry != manifest_entries_.end()) {
+    const auto& [size, crc] = entry->second;
+    if (content.size() != size || (crc && compute_crc32c(content) != *crc)) {
+      return make_error(ErrorCode::kCorruption,
+                        "{} differs from backup_manifest: size={} expected_size={} CRC={:#010x}",
+                        (directory_ / source.path).string(), content.size(), size,
+                        compute_crc32c(content));
+    }
+  }
+  ASSIGN_OR_RETURN(Bytes pages, source.convert(std::move(content)));
+  const size_t padding_size = (kPageSize - pages.size() % kPageSize) % kPageSize;
+  std::fill_n(pages.extend(padding_size), padding_size, 0);
+  unread_pages_ = {source.first_key, std::move(pages)};
+  return {};
+}
+
+Result<std::optional<BaseBackupReader::PageRun>> BackupStateReader::read_run(
+    size_t max_page_count) {
+  auto& [key, pages] = unread_pages_;
+  while (pages.empty()) {
+    if (source_index_ == sources_.size()) return std::nullopt;
+    RETURN_IF_ERROR(load_source(sources_[source_index_++]));
+  }
+  const size_t size = std::min(pages.size(), max_page_count * kPageSize);
+  BaseBackupReader::PageRun run{key, pages.get_slice(0, size)};
+  pages = pages.get_slice(size, pages.size() - size);
+  key.block += size / kPageSize;
+  block_counts_[key.get_fork_id()] = key.block;
+  return run;
+}
+
+std::vector<BaseBackupReader::ForkLength> BackupStateReader::list_forks() const {
+  std::vector<BaseBackupReader::ForkLength> forks;
+  forks.reserve(block_counts_.size());
+  for (const auto& [fork_id, block_count] : block_counts_) forks.push_back({fork_id, block_count});
+  return forks;
+}
+
+}  // namespace pagestore::postgres

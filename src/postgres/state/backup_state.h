@@ -1,0 +1,50 @@
+// Reads the state outside relation files from a plain-format pg_basebackup.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "postgres/base_backup.h"
+
+namespace pagestore::postgres {
+
+// Holds one file in memory at a time. Not thread-safe.
+class BackupStateReader {
+ public:
+  // Lists the files of the backup that relations has opened.
+  static Result<BackupStateReader> open(const BaseBackupReader& relations);
+
+  // Returns the next state pages, or nullopt after the last. Returns kCorruption for a file that
+  // PostgreSQL maintains and that is missing or differs from the manifest.
+  Result<std::optional<BaseBackupReader::PageRun>> read_run(size_t max_page_count = 128);
+
+  // Returns the forks of the runs that have been read, in ascending order.
+  [[nodiscard]] std::vector<BaseBackupReader::ForkLength> list_forks() const;
+
+ private:
+  struct Source {
+    std::string path;  // Relative to directory_.
+    PageKey first_key;
+    // Converts the content of the file to pages; the last need not be whole.
+    std::function<Result<Bytes>(Bytes content)> convert;
+    bool is_directory = false;
+  };
+
+  BackupStateReader() = default;
+  void add_control_file(const BaseBackupReader& relations);
+  Status add_slru_files();
+  Status add_prepared_transactions();
+  Status add_database_directories();
+  Status add_other_files(const std::string& prefix, uint32_t& file_count);
+  Status check_manifest_is_covered() const;
+  Status load_source(const Source& source);
+
+  std::filesystem::path directory_;
+  std::map<std::string, BackupManifest::FileEntry> manifest_entries_;
+  std::vector<Source> sources_;
+  size_t source_index_ = 0;
+  BaseBackupReader::PageRun unread_pages_;
+  std::map<ForkId, BlockNumber> block_counts_;
+};
+
+}  // namespace pagestore::postgres

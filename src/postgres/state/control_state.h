@@ -1,0 +1,52 @@
+// The content of the control page: the counters, limits and parameters of pg_control at an LSN.
+#pragma once
+
+#include "postgres/control_file.h"
+
+namespace pagestore::postgres {
+
+// Record types of the CLOG and CommitTs resource managers.
+constexpr uint8_t kSlruZeroPage = 0x00;
+constexpr uint8_t kSlruTruncate = 0x10;
+// Record types of the MultiXact resource manager.
+constexpr uint8_t kMultiXactZeroOffsetPage = 0x00;
+constexpr uint8_t kMultiXactZeroMemberPage = 0x10;
+constexpr uint8_t kMultiXactCreate = 0x20;
+constexpr uint8_t kMultiXactTruncate = 0x30;
+
+// The start of a kMultiXactCreate record.
+struct MultiXactHeader {
+  uint32_t id = 0;
+  uint32_t first_offset = 0;
+  uint32_t member_count = 0;
+};
+
+struct ControlState {
+  static constexpr uint64_t kFormatVersion = 1;
+
+  uint64_t format_version = 0;  // 0 unless a base backup has been imported.
+  Lsn backup_start_lsn;
+  Lsn consistent_lsn;  // kMaxLsn until it is known.
+  // The last checkpoint, advanced by later records. Commits do not advance next_transaction_id; it
+  // is exact only in that every assigned ID is below it, or on the pg_xact page of its predecessor.
+  Checkpoint checkpoint;
+  ServerParameters parameters;
+  uint32_t padding = 0;
+  std::array<uint8_t, kControlFileContentSize> backup_control_file{};
+};
+static_assert(std::has_unique_object_representations_v<ControlState>);
+
+// Returns the number of leading bytes of main data that update_control_state needs, or 0 if the
+// record type does not change the control state.
+[[nodiscard]] size_t get_control_data_size(uint8_t resource_manager, uint8_t info);
+
+// Applies one record. data has get_control_data_size bytes.
+void update_control_state(ControlState& state, uint8_t resource_manager, uint8_t info,
+                          ByteSpan data, Lsn end_lsn);
+
+// Returns the 64-bit ID with which a restored server continues: the first of a new pg_xact page.
+// PostgreSQL logs the zeroing of a page before it assigns any ID of that page, so no stored page
+// contains this ID or a later one, even of a transaction or subtransaction in progress.
+[[nodiscard]] uint64_t get_unused_transaction_id(const ControlState& state);
+
+}  // namespace pagestore::postgres

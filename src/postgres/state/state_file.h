@@ -1,0 +1,36 @@
+// The stored form of a whole file in a state relation: its 64-bit size, then its content.
+#pragma once
+
+#include "base/codec.h"
+
+namespace pagestore::postgres {
+
+// The result is not padded to whole pages.
+[[nodiscard]] inline Bytes encode_state_file(ByteSpan content) {
+  Bytes stored;
+  append_fixed<uint64_t>(stored, content.size());
+  stored.append(content);
+  return stored;
+}
+
+// pages are all pages of the relation. Returns kCorruption if they are too few.
+inline Result<Buffer> decode_state_file(const Buffer& pages) {
+  ByteReader reader(pages);
+  const auto size = reader.read_fixed<uint64_t>();
+  if (reader.has_failed() || size > reader.get_remaining().size()) {
+    return make_error(ErrorCode::kCorruption, "a stored file has size={} in {} bytes of pages",
+                      size, pages.size());
+  }
+  return pages.get_slice(sizeof(size), size);
+}
+
+// The content of a StateKind::kBackupFile relation, in kBackupFileFormat.
+struct BackupFile {
+  std::string path;  // Relative to the data directory.
+  bool is_directory = false;
+  Buffer content;
+};
+
+constexpr Format kBackupFileFormat{"PSBF", 1};
+
+}  // namespace pagestore::postgres
