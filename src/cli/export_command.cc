@@ -1,7 +1,6 @@
 #include <nlohmann/json.hpp>
 
-#include "cli/snapshot_reader.h"
-#include "postgres/data_directory.h"
+#include "cli/fork_export.h"
 
 namespace pagestore {
 namespace {
@@ -18,40 +17,6 @@ Status check_backup_covers(const postgres::WalCursor& cursor, Lsn lsn, size_t fo
                lsn, cursor.consistent_lsn);
   }
   return {};
-}
-
-Status create_forks(const DataDirectoryWriter& writer, std::span<const ForkListing> forks) {
-  ProgressReporter progress("Creating forks", ProgressReporter::Unit::kItems, forks.size());
-  for (const ForkListing& fork : forks) {
-    RETURN_IF_ERROR(writer.create_fork(fork.fork_id, fork.block_count));
-    progress.add_completed(1);
-  }
-  return {};
-}
-
-// Writes each run of consecutive pages with one call. Absent pages stay holes.
-Status write_batch(const DataDirectoryWriter& writer, std::span<const PageKey> keys,
-                   std::span<const PageData> pages) {
-  Bytes run;
-  run.reserve(keys.size() * kPageSize);
-  for (size_t first = 0, end = 0; first < keys.size(); first = std::max(end, first + 1)) {
-    run.clear();
-    for (end = first; end < keys.size() && pages[end].is_present &&
-                      keys[end].get_fork_id() == keys[first].get_fork_id();
-         ++end) {
-      run.append(pages[end].bytes);
-    }
-    RETURN_IF_ERROR(writer.write_pages(keys[first], run));
-  }
-  return {};
-}
-
-Status finish_directory(const DataDirectoryWriter& writer, std::span<const ForkListing> forks) {
-  for (const auto& [fork_id, block_count] : forks) {
-    if (fork_id.fork != Fork::kInit) continue;
-    RETURN_IF_ERROR(writer.copy_init_fork(fork_id.relation, block_count));
-  }
-  return writer.sync();
 }
 
 class ExportCommand : public ClientCommand {
@@ -74,7 +39,9 @@ class ExportCommand : public ClientCommand {
     CO_RETURN_IF_ERROR(check_backup_covers(status.cursor, read_lsn, forks.size()));
 
     CO_ASSIGN_OR_RETURN(const auto writer, DataDirectoryWriter::create(output_directory_));
-    if (const Status result = co_await write_forks(reader, writer, forks); !result) {
+    Status result = co_await export_forks(reader, writer, forks, PageChecksums::kAsStored);
+    if (result) result = writer.sync();
+    if (!result) {
       co_return make_error(result.error().code, "{}; the files in {} are incomplete",
                            result.error().message, output_directory_);
     }
@@ -87,15 +54,6 @@ class ExportCommand : public ClientCommand {
   }
 
  private:
-  static Task<Status> write_forks(SnapshotReader& reader, const DataDirectoryWriter& writer,
-                                  std::span<const ForkListing> forks) {
-    CO_RETURN_IF_ERROR(create_forks(writer, forks));
-    ProgressReporter progress("Exporting", ProgressReporter::Unit::kPages, count_pages(forks));
-    CO_RETURN_IF_ERROR(
-        co_await reader.read_pages(forks, std::bind_front(write_batch, writer), progress));
-    co_return finish_directory(writer, forks);
-  }
-
   std::string name_;
   Lsn lsn_;
   std::string output_directory_;

@@ -90,6 +90,7 @@ TEST(RecordEffectsTest, CommitAndAbortDropRelationsButPrepareDoesNot) {
     EXPECT_THAT(decode_effects(record).dropped_relations, ElementsAre(kRelation));
   }
   record.info = 0x10;
+  record.main_data.append(std::array<uint8_t, 64>{});
   EXPECT_THAT(decode_effects(record).dropped_relations, IsEmpty());
 }
 

@@ -142,8 +142,10 @@ TEST_F(WalDecoderTest, FollowsTimelineIncrease) {
 }
 
 TEST_F(WalDecoderTest, ParameterChangeTurnsHintLoggingOn) {
-  write_record({kXlogId, kXlogParameterChange, pack_values(std::array<int, 6>{}, true, false)});
+  write_record(
+      {kXlogId, kXlogParameterChange, pack_values(std::array<int, 6>{}, true, true, uint16_t{0})});
   EXPECT_TRUE(validate_chunk(cursor, chunk).value().has_hint_logging);
+  EXPECT_TRUE(validate_chunk(cursor, chunk).value().tracks_commit_timestamps);
 }
 
 TEST_F(WalDecoderTest, RefusesBytesAfterSegmentSwitch) {

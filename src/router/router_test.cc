@@ -5,6 +5,7 @@
 #include <set>
 
 #include "postgres/free_space_map.h"
+#include "postgres/state/state_keys.h"
 #include "postgres/wal_test_support.h"
 #include "tools/generator/compute.h"
 
@@ -141,6 +142,16 @@ TEST_F(RouterTest, PagelessRecordReachesNoShard) {
   EXPECT_THAT(route({make_message(99)}), IsEmpty());
 }
 
+TEST_F(RouterTest, CommitIsOnePieceForOwnerOfItsStatusPage) {
+  const TestRecord commit{postgres::kTransactionId, 0x00, pack_values(int64_t{1})};
+  route({commit});  // Also extends the fork.
+  const std::vector<Delivery> deliveries = route({commit});
+  const PageKey key = postgres::make_state_key(postgres::StateKind::kTransactionStatus, 0);
+  EXPECT_THAT(deliveries,
+              ElementsAre(Delivery{map.find_owner(key, kMaxLsn)->id, PieceKind::kBlockDelta, key,
+                                   writer.get_cursor().end_lsn}));
+}
+
 TEST_F(RouterTest, BarriersOfKnownRelationReachOnlyOwnersOfItsStripes) {
   route({make_creation(), make_insert(5, 1, "a")});
   std::vector<Delivery> deliveries = route({make_truncation(3)});
@@ -161,7 +172,8 @@ TEST_F(RouterTest, BarriersOfUnknownRelationReachEveryShard) {
   route({make_insert(5, 1, "a"), make_creation()});
   EXPECT_THAT(get_receivers(route({make_truncation(3)}), PieceKind::kTruncateFork),
               SizeIs(kShardCount));
-  EXPECT_THAT(route({make_dropping_commit(kRelation)}), SizeIs(kShardCount));
+  EXPECT_THAT(get_receivers(route({make_dropping_commit(kRelation)}), PieceKind::kDropRelation),
+              SizeIs(kShardCount));
 }
 
 TEST_F(RouterTest, CreationWithinBaseBackupDoesNotNarrowBarriers) {
@@ -215,6 +227,8 @@ TEST_F(RouterTest, EachPieceOfGeneratedLogReachesExactlyItsOwner) {
       for (const auto& effect : effects.blocks) {
         expected_changes.emplace(record.blocks[effect.block_index].key, record.end_lsn);
       }
+      for (const auto& change : effects.state.changes)
+        expected_changes.emplace(change.key, record.end_lsn);
       for (const auto& clear : effects.vm_clears) {
         expected_changes.emplace(
             PageKey{clear.relation, Fork::kVm, postgres::get_vm_block(clear.heap_block)},

@@ -96,13 +96,18 @@ void BackupStateReader::add_control_file(const BaseBackupReader& relations) {
     ASSIGN_OR_RETURN(const ControlFile file, parse_control_file(content));
     // A backup of a standby has no BACKUP_END record.
     const bool uses_recovery_lsn = end_lsn == kMaxLsn && file.min_recovery_lsn != Lsn{};
-    const ControlState state{
+    ControlState state{
         .format_version = ControlState::kFormatVersion,
         .backup_start_lsn = start_lsn,
         .consistent_lsn = uses_recovery_lsn ? file.min_recovery_lsn : end_lsn,
         .checkpoint = file.checkpoint,
         .parameters = file.parameters,
         .backup_control_file = load<decltype(state.backup_control_file)>(content.data())};
+    // The checkpoint can precede the start of tracking.
+    if (uint32_t& oldest_id = state.checkpoint.oldest_commit_timestamp_id;
+        oldest_id == 0 && file.parameters.tracks_commit_timestamps != 0) {
+      oldest_id = static_cast<uint32_t>(state.checkpoint.next_transaction_id);
+    }
     Bytes page;
     append_fixed(page, state);
     return page;

@@ -92,8 +92,7 @@ void apply_end_of_recovery(ControlState& state, const EndOfRecoveryData& data, L
 // A page is zeroed when its first ID is assigned.
 template <uint32_t kIdsPerPage>
 void apply_zero_page(ControlState& state, const uint32_t& page_number, Lsn /*end_lsn*/) {
-  const uint32_t first_id =
-      std::max(page_number * kIdsPerPage, kFirstNormalTransactionId);
+  const uint32_t first_id = std::max(page_number * kIdsPerPage, kFirstNormalTransactionId);
   uint64_t& next_id = state.checkpoint.next_transaction_id;
   // The addition carries into the epoch.
   next_id += std::max(static_cast<int32_t>(first_id + 1 - static_cast<uint32_t>(next_id)), 0);
@@ -141,7 +140,8 @@ constexpr std::array kControlRecordTypes{
     make_type<ServerParameters, apply_parameters>(kXlogId, kXlogParameterChange),
     make_type<EndOfRecoveryData, apply_end_of_recovery>(kXlogId, kXlogEndOfRecovery),
     make_type<uint32_t, apply_zero_page<kTransactionSlru.ids_per_page>>(kClogId, kSlruZeroPage),
-    make_type<uint32_t, apply_zero_page<kCommitTimestampSlru.ids_per_page>>(kCommitTsId, kSlruZeroPage),
+    make_type<uint32_t, apply_zero_page<kCommitTimestampSlru.ids_per_page>>(kCommitTsId,
+                                                                            kSlruZeroPage),
     make_type<ClogTruncateData, apply_clog_truncate>(kClogId, kSlruTruncate),
     make_type<CommitTimestampTruncateData, apply_commit_timestamp_truncate>(kCommitTsId,
                                                                             kSlruTruncate),

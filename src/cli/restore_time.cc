@@ -1,0 +1,88 @@
+// The latest timestamp of a status page never decreases, and any LSN can be read, so the status
+// pages are the time index. See journal/restore.md.
+#include "cli/restore_time.h"
+
+#include "cli/snapshot_reader.h"
+#include "postgres/state/state_pages.h"
+
+namespace pagestore {
+namespace {
+
+using postgres::Timestamp;
+
+// The status pages that have, at one LSN, a record with a timestamp above the target.
+struct LaterPages {
+  std::vector<PageKey> keys;
+  Lsn lowest_start_lsn = kMaxLsn;  // Of one such record for each page.
+  Timestamp latest_time;           // Of all pages that were read.
+};
+
+Task<Result<LaterPages>> find_later_pages(ClientContext& context, Database& database, Lsn lsn,
+                                          std::span<const PageKey> keys, Timestamp time) {
+  constexpr size_t kKeysPerStep = 8 * kMaxPagesPerRead;
+  SnapshotReader reader(context, database, lsn);
+  LaterPages later;
+  while (!keys.empty()) {
+    const auto step_keys = keys.first(std::min(keys.size(), kKeysPerStep));
+    CO_ASSIGN_OR_RETURN(const std::vector<PageData> pages, co_await reader.get_pages(step_keys));
+    for (size_t index = 0; index < pages.size(); ++index) {
+      const postgres::LatestEnd end = postgres::get_latest_end(pages[index].bytes);
+      later.latest_time = std::max(later.latest_time, Timestamp{end.timestamp});
+      if (Timestamp{end.timestamp} <= time) continue;
+      later.keys.push_back(step_keys[index]);
+      later.lowest_start_lsn = std::min(later.lowest_start_lsn, end.start_lsn);
+    }
+    keys = keys.subspan(step_keys.size());
+  }
+  co_return later;
+}
+
+Task<Result<std::vector<PageKey>>> list_status_keys(Database& database, Lsn lsn) {
+  PageKey key = postgres::make_state_key(postgres::StateKind::kTransactionStatus, 0);
+  CO_ASSIGN_OR_RETURN(const ForkSize size, co_await database.get_size(key.get_fork_id(), lsn));
+  std::vector<PageKey> keys;
+  for (; key.block < size.block_count; ++key.block) keys.push_back(key);
+  co_return keys;
+}
+
+}  // namespace
+
+Task<Result<Lsn>> find_lsn_of_time(ClientContext& context, Database& database, Timestamp time,
+                                   Lsn first_lsn, Lsn last_lsn) {
+  CO_ASSIGN_OR_RETURN(const std::vector<PageKey> keys,
+                      co_await list_status_keys(database, last_lsn));
+  CO_ASSIGN_OR_RETURN(LaterPages later,
+                      co_await find_later_pages(context, database, last_lsn, keys, time));
+  if (later.keys.empty()) {
+    co_return make_error(
+        ErrorCode::kInvalidArgument,
+        "the log has no commit after time='{}', so it may be incomplete up to that time; {}. Use "
+        "--lsn {} to restore the whole log",
+        time,
+        later.latest_time == Timestamp{} ? "it has no commit at all"
+                                         : fmt::format("the latest is at '{}'", later.latest_time),
+        last_lsn);
+  }
+  CO_ASSIGN_OR_RETURN(const LaterPages too_old,
+                      co_await find_later_pages(context, database, first_lsn, later.keys, time));
+  if (!too_old.keys.empty()) {
+    co_return make_error(ErrorCode::kLsnTooOld,
+                         "time='{}' precedes the oldest restorable lsn={}, which includes a commit "
+                         "at '{}'",
+                         time, first_lsn, too_old.latest_time);
+  }
+  // No later record ends at or below low_lsn, and one starts at later.lowest_start_lsn.
+  for (Lsn low_lsn = first_lsn; low_lsn < later.lowest_start_lsn;) {
+    const Lsn middle_lsn = low_lsn + (later.lowest_start_lsn - low_lsn + 1) / 2;
+    CO_ASSIGN_OR_RETURN(LaterPages found,
+                        co_await find_later_pages(context, database, middle_lsn, later.keys, time));
+    if (found.keys.empty()) {
+      low_lsn = middle_lsn;
+    } else {
+      later = std::move(found);
+    }
+  }
+  co_return std::max(later.lowest_start_lsn, first_lsn);
+}
+
+}  // namespace pagestore

@@ -1,0 +1,16 @@
+// Finds the LSN of a commit timestamp.
+#pragma once
+
+#include "cli/client_command.h"
+#include "postgres/timestamp.h"
+
+namespace pagestore {
+
+// Returns the LSN at which recovery with recovery_target_time = time stops: the start of the first
+// commit or abort record whose timestamp is above time. Timestamps need not increase with the LSN.
+// Returns kLsnTooOld if that record ends at or below first_lsn, and kInvalidArgument if there is
+// none up to last_lsn.
+Task<Result<Lsn>> find_lsn_of_time(ClientContext& context, Database& database,
+                                   postgres::Timestamp time, Lsn first_lsn, Lsn last_lsn);
+
+}  // namespace pagestore

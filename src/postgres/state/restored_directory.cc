@@ -1,0 +1,146 @@
+#include "postgres/state/restored_directory.h"
+
+#include <algorithm>
+
+#include "postgres/redo/resource_manager.h"
+#include "postgres/state/origin_file.h"
+#include "postgres/state/restored_settings.h"
+#include "postgres/state/state_file.h"
+#include "postgres/state/state_keys.h"
+#include "postgres/wal_files.h"
+#include "postgres/wal_format.h"
+#include "postgres/wal_writer.h"
+
+namespace pagestore::postgres {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::array kStandardDirectories{
+    "pg_commit_ts", "pg_dynshmem",          "pg_logical/mappings", "pg_logical/snapshots",
+    "pg_notify",    "pg_replslot",          "pg_serial",           "pg_snapshots",
+    "pg_stat",      "pg_stat_tmp",          "pg_subtrans",         "pg_tblspc",
+    "pg_twophase",  "pg_wal/archive_status"};
+
+bool has_kind(const RelationId& relation, StateKind kind) {
+  return relation == make_state_relation(kind, relation.relation_number);
+}
+
+Status write_backup_file(const DataDirectoryWriter& writer, const Buffer& stored) {
+  ASSIGN_OR_RETURN(const auto file, decode_versioned<BackupFile>(kBackupFileFormat, stored));
+  const fs::path path(file.path);
+  if (path.empty() || path.is_absolute() || std::ranges::find(path, "..") != path.end() ||
+      file.path.find('\0') != std::string::npos || path.lexically_normal() == kControlFilePath) {
+    return make_error(ErrorCode::kCorruption, "a stored backup file has the invalid path '{}'",
+                      file.path);
+  }
+  if (file.is_directory) return writer.create_directory(file.path);
+  if (path.extension() != ".conf") return writer.write_file(file.path, file.content);
+  return writer.write_file(file.path,
+                           to_bytes(disable_data_directory_setting(to_text(file.content))));
+}
+
+// The directory with a relation map is the database's default one, which also has PG_VERSION.
+Status write_relation_map(const DataDirectoryWriter& writer, const DirectoryId& directory,
+                          ByteSpan content) {
+  const std::string prefix = get_directory_path(directory) + "/";
+  if (directory.database_oid != 0) {
+    RETURN_IF_ERROR(writer.write_file(prefix + "PG_VERSION", to_bytes("15\n")));
+  }
+  return writer.write_file(prefix + std::string(kRelationMapFileName), content);
+}
+
+Checkpoint make_checkpoint(const ControlState& state, const RestorePoint& point, Lsn segment_lsn) {
+  Checkpoint checkpoint = state.checkpoint;
+  checkpoint.redo_lsn = segment_lsn + sizeof(WalSegmentHeader);
+  checkpoint.previous_timeline = checkpoint.timeline;
+  checkpoint.timeline = point.new_timeline;
+  checkpoint.next_transaction_id = get_unused_transaction_id(state);
+  checkpoint.unix_time = point.unix_time;
+  checkpoint.oldest_active_transaction_id = 0;
+  // The predecessor of the first normal ID of an epoch is the last ID of the previous one.
+  const auto last_id = static_cast<uint32_t>(checkpoint.next_transaction_id - 1);
+  checkpoint.newest_commit_timestamp_id =
+      checkpoint.oldest_commit_timestamp_id == 0 ? 0 : (last_id == 2 ? UINT32_MAX : last_id);
+  return checkpoint;
+}
+
+Status write_wal(const DataDirectoryWriter& writer, const ControlFile& backup,
+                 const Checkpoint& checkpoint, Lsn restored_lsn) {
+  const uint32_t segment_size = backup.wal_segment_size;
+  const Lsn segment_lsn = checkpoint.redo_lsn - sizeof(WalSegmentHeader);
+  WalCursor cursor = make_initial_cursor(backup.system_identifier, segment_lsn, segment_size);
+  cursor.timeline = checkpoint.timeline;
+  Bytes main_data;
+  append_fixed(main_data, checkpoint);
+  WalWriter wal_writer(cursor);
+  wal_writer.append_record(
+      {.resource_manager = kXlogId, .info = kXlogShutdownCheckpoint, .main_data = main_data});
+  const std::string path =
+      "pg_wal/" + get_segment_file_name(checkpoint.timeline, segment_lsn, segment_size);
+  RETURN_IF_ERROR(writer.write_file(path, wal_writer.take_chunk()));
+  RETURN_IF_ERROR(writer.write_file(path, std::array<uint8_t, 1>{}, segment_size - 1));
+  return writer.write_file("pg_wal/" + get_history_file_name(checkpoint.timeline),
+                           to_bytes(fmt::format("{}\t{}\tpagestore restore\n",
+                                                checkpoint.previous_timeline, restored_lsn)));
+}
+
+Status publish_control_file(const DataDirectoryWriter& writer, ByteSpan content) {
+  const std::string temporary_path = fmt::format("{}.incomplete", kControlFilePath);
+  RETURN_IF_ERROR(writer.write_file(temporary_path, content));
+  RETURN_IF_ERROR(writer.sync());
+  std::error_code error;
+  const fs::path path = writer.get_directory() / kControlFilePath;
+  fs::rename(writer.get_directory() / temporary_path, path, error);
+  if (!error) return writer.sync();
+  return make_error(ErrorCode::kIoError, "cannot create {}: {}", path.string(), error.message());
+}
+
+}  // namespace
+
+Result<ControlFile> parse_backup_control_file(const ControlState& state) {
+  Bytes bytes(state.backup_control_file);
+  append_fixed(bytes, compute_crc32c(bytes));
+  return parse_control_file(bytes);
+}
+
+bool is_restored_whole(const RelationId& relation) {
+  return relation.relation_number == 0 || has_kind(relation, StateKind::kReplicationOrigins) ||
+         has_kind(relation, StateKind::kPreparedTransaction) ||
+         has_kind(relation, StateKind::kTablespace) || has_kind(relation, StateKind::kBackupFile);
+}
+
+Status write_state_relation(const DataDirectoryWriter& writer, const RelationId& relation,
+                            const Buffer& pages) {
+  if (has_kind(relation, StateKind::kReplicationOrigins)) {
+    return writer.write_file(kOriginFilePath, make_origin_file(pages));
+  }
+  if (has_kind(relation, StateKind::kTablespace)) {
+    return writer.create_directory(get_tablespace_path(relation.relation_number));
+  }
+  ASSIGN_OR_RETURN(const Buffer content, decode_state_file(pages));
+  if (has_kind(relation, StateKind::kBackupFile)) return write_backup_file(writer, content);
+  if (has_kind(relation, StateKind::kPreparedTransaction)) {
+    Bytes file(content);
+    append_fixed(file, compute_crc32c(content));
+    return writer.write_file(fmt::format("pg_twophase/{:08X}", relation.relation_number), file);
+  }
+  return write_relation_map(writer, relation.directory, content);
+}
+
+Status complete_restored_directory(const DataDirectoryWriter& writer, const ControlState& state,
+                                   const RestorePoint& point) {
+  ASSIGN_OR_RETURN(const ControlFile backup, parse_backup_control_file(state));
+  for (const char* path : kStandardDirectories) RETURN_IF_ERROR(writer.create_directory(path));
+  ASSIGN_OR_RETURN(const auto tablespace_oids, list_oids(writer.get_directory() / "pg_tblspc"));
+  RETURN_IF_ERROR(write_restored_settings(writer, backup.parameters, state.parameters,
+                                          !tablespace_oids.empty()));
+  // The new WAL starts in a new segment, above the LSN of every page.
+  const Lsn segment_lsn{(point.lsn.value / backup.wal_segment_size + 1) * backup.wal_segment_size};
+  const Checkpoint checkpoint = make_checkpoint(state, point, segment_lsn);
+  RETURN_IF_ERROR(write_wal(writer, backup, checkpoint, point.lsn));
+  return publish_control_file(
+      writer, make_shutdown_control_file(state.backup_control_file, checkpoint, state.parameters));
+}
+
+}  // namespace pagestore::postgres

@@ -1,0 +1,32 @@
+// Writes what a data directory needs besides relation forks and SLRU segments.
+#pragma once
+
+#include "postgres/data_directory.h"
+#include "postgres/state/control_state.h"
+
+namespace pagestore::postgres {
+
+// Returns the base backup's own pg_control.
+Result<ControlFile> parse_backup_control_file(const ControlState& state);
+
+// Returns true if relation holds one whole file, or the replication origins.
+[[nodiscard]] bool is_restored_whole(const RelationId& relation);
+
+// Writes the file or directory of a relation that is_restored_whole from all of its pages. Returns
+// kCorruption if they are malformed, or name a path outside the directory.
+Status write_state_relation(const DataDirectoryWriter& writer, const RelationId& relation,
+                            const Buffer& pages);
+
+struct RestorePoint {
+  Lsn lsn;
+  uint32_t new_timeline = 0;
+  int64_t unix_time = 0;  // Of the restore.
+};
+
+// The last step: writes the empty standard directories, the settings, and a WAL segment with a
+// shutdown checkpoint, syncs the directory, and only then creates pg_control and syncs again.
+// PostgreSQL refuses to start without that file.
+Status complete_restored_directory(const DataDirectoryWriter& writer, const ControlState& state,
+                                   const RestorePoint& point);
+
+}  // namespace pagestore::postgres

@@ -1,0 +1,42 @@
+// Which files of pg_xact, pg_multixact and pg_commit_ts a restore writes, and from which pages.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "postgres/state/control_state.h"
+#include "postgres/state/state_pages.h"
+
+namespace pagestore::postgres {
+
+struct SlruSegment {
+  // Returns the path relative to the data directory.
+  [[nodiscard]] std::string get_path() const;
+  // Returns the state pages of the first stored_page_count pages.
+  [[nodiscard]] std::vector<PageKey> list_keys() const;
+  // pages are the concatenated pages of list_keys.
+  [[nodiscard]] Bytes make_content(ByteSpan pages) const;
+
+  Slru slru;
+  uint32_t number = 0;
+  BlockNumber page_count = 0;
+  // The other pages are zeros: the store can have a version from before an ID wraparound.
+  BlockNumber stored_page_count = 0;
+};
+
+// Each list covers the IDs from the oldest that a page can contain to the next that the restored
+// server assigns, in that order. The store does not delete the pages of older IDs.
+
+// Returns the segments of pg_xact and, if it is in use, of pg_commit_ts.
+[[nodiscard]] std::vector<SlruSegment> list_transaction_segments(const ControlState& state);
+[[nodiscard]] std::vector<SlruSegment> list_offset_segments(const ControlState& state);
+[[nodiscard]] std::vector<SlruSegment> list_member_segments(const ControlState& state,
+                                                            uint32_t oldest_offset);
+
+// Returns the member offset of the oldest multixact in a segment of list_offset_segments, if any.
+[[nodiscard]] std::optional<uint32_t> find_oldest_offset(const ControlState& state,
+                                                         const SlruSegment& segment,
+                                                         ByteSpan content);
+
+}  // namespace pagestore::postgres

@@ -1,0 +1,433 @@
+"""Restores of real servers, compared with stock recovery."""
+
+import re
+import signal
+import stat
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import pytest
+
+from tests.oracle.recording import Recording
+from tests.restore.restoring import (
+    check_integrity,
+    compare_with_recovery,
+    list_state_differences,
+    read_control_fields,
+    restore,
+    restore_to_lsn,
+)
+from tests.support import postgres
+from tests.support.cluster import wait_until
+from tests.support.postgres import PostgresServer, format_lsn, parse_lsn
+
+BEFORE_BACKUP = """
+CREATE TABLE important AS SELECT generate_series(1, 5000) AS id;
+CREATE TABLE locked (id int PRIMARY KEY, value int);
+INSERT INTO locked SELECT generate_series(1, 100), 0;
+CREATE TABLE events (name text);
+CREATE UNLOGGED TABLE old_unlogged (id int PRIMARY KEY);
+INSERT INTO old_unlogged VALUES (1);
+CREATE PROCEDURE create_multixacts(count int) LANGUAGE plpgsql AS $$ BEGIN
+  FOR i IN 1..count LOOP
+    PERFORM FROM locked WHERE id = i % 50 + 1 FOR SHARE;
+    BEGIN
+      UPDATE locked SET value = value + 1 WHERE id = i % 50 + 1;
+      IF i % 7 = 0 THEN RAISE 'rolled back'; END IF;
+    EXCEPTION WHEN raise_exception THEN END;
+    COMMIT;
+  END LOOP;
+END $$;
+CALL create_multixacts(300);
+BEGIN; INSERT INTO events VALUES ('old_kept'); PREPARE TRANSACTION 'old_kept';
+BEGIN; INSERT INTO events VALUES ('old_committed'); PREPARE TRANSACTION 'old_committed';
+SELECT pg_replication_origin_create(name) FROM unnest('{kept,advanced,dropped}'::text[]) name;
+SELECT pg_replication_origin_advance(name, '0/100') FROM unnest('{kept,dropped}'::text[]) name;
+"""
+
+AFTER_BACKUP = """
+COMMIT PREPARED 'old_committed';
+BEGIN; INSERT INTO events VALUES ('aborted'); PREPARE TRANSACTION 'aborted';
+ROLLBACK PREPARED 'aborted';
+CALL create_multixacts(3000);
+CREATE TABLESPACE new_space LOCATION '';
+CREATE TABLESPACE empty_space LOCATION '';
+CREATE TABLESPACE dropped_space LOCATION '';
+DROP TABLESPACE dropped_space;
+CREATE TABLE in_new_space TABLESPACE new_space AS SELECT generate_series(1, 1000) AS id;
+CREATE UNLOGGED TABLE new_unlogged (id int PRIMARY KEY);
+INSERT INTO new_unlogged VALUES (1);
+CREATE DATABASE logged STRATEGY WAL_LOG;
+CREATE DATABASE dropped;
+DROP DATABASE dropped;
+VACUUM FULL pg_class, pg_authid, pg_database;
+\\connect logged
+CREATE TABLE inherited AS SELECT generate_series(1, 100) AS id;
+VACUUM FULL pg_attribute;
+\\connect postgres
+CREATE DATABASE copied TEMPLATE logged STRATEGY FILE_COPY;
+ALTER DATABASE logged SET TABLESPACE new_space;
+-- A state file of several pages.
+BEGIN;
+DO $$ BEGIN FOR i IN 1..5000 LOOP
+  BEGIN INSERT INTO events VALUES ('new_kept'); EXCEPTION WHEN OTHERS THEN END;
+END LOOP; END $$;
+SELECT FROM locked WHERE id > 90 FOR KEY SHARE;
+PREPARE TRANSACTION 'new_kept';
+UPDATE locked SET value = 1 WHERE id > 90;
+SELECT pg_replication_origin_drop('dropped');
+SELECT pg_replication_origin_session_setup('advanced');
+BEGIN;
+SELECT pg_replication_origin_xact_setup('0/200', '2020-01-01 00:00:00+00');
+INSERT INTO events VALUES ('replicated');
+COMMIT;
+"""
+
+CONSUME_IDS = "DO $$ BEGIN FOR i IN 1..{} LOOP PERFORM txid_current(); COMMIT; END LOOP; END $$"
+
+
+@contextmanager
+def open_session(server):
+    """Yields a function that runs statements in one session and returns the last one's row."""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    arguments = [*server.get_psql_arguments(), "--set=ON_ERROR_STOP=1"]
+    with postgres.start_program("psql", *arguments, **pipes) as process:
+
+        def run_statements(script):
+            print(script, file=process.stdin, flush=True)
+            return process.stdout.readline().strip()
+
+        yield run_statements
+
+
+def run_concurrent_workload(server, database):
+    with ThreadPoolExecutor() as executor:
+        pgbench = executor.submit(server.run_pgbench, "-n", "--client=4", "--transactions=1500")
+        split = executor.submit(database.split_shard)
+        server.run_sql(AFTER_BACKUP)
+        pgbench.result()
+        split.result()
+
+
+def check_accepts_writes(server):
+    """Also checks that the new WAL supports crash recovery and a base backup."""
+    server.run_sql("COMMIT PREPARED 'old_kept'; COMMIT PREPARED 'new_kept'")
+    server.run_sql("CALL create_multixacts(2500); INSERT INTO new_unlogged VALUES (1)")
+    server.run_sql("CREATE TABLE in_empty_space TABLESPACE empty_space AS SELECT 1")
+    server.run_pgbench("-n", "--client=2", "--transactions=200")
+    server.crash()
+    server.start()
+    assert server.run_sql("SELECT name, count(*) FROM events GROUP BY 1 ORDER BY 1").split() == [
+        "new_kept|5000",
+        "old_committed|1",
+        "old_kept|1",
+        "replicated|1",
+    ]
+    assert server.run_sql("SELECT count(*) FROM pgbench_history") == "6400"
+    check_integrity(server)
+    server.take_base_backup(server.data_directory.with_suffix(".backup"), "--wal-method=stream")
+
+
+@pytest.mark.parametrize("has_checksums", [False, True])
+def test_restores_to_just_before_dropped_table(
+    start_server, create_database, cluster, scratch_directory, has_checksums
+):
+    settings = {"track_commit_timestamp": has_checksums}
+    server = start_server(settings, ["--data-checksums"] if has_checksums else [])
+    server.run_pgbench("--initialize")
+    server.run_sql(BEFORE_BACKUP)
+    database = create_database(Recording.start(server), shard_count=4, stripe_size=4)
+    follower = cluster.start_command("wal", "follow", database.name, "--source", server.conninfo)
+    run_concurrent_workload(server, database)
+    with open_session(server) as run_statements:
+        open_id = run_statements(
+            """BEGIN; INSERT INTO events VALUES ('open'); SAVEPOINT s;
+            INSERT INTO events VALUES ('open') RETURNING xmin;"""
+        )
+        server.run_sql("BEGIN; SELECT txid_current(); COMMIT")  # Flushes the insertions.
+        lsn = parse_lsn(server.run_sql("SELECT pg_current_wal_insert_lsn()"))
+        time = server.run_sql("SELECT clock_timestamp()")
+        server.run_sql("DROP TABLE important")
+        run_statements("COMMIT; SELECT 1;")
+    end_lsn = server.mark_lsn()
+    wait_until(lambda: follower.poll() or database.get_commit_lsn() >= end_lsn, "WAL arrives")
+    assert database.verify(end_lsn)["state_page_count"] > 20
+
+    with restore_to_lsn(database, lsn, scratch_directory / "by_lsn") as restored:
+        compare_with_recovery(database, lsn, restored)
+        assert int(restored.run_sql("SELECT txid_current()")) > int(open_id)
+        assert restored.run_sql("SELECT count(*) FROM important") == "5000"
+        assert restored.run_sql("TABLE old_unlogged UNION ALL TABLE new_unlogged") == ""
+        check_accepts_writes(restored)
+
+    result = restore(database, f"--time={time}", scratch_directory / "by_time")
+    time_lsn = parse_lsn(result["lsn"])
+    assert time_lsn == postgres.find_record(server.wal_directory, lsn, "--rmgr=Transaction")[0]
+    with PostgresServer(scratch_directory / "by_time") as restored:
+        compare_with_recovery(database, time_lsn, restored)
+        assert restored.run_sql("SELECT count(*) FROM important") == "5000"
+
+
+def test_time_boundary_equals_recovery_target_time(
+    start_server, create_database, scratch_directory
+):
+    server = start_server({"synchronous_commit": "off"})
+    server.run_sql("CREATE TABLE events (time timestamptz)")
+    recording = Recording.start(server)
+    database = create_database(recording, shard_count=4, stripe_size=1)
+    script = """DO $$ BEGIN FOR i IN 1..10000 LOOP
+      INSERT INTO events VALUES (now()); IF i % 5 = 0 THEN ROLLBACK; ELSE COMMIT; END IF;
+    END LOOP; END $$"""
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(server.run_sql, [script] * 4))
+    end_lsn = server.mark_lsn()
+    names = [f"00000001{lsn >> 24:016X}" for lsn in (database.get_commit_lsn(), end_lsn)]
+    database.append()
+    options = [f"--path={server.wal_directory}", f"--end={format_lsn(end_lsn)}", "-rTransaction"]
+    dump = postgres.run_program("pg_waldump", *options, *names)[0]
+    times = re.findall(r"desc: (?:COMMIT|ABORT) (\S+ \S+ \w+)", dump)
+    # Concurrent transactions take their timestamps before they insert their records.
+    out_of_order_times = [b for a, b in zip(times, times[1:-100], strict=False) if b < a]
+
+    for index, time in enumerate([times[0], times[20_000], *out_of_order_times[-2:]]):
+        result = restore(database, f"--time={time}", scratch_directory / f"restored_{index}")
+        expected_directory = scratch_directory / f"expected_{index}"
+        with PostgresServer.copy_from(recording.backup_directory, expected_directory) as expected:
+            expected.add_settings(postgres.RECOVERY_SETTINGS)
+            expected.add_settings(
+                {
+                    "recovery_target_time": time,
+                    "recovery_target_inclusive": "on",
+                    "restore_command": f"cp {server.wal_directory}/%f %p 2>/dev/null",
+                }
+            )
+            (expected_directory / "recovery.signal").touch()
+            expected.start()
+        switch_lsn = parse_lsn((expected.wal_directory / "00000002.history").read_text().split()[1])
+        assert (
+            parse_lsn(result["lsn"]) == postgres.find_record(server.wal_directory, switch_lsn)[0]
+        ), time
+
+
+def test_bug_16_commit_changes_only_its_own_slots_on_each_page(
+    start_server, create_database, scratch_directory
+):
+    server = start_server()
+    server.run_sql("CREATE TABLE events (name text)")
+    database = create_database(Recording.start(server), shard_count=4, stripe_size=1)
+    with open_session(server) as run_statements:
+        top_id = int(run_statements("BEGIN; SELECT txid_current();"))
+        server.run_sql(CONSUME_IDS.format(32767))
+        script = "BEGIN; INSERT INTO events VALUES ('aborted') RETURNING xmin; ROLLBACK"
+        assert int(server.run_sql(script)) == top_id + 32768
+        run_statements("SAVEPOINT s; INSERT INTO events VALUES ('committed'); COMMIT; SELECT 1;")
+    lsn = server.mark_lsn()
+    database.append()
+
+    with restore_to_lsn(database, lsn, scratch_directory / "restored") as restored:
+        compare_with_recovery(database, lsn, restored)
+        assert restored.run_sql("TABLE events") == "committed"
+        assert restored.run_sql(f"SELECT txid_status({top_id + 32768})") == "aborted"
+        restored.stop()
+    # The comparison detects the defect.
+    restore_to_lsn(database, lsn, scratch_directory / "defective")
+    path = scratch_directory / "defective/pg_xact/0000"
+    content = bytearray(path.read_bytes())
+    content[(top_id + 32768) // 4] ^= 3 << top_id % 4 * 2
+    path.write_bytes(content)
+    differences = list_state_differences(scratch_directory / "restored_expected", path.parents[1])
+    assert "pg_xact/0000" in differences
+
+
+def test_restores_across_wraparound_of_all_counters(
+    start_server, create_database, scratch_directory
+):
+    server = start_server({"track_commit_timestamp": "on"})
+    server.run_sql("ALTER DATABASE template0 ALLOW_CONNECTIONS true")
+    postgres.run_program(
+        "vacuumdb", "--all", "--freeze", "-h", server.socket_directory, "-Upostgres"
+    )
+    server.stop()
+    first_id, first_multixact, first_offset = 2**32 - 3000, 2**32 - 1000, 2**32 - 2000
+    for name in ("pg_xact/0FFF", "pg_multixact/offsets/FFFF", "pg_multixact/members/14078"):
+        (server.data_directory / name).write_bytes(bytes(32 * 8192))
+    postgres.grant_to_server_user(server.data_directory)
+    options = [f"-x{first_id}", f"-u{first_id}", "-e5", f"-O{first_offset}"]
+    options.append(f"-m{first_multixact},{first_multixact}")
+    postgres.run_program("pg_resetwal", *options, server.data_directory)
+    server.start()
+    server.run_sql(BEFORE_BACKUP)
+    database = create_database(Recording.start(server), shard_count=4, stripe_size=1)
+    lsns = [server.mark_lsn()]
+    server.run_sql("CALL create_multixacts(3000)")
+    lsns.append(server.mark_lsn())
+    database.append()
+
+    for index, lsn in enumerate(lsns):
+        with restore_to_lsn(database, lsn, scratch_directory / f"restored_{index}") as restored:
+            compare_with_recovery(database, lsn, restored)
+            assert int(restored.run_sql("SELECT txid_current()")) >> 32 == 6
+            restored.run_sql("COMMIT PREPARED 'old_kept'; CALL create_multixacts(3000)")
+            check_integrity(restored)
+
+
+def test_restores_parameters_and_timeline_that_change_after_backup(
+    start_server, create_database, scratch_directory
+):
+    server = start_server({"max_prepared_transactions": 0})
+    database = create_database(Recording.start(server), shard_count=2, stripe_size=8)
+    server.stop()
+    server.add_settings({"max_prepared_transactions": 2, "track_commit_timestamp": "on"})
+    server.start()
+    server.run_sql("CREATE TABLE events AS SELECT 1 AS id")
+    server.run_sql("BEGIN; INSERT INTO events VALUES (2); PREPARE TRANSACTION 'kept'")
+    query = "SELECT pg_xact_commit_timestamp(xmin) FROM events"
+    commit_time = server.run_sql(query)
+    lsn = server.mark_lsn()
+    server.stop()
+    (server.data_directory / "standby.signal").touch()
+    server.start(ready_message="ready to accept read-only connections")
+    server.run_sql("SELECT pg_promote()")
+    server.mark_lsn()
+    database.append()
+
+    with restore_to_lsn(database, lsn, scratch_directory / "restored") as restored:
+        assert read_control_fields(restored.data_directory)["Latest checkpoint's TimeLineID"] == "3"
+        restored.start()
+        assert restored.run_sql(query) == commit_time != ""
+        assert restored.run_sql("COMMIT PREPARED 'kept'; SELECT count(*) FROM events") == "2"
+
+
+def test_restored_server_shares_nothing_with_source(
+    start_server, create_database, scratch_directory
+):
+    server = start_server()
+    locations = [scratch_directory / "old_space", scratch_directory / "new_space"]
+
+    def create_tablespace(location):
+        location.mkdir()
+        postgres.grant_to_server_user(location)
+        server.run_sql(f"CREATE TABLESPACE {location.name} LOCATION '{location}'")
+        server.run_sql(f"CREATE TABLE {location.name} TABLESPACE {location.name} AS SELECT 1")
+
+    create_tablespace(locations[0])
+    server.add_settings(
+        {"data_directory": server.data_directory, "synchronous_standby_names": "absent"}
+    )
+    (server.data_directory / "conf.d").mkdir()
+    (server.data_directory / "conf.d/large file").write_bytes(bytes(range(256)) * 10_000)
+    mapping_option = f"--tablespace-mapping={locations[0]}={scratch_directory}/backup_space"
+    recording = Recording.start(server, mapping_option, "--write-recovery-conf", "--no-manifest")
+    database = create_database(recording, shard_count=2, stripe_size=8)
+    create_tablespace(locations[1])
+    lsn = server.mark_lsn()
+    database.append()
+    server.stop()
+    for location in locations:
+        location.rename(location.with_suffix(".moved"))
+
+    with restore_to_lsn(database, lsn, scratch_directory / "restored") as restored:
+        paths = [restored.data_directory, *restored.data_directory.rglob("*")]
+        assert {stat.filemode(path.lstat().st_mode) for path in paths} == {
+            "drwx------",
+            "-rw-------",
+        }
+        content = (restored.data_directory / "conf.d/large file").read_bytes()
+        assert content == bytes(range(256)) * 10_000
+        restored.start()
+        assert restored.run_sql("SHOW data_directory") == str(restored.data_directory)
+        script = "INSERT INTO old_space TABLE new_space; SELECT count(*) FROM old_space"
+        assert restored.run_sql(script) == "2"
+    assert not any(location.exists() for location in locations)
+
+
+def test_restores_backup_without_configuration_files(
+    start_server, create_database, scratch_directory
+):
+    """Debian keeps them outside the data directory."""
+    server = start_server()
+    server.run_sql("BEGIN; CREATE TABLE events (); PREPARE TRANSACTION 'kept'")
+    recording = Recording.start(server)
+    for name in ("postgresql.conf", "pg_hba.conf", "pg_ident.conf"):
+        (recording.backup_directory / name).unlink()
+    database = create_database(recording, shard_count=1, stripe_size=2048)
+    server.mark_lsn()
+    database.append()
+
+    lsn = recording.get_consistent_lsn()
+    with restore_to_lsn(database, lsn, scratch_directory / "restored") as restored:
+        restored.start("--listen_addresses=")
+        assert "recovering prepared transaction" in restored.read_log()
+
+
+def test_interrupted_restore_does_not_start(
+    start_server, create_database, cluster, scratch_directory
+):
+    server = start_server()
+    database = create_database(Recording.start(server), shard_count=2, stripe_size=8)
+    output_directory = scratch_directory / "restored"
+    # The restore of a table of 50 MB is still running when its first file appears.
+    server.run_sql("CREATE TABLE large AS SELECT repeat('x', 1000) FROM generate_series(1, 50000)")
+    lsn = server.mark_lsn()
+    database.append()
+    options = [f"--lsn={format_lsn(lsn)}", f"--output-directory={output_directory}"]
+    process = cluster.start_command("restore", database.name, *options)
+    while not (output_directory / "pg_xact").exists() and process.poll() is None:
+        pass
+    process.send_signal(signal.SIGKILL)
+
+    if process.wait() == 0 or (output_directory / "global/pg_control").exists():
+        pytest.skip("the restore finished before the signal")
+    postgres.grant_to_server_user(output_directory)
+    with (
+        PostgresServer(output_directory) as restored,
+        pytest.raises(RuntimeError, match="could not find the database system"),
+    ):
+        restored.start()
+
+
+def test_refuses_targets_that_cannot_be_restored(
+    start_server, create_database, cluster, scratch_directory
+):
+    output_directory = scratch_directory / "restored"
+
+    def expect_error(name, options, exit_status, message):
+        arguments = [name, *options, f"--output-directory={output_directory}"]
+        result = cluster.run("restore", *arguments, check=False)
+        assert (result.returncode, output_directory.exists()) == (exit_status, False)
+        assert message in result.stderr.decode()
+
+    server = start_server()
+    recording = Recording.start(server)
+    database = create_database(recording, shard_count=2, stripe_size=8)
+    name = database.name
+    first_lsn = recording.get_consistent_lsn()
+    expect_error(name, [f"--lsn={format_lsn(first_lsn)}"], 1, "before the end of the base backup")
+    server.mark_lsn()
+    database.append()
+    expect_error(name, [f"--lsn={format_lsn(first_lsn - 8)}"], 1, "consistent point")
+    expect_error(name, ["--lsn=FF/0"], 1, "beyond the end of the log")
+    expect_error(name, ["--time=2001-01-01T00:00:00Z"], 1, "precedes the base backup")
+    expect_error(name, ["--time=2999-01-01 00:00:00+05:30"], 1, "no commit after")
+    expect_error(name, ["--time=2999-01-01 00:00:00"], 2, "with a UTC offset")
+    expect_error(name, [], 2, "exactly one of --lsn and --time")
+
+    cluster.run("database", "create", "plain", "--shards=1")
+    expect_error("plain", ["--lsn=0/1"], 1, "not created from a base backup")
+    cluster.run("wal", "append", "plain", f"--wal-directory={server.wal_directory}")
+    expect_error("plain", [f"--lsn={format_lsn(first_lsn)}"], 1, "not created from a base backup")
+
+    with pytest.raises(RuntimeError, match="is not empty"):
+        restore_to_lsn(database, first_lsn, recording.backup_directory)
+
+
+def test_import_refuses_damaged_transaction_status_file(start_server, create_database):
+    recording = Recording.start(start_server())
+    path = recording.backup_directory / "pg_xact/0000"
+    path.write_bytes(b"\xff" + path.read_bytes()[1:])
+    with pytest.raises(RuntimeError, match="pg_xact/0000 differs from backup_manifest"):
+        create_database(recording, shard_count=1, stripe_size=8, name="damaged")
+    path.unlink()
+    with pytest.raises(RuntimeError, match="pg_xact/0000 is in backup_manifest but not in"):
+        create_database(recording, shard_count=1, stripe_size=8, name="missing")
