@@ -240,10 +240,7 @@ def test_bug_16_commit_changes_only_its_own_slots_on_each_page(
     assert "pg_xact/0000" in differences
 
 
-def test_restores_across_wraparound_of_all_counters(
-    start_server, create_database, scratch_directory
-):
-    server = start_server({"track_commit_timestamp": "on"})
+def move_counters_before_wraparound(server):
     server.run_sql("ALTER DATABASE template0 ALLOW_CONNECTIONS true")
     postgres.run_program(
         "vacuumdb", "--all", "--freeze", "-h", server.socket_directory, "-Upostgres"
@@ -252,11 +249,28 @@ def test_restores_across_wraparound_of_all_counters(
     first_id, first_multixact, first_offset = 2**32 - 3000, 2**32 - 1000, 2**32 - 2000
     for name in ("pg_xact/0FFF", "pg_multixact/offsets/FFFF", "pg_multixact/members/14078"):
         (server.data_directory / name).write_bytes(bytes(32 * 8192))
+    for name in ("pg_xact/0000", "pg_commit_ts/0000"):
+        (server.data_directory / name).unlink()
     postgres.grant_to_server_user(server.data_directory)
     options = [f"-x{first_id}", f"-u{first_id}", "-e5", f"-O{first_offset}"]
-    options.append(f"-m{first_multixact},{first_multixact}")
+    options += [f"-m{first_multixact},{first_multixact}", f"-c{first_id},{first_id}"]
     postgres.run_program("pg_resetwal", *options, server.data_directory)
     server.start()
+    limits = f"('{first_id}', '{first_multixact}')"
+    for name in ("template0", "template1", "postgres"):
+        server.run_sql(
+            f"""UPDATE pg_class SET (relfrozenxid, relminmxid) = {limits}
+              WHERE relfrozenxid <> '0';
+            UPDATE pg_database SET (datfrozenxid, datminmxid) = {limits}""",
+            name,
+        )
+
+
+def test_restores_across_wraparound_of_all_counters(
+    start_server, create_database, scratch_directory
+):
+    server = start_server({"track_commit_timestamp": "on"})
+    move_counters_before_wraparound(server)
     server.run_sql(BEFORE_BACKUP)
     database = create_database(Recording.start(server), shard_count=4, stripe_size=1)
     lsns = [server.mark_lsn()]

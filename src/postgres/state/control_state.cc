@@ -176,4 +176,11 @@ uint64_t get_unused_transaction_id(const ControlState& state) {
   return static_cast<uint32_t>(id) == 0 ? id + kFirstNormalTransactionId : id;
 }
 
+uint32_t get_oldest_commit_timestamp_id(const ControlState& state) {
+  const uint32_t id = state.checkpoint.oldest_commit_timestamp_id;
+  const uint32_t oldest_id = state.checkpoint.oldest_transaction.id;
+  const auto id_count = static_cast<uint32_t>(state.checkpoint.next_transaction_id - oldest_id);
+  return id == 0 || id - oldest_id <= id_count ? id : oldest_id;
+}
+
 }  // namespace pagestore::postgres

@@ -49,4 +49,8 @@ void update_control_state(ControlState& state, uint8_t resource_manager, uint8_t
 // contains this ID or a later one, even of a transaction or subtransaction in progress.
 [[nodiscard]] uint64_t get_unused_transaction_id(const ControlState& state);
 
+// Returns 0 if commit timestamps are not tracked. Otherwise the result is between the oldest and
+// the next transaction ID, which the checkpoint's own value need not be after pg_resetwal.
+[[nodiscard]] uint32_t get_oldest_commit_timestamp_id(const ControlState& state);
+
 }  // namespace pagestore::postgres

@@ -53,7 +53,7 @@ std::vector<SlruSegment> list_transaction_segments(const ControlState& state) {
   std::vector<SlruSegment> segments;
   add_segments(kTransactionSlru, state.checkpoint.oldest_transaction.id - 1, last_stored_id,
                last_id, segments);
-  if (const uint32_t oldest_id = state.checkpoint.oldest_commit_timestamp_id; oldest_id != 0) {
+  if (const uint32_t oldest_id = get_oldest_commit_timestamp_id(state); oldest_id != 0) {
     add_segments(kCommitTimestampSlru, oldest_id - 1, last_stored_id, last_id, segments);
   }
   return segments;
