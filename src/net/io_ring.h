@@ -9,7 +9,7 @@
 #include "base/result.h"
 #include "runtime/scheduler.h"
 
-struct io_uring;
+struct io_uring;  // NOLINT(readability-identifier-naming): declared by liburing.
 
 namespace pagestore {
 

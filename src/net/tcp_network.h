@@ -5,7 +5,7 @@
 #include "runtime/network.h"
 
 namespace boost::asio {
-class io_context;
+class io_context;  // NOLINT(readability-identifier-naming): declared by Boost.
 }
 
 namespace pagestore {

@@ -1,0 +1,65 @@
+# Deterministic simulation
+
+**Problem.** The promises must hold under crashes, pauses, partitions and lost disks in any
+combination. A test on real processes tries a few combinations a minute and cannot repeat a failure.
+The log, the store and the controller each had their own randomized tests, but each against a
+stand-in for the others.
+
+## Design
+
+- **Faults at the level of `Runtime`,** not of bytes or system calls. Frames and written buffers are
+  passed by reference, a file is a map of extents, and a disk snapshot copies no data. The frame
+  format and the sockets are therefore outside the simulation, and have their own tests.
+- **A blocked link delays, as TCP does,** and closes after 10 s. Dropping single frames would model
+  a network that the system does not use.
+- **The checker sees only what clients see.** It derives the log from the cursors at which writers
+  were opened, so the same code runs against real processes (`check_cluster`).
+- **Each writer continues with different records.** With one fixed WAL stream, an entry of a fenced
+  writer that survived wrongly would equal the right one.
+- **Each run enables about 40% of the kinds of fault,** so that frequent faults do not hide rare ones.
+- **Recovery is a check too.** Every bug below but two was found by it, and none by a wrong page.
+
+A seed costs about 0.11 s of CPU for about 12 s of virtual time, 14 faults, 170 acknowledged
+appends, 440 answered reads and 3.6 splits. The profile is flat: no function takes 5%.
+
+## Bugs found
+
+| Bug | Frequency | Fix |
+|---|---|---|
+| The log and the shard server both defined `pagestore::ReplicaTable`, and the linker gave one the other's destructor. | every seed | renamed |
+| A new log's leader reached a follower before its route did. The follower's replica was not recovering, so it never asked for a handshake, and the log ran on two replicas without any error. | 2.5% | an empty replica asks too |
+| A store that lost an unpublished layer rewound, but its shard did not subscribe again if the log was idle or the shard sealed. | about 1% | `on_rewind` |
+| A failing cache disk gave the client a permanent I/O error. | 1% | `kUnavailable`, which is retried |
+| If the newest committed entry was not in the log's cache, live subscribers got nothing until the next commit. | 1.2% | they catch up |
+| Replacing a lost voter went through four voters. If the new disk was lost too, two intact replicas could never elect. | 0.4% | the lost voter leaves first |
+| A client whose retry timeout ended with its first attempt never refreshed its route. | 1 in 15,000 | it refreshes |
+| A transient read error made a replica drop its last entry and count as a lost disk. Beside one really lost disk, no election was possible. | 1 in 10,000 | only a failed checksum drops it |
+| A candidate's log was trimmed while it fetched entries, which failed an assertion. | 1 in about 15,000 | it skips committed entries |
+
+The fix for the read error has a price: an uncommitted entry that only one replica holds, on a
+sector that stays unreadable, blocks elections until that node is stopped or its disk replaced.
+
+Three failures were mistakes of the test. It judged ownership by an outdated map after a failed
+recovery. It asked a destroyed server once per cutover, 10 s each, and ran out of its 60 s. And it
+required the `is_disk_lost` flag to be clear in the log's own copy of a voter, which stays set when a
+disk returns; it now requires that of the route, which decides, and still reads from all three.
+
+## Planted defects
+
+With faults at uniformly random times or after a change of metadata, three defects were found by
+only 0.3% to 1.2% of the seeds. I added faults within microseconds of an acknowledgement, and halved
+the mean interval.
+
+| Defect | Failing seeds before | After |
+|---|---|---|
+| `log.acknowledge_before_sync` | 2 of 600 | 6 of 535 |
+| `log.skip_previous_entry_check` | 7 of 600 | 6 of 414 |
+| `shard.skip_position_check` | 3 of 600 | 6 of 920 |
+
+Only the first clearly gained. `controller.write_without_term` fails 1.5% of the seeds,
+`log.vote_while_recovering` 7%, and the other nine defects of `make test` 40% or more.
+
+Two hooks are not in that list. `log.commit_without_own_epoch` passed 1,500 seeds; with a fault that
+cuts off successive leaders during their elections, it failed one of 2,000.
+`metadata.publish_without_fencing` passed 1,500: the comparison of the pointer's revision remains,
+and a deposed primary publishes correct data.
