@@ -17,7 +17,7 @@ stand-in for the others.
 - **Each writer continues with different records.** With one fixed WAL stream, an entry of a fenced
   writer that survived wrongly would equal the right one.
 - **Each run enables about 40% of the kinds of fault,** so that frequent faults do not hide rare ones.
-- **Recovery is a check too.** Every bug below but two was found by it, and none by a wrong page.
+- **Recovery is a check too.** It found six of the nine bugs below; none gave a wrong page.
 
 A seed costs about 0.11 s of CPU for about 12 s of virtual time, 14 faults, 170 acknowledged
 appends, 440 answered reads and 3.6 splits. The profile is flat: no function takes 5%.
@@ -43,6 +43,14 @@ Three failures were mistakes of the test. It judged ownership by an outdated map
 recovery. It asked a destroyed server once per cutover, 10 s each, and ran out of its 60 s. And it
 required the `is_disk_lost` flag to be clear in the log's own copy of a voter, which stays set when a
 disk returns; it now requires that of the route, which decides, and still reads from all three.
+
+A fourth flipped bits on one log server, and took another's disk in the next round. The first server
+found its damage only at a later restart, so two of three replicas were damaged at once, and the log
+rightly stopped. The test now restarts such a server and checks the recovery again before it goes
+on. This shows a real gap: nothing scrubs the journal, so damage can stay unnoticed until a restart.
+
+The seeds also catch regressions: a change to ingest images gave wrong pages after a base backup in
+about 0.7% of them, until commits b97374f and 5a86e1e.
 
 ## Planted defects
 

@@ -190,7 +190,8 @@ class ClusterRun {
     simulator_.run_for(random_.draw_duration(0s, 1s));
     for (const auto& workload : workloads_) workload->stop_load();
     administrator_->stop_actions();
-    return verify_recovery();
+    RETURN_IF_ERROR(verify_recovery());
+    return injector.restart_corrupted_log_server() ? verify_recovery() : Status();
   }
 
   Status verify_recovery() {

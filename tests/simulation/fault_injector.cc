@@ -65,6 +65,13 @@ void FaultInjector::heal() {
     scheduled_actions_.extract(scheduled_actions_.begin()).mapped()();
 }
 
+bool FaultInjector::restart_corrupted_log_server() {
+  if (!has_corrupted_log_server_) return false;
+  unreliable_log_server_->crash(CrashKind::kProcessKill);
+  unreliable_log_server_->start();
+  return true;
+}
+
 // Most faults come shortly after an acknowledgement, or after a change of a route or of the set of
 // objects, because protocols with several steps are then in progress.
 void FaultInjector::run_until_next_fault(Duration mean_interval) {
@@ -365,6 +372,7 @@ void FaultInjector::corrupt_disk() {
   SimulatedServer& server =
       random_.draw_boolean(0.5) ? *unreliable_log_server_ : choose_server(NodeRole::kShardServer);
   flip_bits(server);
+  has_corrupted_log_server_ |= &server == unreliable_log_server_;
   if (random_.draw_boolean(0.3)) crash_and_restart(server, draw_fault_duration());
 }
 

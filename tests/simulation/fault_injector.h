@@ -21,6 +21,9 @@ class FaultInjector {
   void run_with_faults(Duration duration, bool may_destroy);
   // Ends every fault, and starts every server that is not destroyed.
   void heal();
+  // A log server finds a flipped bit only when it reads it, so its disk counts as damaged until it
+  // has restarted. Returns false if no log server had a bit flipped.
+  bool restart_corrupted_log_server();
   [[nodiscard]] size_t get_fault_count() const { return fault_count_; }
 
  private:
@@ -78,6 +81,7 @@ class FaultInjector {
   const ServiceFaults healthy_metadata_store_;
   std::multimap<TimePoint, Callback> scheduled_actions_;
   size_t fault_count_ = 0;
+  bool has_corrupted_log_server_ = false;
 };
 
 }  // namespace pagestore::simulation
