@@ -42,5 +42,6 @@ Real processes, three runs at load average 69 on 32 cores, including the start o
 | `kill -9` of a shard server, no warm replica | `verify` of 546 pages | 2.20, 2.21, 2.22 |
 
 The second row is the client's doing: its status call has a timeout of 1 s, and the retry, with 2 s,
-could leave before the new route had arrived. The client now waits for the route. Appends notice
-silence by themselves, and resume within 1 s in the simulator's test.
+could leave before the new route had arrived. With a wait for the route it is 1.04 s in all three
+runs, at load average 45. Appends notice silence by themselves, and resume within 1 s in the
+simulator's test.

@@ -293,7 +293,15 @@ Task<Result<typename Request::Response>> Database::call_leader(Request request,
     if (response || !is_transient(response.error().code)) co_return response;
     routes_.request_refresh();  // Also after the last attempt, for the next call.
     if (!retry.allows_retry(response.error())) co_return response;
-    if (response.error().code == ErrorCode::kTimeout) timeout *= 2;
+    if (response.error().code == ErrorCode::kTimeout) {
+      timeout *= 2;
+      // A retry that leaves before the refresh has returned waits for a paused leader again.
+      const TimePoint deadline = runtime_.get_time() + 100ms;
+      while (routes_.get_leader_address().value_or("") == *address &&
+             runtime_.get_time() < deadline) {
+        co_await sleep_for(runtime_, 2ms);
+      }
+    }
     co_await retry.sleep();
   }
 }
