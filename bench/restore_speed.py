@@ -85,7 +85,7 @@ def run_benchmark(directory: Path, log_bytes: int, scale: int, run_count: int) -
         first_lsn = recording.get_consistent_lsn()
         cluster.start("--controllers=1", "--shard-servers=4", "--workers=2", "--memory-mib=2048")
         database = OracleDatabase(cluster, "pgbench", recording)
-        database.create(shard_count=8, stripe_size=2048)
+        database.create(shard_count=8, stripe_size=2048, keeps_history=True)
         cluster.start_command("wal", "follow", database.name, "--source", server.conninfo)
         measure_seconds(partial(write_log, server, first_lsn + log_bytes), "pgbench")
         lsn = server.mark_lsn()

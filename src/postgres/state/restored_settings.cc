@@ -48,11 +48,11 @@ std::string disable_data_directory_setting(std::string_view content) {
   std::string result;
   while (!content.empty()) {
     const size_t size = std::min(content.find('\n'), content.size() - 1) + 1;
-    const absl::string_view line(content.data(), size);
+    const std::string line(content.substr(0, size));
     if (absl::StartsWithIgnoreCase(absl::StripLeadingAsciiWhitespace(line), "data_directory")) {
       result += "# Disabled by pagestore restore: ";
     }
-    result += content.substr(0, size);
+    result += line;
     content.remove_prefix(size);
   }
   return result;
