@@ -1,9 +1,11 @@
-// shard split and migrate.
+// shard split, migrate and status.
 #include <nlohmann/json.hpp>
 
 #include "cli/client_command.h"
 #include "cli/shard_description.h"
+#include "cli/text_table.h"
 #include "protocol/admin_messages.h"
+#include "sharding/piece.h"
 
 namespace pagestore {
 namespace {
@@ -85,6 +87,65 @@ class MigrateCommand final : public ClientCommand {
   std::string target_name_;
 };
 
+Json describe_replica(ShardId shard_id, const WorkerLocation& replica,
+                      const Result<ShardStatus>& status) {
+  Json row{{"id", shard_id}, {"server", replica.node_name}};
+  for (const char* key : {"replayed_lsn", "published_lsn", "stored_bytes", "read_count", "error"}) {
+    row[key] = nullptr;
+  }
+  if (!status) {
+    row["error"] = to_string(status.error());
+    return row;
+  }
+  row["replayed_lsn"] = to_string(status->position.lsn);
+  row["published_lsn"] = to_string(status->manifest.position.lsn);
+  row["stored_bytes"] = status->stored_bytes;
+  row["read_count"] = status->read_count;
+  row["piece_counts"] = Json::object();
+  for (size_t index = 0; index < status->piece_counts.size(); ++index) {
+    if (status->piece_counts[index] == 0) continue;
+    row["piece_counts"][to_string(static_cast<PieceKind>(index))] = status->piece_counts[index];
+  }
+  return row;
+}
+
+class StatusCommand final : public ClientCommand {
+ public:
+  void declare_arguments(ArgumentList& arguments) override {
+    arguments.add_positional("NAME", name_, "The database");
+  }
+
+ private:
+  Task<Status> run_with_client(ClientContext& context) override {
+    constexpr Duration kStatusTimeout = 5s;
+    CO_ASSIGN_OR_RETURN(const auto database, co_await context.client.open_database(name_));
+    const DatabaseRoute route = database->get_route();
+    std::vector<Future<Result<ShardStatus>>> statuses;
+    for (const ShardPlacement& placement : route.shards) {
+      for (const WorkerLocation& replica : placement.replicas) {
+        statuses.push_back(context.endpoint.call(
+            replica.address, GetShardStatusRequest{route.database_id, placement.shard_id},
+            kStatusTimeout));
+      }
+    }
+    Json rows = Json::array();
+    for (const ShardPlacement& placement : route.shards) {
+      for (const WorkerLocation& replica : placement.replicas) {
+        const Result<ShardStatus> status = co_await statuses[rows.size()];
+        rows.push_back(describe_replica(placement.shard_id, replica, status));
+      }
+    }
+    context.options.print_result(
+        {{"replicas", rows}}, format_table(rows, {"id", "server", "replayed_lsn", "published_lsn",
+                                                  "stored_bytes", "read_count", "error"}));
+    co_return {};
+  }
+
+  std::string name_;
+};
+
+const CommandRegistration<StatusCommand> kStatusRegistration(
+    "shard status", "Print each shard replica's positions, and its counts since it was attached");
 const CommandRegistration<SplitCommand> kSplitRegistration("shard split",
                                                            "Split a shard in two while it serves");
 const CommandRegistration<MigrateCommand> kMigrateRegistration(

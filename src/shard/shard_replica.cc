@@ -121,6 +121,9 @@ Task<> ShardReplica::follow_log() {
   Runtime& runtime = context_.worker.runtime;
   Backoff backoff(runtime, 5ms, 200ms);
   size_t attempt_index = 0;
+  while (is_test_hook_active(fmt::format("hold.shard.replay.{}", shard_id_))) {
+    co_await sleep_for(runtime, kBufferPollInterval);
+  }
   while (!has_reached_end()) {
     stream_epoch_ = database_->get_route().log.epoch;
     if (context_.engine.is_write_buffer_full(*store_)) {

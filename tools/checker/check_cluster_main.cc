@@ -141,6 +141,7 @@ int run_program(int argument_count, char** arguments) {
       .max_clock_skew = 1s,
       .append_interval = 2ms,
       .read_interval = 1ms,
+      .max_concurrent_read_count = 512,
       .max_shard_count = 128};
   // The last attempt starts within the retry timeout, and may ask two replicas in turn.
   workload.max_read_duration = workload.client.retry_timeout + 2 * ShardCaller::kCallTimeout;

@@ -9,7 +9,6 @@ namespace pagestore::checker {
 namespace {
 
 constexpr size_t kMaxPendingAppendCount = 8;
-constexpr size_t kMaxConcurrentReadCount = 16;
 constexpr size_t kRecentKeyCount = 8;
 constexpr Duration kWriterPollInterval = 50ms;
 constexpr Duration kAdministrationTimeout = 10s;
@@ -81,13 +80,14 @@ void Workload::start_load() {
   const Duration read_interval = options_.read_interval;
   history_.final_map.reset();
   tasks_.spawn(run_writers());
-  tasks_.spawn(
-      repeat_action(&Workload::read_through_client, read_interval, kMaxConcurrentReadCount));
-  tasks_.spawn(repeat_action(&Workload::read_directly, 4 * read_interval, kMaxConcurrentReadCount));
+  tasks_.spawn(repeat_action(&Workload::read_through_client, read_interval,
+                             options_.max_concurrent_read_count));
+  tasks_.spawn(repeat_action(&Workload::read_directly, 4 * read_interval,
+                             options_.max_concurrent_read_count));
   tasks_.spawn(repeat_action(&Workload::read_log_replica, 50 * read_interval, 1));
   tasks_.spawn(repeat_action(&Workload::split_shard, options_.split_interval, 2));
-  tasks_.spawn(
-      repeat_action(&Workload::read_around_cutover, 8 * read_interval, kMaxConcurrentReadCount));
+  tasks_.spawn(repeat_action(&Workload::read_around_cutover, 8 * read_interval,
+                             options_.max_concurrent_read_count));
   tasks_.spawn(repeat_action(&Workload::migrate_shard, options_.migration_interval, 2));
   tasks_.spawn(repeat_action(&Workload::flush_shard, options_.flush_interval, 2));
   tasks_.spawn(repeat_action(&Workload::lease_lsn, options_.lease_interval, 2));

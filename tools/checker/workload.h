@@ -22,6 +22,7 @@ struct WorkloadOptions {
   Duration flush_interval = 1s;
   Duration lease_interval = 4s;
   Duration max_read_duration = Duration::max();  // See History.
+  size_t max_concurrent_read_count = 16;         // Of each kind. Reads that wait count too.
   size_t max_shard_count = 16;                   // Of the map, with sealed and aborted shards.
 };
 

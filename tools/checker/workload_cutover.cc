@@ -58,7 +58,7 @@ Task<Status> Workload::verify_cutovers() {
 Task<Status> Workload::verify_replay_wait(Duration max_wait) {
   RecordingClient& client = *clients_.front();
   CO_ASSIGN_OR_RETURN(const DatabaseRoute route, co_await client.fetch_route());
-  const PageKey key = choose_key();
+  const PageKey key = probed_keys_.empty() ? PageKey{} : choose_key();
   const Lsn lsn = last_sent_lsn_ + 1;
   const ShardInfo& owner = *route.map.find_owner(key, lsn);
   const TimePoint start_time = runtime_.get_time();
