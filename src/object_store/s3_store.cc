@@ -9,7 +9,9 @@ namespace pagestore {
 
 namespace {
 
-constexpr size_t kMaxConcurrentRequestCount = 64;
+// Ranged reads have their own limit, so that a backlog of them cannot stop publication.
+constexpr size_t kMaxConcurrentRangeCount = 64;
+constexpr size_t kMaxConcurrentRequestCount = 32;
 // HttpClient also ends a transfer that stalls, so the long timeout rarely matters.
 constexpr Duration kSmallRequestTimeout = 5s;
 constexpr Duration kLargeRequestTimeout = 10min;
@@ -84,6 +86,7 @@ class S3Store final : public ObjectStore {
         options_(std::move(options)),
         bucket_url_(std::move(bucket_url)),
         key_prefix_(std::move(key_prefix)),
+        range_permits_(runtime, kMaxConcurrentRangeCount),
         request_permits_(runtime, kMaxConcurrentRequestCount) {}
 
   Task<Status> put(std::string name, Buffer content) override {
@@ -157,11 +160,13 @@ class S3Store final : public ObjectStore {
 
   // Returns a response with a status of 2xx or 416.
   Task<Result<HttpResponse>> send_with_retries(HttpRequest request) {
+    const bool is_ranged = !request.headers.empty() && request.headers[0].starts_with("Range:");
     request.signing = options_.signing;
     // Every stored format has its own checksums.
     request.headers.emplace_back("x-amz-content-sha256: UNSIGNED-PAYLOAD");
     const TimePoint deadline = runtime_.get_time() + options_.retry_duration;
-    const Semaphore::Permit permit = co_await request_permits_.acquire();
+    const Semaphore::Permit permit =
+        co_await (is_ranged ? range_permits_ : request_permits_).acquire();
     if (runtime_.get_time() > deadline) {
       co_return make_error(ErrorCode::kTimeout, "{} {}: too many concurrent requests",
                            request.method, request.url);
@@ -185,6 +190,7 @@ class S3Store final : public ObjectStore {
   const S3Options options_;
   const std::string bucket_url_;
   const std::string key_prefix_;  // Empty, or ends in '/'.
+  Semaphore range_permits_;
   Semaphore request_permits_;
 };
 

@@ -210,29 +210,53 @@ void DiskCache::report_mismatch(const LayerFile& file, std::span<const IndexEntr
                extent.offset, extent.end - extent.offset);
 }
 
-Task<Result<Buffer>> DiskCache::fetch_blocks(LayerFile& file, std::span<const IndexEntry> blocks,
-                                             ReadPattern pattern) {
-  const Extent extent = get_extent(blocks);
+// Concurrent reads of one chunk share a request. One FSM read can ask for thousands of neighboring
+// heap pages, and a request for each of them overloads the object store.
+std::shared_ptr<RangeFetch> DiskCache::find_or_start_fetch(LayerFile& file, Extent extent,
+                                                           ReadPattern pattern) {
+  for (const std::shared_ptr<RangeFetch>& fetch : file.fetches_) {
+    if (fetch->offset <= extent.offset && extent.end <= fetch->end) return fetch;
+  }
   Extent fetched = align_extent(extent, options_.fetch_chunk_bytes);
   while (pattern == ReadPattern::kScan && fetched.end < file.byte_count_ &&
          fetched.end - fetched.offset < options_.scan_fetch_bytes &&
          !has_extent(file, {fetched.end, fetched.end + 1})) {
     fetched.end += options_.fetch_chunk_bytes;
   }
+  auto fetch = std::make_shared<RangeFetch>(fetched.offset, fetched.end, Signal(runtime_));
+  file.fetches_.push_back(fetch);
+  tasks_.spawn(run_fetch(get_reference(file), fetch, pattern));
+  return fetch;
+}
+
+Task<> DiskCache::run_fetch(LayerFilePtr file, std::shared_ptr<RangeFetch> fetch,
+                            ReadPattern pattern) {
+  Result<Buffer> chunks =
+      co_await object_store_.get_range(file->name_, fetch->offset, fetch->end - fetch->offset);
+  if (chunks) metrics_.fetched_bytes.Increment(chunks->size());
+  // A scan waits for the disk, which limits the bytes that are on their way to it.
+  if (chunks && pattern == ReadPattern::kScan) {
+    co_await store_fetched_bytes(file, fetch->offset, *chunks);
+  }
+  fetch->chunks = chunks;
+  fetch->finished.notify_all();
+  if (chunks && pattern == ReadPattern::kPoint) {
+    co_await store_fetched_bytes(file, fetch->offset, *chunks);
+  }
+  std::erase(file->fetches_, fetch);
+}
+
+Task<Result<Buffer>> DiskCache::fetch_blocks(LayerFile& file, std::span<const IndexEntry> blocks,
+                                             ReadPattern pattern) {
+  const Extent extent = get_extent(blocks);
   for (int attempt = 0; attempt < kFetchAttemptCount; ++attempt) {
-    CO_ASSIGN_OR_RETURN(
-        const Buffer chunks,
-        co_await object_store_.get_range(file.name_, fetched.offset, fetched.end - fetched.offset));
-    metrics_.fetched_bytes.Increment(chunks.size());
+    const std::shared_ptr<RangeFetch> fetch = find_or_start_fetch(file, extent, pattern);
+    while (!fetch->chunks) co_await fetch->finished.wait();
+    CO_ASSIGN_OR_RETURN(const Buffer chunks, Result<Buffer>(*fetch->chunks));
     const Buffer bytes =
-        get_available_slice(chunks, extent.offset - fetched.offset, extent.end - extent.offset);
-    if (!are_blocks_intact(blocks, bytes)) continue;
-    if (pattern == ReadPattern::kScan) {
-      co_await store_fetched_bytes(get_reference(file), fetched.offset, chunks);
-    } else if (pending_store_count_ < kMaxPendingStoreCount) {
-      tasks_.spawn(store_fetched_bytes(get_reference(file), fetched.offset, chunks));
-    }
-    co_return bytes;
+        get_available_slice(chunks, extent.offset - fetch->offset, extent.end - extent.offset);
+    if (are_blocks_intact(blocks, bytes)) co_return bytes;
+    std::erase(file.fetches_, fetch);
   }
   metrics_.object_corruptions.Increment();
   co_return make_error(ErrorCode::kCorruption,

@@ -14,6 +14,14 @@
 
 namespace pagestore::storage {
 
+// A range of an object, from its request until its bytes are in the local file.
+struct RangeFetch {
+  uint64_t offset = 0;
+  uint64_t end = 0;
+  Signal finished;
+  std::optional<Result<Buffer>> chunks;
+};
+
 // One object, shared by all shards of a worker that refer to it. Used on the loop's thread only.
 class LayerFile {
  public:
@@ -42,6 +50,7 @@ class LayerFile {
 
   bool is_from_previous_run_ = false;  // Any chunk may be present.
   std::vector<bool> present_chunks_;
+  std::vector<std::shared_ptr<RangeFetch>> fetches_;
   uint64_t local_bytes_ = 0;
   uint64_t eviction_count_ = 0;
   std::optional<std::list<LayerFile*>::iterator> recency_entry_;
@@ -107,6 +116,9 @@ class DiskCache {
   Task<Result<Buffer>> read_local(LayerFile& file, Extent extent);
   Task<Result<Buffer>> fetch_blocks(LayerFile& file, std::span<const IndexEntry> blocks,
                                     ReadPattern pattern);
+  std::shared_ptr<RangeFetch> find_or_start_fetch(LayerFile& file, Extent extent,
+                                                  ReadPattern pattern);
+  Task<> run_fetch(LayerFilePtr file, std::shared_ptr<RangeFetch> fetch, ReadPattern pattern);
   Task<> store_fetched_bytes(LayerFilePtr file, uint64_t offset, Buffer bytes);
   Task<Status> write_local(LayerFile& file, uint64_t offset, Buffer bytes);
   Task<Status> verify_local_file(LayerFile& file);

@@ -254,6 +254,25 @@ TEST_F(LayeredStoreTest, ChildFetchesOnlyItsRangeAndRewritesNothing) {
   expect_values(child, 3000);
 }
 
+TEST_F(LayeredStoreTest, ConcurrentColdReadsFetchEachChunkOnce) {
+  constexpr BlockNumber kPageCount = 1000;
+  TestReplica& replica = cluster.add_primary();
+  write_pages(kPageCount, 1);
+  flush(replica);
+  restart(replica);
+  const CounterIncrease fetched_bytes(metrics.fetched_bytes);
+  std::vector<Task<Result<ValuePtr>>> reads;
+  reads.reserve(kPageCount);
+  for (BlockNumber block = 0; block < kPageCount; ++block) {
+    reads.push_back(replica.store->read_value(make_key(block), get_last_lsn()));
+  }
+  const auto values =
+      cluster.simulator.run_task(wait_for_all(replica.node.get_runtime(), std::move(reads)));
+  EXPECT_TRUE(std::ranges::all_of(values, &Result<ValuePtr>::has_value));
+  // A block that spans two chunks needs a request for both.
+  EXPECT_LT(fetched_bytes.get_value(), 4 * get_object_bytes());
+}
+
 TEST_F(LayeredStoreTest, CollectorKeepsInheritedLayersUntilChildrenRewriteThem) {
   TestReplica& parent = cluster.add_primary();
   write_pages(40, 2);

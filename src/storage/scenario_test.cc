@@ -196,11 +196,13 @@ TEST_F(StorageScenarioTest, CachedPageDoesNotHideNewerImage) {
 }
 
 TEST_F(StorageScenarioTest, ReadThatRacesWithCompactionAndCollectionIsRightOrRefused) {
+  constexpr BlockNumber kPageCount =
+      200;  // A layer has several chunks, so a read has several steps.
   TestReplica& primary = cluster.add_primary();
-  write_pages(8, 3);
+  write_pages(kPageCount, 3);
   flush(primary);
   const Lsn old_lsn = get_last_lsn();
-  write_pages(8, 3);
+  write_pages(kPageCount, 3);
   flush(primary);
   const Lsn lsn = get_last_lsn();
   TestReplica& reader = cluster.add_replica();
