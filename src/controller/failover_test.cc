@@ -178,6 +178,21 @@ TEST_F(FailoverTest, MigrationDelaysNoReadAndSurvivesTakeover) {
   EXPECT_THAT(list_replica_names(1), ElementsAre(target));
 }
 
+TEST_F(FailoverTest, MigrationEndsAlthoughItsSourceReturnsAsWarmReplica) {
+  options_.controller.warm_replica_reads_per_second = 20;
+  start_cluster(3, 2);
+  create_database(1);
+  read_for(8s);
+  const std::vector<std::string> replicas = list_replica_names(1);
+  ASSERT_EQ(replicas.size(), 2);
+  const MigrateShardRequest request{get_database_id(), ShardId{1}, replicas[0], replicas[1]};
+  EXPECT_SUCCESS(simulator_.run_task(client_.call_controller(request, 1min)));
+  wait_until([&] { return list_replica_names(1).size() == 2; });
+  const auto repetition = simulator_.run_task(client_.call_controller(request));
+  EXPECT_SUCCESS(repetition);
+  EXPECT_THAT(list_replica_names(1), ElementsAre(replicas[1], replicas[0]));
+}
+
 TEST_F(FailoverTest, MigrationToDyingServerKeepsShardServing) {
   start_cluster(3, 2);
   create_database(1);

@@ -19,6 +19,15 @@ void remove_replica(ShardRecord& shard, const std::string& node_name) {
                 [&](const WorkerId& replica) { return replica.node_name == node_name; });
 }
 
+// A source that has left can return as the shard's warm replica, unless it is draining.
+bool has_left_source(const Catalog& catalog, const ShardRecord& shard,
+                     const std::string& source_name) {
+  if (shard.find_replica(source_name) == nullptr) return true;
+  return shard.replicas.front().node_name != source_name &&
+         shard.leaving_node_name != source_name &&
+         !catalog.find_server(source_name)->record.is_draining;
+}
+
 }  // namespace
 
 Result<const ShardRecord*> ShardMigrator::find_shard(DatabaseId database_id,
@@ -37,7 +46,7 @@ Task<Result<DatabaseRoute>> ShardMigrator::migrate_shard(MigrateShardRequest req
   do {
     CO_ASSIGN_OR_RETURN(const ShardRecord* shard,
                         find_shard(request.database_id, request.shard_id));
-    if (shard->find_replica(request.source_node_name) == nullptr) {
+    if (has_left_source(context_.catalog, *shard, request.source_node_name)) {
       co_return context_.catalog.get_route(request.database_id);
     }
     if (shard->leaving_node_name != request.source_node_name) {
@@ -56,7 +65,8 @@ Status ShardMigrator::record_migration(DatabaseRecord& database,
   if (shard == nullptr) return make_missing_shard_error(database, request.shard_id);
   const std::string& source_name = request.source_node_name;
   const std::string& target_name = request.target_node_name;
-  if (shard->find_replica(source_name) == nullptr || shard->leaving_node_name == source_name) {
+  if (has_left_source(context_.catalog, *shard, source_name) ||
+      shard->leaving_node_name == source_name) {
     return {};  // A repeated request.
   }
   if (!shard->leaving_node_name.empty()) {

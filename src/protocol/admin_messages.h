@@ -73,7 +73,8 @@ struct ChangeServerRequest {
   ServerAction action = ServerAction::kDrain;
 };
 
-// Replaces the shard's replica on source_node_name, and returns when that replica is gone.
+// Replaces the shard's replica on source_node_name, and returns when that replica is gone. A warm
+// replica is replaced only on a draining server.
 struct MigrateShardRequest {
   static constexpr uint16_t kType = 75;
   using Response = DatabaseRoute;
