@@ -14,6 +14,11 @@ constexpr BlockNumber kFsmRootBlock = 0;
   return leaf_index + leaf_index / kSlotsPerFsmPage + 2;
 }
 
+// The fork is the root, followed by groups of one middle page and its leaves.
+[[nodiscard]] constexpr bool is_fsm_leaf_block(BlockNumber block) {
+  return block != 0 && (block - 1) % (kSlotsPerFsmPage + 1) != 0;
+}
+
 // Returns the block of the page between the root and get_fsm_leaf_block(heap_block).
 [[nodiscard]] constexpr BlockNumber get_fsm_middle_block(BlockNumber heap_block) {
   return heap_block / kSlotsPerFsmPage / kSlotsPerFsmPage * (kSlotsPerFsmPage + 1) + 1;

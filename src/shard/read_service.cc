@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "base/test_hook.h"
+#include "postgres/free_space_map.h"
 #include "shard/fsm_replay.h"
 
 namespace pagestore {
@@ -80,6 +81,12 @@ auto read_item(ShardStore& store, Database& /*database*/, const GetFsmUpdatesReq
 auto read_item(ShardStore& store, Database& /*database*/, const ExplainRequest& request,
                PageKey key) {
   return store.explain(key, request.target.lsn);
+}
+
+template <typename Item>
+Task<Result<Item>> run_with_permit(ReadLimiter& limiter, Task<Result<Item>> read) {
+  CO_ASSIGN_OR_RETURN(const Semaphore::Permit permit, co_await limiter.acquire_permit());
+  co_return co_await read;
 }
 
 template <typename Item>
@@ -179,12 +186,27 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
 
   std::vector<KeyResult<Item>> results;
   results.reserve(request.keys.size());
+  // The caller has given up by then, and its retries would pile up behind this request.
+  const TimePoint deadline = request.keys.size() > kKeysPerStep
+                                 ? context_.runtime.get_time() + ShardCaller::kCallTimeout
+                                 : TimePoint::max();
   while (results.size() < request.keys.size()) {
-    if (!results.empty()) co_await yield_to_io(context_.runtime);
+    if (!results.empty()) {
+      if (context_.runtime.get_time() > deadline) {
+        co_return make_error(ErrorCode::kOverloaded, "only {} of {} keys were read in time",
+                             results.size(), request.keys.size());
+      }
+      co_await yield_to_io(context_.runtime);
+    }
     const size_t end_index = std::min(results.size() + kKeysPerStep, request.keys.size());
     std::vector<Task<Result<Item>>> tasks;
     for (size_t index = results.size(); index < end_index; ++index) {
-      tasks.push_back(read_item(*store, database, request, request.keys[index]));
+      const PageKey& key = request.keys[index];
+      tasks.push_back(read_item(*store, database, request, key));
+      if (std::is_same_v<Request, GetPagesRequest> && key.fork == Fork::kFsm &&
+          postgres::is_fsm_leaf_block(key.block)) {
+        tasks.back() = run_with_permit(replica.get_fsm_read_limiter(), std::move(tasks.back()));
+      }
     }
     for (Result<Item>& result : co_await wait_for_all(context_.runtime, std::move(tasks))) {
       results.push_back(make_key_result(std::move(result)));

@@ -11,6 +11,8 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kSubscribeTimeout = 2s;
+constexpr size_t kMaxRunningFsmReadCount = 8;
+constexpr size_t kMaxWaitingFsmReadCount = 128;
 constexpr Duration kBufferPollInterval = 5ms;
 // How long a stream stays at a follower, which learns of commits later than the leader.
 constexpr Duration kFollowerStreamDuration = 2s;
@@ -33,7 +35,9 @@ ShardReplica::ShardReplica(const ReplicaContext& context, std::shared_ptr<Hosted
       skips_position_check_(is_test_hook_active("defect.shard.skip_position_check")),
       skips_replay_wait_(is_test_hook_active("defect.shard.skip_replay_wait")),
       progress_signal_(context.worker.runtime),
-      stream_signal_(context.worker.runtime) {
+      stream_signal_(context.worker.runtime),
+      fsm_read_limiter_(context.worker.runtime, kMaxRunningFsmReadCount, kMaxWaitingFsmReadCount,
+                        kMaxReplayWait) {
   open_store(std::move(pointer));
   stream_task_.spawn(follow_log());
 }

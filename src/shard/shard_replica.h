@@ -5,6 +5,7 @@
 #include "metadata/worker_catalog.h"
 #include "protocol/stream_messages.h"
 #include "shard/hosted_database.h"
+#include "shard/read_limiter.h"
 #include "shard/stream_channels.h"
 #include "storage/shard_store.h"
 
@@ -51,6 +52,10 @@ class ShardReplica : private ShardStoreHost {
   [[nodiscard]] bool is_primary() const { return is_primary_; }
   [[nodiscard]] ShardStatus get_status() const;
 
+  // For FSM leaves, each of which can read thousands of heap pages. They depend on no other read
+  // that needs a permit.
+  [[nodiscard]] ReadLimiter& get_fsm_read_limiter() { return fsm_read_limiter_; }
+
   void count_reads(size_t count) { read_count_ += count; }
   [[nodiscard]] uint64_t get_read_count() const { return read_count_; }
   [[nodiscard]] uint64_t get_ingested_bytes() const { return ingested_bytes_; }
@@ -92,6 +97,7 @@ class ShardReplica : private ShardStoreHost {
   uint64_t ingested_bytes_ = 0;
   Signal progress_signal_;
   Signal stream_signal_;
+  ReadLimiter fsm_read_limiter_;
   std::shared_ptr<ShardStore> store_;
   TaskGroup stream_task_;
   TaskGroup warm_task_;
