@@ -1,0 +1,36 @@
+import contextlib
+
+import pytest
+
+from tests.faults.checker import Checker
+from tests.support.cluster import Cluster
+
+
+@pytest.fixture
+def start_small_cluster(tmp_path_factory):
+    """Returns a function that starts a cluster of one-worker nodes with hooks."""
+    with contextlib.ExitStack() as stack:
+
+        def start(*options, shard_server_count=2, hook_names=(), environment=None):
+            cluster = Cluster(tmp_path_factory.mktemp("cluster"), has_hooks=True)
+            stack.enter_context(cluster).environment |= environment or {}
+            for hook_name in hook_names:
+                cluster.activate_hook(hook_name)
+            sizes = [f"--shard-servers={shard_server_count}", "--workers=1", "--memory-mib=256"]
+            cluster.start("--controllers=2", *sizes, *options)
+            return cluster
+
+        yield start
+
+
+@pytest.fixture
+def start_checker(start_small_cluster):
+    """Returns a function that starts the load. It ends before the clusters stop."""
+    with contextlib.ExitStack() as stack:
+
+        def start(cluster, database="db", **options):
+            checker = stack.enter_context(contextlib.closing(Checker(cluster, database, **options)))
+            checker.wait_for_progress()
+            return checker
+
+        yield start

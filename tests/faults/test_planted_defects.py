@@ -1,0 +1,40 @@
+"""The checker passes a correct cluster, and names the broken promise in a defective one."""
+
+import pytest
+
+from tests.faults import actions
+
+
+def run_load(checker):
+    for _ in range(2):
+        actions.split_first_shard(checker)
+        checker.wait_for_increase(300, "acknowledged_count")
+    checker.wait_for_increase(2, "writer_count")
+
+
+def test_correct_cluster_fences_writers_and_bounds_the_wait(start_small_cluster, start_checker):
+    # Below the timeout of a call, so that the server must have ended the wait.
+    checker = start_checker(
+        start_small_cluster(), takeover_interval_ms=500, max_replay_wait_ms=10000
+    )
+    run_load(checker)
+    summary = checker.assert_promises_kept()
+    assert summary["fenced_append_count"] > 0 and summary["refusal_count"] > 0
+
+
+@pytest.mark.parametrize(
+    ("defect", "promise"),
+    [
+        ("log.ignore_writer_fencing", "P1"),
+        ("shard.skip_replay_wait", "P2"),
+        ("shard.serve_above_cutover", "P3"),
+        ("router.drop_vm_clears", "P6"),
+        ("router.drop_fsm_candidates", "P6"),
+    ],
+)
+def test_checker_detects_defect(start_small_cluster, start_checker, defect, promise):
+    cluster = start_small_cluster(hook_names=[f"defect.{defect}"])
+    checker = start_checker(cluster, takeover_interval_ms=500, recovery_seconds=20)
+    run_load(checker)
+    violations = checker.finish()["violations"]
+    assert any(violation.startswith(promise) for violation in violations), violations

@@ -1,0 +1,47 @@
+"""A cluster under load on a real S3 server."""
+
+import contextlib
+import shutil
+
+import pytest
+
+from tests.faults import actions
+from tests.faults.minio import CREDENTIALS, MinioServer
+from tests.support.cluster import wait_until
+
+
+@pytest.fixture
+def minio(tmp_path):
+    with contextlib.closing(MinioServer(tmp_path)) as server:
+        server.wait_until_ready()
+        yield server
+    shutil.rmtree(tmp_path)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_outage_stops_no_append_and_loses_nothing(minio, start_small_cluster, start_checker, fault):
+    cluster = start_small_cluster(
+        f"--object-store={minio.bucket_url}",
+        "--controller-options=collection-interval=1",
+        environment=CREDENTIALS,
+    )
+    checker = start_checker(cluster, flush_interval_ms=200, retention_seconds=3)
+    actions.split_first_shard(checker)
+    wait_until(lambda: any(minio.bucket_directory.rglob("*.layer")), "a layer is in the bucket")
+
+    minio.begin_outage(fault)
+    split = actions.start_split(checker, actions.list_shards(checker, "active")[0])
+    checker.wait_for_increase(600, "acknowledged_count", "client_answer_count")
+    actions.erase_shard_caches(cluster)
+    checker.wait_for_appends()
+    minio.end_outage(fault)
+
+    actions.finish_split(split)
+    checker.wait_for_progress()
+    wait_until(
+        lambda: actions.sum_metric(cluster, "storage_collected_objects_total"),
+        "an object is collected",
+    )
+    actions.erase_shard_caches(cluster)
+    assert checker.assert_promises_kept()["split_count"] == 2
+    assert actions.sum_metric(cluster, "storage_fetched_bytes_total") > 0
