@@ -166,6 +166,18 @@ def test_another_writer_stops_the_follower(server, database, start_follower):
     assert "fenced" in read_failure(follower)
 
 
+def test_database_without_a_base_backup_starts_at_the_current_segment(server, cluster):
+    cluster.run("database", "create", "empty", "--shards=2")
+    cluster.start_command("wal", "follow", "empty", f"--source={server.conninfo}", "--no-slot")
+    make_synchronous(server)
+    path = server.run_sql(f"{INSERTION} SELECT pg_relation_filepath('items')")
+    lsn = cluster.show_database("empty")["commit_lsn"]
+    key = [f"--relation={path.replace('base', '1663')}", "--fork=main", "--block=0"]
+    page = cluster.run("page", "get", "empty", *key, f"--lsn={lsn}").stdout
+    assert int.from_bytes(page[-8:-4], "little") == 1
+    assert server.run_sql("SELECT count(*) FROM pg_replication_slots") == "0"
+
+
 def test_bad_sources_are_refused(start_server, start_follower, scratch_directory):
     assert "another cluster" in read_failure(start_follower(start_server().conninfo))
     assert "invalid connection string" in read_failure(start_follower("nonsense"))

@@ -4,8 +4,9 @@ import shutil
 
 import pytest
 
-from tests.oracle.recording import Recording
+from tests.oracle.recording import Recording, run_workloads
 from tests.support import postgres
+from tests.support.cluster import wait_until
 from tests.support.postgres import PostgresServer, format_lsn
 
 SEGMENT_SIZE = 1 << 20
@@ -137,6 +138,32 @@ def test_append_is_idempotent(server, database):
     with pytest.raises(RuntimeError, match="beyond the end of the WAL"):
         database.append(lsn + SEGMENT_SIZE)
     database.compare_with_recovery(lsn)
+
+
+def test_append_resumes_after_crashes_of_itself_and_of_servers(server, database):
+    run_workloads(server, is_concurrent=True)
+    lsns = database.recording.sample_lsns(server.mark_lsn(), count=1, seed=1)
+    server.stop()
+    cluster = database.cluster
+    arguments = ["wal", "append", database.name, f"--wal-directory={server.wal_directory}"]
+
+    def start_append_until_progress():
+        commit_lsn = database.get_commit_lsn()
+        process = cluster.start_command(*arguments)
+        wait_until(
+            lambda: process.poll() is not None or database.get_commit_lsn() > commit_lsn,
+            "the log grows",
+        )
+        return process
+
+    start_append_until_progress().kill()
+    process = start_append_until_progress()
+    victims = [cluster.show_database(database.name)["log"]["leader"], "shard-1"]
+    cluster.kill_node(*victims)
+    for name in victims:
+        cluster.start_node(name)
+    assert process.wait(postgres.TIMEOUT_SECONDS) == 0, process.stderr.read()
+    database.ingest_and_compare(lsns)
 
 
 def test_foreign_wal_is_refused(start_server, database):
