@@ -58,3 +58,11 @@ not read and more reads became overdue. Three changes were made together, and no
 - The generator sends up to eight overdue appends in one iteration instead of one.
 
 The same workload on 1 GiB then sustained 20,000 reads/s with no failure.
+
+## Failed reads on an oversubscribed machine
+
+With a load average of 76 to 92 on 32 cores, a later run of the main job had 144,701 failed reads and no wrong one. The
+reported errors were timeouts of the hot shard, whose replay was more than 5 s behind. From the code, not from a measurement:
+the writer is throttled by bytes of lag and not by time, and a subscriber that once makes no progress for 1.5 s does not
+throttle it again until it has caught up. That was left unchanged, because it also keeps a returning server from stalling
+commits.
