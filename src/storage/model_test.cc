@@ -11,6 +11,7 @@
 namespace pagestore::storage::testing {
 namespace {
 
+constexpr uint64_t kDefaultSeedCount = 60;
 constexpr int kStepCount = 600;
 constexpr uint32_t kDirectoryCount = 3;
 constexpr uint32_t kRelationCount = 3;
@@ -381,7 +382,8 @@ uint64_t get_setting(const char* name, uint64_t default_value) {
 
 void run_seeds(bool has_faults) {
   const uint64_t first_seed = get_setting("PAGESTORE_FIRST_SEED", 1);
-  for (uint64_t index = 0; index < get_setting("PAGESTORE_SEED_COUNT", 15); ++index) {
+  for (uint64_t index = 0; index < get_setting("PAGESTORE_SEED_COUNT", kDefaultSeedCount);
+       ++index) {
     const Status status = RandomRun(first_seed + index, has_faults).run();
     EXPECT_TRUE(status) << "seed=" << first_seed + index << ": " << to_string(status.error());
   }
