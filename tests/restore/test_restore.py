@@ -240,6 +240,49 @@ def test_bug_16_commit_changes_only_its_own_slots_on_each_page(
     assert "pg_xact/0000" in differences
 
 
+def test_never_reuses_ids_of_open_subtransactions(start_server, create_database, scratch_directory):
+    server = start_server()
+    server.run_sql("CREATE TABLE events (id int)")
+    database = create_database(Recording.start(server), shard_count=2, stripe_size=1)
+    with open_session(server) as run_statements:
+        # No record ends a transaction on the last pg_xact page, and no checkpoint follows.
+        highest_id = run_statements(
+            """BEGIN; DO $$ BEGIN FOR i IN 1..33000 LOOP
+              BEGIN INSERT INTO events VALUES (i); EXCEPTION WHEN OTHERS THEN END;
+            END LOOP; END $$;
+            SELECT max(xmin::text::int) FROM events;"""
+        )
+        lsn = parse_lsn(server.run_sql("SELECT pg_switch_wal()"))
+    server.mark_lsn()
+    database.append()
+
+    with restore_to_lsn(database, lsn, scratch_directory / "restored") as restored:
+        restored.start()
+        assert int(restored.run_sql("SELECT txid_current()")) > int(highest_id)
+        restored.run_sql(CONSUME_IDS.format(34000))
+        assert restored.run_sql("SELECT pg_relation_size('events') > 0") == "t"
+        assert restored.run_sql("SELECT count(*) FROM events") == "0"
+
+
+def test_restores_after_history_is_dropped(start_server, create_database, scratch_directory):
+    server = start_server()
+    database = create_database(Recording.start(server), 4, stripe_size=1, keeps_history=False)
+    server.run_sql(BEFORE_BACKUP)
+    old_time = server.run_sql("SELECT clock_timestamp()")
+    old_lsn = server.mark_lsn()
+    server.run_sql(AFTER_BACKUP)
+    lsn = server.mark_lsn()
+    database.append(lsn)
+    database.wait_for_retention()
+    database.restart_cluster()
+
+    for option in (f"--lsn={format_lsn(old_lsn)}", f"--time={old_time}"):
+        with pytest.raises(RuntimeError, match="retention_lsn|oldest restorable"):
+            restore(database, option, scratch_directory / "restored")
+    with restore_to_lsn(database, lsn, scratch_directory / "restored") as restored:
+        compare_with_recovery(database, lsn, restored)
+
+
 def move_counters_before_wraparound(server):
     server.run_sql("ALTER DATABASE template0 ALLOW_CONNECTIONS true")
     postgres.run_program(
