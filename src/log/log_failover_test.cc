@@ -280,5 +280,45 @@ TEST(LogFailoverTest, EntryOfEarlierEpochIsNotCommittedByCounting) {
   EXPECT_NE(run_overwritten_majority_schedule(), "");
 }
 
+TEST(LogFailoverTest, LostVoterLeavesBeforeItsSuccessorVotes) {
+  LogScenario log(make_tiny_log_options(), 4);
+  log.append(5);
+  log.servers[2].crash();
+  log.change_route([&](LogPlacement& placement) {
+    placement.members[2].is_disk_lost = true;
+    placement.leaving_members = {std::exchange(placement.members[2], log.servers[3].get_member())};
+  });
+  log.expect_complete_log(3);
+  std::vector<size_t> voter_counts;
+  for (const auto& [index, entry] : log.history.logs[kDatabaseId]) {
+    if (const auto* membership = std::get_if<MembershipEntry>(&entry.body)) {
+      voter_counts.push_back(membership->voters.size());
+    }
+  }
+  EXPECT_EQ(voter_counts, (std::vector<size_t>{3, 2, 3}));
+}
+
+TEST(LogFailoverTest, TransientReadErrorDoesNotCountAsSecondLostDisk) {
+  LogScenario log;
+  log.append(5);
+  log.servers[1].crash();
+  log.servers[2].crash();
+  EXPECT_FALSE(log.call(log.make_append(), 100ms));  // Only server 0 stores it.
+  log.restart(0);
+  log.servers[1].start();
+  log.servers[2].replace_disk();
+  log.servers[2].start();
+  log.simulator.run_for(1s);
+  DiskFaults& faults = log.servers[0].node.get_disk().get_faults();
+  faults.read_failure_probability = 1;
+  log.change_route([](LogPlacement& placement) { placement.members[2].is_disk_lost = true; });
+  log.appoint(1);
+  log.simulator.run_for(3s);
+  faults.read_failure_probability = 0;
+  log.restart(1);
+  log.appoint(1);
+  log.expect_complete_log(1);
+}
+
 }  // namespace
 }  // namespace pagestore::log_testing

@@ -218,5 +218,14 @@ TEST_F(StreamServerTest, LaggingShardThrottlesWriterUntilItSeemsDead) {
   EXPECT_FALSE(server.should_throttle(kDatabaseId));
 }
 
+TEST_F(StreamServerTest, LiveSubscriberGetsCommitWhoseEntriesAreNotInMemory) {
+  ASSERT_TRUE(simulator.run_task(subscribe(1, 0)));
+  commit_wal(1, 1s);
+  log.entries.push_back(log.make_wal_entry(writer, 2));
+  log.status.commit_position = log.entries.back()->position;
+  server.on_commit(kDatabaseId, {});
+  expect_stream(1, 0, 2);
+}
+
 }  // namespace
 }  // namespace pagestore
