@@ -178,6 +178,19 @@ def test_database_without_a_base_backup_starts_at_the_current_segment(server, cl
     assert server.run_sql("SELECT count(*) FROM pg_replication_slots") == "0"
 
 
+def test_slot_of_the_backup_leaves_no_gap(start_server, create_database):
+    server = start_server({"wal_keep_size": 0}, ["--wal-segsize=1"])
+    slot_options = ["--wal-method=stream", "--create-slot", "--slot=pagestore_shop"]
+    recording = Recording.start(server, *slot_options)
+    server.run_sql("CREATE TABLE items (id int);" + f"{INSERTION} CHECKPOINT;" * 3)
+    database = create_database(recording, 4, 7, name="shop")
+    database.append(wal_directory=recording.backup_directory / "pg_wal")
+    follower = database.cluster.start_command("wal", "follow", "shop", "--source", server.conninfo)
+    lsn = server.mark_lsn()
+    wait_for_lsn(database, follower, lsn)
+    database.verify(lsn)
+
+
 def test_bad_sources_are_refused(start_server, start_follower, scratch_directory):
     assert "another cluster" in read_failure(start_follower(start_server().conninfo))
     assert "invalid connection string" in read_failure(start_follower("nonsense"))
