@@ -11,6 +11,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable
+from contextlib import redirect_stdout
 from functools import partial
 from pathlib import Path
 
@@ -106,7 +107,10 @@ def main() -> None:
     parser.add_argument("--scale", type=int, default=100, help="Scale factor of pgbench")
     parser.add_argument("--runs", type=int, default=3)
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory(dir=options.directory, prefix="restore-") as name:
+    with (
+        tempfile.TemporaryDirectory(dir=options.directory, prefix="restore-") as name,
+        redirect_stdout(sys.stderr),
+    ):
         postgres.grant_to_server_user(Path(name))
         report = run_benchmark(Path(name), int(options.log_gb * 1e9), options.scale, options.runs)
     print(json.dumps(report))

@@ -55,7 +55,8 @@ The current figures are in [docs/restore.md](../docs/restore.md). All runs were 
 average of 40 to 75 from other work, in `/dev/shm`, with pgbench at scale 100 (197,000 pages).
 
 The first run on a log of 10.1 GB gave 13.2, 8.4 and 6.2 s against 36.8, 30.0 and 23.9 s for stock recovery: 2.8 to 3.8
-times faster.
+times faster. The second, which is the one in the docs, gave 4.7 to 10.7 times. The restore code was the same; the storage
+engine had changed and the load was lower, and I did not separate the two causes.
 
 Wrong guess: the 16 concurrent batches of the scan cover only two stripes, so I expected it to be limited by two shards at
 a time. With 32 tasks that each read a stripe of their own, on a log of 1.5 GB:
