@@ -8,6 +8,8 @@ namespace {
 
 // Requests of one call that are in flight together.
 constexpr size_t kMaxConcurrentRequests = 64;
+// A server sends one reply without interruption, so large ones would delay other readers.
+constexpr size_t kPagesPerRequest = 32;
 constexpr Page kZeroPage{};
 
 // Decides whether and when a failed operation is tried again.
@@ -193,7 +195,7 @@ Task<Result<PageData>> Database::get_page(PageKey key, Lsn lsn) {
 Task<Result<std::vector<PageData>>> Database::get_pages(std::vector<PageKey> keys, Lsn lsn) {
   CO_ASSIGN_OR_RETURN(
       auto replies,
-      co_await read_keys(GetPagesRequest{{.lsn = lsn}, std::move(keys)}, kMaxPagesPerRead));
+      co_await read_keys(GetPagesRequest{{.lsn = lsn}, std::move(keys)}, kPagesPerRequest));
   std::vector<PageData> pages;
   pages.reserve(replies.size());
   for (PageReply& reply : replies) pages.push_back(make_page_data(std::move(reply)));

@@ -12,6 +12,7 @@
 #include "net/system_runtime.h"
 #include "node/admin_server.h"
 #include "node/directory_lock.h"
+#include "node/heap_prefaulter.h"
 #include "node/node_probe.h"
 #include "node/worker_thread.h"
 
@@ -171,6 +172,7 @@ class NodeHost {
 Status run_node(NodeOptions options) {
   exit_on_termination_signals();
   raise_descriptor_limit();
+  if (options.role != NodeRole::kController) start_heap_prefaulting();
   RETURN_IF_ERROR(validate_identifier("node name", options.name));
   // A predecessor that has just been killed may still be exiting.
   ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::acquire(options.data_directory, 2s));

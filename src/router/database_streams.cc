@@ -36,6 +36,21 @@ void add_batch(StreamFrame& frame, ShardId shard_id, HashRange range, const Rout
   }
 }
 
+// Completes frame with the entries up to the one that ends the shard.
+Result<StreamFrame> route_stored_entries(Router& router, const std::vector<LogEntryPtr>& entries,
+                                         ShardId shard_id, HashRange range, StreamFrame frame) {
+  for (const LogEntryPtr& entry : entries) {
+    RETURN_IF_ERROR(router.add_entry(*entry));
+    frame.to = entry->position;
+    if (const auto* map_entry = std::get_if<MapEntry>(&entry->body)) {
+      frame.map = map_entry->map;
+      if (has_ended(map_entry->map, shard_id)) break;
+    }
+  }
+  add_batch(frame, shard_id, range, router.take_batches().front());
+  return frame;
+}
+
 void send_frame(RpcChannel& channel, const StreamFrame& frame) {
   const size_t queued_bytes = channel.get_queued_bytes();
   channel.notify(frame);
@@ -123,8 +138,7 @@ void DatabaseStreams::start_catch_up(const SubscriberPtr& subscriber) {
 Task<> DatabaseStreams::catch_up(SubscriberPtr subscriber) {
   // on_commit may be running, in which case live_position_ is not yet the commit position.
   co_await yield_to_io(scheduler_);
-  std::optional<Router> router;
-  std::optional<Lsn> previous_commit_lsn;
+  std::shared_ptr<Router> router;
   while (subscriber->mode == Mode::kCatchingUp) {
     const LogStatus* status = source_.find_status(database_id_);
     if (status == nullptr) {
@@ -142,50 +156,46 @@ Task<> DatabaseStreams::catch_up(SubscriberPtr subscriber) {
                                                   .is_live = true,
                                                   .idle_shard_ids = {subscriber->shard_id}});
     }
-    if (router) co_await yield_to_io(scheduler_);
     if (subscriber->channel->get_queued_bytes() > options_.max_queued_bytes / 8) {
       co_await subscriber->channel->wait_until_drained();
       continue;
     }
-    // Each step outruns the writer, however busy the event loop is.
-    const uint64_t growth_bytes =
-        commit_position.lsn - previous_commit_lsn.value_or(commit_position.lsn);
-    previous_commit_lsn = commit_position.lsn;
-    const size_t step_bytes = options_.catch_up_step_bytes + 2 * std::min(growth_bytes, 2 * kMiB);
-    const auto entries =
-        co_await source_.read_entries(database_id_, subscriber->position.index + 1, step_bytes);
+    if (!router) {
+      router = std::make_shared<Router>(stripe_size_pages_);
+      router->set_targets({&subscriber->range, 1});
+    }
+    const Result<StreamFrame> frame = co_await route_next_step(router, *subscriber);
     if (subscriber->mode != Mode::kCatchingUp) break;
-    if (!router) router.emplace(stripe_size_pages_).set_targets({&subscriber->range, 1});
-    const Status result =
-        entries ? send_stored_entries(*router, *subscriber, *entries) : Failure(entries.error());
-    if (!result) co_return end_stream(*subscriber, result.error());
+    if (!frame) co_return end_stream(*subscriber, frame.error());
+    send_frame(*subscriber->channel, *frame);
+    get_metrics().catch_up_bytes.Increment(static_cast<double>(frame->to.lsn - frame->from.lsn));
+    subscriber->position = frame->to;
+    subscriber->progress_time = scheduler_.get_time();
+    if (frame->map && has_ended(*frame->map, subscriber->shard_id)) {
+      set_mode(*subscriber, Mode::kEnded);
+    }
   }
 }
 
-Status DatabaseStreams::send_stored_entries(Router& router, Subscriber& subscriber,
-                                            const std::vector<LogEntryPtr>& entries) {
-  if (entries.empty() || entries.front()->start_cursor.end_lsn != subscriber.position.lsn) {
-    return make_error(ErrorCode::kUnavailable, "position={} of shard_id={} is not in this log",
-                      subscriber.position, subscriber.shard_id);
+Task<Result<StreamFrame>> DatabaseStreams::route_next_step(std::shared_ptr<Router> router,
+                                                           const Subscriber& subscriber) {
+  const LogPosition from = subscriber.position;
+  CO_ASSIGN_OR_RETURN(auto entries, co_await source_.read_entries(database_id_, from.index + 1,
+                                                                  options_.catch_up_step_bytes));
+  if (entries.empty() || entries.front()->start_cursor.end_lsn != from.lsn) {
+    co_return make_error(ErrorCode::kUnavailable, "position={} of shard_id={} is not in this log",
+                         from, subscriber.shard_id);
   }
-  StreamFrame frame{.database_id = database_id_, .from = subscriber.position};
-  bool is_last = false;
-  for (size_t index = 0; index < entries.size() && !is_last; ++index) {
-    const LogEntry& entry = *entries[index];
-    RETURN_IF_ERROR(router.add_entry(entry));
-    frame.to = entry.position;
-    if (const auto* map_entry = std::get_if<MapEntry>(&entry.body)) {
-      frame.map = map_entry->map;
-      is_last = has_ended(map_entry->map, subscriber.shard_id);
-    }
-  }
-  add_batch(frame, subscriber.shard_id, subscriber.range, router.take_batches().front());
-  send_frame(*subscriber.channel, frame);
-  get_metrics().catch_up_bytes.Increment(static_cast<double>(frame.to.lsn - frame.from.lsn));
-  subscriber.position = frame.to;
-  subscriber.progress_time = scheduler_.get_time();
-  if (is_last) set_mode(subscriber, Mode::kEnded);
-  return {};
+  // The last step runs on the event loop, so that no commit can come between it and going live.
+  const LogStatus* status = source_.find_status(database_id_);
+  const bool is_last_step =
+      status != nullptr && entries.back()->position == status->commit_position;
+  auto route = [router, entries = std::move(entries), shard_id = subscriber.shard_id,
+                range = subscriber.range,
+                frame = StreamFrame{.database_id = database_id_, .from = from}] {
+    return route_stored_entries(*router, entries, shard_id, range, frame);
+  };
+  co_return is_last_step ? route() : co_await run_offloaded(scheduler_, std::move(route));
 }
 
 void DatabaseStreams::discard_live_cursor() {

@@ -15,8 +15,8 @@ struct StreamOptions {
   size_t max_queued_bytes = 32 * kMiB;
   // The writer is throttled while a subscriber that makes progress lags by more than this.
   uint64_t max_lag_bytes = 256 * kMiB;
-  // Log bytes that a catch-up cursor routes before it yields to appends.
-  size_t catch_up_step_bytes = 128 * kKiB;
+  // Log bytes that a catch-up cursor routes, on the thread pool, for one frame.
+  size_t catch_up_step_bytes = 512 * kKiB;
 };
 
 // The subscribers of one log replica.
@@ -70,8 +70,8 @@ class DatabaseStreams {
   void end_stream(Subscriber& subscriber, const Error& cause);
   void start_catch_up(const SubscriberPtr& subscriber);
   Task<> catch_up(SubscriberPtr subscriber);
-  Status send_stored_entries(Router& router, Subscriber& subscriber,
-                             const std::vector<LogEntryPtr>& entries);
+  Task<Result<StreamFrame>> route_next_step(std::shared_ptr<Router> router,
+                                            const Subscriber& subscriber);
   void update_live_targets();
   Status prepare_entry(const LogEntry& entry);
   void send_live_entry(const LogEntry& entry, const std::vector<RoutedBatch>& batches);

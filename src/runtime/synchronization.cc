@@ -52,6 +52,13 @@ void Semaphore::release() {
   waiter.set_value(Permit(*this));
 }
 
+Task<> TimeSlicer::wait_for_turn() {
+  const Semaphore::Permit permit = co_await mutex_.acquire();
+  if (scheduler_.get_time() < slice_end_) co_return;
+  co_await yield_to_io(scheduler_);
+  slice_end_ = scheduler_.get_time() + slice_duration_;
+}
+
 Duration Backoff::take_delay() {
   const Duration delay = std::exchange(delay_, std::min(2 * delay_, max_delay_));
   return delay / 2 + Duration(scheduler_.get_random() % (delay.count() / 2 + 1));

@@ -82,6 +82,22 @@ class Semaphore {
   std::list<Promise<Permit>> waiters_;
 };
 
+// Lets any number of tasks together hold the loop for about slice_duration between two polls.
+class TimeSlicer {
+ public:
+  TimeSlicer(Scheduler& scheduler, Duration slice_duration)
+      : scheduler_(scheduler), slice_duration_(slice_duration), mutex_(scheduler, 1) {}
+
+  // Call before each short unit of work. Turns are granted in the order of the calls.
+  Task<> wait_for_turn();
+
+ private:
+  Scheduler& scheduler_;
+  Duration slice_duration_;
+  TimePoint slice_end_;
+  Semaphore mutex_;
+};
+
 // Exponential delays with jitter between attempts of an operation.
 class Backoff {
  public:

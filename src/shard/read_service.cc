@@ -8,8 +8,9 @@
 namespace pagestore {
 namespace {
 
-// Keys of one request that are read together, before the worker turns to other requests.
-constexpr size_t kKeysPerStep = 16;
+// Keys of one request whose reads overlap.
+constexpr size_t kMaxConcurrentKeyCount = 32;
+constexpr Duration kBatchSliceDuration = 25us;
 
 struct Metrics {
   Counter& keys = get_counter("shard_read_keys_total", "Keys read");
@@ -101,6 +102,7 @@ KeyResult<Item> make_key_result(Result<Item> result) {
 ReadService::ReadService(const WorkerContext& context, const ShardReplicaTable& replicas)
     : context_(context),
       replicas_(replicas),
+      batch_slicer_(context.runtime, kBatchSliceDuration),
       serves_above_cutover_(is_test_hook_active("defect.shard.serve_above_cutover")) {
   const auto handle_keys = [&]<typename Request>(std::type_identity<Request>) {
     context.endpoint.handle_request<Request>(
@@ -186,31 +188,33 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
 
   std::vector<KeyResult<Item>> results;
   results.reserve(request.keys.size());
+  const auto read_key = [&](const PageKey& key) {
+    Task<Result<Item>> task = read_item(*store, database, request, key);
+    const bool is_fsm_leaf = std::is_same_v<Request, GetPagesRequest> && key.fork == Fork::kFsm &&
+                             postgres::is_fsm_leaf_block(key.block);
+    return is_fsm_leaf ? run_with_permit(replica.get_fsm_read_limiter(), std::move(task))
+                       : std::move(task);
+  };
+  if (request.keys.size() == 1) {
+    results.push_back(make_key_result(co_await read_key(request.keys[0])));
+    co_return Response(std::move(results));
+  }
   // The caller has given up by then, and its retries would pile up behind this request.
-  const TimePoint deadline = request.keys.size() > kKeysPerStep
-                                 ? context_.runtime.get_time() + ShardCaller::kCallTimeout
-                                 : TimePoint::max();
+  const TimePoint deadline = context_.runtime.get_time() + ShardCaller::kCallTimeout;
+  std::vector<Future<Result<Item>>> futures;
+  TaskGroup tasks;
   while (results.size() < request.keys.size()) {
-    if (!results.empty()) {
-      if (context_.runtime.get_time() > deadline) {
-        co_return make_error(ErrorCode::kOverloaded, "only {} of {} keys were read in time",
-                             results.size(), request.keys.size());
-      }
-      co_await yield_to_io(context_.runtime);
+    if (futures.size() == request.keys.size() ||
+        futures.size() - results.size() == kMaxConcurrentKeyCount) {
+      results.push_back(make_key_result(co_await futures[results.size()]));
+      continue;
     }
-    const size_t end_index = std::min(results.size() + kKeysPerStep, request.keys.size());
-    std::vector<Task<Result<Item>>> tasks;
-    for (size_t index = results.size(); index < end_index; ++index) {
-      const PageKey& key = request.keys[index];
-      tasks.push_back(read_item(*store, database, request, key));
-      if (std::is_same_v<Request, GetPagesRequest> && key.fork == Fork::kFsm &&
-          postgres::is_fsm_leaf_block(key.block)) {
-        tasks.back() = run_with_permit(replica.get_fsm_read_limiter(), std::move(tasks.back()));
-      }
+    co_await batch_slicer_.wait_for_turn();
+    if (context_.runtime.get_time() > deadline) {
+      co_return make_error(ErrorCode::kOverloaded, "only {} of {} keys were read in time",
+                           results.size(), request.keys.size());
     }
-    for (Result<Item>& result : co_await wait_for_all(context_.runtime, std::move(tasks))) {
-      results.push_back(make_key_result(std::move(result)));
-    }
+    futures.push_back(start_task(context_.runtime, tasks, read_key(request.keys[futures.size()])));
   }
   co_return Response(std::move(results));
 }

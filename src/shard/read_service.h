@@ -26,6 +26,8 @@ class ReadService {
 
   const WorkerContext& context_;
   const ShardReplicaTable& replicas_;
+  // Requests of many keys, such as scans and FSM resolution, yield to single reads.
+  TimeSlicer batch_slicer_;
   const bool serves_above_cutover_;
   TaskGroup tasks_;
 };

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kSubscribeTimeout = 2s;
 constexpr size_t kMaxRunningFsmReadCount = 8;
 constexpr size_t kMaxWaitingFsmReadCount = 128;
+constexpr Duration kPrimaryFlushTimeout = 3s;
 constexpr Duration kBufferPollInterval = 5ms;
 // How long a stream stays at a follower, which learns of commits later than the leader.
 constexpr Duration kFollowerStreamDuration = 2s;
@@ -67,8 +68,11 @@ void ShardReplica::start_warm_up() {
 void ShardReplica::apply_route() {
   const bool was_primary = is_primary_;
   configure_store();
-  if (is_primary_ && !was_primary) start_warm_up();
-  if (database_->get_route().log.epoch != stream_epoch_ && stream_task_.get_task_count() > 0) {
+  const bool is_promoted = is_primary_ && !was_primary;
+  if (is_promoted) start_warm_up();
+  // A promoted replica no longer waits for the former primary.
+  if ((database_->get_route().log.epoch != stream_epoch_ || (is_promoted && !channel_)) &&
+      stream_task_.get_task_count() > 0) {
     restart_stream();
   }
   progress_signal_.notify_all();
@@ -128,6 +132,8 @@ Task<> ShardReplica::follow_log() {
   while (is_test_hook_active(fmt::format("hold.shard.replay.{}", shard_id_))) {
     co_await sleep_for(runtime, kBufferPollInterval);
   }
+  stream_epoch_ = database_->get_route().log.epoch;
+  if (!is_primary_ && !std::exchange(has_asked_primary_, true)) co_await skip_to_primary();
   while (!has_reached_end()) {
     stream_epoch_ = database_->get_route().log.epoch;
     if (context_.engine.is_write_buffer_full(*store_)) {
@@ -137,7 +143,7 @@ Task<> ShardReplica::follow_log() {
     if (is_log_released_) {
       if (Result<ManifestPointer> pointer = co_await load_pointer()) {
         is_log_released_ = false;
-        if (pointer->position.index > store_->get_position().index) open_store(std::move(*pointer));
+        skip_to_pointer(std::move(*pointer));
       }
     }
     const uint64_t first_index = store_->get_position().index;
@@ -155,6 +161,20 @@ Task<> ShardReplica::follow_log() {
   }
   close_stream(/*is_temporary=*/false);
   progress_signal_.notify_all();
+}
+
+// A manifest at the primary's position saves the log server a pass over the unflushed log.
+Task<> ShardReplica::skip_to_primary() {
+  const ShardPlacement* placement = database_->get_route().find_placement(shard_id_);
+  if (placement == nullptr || placement->replicas.empty()) co_return;
+  Result<ManifestPointer> pointer = co_await context_.worker.endpoint.call(
+      placement->replicas.front().address, FlushShardRequest{database_->get_id(), shard_id_},
+      kPrimaryFlushTimeout);
+  if (pointer) skip_to_pointer(std::move(*pointer));
+}
+
+void ShardReplica::skip_to_pointer(ManifestPointer pointer) {
+  if (pointer.position.index > store_->get_position().index) open_store(std::move(pointer));
 }
 
 // Returns when the stream has ended.
@@ -248,9 +268,9 @@ Status ShardReplica::ingest(const StreamFrame& frame, const StreamFrame::Batch* 
 
 Task<> ShardReplica::warm_caches() {
   // Warm caches only reduce latency, so a failure is not retried.
+  while (!is_caught_up()) co_await progress_signal_.wait();
   const std::shared_ptr<ShardStore> store = store_;
   std::ignore = co_await store->prefetch_layers();
-  while (!is_caught_up()) co_await progress_signal_.wait();
   const ShardInfo& info = get_info();
   const ShardId source_id = info.state == ShardState::kStaged ? info.parent_id : shard_id_;
   co_await load_hot_pages(context_.worker, *database_, source_id, info.range, *store);

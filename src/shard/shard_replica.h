@@ -75,6 +75,8 @@ class ShardReplica : private ShardStoreHost {
   [[nodiscard]] bool is_caught_up() const { return is_live_ || has_reached_end(); }
   void restart_stream();
   Task<> follow_log();
+  Task<> skip_to_primary();
+  void skip_to_pointer(ManifestPointer pointer);
   Task<Status> subscribe(size_t attempt_index);
   void close_stream(bool is_temporary);
   Status ingest(const StreamFrame& frame, const StreamFrame::Batch* batch);
@@ -89,6 +91,7 @@ class ShardReplica : private ShardStoreHost {
   bool is_stopped_ = false;
   bool is_live_ = false;
   bool is_warm_ = false;
+  bool has_asked_primary_ = false;
   bool is_log_released_ = false;  // The log no longer has the entry after the store's position.
   StreamState stream_state_ = StreamState::kNone;
   uint64_t stream_epoch_ = 0;  // Of the route when the stream was requested.

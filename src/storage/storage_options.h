@@ -44,7 +44,7 @@ struct StorageOptions {
 
   // A key gets an image after this many deltas. See journal/storage-images.md.
   size_t image_delta_count = 256;
-  size_t dependent_image_piece_count = 4096;
+  size_t dependent_image_piece_count = 65536;
   Duration dependent_image_interval = 50ms;  // Between two such images of one shard.
 
   size_t compaction_fanout = 8;

@@ -1,0 +1,94 @@
+#include "node/heap_prefaulter.h"
+
+#include <jemalloc/jemalloc.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <atomic>
+
+#include "base/bytes.h"
+#include "net/thread_pool.h"
+
+// Sanitized builds and test programs do not link jemalloc.
+#pragma weak mallctl
+
+namespace pagestore {
+namespace {
+
+constexpr size_t kHugePageBytes = 2 * kMiB;
+constexpr size_t kRegionBytes = 4096 * kGiB;
+constexpr size_t kMaxHeadroomBytes = 128 * kMiB;
+
+// The region is handed out from its start and never unmapped: jemalloc reuses what it has purged.
+uintptr_t region_start = 0;
+std::atomic<uintptr_t> next_address = 0;
+
+uintptr_t align_up(uintptr_t address, size_t alignment) { return address + -address % alignment; }
+
+// NOLINTBEGIN(performance-no-int-to-ptr): the addresses lie in one mapping.
+void* allocate_extent(extent_hooks_t* /*hooks*/, void* requested_address, size_t byte_count,
+                      size_t alignment, bool* is_zeroed, bool* is_committed, unsigned /*arena*/) {
+  if (requested_address != nullptr) return nullptr;
+  uintptr_t previous_end = next_address.load();
+  uintptr_t address = 0;
+  do {
+    address = align_up(previous_end, alignment);
+    if (byte_count > kRegionBytes || address + byte_count > region_start + kRegionBytes)
+      return nullptr;
+  } while (!next_address.compare_exchange_weak(previous_end, address + byte_count));
+  if (previous_end / kHugePageBytes != (address + byte_count) / kHugePageBytes) {
+    next_address.notify_one();
+  }
+  *is_zeroed = *is_committed = true;
+  return reinterpret_cast<void*>(address);
+}
+
+void populate_headroom() {
+  for (uintptr_t populated_end = region_start;;) {
+    const uintptr_t used_end = next_address.load();
+    // In proportion to the heap, so that an idle server stays small.
+    const size_t headroom_bytes = std::min((used_end - region_start) / 4, kMaxHeadroomBytes);
+    populated_end = std::max(populated_end, align_up(used_end, kHugePageBytes));
+    if (populated_end > used_end + headroom_bytes) {
+      next_address.wait(used_end);
+      continue;
+    }
+    // A failure only leaves the fault to the first user.
+    ::madvise(reinterpret_cast<void*>(populated_end), kHugePageBytes, MADV_POPULATE_WRITE);
+    populated_end += kHugePageBytes;
+  }
+}
+// NOLINTEND(performance-no-int-to-ptr)
+
+template <typename T>
+T read_setting(const char* name) {
+  T value{};
+  size_t size = sizeof(value);
+  CHECK(mallctl(name, &value, &size, nullptr, 0) == 0, "name={}", name);
+  return value;
+}
+
+}  // namespace
+
+void start_heap_prefaulting() {
+  if (&mallctl == nullptr) return;
+  void* const region = ::mmap(nullptr, kRegionBytes + kHugePageBytes, PROT_READ | PROT_WRITE,
+                              MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (region == MAP_FAILED) return;  // The address space is limited, or overcommit is off.
+  ::madvise(region, kRegionBytes + kHugePageBytes, MADV_HUGEPAGE);
+  next_address = region_start = align_up(reinterpret_cast<uintptr_t>(region), kHugePageBytes);
+
+  static extent_hooks_t hooks = *read_setting<extent_hooks_t*>("arena.0.extent_hooks");
+  hooks.alloc = allocate_extent;
+  hooks.dalloc = nullptr;
+  hooks.decommit = nullptr;
+  extent_hooks_t* hooks_address = &hooks;
+  for (unsigned index = 0; index < read_setting<unsigned>("opt.narenas"); ++index) {
+    const std::string name = fmt::format("arena.{}.extent_hooks", index);
+    CHECK(mallctl(name.c_str(), nullptr, nullptr, static_cast<void*>(&hooks_address),
+                  sizeof(extent_hooks_t*)) == 0);
+  }
+  start_service_thread("prefault", ThreadRole::kBlockingIo, populate_headroom);
+}
+
+}  // namespace pagestore

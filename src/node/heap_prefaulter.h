@@ -1,0 +1,12 @@
+#pragma once
+
+namespace pagestore {
+
+// Makes jemalloc grow the heap into huge pages that a background thread has already touched.
+//
+// The first access to a page costs microseconds, and in a virtual machine that returns free memory
+// to its host it can cost milliseconds. Caches and in-memory layers grow on the event loops, which
+// would otherwise pay that within reads. Has no effect without jemalloc. Call it once.
+void start_heap_prefaulting();
+
+}  // namespace pagestore
