@@ -28,9 +28,10 @@ def start_checker(start_small_cluster):
     """Returns a function that starts the load. It ends before the clusters stop."""
     with contextlib.ExitStack() as stack:
 
-        def start(cluster, database="db", **options):
-            checker = stack.enter_context(contextlib.closing(Checker(cluster, database, **options)))
-            checker.wait_for_progress()
+        def start(cluster, waits_for_progress=True, **options):
+            checker = stack.enter_context(contextlib.closing(Checker(cluster, "db", **options)))
+            if waits_for_progress:
+                checker.wait_for_progress()
             return checker
 
         yield start

@@ -22,10 +22,17 @@ def test_correct_cluster_fences_writers_and_bounds_the_wait(start_small_cluster,
     assert summary["fenced_append_count"] > 0 and summary["refusal_count"] > 0
 
 
+def test_checker_detects_unfenced_writer(start_small_cluster, start_checker):
+    cluster = start_small_cluster(hook_names=["defect.log.ignore_writer_fencing"])
+    # Appends stop for good once the log has an end that no writer knows.
+    checker = start_checker(cluster, waits_for_progress=False, takeover_interval_ms=200)
+    checker.wait_for_increase(20, "writer_count")
+    assert any(violation.startswith("P1") for violation in checker.finish()["violations"])
+
+
 @pytest.mark.parametrize(
     ("defect", "promise"),
     [
-        ("log.ignore_writer_fencing", "P1"),
         ("shard.skip_replay_wait", "P2"),
         ("shard.serve_above_cutover", "P3"),
         ("router.drop_vm_clears", "P6"),

@@ -9,7 +9,7 @@ namespace pagestore::checker {
 
 namespace {
 
-constexpr size_t kMaxViolationCount = 20;
+constexpr size_t kMaxViolationCount = 10;  // Of each promise.
 
 std::string describe_value(const KeyValueDigest& value) {
   return value ? fmt::format("{:#x}", *value) : "absent";
@@ -38,7 +38,7 @@ class HistoryChecker {
   template <typename... Arguments>
   void report(const char* promise, fmt::format_string<Arguments...> format,
               Arguments&&... arguments) {
-    if (violations_.size() == kMaxViolationCount) return;
+    if (++violation_counts_[promise] > kMaxViolationCount) return;
     violations_.push_back({promise, fmt::format(format, std::forward<Arguments>(arguments)...)});
   }
 
@@ -222,6 +222,7 @@ class HistoryChecker {
   size_t replayed_count_ = 0;
   Lsn replayed_lsn_;
   std::vector<Violation> violations_;
+  std::map<std::string, size_t> violation_counts_;
 };
 
 }  // namespace
