@@ -217,6 +217,7 @@ std::shared_ptr<RangeFetch> DiskCache::find_or_start_fetch(LayerFile& file, Exte
   for (const std::shared_ptr<RangeFetch>& fetch : file.fetches_) {
     if (fetch->offset <= extent.offset && extent.end <= fetch->end) return fetch;
   }
+  if (pattern == ReadPattern::kPoint && fetch_count_ >= options_.max_fetch_count) return nullptr;
   Extent fetched = align_extent(extent, options_.fetch_chunk_bytes);
   while (pattern == ReadPattern::kScan && fetched.end < file.byte_count_ &&
          fetched.end - fetched.offset < options_.scan_fetch_bytes &&
@@ -225,6 +226,7 @@ std::shared_ptr<RangeFetch> DiskCache::find_or_start_fetch(LayerFile& file, Exte
   }
   auto fetch = std::make_shared<RangeFetch>(fetched.offset, fetched.end, Signal(runtime_));
   file.fetches_.push_back(fetch);
+  ++fetch_count_;
   tasks_.spawn(run_fetch(get_reference(file), fetch, pattern));
   return fetch;
 }
@@ -244,6 +246,7 @@ Task<> DiskCache::run_fetch(LayerFilePtr file, std::shared_ptr<RangeFetch> fetch
     co_await store_fetched_bytes(file, fetch->offset, *chunks);
   }
   std::erase(file->fetches_, fetch);
+  --fetch_count_;
 }
 
 Task<Result<Buffer>> DiskCache::fetch_blocks(LayerFile& file, std::span<const IndexEntry> blocks,
@@ -251,11 +254,18 @@ Task<Result<Buffer>> DiskCache::fetch_blocks(LayerFile& file, std::span<const In
   const Extent extent = get_extent(blocks);
   for (int attempt = 0; attempt < kFetchAttemptCount; ++attempt) {
     const std::shared_ptr<RangeFetch> fetch = find_or_start_fetch(file, extent, pattern);
+    if (!fetch) {
+      co_return make_error(ErrorCode::kOverloaded, "fetch_count={} ranges are being fetched",
+                           fetch_count_);
+    }
     while (!fetch->chunks) co_await fetch->finished.wait();
     CO_ASSIGN_OR_RETURN(const Buffer chunks, Result<Buffer>(*fetch->chunks));
     const Buffer bytes =
         get_available_slice(chunks, extent.offset - fetch->offset, extent.end - extent.offset);
-    if (are_blocks_intact(blocks, bytes)) co_return bytes;
+    if (are_blocks_intact(blocks, bytes)) {
+      // A slice would keep the whole chunk in memory while the read waits for its other layers.
+      co_return pattern == ReadPattern::kPoint ? Buffer::copy_from(bytes) : bytes;
+    }
     std::erase(file.fetches_, fetch);
   }
   metrics_.object_corruptions.Increment();

@@ -116,6 +116,7 @@ class DiskCache {
   Task<Result<Buffer>> read_local(LayerFile& file, Extent extent);
   Task<Result<Buffer>> fetch_blocks(LayerFile& file, std::span<const IndexEntry> blocks,
                                     ReadPattern pattern);
+  // Returns null if a point read needs another fetch, and max_fetch_count are in progress.
   std::shared_ptr<RangeFetch> find_or_start_fetch(LayerFile& file, Extent extent,
                                                   ReadPattern pattern);
   Task<> run_fetch(LayerFilePtr file, std::shared_ptr<RangeFetch> fetch, ReadPattern pattern);
@@ -143,6 +144,7 @@ class DiskCache {
   uint64_t used_bytes_ = 0;
   uint64_t pinned_bytes_ = 0;
   size_t pending_store_count_ = 0;
+  size_t fetch_count_ = 0;
   bool is_directory_listed_ = false;
   Signal directory_listed_;
   TaskGroup tasks_;

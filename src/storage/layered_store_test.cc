@@ -273,6 +273,35 @@ TEST_F(LayeredStoreTest, ConcurrentColdReadsFetchEachChunkOnce) {
   EXPECT_LT(fetched_bytes.get_value(), 4 * get_object_bytes());
 }
 
+class FetchLimitTest : public StoreFixture {
+ protected:
+  FetchLimitTest() : StoreFixture(make_options()) {}
+
+  static StorageOptions make_options() {
+    StorageOptions options = make_tiny_options();
+    options.max_fetch_count = 2;
+    return options;
+  }
+};
+
+TEST_F(FetchLimitTest, ColdReadsBeyondTheLimitAreRefused) {
+  TestReplica& replica = cluster.add_primary();
+  write_pages(1000, 1);
+  flush(replica);
+  restart(replica);
+  std::vector<Task<Result<ValuePtr>>> reads;
+  while (reads.size() < 1000) {
+    reads.push_back(replica.store->read_value(make_key(reads.size()), get_last_lsn()));
+  }
+  const auto values =
+      cluster.simulator.run_task(wait_for_all(replica.node.get_runtime(), std::move(reads)));
+  const auto failure = std::ranges::find_if_not(values, &Result<ValuePtr>::has_value);
+  ASSERT_NE(failure, values.end());
+  EXPECT_EQ(failure->error().code, ErrorCode::kOverloaded);
+  run_for(1s);
+  EXPECT_TRUE(read(replica, make_key(failure - values.begin()), get_last_lsn())->page);
+}
+
 TEST_F(LayeredStoreTest, CollectorKeepsInheritedLayersUntilChildrenRewriteThem) {
   TestReplica& parent = cluster.add_primary();
   write_pages(40, 2);
