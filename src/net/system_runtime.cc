@@ -12,6 +12,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <random>
 
+#include "net/poll_policy.h"
 #include "net/system_disk.h"
 #include "net/tcp_network.h"
 #include "net/timer_queue.h"
@@ -77,7 +78,9 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
     boost::asio::post(context_, std::move(callback));
   }
 
-  void set_busy_poll_duration(Duration duration) override { busy_poll_duration_ = duration; }
+  void set_busy_poll_duration(Duration duration) override {
+    poll_policy_.set_poll_duration(duration);
+  }
 
   TimePoint get_time() override { return std::chrono::steady_clock::now(); }
   uint64_t get_unix_time_ms() override {
@@ -125,7 +128,8 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
 
   void run_iteration() {
     const TimePoint now = get_time();
-    if (std::exchange(has_handled_event_, false)) busy_poll_end_ = now + busy_poll_duration_;
+    const bool should_poll =
+        poll_policy_.should_poll(now, std::exchange(has_handled_event_, false));
     if (timers_.get_first_deadline() <= now) {
       while (context_.poll_one() != 0) {
         run_ready_work();
@@ -136,7 +140,7 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
       run_timers_due_by(now);
       timer_batch_duration_ = get_time() - batch_start_time;
       has_handled_event_ = true;
-    } else if (now < busy_poll_end_ || now >= get_wakeup_deadline() || has_refused_submission_) {
+    } else if (should_poll || now >= get_wakeup_deadline() || has_refused_submission_) {
       has_handled_event_ = context_.poll_one() != 0;
     } else {
       arm_wakeup_timer();
@@ -175,7 +179,8 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
   // A loop that may poll wakes early, and polls until the timer is due.
   [[nodiscard]] TimePoint get_wakeup_deadline() const {
     if (timers_.is_empty()) return TimePoint::max();
-    return timers_.get_first_deadline() - std::min(busy_poll_duration_, kWakeupLatency);
+    return timers_.get_first_deadline() -
+           std::min(poll_policy_.get_poll_duration(), kWakeupLatency);
   }
 
   // An earlier wakeup is left in place, so that starting and cancelling the timeout of a call
@@ -217,8 +222,7 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
 
   std::atomic<bool> is_stop_requested_ = false;
   std::once_flag thread_role_flag_;
-  Duration busy_poll_duration_{};
-  TimePoint busy_poll_end_;
+  PollPolicy poll_policy_;
   bool has_handled_event_ = false;
 
   absl::flat_hash_map<uint64_t, Callback> job_completions_;

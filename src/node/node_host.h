@@ -21,7 +21,7 @@ struct NodeOptions {
   // Budgets of a shard server, divided among its workers.
   std::optional<uint64_t> memory_mib;  // Default: half of the machine's.
   std::optional<uint64_t> disk_cache_mib;
-  uint32_t busy_poll_us = 0;
+  uint32_t busy_poll_us = 2000;
   RoleOptions role_options;
 };
 
