@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/database.h"
-#include "tools/reference/reference_replayer.h"
+#include "postgres/reference_replayer.h"
 
 namespace pagestore {
 

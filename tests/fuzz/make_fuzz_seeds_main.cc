@@ -7,12 +7,12 @@
 
 #include "base/codec.h"
 #include "postgres/block_change.h"
+#include "postgres/reference_replayer.h"
 #include "postgres/wal_chunker.h"
 #include "postgres/wal_decoder.h"
 #include "postgres/wal_format.h"
 #include "postgres/wal_version.h"
 #include "tests/fuzz/fuzz_input.h"
-#include "tools/reference/reference_replayer.h"
 
 namespace pagestore::fuzz {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "postgres/page_mask.h"
-#include "tools/reference/reference_replayer.h"
+#include "postgres/reference_replayer.h"
 
 namespace pagestore::checker {
 

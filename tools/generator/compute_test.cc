@@ -6,9 +6,9 @@
 #include <map>
 
 #include "postgres/page_mask.h"
+#include "postgres/reference_replayer.h"
 #include "postgres/visibility_map.h"
 #include "postgres/wal_decoder.h"
-#include "tools/reference/reference_replayer.h"
 
 namespace pagestore::generator {
 namespace {

@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "postgres/data_directory.h"
-#include "tools/reference/reference_replayer.h"
+#include "postgres/reference_replayer.h"
 
 namespace pagestore::reference {
 

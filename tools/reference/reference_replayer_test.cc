@@ -1,4 +1,4 @@
-#include "tools/reference/reference_replayer.h"
+#include "postgres/reference_replayer.h"
 
 #include <gmock/gmock.h>
 

@@ -1,6 +1,7 @@
 // Single-process replay of a WAL stream: the expected result of every read.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -25,6 +26,9 @@ class ReferenceReplayer {
     bool checks_verification_images = true;
     // Relations with a lower number are ignored. See limit_page_count.
     uint32_t first_relation_number = 0;
+    // If set, a change of a referenced block for which it returns false only extends the fork. Such
+    // a page is unspecified, and so is its slot in the free space map.
+    std::function<bool(const PageKey&)> is_page_selected;
   };
 
   ReferenceReplayer();

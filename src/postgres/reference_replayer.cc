@@ -1,4 +1,4 @@
-#include "tools/reference/reference_replayer.h"
+#include "postgres/reference_replayer.h"
 
 #include <absl/container/flat_hash_map.h>
 
@@ -107,6 +107,10 @@ Status ReferenceReplayer::State::apply_block(const BlockChange& change,
   if (!is_selected(key.relation)) return {};
   StoredFork& fork = forks[key.get_fork_id()];
   fork.exists |= effect.extends_fork;
+  if (options.is_page_selected && !options.is_page_selected(key)) {
+    if (effect.extends_fork) fork.block_count = std::max(fork.block_count, key.block + 1);
+    return {};
+  }
   StoredPage& page = fork.get_or_create_page(key.block, effect.extends_fork);
   if (effect.is_base) page.failed_lsn = {};
   if (page.failed_lsn.value != 0) return {};
