@@ -1,4 +1,4 @@
-add_component(storage LIBRARIES pagestore_protocol pagestore_object_store
+add_component(storage LIBRARIES pagestore_integrity pagestore_object_store
               TEST_LIBRARIES pagestore_simulation pagestore_hooks)
 find_package(CLI11 REQUIRED)
 target_link_libraries(storage_benchmark PRIVATE CLI11::CLI11)

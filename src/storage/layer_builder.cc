@@ -85,8 +85,8 @@ class LayerBuilder {
   [[nodiscard]] MergeRules make_rules() const {
     MergeRules rules{.start_lsn = layer_.info.start_lsn,
                      .cutoff_lsn = job_.cutoff_lsn,
-
-                     .oldest_readable_lsn = layers_.oldest_lsn};
+                     .oldest_readable_lsn = layers_.oldest_lsn,
+                     .quarantine = layers_.quarantine};
     for (const StoredLayerEntry& entry : layers_.layers) {
       const auto& barriers = entry.layer->barriers;
       if (!barriers->is_empty()) rules.all_barriers.push_back(barriers);

@@ -75,7 +75,8 @@ Task<Result<LayerSet>> load_layer_set(StorageContext& context, ManifestPointer p
   }
   LayerSet set{.is_loaded = true,
                .oldest_lsn = manifest.oldest_lsn,
-               .materialized_copies = std::move(manifest.materialized_copies)};
+               .materialized_copies = std::move(manifest.materialized_copies),
+               .quarantine = share_quarantine(std::move(manifest.quarantine))};
   for (Result<LayerPtr>& layer : co_await wait_for_all(context.runtime, std::move(tasks))) {
     if (!layer) co_return Failure(layer.error());
     set.layers.push_back({std::move(*layer)});
@@ -85,7 +86,8 @@ Task<Result<LayerSet>> load_layer_set(StorageContext& context, ManifestPointer p
 
 Manifest make_manifest(const LayerSet& layers) {
   Manifest manifest{.oldest_lsn = layers.oldest_lsn,
-                    .materialized_copies = layers.materialized_copies};
+                    .materialized_copies = layers.materialized_copies,
+                    .quarantine = copy_quarantine(layers.quarantine)};
   for (const StoredLayerEntry& entry : layers.layers) manifest.layers.push_back(entry.layer->info);
   return manifest;
 }

@@ -43,7 +43,12 @@ struct LayerSet {
   bool is_loaded = false;
   Lsn oldest_lsn;
   std::vector<MaterializedCopy> materialized_copies;
+  QuarantinePtr quarantine;
 
+  // As Quarantine::check_value.
+  Status check_value(const PageKey& key, Lsn lsn, const Value& value) const {
+    return quarantine ? quarantine->check_value(key, lsn, value) : Status();
+  }
   // Calls visit(const BarrierSet&) for each layer.
   template <typename Visitor>
   void visit_barrier_sets(Visitor visit) const {

@@ -36,6 +36,9 @@ class LayeredStore final : public ShardStore {
   Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn) override;
   Task<Result<std::vector<VersionDescription>>> explain(PageKey key, Lsn lsn) override;
   Task<Result<std::vector<ForkId>>> list_forks(Lsn lsn) override;
+  void quarantine_key(const PageKey& key, Lsn first_lsn, Lsn last_lsn, std::string cause) override {
+    state_.quarantine_key({key, first_lsn, last_lsn, std::move(cause)});
+  }
   void set_primary(bool is_primary) override;
   void set_retention(Lsn retention_lsn, Lsn target_lsn) override;
   Task<Result<ManifestPointer>> flush() override { return maintenance_.flush(); }

@@ -8,6 +8,7 @@
 #include "object_store/object_store.h"
 #include "protocol/manifest_pointer.h"
 #include "storage/layer_format.h"
+#include "storage/quarantine.h"
 
 namespace pagestore::storage {
 
@@ -61,6 +62,7 @@ struct Manifest {
   Lsn oldest_lsn;                 // History below it has been dropped.
   // Omits the copies below oldest_lsn, which are all materialized at or below it.
   std::vector<MaterializedCopy> materialized_copies;
+  Quarantine quarantine;
 };
 
 constexpr Format kManifestFormat{"PSMF", 1};

@@ -73,14 +73,27 @@ void Merger::close_segment(bool needs_image) {
   const std::span<const Piece> pieces = get_open_pieces();
   if (pieces.empty()) return;
   Segment segment{.key = key_, .end_index = pieces_.size(), .is_folded = can_fold_open_pieces()};
-  if ((needs_image || segment.is_folded) && !is_dependent(pieces[0].key) &&
+  if (rules_.creates_images && (needs_image || segment.is_folded) && !is_dependent(pieces[0].key) &&
       !is_base(pieces.back().kind)) {
     choose_base(segment);
+    if (has_lost_pieces(segment)) {
+      if (segment.base_source == BaseSource::kRequest) requests_.pop_back();
+      segment.base_source = BaseSource::kNoImage;
+    }
   }
   previous_image_lsn_.reset();
   if (segment.base_source != BaseSource::kNoImage) previous_image_lsn_ = pieces.back().lsn;
   is_first_segment_ = false;
   segments_.push_back(segment);
+}
+
+bool Merger::has_lost_pieces(const Segment& segment) const {
+  if (!rules_.quarantine) return false;
+  const std::span<const Piece> pieces = get_open_pieces();
+  Lsn base_lsn = segment.base_lsn;
+  if (segment.base_source == BaseSource::kFirstPiece) base_lsn = pieces.front().lsn;
+  if (segment.base_source == BaseSource::kPreviousImage) base_lsn = *previous_image_lsn_;
+  return !rules_.quarantine->check_pieces(key_, base_lsn, pieces.back().lsn);
 }
 
 void Merger::choose_base(Segment& segment) {
@@ -109,6 +122,7 @@ void Merger::choose_base(Segment& segment) {
 
 std::shared_ptr<Value> Merger::compute_image(const Segment& segment, std::span<const Piece> pieces,
                                              const std::optional<Chain>* base) {
+  const Lsn image_lsn = pieces.back().lsn;
   std::shared_ptr<Value> value;
   Status status;
   if (segment.base_source == BaseSource::kPreviousImage) {
@@ -122,7 +136,11 @@ std::shared_ptr<Value> Merger::compute_image(const Segment& segment, std::span<c
     pieces = {std::ranges::upper_bound(pieces, segment.base_lsn, {}, &Piece::lsn), pieces.end()};
   }
   if (!value) return nullptr;
-  if (status && apply_pieces(pieces, *value)) return value;
+  if (status && apply_pieces(pieces, *value) &&
+      (!rules_.quarantine ||
+       rules_.quarantine->check_value(segment.key.get_page_key(), image_lsn, *value))) {
+    return value;
+  }
   ++statistics_.image_failure_count;
   return nullptr;
 }

@@ -20,6 +20,8 @@ struct MergeRules {
   Lsn oldest_readable_lsn;
   std::vector<std::shared_ptr<const BarrierSet>> input_barriers;
   std::vector<std::shared_ptr<const BarrierSet>> all_barriers;  // Of the inputs and other layers.
+  QuarantinePtr quarantine;  // A quarantined version is not imaged.
+  bool creates_images = true;
 };
 
 // Asks for the chain of a key whose base is not among the inputs.
@@ -79,6 +81,7 @@ class Merger {
   void add_piece(const Piece& piece);
   [[nodiscard]] bool can_fold_open_pieces() const;
   void close_segment(bool needs_image);
+  [[nodiscard]] bool has_lost_pieces(const Segment& segment) const;
   void choose_base(Segment& segment);
   // Returns null if replay fails or has no base.
   [[nodiscard]] std::shared_ptr<Value> compute_image(const Segment& segment,

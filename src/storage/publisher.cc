@@ -36,6 +36,7 @@ LogPosition Publisher::get_flushed_position() const {
 bool Publisher::needs_publication() const {
   if (state_.has_orphan_layer()) return false;
   return state_.layers_version != state_.published_version ||
+         !state_.reported_failures.is_empty() ||
          state_.prepared_lsn > state_.pointer.prepared_lsn ||
          (requested_index_ > state_.pointer.position.index &&
           get_flushed_position().index >= requested_index_);
@@ -94,7 +95,11 @@ Task<Status> Publisher::upload_manifest(const LayerSet& layers, ManifestPointer&
 Task<Status> Publisher::publish_layers() {
   const uint64_t term = state_.writer_term;
   if (is_outcome_unknown_) CO_RETURN_IF_ERROR(co_await state_.refresh_pointer());
+  if (!state_.reported_failures.is_empty()) CO_RETURN_IF_ERROR(co_await state_.load_layers());
   if (!state_.is_writer(term)) co_return {};
+  if (!state_.reported_failures.is_empty() && state_.get_layers()->is_loaded) {
+    ++state_.layers_version;
+  }
 
   // One consistent snapshot, taken without suspension.
   LayerSet layers = *state_.get_layers();
@@ -116,6 +121,9 @@ Task<Status> Publisher::publish_layers() {
   if (state_.writer_term != term) co_return {};
   if (pointer.revision > state_.pointer.revision) state_.pointer = std::move(pointer);
   state_.published_version = layers_version;
+  std::erase_if(state_.reported_failures.failed_keys, [&](const FailedKey& failure) {
+    return has_new_manifest && layers.quarantine && layers.quarantine->includes(failure);
+  });
   for (const StoredLayerEntry& entry : layers.layers) {
     for (const LayerFilePtr& file : entry.layer->files) state_.context.disk_cache.unpin_file(*file);
   }

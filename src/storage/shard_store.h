@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 
+#include "integrity/finding_log.h"
 #include "object_store/object_store.h"
 #include "protocol/shard_messages.h"
 #include "storage/storage_options.h"
@@ -61,6 +62,13 @@ class ShardStore {
   virtual Task<Result<std::vector<VersionDescription>>> explain(PageKey key, Lsn lsn) = 0;
   virtual Task<Result<std::vector<ForkId>>> list_forks(Lsn lsn) = 0;
 
+  // Reports that key became wrong at an LSN from first_lsn, which follows its last good evidence,
+  // to last_lsn. Reads from first_lsn up to its first full-page image above last_lsn then fail with
+  // kCorruption, until the key is rebuilt from the log. A primary publishes this in its manifest.
+  // `pagestore scrub` lists it with cause. Repeating a report is harmless.
+  virtual void quarantine_key(const PageKey& key, Lsn first_lsn, Lsn last_lsn,
+                              std::string cause) = 0;
+
   // A primary flushes, compacts and publishes by itself, and claims a new writer term when it first
   // has such work. kFenced from publish_pointer demotes it. A secondary, the initial role, follows
   // the published manifests to release its in-memory layers.
@@ -98,6 +106,9 @@ class StorageEngine {
   // Returns true while the store should not be given more pieces, because the in-memory layers
   // exceed their budget and this store holds a large share of them. ingest still accepts them.
   [[nodiscard]] virtual bool is_write_buffer_full(const ShardStore& store) const = 0;
+
+  // What `pagestore scrub` reports for this worker.
+  [[nodiscard]] virtual FindingLog& get_findings() = 0;
 };
 
 // Deletes the layers and manifests of a database that no published manifest references and that

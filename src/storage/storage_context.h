@@ -1,5 +1,6 @@
 #pragma once
 
+#include "integrity/finding_log.h"
 #include "storage/cache.h"
 #include "storage/disk_cache.h"
 #include "storage/value.h"
@@ -48,6 +49,7 @@ class StorageContext {
   ObjectStore& object_store;
   const StorageOptions options;
   StorageMetrics metrics;
+  FindingLog findings{runtime};
   DiskCache disk_cache;
   Cache<IndexCacheKey, IndexBlockPtr> index_cache;
   Cache<PageCacheKey, CachedValue> page_cache;

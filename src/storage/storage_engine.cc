@@ -21,6 +21,8 @@ class LayeredEngine final : public StorageEngine {
     return 2 * byte_count * context_.buffering_shards.size() >= context_.buffered_bytes;
   }
 
+  [[nodiscard]] FindingLog& get_findings() override { return context_.findings; }
+
  private:
   storage::StorageContext context_;
   std::vector<storage::ParsedPiece> parsed_pieces_;

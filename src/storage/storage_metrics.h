@@ -33,6 +33,8 @@ struct StorageMetrics {
   Counter& publications = get_counter("storage_publications_total", "Published pointers.");
   Counter& background_failures =
       get_counter("storage_background_failures_total", "Failed flushes, merges and publications.");
+  Gauge& quarantine_entries = get_gauge("storage_quarantine_entries",
+                                        "Failed keys and lost key ranges of the loaded shards.");
   Gauge& layers = get_gauge("storage_layers", "Stored layers of the loaded shards.");
   Gauge& write_buffer_bytes = get_gauge("storage_write_buffer_bytes", "Of in-memory layers.");
   Gauge& disk_cache_bytes = get_gauge("storage_disk_cache_bytes", "Of local layer files.");

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kPressureCheckInterval = 5ms;
 constexpr int kLoadAttemptCount = 4;
+constexpr size_t kMaxFailedKeyCount = 4096;
 
 bool is_above_pressure_threshold(const StorageContext& context) {
   return context.buffered_bytes > context.options.write_buffer_bytes / 4 * 3;
@@ -27,6 +28,12 @@ uint64_t estimate_stored_bytes(const LayerSet& layers, HashRange range) {
         [&](const FileInfo& file) { byte_count += share * file.byte_count; });
   }
   return static_cast<uint64_t>(byte_count);
+}
+
+double count_quarantine_entries(const LayerSet& layers) {
+  if (!layers.quarantine) return 0;
+  return static_cast<double>(layers.quarantine->failed_keys.size() +
+                             layers.quarantine->lost_ranges.size());
 }
 
 Task<Result<ValuePtr>> return_value(ValuePtr value) { co_return value; }
@@ -48,14 +55,52 @@ StoreState::StoreState(StorageContext& context, const ShardIdentity& identity,
       load_mutex_(context.runtime, 1),
       idle_timer_(context.runtime) {}
 
-StoreState::~StoreState() { set_layers({}); }
+StoreState::~StoreState() {
+  reported_failures = {};
+  set_layers({});
+}
 
 void StoreState::notify_change() {
   changed.notify_all();
   on_change();
 }
 
+void StoreState::quarantine_key(FailedKey failure) {
+  failure.last_lsn = std::max(failure.first_lsn, failure.last_lsn);
+  const QuarantinePtr quarantine = layers_->quarantine;
+  if (quarantine && quarantine->includes(failure)) return;
+  context.findings.report_damage(FindingTarget::kPage, identity.database_id, to_string(failure.key),
+                                 failure.cause);
+  if (quarantine && quarantine->failed_keys.size() >= kMaxFailedKeyCount) return;
+  reported_failures.add_failure(failure);
+  set_layers(*layers_);
+  notify_change();
+}
+
+void StoreState::add_reported_failures(LayerSet& layers) const {
+  const auto is_included = [&](const FailedKey& failure) {
+    return layers.quarantine && layers.quarantine->includes(failure);
+  };
+  if (std::ranges::all_of(reported_failures.failed_keys, is_included)) return;
+  Quarantine quarantine = copy_quarantine(layers.quarantine);
+  for (const FailedKey& failure : reported_failures.failed_keys) {
+    if (!is_included(failure)) quarantine.add_failure(failure);
+  }
+  layers.quarantine = share_quarantine(std::move(quarantine));
+}
+
 void StoreState::set_layers(LayerSet layers) {
+  add_reported_failures(layers);
+  if (layers_->quarantine && layers.quarantine != layers_->quarantine) {
+    // The quarantine of a key may have ended with its rebuild.
+    for (const FailedKey& failure : layers_->quarantine->failed_keys) {
+      if (!layers.quarantine || !layers.quarantine->includes(failure)) {
+        reader.erase_cached_value(failure.key);
+      }
+    }
+  }
+  context.metrics.quarantine_entries.Increment(count_quarantine_entries(layers) -
+                                               count_quarantine_entries(*layers_));
   for (const MemoryLayerEntry& entry : layers_->memory_layers) {
     if (!contains_layer(layers.memory_layers, entry)) context.retire(entry.layer);
   }
@@ -185,6 +230,7 @@ bool StoreState::is_short_of_memory() const {
 void StoreState::add_image(const PageKey& key, Lsn lsn, ValuePtr value) {
   // Below prepared_lsn, a merge may drop a barrier that hides the image.
   if (lsn < prepared_lsn || lsn > position.lsn) return;
+  if (!layers_->check_value(key, lsn, *value)) return;
   get_active_layer().add_image(key, lsn, std::move(value));
   finish_insertion();
   on_change();

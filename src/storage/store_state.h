@@ -45,6 +45,9 @@ class StoreState {
   }
   [[nodiscard]] bool is_short_of_memory() const;
 
+  // As ShardStore::quarantine_key.
+  void quarantine_key(FailedKey failure);
+
   // Loads the pointer from etcd. If another writer has published it, gives up writer_term and
   // adopts its manifest.
   Task<Status> refresh_pointer();
@@ -80,8 +83,11 @@ class StoreState {
   bool is_settled = false;
   bool is_recently_used = false;
   size_t running_job_count = 0;  // Of tasks that need the manifest to stay loaded.
+  // Reported to this store and not yet published by it. Every set of layers includes them.
+  Quarantine reported_failures;
 
  private:
+  void add_reported_failures(LayerSet& layers) const;
   Task<Status> try_refresh_pointer();
   Task<Status> adopt_pointer(ManifestPointer newer);
   // Appends to `layers` the unpublished layers that extend beyond the pointer.

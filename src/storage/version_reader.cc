@@ -46,6 +46,7 @@ CachedValue* VersionReader::find_cached_base(const LayerSet& layers, const PageC
                                              Lsn lsn) {
   CachedValue* const cached = context_.page_cache.peek(cache_key);
   if (cached == nullptr || cached->first_lsn > lsn) return nullptr;
+  if (!layers.check_value(cache_key.key, lsn, *cached->value)) return nullptr;
   // Barriers below oldest_lsn may have been dropped.
   return cached->last_lsn >= layers.oldest_lsn ? cached : nullptr;
 }
@@ -147,6 +148,7 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
     }
   }
   finish_chain(chain);
+  if (layers.quarantine) co_return layers.quarantine->check_pieces(query.key, chain.after_lsn, lsn);
   co_return {};
 }
 
@@ -242,6 +244,7 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
   } else {
     value = replay_chain(key, chain);
   }
+  if (value) CO_RETURN_IF_ERROR(layers.check_value(key, lsn, **value));
   if (value && (is_entry_end || !has_dependent_pieces)) cache_value(key, {*value, first_lsn, lsn});
   co_return value;
 }

@@ -29,6 +29,9 @@ class VersionReader {
 
   // Has no effect if the key is cached at a higher LSN.
   void cache_value(const PageKey& key, CachedValue entry);
+  void erase_cached_value(const PageKey& key) {
+    context_.page_cache.erase(make_cache_key(key, compute_key_hash(key)));
+  }
   [[nodiscard]] std::vector<PageKey> get_cached_keys(HashRange range, size_t max_count) const;
 
   // Called when a read replays at least dependent_image_piece_count pieces of a dependent key.

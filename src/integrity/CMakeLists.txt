@@ -1,0 +1,1 @@
+add_component(integrity LIBRARIES pagestore_protocol TEST_LIBRARIES pagestore_simulation)

@@ -1,0 +1,69 @@
+#include "integrity/finding_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
+
+#include "base/metrics.h"
+
+namespace pagestore {
+namespace {
+
+constexpr size_t kMaxFindingCount = 1024;
+
+}  // namespace
+
+std::string to_string(FindingTarget target) {
+  constexpr std::array kNames{"cached_page", "cached_layer", "stored_layer", "manifest",
+                              "journal",     "archive",      "page"};
+  const auto index = static_cast<size_t>(target);
+  return index < kNames.size() ? kNames[index] : "unknown";
+}
+
+Finding* FindingLog::find_unrepaired(FindingTarget target, DatabaseId database_id,
+                                     const std::string& name) {
+  const auto finding = std::ranges::find_if(findings_, [&](const Finding& candidate) {
+    return candidate.repair_source.empty() && candidate.target == target &&
+           candidate.database_id == database_id && candidate.name == name;
+  });
+  return finding != findings_.end() ? &*finding : nullptr;
+}
+
+void FindingLog::report_damage(FindingTarget target, DatabaseId database_id, std::string name,
+                               std::string cause) {
+  if (find_unrepaired(target, database_id, name) != nullptr) return;
+  spdlog::error("corruption: target={} database_id={} name={}: {}", target, database_id, name,
+                cause);
+  get_counter("integrity_findings_total", "Detected corruptions.", {{"target", to_string(target)}})
+      .Increment();
+  if (findings_.size() == kMaxFindingCount) {
+    const auto repaired = std::ranges::find_if(
+        findings_, [](const Finding& finding) { return !finding.repair_source.empty(); });
+    findings_.erase(repaired != findings_.end() ? repaired : findings_.begin());
+  }
+  findings_.push_back(
+      {target, database_id, std::move(name), std::move(cause), "", scheduler_.get_unix_time_ms()});
+}
+
+void FindingLog::report_repair(FindingTarget target, DatabaseId database_id,
+                               const std::string& name, std::string repair_source) {
+  Finding* const finding = find_unrepaired(target, database_id, name);
+  if (finding == nullptr) return;
+  spdlog::warn("repaired: target={} database_id={} name={} source={}", target, database_id, name,
+               repair_source);
+  get_counter("integrity_repairs_total", "Repaired corruptions.",
+              {{"target", to_string(target)}, {"source", repair_source}})
+      .Increment();
+  finding->repair_source = std::move(repair_source);
+}
+
+std::vector<Finding> FindingLog::get_findings(DatabaseId database_id) const {
+  std::vector<Finding> findings;
+  std::ranges::copy_if(findings_, std::back_inserter(findings), [&](const Finding& finding) {
+    return database_id == DatabaseId::kNone || finding.database_id == database_id;
+  });
+  return findings;
+}
+
+}  // namespace pagestore

@@ -1,0 +1,54 @@
+// The scrub request, which every worker of a log or shard server answers. Types 50 to 59.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "net/rpc.h"
+#include "protocol/route.h"
+
+namespace pagestore {
+
+enum class FindingTarget : uint8_t {
+  kCachedPage,
+  kCachedLayer,
+  kStoredLayer,
+  kManifest,
+  kJournal,
+  kArchive,
+  kPage,  // A key that failed verification.
+};
+
+// Corruption that a read, a background task or a scrub has detected.
+struct Finding {
+  FindingTarget target = FindingTarget::kPage;
+  DatabaseId database_id = DatabaseId::kNone;
+  std::string name;  // An object, a key or a log position.
+  std::string cause;
+  std::string repair_source;  // Empty while the corruption is not repaired.
+  uint64_t unix_time_ms = 0;  // Of the detection.
+};
+
+struct ScrubReport {
+  uint64_t incarnation = 0;  // Of the node. The other fields count from its start.
+  uint64_t started_pass_count = 0;
+  uint64_t finished_pass_count = 0;
+  uint64_t requested_pass_number = 0;  // The finished_pass_count that completes the request.
+  // Of the last finished pass.
+  uint64_t finish_unix_time_ms = 0;
+  uint64_t verified_bytes = 0;
+  std::string error;  // The first cause for which it skipped data; empty if there was none.
+  std::vector<Finding> findings;  // The most recent ones, oldest first.
+};
+
+// Returns at once.
+struct ScrubRequest {
+  static constexpr uint16_t kType = 50;
+  using Response = ScrubReport;
+
+  DatabaseId database_id = DatabaseId::kNone;  // kNone selects every database.
+  bool starts_pass = false;                    // Replaces a periodic pass that is running.
+  uint64_t bytes_per_second = 0;               // Of that pass; 0 selects the worker's default.
+};
+
+}  // namespace pagestore
