@@ -42,7 +42,7 @@ class ServerCommand final : public Command {
     arguments.add_option("--workers", "N", options_.worker_count,
                          "Threads; fixed when the data directory is created");
     arguments.add_option("--busy-poll-us", "N", options_.busy_poll_us,
-                         "How long a worker polls without sleeping after an event");
+                         "How long a busy worker polls without sleeping after an event");
     if (kRole == NodeRole::kShardServer) {
       arguments.add_option("--memory-mib", "N", options_.memory_mib,
                            "Memory budget (default half of the machine's)");

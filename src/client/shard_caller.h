@@ -52,7 +52,7 @@ class ShardCaller {
   }
 
  private:
-  static constexpr Duration kHedgeDelay = 5ms;
+  static constexpr Duration kHedgeDelay = 10ms;
 
   using AddressSet = absl::InlinedVector<Address, 2>;
 
@@ -77,7 +77,8 @@ class ShardCaller {
       // An answer about the read itself says more than an unreachable replica.
       if (!race.error || race.error->code == ErrorCode::kUnavailable) race.error = response.error();
     } else if (!race.response) {
-      if (address != race.addresses.front()) suspect(race.addresses.front());
+      // The first replica stays preferred, since it has the warm caches, until the route changes.
+      if (address != race.addresses.front()) routes_.request_refresh();
       race.response = std::move(*response);
     }
     race.signal.notify_all();

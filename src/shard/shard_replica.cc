@@ -14,7 +14,7 @@ constexpr Duration kSubscribeTimeout = 2s;
 constexpr size_t kMaxRunningFsmReadCount = 8;
 constexpr size_t kMaxWaitingFsmReadCount = 128;
 constexpr Duration kPrimaryFlushTimeout = 3s;
-constexpr Duration kBufferPollInterval = 5ms;
+constexpr Duration kPollInterval = 5ms;
 // How long a stream stays at a follower, which learns of commits later than the leader.
 constexpr Duration kFollowerStreamDuration = 2s;
 // The first attempts go to the leader; the later ones alternate with the other members.
@@ -35,7 +35,7 @@ ShardReplica::ShardReplica(const ReplicaContext& context, std::shared_ptr<Hosted
       shard_id_(shard_id),
       skips_position_check_(is_test_hook_active("defect.shard.skip_position_check")),
       skips_replay_wait_(is_test_hook_active("defect.shard.skip_replay_wait")),
-      progress_signal_(context.worker.runtime),
+      waiters_(context.worker.runtime),
       stream_signal_(context.worker.runtime),
       fsm_read_limiter_(context.worker.runtime, kMaxRunningFsmReadCount, kMaxWaitingFsmReadCount,
                         kMaxReplayWait) {
@@ -75,7 +75,7 @@ void ShardReplica::apply_route() {
       stream_task_.get_task_count() > 0) {
     restart_stream();
   }
-  progress_signal_.notify_all();
+  wake_readers();
 }
 
 void ShardReplica::restart_stream() {
@@ -92,7 +92,7 @@ void ShardReplica::stop() {
   close_stream(/*is_temporary=*/false);
   is_primary_ = false;
   store_->set_primary(false);
-  progress_signal_.notify_all();
+  waiters_.notify_through(kMaxLsn);
 }
 
 bool ShardReplica::has_reached_end() const {
@@ -110,12 +110,18 @@ bool ShardReplica::can_decide(Lsn lsn) const {
                                 store_->get_pointer().map_version <= database_->get_map().version);
 }
 
+void ShardReplica::wake_readers() {
+  const uint64_t map_version = database_->get_map().version;
+  const bool has_new_map = std::exchange(announced_map_version_, map_version) != map_version;
+  waiters_.notify_through(has_new_map ? kMaxLsn : store_->get_position().lsn);
+}
+
 Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, TimePoint deadline) {
   while (!can_decide(lsn)) {
     if (is_stopped_) {
       co_return make_error(ErrorCode::kUnavailable, "shard_id={} has left this server", shard_id_);
     }
-    if (!co_await progress_signal_.wait_until(deadline) && !can_decide(lsn)) {
+    if (!co_await waiters_.wait_until(lsn, deadline) && !can_decide(lsn)) {
       co_return make_error(ErrorCode::kTimeout,
                            "shard_id={} has replayed up to lsn={}, and did not reach lsn={} "
                            "within {} s",
@@ -130,14 +136,14 @@ Task<> ShardReplica::follow_log() {
   Backoff backoff(runtime, 5ms, 200ms);
   size_t attempt_index = 0;
   while (is_test_hook_active(fmt::format("hold.shard.replay.{}", shard_id_))) {
-    co_await sleep_for(runtime, kBufferPollInterval);
+    co_await sleep_for(runtime, kPollInterval);
   }
   stream_epoch_ = database_->get_route().log.epoch;
   if (!is_primary_ && !std::exchange(has_asked_primary_, true)) co_await skip_to_primary();
   while (!has_reached_end()) {
     stream_epoch_ = database_->get_route().log.epoch;
     if (context_.engine.is_write_buffer_full(*store_)) {
-      co_await sleep_for(runtime, kBufferPollInterval);
+      co_await sleep_for(runtime, kPollInterval);
       continue;
     }
     if (is_log_released_) {
@@ -160,7 +166,7 @@ Task<> ShardReplica::follow_log() {
     }
   }
   close_stream(/*is_temporary=*/false);
-  progress_signal_.notify_all();
+  wake_readers();
 }
 
 // A manifest at the primary's position saves the log server a pass over the unflushed log.
@@ -200,7 +206,7 @@ Task<Status> ShardReplica::subscribe(size_t attempt_index) {
     co_return Failure(std::move(response.error()));
   }
   database_->update_map(std::move(response->map));
-  progress_signal_.notify_all();
+  wake_readers();
   if (stream_state_ == StreamState::kRequested) stream_state_ = StreamState::kOpen;
   if (stream_state_ != StreamState::kOpen || has_reached_end()) co_return {};
   if (is_leader) {
@@ -241,7 +247,7 @@ void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
     return close_stream(/*is_temporary=*/true);
   }
   is_live_ = frame.is_live;
-  progress_signal_.notify_all();
+  wake_readers();
   if (has_reached_end()) {
     close_stream(/*is_temporary=*/false);
   } else if (batch != nullptr && context_.engine.is_write_buffer_full(*store_)) {
@@ -268,7 +274,7 @@ Status ShardReplica::ingest(const StreamFrame& frame, const StreamFrame::Batch* 
 
 Task<> ShardReplica::warm_caches() {
   // Warm caches only reduce latency, so a failure is not retried.
-  while (!is_caught_up()) co_await progress_signal_.wait();
+  while (!is_caught_up()) co_await sleep_for(context_.worker.runtime, kPollInterval);
   const std::shared_ptr<ShardStore> store = store_;
   std::ignore = co_await store->prefetch_layers();
   const ShardInfo& info = get_info();

@@ -5,6 +5,7 @@
 #include "metadata/worker_catalog.h"
 #include "protocol/stream_messages.h"
 #include "shard/hosted_database.h"
+#include "shard/lsn_waiters.h"
 #include "shard/read_limiter.h"
 #include "shard/stream_channels.h"
 #include "storage/shard_store.h"
@@ -74,6 +75,7 @@ class ShardReplica : private ShardStoreHost {
   [[nodiscard]] bool has_reached_end() const;
   [[nodiscard]] bool is_caught_up() const { return is_live_ || has_reached_end(); }
   void restart_stream();
+  void wake_readers();
   Task<> follow_log();
   Task<> skip_to_primary();
   void skip_to_pointer(ManifestPointer pointer);
@@ -98,7 +100,8 @@ class ShardReplica : private ShardStoreHost {
   RpcChannelPtr channel_;
   uint64_t read_count_ = 0;
   uint64_t ingested_bytes_ = 0;
-  Signal progress_signal_;
+  uint64_t announced_map_version_ = 0;
+  LsnWaiters waiters_;
   Signal stream_signal_;
   ReadLimiter fsm_read_limiter_;
   std::shared_ptr<ShardStore> store_;
