@@ -195,7 +195,9 @@ void Leader::update_streams() {
 }
 
 bool Leader::is_caught_up(const LogMember& member) const {
-  if (is_same_member(member, environment_.self)) return !replica_->is_recovering();
+  if (is_same_member(member, environment_.self)) {
+    return !replica_->is_recovering() && !replica_->is_incomplete_on_disk();
+  }
   const FollowerStream* stream = find_stream(member);
   return stream != nullptr && stream->is_caught_up() && stream->get_link().is_reachable();
 }

@@ -292,8 +292,13 @@ void Replica::write_checkpoint() {
       CheckpointRecord{make_state_change(base_), get_last_state().tail.position, is_incomplete_};
   last_ticket_ = environment_.journal.append(
       static_cast<uint64_t>(database_id_), encode(record), {},
-      [self = shared_from_this()](Journal::Ticket /*ticket*/, const JournalLocation& location) {
+      [self = shared_from_this(), is_incomplete = is_incomplete_](Journal::Ticket /*ticket*/,
+                                                                  const JournalLocation& location) {
         self->checkpoint_segment_ = location.front().segment_sequence;
+        if (std::exchange(self->is_incomplete_on_disk_, is_incomplete) && !is_incomplete &&
+            self->listeners_.on_durable) {
+          self->listeners_.on_durable();
+        }
       });
 }
 

@@ -58,6 +58,8 @@ class Replica : public std::enable_shared_from_this<Replica> {
   [[nodiscard]] bool is_recovering() const { return is_recovering_; }
   // The replica is known to have lost entries, and counts as a lost disk. Survives restarts.
   [[nodiscard]] bool is_incomplete() const { return is_incomplete_; }
+  // The replica would be incomplete after a crash.
+  [[nodiscard]] bool is_incomplete_on_disk() const { return is_incomplete_on_disk_; }
   void finish_recovery();
 
   [[nodiscard]] uint64_t get_base_index() const { return base_.tail.position.index; }
@@ -116,7 +118,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   void delete_log();
 
   struct Listeners {
-    Callback on_durable;  // The durable index has advanced.
+    Callback on_durable;  // The durable index has advanced, or is_incomplete_on_disk has ended.
     Callback on_deposed;  // The promised epoch or the instance has changed.
   };
   // For the leader on this worker.
@@ -142,6 +144,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   InstanceId instance_id_;
   bool is_recovering_ = true;
   bool is_incomplete_;
+  bool is_incomplete_on_disk_ = is_incomplete_;
   bool is_deleted_ = false;
 
   LogState base_;
