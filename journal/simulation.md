@@ -17,10 +17,14 @@ stand-in for the others.
 - **Each writer continues with different records.** With one fixed WAL stream, an entry of a fenced
   writer that survived wrongly would equal the right one.
 - **Each run enables about 40% of the kinds of fault,** so that frequent faults do not hide rare ones.
-- **Recovery is a check too.** It found six of the nine bugs below; none gave a wrong page.
+- **Recovery is a check too.** It found eight of the eleven bugs below; none gave a wrong page.
 
 A seed costs about 0.11 s of CPU for about 12 s of virtual time, 14 faults, 170 acknowledged
 appends, 440 answered reads and 3.6 splits. The profile is flat: no function takes 5%.
+
+Seeds 1 to 100,000 on commit 2bdc5b4 took 14 minutes on 16 cores: 1.36 million faults, 17 million
+acknowledged appends, 47 million answered reads, and 353,000 committed and 9,000 aborted splits. No
+answer was wrong. Two seeds did not recover; they are the last two bugs below.
 
 ## Bugs found
 
@@ -35,6 +39,11 @@ appends, 440 answered reads and 3.6 splits. The profile is flat: no function tak
 | A client whose retry timeout ended with its first attempt never refreshed its route. | 1 in 15,000 | it refreshes |
 | A transient read error made a replica drop its last entry and count as a lost disk. Beside one really lost disk, no election was possible. | 1 in 10,000 | only a failed checksum drops it |
 | A candidate's log was trimmed while it fetched entries, which failed an assertion. | 1 in about 15,000 | it skips committed entries |
+| A leader that was not a voter added itself before the end of its recovery was durable. After a power loss it counted as lost, beside a destroyed voter. | 1 in 100,000 | it waits for the checkpoint |
+| A client kept taking routes from a shard server that had missed its own removal, although a controller was up. | 1 in 100,000 | controllers are asked first |
+
+The last one has a cause that remains: if the controller fails before it has told a worker of its
+removal, the worker keeps its idle replicas until it restarts.
 
 The fix for the read error has a price: an uncommitted entry that only one replica holds, on a
 sector that stays unreadable, blocks elections until that node is stopped or its disk replaced.

@@ -40,11 +40,14 @@ class Client {
     Backoff backoff(runtime_, 5ms, 200ms);
     while (true) {
       Error error{ErrorCode::kInvalidArgument, "no controller address is configured"};
+      const size_t first_index = seed_index_;
       for (size_t attempt = 0; attempt < options_.seed_addresses.size(); ++attempt) {
-        const size_t index = (seed_index_ + attempt) % options_.seed_addresses.size();
+        // The last active controller first, then the others in order: controllers precede shard
+        // servers, whose routes can be outdated.
+        const size_t index = attempt == 0 ? first_index : attempt - (attempt <= first_index);
         const RpcChannelPtr channel = endpoint_.get_channel(options_.seed_addresses[index]);
         auto response = co_await channel->call(request, kControllerAttemptTimeout);
-        if (response) seed_index_ = index;
+        if (response && !std::is_same_v<Request, GetRouteRequest>) seed_index_ = index;
         if (response || !is_transient(response.error().code)) co_return response;
         const ErrorCode code = response.error().code;
         const bool is_answer = !channel->is_closed() && code != ErrorCode::kNotLeader;
