@@ -83,6 +83,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   // leader_requests.cc
   Task<Status> wait_until_ready();
   Task<Status> wait_for_capacity(TimePoint deadline);
+  Task<Status> wait_for_consumers(TimePoint deadline);
   Task<Result<uint64_t>> propose_append(AppendEntry entry, size_t byte_count);
   [[nodiscard]] Result<bool> is_repeated(const AppendEntry& entry) const;
   Task<Result<std::vector<Archive::ObjectRange>>> list_releasable_objects(

@@ -49,6 +49,22 @@ Task<Status> Leader::wait_for_capacity(TimePoint deadline) {
   }
 }
 
+Task<Status> Leader::wait_for_consumers(TimePoint deadline) {
+  static Counter& throttled_seconds =
+      get_counter("log_throttled_seconds_total", "Time for which appends waited for shards.");
+  while (!is_stopped_ && environment_.observer != nullptr &&
+         environment_.observer->should_throttle(replica_->get_database_id())) {
+    if (environment_.runtime.get_time() >= deadline) {
+      co_return make_error(ErrorCode::kOverloaded,
+                           "the shards of database_id={} ingest more slowly than it is written",
+                           replica_->get_database_id());
+    }
+    co_await sleep_for(environment_.runtime, kPollInterval);
+    throttled_seconds.Increment(std::chrono::duration<double>(kPollInterval).count());
+  }
+  co_return {};
+}
+
 Task<Result<OpenWriterRequest::Response>> Leader::open_writer() {
   CO_RETURN_IF_ERROR(co_await wait_until_ready());
   const TimePoint deadline = environment_.runtime.get_time() + environment_.options.request_timeout;
@@ -77,13 +93,6 @@ Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request) {
   const Lsn end_lsn = replica_->get_state(index).tail.position.lsn;
   CO_RETURN_IF_ERROR(co_await wait_for_commit(index));
 
-  const TimePoint deadline =
-      environment_.runtime.get_time() + environment_.options.request_timeout / 2;
-  while (!is_stopped_ && environment_.observer != nullptr &&
-         environment_.observer->should_throttle(request.database_id) &&
-         environment_.runtime.get_time() < deadline) {
-    co_await sleep_for(environment_.runtime, kPollInterval);
-  }
   AppendRequest::Response response{end_lsn};
   const std::shared_ptr<const ShardMap>& map = replica_->get_committed_state().map;
   if (map && map->version > request.map_version) response.map = *map;
@@ -131,6 +140,7 @@ Task<Result<uint64_t>> Leader::propose_append(AppendEntry entry, size_t byte_cou
   CO_RETURN_IF_ERROR(co_await wait_until_ready());
   CO_ASSIGN_OR_RETURN(const bool is_repetition, is_repeated(entry));
   if (is_repetition) co_return replica_->get_last_index();
+  CO_RETURN_IF_ERROR(co_await wait_for_consumers(deadline));
   CO_RETURN_IF_ERROR(co_await wait_for_capacity(deadline));
 
   LogState state = make_next_state();

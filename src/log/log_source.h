@@ -39,7 +39,7 @@ class LogObserver {
   // The worker no longer has a replica of this log.
   virtual void on_remove(DatabaseId database_id) = 0;
 
-  // Returns true while a consumer lags too far. The leader then delays acknowledgements, and asks
+  // Returns true while a consumer lags too far. The leader then delays new appends, and asks
   // again every few milliseconds.
   [[nodiscard]] virtual bool should_throttle(DatabaseId database_id) = 0;
 };

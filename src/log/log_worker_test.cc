@@ -71,7 +71,7 @@ TEST(LogWorkerTest, SplitDecisionIsFinalAndReachesWriter) {
             ErrorCode::kConflict);
 }
 
-TEST(LogWorkerTest, ThrottlingDelaysAcknowledgement) {
+TEST(LogWorkerTest, ThrottlingDelaysAppend) {
   LogScenario log;
   log.history.is_throttling = true;
   auto response = log.call_leader(log.make_append());

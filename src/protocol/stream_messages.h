@@ -28,7 +28,7 @@ struct Unsubscribe {
 
   DatabaseId database_id = DatabaseId::kNone;
   ShardId shard_id = ShardId::kNone;
-  // The shard has no buffer space and will subscribe again. Its lag still throttles the writer.
+  // The shard has no buffer space and will subscribe again. Its StreamProgress still applies.
   bool is_temporary = false;
 };
 
@@ -65,6 +65,18 @@ struct StreamEnd {
 struct ProbeStreamRequest {
   static constexpr uint16_t kType = 204;
   using Response = EmptyResponse;
+};
+
+// From a replica that serves reads, while it ingests at a high rate or its write buffer is full.
+// The leader delays appends according to recent reports only.
+struct StreamProgress {
+  static constexpr uint16_t kType = 205;
+
+  DatabaseId database_id = DatabaseId::kNone;
+  ShardId shard_id = ShardId::kNone;
+  Lsn lsn;  // Of the replica's position.
+  // Present if the write buffer is full: the bytes that may be appended until the next report.
+  std::optional<uint64_t> granted_bytes;
 };
 
 }  // namespace pagestore

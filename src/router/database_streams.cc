@@ -3,12 +3,10 @@
 #include <algorithm>
 
 #include "base/metrics.h"
+#include "log/append_validation.h"
 
 namespace pagestore {
 namespace {
-
-// A subscriber without progress for this long is presumed dead, and does not throttle the writer.
-constexpr Duration kProgressTimeout = 1500ms;
 
 struct Metrics {
   Counter& sent_bytes =
@@ -78,15 +76,8 @@ DatabaseStreams::SubscriberPtr DatabaseStreams::find_subscriber(const RpcChannel
 
 // The caller holds a reference to subscriber.
 void DatabaseStreams::set_mode(Subscriber& subscriber, Mode mode) {
-  const auto is_lagging = [](Mode value) {
-    return value == Mode::kCatchingUp || value == Mode::kPaused;
-  };
-  if (subscriber.mode == Mode::kLive) {
-    subscriber.position = live_position_;
-    subscriber.progress_time = scheduler_.get_time();
-  }
+  if (subscriber.mode == Mode::kLive) subscriber.position = live_position_;
   if (subscriber.mode == Mode::kLive || mode == Mode::kLive) are_live_targets_current_ = false;
-  lagging_count_ = lagging_count_ - is_lagging(subscriber.mode) + is_lagging(mode);
   subscriber.mode = mode;
   if (mode == Mode::kEnded) {
     std::erase_if(subscribers_, [&](const auto& other) { return other.get() == &subscriber; });
@@ -99,12 +90,10 @@ void DatabaseStreams::subscribe(const SubscribeRequest& request, const RpcChanne
                                                                   .channel = channel,
                                                                   .position = request.position});
   if (const SubscriberPtr previous = find_subscriber(*channel, request.shard_id)) {
-    subscriber->throttles_writer = previous->throttles_writer;
+    subscriber->writer_limit = previous->writer_limit;
     set_mode(*previous, Mode::kEnded);
   }
-  subscriber->progress_time = scheduler_.get_time();
   subscribers_.push_back(subscriber);
-  ++lagging_count_;
   catch_up_tasks_.spawn(catch_up(subscriber));
 }
 
@@ -112,6 +101,15 @@ void DatabaseStreams::unsubscribe(const RpcChannel& channel, ShardId shard_id, b
   if (const SubscriberPtr subscriber = find_subscriber(channel, shard_id)) {
     set_mode(*subscriber, is_temporary ? Mode::kPaused : Mode::kEnded);
   }
+}
+
+void DatabaseStreams::apply_progress(const RpcChannel& channel, const StreamProgress& report) {
+  const SubscriberPtr subscriber = find_subscriber(channel, report.shard_id);
+  const LogStatus* status = source_.find_status(database_id_);
+  if (!subscriber || status == nullptr) return;
+  appended_end_.lsn = std::max(appended_end_.lsn, status->commit_position.lsn);
+  subscriber->writer_limit.apply_report(report, appended_end_, scheduler_.get_time(),
+                                        options_.min_lag_limit_bytes);
 }
 
 void DatabaseStreams::remove_channel(const RpcChannel& channel) {
@@ -148,7 +146,6 @@ Task<> DatabaseStreams::catch_up(SubscriberPtr subscriber) {
     if (subscriber->position == commit_position) {
       if (live_position_ != commit_position) discard_live_cursor();
       live_position_ = commit_position;
-      subscriber->throttles_writer = true;
       set_mode(*subscriber, Mode::kLive);
       co_return send_frame(*subscriber->channel, {.database_id = database_id_,
                                                   .from = commit_position,
@@ -170,7 +167,6 @@ Task<> DatabaseStreams::catch_up(SubscriberPtr subscriber) {
     send_frame(*subscriber->channel, *frame);
     get_metrics().catch_up_bytes.Increment(static_cast<double>(frame->to.lsn - frame->from.lsn));
     subscriber->position = frame->to;
-    subscriber->progress_time = scheduler_.get_time();
     if (frame->map && has_ended(*frame->map, subscriber->shard_id)) {
       set_mode(*subscriber, Mode::kEnded);
     }
@@ -237,6 +233,10 @@ Status DatabaseStreams::prepare_entry(const LogEntry& entry) {
 }
 
 void DatabaseStreams::on_append(const LogEntry& entry) {
+  appended_end_.lsn = entry.position.lsn;
+  if (const auto* append = std::get_if<AppendEntry>(&entry.body)) {
+    appended_end_.byte_count += count_content_bytes(append->content);
+  }
   update_live_targets();
   if (live_subscribers_.empty() ||
       entry.position.index != live_position_.index + prepared_entries_.size() + 1) {
@@ -297,19 +297,10 @@ void DatabaseStreams::send_live_entry(const LogEntry& entry,
 }
 
 bool DatabaseStreams::should_throttle() {
-  const LogStatus* status = lagging_count_ > 0 ? source_.find_status(database_id_) : nullptr;
-  if (status == nullptr) return false;
-  bool is_any_lagging = false;
-  for (const SubscriberPtr& subscriber : subscribers_) {
-    if (subscriber->mode == Mode::kLive || !subscriber->throttles_writer ||
-        status->commit_position.lsn <= subscriber->position.lsn + options_.max_lag_bytes) {
-      continue;
-    }
-    subscriber->throttles_writer =
-        scheduler_.get_time() - subscriber->progress_time < kProgressTimeout;
-    is_any_lagging |= subscriber->throttles_writer;
-  }
-  return is_any_lagging;
+  const TimePoint now = scheduler_.get_time();
+  return std::ranges::any_of(subscribers_, [&](const SubscriberPtr& subscriber) {
+    return subscriber->writer_limit.is_exceeded(appended_end_, now);
+  });
 }
 
 bool DatabaseStreams::release_idle_cursor() {

@@ -7,14 +7,15 @@
 #include "log/log_source.h"
 #include "protocol/stream_messages.h"
 #include "router/router.h"
+#include "router/writer_limit.h"
 
 namespace pagestore {
 
 struct StreamOptions {
   // A live subscriber whose channel has queued more than this moves to a cursor of its own.
-  size_t max_queued_bytes = 32 * kMiB;
-  // The writer is throttled while a subscriber that makes progress lags by more than this.
-  uint64_t max_lag_bytes = 256 * kMiB;
+  size_t max_queued_bytes = 64 * kMiB;
+  // A serving shard may lag by this much, or by WriterLimit::kMaxLagDuration if that is more.
+  uint64_t min_lag_limit_bytes = 24 * kMiB;
   // Log bytes that a catch-up cursor routes, on the thread pool, for one frame.
   size_t catch_up_step_bytes = 512 * kKiB;
 };
@@ -32,6 +33,7 @@ class DatabaseStreams {
   // request.position is at or below the commit position.
   void subscribe(const SubscribeRequest& request, const RpcChannelPtr& channel);
   void unsubscribe(const RpcChannel& channel, ShardId shard_id, bool is_temporary);
+  void apply_progress(const RpcChannel& channel, const StreamProgress& report);
   void remove_channel(const RpcChannel& channel);
   void end_all_streams(const Error& cause);
 
@@ -52,10 +54,8 @@ class DatabaseStreams {
     HashRange range;
     RpcChannelPtr channel;
     Mode mode = Mode::kCatchingUp;
-    LogPosition position;     // Of the last frame sent; not maintained while live.
-    TimePoint progress_time;  // When position was set.
-    // It has been live, so it lags because the writer is faster than the shard.
-    bool throttles_writer = false;
+    LogPosition position;  // Of the last frame sent; not maintained while live.
+    WriterLimit writer_limit;
     size_t target_index = 0;  // Into the live cursor's batches.
   };
   using SubscriberPtr = std::shared_ptr<Subscriber>;
@@ -84,7 +84,7 @@ class DatabaseStreams {
   const StreamOptions& options_;
 
   std::vector<SubscriberPtr> subscribers_;
-  size_t lagging_count_ = 0;  // Subscribers that catch up or are paused.
+  AppendedEnd appended_end_;
 
   // Derived from subscribers_ by update_live_targets.
   bool are_live_targets_current_ = true;

@@ -42,11 +42,17 @@ StreamServer::StreamServer(Scheduler& scheduler, RpcEndpoint& endpoint, LogSourc
           streams->unsubscribe(*channel, request.shard_id, request.is_temporary);
         }
       });
+  endpoint.handle_notification<StreamProgress>(
+      [this](const StreamProgress& report, const RpcChannelPtr& channel) {
+        if (DatabaseStreams* streams = find_streams(report.database_id)) {
+          streams->apply_progress(*channel, report);
+        }
+      });
 }
 
 StreamServer::~StreamServer() {
-  for (const uint16_t type :
-       {SubscribeRequest::kType, ProbeStreamRequest::kType, Unsubscribe::kType}) {
+  for (const uint16_t type : {SubscribeRequest::kType, ProbeStreamRequest::kType,
+                              Unsubscribe::kType, StreamProgress::kType}) {
     endpoint_.remove_handler(type);
   }
 }

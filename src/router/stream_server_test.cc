@@ -139,7 +139,7 @@ class StreamServerTest : public testing::Test {
       RpcEndpoint::create(simulator.add_node("shard").get_runtime());
   RpcChannelPtr channel = shard_endpoint->get_channel(kLogAddress);
   MemoryLog log;
-  StreamServer server{log_runtime, *log_endpoint, log, {.max_lag_bytes = 20 * kKiB}};
+  StreamServer server{log_runtime, *log_endpoint, log, {.min_lag_limit_bytes = 20 * kKiB}};
   postgres::WalWriter writer;
   std::map<ShardId, Stream> streams;
   size_t frame_count = 0;
@@ -209,12 +209,13 @@ TEST_F(StreamServerTest, LaggingShardThrottlesWriterUntilItSeemsDead) {
   ASSERT_TRUE(simulator.run_task(subscribe(1, 0)));
   commit_wal(1, 1s);
   channel->notify(Unsubscribe{kDatabaseId, ShardId{1}, /*is_temporary=*/true});
+  channel->notify(StreamProgress{kDatabaseId, ShardId{1}, get_position(1).lsn});
   simulator.run_for(10ms);
   commit_wal(2);
   EXPECT_FALSE(server.should_throttle(kDatabaseId));
   commit_wal(20);
   EXPECT_TRUE(server.should_throttle(kDatabaseId));
-  simulator.run_for(2s);
+  simulator.run_for(WriterLimit::kReportLifetime);
   EXPECT_FALSE(server.should_throttle(kDatabaseId));
 }
 

@@ -89,6 +89,7 @@ void ShardReplica::stop() {
   is_stopped_ = true;
   stream_task_.cancel_all();
   warm_task_.cancel_all();
+  grant_task_.cancel_all();
   close_stream(/*is_temporary=*/false);
   is_primary_ = false;
   store_->set_primary(false);
@@ -142,7 +143,7 @@ Task<> ShardReplica::follow_log() {
   if (!is_primary_ && !std::exchange(has_asked_primary_, true)) co_await skip_to_primary();
   while (!has_reached_end()) {
     stream_epoch_ = database_->get_route().log.epoch;
-    if (context_.engine.is_write_buffer_full(*store_)) {
+    if (must_pause_stream()) {
       co_await sleep_for(runtime, kPollInterval);
       continue;
     }
@@ -250,9 +251,48 @@ void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
   wake_readers();
   if (has_reached_end()) {
     close_stream(/*is_temporary=*/false);
-  } else if (batch != nullptr && context_.engine.is_write_buffer_full(*store_)) {
+  } else if (batch != nullptr && must_pause_stream()) {
     close_stream(/*is_temporary=*/true);
   }
+  report_progress();
+}
+
+// A serving replica stays on its stream while it slows the writer, so that it can answer reads.
+bool ShardReplica::must_pause_stream() const {
+  return context_.engine.is_write_buffer_full(*store_) &&
+         (!is_serving() || context_.engine.get_write_buffer_reserve() == 0);
+}
+
+// Replicas with little traffic neither report nor slow their writers until they have to pause.
+void ShardReplica::report_progress() {
+  if (grant_task_.get_task_count() > 0) return;
+  const Lsn lsn = store_->get_position().lsn;
+  const TimePoint now = context_.worker.runtime.get_time();
+  const bool is_due = reporter_.take_due_report(lsn, now);
+  const bool is_importing = lsn == Lsn{} && ingested_bytes_ > 0;
+  if (!(reporter_.is_busy(now) || is_importing || must_pause_stream()) || !is_serving()) return;
+  if (context_.engine.is_write_buffer_full(*store_)) return grant_task_.spawn(send_grants());
+  if (is_due) send_progress(std::nullopt);
+}
+
+void ShardReplica::send_progress(std::optional<uint64_t> granted_bytes) {
+  if (!channel_) return;
+  channel_->notify(
+      StreamProgress{database_->get_id(), shard_id_, store_->get_position().lsn, granted_bytes});
+}
+
+Task<> ShardReplica::send_grants() {
+  Runtime& runtime = context_.worker.runtime;
+  reporter_.start_grants(runtime.get_time());
+  while (is_serving() && !has_reached_end() && context_.engine.is_write_buffer_full(*store_)) {
+    const size_t reserve_bytes = context_.engine.get_write_buffer_reserve();
+    if (const auto grant = reporter_.compute_grant(reserve_bytes, runtime.get_time())) {
+      send_progress(grant);
+    }
+    co_await sleep_for(runtime, ProgressReporter::kGrantInterval);
+  }
+  send_progress(std::nullopt);
+  reporter_.end_grants(runtime.get_time());
 }
 
 Status ShardReplica::ingest(const StreamFrame& frame, const StreamFrame::Batch* batch) {

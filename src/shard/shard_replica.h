@@ -6,6 +6,7 @@
 #include "protocol/stream_messages.h"
 #include "shard/hosted_database.h"
 #include "shard/lsn_waiters.h"
+#include "shard/progress_reporter.h"
 #include "shard/read_limiter.h"
 #include "shard/stream_channels.h"
 #include "storage/shard_store.h"
@@ -74,6 +75,13 @@ class ShardReplica : private ShardStoreHost {
   void configure_store();
   [[nodiscard]] bool has_reached_end() const;
   [[nodiscard]] bool is_caught_up() const { return is_live_ || has_reached_end(); }
+  [[nodiscard]] bool is_serving() const {
+    return is_primary_ && get_info().state != ShardState::kStaged;
+  }
+  [[nodiscard]] bool must_pause_stream() const;
+  void report_progress();
+  void send_progress(std::optional<uint64_t> granted_bytes);
+  Task<> send_grants();
   void restart_stream();
   void wake_readers();
   Task<> follow_log();
@@ -102,11 +110,13 @@ class ShardReplica : private ShardStoreHost {
   uint64_t ingested_bytes_ = 0;
   uint64_t announced_map_version_ = 0;
   LsnWaiters waiters_;
+  ProgressReporter reporter_;
   Signal stream_signal_;
   ReadLimiter fsm_read_limiter_;
   std::shared_ptr<ShardStore> store_;
   TaskGroup stream_task_;
   TaskGroup warm_task_;
+  TaskGroup grant_task_;
 };
 
 // Returns the pointer of shard. Only a shard without a parent can start without a stored one.

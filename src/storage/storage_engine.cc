@@ -23,6 +23,11 @@ class LayeredEngine final : public StorageEngine {
 
   [[nodiscard]] FindingLog& get_findings() override { return context_.findings; }
 
+  [[nodiscard]] size_t get_write_buffer_reserve() const override {
+    const size_t limit_bytes = context_.options.write_buffer_bytes / 4 * 5;
+    return limit_bytes - std::min(limit_bytes, context_.buffered_bytes);
+  }
+
  private:
   storage::StorageContext context_;
   std::vector<storage::ParsedPiece> parsed_pieces_;

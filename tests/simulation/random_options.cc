@@ -84,7 +84,7 @@ generator::ComputeOptions draw_compute_options(RandomSource& random) {
 ServerOptions draw_server_options(RandomSource& random) {
   return {.log = draw_log_options(random),
           .stream = {.max_queued_bytes = draw_scaled(random, 4 * kKiB, 256 * kKiB),
-                     .max_lag_bytes = draw_scaled(random, 64 * kKiB, 4 * kMiB),
+                     .min_lag_limit_bytes = draw_scaled(random, 64 * kKiB, 4 * kMiB),
                      .catch_up_step_bytes = draw_scaled(random, 2 * kKiB, 64 * kKiB)},
           .shard = {.storage = draw_storage_options(random)},
           .controller = draw_controller_options(random)};
