@@ -103,6 +103,10 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
     run_job(ThreadPool::get_background_pool(), std::move(work), std::move(completion));
   }
 
+  void run_in_parallel(Callback work) override {
+    ThreadPool::get_foreground_pool().submit(std::move(work));
+  }
+
  private:
   // Allows destroying the pending handlers while the other members still exist.
   struct IoContext : boost::asio::io_context {

@@ -46,6 +46,12 @@ ThreadPool& ThreadPool::get_io_pool() {
   return *pool;
 }
 
+ThreadPool& ThreadPool::get_foreground_pool() {
+  static auto* const pool = new ThreadPool("foreground", ThreadRole::kForeground,
+                                           std::max(2U, std::thread::hardware_concurrency()));
+  return *pool;
+}
+
 ThreadPool& ThreadPool::get_background_pool() {
   static auto* const pool = new ThreadPool("background", ThreadRole::kBackground,
                                            std::max(2U, std::thread::hardware_concurrency()));

@@ -11,6 +11,7 @@ namespace pagestore {
 
 enum class ThreadRole : uint8_t {
   kEventLoop,   // Has no timer slack.
+  kForeground,  // The kernel's default scheduling.
   kBlockingIo,  // The kernel's default scheduling.
   kBackground,  // Low priority.
 };
@@ -26,7 +27,9 @@ class ThreadPool {
  public:
   // For system calls that block, which a request may be waiting for.
   static ThreadPool& get_io_pool();
-  // For computation.
+  // For computation that a request is about to wait for.
+  static ThreadPool& get_foreground_pool();
+  // For other computation.
   static ThreadPool& get_background_pool();
 
   void submit(Callback job);

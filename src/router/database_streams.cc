@@ -194,10 +194,7 @@ Task<Result<StreamFrame>> DatabaseStreams::route_next_step(std::shared_ptr<Route
   co_return is_last_step ? route() : co_await run_offloaded(scheduler_, std::move(route));
 }
 
-void DatabaseStreams::discard_live_cursor() {
-  live_router_.reset();
-  prepared_entries_.clear();
-}
+void DatabaseStreams::discard_live_cursor() { live_cursor_.reset(); }
 
 void DatabaseStreams::update_live_targets() {
   if (std::exchange(are_live_targets_current_, true)) return;
@@ -215,34 +212,29 @@ void DatabaseStreams::update_live_targets() {
     return std::pair(entry->channel->get_id(), entry->shard_id);
   });
   // The cursor cannot route the prepared entries again, because it has learned sizes from them.
-  if (!prepared_entries_.empty() || live_ranges_.empty()) discard_live_cursor();
-  if (live_router_) live_router_->set_targets(live_ranges_);
+  if (get_prepared_count() > 0 || live_ranges_.empty()) discard_live_cursor();
+  if (live_cursor_) live_cursor_->set_targets(live_ranges_);
 }
 
-Status DatabaseStreams::prepare_entry(const LogEntry& entry) {
-  if (!live_router_) {
-    live_router_ = std::make_unique<Router>(stripe_size_pages_);
-    live_router_->set_targets(live_ranges_);
+void DatabaseStreams::prepare_entry(const LogEntryPtr& entry) {
+  if (!live_cursor_) {
+    live_cursor_ = std::make_unique<LiveCursor>(scheduler_, stripe_size_pages_,
+                                                options_.min_parallel_entry_bytes);
+    live_cursor_->set_targets(live_ranges_);
   }
-  if (Status status = live_router_->add_entry(entry); !status) {
-    discard_live_cursor();
-    return status;
-  }
-  prepared_entries_.push_back({entry.position, live_router_->take_batches()});
-  return {};
+  live_cursor_->add_entry(entry);
 }
 
-void DatabaseStreams::on_append(const LogEntry& entry) {
-  appended_end_.lsn = entry.position.lsn;
-  if (const auto* append = std::get_if<AppendEntry>(&entry.body)) {
+void DatabaseStreams::on_append(const LogEntryPtr& entry) {
+  appended_end_.lsn = entry->position.lsn;
+  if (const auto* append = std::get_if<AppendEntry>(&entry->body)) {
     appended_end_.byte_count += count_content_bytes(append->content);
   }
   update_live_targets();
-  if (live_subscribers_.empty() ||
-      entry.position.index != live_position_.index + prepared_entries_.size() + 1) {
-    return;
+  if (!live_subscribers_.empty() &&
+      entry->position.index == live_position_.index + get_prepared_count() + 1) {
+    prepare_entry(entry);
   }
-  std::ignore = prepare_entry(entry);  // on_commit repeats it and reports the error.
 }
 
 void DatabaseStreams::on_commit(const std::vector<LogEntryPtr>& entries) {
@@ -258,16 +250,16 @@ void DatabaseStreams::on_commit(const std::vector<LogEntryPtr>& entries) {
       for (const SubscriberPtr& subscriber : live_subscribers_) start_catch_up(subscriber);
       continue;
     }
-    if (!prepared_entries_.empty() && prepared_entries_.front().position != entry->position) {
+    if (get_prepared_count() > 0 && live_cursor_->get_first_position() != entry->position) {
       discard_live_cursor();  // Another leader has replaced the prepared entries.
     }
-    if (prepared_entries_.empty()) {
-      if (const Status status = prepare_entry(*entry); !status) {
-        return end_all_streams(status.error());
-      }
+    if (get_prepared_count() == 0) prepare_entry(entry);
+    const Result<std::vector<RoutedBatch>> batches = live_cursor_->take_batches();
+    if (!batches) {
+      discard_live_cursor();
+      return end_all_streams(batches.error());
     }
-    send_live_entry(*entry, prepared_entries_.front().batches);
-    prepared_entries_.pop_front();
+    send_live_entry(*entry, *batches);
   }
 }
 
@@ -305,7 +297,7 @@ bool DatabaseStreams::should_throttle() {
 
 bool DatabaseStreams::release_idle_cursor() {
   if (!std::exchange(has_recent_commit_, false)) discard_live_cursor();
-  return live_router_ == nullptr;
+  return live_cursor_ == nullptr;
 }
 
 }  // namespace pagestore

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <list>
 #include <memory>
 #include <vector>
 
 #include "log/log_source.h"
 #include "protocol/stream_messages.h"
-#include "router/router.h"
+#include "router/live_cursor.h"
 #include "router/writer_limit.h"
 
 namespace pagestore {
@@ -18,6 +17,9 @@ struct StreamOptions {
   uint64_t min_lag_limit_bytes = 24 * kMiB;
   // Log bytes that a catch-up cursor routes, on the thread pool, for one frame.
   size_t catch_up_step_bytes = 512 * kKiB;
+  // The live cursor routes an entry of this size on another thread. Waking it costs as much as
+  // routing about 8 KB.
+  size_t min_parallel_entry_bytes = 16 * kKiB;
 };
 
 // The subscribers of one log replica.
@@ -38,7 +40,7 @@ class DatabaseStreams {
   void end_all_streams(const Error& cause);
 
   // As in LogObserver.
-  void on_append(const LogEntry& entry);
+  void on_append(const LogEntryPtr& entry);
   void on_commit(const std::vector<LogEntryPtr>& entries);
   [[nodiscard]] bool should_throttle();
 
@@ -60,11 +62,6 @@ class DatabaseStreams {
   };
   using SubscriberPtr = std::shared_ptr<Subscriber>;
 
-  struct PreparedEntry {
-    LogPosition position;
-    std::vector<RoutedBatch> batches;
-  };
-
   [[nodiscard]] SubscriberPtr find_subscriber(const RpcChannel& channel, ShardId shard_id) const;
   void set_mode(Subscriber& subscriber, Mode mode);
   void end_stream(Subscriber& subscriber, const Error& cause);
@@ -73,7 +70,9 @@ class DatabaseStreams {
   Task<Result<StreamFrame>> route_next_step(std::shared_ptr<Router> router,
                                             const Subscriber& subscriber);
   void update_live_targets();
-  Status prepare_entry(const LogEntry& entry);
+  [[nodiscard]] size_t get_prepared_count() const {
+ return live_cursor_ ? live_cursor_->get_entry_count() : 0; }
+  void prepare_entry(const LogEntryPtr& entry);
   void send_live_entry(const LogEntry& entry, const std::vector<RoutedBatch>& batches);
   void discard_live_cursor();
 
@@ -92,8 +91,7 @@ class DatabaseStreams {
   std::vector<HashRange> live_ranges_;
 
   LogPosition live_position_;
-  std::unique_ptr<Router> live_router_;
-  std::list<PreparedEntry> prepared_entries_;  // Consecutive, from live_position_ on.
+  std::unique_ptr<LiveCursor> live_cursor_;  // Its entries follow live_position_.
   bool has_recent_commit_ = false;
   TaskGroup catch_up_tasks_;
 };

@@ -92,7 +92,7 @@ Task<> StreamServer::remove_channel_on_close(RpcChannelPtr channel) {
 }
 
 void StreamServer::on_append(DatabaseId database_id, const LogEntryPtr& entry) {
-  if (DatabaseStreams* streams = find_streams(database_id)) streams->on_append(*entry);
+  if (DatabaseStreams* streams = find_streams(database_id)) streams->on_append(entry);
 }
 
 void StreamServer::on_commit(DatabaseId database_id, const std::vector<LogEntryPtr>& entries) {
