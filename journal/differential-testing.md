@@ -78,9 +78,30 @@ The entry is still copied on the event loop, so such a record delays the other d
 
 ## Speed
 
-docs/postgresql.md has the rates of the commands. During `wal append` the command uses a fifth of a core, and the log
-leader is the busiest process. The largest shard server reached 1,249 to 1,492 MiB with `--memory-mib 1024` in the
-largest runs.
+docs/postgresql.md has the rates of the commands on an idle machine with one disk. During `wal append` the command uses a
+fifth of a core, and the log leader is the busiest process. Two things there are unexplained:
+
+- `export` falls from 214 MB/s at 0.5 GB to 109 MB/s at 2 GB. The candidates are reads that miss the shard servers'
+  caches, and the final sync of the file system. Neither has been measured alone.
+- `verify` peaks at 3.7 GB for a database of 2 GB, which is mostly one table.
+
+An earlier series, with all files in tmpfs and a load average of 34 to 48, shows no such fall up to 1 GB. In its largest
+runs a server reached 1,249 to 1,492 MiB with `--memory-mib 1024`; on the idle machine the most was 1,052 MiB.
+
+| Command | Input, MB | MB/s | Peak memory of the command, MiB |
+|---|---|---|---|
+| `database create` | 71 | 174 (141 to 189) | 57 |
+| | 180 | 170 (167 to 177) | 59 |
+| | 494 | 237 (182 to 329) | 64 |
+| `wal append` | 160 | 144 (125 to 149) | 78 |
+| | 493 | 147 (144 to 155) | 76 |
+| | 1,444 | 139 (136 to 168) | 90 |
+| `export` | 117 | 233 (199 to 244) | 100 |
+| | 337 | 246 (213 to 289) | 103 |
+| | 964 | 257 (141 to 283) | 105 |
+| `verify --memory-mib 1024` | 230 | 224 (179 to 300) | 192 |
+| | 673 | 176 (176 to 193) | 459 |
+| | 1,938 | 252 (127 to 259) | 1,215 |
 
 Mean latency of `pgbench -N` in ms with a synchronous standby, alternating runs of 3 s at a load average of 85:
 
