@@ -14,6 +14,20 @@ void declare_controller_arguments(ArgumentList& arguments, ControllerOptions& op
                          "Downtime after which a server's log replicas are rebuilt elsewhere");
   arguments.add_option("--warm-replica-reads", "N", options.warm_replica_reads_per_second,
                        "Reads per second at which a shard gets a second replica; 0 for never");
+  arguments.add_option("--worker-reads", "N", options.worker_reads_per_second,
+                       "Reads per second that saturate one worker of a shard server");
+  arguments.add_option("--worker-ingest-bytes", "N", options.worker_ingest_bytes_per_second,
+                       "Bytes of pieces per second that saturate one worker of a shard server");
+  arguments.add_duration("--hot-shard-delay", options.hot_shard_delay,
+                         "How long a shard is hot, or a worker overloaded, before an operation");
+  arguments.add_option("--max-shard-bytes", "N", options.max_shard_bytes,
+                       "Stored size above which a shard is split");
+  arguments.add_option("--load-operations", "N", options.max_load_operation_count,
+                       "Concurrent automatic splits and migrations for load or size; 0 for none");
+  arguments.add_duration("--rebalance-delay", options.rebalance_delay,
+                         "Time from a server's arrival, return or departure to a rebalancing");
+  arguments.add_option("--rebalance-moves", "N", options.max_rebalance_move_count,
+                       "Concurrent moves of replicas and leaderships in a rebalancing; 0 for none");
   arguments.add_duration("--catch-up-timeout", options.catch_up_timeout,
                          "Time after which a split or migration is abandoned");
   arguments.add_duration("--collection-interval", options.collection_interval,

@@ -4,8 +4,17 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kSuspicionDuration = 1s;
+// Periodic refreshes are at least this many calls and this much time apart.
+constexpr uint64_t kCallsPerRefresh = 512;
+constexpr Duration kRefreshInterval = 2s;
 
 }  // namespace
+
+void ShardCaller::count_call() {
+  if (++call_count_ % kCallsPerRefresh != 0 || runtime_.get_time() < next_refresh_time_) return;
+  next_refresh_time_ = runtime_.get_time() + kRefreshInterval;
+  routes_.request_refresh();
+}
 
 const Address* ShardCaller::find_next_replica(ShardId shard_id, const AddressSet& excluded) {
   if (!suspicions_.empty()) {
@@ -13,7 +22,11 @@ const Address* ShardCaller::find_next_replica(ShardId shard_id, const AddressSet
     std::erase_if(suspicions_, [&](const Suspicion& entry) { return entry.end_time <= now; });
   }
   const Address* suspected_address = nullptr;
-  for (const Address* address : routes_.get_replica_addresses(shard_id)) {
+  RouteCache::AddressList addresses = routes_.get_replica_addresses(shard_id);
+  if (addresses.size() > 1 && routes_.get_route().find_placement(shard_id)->hot_stripe_hash) {
+    std::ranges::rotate(addresses, addresses.begin() + runtime_.get_random() % addresses.size());
+  }
+  for (const Address* address : addresses) {
     if (std::ranges::find(excluded, *address) != excluded.end()) continue;
     if (std::ranges::find(suspicions_, *address, &Suspicion::address) == suspicions_.end()) {
       return address;

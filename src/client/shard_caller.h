@@ -10,6 +10,7 @@ namespace pagestore {
 
 // Sends one read to the replicas of one shard: to the first that is not suspected, then also to
 // the next if there is no answer in time. Replay is deterministic, so the first answer is used.
+// For a shard with a hot stripe, the order starts at a random replica.
 class ShardCaller {
  public:
   // Covers the wait for replay, and nested reads that wait again.
@@ -24,6 +25,7 @@ class ShardCaller {
   Task<Result<Response>> call(const Request& request) {
     Race<Response> race{.signal = Signal(runtime_)};
     Duration delay = kHedgeDelay;
+    count_call();
     while (true) {
       if (const Address* address = find_next_replica(request.target.shard_id, race.addresses)) {
         race.addresses.push_back(*address);
@@ -88,6 +90,8 @@ class ShardCaller {
   [[nodiscard]] Duration get_max_poll_delay() const {
     return std::max<Duration>(50ms, overdue_token_.use_count() * 20us);
   }
+  // Refreshes the route of a busy database periodically, because no error announces a new replica.
+  void count_call();
   [[nodiscard]] const Address* find_next_replica(ShardId shard_id, const AddressSet& excluded);
   [[nodiscard]] bool is_shard_superseded(const ReadTarget& target) const;
   [[nodiscard]] static Failure make_unplaced_error(const ReadTarget& target);
@@ -102,6 +106,8 @@ class ShardCaller {
   RpcEndpoint& endpoint_;
   RouteCache& routes_;
   std::vector<Suspicion> suspicions_;
+  uint64_t call_count_ = 0;
+  TimePoint next_refresh_time_ = TimePoint::min();
   // Each call that has outlasted kHedgeDelay holds one reference.
   std::shared_ptr<char> overdue_token_ = std::make_shared<char>();
 };

@@ -109,6 +109,7 @@ void ActiveController::on_database_change(const DatabaseRecord* previous,
     report_failovers(*previous, current);
   } else {
     warm_replicas_.adopt_database(current);
+    hot_stripes_.adopt_database(current);
   }
   if (!current.is_deleted) reconciler_.schedule_database(current.id);
   lifecycle_.on_database_change(previous, current);
@@ -129,6 +130,7 @@ void ActiveController::on_server_change(const ServerRecord* previous, const Serv
   }
   reconciler_.schedule_server(node.name);
   migrator_.on_server_change(current);
+  rebalancer_.on_availability_change();
 }
 
 void ActiveController::on_health_change(const std::string& node_name, ServerHealth health) {
@@ -136,6 +138,7 @@ void ActiveController::on_health_change(const std::string& node_name, ServerHeal
               {{"health", to_string(health)}})
       .Increment();
   reconciler_.schedule_server(node_name);
+  rebalancer_.on_availability_change();
 }
 
 const DatabaseRecord* ActiveController::find_reported_database(const WorkerId& worker,

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "controller/database_lifecycle.h"
+#include "controller/load_balancer.h"
+#include "controller/rebalancer.h"
 #include "controller/reconciler.h"
 #include "controller/retention_manager.h"
 #include "controller/route_publisher.h"
@@ -62,6 +64,10 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   SplitCoordinator splits_{context_};
   ShardMigrator migrator_{context_};
   WarmReplicaPolicy warm_replicas_{context_};
+  LoadTracker loads_{context_};
+  HotStripePolicy hot_stripes_{context_, loads_};
+  LoadBalancer load_balancer_{context_, loads_, hot_stripes_, splits_, migrator_};
+  Rebalancer rebalancer_{context_, loads_, reconciler_, migrator_};
   RetentionManager retention_{context_};
   TaskGroup tasks_;
 };

@@ -16,12 +16,6 @@ bool can_lead(const TermContext& context, const LogMemberRecord& member) {
   return !member.is_disk_lost && context.monitor.is_up(member.worker.node_name);
 }
 
-void appoint_leader(const TermContext& context, LogRecord& log, const LogMemberRecord& member) {
-  ++log.epoch;
-  log.leader_name = member.worker.node_name;
-  log.leader_incarnation = get_server(context, member.worker).node.incarnation;
-}
-
 void mark_lost_disks(const TermContext& context, LogRecord& log) {
   for (auto* members : {&log.members, &log.leaving_members}) {
     for (LogMemberRecord& member : *members) {
@@ -31,26 +25,15 @@ void mark_lost_disks(const TermContext& context, LogRecord& log) {
   }
 }
 
-// The successor becomes the last member. Returns false if no server is available.
+// Returns false if no server is available.
 bool replace_member(const TermContext& context, LogRecord& log, size_t member_index) {
   std::vector<WorkerId> other_workers;
   for (size_t index = 0; index < log.members.size(); ++index) {
     if (index != member_index) other_workers.push_back(log.members[index].worker);
   }
   const std::optional<WorkerId> worker = context.placer.choose_log_worker(other_workers);
-  if (!worker) return false;
-  LogMemberRecord successor{*worker, get_server(context, *worker).node.disk_uuid};
-  const auto returning = std::ranges::find_if(log.leaving_members, [&](const auto& member) {
-    return member.worker.node_name == worker->node_name && !member.is_disk_lost;
-  });
-  if (returning != log.leaving_members.end()) {
-    successor = *returning;
-    log.leaving_members.erase(returning);
-  }
-  log.leaving_members.push_back(log.members[member_index]);
-  log.members.erase(log.members.begin() + static_cast<ptrdiff_t>(member_index));
-  log.members.push_back(successor);
-  return true;
+  if (worker) move_member(context, log, member_index, *worker);
+  return worker.has_value();
 }
 
 // Replaces at most one member; the resulting change of the record causes the next repair.
@@ -139,7 +122,8 @@ bool adjust_replica_count(const TermContext& context, const DatabaseRecord& data
                           ShardRecord& shard) {
   if (shard.find_replica(shard.leaving_node_name) == nullptr) shard.leaving_node_name.clear();
   const size_t expected_count =
-      1 + (shard.needs_warm_replica ? 1 : 0) + (shard.leaving_node_name.empty() ? 0 : 1);
+      1 + std::max<size_t>(shard.needs_warm_replica ? 1 : 0, shard.read_replica_count) +
+      (shard.leaving_node_name.empty() ? 0 : 1);
   while (shard.replicas.size() > expected_count) {
     const bool is_last_leaving = shard.replicas.back().node_name == shard.leaving_node_name;
     shard.replicas.erase(shard.replicas.end() - (is_last_leaving ? 2 : 1));
@@ -153,6 +137,27 @@ bool adjust_replica_count(const TermContext& context, const DatabaseRecord& data
 }
 
 }  // namespace
+
+void appoint_leader(const TermContext& context, LogRecord& log, const LogMemberRecord& member) {
+  ++log.epoch;
+  log.leader_name = member.worker.node_name;
+  log.leader_incarnation = get_server(context, member.worker).node.incarnation;
+}
+
+void move_member(const TermContext& context, LogRecord& log, size_t member_index,
+                 const WorkerId& worker) {
+  LogMemberRecord successor{worker, get_server(context, worker).node.disk_uuid};
+  const auto returning = std::ranges::find_if(log.leaving_members, [&](const auto& member) {
+    return member.worker.node_name == worker.node_name && !member.is_disk_lost;
+  });
+  if (returning != log.leaving_members.end()) {
+    successor = *returning;
+    log.leaving_members.erase(returning);
+  }
+  log.leaving_members.push_back(log.members[member_index]);
+  log.members.erase(log.members.begin() + static_cast<ptrdiff_t>(member_index));
+  log.members.push_back(successor);
+}
 
 bool repair_log(const TermContext& context, DatabaseRecord& database) {
   mark_lost_disks(context, database.log);

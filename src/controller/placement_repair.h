@@ -6,6 +6,12 @@
 
 namespace pagestore {
 
+void appoint_leader(const TermContext& context, LogRecord& log, const LogMemberRecord& member);
+
+// Makes the member at member_index a leaving one, and worker the last member.
+void move_member(const TermContext& context, LogRecord& log, size_t member_index,
+                 const WorkerId& worker);
+
 // Marks lost disks, replaces lost and draining members, and appoints a leader if the present one
 // cannot lead. Returns false if a repair has to wait for a server.
 [[nodiscard]] bool repair_log(const TermContext& context, DatabaseRecord& database);

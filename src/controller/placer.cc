@@ -6,11 +6,16 @@ namespace pagestore {
 namespace {
 
 constexpr size_t kSampleCount = 16;
-// Relative to one busy shard, or to one more shard of the same database.
+// Relative to one more shard of the same database.
+constexpr double kSaturatedWorkerCost = 12;
 constexpr double kIdleShardCost = 0.02;
 
 uint32_t get_worker_count(const CatalogServer& server) {
   return static_cast<uint32_t>(server.record.node.worker_addresses.size());
+}
+
+double get_log_cost(const CatalogServer& server, uint32_t worker_index) {
+  return static_cast<double>(server.usage[worker_index].replica_count);
 }
 
 }  // namespace
@@ -19,6 +24,25 @@ bool Placer::accepts_replicas(const std::string& node_name) const {
   const CatalogServer* server = catalog_.find_server(node_name);
   return server != nullptr && !server->record.is_draining && !server->record.is_lost &&
          monitor_.is_up(node_name);
+}
+
+size_t Placer::count_replicas_in_zone(const std::vector<WorkerId>& replicas,
+                                      const std::string& node_name,
+                                      const std::string& excluded_name) const {
+  const std::string& zone = catalog_.find_server(node_name)->record.node.zone;
+  return std::ranges::count_if(replicas, [&](const WorkerId& replica) {
+    return replica.node_name != excluded_name &&
+           catalog_.find_server(replica.node_name)->record.node.zone == zone;
+  });
+}
+
+bool Placer::keeps_zone_spread(const std::vector<WorkerId>& replicas,
+                               const std::string& source_name,
+                               const std::string& target_name) const {
+  // A replica that is already on the target does not move.
+  return std::ranges::count(replicas, target_name, &WorkerId::node_name) != 0 ||
+         count_replicas_in_zone(replicas, target_name, source_name) <=
+             count_replicas_in_zone(replicas, source_name, source_name);
 }
 
 std::vector<const CatalogServer*> Placer::sample_candidates(
@@ -43,16 +67,13 @@ std::optional<WorkerId> Placer::choose_worker(NodeRole role,
                                               const std::vector<WorkerId>& other_replicas,
                                               const CostFunction& get_cost) const {
   const CatalogServer* best_server = nullptr;
-  std::pair<ptrdiff_t, double> best_rank;
+  std::pair<size_t, double> best_rank;
   for (const CatalogServer* server : sample_candidates(role, other_replicas)) {
-    const auto is_in_same_zone = [&](const WorkerId& replica) {
-      return catalog_.find_server(replica.node_name)->record.node.zone == server->record.node.zone;
-    };
     double cost = 0;
     for (uint32_t index = 0; index < get_worker_count(*server); ++index) {
       cost += get_cost(*server, index);
     }
-    const std::pair rank(std::ranges::count_if(other_replicas, is_in_same_zone),
+    const std::pair rank(count_replicas_in_zone(other_replicas, server->record.node.name),
                          cost / get_worker_count(*server));
     if (best_server == nullptr || rank < best_rank) {
       best_server = server;
@@ -81,17 +102,19 @@ Placer::CostFunction Placer::make_shard_cost(const DatabaseRecord& database) con
                                                             uint32_t worker_index) {
     const WorkerId worker{server.record.node.name, worker_index};
     const auto siblings = sibling_counts.find(worker);
-    return (siblings != sibling_counts.end() ? siblings->second : 0) + monitor_.get_load(worker) +
+    return (siblings != sibling_counts.end() ? siblings->second : 0) +
+           kSaturatedWorkerCost * monitor_.get_load(worker) +
            kIdleShardCost * static_cast<double>(server.usage[worker_index].replica_count);
   };
 }
 
 std::optional<WorkerId> Placer::choose_log_worker(
     const std::vector<WorkerId>& other_replicas) const {
-  return choose_worker(NodeRole::kLogServer, other_replicas,
-                       [](const CatalogServer& server, uint32_t worker_index) {
-                         return static_cast<double>(server.usage[worker_index].replica_count);
-                       });
+  return choose_worker(NodeRole::kLogServer, other_replicas, get_log_cost);
+}
+
+WorkerId Placer::choose_log_worker_on(const CatalogServer& server) {
+  return choose_worker_on(server, get_log_cost);
 }
 
 std::optional<WorkerId> Placer::choose_shard_worker(

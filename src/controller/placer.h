@@ -16,12 +16,22 @@ class Placer {
   // Returns true if the server is up, and neither draining nor lost.
   [[nodiscard]] bool accepts_replicas(const std::string& node_name) const;
 
+  // Returns how many of replicas, except the one on excluded_name, are in the zone of node_name.
+  [[nodiscard]] size_t count_replicas_in_zone(const std::vector<WorkerId>& replicas,
+                                              const std::string& node_name,
+                                              const std::string& excluded_name = {}) const;
+  // Returns true unless moving a replica from source_name to target_name adds to a shared zone.
+  [[nodiscard]] bool keeps_zone_spread(const std::vector<WorkerId>& replicas,
+                                       const std::string& source_name,
+                                       const std::string& target_name) const;
+
   // Each returns a worker on another server than those of other_replicas, if there is one.
   [[nodiscard]] std::optional<WorkerId> choose_log_worker(
       const std::vector<WorkerId>& other_replicas) const;
   // Also spreads the shards of database over servers and workers.
   [[nodiscard]] std::optional<WorkerId> choose_shard_worker(
       const DatabaseRecord& database, const std::vector<WorkerId>& other_replicas) const;
+  [[nodiscard]] static WorkerId choose_log_worker_on(const CatalogServer& server);
   [[nodiscard]] WorkerId choose_shard_worker_on(const DatabaseRecord& database,
                                                 const CatalogServer& server) const;
 

@@ -18,6 +18,10 @@ class Reconciler {
 
   // Notes that the database is in use.
   void record_activity(DatabaseId database_id);
+  // Returns true if the database had activity in the last 30 to 60 s.
+  [[nodiscard]] bool is_active(DatabaseId database_id) const {
+    return activity_times_.contains(database_id);
+  }
   // Acts on the report of a log's appointed leader.
   void handle_log_report(const DatabaseRecord& database, const LogActivity& activity);
 

@@ -16,18 +16,6 @@ constexpr int kCommonDelayFactor = 5;
 // The same factor applies for this long to a server that was only slow. Otherwise an append that
 // stalls each leader in turn, such as a 100 MB record, is repeated without end.
 constexpr Duration kSlowPeriod = 10s;
-// The traffic that counts as a load of 1.
-constexpr double kUnitReadsPerSecond = 5000;
-constexpr double kUnitBytesPerSecond = 15e6;
-
-double compute_load(const PingRequest::Response& response) {
-  double load = 0;
-  for (const ShardActivity& shard : response.shards) {
-    load += shard.reads_per_second / kUnitReadsPerSecond +
-            static_cast<double>(shard.ingested_bytes_per_second) / kUnitBytesPerSecond;
-  }
-  return load;
-}
 
 }  // namespace
 
@@ -109,7 +97,11 @@ Task<> ServerMonitor::ping_worker(ServerState& server, uint32_t worker_index) {
     worker.outcome = PingOutcome::kRefused;
   } else {
     worker.outcome = response->is_healthy ? PingOutcome::kHealthy : PingOutcome::kUnhealthy;
-    worker.load = compute_load(*response);
+    worker.shards = response->shards;
+    worker.load = 0;
+    for (const ShardActivity& shard : worker.shards) {
+      worker.load += options_.compute_load(shard.reads_per_second, shard.ingested_bytes_per_second);
+    }
     observer_.on_ping_response({server.node.name, worker_index}, *response);
   }
 }
@@ -194,6 +186,12 @@ bool ServerMonitor::is_reachable(const WorkerId& worker) const {
   const WorkerState* state = find_worker(worker);
   return state != nullptr &&
          (state->outcome == PingOutcome::kHealthy || state->outcome == PingOutcome::kUnhealthy);
+}
+
+std::span<const ShardActivity> ServerMonitor::get_activity(const WorkerId& worker) const {
+  const WorkerState* state = find_worker(worker);
+  if (state == nullptr || !is_up(worker.node_name)) return {};
+  return state->shards;
 }
 
 double ServerMonitor::get_load(const WorkerId& worker) const {

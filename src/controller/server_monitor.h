@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "controller/controller_options.h"
 #include "metadata/records.h"
@@ -45,7 +46,9 @@ class ServerMonitor {
   [[nodiscard]] Duration get_uptime(const std::string& node_name) const;
   // Returns true if the expected incarnation answered the last ping, healthy or not.
   [[nodiscard]] bool is_reachable(const WorkerId& worker) const;
-  // Returns the worker's recent traffic; 1 is about one busy shard.
+  // Returns the worker's last report, or nothing if its server is down. Valid until a suspension.
+  [[nodiscard]] std::span<const ShardActivity> get_activity(const WorkerId& worker) const;
+  // Returns the worker's recent traffic; 1 saturates it.
   [[nodiscard]] double get_load(const WorkerId& worker) const;
   // Returns true if every server has been silent for seconds, so the fault is probably local.
   [[nodiscard]] bool is_isolated() const { return is_isolated_; }
@@ -57,6 +60,7 @@ class ServerMonitor {
     PingOutcome outcome = PingOutcome::kNone;
     Duration silence{};
     double load = 0;
+    std::vector<ShardActivity> shards;
   };
 
   struct ServerState {

@@ -39,7 +39,17 @@ Result<const ShardRecord*> ShardMigrator::find_shard(DatabaseId database_id,
 }
 
 Task<Result<DatabaseRoute>> ShardMigrator::migrate_shard(MigrateShardRequest request) {
-  const TimePoint deadline = context_.runtime.get_time() + kMaxHandlerWait;
+  return migrate_until(std::move(request), context_.runtime.get_time() + kMaxHandlerWait);
+}
+
+Task<Status> ShardMigrator::run_migration(MigrateShardRequest request) {
+  CO_RETURN_IF_ERROR(co_await migrate_until(std::move(request),
+                                            context_.runtime.get_time() + kMaxShardOperationTime));
+  co_return {};
+}
+
+Task<Result<DatabaseRoute>> ShardMigrator::migrate_until(MigrateShardRequest request,
+                                                         TimePoint deadline) {
   CO_RETURN_IF_ERROR(co_await context_.writer.update_database(
       request.database_id,
       [this, request](auto& edit) { return record_migration(edit.record, request); }));
@@ -200,11 +210,8 @@ Task<> ShardMigrator::drain_server(std::string node_name) {
 }
 
 Task<> ShardMigrator::drain_replica(MigrateShardRequest request, Semaphore::Permit /*permit*/) {
-  Result<DatabaseRoute> route;
-  do {
-    route = co_await migrate_shard(request);
-  } while (!route && route.error().code == ErrorCode::kTimeout);
-  if (!route) spdlog::debug("draining {}: {}", request.source_node_name, route.error());
+  const Status status = co_await run_migration(request);
+  if (!status) spdlog::debug("draining {}: {}", request.source_node_name, status.error());
 }
 
 }  // namespace pagestore

@@ -15,6 +15,8 @@ class ShardMigrator {
   explicit ShardMigrator(const TermContext& context) : context_(context) {}
 
   Task<Result<DatabaseRoute>> migrate_shard(MigrateShardRequest request);
+  // The same, but waits for up to kMaxShardOperationTime.
+  Task<Status> run_migration(MigrateShardRequest request);
 
   void on_database_change(const DatabaseRecord& current);
   // Starts to migrate the replicas of a draining shard server.
@@ -22,6 +24,7 @@ class ShardMigrator {
 
  private:
   Result<const ShardRecord*> find_shard(DatabaseId database_id, ShardId shard_id) const;
+  Task<Result<DatabaseRoute>> migrate_until(MigrateShardRequest request, TimePoint deadline);
   Status record_migration(DatabaseRecord& database, const MigrateShardRequest& request) const;
   Task<> drive_migration(DatabaseId database_id, ShardId shard_id);
   Task<Status> replace_replica(DatabaseId database_id, ShardId shard_id, std::string source_name);

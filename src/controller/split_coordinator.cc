@@ -69,11 +69,16 @@ Task<Result<SplitShardRequest::Response>> SplitCoordinator::split_shard(SplitSha
     Result<StripeHash> cut_hash = request.cut_hash.value_or(0);
     if (!request.cut_hash) cut_hash = co_await choose_cut_hash(*database, request.shard_id);
     CO_RETURN_IF_ERROR(cut_hash);
-    CO_RETURN_IF_ERROR(co_await context_.writer.update_database(
-        database_id, [this, request, cut_hash = *cut_hash](CatalogWriter::DatabaseEdit& edit) {
-          return record_split(edit.record, request, cut_hash);
-        }));
+    CO_RETURN_IF_ERROR(co_await start_split(
+        database_id, {request.request_token, request.name, request.shard_id, *cut_hash}));
   }
+}
+
+Future<Status> SplitCoordinator::start_split(DatabaseId database_id, SplitShardRequest request,
+                                             std::optional<WorkerId> right_worker) const {
+  return context_.writer.update_database(
+      database_id, [this, request = std::move(request), right = std::move(right_worker)](
+                       auto& edit) { return record_split(edit.record, request, right); });
 }
 
 // database is used only before the first suspension.
@@ -85,20 +90,20 @@ Task<Result<StripeHash>> SplitCoordinator::choose_cut_hash(const DatabaseRecord&
       shard->replicas.front(), GetShardStatusRequest{database.id, shard_id}, 1s);
   const StripeHash median = status ? status->median_hash.value_or(0) : 0;
   if (median > range.first && median <= range.last) co_return median;
-  co_return range.first + (range.last - range.first) / 2 + 1;
+  co_return get_middle_cut(range);
 }
 
 Status SplitCoordinator::record_split(DatabaseRecord& database, const SplitShardRequest& request,
-                                      StripeHash cut_hash) const {
+                                      std::optional<WorkerId> right) const {
   if (database.split || find_finished_split(database, request.request_token) != nullptr) return {};
   ASSIGN_OR_RETURN(const ShardRecord* parent, find_active_shard(database, request.shard_id));
   const Placer& placer = context_.placer;
   std::optional<WorkerId> left = parent->replicas.front();
   if (!placer.accepts_replicas(left->node_name)) left = placer.choose_shard_worker(database, {});
   if (!left) return make_error(ErrorCode::kUnavailable, "no shard server is up and not draining");
-  std::optional<WorkerId> right = placer.choose_shard_worker(database, {*left});
+  if (!right) right = placer.choose_shard_worker(database, {*left});
   if (!right) right = placer.choose_shard_worker(database, {});
-  const StageSplit stage{database.map.get_next_shard_id(), request.shard_id, cut_hash,
+  const StageSplit stage{database.map.get_next_shard_id(), request.shard_id, *request.cut_hash,
                          context_.catalog.get_address(*left), context_.catalog.get_address(*right)};
   RETURN_IF_ERROR(apply_map_change(database.map, stage, Lsn{}));
   database.split = {request.request_token, stage, *left, *right};

@@ -5,6 +5,11 @@
 
 namespace pagestore {
 
+// Returns the cut hash that divides range into equal halves.
+[[nodiscard]] constexpr StripeHash get_middle_cut(HashRange range) {
+  return range.first + (range.last - range.first) / 2 + 1;
+}
+
 // Drives each recorded split to its end, one split per database at a time. The log decides the
 // outcome, and every step can be repeated by any controller; README.md lists the steps.
 class SplitCoordinator {
@@ -13,12 +18,16 @@ class SplitCoordinator {
 
   Task<Result<SplitShardRequest::Response>> split_shard(SplitShardRequest request);
 
+  // Returns when the split is recorded. request.cut_hash must be set.
+  Future<Status> start_split(DatabaseId database_id, SplitShardRequest request,
+                             std::optional<WorkerId> right_worker = {}) const;
+
   void on_database_change(const DatabaseRecord* previous, const DatabaseRecord& current);
 
  private:
   Task<Result<StripeHash>> choose_cut_hash(const DatabaseRecord& database, ShardId shard_id) const;
   Status record_split(DatabaseRecord& database, const SplitShardRequest& request,
-                      StripeHash cut_hash) const;
+                      std::optional<WorkerId> right) const;
   Result<SplitShardRequest::Response> report_split(const DatabaseRecord& database,
                                                    ShardId split_id) const;
 

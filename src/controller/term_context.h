@@ -9,6 +9,8 @@
 
 namespace pagestore {
 
+using ShardKey = std::pair<DatabaseId, ShardId>;
+
 struct TermContext {
   Runtime& runtime;
   RpcEndpoint& endpoint;

@@ -15,7 +15,6 @@ class WarmReplicaPolicy {
   void adopt_database(const DatabaseRecord& database);
 
  private:
-  using ShardKey = std::pair<DatabaseId, ShardId>;
   struct BusyShard {
     TimePoint busy_start_time;  // Of the present run of reports above the threshold.
     TimePoint last_busy_time;

@@ -92,6 +92,7 @@ DatabaseRoute make_route(const Stored<DatabaseRecord>& database, ServerLookup fi
   for (const ShardRecord& shard : record.shards) {
     ShardPlacement& placement = route.shards.emplace_back();
     placement.shard_id = shard.shard_id;
+    placement.hot_stripe_hash = shard.hot_stripe_hash;
     for (const WorkerId& replica : shard.replicas) {
       placement.replicas.push_back(locate_worker(replica));
     }

@@ -89,6 +89,10 @@ struct ShardRecord {
   bool needs_warm_replica = false;
   // The node whose replica a migration is replacing; empty if there is no migration.
   std::string leaving_node_name;
+  std::optional<StripeHash> hot_stripe_hash;  // As in ShardPlacement.
+  // Replicas besides the primary that the reads of the hot stripe need. One can be the warm
+  // replica.
+  uint32_t read_replica_count = 0;
 
   // Returns nullptr if there is none.
   [[nodiscard]] const WorkerId* find_replica(const std::string& node_name) const;

@@ -33,6 +33,7 @@ struct ShardActivity {
   ShardId shard_id = ShardId::kNone;
   uint32_t reads_per_second = 0;
   uint64_t ingested_bytes_per_second = 0;
+  uint64_t stored_bytes = 0;  // As in ShardStatus.
 };
 
 // Answered once the worker has loaded its routes. Idle logs and shards are not listed.

@@ -1,6 +1,7 @@
 // Where the parts of a database run. The controller decides it and etcd stores it.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -53,6 +54,9 @@ struct ShardPlacement {
   ShardId shard_id = ShardId::kNone;
   // Each replica ingests and answers. The first is the primary, which also publishes manifests.
   std::vector<WorkerLocation> replicas;
+  // Set if the shard is hot on one stripe, which no split divides. Clients then spread their reads
+  // over all replicas.
+  std::optional<StripeHash> hot_stripe_hash;
 };
 
 struct DatabaseRoute {

@@ -131,6 +131,8 @@ struct ShardStatus {
   std::vector<uint64_t> piece_counts;  // Indexed by PieceKind.
   // Divides the recent load most evenly; absent if there is none, or all is on one stripe.
   std::optional<StripeHash> median_hash;
+  // The stripe that has more than two thirds of the recent load, if there is one.
+  std::optional<StripeHash> hot_stripe_hash;
 };
 
 // Returns kUnavailable if the shard is not attached at this worker.

@@ -21,7 +21,8 @@ const std::vector<ShardActivity>& ActivityMeter::get_activity(const ShardReplica
     const ShardActivity activity{
         key.first, key.second,
         static_cast<uint32_t>(get_rate(sample.read_count, previous.read_count)),
-        get_rate(sample.ingested_bytes, previous.ingested_bytes)};
+        get_rate(sample.ingested_bytes, previous.ingested_bytes),
+        replica->get_store()->get_stored_bytes()};
     if (activity.reads_per_second > 0 || activity.ingested_bytes_per_second > 0) {
       activity_.push_back(activity);
     }

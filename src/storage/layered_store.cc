@@ -38,6 +38,16 @@ std::optional<StripeHash> LoadSample::compute_median() const {
   return median;
 }
 
+std::optional<StripeHash> LoadSample::find_dominant_hash() const {
+  if (hashes_.empty()) return std::nullopt;
+  // A hash that makes up more than half of the sample is its middle element.
+  std::vector<StripeHash> hashes = hashes_;
+  const auto middle = hashes.begin() + std::ssize(hashes) / 2;
+  std::ranges::nth_element(hashes, middle);
+  if (3 * std::ranges::count(hashes, *middle) <= 2 * std::ssize(hashes)) return std::nullopt;
+  return *middle;
+}
+
 LayeredStore::LayeredStore(StorageContext& context, std::vector<ParsedPiece>& parsed_pieces,
                            const ShardIdentity& identity, ManifestPointer pointer,
                            ShardStoreHost& host, uint64_t store_id)
@@ -184,6 +194,7 @@ void LayeredStore::fill_status(ShardStatus& status) const {
   status.ingested_bytes = ingested_bytes_;
   status.piece_counts.assign(piece_counts_.begin(), piece_counts_.end());
   status.median_hash = load_sample_.compute_median();
+  status.hot_stripe_hash = load_sample_.find_dominant_hash();
 }
 
 }  // namespace pagestore::storage

@@ -12,6 +12,8 @@ class LoadSample {
   void add_hash(StripeHash hash);
   // Returns the lowest hash of the upper part of the most even division, if there is one.
   [[nodiscard]] std::optional<StripeHash> compute_median() const;
+  // Returns the hash that makes up more than two thirds of the sample, if there is one.
+  [[nodiscard]] std::optional<StripeHash> find_dominant_hash() const;
 
  private:
   std::vector<StripeHash> hashes_;
@@ -46,6 +48,7 @@ class LayeredStore final : public ShardStore {
   [[nodiscard]] std::vector<PageKey> get_hot_keys(HashRange range, size_t max_count) override {
     return state_.reader.get_cached_keys(range, max_count);
   }
+  [[nodiscard]] uint64_t get_stored_bytes() const override { return state_.get_stored_bytes(); }
   void fill_status(ShardStatus& status) const override;
 
   [[nodiscard]] size_t get_buffered_bytes() const { return state_.get_buffered_bytes(); }

@@ -503,5 +503,14 @@ TEST(LoadSampleTest, MedianDividesLoadMostEvenly) {
   EXPECT_EQ(sample.compute_median(), 250);
 }
 
+TEST(LoadSampleTest, DominantHashHasMoreThanTwoThirdsOfLoad) {
+  LoadSample sample;
+  EXPECT_EQ(sample.find_dominant_hash(), std::nullopt);
+  for (const StripeHash hash : {300, 100, 300}) sample.add_hash(hash);
+  EXPECT_EQ(sample.find_dominant_hash(), std::nullopt);
+  sample.add_hash(300);
+  EXPECT_EQ(sample.find_dominant_hash(), 300);
+}
+
 }  // namespace
 }  // namespace pagestore::storage::testing

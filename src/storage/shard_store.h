@@ -86,7 +86,8 @@ class ShardStore {
   // From then on, a secondary also loads the layers of each manifest that it adopts.
   virtual Task<Status> prefetch_layers() = 0;
   [[nodiscard]] virtual std::vector<PageKey> get_hot_keys(HashRange range, size_t max_count) = 0;
-  // Sets position, manifest, stored_bytes, ingested_bytes, piece_counts and median_hash.
+  [[nodiscard]] virtual uint64_t get_stored_bytes() const = 0;
+  // Sets position, manifest, stored_bytes, ingested_bytes, piece_counts and the two hashes.
   virtual void fill_status(ShardStatus& status) const = 0;
 };
 

@@ -14,7 +14,10 @@ SimulatedServer::SimulatedServer(Simulator& simulator, const std::string& name, 
                                  uint32_t worker_count, const ServerOptions& options)
     : node_(simulator.add_node(name)),
       options_(options),
-      registration_{.name = name, .role = role, .zone = name, .data_directory = kDataDirectory} {
+      registration_{.name = name,
+                    .role = role,
+                    .zone = options.zone.empty() ? name : options.zone,
+                    .data_directory = kDataDirectory} {
   for (uint32_t index = 0; index < worker_count; ++index) {
     registration_.worker_addresses.push_back(fmt::format("{}:{}", name, index + 1));
   }

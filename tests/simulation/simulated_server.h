@@ -13,6 +13,7 @@ struct ServerOptions {
   StreamOptions stream;
   ShardWorkerOptions shard;
   ControllerOptions controller;
+  std::string zone;  // Empty gives each server its own.
 };
 
 // One node with the production workers of its role, and a supervisor that retries a failed start.

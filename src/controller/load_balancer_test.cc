@@ -1,0 +1,241 @@
+#include "controller/load_tracker.h"
+#include "controller/testing/cluster_fixture.h"
+#include "protocol/node_messages.h"
+
+namespace pagestore {
+namespace {
+
+using testing::SizeIs;
+
+// Returns after how many samples of one second the default options call a shard hot, if ever.
+std::optional<int> count_seconds_until_hot(uint64_t reads_per_second, uint64_t bytes_per_second) {
+  const ControllerOptions options;
+  const Load load{options.compute_load(reads_per_second, 0),
+                  options.compute_load(0, bytes_per_second)};
+  OverloadTimer timer;
+  for (int seconds = 1; seconds <= 1000; ++seconds) {
+    timer.add_sample(load, kHotShardLoad, 1s, options.hot_shard_delay);
+    if (timer.get_duration() >= options.hot_shard_delay) return seconds;
+  }
+  return std::nullopt;
+}
+
+TEST(OverloadTimerTest, DefaultsIgnoreMainJobAndDelayBulkLoad) {
+  EXPECT_EQ(count_seconds_until_hot(8'000, 45'000'000), std::nullopt);
+  EXPECT_EQ(count_seconds_until_hot(29'000, 0), std::nullopt);
+  EXPECT_EQ(count_seconds_until_hot(30'000, 0), 15);
+  EXPECT_EQ(count_seconds_until_hot(8'000, 120'000'000), 15);
+  EXPECT_EQ(count_seconds_until_hot(20, 200'000'000), 120);
+}
+
+TEST(OverloadTimerTest, LoadThatIsHighHalfOfTheTimeDoesNotAccumulate) {
+  OverloadTimer timer;
+  for (int seconds = 0; seconds < 100; ++seconds) {
+    timer.add_sample({.reads = seconds / 5 % 2 == 0 ? 1.0 : 0.0}, kHotShardLoad, 1s, 15s);
+    EXPECT_LE(timer.get_duration(), 5s);
+  }
+}
+
+class LoadBalancerTest : public ClusterFixture {
+ protected:
+  static constexpr int kWorkerReadsPerSecond = 500;
+
+  LoadBalancerTest() { options_.controller.worker_reads_per_second = kWorkerReadsPerSecond; }
+
+  // Every shard answers for pages that do not exist, so any number of stripes is available.
+  std::vector<PageKey> list_keys(uint32_t shard_id, size_t stripe_count) {
+    const HashRange range = read_database().map.find_shard(ShardId{shard_id})->range;
+    const ForkId fork_id = compute_.list_forks().front();
+    std::vector<PageKey> keys;
+    for (BlockNumber block = 0; keys.size() < stripe_count; block += kStripeSizePages) {
+      const PageKey key = make_page_key(fork_id, block);
+      if (range.contains(compute_stripe_hash(key, kStripeSizePages))) keys.push_back(key);
+    }
+    return keys;
+  }
+
+  Task<> read_key(PageKey key, Lsn lsn) { EXPECT_SUCCESS(co_await database_->get_page(key, lsn)); }
+
+  Task<> read_keys(std::vector<PageKey> keys, double load) {
+    Runtime& runtime = node_.get_runtime();
+    const Duration interval = Duration(1s) / static_cast<int>(load * kWorkerReadsPerSecond);
+    while (true) {
+      co_await sleep_for(runtime, interval);
+      tasks_.spawn(read_key(keys[runtime.get_random() % keys.size()], read_lsn_));
+    }
+  }
+
+  void start_reads(std::vector<PageKey> keys, double load) {
+    read_lsn_ = append_log();
+    readers_.spawn(read_keys(std::move(keys), load));
+  }
+
+  // Appends every 100 ms, so that reads follow the cutovers, until condition holds.
+  Duration run_until(absl::FunctionRef<bool()> condition, Duration timeout = 60s) {
+    return wait_until(
+        [&] {
+          read_lsn_ = append_log();
+          simulator_.run_for(90ms);
+          return condition();
+        },
+        timeout);
+  }
+  void run_for(Duration duration) {
+    const TimePoint end_time = simulator_.get_time() + duration;
+    run_until([&] { return simulator_.get_time() >= end_time; }, 2 * duration);
+  }
+
+  // Returns the read load of each shard server that has one.
+  std::map<std::string, double> measure_server_loads() {
+    std::map<std::string, double> loads;
+    for (auto& [name, server] : servers_) {
+      if (server.get_role() != NodeRole::kShardServer) continue;
+      for (const Address& address :
+           read_record<NodeRecord>(make_node_key(name)).record.worker_addresses) {
+        const auto response = simulator_.run_task(endpoint_->call(address, PingRequest{}, 1s));
+        for (const ShardActivity& shard : response->shards) {
+          if (shard.reads_per_second == 0) continue;
+          loads[name] += static_cast<double>(shard.reads_per_second) / kWorkerReadsPerSecond;
+        }
+      }
+    }
+    return loads;
+  }
+  double measure_peak_load() {
+    double peak_load = 0;
+    for (const auto& [name, load] : measure_server_loads()) peak_load = std::max(peak_load, load);
+    return peak_load;
+  }
+
+  bool is_sealed(uint32_t shard_id) {
+    return read_database().map.find_shard(ShardId{shard_id})->state == ShardState::kSealed;
+  }
+  ShardRecord read_shard(uint32_t shard_id) {
+    return *read_database().find_shard(ShardId{shard_id});
+  }
+  std::vector<WorkerId> list_primaries() {
+    std::vector<WorkerId> primaries;
+    for (const ShardRecord& shard : read_database().shards) primaries.push_back(shard.replicas[0]);
+    return primaries;
+  }
+
+  Lsn read_lsn_;
+  TaskGroup readers_;
+};
+
+TEST_F(LoadBalancerTest, MovingHotSpotSplitsEachHotShardOnceWithinThirtySeconds) {
+  start_cluster(3, 4);
+  create_database(4);
+  size_t expected_map_size = 4;
+  for (const uint32_t shard_id : {2, 4, 1}) {
+    readers_.cancel_all();
+    // The hot spot is the lowest quarter of the range, so a cut in the middle would not divide it.
+    std::vector<PageKey> keys = list_keys(shard_id, 160);
+    std::ranges::sort(keys, {},
+                      [](auto key) { return compute_stripe_hash(key, kStripeSizePages); });
+    keys.resize(40);
+    start_reads(keys, 0.8);
+    run_for(5s);
+    const double load_before = measure_peak_load();
+    const Duration split_time = 5s + run_until([&] { return is_sealed(shard_id); });
+    EXPECT_LT(split_time, 30s);
+    run_for(3s);
+    const std::vector<WorkerId> primaries = list_primaries();
+    run_for(40s);
+    const double load_after = measure_peak_load();
+    fmt::print("shard_id={} split_ms={} peak_load_before={:.2f} peak_load_after={:.2f}\n", shard_id,
+               split_time / 1ms, load_before, load_after);
+    EXPECT_LT(load_after, 0.62 * load_before);
+    EXPECT_THAT(read_database().map.shards, SizeIs(expected_map_size += 2));
+    EXPECT_EQ(list_primaries(), primaries);
+  }
+  verify_pages();
+}
+
+TEST_F(LoadBalancerTest, ShortBurstsAndDisabledOperationsSplitNothing) {
+  standby_options_ = options_;
+  standby_options_->controller.max_load_operation_count = 0;
+  start_cluster();
+  create_database(2);
+  for (int count = 0; count < 3; ++count) {
+    start_reads(list_keys(1, 40), 1.0);
+    run_for(10s);
+    readers_.cancel_all();
+    run_for(10s);
+  }
+  kill_node("c1");
+  start_reads(list_keys(1, 40), 1.0);
+  run_for(30s);
+  EXPECT_THAT(read_database().map.shards, SizeIs(2));
+}
+
+TEST_F(LoadBalancerTest, HotShardIsNotSplitIfNoWorkerHasLessLoad) {
+  start_cluster(3, 2);
+  create_database(4);
+  for (const uint32_t shard_id : {1, 2, 3, 4}) start_reads(list_keys(shard_id, 40), 0.9);
+  const std::vector<WorkerId> primaries = list_primaries();
+  run_for(30s);
+  EXPECT_EQ(list_primaries(), primaries);
+}
+
+TEST_F(LoadBalancerTest, HotStripeGetsReadReplicasThatShareReadsUntilItIsIdle) {
+  options_.controller.warm_replica_idle_timeout = 20s;
+  start_cluster(3, 4);
+  create_database(2);
+  const std::vector<PageKey> keys = list_keys(1, 1);
+  start_reads(keys, 1.0);
+  start_reads(list_keys(1, 40), 0.1);
+  EXPECT_LT(run_until([&] { return read_shard(1).replicas.size() == 3; }), 30s);
+  EXPECT_EQ(read_shard(1).hot_stripe_hash, compute_stripe_hash(keys[0], kStripeSizePages));
+  kill_node("c1");
+  run_for(40s);
+  EXPECT_THAT(measure_server_loads(), SizeIs(3));
+  EXPECT_LT(measure_peak_load(), 0.45);
+  EXPECT_THAT(read_database().map.shards, SizeIs(2));
+  kill_node(read_shard(1).replicas.back().node_name);
+  run_for(5s);
+  EXPECT_THAT(read_shard(1).replicas, SizeIs(3));
+  verify_pages();
+  readers_.cancel_all();
+  run_until([&] { return read_shard(1).replicas.size() == 1; });
+  EXPECT_EQ(read_shard(1).hot_stripe_hash, std::nullopt);
+}
+
+TEST_F(LoadBalancerTest, HotStripeThatSpreadsOverItsShardIsSplit) {
+  start_cluster(3, 4);
+  create_database(2);
+  start_reads(list_keys(1, 1), 0.8);
+  run_until([&] { return read_shard(1).hot_stripe_hash.has_value(); });
+  readers_.cancel_all();
+  start_reads(list_keys(1, 40), 0.8);
+  EXPECT_LT(run_until([&] { return is_sealed(1); }), 30s);
+}
+
+TEST_F(LoadBalancerTest, OverloadedWorkerLosesOneShardThatDoesNotReturn) {
+  start_cluster(3, 2);
+  create_database(12);
+  const std::vector<WorkerId> initial_primaries = list_primaries();
+  for (uint32_t index = 0; index < initial_primaries.size(); ++index) {
+    if (initial_primaries[index] == initial_primaries[0])
+      start_reads(list_keys(index + 1, 8), 0.33);
+  }
+  run_for(30s);
+  EXPECT_THAT(measure_server_loads(), SizeIs(2));
+  EXPECT_LT(measure_peak_load(), 0.7);
+  const std::vector<WorkerId> primaries = list_primaries();
+  EXPECT_EQ(std::ranges::count(primaries, initial_primaries[0]), 2);
+  run_for(40s);
+  EXPECT_EQ(list_primaries(), primaries);
+}
+
+TEST_F(LoadBalancerTest, OversizedShardSplitsInMiddleOfItsRange) {
+  options_.controller.max_shard_bytes = 100 * kKiB;
+  start_cluster();
+  create_database(1);
+  run_until([&] { return is_sealed(1); }, 120s);
+  EXPECT_EQ(read_database().map.find_shard(ShardId{3})->range.first, 0x80000000);
+  verify_pages();
+}
+
+}  // namespace
+}  // namespace pagestore

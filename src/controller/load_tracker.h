@@ -1,0 +1,68 @@
+#pragma once
+
+#include "controller/term_context.h"
+
+namespace pagestore {
+
+// Loads are fractions of what one worker can do (ControllerOptions::compute_load).
+constexpr double kHotShardLoad = 0.5;
+constexpr double kOverloadedWorkerLoad = 0.8;
+
+struct Load {
+  double reads = 0;
+  double ingest = 0;
+
+  [[nodiscard]] double get_total() const { return reads + ingest; }
+};
+
+// Measures how long a load has been above a threshold. Time below it counts twice against that, so
+// one low sample does not restart the measurement. A load without reads is a bulk load, which
+// delays no reader and usually ends by itself: its time counts an eighth.
+class OverloadTimer {
+ public:
+  // The measured duration is capped at max_duration.
+  void add_sample(const Load& load, double threshold, Duration interval, Duration max_duration);
+  [[nodiscard]] Duration get_duration() const { return duration_; }
+
+ private:
+  Duration duration_{};
+};
+
+struct ShardLoad {
+  Load load;  // The reads of all replicas, and the ingest of one.
+  double primary_load = 0;
+  uint64_t stored_bytes = 0;
+  OverloadTimer timer;
+};
+
+// The loads of the shards and workers that are, or recently were, active.
+class LoadTracker {
+ public:
+  explicit LoadTracker(const TermContext& context) : context_(context) {}
+
+  // Samples the workers' last reports. interval is the time since the previous call.
+  void update_loads(Duration interval);
+
+  // A shard may have lost its placement since it was sampled.
+  [[nodiscard]] const absl::btree_map<ShardKey, ShardLoad>& get_shards() const { return shards_; }
+  // Returns a load of zero for an idle shard.
+  [[nodiscard]] ShardLoad get_shard_load(ShardKey key) const;
+  // Both require that the load has lasted for hot_shard_delay.
+  [[nodiscard]] bool is_hot(const ShardLoad& shard) const { return has_expired(shard.timer); }
+  [[nodiscard]] std::vector<WorkerId> list_overloaded_workers() const;
+
+  // Starts the worker's measurement again, after an operation has changed its load.
+  void reset_worker(const WorkerId& worker) { worker_timers_.erase(worker); }
+
+ private:
+  void sample_worker(const WorkerId& worker, Duration interval);
+  [[nodiscard]] bool has_expired(const OverloadTimer& timer) const {
+    return timer.get_duration() > 0s && timer.get_duration() >= context_.options.hot_shard_delay;
+  }
+
+  const TermContext& context_;
+  absl::btree_map<ShardKey, ShardLoad> shards_;
+  std::map<WorkerId, OverloadTimer> worker_timers_;
+};
+
+}  // namespace pagestore

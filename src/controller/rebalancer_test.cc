@@ -1,0 +1,108 @@
+#include "controller/testing/cluster_fixture.h"
+
+namespace pagestore {
+namespace {
+
+class RebalancerTest : public ClusterFixture {
+ protected:
+  RebalancerTest() { options_.controller.rebalance_delay = 10s; }
+
+  void create_idle_databases(int count) {
+    for (int index = 0; index < count; ++index) {
+      EXPECT_SUCCESS(call_controller(CreateDatabaseRequest{1, fmt::format("d{}", index), 4}));
+    }
+  }
+
+  // Returns the difference between the highest and lowest count of the servers that are up.
+  uint64_t measure_spread(NodeRole role, uint64_t ServerSummary::* count) {
+    std::set<uint64_t> counts;
+    const std::vector<ServerSummary> servers = *call_controller(ListServersRequest{});
+    for (const ServerSummary& server : servers) {
+      if (server.role == to_string(role) && server.is_up) counts.insert(server.*count);
+    }
+    return *counts.rbegin() - *counts.begin();
+  }
+
+  // Appends and verifies for 40 s, and then expects even counts and no further change.
+  void expect_rebalancing() {
+    for (int count = 0; count < 80; ++count) {
+      verify_pages();
+      simulator_.run_for(500ms);
+    }
+    EXPECT_LE(measure_spread(NodeRole::kShardServer, &ServerSummary::replica_count), 1);
+    EXPECT_LE(measure_spread(NodeRole::kLogServer, &ServerSummary::replica_count), 1);
+    EXPECT_LE(measure_spread(NodeRole::kLogServer, &ServerSummary::leader_count), 1);
+    const auto servers = encode(*call_controller(ListServersRequest{}));
+    simulator_.run_for(30s);
+    EXPECT_EQ(encode(*call_controller(ListServersRequest{})), servers);
+  }
+
+  void add_server_in_zone(const std::string& name, NodeRole role, const std::string& zone) {
+    simulation::ServerOptions& options = options_by_zone_.try_emplace(zone, options_).first->second;
+    options.zone = zone;
+    add_server(name, role, options);
+  }
+
+  void TearDown() override { servers_.clear(); }
+
+  std::map<std::string, simulation::ServerOptions> options_by_zone_;
+};
+
+TEST_F(RebalancerTest, JoiningServersGetTheirShareAlthoughControllerDies) {
+  start_cluster(3, 2);
+  create_database(4);
+  create_idle_databases(23);
+  simulator_.run_for(15s);
+  add_server("l4", NodeRole::kLogServer, options_);
+  add_server("s3", NodeRole::kShardServer, options_);
+  simulator_.run_for(9s);
+  EXPECT_EQ(measure_spread(NodeRole::kShardServer, &ServerSummary::replica_count), 48);
+  wait_until(
+      [&] { return measure_spread(NodeRole::kShardServer, &ServerSummary::replica_count) < 48; });
+  kill_node("c1");
+  expect_rebalancing();
+}
+
+TEST_F(RebalancerTest, ReturningServersRegainShardsAndLeaderships) {
+  start_cluster(3, 3);
+  create_database(4);
+  create_idle_databases(23);
+  for (const char* name : {"l1", "s1"}) kill_node(name);
+  simulator_.run_for(5s);
+  for (const char* name : {"l1", "s1"}) get_server(name).start();
+  simulator_.run_for(2s);
+  EXPECT_EQ(measure_spread(NodeRole::kLogServer, &ServerSummary::leader_count), 12);
+  expect_rebalancing();
+}
+
+TEST_F(RebalancerTest, OneMigrationOfOperatorIsNotUndone) {
+  start_cluster(3, 4);
+  create_database(8);
+  const std::string source_name = list_replica_names(1).front();
+  EXPECT_SUCCESS(call_controller(MigrateShardRequest{get_database_id(), ShardId{1}, source_name}));
+  simulator_.run_for(30s);
+  EXPECT_EQ(measure_spread(NodeRole::kShardServer, &ServerSummary::replica_count), 2);
+}
+
+TEST_F(RebalancerTest, ReplicasSpreadToZoneThatJoins) {
+  options_.controller.warm_replica_reads_per_second = 1;
+  options_.zone = "a";
+  start_cluster(3, 2);
+  create_database(1);
+  wait_until([&] {
+    verify_pages();
+    simulator_.run_for(200ms);
+    return list_replica_names(1).size() == 2;
+  });
+  add_server_in_zone("l4", NodeRole::kLogServer, "b");
+  add_server_in_zone("l5", NodeRole::kLogServer, "c");
+  add_server_in_zone("s3", NodeRole::kShardServer, "b");
+  simulator_.run_for(30s);
+  EXPECT_THAT(list_member_names(), testing::IsSupersetOf({"l4", "l5"}));
+  EXPECT_THAT(read_database().log.leaving_members, testing::IsEmpty());
+  EXPECT_THAT(list_replica_names(1), testing::Contains("s3"));
+  verify_pages();
+}
+
+}  // namespace
+}  // namespace pagestore

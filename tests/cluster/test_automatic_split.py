@@ -1,0 +1,112 @@
+"""The controller's automatic splits and read replicas, with thresholds that any machine reaches."""
+
+import json
+import time
+
+import pytest
+
+from tests.support.cluster import Cluster, wait_until
+
+WORKLOAD = """
+duration_seconds = {duration_seconds}
+warmup_seconds = 0.2
+floor_seconds = 0
+busy_poll = false
+
+[[databases]]
+name = "{name}"
+size_mib = 8
+shards = 4
+stripe_size_pages = {stripe_size_pages}
+log_mb_per_s = 0.02
+append_interval_ms = 20
+schema = {{ indexes_per_table = 0 }}
+skew = {{ zipf_exponent = 0, hot_shard = {hot_shard_id}, hot_fraction = {hot_fraction} }}
+reads = {{ cache_miss = 800 }}
+"""
+DURATION_SECONDS = 20
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with Cluster(tmp_path / "cluster") as cluster:
+        cluster.start(
+            "--workers=1",
+            "--memory-mib=256",
+            "--controller-options=worker-reads=1000,hot-shard-delay=6",
+        )
+        yield cluster
+
+
+def start_bench(cluster, name, **parameters):
+    path = cluster.directory / f"{name}.toml"
+    path.write_text(WORKLOAD.format(name=name, duration_seconds=DURATION_SECONDS, **parameters))
+    process = cluster.start_command("bench", f"--workload={path}")
+    wait_until(
+        lambda: cluster.run("database", "show", name, check=False).returncode == 0,
+        f"database {name} exists",
+    )
+    return process
+
+
+def finish_bench(process):
+    output, errors = process.communicate(timeout=300)
+    assert process.returncode == 0, errors
+    assert json.loads(output)["wrong_reads"] == 0
+
+
+def measure_peak_read_share(cluster, name):
+    """Returns the busiest server's fraction of the database's reads in the next two seconds."""
+    counts = {}
+    for sign, delay_seconds in [(-1, 2), (1, 0)]:
+        for replica in cluster.run_json("shard", "status", name)["replicas"]:
+            server = replica["server"]
+            counts[server] = counts.get(server, 0) + sign * (replica["read_count"] or 0)
+        time.sleep(delay_seconds)
+    return max(counts.values()) / max(sum(counts.values()), 1)
+
+
+def list_shards(cluster, name, key):
+    return [shard for shard in cluster.show_database(name)["shards"] if key(shard)]
+
+
+def list_sealed_ids(cluster, name):
+    return [shard["id"] for shard in list_shards(cluster, name, lambda s: s["state"] == "sealed")]
+
+
+def run_hot_spot(cluster, name, shard_id):
+    bench = start_bench(cluster, name, stripe_size_pages=2, hot_shard_id=shard_id, hot_fraction=0.9)
+    start_time = time.monotonic()
+    share_before = measure_peak_read_share(cluster, name)
+    wait_until(lambda: list_sealed_ids(cluster, name), "a shard has split")
+    split_seconds = time.monotonic() - start_time
+    share_after = measure_peak_read_share(cluster, name)
+    finish_bench(bench)
+    print(f"{shard_id=} {split_seconds=:.1f} {share_before=:.2f} {share_after=:.2f}")
+    assert list_sealed_ids(cluster, name) == [shard_id]
+    assert share_after < 0.75 * share_before
+
+
+def test_only_the_hot_shard_splits_as_the_hot_spot_moves(cluster):
+    run_hot_spot(cluster, "first", 2)
+    run_hot_spot(cluster, "second", 3)
+    metrics = cluster.read_metrics(cluster.find_active_controller())
+    operations = {key: count for key, count in metrics.items() if "automatic_operations" in key}
+    assert operations == {
+        'pagestore_controller_automatic_operations_total{kind="split",reason="load"}': 2
+    }
+
+
+def test_hot_stripe_is_reported_and_its_replicas_share_the_reads(cluster):
+    bench = start_bench(cluster, "db", stripe_size_pages=2048, hot_shard_id=1, hot_fraction=0)
+    shards = wait_until(
+        lambda: list_shards(cluster, "db", lambda shard: shard["hot_stripe"]), "a stripe is hot"
+    )
+    first_hash, last_hash = shards[0]["hash_range"].split("-")
+    assert first_hash <= shards[0]["hot_stripe"] <= last_hash
+    wait_until(lambda: measure_peak_read_share(cluster, "db") < 0.6, "the replicas share the reads")
+    assert bench.poll() is None
+    finish_bench(bench)
+    assert list_sealed_ids(cluster, "db") == []
+    metrics = cluster.read_metrics(cluster.find_active_controller())
+    assert metrics["pagestore_controller_hot_stripes"] == 1
