@@ -123,8 +123,8 @@ Task<> ReplicaTable::join_log(DatabaseId database_id) {
   const Semaphore::Permit permit = co_await join_permits_.acquire();
   Backoff backoff(environment_.runtime, 20ms, 500ms);
   while (true) {
-    Result<DatabaseRoute> current =
-        co_await load_route(environment_.context.metadata_store, database_id);
+    Result<DatabaseRoute> current = co_await confirm_route(environment_.context.metadata_store,
+                                                           joining_routes_.at(database_id));
     if (!current && current.error().code != ErrorCode::kNotFound) {
       co_await backoff.sleep();
       continue;

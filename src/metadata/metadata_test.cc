@@ -113,5 +113,16 @@ TEST_F(MetadataTest, WorkerLoadsItsOwnRoutesAndRevisionRisesWithAddress) {
             ErrorCode::kNotFound);
 }
 
+TEST_F(MetadataTest, CurrentRouteIsConfirmedWithOneCallAndOutdatedRouteIsReplaced) {
+  store_replicas(kDatabaseId, {own_worker_});
+  const DatabaseRoute first = *simulator_.run_task(load_route(store_, kDatabaseId));
+  const uint64_t call_count = simulator_.get_metadata_store_state().call_count;
+  EXPECT_EQ(encode(*simulator_.run_task(confirm_route(store_, first))), encode(first));
+  EXPECT_EQ(simulator_.get_metadata_store_state().call_count, call_count + 1);
+  store_replicas(kDatabaseId, {other_worker_});
+  EXPECT_EQ(simulator_.run_task(confirm_route(store_, first))->shards.front().replicas.front(),
+            other_worker_);
+}
+
 }  // namespace
 }  // namespace pagestore

@@ -109,6 +109,13 @@ Task<Result<DatabaseRoute>> load_route(MetadataStore& store, DatabaseId database
                        database_id);
 }
 
+Task<Result<DatabaseRoute>> confirm_route(MetadataStore& store, DatabaseRoute route) {
+  CO_ASSIGN_OR_RETURN(const auto entry, co_await store.get(make_database_key(route.database_id)));
+  // A later change of the record, also its deletion, has a revision above that of the route.
+  if (entry && entry->revision <= route.revision) co_return route;
+  co_return co_await load_route(store, route.database_id);
+}
+
 Task<Result<std::vector<ShardPointer>>> load_manifest_pointers(MetadataStore& store,
                                                                DatabaseId database_id) {
   CO_ASSIGN_OR_RETURN(

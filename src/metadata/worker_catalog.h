@@ -14,6 +14,9 @@ Task<Result<std::vector<DatabaseRoute>>> load_worker_routes(const WorkerContext&
 
 // Returns kNotFound if the database does not exist.
 Task<Result<DatabaseRoute>> load_route(MetadataStore& store, DatabaseId database_id);
+// Returns route if the database's record has not changed since, and otherwise the result of
+// load_route, which lists all servers. Addresses in route may be outdated.
+Task<Result<DatabaseRoute>> confirm_route(MetadataStore& store, DatabaseRoute route);
 
 struct ShardPointer {
   ShardId shard_id = ShardId::kNone;

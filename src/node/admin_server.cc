@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/metrics.h"
+#include "node/heap_prefaulter.h"
 
 namespace pagestore {
 namespace {
@@ -24,6 +25,8 @@ class HttpAdminServer final : public AdminServer {
       setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
     });
     server_.Get("/metrics", [](const httplib::Request&, httplib::Response& response) {
+      get_gauge("heap_allocated_bytes", "Size of all live heap allocations")
+          .Set(static_cast<double>(get_allocated_heap_bytes()));
       response.set_content(format_metrics(), "text/plain; version=0.0.4");
     });
     server_.Get("/health", [check_health](const httplib::Request&, httplib::Response& response) {

@@ -70,6 +70,13 @@ T read_setting(const char* name) {
 
 }  // namespace
 
+size_t get_allocated_heap_bytes() {
+  if (&mallctl == nullptr) return 0;
+  uint64_t epoch = 1;  // Writing it refreshes the statistics.
+  CHECK(mallctl("epoch", nullptr, nullptr, &epoch, sizeof(epoch)) == 0);
+  return read_setting<size_t>("stats.allocated");
+}
+
 void start_heap_prefaulting() {
   if (&mallctl == nullptr) return;
   void* const region = ::mmap(nullptr, kRegionBytes + kHugePageBytes, PROT_READ | PROT_WRITE,

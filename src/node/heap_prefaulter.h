@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstddef>
+
 namespace pagestore {
 
 // Makes jemalloc grow the heap into huge pages that a background thread has already touched.
@@ -8,5 +10,8 @@ namespace pagestore {
 // to its host it can cost milliseconds. Caches and in-memory layers grow on the event loops, which
 // would otherwise pay that within reads. Has no effect without jemalloc. Call it once.
 void start_heap_prefaulting();
+
+// Returns the size of all live allocations, which excludes that headroom; 0 without jemalloc.
+[[nodiscard]] size_t get_allocated_heap_bytes();
 
 }  // namespace pagestore

@@ -32,7 +32,8 @@ TEST(ClusterRunTest, RunsExerciseEveryBackgroundMechanism) {
         R"(storage_written_bytes_total\{cause="compaction"\})",
         R"(storage_images_total\{cause="retention"\})",
         R"(storage_corruptions_total\{location="disk_cache"\})", "storage_collected_objects_total",
-        "controller_leader_appointments_total", "controller_primary_changes_total"}) {
+        "controller_leader_appointments_total", "controller_primary_changes_total",
+        R"(controller_automatic_operations_total\{kind="split",reason="load"\})"}) {
     EXPECT_THAT(metrics, testing::ContainsRegex(fmt::format("\npagestore_{} [1-9]", name)));
   }
 }

@@ -61,6 +61,11 @@ ControllerOptions draw_controller_options(RandomSource& random) {
   options.warm_up_timeout = draw_scaled<Duration>(random, 100ms, 2s);
   options.replica_removal_delay = draw_scaled<Duration>(random, 100ms, 1s);
   options.collection_interval = draw_scaled<Duration>(random, 250ms, 2s);
+  if (random.draw_boolean(0.3)) {
+    options.worker_reads_per_second = draw_scaled<uint64_t>(random, 20, 400);
+    options.hot_shard_delay = 1s;
+    options.rebalance_delay = draw_scaled<Duration>(random, 500ms, 4s);
+  }
   options.deletion_grace_period = 6s;  // Above the delay of an ambiguous write.
   return options;
 }
