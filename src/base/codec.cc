@@ -2,6 +2,23 @@
 
 namespace pagestore {
 
+SplitBuffer SplitEncoder::take_parts() {
+  Buffer copied_bytes(std::exchange(static_cast<Bytes&>(*this), {}));
+  if (shared_fields_.empty()) return {std::move(copied_bytes)};
+  SplitBuffer parts{copied_bytes.get_slice(0, shared_fields_.front().first)};
+  parts.other_parts.reserve(2 * shared_fields_.size());
+  for (size_t index = 0; index < shared_fields_.size(); ++index) {
+    auto& [offset, field] = shared_fields_[index];
+    const bool is_last = index + 1 == shared_fields_.size();
+    const size_t end_offset = is_last ? copied_bytes.size() : shared_fields_[index + 1].first;
+    parts.other_parts.push_back(std::move(field));
+    if (end_offset == offset) continue;
+    parts.other_parts.push_back(copied_bytes.get_slice(offset, end_offset - offset));
+  }
+  shared_fields_.clear();
+  return parts;
+}
+
 Buffer add_envelope(Format format, ByteSpan content) {
   Bytes output(to_bytes(format.magic));
   append_fixed(output, format.version);

@@ -141,8 +141,26 @@ void read_value(ByteReader& reader, const Buffer& source, T& value) {
 
 }  // namespace codec_internal
 
-template <typename T>
-void append_encoded(Bytes& output, const T& value) {
+// An encoding in parts, which share the storage of the value's large Buffer fields.
+struct SplitBuffer {
+  Buffer first_part;
+  std::vector<Buffer> other_parts;
+};
+
+// An output of append_encoded that refers to large Buffer fields instead of copying them.
+class SplitEncoder : public Bytes {
+ public:
+  static constexpr size_t kMinSharedBytes = 2 * kKiB;
+
+  void add_shared_field(const Buffer& field) { shared_fields_.emplace_back(size(), field); }
+  [[nodiscard]] SplitBuffer take_parts();
+
+ private:
+  std::vector<std::pair<size_t, Buffer>> shared_fields_;  // With their offsets in the other bytes.
+};
+
+template <std::derived_from<Bytes> Output, typename T>
+void append_encoded(Output& output, const T& value) {
   using codec_internal::kIsInstance;
   if constexpr (std::is_enum_v<T>) {
     append_encoded(output, static_cast<std::underlying_type_t<T>>(value));
@@ -156,6 +174,12 @@ void append_encoded(Bytes& output, const T& value) {
     append_varint(output, value.size());
     output.append(to_bytes(value));
   } else if constexpr (std::same_as<T, Buffer>) {
+    if constexpr (std::same_as<Output, SplitEncoder>) {
+      if (value.size() >= SplitEncoder::kMinSharedBytes) {
+        append_varint(output, value.size());
+        return output.add_shared_field(value);
+      }
+    }
     constexpr size_t kTrailingFieldBytes = 256;  // Avoids a second copy for the fields that follow.
     output.reserve(output.size() + value.size() + kTrailingFieldBytes);
     append_varint(output, value.size());
@@ -179,6 +203,14 @@ template <typename T>
   Bytes output;
   append_encoded(output, value);
   return output;
+}
+
+// The concatenation of the parts is encode(value).
+template <typename T>
+[[nodiscard]] SplitBuffer encode_split(const T& value) {
+  SplitEncoder output;
+  append_encoded(output, value);
+  return output.take_parts();
 }
 
 // Decodes exactly one T from untrusted bytes, or returns kCorruption. Buffer fields of the result

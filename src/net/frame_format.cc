@@ -29,11 +29,15 @@ Status verify_header(const WireHeader& header) {
 }  // namespace
 
 WireHeader make_frame_header(const Frame& frame) {
-  CHECK(frame.payload.size() <= kMaxFramePayloadBytes, "payload_bytes={}", frame.payload.size());
+  const size_t payload_bytes = frame.get_payload_bytes();
+  CHECK(payload_bytes <= kMaxFramePayloadBytes, "payload_bytes={}", payload_bytes);
   WireHeader header{.type = frame.type,
-                    .payload_bytes = static_cast<uint32_t>(frame.payload.size()),
+                    .payload_bytes = static_cast<uint32_t>(payload_bytes),
                     .request_id = frame.request_id,
                     .payload_crc = compute_crc32c(frame.payload)};
+  for (const Buffer& part : frame.other_parts) {
+    header.payload_crc = compute_crc32c(part, header.payload_crc);
+  }
   header.header_crc = compute_header_crc(header);
   return header;
 }

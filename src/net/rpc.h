@@ -22,7 +22,7 @@ class RpcChannel {
   template <typename Request, typename Response = typename Request::Response>
   Future<Result<Response>> call(const Request& request, Duration timeout) {
     const Promise<Result<Response>> promise(get_scheduler());
-    send_request(Request::kType, encode(request), timeout, [promise](Result<Buffer> reply) {
+    send_request(Request::kType, encode_split(request), timeout, [promise](Result<Buffer> reply) {
       promise.set_value(reply ? decode<Response>(*reply) : Failure(std::move(reply.error())));
     });
     return promise.get_future();
@@ -30,7 +30,7 @@ class RpcChannel {
 
   template <typename Notification>
   void notify(const Notification& notification) {
-    send_notification(Notification::kType, encode(notification));
+    send_notification(Notification::kType, encode_split(notification));
   }
 
   // Returns a number that is unique in this endpoint and increases with the time of creation.
@@ -51,9 +51,9 @@ class RpcChannel {
   using ReplyHandler = absl::AnyInvocable<void(Result<Buffer>)>;
 
   virtual Scheduler& get_scheduler() = 0;
-  virtual void send_request(uint16_t type, Buffer payload, Duration timeout,
+  virtual void send_request(uint16_t type, SplitBuffer payload, Duration timeout,
                             ReplyHandler on_reply) = 0;
-  virtual void send_notification(uint16_t type, Buffer payload) = 0;
+  virtual void send_notification(uint16_t type, SplitBuffer payload) = 0;
 };
 
 using RpcChannelPtr = std::shared_ptr<RpcChannel>;

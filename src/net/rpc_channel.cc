@@ -4,9 +4,13 @@ namespace pagestore {
 
 namespace {
 
-Failure make_size_error(const Buffer& payload) {
+Failure make_size_error(size_t byte_count) {
   return make_error(ErrorCode::kInvalidArgument, "message is too large: byte_count={} limit={}",
-                    payload.size(), kMaxFramePayloadBytes);
+                    byte_count, kMaxFramePayloadBytes);
+}
+
+Frame make_frame(uint16_t type, SplitBuffer payload) {
+  return {type, 0, std::move(payload.first_part), std::move(payload.other_parts)};
 }
 
 }  // namespace
@@ -30,30 +34,33 @@ void ConnectionChannel::start(std::shared_ptr<Connection> connection) {
   });
 }
 
-void ConnectionChannel::send_request(uint16_t type, Buffer payload, Duration timeout,
+void ConnectionChannel::send_request(uint16_t type, SplitBuffer payload, Duration timeout,
                                      ReplyHandler on_reply) {
   if (is_closed()) return on_reply(make_closed_error());
-  if (payload.size() > kMaxFramePayloadBytes) return on_reply(make_size_error(payload));
-  const uint64_t request_id = ++last_request_id_;
+  Frame frame = make_frame(type, std::move(payload));
+  const size_t byte_count = frame.get_payload_bytes();
+  if (byte_count > kMaxFramePayloadBytes) return on_reply(make_size_error(byte_count));
+  const uint64_t request_id = frame.request_id = ++last_request_id_;
   const TimerId timer_id =
       scheduler_.start_timer(timeout, [this, request_id] { expire_call(request_id); });
   pending_calls_.emplace_hint(
       pending_calls_.end(), request_id,
       PendingCall{std::move(on_reply), timer_id, timeout, received_frame_count_, type});
-  connection_->send({type, request_id, std::move(payload)});
+  connection_->send(std::move(frame));
 }
 
-void ConnectionChannel::send_notification(uint16_t type, Buffer payload) {
+void ConnectionChannel::send_notification(uint16_t type, SplitBuffer payload) {
   if (is_closed()) return;
-  if (payload.size() > kMaxFramePayloadBytes) {
-    return close_with_reason(make_size_error(payload).value().message);
+  Frame frame = make_frame(type, std::move(payload));
+  if (const size_t byte_count = frame.get_payload_bytes(); byte_count > kMaxFramePayloadBytes) {
+    return close_with_reason(make_size_error(byte_count).value().message);
   }
-  connection_->send({type, 0, std::move(payload)});
+  connection_->send(std::move(frame));
 }
 
 void ConnectionChannel::send_reply(uint64_t request_id, Result<Buffer> reply) {
   if (is_closed()) return;
-  if (reply && reply->size() > kMaxFramePayloadBytes) reply = make_size_error(*reply);
+  if (reply && reply->size() > kMaxFramePayloadBytes) reply = make_size_error(reply->size());
   if (reply) {
     connection_->send({kReplyFrameType, request_id, std::move(*reply)});
   } else {

@@ -57,9 +57,9 @@ class ConnectionChannel final : public RpcChannel,
   };
 
   Scheduler& get_scheduler() override { return scheduler_; }
-  void send_request(uint16_t type, Buffer payload, Duration timeout,
+  void send_request(uint16_t type, SplitBuffer payload, Duration timeout,
                     ReplyHandler on_reply) override;
-  void send_notification(uint16_t type, Buffer payload) override;
+  void send_notification(uint16_t type, SplitBuffer payload) override;
 
   void handle_frame(Frame frame);
   void complete_call(Frame frame);

@@ -34,6 +34,12 @@ struct NumberNotification {
   uint64_t number = 0;
 };
 
+struct ManyBuffersNotification {
+  static constexpr uint16_t kType = 5;
+  std::vector<Buffer> buffers;
+  uint64_t trailing_number = 0;
+};
+
 Buffer make_content(size_t byte_count) {
   Bytes bytes(byte_count);
   for (size_t index = 0; index < byte_count; ++index) bytes[index] = index * 31 + byte_count;
@@ -101,6 +107,21 @@ class RpcTest : public testing::TestWithParam<bool> {
   Signal unblocked_{runtime_};
   TaskGroup tasks_;
 };
+
+TEST_P(RpcTest, MessageWithMorePartsThanOneWriteTakesArrivesIntact) {
+  ManyBuffersNotification sent{.trailing_number = 7};
+  for (size_t index = 0; index < 3000; ++index) {
+    sent.buffers.push_back(make_content(SplitEncoder::kMinSharedBytes - 1 + index % 3));
+  }
+  size_t received_count = 0;
+  server_->handle_notification<ManyBuffersNotification>(
+      [&](const ManyBuffersNotification& received, const RpcChannelPtr&) {
+        EXPECT_TRUE(encode(received) == encode(sent));
+        ++received_count;
+      });
+  for (int count = 0; count < 3; ++count) client_->get_channel(address_)->notify(sent);
+  wait_until([&] { return received_count == 3; });
+}
 
 TEST_P(RpcTest, PipelinedCallsOfEverySizeReturnTheirOwnReplies) {
   std::vector<std::pair<Buffer, Future<Result<Buffer>>>> calls;

@@ -98,8 +98,9 @@ void TcpConnection::close() {
 
 void TcpConnection::send(Frame frame) {
   if (is_closed_) return;
-  queued_bytes_ += sizeof(WireHeader) + frame.payload.size();
-  queued_frames_.push_back({make_frame_header(frame), std::move(frame.payload)});
+  const WireHeader header = make_frame_header(frame);
+  queued_bytes_ += sizeof(WireHeader) + header.payload_bytes;
+  queued_frames_.push_back({header, std::move(frame.payload), std::move(frame.other_parts)});
   schedule_flush();
 }
 
@@ -138,14 +139,15 @@ ssize_t TcpConnection::write_queued_frames() {
   const auto add_segment = [&](const void* address, size_t byte_count) {
     const size_t offset = std::min(skipped_bytes, byte_count);
     skipped_bytes -= offset;
-    if (offset == byte_count) return;
+    if (offset == byte_count || segment_count == segments.size()) return;
     segments[segment_count++] = {static_cast<uint8_t*>(const_cast<void*>(address)) + offset,
                                  byte_count - offset};
   };
   for (const QueuedFrame& frame : queued_frames_) {
-    if (segment_count + 2 > segments.size()) break;
+    if (segment_count == segments.size()) break;
     add_segment(&frame.header, sizeof(frame.header));
     add_segment(frame.payload.data(), frame.payload.size());
+    for (const Buffer& part : frame.other_parts) add_segment(part.data(), part.size());
   }
   const msghdr message{.msg_iov = segments.data(), .msg_iovlen = segment_count};
   return ::sendmsg(socket_.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
@@ -155,7 +157,7 @@ void TcpConnection::remove_written_bytes(size_t byte_count) {
   queued_bytes_ -= byte_count;
   first_frame_written_bytes_ += byte_count;
   while (!queued_frames_.empty()) {
-    const size_t frame_bytes = sizeof(WireHeader) + queued_frames_.front().payload.size();
+    const size_t frame_bytes = sizeof(WireHeader) + queued_frames_.front().header.payload_bytes;
     if (first_frame_written_bytes_ < frame_bytes) break;
     first_frame_written_bytes_ -= frame_bytes;
     queued_frames_.pop_front();

@@ -41,6 +41,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   struct QueuedFrame {
     WireHeader header;
     Buffer payload;
+    std::vector<Buffer> other_parts;
   };
 
   void handle_establishment();

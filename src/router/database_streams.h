@@ -71,7 +71,8 @@ class DatabaseStreams {
                                             const Subscriber& subscriber);
   void update_live_targets();
   [[nodiscard]] size_t get_prepared_count() const {
- return live_cursor_ ? live_cursor_->get_entry_count() : 0; }
+    return live_cursor_ ? live_cursor_->get_entry_count() : 0;
+  }
   void prepare_entry(const LogEntryPtr& entry);
   void send_live_entry(const LogEntry& entry, const std::vector<RoutedBatch>& batches);
   void discard_live_cursor();

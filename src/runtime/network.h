@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/result.h"
@@ -20,6 +21,14 @@ struct Frame {
   uint16_t type = 0;
   uint64_t request_id = 0;
   Buffer payload;  // A received payload may pin a larger receive buffer.
+  // The rest of the payload of a frame to send. A received frame has none.
+  std::vector<Buffer> other_parts;
+
+  [[nodiscard]] size_t get_payload_bytes() const {
+    size_t byte_count = payload.size();
+    for (const Buffer& part : other_parts) byte_count += part.size();
+    return byte_count;
+  }
 };
 
 // Delivers a prefix of the frames sent, in order. Destroying the last reference closes it.

@@ -44,6 +44,11 @@ void SimulatedSocket::start(Handlers handlers) {
 
 void SimulatedSocket::send(Frame frame) {
   if (is_closed_) return;
+  if (!frame.other_parts.empty()) {
+    Bytes payload(frame.payload);
+    for (const Buffer& part : std::exchange(frame.other_parts, {})) payload.append(part);
+    frame.payload = std::move(payload);
+  }
   CHECK(frame.payload.size() <= kMaxFramePayloadBytes, "byte_count={}", frame.payload.size());
   queued_bytes_ += get_wire_size(frame);
   queued_frames_.push_back(std::move(frame));
