@@ -17,7 +17,7 @@ stand-in for the others.
 - **Each writer continues with different records.** With one fixed WAL stream, an entry of a fenced
   writer that survived wrongly would equal the right one.
 - **Each run enables about 40% of the kinds of fault,** so that frequent faults do not hide rare ones.
-- **Recovery is a check too.** It found eight of the eleven bugs below; none gave a wrong page.
+- **Recovery is a check too.** It found eight of the eleven bugs below; none of those gave a wrong page.
 
 A seed costs about 0.11 s of CPU for about 12 s of virtual time, 14 faults, 170 acknowledged
 appends, 440 answered reads and 3.6 splits. The profile is flat: no function takes 5%.
@@ -60,6 +60,10 @@ on. This shows a real gap: nothing scrubs the journal, so damage can stay unnoti
 
 The seeds also catch regressions: a change to ingest images gave wrong pages after a base backup in
 about 0.7% of them, until commits b97374f and 5a86e1e.
+
+Seed 55,113 of commit 31a5505 lost an acknowledged append. A log server returned with a former disk,
+and was listed with two workers, one as a member and one as a leaving member. An appointment names
+only the node, so both workers led the same epoch. Now only the first listed worker leads.
 
 ## Planted defects
 

@@ -102,7 +102,10 @@ bool ReplicaTable::is_member(const DatabaseRoute& route) const {
 
 bool ReplicaTable::is_appointed(const DatabaseRoute& route) const {
   const NodeIdentity& node = environment_.context.node;
-  return route.log.leader_name == node.name && route.log.leader_incarnation == node.incarnation;
+  // A node whose former disk has returned can be listed with two workers. Only one of them leads.
+  const LogMember* member = route.find_log_member(node.name);
+  return route.log.leader_name == node.name && route.log.leader_incarnation == node.incarnation &&
+         member != nullptr && environment_.context.is_at(member->location);
 }
 
 void ReplicaTable::update_route(DatabaseRoute route) {
