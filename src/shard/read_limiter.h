@@ -1,5 +1,8 @@
 #pragma once
 
+#include <set>
+
+#include "base/page_key.h"
 #include "base/result.h"
 #include "runtime/synchronization.h"
 
@@ -8,34 +11,41 @@ namespace pagestore {
 // Bounds the expensive reads that run and that wait. Must outlive its permits and waiters.
 class ReadLimiter {
  public:
-  ReadLimiter(Scheduler& scheduler, size_t max_running_count, size_t max_waiting_count,
-              Duration max_wait)
-      : scheduler_(scheduler),
-        permits_(scheduler, max_running_count),
-        max_waiting_count_(max_waiting_count),
-        max_wait_(max_wait) {}
+  struct Limits {
+    size_t running_count = 8;
+    size_t waiting_count = 256;
+    // Keeps one connection's reads of one page from filling the queue, and so from starving other
+    // clients and retention.
+    size_t waiting_count_per_flow = 8;
+    Duration wait = 5s;
+  };
+  // The identity of a connection, and a page.
+  using Flow = std::pair<const void*, PageKey>;
+
+  ReadLimiter(Scheduler& scheduler, Limits limits)
+      : scheduler_(scheduler), limits_(limits), permits_(scheduler, limits.running_count) {}
 
   // Returns kOverloaded at once if the queue is full, and instead of a permit that comes late.
-  Task<Result<Semaphore::Permit>> acquire_permit() {
-    if (waiting_count_ >= max_waiting_count_) {
-      co_return make_error(ErrorCode::kOverloaded, "waiting_count={} reads are queued",
-                           waiting_count_);
+  Task<Result<Semaphore::Permit>> acquire_permit(Flow flow) {
+    if (waiting_flows_.size() >= limits_.waiting_count ||
+        waiting_flows_.count(flow) >= limits_.waiting_count_per_flow) {
+      co_return make_error(ErrorCode::kOverloaded, "key={}: waiting_count={} reads are queued",
+                           flow.second, waiting_flows_.size());
     }
-    const TimePoint deadline = scheduler_.get_time() + max_wait_;
-    ++waiting_count_;
-    const std::shared_ptr<void> count_guard(nullptr, [this](void*) { --waiting_count_; });
+    const TimePoint deadline = scheduler_.get_time() + limits_.wait;
+    const std::shared_ptr<void> entry_guard(nullptr, [this, entry = waiting_flows_.insert(flow)](
+                                                         void*) { waiting_flows_.erase(entry); });
     Semaphore::Permit permit = co_await permits_.acquire();
     if (scheduler_.get_time() <= deadline) co_return permit;
-    co_return make_error(ErrorCode::kOverloaded, "the read was queued for more than {} ms",
-                         max_wait_ / 1ms);
+    co_return make_error(ErrorCode::kOverloaded, "key={}: the read was queued for more than {} ms",
+                         flow.second, limits_.wait / 1ms);
   }
 
  private:
   Scheduler& scheduler_;
+  const Limits limits_;
   Semaphore permits_;
-  const size_t max_waiting_count_;
-  const Duration max_wait_;
-  size_t waiting_count_ = 0;
+  std::multiset<Flow> waiting_flows_;
 };
 
 }  // namespace pagestore

@@ -7,30 +7,41 @@
 namespace pagestore {
 namespace {
 
-Task<bool> run_read(Runtime& runtime, ReadLimiter& limiter) {
-  const Result<Semaphore::Permit> permit = co_await limiter.acquire_permit();
+using testing::ElementsAre;
+
+Task<bool> run_read(Runtime& runtime, ReadLimiter& limiter, BlockNumber block) {
+  const auto permit = co_await limiter.acquire_permit({nullptr, {.block = block}});
   if (permit) co_await sleep_for(runtime, 1s);
   co_return permit.has_value();
 }
 
-std::vector<bool> run_concurrent_reads(size_t max_waiting_count, Duration max_wait) {
+// Returns whether each read has run. One runs at a time, and takes a second.
+std::vector<bool> run_concurrent_reads(ReadLimiter::Limits limits,
+                                       const std::vector<BlockNumber>& blocks) {
   Simulator simulator(1);
   Runtime& runtime = simulator.add_node("node").get_runtime();
-  ReadLimiter limiter(runtime, 1, max_waiting_count, max_wait);
+  limits.running_count = 1;
+  ReadLimiter limiter(runtime, limits);
   std::vector<Task<bool>> reads;
-  while (reads.size() < 5) reads.push_back(run_read(runtime, limiter));
+  reads.reserve(blocks.size());
+  for (const BlockNumber block : blocks) reads.push_back(run_read(runtime, limiter, block));
   std::vector<bool> results = simulator.run_task(wait_for_all(runtime, std::move(reads)));
-  EXPECT_TRUE(simulator.run_task(run_read(runtime, limiter)));
+  EXPECT_TRUE(simulator.run_task(run_read(runtime, limiter, blocks.front())));
   return results;
 }
 
 TEST(ReadLimiterTest, RefusesReadsBeyondTheQueueLength) {
-  EXPECT_THAT(run_concurrent_reads(2, 1min), testing::ElementsAre(true, true, true, false, false));
+  EXPECT_THAT(run_concurrent_reads({.waiting_count = 2}, {1, 2, 3, 4}),
+              ElementsAre(true, true, true, false));
+}
+
+TEST(ReadLimiterTest, OneFlowLeavesRoomForOthers) {
+  EXPECT_THAT(run_concurrent_reads({.waiting_count = 2, .waiting_count_per_flow = 1}, {1, 1, 1, 2}),
+              ElementsAre(true, true, false, true));
 }
 
 TEST(ReadLimiterTest, RefusesReadsThatHaveWaitedTooLong) {
-  EXPECT_THAT(run_concurrent_reads(9, 1500ms),
-              testing::ElementsAre(true, true, false, false, false));
+  EXPECT_THAT(run_concurrent_reads({.wait = 1500ms}, {1, 2, 3}), ElementsAre(true, true, false));
 }
 
 }  // namespace

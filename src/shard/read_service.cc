@@ -85,8 +85,9 @@ auto read_item(ShardStore& store, Database& /*database*/, const ExplainRequest& 
 }
 
 template <typename Item>
-Task<Result<Item>> run_with_permit(ReadLimiter& limiter, Task<Result<Item>> read) {
-  CO_ASSIGN_OR_RETURN(const Semaphore::Permit permit, co_await limiter.acquire_permit());
+Task<Result<Item>> run_with_permit(ReadLimiter& limiter, ReadLimiter::Flow flow,
+                                   Task<Result<Item>> read) {
+  CO_ASSIGN_OR_RETURN(const Semaphore::Permit permit, co_await limiter.acquire_permit(flow));
   co_return co_await read;
 }
 
@@ -174,7 +175,7 @@ Task<Result<ReadService::Admission>> ReadService::admit(const ReadTarget& target
 
 template <typename Request>
 Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
-                                                                RpcChannelPtr /*channel*/) {
+                                                                RpcChannelPtr channel) {
   using Item = typename Request::Item;
   using Response = typename Request::Response;
   CO_RETURN_IF_ERROR(check_keys(request));
@@ -192,7 +193,8 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
     Task<Result<Item>> task = read_item(*store, database, request, key);
     const bool is_fsm_leaf = std::is_same_v<Request, GetPagesRequest> && key.fork == Fork::kFsm &&
                              postgres::is_fsm_leaf_block(key.block);
-    return is_fsm_leaf ? run_with_permit(replica.get_fsm_read_limiter(), std::move(task))
+    return is_fsm_leaf ? run_with_permit(replica.get_fsm_read_limiter(), {channel.get(), key},
+                                         std::move(task))
                        : std::move(task);
   };
   if (request.keys.size() == 1) {

@@ -11,8 +11,6 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kSubscribeTimeout = 2s;
-constexpr size_t kMaxRunningFsmReadCount = 8;
-constexpr size_t kMaxWaitingFsmReadCount = 128;
 constexpr Duration kPrimaryFlushTimeout = 3s;
 constexpr Duration kPollInterval = 5ms;
 // How long a stream stays at a follower, which learns of commits later than the leader.
@@ -37,8 +35,7 @@ ShardReplica::ShardReplica(const ReplicaContext& context, std::shared_ptr<Hosted
       skips_replay_wait_(is_test_hook_active("defect.shard.skip_replay_wait")),
       waiters_(context.worker.runtime),
       stream_signal_(context.worker.runtime),
-      fsm_read_limiter_(context.worker.runtime, kMaxRunningFsmReadCount, kMaxWaitingFsmReadCount,
-                        kMaxReplayWait) {
+      fsm_read_limiter_(context.worker.runtime, {.wait = kMaxReplayWait}) {
   open_store(std::move(pointer));
   stream_task_.spawn(follow_log());
 }

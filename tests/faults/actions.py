@@ -20,6 +20,7 @@ def inject_fault(cluster: Cluster, fault: str, *names: str) -> Iterator[None]:
     finally:
         cluster.resume_node(*names)
     if fault == "kill":
+        assert all(node.pid or node.name in names for node in cluster.list_nodes())
         cluster.start()
 
 

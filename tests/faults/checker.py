@@ -1,7 +1,9 @@
 """The history checker as a background process that keeps one database under load."""
 
 import json
+import re
 import subprocess
+from pathlib import Path
 from typing import Any
 
 from tests.support.cluster import BUILD_DIRECTORY, COMMAND_TIMEOUT_SECONDS, Cluster, wait_until
@@ -20,6 +22,7 @@ DEFAULT_OPTIONS = {
 # More than the appends in progress and those of one progress interval.
 PROGRESS_EVENT_COUNT = 40
 PROGRESS_TIMEOUT_SECONDS = 120
+CRASH_PATTERN = r".*(check failed|Sanitizer|runtime error).*"
 
 
 class Checker:
@@ -91,4 +94,9 @@ class Checker:
         assert not summary["violations"], "\n".join(summary["violations"])
         for kind in ("client", "direct", "main", "vm", "fsm", "size"):
             assert summary.get(f"{kind}_answer_count", 0) > 0, f"no {kind} read was checked"
+        for node in self.cluster.list_nodes():
+            assert node.pid, f"{node.name} has exited"
+            # A restart of the killed nodes would hide an earlier crash of another one.
+            crash = re.search(CRASH_PATTERN, Path(node.log_file).read_text(errors="replace"))
+            assert not crash, f"{node.name}: {crash.group()}"
         return summary

@@ -124,6 +124,9 @@ void add_workload_options(CLI::App& application, WorkloadOptions& options) {
   application.add_option("--retention-seconds", options.database.retention_seconds);
   application.add_option("--seed", options.compute.seed);
   application.add_option("--pages", options.compute.page_count, "Initial size of the database");
+  application.add_option(
+      "--digests", options.compute.emits_digests,
+      "Appends carry page digests, with which the servers find wrong pages first");
   application.add_option("--max-append-bytes", options.max_append_bytes);
   application.add_option("--max-shards", options.max_shard_count, "Sealed and aborted ones count");
   add_interval_option(application, "append", options.append_interval);
