@@ -87,6 +87,9 @@ void start_heap_prefaulting() {
 
   static extent_hooks_t hooks = *read_setting<extent_hooks_t*>("arena.0.extent_hooks");
   hooks.alloc = allocate_extent;
+  // Allows every merge. jemalloc's own hook initializes the calling thread, which allocates while
+  // the arena is locked, and so deadlocks in a thread whose first call frees a large block.
+  hooks.merge = [](extent_hooks_t*, void*, size_t, void*, size_t, bool, unsigned) { return false; };
   hooks.dalloc = nullptr;
   hooks.decommit = nullptr;
   extent_hooks_t* hooks_address = &hooks;
