@@ -41,8 +41,14 @@ void add_tag(BlockChange& change, const BlockReference& block) {
   tag.block = block.key.block;
 }
 
+// std::ranges::copy compiles to a loop here, which is slower than memcpy for tens of bytes.
+uint8_t* put_bytes(uint8_t* address, ByteSpan bytes) {
+  if (!bytes.empty()) std::memcpy(address, bytes.data(), bytes.size());
+  return address + bytes.size();
+}
+
 uint8_t* put_sized_bytes(uint8_t* address, ByteSpan bytes) {
-  return std::ranges::copy(bytes, store_varint(address, bytes.size())).out;
+  return put_bytes(store_varint(address, bytes.size()), bytes);
 }
 
 template <typename T>
@@ -115,13 +121,14 @@ BlockChange make_block_change(const WalCursor& cursor, const WalRecord& record,
   return change;
 }
 
-void append_block_change(Bytes& output, const WalCursor& cursor, const WalRecord& record,
-                         size_t block_index) {
+ByteSpan append_block_change(Bytes& output, const WalCursor& cursor, const WalRecord& record,
+                             size_t block_index) {
   const BlockReference& block = record.blocks[block_index];
   const ByteSpan data = get_needed_data(block);
   output.reserve(output.size() + kMaxFixedFieldSize + record.blocks.size() * kMaxTagSize +
                  record.main_data.size() + block.image.bytes.size() + data.size());
-  uint8_t* address = output.end();
+  uint8_t* const start = output.end();
+  uint8_t* address = start;
   const uint8_t flags = make_flags(cursor, record, block);
   *address++ = flags;
   store<uint16_t>(address, (record.info & 0xF0) << kInfoShift |
@@ -142,7 +149,9 @@ void append_block_change(Bytes& output, const WalCursor& cursor, const WalRecord
     address = store_varint(store_varint(address, block.image.hole_offset), block.image.hole_length);
     address = put_sized_bytes(address, block.image.bytes);
   }
-  output.resize(std::ranges::copy(data, address).out - output.data());
+  address = put_bytes(address, data);
+  output.resize(address - output.data());
+  return {start, address};
 }
 
 Result<BlockChange> decode_block_change(ByteSpan bytes, const PageKey& key, Lsn end_lsn) {

@@ -41,9 +41,9 @@ struct BlockChange {
                                             size_t block_index);
 
 // Appends the stored form of make_block_change(cursor, record, block_index), without the page key
-// and the LSN.
-void append_block_change(Bytes& output, const WalCursor& cursor, const WalRecord& record,
-                         size_t block_index);
+// and the LSN. Returns the appended bytes.
+ByteSpan append_block_change(Bytes& output, const WalCursor& cursor, const WalRecord& record,
+                             size_t block_index);
 
 // Inverts append_block_change. Returns kCorruption for malformed bytes.
 Result<BlockChange> decode_block_change(ByteSpan bytes, const PageKey& key, Lsn end_lsn);

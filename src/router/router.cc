@@ -37,14 +37,16 @@ class Router::DigestReader {
     }
   }
 
-  [[nodiscard]] std::optional<PageDigests> find_digests(uint32_t target) const {
+  // Sets piece.digests in place: a returned optional is loaded just after its parts are stored.
+  void attach_digests(uint32_t target, Piece& piece) const {
     for (size_t offset = 0; offset + sizeof(RecordDigest) <= remaining_.size();
          offset += sizeof(RecordDigest)) {
       const auto digest = load<RecordDigest>(remaining_.data() + offset);
-      if (digest.record_index != record_index_) break;
-      if (digest.target == target) return digest.digests;
+      if (digest.record_index != record_index_) return;
+      if (digest.target != target) continue;
+      piece.digests = load<PageDigests>(&remaining_[offset + offsetof(RecordDigest, digests)]);
+      return;
     }
-    return std::nullopt;
   }
 
  private:
@@ -106,14 +108,14 @@ void Router::add_blocks(const postgres::DecodedRecord& decoded, const DigestRead
   for (const postgres::BlockEffect& effect : decoded.effects.blocks) {
     const postgres::BlockReference& block = record.blocks[effect.block_index];
     if (const auto owners = batches_.find_owners(block.key); !owners.empty()) {
+      Piece piece{.kind = effect.is_base ? PieceKind::kBlockBase : PieceKind::kBlockDelta,
+                  .key = block.key,
+                  .lsn = record.end_lsn};
+      digests.attach_digests(block.id, piece);
       payload_.clear();
-      postgres::append_block_change(payload_, decoder_.get_cursor(), record, effect.block_index);
-      batches_.add_piece({.kind = effect.is_base ? PieceKind::kBlockBase : PieceKind::kBlockDelta,
-                          .key = block.key,
-                          .lsn = record.end_lsn,
-                          .digests = digests.find_digests(block.id),
-                          .payload = payload_},
-                         owners);
+      piece.payload = postgres::append_block_change(payload_, decoder_.get_cursor(), record,
+                                                    effect.block_index);
+      batches_.add_piece(piece, owners);
     }
     if (block.key.fork == Fork::kFsm) ++candidate_generation_;
     if (!effect.extends_fork) continue;
@@ -136,14 +138,15 @@ void Router::add_vm_clears(const postgres::DecodedRecord& decoded, const DigestR
   PageKey last_key = make_vm_key(clears.front());
   for (size_t index = 0; index < clears.size();) {
     const PageKey key = make_vm_key(clears[index]);
-    const auto page_digests = digests.find_digests(RecordDigest::kFirstVmClearTarget + index);
+    Piece piece{.kind = PieceKind::kVmClear, .key = key, .lsn = lsn};
+    digests.attach_digests(RecordDigest::kFirstVmClearTarget + index, piece);
     payload_.clear();
     for (; index < clears.size() && make_vm_key(clears[index]) == key; ++index) {
       append_varint(payload_, clears[index].heap_block);
       append_varint(payload_, clears[index].bits);
     }
-    batches_.add_piece({PieceKind::kVmClear, key, lsn, page_digests, payload_},
-                       batches_.find_owners(key));
+    piece.payload = payload_;
+    batches_.add_piece(piece, batches_.find_owners(key));
     last_key = std::max(last_key, key);
   }
   extend_fork(last_key.get_fork_id(), last_key.block + 1, lsn);

@@ -15,6 +15,15 @@ constexpr uint8_t kHasDirectory = 0x40;
 constexpr uint8_t kHasDigests = 0x80;
 constexpr size_t kMaxHeaderBytes = 1 + 6 * kMaxVarintBytes + sizeof(PageDigests);
 
+// As store_varint, without a branch between one and two bytes, which is unpredictable for the
+// fields of a piece. May write one byte beyond the result.
+uint8_t* store_short_varint(uint8_t* address, uint64_t value) {
+  if (value >= 1 << 14) return store_varint(address, value);
+  const uint64_t has_second_byte = value >= 0x80;
+  store<uint16_t>(address, (value & 0x7F) | has_second_byte << 7 | (value >> 7) << 8);
+  return address + 1 + has_second_byte;
+}
+
 }  // namespace
 
 std::string to_string(PieceKind kind) {
@@ -42,13 +51,13 @@ void PieceWriter::append(const Piece& piece) {
     cursor = store_varint(cursor, relation.directory.database_oid);
   }
   cursor = store_varint(cursor, relation.relation_number);
-  cursor = store_varint(cursor, static_cast<BlockNumber>(piece.key.block + 1));
-  cursor = store_varint(cursor, piece.lsn - previous_lsn_);
+  cursor = store_short_varint(cursor, static_cast<BlockNumber>(piece.key.block + 1));
+  cursor = store_short_varint(cursor, piece.lsn - previous_lsn_);
   if (piece.digests) {
     store(cursor, *piece.digests);
     cursor += sizeof(PageDigests);
   }
-  cursor = store_varint(cursor, piece.payload.size());
+  cursor = store_short_varint(cursor, piece.payload.size());
   bytes_.resize(cursor - bytes_.data());
   bytes_.append(piece.payload);
   previous_directory_ = relation.directory;

@@ -56,7 +56,7 @@ void read_log_rate(TableReader& reader, RateCurve& curve) {
 }
 
 void read_schema(TableReader reader, generator::ComputeOptions& options) {
-  reader.read_number("tables_per_thread", options.tables_per_partition, 1, 1000);
+  reader.read_number("tables_per_thread", options.tables_per_partition, 1, 100'000);
   reader.read_number("indexes_per_table", options.indexes_per_table, 0, 16);
   reader.read_number("row_bytes", options.row_bytes, 64, 1024);
   reader.read_number("update_bytes", options.update_bytes, 8, options.row_bytes - 24);

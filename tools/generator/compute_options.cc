@@ -17,7 +17,7 @@ Status check_range(std::string_view name, double value, double minimum, double m
 Status validate_options(const ComputeOptions& options) {
   RETURN_IF_ERROR(check_range("page_count", options.page_count, 1, 1 << 26));
   RETURN_IF_ERROR(check_range("partition_count", options.partition_count, 1, 64));
-  RETURN_IF_ERROR(check_range("tables_per_partition", options.tables_per_partition, 1, 1000));
+  RETURN_IF_ERROR(check_range("tables_per_partition", options.tables_per_partition, 1, 100'000));
   RETURN_IF_ERROR(check_range("indexes_per_table", options.indexes_per_table, 0, 16));
   RETURN_IF_ERROR(check_range("row_bytes", options.row_bytes, 64, 1024));
   RETURN_IF_ERROR(check_range("update_bytes", options.update_bytes, 8, options.row_bytes - 24));
