@@ -83,6 +83,26 @@ TEST_F(MetadataTest, PublicationRequiresPrimaryIncarnationAndRevision) {
   EXPECT_EQ(pointers.front().pointer.revision, last_revision);
 }
 
+TEST_F(MetadataTest, PublicationWithCurrentRouteTakesOneCallAndIsFencedWithOutdatedOne) {
+  const WorkerContext context = make_context(*register_as(registration_));
+  const auto publish_with_route = [&](uint64_t pointer_revision, const DatabaseRoute& route) {
+    return simulator_.run_task(publish_manifest_pointer(
+        context, kDatabaseId, ShardId{1}, {.revision = pointer_revision}, route.record_revision));
+  };
+  store_replicas(kDatabaseId, {own_worker_});
+  const DatabaseRoute first = *simulator_.run_task(load_route(store_, kDatabaseId));
+  const uint64_t call_count = simulator_.get_metadata_store_state().call_count;
+  uint64_t revision = publish_with_route(0, first)->revision;
+  EXPECT_EQ(simulator_.get_metadata_store_state().call_count, call_count + 1);
+  store_replicas(kDatabaseId, {other_worker_});
+  EXPECT_EQ(publish_with_route(revision, first).error().code, ErrorCode::kFenced);
+  store_replicas(kDatabaseId, {own_worker_});
+  revision = publish_with_route(revision, first)->revision;
+  const DatabaseRoute last = *simulator_.run_task(load_route(store_, kDatabaseId));
+  ASSERT_TRUE(register_as(registration_));
+  EXPECT_EQ(publish_with_route(revision, last).error().code, ErrorCode::kFenced);
+}
+
 TEST_F(MetadataTest, PublicationIsFencedByFailoverBetweenItsCheckAndItsWrite) {
   const WorkerContext context = make_context(*register_as(registration_));
   store_replicas(kDatabaseId, {own_worker_});

@@ -107,9 +107,11 @@ Task<Result<NodeIdentity>> try_register_node(Runtime& runtime, MetadataStore& st
                         .disk_uuid = identity->disk_uuid,
                         .incarnation = previous.record.incarnation + 1,
                         .worker_addresses = registration.worker_addresses};
-  CO_RETURN_IF_ERROR(co_await store.commit(
-      {{{key, previous.revision}}, {{key, encode_record(node)}, {kRegistrationKey, node.name}}}));
-  co_return NodeIdentity{node.name, node.incarnation, node.disk_uuid, worker_count};
+  CO_ASSIGN_OR_RETURN(
+      const uint64_t revision,
+      co_await store.commit({{{key, previous.revision}},
+                             {{key, encode_record(node)}, {kRegistrationKey, node.name}}}));
+  co_return NodeIdentity{node.name, node.incarnation, node.disk_uuid, worker_count, revision};
 }
 
 }  // namespace

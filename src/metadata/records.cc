@@ -68,7 +68,8 @@ DatabaseRoute make_route(const Stored<DatabaseRecord>& database, ServerLookup fi
       .map = record.map,
       .log = {record.log.epoch, record.log.leader_name, record.log.leader_incarnation},
       .retention_lsn = record.retention.lsn,
-      .retention_target_lsn = record.retention.target_lsn};
+      .retention_target_lsn = record.retention.target_lsn,
+      .record_revision = database.revision};
   const auto locate_worker = [&](const WorkerId& worker) {
     WorkerLocation location{worker.node_name, worker.worker_index};
     if (const Stored<ServerRecord>* server = find_server(worker.node_name)) {

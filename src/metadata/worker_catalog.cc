@@ -130,13 +130,18 @@ Task<Result<std::vector<ShardPointer>>> load_manifest_pointers(MetadataStore& st
 
 Task<Result<ManifestPointer>> publish_manifest_pointer(const WorkerContext& context,
                                                        DatabaseId database_id, ShardId shard_id,
-                                                       ManifestPointer pointer) {
+                                                       ManifestPointer pointer,
+                                                       uint64_t primary_revision) {
   const std::string key = make_pointer_key(database_id, shard_id);
   const uint64_t expected_revision = std::exchange(pointer.revision, 0);
   const std::string value = encode_record(PointerRecord{shard_id, pointer});
+  const bool skips_fencing = is_test_hook_active("defect.metadata.publish_without_fencing");
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     Transaction transaction{.writes = {{key, value}}};
-    if (!is_test_hook_active("defect.metadata.publish_without_fencing")) {
+    if (attempt == 0 && primary_revision != 0 && context.node.record_revision != 0) {
+      transaction.conditions = {{make_node_key(context.node.name), context.node.record_revision},
+                                {make_database_key(database_id), primary_revision}};
+    } else if (!skips_fencing) {
       CO_ASSIGN_OR_RETURN(transaction.conditions,
                           co_await load_primary_conditions(context, database_id, shard_id));
     }

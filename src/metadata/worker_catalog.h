@@ -31,8 +31,12 @@ Task<Result<std::vector<ShardPointer>>> load_manifest_pointers(MetadataStore& st
 // Replaces the shard's pointer in one transaction, which requires that this worker is the shard's
 // primary, that the node's incarnation is current (kFenced otherwise), and that the stored pointer
 // has pointer.revision (kConflict otherwise). Returns pointer with its new revision.
+//
+// primary_revision is the record_revision of a route in which this worker is the shard's primary,
+// or 0. While that record is current, the publication needs no read.
 Task<Result<ManifestPointer>> publish_manifest_pointer(const WorkerContext& context,
                                                        DatabaseId database_id, ShardId shard_id,
-                                                       ManifestPointer pointer);
+                                                       ManifestPointer pointer,
+                                                       uint64_t primary_revision = 0);
 
 }  // namespace pagestore

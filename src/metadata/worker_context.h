@@ -15,6 +15,7 @@ struct NodeIdentity {
   uint64_t incarnation = 0;  // Higher at each start.
   std::string disk_uuid;     // Created with the data directory.
   uint32_t worker_count = 0;
+  uint64_t record_revision = 0;  // Of this start's node record; 0 if it is unknown.
 };
 
 // What the host, a process or the simulator, gives to one worker of a node. It outlives the worker.

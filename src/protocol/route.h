@@ -71,6 +71,8 @@ struct DatabaseRoute {
   Lsn retention_lsn;
   // The next retention_lsn, always the end of a log entry. See ManifestPointer::prepared_lsn.
   Lsn retention_target_lsn;
+  // The etcd revision of the database's record alone; 0 if it is unknown.
+  uint64_t record_revision = 0;
 
   // Return nullptr if there is none.
   [[nodiscard]] const ShardPlacement* find_placement(ShardId shard_id) const {

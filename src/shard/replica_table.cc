@@ -114,7 +114,10 @@ Task<> ShardReplicaTable::attach_replicas(DatabaseId database_id) {
   Backoff backoff(context_.worker.runtime, 10ms, 500ms);
   while (!get_unattached_shard_ids(database_id).empty()) {
     Result<std::vector<ShardPointer>> pointers;
-    {
+    // The shards of a new database start empty. If the route is outdated, they have merely read
+    // their pointers early.
+    if (const DatabaseRoute& route = databases_.at(database_id)->get_route();
+        route.log.is_created || route.map.version > 1) {
       const Semaphore::Permit permit = co_await attach_permits_.acquire();
       pointers = co_await load_manifest_pointers(context_.worker.metadata_store, database_id);
     }

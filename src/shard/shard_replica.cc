@@ -48,11 +48,15 @@ void ShardReplica::open_store(ManifestPointer pointer) {
   configure_store();
 }
 
+bool ShardReplica::is_primary_in_route() const {
+  const ShardPlacement* placement = database_->get_route().find_placement(shard_id_);
+  return placement != nullptr && !placement->replicas.empty() &&
+         context_.worker.is_at(placement->replicas.front());
+}
+
 void ShardReplica::configure_store() {
   const DatabaseRoute& route = database_->get_route();
-  const ShardPlacement* placement = route.find_placement(shard_id_);
-  is_primary_ = placement != nullptr && !placement->replicas.empty() &&
-                context_.worker.is_at(placement->replicas.front());
+  is_primary_ = is_primary_in_route();
   store_->set_primary(is_primary_);
   store_->set_retention(route.retention_lsn, route.retention_target_lsn);
 }
@@ -343,8 +347,9 @@ Task<Result<ManifestPointer>> ShardReplica::load_pointer() {
 
 Task<Result<ManifestPointer>> ShardReplica::publish_pointer(ManifestPointer pointer) {
   pointer.map_version = std::max(pointer.map_version, database_->get_map().version);
-  return publish_manifest_pointer(context_.worker, database_->get_id(), shard_id_,
-                                  std::move(pointer));
+  const DatabaseRoute& route = database_->get_route();
+  return publish_manifest_pointer(context_.worker, route.database_id, shard_id_, std::move(pointer),
+                                  is_primary_in_route() ? route.record_revision : 0);
 }
 
 Result<ManifestPointer> find_start_pointer(const std::vector<ShardPointer>& pointers,

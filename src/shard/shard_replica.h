@@ -72,6 +72,7 @@ class ShardReplica : private ShardStoreHost {
   void on_rewind() override { restart_stream(); }
 
   void open_store(ManifestPointer pointer);
+  [[nodiscard]] bool is_primary_in_route() const;
   void configure_store();
   [[nodiscard]] bool has_reached_end() const;
   [[nodiscard]] bool is_caught_up() const { return is_live_ || has_reached_end(); }
