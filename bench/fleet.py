@@ -18,7 +18,9 @@ from typing import Any
 
 from tests.support.cluster import REPOSITORY_DIRECTORY, Cluster, Node, wait_until
 
-IDLE_SECONDS = 10
+IDLE_SECONDS = 5
+COLD_READ_COUNT = 100
+FIRST_RELATION = "1663/5/16384"
 
 
 def read_cpu_seconds(node: Node) -> float:
@@ -90,6 +92,31 @@ def measure_server_restart(cluster: Cluster, name: str) -> dict[str, float]:
     }
 
 
+def measure_cold_reads(cluster: Cluster) -> dict[str, Any]:
+    """Restarts all shard servers, and times two `page get` commands in each of 100 idle databases.
+
+    The times include the start of the program and its request for the route.
+    """
+    cluster.kill_node(*(node.name for node in cluster.list_nodes("shard-server")))
+    restart_seconds = measure_seconds(cluster.start)
+    first_ms: list[float] = []
+    second_ms: list[float] = []
+    for number in range(1, COLD_READ_COUNT + 1):
+        name = f"idle-{number}"
+        command = ["page", "get", name, f"--relation={FIRST_RELATION}", "--fork=main", "--block=0"]
+        command.append(f"--lsn={cluster.show_database(name)['commit_lsn']}")
+        for times_ms in (first_ms, second_ms):
+            start_time = time.monotonic()
+            page = cluster.run(*command).stdout
+            times_ms.append(round(1000 * (time.monotonic() - start_time), 1))
+            if not any(page):
+                raise RuntimeError(f"block 0 of {FIRST_RELATION} in database {name} is empty")
+    return {"restart_seconds": restart_seconds} | {
+        name: {"p50": sorted(times)[len(times) // 2], "p99": sorted(times)[-2], "max": max(times)}
+        for name, times in [("first_ms", first_ms), ("second_ms", second_ms)]
+    }
+
+
 def measure_controller_restart(cluster: Cluster) -> float:
     """Times from the kill of all controllers until one of them has restarted and answers."""
     names = [node.name for node in cluster.list_nodes("controller")]
@@ -127,25 +154,33 @@ def main() -> None:
     parser.add_argument("--scale", type=float, default=1)
     parser.add_argument("--shard-servers", type=int, default=10)
     parser.add_argument("--duration", type=float, default=30, help="seconds of measured load")
-    parser.add_argument("--settle", type=float, default=200, help="seconds from load to idle")
+    parser.add_argument(
+        "--idle-at", type=float, default=480, help="seconds from the start to the idle measurement"
+    )
     arguments = parser.parse_args()
 
     def print_result(name: str, value: object) -> None:
         print(json.dumps({name: value}), file=sys.__stdout__, flush=True)
 
+    idle_time = time.monotonic() + arguments.idle_at
     sys.stdout = sys.stderr  # Cluster prints the nodes' logs on exit.
     with Cluster(Path(tempfile.mkdtemp(dir=arguments.directory))) as cluster:
         cluster.start(
-            f"--shard-servers={arguments.shard_servers}", "--workers=1", "--memory-mib=256"
+            f"--shard-servers={arguments.shard_servers}",
+            "--workers=1",
+            "--memory-mib=512",
+            "--shard-server-options=busy-poll-us=0",
+            "--log-server-options=busy-poll-us=0",
         )
         print_result("empty_cluster", measure_idle_cost(cluster, 2))
         print_result("workload", run_workload(cluster, arguments.scale, arguments.duration))
         print_result("after_workload", measure_idle_cost(cluster, 1))
-        time.sleep(arguments.settle)
+        time.sleep(max(0, idle_time - time.monotonic()))
         print_result("idle_fleet", measure_idle_cost(cluster, IDLE_SECONDS))
         shard_server = cluster.list_nodes("shard-server")[0].name
         print_result("shard_server_restart", measure_server_restart(cluster, shard_server))
         print_result("controller_restart_seconds", measure_controller_restart(cluster))
+        print_result("cold_reads", measure_cold_reads(cluster))
         print_result("shard_failover", measure_failover(cluster, shard_server))
         log_server = cluster.list_nodes("log-server")[0].name
         print_result("log_failover", measure_failover(cluster, log_server))
