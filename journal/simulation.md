@@ -62,8 +62,10 @@ The seeds also catch regressions: a change to ingest images gave wrong pages aft
 about 0.7% of them, until commits b97374f and 5a86e1e.
 
 Seed 55,113 of commit 31a5505 lost an acknowledged append. A log server returned with a former disk,
-and was listed with two workers, one as a member and one as a leaving member. An appointment names
-only the node, so both workers led the same epoch. Now only the first listed worker leads.
+and was listed with two workers, one as a member and one as a leaving member. An appointment named
+only the node, so both workers led the same epoch. The first fix let only the first listed worker
+lead. That is unique only within one route revision, since the members change without a new epoch, so
+the appointment now names the worker index too.
 
 ## Planted defects
 

@@ -67,7 +67,7 @@ RouteCache::AddressList RouteCache::get_replica_addresses(ShardId shard_id) cons
 }
 
 Result<Address> RouteCache::get_leader_address() const {
-  if (const LogMember* leader = route_.find_log_member(route_.log.leader_name)) {
+  if (const LogMember* leader = route_.find_log_leader()) {
     return leader->location.address;
   }
   return make_error(ErrorCode::kUnavailable, "the log of database '{}' has no leader", route_.name);

@@ -98,7 +98,7 @@ void Catalog::add_usage(const DatabaseRecord& database, int sign) {
     if (is_leader) usage[worker.worker_index].leader_count += sign;
   };
   for (const LogMemberRecord& member : database.log.members) {
-    add_replica(member.worker, member.worker.node_name == database.log.leader_name);
+    add_replica(member.worker, database.log.is_leader(member.worker));
   }
   for (const LogMemberRecord& member : database.log.leaving_members) {
     add_replica(member.worker, /*is_leader=*/false);

@@ -70,9 +70,8 @@ const LogMemberRecord* choose_leader(const TermContext& context, const LogRecord
 }
 
 bool repair_leader(const TermContext& context, LogRecord& log) {
-  const auto leader = std::ranges::find_if(log.members, [&](const LogMemberRecord& member) {
-    return member.worker.node_name == log.leader_name;
-  });
+  const auto leader = std::ranges::find_if(
+      log.members, [&](const LogMemberRecord& member) { return log.is_leader(member.worker); });
   bool is_leading = false;
   if (leader != log.members.end()) {
     const ServerRecord& server = get_server(context, leader->worker);
@@ -141,6 +140,7 @@ bool adjust_replica_count(const TermContext& context, const DatabaseRecord& data
 void appoint_leader(const TermContext& context, LogRecord& log, const LogMemberRecord& member) {
   ++log.epoch;
   log.leader_name = member.worker.node_name;
+  log.leader_worker_index = member.worker.worker_index;
   log.leader_incarnation = get_server(context, member.worker).node.incarnation;
 }
 
@@ -171,9 +171,8 @@ void rotate_log_leader(const TermContext& context, DatabaseRecord& database) {
   std::ranges::copy_if(log.members, std::back_inserter(candidates),
                        [&](const LogMemberRecord& member) { return can_lead(context, member); });
   if (2 * candidates.size() <= log.members.size()) return;
-  const auto leader = std::ranges::find_if(candidates, [&](const LogMemberRecord& member) {
-    return member.worker.node_name == log.leader_name;
-  });
+  const auto leader = std::ranges::find_if(
+      candidates, [&](const LogMemberRecord& member) { return log.is_leader(member.worker); });
   const size_t next_index = (leader - candidates.begin() + 1) % candidates.size();
   appoint_leader(context, log, candidates[next_index]);
 }

@@ -9,7 +9,7 @@ Result<WorkerId> TermContext::find_log_leader(DatabaseId database_id) const {
   if (database == nullptr) return make_missing_database_error(database_id);
   for (const auto* members : {&database->log.members, &database->log.leaving_members}) {
     for (const LogMemberRecord& member : *members) {
-      if (member.worker.node_name == database->log.leader_name) return member.worker;
+      if (database->log.is_leader(member.worker)) return member.worker;
     }
   }
   return WorkerId{};  // call_worker reports it as unavailable.

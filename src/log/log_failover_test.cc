@@ -183,6 +183,49 @@ TEST(LogFailoverTest, FormerMemberDoesNotRestoreOutdatedMembership) {
   log.expect_complete_log(2);
 }
 
+// The node's first listed worker changes while the epoch stays the same.
+TEST(LogFailoverTest, OnlyAppointedWorkerOfNodeLeads) {
+  LogScenario log;
+  log.append(5);
+  LogServer& server = log.servers[0];
+  const LogMember second_member{{server.identity.name, 1, server.identity.name + ":2"},
+                                server.identity.disk_uuid};
+  server.node.get_disk().add_directories("second");
+  const auto endpoint = RpcEndpoint::create(server.node.get_runtime());
+  ASSERT_TRUE(endpoint->listen(second_member.location.address));
+  WorkerContext context{server.node.get_runtime(),
+                        *endpoint,
+                        server.node.get_metadata_store(),
+                        server.node.get_object_store(),
+                        server.identity,
+                        1,
+                        "second"};
+  const auto second_worker = LogWorker::create(context, make_tiny_log_options());
+  second_worker->set_observer(log.history);
+  const auto call_second_worker = [&](const auto& request) {
+    return log.simulator.run_task(log.endpoint->call(second_member.location.address, request, 10s));
+  };
+  const auto publish_route = [&](const DatabaseRoute& route) {
+    log.publish(route);
+    ASSERT_TRUE(call_second_worker(UpdateRoutesRequest{{log.routes.at(kDatabaseId)}}));
+    log.simulator.run_for(1s);
+  };
+
+  DatabaseRoute route = log.routes.at(kDatabaseId);
+  route.log.leaving_members = {std::exchange(route.log.members[0], second_member)};
+  publish_route(route);
+  EXPECT_EQ(route.find_log_leader(), route.log.leaving_members.data());
+  EXPECT_EQ(get_error_code(call_second_worker(GetLogStatusRequest{kDatabaseId})),
+            ErrorCode::kNotLeader);
+  log.append(5);
+
+  LogScenario::appoint_leader(route, server.identity, /*worker_index=*/1);
+  publish_route(route);
+  EXPECT_EQ(get_error_code(log.get_status()), ErrorCode::kNotLeader);
+  EXPECT_TRUE(call_second_worker(log.make_append()));
+  log.expect_complete_log(1);
+}
+
 TEST(LogFailoverTest, CorruptPayloadIsRepairedFromPeer) {
   LogScenario log(make_unarchived_options());
   log.append(40, 3000);

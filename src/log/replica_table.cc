@@ -101,11 +101,8 @@ bool ReplicaTable::is_member(const DatabaseRoute& route) const {
 }
 
 bool ReplicaTable::is_appointed(const DatabaseRoute& route) const {
-  const NodeIdentity& node = environment_.context.node;
-  // A node whose former disk has returned can be listed with two workers. Only one of them leads.
-  const LogMember* member = route.find_log_member(node.name);
-  return route.log.leader_name == node.name && route.log.leader_incarnation == node.incarnation &&
-         member != nullptr && environment_.context.is_at(member->location);
+  return route.log.is_leader(environment_.self.location) &&
+         route.log.leader_incarnation == environment_.context.node.incarnation;
 }
 
 void ReplicaTable::update_route(DatabaseRoute route) {
@@ -155,11 +152,8 @@ void ReplicaTable::apply_route(DatabaseRoute route, RouteOrigin origin) {
 }
 
 void ReplicaTable::apply_foreign_route(const DatabaseRoute& route) {
+  if (is_appointed(route)) refuse_appointment(route);
   const auto known = logs_.find(route.database_id);
-  const LogMember* same_node = route.find_log_member(environment_.context.node.name);
-  const bool is_for_this_worker =
-      same_node != nullptr ? environment_.context.is_at(same_node->location) : known != logs_.end();
-  if (is_appointed(route) && is_for_this_worker) refuse_appointment(route);
   if (known == logs_.end()) return;
   Log& log = known->second;
   log.revision = route.revision;
@@ -281,7 +275,7 @@ Task<> ReplicaTable::send_handshake_requests() {
       continue;
     }
     const DatabaseRoute& route = *replica->find_route();
-    const LogMember* leader = route.find_log_member(route.log.leader_name);
+    const LogMember* leader = route.find_log_leader();
     if (leader == nullptr || environment_.context.is_at(leader->location)) continue;
     RequestHandshakeRequest& request = requests[leader->location.address];
     request.items.push_back({id, replica->get_instance_id()});

@@ -61,15 +61,15 @@ std::string make_pointer_key(DatabaseId database_id, ShardId shard_id) {
 
 DatabaseRoute make_route(const Stored<DatabaseRecord>& database, ServerLookup find_server) {
   const DatabaseRecord& record = database.record;
-  DatabaseRoute route{
-      .database_id = record.id,
-      .revision = database.revision,
-      .name = record.name,
-      .map = record.map,
-      .log = {record.log.epoch, record.log.leader_name, record.log.leader_incarnation},
-      .retention_lsn = record.retention.lsn,
-      .retention_target_lsn = record.retention.target_lsn,
-      .record_revision = database.revision};
+  DatabaseRoute route{.database_id = record.id,
+                      .revision = database.revision,
+                      .name = record.name,
+                      .map = record.map,
+                      .log = {record.log.epoch, record.log.leader_name,
+                              record.log.leader_worker_index, record.log.leader_incarnation},
+                      .retention_lsn = record.retention.lsn,
+                      .retention_target_lsn = record.retention.target_lsn,
+                      .record_revision = database.revision};
   const auto locate_worker = [&](const WorkerId& worker) {
     WorkerLocation location{worker.node_name, worker.worker_index};
     if (const Stored<ServerRecord>* server = find_server(worker.node_name)) {

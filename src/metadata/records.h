@@ -77,10 +77,15 @@ constexpr size_t kLogMemberCount = 3;
 struct LogRecord {
   uint64_t epoch = 0;
   std::string leader_name;
+  uint32_t leader_worker_index = 0;
   uint64_t leader_incarnation = 0;
   std::vector<LogMemberRecord> members;
   std::vector<LogMemberRecord> leaving_members;
   bool is_created = false;
+
+  [[nodiscard]] bool is_leader(const WorkerId& worker) const {
+    return worker.node_name == leader_name && worker.worker_index == leader_worker_index;
+  }
 };
 
 struct ShardRecord {

@@ -48,9 +48,9 @@ inline Task<Result<DatabaseRoute>> store_route(MetadataStore& store, DatabaseRou
       .id = route.database_id,
       .name = route.name,
       .map = route.map,
-      .log = {route.log.epoch, route.log.leader_name, route.log.leader_incarnation,
-              add_members(route.log.members), add_members(route.log.leaving_members),
-              route.log.is_created},
+      .log = {route.log.epoch, route.log.leader_name, route.log.leader_worker_index,
+              route.log.leader_incarnation, add_members(route.log.members),
+              add_members(route.log.leaving_members), route.log.is_created},
       .retention = {.lsn = route.retention_lsn, .target_lsn = route.retention_target_lsn}};
   for (const ShardPlacement& placement : route.shards) {
     database.shards.push_back({.shard_id = placement.shard_id});

@@ -37,9 +37,11 @@ struct LogMember {
 };
 
 struct LogPlacement {
-  // Increases with each appointment. At most one incarnation of one node leads an epoch.
+  // Increases with each appointment. An epoch has one leader: one worker in one incarnation of one
+  // node. A node whose disk has changed can be listed with several workers.
   uint64_t epoch = 0;
   std::string leader_name;
+  uint32_t leader_worker_index = 0;
   uint64_t leader_incarnation = 0;
   // The desired voters. The log holds the actual membership, which the leader moves towards this.
   std::vector<LogMember> members;
@@ -48,6 +50,10 @@ struct LogPlacement {
   // The log has committed its first entries, so no leader may start it empty. The controller sets
   // this before it reports the creation, and does not replace members until then.
   bool is_created = false;
+
+  [[nodiscard]] bool is_leader(const WorkerLocation& location) const {
+    return location.node_name == leader_name && location.worker_index == leader_worker_index;
+  }
 };
 
 struct ShardPlacement {
@@ -78,6 +84,14 @@ struct DatabaseRoute {
   [[nodiscard]] const ShardPlacement* find_placement(ShardId shard_id) const {
     for (const ShardPlacement& placement : shards) {
       if (placement.shard_id == shard_id) return &placement;
+    }
+    return nullptr;
+  }
+  [[nodiscard]] const LogMember* find_log_leader() const {
+    for (const auto* members : {&log.members, &log.leaving_members}) {
+      for (const LogMember& member : *members) {
+        if (log.is_leader(member.location)) return &member;
+      }
     }
     return nullptr;
   }

@@ -191,10 +191,10 @@ Task<Status> ShardReplica::subscribe(size_t attempt_index) {
   const bool asks_leader =
       attempt_index < kLeaderAttemptCount || attempt_index % 2 == 1 || route.log.members.empty();
   const LogMember* member = asks_leader
-                                ? route.find_log_member(route.log.leader_name)
+                                ? route.find_log_leader()
                                 : &route.log.members[attempt_index / 2 % route.log.members.size()];
   if (member == nullptr) co_return make_error(ErrorCode::kUnavailable, "the log has no leader");
-  const bool is_leader = member->location.node_name == route.log.leader_name;
+  const bool is_leader = route.log.is_leader(member->location);
 
   const RpcChannelPtr channel = context_.channels.get_channel(member->location.address);
   if (channel != channel_) close_stream(/*is_temporary=*/false);

@@ -56,9 +56,10 @@ class Cluster {
     ++epoch_;
     for (uint64_t number = 1; number <= log_count; ++number) {
       const NodeIdentity& leader = get_leader(number).get_options().node;
-      DatabaseRoute route{.database_id = DatabaseId{number},
-                          .map = *make_initial_map(8, kDefaultStripeSizePages),
-                          .log = {epoch_, leader.name, leader.incarnation, members_}};
+      DatabaseRoute route{
+          .database_id = DatabaseId{number},
+          .map = *make_initial_map(8, kDefaultStripeSizePages),
+          .log = {epoch_, leader.name, /*leader_worker_index=*/0, leader.incarnation, members_}};
       update.routes.push_back((co_await store_route(metadata_store_, route)).value());
     }
     start_time_ = runtime_.get_time();

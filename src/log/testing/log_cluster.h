@@ -130,9 +130,11 @@ class LogCluster {
     return route;
   }
 
-  static void appoint_leader(DatabaseRoute& route, const NodeIdentity& leader) {
+  static void appoint_leader(DatabaseRoute& route, const NodeIdentity& leader,
+                             uint32_t worker_index = 0) {
     ++route.log.epoch;
     route.log.leader_name = leader.name;
+    route.log.leader_worker_index = worker_index;
     route.log.leader_incarnation = leader.incarnation;
   }
 
