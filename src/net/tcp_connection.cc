@@ -21,6 +21,12 @@ Error make_socket_error(const boost::system::error_code& error) {
 
 }  // namespace
 
+// Reno is the one algorithm that every kernel has and allows to every process.
+void disable_pacing(int descriptor) {
+  constexpr std::string_view kAlgorithm = "reno";
+  ::setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
+}
+
 void configure_socket(int descriptor) {
   const auto set_option = [descriptor](int level, int name, int value) {
     ::setsockopt(descriptor, level, name, &value, sizeof(value));
@@ -33,6 +39,7 @@ void configure_socket(int descriptor) {
   set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIntervalSeconds);
   set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUserTimeoutMs);
+  disable_pacing(descriptor);
 }
 
 std::shared_ptr<Connection> TcpConnection::create_handle() {

@@ -8,6 +8,10 @@
 
 namespace pagestore {
 
+// Call before connect or listen. Where BBR is the default, it spreads each message over timers;
+// see journal/leader-thread.md.
+void disable_pacing(int descriptor);
+
 // Sets the options of a listening or connected socket. Accepted sockets inherit them, except for
 // close-on-exec.
 void configure_socket(int descriptor);

@@ -7,6 +7,8 @@
 
 #include <system_error>
 
+#include "net/tcp_connection.h"
+
 namespace pagestore::bench {
 
 Failure make_system_error(std::string_view operation) {
@@ -29,6 +31,8 @@ Result<std::pair<Socket, Socket>> Socket::create_unix_pair() {
 Result<std::pair<Socket, Socket>> Socket::create_loopback_tcp_pair() {
   const Socket listener(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   Socket client(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  disable_pacing(listener.descriptor_);
+  disable_pacing(client.descriptor_);
   sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   auto* generic_address = reinterpret_cast<sockaddr*>(&address);
   socklen_t address_size = sizeof(address);
