@@ -10,7 +10,6 @@ namespace {
 
 // Bits of the first byte.
 constexpr uint8_t kCompressionMask = 0x03;
-constexpr uint8_t kHasImage = 0x04;
 constexpr uint8_t kIsImageApplied = 0x08;
 constexpr uint8_t kWillInitialize = 0x10;
 constexpr uint8_t kHasHintLogging = 0x20;
@@ -95,6 +94,7 @@ void read_change(ByteReader& reader, BlockChange& change) {
   if ((flags & kHasImage) != 0) {
     block.image.compression = static_cast<ImageCompression>(flags & kCompressionMask);
     block.image.is_applied = (flags & kIsImageApplied) != 0;
+    change.has_imageless_hints = reader.read_fixed<uint8_t>() != 0;
     block.image.hole_offset = read_bounded_varint<uint16_t>(reader);
     block.image.hole_length = read_bounded_varint<uint16_t>(reader);
     block.image.bytes = reader.read_bytes(reader.read_varint());
@@ -108,6 +108,7 @@ BlockChange make_block_change(const WalCursor& cursor, const WalRecord& record,
                               size_t block_index) {
   BlockChange change{.major_version = cursor.major_version,
                      .has_hint_logging = cursor.has_hint_logging,
+                     .has_imageless_hints = cursor.has_imageless_hints,
                      .end_lsn = record.end_lsn,
                      .transaction_id = record.transaction_id,
                      .resource_manager = record.resource_manager,
@@ -146,6 +147,7 @@ ByteSpan append_block_change(Bytes& output, const WalCursor& cursor, const WalRe
   }
   address = put_sized_bytes(address, record.main_data);
   if ((flags & kHasImage) != 0) {
+    *address++ = cursor.has_imageless_hints ? 1 : 0;
     address = store_varint(store_varint(address, block.image.hole_offset), block.image.hole_length);
     address = put_sized_bytes(address, block.image.bytes);
   }

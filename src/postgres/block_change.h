@@ -20,6 +20,7 @@ struct BlockTag {
 struct BlockChange {
   uint16_t major_version = 0;
   bool has_hint_logging = false;
+  bool has_imageless_hints = false;  // As in WalCursor. Stored only with an image.
   Lsn end_lsn;
   uint32_t transaction_id = 0;
   uint8_t resource_manager = 0;
@@ -44,6 +45,14 @@ struct BlockChange {
 // and the LSN. Returns the appended bytes.
 ByteSpan append_block_change(Bytes& output, const WalCursor& cursor, const WalRecord& record,
                              size_t block_index);
+
+// The bit of the stored form's first byte that announces an image.
+constexpr uint8_t kHasImage = 0x04;
+
+// Returns true if the stored form of a change has an image, applied or not.
+[[nodiscard]] inline bool has_encoded_image(ByteSpan bytes) {
+  return !bytes.empty() && (bytes[0] & kHasImage) != 0;
+}
 
 // Inverts append_block_change. Returns kCorruption for malformed bytes.
 Result<BlockChange> decode_block_change(ByteSpan bytes, const PageKey& key, Lsn end_lsn);

@@ -240,7 +240,7 @@ RecordReader::Outcome RecordReader::finish_record(ByteSpan bytes) {
   cursor_.last_record_crc = stored_crc;
   cursor_.timeline = page_timeline_;
   if (record.resource_manager == kXlogId) {
-    apply_xlog_record(cursor_, record.info, record.main_data);
+    apply_xlog_record(cursor_, record.info, record.main_data, record.blocks);
     record.end_lsn = position_ = cursor_.end_lsn;
     page_timeline_ = cursor_.timeline;
   }

@@ -19,6 +19,9 @@ struct WalCursor {
   uint16_t major_version = 0;
   bool has_hint_logging = false;  // Data checksums or wal_log_hints.
   bool tracks_commit_timestamps = false;
+  // An FPI_FOR_HINT record had no image (full_page_writes was off). Such a record advances pd_lsn
+  // on the primary but not in replay.
+  bool has_imageless_hints = false;
   // End of the base backup, below which stored pages may be newer than the stream. 0 without a
   // base backup; kMaxLsn if the backup does not state it.
   Lsn consistent_lsn;

@@ -45,8 +45,12 @@ uint32_t compute_record_crc(ByteSpan record) {
                         compute_crc32c(record.subspan(sizeof(RecordHeader))));
 }
 
-void apply_xlog_record(WalCursor& cursor, uint8_t info, ByteSpan main_data) {
-  if (info == kXlogSwitch) {
+void apply_xlog_record(WalCursor& cursor, uint8_t info, ByteSpan main_data,
+                       std::span<const BlockReference> blocks) {
+  if (info == kXlogImageForHint) {
+    for (const BlockReference& block : blocks)
+      cursor.has_imageless_hints |= !block.image.is_applied;
+  } else if (info == kXlogSwitch) {
     const uint64_t offset_mask = cursor.segment_size - 1;
     cursor.end_lsn.value = (cursor.end_lsn.value + offset_mask) & ~offset_mask;
   } else if (info == kXlogShutdownCheckpoint || info == kXlogEndOfRecovery) {

@@ -92,7 +92,8 @@ constexpr uint8_t kXlogOverwriteContinuation = 0xD0;
 [[nodiscard]] uint32_t compute_record_crc(ByteSpan record);
 
 // Updates cursor, which is at the aligned end of an XLOG record, with what that record changes: the
-// end of a segment switch, a new timeline, or a parameter.
-void apply_xlog_record(WalCursor& cursor, uint8_t info, ByteSpan main_data);
+// end of a segment switch, a new timeline, a parameter, or has_imageless_hints.
+void apply_xlog_record(WalCursor& cursor, uint8_t info, ByteSpan main_data,
+                       std::span<const BlockReference> blocks);
 
 }  // namespace pagestore::postgres

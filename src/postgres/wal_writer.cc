@@ -152,7 +152,7 @@ Lsn WalWriter::append_record(const WalRecord& record) {
     append_across_pages(record_);
   }
   if (record.resource_manager == kXlogId) {
-    apply_xlog_record(cursor_, record.info & kRecordTypeMask, record.main_data);
+    apply_xlog_record(cursor_, record.info & kRecordTypeMask, record.main_data, record.blocks);
   }
   return cursor_.end_lsn;
 }

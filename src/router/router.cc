@@ -83,7 +83,9 @@ void Router::add_import(const ImportChunk& chunk) {
 Status Router::add_wal(const postgres::WalCursor& cursor, const WalChunk& chunk) {
   ++candidate_generation_;
   decoder_.start_chunk(cursor, chunk.bytes);
-  DigestReader digests(chunk.digests);
+  // Below consistent_lsn, a page of the base backup can be newer than the writer's.
+  DigestReader digests(cursor.end_lsn < cursor.consistent_lsn ? ByteSpan()
+                                                              : ByteSpan(chunk.digests));
   for (uint32_t record_index = 0;; ++record_index) {
     ASSIGN_OR_RETURN(const postgres::DecodedRecord* decoded, decoder_.read_record());
     if (decoded == nullptr) return {};

@@ -2,9 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/metrics.h"
 #include "protocol/controller_messages.h"
 #include "shard/activity_meter.h"
 #include "shard/read_service.h"
+#include "storage/evidence.h"
 
 namespace pagestore {
 namespace {
@@ -13,21 +15,23 @@ constexpr size_t kMaxHotKeyCount = 8192;
 
 class DefaultShardWorker : public ShardWorker {
  public:
-  DefaultShardWorker(const WorkerContext& context, StorageOptions storage_options)
+  DefaultShardWorker(const WorkerContext& context, ShardWorkerOptions options)
       : context_(context),
         engine_(StorageEngine::create(context.runtime, context.object_store,
-                                      std::move(storage_options))),
+                                      std::move(options.storage))),
         channels_(context.runtime, context.endpoint,
                   std::bind_front(&DefaultShardWorker::on_channel_closed, this)),
         replica_context_{context, *engine_, channels_},
         replicas_(replica_context_),
-        reads_(context, replicas_) {
+        reads_(context, replicas_),
+        auditor_(context.runtime, context.endpoint, options.auditor) {
     handle_request<UpdateRoutesRequest>(&DefaultShardWorker::update_routes);
     handle_request<PingRequest>(&DefaultShardWorker::answer_ping);
     handle_request<GetRouteRequest>(&DefaultShardWorker::get_route);
     handle_request<GetShardStatusRequest>(&DefaultShardWorker::get_shard_status);
     handle_request<FlushShardRequest>(&DefaultShardWorker::flush_shard);
     handle_request<GetHotKeysRequest>(&DefaultShardWorker::get_hot_keys);
+    handle_request<ReportAuditFindingRequest>(&DefaultShardWorker::quarantine_finding);
     handle_notification<StreamFrame>(&DefaultShardWorker::on_frame);
     handle_notification<StreamEnd>(&DefaultShardWorker::on_stream_end);
     tasks_.spawn(load_routes());
@@ -118,6 +122,23 @@ class DefaultShardWorker : public ShardWorker {
     co_return replica->get_store()->get_hot_keys(request.range, kMaxHotKeyCount);
   }
 
+  Task<Result<EmptyResponse>> quarantine_finding(ReportAuditFindingRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto replica,
+                        replicas_.get_replica(request.database_id, request.shard_id));
+    get_counter("audit_findings_total", "Keys that an audit has reported to this server.")
+        .Increment();
+    auto& [key, first_lsn, last_lsn, cause] = request.finding;
+    replica->get_store()->quarantine_key(key, first_lsn, last_lsn, std::move(cause));
+    co_return EmptyResponse{};
+  }
+
+  void start_audit(const StreamFrame& frame) {
+    const auto replica = replicas_.get_replica(frame.database_id, frame.batches.front().shard_id);
+    if (!replica || !(*replica)->is_primary()) return;
+    auditor_.start_audit({*replica, &(*replica)->get_database().get_client()},
+                         frame.from.index + 1);
+  }
+
   void on_frame(const StreamFrame& frame, const RpcChannelPtr& channel) {
     // The map comes first: no replica may reach a position without the map of that position.
     if (HostedDatabase* database =
@@ -131,6 +152,8 @@ class DefaultShardWorker : public ShardWorker {
     };
     for (const StreamFrame::Batch& batch : frame.batches) deliver(batch.shard_id, &batch);
     for (const ShardId shard_id : frame.idle_shard_ids) deliver(shard_id, nullptr);
+    if (storage::kVerifiesReplay && !frame.batches.empty() && auditor_.is_ready())
+      start_audit(frame);
   }
 
   void on_stream_end(const StreamEnd& end, const RpcChannelPtr& channel) {
@@ -151,6 +174,7 @@ class DefaultShardWorker : public ShardWorker {
   const ReplicaContext replica_context_;
   ShardReplicaTable replicas_;
   ReadService reads_;
+  audit::BackgroundAuditor auditor_;
   ActivityMeter activity_meter_;
   std::vector<uint16_t> handled_types_;
   bool has_loaded_routes_ = false;
@@ -164,7 +188,7 @@ std::unique_ptr<ShardWorker> ShardWorker::create(const WorkerContext& context,
   if (options.storage.cache_directory.empty()) {
     options.storage.cache_directory = context.data_directory + "/cache";
   }
-  return std::make_unique<DefaultShardWorker>(context, std::move(options.storage));
+  return std::make_unique<DefaultShardWorker>(context, std::move(options));
 }
 
 }  // namespace pagestore

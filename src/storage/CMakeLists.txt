@@ -6,3 +6,10 @@ if(NOT PAGESTORE_SANITIZERS)
   pkg_check_modules(storage_jemalloc REQUIRED IMPORTED_TARGET jemalloc)
   target_link_libraries(storage_benchmark PRIVATE PkgConfig::storage_jemalloc)
 endif()
+
+# Saves the time in journal/replay-verification.md, and serves pages that replay has got wrong.
+option(PAGESTORE_WITHOUT_VERIFICATION "For benchmarks only: omit verification and the auditor")
+if(PAGESTORE_WITHOUT_VERIFICATION)
+  set_source_files_properties(evidence.cc PROPERTIES
+                              COMPILE_DEFINITIONS PAGESTORE_WITHOUT_VERIFICATION)
+endif()

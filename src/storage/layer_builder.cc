@@ -219,6 +219,9 @@ class LayerBuilder {
     const MergeStatistics& statistics = merger_->get_statistics();
     context_.metrics.merge_images.Increment(statistics.image_count);
     context_.metrics.image_failures.Increment(statistics.image_failure_count);
+    for (const auto& [key, lsn] : statistics.suspect_versions) {
+      state_.reader.on_suspect_version(key, lsn);
+    }
     if (layer_.files.empty()) return nullptr;
     layer_.info.min_lsn = statistics.min_lsn;
     layer_.info.max_lsn = statistics.max_lsn;

@@ -54,12 +54,14 @@ LayeredStore::LayeredStore(StorageContext& context, std::vector<ParsedPiece>& pa
     : parsed_pieces_(parsed_pieces),
       state_(context, identity, std::move(pointer), host, store_id),
       image_builder_(state_),
+      verifier_(state_),
       maintenance_(state_) {
   state_.on_change = [this] { maintenance_.start_tasks(); };
   state_.on_unload = [this] {
     image_builder_.release_memory();
     load_sample_ = {};
   };
+  state_.reader.on_suspect_version = std::bind_front(&Verifier::add_suspect, &verifier_);
   state_.reader.on_long_dependent_chain = [this](const PageKey& key) {
     image_builder_.request_dependent_image(key);
   };
@@ -119,6 +121,8 @@ void LayeredStore::insert_parsed_pieces(MemoryLayer& layer) {
     }
     const uint32_t delta_count = layer.add_piece(piece, key_hash);
     sample_load(piece.key, 1);
+    // The most frequently changed keys are verified by their images.
+    if (state_.is_primary && delta_count < image_delta_count) verifier_.sample_piece(piece);
     if (is_dependent(piece.key)) {
       image_builder_.count_dependent_piece(piece);
     } else if (delta_count >= image_delta_count && delta_count % image_delta_count == 0) {

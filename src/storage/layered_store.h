@@ -3,6 +3,7 @@
 
 #include "storage/image_builder.h"
 #include "storage/maintenance.h"
+#include "storage/verifier.h"
 
 namespace pagestore::storage {
 
@@ -68,6 +69,7 @@ class LayeredStore final : public ShardStore {
   LoadSample load_sample_;
   StoreState state_;
   ImageBuilder image_builder_;
+  Verifier verifier_;
   Maintenance maintenance_;
 };
 

@@ -126,7 +126,7 @@ bool MemoryLayer::has_newer_piece(const PageKey& key, uint64_t key_hash, Lsn aft
 MemoryLayer::Versions MemoryLayer::find_versions(const PageKey& key, uint64_t key_hash,
                                                  Lsn lsn) const {
   const Table& table = tables_[get_table_index(key_hash)];
-  if (min_lsn_ > lsn || !table.slots) return {};
+  if (!table.slots) return {};
   const Slot& slot = table.probe(key, key_hash);
   Versions versions{slot.newest_entry};
   if (slot.history_number != 0) {
@@ -138,9 +138,16 @@ MemoryLayer::Versions MemoryLayer::find_versions(const PageKey& key, uint64_t ke
     }
   }
   while (versions.entry != nullptr && versions.entry->lsn > lsn) {
-    versions.entry = versions.entry->previous;
+    versions.next_entry = std::exchange(versions.entry, versions.entry->previous);
   }
   return versions;
+}
+
+std::optional<Piece> MemoryLayer::find_next_piece(const PageKey& key, uint64_t key_hash,
+                                                  Lsn lsn) const {
+  if (max_lsn_ <= lsn) return std::nullopt;
+  const Entry* const entry = find_versions(key, key_hash, lsn).next_entry;
+  return entry != nullptr ? std::optional(entry->get_piece(key)) : std::nullopt;
 }
 
 MemoryLayer::PieceList MemoryLayer::get_pieces(const PageKey& key, Lsn lsn) const {
@@ -163,14 +170,14 @@ Lsn MemoryLayer::find_image_lsn(const PageKey& key, Lsn lsn) const {
 }
 
 Lsn MemoryLayer::find_last_lsn(const PageKey& key, Lsn lsn) const {
-  const auto [entry, image] = find_versions(key, compute_key_hash(key), lsn);
+  const auto [entry, image, next_entry] = find_versions(key, compute_key_hash(key), lsn);
   return std::max(entry != nullptr ? entry->lsn : Lsn{}, image != nullptr ? image->lsn : Lsn{});
 }
 
 void MemoryLayer::collect_versions(const PageKey& key, uint64_t key_hash, Lsn covered_lsn, Lsn lsn,
                                    Chain& chain) const {
-  if (max_lsn_ <= chain.after_lsn) return;
-  auto [entry, image] = find_versions(key, key_hash, lsn);
+  if (max_lsn_ <= chain.after_lsn || min_lsn_ > lsn) return;
+  auto [entry, image, next_entry] = find_versions(key, key_hash, lsn);
   if (image != nullptr && image->lsn > std::max(chain.after_lsn, covered_lsn)) {
     chain.set_base_value(image->value, image->lsn);
   }

@@ -36,6 +36,9 @@ class MemoryLayer {
 
   // Returns true if key has a piece above after_lsn.
   [[nodiscard]] bool has_newer_piece(const PageKey& key, uint64_t key_hash, Lsn after_lsn) const;
+  // Returns the first piece of key above lsn.
+  [[nodiscard]] std::optional<Piece> find_next_piece(const PageKey& key, uint64_t key_hash,
+                                                     Lsn lsn) const;
   // Returns the pieces of key up to lsn, without visiting them.
   [[nodiscard]] PieceList get_pieces(const PageKey& key, Lsn lsn) const;
   // Returns the LSN of the last image of key up to lsn, or 0.
@@ -109,8 +112,9 @@ class MemoryLayer {
   struct Versions {
     const Entry* entry = nullptr;
     const Image* image = nullptr;
+    const Entry* next_entry = nullptr;
   };
-  // Returns the last entry and the last image of key up to lsn.
+  // Returns the last entry and the last image of key up to lsn, and the entry that follows.
   [[nodiscard]] Versions find_versions(const PageKey& key, uint64_t key_hash, Lsn lsn) const;
   Slot& find_or_add_slot(const PageKey& key, uint64_t key_hash);
   void grow_table(Table& table);

@@ -6,6 +6,7 @@ namespace pagestore::storage {
 namespace {
 
 constexpr size_t kPieceOverheadBytes = 8;
+constexpr size_t kMaxSuspectCount = 1024;
 // Times image_delta_count. Inside a key's history the limit exceeds 1, so that joining two layers
 // that have their own images adds none.
 constexpr size_t kSegmentLengthFactor = 2;
@@ -42,6 +43,7 @@ void Merger::start_key(const KeyedPiece& item) {
   key_ = item.key;
   is_first_segment_ = true;
   previous_image_lsn_.reset();
+  previous_digests_.reset();
   first_visible_lsn_ = {};
   if (item.piece.lsn >= rules_.cutoff_lsn) return;
   if (const auto barrier = find_barrier(item.piece.key, rules_.cutoff_lsn)) {
@@ -49,7 +51,19 @@ void Merger::start_key(const KeyedPiece& item) {
   }
 }
 
+void Merger::add_suspect_version(const PageKey& key, Lsn lsn) {
+  auto& versions = statistics_.suspect_versions;
+  if (versions.size() < kMaxSuspectCount && (versions.empty() || versions.back().first != key)) {
+    versions.emplace_back(key, lsn);
+  }
+}
+
 void Merger::add_piece(const Piece& piece) {
+  const std::optional<PageDigests> previous = std::exchange(previous_digests_, piece.digests);
+  if (previous && piece.digests && previous->after != piece.digests->before &&
+      !is_base(piece.kind)) {
+    add_suspect_version(piece.key, piece.lsn);
+  }
   const bool is_expired = piece.lsn <= rules_.cutoff_lsn;
   if (is_base(piece.kind) && is_expired) {
     pieces_.resize(get_open_index());
@@ -142,6 +156,7 @@ std::shared_ptr<Value> Merger::compute_image(const Segment& segment, std::span<c
     return value;
   }
   ++statistics_.image_failure_count;
+  add_suspect_version(segment.key.get_page_key(), image_lsn);
   return nullptr;
 }
 

@@ -37,6 +37,8 @@ struct MergeStatistics {
   uint64_t history_bytes = 0;
   uint64_t image_count = 0;
   uint64_t image_failure_count = 0;
+  // Versions whose image failed, or whose digests are not linked to those of the previous piece.
+  std::vector<std::pair<PageKey, Lsn>> suspect_versions;
 };
 
 // The caller alternates plan_step and encode_step until is_finished, and gives get_input() more
@@ -79,6 +81,7 @@ class Merger {
   [[nodiscard]] std::optional<Barrier> find_barrier(const PageKey& key, Lsn lsn) const;
   void start_key(const KeyedPiece& item);
   void add_piece(const Piece& piece);
+  void add_suspect_version(const PageKey& key, Lsn lsn);
   [[nodiscard]] bool can_fold_open_pieces() const;
   void close_segment(bool needs_image);
   [[nodiscard]] bool has_lost_pieces(const Segment& segment) const;
@@ -114,6 +117,7 @@ class Merger {
   Lsn first_visible_lsn_;
   bool is_first_segment_ = true;
   std::optional<Lsn> previous_image_lsn_;
+  std::optional<PageDigests> previous_digests_;
 };
 
 }  // namespace pagestore::storage

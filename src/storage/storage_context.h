@@ -62,6 +62,9 @@ class StorageContext {
   std::map<uint64_t, StoreState*> buffering_shards;
   size_t buffered_bytes = 0;
   TimePoint next_pressure_check_time;
+  // Of all Verifiers.
+  size_t queued_verification_count = 0;
+  TimePoint next_verification_time;
 
  private:
   void run_cleanup();

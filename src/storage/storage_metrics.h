@@ -26,6 +26,10 @@ struct StorageMetrics {
   Counter& retention_images = get_image_counter("retention");
   Counter& image_failures =
       get_counter("storage_image_failures_total", "Images omitted because replay failed.");
+  Counter& verified_versions =
+      get_counter("storage_verified_versions_total", "Checked by the background verifier.");
+  Counter& unverified_images = get_counter("storage_unverified_images_total",
+                                           "Images that the background verifier had no space for.");
   Counter& memory_corruptions = get_corruption_counter("memory");
   Counter& disk_corruptions = get_corruption_counter("disk_cache");
   Counter& object_corruptions = get_corruption_counter("object_store");

@@ -48,6 +48,9 @@ struct StorageOptions {
   size_t dependent_image_piece_count = 65536;
   Duration dependent_image_interval = 50ms;  // Between two such images of one shard.
 
+  // The rate of the background verifier; at least 1. See journal/replay-verification.md.
+  uint32_t verified_versions_per_second = 256;
+
   size_t compaction_fanout = 8;
   size_t max_layer_count = 24;  // Beyond it, layers of dissimilar size are merged too.
   // The longest time for which the pages of dropped relations outlast the retention LSN.

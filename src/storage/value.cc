@@ -4,8 +4,9 @@
 
 #include "postgres/block_change.h"
 #include "postgres/free_space_map.h"
-#include "postgres/page_mask.h"
 #include "postgres/visibility_map.h"
+#include "storage/evidence.h"
+#include "storage/replay_defect.h"
 
 namespace pagestore {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 constexpr uint8_t kImageHasPage = 0x01;
 constexpr uint8_t kImageHasFsmUpdate = 0x02;
 constexpr uint8_t kImageForkExists = 0x04;
+constexpr uint8_t kImageIsImported = 0x08;
 
 Failure make_malformed_error() { return make_error(ErrorCode::kCorruption, "malformed payload"); }
 
@@ -21,27 +23,9 @@ Page& get_or_create_page(Value& value) { return value.page ? *value.page : value
 // Forgets everything that precedes a base piece.
 void start_history(const Piece& piece, Value& value) {
   value.orphan_delta_lsn = {};
+  value.is_imported = piece.kind == PieceKind::kImportedPage;
   value.fsm_update.reset();
   value.history_start_lsn = piece.lsn - 1;
-}
-
-Status apply_block(const Piece& piece, Value& value) {
-  ASSIGN_OR_RETURN(const postgres::BlockChange change,
-                   postgres::decode_block_change(piece.payload, piece.key, piece.lsn));
-  if (piece.kind == PieceKind::kBlockBase) {
-    start_history(piece, value);
-    value.page.emplace();
-  }
-  const Result<postgres::RedoResult> result =
-      postgres::redo_block(change, get_or_create_page(value));
-  if (result) [[likely]] {
-    if (result->fsm_value) value.fsm_update = {piece.lsn, *result->fsm_value};
-    return {};
-  }
-  if (result.error().code != ErrorCode::kNotFound) return Failure(result.error());
-  value.page.reset();
-  if (value.orphan_delta_lsn == Lsn{}) value.orphan_delta_lsn = piece.lsn;
-  return {};
 }
 
 Status set_page(ByteSpan bytes, Value& value) {
@@ -64,6 +48,7 @@ Status apply_vm_clear(const Piece& piece, Value& value) {
 Status apply_image(const Piece& piece, Value& value) {
   ByteReader reader(piece.payload);
   const auto flags = reader.read_fixed<uint8_t>();
+  value.is_imported = (flags & kImageIsImported) != 0;
   value.history_start_lsn = {reader.read_varint()};
   value.orphan_delta_lsn = {reader.read_varint()};
   value.size = {.exists = (flags & kImageForkExists) != 0,
@@ -108,8 +93,14 @@ Status apply_block_count(const Piece& piece, Value& value) {
 Status apply_piece(const Piece& piece, Value& value) {
   switch (piece.kind) {
     case PieceKind::kBlockDelta:
+      if (storage::is_defect_target(piece)) [[unlikely]] {
+        if (const auto defect = storage::find_active_defect(piece)) {
+          return storage::redo_with_defect(*defect, piece, value);
+        }
+      }
+      [[fallthrough]];
     case PieceKind::kBlockBase:
-      return apply_block(piece, value);
+      return redo_block_piece(piece, value);
     case PieceKind::kImportedPage:
       start_history(piece, value);
       return set_page(piece.payload, value);
@@ -120,16 +111,6 @@ Status apply_piece(const Piece& piece, Value& value) {
     default:
       return apply_block_count(piece, value);
   }
-}
-
-Status check_after_digest(const Piece& piece, const Value& value) {
-  if (!piece.digests || !value.page) return {};
-  const uint32_t digest = postgres::compute_page_digest(piece.key.fork, *value.page);
-  if (digest == piece.digests->after) return {};
-  return make_error(ErrorCode::kCorruption,
-                    "replayed page differs from its writer's: key={} lsn={} digest={:08x} "
-                    "expected_digest={:08x}",
-                    piece.key, piece.lsn, digest, piece.digests->after);
 }
 
 }  // namespace
@@ -143,21 +124,57 @@ Result<BlockNumber> read_block_payload(const Piece& piece) {
   return static_cast<BlockNumber>(number);
 }
 
+Status redo_block_piece(const Piece& piece, Value& value) {
+  ASSIGN_OR_RETURN(const postgres::BlockChange change,
+                   postgres::decode_block_change(piece.payload, piece.key, piece.lsn));
+  if (piece.kind == PieceKind::kBlockBase) {
+    start_history(piece, value);
+    value.page.emplace();
+  }
+  const Result<postgres::RedoResult> result =
+      postgres::redo_block(change, get_or_create_page(value));
+  if (result) [[likely]] {
+    if (result->fsm_value) value.fsm_update = {piece.lsn, *result->fsm_value};
+    return {};
+  }
+  if (result.error().code != ErrorCode::kNotFound) return Failure(result.error());
+  value.page.reset();
+  if (value.orphan_delta_lsn == Lsn{}) value.orphan_delta_lsn = piece.lsn;
+  return {};
+}
+
+Status redo_piece(const Piece& piece, Value& value) {
+  const Status status = apply_piece(piece, value);
+  if (status) [[likely]]
+    return {};
+  return make_error(ErrorCode::kCorruption, "replay failed: key={} lsn={} kind={}: {}", piece.key,
+                    piece.lsn, piece.kind, status.error().message);
+}
+
 Status apply_pieces(std::span<const Piece> pieces, Value& value) {
-  for (const Piece& piece : pieces) {
-    if (const Status status = apply_piece(piece, value); !status) [[unlikely]] {
-      return make_error(ErrorCode::kCorruption, "replay failed: key={} lsn={} kind={}: {}",
-                        piece.key, piece.lsn, piece.kind, status.error().message);
+  bool is_linked = false;  // To the previous piece.
+  for (size_t index = 0; index < pieces.size(); ++index) {
+    const Piece& piece = pieces[index];
+    // An error before a base does not affect the result.
+    if (piece.digests && !is_linked && !is_base(piece.kind)) {
+      RETURN_IF_ERROR(storage::check_before_evidence(piece, value));
+    }
+    RETURN_IF_ERROR(redo_piece(piece, value));
+    const bool is_last = index + 1 == pieces.size();
+    is_linked = !is_last && storage::are_digests_linked(piece, pieces[index + 1]);
+    if (is_last || (piece.digests && !is_linked && !is_base(pieces[index + 1].kind))) {
+      RETURN_IF_ERROR(storage::check_after_evidence(piece, value));
     }
   }
-  return pieces.empty() ? Status() : check_after_digest(pieces.back(), value);
+  return {};
 }
 
 void seal_value(Value& value) { value.page_crc = value.page ? compute_crc32c(*value.page) : 0; }
 
 void append_image(Bytes& output, const Value& value) {
   output.push_back((value.page ? kImageHasPage : 0) | (value.fsm_update ? kImageHasFsmUpdate : 0) |
-                   (value.size.exists ? kImageForkExists : 0));
+                   (value.size.exists ? kImageForkExists : 0) |
+                   (value.is_imported ? kImageIsImported : 0));
   append_varint(output, value.history_start_lsn.value);
   append_varint(output, value.orphan_delta_lsn.value);
   append_varint(output, value.size.block_count);

@@ -16,6 +16,8 @@ struct Value {
   // The first delta that found no page, or 0. Recovery skips such a delta while it replays a base
   // backup, whose page is truncated or dropped later. Until then the page cannot be read.
   Lsn orphan_delta_lsn;
+  // The page derives from a base backup, whose copy can be torn or newer than the log.
+  bool is_imported = false;
   // The page's last FSM update above history_start_lsn. Earlier ones are found by reading the key
   // at history_start_lsn, which is 0 if the key has no earlier version.
   std::optional<FsmUpdate> fsm_update;
@@ -35,10 +37,15 @@ using ValuePtr = std::shared_ptr<const Value>;
 // Returns true if replay of key can need other keys, which apply_pieces cannot provide.
 [[nodiscard]] constexpr bool is_dependent(const PageKey& key) { return key.fork == Fork::kFsm; }
 
-// Applies one key's pieces in ascending order of LSN, and checks the result against the digest of
-// the last piece. Returns kCorruption, with the key and LSN, if that fails, or if a piece is
-// malformed or impossible. Thread-safe.
+// Applies one key's pieces in ascending order of LSN, and checks that their digests are linked and
+// that the result matches the evidence of the last piece. Returns kCorruption, with the key and
+// LSN, if that fails, or if a piece is malformed or impossible. Thread-safe.
 Status apply_pieces(std::span<const Piece> pieces, Value& value);
+
+// Applies one piece and checks no evidence.
+Status redo_piece(const Piece& piece, Value& value);
+// As redo_piece for a kBlockDelta or kBlockBase, without the test hooks.
+Status redo_block_piece(const Piece& piece, Value& value);
 
 // Returns the integer that is the whole payload of piece.
 Result<BlockNumber> read_block_payload(const Piece& piece);

@@ -1,6 +1,7 @@
 #include "storage/version_reader.h"
 
 #include "base/test_hook.h"
+#include "storage/evidence.h"
 
 namespace pagestore::storage {
 namespace {
@@ -29,6 +30,20 @@ KeyQuery limit_query(KeyQuery query, const StoredLayerEntry& entry, const Chain&
 Lsn get_version_lsn(const Chain& chain) {
   if (!chain.pieces.empty()) return chain.pieces.back().lsn;
   return chain.barrier ? chain.barrier->lsn : chain.after_lsn;
+}
+
+// Returns the first piece of key above lsn, unless a stored layer or a barrier can precede it.
+std::optional<Piece> find_next_piece(const LayerSet& layers, const PageKey& key, Lsn lsn) {
+  const uint64_t key_hash = compute_key_hash(key);
+  for (const MemoryLayerEntry& entry : layers.memory_layers) {
+    const std::optional<Piece> piece = entry.layer->find_next_piece(key, key_hash, lsn);
+    if (!piece) continue;
+    const bool is_next = std::ranges::none_of(layers.layers, [&](const StoredLayerEntry& stored) {
+      return stored.layer->info.max_lsn > lsn;
+    });
+    return is_next && !layers.find_barrier(key, lsn, piece->lsn) ? piece : std::nullopt;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -160,6 +175,16 @@ Task<Result<Chain>> VersionReader::gather_chain(const LayerSet& layers, PageKey 
   co_return chain;
 }
 
+Status VersionReader::check_next_piece(const LayerSet& layers, const PageKey& key, Lsn lsn,
+                                       const Value& value) {
+  if (!kVerifiesReplay || !value.page) return {};
+  const std::optional<Piece> piece = find_next_piece(layers, key, lsn);
+  if (!piece) return {};
+  Status status = check_before_evidence(*piece, value);
+  if (!status) on_suspect_version(key, piece->lsn);
+  return status;
+}
+
 Task<Status> VersionReader::resolve_copy(const LayerSet& layers, PageKey key, Lsn lsn,
                                          Chain& chain) {
   if (!chain.barrier || !chain.barrier->is_copy()) co_return {};
@@ -244,8 +269,13 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
   } else {
     value = replay_chain(key, chain);
   }
-  if (value) CO_RETURN_IF_ERROR(layers.check_value(key, lsn, **value));
-  if (value && (is_entry_end || !has_dependent_pieces)) cache_value(key, {*value, first_lsn, lsn});
+  if (!value) {
+    on_suspect_version(key, lsn);
+    co_return value;
+  }
+  CO_RETURN_IF_ERROR(layers.check_value(key, lsn, **value));
+  CO_RETURN_IF_ERROR(check_next_piece(layers, key, lsn, **value));
+  if (is_entry_end || !has_dependent_pieces) cache_value(key, {*value, first_lsn, lsn});
   co_return value;
 }
 

@@ -36,6 +36,8 @@ class VersionReader {
 
   // Called when a read replays at least dependent_image_piece_count pieces of a dependent key.
   absl::AnyInvocable<void(const PageKey&)> on_long_dependent_chain;
+  // Called with a version that has failed a check, here or in a background task of the store.
+  absl::AnyInvocable<void(const PageKey&, Lsn)> on_suspect_version;
 
  private:
   [[nodiscard]] PageCacheKey make_cache_key(const PageKey& key, uint64_t key_hash) const {
@@ -48,6 +50,8 @@ class VersionReader {
   // Adds every version above chain.after_lsn, and finishes the chain.
   Task<Status> complete_chain(const LayerSet& layers, PageKey key, Lsn lsn, Chain& chain,
                               std::vector<const Layer*>* buffer_layers);
+  // Checks value, the state of key at lsn, against the key's next piece if that is in memory.
+  Status check_next_piece(const LayerSet& layers, const PageKey& key, Lsn lsn, const Value& value);
   // Replaces a copy barrier by the value that the key inherits.
   Task<Status> resolve_copy(const LayerSet& layers, PageKey key, Lsn lsn, Chain& chain);
   Task<Result<ValuePtr>> replay_dependent_chain(PageKey key, Lsn lsn, const Chain& chain);

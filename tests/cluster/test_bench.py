@@ -152,6 +152,7 @@ def test_wrong_pages_are_counted_and_fail_the_run(start_cluster, write_workload,
     cluster = start_cluster("--shard-servers=2", "--workers=1", "--memory-mib=512", has_hooks=True)
     cluster.stop()
     cluster.activate_hook(f"defect.router.{defect}")
+    cluster.activate_hook("defect.shard.skip_audit")
     cluster.start()
     # With digests, the servers would find the defect first and refuse the read.
     workload = write_workload(WORKLOAD.replace("threads = 2", "digests = false"))

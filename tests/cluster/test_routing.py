@@ -48,6 +48,7 @@ def create_database(start_cluster, insertion, defect=None):
     cluster = start_cluster("--shard-servers=2", "--memory-mib=1024", has_hooks=True)
     if defect:
         cluster.activate_hook(defect)
+        cluster.activate_hook("defect.shard.skip_audit")  # It would refuse the page first.
     options = ["--shards=64", "--stripe-size=1", insertion["create_option"]]
     cluster.run("database", "create", "db", *options)
     return cluster

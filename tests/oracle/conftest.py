@@ -28,6 +28,14 @@ def start_server(scratch_directory):
 
 
 @pytest.fixture
+def cluster(cluster):
+    """Fails a test in which stock WAL has raised a false alarm."""
+    yield cluster
+    assert cluster.sum_metric("pagestore_replay_verification_failures_total") == 0
+    assert cluster.sum_metric("pagestore_audit_findings_total") == 0
+
+
+@pytest.fixture
 def create_database(cluster):
     indexes = itertools.count()
 

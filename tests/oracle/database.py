@@ -99,6 +99,7 @@ class OracleDatabase:
                 cutover_lsns.append(split.result())
         for lsn in lsns:
             self.compare_with_recovery(lsn)
+        self.run_command("audit")
         # Before its end, a base backup can lack pages that the WAL refers to.
         consistent_lsn = self.recording.get_consistent_lsn()
         for lsn in sorted(set(cutover_lsns) - set(lsns)):

@@ -180,6 +180,7 @@ def test_dropped_vm_clears_fail_both_comparisons(start_server, start_cluster):
     server = start_server()
     cluster = start_cluster("--workers=2", "--memory-mib=1024", has_hooks=True)
     cluster.activate_hook("defect.router.drop_vm_clears")
+    cluster.activate_hook("defect.shard.skip_audit")  # The auditor would refuse the page first.
     database = OracleDatabase(cluster, "defective", Recording.start(server))
     database.create(4, 7, keeps_history=True)
     server.run_sql(WORKLOAD)

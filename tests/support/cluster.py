@@ -163,6 +163,12 @@ class Cluster:
         samples = (line.rpartition(" ") for line in lines if line and not line.startswith("#"))
         return {key: float(value) for key, _, value in samples}
 
+    def sum_metric(self, metric_name: str) -> float:
+        """Returns the sum of a metric over all its labels and all running shard servers."""
+        names = [node.name for node in self.list_nodes("shard-server") if node.pid]
+        samples = (sample for name in names for sample in self.read_metrics(name).items())
+        return sum(value for key, value in samples if key.partition("{")[0] == metric_name)
+
     def find_active_controller(self, excluded_name: str = "") -> str:
         """Waits until a running controller holds a term, and returns the one with the highest.
 

@@ -87,7 +87,7 @@ TEST_F(ReferenceReplayerTest, DifferentVerificationImageIsCorruption) {
   ASSERT_TRUE(apply_records({make_insert(0, 1, "a")}));
   TestRecord record = make_insert(0, 1, "b");
   attach_image(record.blocks[0], get_page(kMainFork, 0), false);
-  EXPECT_THAT(apply_records({record}).error().message, testing::HasSubstr("verification image"));
+  EXPECT_THAT(apply_records({record}).error().message, testing::HasSubstr("primary's image"));
 }
 
 }  // namespace

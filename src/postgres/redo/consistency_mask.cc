@@ -132,8 +132,7 @@ void mask_primary_page(uint8_t resource_manager, const PageKey& key, Page& page)
   }
 }
 
-Status check_verification_image(const BlockChange& change, const Page& page) {
-  if (get_page_lsn(page) > change.end_lsn) return {};
+Status compare_with_image(const BlockChange& change, uint8_t resource_manager, const Page& page) {
   const auto make_failure = [&](std::string_view cause) {
     return make_error(
         ErrorCode::kCorruption, "{}: record_type={} end_lsn={} key={}", cause,
@@ -142,17 +141,22 @@ Status check_verification_image(const BlockChange& change, const Page& page) {
   };
   Page expected;
   if (!restore_image(change.block.image, expected)) {
-    return make_failure("malformed verification image");
+    return make_failure("malformed image");
   }
   Page actual = page;
-  mask_primary_page(change.resource_manager, change.block.key, expected);
-  mask_primary_page(change.resource_manager, change.block.key, actual);
+  mask_primary_page(resource_manager, change.block.key, expected);
+  mask_primary_page(resource_manager, change.block.key, actual);
   if (actual == expected) return {};
   const size_t offset = std::ranges::mismatch(actual, expected).in1 - actual.begin();
   return make_failure(
-      fmt::format("page differs from the verification image: offset={} "
+      fmt::format("page differs from the primary's image: offset={} "
                   "byte={:#04x} expected={:#04x}",
                   offset, actual[offset], expected[offset]));
+}
+
+Status check_verification_image(const BlockChange& change, const Page& page) {
+  if (get_page_lsn(page) > change.end_lsn) return {};
+  return compare_with_image(change, change.resource_manager, page);
 }
 
 }  // namespace pagestore::postgres

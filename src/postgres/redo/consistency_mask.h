@@ -17,6 +17,10 @@ void mask_primary_page(uint8_t resource_manager, const PageKey& key, Page& page)
   return !change.block.image.bytes.empty() && !change.block.image.is_applied;
 }
 
+// Compares page with the image of change, both masked as pages of resource_manager. Returns
+// kCorruption with the first differing offset.
+Status compare_with_image(const BlockChange& change, uint8_t resource_manager, const Page& page);
+
 // Compares page, the result of redo_block(change), with the change's verification image. Returns
 // kCorruption with the first differing offset. Succeeds if the page is newer than the change.
 Status check_verification_image(const BlockChange& change, const Page& page);

@@ -1,0 +1,1 @@
+add_component(audit LIBRARIES pagestore_client)

@@ -1,0 +1,98 @@
+// audit: a complete pass of the auditor over the retained log.
+#include <nlohmann/json.hpp>
+
+#include "audit/window_audit.h"
+#include "cli/client_command.h"
+#include "cli/progress.h"
+
+namespace pagestore {
+namespace {
+
+constexpr size_t kMaxListedFindingCount = 100;
+
+class AuditCommand final : public ClientCommand {
+ public:
+  void declare_arguments(ArgumentList& arguments) override {
+    arguments.add_positional("NAME", name_, "The database");
+    arguments.add_option("--window-kib", "N", window_kib_,
+                         "Log between two comparisons, at least one entry (default 4096)");
+  }
+
+ private:
+  Task<Status> run_with_client(ClientContext& context) override {
+    CO_ASSIGN_OR_RETURN(const auto database, co_await context.client.open_database(name_));
+    CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database->get_log_status());
+    audit::WindowAuditor auditor(context.runtime, context.endpoint, *database);
+    ProgressReporter progress("Auditing", ProgressReporter::Unit::kBytes);
+    for (uint64_t index = std::max<uint64_t>(log.first_index, 1);
+         index <= log.commit_position.index;) {
+      CO_ASSIGN_OR_RETURN(std::vector<LogEntry> entries,
+                          co_await auditor.read_window(index, window_kib_ * kKiB, true));
+      index = entries.back().position.index + 1;
+      const Lsn retention_lsn = database->get_route().retention_lsn;
+      std::erase_if(entries, [&](const LogEntry& entry) {
+        return entry.start_cursor.end_lsn < retention_lsn;
+      });
+      for (const LogEntry& entry : entries) {
+        if (const auto* wal = entry.find_content<WalChunk>()) {
+          progress.add_completed(wal->bytes.size());
+        }
+      }
+      CO_RETURN_IF_ERROR(co_await audit_entries(auditor, std::move(entries)));
+    }
+    print_report(context.options, log.commit_position.lsn);
+    if (finding_count_ == 0 && total_.unreadable_key_count == 0) co_return {};
+    co_return make_error(ErrorCode::kCorruption,
+                         "the audit has failed: finding_count={} unreadable_key_count={}",
+                         finding_count_, total_.unreadable_key_count);
+  }
+
+  Task<Status> audit_entries(audit::WindowAuditor& auditor, std::vector<LogEntry> entries) {
+    const auto report = co_await auditor.audit_window(std::move(entries), std::nullopt);
+    if (!report && report.error().code == ErrorCode::kLsnTooOld) co_return {};
+    if (!report) co_return Failure(report.error());
+    total_.page_count += report->page_count;
+    total_.fsm_slot_count += report->fsm_slot_count;
+    total_.size_count += report->size_count;
+    total_.unreadable_key_count += report->unreadable_key_count;
+    for (const AuditFinding& finding : report->findings) {
+      CO_RETURN_IF_ERROR(co_await auditor.report_finding(finding));
+      if (++finding_count_ <= kMaxListedFindingCount) total_.findings.push_back(finding);
+    }
+    co_return {};
+  }
+
+  void print_report(const GlobalOptions& options, Lsn lsn) const {
+    std::string text = fmt::format(
+        "compared {} pages, {} FSM slots and {} sizes up to LSN {}: {} differ, {} are unreadable",
+        total_.page_count, total_.fsm_slot_count, total_.size_count, lsn, finding_count_,
+        total_.unreadable_key_count);
+    nlohmann::json findings = nlohmann::json::array();
+    for (const AuditFinding& finding : total_.findings) {
+      findings.push_back({{"key", to_string(finding.key)},
+                          {"first_lsn", to_string(finding.first_lsn)},
+                          {"last_lsn", to_string(finding.last_lsn)},
+                          {"cause", finding.cause}});
+      text += "\n" + finding.cause;
+    }
+    options.print_result({{"lsn", to_string(lsn)},
+                          {"page_count", total_.page_count},
+                          {"fsm_slot_count", total_.fsm_slot_count},
+                          {"size_count", total_.size_count},
+                          {"unreadable_key_count", total_.unreadable_key_count},
+                          {"finding_count", finding_count_},
+                          {"findings", findings}},
+                         text);
+  }
+
+  std::string name_;
+  uint32_t window_kib_ = 4096;
+  uint64_t finding_count_ = 0;
+  audit::AuditReport total_;  // Lists the first findings only.
+};
+
+const CommandRegistration<AuditCommand> kAuditRegistration(
+    "audit", "Replay the retained log without the router, and quarantine the keys that differ");
+
+}  // namespace
+}  // namespace pagestore

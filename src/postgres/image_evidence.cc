@@ -1,0 +1,69 @@
+#include "postgres/image_evidence.h"
+
+#include "postgres/block_image.h"
+#include "postgres/redo/consistency_mask.h"
+#include "postgres/redo/resource_manager.h"
+#include "postgres/wal_format.h"
+
+namespace pagestore::postgres {
+namespace {
+
+constexpr size_t kBtreeSpecialOffset = kPageSize - 16;
+// The other index types keep a higher number in the last two bytes of a page.
+constexpr uint16_t kMaxBtreeCycleId = 0xFF7F;
+
+bool is_hint_record(const BlockChange& change) {
+  return change.resource_manager == kXlogId && change.info == kXlogImageForHint;
+}
+
+// Returns kHeapId or kBtreeId, or nullopt for every other page.
+std::optional<uint8_t> find_page_manager(const Page& page) {
+  if (is_page_new(page)) return std::nullopt;
+  const size_t special_offset = load<uint16_t>(&page[kPageSpecialOffset]);
+  if (special_offset == kPageSize) return kHeapId;
+  if (special_offset == kBtreeSpecialOffset &&
+      load<uint16_t>(&page[kPageSize - 2]) <= kMaxBtreeCycleId) {
+    return kBtreeId;
+  }
+  return std::nullopt;
+}
+
+// Returns true if the primary can have advanced pd_lsn with a record whose redo does not.
+bool can_lag_primary_lsn(const BlockChange& change, const Page& page) {
+  // A stream without a base backup does not tell that the primary has data checksums, with which
+  // Heap2/VISIBLE sets the heap page's pd_lsn.
+  const bool is_all_visible = (load<uint16_t>(&page[kPageFlagsOffset]) & kPageAllVisible) != 0;
+  return change.has_imageless_hints || (is_all_visible && !change.has_hint_logging);
+}
+
+}  // namespace
+
+bool has_before_evidence(const BlockChange& change) {
+  const uint8_t manager = change.resource_manager;
+  return change.block.image.is_applied && change.block.key.fork == Fork::kMain &&
+         (manager == kHeapId || manager == kHeap2Id || manager == kBtreeId ||
+          is_hint_record(change));
+}
+
+Status check_previous_lsn(const BlockChange& change, const Page& page) {
+  if (!has_before_evidence(change) || !find_page_manager(page) ||
+      can_lag_primary_lsn(change, page)) {
+    return {};
+  }
+  Page image;
+  if (!restore_image(change.block.image, image)) return {};  // Redo reports it.
+  const Lsn previous_lsn = get_page_lsn(image);
+  if (previous_lsn <= get_page_lsn(page) || previous_lsn >= change.end_lsn) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "replay has missed a record: key={} end_lsn={} page_lsn={} "
+                    "expected_page_lsn={}",
+                    change.block.key, change.end_lsn, get_page_lsn(page), previous_lsn);
+}
+
+Status check_hint_image(const BlockChange& change, const Page& page) {
+  if (!has_before_evidence(change) || !is_hint_record(change)) return {};
+  const std::optional<uint8_t> manager = find_page_manager(page);
+  return manager ? compare_with_image(change, *manager, page) : Status();
+}
+
+}  // namespace pagestore::postgres

@@ -1,0 +1,23 @@
+// What the images of stock WAL prove about the page that precedes their record.
+#pragma once
+
+#include "postgres/block_change.h"
+
+namespace pagestore::postgres {
+
+// Returns true if check_previous_lsn or check_hint_image can fail for change. Only applied images
+// of main forks qualify, so FSM and VM images are never evidence.
+[[nodiscard]] bool has_before_evidence(const BlockChange& change);
+
+// In both functions, page is the replayed page before change, and does not derive from a base
+// backup. They return kCorruption for a mismatch, and succeed if change has no such evidence or
+// page is neither a heap nor a B-tree page.
+
+// An image holds the primary's previous pd_lsn. A higher one than that of page means that replay
+// has missed a record. A lower one is legal: concurrent hint images need not set pd_lsn.
+Status check_previous_lsn(const BlockChange& change, const Page& page);
+
+// An FPI_FOR_HINT record changes nothing, so its image equals page after mask_primary_page.
+Status check_hint_image(const BlockChange& change, const Page& page);
+
+}  // namespace pagestore::postgres

@@ -1,0 +1,148 @@
+#include <gmock/gmock.h>
+
+#include "postgres/page_mask.h"
+#include "postgres/redo/resource_manager.h"
+#include "postgres/visibility_map.h"
+#include "postgres/wal_format.h"
+#include "storage/testing/store_fixture.h"
+
+namespace pagestore::storage::testing {
+namespace {
+
+using ::testing::HasSubstr;
+
+constexpr PageKey kKey = make_page_key(kForkId, 0);
+constexpr PageKey kVmKey{kForkId.relation, Fork::kVm, 0};
+
+struct ImageOptions {
+  uint8_t resource_manager = postgres::kXlogId;
+  uint8_t info = postgres::kXlogImageForHint;
+  Lsn previous_lsn;
+  bool has_imageless_hints = false;
+};
+
+// An applied image of make_page(content).
+OwnedPiece make_image(const PageKey& key, uint64_t content, const ImageOptions& options = {}) {
+  Page page = make_page(content);
+  postgres::PageView(page).set_lsn(options.previous_lsn);
+  Bytes storage;
+  const postgres::BlockReference block{.key = key,
+                                       .image = postgres::make_block_image(page, true, storage)};
+  postgres::WalCursor cursor = postgres::make_initial_cursor();
+  cursor.has_imageless_hints = options.has_imageless_hints;
+  Bytes payload;
+  postgres::append_block_change(
+      payload, cursor,
+      {.resource_manager = options.resource_manager, .info = options.info, .blocks = {&block, 1}},
+      0);
+  return {PieceKind::kBlockBase, key, std::move(payload)};
+}
+
+// Applies the clear to page too, which is the writer's.
+OwnedPiece make_vm_clear(BlockNumber heap_block, Page& page) {
+  constexpr uint8_t kBothBits = 3;
+  PageDigests digests{.before = postgres::compute_page_digest(Fork::kVm, page)};
+  postgres::clear_vm_bits(page, heap_block, kBothBits);
+  digests.after = postgres::compute_page_digest(Fork::kVm, page);
+  Bytes payload;
+  append_varint(payload, heap_block);
+  append_varint(payload, kBothBits);
+  return {.kind = PieceKind::kVmClear,
+          .key = kVmKey,
+          .payload = std::move(payload),
+          .digests = digests};
+}
+
+class VerifierTest : public StoreFixture {
+ protected:
+  std::string get_read_error(const PageKey& key, Lsn lsn) {
+    const Result<ValuePtr> value = try_read(replica, key, lsn);
+    return value ? "" : value.error().message;
+  }
+  // Appends a VM page whose first bits are set, and two of three clears. Returns the LSN at which
+  // the second clear is missing.
+  Lsn append_clears_with_gap() {
+    constexpr BlockNumber kFirstHeapBlock = (kContentOffset - postgres::kPageHeaderSize) * 4;
+    Page page = *read(replica, kVmKey, append({make_base(kVmKey, UINT64_MAX)}))->page;
+    append({make_vm_clear(kFirstHeapBlock, page)});
+    (void)make_vm_clear(kFirstHeapBlock + 1, page);
+    const Lsn gap_lsn = append({make_base(kKey, 1)});
+    append({make_vm_clear(kFirstHeapBlock + 2, page)});
+    return gap_lsn;
+  }
+
+  TestReplica& replica = cluster.add_primary();
+};
+
+TEST_F(VerifierTest, ReadChecksTheHintImageOfTheNextRecord) {
+  replica.store->set_primary(false);  // A secondary samples nothing.
+  const Lsn lsn = append({make_base(kKey, 1)});
+  append({make_image(kKey, 2)});
+  EXPECT_THAT(get_read_error(kKey, lsn), HasSubstr("evidence=hint_image"));
+}
+
+TEST_F(VerifierTest, QuarantinesFromTheLastGoodEvidenceToTheNextImage) {
+  const Lsn base_lsn = append({make_base(kKey, 1)}, 0);
+  const Lsn delta_lsn = append({make_delta(kKey, 0xABCDEF)});
+  const Lsn image_lsn = append({make_image(kKey, 1)});
+  run_for(1s);
+  flush(replica);
+  EXPECT_THAT(get_read_error(kKey, delta_lsn), HasSubstr("quarantined"));
+  EXPECT_EQ(get_read_error(kKey, base_lsn) + get_read_error(kKey, image_lsn), "");
+}
+
+TEST_F(VerifierTest, PreviousLsnRevealsAMissingRecordUnlessHintsLackedImages) {
+  for (const bool has_imageless_hints : {false, true}) {
+    const PageKey key = make_key(has_imageless_hints ? 1 : 0);
+    append({make_base(key, 1)});
+    const Lsn missing_lsn = append({make_base(make_key(2), 1)});
+    append({make_image(key, 2, {postgres::kHeapId, 0x10, missing_lsn, has_imageless_hints})});
+    run_for(1s);
+    EXPECT_EQ(get_read_error(key, missing_lsn).find("evidence=previous_lsn") == std::string::npos,
+              has_imageless_hints);
+  }
+}
+
+TEST_F(VerifierTest, ImportedTruncatedAndEqualPagesRaiseNoAlarm) {
+  const CounterIncrease verified_versions(metrics.verified_versions);
+  const Lsn lsn = append(
+      {make_imported_page(make_key(0), 1), make_base(make_key(1), 1), make_base(make_key(2), 1)});
+  append({{PieceKind::kTruncateFork, make_key(2)}});
+  append({make_image(make_key(0), 2), make_image(make_key(1), 1), make_image(make_key(2), 2)});
+  run_for(1s);
+  EXPECT_EQ(verified_versions.get_value(), 3);
+  for (BlockNumber block = 0; block < 3; ++block) read(replica, make_key(block), lsn);
+}
+
+TEST_F(VerifierTest, ReadFindsAGapInTheDigestsFromBothSides) {
+  replica.store->set_primary(false);
+  const Lsn gap_lsn = append_clears_with_gap();
+  EXPECT_THAT(get_read_error(kVmKey, gap_lsn), HasSubstr("evidence=before_digest"));
+  EXPECT_THAT(get_read_error(kVmKey, get_last_lsn()), HasSubstr("evidence=before_digest"));
+}
+
+TEST_F(VerifierTest, FlushFindsAGapInTheDigests) {
+  replica.store->set_primary(false);
+  const Lsn gap_lsn = append_clears_with_gap();
+  replica.store->set_primary(true);
+  flush(replica);
+  run_for(1s);
+  EXPECT_THAT(get_read_error(kVmKey, gap_lsn), HasSubstr("quarantined"));
+}
+
+TEST_F(VerifierTest, KeepsToItsRate) {
+  const CounterIncrease verified_versions(metrics.verified_versions);
+  const uint32_t rate = cluster.options.verified_versions_per_second;
+  std::vector<OwnedPiece> pieces;
+  for (BlockNumber block = 0; block < 3 * rate; ++block) {
+    pieces.push_back(make_image(make_key(block), 1));
+  }
+  append(std::move(pieces));
+  run_for(1s);
+  EXPECT_LE(verified_versions.get_value(), rate);
+  run_for(60s);
+  EXPECT_EQ(verified_versions.get_value(), 3 * rate);
+}
+
+}  // namespace
+}  // namespace pagestore::storage::testing

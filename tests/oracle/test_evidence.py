@@ -1,0 +1,89 @@
+"""The evidence in stock WAL: it never contradicts a correct replay, and detects planted bugs."""
+
+import json
+import subprocess
+
+import pytest
+
+from tests.oracle import random_workload
+from tests.oracle.recording import Recording, run_workloads
+from tests.support.cluster import BUILD_DIRECTORY
+
+CHECKSUMS = ("--data-checksums",)
+# The settings, the options of initdb and the source of evidence that they add.
+CONFIGURATIONS = {
+    "defaults": ({}, (), "previous_lsn"),
+    "checksums": ({"wal_compression": "pglz"}, CHECKSUMS, "hint_image"),
+    "wal_log_hints": ({"wal_log_hints": "on", "autovacuum": "on"}, (), "hint_image"),
+    "consistency_checking": (
+        {"wal_consistency_checking": "all", "wal_compression": "lz4"},
+        CHECKSUMS,
+        "verification_image",
+    ),
+}
+
+
+def measure_detection(server, recording):
+    server.mark_lsn()
+    server.stop()
+    command = [BUILD_DIRECTORY / "measure_detection", "--base-backup", recording.backup_directory]
+    output = subprocess.check_output([*command, "--wal-directory", recording.wal_directory])
+    report = json.loads(output)
+    print(json.dumps(report))
+    assert report["false_alarms"] == []
+    return report
+
+
+def count_detections(report, source):
+    return sum(counts["counts_by_source"].get(source, 0) for counts in report["defects"].values())
+
+
+@pytest.mark.parametrize("name", CONFIGURATIONS)
+def test_every_resource_manager_raises_no_false_alarm(start_server, name):
+    settings, initdb_options, source = CONFIGURATIONS[name]
+    server = start_server(settings, initdb_options)
+    recording = Recording.start(server)
+    run_workloads(server)
+    assert count_detections(measure_detection(server, recording), source) > 0
+
+
+@pytest.mark.parametrize("name", CONFIGURATIONS)
+def test_concurrent_sessions_raise_no_false_alarm(start_server, name):
+    settings, initdb_options, source = CONFIGURATIONS[name]
+    server = start_server({**settings, "shared_buffers": "1MB"}, initdb_options)
+    recording = Recording.start(server)
+    server.run_sql(random_workload.ScriptGenerator(name).make_setup_script())
+    for round_index in range(3):
+        random_workload.run_sessions(server, f"{name}/{round_index}", 3, 20)
+        server.run_sql("CHECKPOINT")
+    assert count_detections(measure_detection(server, recording), source) > 0
+
+
+@pytest.mark.parametrize("name", CONFIGURATIONS)
+def test_pgbench_evidence_detects_planted_defects(start_server, name):
+    settings, initdb_options, source = CONFIGURATIONS[name]
+    server = start_server(settings, initdb_options)
+    server.run_pgbench("--initialize", "--scale=1")
+    recording = Recording.start(server)
+    for _ in range(5):
+        server.run_pgbench("--client=4", "--transactions=500", "--no-vacuum")
+        server.run_sql("CHECKPOINT")
+    assert count_detections(measure_detection(server, recording), source) > 100
+
+
+def test_hints_without_images_do_not_make_the_previous_lsn_evidence(start_server):
+    server = start_server(initdb_options=CHECKSUMS)
+    recording = Recording.start(server)
+
+    def set_full_page_writes(value):
+        server.stop()
+        server.add_settings({"full_page_writes": value})
+        server.start()
+
+    server.run_sql("CREATE TABLE t AS SELECT generate_series(1, 10000) AS n")
+    set_full_page_writes("off")
+    server.run_sql("SELECT count(*) FROM t")  # Advances pd_lsn on the primary only.
+    set_full_page_writes("on")
+    server.run_sql("UPDATE t SET n = 0")
+    report = measure_detection(server, recording)
+    assert report["checks"]["previous_lsn"]["count"] > 40
