@@ -40,7 +40,7 @@ def test_checker_detects_unfenced_writer(start_small_cluster, start_checker):
     ],
 )
 def test_checker_detects_defect(start_small_cluster, start_checker, defect, promise):
-    cluster = start_small_cluster(hook_names=[f"defect.{defect}"])
+    cluster = start_small_cluster(hook_names=[f"defect.{defect}", "defect.shard.skip_audit"])
     # With digests the shard would refuse the wrong pages, and the checker might see none.
     checker = start_checker(cluster, digests=0, takeover_interval_ms=500, recovery_seconds=20)
     run_load(checker)
