@@ -15,12 +15,11 @@ Task<bool> run_read(Runtime& runtime, ReadLimiter& limiter, BlockNumber block) {
   co_return permit.has_value();
 }
 
-// Returns whether each read has run. One runs at a time, and takes a second.
+// Returns whether each read has run. Each takes a second.
 std::vector<bool> run_concurrent_reads(ReadLimiter::Limits limits,
                                        const std::vector<BlockNumber>& blocks) {
   Simulator simulator(1);
   Runtime& runtime = simulator.add_node("node").get_runtime();
-  limits.running_count = 1;
   ReadLimiter limiter(runtime, limits);
   std::vector<Task<bool>> reads;
   reads.reserve(blocks.size());
@@ -31,17 +30,25 @@ std::vector<bool> run_concurrent_reads(ReadLimiter::Limits limits,
 }
 
 TEST(ReadLimiterTest, RefusesReadsBeyondTheQueueLength) {
-  EXPECT_THAT(run_concurrent_reads({.waiting_count = 2}, {1, 2, 3, 4}),
+  EXPECT_THAT(run_concurrent_reads({.running_count = 1, .waiting_count = 2}, {1, 2, 3, 4}),
               ElementsAre(true, true, true, false));
 }
 
 TEST(ReadLimiterTest, OneFlowLeavesRoomForOthers) {
-  EXPECT_THAT(run_concurrent_reads({.waiting_count = 2, .waiting_count_per_flow = 1}, {1, 1, 1, 2}),
-              ElementsAre(true, true, false, true));
+  EXPECT_THAT(
+      run_concurrent_reads({.running_count = 1, .waiting_count = 2, .waiting_count_per_flow = 1},
+                           {1, 1, 1, 2}),
+      ElementsAre(true, true, false, true));
+}
+
+TEST(ReadLimiterTest, ReadDoesNotWaitBehindReadsOfAnotherPage) {
+  const ReadLimiter::Limits limits{.running_count = 2, .running_count_per_page = 1, .wait = 500ms};
+  EXPECT_THAT(run_concurrent_reads(limits, {1, 1, 1, 2}), ElementsAre(true, false, false, true));
 }
 
 TEST(ReadLimiterTest, RefusesReadsThatHaveWaitedTooLong) {
-  EXPECT_THAT(run_concurrent_reads({.wait = 1500ms}, {1, 2, 3}), ElementsAre(true, true, false));
+  EXPECT_THAT(run_concurrent_reads({.running_count = 1, .wait = 1500ms}, {1, 2, 3}),
+              ElementsAre(true, true, false));
 }
 
 }  // namespace

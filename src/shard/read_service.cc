@@ -87,7 +87,7 @@ auto read_item(ShardStore& store, Database& /*database*/, const ExplainRequest& 
 template <typename Item>
 Task<Result<Item>> run_with_permit(ReadLimiter& limiter, ReadLimiter::Flow flow,
                                    Task<Result<Item>> read) {
-  CO_ASSIGN_OR_RETURN(const Semaphore::Permit permit, co_await limiter.acquire_permit(flow));
+  CO_ASSIGN_OR_RETURN(const ReadLimiter::Permit permit, co_await limiter.acquire_permit(flow));
   co_return co_await read;
 }
 
