@@ -63,8 +63,8 @@ void populate_headroom() {
 template <typename T>
 T read_setting(const char* name) {
   T value{};
-  size_t size = sizeof(value);
-  CHECK(mallctl(name, &value, &size, nullptr, 0) == 0, "name={}", name);
+  size_t size = sizeof(T);  // NOLINT(bugprone-sizeof-expression): a setting can be a pointer.
+  CHECK(mallctl(name, static_cast<void*>(&value), &size, nullptr, 0) == 0, "name={}", name);
   return value;
 }
 

@@ -1,0 +1,112 @@
+# Checking the promises under faults
+
+The problem: the simulator runs the production logic, but not the real sockets, disks, allocator,
+etcd or S3, and not at a load that saturates anything. This check was written by a model that had
+written none of the system. It records what clients of real processes send and get back during faults.
+
+## Promises and how each is checked
+
+| Promise | Check |
+|---|---|
+| P1: an acknowledged record is saved | Every acknowledged append is in the log that later writers continue; replicas return its bytes; reads at its LSN reflect it |
+| Opening a writer fences the previous one, and appends are idempotent | Writers overlap, each with other records. A valid append may fail for good only as fenced |
+| P2: pages equal a single-node replay | Each answer is compared with the reference replayer, at the latest, old, mid-record and cutover LSNs |
+| P3: one owner for each key and LSN | Direct reads of every server that has ever hosted any shard. A key of each split shard is read at C and C + 1: the owner must answer, and no other shard may |
+| A split's first decision is final | No map that a client saw, split replies included, contradicts the final one |
+| A split ends by itself, and children can split again | Matrix of steps and faults; recovery requires that no shard is staged |
+| P4: a damaged page is never returned | Damaged layer caches and journals under load; no permanent read error while a good copy exists |
+| P5: a read waits at most 5 s, and is never wrong | Reads of unacknowledged and future LSNs. After recovery a future LSN is refused within 5.5 s on the VMs. No client call exceeds its retry timeout plus two call timeouts |
+| P6: pieces reach exactly their owners | VM pages, FSM pages, sizes and fork lists against the reference; piece counts of 64 shards for one stock insert |
+| One lost or rolled-back disk for each log | The only other copy is on a dead leader: nothing may be elected until it returns |
+| Three replicas again after a loss | Recovery reads the last entry from three voters |
+| Appends and reads need neither controller nor etcd | Both are killed or paused during a cutover, while writers change |
+| Shard disks are caches; a zombie cannot publish | Caches are erased after the faults, and everything is read again |
+| Retention and leases | An LSN is refused as too old only outside of both |
+| Bounded queues | Resident memory of overloaded servers, read by hand; not a test |
+
+Not checked here: the latency of failovers, damaged objects, and clock errors. The last two are in
+the simulator. The reference replayer shares the redo code, so redo itself rests on `tests/oracle`.
+
+## Audit of the checker
+
+`tools/checker` existed for the simulator. These gaps were closed:
+
+- Reads at a cutover used a random key, which seldom belonged to the shard that had split.
+- Nothing bounded a read's duration, split replies were not recorded, and a wrongly refused append
+  was not a violation.
+- Reads that waited for a future LSN filled its 16 slots, so it read least during faults. It has 512
+  on real clusters.
+- Its limit of 20 violations hid a P3 violation behind P2 violations. The limit is now per promise.
+- It passed with no read at all while a large preload was running. The tests require answers of
+  every kind.
+
+It reports the right promise for seven planted defects on real processes: acknowledging before the
+sync (on the VMs, with a power loss), voting while recovering, ignoring writer fencing, skipping the
+replay wait, serving above the cutover, and dropping VM clears or FSM candidates.
+
+## Runs on separate machines
+
+12 VMs with 19 cores: three etcd members with two controllers, four log servers, three shard servers
+(2 cores, `--memory-mib 256`), MinIO, and a client with three checkers. Those ran three databases
+with stripes of 1, 8 and 2 pages, retention of 24 h, 20 s and 5 s, and together 4 to 5 MB/s of log.
+Faults came one after another, 1 to 2 s apart, and lasted 1 to 4 s. Every round had power losses of
+all log servers at once, one-way and two-way partitions, and all but round 6 a disk capped at 10 or
+20 IOPS. Each round ran on the code of its time; rounds 6 to 8 had three log and two shard servers.
+
+| Round | Load and further faults | Faults | Splits | Acknowledged appends | Checked answers | Result |
+|---|---|---|---|---|---|---|
+| 1 | Reads every 2 ms, disk caches of 256 MiB | 47 | 4 | 144,089 | 49,040 | No wrong answer, but no recovery in 120 s: defect 1 |
+| 2 | The same, with 512 read slots | 47 | 7 or more | | | Stopped without a verdict, at 3.5 GB of memory: defect 2 |
+| 3 | The same | 47 | 26 | 157,011 | 231,427 | Passed, at 1.8 GB of memory: defect 3 |
+| 4 | Reads every 12 ms, caches of 4 GiB; rolled-back log disk, power loss of all etcd members | 42 | 61 | 111,584 | 74,047 | Passed |
+| 5 | As 4; two log servers in turn and a shard server destroyed | 46 | 100 | 112,032 | 92,191 | Passed |
+| 6 | As 4; empty disks, full disks, 20% packet loss, paused controllers | 44 | 101 | 97,010 | 72,786 | Passed |
+| 7 | As 4; rolled-back log disk | 46 | 100 | 85,875 | 69,174 | Passed |
+| 8 | Reads every 2 ms, caches of 4 GiB | 33 | 105 | 70,939 | 139,979 | Passed, at 0.6 GB of memory |
+
+The six passing rounds have 258 faults, 493 splits, 1,340 fenced appends and 5.9 million refusals by
+non-owners. No acknowledged append was lost and no answer was wrong. The longest client read took
+51 s, in round 3. Only the shard servers ever reported a full disk, because the journal is
+written ahead.
+
+`tests/faults` adds the 60 cases of the split matrix on one machine. With `tests/cluster/test_routing.py`
+it took 102 s with 8 processes on a loaded 32-core machine, and 457 s on 2 cores.
+
+## Defects found
+
+None broke P1 to P4 or P6. All of them stopped progress.
+
+1. **Fetches collapsed the object store.** An FSM read asks for hundreds of neighboring heap pages,
+   and after a failover each fetched the same chunk: 5 GB for 180 MB of ingested pieces. Uploads
+   timed out behind them, write buffers filled, and one split took 360 s. My first guess, a leaked
+   permit, was wrong: MinIO was at 100% CPU. Concurrent reads now share a fetch, and ranged reads
+   have their own limit. The same load then fetched 0.2 to 0.3 GB a server in its first 80 s.
+2. **Reads were unbounded.** Servers with a budget of 256 MiB grew to 3.5 GB, and worked on abandoned
+   batches for minutes. A replica now runs 8 FSM leaf reads and queues 256, and a batch ends when its
+   caller has timed out.
+3. **Waiting reads held whole chunks,** 1.8 GB with a disk cache of a fifth of the data. A point read
+   now copies its block, and a worker has at most 1,024 fetches. The undersized cache was not run
+   again after this change.
+4. **My first queue was unfair.** Under AddressSanitizer, which overloads the servers, `verify` and
+   retention never got into it. A limit for each connection and page fixed four of five failing
+   tests. In the fifth, retention of a small table timed out behind a hot FSM leaf, so one page now
+   gets only half of the permits.
+5. **`shard migrate` never returned** when its source came back as the warm replica: each repetition
+   of the request started the migration again, 36 times in two minutes.
+6. **The allocator deadlocked** in about one of 13 runs of the S3 outage test. With custom extent
+   hooks, jemalloc 5.3 merges through a wrapper that initializes the thread while it holds the
+   arena's lock, so a new thread whose first call was a large `free` stopped the process. A
+   six-line program reproduced it. The heap prefaulter now has its own merge hook.
+
+Three tests were themselves wrong. The test of an aborted split raced with the standby's takeover,
+and now pauses both controllers. With page digests, a shard could refuse every page that lacked a VM
+clear, so the checker reported P4 and not P6; the defect tests now run without digests. The test of
+unfenced writers waited for appends, which that defect stops.
+
+## What remains
+
+- An FSM read at an old LSN replays every heap page that has changed since the leaf's last image.
+  The checker's FSM reads saturate two cores at roughly a few hundred a second. The server then
+  refuses them, but splits and replay slow down: up to 217 s for a split in round 3.
+- An overloaded shard server still reaches about twice a memory budget of 256 MiB.
+- A server that returns gets no shards back, so after many faults one or two servers hold them all.
