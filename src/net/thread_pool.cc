@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <optional>
 #include <thread>
 #include <tuple>
 
@@ -17,9 +18,36 @@ namespace {
 constexpr size_t kMaxIoThreadCount = 64;
 constexpr int kBackgroundNiceIncrement = 10;
 
+constexpr int kMinPartitionedCpuCount = 16;
+
+struct CpuPartition {
+  cpu_set_t loop_cpus{};
+  cpu_set_t other_cpus{};
+};
+
+std::optional<CpuPartition> cpu_partition;
+
 }  // namespace
 
+void partition_cpus() {
+  cpu_set_t allowed_cpus;
+  if (::sched_getaffinity(0, sizeof(allowed_cpus), &allowed_cpus) != 0) return;
+  const int cpu_count = CPU_COUNT(&allowed_cpus);
+  if (cpu_count < kMinPartitionedCpuCount) return;
+  CpuPartition& partition = cpu_partition.emplace();
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (!CPU_ISSET(cpu, &allowed_cpus)) continue;
+    const bool is_loop_cpu = CPU_COUNT(&partition.loop_cpus) < cpu_count * 5 / 8;
+    CPU_SET(cpu, is_loop_cpu ? &partition.loop_cpus : &partition.other_cpus);
+  }
+}
+
 void set_thread_role(ThreadRole role) {
+  if (cpu_partition) {
+    const bool is_urgent = role != ThreadRole::kBackground && role != ThreadRole::kBlockingIo;
+    ::sched_setaffinity(0, sizeof(cpu_set_t),
+                        is_urgent ? &cpu_partition->loop_cpus : &cpu_partition->other_cpus);
+  }
   if (role == ThreadRole::kEventLoop) ::prctl(PR_SET_TIMERSLACK, 1);
   if (role != ThreadRole::kBackground) return;
   const sched_param parameters{};

@@ -19,6 +19,11 @@ enum class ThreadRole : uint8_t {
 // Applies to the calling thread. It affects latency only, so a refusal by the kernel is ignored.
 void set_thread_role(ThreadRole role);
 
+// On 16 or more CPUs, makes set_thread_role keep background and I/O threads off the CPUs of event
+// loops. A loop that shares a CPU with one waits for its whole time slice of 3 ms. Call it before
+// any other thread exists, in a process that starts no other.
+void partition_cpus();
+
 // Starts a detached thread that blocks all signals.
 void start_service_thread(const char* name, ThreadRole role, Callback body);
 

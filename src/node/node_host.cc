@@ -10,6 +10,7 @@
 #include "metadata/etcd_store.h"
 #include "metadata/node_registration.h"
 #include "net/system_runtime.h"
+#include "net/thread_pool.h"
 #include "node/admin_server.h"
 #include "node/directory_lock.h"
 #include "node/heap_prefaulter.h"
@@ -54,12 +55,13 @@ Result<ListenPlan> plan_listeners(const NodeOptions& options, uint32_t worker_co
 }
 
 Result<uint32_t> choose_worker_count(SystemRuntime& runtime, const NodeOptions& options) {
+  const size_t core_count = get_core_count();  // Before the loop confines this thread.
   if (options.role == NodeRole::kController) return 1;
   ASSIGN_OR_RETURN(const std::optional<uint32_t> stored_count,
                    runtime.run_task(load_worker_count(runtime.get_disk(), options.data_directory)));
   // The other cores are left to the thread pool and the kernel.
   const uint32_t divisor = options.role == NodeRole::kLogServer ? 4 : 2;
-  const uint32_t default_count = std::clamp<uint32_t>(get_core_count() / divisor, 1, 32);
+  const uint32_t default_count = std::clamp<uint32_t>(core_count / divisor, 1, 32);
   const uint32_t count = options.worker_count.value_or(stored_count.value_or(default_count));
   if (count == 0 || count > kMaxWorkerCount) {
     return make_error(ErrorCode::kInvalidArgument, "--workers {} is not between 1 and {}", count,
@@ -170,6 +172,7 @@ class NodeHost {
 }  // namespace
 
 Status run_node(NodeOptions options) {
+  partition_cpus();
   exit_on_termination_signals();
   raise_descriptor_limit();
   if (options.role != NodeRole::kController) start_heap_prefaulting();

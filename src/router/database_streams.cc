@@ -136,7 +136,7 @@ void DatabaseStreams::start_catch_up(const SubscriberPtr& subscriber) {
 Task<> DatabaseStreams::catch_up(SubscriberPtr subscriber) {
   // on_commit may be running, in which case live_position_ is not yet the commit position.
   co_await yield_to_io(scheduler_);
-  std::shared_ptr<Router> router;
+  CatchUpCursor cursor;
   while (subscriber->mode == Mode::kCatchingUp) {
     const LogStatus* status = source_.find_status(database_id_);
     if (status == nullptr) {
@@ -157,11 +157,7 @@ Task<> DatabaseStreams::catch_up(SubscriberPtr subscriber) {
       co_await subscriber->channel->wait_until_drained();
       continue;
     }
-    if (!router) {
-      router = std::make_shared<Router>(stripe_size_pages_);
-      router->set_targets({&subscriber->range, 1});
-    }
-    const Result<StreamFrame> frame = co_await route_next_step(router, *subscriber);
+    const Result<StreamFrame> frame = co_await route_next_step(cursor, *subscriber);
     if (subscriber->mode != Mode::kCatchingUp) break;
     if (!frame) co_return end_stream(*subscriber, frame.error());
     send_frame(*subscriber->channel, *frame);
@@ -173,11 +169,26 @@ Task<> DatabaseStreams::catch_up(SubscriberPtr subscriber) {
   }
 }
 
-Task<Result<StreamFrame>> DatabaseStreams::route_next_step(std::shared_ptr<Router> router,
+Future<Result<std::vector<LogEntryPtr>>> DatabaseStreams::start_read(CatchUpCursor& cursor,
+                                                                     const LogPosition& from) {
+  // Large steps amortize the hand-offs between threads; small ones keep frames short near the end.
+  const LogStatus* status = source_.find_status(database_id_);
+  const uint64_t lag_bytes = status != nullptr ? status->commit_position.lsn - from.lsn : 0;
+  const size_t step_bytes =
+      std::clamp(lag_bytes / 64, options_.catch_up_step_bytes, 16 * options_.catch_up_step_bytes);
+  return start_task(scheduler_, cursor.read_task,
+                    source_.read_entries(database_id_, from.index + 1, step_bytes));
+}
+
+Task<Result<StreamFrame>> DatabaseStreams::route_next_step(CatchUpCursor& cursor,
                                                            const Subscriber& subscriber) {
+  if (!cursor.router) {
+    cursor.router = std::make_shared<Router>(stripe_size_pages_);
+    cursor.router->set_targets({&subscriber.range, 1});
+  }
   const LogPosition from = subscriber.position;
-  CO_ASSIGN_OR_RETURN(auto entries, co_await source_.read_entries(database_id_, from.index + 1,
-                                                                  options_.catch_up_step_bytes));
+  if (!cursor.next_entries) cursor.next_entries = start_read(cursor, from);
+  CO_ASSIGN_OR_RETURN(auto entries, co_await *std::exchange(cursor.next_entries, std::nullopt));
   if (entries.empty() || entries.front()->start_cursor.end_lsn != from.lsn) {
     co_return make_error(ErrorCode::kUnavailable, "position={} of shard_id={} is not in this log",
                          from, subscriber.shard_id);
@@ -186,8 +197,11 @@ Task<Result<StreamFrame>> DatabaseStreams::route_next_step(std::shared_ptr<Route
   const LogStatus* status = source_.find_status(database_id_);
   const bool is_last_step =
       status != nullptr && entries.back()->position == status->commit_position;
-  auto route = [router, entries = std::move(entries), shard_id = subscriber.shard_id,
-                range = subscriber.range,
+  if (status != nullptr && entries.back()->position.index < status->commit_position.index) {
+    cursor.next_entries = start_read(cursor, entries.back()->position);
+  }
+  auto route = [router = cursor.router, entries = std::move(entries),
+                shard_id = subscriber.shard_id, range = subscriber.range,
                 frame = StreamFrame{.database_id = database_id_, .from = from}] {
     return route_stored_entries(*router, entries, shard_id, range, frame);
   };

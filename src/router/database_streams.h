@@ -15,7 +15,8 @@ struct StreamOptions {
   size_t max_queued_bytes = 64 * kMiB;
   // A serving shard may lag by this much, or by WriterLimit::kMaxLagDuration if that is more.
   uint64_t min_lag_limit_bytes = 24 * kMiB;
-  // Log bytes that a catch-up cursor routes, on the thread pool, for one frame.
+  // Log bytes that a catch-up cursor routes, on the thread pool, for one frame; up to 16 times
+  // as many while it is far behind.
   size_t catch_up_step_bytes = 512 * kKiB;
   // The live cursor routes an entry of this size on another thread. Waking it costs as much as
   // routing about 8 KB.
@@ -62,13 +63,21 @@ class DatabaseStreams {
   };
   using SubscriberPtr = std::shared_ptr<Subscriber>;
 
+  struct CatchUpCursor {
+    std::shared_ptr<Router> router;
+    // Read while the previous entries are routed.
+    std::optional<Future<Result<std::vector<LogEntryPtr>>>> next_entries;
+    TaskGroup read_task;
+  };
+
   [[nodiscard]] SubscriberPtr find_subscriber(const RpcChannel& channel, ShardId shard_id) const;
   void set_mode(Subscriber& subscriber, Mode mode);
   void end_stream(Subscriber& subscriber, const Error& cause);
   void start_catch_up(const SubscriberPtr& subscriber);
   Task<> catch_up(SubscriberPtr subscriber);
-  Task<Result<StreamFrame>> route_next_step(std::shared_ptr<Router> router,
-                                            const Subscriber& subscriber);
+  Future<Result<std::vector<LogEntryPtr>>> start_read(CatchUpCursor& cursor,
+                                                      const LogPosition& from);
+  Task<Result<StreamFrame>> route_next_step(CatchUpCursor& cursor, const Subscriber& subscriber);
   void update_live_targets();
   [[nodiscard]] size_t get_prepared_count() const {
     return live_cursor_ ? live_cursor_->get_entry_count() : 0;

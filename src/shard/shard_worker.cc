@@ -11,7 +11,7 @@
 namespace pagestore {
 namespace {
 
-constexpr size_t kMaxHotKeyCount = 8192;
+constexpr size_t kMaxHotKeyCount = 2048;
 
 class DefaultShardWorker : public ShardWorker {
  public:

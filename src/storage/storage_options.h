@@ -18,7 +18,7 @@ struct StorageOptions {
   Duration max_flush_age = 60s;
   // A shard also flushes after half to all of this much of its database's log, all of which a
   // replica that replaces it has to read.
-  uint64_t max_unflushed_log_bytes = 2 * kGiB;
+  uint64_t max_unflushed_log_bytes = 1 * kGiB;
 
   // Flushes pause while this many bytes of local layer files await publication.
   uint64_t max_unpublished_bytes = 4 * kGiB;

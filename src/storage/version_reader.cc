@@ -110,8 +110,10 @@ void VersionReader::cache_value(const PageKey& key, CachedValue entry) {
 
 std::vector<PageKey> VersionReader::get_cached_keys(HashRange range, size_t max_count) const {
   std::vector<PageKey> keys;
+  size_t visited_count = 0;
   context_.page_cache.visit_keys([&](const PageCacheKey& entry) {
-    if (keys.size() == max_count) return false;
+    // Other shards' entries count too, because each visit is a cache miss on the event loop.
+    if (++visited_count > max_count) return false;
     if (entry.store_id == store_id_ &&
         range.contains(compute_stripe_hash(entry.key, stripe_size_pages_))) {
       keys.push_back(entry.key);
