@@ -41,6 +41,5 @@ worse there (3.7 to 4.0 ms against 3.1 to 3.3).
 The journal's write used to start only before the loop next polled, that is, after the router had
 worked on the entry. `Disk::submit_queued` now starts it first. Its gain was not measured.
 
-Not tried: validating on a second thread of normal priority (the pool runs at low priority, so only
-appends above 512 KiB use it), and scatter-gather messages, which would remove three copies of each
-append on the leader.
+[leader-thread.md](leader-thread.md) continues this with the router attached, and removes the copies
+for the followers.

@@ -21,6 +21,8 @@ class BackpressureTest : public testing::Test {
   BackpressureTest() {
     options.shard.storage.write_buffer_bytes = 4 * kMiB;
     options.shard.storage.flush_threshold_bytes = kMiB;
+    options.controller.warm_replica_reads_per_second = 5;
+    options.controller.warm_replica_delay = 500ms;
     options.stream.min_lag_limit_bytes = kMiB;
     servers.emplace_back(simulator, "controller", NodeRole::kController, 1, options);
     for (const char* name : {"log1", "log2", "log3"}) {
@@ -89,6 +91,7 @@ class BackpressureTest : public testing::Test {
 
   Simulator simulator;
   ServerOptions options;
+  ServerOptions standby_options;
   std::list<SimulatedServer> servers;
   Runtime& runtime = simulator.add_node("client").get_runtime();
   std::unique_ptr<RpcEndpoint> endpoint = RpcEndpoint::create(runtime);
@@ -115,6 +118,20 @@ TEST_F(BackpressureTest, SlowFlushesSlowWriterWhileShardStaysLiveAndReadable) {
 
   set_disk_latency(servers.back(), 100us);
   simulator.run_for(2s);
+  EXPECT_GT(count_committed_bytes(1s), unthrottled_bytes * 9 / 10);
+}
+
+TEST_F(BackpressureTest, StandbyWithFullWriteBufferDoesNotThrottle) {
+  start_writer();
+  const uint64_t unthrottled_bytes = count_committed_bytes(1s);
+  standby_options.shard.storage.write_buffer_bytes = 64 * kKiB;
+  set_disk_latency(
+      servers.emplace_back(simulator, "standby", NodeRole::kShardServer, 1, standby_options), 1ms);
+  const double initial_catch_up_bytes = read_counter("stream_catch_up_bytes_total");
+  const double initial_throttled_seconds = read_counter("log_throttled_seconds_total");
+  read_repeatedly(6s);
+  ASSERT_GT(read_counter("stream_catch_up_bytes_total"), initial_catch_up_bytes + kMiB);
+  EXPECT_EQ(read_counter("log_throttled_seconds_total"), initial_throttled_seconds);
   EXPECT_GT(count_committed_bytes(1s), unthrottled_bytes * 9 / 10);
 }
 

@@ -1,0 +1,41 @@
+# Slowing the writer
+
+## Problem
+
+A shard with a full write buffer unsubscribed, and later caught up on a cursor of its own, which
+decodes the whole log for one shard's share. The leader delayed acknowledgements at a lag of 256 MiB.
+On a loaded machine this collapsed at 120 MB/s: in one profile, catch-up took 15% of the leader's
+thread, beside 20% for live routing, and the commit p99 was 3.3 s. Lag in bytes also says nothing
+about the 5 s that a read may wait ([generator.md](generator.md) has such a run).
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Delay acknowledgements | The client may have 512 MiB in flight, and all of it is committed anyway |
+| Watch the leader's send queue | A slow shard drains it in steps of a megabyte, and looks like a paused one |
+| Stop the writer while the oldest unread entry is 0.5 s old | The writer then sends its backlog at its peak rate, which can be seconds of the shard's work |
+| A full-or-not flag | Each flush becomes one long commit stall |
+| Reports from serving primaries; the leader delays appends before it validates them | Chosen |
+
+The allowed lag is the log that the shard has ingested in the last 0.5 s or so, which bounds it in time
+at any rate. A report expires after 300 ms, sooner than a constant writer uses that allowance, so a
+paused server delays nothing. A shard that returns has its lag accepted and then reduced by a quarter
+of what it ingests, so that it neither stops the writer nor stays behind.
+
+A primary with a full buffer stays on the live stream, and every 20 ms grants 1/32 of what remains of
+a reserve. That needs no estimate of the flush rate, or of the shard's share of the log. A shard that
+can never flush would stop commits for ever, so it stops reporting after 10 s.
+
+## What the tests found
+
+The first version started its grants only with a regular report, after up to 256 KiB more of log.
+With flushes of 300 ms in `tests/simulation/backpressure_test.cc`, shards still used up the reserve and
+paused: 1.9 MB of catch-up in 23 s. Grants now start with the first frame that finds the buffer full.
+The test's disk was slowed to 500 ms in the same change, because at 300 ms the flushes allowed more
+than the third of the full rate that the test expects.
+
+Reports are aligned to multiples of 8 MiB and 100 ms, so the shards of one worker share a write, and
+a database below 256 KiB per report sends none.
