@@ -14,6 +14,8 @@ struct StreamOptions {
   // A live subscriber whose channel has queued more than this moves to a cursor of its own.
   size_t max_queued_bytes = 64 * kMiB;
   // A serving shard may lag by this much, or by WriterLimit::kMaxLagDuration if that is more.
+  // Below the 8 MiB between two reports of a shard, a throttled writer waits for the last to
+  // expire.
   uint64_t min_lag_limit_bytes = 24 * kMiB;
   // Log bytes that a catch-up cursor routes, on the thread pool, for one frame; up to 16 times
   // as many while it is far behind.

@@ -23,12 +23,11 @@ class BackpressureTest : public testing::Test {
     options.shard.storage.flush_threshold_bytes = kMiB;
     options.controller.warm_replica_reads_per_second = 5;
     options.controller.warm_replica_delay = 500ms;
-    options.stream.min_lag_limit_bytes = kMiB;
     servers.emplace_back(simulator, "controller", NodeRole::kController, 1, options);
     for (const char* name : {"log1", "log2", "log3"}) {
       SimulatedServer& server =
           servers.emplace_back(simulator, name, NodeRole::kLogServer, 1, options);
-      // Limits the writer to about 4 MB/s.
+      // Limits the writer to about 10 MB/s.
       set_disk_latency(server, 20ms);
     }
     servers.emplace_back(simulator, "shard", NodeRole::kShardServer, 1, options);
