@@ -88,11 +88,11 @@ None broke P1 to P4 or P6. All of them stopped progress.
    now copies its block, and a worker has at most 1,024 fetches. The undersized cache was not run
    again after this change.
 4. **My first queue was unfair.** Under AddressSanitizer, which overloads the servers, `verify` and
-   retention never got into it. A limit for each connection and page fixed four of five failing
-   tests. In the fifth, retention of a small table timed out behind a hot FSM leaf, so one page now
+   retention never got into it. A limit for each connection and page fixed three of four failing
+   tests. In the fourth, retention of a small table timed out behind a hot FSM leaf, so one page now
    gets only half of the permits.
 5. **`shard migrate` never returned** when its source came back as the warm replica: each repetition
-   of the request started the migration again, 36 times in two minutes.
+   of the request started the migration again, over 30 times in two minutes.
 6. **The allocator deadlocked** in about one of 13 runs of the S3 outage test. With custom extent
    hooks, jemalloc 5.3 merges through a wrapper that initializes the thread while it holds the
    arena's lock, so a new thread whose first call was a large `free` stopped the process. A
@@ -101,12 +101,13 @@ None broke P1 to P4 or P6. All of them stopped progress.
 Three tests were themselves wrong. The test of an aborted split raced with the standby's takeover,
 and now pauses both controllers. With page digests, a shard could refuse every page that lacked a VM
 clear, so the checker reported P4 and not P6; the defect tests now run without digests. The test of
-unfenced writers waited for appends, which that defect stops.
+unfenced writers waited for appends, which that defect stops. After the first fix, the storage test
+of a read that races with compaction needed layers of several chunks, to keep its read in progress.
 
 ## What remains
 
 - An FSM read at an old LSN replays every heap page that has changed since the leaf's last image.
-  The checker's FSM reads saturate two cores at roughly a few hundred a second. The server then
-  refuses them, but splits and replay slow down: up to 217 s for a split in round 3.
+  About 170 answered FSM reads a second, at mixed LSNs, saturated the shard servers before the
+  faults of round 3. A server then refuses them, but splits and replay slow down: up to 217 s for a split in round 3.
 - An overloaded shard server still reaches about twice a memory budget of 256 MiB.
 - A server that returns gets no shards back, so after many faults one or two servers hold them all.
