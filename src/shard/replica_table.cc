@@ -35,6 +35,14 @@ const HostedDatabase* ShardReplicaTable::find_database(const std::string& name) 
   return entry != database_ids_by_name_.end() ? find_database(entry->second) : nullptr;
 }
 
+std::vector<DatabaseId> ShardReplicaTable::list_database_ids() const {
+  std::vector<DatabaseId> ids;
+  ids.reserve(databases_.size());
+  for (const auto& [id, database] : databases_) ids.push_back(id);
+  std::ranges::sort(ids);
+  return ids;
+}
+
 bool ShardReplicaTable::is_placed_here(const DatabaseRoute& route, ShardId shard_id) const {
   const ShardPlacement* placement = route.find_placement(shard_id);
   return placement != nullptr && route.map.find_shard(shard_id) != nullptr &&

@@ -25,6 +25,8 @@ class ShardReplicaTable {
   [[nodiscard]] ShardReplica* find_replica(DatabaseId database_id, ShardId shard_id) const;
   [[nodiscard]] HostedDatabase* find_database(DatabaseId database_id) const;
   [[nodiscard]] const HostedDatabase* find_database(const std::string& name) const;
+  // Returns the IDs in ascending order.
+  [[nodiscard]] std::vector<DatabaseId> list_database_ids() const;
   // Returns kUnavailable if the shard is not attached.
   Result<ReplicaPtr> get_replica(DatabaseId database_id, ShardId shard_id) const;
   [[nodiscard]] const absl::btree_map<ReplicaKey, ReplicaPtr>& get_replicas() const {

@@ -6,6 +6,7 @@
 #include "protocol/controller_messages.h"
 #include "shard/activity_meter.h"
 #include "shard/read_service.h"
+#include "shard/route_auditor.h"
 #include "storage/evidence.h"
 
 namespace pagestore {
@@ -67,6 +68,7 @@ class DefaultShardWorker : public ShardWorker {
     }
     for (DatabaseRoute& route : *routes) replicas_.apply_route(std::move(route));
     has_loaded_routes_ = true;
+    tasks_.spawn(audit_routes(context_, replicas_));
   }
 
   // An update that overtook the load could be undone by it, so the controller has to repeat it.
