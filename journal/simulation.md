@@ -42,8 +42,9 @@ answer was wrong. Two seeds did not recover; they are the last two bugs below.
 | A leader that was not a voter added itself before the end of its recovery was durable. After a power loss it counted as lost, beside a destroyed voter. | 1 in 100,000 | it waits for the checkpoint |
 | A client kept taking routes from a shard server that had missed its own removal, although a controller was up. | 1 in 100,000 | controllers are asked first |
 
-The last one has a cause that remains: if the controller fails before it has told a worker of its
-removal, the worker keeps its idle replicas until it restarts.
+The cause of the last one was a controller that failed before it had told a worker of its removal.
+A shard worker now polls the controller's term, and after a change compares its routes with etcd.
+Reloading a route after a fenced publication would not do, because an idle replica publishes nothing.
 
 The fix for the read error has a price: an uncommitted entry that only one replica holds, on a
 sector that stays unreadable, blocks elections until that node is stopped or its disk replaced.
@@ -57,6 +58,14 @@ A fourth flipped bits on one log server, and took another's disk in the next rou
 found its damage only at a later restart, so two of three replicas were damaged at once, and the log
 rightly stopped. The test now restarts such a server and checks the recovery again before it goes
 on. This shows a real gap: nothing scrubs the journal, so damage can stay unnoticed until a restart.
+
+An independent review compared three of these replacements with the tests before them:
+
+| Replacement | Verdict |
+|---|---|
+| The route's `is_disk_lost` | As strict. The check requires every voter to be in the route, and for such a voter the log uses only the route's flag. The comparison of voters ignored the worker index, before and after; it now includes it |
+| Concurrent direct reads | As strict. The same replicas get the same reads, the same history check judges them, and the owners' reads and the 60 s are unchanged |
+| The restart after flipped bits | As strict within a round, whose recovery is still checked before the restart. But no unnoticed damage reached the next round's faults any more. Half of these runs now skip the restart, and that server stays the only one that may lose data. Two damaged replicas are outside the fault model, and the cluster simulation does not test them |
 
 The seeds also catch regressions: a change to ingest images gave wrong pages after a base backup in
 about 0.7% of them, until commits b97374f and 5a86e1e.

@@ -60,5 +60,10 @@ guarded against that; they were in fact item 4. One seed still missed the test's
 seconds, and finished after 27 with a 128 KiB disk cache. The test now waits until the object store is
 idle, for at most 5 minutes, and then requires the same final state.
 
+An independent review found that replacement less strict: it added the check that the stores become
+idle, but allowed 15 times as long for the publication. On the later code, seeds 1 to 600 with faults
+publish within 7 s with the 128 KiB cache and within 4 s with the 8 MiB cache. The limit of 20 s is
+therefore back for every seed, and the check for idleness follows it.
+
 A scripted test found that a child fetched 72% of its parent's bytes for half of the range, because
 the chunks around index leaves were fetched twice.

@@ -13,6 +13,7 @@ namespace {
 
 constexpr uint64_t kDefaultSeedCount = 60;
 constexpr int kStepCount = 600;
+constexpr int kPublicationTimeoutSeconds = 20;  // Of simulated time, after the faults have ended.
 constexpr uint32_t kDirectoryCount = 3;
 constexpr uint32_t kRelationCount = 3;
 constexpr BlockNumber kBlockCount = 6;
@@ -329,10 +330,7 @@ class RandomRun {
     const TimePoint deadline = simulator.get_time() + 5min;
     uint64_t call_count = 0;
     for (int idle_seconds = 0; idle_seconds < 10; ++idle_seconds) {
-      for (const auto& replica : cluster_.replicas) {
-        if (replica->store) RETURN_IF_ERROR(replica->ingest_log());
-      }
-      simulator.run_for(1s);
+      RETURN_IF_ERROR(run_for_second());
       if (call_count != simulator.get_object_store_state().call_count) idle_seconds = 0;
       call_count = simulator.get_object_store_state().call_count;
       if (simulator.get_time() > deadline) return make_error(ErrorCode::kTimeout, "never idle");
@@ -340,10 +338,7 @@ class RandomRun {
     return {};
   }
 
-  // Once the faults end, everything is published, and the objects alone give every value.
-  Status check_final_state() {
-    set_faults(false);
-    RETURN_IF_ERROR(run_until_idle());
+  Status check_publication() {
     for (const auto& [shard_id, shard] : cluster_.shards) {
       if (shard.pointer.position == cluster_.log.get_position() &&
           shard.pointer.prepared_lsn >= cluster_.target_lsn)
@@ -355,6 +350,30 @@ class RandomRun {
                         to_string(cluster_.log.get_position()), shard.pointer.prepared_lsn,
                         cluster_.target_lsn);
     }
+    return {};
+  }
+
+  Status run_for_second() {
+    for (const auto& replica : cluster_.replicas) {
+      if (replica->store) RETURN_IF_ERROR(replica->ingest_log());
+    }
+    cluster_.simulator.run_for(1s);
+    return {};
+  }
+
+  Status run_until_published() {
+    for (int second = 0; second < kPublicationTimeoutSeconds && !check_publication(); ++second) {
+      RETURN_IF_ERROR(run_for_second());
+    }
+    return check_publication();
+  }
+
+  // Once the faults end, everything is published, and the objects alone give every value.
+  Status check_final_state() {
+    set_faults(false);
+    RETURN_IF_ERROR(run_until_published());
+    RETURN_IF_ERROR(run_until_idle());
+    RETURN_IF_ERROR(check_publication());
     RETURN_IF_ERROR(cluster_.simulator.run_task(cluster_.collect()));
     for (const auto& replica : cluster_.replicas) {
       if (!replica->store) continue;

@@ -109,7 +109,12 @@ class ClusterRun {
     const TimePoint start_time = simulator_.get_time();
     Status status = create_databases();
     if (status && random_.draw_boolean(0.4)) status = run_round(false);
+    // Without the restart, the damage stays unnoticed during the faults of the next round.
+    if (status && corrupted_log_server_ != nullptr && random_.draw_boolean(0.5)) {
+      status = restart_corrupted_log_server();
+    }
     if (status) status = run_round(random_.draw_boolean(0.25));
+    if (status) status = restart_corrupted_log_server();
     if (status) status = run_final_phase();
     for (const auto& workload : workloads_) {
       std::ranges::move(check_history(workload->get_history()),
@@ -176,8 +181,9 @@ class ClusterRun {
   }
 
   Status run_round(bool may_destroy) {
-    FaultInjector injector(simulator_, servers_, client_hosts_,
-                           [this] { return workloads_.front()->get_acknowledged_count(); });
+    FaultInjector injector(
+        simulator_, servers_, client_hosts_,
+        [this] { return workloads_.front()->get_acknowledged_count(); }, corrupted_log_server_);
     std::vector<std::string> server_names;
     for (const SimulatedServer* server : servers_) {
       if (server->get_role() != NodeRole::kController) server_names.push_back(server->get_name());
@@ -190,8 +196,17 @@ class ClusterRun {
     simulator_.run_for(random_.draw_duration(0s, 1s));
     for (const auto& workload : workloads_) workload->stop_load();
     administrator_->stop_actions();
-    RETURN_IF_ERROR(verify_recovery());
-    return injector.restart_corrupted_log_server() ? verify_recovery() : Status();
+    corrupted_log_server_ = injector.find_corrupted_log_server();
+    return verify_recovery();
+  }
+
+  // Makes the log server with flipped bits find and repair them, so that another may be damaged.
+  Status restart_corrupted_log_server() {
+    SimulatedServer* server = std::exchange(corrupted_log_server_, nullptr);
+    if (server == nullptr) return {};
+    server->crash(CrashKind::kProcessKill);
+    server->start();
+    return verify_recovery();
   }
 
   Status verify_recovery() {
@@ -245,6 +260,7 @@ class ClusterRun {
   std::list<SimulatedServer> owned_servers_;
   std::vector<SimulatedServer*> servers_;
   std::vector<std::string> client_hosts_;
+  SimulatedServer* corrupted_log_server_ = nullptr;
   Duration max_clock_skew_{};
   std::vector<std::unique_ptr<checker::Workload>> workloads_;
   std::optional<Administrator> administrator_;

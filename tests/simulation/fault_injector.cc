@@ -18,17 +18,21 @@ constexpr std::array kRoles{NodeRole::kLogServer, NodeRole::kLogServer, NodeRole
 
 FaultInjector::FaultInjector(Simulator& simulator, std::vector<SimulatedServer*> servers,
                              std::vector<std::string> client_hosts,
-                             std::function<size_t()> get_acknowledged_count)
+                             std::function<size_t()> get_acknowledged_count,
+                             SimulatedServer* corrupted_log_server)
     : simulator_(simulator),
       random_(simulator.get_random_source()),
       servers_(std::move(servers)),
       hosts_(std::move(client_hosts)),
       get_acknowledged_count_(std::move(get_acknowledged_count)),
-      unreliable_log_server_(&choose_server(NodeRole::kLogServer)),
+      unreliable_log_server_(corrupted_log_server != nullptr
+                                 ? corrupted_log_server
+                                 : &choose_server(NodeRole::kLogServer)),
       healthy_network_(simulator.get_network().get_faults()),
       healthy_disk_(servers_.front()->get_node().get_disk().get_faults()),
       healthy_object_store_(simulator.get_object_store_state().faults),
-      healthy_metadata_store_(simulator.get_metadata_store_state().faults) {
+      healthy_metadata_store_(simulator.get_metadata_store_state().faults),
+      has_corrupted_log_server_(corrupted_log_server != nullptr) {
   for (const SimulatedServer* server : servers_) hosts_.push_back(server->get_name());
   hosts_.insert(hosts_.end(), {kObjectStoreHost, kMetadataStoreHost});
 }
@@ -63,13 +67,6 @@ void FaultInjector::heal() {
   spdlog::info("fault: none from now on");
   while (!scheduled_actions_.empty())
     scheduled_actions_.extract(scheduled_actions_.begin()).mapped()();
-}
-
-bool FaultInjector::restart_corrupted_log_server() {
-  if (!has_corrupted_log_server_) return false;
-  unreliable_log_server_->crash(CrashKind::kProcessKill);
-  unreliable_log_server_->start();
-  return true;
 }
 
 // Most faults come shortly after an acknowledgement, or after a change of a route or of the set of

@@ -12,9 +12,11 @@ namespace pagestore::simulation {
 class FaultInjector {
  public:
   // get_acknowledged_count returns the number of appends that clients have seen acknowledged.
+  // If corrupted_log_server is not null, it is the one that may lose or corrupt data.
   FaultInjector(Simulator& simulator, std::vector<SimulatedServer*> servers,
                 std::vector<std::string> client_hosts,
-                std::function<size_t()> get_acknowledged_count);
+                std::function<size_t()> get_acknowledged_count,
+                SimulatedServer* corrupted_log_server);
 
   // Runs the simulator for duration, with a random subset of the kinds of fault. If may_destroy is
   // true, one server of each role may be destroyed, and no other round can follow.
@@ -22,8 +24,10 @@ class FaultInjector {
   // Ends every fault, and starts every server that is not destroyed.
   void heal();
   // A log server finds a flipped bit only when it reads it, so its disk counts as damaged until it
-  // has restarted. Returns false if no log server had a bit flipped.
-  bool restart_corrupted_log_server();
+  // has restarted. Returns nullptr if no log server had a bit flipped.
+  [[nodiscard]] SimulatedServer* find_corrupted_log_server() const {
+    return has_corrupted_log_server_ ? unreliable_log_server_ : nullptr;
+  }
   [[nodiscard]] size_t get_fault_count() const { return fault_count_; }
 
  private:
@@ -81,7 +85,7 @@ class FaultInjector {
   const ServiceFaults healthy_metadata_store_;
   std::multimap<TimePoint, Callback> scheduled_actions_;
   size_t fault_count_ = 0;
-  bool has_corrupted_log_server_ = false;
+  bool has_corrupted_log_server_;
 };
 
 }  // namespace pagestore::simulation

@@ -15,6 +15,7 @@ Status ignore_expiry(Status status) {
 bool has_same_members(const std::vector<LogMember>& left, const std::vector<LogMember>& right) {
   return std::ranges::is_permutation(left, right, [](const auto& first, const auto& second) {
     return first.location.node_name == second.location.node_name &&
+           first.location.worker_index == second.location.worker_index &&
            first.disk_uuid == second.disk_uuid;
   });
 }
