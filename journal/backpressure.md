@@ -39,3 +39,23 @@ than the third of the full rate that the test expects.
 
 Reports are aligned to multiples of 8 MiB and 100 ms, so the shards of one worker share a write, and
 a database below 256 KiB per report sends none.
+
+Three planted defects each fail those tests: no reports, reports that never expire, and reports from
+a standby. One wrong guess: with the lag limit lowered to 1 MiB, the tests' "unthrottled" writer was
+throttled 60% of the time, because a shard that has ingested everything reports only at the next
+8 MiB. The limit has to exceed that interval, and the default does.
+
+## Measurements
+
+One run each, 120 MB/s offered for 8 s after a preload of 512 MiB, 8 shards on one worker with
+`--memory-mib 128`, in `/dev/shm`, at a load average near 80 on 32 cores. The later build also has
+other changes, among them catch-up on the thread pool and those of [leader-thread.md](leader-thread.md).
+
+| | MB/s | Failed reads of about 4,000 | Longest read | Commit p99 | Catch-up |
+|---|---|---|---|---|---|
+| Before | 61 | 3,171 | 5.1 s | 5.0 s | 5.8 GB |
+| After | 111 | 0 | 0.46 s | 0.75 s | 2.0 GB |
+
+The remaining catch-up is probably due to the reserve of 8 MiB, which is less than the 24 MiB that may
+already be on their way when the buffer fills. With four servers of 512 MiB and two workers each,
+catch-up fell from 2.1 GB to none, but the writer was never throttled in that run.

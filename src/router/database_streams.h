@@ -20,8 +20,8 @@ struct StreamOptions {
   // Log bytes that a catch-up cursor routes, on the thread pool, for one frame; up to 16 times
   // as many while it is far behind.
   size_t catch_up_step_bytes = 512 * kKiB;
-  // The live cursor routes an entry of this size on another thread. Waking it costs as much as
-  // routing about 8 KB.
+  // The live cursor routes an entry of this size on another thread. A smaller one does
+  // not repay the wakeup.
   size_t min_parallel_entry_bytes = 16 * kKiB;
 };
 

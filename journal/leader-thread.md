@@ -1,0 +1,63 @@
+# The log leader's thread
+
+## Problem
+
+One event loop receives, validates, replicates, journals, routes and streams a database's log. At
+120 MB/s it was about 75% busy: routing 22 points, validation 9, socket sends 18, copies 10, CRCs 5.
+The goal was half of that.
+
+All figures are `perf record -e cpu-clock` samples of that thread, in microseconds per MB of WAL, for
+the main job's mix on a 256 MiB database in `/dev/shm`. **The machine was overloaded** (load average 60
+to 150 on 32 cores), which inflates every cost, and makes the latencies and rates of these runs
+meaningless. Builds ran alternately, three times each. Time spent polling is left out.
+
+## Changes
+
+| Change | Offered MB/s | Part of the thread | Without | With |
+|---|---|---|---|---|
+| Route on another thread | 240 | Routing and wakeups | 937, 1,274, 1,465 | 177, 213, 303 |
+| | | All | 3,784, 4,588, 5,634 | 3,102, 3,391, 3,910 |
+| Send large fields without a copy | 240 | Copies and CRCs | 369, 372, 435 | 319, 331, 383 |
+| Reno instead of BBR | 120 | `sendmsg` | 2,224, 2,428, 3,069 | 1,532, 1,630, 1,965 |
+| | | All | 4,904, 5,206, 6,332 | 4,066, 4,352, 4,892 |
+
+The medians give 26%, 1% and 16%, or about 38% together. The goal was missed. What remains is mostly
+the kernel's: eleven sends for each append, which on loopback include the receiver's TCP processing.
+
+**Routing on another thread** (`LiveCursor`). The loop takes the batches at the commit: it waits if
+the other thread is in that entry, and routes the entry itself if the thread has not started. So no
+state of a subscriber became asynchronous, a commit costs no further wakeup, and the simulator simply
+never starts the thread. The price is CPU time: that thread needs 1,439 to 1,873 where the loop needed
+836 to 1,322, with its sleeps and with an entry that is in another core's cache. Entries below 16 KiB
+stay on the loop. Rejected on paper:
+
+| Option | Why not |
+|---|---|
+| Validate and route in one pass | Least CPU time, but routing would precede replication and add to each commit |
+| Hand the decoded records to the router | Saves the second decoding only, a tenth of the thread |
+| Archive on a follower | The leader's loop only collects references to cached entries for it |
+
+**No copy** (`encode_split`). The guess was that this would remove most of the 10 points of copies.
+The build without it was also a few commits older. It gained little: the CRC of each frame, which remains, now takes the cache misses.
+
+**Reno.** This kernel's default is BBR. One profile had 192 samples where `tcp_write_xmit` enables
+interrupts, presumably after arming the pacing timer, beside 539 in wakeups of peers. CUBIC is not
+allowed to unprivileged processes here. The benchmark's floors use Reno too. On a lossy long-distance
+link Reno is slower than BBR; that was not measured.
+
+## The router itself
+
+Nanoseconds per record, decoding included; the minimum of 40 passes over each of 100 entries, in a
+temporary program, three runs. Validation takes 42 to 44. The batches are identical in all rows.
+
+| Cumulative change | ns |
+|---|---|
+| None | 92.3-95.1 |
+| `memcpy` for `std::ranges::copy`, which compiled to a loop | 87.4-89.2 |
+| Digests written into the piece, not returned in an `optional` | 85.9-87.6 |
+| Varints of one or two bytes without a branch | 83.4-88.5 |
+| Digests loaded directly from the chunk | 88.4-92.7 |
+| The payload's span returned, not reloaded from the array | 82.4-86.9 |
+
+Only the first is clearly above the noise. The hottest instruction was each time a load just after
+narrower stores, and removing one moved the samples to the next. ThinLTO was not tried.
