@@ -13,6 +13,7 @@ import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
@@ -65,7 +66,9 @@ def list_servers(cluster: Cluster) -> dict[str, Any]:
 
 def measure_server_restart(cluster: Cluster, name: str) -> dict[str, float]:
     """Times from the kill until the server answers for a shard of its newest database."""
-    databases = sorted(cluster.run_json("database", "list")["databases"], key=lambda d: -d["id"])
+    databases = sorted(
+        cluster.run_json("database", "list")["databases"], key=itemgetter("id"), reverse=True
+    )
     database_name = next(
         database["name"]
         for database in databases
@@ -135,7 +138,7 @@ def measure_failover(cluster: Cluster, name: str) -> dict[str, float]:
 
     def fail_over() -> None:
         cluster.kill_node(name)
-        wait_until(lambda: list_servers(cluster)[name]["leader_count"] == 0, f"{name} is replaced")
+        wait_until(lambda: not list_servers(cluster)[name]["leader_count"], f"{name} is replaced")
 
     return {"leader_count": leader_count, "seconds": measure_seconds(fail_over)}
 
