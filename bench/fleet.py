@@ -1,7 +1,7 @@
 """Runs workloads/fleet.toml on a local cluster, then measures the idle cost and the restarts.
 
 Usage: python3 -m bench.fleet --directory /dev/shm --scale 1
-At scale 1 the processes and the directory need about 60 GiB of memory together.
+At scale 1 the processes and the directory need about 55 GiB of memory together.
 """
 
 import argparse
@@ -19,15 +19,15 @@ from typing import Any
 
 from tests.support.cluster import REPOSITORY_DIRECTORY, Cluster, Node, wait_until
 
-IDLE_SECONDS = 5
+IDLE_SECONDS = 10
 COLD_READ_COUNT = 100
 FIRST_RELATION = "1663/5/16384"
 
 
 def read_cpu_seconds(node: Node) -> float:
-    """Sums the scheduler's nanosecond counters, because clock ticks miss short wake-ups."""
-    paths = Path(f"/proc/{node.pid}/task").glob("*/schedstat")
-    return sum(int(path.read_text().split()[0]) for path in paths) / 1e9
+    """Returns utime plus stime, which include the threads that have exited."""
+    fields = Path(f"/proc/{node.pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
 def read_resident_bytes(node: Node) -> int:

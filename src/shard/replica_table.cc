@@ -5,7 +5,8 @@
 namespace pagestore {
 namespace {
 
-constexpr size_t kMaxConcurrentAttachCount = 8;
+// Enough to fill the batches of the etcd client when a worker starts.
+constexpr size_t kMaxConcurrentAttachCount = 128;
 
 }  // namespace
 
