@@ -81,6 +81,11 @@ TEST_F(MetadataTest, PublicationRequiresPrimaryIncarnationAndRevision) {
   const auto pointers = *simulator_.run_task(load_manifest_pointers(store_, kDatabaseId));
   ASSERT_EQ(pointers.size(), 1);
   EXPECT_EQ(pointers.front().pointer.revision, last_revision);
+  const auto load_pointer = [&](uint32_t shard_id) {
+    return *simulator_.run_task(load_manifest_pointers(store_, kDatabaseId, {ShardId{shard_id}}));
+  };
+  EXPECT_EQ(encode(load_pointer(1)), encode(pointers));
+  EXPECT_TRUE(load_pointer(2).empty());
 }
 
 TEST_F(MetadataTest, PublicationWithCurrentRouteTakesOneCallAndIsFencedWithOutdatedOne) {

@@ -128,6 +128,18 @@ Task<Result<std::vector<ShardPointer>>> load_manifest_pointers(MetadataStore& st
   co_return pointers;
 }
 
+Task<Result<std::vector<ShardPointer>>> load_manifest_pointers(MetadataStore& store,
+                                                               DatabaseId database_id,
+                                                               std::vector<ShardId> shard_ids) {
+  if (shard_ids.size() != 1) co_return co_await load_manifest_pointers(store, database_id);
+  CO_ASSIGN_OR_RETURN(auto stored, co_await load_record<PointerRecord>(
+                                       store, make_pointer_key(database_id, shard_ids.front())));
+  std::vector<ShardPointer> pointers;
+  stored.record.pointer.revision = stored.revision;
+  if (stored.revision != 0) pointers.push_back({shard_ids.front(), stored.record.pointer});
+  co_return pointers;
+}
+
 Task<Result<ManifestPointer>> publish_manifest_pointer(const WorkerContext& context,
                                                        DatabaseId database_id, ShardId shard_id,
                                                        ManifestPointer pointer,

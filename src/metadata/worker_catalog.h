@@ -28,6 +28,11 @@ struct ShardPointer {
 Task<Result<std::vector<ShardPointer>>> load_manifest_pointers(MetadataStore& store,
                                                                DatabaseId database_id);
 
+// Returns the stored pointers of shard_ids, and possibly others of the database.
+Task<Result<std::vector<ShardPointer>>> load_manifest_pointers(MetadataStore& store,
+                                                               DatabaseId database_id,
+                                                               std::vector<ShardId> shard_ids);
+
 // Replaces the shard's pointer in one transaction, which requires that this worker is the shard's
 // primary, that the node's incarnation is current (kFenced otherwise), and that the stored pointer
 // has pointer.revision (kConflict otherwise). Returns pointer with its new revision.

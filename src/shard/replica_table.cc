@@ -122,17 +122,19 @@ std::vector<ShardId> ShardReplicaTable::get_unattached_shard_ids(DatabaseId data
 Task<> ShardReplicaTable::attach_replicas(DatabaseId database_id) {
   Backoff backoff(context_.worker.runtime, 10ms, 500ms);
   while (!get_unattached_shard_ids(database_id).empty()) {
+    const std::vector<ShardId> shard_ids = get_unattached_shard_ids(database_id);
     Result<std::vector<ShardPointer>> pointers;
     // The shards of a new database start empty. If the route is outdated, they have merely read
     // their pointers early.
     if (const DatabaseRoute& route = databases_.at(database_id)->get_route();
         route.log.is_created || route.map.version > 1) {
       const Semaphore::Permit permit = co_await attach_permits_.acquire();
-      pointers = co_await load_manifest_pointers(context_.worker.metadata_store, database_id);
+      pointers =
+          co_await load_manifest_pointers(context_.worker.metadata_store, database_id, shard_ids);
     }
     bool has_failed = !pointers;
     for (const ShardId shard_id : get_unattached_shard_ids(database_id)) {
-      if (!pointers) break;
+      if (!pointers || std::ranges::count(shard_ids, shard_id) == 0) continue;
       const std::shared_ptr<HostedDatabase>& database = databases_.at(database_id);
       auto pointer = find_start_pointer(*pointers, *database->get_map().find_shard(shard_id));
       has_failed |= !pointer;

@@ -339,9 +339,9 @@ Task<Status> ShardReplica::apply_dependent_pieces(PageKey key, std::span<const P
 }
 
 Task<Result<ManifestPointer>> ShardReplica::load_pointer() {
-  CO_ASSIGN_OR_RETURN(
-      const auto pointers,
-      co_await load_manifest_pointers(context_.worker.metadata_store, database_->get_id()));
+  CO_ASSIGN_OR_RETURN(const auto pointers,
+                      co_await load_manifest_pointers(context_.worker.metadata_store,
+                                                      database_->get_id(), {shard_id_}));
   co_return find_start_pointer(pointers, get_info());
 }
 
