@@ -24,9 +24,10 @@ Future<Status> HotStripePolicy::record_hot_stripe(ShardKey key, StripeHash strip
   last_needed_times_.try_emplace(key, context_.runtime.get_time());
   const DatabaseRecord* database = context_.catalog.find_database(key.first);
   const ShardRecord* shard = database != nullptr ? database->find_shard(key.second) : nullptr;
-  return update_shard(key, stripe_hash,
-                      std::max(shard != nullptr ? shard->read_replica_count : 0,
-                               compute_read_replica_count(loads_.get_shard_load(key).load.reads)));
+  return update_shard(
+      key, stripe_hash,
+      std::max(shard != nullptr ? shard->read_replica_count : 0,
+               compute_read_replica_count(loads_.get_shard_load(key).get_sustained_reads())));
 }
 
 void HotStripePolicy::adopt_database(const DatabaseRecord& database) {

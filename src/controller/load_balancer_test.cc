@@ -85,8 +85,7 @@ class LoadBalancerTest : public ClusterFixture {
     run_until([&] { return simulator_.get_time() >= end_time; }, 2 * duration);
   }
 
-  // Returns the read load of each shard server that has one.
-  std::map<std::string, double> measure_server_loads() {
+  std::map<std::string, double> sample_server_loads() {
     std::map<std::string, double> loads;
     for (auto& [name, server] : servers_) {
       if (server.get_role() != NodeRole::kShardServer) continue;
@@ -98,6 +97,21 @@ class LoadBalancerTest : public ClusterFixture {
           loads[name] += static_cast<double>(shard.reads_per_second) / kWorkerReadsPerSecond;
         }
       }
+    }
+    return loads;
+  }
+  // Returns the read load of each shard server that has one, as the median of three seconds,
+  // because the background audit adds a burst of reads every few seconds.
+  std::map<std::string, double> measure_server_loads() {
+    std::map<std::string, std::array<double, 3>> samples;
+    for (size_t index = 0; index < 3; ++index) {
+      run_for(1s);
+      for (const auto& [name, load] : sample_server_loads()) samples[name].at(index) = load;
+    }
+    std::map<std::string, double> loads;
+    for (auto& [name, values] : samples) {
+      std::ranges::sort(values);
+      if (values[1] > 0) loads[name] = values[1];
     }
     return loads;
   }
@@ -135,9 +149,11 @@ TEST_F(LoadBalancerTest, MovingHotSpotSplitsEachHotShardOnceWithinThirtySeconds)
                       [](auto key) { return compute_stripe_hash(key, kStripeSizePages); });
     keys.resize(40);
     start_reads(keys, 0.8);
-    run_for(5s);
+    const TimePoint start_time = simulator_.get_time();
+    run_for(3s);
     const double load_before = measure_peak_load();
-    const Duration split_time = 5s + run_until([&] { return is_sealed(shard_id); });
+    run_until([&] { return is_sealed(shard_id); });
+    const Duration split_time = simulator_.get_time() - start_time;
     EXPECT_LT(split_time, 30s);
     run_for(3s);
     const std::vector<WorkerId> primaries = list_primaries();

@@ -20,7 +20,9 @@ void OverloadTimer::add_sample(const Load& load, double threshold, Duration inte
 }
 
 void LoadTracker::update_loads(Duration interval) {
-  for (auto& [key, shard] : shards_) shard = {.timer = shard.timer};
+  for (auto& [key, shard] : shards_) {
+    shard = {.timer = shard.timer, .previous_reads = {shard.load.reads, shard.previous_reads[0]}};
+  }
   for (const CatalogServer* server : context_.catalog.get_servers(NodeRole::kShardServer)) {
     const NodeRecord& node = server->record.node;
     for (uint32_t index = 0; index < node.worker_addresses.size(); ++index) {

@@ -33,6 +33,12 @@ struct ShardLoad {
   double primary_load = 0;
   uint64_t stored_bytes = 0;
   OverloadTimer timer;
+  std::array<double, 2> previous_reads{};
+
+  // Returns the lowest read load of the last three samples, which a short burst does not raise.
+  [[nodiscard]] double get_sustained_reads() const {
+    return std::min({load.reads, previous_reads[0], previous_reads[1]});
+  }
 };
 
 // The loads of the shards and workers that are, or recently were, active.
