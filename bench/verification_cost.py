@@ -75,12 +75,13 @@ def main() -> None:
     parser.add_argument("--duration-seconds", type=int, default=10)
     parser.add_argument("--round-count", type=int, default=3)
     arguments = parser.parse_args()
-    for _ in range(arguments.round_count):
+    for round_index in range(arguments.round_count):
         for scenario in SCENARIOS:
-            verified_ns, unverified_ns = (
-                measure_cpu_ns(program, scenario, arguments.duration_seconds)
-                for program in arguments.programs
-            )
+            cpu_ns = {
+                program: measure_cpu_ns(program, scenario, arguments.duration_seconds)
+                for program in arguments.programs[:: -1 if round_index % 2 else 1]
+            }
+            verified_ns, unverified_ns = (cpu_ns[program] for program in arguments.programs)
             print(
                 f"{scenario.name}: verified_ns={verified_ns:.0f} unverified_ns={unverified_ns:.0f}"
                 f" throughput_ratio={unverified_ns / verified_ns:.2f}",

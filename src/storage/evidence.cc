@@ -61,6 +61,41 @@ Lsn get_initial_good_lsn(const Chain& chain, const Value& value) {
   return std::min(chain.after_lsn, value.history_start_lsn + 1);
 }
 
+// Checks all evidence of every piece, which takes several times as long as replay_chain.
+std::optional<VerificationFailure> locate_failure(const PageKey& key, const Chain& chain,
+                                                  const Piece* next_piece) {
+  const std::shared_ptr<Value> value = make_initial_value(key, chain).value_or(nullptr);
+  if (!value) return std::nullopt;  // Damage in memory is no error of replay.
+  Lsn good_lsn = get_initial_good_lsn(chain, *value);
+  const auto make_failure = [&](Lsn last_lsn, const Status& status) {
+    return VerificationFailure{std::min(good_lsn + 1, last_lsn), last_lsn, status.error().message};
+  };
+  for (const Piece& piece : chain.pieces) {
+    if (const Status status = check_before_evidence(piece, *value); !status) {
+      return make_failure(piece.lsn - 1, status);
+    }
+    if (piece.digests) good_lsn = piece.lsn - 1;
+    if (const Status status = redo_piece(piece, *value); !status) {
+      // Recovery of a base backup can meet a page that belongs to a later state of the file.
+      if (value->is_imported) return std::nullopt;
+      return VerificationFailure{piece.lsn, piece.lsn, status.error().message};
+    }
+    if (piece.kind == PieceKind::kImage) {
+      good_lsn = get_initial_good_lsn(chain, *value);
+      continue;
+    }
+    if (is_base(piece.kind)) good_lsn = piece.lsn - 1;
+    if (const Status status = check_after_evidence(piece, *value); !status) {
+      return make_failure(piece.lsn, status);
+    }
+    if (is_base(piece.kind) || piece.digests || has_block_image(piece)) good_lsn = piece.lsn;
+  }
+  if (next_piece == nullptr) return std::nullopt;
+  const Status status = check_before_evidence(*next_piece, *value);
+  if (status) return std::nullopt;
+  return make_failure(next_piece->lsn - 1, status);
+}
+
 }  // namespace
 
 #ifdef PAGESTORE_WITHOUT_VERIFICATION
@@ -104,36 +139,11 @@ bool has_image_evidence(const Piece& piece) {
 
 std::optional<VerificationFailure> verify_chain(const PageKey& key, const Chain& chain,
                                                 const Piece* next_piece) {
-  const std::shared_ptr<Value> value = make_initial_value(key, chain).value_or(nullptr);
-  if (!value) return std::nullopt;  // Damage in memory is no error of replay.
-  Lsn good_lsn = get_initial_good_lsn(chain, *value);
-  const auto make_failure = [&](Lsn last_lsn, const Status& status) {
-    return VerificationFailure{std::min(good_lsn + 1, last_lsn), last_lsn, status.error().message};
-  };
-  for (const Piece& piece : chain.pieces) {
-    if (const Status status = check_before_evidence(piece, *value); !status) {
-      return make_failure(piece.lsn - 1, status);
-    }
-    if (piece.digests) good_lsn = piece.lsn - 1;
-    if (const Status status = redo_piece(piece, *value); !status) {
-      // Recovery of a base backup can meet a page that belongs to a later state of the file.
-      if (value->is_imported) return std::nullopt;
-      return VerificationFailure{piece.lsn, piece.lsn, status.error().message};
-    }
-    if (piece.kind == PieceKind::kImage) {
-      good_lsn = get_initial_good_lsn(chain, *value);
-      continue;
-    }
-    if (is_base(piece.kind)) good_lsn = piece.lsn - 1;
-    if (const Status status = check_after_evidence(piece, *value); !status) {
-      return make_failure(piece.lsn, status);
-    }
-    if (is_base(piece.kind) || piece.digests || has_block_image(piece)) good_lsn = piece.lsn;
+  const Result<ValuePtr> value = replay_chain(key, chain);
+  if (value && (next_piece == nullptr || check_before_evidence(*next_piece, **value))) {
+    return std::nullopt;
   }
-  if (next_piece == nullptr) return std::nullopt;
-  const Status status = check_before_evidence(*next_piece, *value);
-  if (status) return std::nullopt;
-  return make_failure(next_piece->lsn - 1, status);
+  return locate_failure(key, chain, next_piece);
 }
 
 }  // namespace pagestore::storage

@@ -47,8 +47,8 @@ struct VerificationFailure {
   std::string cause;
 };
 
-// Replays a finished chain and checks the evidence of every piece, then the before evidence of
-// next_piece if that is not null.
+// Checks a finished chain as apply_pieces does, then the before evidence of next_piece if that is
+// not null. After a failure it replays again, to find the last evidence that holds.
 [[nodiscard]] std::optional<VerificationFailure> verify_chain(const PageKey& key,
                                                               const Chain& chain,
                                                               const Piece* next_piece);
