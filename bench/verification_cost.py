@@ -5,10 +5,13 @@ Usage: bench/verification_cost.py PROGRAM PROGRAM_WITHOUT_VERIFICATION
 
 import argparse
 import json
+import os
 import subprocess
 import tempfile
+import time
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 WORKLOAD = """
 duration_seconds = {duration_seconds}
@@ -52,6 +55,37 @@ SCENARIOS = [
 ]
 
 
+def read_cpu_seconds(process_id: int) -> float:
+    """Excludes the prefault thread, whose time in a VM depends on the host's state."""
+
+    def read_ticks(directory: Path) -> int:
+        fields = (directory / "stat").read_text().rpartition(")")[2].split()
+        return int(fields[11]) + int(fields[12])
+
+    process = Path(f"/proc/{process_id}")
+    threads = [path for path in process.glob("task/*") if "prefault" in (path / "comm").read_text()]
+    return (read_ticks(process) - sum(map(read_ticks, threads))) / os.sysconf("SC_CLK_TCK")
+
+
+def run_bench(command: list[str], workload_path: Path) -> tuple[Any, float]:
+    """Returns the report, and the cores that the shard server used between two progress lines."""
+    nodes = json.loads(subprocess.check_output([*command, "cluster", "status"]))["nodes"]
+    process_id = next(node["pid"] for node in nodes if node["role"] == "shard-server")
+    report_path = workload_path.with_suffix(".json")
+    command = [*command, "bench", f"--workload={workload_path}"]
+    with (
+        report_path.open("w") as output,
+        subprocess.Popen(command, stdout=output, stderr=subprocess.PIPE, text=True) as process,
+    ):
+        lines = (line for line in process.stderr or [] if " s: log " in line)
+        samples = [(time.monotonic(), read_cpu_seconds(process_id)) for _ in lines]
+    if process.returncode != 0:
+        raise subprocess.CalledProcessError(process.returncode, command)
+    (start_time, start_cpu_seconds), (end_time, end_cpu_seconds) = samples[0], samples[-1]
+    core_count = (end_cpu_seconds - start_cpu_seconds) / (end_time - start_time)
+    return json.loads(report_path.read_text()), core_count
+
+
 def measure_cpu_ns(program: Path, scenario: Scenario, duration_seconds: int) -> float:
     """Returns the CPU time for each read, or for each record if the scenario has no reads."""
     with tempfile.TemporaryDirectory(prefix="verification-cost-") as directory:
@@ -61,12 +95,11 @@ def measure_cpu_ns(program: Path, scenario: Scenario, duration_seconds: int) -> 
         command = [str(program), "--json", f"--cluster={directory}/cluster"]
         try:
             subprocess.check_output([*command, "cluster", "up", *CLUSTER_OPTIONS])
-            output = subprocess.check_output([*command, "bench", f"--workload={workload_path}"])
+            report, core_count = run_bench(command, workload_path)
         finally:
             subprocess.check_output([*command, "cluster", "down"])
-    report = json.loads(output)
     rate = report["reads_per_s" if scenario.reads_per_s else "records_per_s"]
-    return float(report["roles"]["shard-server"]["cpu_cores"] * 1e9 / rate)
+    return float(core_count * 1e9 / rate)
 
 
 def main() -> None:

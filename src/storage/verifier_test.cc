@@ -134,6 +134,7 @@ TEST_F(VerifierTest, KeepsToItsRate) {
   const CounterIncrease verified_versions(metrics.verified_versions);
   const uint32_t rate = cluster.options.verified_versions_per_second;
   std::vector<OwnedPiece> pieces;
+  pieces.reserve(size_t{3} * rate);
   for (BlockNumber block = 0; block < 3 * rate; ++block) {
     pieces.push_back(make_image(make_key(block), 1));
   }
