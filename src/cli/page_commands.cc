@@ -93,25 +93,28 @@ class ExplainCommand final : public PageCommand {
     CO_ASSIGN_OR_RETURN(const auto descriptions, co_await database.explain(key_, lsn));
     Json versions = Json::array();
     for (const VersionDescription& version : descriptions) {
-      versions.push_back({{"lsn", to_string(version.lsn)},
-                          {"kind", to_string(version.kind)},
-                          {"record_type", version.record_type},
-                          {"byte_count", version.byte_count},
-                          {"source", version.source}});
+      versions.push_back(
+          {{"lsn", to_string(version.lsn)},
+           {"kind", to_string(version.kind)},
+           {"record_type", version.record_type},
+           {"byte_count", version.byte_count},
+           {"source", version.source},
+           {"quarantine", version.quarantine.empty() ? Json() : Json(version.quarantine)}});
     }
     const DatabaseRoute& route = database.get_route();
     const Json owner = describe_shard(route, *route.map.find_owner(key_, lsn));
     const std::string hash =
         fmt::format("{:08x}", compute_stripe_hash(key_, route.map.stripe_size_pages));
-    options.print_result({{"key", to_string(key_)},
-                          {"lsn", to_string(lsn)},
-                          {"stripe_hash", hash},
-                          {"owner", owner},
-                          {"versions", versions}},
-                         fmt::format("page {} at LSN {} has stripe hash {} and this owner:\n{}\n{}",
-                                     key_, lsn, hash, format_shard_table(Json::array({owner})),
-                                     format_table(versions, {"lsn", "kind", "record_type",
-                                                             "byte_count", "source"})));
+    options.print_result(
+        {{"key", to_string(key_)},
+         {"lsn", to_string(lsn)},
+         {"stripe_hash", hash},
+         {"owner", owner},
+         {"versions", versions}},
+        fmt::format("page {} at LSN {} has stripe hash {} and this owner:\n{}\n{}", key_, lsn, hash,
+                    format_shard_table(Json::array({owner})),
+                    format_table(versions, {"lsn", "kind", "record_type", "byte_count", "source",
+                                            "quarantine"})));
     co_return {};
   }
 };

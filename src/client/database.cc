@@ -113,7 +113,20 @@ Result<T> Database::unwrap_response(Result<ReadResponse<T>> response) {
 template <typename Request>
 Task<Result<Database::Items<Request>>> Database::read_from_shard(Request request) {
   CO_ASSIGN_OR_RETURN(auto results, unwrap_response(co_await shard_caller_.call(request)));
-  co_return unwrap_items(request, std::move(results));
+  Result<Items<Request>> items = unwrap_items(request, std::move(results));
+  if (items || items.error().code != ErrorCode::kCorruption) co_return items;
+  // Each replica has its own memory and disk. The first may also have repaired itself by now.
+  std::vector<Address> addresses;
+  for (const Address* address : routes_.get_replica_addresses(request.target.shard_id)) {
+    addresses.push_back(*address);
+  }
+  for (const Address& address : addresses) {
+    auto response =
+        unwrap_response(co_await endpoint_.call(address, request, ShardCaller::kCallTimeout));
+    if (!response) continue;
+    if (auto other_items = unwrap_items(request, std::move(*response))) co_return other_items;
+  }
+  co_return items;
 }
 
 // Makes one attempt for each of the first missing keys, and removes those that succeed.

@@ -85,7 +85,8 @@ std::vector<ServerSummary> ServerRegistry::list_servers() const {
                          .is_draining = server.record.is_draining,
                          .is_lost = server.record.is_lost,
                          .replica_count = static_cast<uint64_t>(usage.replica_count),
-                         .leader_count = static_cast<uint64_t>(usage.leader_count)});
+                         .leader_count = static_cast<uint64_t>(usage.leader_count),
+                         .worker_addresses = node.worker_addresses});
   }
   return summaries;
 }

@@ -21,8 +21,8 @@ std::string to_string(FindingTarget target) {
   return index < kNames.size() ? kNames[index] : "unknown";
 }
 
-Finding* FindingLog::find_unrepaired(FindingTarget target, DatabaseId database_id,
-                                     const std::string& name) {
+FindingLog::Entry* FindingLog::find_unrepaired(FindingTarget target, DatabaseId database_id,
+                                               const std::string& name) {
   const auto finding = std::ranges::find_if(findings_, [&](const Finding& candidate) {
     return candidate.repair_source.empty() && candidate.target == target &&
            candidate.database_id == database_id && candidate.name == name;
@@ -32,7 +32,10 @@ Finding* FindingLog::find_unrepaired(FindingTarget target, DatabaseId database_i
 
 void FindingLog::report_damage(FindingTarget target, DatabaseId database_id, std::string name,
                                std::string cause) {
-  if (find_unrepaired(target, database_id, name) != nullptr) return;
+  if (Entry* const entry = find_unrepaired(target, database_id, name)) {
+    entry->confirmation_time = scheduler_.get_time();
+    return;
+  }
   spdlog::error("corruption: target={} database_id={} name={}: {}", target, database_id, name,
                 cause);
   get_counter("integrity_findings_total", "Detected corruptions.", {{"target", to_string(target)}})
@@ -43,7 +46,8 @@ void FindingLog::report_damage(FindingTarget target, DatabaseId database_id, std
     findings_.erase(repaired != findings_.end() ? repaired : findings_.begin());
   }
   findings_.push_back(
-      {target, database_id, std::move(name), std::move(cause), "", scheduler_.get_unix_time_ms()});
+      {{target, database_id, std::move(name), std::move(cause), "", scheduler_.get_unix_time_ms()},
+       scheduler_.get_time()});
 }
 
 void FindingLog::report_repair(FindingTarget target, DatabaseId database_id,
@@ -58,10 +62,21 @@ void FindingLog::report_repair(FindingTarget target, DatabaseId database_id,
   finding->repair_source = std::move(repair_source);
 }
 
+void FindingLog::close_stale_findings(DatabaseId database_id, TimePoint start_time) {
+  for (Entry& entry : findings_) {
+    if (entry.repair_source.empty() && entry.target != FindingTarget::kPage &&
+        entry.confirmation_time < start_time &&
+        (database_id == DatabaseId::kNone || entry.database_id == database_id)) {
+      entry.repair_source = "superseded";
+    }
+  }
+}
+
 std::vector<Finding> FindingLog::get_findings(DatabaseId database_id) const {
   std::vector<Finding> findings;
   std::ranges::copy_if(findings_, std::back_inserter(findings), [&](const Finding& finding) {
-    return database_id == DatabaseId::kNone || finding.database_id == database_id;
+    return database_id == DatabaseId::kNone || finding.database_id == database_id ||
+           finding.database_id == DatabaseId::kNone;
   });
   return findings;
 }

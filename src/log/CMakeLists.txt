@@ -1,1 +1,1 @@
-add_component(log LIBRARIES pagestore_metadata TEST_LIBRARIES pagestore_simulation pagestore_hooks)
+add_component(log LIBRARIES pagestore_integrity pagestore_metadata TEST_LIBRARIES pagestore_simulation pagestore_hooks)

@@ -209,6 +209,19 @@ Task<Result<std::vector<Archive::ObjectRange>>> Archive::list_objects(
   co_return ranges;
 }
 
+Task<Status> Archive::verify_object(DatabaseId database_id, ObjectRange range, ScrubPacer& pacer) {
+  CO_ASSIGN_OR_RETURN(const OpenObjectPtr object, co_await open_object(database_id, range));
+  for (uint64_t index = range.first_index; index <= range.last_index;) {
+    CO_ASSIGN_OR_RETURN(const std::vector<Buffer> payloads,
+                        co_await read_object(object, index, ScrubPacer::kStepBytes));
+    const size_t begin = index - range.first_index;
+    co_await pacer.wait_for_budget(object->index.get_start_offset(begin + payloads.size()) -
+                                   object->index.get_start_offset(begin));
+    index += payloads.size();
+  }
+  co_return {};
+}
+
 Task<Status> Archive::remove_objects(std::vector<ObjectRange> objects) {
   for (size_t next = 0; next < objects.size();) {
     std::vector<Task<Status>> removals;

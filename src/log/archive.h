@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "integrity/scrub_pacer.h"
 #include "log/log_options.h"
 #include "object_store/object_store.h"
 #include "protocol/log_entry.h"
@@ -41,6 +42,8 @@ class Archive {
   // Lists the directory that holds index, or every directory. The result is sorted by first index.
   Task<Result<std::vector<ObjectRange>>> list_objects(DatabaseId database_id,
                                                       std::optional<uint64_t> index);
+  // Returns kCorruption unless the index and every payload of the object are intact.
+  Task<Status> verify_object(DatabaseId database_id, ObjectRange range, ScrubPacer& pacer);
   Task<Status> remove_objects(std::vector<ObjectRange> objects);
 
  private:

@@ -61,20 +61,6 @@ Task<Result<Buffer>> read_archived_payload(Replica& replica, LogPosition positio
                        entry->position, position);
 }
 
-std::vector<LogMember> get_peers(const Replica& replica) {
-  std::vector<LogMember> peers;
-  const DatabaseRoute* route = replica.find_route();
-  if (route == nullptr) return peers;
-  for (const auto* members : {&route->log.members, &route->log.leaving_members}) {
-    for (const LogMember& member : *members) {
-      if (!member.is_disk_lost && !is_same_member(member, replica.get_environment().self)) {
-        peers.push_back(member);
-      }
-    }
-  }
-  return peers;
-}
-
 // Returns kNotFound if every peer has said that its log lacks the entry.
 Task<Result<Buffer>> fetch_payload(Replica& replica, EntrySummary summary, size_t byte_count) {
   LogEnvironment& environment = replica.get_environment();
@@ -113,8 +99,9 @@ Task<Result<Buffer>> repair_entry(Replica& replica, EntrySummary summary) {
 
   const Result<Buffer> payload = co_await fetch_payload(replica, summary, byte_count);
   if (payload) {
-    spdlog::warn("repaired journal entry: database_id={} position={}", replica.get_database_id(),
-                 position);
+    replica.get_environment().findings.report_repaired_damage(
+        FindingTarget::kJournal, replica.get_database_id(), to_string(position),
+        "the entry is unreadable", "replica");
     repairs.Increment();
     replica.rewrite_entry(position, *payload);
     co_return payload;
@@ -159,6 +146,20 @@ Status check_not_released(const Replica& replica, uint64_t index) {
 }
 
 }  // namespace
+
+std::vector<LogMember> get_peers(const Replica& replica) {
+  std::vector<LogMember> peers;
+  const DatabaseRoute* route = replica.find_route();
+  if (route == nullptr) return peers;
+  for (const auto* members : {&route->log.members, &route->log.leaving_members}) {
+    for (const LogMember& member : *members) {
+      if (!member.is_disk_lost && !is_same_member(member, replica.get_environment().self)) {
+        peers.push_back(member);
+      }
+    }
+  }
+  return peers;
+}
 
 std::vector<StoredEntry> get_cached_entries(const Replica& replica, uint64_t first_index,
                                             uint64_t last_index) {

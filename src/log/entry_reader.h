@@ -5,6 +5,9 @@
 
 namespace pagestore {
 
+// Returns the other members of the route whose disks are not lost.
+[[nodiscard]] std::vector<LogMember> get_peers(const Replica& replica);
+
 // Returns the entries from first_index up to the first that is not in memory or to last_index.
 [[nodiscard]] std::vector<StoredEntry> get_cached_entries(const Replica& replica,
                                                           uint64_t first_index,

@@ -77,12 +77,16 @@ bool Journal::is_healthy() const {
 }
 
 bool Journal::has_unwritten_data() const {
-  return framed_record_count_ < pending_.size() ||
+  // A retired segment can be released only after a frame of a later one.
+  const bool needs_successor =
+      has_retired_segment() && frames_.empty() && durable_end_.sequence <= retired_sequence_;
+  return needs_successor || framed_record_count_ < pending_.size() ||
          (!released_segments_.empty() && written_first_live_sequence_ < first_live_sequence_);
 }
 
 bool Journal::is_segment_writable() const {
-  return file_ != nullptr && write_offset_ < options_.segment_bytes;
+  return file_ != nullptr && sequence_ > retired_sequence_ &&
+         write_offset_ < options_.segment_bytes;
 }
 
 Task<> Journal::start_writes() {
@@ -127,7 +131,7 @@ Task<Status> Journal::start_segment() {
   nonce_ = runtime_.get_random();
   previous_segment_ = durable_end_;
   write_offset_ = durable_offset_ = 0;
-  segments_.emplace(++sequence_, Segment{std::move(storage)});
+  segments_.emplace(++sequence_, Segment{.storage = std::move(storage), .nonce = nonce_});
   if (segments_.size() == 1) first_live_sequence_ = sequence_;
   growth_signal_.notify_all();
   co_return {};
@@ -214,6 +218,7 @@ void Journal::complete_frame(const PendingFrame& frame) {
   progress_time_ = runtime_.get_time();
   durable_offset_ = frame.end_offset;
   durable_end_ = {sequence_, durable_offset_};
+  segments_.at(sequence_).durable_bytes = durable_offset_;
   flush();  // Before the handlers, which may compute for long.
   for (size_t index = 0; index < frame.record_count; ++index) {
     PendingRecord pending = std::move(pending_.front());

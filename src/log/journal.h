@@ -5,10 +5,16 @@
 #include <deque>
 #include <map>
 
+#include "integrity/scrub_pacer.h"
 #include "log/journal_format.h"
 #include "log/segment_pool.h"
 
 namespace pagestore {
+
+// Names a segment in findings.
+[[nodiscard]] inline std::string format_segment_name(uint64_t sequence) {
+  return fmt::format("segment_sequence={}", sequence);
+}
 
 // Receives the content of a journal, oldest first.
 class JournalVisitor {
@@ -58,6 +64,15 @@ class Journal {
   // Becomes ready when the journal starts another segment.
   Future<bool> wait_for_growth() { return growth_signal_.wait(); }
 
+  [[nodiscard]] std::vector<uint64_t> get_live_sequences() const;
+  // Returns kCorruption or kNotFound if a durable frame of the live segment cannot be recovered.
+  Task<Status> verify_segment(uint64_t sequence, ScrubPacer& pacer);
+  // Closes a damaged segment, and asks for its release. Its file is not reused.
+  void retire_segment(uint64_t sequence);
+  [[nodiscard]] bool has_retired_segment() const {
+    return !segments_.empty() && segments_.begin()->first <= retired_sequence_;
+  }
+
   [[nodiscard]] size_t get_live_bytes() const { return segments_.size() * options_.segment_bytes; }
   [[nodiscard]] size_t get_unsynced_bytes() const { return unsynced_bytes_; }
   [[nodiscard]] size_t get_waiter_count() const { return waiters_.size(); }
@@ -70,6 +85,8 @@ class Journal {
     SegmentFile storage;
     absl::btree_set<uint64_t> keys;
     bool has_failed = false;
+    uint64_t nonce = 0;
+    uint64_t durable_bytes = 0;
   };
   struct PendingRecord {
     JournalRecord record;
@@ -111,6 +128,7 @@ class Journal {
   std::map<uint64_t, Segment> segments_;
   // Released, but not reusable until a frame that says so is durable.
   std::map<uint64_t, Segment> released_segments_;
+  uint64_t retired_sequence_ = 0;  // The highest.
   uint64_t first_live_sequence_ = 0;
   uint64_t written_first_live_sequence_ = 0;
 

@@ -65,7 +65,7 @@ Task<> JournalCleaner::run() {
   Journal& journal = environment_.journal;
   Backoff backoff(environment_.runtime, 20ms, 1s);
   while (true) {
-    if (!exceeds_target_size()) {
+    if (!exceeds_target_size() && !journal.has_retired_segment()) {
       co_await journal.wait_for_growth();
       continue;
     }
@@ -129,6 +129,8 @@ Task<Status> JournalCleaner::clean_segment(Journal::ClosedSegment segment) {
   }
   co_await journal.wait_until_durable(journal.get_last_ticket());
   journal.release_oldest_segment();
+  environment_.findings.report_repair(FindingTarget::kJournal, DatabaseId::kNone,
+                                      format_segment_name(segment.sequence), "replica");
   co_return {};
 }
 

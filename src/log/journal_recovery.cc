@@ -96,7 +96,8 @@ Task<Status> Journal::replay_files(std::vector<RecoveredFile>& files, JournalVis
 
   for (const RecoveredFile& file : files) {
     if (!file.is_live) continue;
-    segments_.emplace(file.identity.segment_sequence, Segment{file.storage});
+    segments_.emplace(file.identity.segment_sequence,
+                      Segment{.storage = file.storage, .nonce = file.identity.segment_nonce});
     if (file.follows_missing_segment) {
       spdlog::error("the journal segment before path={} is missing", file.storage.path);
       visitor.on_damage();
@@ -110,6 +111,7 @@ Task<Status> Journal::replay_files(std::vector<RecoveredFile>& files, JournalVis
 }
 
 Task<> Journal::replay_segment(const ParsedSegment& parsed, JournalVisitor& visitor) {
+  segments_.rbegin()->second.durable_bytes = parsed.end_offset;
   size_t record_count = 0;
   for (const ParsedSegment::Item& item : parsed.items) {
     if (item.record && !item.record->location.empty()) {

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/test_hook.h"
+#include "integrity/finding_log.h"
 #include "log/archive.h"
 #include "log/journal.h"
 #include "log/log_source.h"
@@ -69,6 +70,7 @@ struct LogEnvironment {
   LogObserver* observer = nullptr;
   // Called when a replica needs a handshake with its leader.
   absl::AnyInvocable<void(DatabaseId)> on_new_instance;
+  FindingLog findings{runtime};
   Journal journal;
   Archive archive;
   PayloadCache cache;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "integrity/scrub_options.h"
 #include "runtime/scheduler.h"
 
 namespace pagestore {
@@ -46,6 +47,8 @@ struct LogOptions {
   Duration request_timeout = 5s;
   // A disk that completes no write for this long counts as failing.
   Duration disk_stall_timeout = 10s;
+
+  ScrubOptions scrub;
 };
 
 // Returns sizes so small that a test with a few hundred kilobytes of log recycles segments,

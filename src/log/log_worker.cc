@@ -1,9 +1,11 @@
 // Dispatches the requests of a log worker.
 #include "log/log_worker.h"
 
+#include "integrity/scrubber.h"
 #include "log/entry_reader.h"
 #include "log/follower.h"
 #include "log/journal_cleaner.h"
+#include "log/log_scrub.h"
 #include "log/replica_table.h"
 
 namespace pagestore {
@@ -19,7 +21,10 @@ class LogWorkerImpl final : public LogWorker {
       : environment_(context, options),
         table_(environment_),
         cleaner_(environment_, [this](DatabaseId id) { return table_.find_stored_replica(id); }),
-        load_signal_(context.runtime) {
+        load_signal_(context.runtime),
+        scrubber_(context.runtime, context.endpoint, context.node.incarnation,
+                  environment_.findings, options.scrub,
+                  std::bind_front(&LogWorkerImpl::scrub, this)) {
     register_handlers<UpdateRoutesRequest, PingRequest, OpenWriterRequest, AppendRequest,
                       ChangeMapRequest, GetLogStatusRequest, ReadLogRequest, ReleaseLogRequest,
                       FenceRequest, ReplicateRequest, RequestHandshakeRequest, FetchLogRequest,
@@ -68,6 +73,11 @@ class LogWorkerImpl final : public LogWorker {
     is_loaded_ = true;
     load_signal_.notify_all();
     co_await cleaner_.run();
+  }
+
+  Task<Status> scrub(DatabaseId database_id, ScrubPacer& pacer) {
+    while (!is_loaded_) co_await load_signal_.wait();
+    co_return co_await scrub_logs(environment_, table_, database_id, pacer);
   }
 
   [[nodiscard]] Result<ReplicaPtr> get_replica(DatabaseId database_id) const {
@@ -187,6 +197,7 @@ class LogWorkerImpl final : public LogWorker {
   JournalCleaner cleaner_;
   bool is_loaded_ = false;
   Signal load_signal_;
+  Scrubber scrubber_;
 };
 
 }  // namespace

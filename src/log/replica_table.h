@@ -25,6 +25,13 @@ class ReplicaTable {
   // Includes the record that remains of a log that the worker has left.
   [[nodiscard]] ReplicaPtr find_stored_replica(DatabaseId database_id) const;
 
+  [[nodiscard]] std::vector<DatabaseId> get_database_ids() const {
+    std::vector<DatabaseId> ids;
+    ids.reserve(logs_.size());
+    for (const auto& [id, log] : logs_) ids.push_back(id);
+    return ids;
+  }
+
   [[nodiscard]] std::vector<LogActivity> collect_activities();
 
  private:

@@ -55,6 +55,7 @@ struct ServerSummary {
   bool is_lost = false;
   uint64_t replica_count = 0;  // Of logs or shards.
   uint64_t leader_count = 0;   // Logs that it leads, or shards of which it is the primary.
+  std::vector<Address> worker_addresses;
 };
 
 struct ListServersRequest {

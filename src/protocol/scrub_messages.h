@@ -1,4 +1,4 @@
-// The scrub request, which every worker of a log or shard server answers. Types 50 to 59.
+// The scrub request, which every worker of a log or shard server answers.
 #pragma once
 
 #include <string>
@@ -22,8 +22,8 @@ enum class FindingTarget : uint8_t {
 // Corruption that a read, a background task or a scrub has detected.
 struct Finding {
   FindingTarget target = FindingTarget::kPage;
-  DatabaseId database_id = DatabaseId::kNone;
-  std::string name;  // An object, a key or a log position.
+  DatabaseId database_id = DatabaseId::kNone;  // kNone for a journal segment.
+  std::string name;                            // An object, a key or a log position.
   std::string cause;
   std::string repair_source;  // Empty while the corruption is not repaired.
   uint64_t unix_time_ms = 0;  // Of the detection.
@@ -31,7 +31,7 @@ struct Finding {
 
 struct ScrubReport {
   uint64_t incarnation = 0;  // Of the node. The other fields count from its start.
-  uint64_t started_pass_count = 0;
+  bool is_running = false;
   uint64_t finished_pass_count = 0;
   uint64_t requested_pass_number = 0;  // The finished_pass_count that completes the request.
   // Of the last finished pass.
@@ -43,11 +43,11 @@ struct ScrubReport {
 
 // Returns at once.
 struct ScrubRequest {
-  static constexpr uint16_t kType = 50;
+  static constexpr uint16_t kType = 3;
   using Response = ScrubReport;
 
   DatabaseId database_id = DatabaseId::kNone;  // kNone selects every database.
-  bool starts_pass = false;                    // Replaces a periodic pass that is running.
+  bool starts_pass = false;                    // Postpones a periodic pass that is running.
   uint64_t bytes_per_second = 0;               // Of that pass; 0 selects the worker's default.
 };
 

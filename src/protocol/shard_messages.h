@@ -99,6 +99,7 @@ struct VersionDescription {
   uint64_t byte_count = 0;
   std::string record_type;  // For example "Heap/INSERT"; empty for other than block pieces.
   std::string source;       // "memory" or the name of a layer.
+  std::string quarantine;   // In the last version: why the read fails, if it does.
 };
 
 // Returns the barrier or base image and the deltas that make up each key, oldest first.
@@ -163,6 +164,24 @@ struct GetHotKeysRequest {
   DatabaseId database_id = DatabaseId::kNone;
   ShardId shard_id = ShardId::kNone;
   HashRange range;
+};
+
+// A block of a layer file, or a whole manifest.
+struct ObjectPart {
+  std::string name;
+  uint32_t offset = 0;
+  uint32_t byte_count = 0;  // 0 for a manifest.
+  uint32_t crc = 0;
+};
+
+// Returns the part from the replica's disk or memory, for the repair of the stored object.
+struct ReadCachedObjectRequest {
+  static constexpr uint16_t kType = 330;
+  using Response = Buffer;
+
+  DatabaseId database_id = DatabaseId::kNone;
+  ShardId shard_id = ShardId::kNone;
+  ObjectPart part;
 };
 
 }  // namespace pagestore

@@ -6,6 +6,7 @@
 #include "base/test_hook.h"
 #include "shard/cache_warmer.h"
 #include "shard/fsm_replay.h"
+#include "shard/repair_sources.h"
 
 namespace pagestore {
 namespace {
@@ -336,6 +337,16 @@ ShardStatus ShardReplica::get_status() const {
 Task<Status> ShardReplica::apply_dependent_pieces(PageKey key, std::span<const Piece> pieces,
                                                   Lsn lsn, Value& value) {
   return apply_fsm_pieces(database_->get_client(), key, pieces, lsn, value);
+}
+
+Task<Status> ShardReplica::replay_log(uint64_t first_index, uint64_t last_index,
+                                      PieceConsumer consume) {
+  return replay_raw_log(context_.worker.runtime, *database_, get_info().range, first_index,
+                        last_index, std::move(consume));
+}
+
+Task<Result<Buffer>> ShardReplica::read_peer_copy(ObjectPart part) {
+  return read_copy_from_replicas(context_.worker, *database_, shard_id_, std::move(part));
 }
 
 Task<Result<ManifestPointer>> ShardReplica::load_pointer() {

@@ -70,6 +70,9 @@ class ShardReplica : private ShardStoreHost {
   Task<Result<ManifestPointer>> load_pointer() override;
   Task<Result<ManifestPointer>> publish_pointer(ManifestPointer pointer) override;
   void on_rewind() override { restart_stream(); }
+  Task<Status> replay_log(uint64_t first_index, uint64_t last_index,
+                          PieceConsumer consume) override;
+  Task<Result<Buffer>> read_peer_copy(ObjectPart part) override;
 
   void open_store(ManifestPointer pointer);
   [[nodiscard]] bool is_primary_in_route() const;

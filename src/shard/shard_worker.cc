@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/metrics.h"
+#include "integrity/scrubber.h"
 #include "protocol/controller_messages.h"
 #include "shard/activity_meter.h"
 #include "shard/read_service.h"
@@ -25,7 +26,10 @@ class DefaultShardWorker : public ShardWorker {
         replica_context_{context, *engine_, channels_},
         replicas_(replica_context_),
         reads_(context, replicas_),
-        auditor_(context.runtime, context.endpoint, options.auditor) {
+        auditor_(context.runtime, context.endpoint, options.auditor),
+        scrubber_(context.runtime, context.endpoint, context.node.incarnation,
+                  engine_->get_findings(), options.scrub,
+                  std::bind_front(&DefaultShardWorker::scrub_replicas, this)) {
     handle_request<UpdateRoutesRequest>(&DefaultShardWorker::update_routes);
     handle_request<PingRequest>(&DefaultShardWorker::answer_ping);
     handle_request<GetRouteRequest>(&DefaultShardWorker::get_route);
@@ -33,6 +37,7 @@ class DefaultShardWorker : public ShardWorker {
     handle_request<FlushShardRequest>(&DefaultShardWorker::flush_shard);
     handle_request<GetHotKeysRequest>(&DefaultShardWorker::get_hot_keys);
     handle_request<ReportAuditFindingRequest>(&DefaultShardWorker::quarantine_finding);
+    handle_request<ReadCachedObjectRequest>(&DefaultShardWorker::read_cached_object);
     handle_notification<StreamFrame>(&DefaultShardWorker::on_frame);
     handle_notification<StreamEnd>(&DefaultShardWorker::on_stream_end);
     tasks_.spawn(load_routes());
@@ -141,6 +146,30 @@ class DefaultShardWorker : public ShardWorker {
                          frame.from.index + 1);
   }
 
+  Task<Result<Buffer>> read_cached_object(ReadCachedObjectRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto replica,
+                        replicas_.get_replica(request.database_id, request.shard_id));
+    const std::shared_ptr<ShardStore> store = replica->get_store();
+    co_return co_await store->read_cached_copy(std::move(request.part));
+  }
+
+  Task<Status> scrub_replicas(DatabaseId database_id, ScrubPacer& pacer) {
+    Status first_failure = check_routes_loaded();
+    for (ShardReplicaTable::ReplicaKey key{database_id, ShardId::kNone};;) {
+      const auto entry = replicas_.get_replicas().upper_bound(key);
+      if (entry == replicas_.get_replicas().end() ||
+          (database_id != DatabaseId::kNone && entry->first.first != database_id)) {
+        co_return first_failure;
+      }
+      key = entry->first;
+      const ShardReplicaTable::ReplicaPtr replica = entry->second;
+      const std::shared_ptr<ShardStore> store = replica->get_store();
+      const Status status = co_await store->scrub(pacer);
+      if (first_failure && replica->is_primary()) first_failure = status;
+      co_await yield_to_io(context_.runtime);
+    }
+  }
+
   void on_frame(const StreamFrame& frame, const RpcChannelPtr& channel) {
     // The map comes first: no replica may reach a position without the map of that position.
     if (HostedDatabase* database =
@@ -177,6 +206,7 @@ class DefaultShardWorker : public ShardWorker {
   ShardReplicaTable replicas_;
   ReadService reads_;
   audit::BackgroundAuditor auditor_;
+  Scrubber scrubber_;
   ActivityMeter activity_meter_;
   std::vector<uint16_t> handled_types_;
   bool has_loaded_routes_ = false;

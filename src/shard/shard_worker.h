@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "audit/background_auditor.h"
+#include "integrity/scrub_options.h"
 #include "metadata/worker_context.h"
 #include "storage/shard_store.h"
 
@@ -11,6 +12,7 @@ namespace pagestore {
 struct ShardWorkerOptions {
   StorageOptions storage;  // An empty cache_directory selects one below the worker's directory.
   audit::AuditorOptions auditor;
+  ScrubOptions scrub;
 };
 
 // One worker of a shard server. Loads its routes from etcd, then follows the controller's updates.

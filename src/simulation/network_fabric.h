@@ -1,6 +1,7 @@
 // The simulated network between all hosts.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <vector>
@@ -27,6 +28,10 @@ struct NetworkFaults {
   // That a batch and all later ones of its connection are lost without notice until the timeout.
   double silent_loss_probability = 0;
   size_t socket_buffer_bytes = kMiB;  // Sent but undelivered bytes beyond this stay queued.
+  // With this probability, corrupt_bytes changes the wire encoding of a frame, which then passes
+  // through the production parser.
+  double corruption_probability = 0;
+  std::function<void(Bytes&)> corrupt_bytes;
 };
 
 class SimulatedSocket;

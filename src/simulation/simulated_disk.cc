@@ -294,6 +294,17 @@ void SimulatedDisk::flip_bit(const std::string& path, uint64_t offset, int bit_i
   file->second->flip_bit(offset, bit_index);
 }
 
+void SimulatedDisk::replace_content(const std::string& path, const Buffer& content) {
+  SimulatedInode& inode = *files_.at(normalize_path(path));
+  inode.apply_change({.offset = content.size()});
+  if (!content.empty()) inode.apply_change({.bytes = content});
+  inode.sync_through(inode.get_change_count());
+}
+
+void SimulatedDisk::unlink_file(const std::string& path) {
+  change_name({.removed_path = normalize_path(path)});
+}
+
 DiskSnapshot SimulatedDisk::take_snapshot() const {
   DiskSnapshot snapshot{.directories = directories_};
   for (const auto& [path, inode] : durable_files_) {

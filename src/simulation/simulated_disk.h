@@ -57,6 +57,9 @@ class SimulatedDisk final : public Disk {
   void add_directories(const std::string& directory);
   // The file exists and offset is below its size.
   void flip_bit(const std::string& path, uint64_t offset, int bit_index = 0);
+  // Both act on an existing file. Its open handles see the new content, or keep the old one.
+  void replace_content(const std::string& path, const Buffer& content);
+  void unlink_file(const std::string& path);
   // Returns what would remain after a power loss that drops every unsynced change.
   [[nodiscard]] DiskSnapshot take_snapshot() const;
   // Open files keep their former content, so these two belong after a crash of the node.

@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "base/codec.h"
+#include "net/frame_format.h"
+
 namespace pagestore {
 
 namespace {
@@ -82,9 +85,36 @@ void SimulatedSocket::flush() {
   while (!queued_frames_.empty() &&
          peer->incoming_bytes_ < fabric_.get_faults().socket_buffer_bytes) {
     queued_bytes_ -= get_wire_size(queued_frames_.front());
+    if (!corrupt_frame(queued_frames_.front())) return reset();
     peer->receive_packet(latency, std::move(queued_frames_.front()));
     queued_frames_.pop_front();
   }
+}
+
+bool SimulatedSocket::corrupt_frame(Frame& frame) {
+  const NetworkFaults& faults = fabric_.get_faults();
+  if (faults.corruption_probability == 0 ||
+      !events_.get_loop().get_random_source().draw_boolean(faults.corruption_probability)) {
+    return true;
+  }
+  Bytes bytes;
+  append_fixed(bytes, make_frame_header(frame));
+  bytes.append(frame.payload);
+  faults.corrupt_bytes(bytes);
+  FrameParser parser;
+  for (ByteSpan remaining = bytes; !remaining.empty();) {
+    const MutableByteSpan space = parser.prepare_read();
+    const size_t byte_count = std::min(space.size(), remaining.size());
+    std::memcpy(space.data(), remaining.data(), byte_count);
+    parser.commit_read(byte_count);
+    remaining = remaining.subspan(byte_count);
+    Result<std::optional<Frame>> parsed = parser.take_frame();
+    if (!parsed) return false;
+    if (!*parsed) continue;
+    frame = std::move(**parsed);
+    return true;
+  }
+  return false;
 }
 
 bool SimulatedSocket::inject_send_fault(SimulatedSocket& peer) {

@@ -46,6 +46,8 @@ class SimulatedSocket final : public Connection,
   void schedule_flush();
   // Returns true if a fault has consumed the batch.
   bool inject_send_fault(SimulatedSocket& peer);
+  // Returns false if the frame has been corrupted and the parser has not accepted it.
+  bool corrupt_frame(Frame& frame);
   void receive_packet(Duration latency, std::optional<Frame> frame);
   void schedule_delivery(Duration delay);
   void deliver_packet();

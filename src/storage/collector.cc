@@ -38,6 +38,7 @@ Task<Result<absl::flat_hash_set<std::string>>> load_referenced_names(Scheduler& 
     for (const storage::LayerInfo& layer : manifest.layers) {
       layer.visit_files([&](const storage::FileInfo& file) { names.insert(file.name); });
     }
+    for (const auto& range : manifest.quarantine.lost_ranges) names.insert(range.object_name);
   }
   co_return names;
 }

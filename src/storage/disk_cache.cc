@@ -11,11 +11,6 @@ constexpr size_t kMaxPendingStoreCount = 256;
 constexpr int kFetchAttemptCount = 2;
 constexpr size_t kVerificationReadBytes = 2 * kMiB;
 
-std::string make_local_name(std::string object_name) {
-  std::ranges::replace(object_name, '/', '+');
-  return object_name;
-}
-
 // bytes start at the first block.
 bool are_blocks_intact(std::span<const IndexEntry> blocks, ByteSpan bytes) {
   return std::ranges::all_of(blocks, [&](const IndexEntry& entry) {
@@ -35,16 +30,22 @@ Buffer get_available_slice(const Buffer& bytes, size_t offset, size_t byte_count
 }  // namespace
 
 DiskCache::DiskCache(Runtime& runtime, ObjectStore& object_store, const StorageOptions& options,
-                     StorageMetrics& metrics)
+                     StorageMetrics& metrics, FindingLog& findings)
     : runtime_(runtime),
       object_store_(object_store),
       options_(options),
       metrics_(metrics),
+      findings_(findings),
       directory_listed_(runtime) {
   tasks_.spawn(register_existing_files());
 }
 
 DiskCache::~DiskCache() { metrics_.disk_cache_bytes.Decrement(used_bytes_); }
+
+std::string DiskCache::make_local_name(std::string object_name) {
+  std::ranges::replace(object_name, '/', '+');
+  return object_name;
+}
 
 DiskCache::Extent DiskCache::get_extent(std::span<const IndexEntry> blocks) {
   const BlockReference& last = blocks.back().block;
@@ -144,14 +145,14 @@ bool DiskCache::has_extent(const LayerFile& file, Extent extent) const {
   return true;
 }
 
-Task<Result<Buffer>> DiskCache::read_local(LayerFile& file, Extent extent) {
+Task<Result<Buffer>> DiskCache::read_local(LayerFile& file, Extent extent, bool counts_as_use) {
   std::shared_ptr<File> handle = file.handle_;
   if (handle) {
     open_files_.splice(open_files_.end(), open_files_, file.open_entry_);
   } else {
     CO_ASSIGN_OR_RETURN(handle, co_await open_file(file));
   }
-  if (file.recency_entry_) {
+  if (file.recency_entry_ && counts_as_use) {
     local_files_.splice(local_files_.end(), local_files_, *file.recency_entry_);
   }
   const Extent aligned =
@@ -171,13 +172,14 @@ Task<Result<Buffer>> DiskCache::read_blocks(LayerFile& file, std::span<const Ind
                                             ReadPattern pattern) {
   while (!is_directory_listed_) co_await directory_listed_.wait();
   bool is_corrupt = false;
+  bool is_reported = false;
   if (file.is_from_previous_run_ || has_blocks(file, blocks)) {
     Result<Buffer> bytes = co_await read_local(file, get_extent(blocks));
     if (bytes && are_blocks_intact(blocks, *bytes)) [[likely]]
       co_return bytes;
     is_corrupt = bytes.has_value();
     if (is_corrupt) {
-      report_mismatch(file, blocks, *bytes);
+      is_reported = report_mismatch(file, blocks, *bytes);
     } else {
       metrics_.disk_errors.Increment();
       if (!file.is_uploaded_) co_return make_error(ErrorCode::kUnavailable, "{}", bytes.error());
@@ -191,10 +193,12 @@ Task<Result<Buffer>> DiskCache::read_blocks(LayerFile& file, std::span<const Ind
       (!file.is_uploaded_ || fetched.error().code == ErrorCode::kNotFound)) {
     file.is_lost_ = true;
   }
+  if (fetched && is_reported) report_refetch(file, blocks.front().block.offset);
+  if (!fetched && is_damage(fetched.error())) mark_damaged(file, fetched.error());
   co_return fetched;
 }
 
-void DiskCache::report_mismatch(const LayerFile& file, std::span<const IndexEntry> blocks,
+bool DiskCache::report_mismatch(const LayerFile& file, std::span<const IndexEntry> blocks,
                                 ByteSpan bytes) {
   const Extent extent = get_extent(blocks);
   if (!has_blocks(file, blocks)) {
@@ -202,12 +206,13 @@ void DiskCache::report_mismatch(const LayerFile& file, std::span<const IndexEntr
     const Extent chunks = align_extent(extent, options_.fetch_chunk_bytes);
     if (chunks.end - chunks.offset > options_.fetch_chunk_bytes ||
         std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; })) {
-      return;
+      return false;
     }
   }
   metrics_.disk_corruptions.Increment();
   spdlog::warn("cached layer block fails its CRC: path={} offset={} byte_count={}", file.path_,
                extent.offset, extent.end - extent.offset);
+  return true;
 }
 
 // Concurrent reads of one chunk share a request. One FSM read can ask for thousands of neighboring

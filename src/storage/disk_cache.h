@@ -6,7 +6,9 @@
 #include <map>
 #include <set>
 
+#include "integrity/finding_log.h"
 #include "object_store/object_store.h"
+#include "protocol/shard_messages.h"
 #include "runtime/synchronization.h"
 #include "storage/layer_format.h"
 #include "storage/storage_metrics.h"
@@ -22,6 +24,20 @@ struct RangeFetch {
   std::optional<Result<Buffer>> chunks;
 };
 
+// The first evidence that a stored object is corrupt or missing.
+struct FileDamage {
+  TimePoint time;
+  std::string cause;
+};
+
+// The unverified content of one chunk of a local file. It is short if the file is.
+struct CachedChunk {
+  uint64_t offset = 0;
+  size_t byte_count = 0;
+  Buffer bytes;
+  bool may_be_absent = false;  // Zeros then mean that it was never fetched.
+};
+
 // One object, shared by all shards of a worker that refer to it. Used on the loop's thread only.
 class LayerFile {
  public:
@@ -34,6 +50,9 @@ class LayerFile {
   [[nodiscard]] bool is_uploaded() const { return is_uploaded_; }
   // Returns true if the file was written here, is not published, and has no intact copy.
   [[nodiscard]] bool is_lost() const { return is_lost_; }
+  [[nodiscard]] bool has_local_bytes() const { return local_bytes_ > 0; }
+  // Returns null unless a read of the stored object has failed for good.
+  [[nodiscard]] const FileDamage* get_damage() const { return damage_.get(); }
 
  private:
   friend class DiskCache;
@@ -47,6 +66,7 @@ class LayerFile {
   bool is_pinned_ = false;
   bool is_obsolete_ = false;
   bool is_lost_ = false;
+  std::unique_ptr<FileDamage> damage_;
 
   bool is_from_previous_run_ = false;  // Any chunk may be present.
   std::vector<bool> present_chunks_;
@@ -68,7 +88,7 @@ class DiskCache {
  public:
   // Starts to register the files that a previous run left in options.cache_directory.
   DiskCache(Runtime& runtime, ObjectStore& object_store, const StorageOptions& options,
-            StorageMetrics& metrics);
+            StorageMetrics& metrics, FindingLog& findings);
   ~DiskCache();
 
   // Returns the file of an object in the object store.
@@ -81,6 +101,16 @@ class DiskCache {
                                   ReadPattern pattern = ReadPattern::kPoint);
   // Returns true if the blocks have been stored locally by this process.
   [[nodiscard]] bool has_blocks(const LayerFile& file, std::span<const IndexEntry> blocks) const;
+
+  // For scrub and repair; in disk_cache_repair.cc.
+  void mark_damaged(LayerFile& file, const Error& cause);
+  // Returns the local chunks in a range that starts at a chunk.
+  Task<std::vector<CachedChunk>> read_cached_chunks(LayerFile& file, uint64_t offset,
+                                                    size_t byte_count);
+  // Replaces such a range, whose local copy is corrupt, from the object store.
+  Task<Status> refetch_range(LayerFile& file, uint64_t offset, size_t byte_count);
+  // Returns the unverified local bytes of part, or kNotFound.
+  Task<Result<Buffer>> read_cached_part(ObjectPart part);
 
   // Returns a new empty file. It is pinned: it stays on the disk while it has a reference.
   [[nodiscard]] LayerFilePtr create_file(const std::string& name);
@@ -113,7 +143,7 @@ class DiskCache {
   LayerFilePtr find_or_add_file(const std::string& local_name);
   Task<Result<std::shared_ptr<File>>> open_file(LayerFile& file);
   void close_file(LayerFile& file);
-  Task<Result<Buffer>> read_local(LayerFile& file, Extent extent);
+  Task<Result<Buffer>> read_local(LayerFile& file, Extent extent, bool counts_as_use = true);
   Task<Result<Buffer>> fetch_blocks(LayerFile& file, std::span<const IndexEntry> blocks,
                                     ReadPattern pattern);
   // Returns null if a point read needs another fetch, and max_fetch_count are in progress.
@@ -123,7 +153,10 @@ class DiskCache {
   Task<> store_fetched_bytes(LayerFilePtr file, uint64_t offset, Buffer bytes);
   Task<Status> write_local(LayerFile& file, uint64_t offset, Buffer bytes);
   Task<Status> verify_local_file(LayerFile& file);
-  void report_mismatch(const LayerFile& file, std::span<const IndexEntry> blocks, ByteSpan bytes);
+  // Returns false if bytes may be a chunk that was never fetched.
+  bool report_mismatch(const LayerFile& file, std::span<const IndexEntry> blocks, ByteSpan bytes);
+  void report_refetch(const LayerFile& file, uint64_t offset);
+  [[nodiscard]] static std::string make_local_name(std::string object_name);
   void set_local_bytes(LayerFile& file, uint64_t byte_count);
   // Evicts the least recently used files until byte_count more bytes fit. Returns false if they
   // do not.
@@ -136,6 +169,7 @@ class DiskCache {
   ObjectStore& object_store_;
   const StorageOptions& options_;
   StorageMetrics& metrics_;
+  FindingLog& findings_;
   std::map<std::string, LayerFilePtr> files_;  // By path.
   std::set<std::string> released_paths_;       // The candidates of remove_unused_files.
   std::list<LayerFile*> local_files_;          // Least recently used first.

@@ -45,8 +45,10 @@ Task<Result<std::vector<VersionDescription>>> describe_versions(VersionReader& r
                                                                 const LayerSet& layers, PageKey key,
                                                                 Lsn lsn) {
   std::vector<const Layer*> buffer_layers;
+  LayerSet unchecked_layers = layers;
+  unchecked_layers.quarantine = nullptr;
   CO_ASSIGN_OR_RETURN(const Chain chain,
-                      co_await reader.gather_chain(layers, key, lsn, &buffer_layers));
+                      co_await reader.gather_chain(unchecked_layers, key, lsn, &buffer_layers));
   std::vector<VersionDescription> versions;
   if (chain.barrier) {
     versions.push_back({.lsn = chain.barrier->lsn,
@@ -62,6 +64,11 @@ Task<Result<std::vector<VersionDescription>>> describe_versions(VersionReader& r
     versions.push_back({piece.lsn, piece.kind, piece.payload.size(), describe_record_type(piece),
                         find_piece_source(piece, chain, buffer_layers)});
   }
+  if (!layers.quarantine) co_return versions;
+  const Result<ValuePtr> value = co_await reader.read_value(layers, key, lsn, false);
+  if (value || value.error().code != ErrorCode::kCorruption) co_return versions;
+  if (versions.empty()) versions.push_back({.lsn = lsn, .kind = PieceKind::kImage});
+  versions.back().quarantine = value.error().message;
   co_return versions;
 }
 

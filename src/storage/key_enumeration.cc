@@ -72,6 +72,9 @@ Task<Result<std::vector<ForkId>>> list_forks(StorageContext& context, const Laye
     co_return make_error(ErrorCode::kLsnTooOld, "history has been dropped: lsn={} oldest_lsn={}",
                          lsn, layers.oldest_lsn);
   }
+  if (layers.quarantine) {
+    CO_RETURN_IF_ERROR(layers.quarantine->check_scan({range, KeyClass::kSize}, lsn));
+  }
   ForkVersions forks;
   PieceScanner scanner(context, layers, {range, KeyClass::kSize}, {}, lsn);
   while (true) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/layer_salvager.h"
 #include "storage/merger.h"
 
 namespace pagestore::storage {
@@ -34,8 +35,12 @@ class LayerBuilder {
     if (rules.includes_oldest_layer) layer_.info.folded_lsn = rules.cutoff_lsn;
     MergeInput input(state.identity.range, state.identity.stripe_size_pages);
     for (const StoredLayerEntry& entry : job_.stored_inputs) {
-      input.add_stored_source(entry.covered_lsn);
+      input.add_stored_source(entry.covered_lsn, job_.omitted_keys);
       scanners_.emplace_back(context_, entry.layer, KeySelection{state.identity.range});
+    }
+    for (const LayerPtr& layer : job_.replayed_layers.value_or(std::vector<LayerPtr>())) {
+      input.add_stored_source({}, {});
+      scanners_.emplace_back(context_, layer, KeySelection{state.identity.range});
     }
     // Later in-memory layers are irrelevant to the bases, and must not be kept alive.
     layers_.memory_layers.clear();
@@ -72,12 +77,15 @@ class LayerBuilder {
     if (job_.memory_input) {
       const auto& [layer, covered_lsn] = *job_.memory_input;
       info.start_lsn = std::max(layer->get_start().lsn, covered_lsn);
+      info.start_index = layer->get_start().index;
       info.end_index = layer->get_end_index();
       return;
     }
     const auto& [first_layer, covered_lsn, is_orphan] = job_.stored_inputs.front();
     info.start_lsn = std::max(first_layer->info.start_lsn, covered_lsn);
+    info.start_index = first_layer->info.start_index;
     for (const StoredLayerEntry& entry : job_.stored_inputs) {
+      info.start_index = std::min(info.start_index, entry.layer->info.start_index);
       info.end_index = std::max(info.end_index, entry.layer->info.end_index);
     }
   }
@@ -86,7 +94,8 @@ class LayerBuilder {
     MergeRules rules{.start_lsn = layer_.info.start_lsn,
                      .cutoff_lsn = job_.cutoff_lsn,
                      .oldest_readable_lsn = layers_.oldest_lsn,
-                     .quarantine = layers_.quarantine};
+                     .quarantine = layers_.quarantine,
+                     .creates_images = job_.creates_images};
     for (const StoredLayerEntry& entry : layers_.layers) {
       const auto& barriers = entry.layer->barriers;
       if (!barriers->is_empty()) rules.all_barriers.push_back(barriers);
@@ -106,6 +115,12 @@ class LayerBuilder {
       rules.all_barriers.push_back(rules.input_barriers.back());
       rules.includes_oldest_layer = layers_.layers.empty();
     }
+    if (job_.replayed_layers) {
+      rules.input_barriers.clear();
+      for (const LayerPtr& layer : *job_.replayed_layers) {
+        rules.input_barriers.push_back(layer->barriers);
+      }
+    }
     if (rules.includes_oldest_layer) rules.start_lsn = {};
     return rules;
   }
@@ -121,7 +136,10 @@ class LayerBuilder {
     MergeInput& input = merger_->get_input();
     for (size_t index = 0; index < scanners_.size(); ++index) {
       while (input.needs_blocks(index, context_.options.merge_step_bytes)) {
-        CO_ASSIGN_OR_RETURN(Buffer blocks, co_await scanners_[index].read_next_blocks());
+        Task<Result<Buffer>> read = index == 0 && job_.salvager != nullptr
+                                        ? job_.salvager->read_next_blocks()
+                                        : scanners_[index].read_next_blocks();
+        CO_ASSIGN_OR_RETURN(Buffer blocks, co_await read);
         input.add_blocks(index, std::move(blocks));
       }
     }
@@ -197,6 +215,7 @@ class LayerBuilder {
                                              : layer_.info.files.emplace_back();
       info = std::move(*chunk.completed_file);
       info.name = file->get_name();
+      info.crc = chunk.file_crc;
       if (!job_.is_compaction) continue;
       CO_RETURN_IF_ERROR(co_await upload_with_retries(*file));
       disk_cache.unpin_file(*file);

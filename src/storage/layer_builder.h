@@ -5,6 +5,8 @@
 
 namespace pagestore::storage {
 
+class LayerSalvager;
+
 struct MergeJob {
   // Either adjacent stored layers of the shard, or its oldest in-memory layer, which is frozen.
   std::vector<StoredLayerEntry> stored_inputs;
@@ -16,6 +18,13 @@ struct MergeJob {
   uint64_t writer_term = 0;
   // Returns a new object name with the given extension.
   absl::AnyInvocable<std::string(std::string_view)> allocate_name;
+  bool creates_images = true;
+
+  // For the repair of the only stored input. Reads its blocks in place of a scanner.
+  LayerSalvager* salvager = nullptr;
+  std::vector<PageKey> omitted_keys;  // Of that input; sorted.
+  // Further inputs with every piece of the same entries. Their barriers replace the input's.
+  std::optional<std::vector<LayerPtr>> replayed_layers;
 };
 
 // Writes the merged layer to the disk cache, and returns it, or null if it is empty. The shard's

@@ -5,18 +5,8 @@
 namespace pagestore::storage {
 namespace {
 
-Result<std::shared_ptr<const BarrierSet>> decode_barriers(const Buffer& bytes) {
-  ASSIGN_OR_RETURN(const auto barriers, decode<std::vector<Barrier>>(bytes));
-  auto set = std::make_shared<BarrierSet>();
-  for (const Barrier& barrier : barriers) set->add(barrier);
-  return set;
-}
-
 Task<Result<LayerPtr>> open_layer(StorageContext& context, LayerInfo info, LayerSetPtr previous) {
-  auto layer = std::make_shared<Layer>(Layer{std::move(info)});
-  layer->info.visit_files([&](const FileInfo& file) {
-    layer->files.push_back(context.disk_cache.get_file(file.name, file.byte_count));
-  });
+  const std::shared_ptr<Layer> layer = make_unopened_layer(context, std::move(info));
   for (const StoredLayerEntry& entry : previous->layers) {
     if (entry.layer->info.get_name() == layer->info.get_name()) co_return entry.layer;
   }
@@ -34,6 +24,21 @@ Task<Result<LayerPtr>> open_layer(StorageContext& context, LayerInfo info, Layer
 }
 
 }  // namespace
+
+Result<std::shared_ptr<const BarrierSet>> decode_barriers(const Buffer& bytes) {
+  ASSIGN_OR_RETURN(const auto barriers, decode<std::vector<Barrier>>(bytes));
+  auto set = std::make_shared<BarrierSet>();
+  for (const Barrier& barrier : barriers) set->add(barrier);
+  return set;
+}
+
+std::shared_ptr<Layer> make_unopened_layer(StorageContext& context, LayerInfo info) {
+  auto layer = std::make_shared<Layer>(Layer{std::move(info)});
+  layer->info.visit_files([&](const FileInfo& file) {
+    layer->files.push_back(context.disk_cache.get_file(file.name, file.byte_count));
+  });
+  return layer;
+}
 
 std::optional<Barrier> LayerSet::find_barrier(const PageKey& key, Lsn after_lsn, Lsn lsn) const {
   std::optional<Barrier> newest;
@@ -68,6 +73,11 @@ Task<Result<LayerSet>> load_layer_set(StorageContext& context, ManifestPointer p
                                       LayerSetPtr previous) {
   CO_ASSIGN_OR_RETURN(Manifest manifest,
                       co_await load_manifest(context.runtime, context.object_store, pointer));
+  co_return co_await open_layer_set(context, std::move(manifest), std::move(previous));
+}
+
+Task<Result<LayerSet>> open_layer_set(StorageContext& context, Manifest manifest,
+                                      LayerSetPtr previous) {
   std::vector<Task<Result<LayerPtr>>> tasks;
   tasks.reserve(manifest.layers.size());
   for (LayerInfo& info : manifest.layers) {
@@ -82,6 +92,24 @@ Task<Result<LayerSet>> load_layer_set(StorageContext& context, ManifestPointer p
     set.layers.push_back({std::move(*layer)});
   }
   co_return set;
+}
+
+bool replace_layers(LayerSet& layers, const std::vector<StoredLayerEntry>& inputs,
+                    const LayerPtr& output) {
+  auto cursor = layers.layers.end();
+  if (!inputs.empty()) {
+    const auto match = std::ranges::search(layers.layers, inputs, {}, &StoredLayerEntry::layer,
+                                           &StoredLayerEntry::layer);
+    if (match.empty()) return false;
+    cursor = layers.layers.erase(match.begin(), match.end());
+  }
+  if (output) layers.layers.insert(cursor, {output});
+  return true;
+}
+
+void discard_layer(StorageContext& context, const LayerPtr& layer) {
+  if (!layer) return;
+  for (const LayerFilePtr& file : layer->files) context.disk_cache.release_file(*file, true);
 }
 
 Manifest make_manifest(const LayerSet& layers) {

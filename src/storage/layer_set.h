@@ -1,6 +1,8 @@
 // Immutable snapshots of the layers of one shard.
 #pragma once
 
+#include <algorithm>
+
 #include "storage/manifest.h"
 #include "storage/memory_layer.h"
 #include "storage/storage_context.h"
@@ -12,6 +14,10 @@ struct Layer {
   std::vector<LayerFilePtr> files;  // In the order of info.visit_files.
   std::shared_ptr<const BarrierSet> barriers;
 
+  [[nodiscard]] bool is_damaged() const {
+    return std::ranges::any_of(files,
+                               [](const auto& file) { return file->get_damage() != nullptr; });
+  }
   // Estimates the share of the layer's bytes that belongs to range, a part of info.range.
   [[nodiscard]] double get_share(const HashRange& range) const {
     return (range.last - range.first + 1.0) / (info.range.last - info.range.first + 1.0);
@@ -70,6 +76,19 @@ using LayerSetPtr = std::shared_ptr<const LayerSet>;
 // `previous` has too are shared with it.
 Task<Result<LayerSet>> load_layer_set(StorageContext& context, ManifestPointer pointer,
                                       LayerSetPtr previous);
+
+Task<Result<LayerSet>> open_layer_set(StorageContext& context, Manifest manifest,
+                                      LayerSetPtr previous);
+// Returns a layer without its barriers.
+[[nodiscard]] std::shared_ptr<Layer> make_unopened_layer(StorageContext& context, LayerInfo info);
+Result<std::shared_ptr<const BarrierSet>> decode_barriers(const Buffer& bytes);
+
+// Replaces the adjacent layers `inputs` by output, which may be null. Without inputs, appends it.
+// Returns false, having changed nothing, if layers no longer has the inputs.
+bool replace_layers(LayerSet& layers, const std::vector<StoredLayerEntry>& inputs,
+                    const LayerPtr& output);
+// Releases the local files of a layer, which may be null, that will not be installed.
+void discard_layer(StorageContext& context, const LayerPtr& layer);
 
 [[nodiscard]] Manifest make_manifest(const LayerSet& layers);
 

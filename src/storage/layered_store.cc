@@ -4,6 +4,7 @@
 
 #include "storage/explain.h"
 #include "storage/key_enumeration.h"
+#include "storage/store_scrub.h"
 
 namespace pagestore::storage {
 namespace {
@@ -62,6 +63,7 @@ LayeredStore::LayeredStore(StorageContext& context, std::vector<ParsedPiece>& pa
     load_sample_ = {};
   };
   state_.reader.on_suspect_version = std::bind_front(&Verifier::add_suspect, &verifier_);
+  state_.reader.on_corrupt_image = [this] { state_.rewind_to_pointer(); };
   state_.reader.on_long_dependent_chain = [this](const PageKey& key) {
     image_builder_.request_dependent_image(key);
   };
@@ -169,6 +171,17 @@ Task<Result<std::vector<ForkId>>> LayeredStore::list_forks(Lsn lsn) {
         if (lsn > state_.position.lsn) return state_.refuse_future_lsn<std::vector<ForkId>>(lsn);
         return storage::list_forks(state_.context, layers, state_.identity.range, lsn);
       });
+}
+
+Task<Status> LayeredStore::scrub(ScrubPacer& pacer) { return scrub_store(state_, pacer); }
+
+Task<Result<Buffer>> LayeredStore::read_cached_copy(ObjectPart part) {
+  if (part.name != state_.pointer.object_name) {
+    co_return co_await state_.context.disk_cache.read_cached_part(std::move(part));
+  }
+  LayerSet layers = *state_.get_layers();
+  std::erase_if(layers.layers, [](const StoredLayerEntry& entry) { return entry.is_orphan; });
+  co_return encode_versioned(kManifestFormat, make_manifest(layers));
 }
 
 void LayeredStore::set_primary(bool is_primary) {

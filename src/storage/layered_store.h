@@ -42,6 +42,8 @@ class LayeredStore final : public ShardStore {
   void quarantine_key(const PageKey& key, Lsn first_lsn, Lsn last_lsn, std::string cause) override {
     state_.quarantine_key({key, first_lsn, last_lsn, std::move(cause)});
   }
+  Task<Status> scrub(ScrubPacer& pacer) override;
+  Task<Result<Buffer>> read_cached_copy(ObjectPart part) override;
   void set_primary(bool is_primary) override;
   void set_retention(Lsn retention_lsn, Lsn target_lsn) override;
   Task<Result<ManifestPointer>> flush() override { return maintenance_.flush(); }

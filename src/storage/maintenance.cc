@@ -16,23 +16,6 @@ constexpr Duration kCompactionRetryDelay = 5s;
 constexpr Duration kUnpublishedBytesPollInterval = 50ms;
 constexpr uint32_t kMaxCompactionCount = 3;
 
-// Replaces the adjacent layers `inputs` by output, which may be null.
-void replace_layers(LayerSet& layers, const std::vector<StoredLayerEntry>& inputs,
-                    const LayerPtr& output) {
-  auto cursor = layers.layers.end();
-  if (!inputs.empty()) {
-    cursor = std::ranges::find(layers.layers, inputs.front().layer, &StoredLayerEntry::layer);
-    CHECK(static_cast<size_t>(layers.layers.end() - cursor) >= inputs.size());
-    cursor = layers.layers.erase(cursor, cursor + inputs.size());
-  }
-  if (output) layers.layers.insert(cursor, {output});
-}
-
-void discard_layer(StorageContext& context, const LayerPtr& layer) {
-  if (!layer) return;
-  for (const LayerFilePtr& file : layer->files) context.disk_cache.release_file(*file, true);
-}
-
 // Counts one waiter or task for the lifetime of a coroutine frame.
 template <typename Count>
 class ScopedIncrement {
@@ -52,6 +35,7 @@ const std::array<Maintenance::Activity, Maintenance::kActivityCount> Maintenance
     {"flush", &Maintenance::needs_flush, &Maintenance::flush_oldest_layer},
     {"retention", &Maintenance::needs_preparation, &Maintenance::prepare_target},
     {"compaction", &Maintenance::needs_compaction_check, &Maintenance::start_compactions},
+    {"repair", &Maintenance::needs_repair, &Maintenance::run_repairs},
     {"pointer poll", &Maintenance::needs_polling, &Maintenance::poll_pointer},
 }};
 
@@ -71,6 +55,7 @@ Task<> Maintenance::run_activity(size_t index) {
   while ((this->*activity.is_needed)()) {
     const Status status = co_await (this->*activity.step)();
     if (!status && has_lost_file()) state_.rewind_to_pointer();
+    if (!status) state_.check_damage();
     state_.notify_change();
     if (status) {
       backoff.reset();
@@ -154,7 +139,8 @@ bool Maintenance::needs_publisher() const {
   if (!state_.is_primary) return false;
   if (state_.writer_term != 0) return publisher_.needs_publication();
   return state_.get_buffered_bytes() > 0 || state_.has_orphan_layer() || flush_waiter_count_ > 0 ||
-         publisher_.needs_publication() || has_reached_target() || needs_compaction_check_;
+         publisher_.needs_publication() || has_reached_target() || needs_compaction_check_ ||
+         has_repair_work();
 }
 
 Task<Status> Maintenance::claim_or_publish() {
@@ -205,7 +191,7 @@ Task<Status> Maintenance::flush_oldest_layer() {
   }
   LayerSet layers = *state_.get_layers();
   if (orphans.empty()) layers.memory_layers.erase(layers.memory_layers.begin());
-  replace_layers(layers, orphans, *layer);
+  CHECK(replace_layers(layers, orphans, *layer));
   state_.set_layers(std::move(layers));
   ++state_.layers_version;
   co_return {};
@@ -221,10 +207,23 @@ bool Maintenance::needs_preparation() const {
 
 Task<Status> Maintenance::prepare_target() {
   const ScopedIncrement job(state_.running_job_count);
-  co_return co_await prepare_retention(state_, state_.writer_term, state_.target_lsn);
+  const TimePoint now = state_.context.runtime.get_time();
+  // A key that is skipped stays unreadable, so its repair gets time first.
+  const bool skips_corrupt_keys =
+      now >= preparation_failure_time_.value_or(now) + state_.context.options.repair_timeout;
+  const Status status =
+      co_await prepare_retention(state_, state_.writer_term, state_.target_lsn, skips_corrupt_keys);
+  if (status) {
+    preparation_failure_time_.reset();
+  } else if (status.error().code == ErrorCode::kCorruption && !preparation_failure_time_) {
+    preparation_failure_time_ = now;
+  }
+  co_return status;
 }
 
-bool Maintenance::needs_compaction_check() const { return has_term() && needs_compaction_check_; }
+bool Maintenance::needs_compaction_check() const {
+  return has_term() && needs_compaction_check_ && !(repairer_ && repairer_->is_rebuilding_keys());
+}
 
 Lsn Maintenance::get_cutoff_lsn() const {
   return compute_cutoff_lsn(*state_.get_layers(),
@@ -244,6 +243,7 @@ Task<Status> Maintenance::start_compactions() {
       const Layer* const layer = layers->layers[index].layer.get();
       summaries[index].is_available = layer->info.end_index <= state_.pointer.position.index &&
                                       std::ranges::all_of(layer->files, &LayerFile::is_uploaded) &&
+                                      !layer->is_damaged() &&
                                       std::ranges::count(compaction_inputs_, layer) == 0;
     }
     const std::optional<MergeWindow> window = choose_merge_window(summaries, options);
@@ -276,6 +276,7 @@ Task<> Maintenance::run_compaction(std::vector<StoredLayerEntry> inputs, bool is
   }
   if (!status) {
     report_failure("compaction", status.error());
+    state_.check_damage();
     co_await sleep_for(context.runtime, kCompactionRetryDelay);
     // Objects of a replaced writer can be collected.
     if (status.error().code == ErrorCode::kNotFound) (void)co_await state_.refresh_pointer();
@@ -296,18 +297,29 @@ Task<Status> Maintenance::compact_layers(std::vector<StoredLayerEntry> inputs, u
                .writer_term = term,
                .allocate_name = std::bind_front(&Publisher::allocate_name, &publisher_)};
   CO_ASSIGN_OR_RETURN(const LayerPtr layer, co_await build_layer(state_, std::move(job)));
-  if (state_.writer_term != term) {
+  LayerSet layers = *state_.get_layers();
+  // A repair can have replaced an input.
+  if (state_.writer_term != term || !replace_layers(layers, inputs, layer)) {
     discard_layer(state_.context, layer);
     co_return {};
   }
-  LayerSet layers = *state_.get_layers();
-  replace_layers(layers, inputs, layer);
   layers.oldest_lsn = std::max(layers.oldest_lsn, cutoff_lsn);
   std::erase_if(layers.materialized_copies,
                 [&](const MaterializedCopy& copy) { return copy.copy_lsn < layers.oldest_lsn; });
   state_.set_layers(std::move(layers));
   ++state_.layers_version;
   co_return {};
+}
+
+bool Maintenance::has_repair_work() const {
+  return repairer_ ? repairer_->needs_repair()
+                   : state_.has_damage || state_.get_layers()->quarantine;
+}
+
+Task<Status> Maintenance::run_repairs() {
+  if (!repairer_)
+    repairer_ = std::make_unique<Repairer>(state_, publisher_, [this] { return flush(); });
+  co_return repairer_->needs_repair() ? co_await repairer_->run_repairs() : Status();
 }
 
 bool Maintenance::needs_polling() const {

@@ -4,6 +4,7 @@
 
 #include "storage/compaction_policy.h"
 #include "storage/publisher.h"
+#include "storage/repairer.h"
 
 namespace pagestore::storage {
 
@@ -31,7 +32,7 @@ class Maintenance {
     bool (Maintenance::*is_needed)() const;
     Task<Status> (Maintenance::*step)();
   };
-  static constexpr size_t kActivityCount = 5;
+  static constexpr size_t kActivityCount = 6;
   static const std::array<Activity, kActivityCount> kActivities;
 
   Task<> run_activity(size_t index);
@@ -53,15 +54,21 @@ class Maintenance {
   Task<> run_compaction(std::vector<StoredLayerEntry> inputs, bool is_large);
   Task<Status> compact_layers(std::vector<StoredLayerEntry> inputs, uint64_t term);
   [[nodiscard]] Lsn get_cutoff_lsn() const;
+  [[nodiscard]] bool has_repair_work() const;
+  [[nodiscard]] bool needs_repair() const { return has_term() && has_repair_work(); }
+  Task<Status> run_repairs();
   [[nodiscard]] bool needs_polling() const;
   Task<Status> poll_pointer();
 
   StoreState& state_;
   Publisher publisher_;
+  std::unique_ptr<Repairer> repairer_;  // Null until the first repair.
   std::array<bool, kActivityCount> is_running_{};
   bool needs_compaction_check_ = false;
   bool is_age_timer_running_ = false;
   uint64_t aged_index_ = 0;  // The position when the age timer started.
+  // Of the first attempt at preparation that met corruption, since the last that succeeded.
+  std::optional<TimePoint> preparation_failure_time_;
   Lsn flush_request_lsn_;
   uint32_t flush_waiter_count_ = 0;
   uint32_t compaction_count_ = 0;

@@ -46,6 +46,11 @@ std::string make_object_name(DatabaseId database_id, const ObjectId& id,
                      static_cast<uint64_t>(id.shard_id), id.writer_term, id.sequence, extension);
 }
 
+DatabaseId parse_database_id(std::string_view name) {
+  name.remove_prefix(name.find('/') + 1);
+  return DatabaseId{take_number(name, '/').value_or(0)};
+}
+
 std::optional<ObjectId> parse_object_name(std::string_view name) {
   name.remove_prefix(name.rfind('/') + 1);
   const auto shard_number = take_number(name, '-');

@@ -19,15 +19,17 @@ struct FileInfo {
   LayerKey first_key;
   Lsn first_lsn;
   LayerKey last_key;
+  uint32_t crc = 0;  // Of the whole file.
 };
 
-// One sorted sequence of pieces. It holds every piece of `range` from a log position whose LSN is
-// start_lsn up to entry end_index, and can hold images at lower LSNs.
+// One sorted sequence of pieces. It holds every piece of `range` above start_lsn in the log entries
+// (start_index, end_index], and can hold images at lower LSNs.
 struct LayerInfo {
   std::vector<FileInfo> files;  // In key order. One key can span several.
   std::optional<FileInfo> barrier_file;
   HashRange range;
   Lsn start_lsn;
+  uint64_t start_index = 0;
   uint64_t end_index = 0;
   // The bounds of its pieces, images and barriers.
   Lsn min_lsn = kMaxLsn;
@@ -83,6 +85,8 @@ struct ObjectId {
 // Returns "databases/<id>/shards/<shard>-<term>-<sequence>.<extension>".
 [[nodiscard]] std::string make_object_name(DatabaseId database_id, const ObjectId& id,
                                            std::string_view extension);
+// Returns DatabaseId::kNone if make_object_name has not produced name.
+[[nodiscard]] DatabaseId parse_database_id(std::string_view name);
 // Returns nothing if make_object_name has not produced name.
 [[nodiscard]] std::optional<ObjectId> parse_object_name(std::string_view name);
 

@@ -46,8 +46,9 @@ MergeInput::ReadResult MergeInput::read(KeyedPiece& item) {
     Source* first = nullptr;
     for (Source& source : sources_) {
       while (!source.has_head && read_from_source(source)) {
-        source.has_head =
-            source.head.piece.lsn > source.covered_lsn && selection_.contains(source.head.key);
+        source.has_head = source.head.piece.lsn > source.covered_lsn &&
+                          selection_.contains(source.head.key) &&
+                          !std::ranges::binary_search(source.omitted_keys, source.head.piece.key);
       }
       if (!source.has_head && !source.has_all_blocks) return ReadResult::kNeedsBlocks;
       if (source.has_head && (first == nullptr || precedes(source.head, first->head))) {

@@ -14,8 +14,12 @@ class MergeInput {
   MergeInput(HashRange range, uint32_t stripe_size_pages)
       : selection_{range}, stripe_size_pages_(stripe_size_pages) {}
 
-  // Adds a source, whose pieces up to covered_lsn are skipped. Sources are numbered from 0.
-  void add_stored_source(Lsn covered_lsn) { sources_.emplace_back().covered_lsn = covered_lsn; }
+  // Adds a source, whose pieces up to covered_lsn are skipped, as are those of the sorted
+  // omitted_keys. Sources are numbered from 0.
+  void add_stored_source(Lsn covered_lsn, std::vector<PageKey> omitted_keys) {
+    sources_.emplace_back().covered_lsn = covered_lsn;
+    sources_.back().omitted_keys = std::move(omitted_keys);
+  }
   void add_memory_source(const MemoryLayerEntry& entry);
 
   [[nodiscard]] bool needs_blocks(size_t source_index, size_t target_bytes) const {
@@ -35,6 +39,7 @@ class MergeInput {
  private:
   struct Source {
     Lsn covered_lsn;
+    std::vector<PageKey> omitted_keys;
     KeyedPiece head;
     bool has_head = false;
     bool has_all_blocks = false;

@@ -38,8 +38,16 @@ Destinations find_destinations(std::span<const Barrier> copies) {
 
 class Preparation {
  public:
-  Preparation(StoreState& state, uint64_t writer_term, Lsn target_lsn)
-      : state_(state), writer_term_(writer_term), target_lsn_(target_lsn) {}
+  Preparation(StoreState& state, uint64_t writer_term, Lsn target_lsn, bool skips_corrupt_keys)
+      : state_(state),
+        writer_term_(writer_term),
+        target_lsn_(target_lsn),
+        skips_corrupt_keys_(skips_corrupt_keys) {}
+
+  Task<Status> restore_images() {
+    CO_RETURN_IF_ERROR(co_await image_dependent_keys({}));
+    co_return needs_flush_ ? co_await flush_memory_layers() : Status();
+  }
 
   Task<Status> run() {
     CO_RETURN_IF_ERROR(co_await state_.load_layers());
@@ -48,7 +56,7 @@ class Preparation {
     if (!memory_layers.empty() && memory_layers.front().layer->get_start().lsn < target_lsn_) {
       CO_RETURN_IF_ERROR(co_await flush_memory_layers());
     }
-    CO_RETURN_IF_ERROR(co_await image_dependent_keys());
+    CO_RETURN_IF_ERROR(co_await image_dependent_keys(state_.prepared_lsn));
     std::vector<Barrier> copies = state_.get_layers()->get_copies(target_lsn_);
     std::set<Lsn> copy_lsns;
     for (const Barrier& copy : copies) {
@@ -88,10 +96,9 @@ class Preparation {
     co_return check_role();
   }
 
-  Task<Status> image_dependent_keys() {
+  Task<Status> image_dependent_keys(Lsn after_lsn) {
     PieceScanner scanner(state_.context, *state_.get_layers(),
-                         {state_.identity.range, KeyClass::kFsmPage}, state_.prepared_lsn,
-                         target_lsn_);
+                         {state_.identity.range, KeyClass::kFsmPage}, after_lsn, target_lsn_);
     while (true) {
       CO_ASSIGN_OR_RETURN(const std::vector<Piece> pieces, co_await scanner.read_next_pieces());
       if (pieces.empty()) co_return {};
@@ -106,6 +113,11 @@ class Preparation {
   // Images the keys that inherit through any of copies.
   Task<Status> image_copied_keys(std::span<const Barrier> copies) {
     const Destinations destinations = find_destinations(copies);
+    if (const QuarantinePtr& quarantine = state_.get_layers()->quarantine;
+        quarantine && !quarantine->check_scan({state_.identity.range}, copies.back().lsn)) {
+      for (const Barrier& copy : copies) failed_copy_lsns_.insert(copy.lsn);
+      co_return {};
+    }
     absl::btree_set<PageKey> visited_keys;  // Spares most of the repeated lookups of a small copy.
     PieceScanner scanner(state_.context, *state_.get_layers(), {state_.identity.range}, {},
                          copies.back().lsn);
@@ -149,8 +161,19 @@ class Preparation {
   Task<Status> image_key(PageKey key) {
     const LayerSetPtr layers = state_.get_layers();
     CO_RETURN_IF_ERROR(check_role());
-    CO_ASSIGN_OR_RETURN(const Chain chain,
-                        co_await state_.reader.gather_chain(*layers, key, target_lsn_));
+    const Result<Chain> gathered = co_await state_.reader.gather_chain(*layers, key, target_lsn_);
+    if (!gathered) {
+      state_.check_damage();
+      // The key is in a lost range, which keeps failing its reads.
+      const bool is_lost = gathered.error().code == ErrorCode::kCorruption && !state_.has_damage &&
+                           layers->quarantine && !layers->quarantine->lost_ranges.empty();
+      if (!is_lost) co_return Failure(gathered.error());
+      if (const auto barrier = layers->find_barrier(key, {}, target_lsn_)) {
+        failed_copy_lsns_.insert(barrier->lsn);
+      }
+      co_return {};
+    }
+    const Chain& chain = *gathered;
     needs_flush_ |= chain.base_value != nullptr;  // An image that is only in memory.
     const bool has_pieces = !chain.pieces.empty() && chain.pieces.back().kind != PieceKind::kImage;
     const bool inherits = chain.barrier && chain.barrier->is_copy() &&
@@ -161,7 +184,8 @@ class Preparation {
     CO_RETURN_IF_ERROR(check_role());
     if (!value) {
       const ErrorCode code = value.error().code;
-      if (code != ErrorCode::kCorruption && code != ErrorCode::kLsnTooOld) {
+      if ((code != ErrorCode::kCorruption || !skips_corrupt_keys_) &&
+          code != ErrorCode::kLsnTooOld) {
         co_return Failure(value.error());
       }
       spdlog::error("cannot image key={} lsn={}: {}", key, target_lsn_, value.error());
@@ -189,19 +213,27 @@ class Preparation {
   StoreState& state_;
   uint64_t writer_term_;
   Lsn target_lsn_;
+  bool skips_corrupt_keys_;
   bool needs_flush_ = false;
   std::set<Lsn> failed_copy_lsns_;
 };
 
 }  // namespace
 
-Task<Status> prepare_retention(StoreState& state, uint64_t writer_term, Lsn target_lsn) {
+Task<Status> prepare_retention(StoreState& state, uint64_t writer_term, Lsn target_lsn,
+                               bool skips_corrupt_keys) {
   if (state.is_settled) {
     state.prepared_lsn = target_lsn;
     co_return {};
   }
-  Preparation preparation(state, writer_term, target_lsn);
+  Preparation preparation(state, writer_term, target_lsn, skips_corrupt_keys);
   co_return co_await preparation.run();
+}
+
+Task<Status> restore_dependent_images(StoreState& state, uint64_t writer_term) {
+  if (state.prepared_lsn == Lsn{}) co_return {};
+  Preparation preparation(state, writer_term, state.prepared_lsn, true);
+  co_return co_await preparation.restore_images();
 }
 
 }  // namespace pagestore::storage

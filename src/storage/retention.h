@@ -10,6 +10,10 @@ namespace pagestore::storage {
 // shard has reached target_lsn. Returns kNotLeader once it is not the writer of writer_term.
 //
 // A key whose replay fails keeps its chain. If it inherits, the source's history is kept too.
-Task<Status> prepare_retention(StoreState& state, uint64_t writer_term, Lsn target_lsn);
+Task<Status> prepare_retention(StoreState& state, uint64_t writer_term, Lsn target_lsn,
+                               bool skips_corrupt_keys);
+
+// Images again, at prepared_lsn, the dependent keys whose images a rebuild from the log has lost.
+Task<Status> restore_dependent_images(StoreState& state, uint64_t writer_term);
 
 }  // namespace pagestore::storage

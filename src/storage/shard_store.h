@@ -6,6 +6,7 @@
 #include <string>
 
 #include "integrity/finding_log.h"
+#include "integrity/scrub_pacer.h"
 #include "object_store/object_store.h"
 #include "protocol/shard_messages.h"
 #include "storage/storage_options.h"
@@ -28,6 +29,19 @@ class ShardStoreHost {
   virtual Task<Result<ManifestPointer>> publish_pointer(ManifestPointer pointer) = 0;
   // The store has lost unpublished data, and its position has returned to that of its pointer.
   virtual void on_rewind() {}
+
+  // Receives the shard's pieces of the entries up to a position.
+  using PieceConsumer = absl::AnyInvocable<Task<Status>(LogPosition, Buffer)>;
+  // Routes the committed entries from first_index to last_index again. Returns kLsnTooOld if the
+  // log has released one of them.
+  virtual Task<Status> replay_log(uint64_t first_index, uint64_t /*last_index*/,
+                                  PieceConsumer /*consume*/) {
+    co_return make_error(ErrorCode::kLsnTooOld, "the host has no log: index={}", first_index);
+  }
+  // Returns part, verified, from read_cached_copy of another replica.
+  virtual Task<Result<Buffer>> read_peer_copy(ObjectPart part) {
+    co_return make_error(ErrorCode::kNotFound, "the host has no peer: object={}", part.name);
+  }
 };
 
 struct ShardIdentity {
@@ -68,6 +82,12 @@ class ShardStore {
   // `pagestore scrub` lists it with cause. Repeating a report is harmless.
   virtual void quarantine_key(const PageKey& key, Lsn first_lsn, Lsn last_lsn,
                               std::string cause) = 0;
+
+  // Verifies the cached layers and, on a primary, the stored layers and the manifest. Waits for
+  // the repair of what is damaged. Returns an error only if it has skipped data.
+  virtual Task<Status> scrub(ScrubPacer& pacer) = 0;
+  // Implements ReadCachedObjectRequest. The result is not verified.
+  virtual Task<Result<Buffer>> read_cached_copy(ObjectPart part) = 0;
 
   // A primary flushes, compacts and publishes by itself, and claims a new writer term when it first
   // has such work. kFenced from publish_pointer demotes it. A secondary, the initial role, follows

@@ -16,7 +16,7 @@ StorageContext::StorageContext(Runtime& runtime, ObjectStore& object_store, Stor
     : runtime(runtime),
       object_store(object_store),
       options(std::move(options)),
-      disk_cache(runtime, object_store, this->options, metrics),
+      disk_cache(runtime, object_store, this->options, metrics, findings),
       index_cache(this->options.block_cache_bytes, kTypicalIndexBlockBytes),
       page_cache(this->options.page_cache_bytes, sizeof(Value)),
       flush_permits(runtime, kConcurrentFlushCount),

@@ -56,6 +56,14 @@ struct StorageOptions {
   // The longest time for which the pages of dropped relations outlast the retention LSN.
   Duration barrier_reclaim_interval = 24h;
 
+  // How long a read waits for the repair of a layer or manifest that it needs.
+  Duration repair_wait = 2s;
+  // After this long, blocks without a copy are given up as lost, so that compaction and retention
+  // continue. Until then, a missing object may merely be an object store that is not mounted.
+  Duration repair_timeout = 1h;
+  // Between two rebuilds of a shard's quarantined keys, each of which rewrites layers.
+  Duration key_rebuild_interval = 1min;
+
   Duration pointer_poll_interval = 100ms;  // Of a secondary that is short of memory.
   Duration flush_timeout = 60s;
   Duration idle_timeout = 5min;  // Until an unused shard releases its manifest.

@@ -45,7 +45,7 @@ StoreState::StoreState(StorageContext& context, const ShardIdentity& identity,
     : context(context),
       identity(identity),
       host(host),
-      reader(context, host, identity.stripe_size_pages, store_id),
+      reader(context, host, identity.database_id, identity.stripe_size_pages, store_id),
       changed(context.runtime),
       position(pointer.position),
       pointer(std::move(pointer)),
@@ -89,7 +89,66 @@ void StoreState::add_reported_failures(LayerSet& layers) const {
   layers.quarantine = share_quarantine(std::move(quarantine));
 }
 
-void StoreState::set_layers(LayerSet layers) {
+void StoreState::report_repairs(const Layer& replaced, const LayerSet& layers,
+                                const std::string& source) {
+  for (const LayerFilePtr& file : replaced.files) {
+    if (file->get_damage() == nullptr ||
+        (layers.quarantine && std::ranges::count(layers.quarantine->lost_ranges, file->get_name(),
+                                                 &LostRange::object_name) > 0)) {
+      continue;
+    }
+    context.findings.report_repair(FindingTarget::kStoredLayer, identity.database_id,
+                                   file->get_name(), source);
+  }
+}
+
+void StoreState::check_damage() {
+  if (has_damage ||
+      std::ranges::none_of(layers_->layers, &Layer::is_damaged, &StoredLayerEntry::layer))
+    return;
+  has_damage = true;
+  notify_change();
+}
+
+void StoreState::report_manifest_damage() {
+  if (!is_primary || std::exchange(is_manifest_damaged, true)) return;
+  has_damage = true;
+  notify_change();
+}
+
+Task<Result<bool>> StoreState::prepare_retry(LayerSetPtr layers, Error error,
+                                             TimePoint repair_deadline) {
+  const bool is_loaded = layers->is_loaded;
+  if (is_damage(error)) check_damage();
+  // After kLsnTooOld, a newer manifest can have the images that replace another key's history.
+  if (error.code == ErrorCode::kNotFound || error.code == ErrorCode::kLsnTooOld ||
+      (error.code == ErrorCode::kCorruption && has_damage && !is_primary)) {
+    CO_RETURN_IF_ERROR(co_await refresh_pointer());
+  } else if (is_loaded && error.code != ErrorCode::kCorruption) {
+    co_return false;
+  }
+  if (error.code == ErrorCode::kLsnTooOld) co_return layers != layers_;
+  const auto is_unchanged = [&] {
+    return is_loaded == layers_->is_loaded &&
+           std::ranges::equal(layers->layers, layers_->layers, {}, &StoredLayerEntry::layer,
+                              &StoredLayerEntry::layer);
+  };
+  const bool has_damaged_layer =
+      std::ranges::any_of(layers->layers, &Layer::is_damaged, &StoredLayerEntry::layer);
+  if (error.code == ErrorCode::kCorruption && is_loaded && !has_damaged_layer) co_return false;
+  const auto is_repaired = [&] {
+    return layers_->is_loaded &&
+           std::ranges::none_of(layers->layers, [&](const StoredLayerEntry& entry) {
+             return entry.layer->is_damaged() && contains_layer(layers_->layers, entry);
+           });
+  };
+  while (is_primary && has_damage && !is_repair_failing && !is_repaired()) {
+    if (!co_await changed.wait_until(repair_deadline)) break;
+  }
+  co_return !is_unchanged();
+}
+
+void StoreState::set_layers(LayerSet layers, const std::string& repair_source) {
   add_reported_failures(layers);
   if (layers_->quarantine && layers.quarantine != layers_->quarantine) {
     // The quarantine of a key may have ended with its rebuild.
@@ -107,6 +166,7 @@ void StoreState::set_layers(LayerSet layers) {
   for (const StoredLayerEntry& entry : layers_->layers) {
     if (contains_layer(layers.layers, entry)) continue;
     context.retire(entry.layer->barriers);
+    if (layers.is_loaded) report_repairs(*entry.layer, layers, repair_source);
     for (const LayerFilePtr& file : entry.layer->files)
       context.disk_cache.release_file(*file, layers.is_loaded);
   }
@@ -131,11 +191,14 @@ Task<Status> StoreState::load_layers() {
       set_layers(std::move(*layers));
     } else if (layers.error().code == ErrorCode::kNotFound) {
       CO_RETURN_IF_ERROR(co_await refresh_pointer());
+      if (name == pointer.object_name && !layers_->is_loaded) break;
     } else {
+      if (is_damage(layers.error())) report_manifest_damage();
       co_return Failure(layers.error());
     }
   }
   if (layers_->is_loaded) co_return {};
+  report_manifest_damage();
   co_return make_error(ErrorCode::kUnavailable, "manifest or barrier file is missing: manifest={}",
                        pointer.object_name);
 }
@@ -273,7 +336,11 @@ Task<Status> StoreState::adopt_pointer(ManifestPointer newer) {
     layers.memory_layers.clear();
     std::erase_if(layers.layers, [](const StoredLayerEntry& entry) { return entry.is_orphan; });
   } else if (layers_->is_loaded) {
-    CO_ASSIGN_OR_RETURN(layers, co_await load_layer_set(context, newer, layers_));
+    Result<LayerSet> loaded = co_await load_layer_set(context, newer, layers_);
+    if (!loaded && is_primary && is_damage(loaded.error())) {
+      co_return co_await adopt_damaged_pointer(std::move(newer), loaded.error());
+    }
+    CO_ASSIGN_OR_RETURN(layers, std::move(loaded));
     if (newer.revision <= pointer.revision) co_return {};
   }
   pointer = std::move(newer);
@@ -284,6 +351,17 @@ Task<Status> StoreState::adopt_pointer(ManifestPointer newer) {
   append_uncovered_layers(layers);
   set_layers(std::move(layers));
   notify_change();
+  co_return {};
+}
+
+// Only the writer can repair a manifest, and it must adopt the pointer to become the writer.
+Task<Status> StoreState::adopt_damaged_pointer(ManifestPointer newer, Error error) {
+  CO_ASSIGN_OR_RETURN(const ManifestPointer current, co_await host.load_pointer());
+  if (current.revision != newer.revision) co_return Failure(std::move(error));
+  if (newer.revision <= pointer.revision) co_return {};
+  pointer = std::move(newer);
+  rewind_to_pointer();
+  report_manifest_damage();
   co_return {};
 }
 
@@ -323,7 +401,7 @@ void StoreState::unload_if_idle() {
   is_idle_timer_running_ = false;
   if (layers_->layers.empty()) return;
   if (std::exchange(is_recently_used, false) || running_job_count > 0 || buffered_bytes_ > 0 ||
-      has_orphan_layer() || layers_version != published_version) {
+      (has_damage && is_primary) || has_orphan_layer() || layers_version != published_version) {
     start_idle_timer();
     return;
   }

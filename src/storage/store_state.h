@@ -15,7 +15,8 @@ class StoreState {
 
   [[nodiscard]] const LayerSetPtr& get_layers() const { return layers_; }
   // Replaces the layers. Those that are omitted are released.
-  void set_layers(LayerSet layers);
+  // repair_source is reported for the damaged files among them.
+  void set_layers(LayerSet layers, const std::string& repair_source = "compaction");
   // Loads the manifest unless that has been done.
   Task<Status> load_layers();
   // Runs `read` on the loaded layers. If an object has been collected, runs it again on those of
@@ -47,6 +48,10 @@ class StoreState {
 
   // As ShardStore::quarantine_key.
   void quarantine_key(FailedKey failure);
+  // Sets has_damage, which starts a primary's repair, if a read has found a layer to be damaged.
+  void check_damage();
+  // The pointer's manifest or one of its barrier files is corrupt or missing.
+  void report_manifest_damage();
 
   // Loads the pointer from etcd. If another writer has published it, gives up writer_term and
   // adopts its manifest.
@@ -83,13 +88,21 @@ class StoreState {
   bool is_settled = false;
   bool is_recently_used = false;
   size_t running_job_count = 0;  // Of tasks that need the manifest to stay loaded.
+  bool has_damage = false;
+  bool is_manifest_damaged = false;
+  bool is_repair_failing =
+      false;  // The last attempt has failed, so reads do not wait for the next.
   // Reported to this store and not yet published by it. Every set of layers includes them.
   Quarantine reported_failures;
 
  private:
+  // Returns true if a read of `layers` that has failed with error should run again.
+  Task<Result<bool>> prepare_retry(LayerSetPtr layers, Error error, TimePoint repair_deadline);
   void add_reported_failures(LayerSet& layers) const;
   Task<Status> try_refresh_pointer();
   Task<Status> adopt_pointer(ManifestPointer newer);
+  Task<Status> adopt_damaged_pointer(ManifestPointer newer, Error error);
+  void report_repairs(const Layer& replaced, const LayerSet& layers, const std::string& source);
   // Appends to `layers` the unpublished layers that extend beyond the pointer.
   void append_uncovered_layers(LayerSet& layers);
   void update_buffered_bytes();
@@ -110,20 +123,26 @@ template <typename T, typename Read>
 Task<Result<T>> StoreState::read_layers(Read read) {
   constexpr int kAttemptCount = 4;
   is_recently_used = true;
+  std::optional<TimePoint> repair_deadline;
   for (int attempt = 1;; ++attempt) {
-    if (!layers_->is_loaded) CO_RETURN_IF_ERROR(co_await load_layers());
+    Status status;
+    if (!layers_->is_loaded) status = co_await load_layers();
     const LayerSetPtr layers = layers_;
-    Result<T> result = co_await read(*layers);
-    // After kLsnTooOld, a newer manifest can have the images that replace another key's history.
-    if (result || (result.error().code != ErrorCode::kNotFound &&
-                   result.error().code != ErrorCode::kLsnTooOld)) {
-      co_return result;
+    Result<T> result = Failure(Error{});
+    if (status) {
+      result = co_await read(*layers);
+      if (result) co_return result;
     }
-    if (attempt < kAttemptCount) CO_RETURN_IF_ERROR(co_await refresh_pointer());
-    if (attempt < kAttemptCount && layers != layers_) continue;
-    if (result.error().code == ErrorCode::kLsnTooOld) co_return result;
-    co_return make_error(ErrorCode::kUnavailable, "layer object is missing: {}",
-                         result.error().message);
+    const Error& error = status ? result.error() : status.error();
+    if (!repair_deadline)
+      repair_deadline = context.runtime.get_time() + context.options.repair_wait;
+    if (attempt < kAttemptCount) {
+      CO_ASSIGN_OR_RETURN(const bool retries,
+                          co_await prepare_retry(layers, error, *repair_deadline));
+      if (retries) continue;
+    }
+    if (error.code != ErrorCode::kNotFound) co_return Failure(error);
+    co_return make_error(ErrorCode::kUnavailable, "layer object is missing: {}", error.message);
   }
 }
 

@@ -46,13 +46,25 @@ std::optional<Piece> find_next_piece(const LayerSet& layers, const PageKey& key,
   return std::nullopt;
 }
 
+// For tests: returns, for one page in eight, a copy with one flipped bit.
+ValuePtr inject_page_fault(Scheduler& scheduler, ValuePtr value) {
+  const uint64_t random = scheduler.get_random();
+  if (!value->page || random % 8 != 0) return value;
+  auto copy = std::make_shared<Value>(*value);
+  (*copy->page)[(random >> 6) % kPageSize] ^= 1 << (random >> 3) % 8;
+  get_counter("storage_injected_page_faults_total", "Bit flips by a test hook.").Increment();
+  return copy;
+}
+
 }  // namespace
 
-VersionReader::VersionReader(StorageContext& context, ShardStoreHost& host,
+VersionReader::VersionReader(StorageContext& context, ShardStoreHost& host, DatabaseId database_id,
                              uint32_t stripe_size_pages, uint64_t store_id)
     : context_(context),
       host_(host),
+      database_id_(database_id),
       stripe_size_pages_(stripe_size_pages),
+      corrupts_cached_pages_(is_test_hook_active("fault.storage.corrupt_cached_pages")),
       ignores_barriers_(is_test_hook_active("defect.storage.ignore_barriers")),
       store_id_(store_id),
       store_hash_(mix_bits(store_id)) {}
@@ -66,6 +78,13 @@ CachedValue* VersionReader::find_cached_base(const LayerSet& layers, const PageC
   return cached->last_lsn >= layers.oldest_lsn ? cached : nullptr;
 }
 
+void VersionReader::evict_corrupt_value(const PageKey& key) {
+  context_.metrics.memory_corruptions.Increment();
+  context_.findings.report_repaired_damage(FindingTarget::kCachedPage, database_id_, to_string(key),
+                                           "the page in memory fails its CRC", "layers");
+  erase_cached_value(key);
+}
+
 ValuePtr VersionReader::find_current_value(const LayerSet& layers, const PageKey& key, Lsn lsn) {
   const uint64_t key_hash = compute_key_hash(key);
   const PageCacheKey cache_key = make_cache_key(key, key_hash);
@@ -74,11 +93,15 @@ ValuePtr VersionReader::find_current_value(const LayerSet& layers, const PageKey
   CachedValue* const cached = find_cached_base(layers, cache_key, lsn);
   if (cached == nullptr) return nullptr;
   if (!is_intact(*cached->value)) [[unlikely]] {
-    context_.metrics.memory_corruptions.Increment();
-    context_.page_cache.erase(cache_key);
+    evict_corrupt_value(key);
     return nullptr;
   }
   if (lsn > cached->last_lsn) {
+    if (layers.quarantine && !layers.quarantine->lost_ranges.empty() &&
+        !layers.quarantine->check_pieces(make_layer_key(key, stripe_size_pages_), cached->last_lsn,
+                                         lsn)) {
+      return nullptr;
+    }
     for (const StoredLayerEntry& entry : layers.layers) {
       if (overlaps(entry, cached->last_lsn, lsn)) return nullptr;
     }
@@ -99,6 +122,8 @@ Lsn VersionReader::find_cached_lsn(const LayerSet& layers, const PageKey& key, L
 }
 
 void VersionReader::cache_value(const PageKey& key, CachedValue entry) {
+  if (corrupts_cached_pages_) [[unlikely]]
+    entry.value = inject_page_fault(context_.runtime, entry.value);
   const PageCacheKey cache_key = make_cache_key(key, compute_key_hash(key));
   CachedValue* const cached = context_.page_cache.peek(cache_key);
   if (cached == nullptr) {
@@ -158,7 +183,10 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
     for (size_t index = 0; index < results.size(); ++index) {
       // A newer layer's base can make the failure of an older layer irrelevant.
       if (read_layers[index]->info.max_lsn <= chain.after_lsn) continue;
-      if (!results[index]) co_return Failure(std::move(results[index].error()));
+      if (!results[index]) {
+        co_return make_error(results[index].error().code, "cannot read key={} at lsn={}: {}", key,
+                             lsn, results[index].error().message);
+      }
       for (const Piece& piece : results[index]->pieces) chain.add_piece(piece);
       for (Buffer& buffer : results[index]->buffers) chain.buffers.push_back(std::move(buffer));
       if (buffer_layers != nullptr) buffer_layers->resize(chain.buffers.size(), read_layers[index]);
@@ -263,6 +291,7 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
       has_dependent_pieces ? lsn : std::max(get_version_lsn(chain), layers.oldest_lsn);
   if (chain.barrier) CO_RETURN_IF_ERROR(co_await resolve_copy(layers, key, lsn, chain));
 
+  const ValuePtr base_value = chain.base_value;
   Result<ValuePtr> value;
   if (is_dependent(key)) {
     value = co_await replay_dependent_chain(key, lsn, chain);
@@ -270,6 +299,12 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
     value = co_await replay_long_chain(layers, key, std::move(chain));
   } else {
     value = replay_chain(key, chain);
+  }
+  if (!value && base_value && !is_intact(*base_value)) [[unlikely]] {
+    evict_corrupt_value(key);
+    if (has_cached_base) co_return co_await read_value(layers, key, lsn, is_entry_end);
+    on_corrupt_image();
+    co_return make_error(ErrorCode::kUnavailable, "{}", value.error().message);
   }
   if (!value) {
     on_suspect_version(key, lsn);

@@ -10,8 +10,8 @@ namespace pagestore::storage {
 // result. They return kLsnTooOld below layers.oldest_lsn, and kNotFound if an object is missing.
 class VersionReader {
  public:
-  VersionReader(StorageContext& context, ShardStoreHost& host, uint32_t stripe_size_pages,
-                uint64_t store_id);
+  VersionReader(StorageContext& context, ShardStoreHost& host, DatabaseId database_id,
+                uint32_t stripe_size_pages, uint64_t store_id);
 
   // Returns the cached value if no layer can have changed it, and null otherwise.
   [[nodiscard]] ValuePtr find_current_value(const LayerSet& layers, const PageKey& key, Lsn lsn);
@@ -38,6 +38,8 @@ class VersionReader {
   absl::AnyInvocable<void(const PageKey&)> on_long_dependent_chain;
   // Called with a version that has failed a check, here or in a background task of the store.
   absl::AnyInvocable<void(const PageKey&, Lsn)> on_suspect_version;
+  // Called when an image in an in-memory layer fails its CRC.
+  Callback on_corrupt_image;
 
  private:
   [[nodiscard]] PageCacheKey make_cache_key(const PageKey& key, uint64_t key_hash) const {
@@ -45,6 +47,7 @@ class VersionReader {
   }
   // Returns the cache's entry if it can be the base of a read at lsn.
   CachedValue* find_cached_base(const LayerSet& layers, const PageCacheKey& cache_key, Lsn lsn);
+  void evict_corrupt_value(const PageKey& key);
   void collect_from_memory(const LayerSet& layers, const PageKey& key, uint64_t key_hash, Lsn lsn,
                            Chain& chain) const;
   // Adds every version above chain.after_lsn, and finishes the chain.
@@ -59,7 +62,9 @@ class VersionReader {
 
   StorageContext& context_;
   ShardStoreHost& host_;
+  DatabaseId database_id_;
   uint32_t stripe_size_pages_;
+  bool corrupts_cached_pages_;
   bool ignores_barriers_;
   uint64_t store_id_;
   uint64_t store_hash_;

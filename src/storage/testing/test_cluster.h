@@ -36,6 +36,8 @@ inline StorageOptions make_tiny_options() {
           .compaction_fanout = 3,
           .max_layer_count = 6,
           .barrier_reclaim_interval = 1s,
+          .repair_timeout = 20s,
+          .key_rebuild_interval = 1s,
           .idle_timeout = 3s};
 }
 
@@ -58,6 +60,9 @@ class TestReplica final : public ShardStoreHost {
                                       Value& value) override;
   Task<Result<ManifestPointer>> load_pointer() override;
   Task<Result<ManifestPointer>> publish_pointer(ManifestPointer pointer) override;
+  Task<Status> replay_log(uint64_t first_index, uint64_t last_index,
+                          PieceConsumer consume) override;
+  Task<Result<Buffer>> read_peer_copy(ObjectPart part) override;
 
   SimulatedNode& node;
   const ShardIdentity identity;
@@ -66,6 +71,8 @@ class TestReplica final : public ShardStoreHost {
   size_t dependent_piece_count = 0;  // Passed to apply_dependent_pieces.
 
  private:
+  [[nodiscard]] Buffer route_entry(uint64_t index) const;
+
   TestCluster& cluster_;
 };
 
@@ -159,6 +166,8 @@ class TestCluster {
   std::map<ShardId, ShardRecord> shards;
   std::vector<ShardId> removed_shard_ids;
   uint64_t revision = 0;
+  uint64_t first_log_index = UINT64_MAX;  // Repair can read the entries from here on.
+  bool shares_copies = false;  // Between replicas, none of which may crash during a repair.
   ServiceFaults pointer_faults;
   Lsn retention_lsn;
   Lsn target_lsn;
@@ -201,20 +210,45 @@ inline void TestReplica::start() {
   store->set_retention(cluster_.retention_lsn, cluster_.target_lsn);
 }
 
+inline Buffer TestReplica::route_entry(uint64_t index) const {
+  PieceWriter writer;
+  for (const OwnedPiece& piece : cluster_.log.get_entry(index).pieces) {
+    if (is_barrier(piece.kind) ||
+        identity.range.contains(compute_stripe_hash(piece.key, kStripeSizePages))) {
+      writer.append(piece.get_piece());
+    }
+  }
+  return writer.take_bytes();
+}
+
 inline Status TestReplica::ingest_log(uint64_t last_index) {
   last_index = std::min(last_index, cluster_.log.get_position().index);
   while (store->get_position().index < last_index) {
-    const LogModel::Entry& entry = cluster_.log.get_entry(store->get_position().index + 1);
-    PieceWriter writer;
-    for (const OwnedPiece& piece : entry.pieces) {
-      if (is_barrier(piece.kind) ||
-          identity.range.contains(compute_stripe_hash(piece.key, kStripeSizePages))) {
-        writer.append(piece.get_piece());
-      }
-    }
-    RETURN_IF_ERROR(store->ingest(entry.position, writer.take_bytes()));
+    const uint64_t index = store->get_position().index + 1;
+    RETURN_IF_ERROR(store->ingest(cluster_.log.get_entry(index).position, route_entry(index)));
   }
   return {};
+}
+
+inline Task<Status> TestReplica::replay_log(uint64_t first_index, uint64_t last_index,
+                                            PieceConsumer consume) {
+  if (first_index < cluster_.first_log_index) {
+    co_return make_error(ErrorCode::kLsnTooOld, "index={} is released", first_index);
+  }
+  for (uint64_t index = first_index; index <= last_index; ++index) {
+    CO_RETURN_IF_ERROR(
+        co_await consume(cluster_.log.get_entry(index).position, route_entry(index)));
+  }
+  co_return {};
+}
+
+inline Task<Result<Buffer>> TestReplica::read_peer_copy(ObjectPart part) {
+  for (const auto& peer : cluster_.replicas) {
+    if (!cluster_.shares_copies || peer.get() == this || !peer->store) continue;
+    const Result<Buffer> bytes = co_await peer->store->read_cached_copy(part);
+    if (bytes && compute_crc32c(*bytes) == part.crc) co_return bytes;
+  }
+  co_return make_error(ErrorCode::kNotFound, "no peer has object={}", part.name);
 }
 
 inline Task<Status> TestReplica::apply_dependent_pieces(PageKey key, std::span<const Piece> pieces,

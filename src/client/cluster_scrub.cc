@@ -1,0 +1,46 @@
+#include "client/cluster_scrub.h"
+
+#include "protocol/admin_messages.h"
+
+namespace pagestore {
+namespace {
+
+constexpr Duration kCallTimeout = 10s;
+constexpr int kPollAttemptCount = 3;
+
+Task<WorkerScrubResult> scrub_worker(Runtime& runtime, RpcEndpoint& endpoint, WorkerLocation worker,
+                                     ScrubRequest request) {
+  const Result<ScrubReport> start = co_await endpoint.call(worker.address, request, kCallTimeout);
+  request.starts_pass = false;
+  Result<ScrubReport> report = start;
+  Backoff backoff(runtime, 10ms, 1s);
+  while (report && report->finished_pass_count < start->requested_pass_number) {
+    for (int attempt = 0; attempt == 0 || (!report && attempt < kPollAttemptCount); ++attempt) {
+      co_await backoff.sleep();
+      report = co_await endpoint.call(worker.address, request, kCallTimeout);
+    }
+    if (report && report->incarnation != start->incarnation) {
+      report = make_error(ErrorCode::kUnavailable, "the server has restarted during the pass");
+    }
+  }
+  co_return WorkerScrubResult{std::move(worker), std::move(report)};
+}
+
+}  // namespace
+
+Task<Result<std::vector<WorkerScrubResult>>> scrub_cluster(Runtime& runtime, RpcEndpoint& endpoint,
+                                                           Client& client, ScrubRequest request) {
+  CO_ASSIGN_OR_RETURN(const std::vector<ServerSummary> servers,
+                      co_await client.call_controller(ListServersRequest{}));
+  std::vector<Task<WorkerScrubResult>> tasks;
+  for (const ServerSummary& server : servers) {
+    if (server.role == "controller" || server.is_lost) continue;
+    for (uint32_t index = 0; index < server.worker_addresses.size(); ++index) {
+      tasks.push_back(scrub_worker(runtime, endpoint,
+                                   {server.name, index, server.worker_addresses[index]}, request));
+    }
+  }
+  co_return co_await wait_for_all(runtime, std::move(tasks));
+}
+
+}  // namespace pagestore

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "client/client.h"
+#include "protocol/scrub_messages.h"
+
+namespace pagestore {
+
+struct WorkerScrubResult {
+  WorkerLocation worker;
+  Result<ScrubReport> report;
+};
+
+// Sends request to every worker of every log and shard server that is not lost. If it starts a
+// pass, waits until each worker has finished it or has failed to answer.
+Task<Result<std::vector<WorkerScrubResult>>> scrub_cluster(Runtime& runtime, RpcEndpoint& endpoint,
+                                                           Client& client, ScrubRequest request);
+
+}  // namespace pagestore

@@ -1,0 +1,91 @@
+#include "integrity/scrubber.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/metrics.h"
+
+namespace pagestore {
+namespace {
+
+constexpr size_t kMaxQueuedPassCount = 16;
+constexpr int kFirstDelayDivisor = 24;
+
+}  // namespace
+
+Scrubber::Scrubber(Scheduler& scheduler, RpcEndpoint& endpoint, uint64_t incarnation,
+                   FindingLog& findings, ScrubOptions options, Pass pass)
+    : scheduler_(scheduler),
+      endpoint_(endpoint),
+      findings_(findings),
+      options_(options),
+      pass_(std::move(pass)),
+      report_{.incarnation = incarnation} {
+  CHECK(options.bytes_per_second > 0);
+  endpoint_.handle_request<ScrubRequest>(
+      tasks_, [this](ScrubRequest request, const RpcChannelPtr& /*channel*/) {
+        return answer_request(request);
+      });
+  const Duration delay = options_.interval / kFirstDelayDivisor;
+  const Duration jitter = delay / 1000 * static_cast<int64_t>(scheduler_.get_random() % 1000);
+  periodic_pass_time_ = scheduler_.get_time() + delay + jitter;
+  periodic_task_.spawn(run_periodic_passes());
+}
+
+Task<Result<ScrubReport>> Scrubber::answer_request(ScrubRequest request) {
+  uint64_t pass_number = 0;
+  if (request.starts_pass) {
+    if (requests_.size() == kMaxQueuedPassCount) {
+      co_return make_error(ErrorCode::kOverloaded, "pass_count={} scrub passes are queued",
+                           requests_.size());
+    }
+    requests_.push_back(request);
+    pass_number = report_.finished_pass_count + requests_.size();
+    if (requests_.size() == 1) tasks_.spawn(run_requested_passes());
+  }
+  ScrubReport report = report_;
+  report.requested_pass_number = pass_number;
+  report.findings = findings_.get_findings(request.database_id);
+  co_return report;
+}
+
+Task<> Scrubber::run_requested_passes() {
+  periodic_task_.cancel_all();
+  while (!requests_.empty()) {
+    const ScrubRequest request = requests_.front();
+    co_await run_pass(request.database_id, request.bytes_per_second != 0
+                                               ? request.bytes_per_second
+                                               : options_.bytes_per_second);
+    requests_.pop_front();
+  }
+  periodic_task_.spawn(run_periodic_passes());
+}
+
+Task<> Scrubber::run_periodic_passes() {
+  while (true) {
+    co_await sleep_for(scheduler_,
+                       std::max<Duration>(periodic_pass_time_ - scheduler_.get_time(), 0s));
+    co_await run_pass(DatabaseId::kNone, options_.bytes_per_second);
+  }
+}
+
+Task<> Scrubber::run_pass(DatabaseId database_id, uint64_t bytes_per_second) {
+  report_.is_running = true;
+  ScrubPacer pacer(scheduler_, bytes_per_second);
+  const TimePoint start_time = scheduler_.get_time();
+  const Status status = co_await pass_(database_id, pacer);
+  if (status) findings_.close_stale_findings(database_id, start_time);
+  if (!status) spdlog::warn("a scrub pass has skipped data: {}", status.error());
+  report_.is_running = false;
+  ++report_.finished_pass_count;
+  report_.finish_unix_time_ms = scheduler_.get_unix_time_ms();
+  report_.verified_bytes = pacer.get_verified_bytes();
+  report_.error = status ? "" : to_string(status.error());
+  if (database_id == DatabaseId::kNone) {
+    periodic_pass_time_ = scheduler_.get_time() + options_.interval;
+  }
+  get_counter("scrub_passes_total", "Finished scrub passes of the workers.").Increment();
+  get_counter("scrub_verified_bytes_total", "Bytes that finished scrub passes have verified.")
+      .Increment(static_cast<double>(pacer.get_verified_bytes()));
+}
+
+}  // namespace pagestore

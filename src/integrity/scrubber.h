@@ -1,0 +1,39 @@
+#pragma once
+
+#include "integrity/finding_log.h"
+#include "integrity/scrub_options.h"
+#include "integrity/scrub_pacer.h"
+
+namespace pagestore {
+
+// Runs the scrub passes of one worker, one at a time, and answers ScrubRequest. Between passes it
+// holds one timer.
+class Scrubber {
+ public:
+  // Verifies and repairs what the worker stores of one database, or of all for DatabaseId::kNone.
+  // Returns the first error for which it skipped data. May be cancelled.
+  using Pass = absl::AnyInvocable<Task<Status>(DatabaseId, ScrubPacer&)>;
+
+  Scrubber(Scheduler& scheduler, RpcEndpoint& endpoint, uint64_t incarnation, FindingLog& findings,
+           ScrubOptions options, Pass pass);
+  ~Scrubber() { endpoint_.remove_handler(ScrubRequest::kType); }
+
+ private:
+  Task<Result<ScrubReport>> answer_request(ScrubRequest request);
+  Task<> run_periodic_passes();
+  Task<> run_pass(DatabaseId database_id, uint64_t bytes_per_second);
+  Task<> run_requested_passes();
+
+  Scheduler& scheduler_;
+  RpcEndpoint& endpoint_;
+  FindingLog& findings_;
+  const ScrubOptions options_;
+  Pass pass_;
+  ScrubReport report_;
+  TimePoint periodic_pass_time_;
+  std::deque<ScrubRequest> requests_;  // The first one is running.
+  TaskGroup periodic_task_;
+  TaskGroup tasks_;
+};
+
+}  // namespace pagestore

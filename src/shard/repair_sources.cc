@@ -1,0 +1,56 @@
+#include "shard/repair_sources.h"
+
+#include "router/router.h"
+
+namespace pagestore {
+namespace {
+
+constexpr size_t kReplayStepBytes = kMiB;
+constexpr Duration kPeerTimeout = 1s;
+
+Result<Buffer> route_entries(Router& router, const std::vector<LogEntry>& entries) {
+  for (const LogEntry& entry : entries) RETURN_IF_ERROR(router.add_entry(entry));
+  return router.take_batches().front().pieces;
+}
+
+}  // namespace
+
+Task<Status> replay_raw_log(Scheduler& scheduler, HostedDatabase& database, HashRange range,
+                            uint64_t first_index, uint64_t last_index,
+                            ShardStoreHost::PieceConsumer consume) {
+  const auto router = std::make_shared<Router>(database.get_map().stripe_size_pages);
+  router->set_targets({&range, 1});
+  while (first_index <= last_index) {
+    CO_ASSIGN_OR_RETURN(std::vector<LogEntry> entries,
+                        co_await database.get_client().read_log(first_index, kReplayStepBytes));
+    if (entries.empty() || entries.front().position.index != first_index) {
+      co_return make_error(ErrorCode::kUnavailable, "the log's leader did not return index={}",
+                           first_index);
+    }
+    entries.resize(std::min<uint64_t>(entries.size(), last_index - first_index + 1));
+    const LogPosition position = entries.back().position;
+    CO_ASSIGN_OR_RETURN(Buffer pieces,
+                        co_await run_offloaded(scheduler, [router, entries = std::move(entries)] {
+                          return route_entries(*router, entries);
+                        }));
+    CO_RETURN_IF_ERROR(co_await consume(position, std::move(pieces)));
+    first_index = position.index + 1;
+  }
+  co_return {};
+}
+
+Task<Result<Buffer>> read_copy_from_replicas(const WorkerContext& worker, HostedDatabase& database,
+                                             ShardId shard_id, ObjectPart part) {
+  const ShardPlacement* placement = database.get_route().find_placement(shard_id);
+  const ReadCachedObjectRequest request{database.get_id(), shard_id, std::move(part)};
+  const auto locations = placement != nullptr ? placement->replicas : std::vector<WorkerLocation>();
+  for (const WorkerLocation& location : locations) {
+    if (worker.is_at(location)) continue;
+    Result<Buffer> bytes = co_await worker.endpoint.call(location.address, request, kPeerTimeout);
+    if (bytes && compute_crc32c(*bytes) == request.part.crc) co_return bytes;
+  }
+  co_return make_error(ErrorCode::kNotFound, "no replica has object={} at offset={}",
+                       request.part.name, request.part.offset);
+}
+
+}  // namespace pagestore

@@ -1,0 +1,18 @@
+// The copies from which a shard replica repairs its store.
+#pragma once
+
+#include "shard/hosted_database.h"
+#include "storage/shard_store.h"
+
+namespace pagestore {
+
+// Implements ShardStoreHost::replay_log with a Router cursor on the thread pool.
+Task<Status> replay_raw_log(Scheduler& scheduler, HostedDatabase& database, HashRange range,
+                            uint64_t first_index, uint64_t last_index,
+                            ShardStoreHost::PieceConsumer consume);
+
+// Implements ShardStoreHost::read_peer_copy.
+Task<Result<Buffer>> read_copy_from_replicas(const WorkerContext& worker, HostedDatabase& database,
+                                             ShardId shard_id, ObjectPart part);
+
+}  // namespace pagestore
