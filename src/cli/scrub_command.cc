@@ -42,7 +42,7 @@ class ScrubCommand final : public ClientCommand {
     arguments.add_option("NAME", "", name_, "The database (default all)");
     arguments.add_flag("--report-only", is_report_only_, "Print the findings without a new pass");
     arguments.add_option("--rate-mib", "N", rate_mib_,
-                         "MiB per second that each worker verifies (default its own, 8)");
+                         "MiB per second that each worker verifies (default the server's)");
   }
 
   Status check_usage(const GlobalOptions& options) override {

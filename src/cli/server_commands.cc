@@ -57,12 +57,23 @@ class ServerCommand final : public Command {
                          "Threads; fixed when the data directory is created");
     arguments.add_option("--busy-poll-us", "N", options_.busy_poll_us,
                          "How long a busy worker polls without sleeping after an event");
+    RoleOptions& roles = options_.role_options;
+    ScrubOptions& scrub = kRole == NodeRole::kLogServer ? roles.log.scrub : roles.shard.scrub;
+    arguments.add_duration("--scrub-interval", scrub.interval, "Time between two scrub passes");
+    arguments.add_option("--scrub-rate-mib", "N", scrub.mib_per_second,
+                         "MiB per second that each worker's scrub verifies");
     if (kRole == NodeRole::kShardServer) {
       arguments.add_option("--memory-mib", "N", options_.memory_mib,
                            "Memory budget (default half of the machine's)");
       arguments.add_option("--disk-cache-mib", "N", options_.disk_cache_mib,
                            "Budget for cached layers in the data directory");
     }
+  }
+
+  Status check_usage(const GlobalOptions& /*options*/) override {
+    const RoleOptions& roles = options_.role_options;
+    if (roles.log.scrub.mib_per_second > 0 && roles.shard.scrub.mib_per_second > 0) return {};
+    return make_error(ErrorCode::kInvalidArgument, "--scrub-rate-mib must be at least 1");
   }
 
   Status run(const GlobalOptions& /*options*/) override { return run_node(options_); }

@@ -20,7 +20,7 @@ Scrubber::Scrubber(Scheduler& scheduler, RpcEndpoint& endpoint, uint64_t incarna
       options_(options),
       pass_(std::move(pass)),
       report_{.incarnation = incarnation} {
-  CHECK(options.bytes_per_second > 0);
+  CHECK(options.mib_per_second > 0);
   endpoint_.handle_request<ScrubRequest>(
       tasks_, [this](ScrubRequest request, const RpcChannelPtr& /*channel*/) {
         return answer_request(request);
@@ -54,7 +54,7 @@ Task<> Scrubber::run_requested_passes() {
     const ScrubRequest request = requests_.front();
     co_await run_pass(request.database_id, request.bytes_per_second != 0
                                                ? request.bytes_per_second
-                                               : options_.bytes_per_second);
+                                               : options_.mib_per_second * kMiB);
     requests_.pop_front();
   }
   periodic_task_.spawn(run_periodic_passes());
@@ -64,7 +64,7 @@ Task<> Scrubber::run_periodic_passes() {
   while (true) {
     co_await sleep_for(scheduler_,
                        std::max<Duration>(periodic_pass_time_ - scheduler_.get_time(), 0s));
-    co_await run_pass(DatabaseId::kNone, options_.bytes_per_second);
+    co_await run_pass(DatabaseId::kNone, options_.mib_per_second * kMiB);
   }
 }
 

@@ -15,7 +15,7 @@ class ArchiveScrub {
 
   Task<Status> run() {
     const uint64_t archived_index = replica_->get_archived_index();
-    if (archived_index < get_first_index()) co_return {};
+    // A follower can have archived entries that the leader does not know to be archived.
     co_await pacer_.wait_for_budget(0);
     CO_ASSIGN_OR_RETURN(const std::vector<Archive::ObjectRange> objects,
                         co_await environment_.archive.list_objects(database_id_, std::nullopt));

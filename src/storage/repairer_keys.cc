@@ -6,6 +6,23 @@
 #include "storage/retention.h"
 
 namespace pagestore::storage {
+namespace {
+
+// Entries without a piece for the shard lie between layers, and one of them may lack its piece by
+// mistake. Returns the layer at index, extended over the adjacent such entries from first_lsn on.
+LayerPtr extend_over_gaps(std::span<const StoredLayerEntry> entries, size_t index, Lsn first_lsn,
+                          uint64_t end_index) {
+  auto layer = std::make_shared<Layer>(*entries[index].layer);
+  const LayerInfo previous = index > 0 ? entries[index - 1].layer->info : LayerInfo();
+  if (first_lsn <= layer->info.start_lsn && previous.end_index < layer->info.start_index) {
+    layer->info.start_index = previous.end_index;
+    layer->info.start_lsn = std::min(layer->info.start_lsn, previous.max_lsn);
+  }
+  if (index + 1 == entries.size()) layer->info.end_index = end_index;
+  return layer;
+}
+
+}  // namespace
 
 bool Repairer::has_key_to_rebuild() const {
   const QuarantinePtr& quarantine = state_.get_layers()->quarantine;
@@ -60,13 +77,17 @@ Task<Status> Repairer::replace_keys(std::vector<FailedKey> failures, uint64_t te
     const std::vector<StoredLayerEntry>& entries = state_.get_layers()->layers;
     const auto entry = std::ranges::find_if(entries, [&](const StoredLayerEntry& candidate) {
       const LayerInfo& info = candidate.layer->info;
-      return info.max_lsn >= first_lsn && info.end_index <= end_index &&
+      return (info.max_lsn >= first_lsn || &candidate == &entries.back()) &&
+             info.end_index <= end_index &&
              std::ranges::count(rebuilt_layers, candidate.layer) == 0;
     });
     if (entry == entries.end()) co_return {};
     const LayerPtr layer = entry->layer;
+    const LayerPtr extended_layer =
+        extend_over_gaps(entries, entry - entries.begin(), first_lsn, end_index);
     LayerRebuilder rebuilder(state_, publisher_);
-    CO_ASSIGN_OR_RETURN(const RebuiltLayer rebuilt, co_await rebuilder.replace_keys(layer, keys));
+    CO_ASSIGN_OR_RETURN(const RebuiltLayer rebuilt,
+                        co_await rebuilder.replace_keys(extended_layer, keys));
     if (install_layer(layer, rebuilt, term)) rebuilt_layers.push_back(rebuilt.layer);
   }
   co_return make_error(ErrorCode::kNotLeader, "writer term has ended: writer_term={}", term);

@@ -29,7 +29,7 @@ class CorruptionRun {
       : simulator_(seed), options_(draw_server_options(random_)), totals_(totals) {
     spdlog::set_level(spdlog::level::off);
     spdlog::cfg::load_env_levels();
-    options_.log.scrub = options_.shard.scrub = {.bytes_per_second = 64 * kMiB, .interval = 200ms};
+    options_.log.scrub = options_.shard.scrub = {.mib_per_second = 64, .interval = 200ms};
     options_.shard.storage.repair_timeout = retains_log ? 8s : 500ms;
     if (retains_log) options_.log.retained_journal_bytes = options_.log.max_journal_bytes / 2;
     add_servers("controller", NodeRole::kController, 1);
