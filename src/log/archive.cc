@@ -156,6 +156,7 @@ Task<Result<std::vector<Buffer>>> Archive::read_payloads(DatabaseId database_id,
 
 Task<Result<Archive::OpenObjectPtr>> Archive::open_object(DatabaseId database_id,
                                                           ObjectRange range) {
+  store_.close_object(range.name);  // A repair replaces the object.
   CO_ASSIGN_OR_RETURN(Buffer head, co_await store_.get_range(range.name, 0, kFirstReadBytes));
   const size_t index_bytes = ByteReader(head).read_fixed<uint32_t>();
   const size_t payload_offset = sizeof(uint32_t) + index_bytes;

@@ -102,6 +102,8 @@ class DirectoryStore final : public ObjectStore {
         runtime_, [root = root_, prefix] { return list_files(root, prefix); }));
   }
 
+  void close_object(const std::string& name) override { open_files_.erase(name); }
+
   // Not synced: an object that returns after a power loss is garbage again.
   Task<Status> remove(std::string name) override {
     CO_RETURN_IF_ERROR(validate_object_name(name));

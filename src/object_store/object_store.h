@@ -31,6 +31,8 @@ class ObjectStore {
   virtual Task<Result<std::vector<ObjectInfo>>> list(std::string prefix) = 0;
   // Succeeds if the object does not exist.
   virtual Task<Status> remove(std::string name) = 0;
+  // Makes the next get_range notice that the object has been removed or replaced by others.
+  virtual void close_object(const std::string& /*name*/) {}
 };
 
 // Return kInvalidArgument for other characters, and for a path component that is empty or starts

@@ -35,6 +35,7 @@ Task<Status> scrub_file(StorageContext& context, LayerFile& file, FileInfo info,
                         ScrubPacer& pacer) {
   const size_t chunk_bytes = context.options.fetch_chunk_bytes;
   const size_t step_bytes = std::max<size_t>(1, ScrubPacer::kStepBytes / chunk_bytes) * chunk_bytes;
+  context.object_store.close_object(info.name);
   uint32_t crc = 0;
   std::vector<uint64_t> unequal_offsets;
   for (uint64_t offset = 0; offset < info.byte_count; offset += step_bytes) {
