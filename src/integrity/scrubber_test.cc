@@ -1,0 +1,67 @@
+#include "integrity/scrubber.h"
+
+#include <gtest/gtest.h>
+
+#include "simulation/simulator.h"
+
+namespace pagestore {
+namespace {
+
+constexpr DatabaseId kDatabaseId{7};
+
+class ScrubberTest : public testing::Test {
+ protected:
+  ScrubberTest() { CHECK(endpoint_->listen("node:1")); }
+
+  // Verifies 8 MiB.
+  Task<Status> run_pass(DatabaseId /*database_id*/, ScrubPacer& pacer) {
+    for (int step = 0; step < 8; ++step) co_await pacer.wait_for_budget(kMiB);
+    findings_.report_damage(FindingTarget::kArchive, kDatabaseId, "lasting", "planted");
+    co_return {};
+  }
+  ScrubReport call(ScrubRequest request) {
+    return simulator_.run_task(endpoint_->call("node:1", request, 1s)).value();
+  }
+
+  Simulator simulator_;
+  Runtime& runtime_ = simulator_.add_node("node").get_runtime();
+  std::unique_ptr<RpcEndpoint> endpoint_ = RpcEndpoint::create(runtime_);
+  FindingLog findings_{runtime_};
+  Scrubber scrubber_{runtime_, *endpoint_, 1, findings_, {.mib_per_second = 1},
+                     std::bind_front(&ScrubberTest::run_pass, this)};
+};
+
+TEST_F(ScrubberTest, PassKeepsToItsRate) {
+  EXPECT_EQ(call({.starts_pass = true}).requested_pass_number, 1);
+  simulator_.run_for(6900ms);
+  EXPECT_TRUE(call({}).is_running);
+  simulator_.run_for(200ms);
+  EXPECT_EQ(call({}).finished_pass_count, 1);
+  EXPECT_EQ(call({}).verified_bytes, 8 * kMiB);
+}
+
+TEST_F(ScrubberTest, PeriodicPassesFollowTheInterval) {
+  simulator_.run_for(59min);
+  EXPECT_EQ(call({}).finished_pass_count, 0);
+  simulator_.run_for(23h);
+  EXPECT_EQ(call({}).finished_pass_count, 1);
+  simulator_.run_for(3h);
+  EXPECT_EQ(call({}).finished_pass_count, 2);
+}
+
+TEST_F(ScrubberTest, PassClosesOnlyFindingsThatItDoesNotConfirm) {
+  findings_.report_damage(FindingTarget::kArchive, kDatabaseId, "lasting", "planted");
+  findings_.report_damage(FindingTarget::kManifest, kDatabaseId, "replaced", "planted");
+  findings_.report_damage(FindingTarget::kPage, kDatabaseId, "key", "planted");
+  call({.starts_pass = true});
+  simulator_.run_for(10s);
+  const std::vector<Finding> findings = call({.database_id = kDatabaseId}).findings;
+  ASSERT_EQ(findings.size(), 3);
+  EXPECT_EQ(findings[0].repair_source, "");
+  EXPECT_EQ(findings[1].repair_source, "superseded");
+  EXPECT_EQ(findings[2].repair_source, "");
+  EXPECT_TRUE(call({.database_id = DatabaseId{8}}).findings.empty());
+}
+
+}  // namespace
+}  // namespace pagestore
