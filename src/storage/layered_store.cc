@@ -63,7 +63,6 @@ LayeredStore::LayeredStore(StorageContext& context, std::vector<ParsedPiece>& pa
     load_sample_ = {};
   };
   state_.reader.on_suspect_version = std::bind_front(&Verifier::add_suspect, &verifier_);
-  state_.reader.on_corrupt_image = [this] { state_.rewind_to_pointer(); };
   state_.reader.on_long_dependent_chain = [this](const PageKey& key) {
     image_builder_.request_dependent_image(key);
   };

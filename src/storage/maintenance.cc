@@ -210,13 +210,13 @@ Task<Status> Maintenance::prepare_target() {
   const TimePoint now = state_.context.runtime.get_time();
   // A key that is skipped stays unreadable, so its repair gets time first.
   const bool skips_corrupt_keys =
-      now >= preparation_failure_time_.value_or(now) + state_.context.options.repair_timeout;
+      now - state_.context.options.repair_timeout >= preparation_failure_time_;
   const Status status =
       co_await prepare_retention(state_, state_.writer_term, state_.target_lsn, skips_corrupt_keys);
   if (status) {
-    preparation_failure_time_.reset();
-  } else if (status.error().code == ErrorCode::kCorruption && !preparation_failure_time_) {
-    preparation_failure_time_ = now;
+    preparation_failure_time_ = TimePoint::max();
+  } else if (status.error().code == ErrorCode::kCorruption) {
+    preparation_failure_time_ = std::min(preparation_failure_time_, now);
   }
   co_return status;
 }

@@ -68,7 +68,7 @@ class Maintenance {
   bool is_age_timer_running_ = false;
   uint64_t aged_index_ = 0;  // The position when the age timer started.
   // Of the first attempt at preparation that met corruption, since the last that succeeded.
-  std::optional<TimePoint> preparation_failure_time_;
+  TimePoint preparation_failure_time_ = TimePoint::max();
   Lsn flush_request_lsn_;
   uint32_t flush_waiter_count_ = 0;
   uint32_t compaction_count_ = 0;

@@ -119,6 +119,7 @@ void StoreState::report_manifest_damage() {
 Task<Result<bool>> StoreState::prepare_retry(LayerSetPtr layers, Error error,
                                              TimePoint repair_deadline) {
   const bool is_loaded = layers->is_loaded;
+  if (reader.take_corrupt_image_flag()) rewind_to_pointer();
   if (is_damage(error)) check_damage();
   // After kLsnTooOld, a newer manifest can have the images that replace another key's history.
   if (error.code == ErrorCode::kNotFound || error.code == ErrorCode::kLsnTooOld ||

@@ -87,11 +87,11 @@ class StoreState {
   // The manifest is not loaded, and has nothing that retention could still image or drop.
   bool is_settled = false;
   bool is_recently_used = false;
-  size_t running_job_count = 0;  // Of tasks that need the manifest to stay loaded.
   bool has_damage = false;
   bool is_manifest_damaged = false;
   bool is_repair_failing =
       false;  // The last attempt has failed, so reads do not wait for the next.
+  size_t running_job_count = 0;  // Of tasks that need the manifest to stay loaded.
   // Reported to this store and not yet published by it. Every set of layers includes them.
   Quarantine reported_failures;
 

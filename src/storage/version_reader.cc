@@ -303,7 +303,7 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
   if (!value && base_value && !is_intact(*base_value)) [[unlikely]] {
     evict_corrupt_value(key);
     if (has_cached_base) co_return co_await read_value(layers, key, lsn, is_entry_end);
-    on_corrupt_image();
+    has_corrupt_image_ = true;
     co_return make_error(ErrorCode::kUnavailable, "{}", value.error().message);
   }
   if (!value) {

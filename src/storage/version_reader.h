@@ -38,8 +38,8 @@ class VersionReader {
   absl::AnyInvocable<void(const PageKey&)> on_long_dependent_chain;
   // Called with a version that has failed a check, here or in a background task of the store.
   absl::AnyInvocable<void(const PageKey&, Lsn)> on_suspect_version;
-  // Called when an image in an in-memory layer fails its CRC.
-  Callback on_corrupt_image;
+  // Returns true once after a read has found that an image in an in-memory layer fails its CRC.
+  [[nodiscard]] bool take_corrupt_image_flag() { return std::exchange(has_corrupt_image_, false); }
 
  private:
   [[nodiscard]] PageCacheKey make_cache_key(const PageKey& key, uint64_t key_hash) const {
@@ -65,6 +65,7 @@ class VersionReader {
   DatabaseId database_id_;
   uint32_t stripe_size_pages_;
   bool corrupts_cached_pages_;
+  bool has_corrupt_image_ = false;
   bool ignores_barriers_;
   uint64_t store_id_;
   uint64_t store_hash_;
