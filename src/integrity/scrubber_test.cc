@@ -27,7 +27,11 @@ class ScrubberTest : public testing::Test {
   Runtime& runtime_ = simulator_.add_node("node").get_runtime();
   std::unique_ptr<RpcEndpoint> endpoint_ = RpcEndpoint::create(runtime_);
   FindingLog findings_{runtime_};
-  Scrubber scrubber_{runtime_, *endpoint_, 1, findings_, {.mib_per_second = 1},
+  Scrubber scrubber_{runtime_,
+                     *endpoint_,
+                     1,
+                     findings_,
+                     {.mib_per_second = 1},
                      std::bind_front(&ScrubberTest::run_pass, this)};
 };
 

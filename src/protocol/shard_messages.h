@@ -176,7 +176,7 @@ struct ObjectPart {
 
 // Returns the part from the replica's disk or memory, for the repair of the stored object.
 struct ReadCachedObjectRequest {
-  static constexpr uint16_t kType = 330;
+  static constexpr uint16_t kType = 340;
   using Response = Buffer;
 
   DatabaseId database_id = DatabaseId::kNone;

@@ -90,7 +90,7 @@ class StoreState {
   bool has_damage = false;
   bool is_manifest_damaged = false;
   bool is_repair_failing =
-      false;  // The last attempt has failed, so reads do not wait for the next.
+      false;                     // The last attempt has failed, so reads do not wait for the next.
   size_t running_job_count = 0;  // Of tasks that need the manifest to stay loaded.
   // Reported to this store and not yet published by it. Every set of layers includes them.
   Quarantine reported_failures;
