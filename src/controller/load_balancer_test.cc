@@ -40,7 +40,11 @@ class LoadBalancerTest : public ClusterFixture {
  protected:
   static constexpr int kWorkerReadsPerSecond = 500;
 
-  LoadBalancerTest() { options_.controller.worker_reads_per_second = kWorkerReadsPerSecond; }
+  LoadBalancerTest() {
+    options_.controller.worker_reads_per_second = kWorkerReadsPerSecond;
+    // One audit window reads as many pages as a fifth of this capacity.
+    options_.shard.auditor.interval = 1h;
+  }
 
   // Every shard answers for pages that do not exist, so any number of stripes is available.
   std::vector<PageKey> list_keys(uint32_t shard_id, size_t stripe_count) {
@@ -100,8 +104,7 @@ class LoadBalancerTest : public ClusterFixture {
     }
     return loads;
   }
-  // Returns the read load of each shard server that has one, as the median of three seconds,
-  // because the background audit adds a burst of reads every few seconds.
+  // Returns the read load of each shard server that has one, as the median of three seconds.
   std::map<std::string, double> measure_server_loads() {
     std::map<std::string, std::array<double, 3>> samples;
     for (size_t index = 0; index < 3; ++index) {
