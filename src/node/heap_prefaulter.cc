@@ -17,7 +17,7 @@ namespace {
 
 constexpr size_t kHugePageBytes = 2 * kMiB;
 constexpr size_t kRegionBytes = 4096 * kGiB;
-constexpr size_t kMaxHeadroomBytes = 128 * kMiB;
+constexpr size_t kMaxHeadroomBytes = 256 * kMiB;
 
 // The region is handed out from its start and never unmapped: jemalloc reuses what it has purged.
 uintptr_t region_start = 0;

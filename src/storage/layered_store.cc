@@ -10,6 +10,7 @@ namespace pagestore::storage {
 namespace {
 
 constexpr size_t kPrefetchDistance = 12;
+constexpr uint32_t kSecondaryImageFactor = 16;
 constexpr size_t kLoadSampleSize = 512;
 // A read costs about as much as this many pieces.
 constexpr uint32_t kReadWeight = 16;
@@ -105,7 +106,10 @@ void LayeredStore::sample_load(const PageKey& key, uint32_t weight) {
 }
 
 void LayeredStore::insert_parsed_pieces(MemoryLayer& layer) {
-  const auto image_delta_count = static_cast<uint32_t>(state_.context.options.image_delta_count);
+  // A secondary's images are never stored. They only bound its first reads after a failover, and
+  // each needs a base that it may have to fetch.
+  const auto image_delta_count = static_cast<uint32_t>(state_.context.options.image_delta_count) *
+                                 (state_.is_primary ? 1 : kSecondaryImageFactor);
   const std::span<const ParsedPiece> parsed = parsed_pieces_;
   for (const ParsedPiece& item : parsed.first(std::min(kPrefetchDistance, parsed.size()))) {
     layer.prefetch_key(item.key_hash);
