@@ -61,3 +61,15 @@ temporary program, three runs. Validation takes 42 to 44. The batches are identi
 
 Only the first is clearly above the noise. The hottest instruction was each time a load just after
 narrower stores, and removing one moved the samples to the next. ThinLTO was not tried.
+
+## End to end
+
+At a load average of 24, three runs of 5 s at an offered 240 MB/s reached 236, 204 and 241 MB/s, with
+a commit p99 of 152, 942 and 22 ms and no failed read. The thread needed 3,002 to 3,167, so 240 MB/s
+is about three quarters of a core, plus its waits for the routing thread, which needed 1,495 to 2,146.
+`/dev/shm` hides none of that behind a sync. A commit p99 near the floor at this rate is not shown.
+
+`bench/ingest_scaling.py` ran three series. The first two, at load averages of 24 to 80, varied by up to
+75% between runs of one case, and gave ratios of 0.84 and 1.19 for 100,000 relations, and 1.27 and 1.23
+for 64 shards. The third, at 14 to 24, varied by 6% and is the one in `docs/benchmark.md`. No change
+was made for either case.
