@@ -53,7 +53,7 @@ python3 bench/verification_cost.py build/pagestore build-unverified/pagestore \
 
 The second build has no checks of evidence, no verifier and no auditor. It still stores the digests,
 compares their links in merges, and checks every CRC. The scale is small: one shard worker, 256 MiB,
-and a fixed rate that takes a third of a core or less. The figures are CPU time of the shard server,
+and a fixed rate that takes well under one core. The figures are CPU time of the shard server,
 not saturated throughput. Five alternating pairs, load average 18 to 26:
 
 | Scenario | With, median | Without, median | Without / with, each pair | Median |
@@ -71,7 +71,7 @@ in the other, nearly all in the kernel's zeroing of pages. The script now exclud
 
 ## False alarms
 
-The checks raise none on 3 million pieces of stock WAL in `tests/oracle/test_evidence.py`. These
+The checks raise none on 2.8 million pieces of stock WAL in `tests/oracle/test_evidence.py`. These
 cases needed a rule:
 
 - **Hints without images.** With checksums and `full_page_writes` off, `FPI_FOR_HINT` advances
