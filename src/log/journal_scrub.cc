@@ -21,6 +21,7 @@ bool are_frames_intact(const std::vector<Buffer>& parts, const FrameHeader& iden
 
 std::vector<uint64_t> Journal::get_live_sequences() const {
   std::vector<uint64_t> sequences;
+  sequences.reserve(segments_.size());
   for (const auto& [sequence, segment] : segments_) sequences.push_back(sequence);
   return sequences;
 }

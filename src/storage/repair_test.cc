@@ -164,7 +164,7 @@ TEST_F(RepairTest, PromotedSecondaryRepairsManifestThatItCannotAdopt) {
 }
 
 TEST_F(RepairTest, ManifestWithoutCopyKeepsItsLayersUntilItIsRestored) {
-  const std::string name = write_layer();
+  write_layer();
   auto manifest = get_objects().extract(get_pointer().object_name);
   restart(primary);
   EXPECT_FALSE(try_read(primary, make_key(0), get_last_lsn()));

@@ -52,6 +52,7 @@ ValuePtr inject_page_fault(Scheduler& scheduler, ValuePtr value) {
   if (!value->page || random % 8 != 0) return value;
   auto copy = std::make_shared<Value>(*value);
   (*copy->page)[(random >> 6) % kPageSize] ^= 1 << (random >> 3) % 8;
+  if (is_test_hook_active("defect.storage.seal_corrupt_pages")) seal_value(*copy);
   get_counter("storage_injected_page_faults_total", "Bit flips by a test hook.").Increment();
   return copy;
 }

@@ -93,6 +93,10 @@ class CorruptionRun {
     }
   }
 
+  [[nodiscard]] size_t count_violations() const {
+    return check_history(workload_->get_history()).size();
+  }
+
  private:
   std::vector<SimulatedServer*> add_servers(const char* prefix, NodeRole role, size_t count) {
     std::vector<SimulatedServer*> added;
@@ -221,6 +225,19 @@ TEST(CorruptionTest, TenThousandFaultsGiveNoWrongPageAndAreAllRepaired) {
     EXPECT_THAT(repairs,
                 testing::HasSubstr(fmt::format(R"(source="{}",target="{}")", source, target)));
   }
+}
+
+TEST(CorruptionTest, CheckerDetectsCorruptPageWithValidCrc) {
+  const ScopedTestHook fault("fault.storage.corrupt_cached_pages");
+  const ScopedTestHook defect("defect.storage.seal_corrupt_pages");
+  CorruptionTotals totals;
+  size_t violation_count = 0;
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    CorruptionRun run(seed, /*retains_log=*/true, totals);
+    run.run_with_faults();
+    violation_count += run.count_violations();
+  }
+  EXPECT_GT(violation_count, 0);
 }
 
 TEST(CorruptionTest, DamageBeyondTheRetainedLogGivesErrorsAndNoWrongPage) {
