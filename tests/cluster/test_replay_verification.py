@@ -90,8 +90,10 @@ def test_audit_quarantines_the_page(run_workload):
     finding = json.loads(cluster.run("--json", "audit", "db", check=False).stdout)["findings"][0]
     relation, fork, block = finding["key"].split(":")
     options = [f"--relation={relation}", f"--fork={fork}", f"--block={block}"]
-    result = cluster.run("page", "get", "db", *options, f"--lsn={finding['last_lsn']}", check=False)
+    options.append(f"--lsn={finding['last_lsn']}")
+    result = cluster.run("page", "get", "db", *options, check=False)
     assert result.returncode == 1 and b"evidence=audit" in result.stderr
+    assert b"evidence=audit" in cluster.run("page", "explain", "db", *options).stdout
 
 
 def test_background_audit_finds_dropped_vm_clears(run_workload):
