@@ -49,7 +49,8 @@ was wrong.
 - On real files the scrub did not notice deleted layers, because the directory store keeps objects
   open. The simulator has no such cache. `ObjectStore::close_object` now precedes each check.
 - Unexplained: in the first run on real processes, two tests stalled for 100 s at about their first
-  `pagestore scrub`. It did not recur in more than 30 runs of those tests.
+  `pagestore scrub`. It did not recur in more than 30 runs of those tests, nor in 120 fresh
+  clusters that were loaded, split and scrubbed.
 
 ## Cost
 
