@@ -222,5 +222,30 @@ TEST_F(StorageScenarioTest, ReadThatRacesWithCompactionAndCollectionIsRightOrRef
   EXPECT_TRUE(cluster.simulator.run_task(std::move(new_read)));
 }
 
+// Layers of one chunk, which are deleted before either read has stored any data.
+TEST_F(StorageScenarioTest, FirstFetchThatRacesWithCollectionIsRightOrRefused) {
+  TestReplica& primary = cluster.add_primary();
+  write_pages(8, 3);
+  flush(primary);
+  const Lsn old_lsn = get_last_lsn();
+  write_pages(8, 3);
+  flush(primary);
+  const Lsn lsn = get_last_lsn();
+  TestReplica& reader = cluster.add_replica();
+  TaskGroup reads;
+  Scheduler& scheduler = cluster.control_node.get_runtime();
+  auto old_read = start_task(scheduler, reads, cluster.check_value(reader, make_key(0), old_lsn));
+  auto new_read = start_task(scheduler, reads, cluster.check_value(reader, make_key(1), lsn));
+  reader.node.pause();
+  ASSERT_FALSE(old_read.is_ready() || new_read.is_ready());
+
+  advance_retention(lsn);
+  EXPECT_GT(collect(), 0);
+  reader.node.resume();
+  const Status old_status = cluster.simulator.run_task(std::move(old_read));
+  EXPECT_TRUE(old_status || old_status.error().code == ErrorCode::kLsnTooOld);
+  EXPECT_TRUE(cluster.simulator.run_task(std::move(new_read)));
+}
+
 }  // namespace
 }  // namespace pagestore::storage::testing

@@ -22,6 +22,14 @@ def test_correct_cluster_fences_writers_and_bounds_the_wait(start_small_cluster,
     assert summary["fenced_append_count"] > 0 and summary["refusal_count"] > 0
 
 
+def test_options_of_the_defect_tests_cause_no_violation(start_small_cluster, start_checker):
+    cluster = start_small_cluster(hook_names=["defect.shard.skip_audit"])
+    checker = start_checker(cluster, digests=0, takeover_interval_ms=200)
+    run_load(checker)
+    checker.wait_for_increase(20, "writer_count")
+    checker.assert_promises_kept()
+
+
 def test_checker_detects_unfenced_writer(start_small_cluster, start_checker):
     cluster = start_small_cluster(hook_names=["defect.log.ignore_writer_fencing"])
     # Appends stop for good once the log has an end that no writer knows.
@@ -46,3 +54,21 @@ def test_checker_detects_defect(start_small_cluster, start_checker, defect, prom
     run_load(checker)
     violations = checker.finish()["violations"]
     assert any(violation.startswith(promise) for violation in violations), violations
+
+
+@pytest.mark.parametrize(
+    ("defect", "promises"),
+    [
+        ("shard.skip_replay_wait", ("P2",)),
+        ("shard.serve_above_cutover", ("P3",)),
+        ("router.drop_vm_clears", ("P4", "P6")),
+        ("router.drop_fsm_candidates", ("P4", "P6")),
+    ],
+)
+def test_digests_and_audit_hide_no_defect(start_small_cluster, start_checker, defect, promises):
+    """A wrong page that the shard refuses is a permanent read error, which violates P4."""
+    cluster = start_small_cluster(hook_names=[f"defect.{defect}"])
+    checker = start_checker(cluster, takeover_interval_ms=500, recovery_seconds=20)
+    run_load(checker)
+    violations = checker.finish()["violations"]
+    assert any(violation.startswith(promises) for violation in violations), violations
