@@ -8,17 +8,6 @@ constexpr Duration kMonitorInterval = 10ms;
 // Without an acknowledgement for this long, the writer looks for a new leader.
 constexpr Duration kSuspicionDelay = 100ms;
 
-size_t get_byte_count(const AppendContent& content) {
-  size_t byte_count = sizeof(AppendEntry);
-  if (const auto* wal = std::get_if<WalChunk>(&content)) {
-    byte_count += wal->bytes.size() + wal->digests.size();
-  } else if (const auto* import = std::get_if<ImportChunk>(&content)) {
-    byte_count += import->sizes.size() * sizeof(ImportChunk::ForkSize);
-    for (const ImportChunk::PageRun& run : import->runs) byte_count += run.pages.size();
-  }
-  return byte_count;
-}
-
 }  // namespace
 
 Writer::Writer(Runtime& runtime, RpcEndpoint& endpoint, RouteCache& routes, uint64_t writer_epoch,
@@ -34,7 +23,7 @@ Writer::Writer(Runtime& runtime, RpcEndpoint& endpoint, RouteCache& routes, uint
 }
 
 Future<Result<Lsn>> Writer::append(AppendContent content) {
-  const size_t byte_count = get_byte_count(content);
+  const size_t byte_count = count_content_bytes(content);
   if (!failure_ && byte_count > kMaxAppendBytes) {
     failure_ = Error{ErrorCode::kInvalidArgument,
                      fmt::format("append of byte_count={} exceeds the limit of {} bytes",

@@ -145,17 +145,6 @@ Status apply_content(LogTail& tail, const ImportEnd& end) {
 
 }  // namespace
 
-size_t count_content_bytes(const AppendContent& content) {
-  size_t byte_count = sizeof(AppendEntry);
-  if (const auto* wal = std::get_if<WalChunk>(&content)) {
-    byte_count += wal->bytes.size() + wal->digests.size();
-  } else if (const auto* import = std::get_if<ImportChunk>(&content)) {
-    byte_count += import->sizes.size() * sizeof(ImportChunk::ForkSize);
-    for (const ImportChunk::PageRun& run : import->runs) byte_count += run.pages.size();
-  }
-  return byte_count;
-}
-
 Result<LogTail> validate_append(LogTail tail, const AppendContent& content) {
   RETURN_IF_ERROR(std::visit([&](const auto& part) { return apply_content(tail, part); }, content));
   tail.position.lsn = tail.cursor.end_lsn;

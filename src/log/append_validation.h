@@ -4,9 +4,6 @@
 
 namespace pagestore {
 
-// Returns the approximate encoded size of content.
-[[nodiscard]] size_t count_content_bytes(const AppendContent& content);
-
 // Checks that content can follow tail, and returns tail with the cursor, the LSN and the import
 // state after it. Returns kInvalidWal or kInvalidArgument with the cause. Thread-safe.
 Result<LogTail> validate_append(LogTail tail, const AppendContent& content);

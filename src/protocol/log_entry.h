@@ -73,6 +73,18 @@ struct AppendEntry {
   AppendContent content;
 };
 
+// Returns the approximate encoded size of content.
+[[nodiscard]] inline size_t count_content_bytes(const AppendContent& content) {
+  size_t byte_count = sizeof(AppendEntry);
+  if (const auto* wal = std::get_if<WalChunk>(&content)) {
+    byte_count += wal->bytes.size() + wal->digests.size();
+  } else if (const auto* import = std::get_if<ImportChunk>(&content)) {
+    byte_count += import->sizes.size() * sizeof(ImportChunk::ForkSize);
+    for (const ImportChunk::PageRun& run : import->runs) byte_count += run.pages.size();
+  }
+  return byte_count;
+}
+
 // Fences every earlier writer.
 struct WriterEntry {
   uint64_t writer_epoch = 0;
