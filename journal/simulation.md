@@ -22,9 +22,20 @@ stand-in for the others.
 A seed costs about 0.11 s of CPU for about 12 s of virtual time, 14 faults, 170 acknowledged
 appends, 440 answered reads and 3.6 splits. The profile is flat: no function takes 5%.
 
-Seeds 1 to 100,000 on commit 2bdc5b4 took 14 minutes on 16 cores: 1.36 million faults, 17 million
-acknowledged appends, 47 million answered reads, and 353,000 committed and 9,000 aborted splits. No
-answer was wrong. Two seeds did not recover; they are the last two bugs below.
+Seeds 1 to 100,000 were run on these commits:
+
+| Commit | Failing seeds | Faults | Acknowledged appends | Answered reads | Committed splits | Aborted splits |
+|---|---|---|---|---|---|---|
+| 2bdc5b4 | 2 | 1.36 million | 17 million | 47 million | 353,000 | 9,000 |
+| 78fdbf7 | 0 | 1,363,098 | 17,014,439 | 47,951,485 | 372,474 | 8,790 |
+| 498157f | 0 | 1,362,740 | 16,994,119 | 47,922,596 | 372,349 | 8,820 |
+
+The first run took 14 minutes on 16 cores. No answer was wrong, but two seeds did not recover; they
+are the last two bugs below. The failure of commit 31a5505 is described there too. The last
+two commits were each run once, in under two minutes on 20 VMs of 8 cores, with
+`simulate_cluster --first-seed A --seed-count 5000 --jobs 8`. A seed took 0.08 to 0.17 s of CPU,
+depending on the VM. The totals of these two runs nearly agree, so they are probably not 200,000
+independent samples.
 
 ## Bugs found
 
