@@ -72,6 +72,30 @@ written ahead.
 `tests/faults` adds the 60 cases of the split matrix on one machine. With `tests/cluster/test_routing.py`
 it took 102 s with 8 processes on a loaded 32-core machine, and 457 s on 2 cores.
 
+## Repetition after the last server change
+
+A second model, which had written none of the system either, repeated the check with the same layout
+and load. Three such clusters ran side by side, each with its own workload seeds. They got the same
+schedule of faults, so a round has three executions but only one schedule. The other counts are sums.
+
+| Round | Commit | Load and further faults | Faults on each cluster | Splits | Acknowledged appends | Checked answers | Result |
+|---|---|---|---|---|---|---|---|
+| 9 | 574cbd0 | As 4; empty and full shard disks | 45 | 386 | 289,332 | 200,717 | Passed |
+| 10 | 574cbd0 | Load of 1, with its small caches; faults of 4, empty shard disks | 41 | 316 | 214,238 | 414,495 | Passed, at 0.8 GB of memory |
+| 11 | 498157f | As 9 | 48 | 315 | 270,485 | 199,051 | Passed, at 0.8 GB |
+| 12 | 498157f | Load of 1; an empty log disk, power loss of all shard servers, pauses, 20% packet loss | 43 | 241 | 226,340 | 463,169 | Passed |
+| 13 | 498157f | Load of 4; a log and a shard server destroyed, then MinIO cut off, power loss of all etcd members | 38 | 319 | 340,777 | 232,463 | Passed, at 2.1 GB |
+
+Commit 498157f thus passed 387 faults (129 on each cluster) and 875 splits. All 45 checkers of the
+five rounds ended without a violation, and no server crashed. No round was discarded or repeated.
+
+- No split was aborted, so these rounds do not test that outcome.
+- The longest read took 48 s. Failed reads, direct ones included, outnumbered the answers by 6 to 19
+  times. The checker allows transient errors, so the rounds say nothing about availability.
+- After power losses in round 12, two cached layers failed their CRC and were repaired from MinIO.
+  Cache files are not synced, so this is expected, but it is logged as corruption.
+- Memory is the highest peak of any shard server since its last restart.
+
 ## Defects found
 
 None broke P1 to P4 or P6. All of them stopped progress.
@@ -85,8 +109,8 @@ None broke P1 to P4 or P6. All of them stopped progress.
    batches for minutes. A replica now runs 8 FSM leaf reads and queues 256, and a batch ends when its
    caller has timed out.
 3. **Waiting reads held whole chunks,** 1.8 GB with a disk cache of a fifth of the data. A point read
-   now copies its block, and a worker has at most 1,024 fetches. The undersized cache was not run
-   again after this change.
+   now copies its block, and a worker has at most 1,024 fetches. Rounds 10 and 12 ran the
+   undersized cache again.
 4. **My first queue was unfair.** Under AddressSanitizer, which overloads the servers, `verify` and
    retention never got into it. A limit for each connection and page fixed three of four failing
    tests. In the fourth, retention of a small table timed out behind a hot FSM leaf, so one page now
@@ -104,10 +128,21 @@ clear, so the checker reported P4 and not P6; the defect tests now run without d
 unfenced writers waited for appends, which that defect stops. After the first fix, the storage test
 of a read that races with compaction needed layers of several chunks, to keep its read in progress.
 
+The second model reviewed these four replacements; commit 0c9debe has its additions.
+
+| Replacement | Verdict |
+|---|---|
+| Both controllers paused | As strict. The former test was never committed, so I planted the bug instead: with a map that accepts a commit after an abort, the test failed in 4 of 4 runs |
+| No digests, and later no audit | As strict for the checker, but no defect met the default configuration any more. A further test plants the four defects with both enabled, and a correct cluster must pass with both disabled |
+| No wait for appends | The same assertion, after 20 writers instead of 2. Its shorter takeover interval had no run on a correct cluster, and now has one. A refused append satisfies it too. Requiring a lost append passed 3 of 3 runs, but I dropped that: refusals can use up the limit of 10 reports |
+| 200 pages instead of 8 | The same assertions, and it still requires that both reads are in progress. Layers of one chunk were no longer raced; a further test deletes them before the first fetch |
+
 ## What remains
 
 - An FSM read at an old LSN replays every heap page that has changed since the leaf's last image.
   About 170 answered FSM reads a second, at mixed LSNs, saturated the shard servers before the
   faults of round 3. A server then refuses them, but splits and replay slow down: up to 217 s for a split in round 3.
-- An overloaded shard server still reaches about twice a memory budget of 256 MiB.
+- A shard server exceeds a memory budget of 256 MiB: commonly twice, and in round 13 the three servers
+  that restarted with empty disks, each beside one other server, peaked at 1.4 to 2.1 GB. After
+  the load they had 0.15 to 0.18 GB allocated and 0.9 to 1.3 GB resident. The cause is not known.
 - A server that returns gets no shards back, so after many faults one or two servers hold them all.
