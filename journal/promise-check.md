@@ -90,7 +90,7 @@ Commit 498157f thus passed 387 faults (129 on each cluster) and 875 splits. All 
 five rounds ended without a violation, and no server crashed. No round was discarded or repeated.
 
 - No split was aborted, so these rounds do not test that outcome.
-- The longest read took 48 s. Failed reads, direct ones included, outnumbered the answers by 6 to 19
+- The longest read took 48 s. Failed reads, direct ones included, outnumbered the answers by 6 to 20
   times. The checker allows transient errors, so the rounds say nothing about availability.
 - After power losses in round 12, two cached layers failed their CRC and were repaired from MinIO.
   Cache files are not synced, so this is expected, but it is logged as corruption.
