@@ -29,6 +29,7 @@ PostgreSQL 15.20. Every run splits a shard during each append.
 |---|---|
 | The SQL workloads in 7 configurations, 4 LSNs each | No difference. Every page-changing record type occurs. |
 | Random workload, seeds 1 to 200, up to 3 LSNs each (commit 386cd81) | No difference; 798 s with 5 workers |
+| Random workload, seeds 201 to 400 (commit 0c9debe) | No difference; 581 s with 10 workers |
 | Random workload during a throttled base backup with 1 MB of shared buffers, seeds 1 to 12 | No difference |
 | Random workload with a retention of 0 s, then a crash of every node, seeds 1 to 30 | No difference |
 | PostgreSQL's regression SQL with `wal_consistency_checking=all` and LZ4; 8 shards, stripe size 7, 4 LSNs | No difference in 3.9 GB of WAL, 1,994,107 page-changing records of 74 types and 2,131,576 verification images |

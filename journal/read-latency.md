@@ -96,5 +96,24 @@ and ingest of about 4 ms, with no single slow function. Two things would test it
 2. Sending pieces before the commit, so that shards ingest while the disks sync and a commit only
    advances the position. The in-memory layer would have to undo a replaced suffix.
 
-Not built: compressed layers, pushed FSM values, eager redo and other stripe sizes. At 240 MB/s the
+## Commits that fall seconds behind
+
+In two of nine full runs of 0c9debe and 498157f, commits fell 1 and 3.6 s behind; the others had a p99 of 17
+to 50 ms. Cached layers are never synced, so 7 to 10 GiB of them are dirty at the end of a run, and the
+kernel starts to write back at about a tenth of the memory. I suspect that burst, but have not caught it
+with the counters running. To prevent it, I made each large buffered write wait for its own writeback
+(`sync_file_range`). Three alternating runs each:
+
+| | Log rate, MB/s | Commit p99, ms | Read p99 of all shards, us | I/O wait |
+|---|---|---|---|---|
+| Lazy writeback (kept) | 120, 120, 120 | 33, 36, 26 | 2,879; 1,503; 1,727 | 0-2% |
+| Immediate writeback | 93, 120, 120 | 7,274; 4,030; 2,425 | 466,943; 3,007; 434,175 | 3-20% |
+
+It was far worse. It also shows that **the 30 s job depends on deferred writes**: this disk cannot take
+the journals, the archive and two copies of every layer at 120 MB/s. A steady state on one disk needs
+fewer bytes: compressed layers and archive, or no local copy when the object store is a local directory.
+
+## Not built
+
+Compressed layers, pushed FSM values, eager redo and other stripe sizes. At 240 MB/s the
 disk had 1.3 GB/s of writes and up to 22% I/O wait, and the log reached 178 MB/s.
