@@ -8,21 +8,68 @@
 namespace pagestore {
 namespace {
 
+// These bound the work between two polls of the event loop.
+constexpr size_t kPiecesPerStep = 256;
+constexpr size_t kKeysPerStep = 256;
+// A background read has one small request in flight, and pauses after each.
+constexpr size_t kKeysPerBackgroundStep = 8;
+constexpr Duration kBackgroundPause = 500us;
+
 struct SlotUpdate {
   BlockNumber heap_block = 0;
   FsmUpdate update;
 };
 
-Result<std::vector<PageKey>> get_distinct_heap_keys(std::span<const Piece> candidates) {
+// Consecutive kFsmCandidate pieces.
+struct CandidateRun {
+  size_t piece_count = 0;
+  std::vector<PageKey> heap_keys;  // Distinct.
+};
+
+// Returns the run at the start of pieces, which may be empty.
+Task<Result<CandidateRun>> read_candidate_run(Scheduler& scheduler, std::span<const Piece> pieces) {
   std::bitset<postgres::kSlotsPerFsmPage> seen_slots;
-  std::vector<PageKey> keys;
-  for (const Piece& piece : candidates) {
-    ASSIGN_OR_RETURN(const BlockNumber heap_block, read_block_payload(piece));
+  CandidateRun run;
+  for (const Piece& piece : pieces) {
+    if (piece.kind != PieceKind::kFsmCandidate) break;
+    CO_ASSIGN_OR_RETURN(const BlockNumber heap_block, read_block_payload(piece));
     const size_t slot = heap_block % postgres::kSlotsPerFsmPage;
-    if (!seen_slots[slot]) keys.push_back({piece.key.relation, Fork::kMain, heap_block});
+    if (!seen_slots[slot]) run.heap_keys.push_back({piece.key.relation, Fork::kMain, heap_block});
     seen_slots[slot] = true;
+    if (++run.piece_count % kPiecesPerStep == 0) co_await yield_to_io(scheduler);
   }
-  return keys;
+  co_return run;
+}
+
+// Returns the last update in (after_lsn, lsn] of each of keys that has one.
+Task<Result<std::vector<SlotUpdate>>> fetch_last_updates(FsmReplayContext context,
+                                                         std::span<const PageKey> keys,
+                                                         Lsn after_lsn, Lsn lsn) {
+  const bool is_background = context.priority == ReadPriority::kBackground;
+  const size_t step_key_count = is_background ? kKeysPerBackgroundStep : kKeysPerStep;
+  std::vector<Future<Result<std::vector<std::optional<FsmUpdate>>>>> replies;
+  std::vector<SlotUpdate> updates;
+  TaskGroup tasks;
+  size_t requested_count = 0;
+  for (size_t index = 0; index < keys.size();) {
+    while (requested_count < keys.size() && (!is_background || requested_count == index)) {
+      if (requested_count > 0) {
+        co_await sleep_for(context.scheduler, is_background ? kBackgroundPause : 0us);
+      }
+      const auto part =
+          keys.subspan(requested_count, std::min(step_key_count, keys.size() - requested_count));
+      replies.push_back(
+          start_task(context.scheduler, tasks,
+                     context.database.get_fsm_updates({part.begin(), part.end()}, after_lsn, lsn)));
+      requested_count += part.size();
+    }
+    CO_ASSIGN_OR_RETURN(const auto reply, co_await replies[index / step_key_count]);
+    for (const std::optional<FsmUpdate>& update : reply) {
+      if (update) updates.push_back({keys[index].block, *update});
+      ++index;
+    }
+  }
+  co_return updates;
 }
 
 // Extends updates, which hold the last one of each heap block, by all earlier ones.
@@ -38,26 +85,21 @@ Task<Status> add_earlier_updates(Database& database, RelationId relation, Lsn af
   co_return {};
 }
 
-// Applies the updates that consecutive kFsmCandidate pieces stand for, up to lsn.
-Task<Status> apply_candidates(Database& database, std::span<const Piece> candidates, Lsn lsn,
-                              Value& value) {
-  const Lsn after_lsn = candidates.front().lsn - 1;
-  CO_ASSIGN_OR_RETURN(const std::vector<PageKey> keys, get_distinct_heap_keys(candidates));
-  CO_ASSIGN_OR_RETURN(const auto last_updates,
-                      co_await database.get_fsm_updates(keys, after_lsn, lsn));
-  std::vector<SlotUpdate> updates;
-  for (size_t index = 0; index < keys.size(); ++index) {
-    if (last_updates[index]) updates.push_back({keys[index].block, *last_updates[index]});
-  }
+// Applies the updates of the heap pages `keys` in (after_lsn, lsn].
+Task<Status> apply_updates(FsmReplayContext context, std::span<const PageKey> keys, Lsn after_lsn,
+                           Lsn lsn, Value& value) {
+  CO_ASSIGN_OR_RETURN(std::vector<SlotUpdate> updates,
+                      co_await fetch_last_updates(context, keys, after_lsn, lsn));
   // A page that a base backup copied in mid-write remembers overwritten values in its inner nodes.
   if (value.page && !postgres::is_fsm_tree_consistent(*value.page)) {
     CO_RETURN_IF_ERROR(
-        co_await add_earlier_updates(database, keys.front().relation, after_lsn, updates));
+        co_await add_earlier_updates(context.database, keys.front().relation, after_lsn, updates));
+    std::ranges::sort(updates, {}, [](const SlotUpdate& slot) { return slot.update.lsn; });
   }
-  std::ranges::sort(updates, {}, [](const SlotUpdate& slot) { return slot.update.lsn; });
   if (!updates.empty() && !value.page) value.page.emplace();
-  for (const SlotUpdate& slot : updates) {
+  for (size_t count = 0; const SlotUpdate& slot : updates) {
     postgres::set_fsm_leaf_slot(*value.page, slot.heap_block, slot.update.value);
+    if (++count % kKeysPerStep == 0) co_await yield_to_io(context.scheduler);
   }
   co_return {};
 }
@@ -96,19 +138,18 @@ Task<Status> apply_other_piece(Database& database, const Piece& piece, Value& va
 
 }  // namespace
 
-Task<Status> apply_fsm_pieces(Database& database, PageKey key, std::span<const Piece> pieces,
+Task<Status> apply_fsm_pieces(FsmReplayContext context, PageKey key, std::span<const Piece> pieces,
                               Lsn lsn, Value& value) {
   while (!pieces.empty()) {
-    const size_t candidate_count =
-        std::ranges::find_if(
-            pieces, [](const Piece& piece) { return piece.kind != PieceKind::kFsmCandidate; }) -
-        pieces.begin();
+    CO_ASSIGN_OR_RETURN(const CandidateRun run,
+                        co_await read_candidate_run(context.scheduler, pieces));
     Status status;
-    if (candidate_count == 0) {
-      status = co_await apply_other_piece(database, pieces.front(), value);
+    if (run.piece_count == 0) {
+      status = co_await apply_other_piece(context.database, pieces.front(), value);
     } else {
-      const Lsn end_lsn = candidate_count < pieces.size() ? pieces[candidate_count].lsn - 1 : lsn;
-      status = co_await apply_candidates(database, pieces.first(candidate_count), end_lsn, value);
+      const Lsn end_lsn = run.piece_count < pieces.size() ? pieces[run.piece_count].lsn - 1 : lsn;
+      status =
+          co_await apply_updates(context, run.heap_keys, pieces.front().lsn - 1, end_lsn, value);
     }
     if (!status) {
       // Retention passes a piece only after an image has replaced it, which a retry finds.
@@ -116,7 +157,7 @@ Task<Status> apply_fsm_pieces(Database& database, PageKey key, std::span<const P
       co_return make_error(code == ErrorCode::kLsnTooOld ? ErrorCode::kUnavailable : code,
                            "cannot resolve key={} at lsn={}: {}", key, lsn, status.error());
     }
-    pieces = pieces.subspan(std::max<size_t>(candidate_count, 1));
+    pieces = pieces.subspan(std::max<size_t>(run.piece_count, 1));
   }
   co_return {};
 }

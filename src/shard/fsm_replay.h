@@ -11,8 +11,14 @@
 
 namespace pagestore {
 
+struct FsmReplayContext {
+  Scheduler& scheduler;
+  Database& database;
+  ReadPriority priority;
+};
+
 // Implements ShardStoreHost::apply_dependent_pieces.
-Task<Status> apply_fsm_pieces(Database& database, PageKey key, std::span<const Piece> pieces,
+Task<Status> apply_fsm_pieces(FsmReplayContext context, PageKey key, std::span<const Piece> pieces,
                               Lsn lsn, Value& value);
 
 // Returns the size of a fork at lsn, given the value of its size key there.

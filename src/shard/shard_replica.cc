@@ -335,8 +335,9 @@ ShardStatus ShardReplica::get_status() const {
 }
 
 Task<Status> ShardReplica::apply_dependent_pieces(PageKey key, std::span<const Piece> pieces,
-                                                  Lsn lsn, Value& value) {
-  return apply_fsm_pieces(database_->get_client(), key, pieces, lsn, value);
+                                                  Lsn lsn, ReadPriority priority, Value& value) {
+  return apply_fsm_pieces({context_.worker.runtime, database_->get_client(), priority}, key, pieces,
+                          lsn, value);
 }
 
 Task<Status> ShardReplica::replay_log(uint64_t first_index, uint64_t last_index,

@@ -66,7 +66,7 @@ class ShardReplica : private ShardStoreHost {
   enum class StreamState : uint8_t { kNone, kRequested, kOpen };
 
   Task<Status> apply_dependent_pieces(PageKey key, std::span<const Piece> pieces, Lsn lsn,
-                                      Value& value) override;
+                                      ReadPriority priority, Value& value) override;
   Task<Result<ManifestPointer>> load_pointer() override;
   Task<Result<ManifestPointer>> publish_pointer(ManifestPointer pointer) override;
   void on_rewind() override { restart_stream(); }

@@ -22,6 +22,10 @@ struct Chain {
   std::vector<Piece> pieces;
   // Own the payloads that come from layer files. The other payloads belong to in-memory layers.
   std::vector<Buffer> buffers;
+  // A delta beyond this count ends the chain as a base would, and sets is_partial: the versions up
+  // to after_lsn remain to be gathered.
+  size_t max_piece_count = SIZE_MAX;
+  bool is_partial = false;
 
   void set_base_value(ValuePtr value, Lsn lsn) {
     reset_base(lsn);
@@ -37,6 +41,9 @@ struct Chain {
     if (is_base(piece.kind)) {
       reset_base(piece.lsn);
       base_piece = piece;
+    } else if (pieces.size() >= max_piece_count && piece.lsn < pieces.back().lsn) [[unlikely]] {
+      reset_base(piece.lsn);
+      is_partial = true;
     } else {
       pieces.push_back(piece);
     }
@@ -48,6 +55,7 @@ struct Chain {
     base_piece.reset();
     barrier.reset();
     after_lsn = lsn;
+    is_partial = false;
   }
 };
 

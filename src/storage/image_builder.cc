@@ -127,7 +127,11 @@ Task<> ImageBuilder::build_dependent_images() {
     const PageKey key = dependent_keys_.front();
     const Lsn lsn = state_.position.lsn;
     dependent_piece_counts_.erase(key);
-    if (Result<ValuePtr> value = co_await state_.read_value(key, lsn); value && lsn != Lsn{}) {
+    Result<ValuePtr> value = co_await state_.read_layers<ValuePtr>([&](const LayerSet& layers) {
+      if (lsn > state_.position.lsn) return state_.refuse_future_lsn<ValuePtr>(lsn);
+      return state_.reader.read_value(layers, key, lsn, true, ReadPriority::kBackground);
+    });
+    if (value && lsn != Lsn{}) {
       state_.add_image(key, lsn, std::move(*value));
       state_.context.metrics.dependent_images.Increment();
     }

@@ -48,7 +48,8 @@ bool continues_chain(const IndexEntry& entry, const KeyQuery& query) {
 std::span<const IndexEntry> find_blocks(const IndexBlock& leaf, const KeyQuery& query) {
   const IndexEntry* const last = &leaf.find_entry(query.key, query.lsn);
   const IndexEntry* first = last;
-  while (first != leaf.get_entries().data() && continues_chain(*first, query) &&
+  while (query.max_piece_count == 0 && first != leaf.get_entries().data() &&
+         continues_chain(*first, query) &&
          static_cast<size_t>(last - first) + 1 < kMaxBlocksPerRead) {
     --first;
   }
@@ -116,6 +117,7 @@ Task<Result<LayerVersions>> read_layer(StorageContext& context, const Layer& lay
         (!versions.pieces.empty() && is_base(versions.pieces.back().kind))) {
       break;
     }
+    if (query.max_piece_count != 0 && versions.pieces.size() > query.max_piece_count) break;
     query.lsn = blocks.front().first_lsn - 1;
   }
   co_return versions;

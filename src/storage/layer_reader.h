@@ -10,6 +10,8 @@ struct KeyQuery {
   uint64_t key_hash = 0;
   Lsn after_lsn;
   Lsn lsn;
+  // If not 0, read_layer may omit the older pieces once it has more than this many.
+  size_t max_piece_count = 0;
 };
 
 enum class ProbeResult : uint8_t {

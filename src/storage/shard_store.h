@@ -14,6 +14,9 @@
 
 namespace pagestore {
 
+// A background read paces its reads of other keys.
+enum class ReadPriority : uint8_t { kForeground, kBackground };
+
 // What a ShardStore needs from the shard that owns it.
 class ShardStoreHost {
  public:
@@ -22,7 +25,7 @@ class ShardStoreHost {
   // Replaces apply_pieces for a key that is_dependent. value is the key's state before pieces, and
   // becomes its state at lsn. pieces stay valid during the call.
   virtual Task<Status> apply_dependent_pieces(PageKey key, std::span<const Piece> pieces, Lsn lsn,
-                                              Value& value) = 0;
+                                              ReadPriority priority, Value& value) = 0;
   // Returns the shard's current pointer in etcd.
   virtual Task<Result<ManifestPointer>> load_pointer() = 0;
   // As publish_manifest_pointer. Also sets map_version.

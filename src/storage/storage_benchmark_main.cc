@@ -162,7 +162,8 @@ class Benchmark final : ShardStoreHost {
   }
 
  private:
-  Task<Status> apply_dependent_pieces(PageKey key, std::span<const Piece>, Lsn, Value&) override {
+  Task<Status> apply_dependent_pieces(PageKey key, std::span<const Piece>, Lsn, ReadPriority,
+                                      Value&) override {
     co_return make_error(ErrorCode::kInvalidArgument, "unexpected dependent key={}", key);
   }
   Task<Result<ManifestPointer>> load_pointer() override { co_return pointer_; }

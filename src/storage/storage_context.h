@@ -59,6 +59,7 @@ class StorageContext {
   Semaphore large_merge_permits;
   Semaphore prefetch_permits;
   Semaphore repair_permits{runtime, 2};
+  TimeSlicer dependent_read_slicer{runtime, 15us};
   // The shards that have in-memory layers, by store ID, and the total size of those.
   std::map<uint64_t, StoreState*> buffering_shards;
   size_t buffered_bytes = 0;

@@ -46,6 +46,7 @@ struct StorageOptions {
   // A key gets an image after this many deltas. See journal/storage-images.md.
   size_t image_delta_count = 256;
   size_t dependent_image_piece_count = 65536;
+  size_t dependent_step_piece_count = 128;   // That a read gathers without yielding. At least 1.
   Duration dependent_image_interval = 50ms;  // Between two such images of one shard.
 
   // The rate of the background verifier; at least 1. See journal/replay-verification.md.

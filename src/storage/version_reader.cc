@@ -23,6 +23,7 @@ bool overlaps(const StoredLayerEntry& entry, Lsn after_lsn, Lsn lsn) {
 
 KeyQuery limit_query(KeyQuery query, const StoredLayerEntry& entry, const Chain& chain) {
   query.after_lsn = std::max(chain.after_lsn, entry.covered_lsn);
+  if (chain.max_piece_count != SIZE_MAX) query.max_piece_count = chain.max_piece_count;
   return query;
 }
 
@@ -177,6 +178,7 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
       if (result == ProbeResult::kAbsent) continue;
       reads.push_back(read_layer(context_, *entry.layer, limit_query(query, entry, chain)));
       read_layers.push_back(entry.layer.get());
+      if (chain.max_piece_count != SIZE_MAX) break;
     }
     if (probe_count > 0) context_.metrics.layer_probes.Increment(probe_count);
     if (reads.empty()) break;
@@ -198,11 +200,37 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
   co_return {};
 }
 
+Task<Status> VersionReader::complete_dependent_chain(const LayerSet& layers, PageKey key, Lsn lsn,
+                                                     Chain& chain) {
+  std::vector<Chain> parts;  // Newest first.
+  size_t piece_count = 0;
+  do {
+    if (!parts.empty()) {
+      lsn = parts.back().after_lsn;
+      co_await context_.dependent_read_slicer.wait_for_turn();
+    }
+    Chain& part = parts.emplace_back(chain);
+    part.max_piece_count = context_.options.dependent_step_piece_count;
+    CO_RETURN_IF_ERROR(co_await complete_chain(layers, key, lsn, part, nullptr));
+    piece_count += part.pieces.size();
+  } while (parts.back().is_partial);
+  chain = std::move(parts.back());
+  chain.pieces.reserve(piece_count);
+  for (parts.pop_back(); !parts.empty(); parts.pop_back()) {
+    co_await context_.dependent_read_slicer.wait_for_turn();
+    chain.pieces.insert(chain.pieces.end(), parts.back().pieces.begin(), parts.back().pieces.end());
+    std::ranges::move(parts.back().buffers, std::back_inserter(chain.buffers));
+  }
+  co_return {};
+}
+
 Task<Result<Chain>> VersionReader::gather_chain(const LayerSet& layers, PageKey key, Lsn lsn,
                                                 std::vector<const Layer*>* buffer_layers) {
   CO_RETURN_IF_ERROR(check_history(layers, key, lsn));
   Chain chain;
-  CO_RETURN_IF_ERROR(co_await complete_chain(layers, key, lsn, chain, buffer_layers));
+  CO_RETURN_IF_ERROR(co_await (is_dependent(key) && buffer_layers == nullptr
+                                   ? complete_dependent_chain(layers, key, lsn, chain)
+                                   : complete_chain(layers, key, lsn, chain, buffer_layers)));
   co_return chain;
 }
 
@@ -243,7 +271,8 @@ Task<Result<Chain>> VersionReader::load_chain(const LayerSet& layers, PageKey ke
 }
 
 Task<Result<ValuePtr>> VersionReader::replay_dependent_chain(PageKey key, Lsn lsn,
-                                                             const Chain& chain) {
+                                                             const Chain& chain,
+                                                             ReadPriority priority) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Value> value, make_initial_value(key, chain));
   std::span<const Piece> pieces = chain.pieces;
   if (!pieces.empty() && pieces.front().kind == PieceKind::kImage) {
@@ -252,7 +281,7 @@ Task<Result<ValuePtr>> VersionReader::replay_dependent_chain(PageKey key, Lsn ls
   }
   if (pieces.size() >= context_.options.dependent_image_piece_count) on_long_dependent_chain(key);
   if (!pieces.empty()) {
-    CO_RETURN_IF_ERROR(co_await host_.apply_dependent_pieces(key, pieces, lsn, *value));
+    CO_RETURN_IF_ERROR(co_await host_.apply_dependent_pieces(key, pieces, lsn, priority, *value));
   }
   seal_value(*value);
   co_return value;
@@ -267,7 +296,7 @@ Task<Result<ValuePtr>> VersionReader::replay_long_chain(const LayerSet& layers, 
 }
 
 Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey key, Lsn lsn,
-                                                 bool is_entry_end) {
+                                                 bool is_entry_end, ReadPriority priority) {
   CO_RETURN_IF_ERROR(check_history(layers, key, lsn));
   Chain chain;
   CachedValue cached;
@@ -276,7 +305,9 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
     cached = *entry;
     chain.set_base_value(cached.value, std::min(cached.last_lsn, lsn));
   }
-  CO_RETURN_IF_ERROR(co_await complete_chain(layers, key, lsn, chain, nullptr));
+  CO_RETURN_IF_ERROR(co_await (is_dependent(key)
+                                   ? complete_dependent_chain(layers, key, lsn, chain)
+                                   : complete_chain(layers, key, lsn, chain, nullptr)));
   const bool has_cached_base = cached.value && chain.base_value == cached.value;
   if (has_cached_base && chain.pieces.empty() && is_intact(*cached.value)) {
     context_.metrics.cache_hits.Increment();
@@ -295,7 +326,7 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
   const ValuePtr base_value = chain.base_value;
   Result<ValuePtr> value;
   if (is_dependent(key)) {
-    value = co_await replay_dependent_chain(key, lsn, chain);
+    value = co_await replay_dependent_chain(key, lsn, chain, priority);
   } else if (chain.pieces.size() > kMaxInlinePieceCount) {
     value = co_await replay_long_chain(layers, key, std::move(chain));
   } else {
@@ -303,7 +334,7 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
   }
   if (!value && base_value && !is_intact(*base_value)) [[unlikely]] {
     evict_corrupt_value(key);
-    if (has_cached_base) co_return co_await read_value(layers, key, lsn, is_entry_end);
+    if (has_cached_base) co_return co_await read_value(layers, key, lsn, is_entry_end, priority);
     has_corrupt_image_ = true;
     co_return make_error(ErrorCode::kUnavailable, "{}", value.error().message);
   }

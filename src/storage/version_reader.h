@@ -16,8 +16,8 @@ class VersionReader {
   // Returns the cached value if no layer can have changed it, and null otherwise.
   [[nodiscard]] ValuePtr find_current_value(const LayerSet& layers, const PageKey& key, Lsn lsn);
   // is_entry_end tells that lsn ends a log entry, so that a dependent key's value may be cached.
-  Task<Result<ValuePtr>> read_value(const LayerSet& layers, PageKey key, Lsn lsn,
-                                    bool is_entry_end);
+  Task<Result<ValuePtr>> read_value(const LayerSet& layers, PageKey key, Lsn lsn, bool is_entry_end,
+                                    ReadPriority priority = ReadPriority::kForeground);
   // Returns the stored versions, finished, without consulting the page cache. If buffer_layers is
   // not null, it receives the layer of each of the chain's buffers.
   Task<Result<Chain>> gather_chain(const LayerSet& layers, PageKey key, Lsn lsn,
@@ -53,11 +53,14 @@ class VersionReader {
   // Adds every version above chain.after_lsn, and finishes the chain.
   Task<Status> complete_chain(const LayerSet& layers, PageKey key, Lsn lsn, Chain& chain,
                               std::vector<const Layer*>* buffer_layers);
+  // The same in short steps, because no flush or merge bounds the chain of a dependent key.
+  Task<Status> complete_dependent_chain(const LayerSet& layers, PageKey key, Lsn lsn, Chain& chain);
   // Checks value, the state of key at lsn, against the key's next piece if that is in memory.
   Status check_next_piece(const LayerSet& layers, const PageKey& key, Lsn lsn, const Value& value);
   // Replaces a copy barrier by the value that the key inherits.
   Task<Status> resolve_copy(const LayerSet& layers, PageKey key, Lsn lsn, Chain& chain);
-  Task<Result<ValuePtr>> replay_dependent_chain(PageKey key, Lsn lsn, const Chain& chain);
+  Task<Result<ValuePtr>> replay_dependent_chain(PageKey key, Lsn lsn, const Chain& chain,
+                                                ReadPriority priority);
   Task<Result<ValuePtr>> replay_long_chain(const LayerSet& layers, PageKey key, Chain chain);
 
   StorageContext& context_;

@@ -33,6 +33,7 @@ inline StorageOptions make_tiny_options() {
           .merge_step_bytes = 4 * kKiB,
           .image_delta_count = 8,
           .dependent_image_piece_count = 16,
+          .dependent_step_piece_count = 3,
           .compaction_fanout = 3,
           .max_layer_count = 6,
           .barrier_reclaim_interval = 1s,
@@ -57,7 +58,7 @@ class TestReplica final : public ShardStoreHost {
   Status ingest_log(uint64_t last_index = UINT64_MAX);
 
   Task<Status> apply_dependent_pieces(PageKey key, std::span<const Piece> pieces, Lsn lsn,
-                                      Value& value) override;
+                                      ReadPriority priority, Value& value) override;
   Task<Result<ManifestPointer>> load_pointer() override;
   Task<Result<ManifestPointer>> publish_pointer(ManifestPointer pointer) override;
   Task<Status> replay_log(uint64_t first_index, uint64_t last_index,
@@ -252,7 +253,8 @@ inline Task<Result<Buffer>> TestReplica::read_peer_copy(ObjectPart part) {
 }
 
 inline Task<Status> TestReplica::apply_dependent_pieces(PageKey key, std::span<const Piece> pieces,
-                                                        Lsn lsn, Value& value) {
+                                                        Lsn lsn, ReadPriority /*priority*/,
+                                                        Value& value) {
   CHECK(is_dependent(key) && !pieces.empty());
   dependent_piece_count += pieces.size();
   co_await sleep_for(node.get_runtime(),
