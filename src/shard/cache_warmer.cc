@@ -4,7 +4,21 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kHotKeysTimeout = 1s;
-constexpr Duration kMaxWarmDuration = 5s;
+constexpr Duration kMaxWarmDuration = 2s;
+// Hides the object store's latency. More readers would delay the other shards of the worker.
+constexpr size_t kReaderCount = 4;
+
+// Reads from the front of keys, which it shares with concurrent calls.
+Task<Status> read_keys(Runtime& runtime, ShardStore& store, std::span<const PageKey>& keys,
+                       TimePoint deadline) {
+  while (!keys.empty() && runtime.get_time() < deadline) {
+    const PageKey key = std::exchange(keys, keys.subspan(1)).front();
+    if (is_dependent(key)) continue;
+    std::ignore = co_await store.read_value(key, store.get_position().lsn);
+    co_await yield_to_io(runtime);
+  }
+  co_return {};
+}
 
 }  // namespace
 
@@ -17,12 +31,12 @@ Task<> load_hot_pages(const WorkerContext& context, HostedDatabase& database, Sh
       kHotKeysTimeout);
   if (!keys) co_return;
   const TimePoint deadline = context.runtime.get_time() + kMaxWarmDuration;
-  for (const PageKey& key : *keys) {
-    if (context.runtime.get_time() >= deadline) break;
-    if (is_dependent(key)) continue;
-    std::ignore = co_await store.read_value(key, store.get_position().lsn);
-    co_await yield_to_io(context.runtime);
+  std::span<const PageKey> remaining_keys = *keys;
+  std::vector<Task<Status>> readers;
+  while (readers.size() < kReaderCount) {
+    readers.push_back(read_keys(context.runtime, store, remaining_keys, deadline));
   }
+  co_await wait_for_all(context.runtime, std::move(readers));
 }
 
 }  // namespace pagestore

@@ -5,8 +5,8 @@
 
 namespace pagestore {
 
-// Reads into store's caches the pages of range that the primary of source_id has cached. Reads one
-// page at a time, so that other shards of the worker keep their latency. Ignores failures.
+// Reads into store's caches the pages of range that the primary of source_id has cached. The number
+// of pages and the duration are bounded. Ignores failures.
 Task<> load_hot_pages(const WorkerContext& context, HostedDatabase& database, ShardId source_id,
                       HashRange range, ShardStore& store);
 

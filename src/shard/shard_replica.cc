@@ -318,10 +318,12 @@ Task<> ShardReplica::warm_caches() {
   // Warm caches only reduce latency, so a failure is not retried.
   while (!is_caught_up()) co_await sleep_for(context_.worker.runtime, kPollInterval);
   const std::shared_ptr<ShardStore> store = store_;
-  std::ignore = co_await store->prefetch_layers();
-  const ShardInfo& info = get_info();
-  const ShardId source_id = info.state == ShardState::kStaged ? info.parent_id : shard_id_;
-  co_await load_hot_pages(context_.worker, *database_, source_id, info.range, *store);
+  const ShardInfo info = get_info();
+  const bool is_child = info.state == ShardState::kStaged;
+  // A child fetches blocks on demand, so that the duration of a split is independent of its size.
+  if (!is_child) std::ignore = co_await store->prefetch_layers();
+  co_await load_hot_pages(context_.worker, *database_, is_child ? info.parent_id : shard_id_,
+                          info.range, *store);
   is_warm_ = true;
 }
 
