@@ -96,6 +96,10 @@ Task<> ReadDriver::run_schedule(ReadClass read_class) {
     if (overdue_count % kMaxReadsWithoutPolling == kMaxReadsWithoutPolling - 1) {
       co_await yield_to_io(context_.runtime);
     }
+    if (spec_.max_outstanding_read_count != 0 &&
+        outstanding_read_count_ >= spec_.max_outstanding_read_count) {
+      continue;
+    }
     while (context_.outstanding_read_count >= kMaxOutstandingReads &&
            get_current_time() < window.end_time + kSendTimeout) {
       co_await sleep_for(context_.runtime, 1ms);
@@ -114,6 +118,7 @@ void ReadDriver::send_read(ReadClass read_class, TimePoint scheduled_time) {
     context_.statistics.send_delay.add_value(to_microseconds(now - scheduled_time));
   }
   ++context_.outstanding_read_count;
+  ++outstanding_read_count_;
   Acknowledgement& source = choose_acknowledgement(read_class, now);
   if (read_class == ReadClass::kScan) {
     const auto& scans = source.probes.scans;
@@ -152,6 +157,8 @@ ProbeKind ReadDriver::choose_probe_kind(ReadClass read_class) {
       return ProbeKind::kSize;
     case ReadClass::kMapPage:
       return ProbeKind::kMapPage;
+    case ReadClass::kStaticPage:
+      return ProbeKind::kStaticPage;
     default:
       return ProbeKind::kSkewedPage;
   }
@@ -167,6 +174,7 @@ Task<> ReadDriver::read_key(ReadClass read_class, TimePoint scheduled_time, Prob
     });
   }
   --context_.outstanding_read_count;
+  --outstanding_read_count_;
   recorder_.record_read(read_class, {scheduled_time, get_current_time()}, value ? 1 : 0, probe.key,
                         lsn, database_.get_route().map);
   if (value) {
@@ -181,6 +189,7 @@ Task<> ReadDriver::read_scan(TimePoint scheduled_time, std::vector<Probe> probes
   std::ranges::transform(probes, keys.begin(), &Probe::key);
   Result<std::vector<PageData>> pages = co_await database_.get_pages(std::move(keys), lsn);
   --context_.outstanding_read_count;
+  --outstanding_read_count_;
   recorder_.record_read(ReadClass::kScan, {scheduled_time, get_current_time()},
                         pages ? probes.size() : 0, probes.front().key, lsn,
                         database_.get_route().map);

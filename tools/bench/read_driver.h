@@ -49,6 +49,7 @@ class ReadDriver {
   std::deque<Acknowledgement> acknowledgements_;  // Oldest first.
   uint64_t just_acknowledged_count_ = 0;
   TimePoint next_lag_sample_time_ = TimePoint::max();
+  size_t outstanding_read_count_ = 0;
   TaskGroup tasks_;
 };
 

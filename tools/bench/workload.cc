@@ -25,6 +25,7 @@ void scale_count(Integer& count, double factor) {
 
 void scale_size(DatabaseSpec& database, double factor) {
   scale_count(database.compute.page_count, factor);
+  scale_count(database.compute.static_page_count, factor);
   scale_count(database.compute.cache_page_count, factor);
 }
 

@@ -18,9 +18,11 @@ enum class ReadClass : uint8_t {
   kScan,
   kSize,
   kMapPage,
+  kStaticPage,
 };
-constexpr std::array<std::string_view, 7> kReadClassNames{
-    "just_acknowledged", "cache_miss", "lagging_replica", "history", "scan", "size", "map_page"};
+constexpr std::array<std::string_view, 8> kReadClassNames{
+    "just_acknowledged", "cache_miss", "lagging_replica", "history", "scan", "size",
+    "map_page",          "static_page"};
 
 // Linear between its points, and constant before the first and after the last.
 struct RateCurve {
@@ -47,6 +49,8 @@ struct DatabaseSpec {
   double replica_lag_seconds = 1;
   double history_seconds = 60;
   uint32_t pages_per_scan = 128;
+  // If not 0, a read that is due while this many of the database are unanswered is skipped.
+  uint32_t max_outstanding_read_count = 0;
 
   [[nodiscard]] double get_read_rate(ReadClass read_class) const {
     return reads_per_second[static_cast<size_t>(read_class)];

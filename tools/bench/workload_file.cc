@@ -61,6 +61,7 @@ void read_schema(TableReader reader, generator::ComputeOptions& options) {
   reader.read_number("row_bytes", options.row_bytes, 64, 1024);
   reader.read_number("update_bytes", options.update_bytes, 8, options.row_bytes - 24);
   reader.read_number("staging_table_pages", options.staging_table_pages, 2, 1 << 20);
+  reader.read_number("static_row_bytes", options.static_row_bytes, 32, 8160);
 }
 
 void read_mix(TableReader reader, generator::ComputeOptions& options) {
@@ -98,6 +99,7 @@ void read_reads(TableReader reader, DatabaseSpec& database) {
   reader.read_number("replica_lag_seconds", database.replica_lag_seconds, 0, retention_seconds);
   reader.read_number("history_seconds", database.history_seconds, 0, retention_seconds);
   reader.read_number("scan_pages", database.pages_per_scan, 1, 65536);
+  reader.read_number("max_outstanding", database.max_outstanding_read_count, 1, 100'000);
 }
 
 void read_group(TableReader& reader, DatabaseGroup& group) {
@@ -108,6 +110,7 @@ void read_group(TableReader& reader, DatabaseGroup& group) {
   reader.read_number("size_exponent", group.size_exponent, 0, 4);
   reader.read_number("activity_exponent", group.activity_exponent, 0, 4);
   read_mib(reader, "size_mib", kPagesPerMib, compute.page_count);
+  reader.read_number("static_pages", compute.static_page_count, 0, 0x1p34);
   read_mib(reader, "compute_cache_mib", kPagesPerMib, compute.cache_page_count);
   reader.read_number("shards", database.shard_count, 1, kMaxInitialShardCount);
   reader.read_number("stripe_size_pages", compute.stripe_size_pages, 1, UINT32_MAX);

@@ -55,7 +55,7 @@ std::optional<BlockNumber> Compute::get_fork_size(const ForkId& fork_id) const {
 
 Page Compute::get_page(const PageKey& key) const {
   for (size_t index = 0; index < partitions_.size(); ++index) {
-    if (const ModelPage* page = partitions_[index]->get_catalog().find_page(key)) {
+    if (const std::optional<ModelPage> page = partitions_[index]->find_page(key)) {
       Page bytes = page->bytes;
       if (page->is_logged) store_page_lsn(bytes.data(), sequencer_.get_page_lsn(index, page->slot));
       return bytes;

@@ -27,10 +27,13 @@ Status validate_options(const ComputeOptions& options) {
   RETURN_IF_ERROR(check_range("zipf_exponent", options.zipf_exponent, 0, 4));
   RETURN_IF_ERROR(check_range("hot_fraction", options.hot_fraction, 0, 1));
   RETURN_IF_ERROR(check_range("stripe_size_pages", options.stripe_size_pages, 1, UINT32_MAX));
-  if (options.row_bytes % 8 != 0 || options.update_bytes % 8 != 0) {
+  RETURN_IF_ERROR(check_range("static_page_count", options.static_page_count, 0, 0x1p34));
+  RETURN_IF_ERROR(check_range("static_row_bytes", options.static_row_bytes, 32, 8160));
+  if ((options.row_bytes | options.update_bytes | options.static_row_bytes) % 8 != 0) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "row_bytes ({}) and update_bytes ({}) must be multiples of 8",
-                      options.row_bytes, options.update_bytes);
+                      "row_bytes ({}), update_bytes ({}) and static_row_bytes ({}) must be "
+                      "multiples of 8",
+                      options.row_bytes, options.update_bytes, options.static_row_bytes);
   }
   for (size_t index = 0; index < options.mix.size(); ++index) {
     RETURN_IF_ERROR(check_range(fmt::format("the weight of {}", kOperationNames[index]),

@@ -47,6 +47,10 @@ struct ComputeOptions {
   uint32_t row_bytes = 128;    // A multiple of 8, with the tuple header.
   uint32_t update_bytes = 16;  // Bytes that an update changes; a multiple of 8.
   uint32_t staging_table_pages = 8;
+  // Further pages of the preload that never change, and need no memory. Each holds one row, of
+  // which 32 bytes identify the page and the rest is random. The length is a multiple of 8.
+  uint64_t static_page_count = 0;
+  uint32_t static_row_bytes = 32;
 
   OperationMix mix = kUniformMix;
   uint32_t operations_per_transaction = 4;

@@ -14,7 +14,7 @@ namespace pagestore::generator {
 namespace {
 
 constexpr ProbeCounts kProbeCounts{
-    .by_kind = {4, 4, 4, 4, 4}, .scan_count = 1, .pages_per_scan = 4};
+    .by_kind = {4, 4, 4, 4, 4, 4}, .scan_count = 1, .pages_per_scan = 4};
 
 // Feeds the log of a Compute to the reference replayer.
 class Replay {
@@ -122,6 +122,19 @@ TEST(ComputeTest, ReferenceReplaysRandomOptionsToTheModelPages) {
          .drift_interval_bytes = 100 * kKiB,
          .cache_page_count = 10});
     replay.run_and_compare(200, 8 * kKiB, 20);
+  }
+}
+
+TEST(ComputeTest, ReferenceReplaysStaticTablesToTheComputedPages) {
+  for (const uint32_t row_bytes : {32, 8160}) {
+    Replay replay({.partition_count = 3, .static_page_count = 1001, .static_row_bytes = row_bytes});
+    replay.run_and_compare(100, 8 * kKiB, 50);
+    uint64_t static_page_count = 0;
+    const std::vector<ForkId> fork_ids = replay.compute.list_forks();
+    for (const ForkId& fork_id : std::span(fork_ids).first(3)) {
+      static_page_count += *replay.compute.get_fork_size(fork_id);
+    }
+    EXPECT_EQ(static_page_count, 1001);
   }
 }
 

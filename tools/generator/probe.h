@@ -15,8 +15,9 @@ enum class ProbeKind : uint8_t {
   kUncachedPage,  // A kSkewedPage that misses the compute's cache.
   kMapPage,       // A VM or FSM page.
   kSize,          // The size of a fork, which may not exist.
+  kStaticPage,    // A uniformly chosen page of the static tables; a kSkewedPage if there are none.
 };
-constexpr size_t kProbeKindCount = 5;
+constexpr size_t kProbeKindCount = 6;
 
 struct Probe {
   PageKey key;

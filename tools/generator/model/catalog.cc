@@ -70,7 +70,7 @@ std::optional<BlockNumber> Catalog::get_fork_size(const ForkId& fork_id) const {
   if (found == relations_.end() || !found->second.forks[static_cast<size_t>(fork_id.fork)]) {
     return std::nullopt;
   }
-  return found->second.get_block_count(fork_id.fork);
+  return std::max(found->second.get_block_count(fork_id.fork), found->second.static_block_count);
 }
 
 void Catalog::list_forks(std::vector<ForkId>& fork_ids) const {

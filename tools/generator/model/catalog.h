@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "tools/generator/model/page_arena.h"
@@ -14,6 +15,7 @@ struct Relation {
   RelationId id;
   // Indexed by Fork; empty if the fork does not exist. Pages belong to the Catalog.
   std::array<std::optional<std::vector<ModelPage*>>, kAllForks.size()> forks;
+  BlockNumber static_block_count = 0;  // Of a main fork whose pages StaticTables computes.
 
   [[nodiscard]] BlockNumber get_block_count(Fork fork = Fork::kMain) const {
     const auto& pages = forks[static_cast<size_t>(fork)];
@@ -41,6 +43,11 @@ class Catalog {
   }
   // Has no effect on a missing or shorter fork.
   void truncate_fork(Relation& relation, Fork fork, BlockNumber block_count);
+
+  // Returns the first of slot_count consecutive slots that no page of the catalog will have.
+  uint32_t reserve_slots(uint32_t slot_count) {
+    return std::exchange(slot_count_, slot_count_ + slot_count);
+  }
 
   // Returns nullptr for an absent page.
   [[nodiscard]] ModelPage* find_page(const PageKey& key) const;

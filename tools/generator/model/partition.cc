@@ -10,6 +10,7 @@ namespace pagestore::generator {
 Partition::Partition(const ComputeOptions& options, uint32_t partition_index)
     : session_(options, partition_index),
       partition_index_(partition_index),
+      static_tables_(session_, partition_index),
       staging_table_(session_) {
   const uint64_t table_count = uint64_t{options.partition_count} * options.tables_per_partition;
   for (uint32_t index = 0; index < options.tables_per_partition; ++index) {
@@ -24,7 +25,11 @@ Slice Partition::generate_preload_slice(size_t byte_count) {
   RecordBuilder& builder = session_.builder;
   const uint64_t end = builder.get_total_bytes() + byte_count / session_.options.partition_count;
   while (!is_preloaded() && builder.get_total_bytes() <= end) {
-    if (!tables_[preloaded_table_count_].preload_page()) ++preloaded_table_count_;
+    if (!static_tables_.is_preloaded()) {
+      static_tables_.preload_pages();
+    } else if (!tables_[preloaded_table_count_].preload_page()) {
+      ++preloaded_table_count_;
+    }
   }
   reset_byte_budget();
   return builder.take_slice();
@@ -53,6 +58,11 @@ Slice Partition::generate_slice(size_t byte_count, const ProbeCounts& probe_coun
   add_probes(slice, probe_counts);
   ++slice_count_;
   return slice;
+}
+
+std::optional<ModelPage> Partition::find_page(const PageKey& key) const {
+  if (const ModelPage* page = session_.catalog.find_page(key)) return *page;
+  return static_tables_.find_page(key);
 }
 
 void Partition::run_transaction() {
@@ -89,8 +99,7 @@ uint32_t Partition::get_share(uint32_t count) const {
 void Partition::add_probes(Slice& slice, const ProbeCounts& counts) {
   for (size_t kind = 0; kind < kProbeKindCount; ++kind) {
     for (uint32_t count = get_share(counts.by_kind[kind]); count > 0; --count) {
-      const PageKey key = choose_probe_key(static_cast<ProbeKind>(kind), slice);
-      slice.probes[kind].push_back(capture_probe(key));
+      slice.probes[kind].push_back(choose_probe(static_cast<ProbeKind>(kind), slice));
     }
   }
   for (uint32_t count = get_share(counts.scan_count); count > 0; --count) {
@@ -102,6 +111,13 @@ void Partition::add_probes(Slice& slice, const ProbeCounts& counts) {
       scan.push_back(capture_probe({heap.id, Fork::kMain, block}));
     }
   }
+}
+
+DraftProbe Partition::choose_probe(ProbeKind kind, const Slice& slice) {
+  if (kind == ProbeKind::kStaticPage && static_tables_.get_page_count() > 0) {
+    return static_tables_.choose_probe();
+  }
+  return capture_probe(choose_probe_key(kind, slice));
 }
 
 PageKey Partition::choose_probe_key(ProbeKind kind, const Slice& slice) {

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "tools/generator/model/staging_table.h"
+#include "tools/generator/model/static_tables.h"
 #include "tools/generator/model/table.h"
 
 namespace pagestore::generator {
@@ -23,6 +24,8 @@ class Partition {
   void reset_byte_budget() { byte_budget_ = session_.builder.get_total_bytes(); }
 
   [[nodiscard]] const Catalog& get_catalog() const { return session_.catalog; }
+  // Returns a copy of the page, unless it is absent.
+  [[nodiscard]] std::optional<ModelPage> find_page(const PageKey& key) const;
 
  private:
   void run_transaction();
@@ -30,6 +33,7 @@ class Partition {
   bool load_into_cache(ModelPage& page);
   [[nodiscard]] uint32_t get_share(uint32_t count) const;
   void add_probes(Slice& slice, const ProbeCounts& counts);
+  DraftProbe choose_probe(ProbeKind kind, const Slice& slice);
   PageKey choose_probe_key(ProbeKind kind, const Slice& slice);
   PageKey choose_uncached_key();
   PageKey choose_map_key();
@@ -38,6 +42,7 @@ class Partition {
 
   Session session_;
   uint32_t partition_index_;
+  StaticTables static_tables_;
   std::deque<Table> tables_;
   StagingTable staging_table_;
   OperationMix cumulative_weights_{};

@@ -28,14 +28,25 @@ void RecordBuilder::begin_record(ResourceManager resource_manager, uint8_t info,
   section_ = &slice_.records.back().main_data;
 }
 
-DraftBlock& RecordBuilder::add_target(uint8_t target, ModelPage& page) {
+void RecordBuilder::count_block_header() {
+  record_bytes_ +=
+      kBlockHeaderBytes + (slice_.records.back().block_count == 0 ? sizeof(RelationId) : 0);
+}
+
+DraftBlock& RecordBuilder::add_draft(uint8_t target, const ModelPage& page) {
   ++slice_.records.back().block_count;
   DraftBlock& block = slice_.blocks.emplace_back();
   block.key = page.key;
   block.slot = page.slot;
   block.target = target;
-  block.is_new = !page.is_logged;
   block.data.offset = slice_.payload.size();
+  return block;
+}
+
+DraftBlock& RecordBuilder::add_target(uint8_t target, ModelPage& page) {
+  DraftBlock& block = add_draft(target, page);
+  block.is_new = !page.is_logged;
+  block.has_digests = emits_digests_;
   page.is_logged = true;
   page.is_digest_current = false;
   if (emits_digests_) {
@@ -46,8 +57,7 @@ DraftBlock& RecordBuilder::add_target(uint8_t target, ModelPage& page) {
 }
 
 bool RecordBuilder::add_block(uint8_t id, ModelPage& page, BlockUse use) {
-  record_bytes_ +=
-      kBlockHeaderBytes + (slice_.records.back().block_count == 0 ? sizeof(RelationId) : 0);
+  count_block_header();
   DraftBlock& block = add_target(id, page);
   section_ = &block.data;
   if (use == BlockUse::kChangeWithoutLsn) return false;
@@ -61,6 +71,14 @@ bool RecordBuilder::add_block(uint8_t id, ModelPage& page, BlockUse use) {
   page.checkpoint_number = checkpoint_number;
   if (block.has_image) append_image(block, page);
   return block.has_image;
+}
+
+void RecordBuilder::add_static_image(uint8_t id, const ModelPage& page) {
+  count_block_header();
+  DraftBlock& block = add_draft(id, page);
+  block.is_new = block.sets_lsn = block.has_image = true;
+  section_ = &block.data;
+  append_image(block, page);
 }
 
 void RecordBuilder::append_image(DraftBlock& block, const ModelPage& page) {

@@ -31,6 +31,8 @@ class RecordBuilder {
   void begin_record(ResourceManager resource_manager, uint8_t info, uint32_t transaction_id = 0);
   // Returns true if the block has an image, which replaces its data and its redo.
   bool add_block(uint8_t id, ModelPage& page, BlockUse use = BlockUse::kChange);
+  // Adds the first version of a page, without digests. The pages of one record can share a slot.
+  void add_static_image(uint8_t id, const ModelPage& page);
   // Reports the clear_index-th implicit VM clear of the record. Follows all blocks.
   void add_vm_clear(uint8_t clear_index, ModelPage& page);
 
@@ -57,6 +59,8 @@ class RecordBuilder {
   [[nodiscard]] Slice take_slice();
 
  private:
+  void count_block_header();
+  DraftBlock& add_draft(uint8_t target, const ModelPage& page);
   DraftBlock& add_target(uint8_t target, ModelPage& page);
   void append_image(DraftBlock& block, const ModelPage& page);
 

@@ -49,9 +49,7 @@ void resolve_probes(const std::vector<DraftProbe>& drafts, const std::vector<Lsn
 }  // namespace
 
 Sequencer::Sequencer(const ComputeOptions& options)
-    : emits_digests_(options.emits_digests),
-      random_(options.seed, options.partition_count),
-      page_lsns_(options.partition_count) {}
+    : random_(options.seed, options.partition_count), page_lsns_(options.partition_count) {}
 
 Append Sequencer::assemble_append(std::span<Slice> slices) {
   CHECK(slices.size() == page_lsns_.size());
@@ -91,7 +89,7 @@ void Sequencer::write_slice(Slice& slice, std::vector<Lsn>& page_lsns, uint32_t 
     for (const DraftBlock& block : blocks) {
       Lsn& page_lsn = page_lsns[block.slot];
       const Lsn previous_lsn = std::exchange(page_lsn, block.sets_lsn ? end_lsn : page_lsn);
-      if (!emits_digests_) continue;
+      if (!block.has_digests) continue;
       const Fork fork = block.key.fork;
       append_fixed(digests,
                    RecordDigest{record_index,

@@ -38,7 +38,6 @@ class Sequencer {
   void write_slice(Slice& slice, std::vector<Lsn>& page_lsns, uint32_t first_record_index,
                    Bytes& digests);
 
-  bool emits_digests_;
   Random random_;
   postgres::WalWriter writer_;
   std::vector<std::vector<Lsn>> page_lsns_;  // By partition, then by slot.

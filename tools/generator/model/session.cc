@@ -59,9 +59,13 @@ void Session::truncate_heap(Relation& heap, BlockNumber block_count) {
   builder.append_fields(block_count, heap.id, kAllForksFlags);
 }
 
-void Session::log_page_image(ModelPage& page) {
+void Session::begin_image_record() {
   constexpr uint8_t kImageInfo = 0xB0;
   builder.begin_record(ResourceManager::kXlog, kImageInfo);
+}
+
+void Session::log_page_image(ModelPage& page) {
+  begin_image_record();
   builder.add_block(0, page, BlockUse::kImage);
 }
 

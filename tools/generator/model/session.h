@@ -23,6 +23,7 @@ struct Session {
 
   Relation& create_relation();
   void truncate_heap(Relation& heap, BlockNumber block_count);
+  void begin_image_record();
   void log_page_image(ModelPage& page);
 
   const ComputeOptions options;

@@ -23,6 +23,7 @@ struct DraftBlock {
   bool will_initialize = false;
   bool sets_lsn = false;
   bool has_image = false;
+  bool has_digests = false;
   uint16_t hole_offset = 0;
   uint16_t hole_length = 0;
   PayloadRange data;  // The image if has_image.
