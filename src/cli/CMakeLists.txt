@@ -4,6 +4,7 @@ pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET GLOBAL jemalloc)
 add_component(cli
   LIBRARIES pagestore_bench
             pagestore_client
+            pagestore_config
             pagestore_node
             pagestore_reference pagestore_wal_source
             CLI11::CLI11 nlohmann_json::nlohmann_json)

@@ -57,7 +57,8 @@ void ArgumentList::add_duration(std::string name, std::chrono::nanoseconds& valu
     return {};
   };
   description += fmt::format(" (default {})", Seconds(value).count());
-  arguments_.push_back({std::move(name), "SECONDS", std::move(description), false, parse});
+  arguments_.push_back(
+      {std::move(name), "SECONDS", std::move(description), false, parse, ValueType::kNumber});
 }
 
 void ArgumentList::add_flag(std::string name, bool& value, std::string description) {
@@ -68,7 +69,34 @@ void ArgumentList::add_flag(std::string name, bool& value, std::string descripti
   arguments_.push_back({.name = std::move(name),
                         .description = std::move(description),
                         .parse = set_value,
-                        .is_flag = true});
+                        .type = ValueType::kBoolean});
+}
+
+void ArgumentList::add_check(std::function<Status()> check) {
+  Argument& argument = arguments_.back();
+  argument.parse = [parse = argument.parse, check = std::move(check)](std::string_view text) {
+    const Status status = parse(text);
+    return status ? check() : status;
+  };
+}
+
+void ArgumentList::require_minimum(double minimum) { require_range(minimum, HUGE_VAL); }
+
+void ArgumentList::require_range(double minimum, double maximum) {
+  Argument& argument = arguments_.back();
+  argument.parse = [parse = argument.parse, minimum, maximum](std::string_view text) -> Status {
+    RETURN_IF_ERROR(parse(text));
+    double number = 0;
+    RETURN_IF_ERROR(parse_argument(text, number));
+    if (number >= minimum && number <= maximum) return {};
+    return make_error(ErrorCode::kInvalidArgument, "{} is {}", text,
+                      number < minimum ? fmt::format("below the minimum of {}", minimum)
+                                       : fmt::format("above the maximum of {}", maximum));
+  };
+}
+
+void ArgumentList::append(const ArgumentList& other) {
+  arguments_.insert(arguments_.end(), other.arguments_.begin(), other.arguments_.end());
 }
 
 }  // namespace pagestore

@@ -1,4 +1,5 @@
-// Declaration of command-line arguments. It keeps CLI11, which compiles slowly, in one source file.
+// Declaration of the arguments of a command, for the command line and for configuration files. It
+// keeps CLI11, which compiles slowly, in one source file.
 #pragma once
 
 #include <charconv>
@@ -38,13 +39,26 @@ Status parse_argument(std::string_view text, std::optional<T>& value) {
 // Appends the elements of a comma-separated list.
 Status parse_argument(std::string_view text, std::vector<std::string>& values);
 
+// The type of an option's value in a configuration file.
+enum class ValueType : uint8_t { kString, kInteger, kNumber, kBoolean, kList };
+
+template <typename T>
+inline constexpr ValueType kValueType = std::is_integral_v<T>         ? ValueType::kInteger
+                                        : std::is_floating_point_v<T> ? ValueType::kNumber
+                                                                      : ValueType::kString;
+template <typename T>
+inline constexpr ValueType kValueType<std::optional<T>> = kValueType<T>;
+template <typename T>
+inline constexpr ValueType kValueType<std::vector<T>> = ValueType::kList;
+
 struct Argument {
   std::string name;        // "--block" for an option, "NAME" for a positional argument.
   std::string value_name;  // For the help text; empty for a flag or a positional argument.
   std::string description;
   bool is_required = false;
   std::function<Status(std::string_view)> parse;  // Called for each occurrence.
-  bool is_flag = false;
+  ValueType type = ValueType::kString;            // kBoolean for a flag.
+  bool is_configurable = true;                    // A configuration file may set it.
 };
 
 // Each value must outlive the list. A value keeps its content if its option is not given.
@@ -71,15 +85,24 @@ class ArgumentList {
   void add_duration(std::string name, std::chrono::nanoseconds& value, std::string description);
   void add_flag(std::string name, bool& value, std::string description);
 
+  // These apply to the argument that was added last. check runs after each value is parsed.
+  void add_check(std::function<Status()> check);
+  void require_minimum(double minimum);
+  void require_range(double minimum, double maximum);
+  void exclude_from_config_file() { arguments_.back().is_configurable = false; }
+
+  // Adds the arguments of other.
+  void append(const ArgumentList& other);
+
   [[nodiscard]] const std::vector<Argument>& get_arguments() const { return arguments_; }
 
  private:
   template <typename T>
   void add_value(std::string name, std::string value_name, T& value, std::string description,
                  bool is_required) {
-    arguments_.push_back({std::move(name), std::move(value_name), std::move(description),
-                          is_required,
-                          [&value](std::string_view text) { return parse_argument(text, value); }});
+    arguments_.push_back(
+        {std::move(name), std::move(value_name), std::move(description), is_required,
+         [&value](std::string_view text) { return parse_argument(text, value); }, kValueType<T>});
   }
 
   std::vector<Argument> arguments_;

@@ -1,4 +1,5 @@
 // cluster up, down, status and start-node.
+#include <filesystem>
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
@@ -59,23 +60,46 @@ class UpCommand final : public LocalClusterCommand {
                          "Memory budget of each shard server");
     arguments.add_option("--object-store", "LOCATION", options_.object_store_location,
                          "Directory or S3 URL (default DIR/objects)");
-    for (auto& [role, values] : arguments_by_role_) {
-      arguments.add_option("--" + role + "-options", "OPTION=VALUE,...", values,
-                           "Further options of `pagestore " + role + "`, without the dashes");
+    for (auto& [role, settings] : settings_by_role_) {
+      arguments.add_option("--" + role + "-config", "FILE", settings.config_path,
+                           "Configuration file of `pagestore " + role + "`");
+      arguments.add_option("--" + role + "-options", "KEY=VALUE,...", settings.overrides,
+                           "Single keys of that file, which override it");
     }
   }
 
+  // The cluster stores these settings, and no node could start with an invalid one.
+  Status check_usage(const GlobalOptions& options) override {
+    for (const auto& [role, settings] : settings_by_role_) {
+      Status status = validate_settings(role, settings.config_path, settings.overrides);
+      if (status) continue;
+      status.error().message.insert(0, role + ": ");
+      return status;
+    }
+    return LocalClusterCommand::check_usage(options);
+  }
+
  private:
+  struct RoleSettings {
+    std::string config_path;
+    std::vector<std::string> overrides;
+  };
+
   Status change_cluster(const LocalCluster& cluster) override {
-    for (const auto& [role, values] : arguments_by_role_) {
-      for (const std::string& value : values)
-        options_.arguments_by_role[role].push_back("--" + value);
+    for (const auto& [role, settings] : settings_by_role_) {
+      if (!settings.config_path.empty()) {
+        options_.arguments_by_role[role].push_back(
+            "--config=" + std::filesystem::absolute(settings.config_path).string());
+      }
+      for (const std::string& setting : settings.overrides) {
+        options_.arguments_by_role[role].push_back("--" + setting);
+      }
     }
     return cluster.start(options_);
   }
 
   LocalClusterOptions options_;
-  std::map<std::string, std::vector<std::string>> arguments_by_role_{
+  std::map<std::string, RoleSettings> settings_by_role_{
       {"controller", {}}, {"log-server", {}}, {"shard-server", {}}};
 };
 

@@ -32,6 +32,9 @@ class Command {
   virtual ~Command() = default;
 
   virtual void declare_arguments(ArgumentList& arguments) = 0;
+  // If true, the command has the options --config FILE and --check-config, and the file can set
+  // each of its other options.
+  [[nodiscard]] virtual bool accepts_config_file() const { return false; }
   // Checks the combination of the parsed arguments. A failure is a usage error: exit status 2.
   virtual Status check_usage(const GlobalOptions& /*options*/) { return {}; }
   // A failure is printed on standard error and gives exit status 1. With --json it is also printed
@@ -54,6 +57,11 @@ struct CommandRegistration {
         {path, description, [] { return std::make_unique<CommandType>(); }});
   }
 };
+
+// Checks each value that the command at path would get from a configuration file (unless
+// config_path is empty) and from settings of the form "KEY=VALUE", without running it.
+Status validate_settings(const std::string& path, const std::string& config_path,
+                         const std::vector<std::string>& settings = {});
 
 // Reports the failure of a command as described at Command::run.
 void print_failure(const GlobalOptions& options, const Error& error);

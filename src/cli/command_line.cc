@@ -7,8 +7,10 @@
 #include <algorithm>
 #include <csignal>
 #include <map>
+#include <nlohmann/json.hpp>
 
 #include "cli/command.h"
+#include "cli/config_file.h"
 
 namespace pagestore {
 namespace {
@@ -25,13 +27,13 @@ const std::map<std::string, std::string> kGroupDescriptions{
     {"wal", "Append PostgreSQL WAL"},
 };
 
-void add_argument(CLI::App& parser, const Argument& argument) {
+void add_argument(CLI::App& parser, const Argument& argument, bool checks_presence) {
   const auto parse = [argument](const std::string& text) {
     if (const Status status = argument.parse(text); !status) {
       throw CLI::ValidationError(argument.name, status.error().message);
     }
   };
-  if (argument.is_flag) {
+  if (argument.type == ValueType::kBoolean) {
     parser.add_flag_callback(argument.name, [parse] { parse(""); }, argument.description);
     return;
   }
@@ -40,23 +42,49 @@ void add_argument(CLI::App& parser, const Argument& argument) {
     return true;
   };
   CLI::Option* option = parser.add_option(argument.name, parse_all, argument.description);
-  option->type_name(argument.value_name)->required(argument.is_required);
+  option->type_name(argument.value_name)->required(checks_presence && argument.is_required);
+  if (argument.is_required && !checks_presence)
+    option->description(argument.description + " (required)");
   if (argument.name.starts_with('-')) option->take_all();
 }
 
-void add_arguments(CLI::App& parser, const ArgumentList& arguments) {
-  for (const Argument& argument : arguments.get_arguments()) add_argument(parser, argument);
+void add_arguments(CLI::App& parser, const ArgumentList& arguments, bool checks_presence = true) {
+  for (const Argument& argument : arguments.get_arguments())
+    add_argument(parser, argument, checks_presence);
 }
 
 ArgumentList declare_global_arguments(GlobalOptions& options) {
   ArgumentList arguments;
   arguments.add_option("--cluster", "DIR", options.cluster_directory,
                        "Directory of a local cluster (default $PAGESTORE_CLUSTER)");
+  arguments.exclude_from_config_file();
   arguments.add_option("--controller", "HOST:PORT,...", options.controller_addresses,
                        "Controllers of any cluster");
+  arguments.exclude_from_config_file();
   arguments.add_flag("--json", options.prints_json, "Print the result as one JSON document");
+  arguments.exclude_from_config_file();
   return arguments;
 }
+
+Status apply_setting(const ArgumentList& arguments, const std::string& setting) {
+  const size_t separator = setting.find('=');
+  const std::string name = "--" + setting.substr(0, separator);
+  const auto argument = std::ranges::find(arguments.get_arguments(), name, &Argument::name);
+  if (argument == arguments.get_arguments().end()) {
+    return make_error(ErrorCode::kInvalidArgument, "there is no option {}", name);
+  }
+  Status status =
+      argument->parse(separator == std::string::npos ? "" : setting.substr(separator + 1));
+  if (!status) status.error().message.insert(0, name + ": ");
+  return status;
+}
+
+struct Subcommand {
+  std::string path;
+  CLI::App* parser = nullptr;
+  std::unique_ptr<Command> command;
+  ArgumentList arguments;  // With the global ones.
+};
 
 class CommandLine {
  public:
@@ -77,12 +105,18 @@ class CommandLine {
     } catch (const CLI::ParseError& error) {
       return root_.exit(error) == 0 ? 0 : kUsageStatus;
     }
-    Command& command = *std::ranges::find_if(commands_, [](const auto& entry) {
-                          return entry.first->parsed();
-                        })->second;
-    if (const Status usage = command.check_usage(options_); !usage) {
+    const Subcommand& selected = *std::ranges::find_if(
+        commands_, [](const Subcommand& entry) { return entry.parser->parsed(); });
+    Command& command = *selected.command;
+    Status usage = command.accepts_config_file() ? load_configuration(selected) : Status();
+    if (usage) usage = command.check_usage(options_);
+    if (!usage) {
       fmt::print(stderr, "{}\nRun with --help for more information.\n", usage.error().message);
       return kUsageStatus;
+    }
+    if (only_checks_config_) {
+      options_.print_result({{"is_valid", true}}, "the configuration is valid");
+      return 0;
     }
     const Status status = command.run(options_);
     if (!status) print_failure(options_, status.error());
@@ -90,6 +124,28 @@ class CommandLine {
   }
 
  private:
+  // Sets the options that the command line has not given, and checks that none is missing.
+  Status load_configuration(const Subcommand& selected) {
+    std::set<std::string> given_names;
+    for (const CLI::App* parser = selected.parser; parser; parser = parser->get_parent()) {
+      for (const CLI::Option* option : parser->parse_order())
+        given_names.insert(option->get_name());
+    }
+    if (!config_path_.empty()) {
+      // A value is checked even if the command line overrides it.
+      RETURN_IF_ERROR(validate_settings(selected.path, config_path_));
+      ASSIGN_OR_RETURN(given_names,
+                       apply_config_file(config_path_, selected.arguments, given_names));
+    }
+    for (const Argument& argument : selected.arguments.get_arguments()) {
+      if (!argument.is_required || given_names.contains(argument.name)) continue;
+      return make_error(ErrorCode::kInvalidArgument, "{} is required, or the key {} in {}",
+                        argument.name, argument.name.substr(2),
+                        config_path_.empty() ? "the file of --config" : config_path_);
+    }
+    return {};
+  }
+
   CLI::App& get_group(const std::string& name) {
     CLI::App*& group = groups_[name];
     if (group == nullptr) {
@@ -106,21 +162,43 @@ class CommandLine {
     CLI::App* parser =
         parent.add_subcommand(definition.path.substr(separator + 1), definition.description);
     parser->require_subcommand(0, 0);
-    ArgumentList arguments;
-    commands_.emplace_back(parser, definition.create_command())
-        .second->declare_arguments(arguments);
-    add_arguments(*parser, arguments);
-    add_arguments(*parser, global_arguments_);
+    Subcommand& entry =
+        commands_.emplace_back(definition.path, parser, definition.create_command());
+    entry.command->declare_arguments(entry.arguments);
+    entry.arguments.append(global_arguments_);
+    const bool accepts_config_file = entry.command->accepts_config_file();
+    if (accepts_config_file) {
+      parser->add_option("--config", config_path_, "A TOML file with any of the options below")
+          ->type_name("FILE");
+      parser->add_flag("--check-config", only_checks_config_, "Check the options and exit");
+    }
+    add_arguments(*parser, entry.arguments, /*checks_presence=*/!accepts_config_file);
   }
 
+  std::string config_path_;
+  bool only_checks_config_ = false;
   GlobalOptions options_;
   ArgumentList global_arguments_ = declare_global_arguments(options_);
   CLI::App root_{"A sharded, multi-version page store for PostgreSQL", "pagestore"};
   std::map<std::string, CLI::App*> groups_;
-  std::vector<std::pair<CLI::App*, std::unique_ptr<Command>>> commands_;
+  std::vector<Subcommand> commands_;
 };
 
 }  // namespace
+
+Status validate_settings(const std::string& path, const std::string& config_path,
+                         const std::vector<std::string>& settings) {
+  const std::unique_ptr<Command> command =
+      std::ranges::find(get_command_definitions(), path, &CommandDefinition::path)
+          ->create_command();
+  GlobalOptions options;
+  ArgumentList arguments;
+  command->declare_arguments(arguments);
+  arguments.append(declare_global_arguments(options));
+  if (!config_path.empty()) RETURN_IF_ERROR(apply_config_file(config_path, arguments));
+  for (const std::string& setting : settings) RETURN_IF_ERROR(apply_setting(arguments, setting));
+  return {};
+}
 
 int run_command_line(int argument_count, char** arguments) {
   std::signal(SIGPIPE, SIG_IGN);

@@ -1,13 +1,24 @@
 // controller, log-server and shard-server: one node in the foreground.
 #include "cli/command.h"
+#include "metadata/node_registration.h"
 #include "node/node_host.h"
 
 namespace pagestore {
 namespace {
 
+constexpr double kMinIntervalSeconds = 0.01;
+
+void require_text(ArgumentList& arguments, const std::string& value) {
+  arguments.add_check([&value]() -> Status {
+    if (!value.empty()) return {};
+    return make_error(ErrorCode::kInvalidArgument, "the value is empty");
+  });
+}
+
 void declare_controller_arguments(ArgumentList& arguments, ControllerOptions& options) {
   arguments.add_duration("--suspicion-timeout", options.suspicion_timeout,
                          "Silence after which a server loses its leaderships");
+  arguments.require_minimum(kMinIntervalSeconds);
   arguments.add_duration("--shard-failover-delay", options.shard_failover_delay,
                          "Downtime after which a server's shards move");
   arguments.add_duration("--log-replacement-delay", options.log_replacement_delay,
@@ -16,12 +27,15 @@ void declare_controller_arguments(ArgumentList& arguments, ControllerOptions& op
                        "Reads per second at which a shard gets a second replica; 0 for never");
   arguments.add_option("--worker-reads", "N", options.worker_reads_per_second,
                        "Reads per second that saturate one worker of a shard server");
+  arguments.require_minimum(1);
   arguments.add_option("--worker-ingest-bytes", "N", options.worker_ingest_bytes_per_second,
                        "Bytes of pieces per second that saturate one worker of a shard server");
+  arguments.require_minimum(1);
   arguments.add_duration("--hot-shard-delay", options.hot_shard_delay,
                          "How long a shard is hot, or a worker overloaded, before an operation");
   arguments.add_option("--max-shard-bytes", "N", options.max_shard_bytes,
                        "Stored size above which a shard is split");
+  arguments.require_minimum(1);
   arguments.add_option("--load-operations", "N", options.max_load_operation_count,
                        "Concurrent automatic splits and migrations for load or size; 0 for none");
   arguments.add_duration("--rebalance-delay", options.rebalance_delay,
@@ -30,8 +44,10 @@ void declare_controller_arguments(ArgumentList& arguments, ControllerOptions& op
                        "Concurrent moves of replicas and leaderships in a rebalancing; 0 for none");
   arguments.add_duration("--catch-up-timeout", options.catch_up_timeout,
                          "Time after which a split or migration is abandoned");
+  arguments.require_minimum(kMinIntervalSeconds);
   arguments.add_duration("--collection-interval", options.collection_interval,
                          "Period of retention and object collection in a changing database");
+  arguments.require_minimum(kMinIntervalSeconds);
 }
 
 template <NodeRole kRole>
@@ -39,14 +55,21 @@ class ServerCommand final : public Command {
  public:
   void declare_arguments(ArgumentList& arguments) override {
     arguments.add_required_option("--name", "NAME", options_.name, "Unique in the cluster");
+    arguments.add_check([this] { return validate_identifier("node name", options_.name); });
     arguments.add_required_option("--data-directory", "DIR", options_.data_directory,
                                   "Created if it is missing");
+    require_text(arguments, options_.data_directory);
     arguments.add_required_option("--etcd", "HOST:PORT,...", options_.etcd_endpoints,
                                   "Client endpoints of the etcd members");
     arguments.add_required_option("--object-store", "LOCATION", options_.object_store_location,
                                   "A directory, or http(s)://HOST:PORT/BUCKET[/PREFIX] for S3");
+    require_text(arguments, options_.object_store_location);
     arguments.add_option("--listen", "HOST:PORT", options_.listen_address,
                          "Worker i uses PORT + i, and /metrics the next (default 127.0.0.1:0)");
+    arguments.add_check([this]() -> Status {
+      RETURN_IF_ERROR(parse_listen_address(options_.listen_address));
+      return {};
+    });
     arguments.add_option("--advertise-host", "HOST", options_.advertised_host,
                          "The host that others connect to (default that of --listen)");
     arguments.add_option("--zone", "NAME", options_.zone, "Failure domain");
@@ -55,26 +78,27 @@ class ServerCommand final : public Command {
     }
     arguments.add_option("--workers", "N", options_.worker_count,
                          "Threads; fixed when the data directory is created");
+    arguments.require_range(1, kMaxWorkerCount);
     arguments.add_option("--busy-poll-us", "N", options_.busy_poll_us,
                          "How long a busy worker polls without sleeping after an event");
     RoleOptions& roles = options_.role_options;
     ScrubOptions& scrub = kRole == NodeRole::kLogServer ? roles.log.scrub : roles.shard.scrub;
     arguments.add_duration("--scrub-interval", scrub.interval, "Time between two scrub passes");
+    arguments.require_minimum(kMinIntervalSeconds);
     arguments.add_option("--scrub-rate-mib", "N", scrub.mib_per_second,
                          "MiB per second that each worker's scrub verifies");
+    arguments.require_minimum(1);
     if (kRole == NodeRole::kShardServer) {
       arguments.add_option("--memory-mib", "N", options_.memory_mib,
                            "Memory budget (default half of the machine's)");
+      arguments.require_range(kMinWorkerMemoryMib, kMaxBudgetMib);
       arguments.add_option("--disk-cache-mib", "N", options_.disk_cache_mib,
                            "Budget for cached layers in the data directory");
+      arguments.require_range(0, kMaxBudgetMib);
     }
   }
 
-  Status check_usage(const GlobalOptions& /*options*/) override {
-    const RoleOptions& roles = options_.role_options;
-    if (roles.log.scrub.mib_per_second > 0 && roles.shard.scrub.mib_per_second > 0) return {};
-    return make_error(ErrorCode::kInvalidArgument, "--scrub-rate-mib must be at least 1");
-  }
+  [[nodiscard]] bool accepts_config_file() const override { return true; }
 
   Status run(const GlobalOptions& /*options*/) override { return run_node(options_); }
 

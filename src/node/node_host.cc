@@ -20,7 +20,6 @@
 namespace pagestore {
 namespace {
 
-constexpr uint64_t kMinWorkerMemoryMib = 32;
 constexpr Duration kHealthTimeout = 1s;
 
 struct ListenPlan {
@@ -34,16 +33,12 @@ struct ListenPlan {
 };
 
 Result<ListenPlan> plan_listeners(const NodeOptions& options, uint32_t worker_count) {
-  const std::string_view address = options.listen_address;
-  const size_t colon_index = address.rfind(':');
-  ListenPlan plan{.host = std::string(address.substr(0, colon_index))};
-  const std::string_view port = address.substr(colon_index + 1);
-  const auto [end, error] = std::from_chars(port.begin(), port.end(), plan.first_port);
-  if (colon_index == std::string::npos || plan.host.empty() || error != std::errc() ||
-      end != port.end() || plan.first_port > 65535 - worker_count) {
+  ASSIGN_OR_RETURN(const ListenAddress address, parse_listen_address(options.listen_address));
+  ListenPlan plan{.host = address.host, .first_port = address.port};
+  if (plan.first_port > 65535 - worker_count) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "--listen {:?} is not HOST:PORT with a port of at most {}", address,
-                      65535 - worker_count);
+                      "--listen {:?} needs a port of at most {} for worker_count={}",
+                      options.listen_address, 65535 - worker_count, worker_count);
   }
   plan.advertised_host = options.advertised_host.empty() ? plan.host : options.advertised_host;
   if (plan.advertised_host == "0.0.0.0" || plan.advertised_host == "[::]") {
@@ -62,20 +57,15 @@ Result<uint32_t> choose_worker_count(SystemRuntime& runtime, const NodeOptions& 
   // The other cores are left to the thread pool and the kernel.
   const uint32_t divisor = options.role == NodeRole::kLogServer ? 4 : 2;
   const uint32_t default_count = std::clamp<uint32_t>(core_count / divisor, 1, 32);
-  const uint32_t count = options.worker_count.value_or(stored_count.value_or(default_count));
-  if (count == 0 || count > kMaxWorkerCount) {
-    return make_error(ErrorCode::kInvalidArgument, "--workers {} is not between 1 and {}", count,
-                      kMaxWorkerCount);
-  }
-  return count;
+  return options.worker_count.value_or(stored_count.value_or(default_count));
 }
 
 Status divide_storage_budgets(NodeOptions& options, uint32_t worker_count) {
   const uint64_t memory_mib = options.memory_mib.value_or(get_memory_bytes() / kMiB / 2);
-  if (memory_mib < kMinWorkerMemoryMib * worker_count || memory_mib > kGiB) {
+  if (memory_mib < kMinWorkerMemoryMib * worker_count || memory_mib > kMaxBudgetMib) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--memory-mib {} is not between {} (for {} workers) and {}", memory_mib,
-                      kMinWorkerMemoryMib * worker_count, worker_count, kGiB);
+                      kMinWorkerMemoryMib * worker_count, worker_count, kMaxBudgetMib);
   }
   // The remaining fifth is for compaction, network buffers and the allocator.
   const size_t worker_bytes = memory_mib * kMiB / worker_count;
@@ -171,12 +161,24 @@ class NodeHost {
 
 }  // namespace
 
+Result<ListenAddress> parse_listen_address(std::string_view text) {
+  const size_t colon_index = text.rfind(':');
+  ListenAddress address{.host = std::string(text.substr(0, colon_index))};
+  const std::string_view port = text.substr(colon_index + 1);
+  const auto [end, error] = std::from_chars(port.begin(), port.end(), address.port);
+  if (colon_index == std::string::npos || address.host.empty() || error != std::errc() ||
+      end != port.end()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{:?} is not HOST:PORT with a port of at most 65535", text);
+  }
+  return address;
+}
+
 Status run_node(NodeOptions options) {
   partition_cpus();
   exit_on_termination_signals();
   raise_descriptor_limit();
   if (options.role != NodeRole::kController) start_heap_prefaulting();
-  RETURN_IF_ERROR(validate_identifier("node name", options.name));
   // A predecessor that has just been killed may still be exiting.
   ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::acquire(options.data_directory, 2s));
   ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create());

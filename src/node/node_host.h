@@ -5,6 +5,17 @@
 
 namespace pagestore {
 
+constexpr uint64_t kMinWorkerMemoryMib = 32;
+constexpr uint64_t kMaxBudgetMib = uint64_t{1} << 30;
+
+struct ListenAddress {
+  std::string host;
+  uint16_t port = 0;
+};
+
+// Parses HOST:PORT.
+Result<ListenAddress> parse_listen_address(std::string_view text);
+
 struct NodeOptions {
   NodeRole role = NodeRole::kController;
   std::string name;

@@ -105,7 +105,7 @@ def test_failed_up_names_the_cause_and_leaves_no_process(tmp_path):
     with Cluster(tmp_path / "cluster") as cluster:
         result = cluster.run("cluster", "up", "--memory-mib=1", check=False)
         assert result.returncode == 1
-        assert b"--memory-mib 1 is not between" in result.stderr
+        assert b"--memory-mib: 1 is below the minimum of 32" in result.stderr
         assert set(get_pids(cluster).values()) == {None}
         cluster.start("--memory-mib=256")
 
@@ -131,12 +131,14 @@ def test_foreground_node_joins_locks_its_directory_and_exits_on_sigterm(cluster)
     )
     server.terminate()
     assert server.wait(60) == 0
-    for options, message in [
-        (["--name=other"], b"belongs to shard-server 'extra' with 3 workers"),
-        (["--name=extra", "--workers=2"], b"with 3 workers"),
-        (["--name=a/b"], b"node name"),
-        (["--name=extra", "--listen=127.0.0.1"], b"is not HOST:PORT"),
-        (["--name=extra", f"--listen={cluster.get_node('shard-1').address}"], b"in use"),
+    for options, expected_status, message in [
+        (["--name=other"], 1, b"belongs to shard-server 'extra' with 3 workers"),
+        (["--name=extra", "--workers=2"], 1, b"with 3 workers"),
+        (["--name=a/b"], 2, b"node name"),
+        (["--name=extra", "--listen=127.0.0.1"], 2, b"is not HOST:PORT"),
+        (["--name=extra", f"--listen={cluster.get_node('shard-1').address}"], 1, b"in use"),
     ]:
         result = cluster.run(*arguments, *options, check=False)
-        assert (result.returncode, message in result.stderr) == (1, True), result.stderr
+        assert (result.returncode, message in result.stderr) == (expected_status, True), (
+            result.stderr
+        )

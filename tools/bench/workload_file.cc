@@ -3,8 +3,7 @@
 #include <cmath>
 #include <map>
 
-#include "base/blocking_file.h"
-#include "tools/bench/table_reader.h"
+#include "config/table_reader.h"
 #include "tools/bench/workload.h"
 
 namespace pagestore::bench {
@@ -196,16 +195,7 @@ void read_workload(TableReader reader, Workload& workload) {
   }
 }
 
-}  // namespace
-
-Result<Workload> parse_workload(std::string_view text, const std::string& source_name) {
-  toml::table document;
-  try {
-    document = toml::parse(text, source_name);
-  } catch (const toml::parse_error& error) {
-    return make_error(ErrorCode::kInvalidArgument, "{}:{}: {}", source_name,
-                      error.source().begin.line, error.description());
-  }
+Result<Workload> convert_document(const toml::table& document, const std::string& source_name) {
   Workload workload;
   Status status;
   read_workload(TableReader(document, "", status), workload);
@@ -216,9 +206,16 @@ Result<Workload> parse_workload(std::string_view text, const std::string& source
   return workload;
 }
 
+}  // namespace
+
+Result<Workload> parse_workload(std::string_view text, const std::string& source_name) {
+  ASSIGN_OR_RETURN(const toml::table document, parse_toml(text, source_name));
+  return convert_document(document, source_name);
+}
+
 Result<Workload> load_workload(const std::string& path) {
-  ASSIGN_OR_RETURN(const Bytes content, read_whole_file(path));
-  return parse_workload(to_text(content), path);
+  ASSIGN_OR_RETURN(const toml::table document, load_toml_file(path));
+  return convert_document(document, path);
 }
 
 }  // namespace pagestore::bench

@@ -9,7 +9,11 @@
 
 #include "base/result.h"
 
-namespace pagestore::bench {
+namespace pagestore {
+
+// Both accept CRLF line ends and a UTF-8 byte order mark. An error names the source and the line.
+Result<toml::table> parse_toml(std::string_view text, const std::string& source_name);
+Result<toml::table> load_toml_file(const std::string& path);
 
 // Reads typed values from a TOML table. A missing key leaves its value unchanged. All readers of
 // one document share a Status, which keeps the first error, with the file, the line and the key.
@@ -68,4 +72,4 @@ class TableReader {
   std::vector<std::string_view> known_keys_;
 };
 
-}  // namespace pagestore::bench
+}  // namespace pagestore

@@ -1,8 +1,39 @@
-#include "tools/bench/table_reader.h"
+#include "config/table_reader.h"
 
 #include <algorithm>
 
-namespace pagestore::bench {
+#include "base/blocking_file.h"
+
+namespace pagestore {
+namespace {
+
+constexpr uint64_t kMaxFileBytes = 16 * kMiB;
+
+}  // namespace
+
+Result<toml::table> parse_toml(std::string_view text, const std::string& source_name) {
+  if (text.find('\0') != std::string_view::npos) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}: contains NUL bytes, as UTF-16 does; save it as UTF-8", source_name);
+  }
+  try {
+    return toml::parse(text, source_name);
+  } catch (const toml::parse_error& error) {
+    return make_error(ErrorCode::kInvalidArgument, "{}:{}: {}", source_name,
+                      error.source().begin.line, error.description());
+  }
+}
+
+Result<toml::table> load_toml_file(const std::string& path) {
+  ASSIGN_OR_RETURN(const BlockingFile file, BlockingFile::open(path));
+  ASSIGN_OR_RETURN(const uint64_t byte_count, file.get_size());
+  if (byte_count > kMaxFileBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "{} has {} bytes; the limit is {}", path,
+                      byte_count, kMaxFileBytes);
+  }
+  ASSIGN_OR_RETURN(const Bytes content, read_whole_file(path));
+  return parse_toml(to_text(content), path);
+}
 
 TableReader::~TableReader() {
   for (const auto& [key, node] : table_) {
@@ -76,4 +107,4 @@ void TableReader::report_error(std::string_view key, std::string_view problem) {
                  source.begin.line, key_prefix_, key, problem);
 }
 
-}  // namespace pagestore::bench
+}  // namespace pagestore
