@@ -35,6 +35,10 @@ std::string_view get_error_name(ErrorCode code) {
       return "conflict";
     case ErrorCode::kOverloaded:
       return "overloaded";
+    case ErrorCode::kUnauthenticated:
+      return "unauthenticated";
+    case ErrorCode::kPermissionDenied:
+      return "permission denied";
   }
   return "unknown error";
 }
@@ -42,7 +46,7 @@ std::string_view get_error_name(ErrorCode code) {
 bool is_transient(ErrorCode code) {
   return code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout ||
          code == ErrorCode::kWrongShard || code == ErrorCode::kNotLeader ||
-         code == ErrorCode::kOverloaded;
+         code == ErrorCode::kOverloaded || code == ErrorCode::kUnauthenticated;
 }
 
 std::string to_string(const Error& error) {

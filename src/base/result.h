@@ -25,8 +25,10 @@ enum class ErrorCode : uint8_t {
   kInvalidWal = 10,  // The WAL is torn, foreign, not contiguous or of an unsupported type.
   kCorruption = 11,  // A checksum, a digest or a format check failed.
   kIoError = 12,
-  kConflict = 13,    // A precondition on shared state does not hold.
-  kOverloaded = 14,  // A bounded queue is full; retry later.
+  kConflict = 13,          // A precondition on shared state does not hold.
+  kOverloaded = 14,        // A bounded queue is full; retry later.
+  kUnauthenticated = 15,   // A token or a certificate is missing, invalid or expired.
+  kPermissionDenied = 16,  // The token lacks the scope that the request needs.
 };
 
 // Returns the lower-case name of code, for example "wrong shard".
