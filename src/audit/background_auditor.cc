@@ -1,7 +1,6 @@
 #include "audit/background_auditor.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "base/metrics.h"
 #include "base/test_hook.h"
 
@@ -35,8 +34,9 @@ Task<> BackgroundAuditor::run_audit(std::shared_ptr<Database> database, uint64_t
   co_await sleep_for(runtime_, kCommitDelay);
   if (const Status status = co_await audit_sample(*database, first_index); !status) {
     get_metrics().skipped_windows.Increment();
-    spdlog::debug("audit of database_id={} at index={} is skipped: {}",
-                  database->get_route().database_id, first_index, status.error());
+    log_debug("audit_skipped", {{"database_id", database->get_route().database_id},
+                                {"index", first_index},
+                                {"error", status.error()}});
   }
   database.reset();
   co_await sleep_for(runtime_, options_.interval);
@@ -56,7 +56,7 @@ Task<Status> BackgroundAuditor::audit_sample(Database& database, uint64_t first_
   get_metrics().sizes.Increment(static_cast<double>(report.size_count));
   for (const AuditFinding& finding : report.findings) {
     if (const Status status = co_await auditor.report_finding(finding); !status) {
-      spdlog::error("cannot report an audit finding: {}: {}", finding.cause, status.error());
+      log_error("audit_report_failed", {{"cause", finding.cause}, {"error", status.error()}});
     }
   }
   co_return {};

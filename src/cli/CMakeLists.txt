@@ -1,5 +1,4 @@
 find_package(CLI11 REQUIRED GLOBAL)
-find_package(nlohmann_json REQUIRED GLOBAL)
 pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET GLOBAL jemalloc)
 add_component(cli
   LIBRARIES pagestore_bench

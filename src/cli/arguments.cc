@@ -4,6 +4,22 @@
 #include <cmath>
 
 namespace pagestore {
+namespace {
+
+// names are in the order of the enumerators.
+template <typename Enumeration>
+Status parse_choice(std::string_view text, std::initializer_list<std::string_view> names,
+                    Enumeration& value) {
+  const auto* name = std::ranges::find(names, text);
+  if (name == names.end()) {
+    return make_error(ErrorCode::kInvalidArgument, "'{}' is not one of {}", text,
+                      fmt::join(names, ", "));
+  }
+  value = static_cast<Enumeration>(name - names.begin());
+  return {};
+}
+
+}  // namespace
 
 Status parse_argument(std::string_view text, std::string& value) {
   value = text;
@@ -29,6 +45,14 @@ Status parse_argument(std::string_view text, Fork& value) {
 Status parse_argument(std::string_view text, RelationId& value) {
   ASSIGN_OR_RETURN(value, parse_relation(text));
   return {};
+}
+
+Status parse_argument(std::string_view text, LogFormat& value) {
+  return parse_choice(text, {"text", "json"}, value);
+}
+
+Status parse_argument(std::string_view text, LogLevel& value) {
+  return parse_choice(text, {"debug", "info", "warning", "error"}, value);
 }
 
 Status parse_argument(std::string_view text, std::vector<std::string>& values) {

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "base/log.h"
 #include "base/lsn.h"
 #include "base/page_key.h"
 #include "base/result.h"
@@ -22,6 +23,8 @@ Status parse_argument(std::string_view text, double& value);
 Status parse_argument(std::string_view text, Lsn& value);
 Status parse_argument(std::string_view text, Fork& value);
 Status parse_argument(std::string_view text, RelationId& value);
+Status parse_argument(std::string_view text, LogFormat& value);
+Status parse_argument(std::string_view text, LogLevel& value);
 
 template <std::unsigned_integral T>
 Status parse_argument(std::string_view text, T& value) {

@@ -73,6 +73,9 @@ class ServerCommand final : public Command {
     arguments.add_option("--advertise-host", "HOST", options_.advertised_host,
                          "The host that others connect to (default that of --listen)");
     arguments.add_option("--zone", "NAME", options_.zone, "Failure domain");
+    arguments.add_option("--log-format", "FORMAT", options_.log_format, "json (default) or text");
+    arguments.add_option("--log-level", "LEVEL", options_.log_level,
+                         "debug, info (default), warning or error");
     if (kRole == NodeRole::kController) {
       return declare_controller_arguments(arguments, options_.role_options.controller);
     }

@@ -1,7 +1,6 @@
 #include "cli/snapshot_reader.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "postgres/wal_files.h"
 
 namespace pagestore {
@@ -21,7 +20,7 @@ ResultTask retry_on_timeout(StartAttempt start_attempt) {
     if (result || result.error().code != ErrorCode::kTimeout || attempt_count == kMaxAttemptCount) {
       co_return result;
     }
-    spdlog::info("retrying: {}", result.error());
+    log_info("read_retried", {{"error", result.error()}});
   }
 }
 

@@ -1,8 +1,8 @@
-#include <spdlog/spdlog.h>
 
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "base/log.h"
 #include "cli/append_pipeline.h"
 #include "cli/client_command.h"
 #include "cli/progress.h"
@@ -69,7 +69,7 @@ class WalFollowCommand : public ClientCommand {
         co_return status;
       }
       if (std::exchange(last_warning_, status.error().message) != status.error().message) {
-        spdlog::warn("retrying at lsn={}: {}", acknowledged_lsn_, status.error());
+        log_warning("streaming_retried", {{"lsn", acknowledged_lsn_}, {"error", status.error()}});
       }
       if (acknowledged_lsn_ != previous_lsn) backoff.reset();
       co_await backoff.sleep();
@@ -94,8 +94,8 @@ class WalFollowCommand : public ClientCommand {
                         }));
     has_streamed_ = true;
     last_warning_.clear();
-    spdlog::info("streaming from lsn={} slot={}", cursor_.end_lsn,
-                 uses_no_slot_ ? "none" : source_.slot_name);
+    log_info("streaming_started",
+             {{"lsn", cursor_.end_lsn}, {"slot", uses_no_slot_ ? "none" : source_.slot_name}});
     receiver->report_flushed(acknowledged_lsn_);
     ProgressReporter progress("Following", ProgressReporter::Unit::kBytes);
     AppendPipeline pipeline(runtime, *writer);

@@ -1,9 +1,8 @@
 #include "controller/active_controller.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
+#include "base/log.h"
 #include "base/metrics.h"
 
 namespace pagestore {
@@ -18,16 +17,18 @@ constexpr size_t kDatabasesPerYield = 256;
 void report_failovers(const DatabaseRecord& previous, const DatabaseRecord& current) {
   if (current.log.epoch != previous.log.epoch) {
     get_counter("controller_leader_appointments_total", "Replaced log leaders").Increment();
-    spdlog::debug("database_id={}: epoch={} leader={}", current.id, current.log.epoch,
-                  current.log.leader_name);
+    log_debug("leader_appointed", {{"database_id", current.id},
+                                   {"epoch", current.log.epoch},
+                                   {"leader", current.log.leader_name}});
   }
   for (const ShardRecord& shard : current.shards) {
     const ShardRecord* before = previous.find_shard(shard.shard_id);
     if (before == nullptr || before->replicas.front() == shard.replicas.front()) continue;
     get_counter("controller_primary_changes_total", "Failovers and promotions of shards")
         .Increment();
-    spdlog::debug("database_id={} shard_id={}: primary={}", current.id, shard.shard_id,
-                  shard.replicas.front().node_name);
+    log_debug("primary_changed", {{"database_id", current.id},
+                                  {"shard_id", shard.shard_id},
+                                  {"primary", shard.replicas.front().node_name}});
   }
 }
 
@@ -64,14 +65,15 @@ Task<> ActiveController::load_and_poll() {
   for (Backoff backoff(context_.runtime, 50ms, 1s);; co_await backoff.sleep()) {
     const Status status = co_await load_catalog();
     if (status) break;
-    spdlog::error("loading the catalog: {}", status.error());
+    log_error("catalog_load_failed", {{"error", status.error()}});
   }
-  spdlog::info("term={} is active: database_count={} server_count={}", term_.get_number(),
-               catalog_.get_name_index().size(), catalog_.get_servers().size());
+  log_info("controller_active", {{"term", term_.get_number()},
+                                 {"database_count", catalog_.get_name_index().size()},
+                                 {"server_count", catalog_.get_servers().size()}});
   Gauge& database_gauge = get_gauge("controller_databases", "Databases in the catalog");
   while (true) {
     const Status status = co_await registry_.adopt_registrations();
-    if (!status) spdlog::debug("reading the registrations: {}", status.error());
+    if (!status) log_debug("registrations_read_failed", {{"error", status.error()}});
     is_ready_ = true;
     database_gauge.Set(static_cast<double>(catalog_.get_name_index().size()));
     co_await sleep_for(context_.runtime, kRegistrationPollInterval);

@@ -1,7 +1,6 @@
 #include "controller/controller.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "base/metrics.h"
 #include "controller/active_controller.h"
 
@@ -81,12 +80,12 @@ class ElectedController final : public Controller {
     while (true) {
       term_gauge.Set(0);
       Term term = co_await Term::acquire(context_, options_);
-      spdlog::info("controller {} has acquired term={}", context_.node.name, term.get_number());
+      log_info("term_acquired", {{"controller", context_.node.name}, {"term", term.get_number()}});
       term_gauge.Set(static_cast<double>(term.get_number()));
       active_ = std::make_unique<ActiveController>(context_, options_, std::move(term));
       const Error cause = co_await active_->run();
       active_.reset();
-      spdlog::warn("controller {} becomes a standby: {}", context_.node.name, cause);
+      log_warning("term_lost", {{"controller", context_.node.name}, {"error", cause}});
       co_await sleep_for(context_.runtime, options_.renewal_interval);
     }
   }

@@ -1,9 +1,8 @@
 #include "controller/database_lifecycle.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
+#include "base/log.h"
 #include "controller/placement_repair.h"
 
 namespace pagestore {
@@ -201,7 +200,8 @@ Task<> DatabaseLifecycle::purge_database(DatabaseId database_id) {
     for (Backoff backoff(context_.runtime, 1s, 60s);; co_await backoff.sleep()) {
       const Status status = co_await delete_stored_data(database_id);
       if (status) break;
-      spdlog::warn("deleting the data of database_id={}: {}", database_id, status.error());
+      log_warning("database_cleanup_failed",
+                  {{"database_id", database_id}, {"error", status.error()}});
     }
   }
   const auto erase_record = [](CatalogWriter::DatabaseEdit& edit) -> Status {

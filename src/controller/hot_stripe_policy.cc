@@ -1,7 +1,6 @@
 #include "controller/hot_stripe_policy.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "base/metrics.h"
 
 namespace pagestore {
@@ -75,8 +74,10 @@ Future<Status> HotStripePolicy::update_shard(ShardKey key, std::optional<StripeH
     ShardRecord* shard = edit.record.find_shard(key.second);
     if (shard == nullptr) return {};
     if (stripe_hash && stripe_hash != shard->hot_stripe_hash) {
-      spdlog::warn("database_id={} shard_id={} is hot on stripe_hash={:08x}: read_replica_count={}",
-                   key.first, key.second, *stripe_hash, read_replica_count);
+      log_warning("hot_stripe_found", {{"database_id", key.first},
+                                       {"shard_id", key.second},
+                                       {"stripe_hash", fmt::format("{:08x}", *stripe_hash)},
+                                       {"read_replica_count", read_replica_count}});
     }
     shard->hot_stripe_hash = stripe_hash;
     shard->read_replica_count = read_replica_count;

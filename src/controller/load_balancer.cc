@@ -1,7 +1,6 @@
 #include "controller/load_balancer.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "base/metrics.h"
 
 namespace pagestore {
@@ -206,9 +205,13 @@ Task<Status> LoadBalancer::run_split(const Operation& operation) {
 Task<> LoadBalancer::run_operation(Operation operation) {
   const auto [database_id, shard_id] = operation.key;
   const char* kind = operation.cut_hash ? "split" : "migration";
-  spdlog::info("database_id={} shard_id={}: automatic {} for {}: source={} load={:.2f} target={}",
-               database_id, shard_id, kind, operation.reason, operation.source.node_name,
-               context_.monitor.get_load(operation.source), operation.target.node_name);
+  log_info("automatic_operation_started", {{"database_id", database_id},
+                                           {"shard_id", shard_id},
+                                           {"kind", kind},
+                                           {"reason", operation.reason},
+                                           {"source", operation.source.node_name},
+                                           {"load", context_.monitor.get_load(operation.source)},
+                                           {"target", operation.target.node_name}});
   get_counter("controller_automatic_operations_total", "Splits and migrations for load or size",
               {{"kind", kind}, {"reason", operation.reason}})
       .Increment();
@@ -225,8 +228,10 @@ Task<> LoadBalancer::run_operation(Operation operation) {
     migration_cooldowns_[operation.key] = context_.runtime.get_time() + kMigrationCooldown;
   }
   if (!status) {
-    spdlog::warn("database_id={} shard_id={}: automatic {}: {}", database_id, shard_id, kind,
-                 status.error());
+    log_warning("automatic_operation_failed", {{"database_id", database_id},
+                                               {"shard_id", shard_id},
+                                               {"kind", kind},
+                                               {"error", status.error()}});
   }
   co_await sleep_for(context_.runtime, kReportDelay);
   for (const WorkerId& worker : {operation.source, operation.target}) {

@@ -1,7 +1,6 @@
 #include "controller/rebalancer.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "base/metrics.h"
 #include "controller/placement_repair.h"
 
@@ -284,8 +283,11 @@ Task<Status> Rebalancer::run_move(MoveKind kind, Move move) {
                 {{"kind", kind_name}})
         .Increment();
   } else {
-    spdlog::info("database_id={}: moving a {} from {} to {}: {}", move.database_id, kind_name,
-                 move.source_name, move.target_name, status.error());
+    log_info("rebalance_move_failed", {{"database_id", move.database_id},
+                                       {"kind", kind_name},
+                                       {"source", move.source_name},
+                                       {"target", move.target_name},
+                                       {"error", status.error()}});
   }
   co_return status;
 }

@@ -1,7 +1,6 @@
 #include "controller/retention_manager.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "base/metrics.h"
 #include "controller/retention_rules.h"
 #include "storage/shard_store.h"
@@ -104,7 +103,7 @@ Task<> RetentionManager::run_round(DatabaseId database_id, Semaphore::Permit /*p
   const Status status = co_await maintain_database(database_id, state);
   state.is_running = false;
   if (!status && context_.catalog.find_database(database_id) != nullptr) {
-    spdlog::warn("retention of database_id={}: {}", database_id, status.error());
+    log_warning("retention_failed", {{"database_id", database_id}, {"error", status.error()}});
   }
   schedule_next_round(database_id, state, !status);
 }

@@ -1,8 +1,8 @@
 #include "controller/server_monitor.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
+
+#include "base/log.h"
 
 namespace pagestore {
 namespace {
@@ -162,7 +162,9 @@ void ServerMonitor::update_health(ServerState& server) {
   if (health == ServerHealth::kUp || server.health == ServerHealth::kUp) server.time_in_state = {};
   if (health == ServerHealth::kUp) server.is_restarting = false;
   server.health = health;
-  spdlog::info("server {} incarnation={} is {}", server.node.name, server.node.incarnation, health);
+  log_info(
+      "server_health_changed",
+      {{"server", server.node.name}, {"incarnation", server.node.incarnation}, {"health", health}});
   observer_.on_health_change(server.node.name, health);
 }
 

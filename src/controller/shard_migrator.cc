@@ -1,9 +1,8 @@
 #include "controller/shard_migrator.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
+#include "base/log.h"
 #include "base/metrics.h"
 
 namespace pagestore {
@@ -131,8 +130,10 @@ Task<> ShardMigrator::drive_migration(DatabaseId database_id, ShardId shard_id) 
       get_counter("controller_migrations_total", "Finished migrations of replicas").Increment();
       continue;
     }
-    spdlog::warn("database_id={} shard_id={}: abandoning the migration from {}: {}", database_id,
-                 shard_id, source_name, status.error());
+    log_warning("migration_abandoned", {{"database_id", database_id},
+                                        {"shard_id", shard_id},
+                                        {"source", source_name},
+                                        {"error", status.error()}});
     static_cast<void>(co_await update_shard(database_id, shard_id, [source_name](auto& record) {
       if (record.leaving_node_name == source_name) record.leaving_node_name.clear();
     }));
@@ -211,7 +212,9 @@ Task<> ShardMigrator::drain_server(std::string node_name) {
 
 Task<> ShardMigrator::drain_replica(MigrateShardRequest request, Semaphore::Permit /*permit*/) {
   const Status status = co_await run_migration(request);
-  if (!status) spdlog::debug("draining {}: {}", request.source_node_name, status.error());
+  if (!status)
+    log_debug("drain_move_failed",
+              {{"server", request.source_node_name}, {"error", status.error()}});
 }
 
 }  // namespace pagestore

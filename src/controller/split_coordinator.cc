@@ -1,9 +1,8 @@
 #include "controller/split_coordinator.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
+#include "base/log.h"
 #include "base/metrics.h"
 #include "base/test_hook.h"
 
@@ -139,8 +138,9 @@ Task<> SplitCoordinator::drive_split(DatabaseId database_id, SplitRecord split) 
   for (; context_.catalog.find_database(database_id) != nullptr; co_await backoff.sleep()) {
     const Result<ShardMap> map = co_await decide_split(database_id, split);
     if (!map) {
-      spdlog::warn("database_id={} split_id={}: {}", database_id, split.stage.split_id,
-                   map.error());
+      log_warning("split_step_failed", {{"database_id", database_id},
+                                        {"split_id", split.stage.split_id},
+                                        {"error", map.error()}});
       continue;
     }
     co_await context_.hold_at_hook("hold.split.decided");
@@ -150,9 +150,11 @@ Task<> SplitCoordinator::drive_split(DatabaseId database_id, SplitRecord split) 
     const ShardInfo& left = *map->find_shard(split.stage.split_id);
     const char* outcome = left.state == ShardState::kAborted ? "aborted" : "committed";
     get_counter("controller_splits_total", "Finished splits", {{"outcome", outcome}}).Increment();
-    spdlog::info("database_id={} shard_id={}: split {} cutover_lsn={} duration_ms={}", database_id,
-                 left.parent_id, outcome, left.start_lsn,
-                 (context_.runtime.get_time() - start_time) / 1ms);
+    log_info("split_finished", {{"database_id", database_id},
+                                {"shard_id", left.parent_id},
+                                {"outcome", outcome},
+                                {"cutover_lsn", left.start_lsn},
+                                {"duration_ms", (context_.runtime.get_time() - start_time) / 1ms}});
     co_return;
   }
 }
@@ -201,8 +203,9 @@ Task<Status> SplitCoordinator::prepare_children(DatabaseId database_id, const Sp
       co_await context_.call_worker(database->find_shard(parent_id)->replicas.front(),
                                     FlushShardRequest{database_id, parent_id}, kFlushTimeout);
   if (!flushed) {
-    spdlog::warn("database_id={} shard_id={}: splitting without a flush: {}", database_id,
-                 parent_id, flushed.error());
+    log_warning(
+        "split_flush_skipped",
+        {{"database_id", database_id}, {"shard_id", parent_id}, {"error", flushed.error()}});
   }
   co_await context_.hold_at_hook("hold.split.flushed");
   co_return co_await place_children(database_id, split, std::move(map));

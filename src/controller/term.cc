@@ -1,7 +1,6 @@
 #include "controller/term.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "base/test_hook.h"
 #include "protocol/admin_messages.h"
 
@@ -71,7 +70,7 @@ Task<Result<uint64_t>> Term::commit(Transaction transaction) {
       commit_time_ = context_.runtime.get_time();
     }
     if (revision || !is_transient(revision.error().code)) co_return revision;
-    spdlog::debug("term={}: repeating a transaction: {}", record_.term, revision.error());
+    log_debug("transaction_retried", {{"term", record_.term}, {"error", revision.error()}});
     co_await backoff.sleep();
   }
 }

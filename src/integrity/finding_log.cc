@@ -1,10 +1,9 @@
 #include "integrity/finding_log.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <array>
 
+#include "base/log.h"
 #include "base/metrics.h"
 
 namespace pagestore {
@@ -36,8 +35,8 @@ void FindingLog::report_damage(FindingTarget target, DatabaseId database_id, std
     entry->confirmation_time = scheduler_.get_time();
     return;
   }
-  spdlog::error("corruption: target={} database_id={} name={}: {}", target, database_id, name,
-                cause);
+  log_error("corruption_found",
+            {{"target", target}, {"database_id", database_id}, {"name", name}, {"cause", cause}});
   get_counter("integrity_findings_total", "Detected corruptions.", {{"target", to_string(target)}})
       .Increment();
   if (findings_.size() == kMaxFindingCount) {
@@ -54,8 +53,10 @@ void FindingLog::report_repair(FindingTarget target, DatabaseId database_id,
                                const std::string& name, std::string repair_source) {
   Finding* const finding = find_unrepaired(target, database_id, name);
   if (finding == nullptr) return;
-  spdlog::warn("repaired: target={} database_id={} name={} source={}", target, database_id, name,
-               repair_source);
+  log_warning("corruption_repaired", {{"target", target},
+                                      {"database_id", database_id},
+                                      {"name", name},
+                                      {"source", repair_source}});
   get_counter("integrity_repairs_total", "Repaired corruptions.",
               {{"target", to_string(target)}, {"source", repair_source}})
       .Increment();

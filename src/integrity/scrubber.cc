@@ -1,7 +1,6 @@
 #include "integrity/scrubber.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "base/metrics.h"
 
 namespace pagestore {
@@ -74,7 +73,7 @@ Task<> Scrubber::run_pass(DatabaseId database_id, uint64_t bytes_per_second) {
   const TimePoint start_time = scheduler_.get_time();
   const Status status = co_await pass_(database_id, pacer);
   if (status) findings_.close_stale_findings(database_id, start_time);
-  if (!status) spdlog::warn("a scrub pass has skipped data: {}", status.error());
+  if (!status) log_warning("scrub_incomplete", {{"error", status.error()}});
   report_.is_running = false;
   ++report_.finished_pass_count;
   report_.finish_unix_time_ms = scheduler_.get_unix_time_ms();

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/log.h"
 #include "log/follower.h"
 
 namespace pagestore {
@@ -41,8 +42,9 @@ Task<Result<Voters>> Election::run() {
     const Status status = co_await adopt_log(best);
     CO_RETURN_IF_ERROR(check_not_cancelled());
     if (status) co_return voters;
-    spdlog::warn("cannot fetch the log of database_id={} from node={}: {}",
-                 replica_->get_database_id(), best.member.location.node_name, status.error());
+    log_warning("log_fetch_failed", {{"database_id", replica_->get_database_id()},
+                                     {"peer", best.member.location.node_name},
+                                     {"error", status.error()}});
     co_await backoff.sleep();
   }
 }
@@ -77,8 +79,10 @@ Task<Status> Election::collect_quorum() {
     add_participants(voters, requests);
     const bool is_quorum = count_votes(voters).is_quorum();
     if (spdlog::should_log(spdlog::level::debug)) {
-      spdlog::debug("election of database_id={} epoch={} is_quorum={}:{}",
-                    replica_->get_database_id(), epoch_, is_quorum, describe_votes(voters));
+      log_debug("election_progress", {{"database_id", replica_->get_database_id()},
+                                      {"epoch", epoch_},
+                                      {"is_quorum", is_quorum},
+                                      {"votes", describe_votes(voters)}});
     }
     if (is_quorum) co_return {};
     co_await vote_signal_.wait_until(environment_.runtime.get_time() +

@@ -1,7 +1,6 @@
 #include "log/entry_reader.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "base/metrics.h"
 
 namespace pagestore {
@@ -106,7 +105,7 @@ Task<Result<Buffer>> repair_entry(Replica& replica, EntrySummary summary) {
     replica.rewrite_entry(position, *payload);
     co_return payload;
   }
-  spdlog::error("unreadable journal entry: {}", payload.error().message);
+  log_error("journal_entry_unreadable", {{"error", payload.error().message}});
   if (replica.find_slot(position) != nullptr) {
     if (position.index <= replica.get_archived_index()) {
       // It may have been released. Without it, a follower that needs it gets a snapshot.

@@ -1,9 +1,8 @@
 // The write path of the journal.
 #include "log/journal.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/codec.h"
+#include "base/log.h"
 #include "base/metrics.h"
 
 namespace pagestore {
@@ -141,7 +140,7 @@ void Journal::report_failure(const Error& error) {
   static Counter& failures =
       get_counter("log_journal_failures_total", "Journal writes that failed.");
   failures.Increment();
-  if (is_healthy_) spdlog::error("journal write failed; using another segment: {}", error);
+  if (is_healthy_) log_error("journal_write_failed", {{"error", error}});
   is_healthy_ = false;
 }
 
@@ -213,7 +212,7 @@ size_t Journal::fill_frame(std::vector<Buffer>& payloads, std::vector<JournalRec
 }
 
 void Journal::complete_frame(const PendingFrame& frame) {
-  if (!is_healthy_) spdlog::info("journal writes succeed again");
+  if (!is_healthy_) log_info("journal_write_recovered");
   is_healthy_ = true;
   progress_time_ = runtime_.get_time();
   durable_offset_ = frame.end_offset;

@@ -1,7 +1,6 @@
 #include "log/journal_cleaner.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "log/entry_reader.h"
 
 namespace pagestore {
@@ -76,8 +75,8 @@ Task<> JournalCleaner::run() {
     }
     const uint64_t earlier_copied_bytes = copied_bytes_;
     if (const Status status = co_await clean_segment(std::move(*segment)); !status) {
-      spdlog::warn("cannot release a journal segment: journal_bytes={}: {}",
-                   journal.get_live_bytes(), status.error());
+      log_warning("journal_release_failed",
+                  {{"journal_bytes", journal.get_live_bytes()}, {"error", status.error()}});
       co_await backoff.sleep();
       continue;
     }

@@ -1,8 +1,8 @@
 // Finds the live segments of a journal and replays them.
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
+#include "base/log.h"
 #include "log/journal.h"
 
 namespace pagestore {
@@ -99,7 +99,7 @@ Task<Status> Journal::replay_files(std::vector<RecoveredFile>& files, JournalVis
     segments_.emplace(file.identity.segment_sequence,
                       Segment{.storage = file.storage, .nonce = file.identity.segment_nonce});
     if (file.follows_missing_segment) {
-      spdlog::error("the journal segment before path={} is missing", file.storage.path);
+      log_error("journal_segment_missing", {{"next_path", file.storage.path}});
       visitor.on_damage();
     }
     if (&file == &files.back()) break;
@@ -118,8 +118,7 @@ Task<> Journal::replay_segment(const ParsedSegment& parsed, JournalVisitor& visi
       add_key(*item.record);
       visitor.on_record(*item.record, item.is_payload_suspect);
     } else {
-      spdlog::error("the journal has an unreadable frame: path={}",
-                    segments_.rbegin()->second.storage.path);
+      log_error("journal_frame_unreadable", {{"path", segments_.rbegin()->second.storage.path}});
       visitor.on_damage();
     }
     if (++record_count % kRecordsPerYield == 0) co_await yield_to_io(runtime_);

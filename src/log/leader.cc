@@ -2,8 +2,8 @@
 #include "log/leader.h"
 
 #include <absl/container/inlined_vector.h>
-#include <spdlog/spdlog.h>
 
+#include "base/log.h"
 #include "log/journal_cleaner.h"
 
 namespace pagestore {
@@ -307,7 +307,8 @@ Task<> Leader::archive_backlog([[maybe_unused]] std::shared_ptr<Leader> self) {
     const Status status = co_await archive_entries(replica_, object_bytes - 1);
     for (const auto& stream : streams_) stream->schedule();
     if (status) continue;
-    spdlog::warn("cannot archive database_id={}: {}", replica_->get_database_id(), status.error());
+    log_warning("archive_failed",
+                {{"database_id", replica_->get_database_id()}, {"error", status.error()}});
     co_await backoff.sleep();
   }
   is_archiving_ = false;

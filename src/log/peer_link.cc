@@ -1,7 +1,6 @@
 #include "log/peer_link.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "log/follower_stream.h"
 
 namespace pagestore {
@@ -184,8 +183,9 @@ Task<> PeerLink::exchange_batch([[maybe_unused]] std::shared_ptr<PeerLink> self,
 
 void PeerLink::handle_failure(const Error& error) {
   if (!has_failed_) {
-    spdlog::warn("replication to node={} address={} failed: {}", peer_.location.node_name,
-                 peer_.location.address, error);
+    log_warning("replication_failed", {{"peer", peer_.location.node_name},
+                                       {"address", peer_.location.address},
+                                       {"error", error}});
   }
   has_failed_ = true;
   is_reachable_ = error.code == ErrorCode::kOverloaded;

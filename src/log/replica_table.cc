@@ -1,7 +1,6 @@
 #include "log/replica_table.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "log/entry_reader.h"
 #include "log/journal_replay.h"
 #include "metadata/worker_catalog.h"
@@ -43,7 +42,7 @@ Task<> ReplicaTable::recover_journal() {
   while (true) {
     const Status status = co_await environment_.journal.open(replay);
     if (status) break;
-    spdlog::error("cannot recover the journal: {}", status.error());
+    log_error("journal_recovery_failed", {{"error", status.error()}});
     replay = {};
     co_await backoff.sleep();
   }
@@ -66,7 +65,7 @@ Task<> ReplicaTable::load_routes() {
   Backoff backoff(environment_.runtime, 20ms, 500ms);
   Result<std::vector<DatabaseRoute>> routes;
   while (!(routes = co_await load_worker_routes(environment_.context))) {
-    spdlog::warn("cannot load the routes: {}", routes.error());
+    log_warning("routes_load_failed", {{"error", routes.error()}});
     co_await backoff.sleep();
   }
   size_t route_count = 0;

@@ -1,8 +1,8 @@
 #include "log/segment_pool.h"
 
-#include <spdlog/spdlog.h>
-
 #include <charconv>
+
+#include "base/log.h"
 
 namespace pagestore {
 namespace {
@@ -87,7 +87,7 @@ Task<> SegmentPool::prepare_spare_files() {
     Result<SegmentFile> segment = co_await create_file();
     if (!segment) co_return;
     if (const Status status = co_await write_zeros(segment->file); !status) {
-      spdlog::warn("cannot prepare a journal segment: {}", status.error());
+      log_warning("journal_segment_preparation_failed", {{"error", status.error()}});
       remove_file(*segment);
       co_return;
     }

@@ -1,9 +1,9 @@
 #include "metadata/node_registration.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <cctype>
+
+#include "base/log.h"
 
 namespace pagestore {
 namespace {
@@ -153,7 +153,8 @@ Task<Result<NodeIdentity>> register_node(Runtime& runtime, MetadataStore& store,
     const ErrorCode code = identity.error().code;
     if (code != ErrorCode::kConflict && !is_transient(code)) co_return identity;
     if (runtime.get_time() >= warning_time) {
-      spdlog::warn("node={} is waiting for etcd: {}", registration.name, identity.error());
+      log_warning("registration_failed",
+                  {{"name", registration.name}, {"error", identity.error()}});
       warning_time = runtime.get_time() + 10s;
     }
     co_await backoff.sleep();

@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 
 #include <atomic>
 #include <boost/asio/executor_work_guard.hpp>
@@ -12,6 +11,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <random>
 
+#include "base/log.h"
 #include "net/poll_policy.h"
 #include "net/system_disk.h"
 #include "net/tcp_network.h"
@@ -31,7 +31,7 @@ constexpr Duration kMaxTimerDelay = 24h * 365 * 10;
 std::unique_ptr<IoRing> create_ring_if_permitted() {
   Result<std::unique_ptr<IoRing>> ring = IoRing::create();
   if (ring) return std::move(*ring);
-  spdlog::debug("files are accessed through threads: {}", ring.error());
+  log_debug("io_uring_unavailable", {{"error", ring.error()}});
   return nullptr;
 }
 

@@ -1,10 +1,9 @@
 #include "net/tcp_network.h"
 
-#include <spdlog/spdlog.h>
-
 #include <boost/asio/io_context.hpp>
 #include <charconv>
 
+#include "base/log.h"
 #include "net/tcp_connection.h"
 #include "runtime/synchronization.h"
 
@@ -95,7 +94,7 @@ class TcpNetwork::Acceptor : public std::enable_shared_from_this<Acceptor> {
  private:
   void handle_accept(const boost::system::error_code& error, tcp::socket socket) {
     if (error) {
-      spdlog::warn("accept failed: {}", error.message());
+      log_warning("accept_failed", {{"error", error.message()}});
       return retry_timer_.start(kAcceptRetryDelay, [this] { start_accept(); });
     }
     start_accept();

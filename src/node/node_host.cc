@@ -1,11 +1,11 @@
 #include "node/node_host.h"
 
-#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <charconv>
 #include <csignal>
 
+#include "base/log.h"
 #include "base/machine.h"
 #include "metadata/etcd_store.h"
 #include "metadata/node_registration.h"
@@ -90,7 +90,7 @@ void exit_on_termination_signals() {
   std::thread([signals] {
     int signal_number = 0;
     sigwait(&signals, &signal_number);
-    spdlog::info("exiting on signal {}", signal_number);
+    log_info("node_exiting", {{"signal", signal_number}});
     std::_Exit(0);
   }).detach();
 }
@@ -130,9 +130,13 @@ class NodeHost {
     ASSIGN_OR_RETURN(const NodeIdentity identity,
                      runtime_.run_task(register_node(runtime_, *store, registration)));
     for (const auto& worker : workers_) worker->start_serving(identity);
-    spdlog::info("{} {} incarnation={} disk_uuid={} addresses={} metrics=http://{}:{}/metrics",
-                 options_.role, identity.name, identity.incarnation, identity.disk_uuid,
-                 fmt::join(addresses_, ","), plan.advertised_host, admin_server->get_port());
+    log_info(
+        "node_started",
+        {{"role", options_.role},
+         {"incarnation", identity.incarnation},
+         {"disk_uuid", identity.disk_uuid},
+         {"addresses", fmt::to_string(fmt::join(addresses_, ","))},
+         {"http_address", fmt::format("{}:{}", plan.advertised_host, admin_server->get_port())}});
     while (true) runtime_.run();
   }
 
@@ -175,6 +179,8 @@ Result<ListenAddress> parse_listen_address(std::string_view text) {
 }
 
 Status run_node(NodeOptions options) {
+  if (options.log_format == LogFormat::kJson) enable_json_log(options.name);
+  if (options.log_level) set_log_level(*options.log_level);
   partition_cpus();
   exit_on_termination_signals();
   raise_descriptor_limit();

@@ -1,6 +1,7 @@
 // Runs one controller, log server or shard server as this process.
 #pragma once
 
+#include "base/log.h"
 #include "node/role_worker.h"
 
 namespace pagestore {
@@ -33,6 +34,8 @@ struct NodeOptions {
   std::optional<uint64_t> memory_mib;  // Default: half of the machine's.
   std::optional<uint64_t> disk_cache_mib;
   uint32_t busy_poll_us = 2000;
+  LogFormat log_format = LogFormat::kJson;
+  std::optional<LogLevel> log_level;  // Default: $SPDLOG_LEVEL, or info.
   RoleOptions role_options;
 };
 

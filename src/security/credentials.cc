@@ -3,9 +3,9 @@
 #include <absl/strings/ascii.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
-#include <spdlog/spdlog.h>
 
 #include "base/blocking_file.h"
+#include "base/log.h"
 #include "security/tls_context.h"
 
 namespace pagestore {
@@ -150,7 +150,7 @@ Status Credentials::reload() {
   ASSIGN_OR_RETURN(set->token,
                    add_path_to_error(extract_token(texts[kTokenFileName]), token_source));
   if (is_node()) RETURN_IF_ERROR(add_node_parts(*set, texts, node_directory_));
-  if (!texts_by_name_.empty()) spdlog::info("loaded changed credentials");
+  if (!texts_by_name_.empty()) log_info("credentials_reloaded");
   texts_by_name_ = std::move(texts);
   const std::lock_guard lock(set_mutex_);
   set_ = std::move(set);
@@ -163,7 +163,7 @@ std::shared_ptr<const CredentialSet> Credentials::get_current_set() {
     const Status status = reload();
     const std::string message = status ? "" : status.error().message;
     if (std::exchange(last_reload_error_, message) != message && !status) {
-      spdlog::warn("keeping the previous credentials: {}", message);
+      log_warning("credentials_reload_failed", {{"error", message}});
     }
   }
   const std::lock_guard lock(set_mutex_);

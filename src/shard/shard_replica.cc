@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/log.h"
 #include "base/metrics.h"
 #include "base/test_hook.h"
 #include "shard/cache_warmer.h"
@@ -157,8 +158,9 @@ Task<> ShardReplica::follow_log() {
     }
     const uint64_t first_index = store_->get_position().index;
     if (const Status status = co_await subscribe(attempt_index); !status) {
-      spdlog::debug("subscription failed: database_id={} shard_id={}: {}", database_->get_id(),
-                    shard_id_, status.error());
+      log_debug("subscription_failed", {{"database_id", database_->get_id()},
+                                        {"shard_id", shard_id_},
+                                        {"error", status.error()}});
     }
     if (store_->get_position().index > first_index) {
       attempt_index = 0;

@@ -1,7 +1,6 @@
 #include "shard/shard_worker.h"
 
-#include <spdlog/spdlog.h>
-
+#include "base/log.h"
 #include "base/metrics.h"
 #include "integrity/scrubber.h"
 #include "protocol/controller_messages.h"
@@ -67,7 +66,7 @@ class DefaultShardWorker : public ShardWorker {
     Backoff backoff(context_.runtime, 20ms, 1s);
     Result<std::vector<DatabaseRoute>> routes = co_await load_worker_routes(context_);
     while (!routes) {
-      spdlog::warn("cannot load the routes from etcd: {}", routes.error());
+      log_warning("routes_load_failed", {{"error", routes.error()}});
       co_await backoff.sleep();
       routes = co_await load_worker_routes(context_);
     }

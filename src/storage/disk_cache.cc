@@ -1,8 +1,8 @@
 #include "storage/disk_cache.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
+
+#include "base/log.h"
 
 namespace pagestore::storage {
 namespace {
@@ -210,8 +210,9 @@ bool DiskCache::report_mismatch(const LayerFile& file, std::span<const IndexEntr
     }
   }
   metrics_.disk_corruptions.Increment();
-  spdlog::warn("cached layer block fails its CRC: path={} offset={} byte_count={}", file.path_,
-               extent.offset, extent.end - extent.offset);
+  log_warning("cached_block_corrupt", {{"path", file.path_},
+                                       {"offset", extent.offset},
+                                       {"byte_count", extent.end - extent.offset}});
   return true;
 }
 

@@ -1,9 +1,8 @@
 #include "storage/maintenance.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
+#include "base/log.h"
 #include "storage/layer_builder.h"
 #include "storage/retention.h"
 
@@ -71,8 +70,10 @@ void Maintenance::report_failure(const char* activity_name, const Error& error) 
   if (error.code == ErrorCode::kNotLeader) return;
   state_.context.metrics.background_failures.Increment();
   last_failure_ = fmt::format("{} failed: {}", activity_name, error);
-  spdlog::warn("database_id={} shard_id={}: {}", static_cast<uint64_t>(state_.identity.database_id),
-               static_cast<uint64_t>(state_.identity.shard_id), last_failure_);
+  log_warning("maintenance_failed",
+              {{"database_id", static_cast<uint64_t>(state_.identity.database_id)},
+               {"shard_id", static_cast<uint64_t>(state_.identity.shard_id)},
+               {"error", last_failure_}});
 }
 
 bool Maintenance::has_lost_file() const {

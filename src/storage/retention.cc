@@ -1,12 +1,12 @@
 #include "storage/retention.h"
 
 #include <absl/container/btree_set.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <map>
 #include <set>
 
+#include "base/log.h"
 #include "storage/key_enumeration.h"
 
 namespace pagestore::storage {
@@ -188,7 +188,7 @@ class Preparation {
           code != ErrorCode::kLsnTooOld) {
         co_return Failure(value.error());
       }
-      spdlog::error("cannot image key={} lsn={}: {}", key, target_lsn_, value.error());
+      log_error("image_failed", {{"key", key}, {"lsn", target_lsn_}, {"error", value.error()}});
       state_.context.metrics.image_failures.Increment();
       if (inherits) failed_copy_lsns_.insert(chain.barrier->lsn);
     } else if (has_pieces || !is_empty(**value)) {

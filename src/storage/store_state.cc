@@ -1,8 +1,8 @@
 #include "storage/store_state.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
+
+#include "base/log.h"
 
 namespace pagestore::storage {
 namespace {
@@ -382,8 +382,8 @@ void StoreState::append_uncovered_layers(LayerSet& layers) {
 }
 
 void StoreState::rewind_to_pointer() {
-  spdlog::error("unpublished data is damaged and will be ingested again: shard_id={} position={}",
-                static_cast<uint64_t>(identity.shard_id), to_string(pointer.position));
+  log_error("unpublished_data_damaged", {{"shard_id", static_cast<uint64_t>(identity.shard_id)},
+                                         {"position", to_string(pointer.position)}});
   position = pointer.position;
   prepared_lsn = pointer.prepared_lsn;
   writer_term = 0;

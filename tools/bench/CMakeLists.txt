@@ -1,4 +1,3 @@
-find_package(nlohmann_json REQUIRED GLOBAL)
 add_component(bench
   LIBRARIES pagestore_client pagestore_config pagestore_generator pagestore_node
             nlohmann_json::nlohmann_json)

@@ -1,5 +1,4 @@
 find_package(CLI11 REQUIRED GLOBAL)
-find_package(nlohmann_json REQUIRED GLOBAL)
 add_component(detection LIBRARIES pagestore_router pagestore_storage
               TEST_LIBRARIES pagestore_generator)
 target_link_libraries(measure_detection PRIVATE pagestore_generator pagestore_wal_source

@@ -1,5 +1,4 @@
 find_package(CLI11 REQUIRED GLOBAL)
-find_package(nlohmann_json REQUIRED GLOBAL)
 add_component(reference LIBRARIES pagestore_postgres pagestore_wal_source)
 target_link_libraries(reference_program PRIVATE CLI11::CLI11 nlohmann_json::nlohmann_json)
 target_link_libraries(wal_speed PRIVATE CLI11::CLI11)
