@@ -41,6 +41,9 @@ history = 20
 scan = 2
 size = 20
 map_page = 50
+hot_page = 40
+vm_page = 30
+fsm_page = 20
 """
 
 IDLE_GROUP_AND_EVENTS = """
@@ -131,6 +134,9 @@ def test_report_covers_every_read_class_a_split_and_a_fault(cluster, write_workl
         "scan": 6,
         "size": 60,
         "map_page": 150,
+        "hot_page": 120,
+        "vm_page": 90,
+        "fsm_page": 60,
     }
     assert report["checked_reads"] >= sum(counts.values()) + 6 * 127
     assert report["split_read_p99_us"] <= report["split_read_max_us"]

@@ -36,7 +36,9 @@ generator::ProbeCounts compute_probe_counts(const DatabaseSpec& database, double
                       half_count + compute_count(ReadClass::kLaggingReplica) +
                           compute_count(ReadClass::kHistory),
                       compute_count(ReadClass::kCacheMiss), compute_count(ReadClass::kMapPage),
-                      compute_count(ReadClass::kSize), compute_count(ReadClass::kStaticPage)},
+                      compute_count(ReadClass::kSize), compute_count(ReadClass::kStaticPage),
+                      compute_count(ReadClass::kHotPage), compute_count(ReadClass::kVmPage),
+                      compute_count(ReadClass::kFsmPage)},
           .scan_count = compute_count(ReadClass::kScan),
           .pages_per_scan = database.pages_per_scan};
 }

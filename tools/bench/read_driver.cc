@@ -34,9 +34,15 @@ std::vector<ForkId> list_one_fork_per_shard(const ShardMap& map, Lsn lsn) {
   return fork_ids;
 }
 
+// Half of the reads of these classes use the newest LSN, and half a random earlier one.
+constexpr std::array kAnyLsnClasses{ReadClass::kHotPage, ReadClass::kVmPage, ReadClass::kFsmPage};
+
 Duration compute_kept_history(const DatabaseSpec& spec) {
+  const auto is_used = [&](ReadClass read_class) { return spec.get_read_rate(read_class) > 0; };
+  const bool reads_history =
+      is_used(ReadClass::kHistory) || std::ranges::any_of(kAnyLsnClasses, is_used);
   return to_duration(
-      std::max(spec.get_read_rate(ReadClass::kHistory) > 0 ? spec.history_seconds : 0,
+      std::max(reads_history ? spec.history_seconds : 0,
                spec.get_read_rate(ReadClass::kLaggingReplica) > 0 ? spec.replica_lag_seconds : 0));
 }
 
@@ -54,12 +60,13 @@ ReadDriver::ReadDriver(DriverContext& context, const DatabaseSpec& spec, Databas
 void ReadDriver::publish_acknowledgement(Lsn lsn, generator::ProbeSet probes) {
   const TimePoint now = get_current_time();
   if (!acknowledgements_.empty()) {
-    // Only history and replica reads use an older acknowledgement.
-    generator::ProbeSet& old_probes = acknowledgements_.back().probes;
-    constexpr auto kIndex = static_cast<size_t>(ProbeKind::kSkewedPage);
-    std::vector<Probe> skewed_probes = std::move(old_probes.by_kind[kIndex]);
-    old_probes = {};
-    old_probes.by_kind[kIndex] = std::move(skewed_probes);
+    // The other probes are read only at the newest LSN.
+    generator::ProbeSet old_probes = std::exchange(acknowledgements_.back().probes, {});
+    for (const ProbeKind kind :
+         {ProbeKind::kSkewedPage, ProbeKind::kHotPage, ProbeKind::kVmPage, ProbeKind::kFsmPage}) {
+      const auto index = static_cast<size_t>(kind);
+      acknowledgements_.back().probes.by_kind[index] = std::move(old_probes.by_kind[index]);
+    }
   }
   acknowledgements_.push_back({now, lsn, std::move(probes)});
   while (acknowledgements_.size() > 1 && acknowledgements_[1].time <= now - kept_history_) {
@@ -135,7 +142,8 @@ void ReadDriver::send_read(ReadClass read_class, TimePoint scheduled_time) {
 ReadDriver::Acknowledgement& ReadDriver::choose_acknowledgement(ReadClass read_class,
                                                                 TimePoint now) {
   double age_seconds = spec_.replica_lag_seconds;
-  if (read_class == ReadClass::kHistory) {
+  if (read_class == ReadClass::kHistory ||
+      (std::ranges::count(kAnyLsnClasses, read_class) > 0 && random_.draw_below(2) == 0)) {
     const double available_seconds = to_seconds(now - acknowledgements_.front().time);
     age_seconds = random_.draw_fraction() * std::min(spec_.history_seconds, available_seconds);
   } else if (read_class != ReadClass::kLaggingReplica) {
@@ -159,6 +167,12 @@ ProbeKind ReadDriver::choose_probe_kind(ReadClass read_class) {
       return ProbeKind::kMapPage;
     case ReadClass::kStaticPage:
       return ProbeKind::kStaticPage;
+    case ReadClass::kHotPage:
+      return ProbeKind::kHotPage;
+    case ReadClass::kVmPage:
+      return ProbeKind::kVmPage;
+    case ReadClass::kFsmPage:
+      return ProbeKind::kFsmPage;
     default:
       return ProbeKind::kSkewedPage;
   }

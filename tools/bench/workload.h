@@ -19,10 +19,13 @@ enum class ReadClass : uint8_t {
   kSize,
   kMapPage,
   kStaticPage,
+  kHotPage,
+  kVmPage,
+  kFsmPage,
 };
-constexpr std::array<std::string_view, 8> kReadClassNames{
-    "just_acknowledged", "cache_miss", "lagging_replica", "history", "scan", "size",
-    "map_page",          "static_page"};
+constexpr std::array<std::string_view, 11> kReadClassNames{
+    "just_acknowledged", "cache_miss",  "lagging_replica", "history", "scan",    "size",
+    "map_page",          "static_page", "hot_page",        "vm_page", "fsm_page"};
 
 // Linear between its points, and constant before the first and after the last.
 struct RateCurve {

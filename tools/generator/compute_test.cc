@@ -14,7 +14,7 @@ namespace pagestore::generator {
 namespace {
 
 constexpr ProbeCounts kProbeCounts{
-    .by_kind = {4, 4, 4, 4, 4, 4}, .scan_count = 1, .pages_per_scan = 4};
+    .by_kind = {4, 4, 4, 4, 4, 4, 4, 4, 4}, .scan_count = 1, .pages_per_scan = 4};
 
 // Feeds the log of a Compute to the reference replayer.
 class Replay {

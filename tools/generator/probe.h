@@ -16,8 +16,11 @@ enum class ProbeKind : uint8_t {
   kMapPage,       // A VM or FSM page.
   kSize,          // The size of a fork, which may not exist.
   kStaticPage,    // A uniformly chosen page of the static tables; a kSkewedPage if there are none.
+  kHotPage,       // The most popular heap page of a table.
+  kVmPage,        // The VM page of a random heap page.
+  kFsmPage,       // The FSM leaf of a random heap page.
 };
-constexpr size_t kProbeKindCount = 6;
+constexpr size_t kProbeKindCount = 9;
 
 struct Probe {
   PageKey key;

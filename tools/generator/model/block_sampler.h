@@ -29,6 +29,11 @@ class BlockSampler {
 
   // Each increment of drift moves every block one rank up, and the first to the last rank.
   [[nodiscard]] BlockNumber draw_block(Random& random, uint64_t drift) const;
+  [[nodiscard]] BlockNumber get_first_ranked_block(uint64_t drift) const {
+    const std::vector<BlockNumber>& blocks =
+        hot_fraction_ > 0.5 && !hot_blocks_.empty() ? hot_blocks_ : all_blocks_;
+    return blocks[drift % blocks.size()];
+  }
 
  private:
   double hot_fraction_;

@@ -126,6 +126,9 @@ PageKey Partition::choose_probe_key(ProbeKind kind, const Slice& slice) {
   }
   if (kind == ProbeKind::kUncachedPage) return choose_uncached_key();
   if (kind == ProbeKind::kMapPage) return choose_map_key();
+  if (kind == ProbeKind::kHotPage) return choose_table().get_hottest_key(drift_);
+  if (kind == ProbeKind::kVmPage) return choose_map_key_of_table(Fork::kVm);
+  if (kind == ProbeKind::kFsmPage) return choose_map_key_of_table(Fork::kFsm);
   if (kind == ProbeKind::kSize) return choose_size_key();
   return choose_table().choose_page(drift_).key;
 }
@@ -147,8 +150,12 @@ PageKey Partition::choose_map_key() {
     const BlockNumber block = fork == Fork::kFsm ? random.draw_below(3) : 0;
     return {choose_size_key().relation, fork, block};
   }
+  return choose_map_key_of_table(fork);
+}
+
+PageKey Partition::choose_map_key_of_table(Fork fork) {
   const Relation& heap = choose_table().get_heap();
-  return get_map_page_key(heap, fork, random.draw_below(heap.get_block_count()));
+  return get_map_page_key(heap, fork, session_.random.draw_below(heap.get_block_count()));
 }
 
 // Chooses among the permanent relations and those of the last two staging tables.

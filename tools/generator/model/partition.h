@@ -37,6 +37,7 @@ class Partition {
   PageKey choose_probe_key(ProbeKind kind, const Slice& slice);
   PageKey choose_uncached_key();
   PageKey choose_map_key();
+  PageKey choose_map_key_of_table(Fork fork);
   PageKey choose_size_key();
   DraftProbe capture_probe(const PageKey& key);
 

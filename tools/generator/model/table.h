@@ -22,6 +22,9 @@ class Table {
   [[nodiscard]] Relation& get_heap() const { return heap_.get_relation(); }
   // Returns a heap page or a leaf, with the skew of the writes.
   [[nodiscard]] ModelPage& choose_page(uint64_t drift);
+  [[nodiscard]] PageKey get_hottest_key(uint64_t drift) const {
+    return {get_heap().id, Fork::kMain, heap_sampler_.get_first_ranked_block(drift)};
+  }
 
  private:
   struct Index {
