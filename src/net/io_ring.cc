@@ -54,6 +54,10 @@ IoRing::~IoRing() {
 
 int IoRing::get_descriptor() const { return ring_->ring_fd; }
 
+void IoRing::set_worker_cpus(const cpu_set_t& cpus) {
+  io_uring_register_iowq_aff(ring_.get(), sizeof(cpus), &cpus);
+}
+
 void IoRing::enqueue(Operation operation) {
   queued_operations_.push_back(std::make_unique<Operation>(std::move(operation)));
 }

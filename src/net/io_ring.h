@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sched.h>
 #include <sys/uio.h>
 
 #include <deque>
@@ -33,6 +34,9 @@ class IoRing {
 
   // Returns a descriptor that is readable while there are completions.
   [[nodiscard]] int get_descriptor() const;
+  // Confines the kernel threads that run this thread's blocking operations. May have no effect.
+  void set_worker_cpus(const cpu_set_t& cpus);
+
   void enqueue(Operation operation);
   // Calls no handler.
   void submit_queued_operations();

@@ -27,8 +27,12 @@ TEST_F(PollPolicyTest, PollsOnlyWhileEventsAreFrequent) {
   EXPECT_FALSE(policy.should_poll(now += 600us, false));
 }
 
-TEST_F(PollPolicyTest, SleepsForSomeTimeAfterPreemption) {
+TEST_F(PollPolicyTest, SleepsForSomeTimeAfterRepeatedPreemption) {
   ASSERT_TRUE(handle_events(200, 300us));
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_TRUE(policy.should_poll(now += 1500us, false));
+    ASSERT_TRUE(handle_events(10, 300us));
+  }
   EXPECT_FALSE(policy.should_poll(now += 1500us, false));
   EXPECT_FALSE(handle_events(200, 300us));
   EXPECT_TRUE(handle_events(600, 300us));

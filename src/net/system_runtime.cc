@@ -12,7 +12,7 @@
 #include <random>
 
 #include "base/log.h"
-#include "net/poll_policy.h"
+#include "net/poller.h"
 #include "net/system_disk.h"
 #include "net/tcp_network.h"
 #include "net/timer_queue.h"
@@ -63,10 +63,15 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
   }
 
   void run() override {
-    std::call_once(thread_role_flag_, set_thread_role, ThreadRole::kEventLoop);
+    std::call_once(thread_role_flag_, [this] {
+      set_thread_role(ThreadRole::kEventLoop);
+      const cpu_set_t* shared_cpus = find_shared_cpus();
+      if (ring_ != nullptr && shared_cpus != nullptr) ring_->set_worker_cpus(*shared_cpus);
+    });
     run_ready_work();
     while (!is_stop_requested_.load(std::memory_order_acquire)) run_iteration();
     is_stop_requested_ = false;
+    poller_.release_cpu();
   }
 
   void stop() override {
@@ -78,9 +83,7 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
     boost::asio::post(context_, std::move(callback));
   }
 
-  void set_busy_poll_duration(Duration duration) override {
-    poll_policy_.set_poll_duration(duration);
-  }
+  void set_busy_poll_duration(Duration duration) override { poller_.set_poll_duration(duration); }
 
   TimePoint get_time() override { return std::chrono::steady_clock::now(); }
   uint64_t get_unix_time_ms() override {
@@ -132,8 +135,7 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
 
   void run_iteration() {
     const TimePoint now = get_time();
-    const bool should_poll =
-        poll_policy_.should_poll(now, std::exchange(has_handled_event_, false));
+    const bool should_poll = poller_.should_poll(now, std::exchange(has_handled_event_, false));
     if (timers_.get_first_deadline() <= now) {
       while (context_.poll_one() != 0) {
         run_ready_work();
@@ -183,8 +185,7 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
   // A loop that may poll wakes early, and polls until the timer is due.
   [[nodiscard]] TimePoint get_wakeup_deadline() const {
     if (timers_.is_empty()) return TimePoint::max();
-    return timers_.get_first_deadline() -
-           std::min(poll_policy_.get_poll_duration(), kWakeupLatency);
+    return timers_.get_first_deadline() - std::min(poller_.get_poll_duration(), kWakeupLatency);
   }
 
   // An earlier wakeup is left in place, so that starting and cancelling the timeout of a call
@@ -226,7 +227,7 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
 
   std::atomic<bool> is_stop_requested_ = false;
   std::once_flag thread_role_flag_;
-  PollPolicy poll_policy_;
+  Poller poller_;
   bool has_handled_event_ = false;
 
   absl::flat_hash_map<uint64_t, Callback> job_completions_;

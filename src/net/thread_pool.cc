@@ -1,59 +1,20 @@
 #include "net/thread_pool.h"
 
 #include <pthread.h>
-#include <sched.h>
-#include <sys/prctl.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
-#include <optional>
 #include <thread>
-#include <tuple>
 
 namespace pagestore {
 
 namespace {
 
 constexpr size_t kMaxIoThreadCount = 64;
-constexpr int kBackgroundNiceIncrement = 10;
-
-constexpr int kMinPartitionedCpuCount = 16;
-
-struct CpuPartition {
-  cpu_set_t loop_cpus{};
-  cpu_set_t other_cpus{};
-};
-
-std::optional<CpuPartition> cpu_partition;
+constexpr Duration kForegroundPollDuration = 3ms;
+constexpr Duration kIdleReservationDuration = 200ms;
 
 }  // namespace
-
-void partition_cpus() {
-  cpu_set_t allowed_cpus;
-  if (::sched_getaffinity(0, sizeof(allowed_cpus), &allowed_cpus) != 0) return;
-  const int cpu_count = CPU_COUNT(&allowed_cpus);
-  if (cpu_count < kMinPartitionedCpuCount) return;
-  CpuPartition& partition = cpu_partition.emplace();
-  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (!CPU_ISSET(cpu, &allowed_cpus)) continue;
-    const bool is_loop_cpu = CPU_COUNT(&partition.loop_cpus) < cpu_count * 5 / 8;
-    CPU_SET(cpu, is_loop_cpu ? &partition.loop_cpus : &partition.other_cpus);
-  }
-}
-
-void set_thread_role(ThreadRole role) {
-  if (cpu_partition) {
-    const bool is_urgent = role != ThreadRole::kBackground && role != ThreadRole::kBlockingIo;
-    ::sched_setaffinity(0, sizeof(cpu_set_t),
-                        is_urgent ? &cpu_partition->loop_cpus : &cpu_partition->other_cpus);
-  }
-  if (role == ThreadRole::kEventLoop) ::prctl(PR_SET_TIMERSLACK, 1);
-  if (role != ThreadRole::kBackground) return;
-  const sched_param parameters{};
-  ::sched_setscheduler(0, SCHED_BATCH, &parameters);
-  std::ignore = ::nice(kBackgroundNiceIncrement);  // On Linux this affects one thread.
-}
 
 void start_service_thread(const char* name, ThreadRole role, Callback body) {
   sigset_t all_signals;
@@ -91,16 +52,41 @@ void ThreadPool::submit(Callback job) {
   jobs_.push_back(std::move(job));
   const bool needs_thread = jobs_.size() > idle_thread_count_ && thread_count_ < max_thread_count_;
   if (needs_thread) ++thread_count_;
+  const bool needs_wakeup = jobs_.size() > polling_thread_count_;
   lock.unlock();
+  has_jobs_.store(true, std::memory_order_relaxed);
   if (needs_thread) start_service_thread(name_, role_, [this] { run_jobs(); });
-  job_added_.notify_one();
+  if (needs_wakeup) job_added_.notify_one();
+}
+
+void ThreadPool::wait_for_job(std::unique_lock<std::mutex>& lock, Poller& poller) {
+  const auto has_job = [this] { return !jobs_.empty(); };
+  bool should_poll = role_ == ThreadRole::kForeground;
+  for (bool has_run_job = true; should_poll && !has_job();) {
+    has_jobs_.store(false, std::memory_order_relaxed);
+    ++polling_thread_count_;
+    lock.unlock();
+    do {
+      should_poll =
+          poller.should_poll(std::chrono::steady_clock::now(), std::exchange(has_run_job, false));
+    } while (should_poll && !has_jobs_.load(std::memory_order_relaxed));
+    lock.lock();
+    --polling_thread_count_;
+  }
+  if (poller.has_reserved_cpu() && !job_added_.wait_for(lock, kIdleReservationDuration, has_job)) {
+    poller.release_cpu();
+  }
+  job_added_.wait(lock, has_job);
 }
 
 void ThreadPool::run_jobs() {
+  Poller poller;
+  // On a small machine, event loops need the cores more.
+  if (find_shared_cpus() != nullptr) poller.set_poll_duration(kForegroundPollDuration);
   while (true) {
     std::unique_lock lock(mutex_);
     ++idle_thread_count_;
-    job_added_.wait(lock, [this] { return !jobs_.empty(); });
+    wait_for_job(lock, poller);
     --idle_thread_count_;
     Callback job = std::move(jobs_.front());
     jobs_.pop_front();

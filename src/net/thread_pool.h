@@ -1,28 +1,16 @@
 // The threads that all event loops of the process share.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
 
+#include "net/poller.h"
+#include "net/thread_placement.h"
 #include "runtime/scheduler.h"
 
 namespace pagestore {
-
-enum class ThreadRole : uint8_t {
-  kEventLoop,   // Has no timer slack.
-  kForeground,  // The kernel's default scheduling.
-  kBlockingIo,  // The kernel's default scheduling.
-  kBackground,  // Low priority.
-};
-
-// Applies to the calling thread. It affects latency only, so a refusal by the kernel is ignored.
-void set_thread_role(ThreadRole role);
-
-// On 16 or more CPUs, makes set_thread_role keep background and I/O threads off the CPUs of event
-// loops. A loop that shares a CPU with one waits for its whole time slice of 3 ms. Call it before
-// any other thread exists, in a process that starts no other.
-void partition_cpus();
 
 // Starts a detached thread that blocks all signals.
 void start_service_thread(const char* name, ThreadRole role, Callback body);
@@ -32,7 +20,7 @@ class ThreadPool {
  public:
   // For system calls that block, which a request may be waiting for.
   static ThreadPool& get_io_pool();
-  // For computation that a request is about to wait for.
+  // For computation that a request is about to wait for. Its busy threads poll for jobs.
   static ThreadPool& get_foreground_pool();
   // For other computation.
   static ThreadPool& get_background_pool();
@@ -44,6 +32,8 @@ class ThreadPool {
       : name_(name), role_(role), max_thread_count_(max_thread_count) {}
 
   [[noreturn]] void run_jobs();
+  // Returns with lock held and a job queued.
+  void wait_for_job(std::unique_lock<std::mutex>& lock, Poller& poller);
 
   const char* const name_;
   const ThreadRole role_;
@@ -52,7 +42,9 @@ class ThreadPool {
   std::condition_variable job_added_;
   std::deque<Callback> jobs_;
   size_t thread_count_ = 0;
-  size_t idle_thread_count_ = 0;
+  size_t idle_thread_count_ = 0;  // Includes those that poll.
+  size_t polling_thread_count_ = 0;
+  std::atomic<bool> has_jobs_ = false;  // A hint for those that poll; may be stale if true.
 };
 
 }  // namespace pagestore

@@ -50,7 +50,7 @@ Result<ListenPlan> plan_listeners(const NodeOptions& options, uint32_t worker_co
 }
 
 Result<uint32_t> choose_worker_count(SystemRuntime& runtime, const NodeOptions& options) {
-  const size_t core_count = get_core_count();  // Before the loop confines this thread.
+  const size_t core_count = get_core_count();
   if (options.role == NodeRole::kController) return 1;
   ASSIGN_OR_RETURN(const std::optional<uint32_t> stored_count,
                    runtime.run_task(load_worker_count(runtime.get_disk(), options.data_directory)));

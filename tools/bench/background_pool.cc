@@ -2,12 +2,15 @@
 
 #include <pthread.h>
 
+#include "net/thread_placement.h"
+
 namespace pagestore::bench {
 namespace {
 
 void run_jobs(const std::stop_token& stop_token, std::vector<BackgroundJob> jobs,
               Duration poll_interval) {
   pthread_setname_np(pthread_self(), "background");
+  set_thread_role(ThreadRole::kBlockingIo);
   while (!jobs.empty() && !stop_token.stop_requested()) {
     bool has_progressed = false;
     std::erase_if(jobs, [&](const BackgroundJob& job) {

@@ -1,10 +1,9 @@
 #include "tools/bench/generator_process.h"
 
-#include <sys/prctl.h>
-
 #include <algorithm>
 
 #include "net/system_runtime.h"
+#include "net/thread_placement.h"
 #include "tools/bench/database_driver.h"
 
 namespace pagestore::bench {
@@ -79,7 +78,7 @@ Task<Result<StartCommand>> receive_start_command(Runtime& runtime, const Socket&
 Status run_generator(const Workload& workload, const std::vector<DatabaseSpec>& databases,
                      uint32_t generator_index, SharedState& shared_state, const Socket& socket) {
   ASSIGN_OR_RETURN(const SetupCommand setup, socket.receive_message<SetupCommand>());
-  prctl(PR_SET_TIMERSLACK, 1);
+  if (setup.busy_polls) partition_cpus();
   ASSIGN_OR_RETURN(const std::unique_ptr<SystemRuntime> runtime, SystemRuntime::create());
   const std::unique_ptr<RpcEndpoint> endpoint = RpcEndpoint::create(*runtime);
   Client client(*runtime, *endpoint, {.seed_addresses = setup.seed_addresses});

@@ -1,0 +1,130 @@
+#include "net/thread_placement.h"
+
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <random>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+namespace pagestore {
+namespace {
+
+constexpr int kMinPartitionedCpuCount = 16;
+constexpr int kBackgroundNiceIncrement = 10;
+constexpr uint64_t kShortTimeSliceNs = 200'000;
+
+struct CpuPartition {
+  cpu_set_t all_cpus{};
+  cpu_set_t shared_cpus{};
+  std::vector<int> reservable_cpus;
+};
+
+// Never freed, because detached threads outlive static destructors.
+const CpuPartition* cpu_partition = nullptr;
+thread_local ThreadRole current_role = ThreadRole::kForeground;
+
+void apply_role_affinity() {
+  if (cpu_partition == nullptr) return;
+  ::sched_setaffinity(0, sizeof(cpu_set_t),
+                      current_role == ThreadRole::kEventLoop ? &cpu_partition->all_cpus
+                                                             : &cpu_partition->shared_cpus);
+}
+
+// Since Linux 6.12, a waking thread preempts one with a longer slice. 0 selects the default.
+void set_time_slice(int policy, int nice_increment, uint64_t slice_ns) {
+  struct {  // The first version of sched_attr, which glibc 2.36 does not declare.
+    uint32_t size = 48;
+    uint32_t policy = 0;
+    uint64_t flags = 0;
+    int32_t nice = 0;
+    uint32_t priority = 0;
+    uint64_t runtime_ns = 0;
+    uint64_t deadline_ns = 0;
+    uint64_t period_ns = 0;
+  } attributes;
+  attributes.policy = policy;
+  attributes.nice = std::min(::nice(0) + nice_increment, 19);
+  attributes.runtime_ns = slice_ns;
+  ::syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+// An abstract socket name is a lock that needs no file and ends with its process.
+bool try_lock_cpu(int descriptor, int cpu) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  fmt::format_to(&address.sun_path[1], "pagestore-cpu-{}", cpu);
+  return ::bind(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0;
+}
+
+}  // namespace
+
+void partition_cpus() {
+  CpuPartition partition;
+  if (::sched_getaffinity(0, sizeof(cpu_set_t), &partition.all_cpus) != 0) return;
+  const int cpu_count = CPU_COUNT(&partition.all_cpus);
+  if (cpu_count < kMinPartitionedCpuCount) return;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (!CPU_ISSET(cpu, &partition.all_cpus)) continue;
+    if (CPU_COUNT(&partition.shared_cpus) < cpu_count * 7 / 16) {
+      CPU_SET(cpu, &partition.shared_cpus);
+    } else {
+      partition.reservable_cpus.push_back(cpu);
+    }
+  }
+  cpu_partition = new CpuPartition(std::move(partition));
+}
+
+const cpu_set_t* find_shared_cpus() {
+  return cpu_partition != nullptr ? &cpu_partition->shared_cpus : nullptr;
+}
+
+void set_thread_role(ThreadRole role) {
+  current_role = role;
+  apply_role_affinity();
+  if (role == ThreadRole::kEventLoop) ::prctl(PR_SET_TIMERSLACK, 1);
+  if (role == ThreadRole::kBackground) {
+    set_time_slice(SCHED_BATCH, kBackgroundNiceIncrement, 0);
+  } else if (::sched_getscheduler(0) == SCHED_OTHER) {
+    set_time_slice(SCHED_OTHER, 0, kShortTimeSliceNs);
+  }
+}
+
+std::optional<CpuReservation> CpuReservation::try_reserve() {
+  const int descriptor = ::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  if (descriptor < 0) return std::nullopt;
+  // The start is random, so that a thread does not return to a CPU that another program uses.
+  const std::vector<int>& cpus = cpu_partition->reservable_cpus;
+  const size_t first_index = std::random_device()() % cpus.size();
+  for (size_t offset = 0; offset < cpus.size(); ++offset) {
+    const int cpu = cpus[(first_index + offset) % cpus.size()];
+    if (!try_lock_cpu(descriptor, cpu)) continue;
+    cpu_set_t cpu_set{};
+    CPU_SET(cpu, &cpu_set);
+    ::sched_setaffinity(0, sizeof(cpu_set), &cpu_set);
+    return CpuReservation(descriptor);
+  }
+  ::close(descriptor);
+  return std::nullopt;
+}
+
+CpuReservation::CpuReservation(CpuReservation&& other) noexcept
+    : lock_descriptor_(std::exchange(other.lock_descriptor_, -1)) {}
+
+CpuReservation& CpuReservation::operator=(CpuReservation&& other) noexcept {
+  std::swap(lock_descriptor_, other.lock_descriptor_);
+  return *this;
+}
+
+CpuReservation::~CpuReservation() {
+  if (lock_descriptor_ < 0) return;
+  apply_role_affinity();
+  ::close(lock_descriptor_);
+}
+
+}  // namespace pagestore
