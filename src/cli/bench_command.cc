@@ -18,6 +18,11 @@ class BenchCommand : public Command {
                        "Reduce the sizes and the rates to this machine's cores, memory and disk");
     arguments.add_option("--write-wal", "DIR", wal_directory_,
                          "Write the first database's WAL as segment files, without a cluster");
+    arguments.add_option("--part", "NUMBER/COUNT", part_text_,
+                         "Drive a share of the databases, together with the other parts");
+    arguments.add_option("--save-result", "FILE", result_path_, "Also save the result for --merge");
+    arguments.add_option("--merge", "FILE,...", merged_paths_,
+                         "Report the saved results of all parts, without a cluster");
   }
 
   Status check_usage(const GlobalOptions& /*options*/) override {
@@ -35,14 +40,9 @@ class BenchCommand : public Command {
   Status run(const GlobalOptions& options) override {
     ASSIGN_OR_RETURN(const bench::Workload workload, load_adjusted_workload(options));
     if (!wal_directory_.empty()) return write_wal(options, workload);
-
-    bench::BenchmarkTarget target;
-    if (options.controller_addresses.empty()) target.cluster_directory = options.cluster_directory;
-    if (!options.controller_addresses.empty() || !options.cluster_directory.empty()) {
-      ASSIGN_OR_RETURN(const ClientOptions client_options, make_client_options(options));
-      target.seed_addresses = client_options.seed_addresses;
-    }
-    ASSIGN_OR_RETURN(const bench::BenchmarkResult result, bench::run_benchmark(workload, target));
+    ASSIGN_OR_RETURN(const bench::BenchmarkResult result,
+                     merged_paths_.empty() ? run_part(options, workload)
+                                           : bench::merge_part_results(workload, merged_paths_));
     Json report = bench::make_report(workload, result);
     report["scale"] = scale_;
     options.print_result(report, bench::format_summary(report));
@@ -50,6 +50,26 @@ class BenchCommand : public Command {
   }
 
  private:
+  Result<bench::BenchmarkResult> run_part(const GlobalOptions& options,
+                                          const bench::Workload& workload) const {
+    bench::BenchmarkTarget target;
+    ASSIGN_OR_RETURN(target.part, bench::parse_part(part_text_));
+    if (options.controller_addresses.empty()) target.cluster_directory = options.cluster_directory;
+    if (!options.controller_addresses.empty() || !options.cluster_directory.empty()) {
+      ASSIGN_OR_RETURN(const ClientOptions client_options, make_client_options(options));
+      target.seed_addresses = client_options.seed_addresses;
+    }
+    if (target.part.count > 1 && target.seed_addresses.empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "--part {} needs --controller or --cluster",
+                        part_text_);
+    }
+    ASSIGN_OR_RETURN(bench::BenchmarkResult result, bench::run_benchmark(workload, target));
+    if (!result_path_.empty()) {
+      RETURN_IF_ERROR(bench::save_part_result(result_path_, target.part, result));
+    }
+    return result;
+  }
+
   Result<bench::Workload> load_adjusted_workload(const GlobalOptions& options) {
     ASSIGN_OR_RETURN(bench::Workload workload, bench::load_workload(workload_path_));
     workload.seed = seed_.value_or(workload.seed);
@@ -89,6 +109,9 @@ class BenchCommand : public Command {
   double scale_ = 1;
   bool scales_to_machine_ = false;
   std::string wal_directory_;
+  std::string part_text_ = "1/1";
+  std::string result_path_;
+  std::vector<std::string> merged_paths_;
 };
 
 const CommandRegistration<BenchCommand> kBenchRegistration(

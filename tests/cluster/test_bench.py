@@ -153,6 +153,44 @@ def test_report_covers_every_read_class_a_split_and_a_fault(cluster, write_workl
     assert repetition["databases"][0]["name"] == "busy-run2"
 
 
+def test_parts_drive_disjoint_databases_and_merge_into_one_report(
+    cluster, tmp_path, write_workload
+):
+    text = WORKLOAD.replace("threads = 2", "count = 3\nstatic_pages = 5000") + "static_page = 100"
+    arguments = ["bench", "--workload", write_workload(text)]
+    paths = [str(tmp_path / f"part-{number}") for number in (1, 2)]
+    processes = [
+        cluster.start_command(*arguments, f"--part={number}/2", "--save-result", path)
+        for number, path in enumerate(paths, 1)
+    ]
+    parts = [json.loads(process.communicate(timeout=300)[0]) for process in processes]
+    report = cluster.run_json(*arguments, "--merge", ",".join(paths))
+
+    assert [part["read_classes"]["static_page"]["count"] for part in parts] == [600, 300]
+    assert report["read_classes"]["static_page"]["count"] == 900
+    assert report["checked_reads"] == sum(part["checked_reads"] for part in parts)
+    assert (report["wrong_reads"], report["failed_reads"], report["generator_count"]) == (0, 0, 4)
+    for wrong_paths in (paths[:1], [paths[0], paths[0]]):
+        result = cluster.run(*arguments, "--merge", ",".join(wrong_paths), check=False)
+        assert result.returncode == 1
+        assert b"must hold each part once" in result.stderr
+
+
+def test_floors_are_measured_against_a_separate_server(tmp_path):
+    program = BUILD_DIRECTORY / "measure_floor"
+    command = [program, "serve", "--seconds=300", "--directory", tmp_path]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as server:
+        try:
+            options = ["--seconds=0.2", "--server", server.stderr.readline().split()[-1]]
+            read, commit, stream = (
+                json.loads(subprocess.check_output([program, name, *options], timeout=300))
+                for name in ("read", "commit", "stream")
+            )
+        finally:
+            server.kill()
+    assert min(read["count"], commit["count"], stream["replies_per_s"]) > 0
+
+
 @pytest.mark.parametrize("defect", ["drop_vm_clears", "drop_fsm_candidates"])
 def test_wrong_pages_are_counted_and_fail_the_run(start_cluster, write_workload, defect):
     cluster = start_cluster("--shard-servers=2", "--workers=1", "--memory-mib=512", has_hooks=True)

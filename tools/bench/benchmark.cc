@@ -67,6 +67,7 @@ class Coordinator {
         fleet_(fleet),
         shared_state_(fleet.get_shared_state()),
         cluster_{target.seed_addresses},
+        part_(target.part),
         floor_directory_(get_data_directory(target.cluster_directory)),
         busy_polls_(
             workload.busy_polls.value_or(get_core_count() >= 8 * workload.generator_count)) {
@@ -78,6 +79,8 @@ class Coordinator {
     RETURN_IF_ERROR(choose_name_suffix());
     RETURN_IF_ERROR(measure_floors());
     RETURN_IF_ERROR(run_preload());
+    const std::string run_name = workload_.groups.front().mean_database.name + cluster_.name_suffix;
+    RETURN_IF_ERROR(wait_for_all_parts(cluster_.seed_addresses, run_name, part_, check_interrupt));
     RETURN_IF_ERROR(run_load());
     result_.checked_reads = shared_state_.sum_counter(&LiveCounters::checked_reads);
     result_.wrong_reads = shared_state_.sum_counter(&LiveCounters::wrong_reads);
@@ -145,6 +148,9 @@ class Coordinator {
 
   Status run_load() {
     window_.start_time = get_current_time() + kStartDelay + to_duration(workload_.warmup_seconds);
+    const auto start_time =
+        std::chrono::system_clock::now() + (window_.start_time - get_current_time());
+    result_.start_unix_ms = start_time.time_since_epoch() / 1ms;
     window_.end_time = window_.get_time_at(workload_.duration_seconds);
     RETURN_IF_ERROR(
         fleet_.broadcast_command(StartCommand{window_.start_time.time_since_epoch().count()}));
@@ -212,6 +218,7 @@ class Coordinator {
   const GeneratorFleet& fleet_;
   SharedState& shared_state_;
   ClusterAccess cluster_;
+  BenchmarkPart part_;
   std::string floor_directory_;
   bool busy_polls_;
   MeasurementWindow window_;
@@ -239,7 +246,7 @@ Status check_memory(const std::vector<DatabaseSpec>& databases) {
 }  // namespace
 
 Result<BenchmarkResult> run_benchmark(const Workload& workload, const BenchmarkTarget& target) {
-  const std::vector<DatabaseSpec> databases = list_databases(workload);
+  ASSIGN_OR_RETURN(const auto databases, list_part_databases(workload, target.part));
   RETURN_IF_ERROR(check_memory(databases));
   for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
     std::signal(signal_number, [](int) { is_interrupted = true; });

@@ -1,6 +1,7 @@
 // Coordinates a run: the cluster, the floors, the generator processes and the timeline.
 #pragma once
 
+#include "tools/bench/benchmark_part.h"
 #include "tools/bench/resource_monitor.h"
 #include "tools/bench/timeline.h"
 
@@ -10,6 +11,7 @@ namespace pagestore::bench {
 struct BenchmarkTarget {
   std::vector<Address> seed_addresses;
   std::string cluster_directory;  // Of a local cluster; enables faults and resource figures.
+  BenchmarkPart part;
 };
 
 struct BenchmarkResult {
@@ -20,6 +22,9 @@ struct BenchmarkResult {
   uint64_t failed_reads = 0;
   uint64_t preloaded_bytes = 0;
   double preload_seconds = 0;
+  uint32_t part_count = 1;
+  uint64_t start_unix_ms = 0;    // Of the measurement, in the earliest part.
+  uint64_t start_spread_ms = 0;  // Until it started in the last part.
   Histogram read_floor;
   Histogram commit_floor;
   std::vector<EventOutcome> events;

@@ -1,100 +1,62 @@
 #include "tools/bench/floor.h"
 
-#include <fcntl.h>
 #include <poll.h>
 #include <sys/prctl.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <atomic>
 #include <functional>
-#include <thread>
 
-#include "base/blocking_file.h"
 #include "base/page_key.h"
-#include "runtime/disk.h"
 #include "tools/bench/arrival_schedule.h"
 #include "tools/bench/clock.h"
-#include "tools/bench/socket.h"
+#include "tools/bench/floor_server.h"
 
 namespace pagestore::bench {
 namespace {
 
-constexpr size_t kFileBytes = 256 * kMiB;
-constexpr size_t kSmallMessageBytes = 40;
 constexpr size_t kReadConnectionCount = 32;
 constexpr size_t kCommitConnectionCount = 8;
 
-// A zeroed buffer that is aligned for direct I/O.
-class AlignedBuffer {
- public:
-  explicit AlignedBuffer(size_t byte_count)
-      : blocks_((byte_count + kDirectIoAlignment - 1) / kDirectIoAlignment) {}
-  // The length is rounded up to the alignment.
-  MutableByteSpan get_bytes() { return {blocks_.front().bytes, blocks_.size() * sizeof(Block)}; }
-
- private:
-  struct alignas(kDirectIoAlignment) Block {
-    uint8_t bytes[kDirectIoAlignment];
-  };
-  std::vector<Block> blocks_;
+// The connections of one measurement, and their servers if those are local.
+struct FloorConnections {
+  std::unique_ptr<FloorServer> disk_server;
+  std::unique_ptr<FloorServer> forwarding_server;
+  std::vector<Socket> sockets;
 };
 
-Result<BlockingFile> create_written_file(const std::filesystem::path& directory, int flags) {
-  ASSIGN_OR_RETURN(BlockingFile file,
-                   BlockingFile::open(directory, O_RDWR | O_TMPFILE | O_DIRECT | flags));
-  AlignedBuffer buffer(16 * kMiB);
-  const MutableByteSpan bytes = buffer.get_bytes();
-  generator::Random random(0, 0);
-  for (size_t offset = 0; offset < bytes.size(); offset += 8)
-    store(&bytes[offset], random.draw_bits());
-  for (size_t offset = 0; offset < kFileBytes; offset += bytes.size()) {
-    RETURN_IF_ERROR(file.write_at(offset, bytes));
+Result<FloorConnections> open_connections(const FloorOptions& options,
+                                          const FloorProtocol& protocol, size_t default_count) {
+  const size_t count = options.connection_count != 0 ? options.connection_count : default_count;
+  FloorConnections connections;
+  std::string address = options.server_address;
+  if (address.empty()) {
+    ASSIGN_OR_RETURN(connections.disk_server, FloorServer::start({.directory = options.directory}));
+    address = connections.disk_server->get_address();
   }
-  return file;
+  if (connections.disk_server && protocol.operation == FloorOperation::kWrite) {
+    ASSIGN_OR_RETURN(connections.forwarding_server, FloorServer::start({.next_address = address}));
+    address = connections.forwarding_server->get_address();
+  }
+  // One exchange keeps the start of the servers' threads out of the measurement.
+  std::vector<uint8_t> buffer(std::max(protocol.request_bytes, protocol.reply_bytes));
+  while (connections.sockets.size() < count) {
+    ASSIGN_OR_RETURN(Socket socket, connect_to_floor_server(address, protocol));
+    RETURN_IF_ERROR(socket.send_all(std::span(buffer).first(protocol.request_bytes)));
+    RETURN_IF_ERROR(socket.receive_all(std::span(buffer).first(protocol.reply_bytes)));
+    connections.sockets.push_back(std::move(socket));
+  }
+  return connections;
 }
-
-// Threads that each answer the requests of one connection, until its client closes it.
-class Servers {
- public:
-  // Receives the request in buffer, and leaves the reply there.
-  using Handler = std::function<Status(MutableByteSpan buffer)>;
-
-  Servers(size_t request_bytes, size_t reply_bytes)
-      : request_bytes(request_bytes), reply_bytes(reply_bytes) {}
-
-  // Returns the client's end, which must be closed before this object is destroyed.
-  Result<Socket> add_connection(Handler handler) {
-    ASSIGN_OR_RETURN(auto sockets, Socket::create_loopback_tcp_pair());
-    threads_.emplace_back(&Servers::serve_requests, this, std::move(sockets.second),
-                          std::move(handler));
-    return std::move(sockets.first);
-  }
-
-  const size_t request_bytes;
-  const size_t reply_bytes;
-
- private:
-  void serve_requests(Socket socket, Handler handler) const {
-    AlignedBuffer buffer(std::max(request_bytes, reply_bytes));
-    const MutableByteSpan bytes = buffer.get_bytes();
-    while (socket.receive_all(bytes.first(request_bytes)) && handler(bytes) &&
-           socket.send_all(bytes.first(reply_bytes))) {
-    }
-  }
-
-  std::vector<std::jthread> threads_;
-};
 
 // Sends each request on the first idle connection, or as soon as there is one.
 class FloorClient {
  public:
-  FloorClient(const Servers& servers, std::vector<Socket> sockets, bool busy_polls)
+  FloorClient(const FloorProtocol& protocol, std::vector<Socket> sockets, bool busy_polls)
       : sockets_(std::move(sockets)),
         polls_(sockets_.size(), {.fd = -1, .events = POLLIN}),
         scheduled_times_(sockets_.size()),
-        request_(servers.request_bytes, 1),
-        reply_(servers.reply_bytes),
+        request_(protocol.request_bytes, 1),
+        reply_(protocol.reply_bytes),
         busy_polls_(busy_polls) {}
 
   // take_next_time returns seconds from the start, or nullopt at the end.
@@ -147,47 +109,45 @@ class FloorClient {
 }  // namespace
 
 Result<Histogram> measure_read_floor(const FloorOptions& options) {
-  ASSIGN_OR_RETURN(const BlockingFile file, create_written_file(options.directory, 0));
-  Servers servers(kSmallMessageBytes, kPageSize);
-  std::vector<Socket> sockets;
-  for (size_t index = 0; index < kReadConnectionCount; ++index) {
-    auto read_page = [&file, random = generator::Random(0, index)](MutableByteSpan page) mutable {
-      return file.read_at(random.draw_below(kFileBytes / kPageSize) * kPageSize, page)
-          .map([](size_t) {});
-    };
-    ASSIGN_OR_RETURN(sockets.emplace_back(), servers.add_connection(read_page));
-  }
+  const FloorProtocol protocol{.operation = FloorOperation::kRead, .reply_bytes = kPageSize};
+  ASSIGN_OR_RETURN(FloorConnections connections,
+                   open_connections(options, protocol, kReadConnectionCount));
   ArrivalSchedule schedule(options.requests_per_second, 0, options.seconds,
                            generator::Random(1, 0));
-  return FloorClient(servers, std::move(sockets), options.busy_polls)
+  return FloorClient(protocol, std::move(connections.sockets), options.busy_polls)
       .run_requests(options.seconds, [&] { return schedule.take_next_time(); });
 }
 
 Result<Histogram> measure_commit_floor(const FloorOptions& options, size_t append_bytes) {
-  // With O_DSYNC, each write is a write and an fdatasync in one system call.
-  ASSIGN_OR_RETURN(const BlockingFile file, create_written_file(options.directory, O_DSYNC));
-  std::atomic<uint64_t> write_count = 0;
-  const auto write_durably = [&](MutableByteSpan bytes) {
-    return file.write_at(write_count++ % (kFileBytes / bytes.size()) * bytes.size(), bytes);
-  };
-  Servers followers(append_bytes, kSmallMessageBytes);
-  Servers leaders(append_bytes, kSmallMessageBytes);
-  std::vector<Socket> sockets;
-  for (size_t index = 0; index < kCommitConnectionCount; ++index) {
-    const auto follower = std::make_shared<Socket>();
-    ASSIGN_OR_RETURN(*follower, followers.add_connection(write_durably));
-    const auto forward_request = [follower, append_bytes](MutableByteSpan bytes) -> Status {
-      RETURN_IF_ERROR(follower->send_all(bytes.first(append_bytes)));
-      return follower->receive_all(bytes.first(kSmallMessageBytes));
-    };
-    ASSIGN_OR_RETURN(sockets.emplace_back(), leaders.add_connection(forward_request));
-  }
+  const FloorProtocol protocol{FloorOperation::kWrite, static_cast<uint32_t>(append_bytes)};
+  ASSIGN_OR_RETURN(FloorConnections connections,
+                   open_connections(options, protocol, kCommitConnectionCount));
   double request_count = 0;
-  return FloorClient(leaders, std::move(sockets), options.busy_polls)
+  return FloorClient(protocol, std::move(connections.sockets), options.busy_polls)
       .run_requests(options.seconds, [&] {
         const double seconds = request_count++ / options.requests_per_second;
         return seconds < options.seconds ? std::optional(seconds) : std::nullopt;
       });
+}
+
+Result<double> measure_reply_rate(const FloorOptions& options, uint32_t reply_bytes) {
+  constexpr size_t kWindowBytes = 2 * kMiB;
+  constexpr size_t kMaxBatchSize = 128;
+  const FloorProtocol protocol{.reply_bytes = reply_bytes};
+  ASSIGN_OR_RETURN(const FloorConnections connections, open_connections(options, protocol, 1));
+  const Socket& socket = connections.sockets.front();
+  const size_t batch_size = std::clamp<size_t>(kWindowBytes / reply_bytes, 1, kMaxBatchSize);
+  const std::vector<uint8_t> requests(batch_size * protocol.request_bytes);
+  std::vector<uint8_t> replies(batch_size * reply_bytes);
+  const TimePoint start_time = get_current_time();
+  size_t reply_count = 0;
+  RETURN_IF_ERROR(socket.send_all(requests));  // Two batches are outstanding.
+  for (; get_current_time() < start_time + to_duration(options.seconds);
+       reply_count += batch_size) {
+    RETURN_IF_ERROR(socket.send_all(requests));
+    RETURN_IF_ERROR(socket.receive_all(replies));
+  }
+  return reply_count / to_seconds(get_current_time() - start_time);
 }
 
 }  // namespace pagestore::bench

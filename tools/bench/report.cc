@@ -12,14 +12,6 @@ Json describe_quantile(const Histogram& histogram, double fraction) {
   return histogram.count == 0 ? Json() : Json(histogram.get_quantile(fraction));
 }
 
-Json describe_latencies(const Histogram& histogram) {
-  return {{"count", histogram.count},
-          {"p50_us", describe_quantile(histogram, 0.5)},
-          {"p99_us", describe_quantile(histogram, 0.99)},
-          {"p999_us", describe_quantile(histogram, 0.999)},
-          {"max_us", describe_quantile(histogram, 1)}};
-}
-
 // Appends the figures of traffic to the fields of element.
 Json describe_traffic(Json element, const TrafficStatistics& traffic, double seconds) {
   element["log_mb_per_s"] = round_figure(traffic.log_bytes / 1e6 / seconds);
@@ -105,7 +97,7 @@ Json describe_headline(const Workload& workload, const BenchmarkResult& result,
   const double seconds = workload.duration_seconds;
   return {{"database_count", database_count},
           {"shard_count", shard_count},
-          {"generator_count", workload.generator_count},
+          {"generator_count", workload.generator_count * result.part_count},
           {"floor_read_p99_us", describe_quantile(result.read_floor, 0.99)},
           {"log_mb_per_s", round_figure(total.log_bytes / 1e6 / seconds)},
           {"reads_per_s", round_figure(result.statistics.timely_read_count / seconds)},
@@ -128,6 +120,8 @@ Json describe_totals(const Workload& workload, const BenchmarkResult& result,
   const double seconds = workload.duration_seconds;
   return {{"seed", workload.seed},
           {"duration_seconds", seconds},
+          {"start_unix_ms", result.start_unix_ms},
+          {"start_spread_ms", result.start_spread_ms},
           {"preload_mb", round_figure(result.preloaded_bytes / 1e6)},
           {"preload_seconds", round_figure(result.preload_seconds)},
           {"records_per_s", round_figure(total.record_count / seconds)},
@@ -147,6 +141,14 @@ Json describe_totals(const Workload& workload, const BenchmarkResult& result,
 }
 
 }  // namespace
+
+Json describe_latencies(const Histogram& histogram) {
+  return {{"count", histogram.count},
+          {"p50_us", describe_quantile(histogram, 0.5)},
+          {"p99_us", describe_quantile(histogram, 0.99)},
+          {"p999_us", describe_quantile(histogram, 0.999)},
+          {"max_us", describe_quantile(histogram, 1)}};
+}
 
 Json make_report(const Workload& workload, const BenchmarkResult& result) {
   const Statistics& statistics = result.statistics;
@@ -173,6 +175,7 @@ Json make_report(const Workload& workload, const BenchmarkResult& result) {
     report["events"].push_back(
         describe_event(workload.timeline[index], result.events[index], statistics.events[index]));
   }
+  report["roles"] = Json::object();
   for (const auto& [role, usage] : result.usage_by_role) {
     report["roles"][role] = describe_role(usage, seconds);
   }

@@ -14,4 +14,6 @@ using Json = nlohmann::ordered_json;
 // Returns the main figures of report as text.
 [[nodiscard]] std::string format_summary(const Json& report);
 
+[[nodiscard]] Json describe_latencies(const Histogram& histogram);
+
 }  // namespace pagestore::bench

@@ -20,9 +20,14 @@ class Socket {
   }
   ~Socket();
 
-  // These return the two ends of one connection.
+  // Returns the two ends of one connection.
   static Result<std::pair<Socket, Socket>> create_unix_pair();
-  static Result<std::pair<Socket, Socket>> create_loopback_tcp_pair();
+  // An address is HOST:PORT, and resolves to IPv4. Connections send without delay.
+  static Result<Socket> listen_tcp(const std::string& address);
+  static Result<Socket> connect_tcp(const std::string& address);
+
+  Result<Socket> accept_connection() const;
+  [[nodiscard]] std::string get_local_address() const;
 
   Status send_all(ByteSpan bytes) const;
   // Returns kUnavailable if the peer closes the connection first.
@@ -49,6 +54,8 @@ class Socket {
 
  private:
   explicit Socket(int descriptor) : descriptor_(descriptor) {}
+
+  static Result<Socket> create_tcp_socket();
 
   int descriptor_ = -1;
 };
