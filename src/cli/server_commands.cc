@@ -98,6 +98,8 @@ class ServerCommand final : public Command {
       arguments.add_option("--disk-cache-mib", "N", options_.disk_cache_mib,
                            "Budget for cached layers in the data directory");
       arguments.require_range(0, kMaxBudgetMib);
+      arguments.add_flag("--copy-local-objects", roles.shard.storage.copies_local_objects,
+                         "Cache layers even if the object store is on the same file system");
     }
   }
 

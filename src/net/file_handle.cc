@@ -47,7 +47,7 @@ Result<std::shared_ptr<FileHandle>> FileHandle::open(std::string path, OpenOptio
     descriptor = ::open(path.c_str(), flags | O_RDONLY);
   }
   if (descriptor < 0) return make_io_error("open", path, errno);
-  return std::make_shared<FileHandle>(descriptor, std::move(path), options.is_direct);
+  return std::make_shared<FileHandle>(descriptor, std::move(path), options);
 }
 
 FileHandle::~FileHandle() {
@@ -76,6 +76,7 @@ Status FileHandle::write(uint64_t offset, std::vector<Buffer> buffers) const {
     const IoBuffer buffer = IoBuffer::concatenate_aligned(buffers);
     buffers = {buffer.get_prefix(buffer.bytes.size())};
   }
+  const uint64_t start_offset = offset;
   std::vector<iovec> segments;
   for (const Buffer& buffer : buffers) {
     if (!buffer.empty()) segments.push_back({const_cast<uint8_t*>(buffer.data()), buffer.size()});
@@ -93,6 +94,10 @@ Status FileHandle::write(uint64_t offset, std::vector<Buffer> buffers) const {
       written_bytes -= consumed_bytes;
       if (segment.iov_len == 0) ++index;
     }
+  }
+  if (writes_through_ && ::sync_file_range(descriptor_, start_offset, offset - start_offset,
+                                           SYNC_FILE_RANGE_WRITE_AND_WAIT) != 0) {
+    return make_io_error("sync_file_range", path_, errno);
   }
   return {};
 }

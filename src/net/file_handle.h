@@ -31,8 +31,11 @@ struct IoBuffer {
 class FileHandle {
  public:
   static Result<std::shared_ptr<FileHandle>> open(std::string path, OpenOptions options);
-  FileHandle(int descriptor, std::string path, bool is_direct)
-      : descriptor_(descriptor), path_(std::move(path)), is_direct_(is_direct) {}
+  FileHandle(int descriptor, std::string path, OpenOptions options)
+      : descriptor_(descriptor),
+        path_(std::move(path)),
+        is_direct_(options.is_direct),
+        writes_through_(options.writes_through && !options.is_direct) {}
   FileHandle(const FileHandle&) = delete;
   // Does not block: the last close of a removed file frees its blocks, so the pool closes it.
   ~FileHandle();
@@ -40,6 +43,7 @@ class FileHandle {
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
   [[nodiscard]] const std::string& get_path() const { return path_; }
   [[nodiscard]] bool is_direct() const { return is_direct_; }
+  [[nodiscard]] bool writes_through() const { return writes_through_; }
 
   Result<Buffer> read(uint64_t offset, size_t byte_count) const;
   Status write(uint64_t offset, std::vector<Buffer> buffers) const;
@@ -51,6 +55,7 @@ class FileHandle {
   const int descriptor_;
   const std::string path_;
   const bool is_direct_;
+  const bool writes_through_;
 };
 
 // These have the contracts of Disk.

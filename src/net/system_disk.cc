@@ -98,7 +98,8 @@ class SystemFile final : public File {
 
   Future<Status> start_write(OperationKind kind, uint64_t offset, std::vector<Buffer> buffers) {
     const size_t byte_count = get_total_size(buffers);
-    if (ring_ == nullptr || byte_count > kMaxInlineBytes || buffers.size() > IOV_MAX) {
+    if (ring_ == nullptr || byte_count > kMaxInlineBytes || buffers.size() > IOV_MAX ||
+        file_->writes_through()) {
       return runner_.run_blocking(make_blocking_write(file_, kind, offset, std::move(buffers)));
     }
     if (file_->is_direct())

@@ -1,5 +1,8 @@
 #include "object_store/directory_store.h"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <filesystem>
 #include <map>
@@ -52,6 +55,17 @@ Result<std::vector<ObjectInfo>> list_files(const std::string& root, const std::s
   return objects;
 }
 
+// Returns the device of path, or of its nearest ancestor that exists.
+dev_t find_device(const std::string& path) {
+  std::error_code error;
+  struct stat attributes{};
+  fs::path ancestor = fs::absolute(path, error);
+  while (::stat(ancestor.c_str(), &attributes) != 0 && ancestor.has_relative_path()) {
+    ancestor = ancestor.parent_path();
+  }
+  return attributes.st_dev;
+}
+
 template <typename T>
 Result<T> convert_to_store_error(Result<T> result) {
   if (!result) result.error().code = ErrorCode::kUnavailable;
@@ -73,16 +87,21 @@ class DirectoryStore final : public ObjectStore {
         close_timer_(runtime) {}
 
   Task<Status> put(std::string name, Buffer content) override {
-    return upload(std::move(name), std::move(content), nullptr);
+    return upload(std::move(name), {.content = std::move(content)});
   }
 
   Task<Status> put_file(std::string name, std::string path) override {
-    CO_ASSIGN_OR_RETURN(std::shared_ptr<File> source, co_await disk_.open(path, {}));
-    co_return co_await upload(std::move(name), {}, std::move(source));
+    CO_ASSIGN_OR_RETURN(std::shared_ptr<File> file, co_await disk_.open(path, {}));
+    co_return co_await upload(std::move(name), {.file = std::move(file)});
+  }
+
+  Task<Status> link_file(std::string name, std::string path) override {
+    CO_ASSIGN_OR_RETURN(std::shared_ptr<File> file, co_await disk_.open(path, {}));
+    co_return co_await upload(std::move(name), {.file = std::move(file), .link_target = path});
   }
 
   Task<Result<Buffer>> get(std::string name) override {
-    CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, co_await open_object(name));
+    CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, co_await open_object(name, false));
     co_return convert_to_store_error(co_await file->read(0, std::numeric_limits<size_t>::max()));
   }
 
@@ -90,7 +109,7 @@ class DirectoryStore final : public ObjectStore {
     const auto entry = open_files_.find(name);
     std::shared_ptr<File> file = entry == open_files_.end() ? nullptr : entry->second;
     if (file == nullptr) {
-      CO_ASSIGN_OR_RETURN(file, co_await open_object(name));
+      CO_ASSIGN_OR_RETURN(file, co_await open_object(name, false));
       keep_file_open(name, file);
     }
     co_return convert_to_store_error(co_await file->read(offset, byte_count));
@@ -112,20 +131,34 @@ class DirectoryStore final : public ObjectStore {
     co_return convert_to_store_error(std::move(status));
   }
 
+  Task<bool> shares_file_system(std::string directory) override {
+    co_return co_await run_offloaded(runtime_, [root = root_, directory] {
+      return find_device(root) == find_device(directory);
+    });
+  }
+
+  Task<Result<std::shared_ptr<File>>> open_object(std::string name, bool is_direct) override {
+    CO_RETURN_IF_ERROR(validate_object_name(name));
+    Result<std::shared_ptr<File>> file =
+        co_await disk_.open(get_path(name), {.is_direct = is_direct});
+    if (file || file.error().code != ErrorCode::kNotFound) co_return convert_to_store_error(file);
+    CO_RETURN_IF_ERROR(co_await check_root());
+    co_return file;
+  }
+
  private:
+  // file if it is not null, otherwise content.
+  struct UploadSource {
+    Buffer content;
+    std::shared_ptr<File> file;
+    std::string link_target;  // The path of file, or empty to copy it.
+  };
+
   [[nodiscard]] std::string get_path(const std::string& name) const { return root_ + "/" + name; }
 
   // A missing root is an outage, and says nothing about the objects.
   Task<Status> check_root() {
     co_return convert_to_store_error(co_await disk_.sync_directory(root_));
-  }
-
-  Task<Result<std::shared_ptr<File>>> open_object(std::string name) {
-    CO_RETURN_IF_ERROR(validate_object_name(name));
-    Result<std::shared_ptr<File>> file = co_await disk_.open(get_path(name), {});
-    if (file || file.error().code != ErrorCode::kNotFound) co_return convert_to_store_error(file);
-    CO_RETURN_IF_ERROR(co_await check_root());
-    co_return file;
   }
 
   void keep_file_open(const std::string& name, std::shared_ptr<File> file) {
@@ -136,21 +169,19 @@ class DirectoryStore final : public ObjectStore {
     open_files_[name] = std::move(file);
   }
 
-  // Stores source if it is not null, otherwise content.
-  Task<Status> upload(std::string name, Buffer content, std::shared_ptr<File> source) {
+  Task<Status> upload(std::string name, UploadSource source) {
     CO_RETURN_IF_ERROR(validate_object_name(name));
     const std::string directory = fs::path(get_path(name)).parent_path();
     const std::string temporary_path =
         fmt::format("{}/{}{:016x}", directory, kTemporaryPrefix, runtime_.get_random());
     Status status = co_await prepare_directory(directory);
-    if (status) status = co_await write_file(temporary_path, std::move(content), std::move(source));
+    if (status) status = co_await create_file(temporary_path, source);
     if (status) status = co_await disk_.rename(temporary_path, get_path(name));
     if (status) status = co_await disk_.sync_directory(directory);
     open_files_.erase(name);
-    if (!status) {
-      known_directories_.erase(directory);
-      std::ignore = co_await disk_.remove(temporary_path);
-    }
+    if (!status) known_directories_.erase(directory);
+    // A rename keeps both names if they are links to one file, as in a repeated upload.
+    if (!status || !source.link_target.empty()) std::ignore = co_await disk_.remove(temporary_path);
     co_return convert_to_store_error(std::move(status));
   }
 
@@ -161,6 +192,17 @@ class DirectoryStore final : public ObjectStore {
     if (known_directories_.size() == kMaxKnownDirectoryCount) known_directories_.clear();
     known_directories_.insert(std::move(directory));
     co_return Status();
+  }
+
+  // Copies source if the file system refuses a hard link.
+  Task<Status> create_file(std::string path, UploadSource source) {
+    if (!source.link_target.empty() &&
+        co_await run_offloaded(runtime_, [old_path = source.link_target, path] {
+          return ::link(old_path.c_str(), path.c_str()) == 0;
+        })) {
+      co_return co_await source.file->sync();
+    }
+    co_return co_await write_file(std::move(path), std::move(source.content), source.file);
   }
 
   Task<Status> write_file(std::string path, Buffer content, std::shared_ptr<File> source) {

@@ -33,6 +33,18 @@ class ObjectStore {
   virtual Task<Status> remove(std::string name) = 0;
   // Makes the next get_range notice that the object has been removed or replaced by others.
   virtual void close_object(const std::string& /*name*/) {}
+
+  // Returns true if the objects are files on the file system of directory, which need not exist.
+  // A copy of an object there would be neither faster nor safer than the object.
+  virtual Task<bool> shares_file_system(std::string /*directory*/) { co_return false; }
+  // Like put_file, but the object may be a hard link to the file, which must not be written again.
+  virtual Task<Status> link_file(std::string name, std::string path) {
+    return put_file(std::move(name), std::move(path));
+  }
+  // Opens an object of such a store for reading. It stays readable after its removal.
+  virtual Task<Result<std::shared_ptr<File>>> open_object(std::string name, bool /*is_direct*/) {
+    co_return make_error(ErrorCode::kInvalidArgument, "object={} is not a file", name);
+  }
 };
 
 // Return kInvalidArgument for other characters, and for a path component that is empty or starts

@@ -217,6 +217,22 @@ TEST_P(DirectoryStoreTest, ListHidesUploadsAndRemovesAbandonedOnes) {
   EXPECT_FALSE(std::filesystem::exists(path));
 }
 
+TEST_P(DirectoryStoreTest, LinkedFileSharesItsBlocksAndOutlivesBothNames) {
+  const Buffer content = make_content(5000);
+  const std::string path = write_local_file(content);
+  EXPECT_TRUE(run(store_->shares_file_system(directory_.get_path() + "/missing/cache")));
+  EXPECT_FALSE(run(store_->shares_file_system("/proc")));
+  ASSERT_TRUE(run(store_->link_file("a/object", path)));
+  ASSERT_TRUE(run(store_->link_file("a/object", path)));
+  EXPECT_EQ(std::filesystem::hard_link_count(path), 2);
+  std::filesystem::remove(path);
+  const std::shared_ptr<File> file = run(store_->open_object("a/object", false)).value();
+  ASSERT_TRUE(run(store_->remove("a/object")));
+  const auto read_file = [&]() -> Task<Result<Buffer>> { co_return co_await file->read(0, kMiB); };
+  EXPECT_TRUE(run(read_file()).value() == content);
+  EXPECT_EQ(run(store_->open_object("a/object", false)).error().code, ErrorCode::kNotFound);
+}
+
 TEST_P(DirectoryStoreTest, MalformedLocationsAreRefused) {
   for (const char* location : {"s3://bucket/a", "http://127.0.0.1", "http:///bucket"}) {
     EXPECT_THAT(open_object_store(*system_, location).error().message, HasSubstr("BUCKET"));

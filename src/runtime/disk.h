@@ -37,6 +37,9 @@ constexpr size_t kDirectIoAlignment = 4096;
 struct OpenOptions {
   bool creates_file = false;  // An existing file keeps its content.
   bool is_direct = false;     // Bypasses the kernel's cache.
+  // A write stays in the kernel's cache, but completes only when the device has received it. It
+  // leaves no dirty pages, whose writeback comes in bursts, and is still not durable.
+  bool writes_through = false;
 };
 
 class Disk {

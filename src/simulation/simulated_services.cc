@@ -40,6 +40,45 @@ Future<T> call_service(const ServiceRoute& route, const char* service_host, Stat
   return promise.get_future();
 }
 
+Buffer get_object_range(const Buffer& content, uint64_t offset, size_t byte_count) {
+  if (offset >= content.size()) return {};
+  return content.get_slice(offset, std::min(byte_count, content.size() - offset));
+}
+
+// Sees changes of the object's content, and keeps the last one that it saw after a removal.
+class OpenObject final : public File {
+ public:
+  OpenObject(const ObjectStoreState& state, std::string name, Buffer content)
+      : state_(state), name_(std::move(name)), content_(std::move(content)) {}
+
+  Future<Result<Buffer>> read(uint64_t offset, size_t byte_count) override {
+    const auto object = state_.objects.find(name_);
+    if (object != state_.objects.end()) content_ = object->second;
+    return make_ready_future<Result<Buffer>>(get_object_range(content_, offset, byte_count));
+  }
+  Future<Result<uint64_t>> get_size() override {
+    return make_ready_future<Result<uint64_t>>(content_.size());
+  }
+  Future<Status> write(uint64_t /*offset*/, std::vector<Buffer> /*buffers*/) override {
+    return refuse_change();
+  }
+  Future<Status> write_durably(uint64_t /*offset*/, std::vector<Buffer> /*buffers*/) override {
+    return refuse_change();
+  }
+  Future<Status> sync() override { return refuse_change(); }
+  Future<Status> resize(uint64_t /*byte_count*/) override { return refuse_change(); }
+
+ private:
+  [[nodiscard]] Future<Status> refuse_change() const {
+    return make_ready_future<Status>(
+        make_error(ErrorCode::kIoError, "object={} is open for reading", name_));
+  }
+
+  const ObjectStoreState& state_;
+  std::string name_;
+  Buffer content_;
+};
+
 class SimulatedObjectStore final : public ObjectStore {
  public:
   SimulatedObjectStore(ServiceRoute route, ObjectStoreState& state, SimulatedDisk& disk)
@@ -69,9 +108,7 @@ class SimulatedObjectStore final : public ObjectStore {
       if (object == state->objects.end()) {
         return make_error(ErrorCode::kNotFound, "no such object: name={}", name);
       }
-      const Buffer& content = object->second;
-      if (offset >= content.size()) return Buffer();
-      return content.get_slice(offset, std::min(byte_count, content.size() - offset));
+      return get_object_range(object->second, offset, byte_count);
     });
   }
 
@@ -93,6 +130,15 @@ class SimulatedObjectStore final : public ObjectStore {
       state->objects.erase(name);
       return Status();
     });
+  }
+
+  Task<bool> shares_file_system(std::string /*directory*/) override {
+    co_return state_.shares_file_system;
+  }
+
+  Task<Result<std::shared_ptr<File>>> open_object(std::string name, bool /*is_direct*/) override {
+    CO_ASSIGN_OR_RETURN(Buffer content, co_await get(name));
+    co_return std::make_shared<OpenObject>(state_, std::move(name), std::move(content));
   }
 
  private:

@@ -26,6 +26,7 @@ struct ObjectStoreState {
   ServiceFaults faults;
   std::map<std::string, Buffer> objects;
   uint64_t call_count = 0;
+  bool shares_file_system = false;  // With every node.
 };
 
 struct MetadataStoreState {

@@ -60,8 +60,14 @@ DiskCache::Extent DiskCache::align_extent(Extent extent, uint64_t alignment) {
 Task<> DiskCache::register_existing_files() {
   Disk& disk = runtime_.get_disk();
   const auto names = co_await disk.list_directory(options_.cache_directory);
+  reads_in_place_ = !options_.copies_local_objects &&
+                    co_await object_store_.shares_file_system(options_.cache_directory);
   std::vector<LayerFilePtr> files;
   for (const std::string& name : names.value_or(std::vector<std::string>())) {
+    if (reads_in_place_) {
+      evict_file(*find_or_add_file(name));
+      continue;
+    }
     files.push_back(find_or_add_file(name));
     files.back()->is_from_previous_run_ = true;
   }
@@ -106,7 +112,9 @@ LayerFilePtr DiskCache::create_file(const std::string& name) {
 }
 
 void DiskCache::unpin_file(LayerFile& file) {
-  if (std::exchange(file.is_pinned_, false)) pinned_bytes_ -= file.local_bytes_;
+  if (!std::exchange(file.is_pinned_, false)) return;
+  pinned_bytes_ -= file.local_bytes_;
+  if (reads_in_place_) evict_file(file);
 }
 
 Task<Result<std::shared_ptr<File>>> DiskCache::open_file(LayerFile& file) {
@@ -114,13 +122,9 @@ Task<Result<std::shared_ptr<File>>> DiskCache::open_file(LayerFile& file) {
   const Semaphore::Permit permit = co_await file.path_mutex_.acquire();
   if (file.handle_) co_return file.handle_;
   const uint64_t eviction_count = file.eviction_count_;
-  const OpenOptions open_options{.creates_file = true, .is_direct = options_.uses_direct_io};
-  Disk& disk = runtime_.get_disk();
-  auto handle = co_await disk.open(file.path_, open_options);
-  if (!handle && handle.error().code == ErrorCode::kNotFound) {
-    CO_RETURN_IF_ERROR(co_await disk.create_directories(options_.cache_directory));
-    handle = co_await disk.open(file.path_, open_options);
-  }
+  auto handle = co_await (is_read_in_place(file)
+                              ? object_store_.open_object(file.name_, options_.uses_direct_io)
+                              : open_local_file(file.path_));
   if (!handle || file.eviction_count_ != eviction_count) co_return handle;
   file.handle_ = *handle;
   file.open_entry_ = open_files_.insert(open_files_.end(), &file);
@@ -128,12 +132,22 @@ Task<Result<std::shared_ptr<File>>> DiskCache::open_file(LayerFile& file) {
   co_return handle;
 }
 
+Task<Result<std::shared_ptr<File>>> DiskCache::open_local_file(std::string path) {
+  const OpenOptions open_options{
+      .creates_file = true, .is_direct = options_.uses_direct_io, .writes_through = true};
+  Disk& disk = runtime_.get_disk();
+  auto handle = co_await disk.open(path, open_options);
+  if (handle || handle.error().code != ErrorCode::kNotFound) co_return handle;
+  CO_RETURN_IF_ERROR(co_await disk.create_directories(options_.cache_directory));
+  co_return co_await disk.open(path, open_options);
+}
+
 void DiskCache::close_file(LayerFile& file) {
   if (std::exchange(file.handle_, nullptr)) open_files_.erase(file.open_entry_);
 }
 
 bool DiskCache::has_blocks(const LayerFile& file, std::span<const IndexEntry> blocks) const {
-  return has_extent(file, get_extent(blocks));
+  return is_read_in_place(file) || has_extent(file, get_extent(blocks));
 }
 
 bool DiskCache::has_extent(const LayerFile& file, Extent extent) const {
@@ -178,7 +192,11 @@ Task<Result<Buffer>> DiskCache::read_blocks(LayerFile& file, std::span<const Ind
     if (bytes && are_blocks_intact(blocks, *bytes)) [[likely]]
       co_return bytes;
     is_corrupt = bytes.has_value();
-    if (is_corrupt) {
+    if (is_read_in_place(file)) {
+      // The fetch tells damage from an outage, and from a stale handle of a replaced object.
+      object_store_.close_object(file.name_);
+      if (is_corrupt) close_file(file);
+    } else if (is_corrupt) {
       is_reported = report_mismatch(file, blocks, *bytes);
     } else {
       metrics_.disk_errors.Increment();
@@ -281,6 +299,7 @@ Task<Result<Buffer>> DiskCache::fetch_blocks(LayerFile& file, std::span<const In
 }
 
 Task<> DiskCache::store_fetched_bytes(LayerFilePtr file, uint64_t offset, Buffer bytes) {
+  if (reads_in_place_) co_return;
   // A short reply must not mark the rest of its last chunk as present.
   const uint64_t end = offset + bytes.size();
   if (end != file->byte_count_ && end % options_.fetch_chunk_bytes != 0) co_return;
@@ -327,7 +346,8 @@ Task<Status> DiskCache::append_to_file(LayerFile& file, Buffer bytes, uint32_t f
 
 Task<Status> DiskCache::upload_file(LayerFile& file) {
   if (file.is_uploaded_) co_return {};
-  const Status status = co_await object_store_.put_file(file.name_, file.path_);
+  const Status status = co_await (reads_in_place_ ? object_store_.link_file(file.name_, file.path_)
+                                                  : object_store_.put_file(file.name_, file.path_));
   if (!status && is_transient(status.error().code)) co_return status;
   // The check follows the upload, so it also covers damage while the upload was waiting.
   CO_RETURN_IF_ERROR(co_await verify_local_file(file));

@@ -1,5 +1,8 @@
 // Local copies of layer files. They are sparse and never synced: every block is checked against
 // its CRC when it is read, and fetched from the object store if it fails.
+//
+// Objects on the cache's own file system are read in place instead. A new file is then local only
+// until it is unpinned, and its upload is a hard link.
 #pragma once
 
 #include <list>
@@ -99,7 +102,7 @@ class DiskCache {
                                    ReadPattern pattern);
   Task<Result<Buffer>> read_block(LayerFile& file, BlockReference block,
                                   ReadPattern pattern = ReadPattern::kPoint);
-  // Returns true if the blocks have been stored locally by this process.
+  // Returns true if the blocks are read in place, or have been stored locally by this process.
   [[nodiscard]] bool has_blocks(const LayerFile& file, std::span<const IndexEntry> blocks) const;
 
   // For scrub and repair; in disk_cache_repair.cc.
@@ -139,9 +142,13 @@ class DiskCache {
   [[nodiscard]] static Extent get_extent(std::span<const IndexEntry> blocks);
   [[nodiscard]] static Extent align_extent(Extent extent, uint64_t alignment);
   [[nodiscard]] bool has_extent(const LayerFile& file, Extent extent) const;
+  [[nodiscard]] bool is_read_in_place(const LayerFile& file) const {
+    return reads_in_place_ && !file.is_pinned_;
+  }
   Task<> register_existing_files();
   LayerFilePtr find_or_add_file(const std::string& local_name);
   Task<Result<std::shared_ptr<File>>> open_file(LayerFile& file);
+  Task<Result<std::shared_ptr<File>>> open_local_file(std::string path);
   void close_file(LayerFile& file);
   Task<Result<Buffer>> read_local(LayerFile& file, Extent extent, bool counts_as_use = true);
   Task<Result<Buffer>> fetch_blocks(LayerFile& file, std::span<const IndexEntry> blocks,
@@ -179,6 +186,7 @@ class DiskCache {
   uint64_t pinned_bytes_ = 0;
   size_t pending_store_count_ = 0;
   size_t fetch_count_ = 0;
+  bool reads_in_place_ = false;
   bool is_directory_listed_ = false;
   Signal directory_listed_;
   TaskGroup tasks_;

@@ -56,7 +56,9 @@ class RandomRun {
   RandomRun(uint64_t seed, bool has_faults)
       : cluster_(seed, make_random_options(seed)),
         random_(cluster_.simulator.get_random_source()),
-        has_faults_(has_faults) {}
+        has_faults_(has_faults) {
+    cluster_.simulator.get_object_store_state().shares_file_system = seed % 3 == 0;
+  }
 
   Status run() {
     cluster_.add_primary();

@@ -98,6 +98,21 @@ TEST_F(RepairTest, ScrubRewritesMissingLayerFromLocalCopyUnderNewName) {
   EXPECT_FALSE(get_objects().contains(name));
 }
 
+TEST_F(RepairTest, LayerThatIsReadInPlaceHasNoLocalCopyAndIsRebuiltFromTheLog) {
+  cluster.simulator.get_object_store_state().shares_file_system = true;
+  restart(primary);
+  cluster.first_log_index = 1;
+  const CounterIncrease fetched_bytes(metrics.fetched_bytes);
+  const std::string name = write_layer();
+  restart(primary, /*wipes_disk=*/false);
+  expect_values(primary, kPageCount);
+  EXPECT_THAT(primary.node.get_disk().get_file_paths(), ::testing::IsEmpty());
+  EXPECT_EQ(fetched_bytes.get_value(), 0);
+  flip_bit(name, 100);
+  scrub(primary);
+  expect_repair("stored_layer:log");
+}
+
 TEST_F(RepairTest, ScrubRefetchesCorruptCachedLayer) {
   const std::string name = write_layer();
   SimulatedDisk& disk = primary.node.get_disk();

@@ -22,6 +22,10 @@ struct StorageOptions {
 
   // Flushes pause while this many bytes of local layer files await publication.
   uint64_t max_unpublished_bytes = 4 * kGiB;
+  // Caches layers even if the object store is on the file system of cache_directory, which gives
+  // repair a second copy of the blocks that have been read. It is off because that doubles the
+  // bytes on the disk (journal/layer-writes.md); turn it on to test the cache on one machine.
+  bool copies_local_objects = false;
   size_t max_open_file_count = 512;
   // Bypasses the kernel's cache for layer files, which bounds the memory in use. It is off because
   // reads of new layers then wait behind flushes (journal/storage-layers.md); turn it on if the

@@ -10,6 +10,9 @@ from typing import Any
 from tests.faults.checker import Checker
 from tests.support.cluster import COMMAND_TIMEOUT_SECONDS, Cluster, wait_until
 
+# Gives shard servers a disk cache, although the object store is on their file system.
+COPY_LAYERS_OPTION = "--shard-server-options=copy-local-objects"
+
 
 @contextlib.contextmanager
 def inject_fault(cluster: Cluster, fault: str, *names: str) -> Iterator[None]:

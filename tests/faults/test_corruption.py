@@ -5,6 +5,7 @@ import json
 import subprocess
 from pathlib import Path
 
+from tests.faults.actions import COPY_LAYERS_OPTION
 from tests.faults.corrupting_proxy import CorruptingProxy
 from tests.support.cluster import REPOSITORY_DIRECTORY, wait_until
 
@@ -60,7 +61,7 @@ def verify_database(cluster):
 
 
 def test_scrub_repairs_each_kind_of_file(start_small_cluster):
-    cluster = start_small_cluster(shard_server_count=1)
+    cluster = start_small_cluster(COPY_LAYERS_OPTION, shard_server_count=1)
     load_database(cluster)
     assert run_scrub(cluster) == (0, [])
 
@@ -87,6 +88,22 @@ def test_scrub_repairs_each_kind_of_file(start_small_cluster):
     assert archive_object.read_bytes() == archived_bytes
     assert b" repaired\n" in cluster.run("scrub", "--report-only").stdout
 
+    cluster.kill_all_nodes()
+    erase_shard_disks(cluster)
+    verify_database(cluster)
+    assert run_scrub(cluster) == (0, [])
+
+
+def test_only_copy_of_a_layer_is_repaired_from_the_log(start_small_cluster):
+    cluster = start_small_cluster(shard_server_count=1)
+    load_database(cluster)
+    verify_database(cluster)
+    wait_until(lambda: not any(cluster.directory.rglob("cache/*")), "no layer has a local name")
+    for path in find_objects(cluster, "shards/*.layer"):
+        flip_bit(path, 100)
+    status, findings = run_scrub(cluster)
+    assert status == 0, findings
+    assert ("stored_layer", "log") in findings
     cluster.kill_all_nodes()
     erase_shard_disks(cluster)
     verify_database(cluster)

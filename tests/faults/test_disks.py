@@ -84,7 +84,7 @@ def damage_files(paths, first_offset, stride):
 
 
 def test_damaged_layer_cache_is_never_served(start_small_cluster, start_checker):
-    cluster = start_small_cluster(shard_server_count=1)
+    cluster = start_small_cluster(actions.COPY_LAYERS_OPTION, shard_server_count=1)
     checker = start_checker(cluster, flush_interval_ms=200)
     wait_until(lambda: actions.sum_metric(cluster, "storage_layers") >= 4, "layers are flushed")
     with actions.inject_fault(cluster, "kill", "shard-1"):

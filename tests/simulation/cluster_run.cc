@@ -96,6 +96,7 @@ class ClusterRun {
         log_(simulator_, log_level),
         random_(simulator_.get_random_source()),
         server_options_(draw_server_options(random_)) {
+    simulator_.get_object_store_state().shares_file_system = seed % 4 == 0;
     add_servers("controller", NodeRole::kController, 2, 1);
     add_servers("log", NodeRole::kLogServer, random_.draw_between(3, 4),
                 random_.draw_between(1, 2));

@@ -25,10 +25,12 @@ struct CorruptionTotals {
 class CorruptionRun {
  public:
   // With retains_log, every log entry stays in two intact journals, so every fault is repairable.
-  CorruptionRun(uint64_t seed, bool retains_log, CorruptionTotals& totals)
+  CorruptionRun(uint64_t seed, bool retains_log, CorruptionTotals& totals,
+                bool reads_in_place = false)
       : simulator_(seed), options_(draw_server_options(random_)), totals_(totals) {
     spdlog::set_level(spdlog::level::off);
     spdlog::cfg::load_env_levels();
+    simulator_.get_object_store_state().shares_file_system = reads_in_place;
     options_.log.scrub = options_.shard.scrub = {.mib_per_second = 64, .interval = 200ms};
     options_.shard.storage.repair_timeout = retains_log ? 8s : 500ms;
     if (retains_log) options_.log.retained_journal_bytes = options_.log.max_journal_bytes / 2;
@@ -173,7 +175,8 @@ uint64_t get_environment_number(const char* name, uint64_t default_value) {
   return text != nullptr ? std::stoull(text) : default_value;
 }
 
-CorruptionTotals run_seeds(bool retains_log, uint64_t default_seed_count) {
+CorruptionTotals run_seeds(bool retains_log, uint64_t default_seed_count,
+                           bool reads_in_place = false) {
   const ScopedTestHook hook("fault.storage.corrupt_cached_pages");
   const Counter& page_faults = get_counter("storage_injected_page_faults_total", "");
   const double previous_page_fault_count = page_faults.Value();
@@ -182,7 +185,7 @@ CorruptionTotals run_seeds(bool retains_log, uint64_t default_seed_count) {
   CorruptionTotals totals;
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
-    CorruptionRun run(seed, retains_log, totals);
+    CorruptionRun run(seed, retains_log, totals, reads_in_place);
     run.run_with_faults();
     if (retains_log) run.expect_complete_repair();
     run.expect_no_wrong_answer(/*allows_expiry=*/!retains_log);
@@ -225,6 +228,12 @@ TEST(CorruptionTest, TenThousandFaultsGiveNoWrongPageAndAreAllRepaired) {
     EXPECT_THAT(repairs,
                 testing::HasSubstr(fmt::format(R"(source="{}",target="{}")", source, target)));
   }
+}
+
+TEST(CorruptionTest, LayersThatAreReadInPlaceGiveNoWrongPageAndAreAllRepaired) {
+  CorruptionTotals totals = run_seeds(/*retains_log=*/true, 10, /*reads_in_place=*/true);
+  EXPECT_GT((totals.fault_counts[{"stored_layer", "bit_flip"}]), 10);
+  EXPECT_GT(totals.answered_read_count, 2500);
 }
 
 TEST(CorruptionTest, CheckerDetectsCorruptPageWithValidCrc) {
