@@ -17,6 +17,10 @@ using BlockNumber = uint32_t;
 
 // The numbers are PostgreSQL's.
 enum class Fork : uint8_t { kMain = 0, kFsm = 1, kVm = 2, kInit = 3 };
+
+[[nodiscard]] constexpr bool is_map_fork(Fork fork) {
+  return fork == Fork::kFsm || fork == Fork::kVm;
+}
 constexpr std::array kAllForks{Fork::kMain, Fork::kFsm, Fork::kVm, Fork::kInit};
 
 // The directory of one PostgreSQL database in one tablespace.

@@ -24,6 +24,13 @@ class ForkCommand : public ClientCommand {
  protected:
   virtual Task<Status> read_at(const GlobalOptions& options, Database& database, Lsn lsn) = 0;
 
+  void declare_hint(ArgumentList& arguments) {
+    arguments.add_option("--not-modified-since", "LSN", not_modified_since_,
+                         "No later record changes it, so the shard need not have replayed further");
+  }
+
+  [[nodiscard]] Lsn get_hint() const { return not_modified_since_.value_or(Lsn{}); }
+
   PageKey key_;
 
  private:
@@ -38,6 +45,7 @@ class ForkCommand : public ClientCommand {
 
   std::string name_;
   std::optional<Lsn> lsn_;
+  std::optional<Lsn> not_modified_since_;
 };
 
 class PageCommand : public ForkCommand {
@@ -59,14 +67,19 @@ class PageCommand : public ForkCommand {
 
  protected:
   Task<Result<PageData>> read_page(Database& database, Lsn lsn) const {
-    if (shard_id_) return database.get_page_from_shard(ShardId{*shard_id_}, key_, lsn);
-    return database.get_page(key_, lsn);
+    if (!shard_id_) return database.get_page(key_, lsn, get_hint());
+    return database.get_page_from_shard(ShardId{*shard_id_}, key_, lsn, get_hint());
   }
 
   std::optional<uint32_t> shard_id_;
 };
 
 class GetCommand final : public PageCommand {
+  void declare_arguments(ArgumentList& arguments) override {
+    PageCommand::declare_arguments(arguments);
+    declare_hint(arguments);
+  }
+
   Task<Status> read_at(const GlobalOptions& options, Database& database, Lsn lsn) override {
     CO_ASSIGN_OR_RETURN(const PageData page, co_await read_page(database, lsn));
     if (options.prints_json) {
@@ -120,9 +133,14 @@ class ExplainCommand final : public PageCommand {
 };
 
 class SizeCommand final : public ForkCommand {
+  void declare_arguments(ArgumentList& arguments) override {
+    ForkCommand::declare_arguments(arguments);
+    declare_hint(arguments);
+  }
+
   Task<Status> read_at(const GlobalOptions& options, Database& database, Lsn lsn) override {
     const ForkId fork_id = key_.get_fork_id();
-    CO_ASSIGN_OR_RETURN(const ForkSize size, co_await database.get_size(fork_id, lsn));
+    CO_ASSIGN_OR_RETURN(const ForkSize size, co_await database.get_size(fork_id, lsn, get_hint()));
     options.print_result(
         {{"lsn", to_string(lsn)}, {"exists", size.exists}, {"block_count", size.block_count}},
         size.exists ? fmt::format("{} has {} blocks at LSN {}", fork_id, size.block_count, lsn)

@@ -84,8 +84,9 @@ Database::Database(Runtime& runtime, RpcEndpoint& endpoint, DatabaseRoute route,
       routes_(runtime, endpoint, std::move(route), std::move(fetch_route)),
       shard_caller_(runtime, endpoint, routes_) {}
 
-ReadTarget Database::make_target(const ShardInfo& shard, Lsn lsn) const {
-  return {get_route().database_id, shard.id, shard.range, get_route().map.version, lsn};
+ReadTarget Database::make_target(const ShardInfo& shard, Lsn lsn, Lsn not_modified_since) const {
+  return {get_route().database_id, shard.id, shard.range,
+          get_route().map.version, lsn,      not_modified_since};
 }
 
 Status Database::check_readable(Lsn lsn) const {
@@ -160,7 +161,7 @@ Task<Status> Database::read_missing_items(const Request& request, size_t max_key
 
   std::vector<Task<Result<Items<Request>>>> tasks;
   for (const Group& group : groups) {
-    Request part{.target = make_target(*group.owner, lsn)};
+    Request part{.target = make_target(*group.owner, lsn, request.target.not_modified_since)};
     if constexpr (requires { request.after_lsn; }) part.after_lsn = request.after_lsn;
     for (const size_t index : group.indexes) part.keys.push_back(request.keys[index]);
     tasks.push_back(read_from_shard(std::move(part)));
@@ -199,23 +200,24 @@ Task<Result<Database::Items<Request>>> Database::read_keys(Request request, size
   co_return items;
 }
 
-Task<Result<PageData>> Database::get_page(PageKey key, Lsn lsn) {
-  CO_ASSIGN_OR_RETURN(auto replies,
-                      co_await read_keys(GetPagesRequest{{.lsn = lsn}, {key}}, kMaxPagesPerRead));
+Task<Result<PageData>> Database::get_page(PageKey key, Lsn lsn, Lsn not_modified_since) {
+  GetPagesRequest request{{.lsn = lsn, .not_modified_since = not_modified_since}, {key}};
+  CO_ASSIGN_OR_RETURN(auto replies, co_await read_keys(std::move(request), kMaxPagesPerRead));
   co_return make_page_data(std::move(replies.front()));
 }
 
-Task<Result<std::vector<PageData>>> Database::get_pages(std::vector<PageKey> keys, Lsn lsn) {
-  CO_ASSIGN_OR_RETURN(
-      auto replies,
-      co_await read_keys(GetPagesRequest{{.lsn = lsn}, std::move(keys)}, kPagesPerRequest));
+Task<Result<std::vector<PageData>>> Database::get_pages(std::vector<PageKey> keys, Lsn lsn,
+                                                        Lsn not_modified_since) {
+  GetPagesRequest request{{.lsn = lsn, .not_modified_since = not_modified_since}, std::move(keys)};
+  CO_ASSIGN_OR_RETURN(auto replies, co_await read_keys(std::move(request), kPagesPerRequest));
   std::vector<PageData> pages;
   pages.reserve(replies.size());
   for (PageReply& reply : replies) pages.push_back(make_page_data(std::move(reply)));
   co_return pages;
 }
 
-Task<Result<PageData>> Database::get_page_from_shard(ShardId shard_id, PageKey key, Lsn lsn) {
+Task<Result<PageData>> Database::get_page_from_shard(ShardId shard_id, PageKey key, Lsn lsn,
+                                                     Lsn not_modified_since) {
   const ShardInfo* shard = get_route().map.find_shard(shard_id);
   if (shard == nullptr) {
     co_return make_error(ErrorCode::kNotFound, "database '{}' has no shard_id={}", get_route().name,
@@ -225,20 +227,21 @@ Task<Result<PageData>> Database::get_page_from_shard(ShardId shard_id, PageKey k
   if (addresses.empty()) {
     co_return make_error(ErrorCode::kUnavailable, "shard_id={} has no server", shard_id);
   }
-  const GetPagesRequest request{make_target(*shard, lsn), {key}};
+  const GetPagesRequest request{make_target(*shard, lsn, not_modified_since), {key}};
   CO_ASSIGN_OR_RETURN(auto results, unwrap_response(co_await endpoint_.call(
                                         *addresses.front(), request, ShardCaller::kCallTimeout)));
   CO_ASSIGN_OR_RETURN(auto replies, unwrap_items(request, std::move(results)));
   co_return make_page_data(std::move(replies.front()));
 }
 
-Task<Result<ForkSize>> Database::get_size(ForkId fork_id, Lsn lsn) {
-  CO_ASSIGN_OR_RETURN(const auto sizes, co_await get_sizes({fork_id}, lsn));
+Task<Result<ForkSize>> Database::get_size(ForkId fork_id, Lsn lsn, Lsn not_modified_since) {
+  CO_ASSIGN_OR_RETURN(const auto sizes, co_await get_sizes({fork_id}, lsn, not_modified_since));
   co_return sizes.front();
 }
 
-Task<Result<std::vector<ForkSize>>> Database::get_sizes(std::vector<ForkId> fork_ids, Lsn lsn) {
-  GetSizesRequest request{{.lsn = lsn}};
+Task<Result<std::vector<ForkSize>>> Database::get_sizes(std::vector<ForkId> fork_ids, Lsn lsn,
+                                                        Lsn not_modified_since) {
+  GetSizesRequest request{{.lsn = lsn, .not_modified_since = not_modified_since}};
   for (const ForkId& fork_id : fork_ids) request.keys.push_back(make_size_key(fork_id));
   return read_keys(std::move(request), kMaxPagesPerRead);
 }

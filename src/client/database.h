@@ -31,13 +31,17 @@ class Database {
   Database(Runtime& runtime, RpcEndpoint& endpoint, DatabaseRoute route,
            RouteCache::Fetcher fetch_route, Duration retry_timeout);
 
-  Task<Result<PageData>> get_page(PageKey key, Lsn lsn);
-  Task<Result<std::vector<PageData>>> get_pages(std::vector<PageKey> keys, Lsn lsn);
+  // For not_modified_since, see ReadTarget.
+  Task<Result<PageData>> get_page(PageKey key, Lsn lsn, Lsn not_modified_since = {});
+  Task<Result<std::vector<PageData>>> get_pages(std::vector<PageKey> keys, Lsn lsn,
+                                                Lsn not_modified_since = {});
   // Asks the primary of one shard, without retry; kWrongShard if it refuses.
-  Task<Result<PageData>> get_page_from_shard(ShardId shard_id, PageKey key, Lsn lsn);
+  Task<Result<PageData>> get_page_from_shard(ShardId shard_id, PageKey key, Lsn lsn,
+                                             Lsn not_modified_since = {});
 
-  Task<Result<ForkSize>> get_size(ForkId fork_id, Lsn lsn);
-  Task<Result<std::vector<ForkSize>>> get_sizes(std::vector<ForkId> fork_ids, Lsn lsn);
+  Task<Result<ForkSize>> get_size(ForkId fork_id, Lsn lsn, Lsn not_modified_since = {});
+  Task<Result<std::vector<ForkSize>>> get_sizes(std::vector<ForkId> fork_ids, Lsn lsn,
+                                                Lsn not_modified_since = {});
   // Returns every fork of scope that exists at lsn, sorted.
   Task<Result<std::vector<ForkListing>>> list_forks(
       Lsn lsn, postgres::ForkScope scope = postgres::ForkScope::kRelations);
@@ -76,7 +80,8 @@ class Database {
   Task<Result<typename Request::Response>> call_leader(Request request, Duration first_timeout);
   template <typename T>
   Result<T> unwrap_response(Result<ReadResponse<T>> response);
-  [[nodiscard]] ReadTarget make_target(const ShardInfo& shard, Lsn lsn) const;
+  [[nodiscard]] ReadTarget make_target(const ShardInfo& shard, Lsn lsn,
+                                       Lsn not_modified_since = {}) const;
   [[nodiscard]] Status check_readable(Lsn lsn) const;
 
   Runtime& runtime_;

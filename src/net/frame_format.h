@@ -8,7 +8,7 @@
 
 namespace pagestore {
 
-constexpr uint16_t kProtocolVersion = 1;
+constexpr uint16_t kProtocolVersion = 2;
 
 struct WireHeader {
   uint16_t protocol_version = kProtocolVersion;

@@ -19,7 +19,7 @@ struct ByteRange {
 
 // Returns the masked range after the header, or the whole page.
 ByteRange find_masked_range(Fork fork, const Page& page) {
-  if (fork == Fork::kFsm || fork == Fork::kVm) {
+  if (is_map_fork(fork)) {
     const size_t content_offset = kPageHeaderSize + (fork == Fork::kFsm ? sizeof(uint32_t) : 0);
     const bool is_empty =
         std::memcmp(&page[content_offset], kZeroPage.data(), kPageSize - content_offset) == 0;

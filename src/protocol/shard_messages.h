@@ -19,6 +19,10 @@ struct ReadTarget {
   HashRange range;
   uint64_t map_version = 0;
   Lsn lsn;
+  // If not 0, the client's promise that no record in (not_modified_since, lsn] changes the keys. A
+  // shard that owns lsn may then answer with their state at any LSN of that range, or at its start.
+  // Ignored in a request that has a key of a VM or FSM fork.
+  Lsn not_modified_since;
 };
 
 // The shard does not own a key at the LSN.

@@ -22,6 +22,8 @@ class LsnWaiters {
     co_return co_await promise.get_future();
   }
 
+  [[nodiscard]] bool is_empty() const { return waiters_.empty(); }
+
   void notify_through(Lsn lsn) {
     for (auto entry = waiters_.begin(); entry != waiters_.end() && entry->first <= lsn; ++entry) {
       entry->second.set_value(true);

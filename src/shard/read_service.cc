@@ -32,6 +32,10 @@ Status check_keys(const Request& request) {
     return make_error(ErrorCode::kInvalidArgument, "key_count={} exceeds the limit of {}",
                       request.keys.size(), kMaxKeyCount);
   }
+  if (request.target.not_modified_since > request.target.lsn) {
+    return make_error(ErrorCode::kInvalidArgument, "not_modified_since={} is above lsn={}",
+                      request.target.not_modified_since, request.target.lsn);
+  }
   for (const PageKey& key : request.keys) {
     const bool has_wrong_type = !std::is_same_v<Request, ExplainRequest> &&
                                 key.is_size_key() != std::is_same_v<Request, GetSizesRequest>;
@@ -42,20 +46,32 @@ Status check_keys(const Request& request) {
   return {};
 }
 
-// Returns lsn, unless a planted defect has admitted a read beyond the store's position.
-Lsn get_read_lsn(const ShardStore& store, Lsn lsn) {
-  const Lsn end_lsn = store.get_position().lsn;
-  const bool is_clamped =
-      lsn > end_lsn && (is_test_hook_active("defect.shard.skip_replay_wait") ||
-                        is_test_hook_active("defect.shard.serve_above_cutover"));
-  return is_clamped ? end_lsn : lsn;
+// Returns the LSN up to which a replica must have replayed to answer for keys.
+Lsn get_replay_lsn(const ShardReplica& replica, const ReadTarget& target,
+                   std::span<const PageKey> keys) {
+  // Records change the map forks without naming them and without advancing a page's LSN, so a
+  // client cannot know when they were last modified.
+  if (target.not_modified_since == Lsn{} || keys.empty() ||
+      std::ranges::any_of(keys, is_map_fork, &PageKey::fork)) {
+    return target.lsn;
+  }
+  const Lsn retention_lsn = replica.get_database().get_route().retention_lsn;
+  return std::min(target.lsn, std::max(target.not_modified_since, retention_lsn));
 }
 
-Task<Result<PageReply>> read_item(ShardStore& store, Database& /*database*/,
-                                  const GetPagesRequest& request, PageKey key) {
+// What the reads of one request's keys share.
+struct ReadSource {
+  ShardStore& store;
+  Database& database;
+  // Below the request's LSN if its hint allows that. The store never learns of the higher LSN, so a
+  // wrong hint cannot reach its cache.
+  Lsn lsn;
+};
+
+Task<Result<PageReply>> read_item(const ReadSource& source, const GetPagesRequest& request,
+                                  PageKey key) {
   const Lsn lsn = request.target.lsn;
-  CO_ASSIGN_OR_RETURN(const ValuePtr value,
-                      co_await store.read_value(key, get_read_lsn(store, lsn)));
+  CO_ASSIGN_OR_RETURN(const ValuePtr value, co_await source.store.read_value(key, source.lsn));
   if (value->orphan_delta_lsn != Lsn{}) {
     co_return make_error(ErrorCode::kCorruption,
                          "key={} at lsn={} has a delta at lsn={} but no page to apply it to", key,
@@ -66,22 +82,19 @@ Task<Result<PageReply>> read_item(ShardStore& store, Database& /*database*/,
       .crc = compute_reply_crc(value->page_crc, request.target.database_id, key, lsn)};
 }
 
-Task<Result<ForkSize>> read_item(ShardStore& store, Database& database,
-                                 const GetSizesRequest& request, PageKey key) {
-  CO_ASSIGN_OR_RETURN(const ValuePtr value,
-                      co_await store.read_value(key, get_read_lsn(store, request.target.lsn)));
-  co_return co_await resolve_fork_size(database, key.get_fork_id(), value->size,
-                                       value->candidate_block_count, request.target.lsn);
+Task<Result<ForkSize>> read_item(const ReadSource& source, const GetSizesRequest& /*request*/,
+                                 PageKey key) {
+  CO_ASSIGN_OR_RETURN(const ValuePtr value, co_await source.store.read_value(key, source.lsn));
+  co_return co_await resolve_fork_size(source.database, key.get_fork_id(), value->size,
+                                       value->candidate_block_count, source.lsn);
 }
 
-auto read_item(ShardStore& store, Database& /*database*/, const GetFsmUpdatesRequest& request,
-               PageKey key) {
-  return find_fsm_update(store, key, request.after_lsn, request.target.lsn);
+auto read_item(const ReadSource& source, const GetFsmUpdatesRequest& request, PageKey key) {
+  return find_fsm_update(source.store, key, request.after_lsn, source.lsn);
 }
 
-auto read_item(ShardStore& store, Database& /*database*/, const ExplainRequest& request,
-               PageKey key) {
-  return store.explain(key, request.target.lsn);
+auto read_item(const ReadSource& source, const ExplainRequest& /*request*/, PageKey key) {
+  return source.store.explain(key, source.lsn);
 }
 
 template <typename Item>
@@ -138,7 +151,8 @@ std::optional<Refusal> ReadService::check_ownership(const ShardReplica& replica,
     cause = fmt::format("key={}", *foreign_key);
   } else if (target.range != shard.range) {
     cause = fmt::format("range={}", target.range);
-  } else if (replica.can_decide(target.lsn) && !shard.owns_lsn(target.lsn) &&
+  } else if (!shard.owns_lsn(target.lsn) &&
+             replica.can_decide(target.lsn, get_replay_lsn(replica, target, keys)) &&
              !(serves_above_cutover_ && shard.state == ShardState::kSealed)) {
     cause = fmt::format("lsn={}", target.lsn);
   } else {
@@ -158,10 +172,13 @@ Task<Result<ReadService::Admission>> ReadService::admit(const ReadTarget& target
   CO_ASSIGN_OR_RETURN(ShardReplicaTable::ReplicaPtr replica,
                       replicas_.get_replica(target.database_id, target.shard_id));
   std::optional<Refusal> refusal = check_ownership(*replica, target, keys);
-  if (!refusal && !replica->can_decide(target.lsn)) {
+  // Retention can advance during a wait, and the replay LSN with it.
+  for (std::optional<TimePoint> deadline; !refusal;) {
+    const Lsn replay_lsn = get_replay_lsn(*replica, target, keys);
+    if (replica->can_decide(target.lsn, replay_lsn)) break;
+    if (!deadline) deadline = context_.runtime.get_time() + kMaxReplayWait;
     get_metrics().waits.Increment();
-    CO_RETURN_IF_ERROR(co_await replica->wait_until_decidable(
-        target.lsn, context_.runtime.get_time() + kMaxReplayWait));
+    CO_RETURN_IF_ERROR(co_await replica->wait_until_decidable(target.lsn, replay_lsn, *deadline));
     refusal = check_ownership(*replica, target, keys);
   }
   if (refusal) co_return Admission(std::move(*refusal));
@@ -183,14 +200,15 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   if (auto* refusal = std::get_if<Refusal>(&admission)) co_return Response(std::move(*refusal));
   ShardReplica& replica = *std::get<ShardReplicaTable::ReplicaPtr>(admission);
   const std::shared_ptr<ShardStore> store = replica.get_store();
-  Database& database = replica.get_database().get_client();
+  const ReadSource source{*store, replica.get_database().get_client(),
+                          std::min(request.target.lsn, store->get_position().lsn)};
   replica.count_reads(request.keys.size());
   get_metrics().keys.Increment(static_cast<double>(request.keys.size()));
 
   std::vector<KeyResult<Item>> results;
   results.reserve(request.keys.size());
   const auto read_key = [&](const PageKey& key) {
-    Task<Result<Item>> task = read_item(*store, database, request, key);
+    Task<Result<Item>> task = read_item(source, request, key);
     const bool is_fsm_leaf = std::is_same_v<Request, GetPagesRequest> && key.fork == Fork::kFsm &&
                              postgres::is_fsm_leaf_block(key.block);
     return is_fsm_leaf ? run_with_permit(replica.get_fsm_read_limiter(), {channel.get(), key},

@@ -36,6 +36,7 @@ ShardReplica::ShardReplica(const ReplicaContext& context, std::shared_ptr<Hosted
       skips_position_check_(is_test_hook_active("defect.shard.skip_position_check")),
       skips_replay_wait_(is_test_hook_active("defect.shard.skip_replay_wait")),
       waiters_(context.worker.runtime),
+      map_confirmer_(context.worker.runtime, database_->get_client()),
       stream_signal_(context.worker.runtime),
       fsm_read_limiter_(context.worker.runtime, {.wait = kMaxReplayWait}) {
   open_store(std::move(pointer));
@@ -97,6 +98,7 @@ void ShardReplica::stop() {
   is_primary_ = false;
   store_->set_primary(false);
   waiters_.notify_through(kMaxLsn);
+  map_confirmer_.notify_through(kMaxLsn);
 }
 
 bool ShardReplica::has_reached_end() const {
@@ -105,27 +107,36 @@ bool ShardReplica::has_reached_end() const {
          store_->get_pointer().map_version <= database_->get_map().version;
 }
 
-bool ShardReplica::can_decide(Lsn lsn) const {
+// Frames bring the map up to their position; a manifest names the version that belongs to its own.
+bool ShardReplica::has_replayed(Lsn lsn) const {
+  return store_->get_position().lsn >= lsn &&
+         store_->get_pointer().map_version <= database_->get_map().version;
+}
+
+bool ShardReplica::can_decide(Lsn lsn, Lsn replay_lsn) const {
   const ShardInfo& info = get_info();
   if (info.state != ShardState::kStaged && !info.owns_lsn(lsn)) return true;
-  // Frames bring the map up to their position; a manifest names the version that belongs to its
-  // own.
-  return skips_replay_wait_ || (store_->get_position().lsn >= lsn &&
-                                store_->get_pointer().map_version <= database_->get_map().version);
+  return skips_replay_wait_ || has_replayed(lsn) ||
+         (has_replayed(replay_lsn) && map_confirmer_.get_confirmed_lsn() >= lsn);
 }
 
 void ShardReplica::wake_readers() {
   const uint64_t map_version = database_->get_map().version;
   const bool has_new_map = std::exchange(announced_map_version_, map_version) != map_version;
-  waiters_.notify_through(has_new_map ? kMaxLsn : store_->get_position().lsn);
+  const Lsn lsn = has_new_map ? kMaxLsn : store_->get_position().lsn;
+  waiters_.notify_through(lsn);
+  map_confirmer_.notify_through(lsn);
 }
 
-Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, TimePoint deadline) {
-  while (!can_decide(lsn)) {
+Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoint deadline) {
+  while (!can_decide(lsn, replay_lsn)) {
     if (is_stopped_) {
       co_return make_error(ErrorCode::kUnavailable, "shard_id={} has left this server", shard_id_);
     }
-    if (!co_await waiters_.wait_until(lsn, deadline) && !can_decide(lsn)) {
+    const bool is_notified =
+        co_await (has_replayed(replay_lsn) ? map_confirmer_.wait_until(lsn, deadline)
+                                           : waiters_.wait_until(replay_lsn, deadline));
+    if (!is_notified && !can_decide(lsn, replay_lsn)) {
       co_return make_error(ErrorCode::kTimeout,
                            "shard_id={} has replayed up to lsn={}, and did not reach lsn={} "
                            "within {} s",

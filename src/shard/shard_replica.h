@@ -6,6 +6,7 @@
 #include "protocol/stream_messages.h"
 #include "shard/hosted_database.h"
 #include "shard/lsn_waiters.h"
+#include "shard/map_confirmer.h"
 #include "shard/progress_reporter.h"
 #include "shard/read_limiter.h"
 #include "shard/stream_channels.h"
@@ -39,11 +40,12 @@ class ShardReplica : private ShardStoreHost {
                 const StreamFrame::Batch* batch);
   void on_stream_end(const RpcChannel& channel, const Error& cause);
 
-  // Returns true if the store and the map are both known through lsn, or if the shard can never
-  // own lsn. Only then does get_info().owns_lsn(lsn) decide between answering and refusing.
-  [[nodiscard]] bool can_decide(Lsn lsn) const;
+  // Returns true if the map is known through lsn and the store through replay_lsn <= lsn, or if the
+  // shard can never own lsn. Only then does get_info().owns_lsn(lsn) decide between answering and
+  // refusing.
+  [[nodiscard]] bool can_decide(Lsn lsn, Lsn replay_lsn) const;
   // Returns kTimeout at deadline.
-  Task<Status> wait_until_decidable(Lsn lsn, TimePoint deadline);
+  Task<Status> wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoint deadline);
 
   // Valid until the caller next suspends.
   [[nodiscard]] const ShardInfo& get_info() const {
@@ -77,6 +79,7 @@ class ShardReplica : private ShardStoreHost {
   void open_store(ManifestPointer pointer);
   [[nodiscard]] bool is_primary_in_route() const;
   void configure_store();
+  [[nodiscard]] bool has_replayed(Lsn lsn) const;
   [[nodiscard]] bool has_reached_end() const;
   [[nodiscard]] bool is_caught_up() const { return is_live_ || has_reached_end(); }
   [[nodiscard]] bool is_serving() const {
@@ -114,6 +117,7 @@ class ShardReplica : private ShardStoreHost {
   uint64_t ingested_bytes_ = 0;
   uint64_t announced_map_version_ = 0;
   LsnWaiters waiters_;
+  MapConfirmer map_confirmer_;
   ProgressReporter reporter_;
   Signal stream_signal_;
   ReadLimiter fsm_read_limiter_;

@@ -44,6 +44,7 @@ map_page = 50
 hot_page = 40
 vm_page = 30
 fsm_page = 20
+hinted = 100
 """
 
 IDLE_GROUP_AND_EVENTS = """
@@ -137,6 +138,7 @@ def test_report_covers_every_read_class_a_split_and_a_fault(cluster, write_workl
         "hot_page": 120,
         "vm_page": 90,
         "fsm_page": 60,
+        "hinted": 300,
     }
     assert report["checked_reads"] >= sum(counts.values()) + 6 * 127
     assert report["split_read_p99_us"] <= report["split_read_max_us"]

@@ -62,9 +62,9 @@ class OracleDatabase:
         result = self.run_json_command("shard", "split", f"--shard={shard['id']}")
         return parse_lsn(result["cutover_lsn"])
 
-    def get_page(self, relation: str, fork: str, block: int, lsn: int) -> bytes:
+    def get_page(self, relation: str, fork: str, block: int, lsn: int, *options: str) -> bytes:
         key_options = [f"--relation={relation}", f"--fork={fork}", f"--block={block}"]
-        return self.run_command("page", "get", *key_options, f"--lsn={format_lsn(lsn)}")
+        return self.run_command("page", "get", *key_options, f"--lsn={format_lsn(lsn)}", *options)
 
     def export(self, lsn: int, output_directory: Path) -> None:
         options = [f"--lsn={format_lsn(lsn)}", f"--output-directory={output_directory}"]

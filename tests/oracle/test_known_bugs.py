@@ -5,6 +5,7 @@ import re
 import pytest
 
 from tests.oracle.comparison import PAGE_HEADER_SIZE, PAGE_SIZE, ZERO_PAGE
+from tests.oracle.database import OracleDatabase
 from tests.oracle.recording import Recording
 from tests.support import postgres
 
@@ -116,6 +117,41 @@ def test_vm_clear_keeps_the_page_lsn_and_is_not_lost(scenario):
     lsns = (clear_lsn, set_lsn, clear_lsn)
     assert [scenario.get_vm_bits(4, lsn) for lsn in lsns] == [0, ALL_VISIBLE, 0]
     assert scenario.get_page("vm", 0, set_lsn)[:8] == scenario.get_page("vm", 0, clear_lsn)[:8]
+
+
+def test_vm_bit_does_not_reappear_at_a_lagging_shard_with_the_page_lsn_as_hint(
+    start_server, start_cluster
+):
+    cluster = start_cluster("--shard-servers=1", "--memory-mib=1024", has_hooks=True)
+    server = start_server()
+    database = OracleDatabase(cluster, "lagging", Recording.start(server))
+    database.create(shard_count=1, stripe_size=1, keeps_history=True)
+    server.run_sql("CREATE TABLE items AS SELECT 1 id; CREATE TABLE others AS SELECT 1 id; VACUUM")
+    set_lsn = server.mark_lsn()
+    database.append(set_lsn)
+
+    def read_page(relation_name, fork, lsn, hint):
+        path = server.run_sql(f"SELECT pg_relation_filepath('{relation_name}')")
+        hint_option = f"--not-modified-since={postgres.format_lsn(hint)}"
+        return database.get_page(path.replace("base", "1663"), fork, 0, lsn, hint_option)
+
+    vm_page = read_page("items", "vm", set_lsn, 0)
+    other_page = read_page("others", "main", set_lsn, 0)
+    assert vm_page[PAGE_HEADER_SIZE] & ALL_VISIBLE
+    page_lsn = int.from_bytes(vm_page[:4], "little") << 32 | int.from_bytes(vm_page[4:8], "little")
+    with cluster.hold_at_hook("hold.shard.replay.1"):
+        # The shard subscribes again in the log's next epoch, which is where the hook holds it.
+        for node in cluster.list_nodes("log-server"):
+            cluster.restart_node(node.name)
+        cluster.wait_for_hook("hold.shard.replay.1")
+        server.run_sql("UPDATE items SET id = 2")
+        clear_lsn = server.mark_lsn()
+        database.append(clear_lsn)
+        assert read_page("others", "main", clear_lsn, set_lsn) == other_page
+        with pytest.raises(RuntimeError, match="did not reach"):
+            read_page("items", "vm", clear_lsn, page_lsn)
+    assert read_page("items", "vm", clear_lsn, page_lsn)[PAGE_HEADER_SIZE] == 0
+    database.compare_with_recovery(clear_lsn)
 
 
 def test_image_is_visible_only_from_the_end_of_its_record(scenario):

@@ -34,7 +34,7 @@ generator::ProbeCounts compute_probe_counts(const DatabaseSpec& database, double
   const uint32_t half_count = compute_count(ReadClass::kJustAcknowledged, 0.5);
   return {.by_kind = {half_count,
                       half_count + compute_count(ReadClass::kLaggingReplica) +
-                          compute_count(ReadClass::kHistory),
+                          compute_count(ReadClass::kHistory) + compute_count(ReadClass::kHinted),
                       compute_count(ReadClass::kCacheMiss), compute_count(ReadClass::kMapPage),
                       compute_count(ReadClass::kSize), compute_count(ReadClass::kStaticPage),
                       compute_count(ReadClass::kHotPage), compute_count(ReadClass::kVmPage),

@@ -183,7 +183,8 @@ Task<> ReadDriver::read_key(ReadClass read_class, TimePoint scheduled_time, Prob
   if (probe.key.is_size_key()) {
     value = co_await database_.get_size(probe.key.get_fork_id(), lsn);
   } else {
-    value = (co_await database_.get_page(probe.key, lsn)).map([](PageData page) {
+    const Lsn hint = read_class == ReadClass::kHinted ? probe.modified_lsn : Lsn{};
+    value = (co_await database_.get_page(probe.key, lsn, hint)).map([](PageData page) {
       return decltype(Answer::value)(std::move(page.bytes));
     });
   }

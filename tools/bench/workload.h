@@ -22,10 +22,11 @@ enum class ReadClass : uint8_t {
   kHotPage,
   kVmPage,
   kFsmPage,
+  kHinted,
 };
-constexpr std::array<std::string_view, 11> kReadClassNames{
-    "just_acknowledged", "cache_miss",  "lagging_replica", "history", "scan",    "size",
-    "map_page",          "static_page", "hot_page",        "vm_page", "fsm_page"};
+constexpr std::array<std::string_view, 12> kReadClassNames{
+    "just_acknowledged", "cache_miss",  "lagging_replica", "history", "scan",     "size",
+    "map_page",          "static_page", "hot_page",        "vm_page", "fsm_page", "hinted"};
 
 // Linear between its points, and constant before the first and after the last.
 struct RateCurve {

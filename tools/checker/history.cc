@@ -1,6 +1,7 @@
 #include "tools/checker/history.h"
 
 #include <algorithm>
+#include <set>
 
 #include "postgres/page_mask.h"
 #include "postgres/reference_replayer.h"
@@ -108,11 +109,25 @@ class HistoryChecker {
     }
   }
 
+  // Returns the positions below read.lsn whose state the read's hint allows as an answer.
+  [[nodiscard]] std::vector<Lsn> list_hinted_lsns(const ReadEvent& read) const {
+    std::vector<Lsn> lsns;
+    if (read.not_modified_since == Lsn{} || is_map_fork(read.key.fork)) return lsns;
+    const auto add_position = [&](Lsn lsn) {
+      if (lsn >= read.not_modified_since && lsn < read.lsn) lsns.push_back(lsn);
+    };
+    add_position(history_.base_cursor.end_lsn);
+    for (const AppendEvent* append : log_) add_position(append->end_cursor.end_lsn);
+    return lsns;
+  }
+
   void check_answers() {
     import_base_backup();
     std::multimap<Lsn, std::variant<const ReadEvent*, const ListingEvent*>> answers;
     for (const ReadEvent& read : history_.reads) {
-      if (read.result) answers.emplace(read.lsn, &read);
+      if (!read.result) continue;
+      for (const Lsn lsn : list_hinted_lsns(read)) answers.emplace(lsn, &read);
+      answers.emplace(read.lsn, &read);
     }
     for (const ListingEvent& listing : history_.listings) answers.emplace(listing.lsn, &listing);
     for (const auto& [lsn, answer] : answers) {
@@ -145,7 +160,8 @@ class HistoryChecker {
         key.is_size_key()
             ? replayer_.get_fork_size(key.get_fork_id())
             : postgres::compute_page_digest(key.fork, replayer_.get_page(key).value());
-    if (*read.result == expected) return;
+    if (*read.result == expected) matched_reads_.insert(&read);
+    if (replayed_lsn_ < read.lsn || matched_reads_.erase(&read) != 0) return;
     // These keys depend on pieces that the router derives.
     const bool is_implicit = key.is_size_key() || key.fork != Fork::kMain;
     report(is_implicit ? "P6" : "P2", "key={} at lsn={} from shard_id={} is {}, expected {}", key,
@@ -221,6 +237,8 @@ class HistoryChecker {
   reference::ReferenceReplayer replayer_;
   size_t replayed_count_ = 0;
   Lsn replayed_lsn_;
+  // Equal to the state at one of their hinted LSNs.
+  std::set<const ReadEvent*> matched_reads_;
   std::vector<Violation> violations_;
   std::map<std::string, size_t> violation_counts_;
 };

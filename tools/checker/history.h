@@ -36,6 +36,7 @@ struct ReadEvent {
   TimePoint end_time;
   Result<KeyValueDigest> result;
   Duration duration{};
+  Lsn not_modified_since;  // The hint, which may be wrong; 0 for none.
 };
 
 struct ListingEvent {

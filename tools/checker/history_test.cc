@@ -64,6 +64,27 @@ class HistoryTest : public testing::Test {
   Lsn cutover_lsn_;
 };
 
+TEST_F(HistoryTest, HintAllowsOnlyStatesFromItsLsnOnwardsAndNoneForMapPages) {
+  for (const Fork fork : {Fork::kMain, Fork::kVm}) {
+    const std::vector<ReadEvent> reads = history_.reads;
+    const auto find_older_state = [&](const ReadEvent& newer) {
+      return std::ranges::find_if(reads, [&](const ReadEvent& older) {
+        return older.key == newer.key && older.lsn < newer.lsn && *older.result != *newer.result;
+      });
+    };
+    ReadEvent& read = *std::ranges::find_if(history_.reads, [&](const ReadEvent& candidate) {
+      return candidate.key.fork == fork && find_older_state(candidate) != reads.end();
+    });
+    const auto old_read = find_older_state(read);
+    read.result = old_read->result;
+    read.not_modified_since = old_read->lsn;
+    EXPECT_EQ(get_violated_promises().empty(), fork == Fork::kMain);
+    read.not_modified_since = read.lsn;
+    EXPECT_FALSE(get_violated_promises().empty());
+    history_.reads = reads;
+  }
+}
+
 TEST_F(HistoryTest, CorrectHistoryPasses) { EXPECT_THAT(get_violated_promises(), IsEmpty()); }
 
 TEST_F(HistoryTest, AcknowledgedAppendThatIsLostViolatesP1) {

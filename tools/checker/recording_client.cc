@@ -62,22 +62,26 @@ Task<Status> RecordingClient::open_database(std::string name) {
 }
 
 template <typename Item>
-Status RecordingClient::record_reads(const std::vector<PageKey>& keys, Lsn lsn, ShardId shard_id,
+Status RecordingClient::record_reads(const std::vector<PageKey>& keys, const ReadTarget& target,
                                      TimePoint start_time, const Result<std::vector<Item>>& items) {
   const TimePoint now = runtime_.get_time();
+  const auto record_read = [&](const PageKey& key, Result<KeyValueDigest> result) {
+    history_.reads.push_back({key, target.lsn, target.shard_id, now, std::move(result),
+                              now - start_time, target.not_modified_since});
+  };
   if (!items) {
-    history_.reads.push_back(
-        {keys[0], lsn, shard_id, now, Failure(items.error()), now - start_time});
+    record_read(keys[0], Failure(items.error()));
     return Failure(items.error());
   }
   for (size_t index = 0; index < keys.size(); ++index) {
-    history_.reads.push_back({keys[index], lsn, shard_id, now,
-                              digest_item(keys[index], items->at(index)), now - start_time});
+    record_read(keys[index], digest_item(keys[index], items->at(index)));
   }
   return {};
 }
 
-Task<Status> RecordingClient::read_keys(std::vector<PageKey> keys, Lsn lsn) {
+Task<Status> RecordingClient::read_keys(std::vector<PageKey> keys, Lsn lsn,
+                                        Lsn not_modified_since) {
+  const ReadTarget target{.lsn = lsn, .not_modified_since = not_modified_since};
   std::vector<PageKey> page_keys;
   std::vector<PageKey> size_keys;
   std::vector<ForkId> fork_ids;
@@ -87,32 +91,33 @@ Task<Status> RecordingClient::read_keys(std::vector<PageKey> keys, Lsn lsn) {
   }
   if (!page_keys.empty()) {
     const TimePoint start_time = runtime_.get_time();
-    const auto pages = co_await database_->get_pages(page_keys, lsn);
-    CO_RETURN_IF_ERROR(record_reads(page_keys, lsn, ShardId::kNone, start_time, pages));
+    const auto pages = co_await database_->get_pages(page_keys, lsn, not_modified_since);
+    CO_RETURN_IF_ERROR(record_reads(page_keys, target, start_time, pages));
   }
   if (size_keys.empty()) co_return Status();
   const TimePoint start_time = runtime_.get_time();
-  const auto sizes = co_await database_->get_sizes(fork_ids, lsn);
-  co_return record_reads(size_keys, lsn, ShardId::kNone, start_time, sizes);
+  const auto sizes = co_await database_->get_sizes(fork_ids, lsn, not_modified_since);
+  co_return record_reads(size_keys, target, start_time, sizes);
 }
 
 template <typename Request>
 Task<Status> RecordingClient::call_replica(Address address, Request request) {
   const TimePoint start_time = runtime_.get_time();
   auto response = co_await endpoint_->call(address, request, ShardCaller::kCallTimeout);
-  co_return record_reads(request.keys, request.target.lsn, request.target.shard_id, start_time,
+  co_return record_reads(request.keys, request.target, start_time,
                          unwrap_only_item<typename Request::Item>(std::move(response)));
 }
 
 Task<Status> RecordingClient::read_from_replica(Address address, ShardInfo shard, PageKey key,
-                                                Lsn lsn) {
+                                                Lsn lsn, Lsn not_modified_since) {
   const DatabaseRoute& route = database_->get_route();
-  const ReadTarget target{route.database_id, shard.id, shard.range, route.map.version, lsn};
+  const ReadTarget target{route.database_id, shard.id, shard.range,
+                          route.map.version, lsn,      not_modified_since};
   if (key.is_size_key()) return call_replica(std::move(address), GetSizesRequest{target, {key}});
   return call_replica(std::move(address), GetPagesRequest{target, {key}});
 }
 
-Task<size_t> RecordingClient::read_from_all_shards(PageKey key, Lsn lsn) {
+Task<size_t> RecordingClient::read_from_all_shards(PageKey key, Lsn lsn, Lsn not_modified_since) {
   const ShardMap& map = database_->get_route().map;
   record_map(map);
   for (const ShardInfo& shard : map.shards) {
@@ -123,7 +128,8 @@ Task<size_t> RecordingClient::read_from_all_shards(PageKey key, Lsn lsn) {
   std::vector<Task<Status>> reads;
   reads.reserve(seen_replicas_.size());
   for (const auto& [shard_id, address] : seen_replicas_) {
-    reads.push_back(read_from_replica(address, *map.find_shard(shard_id), key, lsn));
+    reads.push_back(
+        read_from_replica(address, *map.find_shard(shard_id), key, lsn, not_modified_since));
   }
   co_return std::ranges::count_if(co_await wait_for_all(runtime_, std::move(reads)),
                                   &Status::has_value);

@@ -17,12 +17,13 @@ class RecordingClient {
   Task<Status> create_database(CreateDatabaseRequest request);
   Task<Status> open_database(std::string name);
 
-  Task<Status> read_keys(std::vector<PageKey> keys, Lsn lsn);
+  Task<Status> read_keys(std::vector<PageKey> keys, Lsn lsn, Lsn not_modified_since = {});
   // Sends one request, without retry. A refusal is kWrongShard.
-  Task<Status> read_from_replica(Address address, ShardInfo shard, PageKey key, Lsn lsn);
+  Task<Status> read_from_replica(Address address, ShardInfo shard, PageKey key, Lsn lsn,
+                                 Lsn not_modified_since = {});
   // Asks, for every known shard, each server that has ever been seen to host it. Returns the
   // number of answers.
-  Task<size_t> read_from_all_shards(PageKey key, Lsn lsn);
+  Task<size_t> read_from_all_shards(PageKey key, Lsn lsn, Lsn not_modified_since = {});
   Task<Result<std::vector<ForkListing>>> list_forks(Lsn lsn);
   // Reads the log from first_index to last_index at one replica.
   Task<Status> read_stored_log(Address address, uint64_t first_index, uint64_t last_index);
@@ -38,7 +39,7 @@ class RecordingClient {
 
  private:
   template <typename Item>
-  Status record_reads(const std::vector<PageKey>& keys, Lsn lsn, ShardId shard_id,
+  Status record_reads(const std::vector<PageKey>& keys, const ReadTarget& target,
                       TimePoint start_time, const Result<std::vector<Item>>& items);
   template <typename Request>
   Task<Status> call_replica(Address address, Request request);

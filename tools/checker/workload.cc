@@ -206,6 +206,15 @@ Lsn Workload::choose_lsn(RecordingClient& client) {
   }
 }
 
+// One read in four has a hint, which is often wrong.
+Lsn Workload::choose_hint(Lsn lsn) {
+  constexpr size_t kMaxAppendDistance = 64;
+  if (acknowledged_lsns_.empty() || random_.draw_below(4) != 0) return {};
+  const size_t distance =
+      random_.draw_below(std::min(acknowledged_lsns_.size(), kMaxAppendDistance));
+  return std::min(lsn, *(acknowledged_lsns_.rbegin() + distance));
+}
+
 PageKey Workload::choose_key() {
   const size_t candidate_count = random_.draw_below(2) == 0
                                      ? probed_keys_.size()
@@ -219,12 +228,15 @@ Task<> Workload::read_through_client(RecordingClient& client) {
     co_return co_await discard_result(client.list_forks(choose_lsn(client)));
   std::vector<PageKey> keys(random_.draw_between(1, 3));
   for (PageKey& key : keys) key = choose_key();
-  std::ignore = co_await client.read_keys(std::move(keys), choose_lsn(client));
+  const Lsn lsn = choose_lsn(client);
+  std::ignore = co_await client.read_keys(std::move(keys), lsn, choose_hint(lsn));
 }
 
 Task<> Workload::read_directly(RecordingClient& client) {
   if (probed_keys_.empty() || acknowledged_lsns_.empty()) co_return;
-  co_await client.read_from_all_shards(choose_key(), choose_lsn(client));
+  const PageKey key = choose_key();
+  const Lsn lsn = choose_lsn(client);
+  co_await client.read_from_all_shards(key, lsn, choose_hint(lsn));
 }
 
 Task<> Workload::read_log_replica(RecordingClient& client) {

@@ -69,6 +69,7 @@ class Workload {
   Task<Status> append_once(Session& session);
 
   Lsn choose_lsn(RecordingClient& client);
+  Lsn choose_hint(Lsn lsn);
   PageKey choose_key();
   Task<> read_through_client(RecordingClient& client);
   Task<> read_directly(RecordingClient& client);

@@ -23,7 +23,7 @@ Task<> Workload::read_around_cutover(RecordingClient& client) {
                                : std::ranges::max(parents, {}, &ShardInfo::end_lsn);
   const std::optional<PageKey> key = choose_key_in_range(parent.range);
   const Lsn lsn = std::max(acknowledged_lsns_.front(), parent.end_lsn + random_.draw_below(2));
-  if (key) co_await client.read_from_all_shards(*key, lsn);
+  if (key) co_await client.read_from_all_shards(*key, lsn, choose_hint(lsn));
 }
 
 // The owner answers at each cutover LSN and above it. The rest of the family is asked too, and

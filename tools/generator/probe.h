@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/lsn.h"
 #include "base/page_key.h"
 
 namespace pagestore::generator {
@@ -27,6 +28,7 @@ struct Probe {
   // postgres::compute_page_digest of the page, or the block count for a size key. Empty if the fork
   // of a size key does not exist.
   std::optional<uint32_t> expected_value;
+  Lsn modified_lsn;  // The end of the last record that refers to the page; 0 if it is not tracked.
 };
 
 struct ProbeCounts {

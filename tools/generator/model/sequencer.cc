@@ -36,13 +36,15 @@ uint32_t add_lsn_to_digest(uint32_t digest, Fork fork, Lsn lsn) {
   return digest;
 }
 
-void resolve_probes(const std::vector<DraftProbe>& drafts, const std::vector<Lsn>& page_lsns,
+void resolve_probes(const std::vector<DraftProbe>& drafts, const std::vector<PageLsns>& page_lsns,
                     std::vector<Probe>& probes) {
   for (const DraftProbe& draft : drafts) {
     Probe& probe = probes.emplace_back(draft.probe);
     if (!draft.slot) continue;
+    const PageLsns& lsns = page_lsns[*draft.slot];
     probe.expected_value =
-        add_lsn_to_digest(*probe.expected_value, probe.key.fork, page_lsns[*draft.slot]);
+        add_lsn_to_digest(*probe.expected_value, probe.key.fork, lsns.header_lsn);
+    probe.modified_lsn = lsns.modified_lsn;
   }
 }
 
@@ -74,8 +76,8 @@ Append Sequencer::assemble_append(std::span<Slice> slices) {
   return append;
 }
 
-void Sequencer::write_slice(Slice& slice, std::vector<Lsn>& page_lsns, uint32_t first_record_index,
-                            Bytes& digests) {
+void Sequencer::write_slice(Slice& slice, std::vector<PageLsns>& page_lsns,
+                            uint32_t first_record_index, Bytes& digests) {
   for (const DraftBlock& block : slice.blocks) {
     if (block.slot >= page_lsns.size()) page_lsns.resize(block.slot + 1);
     __builtin_prefetch(&page_lsns[block.slot]);
@@ -87,7 +89,8 @@ void Sequencer::write_slice(Slice& slice, std::vector<Lsn>& page_lsns, uint32_t 
     remaining_blocks = remaining_blocks.subspan(draft.block_count);
     const Lsn end_lsn = write_record(draft, blocks, slice.payload, page_lsns);
     for (const DraftBlock& block : blocks) {
-      Lsn& page_lsn = page_lsns[block.slot];
+      page_lsns[block.slot].modified_lsn = end_lsn;
+      Lsn& page_lsn = page_lsns[block.slot].header_lsn;
       const Lsn previous_lsn = std::exchange(page_lsn, block.sets_lsn ? end_lsn : page_lsn);
       if (!block.has_digests) continue;
       const Fork fork = block.key.fork;
@@ -102,7 +105,7 @@ void Sequencer::write_slice(Slice& slice, std::vector<Lsn>& page_lsns, uint32_t 
 }
 
 Lsn Sequencer::write_record(const DraftRecord& draft, std::span<const DraftBlock> blocks,
-                            Bytes& payload, std::vector<Lsn>& page_lsns) {
+                            Bytes& payload, std::vector<PageLsns>& page_lsns) {
   references_.clear();
   for (const DraftBlock& block : blocks) {
     if (block.is_new) page_lsns[block.slot] = {};
@@ -114,7 +117,7 @@ Lsn Sequencer::write_record(const DraftRecord& draft, std::span<const DraftBlock
     const MutableByteSpan data(payload.data() + block.data.offset, block.data.size);
     if (block.has_image) {
       // As in PostgreSQL, an image has the pd_lsn of the previous change.
-      store_page_lsn(data.data(), page_lsns[block.slot]);
+      store_page_lsn(data.data(), page_lsns[block.slot].header_lsn);
       reference.image = {.bytes = data,
                          .hole_offset = block.hole_offset,
                          .hole_length = block.hole_length,

@@ -1,0 +1,124 @@
+// Reads with the not_modified_since hint from a shard whose replay is held.
+#include <gtest/gtest.h>
+
+#include "client/client.h"
+#include "postgres/wal_test_support.h"
+#include "tests/hooks/hooks.h"
+#include "tests/simulation/simulated_server.h"
+
+namespace pagestore::simulation {
+namespace {
+
+using postgres::test_support::kRelation;
+using postgres::test_support::make_insert;
+
+constexpr PageKey kUnchangedKey{kRelation, Fork::kMain, 0};
+constexpr PageKey kChangedKey{kRelation, Fork::kMain, 1};
+
+// The shard has replayed up to replayed_lsn, and the log has changed kChangedKey since.
+class ReadHintTest : public testing::Test {
+ protected:
+  ReadHintTest() {
+    servers.emplace_back(simulator, "controller", NodeRole::kController, 1, options);
+    for (const char* name : {"log1", "log2", "log3"}) {
+      servers.emplace_back(simulator, name, NodeRole::kLogServer, 1, options);
+    }
+    SimulatedServer& shard =
+        servers.emplace_back(simulator, "shard", NodeRole::kShardServer, 1, options);
+    client.emplace(runtime, *endpoint, ClientOptions{{servers.front().get_address()}});
+    database = simulator.run_task(client->create_database({.name = "a", .shard_count = 1})).value();
+    writer = simulator.run_task(database->open_writer()).value();
+    wait_for(writer->append(ImportEnd{wal_writer.get_cursor()}));
+    insert_row(kUnchangedKey, 1);
+    replayed_lsn = insert_row(kChangedKey, 1);
+    old_page = read_page(kChangedKey, replayed_lsn).value().bytes;
+    wait_for(endpoint->call(shard.get_address(),
+                            FlushShardRequest{database->get_route().database_id, ShardId{1}}, 10s));
+    replay_hold.emplace("hold.shard.replay.1");
+    shard.crash(CrashKind::kProcessKill);
+    shard.start();
+    end_lsn = insert_row(kChangedKey, 2);
+  }
+
+  template <typename T>
+  static Task<T> await_future(Future<T> future) {
+    co_return co_await future;
+  }
+  template <typename T>
+  T wait_for(Future<Result<T>> future) {
+    return simulator.run_task(await_future(std::move(future))).value();
+  }
+
+  Lsn insert_row(const PageKey& key, postgres::ItemNumber item_number) {
+    const Lsn start_lsn = wal_writer.get_cursor().end_lsn;
+    append_record(wal_writer, make_insert(key.block, item_number, "row"));
+    return wait_for(writer->append(WalChunk{start_lsn, wal_writer.take_chunk()}));
+  }
+
+  Result<PageData> read_page(const PageKey& key, Lsn lsn, Lsn not_modified_since = {}) {
+    return simulator.run_task(database->get_page(key, lsn, not_modified_since));
+  }
+
+  ErrorCode get_read_error(const PageKey& key, Lsn lsn, Lsn not_modified_since = {}) {
+    const Result<PageData> page = read_page(key, lsn, not_modified_since);
+    return page ? ErrorCode::kNotFound : page.error().code;
+  }
+
+  Simulator simulator;
+  ServerOptions options;
+  std::list<SimulatedServer> servers;
+  Runtime& runtime = simulator.add_node("client").get_runtime();
+  std::unique_ptr<RpcEndpoint> endpoint = RpcEndpoint::create(runtime);
+  std::optional<Client> client;
+  std::unique_ptr<Database> database;
+  std::unique_ptr<Writer> writer;
+  postgres::WalWriter wal_writer{postgres::make_initial_cursor()};
+  std::optional<ScopedTestHook> replay_hold;
+  Lsn replayed_lsn;
+  Lsn end_lsn;
+  Buffer old_page;
+};
+
+TEST_F(ReadHintTest, SkipsTheWaitForReplayOnlyAboveTheHint) {
+  EXPECT_EQ(get_read_error(kUnchangedKey, end_lsn), ErrorCode::kTimeout);
+  EXPECT_EQ(get_read_error(kUnchangedKey, end_lsn, replayed_lsn + 1), ErrorCode::kTimeout);
+  const TimePoint start_time = simulator.get_time();
+  EXPECT_EQ(read_page(kUnchangedKey, end_lsn, replayed_lsn).value().bytes,
+            read_page(kUnchangedKey, replayed_lsn).value().bytes);
+  const ForkId fork_id = kUnchangedKey.get_fork_id();
+  EXPECT_EQ(simulator.run_task(database->get_size(fork_id, end_lsn, replayed_lsn)).value(),
+            (ForkSize{true, 2}));
+  EXPECT_LT(simulator.get_time() - start_time, 1s);
+}
+
+TEST_F(ReadHintTest, WaitsForAnLsnBeyondTheEndOfTheLog) {
+  EXPECT_EQ(get_read_error(kUnchangedKey, end_lsn + 1, replayed_lsn), ErrorCode::kTimeout);
+}
+
+TEST_F(ReadHintTest, WaitsWhileTheLogCannotConfirmTheMap) {
+  for (SimulatedServer& server : servers) {
+    if (server.get_role() == NodeRole::kLogServer) server.crash(CrashKind::kProcessKill);
+  }
+  EXPECT_EQ(get_read_error(kUnchangedKey, end_lsn, replayed_lsn), ErrorCode::kTimeout);
+}
+
+TEST_F(ReadHintTest, WrongHintDoesNotAffectOtherReads) {
+  EXPECT_EQ(read_page(kChangedKey, end_lsn, replayed_lsn).value().bytes, old_page);
+  replay_hold.reset();
+  const Buffer new_page = read_page(kChangedKey, end_lsn).value().bytes;
+  EXPECT_NE(new_page, old_page);
+  EXPECT_EQ(read_page(kChangedKey, end_lsn, replayed_lsn).value().bytes, new_page);
+}
+
+TEST_F(ReadHintTest, IsIgnoredForMapPages) {
+  for (const Fork fork : {Fork::kVm, Fork::kFsm}) {
+    EXPECT_EQ(get_read_error({kRelation, fork, 0}, end_lsn, replayed_lsn), ErrorCode::kTimeout);
+  }
+}
+
+TEST_F(ReadHintTest, HintAboveTheLsnIsInvalid) {
+  EXPECT_EQ(get_read_error(kUnchangedKey, replayed_lsn, end_lsn), ErrorCode::kInvalidArgument);
+}
+
+}  // namespace
+}  // namespace pagestore::simulation
