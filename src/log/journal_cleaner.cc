@@ -6,7 +6,12 @@
 namespace pagestore {
 namespace {
 
-constexpr size_t kMaxConcurrentUploadsPerLog = 4;
+constexpr size_t kMaxConcurrentUploadsPerLog = 6;
+// Bounds how long one call keeps other callers waiting while the log keeps growing.
+constexpr size_t kMaxAddedUploadCount = 32;
+constexpr Duration kUploadPollInterval = 10ms;
+// Without progress for this long, a replica no longer relies on the leader's archiving.
+constexpr Duration kArchiveStallTimeout = 3s;
 constexpr size_t kMaxConcurrentEvacuations = 32;
 // The journal grows until copies are at most about this fraction of what it writes.
 constexpr size_t kInverseCopyFraction = 4;
@@ -31,33 +36,67 @@ Task<Status> upload_object(ReplicaPtr replica, uint64_t first_index, uint64_t la
                                                       std::move(payloads));
 }
 
+// A second archiver would read and upload the same entries again, and slow the first one further.
+Task<> wait_for_leader_archive(const Replica& replica, uint64_t index) {
+  LogEnvironment& environment = replica.get_environment();
+  while (replica.get_archived_index() < index &&
+         replica.count_bytes(replica.get_archived_index(), replica.get_commit_index()) >=
+             environment.options.archive_object_bytes &&
+         environment.runtime.get_time() < replica.get_archive_time() + kArchiveStallTimeout) {
+    co_await sleep_for(environment.runtime, kUploadPollInterval);
+  }
+}
+
 }  // namespace
 
+// An upload starts as soon as its entries are committed, while they are still cached.
 Task<Status> archive_entries(ReplicaPtr replica, size_t max_remaining_bytes) {
+  struct Upload {
+    uint64_t last_index = 0;
+    Future<Status> status;
+  };
   LogEnvironment& environment = replica->get_environment();
+  const size_t object_bytes = environment.options.archive_object_bytes;
   const Semaphore::Permit permit = co_await replica->get_archive_mutex().acquire();
-  const uint64_t commit_index = replica->get_commit_index();
-  while (commit_index <= replica->get_commit_index()) {
-    std::vector<Task<Status>> uploads;
-    std::vector<uint64_t> last_indexes;
-    for (uint64_t index = replica->get_archived_index();
-         replica->count_bytes(index, commit_index) > max_remaining_bytes &&
-         uploads.size() < kMaxConcurrentUploadsPerLog;
-         index = last_indexes.back()) {
-      const uint64_t limit =
-          std::min(commit_index, environment.archive.get_directory_end(index + 1));
-      last_indexes.push_back(
-          replica->find_batch_end(index + 1, limit, environment.options.archive_object_bytes));
-      uploads.push_back(upload_object(replica, index + 1, last_indexes.back()));
+  const uint64_t first_commit_index = replica->get_commit_index();
+  Signal completion_signal(environment.runtime);
+  const auto upload = [&](uint64_t first_index, uint64_t last_index) -> Task<Status> {
+    Status result = co_await upload_object(replica, first_index, last_index);
+    completion_signal.notify_all();
+    co_return result;
+  };
+  TaskGroup tasks;
+  std::deque<Upload> uploads;
+  Status status;
+  size_t added_count = 0;
+  while (true) {
+    const uint64_t commit_index = replica->get_commit_index();
+    const uint64_t index =
+        std::max(replica->get_archived_index(), uploads.empty() ? 0 : uploads.back().last_index);
+    if (status && uploads.size() < kMaxConcurrentUploadsPerLog && index < commit_index &&
+        first_commit_index <= commit_index) {
+      const bool is_required =
+          index < first_commit_index &&
+          replica->count_bytes(index, first_commit_index) > max_remaining_bytes;
+      if (is_required || (replica->count_bytes(index, commit_index) >= object_bytes &&
+                          added_count++ < kMaxAddedUploadCount)) {
+        const uint64_t last_index = replica->find_batch_end(
+            index + 1, std::min(commit_index, environment.archive.get_directory_end(index + 1)),
+            object_bytes);
+        uploads.push_back(
+            {last_index, start_task(environment.runtime, tasks, upload(index + 1, last_index))});
+        continue;
+      }
     }
-    if (uploads.empty()) break;
-    const auto statuses = co_await wait_for_all(environment.runtime, std::move(uploads));
-    for (size_t index = 0; index < statuses.size(); ++index) {
-      CO_RETURN_IF_ERROR(statuses[index]);
-      replica->advance_archived_index(last_indexes[index]);
+    if (uploads.empty()) co_return status;
+    if (!uploads.front().status.is_ready()) {
+      co_await completion_signal.wait_until(environment.runtime.get_time() + kUploadPollInterval);
+      continue;
     }
+    if (status) status = co_await uploads.front().status;
+    if (status) replica->advance_archived_index(uploads.front().last_index);
+    uploads.pop_front();
   }
-  co_return {};
 }
 
 Task<> JournalCleaner::run() {
@@ -134,6 +173,7 @@ Task<Status> JournalCleaner::clean_segment(Journal::ClosedSegment segment) {
 }
 
 Task<Status> JournalCleaner::evacuate_replica(ReplicaPtr replica, uint64_t sequence) {
+  co_await wait_for_leader_archive(*replica, replica->find_last_index_in_segment(sequence));
   const uint64_t last_index = replica->find_last_index_in_segment(sequence);
   if (last_index == replica->get_base_index() && !replica->has_checkpoint_in_segment(sequence)) {
     co_return {};

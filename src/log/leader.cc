@@ -35,8 +35,9 @@ void Leader::start() {
     is_stopped_ = true;
     return;
   }
-  replica_->set_listeners(
-      {.on_durable = [this] { advance_commit_index(); }, .on_deposed = [this] { stop(); }});
+  replica_->set_listeners({.on_durable = [this] { advance_commit_index(); },
+                           .on_archived = [this] { schedule_streams(); },
+                           .on_deposed = [this] { stop(); }});
   election_ = std::make_unique<Election>(replica_, links_, epoch_);
   environment_.tasks.spawn(take_office(shared_from_this()));
 }
@@ -119,6 +120,10 @@ uint64_t Leader::replicate_entry(const LogState& state, const EncodedEntry& enco
        encoded.payload});
   mark_active();
   return state.tail.position.index;
+}
+
+void Leader::schedule_streams() {
+  for (const auto& stream : streams_) stream->schedule();
 }
 
 void Leader::send_entries() {
@@ -275,7 +280,7 @@ void Leader::advance_commit_index() {
       own_index, [](const FollowerStream& stream) { return stream.get_counted_index(); });
   if (index >= first_own_index_ && index > replica_->get_commit_index()) {
     replica_->advance_commit_index(index);
-    for (const auto& stream : streams_) stream->schedule();
+    schedule_streams();
     mark_active();
     if (!is_archiving_ && replica_->count_bytes(replica_->get_archived_index(), index) >=
                               environment_.options.archive_object_bytes) {
@@ -305,7 +310,6 @@ Task<> Leader::archive_backlog([[maybe_unused]] std::shared_ptr<Leader> self) {
   while (!is_stopped_ && replica_->count_bytes(replica_->get_archived_index(),
                                                replica_->get_commit_index()) >= object_bytes) {
     const Status status = co_await archive_entries(replica_, object_bytes - 1);
-    for (const auto& stream : streams_) stream->schedule();
     if (status) continue;
     log_warning("archive_failed",
                 {{"database_id", replica_->get_database_id()}, {"error", status.error()}});

@@ -56,6 +56,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   [[nodiscard]] static EncodedEntry encode_entry(const LogEntry& entry);
   uint64_t propose(const LogState& state, EntryBody body);
   uint64_t replicate_entry(const LogState& state, const EncodedEntry& encoded);
+  void schedule_streams();
   void send_entries();
   uint64_t propose_voters(Voters voters);
   void update_streams();

@@ -99,6 +99,22 @@ TEST(LogWorkerTest, JournalStaysSmallAndArchiveServesOldEntries) {
   }
 }
 
+TEST(LogWorkerTest, SlowObjectStoreReceivesEachEntryOnce) {
+  LogScenario log;
+  log.append(30, 3000);
+  ObjectStoreState& store = log.simulator.get_object_store_state();
+  store.faults.min_latency = store.faults.max_latency = 300ms;
+  constexpr size_t kAppendCount = 1000;
+  log.append(kAppendCount, 3000);
+  log.simulator.run_for(30s);
+  size_t stored_bytes = 0;
+  for (const auto& [name, content] : store.objects) stored_bytes += content.size();
+  // Each follower may also upload the tail, which is smaller than an object.
+  EXPECT_LE(store.call_count, store.objects.size() + 2);
+  EXPECT_LT(stored_bytes, kAppendCount * 3000 * 5 / 4);
+  log.expect_complete_log(1);
+}
+
 TEST(LogWorkerTest, IdleLogPinsNoSegmentAndSurvivesRestart) {
   LogScenario log;
   log.append(1, 400);

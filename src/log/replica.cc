@@ -275,7 +275,11 @@ void Replica::advance_commit_index(uint64_t index) {
 }
 
 void Replica::advance_archived_index(uint64_t index) {
-  archived_index_ = std::max(archived_index_, std::min(index, commit_index_));
+  index = std::min(index, commit_index_);
+  if (index <= archived_index_) return;
+  archived_index_ = index;
+  archive_time_ = environment_.runtime.get_time();
+  if (listeners_.on_archived) listeners_.on_archived();
 }
 
 void Replica::trim(uint64_t index) {

@@ -66,6 +66,8 @@ class Replica : public std::enable_shared_from_this<Replica> {
   [[nodiscard]] uint64_t get_last_index() const { return get_base_index() + slots_.size(); }
   [[nodiscard]] uint64_t get_commit_index() const { return commit_index_; }
   [[nodiscard]] uint64_t get_archived_index() const { return archived_index_; }
+  // Returns when the archived index last advanced.
+  [[nodiscard]] TimePoint get_archive_time() const { return archive_time_; }
   [[nodiscard]] uint64_t get_durable_index() const { return durable_index_; }
   [[nodiscard]] Journal::Ticket get_last_ticket() const { return last_ticket_; }
   // index is between the base index and the last index.
@@ -118,8 +120,9 @@ class Replica : public std::enable_shared_from_this<Replica> {
   void delete_log();
 
   struct Listeners {
-    Callback on_durable;  // The durable index has advanced, or is_incomplete_on_disk has ended.
-    Callback on_deposed;  // The promised epoch or the instance has changed.
+    Callback on_durable;   // The durable index has advanced, or is_incomplete_on_disk has ended.
+    Callback on_archived;  // The archived index has advanced.
+    Callback on_deposed;   // The promised epoch or the instance has changed.
   };
   // For the leader on this worker.
   void set_listeners(Listeners listeners) { listeners_ = std::move(listeners); }
@@ -155,6 +158,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   uint64_t durable_index_;
   Journal::Ticket last_ticket_ = 0;
   uint64_t checkpoint_segment_;
+  TimePoint archive_time_ = TimePoint::min();
 
   // A cache of find_status, and the state that it was made from.
   std::unique_ptr<LogStatus> status_;
