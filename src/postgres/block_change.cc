@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "postgres/redo/resource_manager.h"
 
 namespace pagestore::postgres {
 namespace {
@@ -30,6 +31,11 @@ constexpr size_t kMaxTagSize = 6;
 // Redo never reads the data of a block whose image it applies.
 ByteSpan get_needed_data(const BlockReference& block) {
   return block.image.is_applied ? ByteSpan() : block.data;
+}
+
+// An XLOG record has up to 32 independent page images, whose tags would make its size quadratic.
+bool needs_other_tags(const WalRecord& record) {
+  return record.blocks.size() > 1 && record.resource_manager != kXlogId;
 }
 
 // Fills the element in place: copying a temporary would load bytes that were just stored
@@ -63,7 +69,7 @@ uint8_t make_flags(const WalCursor& cursor, const WalRecord& record, const Block
          (block.image.is_applied ? kIsImageApplied : 0) |
          (block.will_initialize ? kWillInitialize : 0) |
          (cursor.has_hint_logging ? kHasHintLogging : 0) |
-         (record.blocks.size() > 1 ? kHasOtherTags : 0) |
+         (needs_other_tags(record) ? kHasOtherTags : 0) |
          (cursor.major_version != kImplicitMajorVersion ? kHasMajorVersion : 0);
 }
 
@@ -117,7 +123,7 @@ BlockChange make_block_change(const WalCursor& cursor, const WalRecord& record,
                      .block = record.blocks[block_index]};
   change.block.data = get_needed_data(change.block);
   for (const BlockReference& block : record.blocks) {
-    add_tag(change, block);
+    if (block.id == change.block.id || needs_other_tags(record)) add_tag(change, block);
   }
   return change;
 }

@@ -26,8 +26,9 @@ struct BlockChange {
   uint8_t resource_manager = 0;
   uint8_t info = 0;
   ByteSpan main_data;
-  BlockReference block;                   // The page to change.
-  absl::InlinedVector<BlockTag, 4> tags;  // Every reference of the record, block included.
+  BlockReference block;  // The page to change.
+  // Every reference of the record, block included; only block for an XLOG record.
+  absl::InlinedVector<BlockTag, 4> tags;
 
   // Returns the block number of reference id, if the record has it.
   [[nodiscard]] std::optional<BlockNumber> find_block(uint8_t id) const {
