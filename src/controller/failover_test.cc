@@ -158,6 +158,23 @@ TEST_F(FailoverTest, BusyShardHasWarmReplicaUntilItHasBeenIdle) {
   wait_until([&] { return list_replica_names(1).size() == 1; });
 }
 
+TEST_F(FailoverTest, ReplicaThatHasNotCaughtUpReplacesOnlyAFailedPrimary) {
+  options_.controller.warm_replica_reads_per_second = 20;
+  start_cluster();
+  create_database(1);
+  verify_pages();
+  std::optional<ScopedTestHook> hold("hold.shard.replay.1");
+  read_for(8s);
+  const std::vector<std::string> replicas = list_replica_names(1);
+  ASSERT_EQ(replicas.size(), 2);
+  get_server(replicas[0]).get_node().pause();
+  simulator_.run_for(1s);
+  EXPECT_EQ(list_replica_names(1), replicas);
+  wait_until([&] { return list_replica_names(1).front() == replicas[1]; }, 5s);
+  hold.reset();
+  verify_pages();
+}
+
 TEST_F(FailoverTest, MigrationDelaysNoReadAndSurvivesTakeover) {
   start_cluster();
   create_database(1);

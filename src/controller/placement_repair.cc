@@ -94,6 +94,14 @@ ServerHealth get_replica_health(const TermContext& context, const WorkerId& repl
   return context.monitor.get_health(replica.node_name);
 }
 
+bool is_starting(const TermContext& context, DatabaseId database_id, ShardId shard_id,
+                 const WorkerId& replica) {
+  return std::ranges::any_of(context.monitor.get_activity(replica), [&](const auto& activity) {
+    return activity.is_starting && activity.database_id == database_id &&
+           activity.shard_id == shard_id;
+  });
+}
+
 bool fail_over_shard(const TermContext& context, const DatabaseRecord& database,
                      ShardRecord& shard) {
   std::vector<WorkerId>& replicas = shard.replicas;
@@ -105,7 +113,10 @@ bool fail_over_shard(const TermContext& context, const DatabaseRecord& database,
   };
   const auto survivor = std::ranges::find(replicas, ServerHealth::kUp, get_health);
   if (survivor != replicas.end()) {
-    if (get_health(replicas.front()) >= ServerHealth::kSuspected) {
+    // A suspected primary often returns sooner than a new replica catches up.
+    const bool is_ready = !is_starting(context, database.id, shard.shard_id, *survivor);
+    if (get_health(replicas.front()) >=
+        (is_ready ? ServerHealth::kSuspected : ServerHealth::kFailed)) {
       std::rotate(replicas.begin(), survivor, survivor + 1);
     }
     std::erase_if(replicas, has_failed);

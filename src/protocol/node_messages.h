@@ -34,6 +34,7 @@ struct ShardActivity {
   uint32_t reads_per_second = 0;
   uint64_t ingested_bytes_per_second = 0;
   uint64_t stored_bytes = 0;  // As in ShardStatus.
+  bool is_starting = false;   // A secondary that has not caught up since it was attached.
 };
 
 // Answered once the worker has loaded its routes. Idle logs and shards are not listed.

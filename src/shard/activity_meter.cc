@@ -15,15 +15,18 @@ const std::vector<ShardActivity>& ActivityMeter::get_activity(const ShardReplica
   activity_.clear();
   for (const auto& [key, replica] : replicas.get_replicas()) {
     const Sample sample{replica->get_read_count(), replica->get_ingested_bytes()};
-    if (sample.read_count == 0 && sample.ingested_bytes == 0) continue;
+    const bool is_starting = replica->is_starting_secondary();
+    if (sample.read_count == 0 && sample.ingested_bytes == 0 && !is_starting) continue;
     samples_[key] = sample;
     const Sample previous = previous_samples[key];
     const ShardActivity activity{
-        key.first, key.second,
+        key.first,
+        key.second,
         static_cast<uint32_t>(get_rate(sample.read_count, previous.read_count)),
         get_rate(sample.ingested_bytes, previous.ingested_bytes),
-        replica->get_store()->get_stored_bytes()};
-    if (activity.reads_per_second > 0 || activity.ingested_bytes_per_second > 0) {
+        replica->get_store()->get_stored_bytes(),
+        is_starting};
+    if (activity.reads_per_second > 0 || activity.ingested_bytes_per_second > 0 || is_starting) {
       activity_.push_back(activity);
     }
   }

@@ -263,6 +263,7 @@ void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
     return close_stream(/*is_temporary=*/true);
   }
   is_live_ = frame.is_live;
+  has_been_live_ |= is_live_;
   wake_readers();
   if (has_reached_end()) {
     close_stream(/*is_temporary=*/false);

@@ -54,6 +54,9 @@ class ShardReplica : private ShardStoreHost {
   [[nodiscard]] HostedDatabase& get_database() const { return *database_; }
   [[nodiscard]] std::shared_ptr<ShardStore> get_store() const { return store_; }
   [[nodiscard]] bool is_primary() const { return is_primary_; }
+  [[nodiscard]] bool is_starting_secondary() const {
+    return !is_primary_ && !has_been_live_ && !has_reached_end();
+  }
   [[nodiscard]] ShardStatus get_status() const;
 
   // For FSM leaves, each of which can read thousands of heap pages. They depend on no other read
@@ -107,6 +110,7 @@ class ShardReplica : private ShardStoreHost {
   bool is_primary_ = false;
   bool is_stopped_ = false;
   bool is_live_ = false;
+  bool has_been_live_ = false;
   bool is_warm_ = false;
   bool has_asked_primary_ = false;
   bool is_log_released_ = false;  // The log no longer has the entry after the store's position.
