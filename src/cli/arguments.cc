@@ -47,6 +47,10 @@ Status parse_argument(std::string_view text, RelationId& value) {
   return {};
 }
 
+Status parse_argument(std::string_view text, Compression& value) {
+  return parse_choice(text, {"none", "lz4", "zstd"}, value);
+}
+
 Status parse_argument(std::string_view text, LogFormat& value) {
   return parse_choice(text, {"text", "json"}, value);
 }

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "base/compression.h"
 #include "base/log.h"
 #include "base/lsn.h"
 #include "base/page_key.h"
@@ -21,6 +22,7 @@ namespace pagestore {
 Status parse_argument(std::string_view text, std::string& value);
 Status parse_argument(std::string_view text, double& value);
 Status parse_argument(std::string_view text, Lsn& value);
+Status parse_argument(std::string_view text, Compression& value);
 Status parse_argument(std::string_view text, Fork& value);
 Status parse_argument(std::string_view text, RelationId& value);
 Status parse_argument(std::string_view text, LogFormat& value);

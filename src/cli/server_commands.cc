@@ -91,6 +91,10 @@ class ServerCommand final : public Command {
     arguments.add_option("--scrub-rate-mib", "N", scrub.mib_per_second,
                          "MiB per second that each worker's scrub verifies");
     arguments.require_minimum(1);
+    if (kRole == NodeRole::kLogServer) {
+      arguments.add_option("--archive-compression", "CODEC", roles.log.archive_compression,
+                           "none, lz4 or zstd (default)");
+    }
     if (kRole == NodeRole::kShardServer) {
       arguments.add_option("--memory-mib", "N", options_.memory_mib,
                            "Memory budget (default half of the machine's)");
@@ -98,6 +102,8 @@ class ServerCommand final : public Command {
       arguments.add_option("--disk-cache-mib", "N", options_.disk_cache_mib,
                            "Budget for cached layers in the data directory");
       arguments.require_range(0, kMaxBudgetMib);
+      arguments.add_option("--layer-compression", "CODEC", roles.shard.storage.layer_compression,
+                           "none, lz4 (default) or zstd");
       arguments.add_flag("--copy-local-objects", roles.shard.storage.copies_local_objects,
                          "Cache layers even if the object store is on the same file system");
     }

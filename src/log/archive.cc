@@ -10,7 +10,8 @@
 namespace pagestore {
 namespace {
 
-constexpr Format kIndexFormat{"PSLA", 1};
+constexpr Format kUnframedIndexFormat{"PSLA", 1};
+constexpr Format kIndexFormat{"PSLA", 2};
 constexpr size_t kFirstReadBytes = 16 * kKiB;
 constexpr size_t kMaxRecentObjectCount = 32;
 constexpr size_t kMaxConcurrentRemovals = 16;
@@ -31,22 +32,44 @@ struct ObjectIndex {
   }
 };
 
+struct FramedIndex {
+  ObjectIndex frames;
+  std::vector<uint32_t> payload_sizes;  // Before compression. Empty in version 1.
+};
+
+Result<FramedIndex> decode_index(const Buffer& bytes) {
+  if (auto index = decode_versioned<ObjectIndex>(kUnframedIndexFormat, bytes)) {
+    return FramedIndex{std::move(*index)};
+  }
+  ASSIGN_OR_RETURN(FramedIndex index, decode_versioned<FramedIndex>(kIndexFormat, bytes));
+  if (index.payload_sizes.size() == index.frames.entries.size()) return index;
+  return make_error(ErrorCode::kCorruption, "payload_size_count={} differs from entry_count={}",
+                    index.payload_sizes.size(), index.frames.entries.size());
+}
+
 std::string get_log_prefix(DatabaseId database_id) {
   return fmt::format("databases/{}/log/", database_id);
 }
 
-Buffer assemble_object(ObjectIndex index, const std::vector<Buffer>& payloads) {
-  uint64_t offset = 0;
+Buffer assemble_object(FramedIndex index, const std::vector<Buffer>& payloads,
+                       Compression compression) {
+  size_t payload_bytes = 0;
+  for (const Buffer& payload : payloads) payload_bytes += payload.size() + 2 * kMaxVarintBytes;
+  Bytes frames;
+  frames.reserve(payload_bytes);
   for (const Buffer& payload : payloads) {
-    offset += payload.size();
-    index.entries.push_back({offset, compute_crc32c(payload)});
+    const size_t offset = frames.size();
+    append_frame(frames, payload, compression);
+    index.frames.entries.push_back(
+        {frames.size(), compute_crc32c(ByteSpan(frames).subspan(offset))});
+    index.payload_sizes.push_back(payload.size());
   }
   const Buffer encoded_index = encode_versioned(kIndexFormat, index);
   Bytes content;
-  content.reserve(sizeof(uint32_t) + encoded_index.size() + offset);
+  content.reserve(sizeof(uint32_t) + encoded_index.size() + frames.size());
   append_fixed(content, static_cast<uint32_t>(encoded_index.size()));
   content.append(encoded_index);
-  for (const Buffer& payload : payloads) content.append(payload);
+  content.append(frames);
   return content;
 }
 
@@ -69,7 +92,13 @@ std::optional<Archive::ObjectRange> parse_object_name(const std::string& name) {
 struct Archive::OpenObject {
   ObjectRange range;
   ObjectIndex index;
+  std::vector<uint32_t> payload_sizes;  // As in FramedIndex.
   uint64_t payload_offset = 0;
+
+  [[nodiscard]] uint64_t get_payload_size(size_t entry) const {
+    if (!payload_sizes.empty()) return payload_sizes[entry];
+    return index.entries[entry].end_offset - index.get_start_offset(entry);
+  }
 
   // bytes holds the entries in [begin, end).
   [[nodiscard]] Result<std::vector<Buffer>> split_payloads(const Buffer& bytes, size_t begin,
@@ -84,7 +113,9 @@ struct Archive::OpenObject {
         return make_error(ErrorCode::kCorruption, "checksum mismatch: object={} index={}",
                           range.name, range.first_index + entry);
       }
-      payloads.push_back(bytes.get_slice(offset, byte_count));
+      Buffer& payload = payloads.emplace_back(bytes.get_slice(offset, byte_count));
+      if (payload_sizes.empty()) continue;
+      ASSIGN_OR_RETURN(payload, decode_frames(payload));
     }
     return payloads;
   }
@@ -109,9 +140,10 @@ Task<Status> Archive::write_object(DatabaseId database_id, LogPosition last_posi
   const std::string name =
       fmt::format("{}{:016x}-{:016x}-{:016x}", get_directory(database_id, first_index), first_index,
                   last_position.index, last_position.lsn.value);
-  Buffer content = co_await run_offloaded(
-      scheduler_, [database_id, first_index, payloads = std::move(payloads)] {
-        return assemble_object({database_id, first_index}, payloads);
+  Buffer content =
+      co_await run_offloaded(scheduler_, [database_id, first_index, payloads = std::move(payloads),
+                                          compression = options_.archive_compression] {
+        return assemble_object({{database_id, first_index}}, payloads, compression);
       });
   const Status status = co_await store_.put(name, content);
   if (status) archived_bytes.Increment(static_cast<double>(content.size()));
@@ -163,22 +195,21 @@ Task<Result<Archive::OpenObjectPtr>> Archive::open_object(DatabaseId database_id
   if (payload_offset > head.size()) {
     CO_ASSIGN_OR_RETURN(head, co_await store_.get_range(range.name, 0, payload_offset));
   }
-  Result<ObjectIndex> index = make_error(ErrorCode::kCorruption, "the object is truncated");
-  if (payload_offset <= head.size()) {
-    index =
-        decode_versioned<ObjectIndex>(kIndexFormat, head.get_slice(sizeof(uint32_t), index_bytes));
-  }
-  if (index && (index->database_id != database_id || index->first_index != range.first_index ||
-                index->entries.size() != range.last_index - range.first_index + 1)) {
+  Result<FramedIndex> index = make_error(ErrorCode::kCorruption, "the object is truncated");
+  if (payload_offset <= head.size())
+    index = decode_index(head.get_slice(sizeof(uint32_t), index_bytes));
+  if (index &&
+      (index->frames.database_id != database_id || index->frames.first_index != range.first_index ||
+       index->frames.entries.size() != range.last_index - range.first_index + 1)) {
     index = make_error(ErrorCode::kCorruption, "it belongs to database_id={} first_index={}",
-                       index->database_id, index->first_index);
+                       index->frames.database_id, index->frames.first_index);
   }
   if (!index) {
     co_return make_error(ErrorCode::kCorruption, "invalid index in object={}: {}", range.name,
                          index.error().message);
   }
-  co_return std::make_shared<const OpenObject>(
-      OpenObject{std::move(range), std::move(*index), payload_offset});
+  co_return std::make_shared<const OpenObject>(OpenObject{
+      std::move(range), std::move(index->frames), std::move(index->payload_sizes), payload_offset});
 }
 
 Task<Result<std::vector<Buffer>>> Archive::read_object(OpenObjectPtr object, uint64_t first_index,
@@ -187,8 +218,10 @@ Task<Result<std::vector<Buffer>>> Archive::read_object(OpenObjectPtr object, uin
   const size_t begin = first_index - index.first_index;
   const uint64_t start_offset = index.get_start_offset(begin);
   size_t end = begin + 1;
-  while (end < index.entries.size() && index.get_start_offset(end) - start_offset < max_bytes)
-    ++end;
+  for (uint64_t byte_count = object->get_payload_size(begin);
+       end < index.entries.size() && byte_count < max_bytes;) {
+    byte_count += object->get_payload_size(end++);
+  }
   CO_ASSIGN_OR_RETURN(
       const Buffer bytes,
       co_await store_.get_range(object->range.name, object->payload_offset + start_offset,

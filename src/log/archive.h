@@ -13,9 +13,9 @@ namespace pagestore {
 //
 //   databases/<id>/log/<directory number>/<first index>-<last index>-<last LSN>
 //
-// The name determines the content, so any number of replicas, zombies included, may write at once;
+// The name determines the entries, so any number of replicas, zombies included, may write at once;
 // objects may overlap. An object is a 4-byte index size, the index in an envelope, and the
-// payloads.
+// payloads, each in a frame of base/compression.h. Version 1 has no frames.
 class Archive {
  public:
   struct ObjectRange {

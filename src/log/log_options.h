@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/bytes.h"
+#include "base/compression.h"
 #include "integrity/scrub_options.h"
 #include "runtime/scheduler.h"
 
@@ -33,6 +33,7 @@ struct LogOptions {
 
   // Target size of one archive object.
   size_t archive_object_bytes = 16 * kMiB;
+  Compression archive_compression = Compression::kZstd;  // See journal/layer-compression.md.
   // An archive directory holds this many consecutive entries. Part of the stored format.
   uint64_t archive_directory_entry_count = 65536;
   // A committed tail of up to this size is copied forward in the journal instead of archived.

@@ -181,7 +181,7 @@ TEST(LogWorkerTest, CorruptArchiveObjectIsAnError) {
   log.append(200, 3000);
   for (auto& [name, content] : log.simulator.get_object_store_state().objects) {
     Bytes bytes(content);
-    for (size_t offset = 300; offset < bytes.size(); offset += 500) bytes[offset] ^= 1;
+    for (size_t offset = 300; offset < bytes.size(); offset += 20) bytes[offset] ^= 1;
     content = std::move(bytes);
   }
   EXPECT_EQ(get_error_code(log.call(ReadLogRequest{kDatabaseId, 10, 1})), ErrorCode::kCorruption);

@@ -2,6 +2,7 @@ add_component(storage LIBRARIES pagestore_integrity pagestore_object_store
               TEST_LIBRARIES pagestore_simulation pagestore_hooks)
 find_package(CLI11 REQUIRED)
 target_link_libraries(storage_benchmark PRIVATE CLI11::CLI11)
+target_link_libraries(compression_benchmark PRIVATE CLI11::CLI11)
 if(NOT PAGESTORE_SANITIZERS)
   pkg_check_modules(storage_jemalloc REQUIRED IMPORTED_TARGET jemalloc)
   target_link_libraries(storage_benchmark PRIVATE PkgConfig::storage_jemalloc)

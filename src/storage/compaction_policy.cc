@@ -10,6 +10,7 @@ constexpr double kMinGrowthShare = 0.75;
 // Layers below this share of the flush threshold count as equal in size.
 constexpr double kSmallLayerShare = 1.0 / 64;
 constexpr size_t kMaxWindowLength = 64;
+constexpr double kMergeTimeShare = 0.25;
 
 // Returns the longest prefix of which at least half has expired, or that has an overdue barrier.
 std::optional<MergeWindow> choose_retention_window(std::span<const LayerSummary> layers) {
@@ -104,6 +105,14 @@ std::vector<LayerSummary> summarize_layers(const LayerSet& layers, HashRange ran
         unix_time_ms >= oldest.creation_time_ms + options.barrier_reclaim_interval / 1ms;
   }
   return summaries;
+}
+
+double choose_merge_rate(double byte_count, Duration oldest_input_age,
+                         const StorageOptions& options) {
+  const double seconds =
+      std::chrono::duration<double>(std::max<Duration>(oldest_input_age, 1ms)).count();
+  return std::max<double>(options.min_merge_bytes_per_second,
+                          byte_count / (kMergeTimeShare * seconds));
 }
 
 std::optional<MergeWindow> choose_merge_window(std::span<const LayerSummary> layers,

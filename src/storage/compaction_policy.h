@@ -36,6 +36,11 @@ struct MergeWindow {
                                                          Lsn cutoff_lsn, uint64_t unix_time_ms,
                                                          const StorageOptions& options);
 
+// Returns the rate that spreads a merge of byte_count bytes over a part of the time in which they
+// have accumulated, so that merges load the disk and the CPUs evenly and still keep up.
+[[nodiscard]] double choose_merge_rate(double byte_count, Duration oldest_input_age,
+                                       const StorageOptions& options);
+
 // layers are oldest first.
 [[nodiscard]] std::optional<MergeWindow> choose_merge_window(std::span<const LayerSummary> layers,
                                                              const StorageOptions& options);

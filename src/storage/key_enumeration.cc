@@ -54,7 +54,8 @@ Task<Result<std::vector<Piece>>> PieceScanner::read_next_pieces() {
   while (pieces.empty() && !scanners_.empty()) {
     CO_ASSIGN_OR_RETURN(const Buffer blocks, co_await scanners_.back().read_next_blocks());
     if (blocks.empty()) scanners_.pop_back();
-    DataBlockReader reader(blocks);
+    CO_ASSIGN_OR_RETURN(const Buffer content, decompress_blocks(blocks));
+    DataBlockReader reader(content);
     for (KeyedPiece item; reader.read(item);) {
       const Piece& piece = item.piece;
       if (piece.lsn <= after_lsn_ || piece.lsn > lsn_ || !selection_.contains(item.key)) continue;

@@ -64,6 +64,9 @@ class LayerBuilder {
       CO_ASSIGN_OR_RETURN(std::vector<FileChunk> chunks, co_await run_step());
       CO_RETURN_IF_ERROR(co_await previous_write);
       previous_write = start_task(context_.runtime, write_group, write_chunks(std::move(chunks)));
+      if (!job_.get_pause || merger_->is_finished()) continue;
+      const Duration pause = job_.get_pause(merger_->get_statistics().input_bytes);
+      if (pause > 0s) co_await sleep_for(context_.runtime, pause);
     } while (!merger_->is_finished());
     CO_RETURN_IF_ERROR(co_await previous_write);
     co_return finish_layer();

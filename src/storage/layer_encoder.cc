@@ -1,14 +1,24 @@
 #include "storage/layer_encoder.h"
 
+#include "storage/page_payload.h"
+
 namespace pagestore::storage {
+namespace {
+
+// Bounds the filter of a leaf whose keys have few bytes each.
+constexpr size_t kMaxLeafKeyCount = 2048;
+
+}  // namespace
 
 void LayerEncoder::add_piece(const KeyedPiece& item) {
   const bool is_new_key = item.key != previous_key_;
   const bool is_continuation = !is_new_key && !is_base(item.piece.kind);
-  if (block_writer_ && get_offset() - leaf_entries_.back().block.offset >=
-                           (is_continuation ? max_block_bytes_ : target_block_bytes_)) {
+  if (block_writer_ &&
+      block_.size() >= (is_continuation ? max_block_bytes_ : target_block_bytes_)) {
     finish_block();
-    if (leaf_entries_.size() >= leaf_entry_count_) finish_leaf();
+    if (leaf_entries_.size() >= leaf_entry_count_ || filter_items_.size() >= kMaxLeafKeyCount) {
+      finish_leaf();
+    }
     if (get_offset() >= target_file_bytes_) finish_file();
   }
   if (!block_writer_) {
@@ -20,8 +30,15 @@ void LayerEncoder::add_piece(const KeyedPiece& item) {
     filter_items_.push_back({compute_key_hash(item.piece.key)});
   }
   filter_items_.back().has_base |= is_base(item.piece.kind);
-  block_writer_->append(output_, item);
   previous_key_ = item.key;
+  if (item.piece.kind != PieceKind::kImportedPage || item.piece.payload.size() != kPageSize) {
+    return block_writer_->append(block_, item);
+  }
+  page_payload_.clear();
+  append_page_payload(page_payload_, item.piece.payload);
+  KeyedPiece imported_page = item;
+  imported_page.piece.payload = page_payload_;
+  block_writer_->append(block_, imported_page);
 }
 
 void LayerEncoder::finish(const std::vector<Barrier>& barriers) {
@@ -38,11 +55,8 @@ void LayerEncoder::finish(const std::vector<Barrier>& barriers) {
 }
 
 std::vector<FileChunk> LayerEncoder::take_chunks() {
-  if (block_writer_) {
-    const size_t completed_bytes = leaf_entries_.back().block.offset - emitted_bytes_;
-    if (completed_bytes >= kDirectIoAlignment) {
-      emit_chunk(completed_bytes - completed_bytes % kDirectIoAlignment);
-    }
+  if (output_.size() >= kDirectIoAlignment) {
+    emit_chunk(output_.size() - output_.size() % kDirectIoAlignment);
   }
   return std::exchange(chunks_, {});
 }
@@ -58,6 +72,8 @@ void LayerEncoder::start_file() {
 }
 
 void LayerEncoder::finish_block() {
+  append_frame(output_, block_, compression_);
+  block_.clear();
   leaf_entries_.back().block = make_reference(leaf_entries_.back().block.offset);
   block_writer_.reset();
 }

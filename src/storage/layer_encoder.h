@@ -22,7 +22,8 @@ class LayerEncoder {
       : target_block_bytes_(options.target_block_bytes),
         max_block_bytes_(options.max_block_bytes),
         leaf_entry_count_(options.index_leaf_entry_count),
-        target_file_bytes_(options.target_file_bytes) {}
+        target_file_bytes_(options.target_file_bytes),
+        compression_(options.layer_compression) {}
 
   void add_piece(const KeyedPiece& item);
   // Completes the last file, and adds a barrier file unless barriers is empty.
@@ -46,12 +47,15 @@ class LayerEncoder {
   size_t max_block_bytes_;
   size_t leaf_entry_count_;
   size_t target_file_bytes_;
+  Compression compression_;
 
   std::vector<FileChunk> chunks_;
   Bytes output_;  // The bytes of the current file from emitted_bytes_ onwards.
   uint32_t emitted_bytes_ = 0;
   uint32_t file_crc_ = 0;
   std::optional<DataBlockWriter> block_writer_;  // Of the last of leaf_entries_.
+  Bytes block_;                                  // Its output.
+  Bytes page_payload_;
   LayerKey previous_key_ = kMaxLayerKey;
   std::vector<IndexEntry> leaf_entries_;
   std::vector<FilterItem> filter_items_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/compression.h"
+
 namespace pagestore::storage {
 namespace {
 
@@ -10,6 +12,11 @@ constexpr uint8_t kKindMask = 0x0F;
 constexpr uint8_t kHasDigests = 0x10;
 constexpr uint8_t kHasFullKey = 0x20;
 constexpr uint8_t kHasPageIncrement = 0x40;
+// With kHasPageIncrement: the LSN is a signed difference from the previous piece's. With the
+// previous piece's key: the before digest is omitted, and equals the previous after digest.
+constexpr uint8_t kIsRelative = 0x80;
+// Blocks of version 1 are not in frames. They start with a piece, which is never a barrier.
+static_assert(is_barrier(PieceKind{kFirstFrameMarker}));
 constexpr size_t kMaxPieceHeaderBytes =
     1 + sizeof(LayerKey) + 2 * kMaxVarintBytes + sizeof(PageDigests);
 
@@ -93,18 +100,28 @@ void DataBlockWriter::append(Bytes& output, const KeyedPiece& item) {
   uint8_t* cursor = output.end();
   uint8_t& header = *cursor++;
   header = static_cast<uint8_t>(piece.kind) | (piece.digests ? kHasDigests : 0);
+  uint64_t lsn_number = piece.lsn - previous_lsn_;
+  bool is_linked = false;
   if (key.prefix != previous_key_.prefix || key.directory != previous_key_.directory) {
     header |= kHasFullKey;
     store(cursor, key);
     cursor += sizeof(key);
+    lsn_number = piece.lsn.value;
   } else if (key.page != previous_key_.page) {
-    header |= kHasPageIncrement;
+    header |= kHasPageIncrement | kIsRelative;
     cursor = store_varint(cursor, key.page - previous_key_.page);
+    lsn_number = lsn_number << 1 ^ (0 - (lsn_number >> 63));
+  } else if (piece.digests && previous_digest_ == piece.digests->before) {
+    header |= kIsRelative;
+    is_linked = true;
   }
-  cursor = store_varint(cursor, key == previous_key_ ? piece.lsn - previous_lsn_ : piece.lsn.value);
+  cursor = store_varint(cursor, lsn_number);
+  previous_digest_.reset();
   if (piece.digests) {
-    store(cursor, *piece.digests);
-    cursor += sizeof(PageDigests);
+    store(cursor, piece.digests->before);
+    if (!is_linked) cursor += sizeof(uint32_t);
+    store(cursor, previous_digest_.emplace(piece.digests->after));
+    cursor += sizeof(uint32_t);
   }
   cursor = store_varint(cursor, piece.payload.size());
   output.resize(cursor - output.data());
@@ -113,23 +130,38 @@ void DataBlockWriter::append(Bytes& output, const KeyedPiece& item) {
   previous_lsn_ = piece.lsn;
 }
 
+Result<Buffer> decompress_blocks(const Buffer& blocks) {
+  if (blocks.empty() || !is_frame_marker(*blocks.begin())) return blocks;
+  return decode_frames(blocks);
+}
+
 bool DataBlockReader::read(KeyedPiece& item) {
   if (reader_.is_at_end()) return false;
   auto& [key, piece] = item;
   const auto header = reader_.read_fixed<uint8_t>();
-  if ((header & (kHasFullKey | kHasPageIncrement)) != 0) {
+  const bool is_new_key = (header & (kHasFullKey | kHasPageIncrement)) != 0;
+  const bool is_relative = (header & kIsRelative) != 0;
+  if (is_new_key) {
     if ((header & kHasFullKey) != 0) {
       key = reader_.read_fixed<LayerKey>();
     } else {
       key.page += reader_.read_varint();
     }
     piece.key = key.get_page_key();
-    piece.lsn = {};
+    if (!is_relative) piece.lsn = {};
   }
   piece.kind = static_cast<PieceKind>(header & kKindMask);
-  piece.lsn = piece.lsn + reader_.read_varint();
-  piece.digests.reset();
-  if ((header & kHasDigests) != 0) piece.digests = reader_.read_fixed<PageDigests>();
+  if (is_barrier(piece.kind)) reader_.set_failed();
+  const uint64_t lsn_number = reader_.read_varint();
+  piece.lsn.value +=
+      is_new_key && is_relative ? lsn_number >> 1 ^ (0 - (lsn_number & 1)) : lsn_number;
+  if ((header & kHasDigests) == 0) {
+    piece.digests.reset();
+  } else if (is_relative && !is_new_key) {
+    piece.digests = {piece.digests.value_or(PageDigests()).after, reader_.read_fixed<uint32_t>()};
+  } else {
+    piece.digests = reader_.read_fixed<PageDigests>();
+  }
   piece.payload = reader_.read_bytes(reader_.read_varint());
   return !reader_.has_failed();
 }

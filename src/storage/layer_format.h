@@ -64,9 +64,13 @@ class DataBlockWriter {
  private:
   LayerKey previous_key_ = kMaxLayerKey;
   Lsn previous_lsn_;
+  std::optional<uint32_t> previous_digest_;  // The after digest of the previous piece.
 };
 
-// Reads one data block, or several consecutive ones.
+// Returns the pieces of one stored data block, or of several consecutive ones. Thread-safe.
+Result<Buffer> decompress_blocks(const Buffer& blocks);
+
+// Reads a result of decompress_blocks.
 class DataBlockReader {
  public:
   explicit DataBlockReader(ByteSpan bytes = {}) : reader_(bytes) {}

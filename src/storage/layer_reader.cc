@@ -109,8 +109,9 @@ Task<Result<LayerVersions>> read_layer(StorageContext& context, const Layer& lay
     if (!leaf->may_have_key(query.key_hash)) break;
     const std::span<const IndexEntry> blocks = find_blocks(*leaf, query);
     context.metrics.block_reads.Increment();
-    CO_ASSIGN_OR_RETURN(Buffer bytes,
+    CO_ASSIGN_OR_RETURN(const Buffer stored,
                         co_await context.disk_cache.read_blocks(file, blocks, ReadPattern::kPoint));
+    CO_ASSIGN_OR_RETURN(Buffer bytes, decompress_blocks(stored));
     CO_RETURN_IF_ERROR(extract_pieces(bytes, query, versions.pieces));
     versions.buffers.push_back(std::move(bytes));
     if (!continues_chain(blocks.front(), query) ||

@@ -38,7 +38,7 @@ class LayerScanner {
   LayerScanner(StorageContext& context, LayerPtr layer, KeySelection selection)
       : context_(context), layer_(std::move(layer)), selection_(selection) {}
 
-  // Returns about scan_read_bytes of verified consecutive blocks, or nothing at the end.
+  // Returns about scan_read_bytes of verified, compressed blocks, or nothing at the end.
   Task<Result<Buffer>> read_next_blocks();
   // Brings the remaining blocks into the disk cache, until that is nearly full.
   Task<Status> prefetch_blocks();

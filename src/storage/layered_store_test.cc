@@ -192,14 +192,14 @@ TEST_F(LayeredStoreTest, CopyOutlivesItsSourceAndRetention) {
 
 TEST_F(LayeredStoreTest, RetentionBoundsStoredBytes) {
   TestReplica& replica = cluster.add_primary();
-  write_pages(10, 400);
+  write_pages(10, 500);
   flush(replica);
   const size_t page_bytes = 10 * kPageSize;
   ASSERT_GT(get_object_bytes(), 10 * page_bytes);
   advance_retention(get_last_lsn());
   collect();
-  EXPECT_LT(get_object_bytes(), 2 * page_bytes);
-  EXPECT_LT(replica.node.get_disk().get_used_bytes(), 2 * page_bytes);
+  EXPECT_LT(get_object_bytes(), page_bytes);
+  EXPECT_LT(replica.node.get_disk().get_used_bytes(), page_bytes);
   expect_values(replica, 10);
 
   append({{PieceKind::kDropRelation, kSizeKey}});

@@ -255,14 +255,39 @@ Task<Status> Maintenance::start_compactions() {
       inputs.push_back(layers->layers[index]);
       byte_count += summaries[index].get_byte_count();
     }
-    const bool is_large =
-        byte_count > 2.0 * options.compaction_fanout * options.flush_threshold_bytes;
-    tasks_.spawn(run_compaction(std::move(inputs), is_large));
+    tasks_.spawn(run_compaction(std::move(inputs), byte_count));
   }
   co_return {};
 }
 
-Task<> Maintenance::run_compaction(std::vector<StoredLayerEntry> inputs, bool is_large) {
+Semaphore& Maintenance::get_merge_permits(double byte_count) const {
+  StorageContext& context = state_.context;
+  const StorageOptions& options = context.options;
+  return byte_count > 2.0 * options.compaction_fanout * options.flush_threshold_bytes
+             ? context.large_merge_permits
+             : context.small_merge_permits;
+}
+
+absl::AnyInvocable<Duration(uint64_t)> Maintenance::make_merge_pacer(const Layer& oldest_input,
+                                                                     double byte_count) const {
+  StorageContext& context = state_.context;
+  const std::chrono::milliseconds age(static_cast<int64_t>(context.runtime.get_unix_time_ms() -
+                                                           oldest_input.info.creation_time_ms));
+  return [this, &context, rate = choose_merge_rate(byte_count, age, context.options),
+          time = context.runtime.get_time(),
+          previous_bytes = uint64_t{0}](uint64_t total_bytes) mutable {
+    const TimePoint now = context.runtime.get_time();
+    const double seconds = (total_bytes - std::exchange(previous_bytes, total_bytes)) / rate;
+    time = std::max(now, time + Duration(static_cast<int64_t>(seconds * 1e9)));
+    if (context.waiting_merge_count > 0 ||
+        state_.get_layers()->layers.size() > context.options.max_layer_count) {
+      time = now;
+    }
+    return time - now;
+  };
+}
+
+Task<> Maintenance::run_compaction(std::vector<StoredLayerEntry> inputs, double byte_count) {
   StorageContext& context = state_.context;
   const uint64_t term = state_.writer_term;
   ++compaction_count_;
@@ -271,9 +296,10 @@ Task<> Maintenance::run_compaction(std::vector<StoredLayerEntry> inputs, bool is
   co_await yield_to_io(context.runtime);
   Status status;
   {
-    const Semaphore::Permit permit =
-        co_await (is_large ? context.large_merge_permits : context.small_merge_permits).acquire();
-    if (state_.is_writer(term)) status = co_await compact_layers(inputs, term);
+    std::optional<ScopedIncrement<size_t>> waiter(std::in_place, context.waiting_merge_count);
+    const Semaphore::Permit permit = co_await get_merge_permits(byte_count).acquire();
+    waiter.reset();
+    if (state_.is_writer(term)) status = co_await compact_layers(inputs, term, byte_count);
   }
   if (!status) {
     report_failure("compaction", status.error());
@@ -289,14 +315,16 @@ Task<> Maintenance::run_compaction(std::vector<StoredLayerEntry> inputs, bool is
   state_.notify_change();
 }
 
-Task<Status> Maintenance::compact_layers(std::vector<StoredLayerEntry> inputs, uint64_t term) {
+Task<Status> Maintenance::compact_layers(std::vector<StoredLayerEntry> inputs, uint64_t term,
+                                         double byte_count) {
   const Publisher::Reservation reservation(publisher_);
   const Lsn cutoff_lsn = get_cutoff_lsn();
   MergeJob job{.stored_inputs = inputs,
                .cutoff_lsn = cutoff_lsn,
                .is_compaction = true,
                .writer_term = term,
-               .allocate_name = std::bind_front(&Publisher::allocate_name, &publisher_)};
+               .allocate_name = std::bind_front(&Publisher::allocate_name, &publisher_),
+               .get_pause = make_merge_pacer(*inputs.front().layer, byte_count)};
   CO_ASSIGN_OR_RETURN(const LayerPtr layer, co_await build_layer(state_, std::move(job)));
   LayerSet layers = *state_.get_layers();
   // A repair can have replaced an input.

@@ -51,8 +51,13 @@ class Maintenance {
   Task<Status> prepare_target();
   [[nodiscard]] bool needs_compaction_check() const;
   Task<Status> start_compactions();
-  Task<> run_compaction(std::vector<StoredLayerEntry> inputs, bool is_large);
-  Task<Status> compact_layers(std::vector<StoredLayerEntry> inputs, uint64_t term);
+  Task<> run_compaction(std::vector<StoredLayerEntry> inputs, double byte_count);
+  Task<Status> compact_layers(std::vector<StoredLayerEntry> inputs, uint64_t term,
+                              double byte_count);
+  [[nodiscard]] Semaphore& get_merge_permits(double byte_count) const;
+  // Returns MergeJob::get_pause for a merge that starts now.
+  [[nodiscard]] absl::AnyInvocable<Duration(uint64_t)> make_merge_pacer(const Layer& oldest_input,
+                                                                        double byte_count) const;
   [[nodiscard]] Lsn get_cutoff_lsn() const;
   [[nodiscard]] bool has_repair_work() const;
   [[nodiscard]] bool needs_repair() const { return has_term() && has_repair_work(); }

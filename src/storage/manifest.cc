@@ -7,14 +7,14 @@
 namespace pagestore::storage {
 namespace {
 
-Result<Manifest> decode_manifest(const ManifestPointer& pointer, const Buffer& bytes) {
+Result<Manifest> verify_manifest(const ManifestPointer& pointer, const Buffer& bytes) {
   const uint32_t crc = compute_crc32c(bytes);
   if (crc != pointer.crc) {
     return make_error(ErrorCode::kCorruption,
                       "manifest fails its CRC: name={} crc={:08x} expected_crc={:08x}",
                       pointer.object_name, crc, pointer.crc);
   }
-  return decode_versioned<Manifest>(kManifestFormat, bytes);
+  return decode_manifest(bytes);
 }
 
 // Removes a decimal number and the following separator from the start of text.
@@ -28,12 +28,18 @@ std::optional<uint64_t> take_number(std::string_view& text, char separator) {
 
 }  // namespace
 
+Result<Manifest> decode_manifest(const Buffer& bytes) {
+  // Version 2 has the same fields. It keeps programs that cannot read its layers from opening them.
+  Result<Manifest> manifest = decode_versioned<Manifest>({kManifestFormat.magic, 1}, bytes);
+  return manifest ? std::move(manifest) : decode_versioned<Manifest>(kManifestFormat, bytes);
+}
+
 Task<Result<Manifest>> load_manifest(Scheduler& scheduler, ObjectStore& object_store,
                                      ManifestPointer pointer) {
   if (pointer.object_name.empty()) co_return Manifest{};
   CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await object_store.get(pointer.object_name));
   co_return co_await run_offloaded(scheduler,
-                                   [pointer, bytes] { return decode_manifest(pointer, bytes); });
+                                   [pointer, bytes] { return verify_manifest(pointer, bytes); });
 }
 
 std::string make_object_prefix(DatabaseId database_id) {

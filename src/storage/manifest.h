@@ -67,8 +67,11 @@ struct Manifest {
   Quarantine quarantine;
 };
 
-constexpr Format kManifestFormat{"PSMF", 1};
-constexpr Format kLayerFileFormat{"PSLY", 1};
+constexpr Format kManifestFormat{"PSMF", 2};
+constexpr Format kLayerFileFormat{"PSLY", 2};
+
+// Accepts every version.
+Result<Manifest> decode_manifest(const Buffer& bytes);
 
 // Returns the manifest that pointer names, after checking its CRC.
 Task<Result<Manifest>> load_manifest(Scheduler& scheduler, ObjectStore& object_store,

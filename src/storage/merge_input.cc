@@ -32,10 +32,12 @@ bool MergeInput::read_from_source(Source& source) {
   }
   while (!source.reader.read(source.head)) {
     if (source.queued_blocks.empty() || source.reader.has_failed()) return false;
-    consumed_buffers_.push_back(
-        std::exchange(source.current_blocks, std::move(source.queued_blocks.front())));
+    Result<Buffer> content = decompress_blocks(source.queued_blocks.front());
+    source.is_malformed = !content;
+    if (!content) return false;
+    consumed_buffers_.push_back(std::exchange(source.current_blocks, std::move(*content)));
+    source.queued_bytes -= source.queued_blocks.front().size();
     source.queued_blocks.pop_front();
-    source.queued_bytes -= source.current_blocks.size();
     source.reader = DataBlockReader(source.current_blocks);
   }
   return true;
@@ -70,7 +72,7 @@ void MergeInput::release_buffers() { consumed_buffers_.clear(); }
 
 Status MergeInput::get_status() const {
   for (const Source& source : sources_) {
-    if (source.reader.has_failed()) return make_malformed_block_error();
+    if (source.is_malformed || source.reader.has_failed()) return make_malformed_block_error();
     if (source.cursor && source.cursor->has_corrupt_image()) {
       return make_error(ErrorCode::kCorruption, "image in an in-memory layer fails its CRC");
     }

@@ -22,9 +22,11 @@ class MergeInput {
   }
   void add_memory_source(const MemoryLayerEntry& entry);
 
+  // The sources together queue about twice target_bytes.
   [[nodiscard]] bool needs_blocks(size_t source_index, size_t target_bytes) const {
     const Source& source = sources_[source_index];
-    return !source.has_all_blocks && source.queued_bytes < target_bytes;
+    return !source.has_all_blocks &&
+           source.queued_bytes < std::max<size_t>(1, 2 * target_bytes / sources_.size());
   }
   // Empty blocks mark the end of the source.
   void add_blocks(size_t source_index, Buffer blocks);
@@ -43,6 +45,7 @@ class MergeInput {
     KeyedPiece head;
     bool has_head = false;
     bool has_all_blocks = false;
+    bool is_malformed = false;
     std::deque<Buffer> queued_blocks;
     size_t queued_bytes = 0;
     Buffer current_blocks;

@@ -23,7 +23,7 @@ std::optional<Barrier> Merger::find_barrier(const PageKey& key, Lsn lsn) const {
 
 Result<std::vector<BaseRequest>> Merger::plan_step() {
   KeyedPiece item;
-  for (size_t byte_count = 0; byte_count < step_bytes_;) {
+  for (const uint64_t end = statistics_.input_bytes + step_bytes_; statistics_.input_bytes < end;) {
     const MergeInput::ReadResult result = input_.read(item);
     if (result == MergeInput::ReadResult::kNeedsBlocks) break;
     if (result == MergeInput::ReadResult::kEnd || item.key != key_) {
@@ -33,7 +33,7 @@ Result<std::vector<BaseRequest>> Merger::plan_step() {
       start_key(item);
     }
     if (item.piece.lsn >= first_visible_lsn_) add_piece(item.piece);
-    byte_count += item.piece.payload.size() + kPieceOverheadBytes;
+    statistics_.input_bytes += item.piece.payload.size() + kPieceOverheadBytes;
   }
   RETURN_IF_ERROR(input_.get_status());
   return std::exchange(requests_, {});

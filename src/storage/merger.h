@@ -33,6 +33,7 @@ struct BaseRequest {
 struct MergeStatistics {
   Lsn min_lsn = kMaxLsn;
   Lsn max_lsn;
+  uint64_t input_bytes = 0;  // In the unit of the next two.
   uint64_t live_bytes = 0;
   uint64_t history_bytes = 0;
   uint64_t image_count = 0;

@@ -48,6 +48,8 @@ StorageOptions make_random_options(uint64_t seed) {
   options.image_delta_count = random.draw_between(3, 40);
   options.compaction_fanout = random.draw_between(2, 5);
   options.idle_timeout = random.draw_duration(50ms, 1s);
+  options.layer_compression = static_cast<Compression>(random.draw_below(3));
+  options.min_merge_bytes_per_second = random.draw_between(1, 100) * 256 * kKiB;
   return options;
 }
 

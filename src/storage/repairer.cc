@@ -117,7 +117,7 @@ Task<Status> Repairer::repair_manifest(uint64_t term) {
       source = "replica";
       const Result<Buffer> copy =
           co_await state_.host.read_peer_copy({.name = pointer.object_name, .crc = pointer.crc});
-      if (copy) manifest = decode_versioned<Manifest>(kManifestFormat, *copy);
+      if (copy) manifest = decode_manifest(*copy);
     }
     if (!state_.is_writer(term)) co_return make_ended_term_error(term);
     LayerSet layers{.is_loaded = true};

@@ -195,7 +195,19 @@ TEST_F(StorageScenarioTest, CachedPageDoesNotHideNewerImage) {
   }
 }
 
-TEST_F(StorageScenarioTest, ReadThatRacesWithCompactionAndCollectionIsRightOrRefused) {
+// Compression would shrink the test's layers to one chunk.
+class UncompressedScenarioTest : public StoreFixture {
+ protected:
+  UncompressedScenarioTest() : StoreFixture(make_options()) {}
+
+  static StorageOptions make_options() {
+    StorageOptions options = make_tiny_options();
+    options.layer_compression = Compression::kNone;
+    return options;
+  }
+};
+
+TEST_F(UncompressedScenarioTest, ReadThatRacesWithCompactionAndCollectionIsRightOrRefused) {
   constexpr BlockNumber kPageCount =
       200;  // A layer has several chunks, so a read has several steps.
   TestReplica& primary = cluster.add_primary();

@@ -57,6 +57,7 @@ class StorageContext {
   // Separate, so that merges of many gigabytes never delay those of new layers.
   Semaphore small_merge_permits;
   Semaphore large_merge_permits;
+  size_t waiting_merge_count = 0;  // For either. Merges do not pause while any waits.
   Semaphore prefetch_permits;
   Semaphore repair_permits{runtime, 2};
   TimeSlicer dependent_read_slicer{runtime, 15us};

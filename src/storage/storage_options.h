@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "base/bytes.h"
+#include "base/compression.h"
 #include "runtime/scheduler.h"
 
 namespace pagestore {
@@ -37,12 +37,15 @@ struct StorageOptions {
   size_t scan_fetch_bytes = 2 * kMiB;
   size_t prefetch_bytes_per_second = 200 * kMiB;
   size_t max_fetch_count = 1024;  // In progress. Point reads that need more fail with kOverloaded.
-  size_t scan_read_bytes = 256 * kKiB;  // Of one local read of a scan.
+  size_t scan_read_bytes = 128 * kKiB;  // Of one local read of a scan.
 
   // A data block ends before the next key or base piece once it has target_block_bytes, and before
-  // any piece once it has max_block_bytes.
+  // any piece once it has max_block_bytes, both before compression.
   size_t target_block_bytes = 4 * kKiB;
   size_t max_block_bytes = 16 * kKiB;
+  // zstd saves a further fifth to half of the bytes. It is off because it decodes five times as
+  // slowly (journal/layer-compression.md); turn it on if stored bytes cost more than cold reads.
+  Compression layer_compression = Compression::kLz4;
   size_t index_leaf_entry_count = 128;
   size_t target_file_bytes = 256 * kMiB;
   size_t merge_step_bytes = 1 * kMiB;  // Of pieces that one offloaded step of a merge encodes.
@@ -58,6 +61,8 @@ struct StorageOptions {
 
   size_t compaction_fanout = 8;
   size_t max_layer_count = 24;  // Beyond it, layers of dissimilar size are merged too.
+  // A merge is spread over a quarter of the age of its oldest input, but reads at least this fast.
+  size_t min_merge_bytes_per_second = 48 * kMiB;
   // The longest time for which the pages of dropped relations outlast the retention LSN.
   Duration barrier_reclaim_interval = 24h;
 

@@ -6,6 +6,7 @@
 #include "postgres/free_space_map.h"
 #include "postgres/visibility_map.h"
 #include "storage/evidence.h"
+#include "storage/page_payload.h"
 #include "storage/replay_defect.h"
 
 namespace pagestore {
@@ -29,8 +30,8 @@ void start_history(const Piece& piece, Value& value) {
 }
 
 Status set_page(ByteSpan bytes, Value& value) {
-  if (bytes.size() != kPageSize) return make_malformed_error();
-  std::memcpy(get_or_create_page(value).data(), bytes.data(), kPageSize);
+  if (!storage::decode_page_payload(bytes, get_or_create_page(value)))
+    return make_malformed_error();
   return {};
 }
 
@@ -183,7 +184,7 @@ void append_image(Bytes& output, const Value& value) {
     append_varint(output, value.fsm_update->lsn.value);
     output.push_back(value.fsm_update->value);
   }
-  if (value.page) output.append(*value.page);
+  if (value.page) storage::append_page_payload(output, *value.page);
 }
 
 }  // namespace pagestore
