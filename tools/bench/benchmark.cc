@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kStartDelay = 300ms;
 // How long after the measurement a split or a fault may take to finish.
 constexpr Duration kEventTimeout = 120s;
+// The objects of more databases cannot be listed every second.
+constexpr size_t kMaxMonitoredDatabaseCount = 100;
 
 std::atomic<bool> is_interrupted = false;
 
@@ -87,6 +89,7 @@ class Coordinator {
     result_.failed_reads = shared_state_.sum_counter(&LiveCounters::failed_reads);
     measure_stored_bytes();
     result_.usage_by_role = monitor_.get_usage();
+    result_.objects_by_second = object_monitor_.get_samples();
     return std::move(result_);
   }
 
@@ -177,10 +180,15 @@ class Coordinator {
       print_progress(seconds);
       std::vector<MonitoredProcess> processes;
       for (const pid_t id : fleet_.get_process_ids()) processes.push_back({"generator", id});
-      for (const LocalNodeStatus& node : get_cluster_status().nodes) {
+      const LocalClusterStatus status = get_cluster_status();
+      for (const LocalNodeStatus& node : status.nodes) {
         processes.push_back({node.role, node.pid});
       }
       monitor_.add_sample(processes);
+      if (databases_.size() <= kMaxMonitoredDatabaseCount &&
+          status.object_store_location.starts_with('/')) {
+        object_monitor_.add_sample(status.object_store_location);
+      }
       ++sample_count_;
     }
   }
@@ -223,6 +231,7 @@ class Coordinator {
   bool busy_polls_;
   MeasurementWindow window_;
   ResourceMonitor monitor_;
+  ObjectMonitor object_monitor_;
   size_t sample_count_ = 0;
   uint64_t printed_log_bytes_ = 0;
   uint64_t printed_read_count_ = 0;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "tools/bench/benchmark_part.h"
+#include "tools/bench/object_monitor.h"
 #include "tools/bench/resource_monitor.h"
 #include "tools/bench/timeline.h"
 
@@ -29,6 +30,7 @@ struct BenchmarkResult {
   Histogram commit_floor;
   std::vector<EventOutcome> events;
   std::map<std::string, RoleUsage> usage_by_role;
+  std::vector<ObjectSample> objects_by_second;  // Empty unless a local directory was monitored.
 };
 
 // Prints progress on standard error. SIGINT, SIGTERM and SIGHUP make it clean up and fail. The

@@ -228,8 +228,11 @@ Task<Status> ReadDriver::wait_for_all_shards(Lsn lsn) {
 
 Task<> ReadDriver::sample_ingest_lag(TimePoint acknowledgement_time, Lsn lsn) {
   const Status status = co_await wait_for_all_shards(lsn);
-  context_.statistics.ingest_lag.add_value(
-      to_microseconds(get_current_time() - acknowledgement_time));
+  const uint64_t lag_us = to_microseconds(get_current_time() - acknowledgement_time);
+  context_.statistics.ingest_lag.add_value(lag_us);
+  const size_t second = (acknowledgement_time - context_.window.start_time) / 1s;
+  uint64_t& max_lag_us = context_.statistics.traffic_by_second[second].max_ingest_lag_us;
+  max_lag_us = std::max(max_lag_us, lag_us);
   if (!status) report_failure(make_size_key({}), lsn, status.error());
   next_lag_sample_time_ = acknowledgement_time + kLagSampleInterval;
 }

@@ -82,6 +82,26 @@ Json describe_role(const RoleUsage& usage, double seconds) {
           {"memory_mib_by_second", memory_by_second}};
 }
 
+Json describe_objects(const std::vector<ObjectSample>& samples, ObjectUsage ObjectSample::* kind,
+                      const std::vector<double>& retained_bytes, uint64_t log_bytes) {
+  Json stored_by_second = Json::array();
+  Json written_by_second = Json::array();
+  double written_bytes = 0;
+  double max_space_ratio = 0;
+  for (size_t index = 0; index < std::min(samples.size(), retained_bytes.size()); ++index) {
+    const ObjectUsage& usage = samples[index].*kind;
+    stored_by_second.push_back(usage.stored_bytes / kMiB);
+    written_by_second.push_back(usage.written_bytes / kMiB);
+    written_bytes += usage.written_bytes;
+    max_space_ratio = std::max(max_space_ratio, usage.stored_bytes / retained_bytes[index]);
+  }
+  return {{"write_amplification",
+           log_bytes > 0 ? Json(round_figure(written_bytes / log_bytes)) : Json()},
+          {"max_space_amplification", round_figure(max_space_ratio)},
+          {"stored_mib_by_second", stored_by_second},
+          {"written_mib_by_second", written_by_second}};
+}
+
 Json describe_headline(const Workload& workload, const BenchmarkResult& result,
                        const TrafficStatistics& total) {
   uint64_t database_count = 0;
@@ -180,8 +200,17 @@ Json make_report(const Workload& workload, const BenchmarkResult& result) {
     report["roles"][role] = describe_role(usage, seconds);
   }
   for (size_t index = 0; index < statistics.traffic_by_second.size(); ++index) {
-    report["seconds"].push_back(describe_traffic(
-        {{"second", index}}, statistics.traffic_by_second[index], std::min(1.0, seconds - index)));
+    const TrafficStatistics& traffic = statistics.traffic_by_second[index];
+    report["seconds"].push_back(
+        describe_traffic({{"second", index}, {"max_ingest_lag_us", traffic.max_ingest_lag_us}},
+                         traffic, std::min(1.0, seconds - index)));
+  }
+  if (const std::vector<ObjectSample>& samples = result.objects_by_second; !samples.empty()) {
+    const auto retained_bytes = compute_retained_bytes(workload, statistics.traffic_by_second);
+    report["objects"] = {{"layers", describe_objects(samples, &ObjectSample::layers, retained_bytes,
+                                                     total.log_bytes)},
+                         {"archive", describe_objects(samples, &ObjectSample::archive,
+                                                      retained_bytes, total.log_bytes)}};
   }
   return report;
 }

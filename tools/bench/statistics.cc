@@ -29,6 +29,7 @@ void add_traffic(TrafficStatistics& total, const TrafficStatistics& other) {
   total.log_bytes += other.log_bytes;
   total.record_count += other.record_count;
   total.append_count += other.append_count;
+  total.max_ingest_lag_us = std::max(total.max_ingest_lag_us, other.max_ingest_lag_us);
 }
 
 void Statistics::add_statistics(const Statistics& other) {

@@ -17,6 +17,7 @@ struct TrafficStatistics {
   uint64_t log_bytes = 0;  // By the time of the acknowledgement, like the next two.
   uint64_t record_count = 0;
   uint64_t append_count = 0;
+  uint64_t max_ingest_lag_us = 0;  // Only by second.
 };
 
 struct ShardStatistics {

@@ -65,6 +65,12 @@ std::string format_roles(const Json& report) {
                         get_text(usage, "max_memory_mib"), get_number(usage, "disk_read_mb_per_s"),
                         get_number(usage, "disk_write_mb_per_s"), get_text(usage, "stored_mib"));
   }
+  const Json objects = report.value("objects", Json::object());
+  for (const auto& [kind, usage] : objects.items()) {
+    text += fmt::format("Amplification of {}: write {}, space at most {}\n", kind,
+                        get_text(usage, "write_amplification"),
+                        get_text(usage, "max_space_amplification"));
+  }
   return text;
 }
 

@@ -27,6 +27,12 @@ void read_cluster(TableReader reader, LocalClusterOptions& options) {
   reader.read_number("shard_servers", options.shard_server_count, 1, 1000);
   reader.read_number("shard_workers", options.worker_count, 1, 256);
   reader.read_number("shard_server_memory_mib", options.shard_server_memory_mib, 1, 1 << 24);
+  std::optional<uint32_t> collection_interval_seconds;
+  reader.read_number("collection_interval_seconds", collection_interval_seconds, 1, 86400);
+  if (collection_interval_seconds) {
+    options.arguments_by_role["controller"].push_back(
+        fmt::format("--collection-interval={}", *collection_interval_seconds));
+  }
 }
 
 void read_log_rate(TableReader& reader, RateCurve& curve) {
