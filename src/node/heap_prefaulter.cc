@@ -43,11 +43,11 @@ void* allocate_extent(extent_hooks_t* /*hooks*/, void* requested_address, size_t
   return reinterpret_cast<void*>(address);
 }
 
-void populate_headroom() {
+void populate_headroom(size_t max_headroom_bytes) {
   for (uintptr_t populated_end = region_start;;) {
     const uintptr_t used_end = next_address.load();
     // In proportion to the heap, so that an idle server stays small.
-    const size_t headroom_bytes = std::min((used_end - region_start) / 4, kMaxHeadroomBytes);
+    const size_t headroom_bytes = std::min((used_end - region_start) / 4, max_headroom_bytes);
     populated_end = std::max(populated_end, align_up(used_end, kHugePageBytes));
     if (populated_end > used_end + headroom_bytes) {
       next_address.wait(used_end);
@@ -77,7 +77,7 @@ size_t get_allocated_heap_bytes() {
   return read_setting<size_t>("stats.allocated");
 }
 
-void start_heap_prefaulting() {
+void start_heap_prefaulting(size_t max_headroom_bytes) {
   if (&mallctl == nullptr) return;
   void* const region = ::mmap(nullptr, kRegionBytes + kHugePageBytes, PROT_READ | PROT_WRITE,
                               MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
@@ -98,7 +98,9 @@ void start_heap_prefaulting() {
     CHECK(mallctl(name.c_str(), nullptr, nullptr, static_cast<void*>(&hooks_address),
                   sizeof(extent_hooks_t*)) == 0);
   }
-  start_service_thread("prefault", ThreadRole::kBlockingIo, populate_headroom);
+  start_service_thread("prefault", ThreadRole::kBlockingIo, [max_headroom_bytes] {
+    populate_headroom(std::min(max_headroom_bytes, kMaxHeadroomBytes));
+  });
 }
 
 }  // namespace pagestore

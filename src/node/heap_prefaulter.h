@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 namespace pagestore {
 
@@ -9,7 +10,8 @@ namespace pagestore {
 // The first access to a page costs microseconds, and in a virtual machine that returns free memory
 // to its host it can cost milliseconds. Caches and in-memory layers grow on the event loops, which
 // would otherwise pay that within reads. Has no effect without jemalloc. Call it once.
-void start_heap_prefaulting();
+// The touched memory that awaits its first use is at most max_headroom_bytes.
+void start_heap_prefaulting(size_t max_headroom_bytes = SIZE_MAX);
 
 // Returns the size of all live allocations, which excludes that headroom; 0 without jemalloc.
 [[nodiscard]] size_t get_allocated_heap_bytes();

@@ -13,12 +13,15 @@
 #include "net/thread_pool.h"
 #include "node/admin_server.h"
 #include "node/directory_lock.h"
+#include "node/heap_limiter.h"
 #include "node/heap_prefaulter.h"
 #include "node/node_probe.h"
 #include "node/worker_thread.h"
 
 namespace pagestore {
 namespace {
+
+constexpr size_t kMinReserveBytes = 128 * kMiB;
 
 constexpr Duration kHealthTimeout = 1s;
 
@@ -60,19 +63,25 @@ Result<uint32_t> choose_worker_count(SystemRuntime& runtime, const NodeOptions& 
   return options.worker_count.value_or(stored_count.value_or(default_count));
 }
 
+uint64_t get_memory_mib(const NodeOptions& options) {
+  return options.memory_mib.value_or(get_memory_bytes() / kMiB / 2);
+}
+
 Status divide_storage_budgets(NodeOptions& options, uint32_t worker_count) {
-  const uint64_t memory_mib = options.memory_mib.value_or(get_memory_bytes() / kMiB / 2);
+  const uint64_t memory_mib = get_memory_mib(options);
   if (memory_mib < kMinWorkerMemoryMib * worker_count || memory_mib > kMaxBudgetMib) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--memory-mib {} is not between {} (for {} workers) and {}", memory_mib,
                       kMinWorkerMemoryMib * worker_count, worker_count, kMaxBudgetMib);
   }
-  // The remaining fifth is for compaction, network buffers and the allocator.
   const size_t worker_bytes = memory_mib * kMiB / worker_count;
+  // For flushes, merges, reads in progress, network buffers and the allocator.
+  const size_t reserve_bytes = std::clamp(kMinReserveBytes, worker_bytes / 5, worker_bytes / 2);
+  const size_t share_bytes = (worker_bytes - reserve_bytes) / 16;
   StorageOptions& storage = options.role_options.shard.storage;
-  storage.page_cache_bytes = worker_bytes / 100 * 40;
-  storage.block_cache_bytes = worker_bytes / 100 * 15;
-  storage.write_buffer_bytes = worker_bytes / 100 * 25;
+  storage.page_cache_bytes = 8 * share_bytes;
+  storage.block_cache_bytes = 3 * share_bytes;
+  storage.write_buffer_bytes = 5 * share_bytes;
   storage.flush_threshold_bytes =
       std::min(storage.flush_threshold_bytes, storage.write_buffer_bytes / 4);
   if (options.disk_cache_mib)
@@ -184,7 +193,11 @@ Status run_node(NodeOptions options) {
   partition_cpus();
   exit_on_termination_signals();
   raise_descriptor_limit();
-  if (options.role != NodeRole::kController) start_heap_prefaulting();
+  if (options.role == NodeRole::kLogServer) start_heap_prefaulting();
+  if (options.role == NodeRole::kShardServer) {
+    start_heap_prefaulting(get_memory_mib(options) * kMiB / 32);
+    start_heap_limiting(get_memory_mib(options) * kMiB);
+  }
   // A predecessor that has just been killed may still be exiting.
   ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::acquire(options.data_directory, 2s));
   ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create());

@@ -10,6 +10,7 @@ namespace {
 
 // Keys of one request whose reads overlap.
 constexpr size_t kMaxConcurrentKeyCount = 32;
+constexpr size_t kMaxReplyBytesPerConnection = 8 * kMiB;
 constexpr Duration kBatchSliceDuration = 25us;
 
 struct Metrics {
@@ -117,7 +118,8 @@ ReadService::ReadService(const WorkerContext& context, const ShardReplicaTable& 
     : context_(context),
       replicas_(replicas),
       batch_slicer_(context.runtime, kBatchSliceDuration),
-      serves_above_cutover_(is_test_hook_active("defect.shard.serve_above_cutover")) {
+      serves_above_cutover_(is_test_hook_active("defect.shard.serve_above_cutover")),
+      reply_limiter_(context.runtime, kMaxReplyBytesPerConnection) {
   const auto handle_keys = [&]<typename Request>(std::type_identity<Request>) {
     context.endpoint.handle_request<Request>(
         tasks_, std::bind_front(&ReadService::read_keys<Request>, this));
@@ -202,6 +204,11 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   const std::shared_ptr<ShardStore> store = replica.get_store();
   const ReadSource source{*store, replica.get_database().get_client(),
                           std::min(request.target.lsn, store->get_position().lsn)};
+  ReplyLimiter::Reservation reservation;
+  if (std::is_same_v<Request, GetPagesRequest> &&
+      (request.keys.size() > 1 || reply_limiter_.is_queue_full(*channel))) {
+    reservation = co_await reply_limiter_.reserve_bytes(channel, request.keys.size() * kPageSize);
+  }
   replica.count_reads(request.keys.size());
   get_metrics().keys.Increment(static_cast<double>(request.keys.size()));
 

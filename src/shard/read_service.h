@@ -1,6 +1,7 @@
 #pragma once
 
 #include "shard/replica_table.h"
+#include "shard/reply_limiter.h"
 
 namespace pagestore {
 
@@ -29,6 +30,7 @@ class ReadService {
   // Requests of many keys, such as scans and FSM resolution, yield to single reads.
   TimeSlicer batch_slicer_;
   const bool serves_above_cutover_;
+  ReplyLimiter reply_limiter_;
   TaskGroup tasks_;
 };
 

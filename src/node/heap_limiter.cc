@@ -1,0 +1,52 @@
+#include "node/heap_limiter.h"
+
+#include <jemalloc/jemalloc.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <thread>
+
+#include "base/result.h"
+#include "net/thread_pool.h"
+
+// Sanitized builds and test programs do not link jemalloc.
+#pragma weak mallctl
+
+namespace pagestore {
+namespace {
+
+constexpr Duration kMinCheckInterval = 20ms;
+constexpr Duration kMaxCheckInterval = 1s;
+constexpr double kMaxGrowthBytesPerSecond = 2e9;
+
+size_t read_private_resident_bytes() {
+  size_t virtual_pages = 0;
+  size_t resident_pages = 0;
+  size_t shared_pages = 0;
+  std::ifstream("/proc/self/statm") >> virtual_pages >> resident_pages >> shared_pages;
+  return (resident_pages - shared_pages) * ::sysconf(_SC_PAGESIZE);
+}
+
+void limit_heap(size_t max_resident_bytes) {
+  const std::string purge_command = fmt::format("arena.{}.purge", MALLCTL_ARENAS_ALL);
+  while (true) {
+    const size_t resident_bytes = std::min(read_private_resident_bytes(), max_resident_bytes);
+    if (resident_bytes == max_resident_bytes) {
+      mallctl(purge_command.c_str(), nullptr, nullptr, nullptr, 0);
+    }
+    const std::chrono::duration<double> growth_time((max_resident_bytes - resident_bytes) /
+                                                    kMaxGrowthBytesPerSecond);
+    std::this_thread::sleep_for(std::clamp<std::chrono::duration<double>>(
+        growth_time, kMinCheckInterval, kMaxCheckInterval));
+  }
+}
+
+}  // namespace
+
+void start_heap_limiting(size_t max_resident_bytes) {
+  if (&mallctl == nullptr) return;
+  start_service_thread("heap-limit", ThreadRole::kBlockingIo,
+                       [max_resident_bytes] { limit_heap(max_resident_bytes); });
+}
+
+}  // namespace pagestore

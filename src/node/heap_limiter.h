@@ -1,0 +1,12 @@
+#pragma once
+
+#include <cstddef>
+
+namespace pagestore {
+
+// Makes jemalloc return its unused memory to the kernel at once while the process has more than
+// max_resident_bytes of private memory. Below that it keeps freed memory for minutes, which avoids
+// page faults. Has no effect without jemalloc. Call it once.
+void start_heap_limiting(size_t max_resident_bytes);
+
+}  // namespace pagestore
