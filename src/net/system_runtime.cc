@@ -9,9 +9,11 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <condition_variable>
 #include <random>
 
 #include "base/log.h"
+#include "net/callback_inbox.h"
 #include "net/poller.h"
 #include "net/system_disk.h"
 #include "net/tcp_network.h"
@@ -55,6 +57,7 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
     lock.unlock();
     // The destructors of callbacks may use every part of the runtime.
     std::exchange(job_completions_, {});
+    inbox_.take_callbacks([](Callback /*callback*/) {});
     while (!posted_callbacks_.empty() || !timers_.is_empty()) {
       std::exchange(posted_callbacks_, {});
       while (!timers_.is_empty()) timers_.take_first();
@@ -80,7 +83,8 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
   }
 
   void post_from_any_thread(Callback callback) override {
-    boost::asio::post(context_, std::move(callback));
+    inbox_.add_callback(std::move(callback));
+    if (is_sleeping_) boost::asio::post(context_, [] {});
   }
 
   void set_busy_poll_duration(Duration duration) override { poller_.set_poll_duration(duration); }
@@ -127,7 +131,7 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
     pool.submit([this, job_id, work = std::move(work)]() mutable {
       work();
       work = nullptr;
-      boost::asio::post(context_, [this, job_id] { job_completions_.extract(job_id).mapped()(); });
+      post_from_any_thread([this, job_id] { job_completions_.extract(job_id).mapped()(); });
       const std::lock_guard lock(job_mutex_);
       if (--running_job_count_ == 0) job_finished_.notify_all();
     });
@@ -150,8 +154,12 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
       has_handled_event_ = context_.poll_one() != 0;
     } else {
       arm_wakeup_timer();
-      has_handled_event_ = context_.run_one() != 0;
+      is_sleeping_ = true;
+      has_handled_event_ = inbox_.is_empty() && context_.run_one() != 0;
+      is_sleeping_ = false;
     }
+    has_handled_event_ |=
+        inbox_.take_callbacks([this](Callback callback) { post(std::move(callback)); });
     run_ready_work();
   }
 
@@ -225,6 +233,8 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
   std::unique_ptr<Disk> disk_ = create_system_disk(*this, ring_.get());
   std::mt19937_64 random_generator_ = create_random_generator();
 
+  CallbackInbox inbox_;
+  std::atomic<bool> is_sleeping_ = false;
   std::atomic<bool> is_stop_requested_ = false;
   std::once_flag thread_role_flag_;
   Poller poller_;

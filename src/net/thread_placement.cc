@@ -28,6 +28,7 @@ struct CpuPartition {
 
 // Never freed, because detached threads outlive static destructors.
 const CpuPartition* cpu_partition = nullptr;
+const int process_nice_value = ::nice(0);
 thread_local ThreadRole current_role = ThreadRole::kForeground;
 
 void apply_role_affinity() {
@@ -50,7 +51,7 @@ void set_time_slice(int policy, int nice_increment, uint64_t slice_ns) {
     uint64_t period_ns = 0;
   } attributes;
   attributes.policy = policy;
-  attributes.nice = std::min(::nice(0) + nice_increment, 19);
+  attributes.nice = std::min(process_nice_value + nice_increment, 19);
   attributes.runtime_ns = slice_ns;
   ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }

@@ -1,10 +1,14 @@
 #include "net/thread_pool.h"
 
 #include <pthread.h>
+#include <semaphore.h>
 
 #include <algorithm>
 #include <csignal>
 #include <thread>
+#include <utility>
+
+#include "net/poller.h"
 
 namespace pagestore {
 
@@ -12,7 +16,7 @@ namespace {
 
 constexpr size_t kMaxIoThreadCount = 64;
 constexpr Duration kForegroundPollDuration = 3ms;
-constexpr Duration kIdleReservationDuration = 200ms;
+constexpr time_t kIdleReservationSeconds = 1;
 
 }  // namespace
 
@@ -47,51 +51,86 @@ ThreadPool& ThreadPool::get_background_pool() {
   return *pool;
 }
 
+class ThreadPool::Worker {
+ public:
+  explicit Worker(ThreadRole role) {
+    ::sem_init(&semaphore_, 0, 0);
+    // On a small machine, event loops need the cores more.
+    if (role == ThreadRole::kForeground && find_shared_cpus() != nullptr) {
+      poller_.set_poll_duration(kForegroundPollDuration);
+    }
+  }
+
+  void assign_job(Callback job) {
+    job_ = std::move(job);
+    ::sem_post(&semaphore_);
+  }
+
+  Callback wait_for_job() {
+    bool has_run_job = true;
+    while (::sem_trywait(&semaphore_) != 0) {
+      if (poller_.should_poll(std::chrono::steady_clock::now(), std::exchange(has_run_job, false)))
+        continue;
+      if (sleep_until_assigned()) break;
+    }
+    return std::exchange(job_, nullptr);
+  }
+
+ private:
+  // May return false early.
+  bool sleep_until_assigned() {
+    if (!poller_.has_reserved_cpu()) return ::sem_wait(&semaphore_) == 0;
+    timespec deadline{};
+    ::clock_gettime(CLOCK_REALTIME, &deadline);
+    deadline.tv_sec += kIdleReservationSeconds;
+    return ::sem_timedwait(&semaphore_, &deadline) == 0;
+  }
+
+  sem_t semaphore_{};
+  Callback job_;
+  Poller poller_;
+};
+
 void ThreadPool::submit(Callback job) {
   std::unique_lock lock(mutex_);
+  if (!idle_workers_.empty()) {
+    Worker* const worker = idle_workers_.back();
+    idle_workers_.pop_back();
+    lock.unlock();
+    return worker->assign_job(std::move(job));
+  }
   jobs_.push_back(std::move(job));
-  const bool needs_thread = jobs_.size() > idle_thread_count_ && thread_count_ < max_thread_count_;
-  if (needs_thread) ++thread_count_;
-  const bool needs_wakeup = jobs_.size() > polling_thread_count_;
+  const bool is_first_job = thread_count_ == 0;
   lock.unlock();
-  has_jobs_.store(true, std::memory_order_relaxed);
-  if (needs_thread) start_service_thread(name_, role_, [this] { run_jobs(); });
-  if (needs_wakeup) job_added_.notify_one();
+  if (is_first_job) add_spare_thread();
 }
 
-void ThreadPool::wait_for_job(std::unique_lock<std::mutex>& lock, Poller& poller) {
-  const auto has_job = [this] { return !jobs_.empty(); };
-  bool should_poll = role_ == ThreadRole::kForeground;
-  for (bool has_run_job = true; should_poll && !has_job();) {
-    has_jobs_.store(false, std::memory_order_relaxed);
-    ++polling_thread_count_;
-    lock.unlock();
-    do {
-      should_poll =
-          poller.should_poll(std::chrono::steady_clock::now(), std::exchange(has_run_job, false));
-    } while (should_poll && !has_jobs_.load(std::memory_order_relaxed));
-    lock.lock();
-    --polling_thread_count_;
-  }
-  if (poller.has_reserved_cpu() && !job_added_.wait_for(lock, kIdleReservationDuration, has_job)) {
-    poller.release_cpu();
-  }
-  job_added_.wait(lock, has_job);
+void ThreadPool::add_spare_thread() {
+  std::unique_lock lock(mutex_);
+  if (!idle_workers_.empty() || is_thread_starting_ || thread_count_ == max_thread_count_) return;
+  ++thread_count_;
+  is_thread_starting_ = true;
+  lock.unlock();
+  start_service_thread(name_, role_, [this] { run_jobs(); });
 }
 
 void ThreadPool::run_jobs() {
-  Poller poller;
-  // On a small machine, event loops need the cores more.
-  if (find_shared_cpus() != nullptr) poller.set_poll_duration(kForegroundPollDuration);
+  Worker worker(role_);
+  std::unique_lock lock(mutex_);
+  is_thread_starting_ = false;
   while (true) {
-    std::unique_lock lock(mutex_);
-    ++idle_thread_count_;
-    wait_for_job(lock, poller);
-    --idle_thread_count_;
-    Callback job = std::move(jobs_.front());
-    jobs_.pop_front();
+    Callback job;
+    if (jobs_.empty()) {
+      idle_workers_.push_back(&worker);
+    } else {
+      job = std::move(jobs_.front());
+      jobs_.pop_front();
+    }
     lock.unlock();
-    job();
+    if (!job) job = worker.wait_for_job();
+    add_spare_thread();
+    std::exchange(job, nullptr)();
+    lock.lock();
   }
 }
 

@@ -1,12 +1,10 @@
 // The threads that all event loops of the process share.
 #pragma once
 
-#include <atomic>
-#include <condition_variable>
 #include <deque>
 #include <mutex>
+#include <vector>
 
-#include "net/poller.h"
 #include "net/thread_placement.h"
 #include "runtime/scheduler.h"
 
@@ -15,7 +13,7 @@ namespace pagestore {
 // Starts a detached thread that blocks all signals.
 void start_service_thread(const char* name, ThreadRole role, Callback body);
 
-// Starts threads on demand. Neither the pools nor their threads ever end.
+// Keeps one spare thread, up to a limit. Neither the pools nor their threads ever end.
 class ThreadPool {
  public:
   // For system calls that block, which a request may be waiting for.
@@ -25,26 +23,28 @@ class ThreadPool {
   // For other computation.
   static ThreadPool& get_background_pool();
 
+  // Never waits for a thread of the pool to be scheduled, as signalling a condition variable can.
+  // Only the first call starts a thread itself, which can wait for the kernel's address-space lock.
   void submit(Callback job);
 
  private:
+  class Worker;
+
   ThreadPool(const char* name, ThreadRole role, size_t max_thread_count)
       : name_(name), role_(role), max_thread_count_(max_thread_count) {}
 
   [[noreturn]] void run_jobs();
-  // Returns with lock held and a job queued.
-  void wait_for_job(std::unique_lock<std::mutex>& lock, Poller& poller);
+  void add_spare_thread();
 
   const char* const name_;
   const ThreadRole role_;
   const size_t max_thread_count_;
   std::mutex mutex_;
-  std::condition_variable job_added_;
+  // At least one of these two is empty.
   std::deque<Callback> jobs_;
+  std::vector<Worker*> idle_workers_;  // The last one has the warmest cache, and may be polling.
   size_t thread_count_ = 0;
-  size_t idle_thread_count_ = 0;  // Includes those that poll.
-  size_t polling_thread_count_ = 0;
-  std::atomic<bool> has_jobs_ = false;  // A hint for those that poll; may be stale if true.
+  bool is_thread_starting_ = false;
 };
 
 }  // namespace pagestore
