@@ -251,8 +251,8 @@ Task<Result<std::vector<VersionDescription>>> Database::explain(PageKey key, Lsn
   co_return std::move(histories.front());
 }
 
-Task<Result<std::vector<std::optional<FsmUpdate>>>> Database::get_fsm_updates(
-    std::vector<PageKey> keys, Lsn after_lsn, Lsn lsn) {
+Task<Result<std::vector<FsmUpdateReply>>> Database::get_fsm_updates(std::vector<PageKey> keys,
+                                                                    Lsn after_lsn, Lsn lsn) {
   return read_keys(GetFsmUpdatesRequest{{.lsn = lsn}, std::move(keys), after_lsn},
                    kMaxPagesPerRead);
 }

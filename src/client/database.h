@@ -48,8 +48,8 @@ class Database {
 
   // See ExplainRequest and GetFsmUpdatesRequest.
   Task<Result<std::vector<VersionDescription>>> explain(PageKey key, Lsn lsn);
-  Task<Result<std::vector<std::optional<FsmUpdate>>>> get_fsm_updates(std::vector<PageKey> keys,
-                                                                      Lsn after_lsn, Lsn lsn);
+  Task<Result<std::vector<FsmUpdateReply>>> get_fsm_updates(std::vector<PageKey> keys,
+                                                            Lsn after_lsn, Lsn lsn);
 
   // Fences the previous writer.
   Task<Result<std::unique_ptr<Writer>>> open_writer();

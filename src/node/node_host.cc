@@ -79,7 +79,8 @@ Status divide_storage_budgets(NodeOptions& options, uint32_t worker_count) {
   const size_t reserve_bytes = std::clamp(kMinReserveBytes, worker_bytes / 5, worker_bytes / 2);
   const size_t share_bytes = (worker_bytes - reserve_bytes) / 16;
   StorageOptions& storage = options.role_options.shard.storage;
-  storage.page_cache_bytes = 8 * share_bytes;
+  storage.fsm_index_bytes = share_bytes / 4 * 3;
+  storage.page_cache_bytes = 8 * share_bytes - storage.fsm_index_bytes;
   storage.block_cache_bytes = 3 * share_bytes;
   storage.write_buffer_bytes = 5 * share_bytes;
   storage.flush_threshold_bytes =

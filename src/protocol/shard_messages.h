@@ -86,10 +86,15 @@ struct FsmUpdate {
   uint8_t value = 0;
 };
 
+struct FsmUpdateReply {
+  std::optional<FsmUpdate> update;
+  bool is_replayed = false;  // The shard had to read the page, which costs about 100 times as much.
+};
+
 // Returns each heap page's last update in (after_lsn, target.lsn].
 struct GetFsmUpdatesRequest {
   static constexpr uint16_t kType = 302;
-  using Item = std::optional<FsmUpdate>;
+  using Item = FsmUpdateReply;
   using Response = ReadResponse<std::vector<KeyResult<Item>>>;
 
   ReadTarget target;

@@ -11,9 +11,9 @@ namespace {
 // These bound the work between two polls of the event loop.
 constexpr size_t kPiecesPerStep = 256;
 constexpr size_t kKeysPerStep = 256;
-// A background read has one small request in flight, and pauses after each.
-constexpr size_t kKeysPerBackgroundStep = 8;
-constexpr Duration kBackgroundPause = 500us;
+// A background read has one request in flight, and pauses after those that were expensive.
+constexpr size_t kMinPacedKeyCount = 8;
+constexpr Duration kPausePerReplay = 500us;
 
 struct SlotUpdate {
   BlockNumber heap_block = 0;
@@ -41,33 +41,52 @@ Task<Result<CandidateRun>> read_candidate_run(Scheduler& scheduler, std::span<co
   co_return run;
 }
 
-// Returns the last update in (after_lsn, lsn] of each of keys that has one.
-Task<Result<std::vector<SlotUpdate>>> fetch_last_updates(FsmReplayContext context,
-                                                         std::span<const PageKey> keys,
-                                                         Lsn after_lsn, Lsn lsn) {
-  const bool is_background = context.priority == ReadPriority::kBackground;
-  const size_t step_key_count = is_background ? kKeysPerBackgroundStep : kKeysPerStep;
-  std::vector<Future<Result<std::vector<std::optional<FsmUpdate>>>>> replies;
-  std::vector<SlotUpdate> updates;
+// Appends the updates among replies, and returns the number of pages that were replayed.
+size_t collect_updates(std::span<const PageKey> keys, std::span<const FsmUpdateReply> replies,
+                       std::vector<SlotUpdate>& updates) {
+  for (size_t index = 0; index < replies.size(); ++index) {
+    if (replies[index].update) updates.push_back({keys[index].block, *replies[index].update});
+  }
+  return std::ranges::count(replies, true, &FsmUpdateReply::is_replayed);
+}
+
+// These return the last update in (after_lsn, lsn] of each of keys that has one.
+Task<Result<std::vector<SlotUpdate>>> fetch_updates_at_once(FsmReplayContext context,
+                                                            std::span<const PageKey> keys,
+                                                            Lsn after_lsn, Lsn lsn) {
+  std::vector<Future<Result<std::vector<FsmUpdateReply>>>> futures;
   TaskGroup tasks;
-  size_t requested_count = 0;
-  for (size_t index = 0; index < keys.size();) {
-    while (requested_count < keys.size() && (!is_background || requested_count == index)) {
-      if (requested_count > 0) {
-        co_await sleep_for(context.scheduler, is_background ? kBackgroundPause : 0us);
-      }
-      const auto part =
-          keys.subspan(requested_count, std::min(step_key_count, keys.size() - requested_count));
-      replies.push_back(
-          start_task(context.scheduler, tasks,
-                     context.database.get_fsm_updates({part.begin(), part.end()}, after_lsn, lsn)));
-      requested_count += part.size();
-    }
-    CO_ASSIGN_OR_RETURN(const auto reply, co_await replies[index / step_key_count]);
-    for (const std::optional<FsmUpdate>& update : reply) {
-      if (update) updates.push_back({keys[index].block, *update});
-      ++index;
-    }
+  for (size_t index = 0; index < keys.size(); index += kKeysPerStep) {
+    if (index > 0) co_await yield_to_io(context.scheduler);
+    const auto part = keys.subspan(index, std::min(kKeysPerStep, keys.size() - index));
+    futures.push_back(
+        start_task(context.scheduler, tasks,
+                   context.database.get_fsm_updates({part.begin(), part.end()}, after_lsn, lsn)));
+  }
+  std::vector<SlotUpdate> updates;
+  for (auto& future : futures) {
+    CO_ASSIGN_OR_RETURN(const auto replies, co_await future);
+    collect_updates(keys, replies, updates);
+    keys = keys.subspan(replies.size());
+  }
+  co_return updates;
+}
+
+// The requests grow while the heap owners answer them without replay.
+Task<Result<std::vector<SlotUpdate>>> fetch_updates_paced(FsmReplayContext context,
+                                                          std::span<const PageKey> keys,
+                                                          Lsn after_lsn, Lsn lsn) {
+  std::vector<SlotUpdate> updates;
+  for (size_t step_key_count = kMinPacedKeyCount; !keys.empty();) {
+    const auto part = keys.first(std::min(step_key_count, keys.size()));
+    CO_ASSIGN_OR_RETURN(const auto replies, co_await context.database.get_fsm_updates(
+                                                {part.begin(), part.end()}, after_lsn, lsn));
+    const size_t replay_count = collect_updates(part, replies, updates);
+    keys = keys.subspan(part.size());
+    step_key_count =
+        std::clamp(replay_count < kMinPacedKeyCount / 2 ? 2 * step_key_count : step_key_count / 4,
+                   kMinPacedKeyCount, kKeysPerStep);
+    co_await sleep_for(context.scheduler, replay_count * kPausePerReplay);
   }
   co_return updates;
 }
@@ -80,7 +99,7 @@ Task<Status> add_earlier_updates(Database& database, RelationId relation, Lsn af
     const PageKey key{relation, Fork::kMain, later.heap_block};
     CO_ASSIGN_OR_RETURN(const auto earlier,
                         co_await database.get_fsm_updates({key}, after_lsn, later.update.lsn - 1));
-    if (earlier.front()) updates.push_back({later.heap_block, *earlier.front()});
+    collect_updates({&key, 1}, earlier, updates);
   }
   co_return {};
 }
@@ -88,8 +107,10 @@ Task<Status> add_earlier_updates(Database& database, RelationId relation, Lsn af
 // Applies the updates of the heap pages `keys` in (after_lsn, lsn].
 Task<Status> apply_updates(FsmReplayContext context, std::span<const PageKey> keys, Lsn after_lsn,
                            Lsn lsn, Value& value) {
+  const auto fetch_updates =
+      context.priority == ReadPriority::kBackground ? fetch_updates_paced : fetch_updates_at_once;
   CO_ASSIGN_OR_RETURN(std::vector<SlotUpdate> updates,
-                      co_await fetch_last_updates(context, keys, after_lsn, lsn));
+                      co_await fetch_updates(context, keys, after_lsn, lsn));
   // A page that a base backup copied in mid-write remembers overwritten values in its inner nodes.
   if (value.page && !postgres::is_fsm_tree_consistent(*value.page)) {
     CO_RETURN_IF_ERROR(
@@ -170,19 +191,6 @@ Task<Result<ForkSize>> resolve_fork_size(Database& database, ForkId fork_id, For
     if (page.is_present) co_return ForkSize{.exists = true, .block_count = count};
   }
   co_return size;
-}
-
-Task<Result<std::optional<FsmUpdate>>> find_fsm_update(ShardStore& store, PageKey heap_key,
-                                                       Lsn after_lsn, Lsn lsn) {
-  while (lsn > after_lsn) {
-    CO_ASSIGN_OR_RETURN(const ValuePtr value, co_await store.read_value(heap_key, lsn));
-    if (value->fsm_update) {
-      if (value->fsm_update->lsn <= after_lsn) break;
-      co_return value->fsm_update;
-    }
-    lsn = std::min(value->history_start_lsn, lsn - 1);
-  }
-  co_return std::optional<FsmUpdate>();
 }
 
 }  // namespace pagestore

@@ -25,8 +25,4 @@ Task<Status> apply_fsm_pieces(FsmReplayContext context, PageKey key, std::span<c
 Task<Result<ForkSize>> resolve_fork_size(Database& database, ForkId fork_id, ForkSize size,
                                          BlockNumber candidate_block_count, Lsn lsn);
 
-// Returns the last FSM update of a heap page in (after_lsn, lsn].
-Task<Result<std::optional<FsmUpdate>>> find_fsm_update(ShardStore& store, PageKey heap_key,
-                                                       Lsn after_lsn, Lsn lsn);
-
 }  // namespace pagestore

@@ -91,7 +91,7 @@ Task<Result<ForkSize>> read_item(const ReadSource& source, const GetSizesRequest
 }
 
 auto read_item(const ReadSource& source, const GetFsmUpdatesRequest& request, PageKey key) {
-  return find_fsm_update(source.store, key, request.after_lsn, source.lsn);
+  return source.store.find_fsm_update(key, request.after_lsn, source.lsn);
 }
 
 auto read_item(const ReadSource& source, const ExplainRequest& /*request*/, PageKey key) {

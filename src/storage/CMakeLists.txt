@@ -1,5 +1,5 @@
 add_component(storage LIBRARIES pagestore_integrity pagestore_object_store
-              TEST_LIBRARIES pagestore_simulation pagestore_hooks)
+              TEST_LIBRARIES pagestore_generator pagestore_router pagestore_simulation pagestore_hooks)
 find_package(CLI11 REQUIRED)
 target_link_libraries(storage_benchmark PRIVATE CLI11::CLI11)
 target_link_libraries(compression_benchmark PRIVATE CLI11::CLI11)

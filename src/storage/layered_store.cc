@@ -60,6 +60,7 @@ LayeredStore::LayeredStore(StorageContext& context, std::vector<ParsedPiece>& pa
       maintenance_(state_) {
   state_.on_change = [this] { maintenance_.start_tasks(); };
   state_.on_unload = [this] {
+    state_.context.fsm_tracker.remove_store(state_.get_store_id());
     image_builder_.release_memory();
     load_sample_ = {};
   };
@@ -145,6 +146,7 @@ Status LayeredStore::ingest(const LogPosition& to, const Buffer& pieces) {
   }
   RETURN_IF_ERROR(parse_pieces(pieces));
   if (!pieces.empty()) insert_parsed_pieces(state_.get_active_layer());
+  state_.context.fsm_tracker.add_batch(state_.get_store_id(), position, to, pieces);
   state_.position = to;
   if (!pieces.empty()) {
     ingested_bytes_ += pieces.size();

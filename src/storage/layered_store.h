@@ -1,6 +1,7 @@
 // The implementation of ShardStore.
 #pragma once
 
+#include "storage/fsm_update_finder.h"
 #include "storage/image_builder.h"
 #include "storage/maintenance.h"
 #include "storage/verifier.h"
@@ -37,6 +38,9 @@ class LayeredStore final : public ShardStore {
   [[nodiscard]] const ManifestPointer& get_pointer() const override { return state_.pointer; }
   Status ingest(const LogPosition& to, const Buffer& pieces) override;
   Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn) override;
+  Task<Result<FsmUpdateReply>> find_fsm_update(PageKey key, Lsn after_lsn, Lsn lsn) override {
+    return storage::find_fsm_update(state_, key, after_lsn, lsn);
+  }
   Task<Result<std::vector<VersionDescription>>> explain(PageKey key, Lsn lsn) override;
   Task<Result<std::vector<ForkId>>> list_forks(Lsn lsn) override;
   void quarantine_key(const PageKey& key, Lsn first_lsn, Lsn last_lsn, std::string cause) override {

@@ -75,6 +75,8 @@ class ShardStore {
   // the retention LSN. Returns kLsnTooOld if the history has been dropped, and kUnavailable for a
   // higher lsn.
   virtual Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn) = 0;
+  // Returns what GetFsmUpdatesRequest returns for one key.
+  virtual Task<Result<FsmUpdateReply>> find_fsm_update(PageKey key, Lsn after_lsn, Lsn lsn) = 0;
   // Returns what ExplainRequest and ListForksRequest return.
   virtual Task<Result<std::vector<VersionDescription>>> explain(PageKey key, Lsn lsn) = 0;
   virtual Task<Result<std::vector<ForkId>>> list_forks(Lsn lsn) = 0;

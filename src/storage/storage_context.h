@@ -3,6 +3,7 @@
 #include "integrity/finding_log.h"
 #include "storage/cache.h"
 #include "storage/disk_cache.h"
+#include "storage/fsm_tracker.h"
 #include "storage/value.h"
 
 namespace pagestore::storage {
@@ -53,6 +54,7 @@ class StorageContext {
   DiskCache disk_cache;
   Cache<IndexCacheKey, IndexBlockPtr> index_cache;
   Cache<PageCacheKey, CachedValue> page_cache;
+  FsmTracker fsm_tracker{runtime, options.fsm_index_bytes};
   Semaphore flush_permits;
   // Separate, so that merges of many gigabytes never delay those of new layers.
   Semaphore small_merge_permits;

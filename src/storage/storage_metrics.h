@@ -15,6 +15,8 @@ struct StorageMetrics {
       get_counter("storage_block_reads_total", "Reads of data blocks for single keys.");
   Counter& index_reads = get_counter("storage_index_reads_total", "Misses of the index cache.");
   Counter& replayed_pieces = get_counter("storage_replayed_pieces_total", "Applied by reads.");
+  Counter& tracked_fsm_lookups = get_fsm_lookup_counter("index");
+  Counter& replayed_fsm_lookups = get_fsm_lookup_counter("replay");
   Counter& ingested_bytes = get_counter("storage_ingested_bytes_total", "Bytes of pieces.");
   Counter& flushed_bytes = get_write_counter("flush");
   Counter& compacted_bytes = get_write_counter("compaction");
@@ -47,6 +49,10 @@ struct StorageMetrics {
   static Counter& get_read_counter(const std::string& outcome) {
     return get_counter("storage_reads_total", "Reads of a value, by page cache outcome.",
                        {{"cache", outcome}});
+  }
+  static Counter& get_fsm_lookup_counter(const std::string& source) {
+    return get_counter("storage_fsm_lookups_total", "Lookups of a heap page's last FSM update.",
+                       {{"source", source}});
   }
   static Counter& get_write_counter(const std::string& cause) {
     return get_counter("storage_written_bytes_total", "Bytes of new layer files.",

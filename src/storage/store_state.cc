@@ -56,6 +56,7 @@ StoreState::StoreState(StorageContext& context, const ShardIdentity& identity,
       idle_timer_(context.runtime) {}
 
 StoreState::~StoreState() {
+  context.fsm_tracker.remove_store(store_id_);
   reported_failures = {};
   set_layers({});
 }

@@ -13,6 +13,7 @@ class StoreState {
   StoreState(const StoreState&) = delete;
   ~StoreState();
 
+  [[nodiscard]] uint64_t get_store_id() const { return store_id_; }
   [[nodiscard]] const LayerSetPtr& get_layers() const { return layers_; }
   // Replaces the layers. Those that are omitted are released.
   // repair_source is reported for the damaged files among them.

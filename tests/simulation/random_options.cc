@@ -44,6 +44,7 @@ StorageOptions draw_storage_options(RandomSource& random) {
   options.image_delta_count = draw_scaled(random, 8, 128);
   options.dependent_image_piece_count = draw_scaled(random, 16, 256);
   options.dependent_step_piece_count = options.dependent_image_piece_count / 8;
+  options.fsm_index_bytes = options.page_cache_bytes / 16;
   options.compaction_fanout = random.draw_between(2, 5);
   options.max_layer_count = random.draw_between(6, 12);
   options.barrier_reclaim_interval = draw_scaled<Duration>(random, 1s, 16s);
