@@ -173,7 +173,9 @@ def main() -> None:
         )
         report = {
             "log_bytes": lsn - recording.get_consistent_lsn(),
-            "runs": [run_comparison(recording, lsn, directory, options) for _ in range(options.runs)],
+            "runs": [
+                run_comparison(recording, lsn, directory, options) for _ in range(options.runs)
+            ],
         }
     print(json.dumps(report))
 

@@ -99,6 +99,12 @@ class ServerCommand final : public Command {
       arguments.add_option("--memory-mib", "N", options_.memory_mib,
                            "Memory budget (default half of the machine's)");
       arguments.require_range(kMinWorkerMemoryMib, kMaxBudgetMib);
+      arguments.add_duration("--idle-timeout", roles.shard.idle_timeout,
+                             "Time without a read or log entry after which a small shard closes");
+      arguments.add_check([&timeout = roles.shard.idle_timeout]() -> Status {
+        if (timeout >= 100ms) return {};
+        return make_error(ErrorCode::kInvalidArgument, "the minimum is 0.1 seconds");
+      });
       arguments.add_option("--disk-cache-mib", "N", options_.disk_cache_mib,
                            "Budget for cached layers in the data directory");
       arguments.require_range(0, kMaxBudgetMib);

@@ -1,4 +1,3 @@
 add_component(controller
   LIBRARIES pagestore_metadata pagestore_storage
   TEST_LIBRARIES pagestore_cluster_simulation pagestore_generator pagestore_hooks)
-target_link_libraries(create_databases PRIVATE pagestore_client)

@@ -176,7 +176,7 @@ void ActiveController::on_ping_response(const WorkerId& worker,
       continue;
     }
     warm_replicas_.record_activity(*database, activity);
-    if (activity.ingested_bytes_per_second != 0) retention_.record_activity(*database);
+    if (activity.has_published) retention_.record_activity(*database);
   }
 }
 
@@ -194,14 +194,12 @@ Task<Result<DatabaseRoute>> ActiveController::handle_request(GetRouteRequest req
 
 Task<Result<std::vector<DatabaseRoute>>> ActiveController::handle_request(
     GetWorkerRoutesRequest request) {
-  CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
-  const WorkerId worker{request.node_name, request.worker_index};
+  if (request.after_id == DatabaseId::kNone) CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
   std::vector<DatabaseRoute> routes;
-  if (const CatalogServer* server = catalog_.find_server(request.node_name)) {
-    for (const DatabaseId id : server->database_ids) {
-      if (!std::ranges::binary_search(catalog_.find_database(id)->list_workers(), worker)) continue;
-      CO_ASSIGN_OR_RETURN(routes.emplace_back(), catalog_.get_route(id));
-    }
+  for (const DatabaseId id :
+       catalog_.list_database_ids({request.node_name, request.worker_index}, request.after_id,
+                                  GetWorkerRoutesRequest::kPageRouteCount)) {
+    CO_ASSIGN_OR_RETURN(routes.emplace_back(), catalog_.get_route(id));
   }
   co_return routes;
 }

@@ -40,6 +40,18 @@ Result<DatabaseRoute> Catalog::get_route(DatabaseId database_id) const {
                     [this](const std::string& node_name) { return find_server(node_name); });
 }
 
+std::vector<DatabaseId> Catalog::list_database_ids(const WorkerId& worker, DatabaseId after_id,
+                                                   size_t max_count) const {
+  std::vector<DatabaseId> ids;
+  const CatalogServer* server = find_server(worker.node_name);
+  if (server == nullptr) return ids;
+  for (auto id = server->database_ids.upper_bound(after_id);
+       id != server->database_ids.end() && ids.size() < max_count; ++id) {
+    if (std::ranges::binary_search(find_database(*id)->list_workers(), worker)) ids.push_back(*id);
+  }
+  return ids;
+}
+
 const std::vector<const CatalogServer*>& Catalog::get_servers(NodeRole role) const {
   return role == NodeRole::kLogServer ? log_servers_ : shard_servers_;
 }

@@ -47,6 +47,10 @@ class Catalog {
   // Returns an empty address if the worker does not exist.
   [[nodiscard]] Address get_address(const WorkerId& worker) const;
   // Returns kNotFound for a deleted database.
+  // Returns the lowest IDs above after_id of the databases that name worker.
+  [[nodiscard]] std::vector<DatabaseId> list_database_ids(const WorkerId& worker,
+                                                          DatabaseId after_id,
+                                                          size_t max_count) const;
   Result<DatabaseRoute> get_route(DatabaseId database_id) const;
 
   // Includes the records of deleted databases.

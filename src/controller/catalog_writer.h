@@ -43,6 +43,9 @@ class CatalogWriter {
   // Becomes ready after a later transaction, which proves that the catalog was current at the call.
   Future<Status> confirm_term();
 
+  // Returns the etcd revision of which the catalog is a snapshot.
+  [[nodiscard]] uint64_t get_revision() const { return term_.get_revision(); }
+
   // Waits for the next committed edit. Returns false if deadline passes first.
   Task<bool> wait_for_change(TimePoint deadline) { return change_signal_.wait_until(deadline); }
 

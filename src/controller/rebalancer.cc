@@ -69,7 +69,8 @@ Task<> Rebalancer::run_rebalancings() {
     const TimePoint now = context_.runtime.get_time();
     if (now < first_due_time_) continue;
     first_due_time_ = last_due_time_ > now ? last_due_time_ : TimePoint::max();
-    co_await spread_over_zones();
+    for (size_t pass = 1; pass < kLogMemberCount && co_await spread_over_zones(); ++pass) {
+    }
     for (const MoveKind kind :
          {MoveKind::kLogReplica, MoveKind::kLogLeader, MoveKind::kShardPrimary}) {
       co_await balance_counts(kind);
@@ -114,7 +115,8 @@ bool Rebalancer::spread_shard_replicas(DatabaseRecord& database) const {
   return has_changed;
 }
 
-Task<> Rebalancer::spread_over_zones() {
+Task<bool> Rebalancer::spread_over_zones() {
+  bool has_moved = false;
   const Catalog::Databases& databases = context_.catalog.get_databases();
   const auto spread_replicas = [this](CatalogWriter::DatabaseEdit& edit) -> Status {
     spread_shard_replicas(edit.record);
@@ -139,9 +141,12 @@ Task<> Rebalancer::spread_over_zones() {
     }
     // The next rebalancing repeats a move that has failed.
     for (Future<Status>& edit : edits) std::ignore = co_await edit;
-    std::ignore = co_await wait_for_all(context_.runtime, std::move(moves));
+    for (const Status& status : co_await wait_for_all(context_.runtime, std::move(moves))) {
+      has_moved |= status.has_value();
+    }
     co_await yield_to_io(context_.runtime);
   }
+  co_return has_moved;
 }
 
 std::vector<Rebalancer::ServerCount> Rebalancer::count_by_server(MoveKind kind) const {

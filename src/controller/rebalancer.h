@@ -41,7 +41,8 @@ class Rebalancer {
   };
 
   Task<> run_rebalancings();
-  Task<> spread_over_zones();
+  // Moves at most one member of each log. Returns true if it has moved any.
+  Task<bool> spread_over_zones();
   Task<> balance_counts(MoveKind kind);
   [[nodiscard]] std::vector<ServerCount> count_by_server(MoveKind kind) const;
   Task<std::optional<Move>> plan_move(Plan& plan) const;

@@ -9,8 +9,6 @@ namespace pagestore {
 namespace {
 
 constexpr uint64_t kMaxLeaseSeconds = 30ULL * 24 * 3600;
-// Shards flush and compact for a while after the last append. In collection intervals.
-constexpr int kSettlingIntervalCount = 5;
 // Spreads the first rounds after a takeover: 100 databases a second.
 constexpr Duration kTakeoverRoundSpacing = 10ms;
 
@@ -55,9 +53,8 @@ Duration RetentionManager::get_round_interval(const DatabaseRecord& database) co
 }
 
 void RetentionManager::record_activity(const DatabaseRecord& database) {
-  const TimePoint now = context_.runtime.get_time();
-  states_[database.id].activity_time = now;
-  schedule_round(database.id, now + get_round_interval(database));
+  if (std::exchange(states_[database.id].needs_round, true)) return;
+  schedule_round(database.id, context_.runtime.get_time() + get_round_interval(database));
 }
 
 void RetentionManager::on_database_change(const DatabaseRecord* previous,
@@ -100,6 +97,7 @@ Task<> RetentionManager::run_round(DatabaseId database_id, Semaphore::Permit /*p
   DatabaseState& state = states_.at(database_id);
   state.due_time = TimePoint::max();
   state.is_running = true;
+  state.needs_round = false;
   const Status status = co_await maintain_database(database_id, state);
   state.is_running = false;
   if (!status && context_.catalog.find_database(database_id) != nullptr) {
@@ -117,10 +115,8 @@ void RetentionManager::schedule_next_round(DatabaseId database_id, DatabaseState
   }
   const RetentionRecord& retention = database->retention;
   const TimePoint now = context_.runtime.get_time();
-  const Duration settling_time = kSettlingIntervalCount * context_.options.collection_interval;
   Duration delay = get_round_interval(*database);
-  if (!has_failed && state.activity_time < now - settling_time &&
-      retention.lsn == retention.target_lsn) {
+  if (!has_failed && !state.needs_round && retention.lsn == retention.target_lsn) {
     if (retention.samples.empty()) {
       states_.erase(database_id);
       return;
@@ -179,9 +175,10 @@ Task<Status> RetentionManager::collect_garbage(DatabaseId database_id, DatabaseS
   }
   if (version == state.collected_version) co_return {};
   const TimePoint now = context_.runtime.get_time();
-  // Pointers that have changed since a collection show that the shards are still publishing.
-  if (state.collected_version.first != 0) state.activity_time = now;
-  if (state.collection_time > now - context_.options.collection_interval) co_return {};
+  if (state.collection_time > now - context_.options.collection_interval) {
+    state.needs_round = true;
+    co_return {};
+  }
   CO_ASSIGN_OR_RETURN(
       const size_t deleted_count,
       co_await collect_objects(context_.runtime, context_.object_store, database_id,

@@ -14,16 +14,16 @@ class RetentionManager {
 
   Task<Result<EmptyResponse>> lease_lsn(LeaseLsnRequest request);
 
-  // Notes that the database's log or shards have changed.
+  // Notes that the database's log has grown, or that one of its shards has published.
   void record_activity(const DatabaseRecord& database);
   void on_database_change(const DatabaseRecord* previous, const DatabaseRecord& current);
 
  private:
   struct DatabaseState {
     TimePoint due_time = TimePoint::max();
-    TimePoint activity_time = TimePoint::min();
     TimePoint collection_time = TimePoint::min();
     bool is_running = false;
+    bool needs_round = false;  // Something has changed since the last round started.
     Lsn commit_lsn;
     // The highest pointer revision and the placed shard count at the last collection.
     std::pair<uint64_t, size_t> collected_version;

@@ -25,6 +25,13 @@ void RoutePublisher::publish_route_to(const WorkerId& worker, DatabaseId databas
 }
 
 Task<> RoutePublisher::publish_all_routes() {
+  for (const CatalogServer* server : context_.catalog.get_servers(NodeRole::kShardServer)) {
+    const NodeRecord& node = server->record.node;
+    for (uint32_t index = 0; index < node.worker_addresses.size(); ++index) {
+      queues_[{node.name, index}].needs_inventory = true;
+      resume_worker({node.name, index});
+    }
+  }
   const Catalog::Databases& databases = context_.catalog.get_databases();
   for (DatabaseId last_id = DatabaseId::kNone;;
        co_await sleep_for(context_.runtime, kStepInterval)) {
@@ -46,31 +53,41 @@ void RoutePublisher::resume_worker(const WorkerId& worker) {
   tasks_.spawn(send_routes(worker, entry->second));
 }
 
+UpdateRoutesRequest RoutePublisher::take_request(const WorkerId& worker, Queue& queue) const {
+  absl::btree_set<DatabaseId>& pending = queue.database_ids;
+  UpdateRoutesRequest request;
+  if (std::exchange(queue.needs_inventory, false)) {
+    request.inventory = {context_.writer.get_revision(),
+                         context_.catalog.list_database_ids(worker, DatabaseId::kNone, SIZE_MAX)};
+  }
+  for (size_t shard_count = 0; shard_count < kShardsPerRequest && !pending.empty();) {
+    const DatabaseId id = pending.extract(pending.begin()).value();
+    if (Result<DatabaseRoute> route = context_.catalog.get_route(id)) {
+      shard_count += route->map.shards.size();
+      request.routes.push_back(std::move(*route));
+    } else {
+      ++shard_count;
+      request.deleted_database_ids.push_back(id);
+    }
+  }
+  return request;
+}
+
 Task<> RoutePublisher::send_routes(WorkerId worker, Queue& queue) {
   absl::btree_set<DatabaseId>& pending = queue.database_ids;
   Backoff backoff(context_.runtime, 10ms, 500ms);
   // A transaction is applied record by record; routes are built only after all of it.
   co_await yield_to_io(context_.runtime);
   while (context_.monitor.is_reachable(worker)) {
-    if (pending.empty()) {
+    if (pending.empty() && !queue.needs_inventory) {
       queues_.erase(worker);
       co_return;
     }
-    UpdateRoutesRequest request;
-    std::vector<DatabaseId> sent_ids;
-    for (size_t shard_count = 0; shard_count < kShardsPerRequest && !pending.empty();) {
-      sent_ids.push_back(*pending.begin());
-      pending.erase(pending.begin());
-      if (Result<DatabaseRoute> route = context_.catalog.get_route(sent_ids.back())) {
-        shard_count += route->map.shards.size();
-        request.routes.push_back(std::move(*route));
-      } else {
-        ++shard_count;
-        request.deleted_database_ids.push_back(sent_ids.back());
-      }
-    }
+    const UpdateRoutesRequest request = take_request(worker, queue);
     if (co_await context_.call_worker(worker, request, kPushTimeout)) continue;
-    pending.insert(sent_ids.begin(), sent_ids.end());
+    for (const DatabaseRoute& route : request.routes) pending.insert(route.database_id);
+    pending.insert(request.deleted_database_ids.begin(), request.deleted_database_ids.end());
+    queue.needs_inventory |= request.inventory.has_value();
     co_await backoff.sleep();
   }
   queue.is_sending = false;

@@ -14,7 +14,8 @@ class RoutePublisher {
   void publish_route(const DatabaseRecord& database);
   // Sends the current route, or the deletion, to one worker.
   void publish_route_to(const WorkerId& worker, DatabaseId database_id);
-  // Sends every route once, at a bounded rate, because an earlier controller may have omitted some.
+  // Sends every route and inventory once, at a bounded rate, because an earlier controller may have
+  // omitted some changes.
   Task<> publish_all_routes();
   // Continues with a worker that may have become reachable.
   void resume_worker(const WorkerId& worker);
@@ -22,9 +23,11 @@ class RoutePublisher {
  private:
   struct Queue {
     absl::btree_set<DatabaseId> database_ids;
+    bool needs_inventory = false;
     bool is_sending = false;
   };
 
+  UpdateRoutesRequest take_request(const WorkerId& worker, Queue& queue) const;
   Task<> send_routes(WorkerId worker, Queue& queue);
 
   const TermContext& context_;

@@ -27,6 +27,7 @@ class Term {
   }
 
   [[nodiscard]] uint64_t get_number() const { return record_.term; }
+  [[nodiscard]] uint64_t get_revision() const { return revision_; }
   [[nodiscard]] TimePoint get_commit_time() const { return commit_time_; }
 
  private:

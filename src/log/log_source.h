@@ -15,6 +15,10 @@ class LogSource {
   // the worker has no such replica yet. Valid until the caller returns to the event loop.
   [[nodiscard]] virtual const LogStatus* find_status(DatabaseId database_id) = 0;
 
+  // Returns the bytes of the committed entries above after_index that the journal holds.
+  [[nodiscard]] virtual uint64_t count_journal_bytes(DatabaseId database_id,
+                                                     uint64_t after_index) = 0;
+
   // Returns consecutive committed entries from first_index, from memory, the journal or the
   // archive: about max_bytes, and at least one unless first_index is above the commit position.
   // Returns kLsnTooOld if first_index has been released.

@@ -41,6 +41,14 @@ class LogWorkerImpl final : public LogWorker {
     return replica ? replica->find_status() : nullptr;
   }
 
+  uint64_t count_journal_bytes(DatabaseId database_id, uint64_t after_index) override {
+    const ReplicaPtr replica = table_.find_member_replica(database_id);
+    if (!replica) return 0;
+    const uint64_t commit_index = replica->get_commit_index();
+    return replica->count_bytes(std::clamp(after_index, replica->get_base_index(), commit_index),
+                                commit_index);
+  }
+
   Task<Result<std::vector<LogEntryPtr>>> read_entries(DatabaseId database_id, uint64_t first_index,
                                                       size_t max_bytes) override {
     CO_ASSIGN_OR_RETURN(const ReplicaPtr replica, get_replica(database_id));

@@ -29,17 +29,26 @@ class ServerTable {
   std::map<std::string, Stored<ServerRecord>> servers_;
 };
 
-Task<Result<std::vector<DatabaseRoute>>> request_worker_routes(const WorkerContext& context) {
-  MetadataStore& store = context.metadata_store;
-  CO_ASSIGN_OR_RETURN(const auto term, co_await load_record<TermRecord>(store, kTermKey));
-  CO_ASSIGN_OR_RETURN(const auto controller, co_await load_record<NodeRecord>(
-                                                 store, make_node_key(term.record.node_name)));
+Task<Result<std::vector<DatabaseRoute>>> request_worker_routes(const WorkerContext& context,
+                                                               std::string controller_name,
+                                                               Duration timeout) {
+  CO_ASSIGN_OR_RETURN(
+      const auto controller,
+      co_await load_record<NodeRecord>(context.metadata_store, make_node_key(controller_name)));
   if (controller.record.worker_addresses.empty()) {
     co_return make_error(ErrorCode::kUnavailable, "no controller has been active");
   }
-  co_return co_await context.endpoint.call(
-      controller.record.worker_addresses.front(),
-      GetWorkerRoutesRequest{context.node.name, context.worker_index}, kControllerTimeout);
+  std::vector<DatabaseRoute> routes;
+  while (true) {
+    const GetWorkerRoutesRequest request{
+        context.node.name, context.worker_index,
+        routes.empty() ? DatabaseId::kNone : routes.back().database_id};
+    CO_ASSIGN_OR_RETURN(std::vector<DatabaseRoute> page,
+                        co_await context.endpoint.call(controller.record.worker_addresses.front(),
+                                                       request, timeout));
+    std::ranges::move(page, std::back_inserter(routes));
+    if (page.size() < GetWorkerRoutesRequest::kPageRouteCount) co_return routes;
+  }
 }
 
 Task<Result<std::vector<DatabaseRoute>>> scan_worker_routes(const WorkerContext& context) {
@@ -86,9 +95,18 @@ Task<Result<std::vector<Transaction::Condition>>> load_primary_conditions(
 }  // namespace
 
 Task<Result<std::vector<DatabaseRoute>>> load_worker_routes(const WorkerContext& context) {
-  // The controller has an index by worker, whereas etcd has to return every database.
-  Result<std::vector<DatabaseRoute>> routes = co_await request_worker_routes(context);
-  if (routes) co_return routes;
+  // The controller has an index by worker, whereas etcd has to return every database. So a
+  // controller that is only slow, and still renews its term, gets more attempts.
+  uint64_t term_revision = 0;
+  for (int attempt = 1; attempt <= kMaxAttemptCount; ++attempt) {
+    CO_ASSIGN_OR_RETURN(const auto term,
+                        co_await load_record<TermRecord>(context.metadata_store, kTermKey));
+    if (std::exchange(term_revision, term.revision) == term.revision) break;
+    auto routes = co_await request_worker_routes(context, term.record.node_name,
+                                                 kControllerTimeout * attempt);
+    if (routes) co_return routes;
+    if (routes.error().code != ErrorCode::kTimeout) break;
+  }
   co_return co_await scan_worker_routes(context);
 }
 

@@ -5,6 +5,9 @@
 
 #include <algorithm>
 #include <atomic>
+#include <ctime>
+#include <mutex>
+#include <thread>
 
 #include "base/bytes.h"
 #include "net/thread_pool.h"
@@ -18,10 +21,15 @@ namespace {
 constexpr size_t kHugePageBytes = 2 * kMiB;
 constexpr size_t kRegionBytes = 4096 * kGiB;
 constexpr size_t kMaxHeadroomBytes = 256 * kMiB;
+constexpr std::chrono::seconds kIdleInterval(15);
+constexpr std::clock_t kMaxIdleCpuTicks = kIdleInterval.count() * CLOCKS_PER_SEC / 50;
 
 // The region is handed out from its start and never unmapped: jemalloc reuses what it has purged.
 uintptr_t region_start = 0;
 std::atomic<uintptr_t> next_address = 0;
+std::atomic<uintptr_t> populated_end = 0;
+// Keeps next_address from advancing while the memory above it is discarded.
+std::mutex growth_mutex;
 
 uintptr_t align_up(uintptr_t address, size_t alignment) { return address + -address % alignment; }
 
@@ -29,13 +37,12 @@ uintptr_t align_up(uintptr_t address, size_t alignment) { return address + -addr
 void* allocate_extent(extent_hooks_t* /*hooks*/, void* requested_address, size_t byte_count,
                       size_t alignment, bool* is_zeroed, bool* is_committed, unsigned /*arena*/) {
   if (requested_address != nullptr) return nullptr;
-  uintptr_t previous_end = next_address.load();
-  uintptr_t address = 0;
-  do {
-    address = align_up(previous_end, alignment);
-    if (byte_count > kRegionBytes || address + byte_count > region_start + kRegionBytes)
-      return nullptr;
-  } while (!next_address.compare_exchange_weak(previous_end, address + byte_count));
+  const std::lock_guard lock(growth_mutex);
+  const uintptr_t previous_end = next_address.load();
+  const uintptr_t address = align_up(previous_end, alignment);
+  if (byte_count > kRegionBytes || address + byte_count > region_start + kRegionBytes)
+    return nullptr;
+  next_address = address + byte_count;
   if (previous_end / kHugePageBytes != (address + byte_count) / kHugePageBytes) {
     next_address.notify_one();
   }
@@ -44,21 +51,40 @@ void* allocate_extent(extent_hooks_t* /*hooks*/, void* requested_address, size_t
 }
 
 void populate_headroom(size_t max_headroom_bytes) {
-  for (uintptr_t populated_end = region_start;;) {
+  while (true) {
     const uintptr_t used_end = next_address.load();
     // In proportion to the heap, so that an idle server stays small.
     const size_t headroom_bytes = std::min((used_end - region_start) / 4, max_headroom_bytes);
-    populated_end = std::max(populated_end, align_up(used_end, kHugePageBytes));
-    if (populated_end > used_end + headroom_bytes) {
+    const uintptr_t address = std::max(populated_end.load(), align_up(used_end, kHugePageBytes));
+    if (address > used_end + headroom_bytes) {
       next_address.wait(used_end);
       continue;
     }
     // A failure only leaves the fault to the first user.
-    ::madvise(reinterpret_cast<void*>(populated_end), kHugePageBytes, MADV_POPULATE_WRITE);
-    populated_end += kHugePageBytes;
+    ::madvise(reinterpret_cast<void*>(address), kHugePageBytes, MADV_POPULATE_WRITE);
+    populated_end = address + kHugePageBytes;
+  }
+}
+
+void release_headroom() {
+  const std::lock_guard lock(growth_mutex);
+  const uintptr_t start = align_up(next_address.load(), kHugePageBytes);
+  if (const uintptr_t end = populated_end.exchange(start); end > start) {
+    ::madvise(reinterpret_cast<void*>(start), end - start, MADV_DONTNEED);
   }
 }
 // NOLINTEND(performance-no-int-to-ptr)
+
+void trim_heap_while_idle() {
+  const std::string purge_name = fmt::format("arena.{}.purge", MALLCTL_ARENAS_ALL);
+  while (true) {
+    const std::clock_t start_ticks = std::clock();
+    std::this_thread::sleep_for(kIdleInterval);
+    if (std::clock() - start_ticks > kMaxIdleCpuTicks) continue;
+    mallctl(purge_name.c_str(), nullptr, nullptr, nullptr, 0);
+    release_headroom();
+  }
+}
 
 template <typename T>
 T read_setting(const char* name) {
@@ -101,6 +127,7 @@ void start_heap_prefaulting(size_t max_headroom_bytes) {
   start_service_thread("prefault", ThreadRole::kBlockingIo, [max_headroom_bytes] {
     populate_headroom(std::min(max_headroom_bytes, kMaxHeadroomBytes));
   });
+  start_service_thread("heap-trim", ThreadRole::kBlockingIo, trim_heap_while_idle);
 }
 
 }  // namespace pagestore

@@ -17,14 +17,17 @@ struct GetControllerStatusRequest {
   };
 };
 
-// Returns the routes that name one worker. They include every change that etcd had committed when
-// the request was sent.
+// Returns the routes that name one worker, in pages that ascend by ID. A page with fewer than
+// kPageRouteCount is the last. They include every change that etcd had committed when the request
+// for the first page was sent.
 struct GetWorkerRoutesRequest {
   static constexpr uint16_t kType = 71;
+  static constexpr size_t kPageRouteCount = 512;
   using Response = std::vector<DatabaseRoute>;
 
   std::string node_name;
   uint32_t worker_index = 0;
+  DatabaseId after_id = DatabaseId::kNone;
 };
 
 struct DatabaseSummary {

@@ -6,6 +6,12 @@
 
 namespace pagestore {
 
+// The databases whose routes name one worker, as of an etcd revision.
+struct RouteInventory {
+  uint64_t revision = 0;
+  std::vector<DatabaseId> database_ids;  // Ascending.
+};
+
 // The controller sends a route to every worker that it names, or that an earlier route named. A
 // worker ignores a route that is not newer than the one that it has.
 struct UpdateRoutesRequest {
@@ -14,6 +20,9 @@ struct UpdateRoutesRequest {
 
   std::vector<DatabaseRoute> routes;
   std::vector<DatabaseId> deleted_database_ids;
+  // Sent to each shard worker once in a term, because an earlier controller may have failed before
+  // it told the worker of a removal.
+  std::optional<RouteInventory> inventory;
 };
 
 struct LogActivity {
@@ -35,6 +44,7 @@ struct ShardActivity {
   uint64_t ingested_bytes_per_second = 0;
   uint64_t stored_bytes = 0;  // As in ShardStatus.
   bool is_starting = false;   // A secondary that has not caught up since it was attached.
+  bool has_published = false;
 };
 
 // Answered once the worker has loaded its routes. Idle logs and shards are not listed.

@@ -79,4 +79,32 @@ struct StreamProgress {
   std::optional<uint64_t> granted_bytes;
 };
 
+// The tail of a shard is the committed log after its manifest pointer.
+enum class TailLength : uint8_t {
+  kUnknown,  // The log replica has not committed the position.
+  kShort,    // It can be replayed within a read.
+  kLong,
+};
+
+// For closed shards, which have no stream. Each short tail is watched until it causes a
+// LongTailNotice, or until the channel closes or the log replica is removed.
+struct WatchLogsRequest {
+  static constexpr uint16_t kType = 220;
+  using Response = std::vector<TailLength>;
+  struct Item {
+    DatabaseId database_id = DatabaseId::kNone;
+    ShardId shard_id = ShardId::kNone;
+    LogPosition position;
+  };
+
+  std::vector<Item> items;
+};
+
+struct LongTailNotice {
+  static constexpr uint16_t kType = 221;
+
+  DatabaseId database_id = DatabaseId::kNone;
+  ShardId shard_id = ShardId::kNone;
+};
+
 }  // namespace pagestore

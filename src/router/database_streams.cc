@@ -197,8 +197,12 @@ Task<Result<StreamFrame>> DatabaseStreams::route_next_step(CatchUpCursor& cursor
   const LogStatus* status = source_.find_status(database_id_);
   const bool is_last_step =
       status != nullptr && entries.back()->position == status->commit_position;
-  if (status != nullptr && entries.back()->position.index < status->commit_position.index) {
-    cursor.next_entries = start_read(cursor, entries.back()->position);
+  // Near the end, a read ahead would miss the commits during this step, and so would every next
+  // one.
+  const LogPosition& to = entries.back()->position;
+  if (status != nullptr && !is_last_step &&
+      (to.lsn == Lsn{} || status->commit_position.lsn - to.lsn > options_.catch_up_step_bytes)) {
+    cursor.next_entries = start_read(cursor, to);
   }
   auto route = [router = cursor.router, entries = std::move(entries),
                 shard_id = subscriber.shard_id, range = subscriber.range,

@@ -6,6 +6,7 @@
 #include "log/log_source.h"
 #include "protocol/stream_messages.h"
 #include "router/live_cursor.h"
+#include "router/log_watches.h"
 #include "router/writer_limit.h"
 
 namespace pagestore {
@@ -23,6 +24,7 @@ struct StreamOptions {
   // The live cursor routes an entry of this size on another thread. A smaller one does
   // not repay the wakeup.
   size_t min_parallel_entry_bytes = 16 * kKiB;
+  TailLimits tail_limits;
 };
 
 // The subscribers of one log replica.
@@ -41,6 +43,7 @@ class DatabaseStreams {
   void apply_progress(const RpcChannel& channel, const StreamProgress& report);
   void remove_channel(const RpcChannel& channel);
   void end_all_streams(const Error& cause);
+  [[nodiscard]] bool has_subscribers() const { return !subscribers_.empty(); }
 
   // As in LogObserver.
   void on_append(const LogEntryPtr& entry);

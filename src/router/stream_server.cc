@@ -35,11 +35,14 @@ StreamServer::StreamServer(Scheduler& scheduler, RpcEndpoint& endpoint, LogSourc
     : scheduler_(scheduler), endpoint_(endpoint), source_(source), options_(options) {
   endpoint.handle_request<SubscribeRequest>(tasks_,
                                             std::bind_front(&StreamServer::subscribe, this));
+  endpoint.handle_request<WatchLogsRequest>(tasks_,
+                                            std::bind_front(&StreamServer::watch_logs, this));
   endpoint.handle_request<ProbeStreamRequest>(tasks_, answer_probe);
   endpoint.handle_notification<Unsubscribe>(
       [this](const Unsubscribe& request, const RpcChannelPtr& channel) {
         if (DatabaseStreams* streams = find_streams(request.database_id)) {
           streams->unsubscribe(*channel, request.shard_id, request.is_temporary);
+          if (!streams->has_subscribers()) databases_.erase(request.database_id);
         }
       });
   endpoint.handle_notification<StreamProgress>(
@@ -52,7 +55,7 @@ StreamServer::StreamServer(Scheduler& scheduler, RpcEndpoint& endpoint, LogSourc
 
 StreamServer::~StreamServer() {
   for (const uint16_t type : {SubscribeRequest::kType, ProbeStreamRequest::kType,
-                              Unsubscribe::kType, StreamProgress::kType}) {
+                              Unsubscribe::kType, StreamProgress::kType, WatchLogsRequest::kType}) {
     endpoint_.remove_handler(type);
   }
 }
@@ -83,6 +86,15 @@ Task<Result<SubscribeRequest::Response>> StreamServer::subscribe(SubscribeReques
   co_return response;
 }
 
+Task<Result<WatchLogsRequest::Response>> StreamServer::watch_logs(WatchLogsRequest request,
+                                                                  RpcChannelPtr channel) {
+  WatchLogsRequest::Response lengths;
+  for (const WatchLogsRequest::Item& item : request.items) {
+    lengths.push_back(watches_.add_watch(item, channel));
+  }
+  co_return lengths;
+}
+
 Task<> StreamServer::remove_channel_on_close(RpcChannelPtr channel) {
   co_await channel->wait_until_closed();
   const auto entry = database_ids_by_channel_.extract(channel->get_id());
@@ -96,6 +108,7 @@ void StreamServer::on_append(DatabaseId database_id, const LogEntryPtr& entry) {
 }
 
 void StreamServer::on_commit(DatabaseId database_id, const std::vector<LogEntryPtr>& entries) {
+  watches_.on_commit(database_id);
   DatabaseStreams* streams = find_streams(database_id);
   if (streams == nullptr) return;
   streams->on_commit(entries);
@@ -104,6 +117,7 @@ void StreamServer::on_commit(DatabaseId database_id, const std::vector<LogEntryP
 }
 
 void StreamServer::on_remove(DatabaseId database_id) {
+  watches_.remove_database(database_id);
   if (DatabaseStreams* streams = find_streams(database_id)) {
     streams->end_all_streams({ErrorCode::kUnavailable, "the log replica has been removed"});
     databases_.erase(database_id);

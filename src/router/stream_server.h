@@ -26,6 +26,8 @@ class StreamServer : public LogObserver {
  private:
   Task<Result<SubscribeRequest::Response>> subscribe(SubscribeRequest request,
                                                      RpcChannelPtr channel);
+  Task<Result<WatchLogsRequest::Response>> watch_logs(WatchLogsRequest request,
+                                                      RpcChannelPtr channel);
   Task<> remove_channel_on_close(RpcChannelPtr channel);
   Task<> release_idle_cursors();
   [[nodiscard]] DatabaseStreams* find_streams(DatabaseId database_id);
@@ -37,6 +39,7 @@ class StreamServer : public LogObserver {
   absl::btree_map<DatabaseId, std::unique_ptr<DatabaseStreams>> databases_;
   absl::btree_map<uint64_t, absl::btree_set<DatabaseId>> database_ids_by_channel_;
   absl::btree_set<DatabaseId> active_database_ids_;  // Those that may have a live cursor.
+  LogWatches watches_{source_, options_.tail_limits};
   TaskGroup release_task_;
   TaskGroup tasks_;
 };

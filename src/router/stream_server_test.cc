@@ -23,6 +23,10 @@ class MemoryLog : public LogSource {
  public:
   const LogStatus* find_status(DatabaseId /*database_id*/) override { return &status; }
 
+  uint64_t count_journal_bytes(DatabaseId /*database_id*/, uint64_t /*after_index*/) override {
+    return journal_bytes;
+  }
+
   Task<Result<std::vector<LogEntryPtr>>> read_entries(DatabaseId /*database_id*/,
                                                       uint64_t first_index,
                                                       size_t /*max_bytes*/) override {
@@ -44,6 +48,7 @@ class MemoryLog : public LogSource {
   LogStatus status{.commit_position = {.lsn = postgres::make_initial_cursor().end_lsn},
                    .map = make_initial_map(4, kStripeSizePages).value()};
   std::vector<LogEntryPtr> entries;
+  uint64_t journal_bytes = 0;
 };
 
 class StreamServerTest : public testing::Test {
@@ -226,6 +231,28 @@ TEST_F(StreamServerTest, LiveSubscriberGetsCommitWhoseEntriesAreNotInMemory) {
   log.status.commit_position = log.entries.back()->position;
   server.on_commit(kDatabaseId, {});
   expect_stream(1, 0, 2);
+}
+
+TEST_F(StreamServerTest, WatchNotifiesOnceWhenTailBecomesLong) {
+  size_t notice_count = 0;
+  shard_endpoint->handle_notification<LongTailNotice>(
+      [&](const LongTailNotice& /*notice*/, const RpcChannelPtr& /*channel*/) { ++notice_count; });
+  const auto watch = [&](const LogPosition& position) {
+    return simulator
+        .run_task(channel->call(WatchLogsRequest{{{kDatabaseId, ShardId{1}, position}}}, 1s))
+        ->front();
+  };
+  EXPECT_EQ(watch({.index = 1}), TailLength::kUnknown);
+  EXPECT_EQ(watch(get_position(0)), TailLength::kShort);
+  EXPECT_EQ(watch(get_position(0)), TailLength::kShort);
+  commit_wal(TailLimits().max_entry_count, 10ms);
+  EXPECT_EQ(notice_count, 0);
+  commit_wal(2, 10ms);
+  EXPECT_EQ(notice_count, 1);
+  EXPECT_EQ(watch(get_position(0)), TailLength::kLong);
+  EXPECT_EQ(watch(get_position(10)), TailLength::kShort);
+  log.journal_bytes = TailLimits().max_bytes + 1;
+  EXPECT_EQ(watch(get_position(10)), TailLength::kLong);
 }
 
 }  // namespace

@@ -13,10 +13,11 @@ const std::vector<ShardActivity>& ActivityMeter::get_activity(const ShardReplica
   auto previous_samples = std::exchange(samples_, {});
   sample_time_ = now;
   activity_.clear();
-  for (const auto& [key, replica] : replicas.get_replicas()) {
-    const Sample sample{replica->get_read_count(), replica->get_ingested_bytes()};
+  for (const auto& [key, replica] : replicas.get_open_replicas()) {
+    const Sample sample{replica->get_read_count(), replica->get_ingested_bytes(),
+                        replica->get_publication_count()};
     const bool is_starting = replica->is_starting_secondary();
-    if (sample.read_count == 0 && sample.ingested_bytes == 0 && !is_starting) continue;
+    if (sample == Sample() && !is_starting) continue;
     samples_[key] = sample;
     const Sample previous = previous_samples[key];
     const ShardActivity activity{
@@ -25,8 +26,10 @@ const std::vector<ShardActivity>& ActivityMeter::get_activity(const ShardReplica
         static_cast<uint32_t>(get_rate(sample.read_count, previous.read_count)),
         get_rate(sample.ingested_bytes, previous.ingested_bytes),
         replica->get_store()->get_stored_bytes(),
-        is_starting};
-    if (activity.reads_per_second > 0 || activity.ingested_bytes_per_second > 0 || is_starting) {
+        is_starting,
+        sample.publication_count != previous.publication_count};
+    if (activity.reads_per_second > 0 || activity.ingested_bytes_per_second > 0 || is_starting ||
+        activity.has_published) {
       activity_.push_back(activity);
     }
   }

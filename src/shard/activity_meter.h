@@ -17,6 +17,9 @@ class ActivityMeter {
   struct Sample {
     uint64_t read_count = 0;
     uint64_t ingested_bytes = 0;
+    uint64_t publication_count = 0;
+
+    friend bool operator==(const Sample&, const Sample&) = default;
   };
 
   std::optional<TimePoint> sample_time_;

@@ -114,7 +114,7 @@ KeyResult<Item> make_key_result(Result<Item> result) {
 
 }  // namespace
 
-ReadService::ReadService(const WorkerContext& context, const ShardReplicaTable& replicas)
+ReadService::ReadService(const WorkerContext& context, ShardReplicaTable& replicas)
     : context_(context),
       replicas_(replicas),
       batch_slicer_(context.runtime, kBatchSliceDuration),

@@ -9,7 +9,7 @@ namespace pagestore {
 // the store. Destroy it before replicas.
 class ReadService {
  public:
-  ReadService(const WorkerContext& context, const ShardReplicaTable& replicas);
+  ReadService(const WorkerContext& context, ShardReplicaTable& replicas);
   ~ReadService();
 
  private:
@@ -26,7 +26,7 @@ class ReadService {
                                                       RpcChannelPtr channel);
 
   const WorkerContext& context_;
-  const ShardReplicaTable& replicas_;
+  ShardReplicaTable& replicas_;
   // Requests of many keys, such as scans and FSM resolution, yield to single reads.
   TimeSlicer batch_slicer_;
   const bool serves_above_cutover_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/metrics.h"
+
 namespace pagestore {
 namespace {
 
@@ -10,20 +12,78 @@ constexpr size_t kMaxConcurrentAttachCount = 128;
 
 }  // namespace
 
-ShardReplicaTable::ShardReplicaTable(const ReplicaContext& context)
-    : context_(context), attach_permits_(context.worker.runtime, kMaxConcurrentAttachCount) {}
+ShardReplicaTable::ShardReplicaTable(const ReplicaContext& context) : context_(context) {}
 
-ShardReplica* ShardReplicaTable::find_replica(DatabaseId database_id, ShardId shard_id) const {
+ShardReplicaTable::~ShardReplicaTable() {
+  tasks_.cancel_all();
+  replicas_.clear();
+  closed_shards_.clear();
+  update_gauges();
+}
+
+void ShardReplicaTable::update_gauges() {
+  static Gauge& open_gauge = get_gauge("shard_open_replicas", "Replicas that follow their logs");
+  static Gauge& closed_gauge =
+      get_gauge("shard_closed_replicas", "Idle replicas that hold only their manifest pointers");
+  const auto report = [](Gauge& gauge, size_t count, size_t& reported_count) {
+    gauge.Increment(static_cast<double>(count) -
+                    static_cast<double>(std::exchange(reported_count, count)));
+  };
+  report(open_gauge, replicas_.size(), reported_open_count_);
+  report(closed_gauge, closed_shards_.size(), reported_closed_count_);
+}
+
+ShardReplica* ShardReplicaTable::find_open_replica(DatabaseId database_id, ShardId shard_id) const {
   const auto entry = replicas_.find({database_id, shard_id});
   return entry != replicas_.end() ? entry->second.get() : nullptr;
 }
 
+const ManifestPointer* ShardReplicaTable::find_pointer(const ReplicaKey& key) const {
+  if (const ShardReplica* replica = find_open_replica(key.first, key.second)) {
+    return &replica->get_store()->get_pointer();
+  }
+  const auto entry = closed_shards_.find(key);
+  return entry != closed_shards_.end() ? &entry->second : nullptr;
+}
+
+std::optional<ShardReplicaTable::ReplicaKey> ShardReplicaTable::find_next_key(
+    const ReplicaKey& key) const {
+  std::optional<ReplicaKey> next_key;
+  if (const auto open = replicas_.upper_bound(key); open != replicas_.end()) next_key = open->first;
+  if (const auto closed = closed_shards_.upper_bound(key); closed != closed_shards_.end()) {
+    next_key = std::min(closed->first, next_key.value_or(closed->first));
+  }
+  return next_key;
+}
+
 Result<ShardReplicaTable::ReplicaPtr> ShardReplicaTable::get_replica(DatabaseId database_id,
-                                                                     ShardId shard_id) const {
-  const auto entry = replicas_.find({database_id, shard_id});
-  if (entry != replicas_.end()) return entry->second;
+                                                                     ShardId shard_id) {
+  const ReplicaKey key{database_id, shard_id};
+  if (const auto entry = replicas_.find(key); entry != replicas_.end()) [[likely]] {
+    entry->second->mark_used();
+    return entry->second;
+  }
+  if (auto closed = closed_shards_.extract(key))
+    return open_replica(key, std::move(closed.mapped()));
+  if (queued_ids_.erase(database_id) != 0) urgent_ids_.insert(database_id);
   return make_error(ErrorCode::kUnavailable, "shard_id={} of database_id={} is not attached at {}",
                     shard_id, database_id, context_.worker.node.name);
+}
+
+const ShardReplicaTable::ReplicaPtr& ShardReplicaTable::open_replica(const ReplicaKey& key,
+                                                                     ManifestPointer pointer) {
+  auto replica = std::make_shared<ShardReplica>(context_, databases_.at(key.first), key.second,
+                                                std::move(pointer));
+  const auto entry = replicas_.emplace(key, std::move(replica)).first;
+  update_gauges();
+  return entry->second;
+}
+
+void ShardReplicaTable::close_replica(const ReplicaKey& key) {
+  const ReplicaPtr replica = std::move(replicas_.extract(key).mapped());
+  closed_shards_.emplace(key, replica->get_store()->get_pointer());
+  replica->stop();
+  update_gauges();
 }
 
 HostedDatabase* ShardReplicaTable::find_database(DatabaseId database_id) const {
@@ -34,14 +94,6 @@ HostedDatabase* ShardReplicaTable::find_database(DatabaseId database_id) const {
 const HostedDatabase* ShardReplicaTable::find_database(const std::string& name) const {
   const auto entry = database_ids_by_name_.find(name);
   return entry != database_ids_by_name_.end() ? find_database(entry->second) : nullptr;
-}
-
-std::vector<DatabaseId> ShardReplicaTable::list_database_ids() const {
-  std::vector<DatabaseId> ids;
-  ids.reserve(databases_.size());
-  for (const auto& [id, database] : databases_) ids.push_back(id);
-  std::ranges::sort(ids);
-  return ids;
 }
 
 bool ShardReplicaTable::is_placed_here(const DatabaseRoute& route, ShardId shard_id) const {
@@ -71,15 +123,18 @@ void ShardReplicaTable::apply_route(DatabaseRoute route) {
     return;
   }
   if (database != nullptr) {
+    const DatabaseRoute& previous = database->get_route();
+    const bool has_new_leader = route.log.epoch != previous.log.epoch;
+    const bool has_new_retention = route.retention_lsn != previous.retention_lsn;
     database->update_route(std::move(route));
     update_replicas(database_id, &database->get_route());
+    update_closed_shards(database_id, has_new_leader, has_new_retention);
   } else {
     DatabaseId& named_id = database_ids_by_name_[route.name];
     named_id = std::max(named_id, database_id);
     databases_[database_id] = std::make_shared<HostedDatabase>(context_.worker, std::move(route));
   }
-  if (attaching_database_ids_.insert(database_id).second)
-    tasks_.spawn(attach_replicas(database_id));
+  start_attach(database_id);
 }
 
 void ShardReplicaTable::remove_database(DatabaseId database_id) {
@@ -93,6 +148,20 @@ void ShardReplicaTable::remove_database(DatabaseId database_id) {
   databases_.erase(database_id);
 }
 
+void ShardReplicaTable::apply_inventory(const RouteInventory& inventory) {
+  absl::btree_set<DatabaseId> removed_ids;
+  for (const auto& [id, database] : databases_) {
+    if (database->get_route().revision <= inventory.revision &&
+        !std::ranges::binary_search(inventory.database_ids, id)) {
+      removed_ids.insert(id);
+    }
+  }
+  for (const DatabaseId id : removed_ids) {
+    remove_database(id);
+    final_revisions_[id] = inventory.revision;
+  }
+}
+
 void ShardReplicaTable::update_replicas(DatabaseId database_id, const DatabaseRoute* route) {
   auto entry = replicas_.lower_bound({database_id, ShardId::kNone});
   while (entry != replicas_.end() && entry->first.first == database_id) {
@@ -104,6 +173,28 @@ void ShardReplicaTable::update_replicas(DatabaseId database_id, const DatabaseRo
       entry = replicas_.erase(entry);
     }
   }
+  auto closed = closed_shards_.lower_bound({database_id, ShardId::kNone});
+  while (closed != closed_shards_.end() && closed->first.first == database_id) {
+    const bool stays = route != nullptr && is_placed_here(*route, closed->first.second);
+    closed = stays ? std::next(closed) : closed_shards_.erase(closed);
+  }
+  update_gauges();
+}
+
+void ShardReplicaTable::update_closed_shards(DatabaseId database_id, bool has_new_leader,
+                                             bool has_new_retention) {
+  const DatabaseRoute& route = databases_.at(database_id)->get_route();
+  for (const ShardPlacement& placement : route.shards) {
+    const ReplicaKey key{database_id, placement.shard_id};
+    const auto closed = closed_shards_.find(key);
+    if (closed == closed_shards_.end()) continue;
+    // A higher retention LSN lets compaction drop history.
+    if (has_new_retention || must_stay_open(route, placement.shard_id, closed->second)) {
+      open_replica(key, std::move(closed_shards_.extract(closed).mapped()));
+    } else if (has_new_leader) {
+      request_watch_(key);
+    }
+  }
 }
 
 std::vector<ShardId> ShardReplicaTable::get_unattached_shard_ids(DatabaseId database_id) const {
@@ -112,39 +203,57 @@ std::vector<ShardId> ShardReplicaTable::get_unattached_shard_ids(DatabaseId data
   if (database == nullptr) return shard_ids;
   for (const ShardPlacement& placement : database->get_route().shards) {
     if (is_placed_here(database->get_route(), placement.shard_id) &&
-        find_replica(database_id, placement.shard_id) == nullptr) {
+        find_pointer({database_id, placement.shard_id}) == nullptr) {
       shard_ids.push_back(placement.shard_id);
     }
   }
   return shard_ids;
 }
 
-Task<> ShardReplicaTable::attach_replicas(DatabaseId database_id) {
+void ShardReplicaTable::start_attach(DatabaseId database_id) {
+  if (get_unattached_shard_ids(database_id).empty()) return;
+  queued_ids_.insert(database_id);
+  if (tasks_.get_task_count() < kMaxConcurrentAttachCount) tasks_.spawn(run_attaches());
+}
+
+Task<> ShardReplicaTable::run_attaches() {
   Backoff backoff(context_.worker.runtime, 10ms, 500ms);
-  while (!get_unattached_shard_ids(database_id).empty()) {
-    const std::vector<ShardId> shard_ids = get_unattached_shard_ids(database_id);
-    Result<std::vector<ShardPointer>> pointers;
-    // The shards of a new database start empty. If the route is outdated, they have merely read
-    // their pointers early.
-    if (const DatabaseRoute& route = databases_.at(database_id)->get_route();
-        route.log.is_created || route.map.version > 1) {
-      const Semaphore::Permit permit = co_await attach_permits_.acquire();
-      pointers =
-          co_await load_manifest_pointers(context_.worker.metadata_store, database_id, shard_ids);
-    }
-    bool has_failed = !pointers;
-    for (const ShardId shard_id : get_unattached_shard_ids(database_id)) {
-      if (!pointers || std::ranges::count(shard_ids, shard_id) == 0) continue;
-      const std::shared_ptr<HostedDatabase>& database = databases_.at(database_id);
-      auto pointer = find_start_pointer(*pointers, *database->get_map().find_shard(shard_id));
-      has_failed |= !pointer;
-      if (!pointer) continue;
-      replicas_[{database_id, shard_id}] =
-          std::make_shared<ShardReplica>(context_, database, shard_id, std::move(*pointer));
-    }
-    if (has_failed) co_await backoff.sleep();
+  while (!urgent_ids_.empty() || !queued_ids_.empty()) {
+    absl::btree_set<DatabaseId>& ids = urgent_ids_.empty() ? queued_ids_ : urgent_ids_;
+    const DatabaseId database_id = ids.extract(ids.begin()).value();
+    if (co_await try_attach(database_id)) continue;
+    co_await backoff.sleep();
+    queued_ids_.insert(database_id);
   }
-  attaching_database_ids_.erase(database_id);
+}
+
+Task<bool> ShardReplicaTable::try_attach(DatabaseId database_id) {
+  const std::vector<ShardId> shard_ids = get_unattached_shard_ids(database_id);
+  if (shard_ids.empty()) co_return true;
+  // The shards of a new database start empty, and open, because they are about to be written. If
+  // the route is outdated, they have merely read their pointers early.
+  const DatabaseRoute& first_route = databases_.at(database_id)->get_route();
+  const bool is_new = !first_route.log.is_created && first_route.map.version <= 1;
+  Result<std::vector<ShardPointer>> pointers;
+  if (!is_new) {
+    pointers =
+        co_await load_manifest_pointers(context_.worker.metadata_store, database_id, shard_ids);
+  }
+  for (const ShardId shard_id : get_unattached_shard_ids(database_id)) {
+    if (!pointers || std::ranges::count(shard_ids, shard_id) == 0) continue;
+    const DatabaseRoute& route = databases_.at(database_id)->get_route();
+    auto pointer = find_start_pointer(*pointers, *route.map.find_shard(shard_id));
+    if (!pointer) continue;
+    const ReplicaKey key{database_id, shard_id};
+    if (is_new || must_stay_open(route, shard_id, *pointer)) {
+      open_replica(key, std::move(*pointer));
+    } else {
+      closed_shards_.emplace(key, std::move(*pointer));
+      request_watch_(key);
+    }
+  }
+  update_gauges();
+  co_return get_unattached_shard_ids(database_id).empty();
 }
 
 }  // namespace pagestore

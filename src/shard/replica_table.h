@@ -1,36 +1,53 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <memory>
 
+#include "protocol/node_messages.h"
 #include "shard/shard_replica.h"
 
 namespace pagestore {
 
 // The shard replicas of one worker. Attaches and stops them to match the routes.
+//
+// An attached shard is open, as a ShardReplica, or closed, as nothing but its manifest pointer.
 class ShardReplicaTable {
  public:
   using ReplicaPtr = std::shared_ptr<ShardReplica>;
   using ReplicaKey = std::pair<DatabaseId, ShardId>;
 
+  using WatchHandler = absl::AnyInvocable<void(const ReplicaKey&)>;
+
   explicit ShardReplicaTable(const ReplicaContext& context);
+  ~ShardReplicaTable();
+
+  // handler is called for a closed shard that the present leader of its log does not watch.
+  void set_watch_handler(WatchHandler handler) { request_watch_ = std::move(handler); }
 
   void apply_route(DatabaseRoute route);
   void remove_database(DatabaseId database_id);
+  // Removes the databases that had left this worker by the inventory's revision.
+  void apply_inventory(const RouteInventory& inventory);
 
   // Return nullptr if there is none.
-  [[nodiscard]] ShardReplica* find_replica(DatabaseId database_id, ShardId shard_id) const;
+  [[nodiscard]] ShardReplica* find_open_replica(DatabaseId database_id, ShardId shard_id) const;
+  [[nodiscard]] const ManifestPointer* find_pointer(const ReplicaKey& key) const;
   [[nodiscard]] HostedDatabase* find_database(DatabaseId database_id) const;
   [[nodiscard]] const HostedDatabase* find_database(const std::string& name) const;
-  // Returns the IDs in ascending order.
-  [[nodiscard]] std::vector<DatabaseId> list_database_ids() const;
-  // Returns kUnavailable if the shard is not attached.
-  Result<ReplicaPtr> get_replica(DatabaseId database_id, ShardId shard_id) const;
-  [[nodiscard]] const absl::btree_map<ReplicaKey, ReplicaPtr>& get_replicas() const {
+  // Opens a closed replica, without I/O. Returns kUnavailable if the shard is not attached.
+  Result<ReplicaPtr> get_replica(DatabaseId database_id, ShardId shard_id);
+  // The replica is open, and ShardReplica::can_close.
+  void close_replica(const ReplicaKey& key);
+  // Returns the first attached shard above key.
+  [[nodiscard]] std::optional<ReplicaKey> find_next_key(const ReplicaKey& key) const;
+  [[nodiscard]] const absl::btree_map<ReplicaKey, ReplicaPtr>& get_open_replicas() const {
     return replicas_;
+  }
+  [[nodiscard]] const absl::btree_map<ReplicaKey, ManifestPointer>& get_closed_shards() const {
+    return closed_shards_;
   }
 
  private:
@@ -38,7 +55,13 @@ class ShardReplicaTable {
   [[nodiscard]] std::vector<ShardId> get_unattached_shard_ids(DatabaseId database_id) const;
   // Stops the replicas that route does not place here; all of them if it is null.
   void update_replicas(DatabaseId database_id, const DatabaseRoute* route);
-  Task<> attach_replicas(DatabaseId database_id);
+  void update_closed_shards(DatabaseId database_id, bool has_new_leader, bool has_new_retention);
+  const ReplicaPtr& open_replica(const ReplicaKey& key, ManifestPointer pointer);
+  // Returns false if a shard remains unattached.
+  Task<bool> try_attach(DatabaseId database_id);
+  void start_attach(DatabaseId database_id);
+  Task<> run_attaches();
+  void update_gauges();
 
   const ReplicaContext& context_;
   absl::flat_hash_map<DatabaseId, std::shared_ptr<HostedDatabase>> databases_;
@@ -46,8 +69,13 @@ class ShardReplicaTable {
   // Of the databases that have left this worker, so that a delayed route cannot bring one back.
   absl::flat_hash_map<DatabaseId, uint64_t> final_revisions_;
   absl::btree_map<ReplicaKey, ReplicaPtr> replicas_;
-  absl::flat_hash_set<DatabaseId> attaching_database_ids_;
-  Semaphore attach_permits_;
+  absl::btree_map<ReplicaKey, ManifestPointer> closed_shards_;
+  WatchHandler request_watch_;
+  // The databases that wait for an attach; those that a request needs go first.
+  absl::btree_set<DatabaseId> queued_ids_;
+  absl::btree_set<DatabaseId> urgent_ids_;
+  size_t reported_open_count_ = 0;
+  size_t reported_closed_count_ = 0;
   TaskGroup tasks_;
 };
 

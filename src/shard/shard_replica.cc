@@ -341,6 +341,19 @@ Task<> ShardReplica::warm_caches() {
   is_warm_ = true;
 }
 
+Duration ShardReplica::measure_idle_duration() {
+  const TimePoint now = context_.worker.runtime.get_time();
+  const uint64_t index = store_->get_position().index;
+  const bool has_advanced = std::exchange(idle_index_, index) != index;
+  if (std::exchange(is_used_, false) || has_advanced) idle_start_time_ = now;
+  return now - idle_start_time_;
+}
+
+bool ShardReplica::can_close() const {
+  return is_caught_up() && warm_task_.get_task_count() == 0 && store_->is_quiescent() &&
+         !must_stay_open(database_->get_route(), shard_id_, store_->get_pointer());
+}
+
 ShardStatus ShardReplica::get_status() const {
   ShardStatus status;
   store_->fill_status(status);
@@ -376,8 +389,19 @@ Task<Result<ManifestPointer>> ShardReplica::load_pointer() {
 Task<Result<ManifestPointer>> ShardReplica::publish_pointer(ManifestPointer pointer) {
   pointer.map_version = std::max(pointer.map_version, database_->get_map().version);
   const DatabaseRoute& route = database_->get_route();
-  return publish_manifest_pointer(context_.worker, route.database_id, shard_id_, std::move(pointer),
-                                  is_primary_in_route() ? route.record_revision : 0);
+  Result<ManifestPointer> published = co_await publish_manifest_pointer(
+      context_.worker, route.database_id, shard_id_, std::move(pointer),
+      is_primary_in_route() ? route.record_revision : 0);
+  ++publication_count_;
+  co_return published;
+}
+
+bool must_stay_open(const DatabaseRoute& route, ShardId shard_id, const ManifestPointer& pointer) {
+  const ShardInfo& shard = *route.map.find_shard(shard_id);
+  const Lsn target_lsn = route.retention_target_lsn;
+  return (shard.state != ShardState::kActive && shard.state != ShardState::kSealed) ||
+         route.find_placement(shard_id)->replicas.size() > 1 ||
+         (pointer.prepared_lsn < target_lsn && target_lsn <= shard.end_lsn);
 }
 
 Result<ManifestPointer> find_start_pointer(const std::vector<ShardPointer>& pointers,

@@ -63,9 +63,17 @@ class ShardReplica : private ShardStoreHost {
   // that needs a permit.
   [[nodiscard]] ReadLimiter& get_fsm_read_limiter() { return fsm_read_limiter_; }
 
+  // Returns the time since the first call that saw the last mark_used and the present position.
+  Duration measure_idle_duration();
+  void mark_used() { is_used_ = true; }
+  // Returns true if the replica's pointer and the log could restore all that it holds.
+  [[nodiscard]] bool can_close() const;
+  [[nodiscard]] bool is_caught_up() const { return is_live_ || has_reached_end(); }
+
   void count_reads(size_t count) { read_count_ += count; }
   [[nodiscard]] uint64_t get_read_count() const { return read_count_; }
   [[nodiscard]] uint64_t get_ingested_bytes() const { return ingested_bytes_; }
+  [[nodiscard]] uint64_t get_publication_count() const { return publication_count_; }
 
  private:
   enum class StreamState : uint8_t { kNone, kRequested, kOpen };
@@ -84,7 +92,6 @@ class ShardReplica : private ShardStoreHost {
   void configure_store();
   [[nodiscard]] bool has_replayed(Lsn lsn) const;
   [[nodiscard]] bool has_reached_end() const;
-  [[nodiscard]] bool is_caught_up() const { return is_live_ || has_reached_end(); }
   [[nodiscard]] bool is_serving() const {
     return is_primary_ && get_info().state != ShardState::kStaged;
   }
@@ -112,6 +119,7 @@ class ShardReplica : private ShardStoreHost {
   bool is_live_ = false;
   bool has_been_live_ = false;
   bool is_warm_ = false;
+  bool is_used_ = true;
   bool has_asked_primary_ = false;
   bool is_log_released_ = false;  // The log no longer has the entry after the store's position.
   StreamState stream_state_ = StreamState::kNone;
@@ -119,6 +127,9 @@ class ShardReplica : private ShardStoreHost {
   RpcChannelPtr channel_;
   uint64_t read_count_ = 0;
   uint64_t ingested_bytes_ = 0;
+  uint64_t publication_count_ = 0;
+  uint64_t idle_index_ = 0;  // The position at idle_start_time_.
+  TimePoint idle_start_time_;
   uint64_t announced_map_version_ = 0;
   LsnWaiters waiters_;
   MapConfirmer map_confirmer_;
@@ -130,6 +141,10 @@ class ShardReplica : private ShardStoreHost {
   TaskGroup warm_task_;
   TaskGroup grant_task_;
 };
+
+// Returns true if the shard has work or a role that needs an open replica even while it is idle.
+[[nodiscard]] bool must_stay_open(const DatabaseRoute& route, ShardId shard_id,
+                                  const ManifestPointer& pointer);
 
 // Returns the pointer of shard. Only a shard without a parent can start without a stored one.
 Result<ManifestPointer> find_start_pointer(const std::vector<ShardPointer>& pointers,

@@ -5,14 +5,15 @@
 #include "integrity/scrubber.h"
 #include "protocol/controller_messages.h"
 #include "shard/activity_meter.h"
+#include "shard/idle_shard_manager.h"
 #include "shard/read_service.h"
-#include "shard/route_auditor.h"
 #include "storage/evidence.h"
 
 namespace pagestore {
 namespace {
 
 constexpr size_t kMaxHotKeyCount = 2048;
+constexpr Duration kMaxOpeningWait = 1s;
 
 class DefaultShardWorker : public ShardWorker {
  public:
@@ -24,6 +25,7 @@ class DefaultShardWorker : public ShardWorker {
                   std::bind_front(&DefaultShardWorker::on_channel_closed, this)),
         replica_context_{context, *engine_, channels_},
         replicas_(replica_context_),
+        idle_shards_(replica_context_, replicas_, options.idle_timeout),
         reads_(context, replicas_),
         auditor_(context.runtime, context.endpoint, options.auditor),
         scrubber_(context.runtime, context.endpoint, context.node.incarnation,
@@ -39,6 +41,7 @@ class DefaultShardWorker : public ShardWorker {
     handle_request<ReadCachedObjectRequest>(&DefaultShardWorker::read_cached_object);
     handle_notification<StreamFrame>(&DefaultShardWorker::on_frame);
     handle_notification<StreamEnd>(&DefaultShardWorker::on_stream_end);
+    handle_notification<LongTailNotice>(&DefaultShardWorker::on_long_tail);
     tasks_.spawn(load_routes());
   }
 
@@ -72,7 +75,6 @@ class DefaultShardWorker : public ShardWorker {
     }
     for (DatabaseRoute& route : *routes) replicas_.apply_route(std::move(route));
     has_loaded_routes_ = true;
-    tasks_.spawn(audit_routes(context_, replicas_));
   }
 
   // An update that overtook the load could be undone by it, so the controller has to repeat it.
@@ -85,6 +87,7 @@ class DefaultShardWorker : public ShardWorker {
     CO_RETURN_IF_ERROR(check_routes_loaded());
     for (DatabaseRoute& route : request.routes) replicas_.apply_route(std::move(route));
     for (const DatabaseId id : request.deleted_database_ids) replicas_.remove_database(id);
+    if (request.inventory) replicas_.apply_inventory(*request.inventory);
     co_return EmptyResponse{};
   }
 
@@ -104,16 +107,28 @@ class DefaultShardWorker : public ShardWorker {
                          context_.node.name, request.name);
   }
 
+  // Lets a closed replica replay its tail first, so that it is as current as an open one.
+  Task<Result<ShardReplicaTable::ReplicaPtr>> get_current_replica(DatabaseId database_id,
+                                                                  ShardId shard_id) {
+    const bool was_open = replicas_.find_open_replica(database_id, shard_id) != nullptr;
+    CO_ASSIGN_OR_RETURN(const auto replica, replicas_.get_replica(database_id, shard_id));
+    const TimePoint deadline = context_.runtime.get_time() + kMaxOpeningWait;
+    while (!was_open && !replica->is_caught_up() && context_.runtime.get_time() < deadline) {
+      co_await sleep_for(context_.runtime, 1ms);
+    }
+    co_return replica;
+  }
+
   Task<Result<ShardStatus>> get_shard_status(GetShardStatusRequest request) {
     CO_ASSIGN_OR_RETURN(const auto replica,
-                        replicas_.get_replica(request.database_id, request.shard_id));
+                        co_await get_current_replica(request.database_id, request.shard_id));
     if (request.starts_warm_up) replica->start_warm_up();
     co_return replica->get_status();
   }
 
   Task<Result<ManifestPointer>> flush_shard(FlushShardRequest request) {
     CO_ASSIGN_OR_RETURN(const auto replica,
-                        replicas_.get_replica(request.database_id, request.shard_id));
+                        co_await get_current_replica(request.database_id, request.shard_id));
     if (!replica->is_primary()) {
       co_return make_error(ErrorCode::kNotLeader, "{} is not the primary of shard_id={}",
                            context_.node.name, request.shard_id);
@@ -155,13 +170,15 @@ class DefaultShardWorker : public ShardWorker {
   Task<Status> scrub_replicas(DatabaseId database_id, ScrubPacer& pacer) {
     Status first_failure = check_routes_loaded();
     for (ShardReplicaTable::ReplicaKey key{database_id, ShardId::kNone};;) {
-      const auto entry = replicas_.get_replicas().upper_bound(key);
-      if (entry == replicas_.get_replicas().end() ||
-          (database_id != DatabaseId::kNone && entry->first.first != database_id)) {
+      const std::optional next_key = replicas_.find_next_key(key);
+      if (!next_key || (database_id != DatabaseId::kNone && next_key->first != database_id)) {
         co_return first_failure;
       }
-      key = entry->first;
-      const ShardReplicaTable::ReplicaPtr replica = entry->second;
+      key = *next_key;
+      const auto closed = replicas_.get_closed_shards().find(key);
+      if (closed != replicas_.get_closed_shards().end() && closed->second.object_name.empty())
+        continue;
+      const ShardReplicaTable::ReplicaPtr replica = *replicas_.get_replica(key.first, key.second);
       const std::shared_ptr<ShardStore> store = replica->get_store();
       const Status status = co_await store->scrub(pacer);
       if (first_failure && replica->is_primary()) first_failure = status;
@@ -176,7 +193,7 @@ class DefaultShardWorker : public ShardWorker {
       database->update_map(*frame.map);
     }
     const auto deliver = [&](ShardId shard_id, const StreamFrame::Batch* batch) {
-      if (ShardReplica* replica = replicas_.find_replica(frame.database_id, shard_id)) {
+      if (ShardReplica* replica = replicas_.find_open_replica(frame.database_id, shard_id)) {
         replica->on_frame(*channel, frame, batch);
       }
     };
@@ -187,14 +204,20 @@ class DefaultShardWorker : public ShardWorker {
   }
 
   void on_stream_end(const StreamEnd& end, const RpcChannelPtr& channel) {
-    if (ShardReplica* replica = replicas_.find_replica(end.database_id, end.shard_id)) {
+    if (ShardReplica* replica = replicas_.find_open_replica(end.database_id, end.shard_id)) {
       replica->on_stream_end(*channel, end.cause);
     }
   }
 
-  void on_channel_closed(const RpcChannel& channel) {
+  void on_long_tail(const LongTailNotice& notice, const RpcChannelPtr& /*channel*/) {
+    // This also restarts the idle time of an open replica, which must not close without a watch.
+    std::ignore = replicas_.get_replica(notice.database_id, notice.shard_id);
+  }
+
+  void on_channel_closed(const Address& address, const RpcChannel& channel) {
+    idle_shards_.on_channel_closed(address);
     const Error cause{ErrorCode::kUnavailable, "the channel is closed"};
-    for (const auto& [key, replica] : replicas_.get_replicas())
+    for (const auto& [key, replica] : replicas_.get_open_replicas())
       replica->on_stream_end(channel, cause);
   }
 
@@ -203,6 +226,7 @@ class DefaultShardWorker : public ShardWorker {
   StreamChannels channels_;
   const ReplicaContext replica_context_;
   ShardReplicaTable replicas_;
+  IdleShardManager idle_shards_;
   ReadService reads_;
   audit::BackgroundAuditor auditor_;
   Scrubber scrubber_;

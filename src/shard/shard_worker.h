@@ -13,6 +13,7 @@ struct ShardWorkerOptions {
   StorageOptions storage;  // An empty cache_directory selects one below the worker's directory.
   audit::AuditorOptions auditor;
   ScrubOptions scrub;
+  Duration idle_timeout = 30s;  // See IdleShardManager.
 };
 
 // One worker of a shard server. Loads its routes from etcd, then follows the controller's updates.

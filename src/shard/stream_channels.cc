@@ -26,7 +26,7 @@ Task<> StreamChannels::monitor_channel(Address address, RpcChannelPtr channel) {
       entry != channels_.end() && entry->second == channel) {
     channels_.erase(entry);
   }
-  on_close_(*channel);
+  on_close_(address, *channel);
 }
 
 Task<> StreamChannels::send_probes(RpcChannelPtr channel) {

@@ -9,7 +9,7 @@ namespace pagestore {
 // One worker's channels to log servers. Probes each, so that a broken one is closed.
 class StreamChannels {
  public:
-  using CloseHandler = absl::AnyInvocable<void(const RpcChannel&)>;
+  using CloseHandler = absl::AnyInvocable<void(const Address&, const RpcChannel&)>;
 
   StreamChannels(Scheduler& scheduler, RpcEndpoint& endpoint, CloseHandler on_close)
       : scheduler_(scheduler), endpoint_(endpoint), on_close_(std::move(on_close)) {}

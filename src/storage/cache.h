@@ -8,6 +8,7 @@
 #include <boost/intrusive/list.hpp>
 #include <cstdint>
 #include <memory>
+#include <utility>
 #include <vector>
 
 namespace pagestore::storage {
@@ -58,6 +59,20 @@ class Cache {
     *link = node->next_in_bucket;
     dequeue(*node);
     delete node;
+  }
+
+  // Erases the keys that satisfy should_erase in bucket_count buckets from first_index. Returns
+  // false if no bucket follows.
+  template <typename Predicate>
+  bool erase_if(size_t first_index, size_t bucket_count, Predicate should_erase) {
+    const size_t end_index = std::min(first_index + bucket_count, buckets_.size());
+    for (size_t index = first_index; index < end_index; ++index) {
+      for (Node* next = buckets_[index]; next != nullptr;) {
+        const Key key = std::exchange(next, next->next_in_bucket)->key;
+        if (should_erase(key)) erase(key);
+      }
+    }
+    return end_index < buckets_.size();
   }
 
   // Calls visit(key) for the main queue and then the small one, newest first, until it returns

@@ -96,7 +96,8 @@ Task<FsmUpdateIndex::Lookup> FsmTracker::find_update(uint64_t store_id, PageKey 
   // The first job can lack the pieces, and another waiter can start a job before this one resumes.
   for (int wait_count = 0; wait_count < kMaxWaitCount; ++wait_count) {
     const auto position = positions_.find(store_id);
-    if (position == positions_.end() || lsn > position->second.lsn) co_return FsmUpdateIndex::Lookup{};
+    if (position == positions_.end() || lsn > position->second.lsn)
+      co_return FsmUpdateIndex::Lookup{};
     const auto applied = applied_lsns_.find(store_id);
     if (!is_job_running_ && !must_clear_index_ &&
         (applied == applied_lsns_.end() || lsn <= applied->second)) {

@@ -30,7 +30,8 @@ Task<> track_page(StoreState& state, PageKey key) {
 
 }  // namespace
 
-Task<Result<FsmUpdateReply>> find_fsm_update(StoreState& state, PageKey key, Lsn after_lsn, Lsn lsn) {
+Task<Result<FsmUpdateReply>> find_fsm_update(StoreState& state, PageKey key, Lsn after_lsn,
+                                             Lsn lsn) {
   using Coverage = FsmUpdateIndex::Coverage;
   StorageContext& context = state.context;
   FsmUpdateIndex::Lookup lookup{Coverage::kHistoryMissing};

@@ -6,6 +6,7 @@
 namespace pagestore::storage {
 
 // Implements ShardStore::find_fsm_update. A page that had to be replayed is tracked from then on.
-Task<Result<FsmUpdateReply>> find_fsm_update(StoreState& state, PageKey key, Lsn after_lsn, Lsn lsn);
+Task<Result<FsmUpdateReply>> find_fsm_update(StoreState& state, PageKey key, Lsn after_lsn,
+                                             Lsn lsn);
 
 }  // namespace pagestore::storage

@@ -24,8 +24,8 @@ class IndexComparison {
   Buffer replay_next_batch() {
     const postgres::WalCursor cursor = compute_.get_cursor();
     const generator::Append append = compute_.generate_nonempty_append(16 * kKiB);
-    CHECK(router_.add_entry(
-        {.start_cursor = cursor, .body = AppendEntry{.content = append.chunk}}));
+    CHECK(
+        router_.add_entry({.start_cursor = cursor, .body = AppendEntry{.content = append.chunk}}));
     const Buffer pieces = router_.take_batches().front().pieces;
     Piece piece;
     for (PieceReader reader(pieces); !reader.is_at_end();) {
@@ -94,7 +94,8 @@ TEST(FsmUpdateIndexTest, EvictionLeavesOnlyRightAnswers) {
 TEST(FsmUpdateIndexTest, AddedPagesAreTrackedFromTheirLastUpdate) {
   IndexComparison comparison(64 * kMiB);
   for (int count = 0; count < 100; ++count) comparison.replay_next_batch();
-  for (const auto& [key, value] : comparison.values) comparison.index.add_page(kStoreId, key, value);
+  for (const auto& [key, value] : comparison.values)
+    comparison.index.add_page(kStoreId, key, value);
   const size_t first_covered_count = comparison.check_lookups()[Coverage::kCovered];
   comparison.add_batches(20);
   auto counts = comparison.check_lookups();

@@ -209,6 +209,12 @@ Task<Status> LayeredStore::prefetch_layers() {
   });
 }
 
+bool LayeredStore::is_quiescent() const {
+  return state_.is_primary && !maintenance_.has_tasks() && !verifier_.has_tasks() &&
+         !state_.has_damage && !state_.get_layers()->quarantine &&
+         state_.layers_version == state_.published_version;
+}
+
 void LayeredStore::fill_status(ShardStatus& status) const {
   status.position = state_.position;
   status.manifest = state_.pointer;

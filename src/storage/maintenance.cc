@@ -14,6 +14,7 @@ constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kCompactionRetryDelay = 5s;
 constexpr Duration kUnpublishedBytesPollInterval = 50ms;
 constexpr uint32_t kMaxCompactionCount = 3;
+constexpr size_t kEarlyClaimBytes = 256 * kKiB;
 
 // Counts one waiter or task for the lifetime of a coroutine frame.
 template <typename Count>
@@ -139,7 +140,13 @@ Task<Result<ManifestPointer>> Maintenance::flush() {
 bool Maintenance::needs_publisher() const {
   if (!state_.is_primary) return false;
   if (state_.writer_term != 0) return publisher_.needs_publication();
-  return state_.get_buffered_bytes() > 0 || state_.has_orphan_layer() || flush_waiter_count_ > 0 ||
+  // A claim ahead of the flush lets that proceed while etcd is down. A nearly empty store may close
+  // without ever flushing.
+  const auto& memory_layers = state_.get_layers()->memory_layers;
+  const bool expects_flush =
+      !memory_layers.empty() &&
+      (memory_layers.front().layer->is_frozen() || state_.get_buffered_bytes() >= kEarlyClaimBytes);
+  return expects_flush || state_.has_orphan_layer() || flush_waiter_count_ > 0 ||
          publisher_.needs_publication() || has_reached_target() || needs_compaction_check_ ||
          has_repair_work();
 }

@@ -22,6 +22,7 @@ class Maintenance {
   }
   // Requests a flush if the position is far beyond the published one.
   void limit_unflushed_log();
+  [[nodiscard]] bool has_tasks() const { return tasks_.get_task_count() > 0; }
   // As ShardStore::flush.
   Task<Result<ManifestPointer>> flush();
 

@@ -112,6 +112,9 @@ class ShardStore {
   virtual Task<Status> prefetch_layers() = 0;
   [[nodiscard]] virtual std::vector<PageKey> get_hot_keys(HashRange range, size_t max_count) = 0;
   [[nodiscard]] virtual uint64_t get_stored_bytes() const = 0;
+  // Returns true if the store has no background work, and holds nothing but what its pointer and
+  // the log would restore.
+  [[nodiscard]] virtual bool is_quiescent() const = 0;
   // Sets position, manifest, stored_bytes, ingested_bytes, piece_counts and the two hashes.
   virtual void fill_status(ShardStatus& status) const = 0;
 };
@@ -132,6 +135,9 @@ class StorageEngine {
   // Returns true while the store should not be given more pieces, because the in-memory layers
   // exceed their budget and this store holds a large share of them. ingest still accepts them.
   [[nodiscard]] virtual bool is_write_buffer_full(const ShardStore& store) const = 0;
+
+  // Frees the cached pages of the stores that have been destroyed, in short steps.
+  virtual Task<> evict_closed_stores() = 0;
 
   // What `pagestore scrub` reports for this worker.
   [[nodiscard]] virtual FindingLog& get_findings() = 0;

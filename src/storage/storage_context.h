@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "integrity/finding_log.h"
 #include "storage/cache.h"
 #include "storage/disk_cache.h"
@@ -63,6 +65,7 @@ class StorageContext {
   Semaphore prefetch_permits;
   Semaphore repair_permits{runtime, 2};
   TimeSlicer dependent_read_slicer{runtime, 15us};
+  absl::flat_hash_set<uint64_t> open_store_ids;
   // The shards that have in-memory layers, by store ID, and the total size of those.
   std::map<uint64_t, StoreState*> buffering_shards;
   size_t buffered_bytes = 0;

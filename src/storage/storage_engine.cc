@@ -21,6 +21,17 @@ class LayeredEngine final : public StorageEngine {
     return 2 * byte_count * context_.buffering_shards.size() >= context_.buffered_bytes;
   }
 
+  Task<> evict_closed_stores() override {
+    constexpr size_t kBucketsPerStep = 256;
+    const auto is_closed = [this](const storage::PageCacheKey& key) {
+      return !context_.open_store_ids.contains(key.store_id);
+    };
+    for (size_t index = 0; context_.page_cache.erase_if(index, kBucketsPerStep, is_closed);
+         index += kBucketsPerStep) {
+      co_await yield_to_io(context_.runtime);
+    }
+  }
+
   [[nodiscard]] FindingLog& get_findings() override { return context_.findings; }
 
   [[nodiscard]] size_t get_write_buffer_reserve() const override {

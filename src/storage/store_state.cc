@@ -53,10 +53,13 @@ StoreState::StoreState(StorageContext& context, const ShardIdentity& identity,
       store_id_(store_id),
       layers_(std::make_shared<LayerSet>(LayerSet{.is_loaded = this->pointer.object_name.empty()})),
       load_mutex_(context.runtime, 1),
-      idle_timer_(context.runtime) {}
+      idle_timer_(context.runtime) {
+  context.open_store_ids.insert(store_id);
+}
 
 StoreState::~StoreState() {
   context.fsm_tracker.remove_store(store_id_);
+  context.open_store_ids.erase(store_id_);
   reported_failures = {};
   set_layers({});
 }

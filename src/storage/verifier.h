@@ -30,6 +30,7 @@ class Verifier {
   }
   // A read or a merge has found a reason to doubt this version. Has priority over the samples.
   void add_suspect(const PageKey& key, Lsn lsn);
+  [[nodiscard]] bool has_tasks() const { return has_task_; }
 
  private:
   static constexpr size_t kRoundSize = 16;

@@ -114,6 +114,10 @@ class Cluster:
     def show_database(self, name: str) -> Any:
         return self.run_json("database", "show", name)
 
+    def verify_database(self, name: str) -> None:
+        """Compares every page at the commit LSN with a replay of the log."""
+        self.run("verify", name, f"--lsn={self.show_database(name)['commit_lsn']}")
+
     def list_nodes(self, role: str | None = None) -> list[Node]:
         nodes = [Node(**node) for node in self.run_json("cluster", "status")["nodes"]]
         return [node for node in nodes if role in (None, node.role)]
@@ -147,6 +151,30 @@ class Cluster:
 
     def start_node(self, name: str) -> None:
         self.run("cluster", "start-node", name)
+
+    def start_extra_node(
+        self, template_name: str, name: str, *options: str
+    ) -> subprocess.Popen[str]:
+        """Starts a node outside `cluster status`, with the command line of a running one."""
+        command_line = Path(f"/proc/{self.get_node(template_name).pid}/cmdline").read_text()
+        own_options = [
+            f"--name={name}",
+            "--listen=127.0.0.1:0",
+            f"--data-directory={self.directory}/data/{name}",
+            *options,
+        ]
+        own_keys = {option.partition("=")[0] for option in own_options}
+        shared = [a for a in command_line.split("\0")[:-1] if a.partition("=")[0] not in own_keys]
+        with (self.directory / "logs" / f"{name}.extra").open("a") as log_file:
+            process = subprocess.Popen(
+                [*shared, *own_options],
+                env=self.environment,
+                stderr=log_file,
+                stdout=log_file,
+                text=True,
+            )
+        self._processes.append(process)
+        return process
 
     def restart_node(self, name: str) -> None:
         self.kill_node(name)
