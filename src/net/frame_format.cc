@@ -7,6 +7,8 @@ namespace pagestore {
 
 namespace {
 
+// A connection gets the larger buffer once it has filled the smaller one.
+constexpr size_t kFirstReceiveBufferBytes = 32 * kKiB;
 constexpr size_t kReceiveBufferBytes = 256 * kKiB;
 constexpr size_t kMinReadBytes = 16 * kKiB;
 
@@ -50,7 +52,9 @@ uint32_t compute_header_crc(const WireHeader& header) {
 MutableByteSpan FrameParser::prepare_read() {
   const size_t unparsed_bytes = end_offset_ - start_offset_;
   const size_t required_bytes = std::max(incomplete_frame_bytes_, kMinReadBytes);
-  const size_t new_capacity = std::max(required_bytes, kReceiveBufferBytes);
+  has_filled_buffer_ |= capacity_ > 0 && end_offset_ == capacity_;
+  const size_t new_capacity =
+      std::max(required_bytes, has_filled_buffer_ ? kReceiveBufferBytes : kFirstReceiveBufferBytes);
   const bool is_reusable = storage_.use_count() == 1 && capacity_ == new_capacity;
   // Rewinding an empty buffer keeps it in the CPU's cache.
   if (capacity_ - start_offset_ < required_bytes || (is_reusable && unparsed_bytes == 0)) {

@@ -40,6 +40,7 @@ class FrameParser {
   size_t start_offset_ = 0;  // Of the unparsed bytes.
   size_t end_offset_ = 0;
   size_t incomplete_frame_bytes_ = 0;  // Its whole size, once its header has been verified.
+  bool has_filled_buffer_ = false;
 };
 
 }  // namespace pagestore

@@ -1,5 +1,6 @@
 #include "net/thread_pool.h"
 
+#include <jemalloc/jemalloc.h>
 #include <pthread.h>
 #include <semaphore.h>
 
@@ -10,13 +11,16 @@
 
 #include "net/poller.h"
 
+// Sanitized builds and test programs do not link jemalloc.
+#pragma weak mallctl
+
 namespace pagestore {
 
 namespace {
 
 constexpr size_t kMaxIoThreadCount = 64;
 constexpr Duration kForegroundPollDuration = 3ms;
-constexpr time_t kIdleReservationSeconds = 1;
+constexpr time_t kIdleSeconds = 1;
 
 }  // namespace
 
@@ -73,22 +77,28 @@ class ThreadPool::Worker {
         continue;
       if (sleep_until_assigned()) break;
     }
+    has_cached_memory_ = true;
     return std::exchange(job_, nullptr);
   }
 
  private:
   // May return false early.
   bool sleep_until_assigned() {
-    if (!poller_.has_reserved_cpu()) return ::sem_wait(&semaphore_) == 0;
+    if (!poller_.has_reserved_cpu() && !has_cached_memory_) return ::sem_wait(&semaphore_) == 0;
     timespec deadline{};
     ::clock_gettime(CLOCK_REALTIME, &deadline);
-    deadline.tv_sec += kIdleReservationSeconds;
-    return ::sem_timedwait(&semaphore_, &deadline) == 0;
+    deadline.tv_sec += kIdleSeconds;
+    if (::sem_timedwait(&semaphore_, &deadline) == 0) return true;
+    // The allocator's cache of a sleeping thread would otherwise keep freed memory for ever.
+    if (&mallctl != nullptr) mallctl("thread.tcache.flush", nullptr, nullptr, nullptr, 0);
+    has_cached_memory_ = false;
+    return false;
   }
 
   sem_t semaphore_{};
   Callback job_;
   Poller poller_;
+  bool has_cached_memory_ = true;
 };
 
 void ThreadPool::submit(Callback job) {
