@@ -5,6 +5,7 @@ add_component(cli
             pagestore_client
             pagestore_config
             pagestore_node
+            pagestore_recovery
             pagestore_reference pagestore_wal_source
             CLI11::CLI11 nlohmann_json::nlohmann_json)
 

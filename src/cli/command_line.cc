@@ -21,6 +21,7 @@ constexpr int kUsageStatus = 2;
 const std::map<std::string, std::string> kGroupDescriptions{
     {"cluster", "Start, stop and inspect a cluster on this machine"},
     {"database", "Create, inspect and delete databases"},
+    {"metadata", "Recover the content of etcd"},
     {"node", "List, drain and remove servers"},
     {"page", "Read pages and fork sizes"},
     {"shard", "Split and move shards"},

@@ -5,12 +5,13 @@ namespace {
 
 constexpr Duration kRefreshTimeout = 500ms;
 
-Task<> forward_newer_route(Future<Result<DatabaseRoute>> future, uint64_t known_revision,
+Task<> forward_newer_route(Future<Result<DatabaseRoute>> future,
+                           DatabaseRoute::Version known_version,
                            std::shared_ptr<size_t> pending_count,
                            Promise<Result<DatabaseRoute>> promise) {
   Result<DatabaseRoute> route = co_await future;
   const bool is_decisive =
-      route ? route->revision > known_revision : route.error().code == ErrorCode::kNotFound;
+      route ? route->get_version() > known_version : route.error().code == ErrorCode::kNotFound;
   if (--*pending_count == 0 || is_decisive) promise.set_value(std::move(route));
 }
 
@@ -34,21 +35,22 @@ Task<Result<std::unique_ptr<Database>>> Client::open_database(std::string name) 
 }
 
 std::unique_ptr<Database> Client::make_database(DatabaseRoute route) {
-  RouteCache::Fetcher fetcher = [this, name = route.name](uint64_t known_revision) {
-    return fetch_route(name, known_revision);
+  RouteCache::Fetcher fetcher = [this, name = route.name](DatabaseRoute::Version known_version) {
+    return fetch_route(name, known_version);
   };
   return std::make_unique<Database>(runtime_, endpoint_, std::move(route), std::move(fetcher),
                                     options_.retry_timeout);
 }
 
 // Asks every seed at once, so that a paused or outdated one does not delay a failover.
-Task<Result<DatabaseRoute>> Client::fetch_route(std::string name, uint64_t known_revision) {
+Task<Result<DatabaseRoute>> Client::fetch_route(std::string name,
+                                                DatabaseRoute::Version known_version) {
   const Promise<Result<DatabaseRoute>> promise(runtime_);
   const auto pending_count = std::make_shared<size_t>(options_.seed_addresses.size());
   TaskGroup tasks;
   for (const Address& address : options_.seed_addresses) {
     tasks.spawn(forward_newer_route(endpoint_.call(address, GetRouteRequest{name}, kRefreshTimeout),
-                                    known_revision, pending_count, promise));
+                                    known_version, pending_count, promise));
   }
   co_return co_await promise.get_future();
 }

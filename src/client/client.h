@@ -65,7 +65,7 @@ class Client {
 
  private:
   std::unique_ptr<Database> make_database(DatabaseRoute route);
-  Task<Result<DatabaseRoute>> fetch_route(std::string name, uint64_t known_revision);
+  Task<Result<DatabaseRoute>> fetch_route(std::string name, DatabaseRoute::Version known_version);
 
   Runtime& runtime_;
   RpcEndpoint& endpoint_;

@@ -14,7 +14,7 @@ Status RouteCache::check_exists() const {
 }
 
 void RouteCache::update_route(DatabaseRoute route) {
-  if (route.revision <= route_.revision) return update_map(std::move(route.map));
+  if (route.get_version() <= route_.get_version()) return update_map(std::move(route.map));
   if (route.map.version < route_.map.version) route.map = std::move(route_.map);
   route_ = std::move(route);
   connect_to_staged_shards();
@@ -46,7 +46,7 @@ void RouteCache::request_refresh() {
 Task<> RouteCache::refresh() {
   // Callers may hold references into the route, so it must not change within their call.
   co_await yield_to_io(runtime_);
-  Result<DatabaseRoute> route = co_await fetch_route_(route_.revision);
+  Result<DatabaseRoute> route = co_await fetch_route_(route_.get_version());
   if (route && route->database_id == route_.database_id) {
     update_route(std::move(*route));
   } else if (route ? route->database_id > route_.database_id

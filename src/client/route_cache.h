@@ -14,7 +14,7 @@ namespace pagestore {
 class RouteCache {
  public:
   // Returns a route, if possible one with a revision above the argument.
-  using Fetcher = absl::AnyInvocable<Task<Result<DatabaseRoute>>(uint64_t)>;
+  using Fetcher = absl::AnyInvocable<Task<Result<DatabaseRoute>>(DatabaseRoute::Version)>;
   using AddressList = absl::InlinedVector<const Address*, 3>;
 
   RouteCache(Runtime& runtime, RpcEndpoint& endpoint, DatabaseRoute route, Fetcher fetch_route)

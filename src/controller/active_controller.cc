@@ -48,7 +48,8 @@ ActiveController::ActiveController(WorkerContext& worker, const ControllerOption
                catalog_,
                writer_,
                monitor_,
-               placer_} {}
+               placer_},
+      backups_(context_, term_, worker.history_guard) {}
 
 Task<Error> ActiveController::run() {
   tasks_.spawn(load_and_poll());
@@ -99,13 +100,17 @@ Task<Status> ActiveController::load_catalog() {
     on_database_change(nullptr, database.record);
   }
   is_loaded_ = true;
+  backups_.schedule_cluster_backup();
   tasks_.spawn(publisher_.publish_all_routes());
   co_return {};
 }
 
 void ActiveController::on_database_change(const DatabaseRecord* previous,
                                           const DatabaseRecord& current) {
-  if (is_loaded_) publisher_.publish_route(current);
+  if (is_loaded_) {
+    publisher_.publish_route(current);
+    backups_.schedule_cluster_backup();
+  }
   if (previous != nullptr) {
     publisher_.publish_route(*previous);
     report_failovers(*previous, current);
@@ -122,6 +127,7 @@ void ActiveController::on_database_change(const DatabaseRecord* previous,
 
 void ActiveController::on_server_change(const ServerRecord* previous, const ServerRecord& current) {
   const NodeRecord& node = current.node;
+  if (is_loaded_) backups_.schedule_cluster_backup();
   if (previous == nullptr || previous->node.incarnation != node.incarnation) {
     monitor_.watch_server(node);
   }

@@ -57,10 +57,11 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   ServerMonitor monitor_;
   Placer placer_;
   TermContext context_;
+  BackupWriter backups_;
   ServerRegistry registry_{context_};
   RoutePublisher publisher_{context_};
   Reconciler reconciler_{context_};
-  DatabaseLifecycle lifecycle_{context_};
+  DatabaseLifecycle lifecycle_{context_, backups_};
   SplitCoordinator splits_{context_};
   ShardMigrator migrator_{context_};
   WarmReplicaPolicy warm_replicas_{context_};
@@ -68,7 +69,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   HotStripePolicy hot_stripes_{context_, loads_};
   LoadBalancer load_balancer_{context_, loads_, hot_stripes_, splits_, migrator_};
   Rebalancer rebalancer_{context_, loads_, reconciler_, migrator_};
-  RetentionManager retention_{context_};
+  RetentionManager retention_{context_, backups_};
   TaskGroup tasks_;
 };
 

@@ -117,7 +117,8 @@ Task<Status> DatabaseLifecycle::wait_until_serving(DatabaseId database_id,
        database != nullptr && !database->log.is_created;
        database = context_.catalog.find_database(database_id)) {
     if (!co_await context_.writer.wait_for_change(deadline)) {
-      co_return make_error(ErrorCode::kTimeout, "the log of database_id={} has no leader yet",
+      co_return make_error(ErrorCode::kTimeout,
+                           "database_id={} has no log leader or no backup in the object store yet",
                            database_id);
     }
   }
@@ -158,6 +159,12 @@ Task<Result<EmptyResponse>> DatabaseLifecycle::delete_database(DeleteDatabaseReq
     status = co_await context_.writer.confirm_term();
   }
   CO_RETURN_IF_ERROR(status);
+  // Otherwise a recovery of the metadata would bring the database back.
+  const auto saved = co_await backups_.save_database(request.database_id);
+  if (!saved && saved.error().code != ErrorCode::kNotFound) {
+    co_return make_error(ErrorCode::kUnavailable, "the deletion is not in the backup yet: {}",
+                         saved.error());
+  }
   co_return EmptyResponse{};
 }
 
@@ -170,7 +177,7 @@ void DatabaseLifecycle::on_database_change(const DatabaseRecord* previous,
   }
 }
 
-// Sets is_created once the log has a committed entry.
+// Sets is_created once the log has a committed entry and the database has a backup.
 Task<> DatabaseLifecycle::confirm_log_start(DatabaseId database_id) {
   co_await yield_to_io(context_.runtime);  // The leader gets its route first.
   const auto mark_created = [](CatalogWriter::DatabaseEdit& edit) -> Status {
@@ -180,6 +187,7 @@ Task<> DatabaseLifecycle::confirm_log_start(DatabaseId database_id) {
   Backoff backoff(context_.runtime, 100ms, 5s);
   while (context_.catalog.find_database(database_id) != nullptr) {
     if (co_await context_.call_log_leader(GetLogStatusRequest{database_id}, TimePoint::max()) &&
+        co_await backups_.save_database(database_id) &&
         co_await context_.writer.update_database(database_id, mark_created)) {
       co_return;
     }
@@ -189,6 +197,7 @@ Task<> DatabaseLifecycle::confirm_log_start(DatabaseId database_id) {
 
 Task<Status> DatabaseLifecycle::delete_stored_data(DatabaseId database_id) {
   const Semaphore::Permit permit = co_await purge_permits_.acquire();
+  CO_RETURN_IF_ERROR(co_await backups_.save_database(database_id));
   CO_RETURN_IF_ERROR(co_await delete_pointers(context_, database_id));
   co_return co_await delete_objects(context_, database_id);
 }
@@ -208,7 +217,8 @@ Task<> DatabaseLifecycle::purge_database(DatabaseId database_id) {
     edit.erases_record = true;
     return {};
   };
-  while (!co_await context_.writer.update_deleted_database(database_id, erase_record)) {
+  while (!co_await backups_.remove_database(database_id) ||
+         !co_await context_.writer.update_deleted_database(database_id, erase_record)) {
     co_await sleep_for(context_.runtime, 1s);
   }
 }

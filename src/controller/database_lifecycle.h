@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/term_context.h"
+#include "controller/backup_writer.h"
 #include "protocol/controller_messages.h"
 
 namespace pagestore {
@@ -11,7 +11,8 @@ Status validate_database_name(std::string_view name);
 // Creates and deletes databases, and completes what an earlier controller began.
 class DatabaseLifecycle {
  public:
-  explicit DatabaseLifecycle(const TermContext& context) : context_(context) {}
+  DatabaseLifecycle(const TermContext& context, BackupWriter& backups)
+      : context_(context), backups_(backups) {}
 
   Task<Result<DatabaseRoute>> create_database(CreateDatabaseRequest request);
   Task<Result<EmptyResponse>> delete_database(DeleteDatabaseRequest request);
@@ -27,6 +28,7 @@ class DatabaseLifecycle {
   Task<Status> delete_stored_data(DatabaseId database_id);
 
   const TermContext& context_;
+  BackupWriter& backups_;
   Semaphore purge_permits_{context_.runtime, 8};
   TaskGroup tasks_;
 };

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "base/test_hook.h"
 #include "controller/retention_rules.h"
 #include "storage/shard_store.h"
 
@@ -12,7 +13,9 @@ constexpr uint64_t kMaxLeaseSeconds = 30ULL * 24 * 3600;
 // Spreads the first rounds after a takeover: 100 databases a second.
 constexpr Duration kTakeoverRoundSpacing = 10ms;
 
-Task<Result<CollectionRoots>> load_roots(const TermContext& context, DatabaseId database_id) {
+// The roots are those of the backup, which therefore keeps its objects.
+Task<Result<CollectionRoots>> load_roots(const TermContext& context, BackupWriter& backups,
+                                         DatabaseId database_id) {
   const DatabaseRecord* database = context.catalog.find_database(database_id);
   if (database == nullptr) co_return make_missing_database_error(database_id);
   // Removal is permanent, so even the catalog of a superseded controller is safe for this.
@@ -21,7 +24,7 @@ Task<Result<CollectionRoots>> load_roots(const TermContext& context, DatabaseId 
     if (database->find_shard(shard.id) == nullptr) roots.removed_shard_ids.push_back(shard.id);
   }
   CO_ASSIGN_OR_RETURN(std::vector<ShardPointer> pointers,
-                      co_await load_manifest_pointers(context.metadata_store, database_id));
+                      co_await backups.save_database(database_id));
   for (ShardPointer& entry : pointers) {
     roots.pointers.emplace_back(entry.shard_id, std::move(entry.pointer));
   }
@@ -30,7 +33,8 @@ Task<Result<CollectionRoots>> load_roots(const TermContext& context, DatabaseId 
 
 }  // namespace
 
-RetentionManager::RetentionManager(const TermContext& context) : context_(context) {
+RetentionManager::RetentionManager(const TermContext& context, BackupWriter& backups)
+    : context_(context), backups_(backups) {
   tasks_.spawn(dispatch_rounds());
 }
 
@@ -45,6 +49,9 @@ Task<Result<EmptyResponse>> RetentionManager::lease_lsn(LeaseLsnRequest request)
         const TimedLsn lease{now_ms + 1000 * request.duration_seconds, request.lsn};
         return add_lease(edit.record.retention, lease, now_ms);
       }));
+  if (request.duration_seconds > kMaxUnsavedLeaseSeconds) {
+    CO_RETURN_IF_ERROR(co_await backups_.save_database(request.database_id));
+  }
   co_return EmptyResponse{};
 }
 
@@ -150,6 +157,9 @@ Task<Status> RetentionManager::maintain_database(DatabaseId database_id, Databas
         }
         return {};
       }));
+  if (!backups_.has_saved(database_id)) {
+    CO_RETURN_IF_ERROR(co_await backups_.save_database(database_id));
+  }
   CO_RETURN_IF_ERROR(co_await release_log(database_id, state, pointers));
   co_return co_await collect_garbage(database_id, state, pointers);
 }
@@ -161,6 +171,10 @@ Task<Status> RetentionManager::release_log(DatabaseId database_id, DatabaseState
   if (database == nullptr) co_return make_missing_database_error(database_id);
   const std::pair bound(find_min_published_index(*database, pointers), database->retention.lsn);
   if (bound.first == 0 || bound.second == Lsn{} || bound == state.released_bound) co_return {};
+  // Its pointers are at or after these, so the backup keeps the log that it needs.
+  if (!is_test_hook_active("defect.controller.release_without_backup")) {
+    CO_RETURN_IF_ERROR(co_await backups_.save_database(database_id));
+  }
   CO_RETURN_IF_ERROR(co_await context_.call_log_leader(
       ReleaseLogRequest{database_id, bound.first, bound.second}, context_.runtime.get_time() + 2s));
   state.released_bound = bound;
@@ -179,10 +193,11 @@ Task<Status> RetentionManager::collect_garbage(DatabaseId database_id, DatabaseS
     state.needs_round = true;
     co_return {};
   }
-  CO_ASSIGN_OR_RETURN(
-      const size_t deleted_count,
-      co_await collect_objects(context_.runtime, context_.object_store, database_id,
-                               [this, database_id] { return load_roots(context_, database_id); }));
+  CO_ASSIGN_OR_RETURN(const size_t deleted_count,
+                      co_await collect_objects(context_.runtime, context_.object_store, database_id,
+                                               [this, database_id] {
+                                                 return load_roots(context_, backups_, database_id);
+                                               }));
   get_counter("controller_collected_objects_total", "Unreferenced objects deleted")
       .Increment(static_cast<double>(deleted_count));
   state.collected_version = version;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "controller/term_context.h"
+#include "controller/backup_writer.h"
 #include "metadata/worker_catalog.h"
 #include "protocol/controller_messages.h"
 
@@ -10,7 +10,7 @@ namespace pagestore {
 // it changes, and afterwards one round for each sample that leaves its window; then none.
 class RetentionManager {
  public:
-  explicit RetentionManager(const TermContext& context);
+  RetentionManager(const TermContext& context, BackupWriter& backups);
 
   Task<Result<EmptyResponse>> lease_lsn(LeaseLsnRequest request);
 
@@ -42,6 +42,7 @@ class RetentionManager {
                                const std::vector<ShardPointer>& pointers);
 
   const TermContext& context_;
+  BackupWriter& backups_;
   std::map<DatabaseId, DatabaseState> states_;
   absl::btree_set<std::pair<TimePoint, DatabaseId>> schedule_;
   Signal signal_{context_.runtime};

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/test_hook.h"
+#include "metadata/recovery_records.h"
 #include "protocol/admin_messages.h"
 
 namespace pagestore {
@@ -43,9 +44,12 @@ Task<Term> Term::acquire(WorkerContext& context, const ControllerOptions& option
     const TermRecord record{.node_name = context.node.name,
                             .incarnation = context.node.incarnation,
                             .term = current->record.term + 1,
-                            .last_database_id = current->record.last_database_id};
+                            .last_database_id = current->record.last_database_id,
+                            .term_id = runtime.get_random() | 1};
     const Result<uint64_t> revision = co_await context.metadata_store.commit(
-        {{{kTermKey, seen_revision}}, {{kTermKey, encode_record(record)}}});
+        {{{kTermKey, seen_revision}, {kRecoveryKey, 0}},
+         {{kTermKey, encode_record(record)},
+          {make_ended_term_key(current->record.term), encode_record(current->record)}}});
     if (revision) co_return Term(context, record, *revision);
   }
 }
@@ -67,6 +71,7 @@ Task<Result<uint64_t>> Term::commit(Transaction transaction) {
     if (revision) {
       revision_ = *revision;
       committed_database_id_ = proposed.last_database_id;
+      committed_position_ = get_history_position(proposed);
       commit_time_ = context_.runtime.get_time();
     }
     if (revision || !is_transient(revision.error().code)) co_return revision;

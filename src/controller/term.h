@@ -3,7 +3,7 @@
 #pragma once
 
 #include "controller/controller_options.h"
-#include "metadata/records.h"
+#include "metadata/history.h"
 #include "metadata/worker_context.h"
 
 namespace pagestore {
@@ -28,6 +28,7 @@ class Term {
 
   [[nodiscard]] uint64_t get_number() const { return record_.term; }
   [[nodiscard]] uint64_t get_revision() const { return revision_; }
+  [[nodiscard]] HistoryPosition get_committed_position() const { return committed_position_; }
   [[nodiscard]] TimePoint get_commit_time() const { return commit_time_; }
 
  private:
@@ -43,6 +44,7 @@ class Term {
   TermRecord record_;
   uint64_t revision_;
   uint64_t committed_database_id_ = record_.last_database_id;
+  HistoryPosition committed_position_ = get_history_position(record_);
   TimePoint commit_time_;
 };
 

@@ -19,6 +19,17 @@ void flip_journal_bit(LogScenario& log, size_t server_index, uint64_t offset) {
   log.servers[server_index].start();
 }
 
+// Returns the size of each membership in the log.
+std::vector<size_t> list_voter_counts(LogScenario& log) {
+  std::vector<size_t> voter_counts;
+  for (const auto& [index, entry] : log.history.logs[kDatabaseId]) {
+    if (const auto* membership = std::get_if<MembershipEntry>(&entry.body)) {
+      voter_counts.push_back(membership->voters.size());
+    }
+  }
+  return voter_counts;
+}
+
 TEST(VoteCountTest, QuorumIsCurrentMajorityOrAllButOneLostVoter) {
   EXPECT_TRUE((VoteCount{.current_count = 2, .missing_count = 1}.is_quorum()));
   EXPECT_TRUE((VoteCount{.recovering_count = 3, .missing_learner_count = 1}.is_quorum()));
@@ -147,13 +158,7 @@ TEST(LogFailoverTest, MemberIsReplacedThroughLearner) {
   log.servers[3].node.resume();
   log.expect_complete_log(3);
   EXPECT_TRUE(log.ping(0).logs.at(0).has_desired_members);
-  std::vector<size_t> voter_counts;
-  for (const auto& [index, entry] : log.history.logs[kDatabaseId]) {
-    if (const auto* membership = std::get_if<MembershipEntry>(&entry.body)) {
-      voter_counts.push_back(membership->voters.size());
-    }
-  }
-  EXPECT_EQ(voter_counts, (std::vector<size_t>{3, 4, 3}));
+  EXPECT_EQ(list_voter_counts(log), (std::vector<size_t>{3, 4, 3}));
 }
 
 // Server 0 has left the log, server 1 is rolled back to before that, and server 2 never saw it.
@@ -332,13 +337,7 @@ TEST(LogFailoverTest, LostVoterLeavesBeforeItsSuccessorVotes) {
     placement.leaving_members = {std::exchange(placement.members[2], log.servers[3].get_member())};
   });
   log.expect_complete_log(3);
-  std::vector<size_t> voter_counts;
-  for (const auto& [index, entry] : log.history.logs[kDatabaseId]) {
-    if (const auto* membership = std::get_if<MembershipEntry>(&entry.body)) {
-      voter_counts.push_back(membership->voters.size());
-    }
-  }
-  EXPECT_EQ(voter_counts, (std::vector<size_t>{3, 2, 3}));
+  EXPECT_EQ(list_voter_counts(log), (std::vector<size_t>{3, 2, 3}));
 }
 
 TEST(LogFailoverTest, TransientReadErrorDoesNotCountAsSecondLostDisk) {

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "log/entry_reader.h"
 #include "log/journal_replay.h"
+#include "metadata/history_guard.h"
 #include "metadata/worker_catalog.h"
 
 namespace pagestore {
@@ -31,6 +32,7 @@ ReplicaTable::ReplicaTable(LogEnvironment& environment)
 
 Task<> ReplicaTable::load() {
   co_await recover_journal();
+  co_await report_logs_during_recovery(environment_.context, [this] { return list_stored_logs(); });
   co_await load_routes();
   environment_.tasks.spawn(request_handshakes());
   environment_.tasks.spawn(repair_suspect_entries());
@@ -59,6 +61,18 @@ Task<> ReplicaTable::recover_journal() {
     logs_[database_id].replica = replica;
     if (logs_.size() % kLogsPerYield == 0) co_await yield_to_io(environment_.runtime);
   }
+}
+
+std::vector<StoredLog> ReplicaTable::list_stored_logs() const {
+  std::vector<StoredLog> stored_logs;
+  for (const auto& [database_id, log] : logs_) {
+    const auto& [tail, map, voters] = log.replica->get_last_state();
+    if (!voters) continue;
+    const std::shared_ptr<const ShardMap>& committed_map = log.replica->get_committed_state().map;
+    stored_logs.push_back({database_id, tail.position, tail.first_index, tail.writer_epoch, *voters,
+                           map ? *map : ShardMap{}, committed_map ? committed_map->version : 0});
+  }
+  return stored_logs;
 }
 
 Task<> ReplicaTable::load_routes() {
@@ -124,7 +138,11 @@ Task<> ReplicaTable::join_log(DatabaseId database_id) {
   while (true) {
     Result<DatabaseRoute> current = co_await confirm_route(environment_.context.metadata_store,
                                                            joining_routes_.at(database_id));
-    if (!current && current.error().code != ErrorCode::kNotFound) {
+    // An etcd from before this join would make the worker drop the replica at its next start.
+    HistoryGuard* guard = environment_.context.history_guard;
+    const bool needs_save = current && guard != nullptr;
+    if ((!current && current.error().code != ErrorCode::kNotFound) ||
+        (needs_save && !co_await guard->save_position())) {
       co_await backoff.sleep();
       continue;
     }
@@ -145,6 +163,11 @@ void ReplicaTable::apply_route(DatabaseRoute route, RouteOrigin origin) {
   Log& log = logs_[database_id];
   if (!log.replica) log.replica = create_replica(route, origin);
   log.revision = route.revision;
+  // After a restart the promised epoch comes from etcd, which must not have lost it.
+  if (HistoryGuard* guard = environment_.context.history_guard;
+      guard != nullptr && route.log.epoch > log.replica->get_promised_epoch()) {
+    guard->schedule_position_save();
+  }
   log.replica->set_route(std::move(route));
   update_leader(log);
   if (needs_handshake(*log.replica)) watch_recovery(database_id);

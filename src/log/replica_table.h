@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include "log/leader.h"
+#include "metadata/recovery_records.h"
 
 namespace pagestore {
 
@@ -44,6 +45,7 @@ class ReplicaTable {
   enum class RouteOrigin : uint8_t { kStart, kLater };
 
   Task<> recover_journal();
+  [[nodiscard]] std::vector<StoredLog> list_stored_logs() const;
   Task<> load_routes();
   Task<> repair_suspect_entries();
 

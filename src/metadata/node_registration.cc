@@ -4,16 +4,20 @@
 #include <cctype>
 
 #include "base/log.h"
+#include "metadata/backup.h"
+#include "metadata/record_file.h"
+#include "metadata/recovery_records.h"
 
 namespace pagestore {
 namespace {
 
 constexpr size_t kMaxIdentifierLength = 63;
-constexpr size_t kMaxIdentityBytes = 4 * kKiB;
-constexpr Format kIdentityFormat{"PSID", 1};
+constexpr const char* kIdentityFileName = "/identity";
 
 // The content of the file "identity" in a data directory.
 struct DiskIdentity {
+  static constexpr Format kFormat{"PSID", 1};
+
   std::string cluster_uuid;
   std::string disk_uuid;
   std::string node_name;
@@ -26,28 +30,9 @@ std::string generate_uuid(Runtime& runtime) {
   return fmt::format("{:016x}{:016x}", high, runtime.get_random());
 }
 
-Task<Result<std::optional<DiskIdentity>>> load_identity(Disk& disk, std::string data_directory) {
-  const std::string path = data_directory + "/identity";
-  const Result<std::shared_ptr<File>> file = co_await disk.open(path, {});
-  if (!file && file.error().code == ErrorCode::kNotFound) co_return std::nullopt;
-  if (!file) co_return Failure(file.error());
-  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await (*file)->read(0, kMaxIdentityBytes));
-  Result<DiskIdentity> identity = decode_versioned<DiskIdentity>(kIdentityFormat, bytes);
-  if (!identity) {
-    co_return make_error(ErrorCode::kCorruption, "{}: {}", path, identity.error().message);
-  }
-  co_return std::move(*identity);
-}
-
-Task<Status> store_identity(Disk& disk, std::string data_directory, DiskIdentity identity) {
-  const std::string temporary_path = data_directory + "/identity.new";
-  CO_RETURN_IF_ERROR(co_await disk.create_directories(data_directory));
-  CO_RETURN_IF_ERROR(co_await disk.remove(temporary_path));
-  CO_ASSIGN_OR_RETURN(const auto file, co_await disk.open(temporary_path, {.creates_file = true}));
-  CO_RETURN_IF_ERROR(co_await file->write(0, {encode_versioned(kIdentityFormat, identity)}));
-  CO_RETURN_IF_ERROR(co_await file->sync());
-  CO_RETURN_IF_ERROR(co_await disk.rename(temporary_path, data_directory + "/identity"));
-  co_return co_await disk.sync_directory(data_directory);
+Task<Result<std::optional<DiskIdentity>>> load_identity(Disk& disk,
+                                                        const std::string& data_directory) {
+  return load_record_file<DiskIdentity>(disk, data_directory + kIdentityFileName);
 }
 
 Status check_identity(const DiskIdentity& identity, const NodeRegistration& registration,
@@ -64,15 +49,19 @@ Status check_identity(const DiskIdentity& identity, const NodeRegistration& regi
   if (identity.cluster_uuid != cluster_uuid) {
     return make_error(ErrorCode::kInvalidArgument,
                       "data directory {} belongs to cluster_uuid={}, but etcd has cluster_uuid={}: "
-                      "it is another cluster's etcd, or it has lost its data",
-                      registration.data_directory, identity.cluster_uuid, cluster_uuid);
+                      "it is another cluster's etcd, or it has lost its data; check --etcd, or run "
+                      "`pagestore metadata recover`",
+                      registration.data_directory, identity.cluster_uuid,
+                      cluster_uuid.empty() ? "none" : cluster_uuid);
   }
   return {};
 }
 
-Task<Result<std::string>> load_or_create_cluster_uuid(Runtime& runtime, MetadataStore& store) {
+// Returns an empty string if etcd has no cluster and may_create is false.
+Task<Result<std::string>> load_cluster_uuid(Runtime& runtime, MetadataStore& store,
+                                            bool may_create) {
   CO_ASSIGN_OR_RETURN(auto cluster, co_await load_record<ClusterRecord>(store, kClusterKey));
-  if (cluster.revision == 0) {
+  if (cluster.revision == 0 && may_create) {
     cluster.record.uuid = generate_uuid(runtime);
     CO_RETURN_IF_ERROR(co_await store.commit(
         {{{kClusterKey, 0}}, {{kClusterKey, encode_record(cluster.record)}}}));
@@ -85,28 +74,36 @@ Task<Result<NodeIdentity>> try_register_node(Runtime& runtime, MetadataStore& st
   Disk& disk = runtime.get_disk();
   const std::string key = make_node_key(registration.name);
   const auto worker_count = static_cast<uint32_t>(registration.worker_addresses.size());
-  CO_ASSIGN_OR_RETURN(const auto uuid, co_await load_or_create_cluster_uuid(runtime, store));
+  CO_ASSIGN_OR_RETURN(auto identity, co_await load_identity(disk, registration.data_directory));
+  CO_ASSIGN_OR_RETURN(const auto term, co_await load_record<TermRecord>(store, kTermKey));
+  if (!identity && term.revision == 0 && registration.object_store != nullptr) {
+    CO_RETURN_IF_ERROR(co_await check_cluster_backup(store, *registration.object_store));
+  }
+  CO_ASSIGN_OR_RETURN(const auto uuid, co_await load_cluster_uuid(runtime, store, !identity));
   CO_ASSIGN_OR_RETURN(const auto previous, co_await load_record<NodeRecord>(store, key));
   if (previous.revision != 0 && previous.record.role != registration.role) {
     co_return make_error(ErrorCode::kInvalidArgument, "node name '{}' belongs to a {}, not a {}",
                          registration.name, previous.record.role, registration.role);
   }
-  CO_ASSIGN_OR_RETURN(auto identity, co_await load_identity(disk, registration.data_directory));
   if (!identity) {
     identity = {uuid, generate_uuid(runtime), registration.name, registration.role, worker_count};
-    CO_RETURN_IF_ERROR(co_await store_identity(disk, registration.data_directory, *identity));
+    CO_RETURN_IF_ERROR(co_await disk.create_directories(registration.data_directory));
+    CO_RETURN_IF_ERROR(co_await store_record_file(
+        disk, registration.data_directory + kIdentityFileName, *identity));
   }
   CO_RETURN_IF_ERROR(check_identity(*identity, registration, uuid));
   for (uint32_t index = 0; index < worker_count; ++index) {
     CO_RETURN_IF_ERROR(
         co_await disk.create_directories(get_worker_directory(registration.data_directory, index)));
   }
-  const NodeRecord node{.name = registration.name,
-                        .role = registration.role,
-                        .zone = registration.zone,
-                        .disk_uuid = identity->disk_uuid,
-                        .incarnation = previous.record.incarnation + 1,
-                        .worker_addresses = registration.worker_addresses};
+  const NodeRecord node{
+      .name = registration.name,
+      .role = registration.role,
+      .zone = registration.zone,
+      .disk_uuid = identity->disk_uuid,
+      .incarnation =
+          std::max(previous.record.incarnation, get_generation_base(term.record.term)) + 1,
+      .worker_addresses = registration.worker_addresses};
   CO_ASSIGN_OR_RETURN(
       const uint64_t revision,
       co_await store.commit({{{key, previous.revision}},
@@ -149,7 +146,11 @@ Task<Result<NodeIdentity>> register_node(Runtime& runtime, MetadataStore& store,
   TimePoint warning_time = runtime.get_time() + 1s;
   while (true) {
     Result<NodeIdentity> identity = co_await try_register_node(runtime, store, registration);
-    if (identity) co_return identity;
+    if (identity) {
+      // A log server's workers take part in a recovery.
+      if (registration.role != NodeRole::kLogServer) co_await wait_until_recovered(runtime, store);
+      co_return identity;
+    }
     const ErrorCode code = identity.error().code;
     if (code != ErrorCode::kConflict && !is_transient(code)) co_return identity;
     if (runtime.get_time() >= warning_time) {

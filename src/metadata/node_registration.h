@@ -13,6 +13,8 @@ struct NodeRegistration {
   std::string zone;
   std::string data_directory;
   std::vector<Address> worker_addresses;
+  // If set, a new data directory joins no etcd without a term while this holds a cluster's backup.
+  ObjectStore* object_store = nullptr;
 };
 
 // Names of nodes and zones have 1 to 63 characters of [A-Za-z0-9._-]. kind is for the message.

@@ -43,6 +43,19 @@ std::vector<WorkerId> DatabaseRecord::list_workers() const {
   return workers;
 }
 
+template <>
+Result<TermRecord> decode_value(const Buffer& value) {
+  const Result<Buffer> first_version = remove_envelope({TermRecord::kFormat.magic, 1}, value);
+  if (!first_version) return decode_versioned<TermRecord>(TermRecord::kFormat, value);
+  Bytes content(*first_version);
+  append_encoded(content, TermRecord{}.term_id);
+  return decode<TermRecord>(std::move(content));
+}
+
+std::string make_ended_term_key(uint64_t term) {
+  return fmt::format("pagestore/ended-terms/{}", term);
+}
+
 std::string make_node_key(const std::string& node_name) { return kNodePrefix + node_name; }
 
 std::string make_server_key(const std::string& node_name) { return kServerPrefix + node_name; }
@@ -52,7 +65,7 @@ std::string make_database_key(DatabaseId database_id) {
 }
 
 std::string make_pointer_prefix(DatabaseId database_id) {
-  return fmt::format("pagestore/pointers/{}/", database_id);
+  return fmt::format("{}{}/", kPointerPrefix, database_id);
 }
 
 std::string make_pointer_key(DatabaseId database_id, ShardId shard_id) {

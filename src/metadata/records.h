@@ -37,13 +37,15 @@ struct NodeRecord {
 
 // Names the active controller. Each of its transactions compares and rewrites this record.
 struct TermRecord {
-  static constexpr Format kFormat{"PSTM", 1};
+  static constexpr Format kFormat{"PSTM", 2};
 
   std::string node_name;
   uint64_t incarnation = 0;
   uint64_t term = 0;
   uint64_t transaction_count = 0;  // Within the term.
   uint64_t last_database_id = 0;
+  // Random, so that equal terms of two histories differ. 0 in version 1, which lacks the field.
+  uint64_t term_id = 0;
 
   friend bool operator==(const TermRecord&, const TermRecord&) = default;
 };
@@ -163,11 +165,14 @@ constexpr const char* kTermKey = "pagestore/term";
 // Rewritten by each registration, so that the controller polls one key instead of all nodes.
 constexpr const char* kRegistrationKey = "pagestore/registration";
 constexpr const char* kNodePrefix = "pagestore/nodes/";
+constexpr const char* kPointerPrefix = "pagestore/pointers/";
 // Covers the next two, so that one listing returns them at one revision.
 constexpr const char* kRoutingPrefix = "pagestore/routing/";
 constexpr const char* kDatabasePrefix = "pagestore/routing/databases/";
 constexpr const char* kServerPrefix = "pagestore/routing/servers/";
 
+// Holds the last TermRecord of a term that has been replaced.
+[[nodiscard]] std::string make_ended_term_key(uint64_t term);
 [[nodiscard]] std::string make_node_key(const std::string& node_name);
 [[nodiscard]] std::string make_server_key(const std::string& node_name);
 [[nodiscard]] std::string make_database_key(DatabaseId database_id);
@@ -185,10 +190,17 @@ template <typename Record>
   return std::string(to_text(encode_versioned(Record::kFormat, record)));
 }
 
+// A record with earlier versions has a specialization that also reads those.
+template <typename Record>
+Result<Record> decode_value(const Buffer& value) {
+  return decode_versioned<Record>(Record::kFormat, value);
+}
+template <>
+Result<TermRecord> decode_value(const Buffer& value);
+
 template <typename Record>
 Result<Stored<Record>> decode_record(const KeyValue& entry) {
-  Result<Record> record =
-      decode_versioned<Record>(Record::kFormat, Buffer::copy_from(to_bytes(entry.value)));
+  Result<Record> record = decode_value<Record>(Buffer::copy_from(to_bytes(entry.value)));
   if (!record) {
     return make_error(ErrorCode::kCorruption, "etcd key {}: {}", entry.key, record.error().message);
   }

@@ -9,6 +9,8 @@
 
 namespace pagestore {
 
+class HistoryGuard;
+
 // One start of one node, as registered in etcd.
 struct NodeIdentity {
   std::string name;
@@ -26,7 +28,8 @@ struct WorkerContext {
   ObjectStore& object_store;
   NodeIdentity node;
   uint32_t worker_index = 0;
-  std::string data_directory;  // This worker's own; it exists.
+  std::string data_directory;             // This worker's own; it exists.
+  HistoryGuard* history_guard = nullptr;  // metadata_store; null in tests of one component.
 
   [[nodiscard]] bool is_at(const WorkerLocation& location) const {
     return location.node_name == node.name && location.worker_index == worker_index;

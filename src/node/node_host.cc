@@ -137,6 +137,9 @@ class NodeHost {
                      AdminServer::start(plan.host, plan.get_port(worker_count),
                                         [this] { return check_health_from_any_thread(); }));
     ASSIGN_OR_RETURN(const auto store, open_etcd_store(runtime_, options_.etcd_endpoints));
+    ASSIGN_OR_RETURN(const auto object_store,
+                     open_object_store(runtime_, options_.object_store_location));
+    registration.object_store = object_store.get();
     ASSIGN_OR_RETURN(const NodeIdentity identity,
                      runtime_.run_task(register_node(runtime_, *store, registration)));
     for (const auto& worker : workers_) worker->start_serving(identity);

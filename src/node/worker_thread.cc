@@ -1,10 +1,20 @@
 #include "node/worker_thread.h"
 
+#include "base/log.h"
 #include "metadata/etcd_store.h"
+#include "metadata/history_guard.h"
 #include "metadata/node_registration.h"
 #include "net/system_runtime.h"
 
 namespace pagestore {
+namespace {
+
+[[noreturn]] void exit_with_error(const Error& error) {
+  log_error("etcd_refused", {{"error", error.message}});
+  std::_Exit(1);
+}
+
+}  // namespace
 
 WorkerThread::WorkerThread(const NodeOptions& options, uint32_t worker_index,
                            Address listen_address)
@@ -33,14 +43,18 @@ Status WorkerThread::run(const Address& listen_address) {
 
   std::optional<NodeIdentity> identity = identity_.get_future().get();
   if (!identity) return {};
-  WorkerContext context{
-      .runtime = *runtime,
-      .endpoint = *endpoint,
-      .metadata_store = *metadata_store,
-      .object_store = *object_store,
-      .node = std::move(*identity),
-      .worker_index = worker_index_,
-      .data_directory = get_worker_directory(options_.data_directory, worker_index_)};
+  const std::string directory = get_worker_directory(options_.data_directory, worker_index_);
+  HistoryGuard history_guard(
+      *runtime, *metadata_store, *object_store,
+      {options_.role, identity->incarnation, worker_index_, directory, exit_with_error});
+  WorkerContext context{.runtime = *runtime,
+                        .endpoint = *endpoint,
+                        .metadata_store = history_guard,
+                        .object_store = *object_store,
+                        .node = std::move(*identity),
+                        .worker_index = worker_index_,
+                        .data_directory = directory,
+                        .history_guard = &history_guard};
   const auto worker = create_role_worker(options_.role, context, options_.role_options);
   while (true) runtime->run();
 }

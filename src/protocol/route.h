@@ -80,6 +80,10 @@ struct DatabaseRoute {
   // The etcd revision of the database's record alone; 0 if it is unknown.
   uint64_t record_revision = 0;
 
+  // Orders routes also across a recovery of the metadata, which raises epochs and lowers revisions.
+  using Version = std::pair<uint64_t, uint64_t>;
+  [[nodiscard]] Version get_version() const { return {log.epoch, revision}; }
+
   // Return nullptr if there is none.
   [[nodiscard]] const ShardPlacement* find_placement(ShardId shard_id) const {
     for (const ShardPlacement& placement : shards) {

@@ -25,7 +25,7 @@ class HostedDatabase {
   void update_map(ShardMap map) { client_.get_route_cache().update_map(std::move(map)); }
 
  private:
-  static Task<Result<DatabaseRoute>> report_no_route(uint64_t /*known_revision*/) {
+  static Task<Result<DatabaseRoute>> report_no_route(DatabaseRoute::Version /*known_version*/) {
     co_return make_error(ErrorCode::kUnavailable, "the controller sends routes unasked");
   }
 

@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED GLOBAL)
 pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET GLOBAL jemalloc)
 add_component(cluster_simulation
-  LIBRARIES pagestore_checker pagestore_node pagestore_simulation
+  LIBRARIES pagestore_checker pagestore_node pagestore_recovery pagestore_simulation
   TEST_LIBRARIES pagestore_hooks)
 target_link_libraries(simulate_cluster PRIVATE pagestore_hooks CLI11::CLI11)
 if(NOT PAGESTORE_SANITIZERS)
@@ -14,6 +14,7 @@ set_tests_properties(simulated_seeds PROPERTIES PROCESSORS 4)
 # Each test ends at the first seed that exposes its planted defect.
 foreach(defect
     controller.decide_split_outside_log controller.write_without_term
+    controller.release_without_backup metadata.accept_any_history
     log.acknowledge_before_sync log.ignore_writer_fencing log.skip_previous_entry_check
     log.vote_while_recovering router.drop_fsm_candidates router.drop_vm_clears
     shard.serve_above_cutover shard.skip_position_check shard.skip_replay_wait

@@ -11,7 +11,7 @@
 #include <thread>
 
 #include "tests/hooks/hooks.h"
-#include "tests/simulation/cluster_run.h"
+#include "tests/simulation/simulation_run.h"
 
 namespace pagestore::simulation {
 namespace {
@@ -46,8 +46,8 @@ struct Progress {
 bool run_seed(const Options& options, Progress::Job& job) {
   const itimerval timeout{.it_value = {.tv_sec = kSeedCpuTimeoutSeconds}};
   ::setitimer(ITIMER_PROF, &timeout, nullptr);
-  RunResult result = run_cluster(job.seed, options.log_level);
-  if (options.checks_determinism && run_cluster(job.seed).trace_hash != result.trace_hash) {
+  RunResult result = run_simulation(job.seed, options.log_level);
+  if (options.checks_determinism && run_simulation(job.seed).trace_hash != result.trace_hash) {
     result.violations.push_back({"determinism", "a second run has another trace hash"});
   }
   job.statistics += result.statistics;

@@ -17,7 +17,8 @@ SimulatedServer::SimulatedServer(Simulator& simulator, const std::string& name, 
       registration_{.name = name,
                     .role = role,
                     .zone = options.zone.empty() ? name : options.zone,
-                    .data_directory = kDataDirectory} {
+                    .data_directory = kDataDirectory,
+                    .object_store = &node_.get_object_store()} {
   for (uint32_t index = 0; index < worker_count; ++index) {
     registration_.worker_addresses.push_back(fmt::format("{}:{}", name, index + 1));
   }
@@ -35,6 +36,7 @@ void SimulatedServer::destroy() {
 
 void SimulatedServer::crash(CrashKind kind) {
   is_running_ = false;
+  stop_cause_.reset();
   node_.crash(kind, [this] {
     startup_task_.cancel_all();
     workers_.clear();
@@ -60,9 +62,14 @@ void SimulatedServer::add_worker(const NodeIdentity& identity, uint32_t worker_i
   Worker& worker = workers_.emplace_back();
   worker.endpoint = RpcEndpoint::create(runtime);
   CHECK(worker.endpoint->listen(registration_.worker_addresses[worker_index]));
-  WorkerContext& context = worker.context.emplace(
-      runtime, *worker.endpoint, node_.get_metadata_store(), node_.get_object_store(), identity,
-      worker_index, get_worker_directory(kDataDirectory, worker_index));
+  const std::string directory = get_worker_directory(kDataDirectory, worker_index);
+  HistoryGuard& guard = worker.history_guard.emplace(
+      runtime, node_.get_metadata_store(), node_.get_object_store(),
+      HistoryGuard::Options{registration_.role, identity.incarnation, worker_index, directory,
+                            [this](const Error& error) { stop_cause_ = error; }});
+  WorkerContext& context =
+      worker.context.emplace(runtime, *worker.endpoint, guard, node_.get_object_store(), identity,
+                             worker_index, directory, &guard);
   worker.role_worker =
       create_role_worker(registration_.role, context,
                          {options_.controller, options_.log, options_.stream, options_.shard});

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "metadata/history_guard.h"
 #include "metadata/node_registration.h"
 #include "node/role_worker.h"
 #include "simulation/simulator.h"
@@ -31,6 +32,8 @@ class SimulatedServer {
   void crash(CrashKind kind);
   void destroy();
 
+  // Returns why the node has refused etcd since its last start. A process would have exited.
+  [[nodiscard]] const std::optional<Error>& get_stop_cause() const { return stop_cause_; }
   [[nodiscard]] bool is_destroyed() const { return is_destroyed_; }
   [[nodiscard]] SimulatedNode& get_node() { return node_; }
   [[nodiscard]] const std::string& get_name() const { return registration_.name; }
@@ -40,6 +43,7 @@ class SimulatedServer {
  private:
   struct Worker {
     std::unique_ptr<RpcEndpoint> endpoint;
+    std::optional<HistoryGuard> history_guard;
     std::optional<WorkerContext> context;
     std::unique_ptr<RoleWorker> role_worker;
   };
@@ -52,6 +56,7 @@ class SimulatedServer {
   NodeRegistration registration_;
   bool is_running_ = false;
   bool is_destroyed_ = false;
+  std::optional<Error> stop_cause_;
   std::list<Worker> workers_;
   TaskGroup startup_task_;
 };

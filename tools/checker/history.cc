@@ -218,7 +218,7 @@ class HistoryChecker {
            std::ranges::none_of(
                history_.leases,
                [&](const LeaseEvent& lease) {
-                 return lease.lsn <= lsn && time < lease.expiry_time;
+                 return lease.lsn <= lsn && time > lease.start_time && time < lease.expiry_time;
                });
   }
 

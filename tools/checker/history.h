@@ -47,6 +47,9 @@ struct ListingEvent {
 struct LeaseEvent {
   Lsn lsn;
   TimePoint expiry_time;  // The earliest that the clocks allow.
+  // It protects the reads that end after this. That is every read, because the retention LSN only
+  // rises, unless the lease was granted after a recovery of the metadata, which can lower it.
+  TimePoint start_time = TimePoint::min();
 };
 
 struct History {

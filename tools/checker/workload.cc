@@ -298,7 +298,8 @@ Task<> Workload::lease_lsn(RecordingClient& client) {
   const TimePoint expiry_time =
       runtime_.get_time() + request.duration_seconds * 1s - options_.max_clock_skew;
   if (co_await client.get_client().call_controller(request)) {
-    history_.leases.push_back({request.lsn, expiry_time});
+    history_.leases.push_back(
+        {request.lsn, expiry_time, std::min(metadata_recovery_time_, runtime_.get_time())});
   }
 }
 

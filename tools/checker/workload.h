@@ -44,6 +44,8 @@ class Workload {
   // After verify_recovery. Succeeds if a shard refuses an LSN beyond the log's end within max_wait.
   Task<Status> verify_replay_wait(Duration max_wait);
 
+  // end_time is when the last node from before the recovery has stopped.
+  void record_metadata_recovery(TimePoint end_time) { metadata_recovery_time_ = end_time; }
   void record_object_damage() { history_.object_damage_time = runtime_.get_time(); }
   [[nodiscard]] size_t get_acknowledged_count() const { return acknowledged_lsns_.size(); }
   [[nodiscard]] const History& get_history() const { return history_; }
@@ -99,6 +101,7 @@ class Workload {
   std::vector<Lsn> acknowledged_lsns_;
   Lsn last_acknowledged_lsn_;
   Lsn last_sent_lsn_;
+  TimePoint metadata_recovery_time_ = TimePoint::min();
   TaskGroup tasks_;
 };
 

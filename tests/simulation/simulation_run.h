@@ -7,6 +7,7 @@ namespace pagestore::simulation {
 // Counts that show how much a run has exercised.
 struct RunStatistics {
   uint64_t fault_count = 0;
+  uint64_t metadata_recovery_count = 0;
   uint64_t writer_count = 0;
   uint64_t acknowledged_append_count = 0;
   uint64_t answered_read_count = 0;
@@ -29,6 +30,6 @@ struct RunResult {
 
 // Runs a cluster whose shape, budgets, workload and faults derive from seed, and checks it.
 // log_level is a name of spdlog's; messages go to stderr with the virtual time and the node.
-[[nodiscard]] RunResult run_cluster(uint64_t seed, const std::string& log_level = "off");
+[[nodiscard]] RunResult run_simulation(uint64_t seed, const std::string& log_level = "off");
 
 }  // namespace pagestore::simulation

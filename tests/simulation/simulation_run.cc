@@ -1,4 +1,4 @@
-#include "tests/simulation/cluster_run.h"
+#include "tests/simulation/simulation_run.h"
 
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
@@ -6,6 +6,7 @@
 #include "metadata/records.h"
 #include "tests/simulation/administrator.h"
 #include "tests/simulation/fault_injector.h"
+#include "tests/simulation/metadata_loss.h"
 #include "tests/simulation/random_options.h"
 
 namespace pagestore::simulation {
@@ -89,9 +90,9 @@ void log_database_records(const MetadataStoreState& metadata) {
   }
 }
 
-class ClusterRun {
+class SimulationRun {
  public:
-  ClusterRun(uint64_t seed, const std::string& log_level)
+  SimulationRun(uint64_t seed, const std::string& log_level)
       : simulator_(seed),
         log_(simulator_, log_level),
         random_(simulator_.get_random_source()),
@@ -191,14 +192,48 @@ class ClusterRun {
     }
     administrator_->start_actions(std::move(server_names));
     for (const auto& workload : workloads_) workload->start_load();
+    const MetadataStoreState snapshot = simulator_.get_metadata_store_state();
     injector.run_with_faults(random_.draw_duration(1s, 8s), may_destroy);
     injector.heal();
     result_.statistics.fault_count += injector.get_fault_count();
+    RETURN_IF_ERROR(check_no_refusal());
+    if (random_.draw_boolean(0.15)) RETURN_IF_ERROR(lose_and_recover_metadata(snapshot));
     simulator_.run_for(random_.draw_duration(0s, 1s));
     for (const auto& workload : workloads_) workload->stop_load();
     administrator_->stop_actions();
     corrupted_log_server_ = injector.find_corrupted_log_server();
     return verify_recovery();
+  }
+
+  [[nodiscard]] Status check_no_refusal() const {
+    for (const SimulatedServer* server : servers_) {
+      if (server->get_stop_cause()) return Failure(*server->get_stop_cause());
+    }
+    return {};
+  }
+
+  // The load continues, and the nodes first get the chance to act on the wrong etcd.
+  Status lose_and_recover_metadata(const MetadataStoreState& snapshot) {
+    const bool is_wiped = random_.draw_boolean(0.3);
+    spdlog::info("fault: etcd is {}", is_wiped ? "wiped" : "rolled back");
+    simulator_.run_for(random_.draw_duration(0s, 1s));
+    restore_metadata(simulator_, is_wiped ? MetadataStoreState{} : snapshot,
+                     random_.draw_boolean(0.5));
+    for (SimulatedServer* server : servers_) {
+      if (random_.draw_boolean(0.5)) continue;
+      server->crash(CrashKind::kPowerLoss);
+      if (server->get_role() != NodeRole::kLogServer && random_.draw_boolean(0.5)) {
+        server->get_node().get_disk().wipe();
+      }
+      server->start();
+    }
+    run_with_supervisor(simulator_, servers_, random_.draw_duration(0s, 3s));
+    ++result_.statistics.metadata_recovery_count;
+    for (const auto& workload : workloads_) workload->record_metadata_recovery(TimePoint::max());
+    RETURN_IF_ERROR(recover_metadata(simulator_, operator_host_, servers_));
+    for (const auto& workload : workloads_)
+      workload->record_metadata_recovery(simulator_.get_time());
+    return {};
   }
 
   // Makes the log server with flipped bits find and repair them, so that another may be damaged.
@@ -258,6 +293,7 @@ class ClusterRun {
   SimulationLog log_;
   RandomSource& random_;
   const ServerOptions server_options_;
+  SimulatedNode& operator_host_ = simulator_.add_node("operator");
   std::list<SimulatedServer> owned_servers_;
   std::vector<SimulatedServer*> servers_;
   std::vector<std::string> client_hosts_;
@@ -272,6 +308,7 @@ class ClusterRun {
 
 RunStatistics& RunStatistics::operator+=(const RunStatistics& other) {
   fault_count += other.fault_count;
+  metadata_recovery_count += other.metadata_recovery_count;
   writer_count += other.writer_count;
   acknowledged_append_count += other.acknowledged_append_count;
   answered_read_count += other.answered_read_count;
@@ -285,16 +322,17 @@ RunStatistics& RunStatistics::operator+=(const RunStatistics& other) {
 
 std::string to_string(const RunStatistics& statistics) {
   return fmt::format(
-      "faults={} writers={} acknowledged_appends={} answered_reads={} expired_reads={} "
+      "faults={} metadata_recoveries={} writers={} acknowledged_appends={} answered_reads={} "
+      "expired_reads={} "
       "committed_splits={} aborted_splits={} events={} virtual_seconds={}",
-      statistics.fault_count, statistics.writer_count, statistics.acknowledged_append_count,
-      statistics.answered_read_count, statistics.expired_read_count,
-      statistics.committed_split_count, statistics.aborted_split_count, statistics.event_count,
-      statistics.virtual_time_ms / 1000);
+      statistics.fault_count, statistics.metadata_recovery_count, statistics.writer_count,
+      statistics.acknowledged_append_count, statistics.answered_read_count,
+      statistics.expired_read_count, statistics.committed_split_count,
+      statistics.aborted_split_count, statistics.event_count, statistics.virtual_time_ms / 1000);
 }
 
-RunResult run_cluster(uint64_t seed, const std::string& log_level) {
-  return ClusterRun(seed, log_level).run();
+RunResult run_simulation(uint64_t seed, const std::string& log_level) {
+  return SimulationRun(seed, log_level).run();
 }
 
 }  // namespace pagestore::simulation

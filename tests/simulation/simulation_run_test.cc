@@ -1,4 +1,4 @@
-#include "tests/simulation/cluster_run.h"
+#include "tests/simulation/simulation_run.h"
 
 #include <gmock/gmock.h>
 
@@ -7,18 +7,18 @@
 namespace pagestore::simulation {
 namespace {
 
-TEST(ClusterRunTest, SeedDeterminesTheTrace) {
+TEST(SimulationRunTest, SeedDeterminesTheTrace) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
-    const uint64_t trace_hash = run_cluster(seed).trace_hash;
-    EXPECT_NE(run_cluster(seed + 100).trace_hash, trace_hash) << seed;
-    EXPECT_EQ(run_cluster(seed).trace_hash, trace_hash) << seed;
+    const uint64_t trace_hash = run_simulation(seed).trace_hash;
+    EXPECT_NE(run_simulation(seed + 100).trace_hash, trace_hash) << seed;
+    EXPECT_EQ(run_simulation(seed).trace_hash, trace_hash) << seed;
   }
 }
 
 // Guards against a change of the budgets or of the workload that leaves a mechanism unused.
-TEST(ClusterRunTest, RunsExerciseEveryBackgroundMechanism) {
+TEST(SimulationRunTest, RunsExerciseEveryBackgroundMechanism) {
   RunStatistics total;
-  for (uint64_t seed = 1; seed <= 60; ++seed) total += run_cluster(seed).statistics;
+  for (uint64_t seed = 1; seed <= 60; ++seed) total += run_simulation(seed).statistics;
   EXPECT_GT(total.fault_count, 300);
   EXPECT_GT(total.acknowledged_append_count, 3000);
   EXPECT_GT(total.answered_read_count, 10000);

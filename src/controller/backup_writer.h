@@ -1,0 +1,50 @@
+#pragma once
+
+#include "controller/term_context.h"
+#include "metadata/backup.h"
+#include "metadata/worker_catalog.h"
+#include "runtime/coalesced_operation.h"
+
+namespace pagestore {
+
+// Keeps the backups of metadata/backup.h. A database's backup is stored before its creation or
+// deletion is acknowledged, and before any of its log or objects is deleted. The cluster's backup
+// precedes each of these, and follows every other change of the catalog within about a second.
+class BackupWriter {
+ public:
+  // history_guard may be null.
+  BackupWriter(const TermContext& context, const Term& term, HistoryGuard* history_guard)
+      : context_(context), term_(term), history_guard_(history_guard) {}
+
+  void schedule_cluster_backup();
+
+  // Stores the record, also that of a deleted database, with its current pointers. Returns these.
+  Task<Result<std::vector<ShardPointer>>> save_database(DatabaseId database_id);
+  // Returns true if save_database has succeeded in this term.
+  [[nodiscard]] bool has_saved(DatabaseId id) const { return saved_names_.contains(id); }
+  // For a deleted database whose data is gone.
+  Task<Status> remove_database(DatabaseId database_id);
+
+ private:
+  Task<> save_cluster_changes();
+  Task<Status> save_cluster();
+  Task<Result<std::vector<ShardPointer>>> save_current_state(DatabaseId database_id);
+  [[nodiscard]] Result<Stored<DatabaseRecord>> copy_record(DatabaseId database_id) const;
+  [[nodiscard]] std::string make_name(const Stored<DatabaseRecord>& database,
+                                      const std::vector<ShardPointer>& pointers) const;
+  Task<Status> store_database(std::string name, DatabaseRecord database,
+                              std::vector<ShardPointer> pointers);
+
+  const TermContext& context_;
+  const Term& term_;
+  HistoryGuard* history_guard_;
+  std::string cluster_uuid_;
+  bool is_cluster_backup_due_ = false;
+  absl::btree_map<DatabaseId, std::string> saved_names_;
+  absl::btree_set<DatabaseId> saving_ids_;
+  Signal save_signal_{context_.runtime};
+  CoalescedOperation cluster_saving_{context_.runtime, [this] { return save_cluster(); }};
+  TaskGroup tasks_;
+};
+
+}  // namespace pagestore

@@ -1,0 +1,105 @@
+#include "metadata/backup.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+namespace pagestore {
+namespace {
+
+constexpr std::string_view kClusterBackupPrefix = "metadata/cluster/";
+// A backup can be replaced between its listing and its read.
+constexpr int kLoadAttemptCount = 4;
+
+Result<HistoryPosition> parse_cluster_backup_name(const std::string& name) {
+  const std::vector<std::string> parts =
+      absl::StrSplit(name.substr(kClusterBackupPrefix.size()), '-');
+  HistoryPosition position;
+  if (parts.size() == 3 && absl::SimpleHexAtoi(parts[0], &position.term) &&
+      absl::SimpleHexAtoi(parts[1], &position.transaction_count) &&
+      absl::SimpleHexAtoi(parts[2], &position.term_id)) {
+    return position;
+  }
+  return make_error(ErrorCode::kCorruption, "object={} is not a backup of the metadata", name);
+}
+
+template <typename Backup>
+Task<Result<Backup>> load_newest_backup(ObjectStore& object_store, std::string prefix) {
+  for (int attempt = 0; attempt < kLoadAttemptCount; ++attempt) {
+    CO_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects, co_await object_store.list(prefix));
+    if (objects.empty()) {
+      co_return make_error(ErrorCode::kNotFound, "the object store has no backup under {}", prefix);
+    }
+    const Result<Buffer> bytes = co_await object_store.get(objects.back().name);
+    if (!bytes && bytes.error().code == ErrorCode::kNotFound) continue;
+    if (!bytes) co_return Failure(bytes.error());
+    Result<Backup> backup = decode_versioned<Backup>(Backup::kFormat, *bytes);
+    if (backup) co_return backup;
+    co_return make_error(ErrorCode::kCorruption, "object={}: {}", objects.back().name,
+                         backup.error().message);
+  }
+  co_return make_error(ErrorCode::kUnavailable, "the backup under {} keeps changing", prefix);
+}
+
+}  // namespace
+
+Result<DatabaseRecord> DatabaseBackup::decode_database() const {
+  ASSIGN_OR_RETURN(auto stored, decode_record<DatabaseRecord>({"of a backup", encoded_record}));
+  return std::move(stored.record);
+}
+
+const DatabaseBackup::Shard* DatabaseBackup::find_origin(const ShardMap& map,
+                                                         ShardId shard_id) const {
+  for (const ShardInfo* info = map.find_shard(shard_id); info != nullptr;
+       info = map.find_shard(info->parent_id)) {
+    const auto shard = std::ranges::find(shards, info->id, &Shard::shard_id);
+    if (shard != shards.end()) return &*shard;
+  }
+  return nullptr;
+}
+
+std::string make_cluster_backup_name(const HistoryPosition& position) {
+  return fmt::format("{}{:016x}-{:016x}-{:016x}", kClusterBackupPrefix, position.term,
+                     position.transaction_count, position.term_id);
+}
+
+std::string make_database_backup_prefix(DatabaseId database_id) {
+  return fmt::format("{}{}/", kDatabaseBackupPrefix, database_id);
+}
+
+std::string make_database_backup_name(DatabaseId database_id, uint64_t term,
+                                      uint64_t record_revision, uint64_t pointer_revision) {
+  return fmt::format("{}{:08x}-{:016x}-{:016x}", make_database_backup_prefix(database_id),
+                     term / kGenerationSpan, record_revision, pointer_revision);
+}
+
+Task<Result<std::vector<ObjectInfo>>> check_cluster_backup(MetadataStore& store,
+                                                           ObjectStore& object_store) {
+  CO_ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects,
+                      co_await object_store.list(std::string(kClusterBackupPrefix)));
+  if (objects.empty()) co_return objects;
+  CO_ASSIGN_OR_RETURN(const auto position, parse_cluster_backup_name(objects.back().name));
+  CO_RETURN_IF_ERROR(co_await check_history(store, position, "the object store"));
+  co_return objects;
+}
+
+Task<Result<ClusterBackup>> load_cluster_backup(ObjectStore& object_store) {
+  return load_newest_backup<ClusterBackup>(object_store, std::string(kClusterBackupPrefix));
+}
+
+Task<Result<DatabaseBackup>> load_database_backup(ObjectStore& object_store,
+                                                  DatabaseId database_id) {
+  return load_newest_backup<DatabaseBackup>(object_store, make_database_backup_prefix(database_id));
+}
+
+Task<Status> replace_backup(ObjectStore& object_store, std::string name, Buffer content,
+                            std::vector<ObjectInfo> previous) {
+  CO_RETURN_IF_ERROR(co_await object_store.put(name, std::move(content)));
+  for (const ObjectInfo& object : previous) {
+    if (object.name < name) CO_RETURN_IF_ERROR(co_await object_store.remove(object.name));
+  }
+  co_return {};
+}
+
+}  // namespace pagestore

@@ -1,0 +1,66 @@
+// The copy of the metadata in the object store, from which src/recovery rebuilds etcd:
+//
+//   metadata/cluster/<term>-<transaction count>-<term ID>
+//   metadata/databases/<id>/<generation>-<record revision>-<pointer revision>
+//
+// In each directory the highest name is current. Names do not repeat, so a delayed write or removal
+// by a former controller cannot replace a newer backup.
+#pragma once
+
+#include "metadata/history.h"
+#include "object_store/object_store.h"
+
+namespace pagestore {
+
+struct ClusterBackup {
+  static constexpr Format kFormat{"PSCB", 1};
+
+  std::string cluster_uuid;
+  HistoryPosition position;
+  std::vector<ServerRecord> servers;
+};
+
+// The objects that the manifests name exist, and the log has the entries after the pointers: the
+// controller deletes neither until a newer backup is stored.
+struct DatabaseBackup {
+  static constexpr Format kFormat{"PSBD", 1};
+  struct Shard {
+    ShardId shard_id = ShardId::kNone;
+    ManifestPointer pointer;
+    Buffer manifest;  // The content of pointer.object_name.
+  };
+
+  std::string encoded_record;  // The value in etcd, which has its own version.
+  std::vector<Shard> shards;
+
+  [[nodiscard]] Result<DatabaseRecord> decode_database() const;
+  // Returns the entry of the shard or else of its nearest ancestor in map, from which the shard can
+  // follow the log; nullptr if it has to start empty.
+  [[nodiscard]] const Shard* find_origin(const ShardMap& map, ShardId shard_id) const;
+};
+
+// A longer lease is in the backup before it is acknowledged.
+constexpr uint64_t kMaxUnsavedLeaseSeconds = 3600;
+
+constexpr const char* kDatabaseBackupPrefix = "metadata/databases/";
+
+[[nodiscard]] std::string make_cluster_backup_name(const HistoryPosition& position);
+[[nodiscard]] std::string make_database_backup_prefix(DatabaseId database_id);
+[[nodiscard]] std::string make_database_backup_name(DatabaseId database_id, uint64_t term,
+                                                    uint64_t record_revision,
+                                                    uint64_t pointer_revision);
+
+// Returns the stored cluster backups if etcd's history contains the newest, and otherwise kFenced.
+Task<Result<std::vector<ObjectInfo>>> check_cluster_backup(MetadataStore& store,
+                                                           ObjectStore& object_store);
+
+// Both return the current backup, or kNotFound.
+Task<Result<ClusterBackup>> load_cluster_backup(ObjectStore& object_store);
+Task<Result<DatabaseBackup>> load_database_backup(ObjectStore& object_store,
+                                                  DatabaseId database_id);
+
+// Stores content as name, and then removes those of previous that have lower names.
+Task<Status> replace_backup(ObjectStore& object_store, std::string name, Buffer content,
+                            std::vector<ObjectInfo> previous);
+
+}  // namespace pagestore

@@ -1,0 +1,42 @@
+// What nodes and `metadata recover` exchange through etcd while the metadata is being rebuilt.
+#pragma once
+
+#include "metadata/records.h"
+#include "metadata/worker_context.h"
+
+namespace pagestore {
+
+// Exists during a recovery. Its value is unused.
+constexpr const char* kRecoveryKey = "pagestore/recovery";
+constexpr const char* kInventoryPrefix = "pagestore/inventories/";
+
+// The end of one log in one journal.
+struct StoredLog {
+  DatabaseId database_id = DatabaseId::kNone;
+  LogPosition last_position;
+  uint64_t first_index = 1;   // Earlier entries are released.
+  uint64_t writer_epoch = 0;  // 0 if no writer has been opened.
+  std::vector<LogMember> voters;
+  ShardMap map;  // After the last entry; it may be uncommitted.
+  uint64_t committed_map_version = 0;
+};
+
+// A part of the list of one worker's logs.
+struct InventoryRecord {
+  static constexpr Format kFormat{"PSIV", 1};
+
+  WorkerId worker;
+  std::string disk_uuid;
+  uint32_t part_count = 0;
+  std::vector<StoredLog> logs;
+};
+
+// Returns once etcd has answered that no recovery is running. During one it stores the result of
+// list_logs as this worker's inventory.
+Task<> report_logs_during_recovery(const WorkerContext& context,
+                                   absl::AnyInvocable<std::vector<StoredLog>()> list_logs);
+
+// Returns once etcd has answered that no recovery is running.
+Task<> wait_until_recovered(Runtime& runtime, MetadataStore& store);
+
+}  // namespace pagestore

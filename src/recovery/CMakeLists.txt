@@ -1,0 +1,1 @@
+add_component(recovery LIBRARIES pagestore_metadata)

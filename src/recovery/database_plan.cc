@@ -1,0 +1,210 @@
+#include "recovery/database_plan.h"
+
+#include <algorithm>
+
+namespace pagestore::recovery {
+namespace {
+
+constexpr uint64_t kUnknownRetentionSeconds = 7ULL * 24 * 3600;
+
+void add_server_if_unknown(ServerTable& servers, const LogMemberRecord& member, NodeRole role) {
+  const WorkerId& worker = member.worker;
+  const auto [entry, is_new] = servers.try_emplace(worker.node_name);
+  if (!is_new) return;
+  entry->second = {.node = {.name = worker.node_name,
+                            .role = role,
+                            .disk_uuid = member.disk_uuid,
+                            .worker_addresses = std::vector<Address>(worker.worker_index + 1)},
+                   .is_lost = true};
+}
+
+bool is_disk_present(const ServerTable& servers, const LogMemberRecord& member) {
+  const auto server = servers.find(member.worker.node_name);
+  return server != servers.end() && !server->second.is_lost &&
+         server->second.node.disk_uuid == member.disk_uuid;
+}
+
+bool has_same_disk(const LogMemberRecord& left, const LogMemberRecord& right) {
+  return left.worker.node_name == right.worker.node_name && left.disk_uuid == right.disk_uuid;
+}
+
+std::vector<LogMemberRecord> list_voters(const StoredLog& log) {
+  std::vector<LogMemberRecord> voters;
+  voters.reserve(log.voters.size());
+  for (const LogMember& voter : log.voters) {
+    voters.push_back({{voter.location.node_name, voter.location.worker_index}, voter.disk_uuid});
+  }
+  return voters;
+}
+
+size_t count_voters_without_copy(const std::vector<LogCopy>& copies) {
+  return std::ranges::count_if(list_voters(copies.front().log), [&](const LogMemberRecord& voter) {
+    return std::ranges::none_of(
+        copies, [&](const LogCopy& copy) { return has_same_disk(copy.holder, voter); });
+  });
+}
+
+// The election decides which entries survive; the placement only has to list every voter of the
+// longest log, and every holder, so that none drops its replica before that. A log with too few
+// members gets another server, or else a lost disk that the controller replaces.
+LogRecord place_log(std::vector<LogMemberRecord> candidates, const std::vector<LogCopy>& copies,
+                    const ServerTable& servers) {
+  for (const LogCopy& copy : copies) {
+    const auto is_holder = std::bind_front(has_same_disk, copy.holder);
+    if (std::ranges::none_of(candidates, is_holder)) candidates.push_back(copy.holder);
+  }
+  for (LogMemberRecord& member : candidates)
+    member.is_disk_lost = !is_disk_present(servers, member);
+  LogRecord log{.is_created = true};
+  const auto try_add_member = [&](const LogMemberRecord& member) {
+    if (log.members.size() == kLogMemberCount ||
+        std::ranges::any_of(log.members, [&](const LogMemberRecord& other) {
+          return other.worker.node_name == member.worker.node_name;
+        })) {
+      return false;
+    }
+    log.members.push_back(member);
+    return true;
+  };
+  for (const bool is_lost : {false, true}) {
+    for (const LogMemberRecord& member : candidates) {
+      if (member.is_disk_lost != is_lost || try_add_member(member)) continue;
+      log.leaving_members.push_back(member);
+    }
+  }
+  for (const bool is_lost : {false, true}) {
+    for (const auto& [name, server] : servers) {
+      if (server.node.role != NodeRole::kLogServer || server.is_lost != is_lost) continue;
+      try_add_member({{name, 0}, server.node.disk_uuid, is_lost});
+    }
+  }
+  return log;
+}
+
+// Takes the decision of the map's last split back.
+void reopen_last_split(ShardMap& map) {
+  ShardInfo& parent = map.shards[static_cast<size_t>(map.shards.back().parent_id) - 1];
+  parent.state = ShardState::kActive;
+  parent.end_lsn = kMaxLsn;
+  for (ShardInfo& child : std::span(map.shards).last(2)) {
+    child.state = ShardState::kStaged;
+    child.start_lsn = {};
+  }
+  --map.version;
+}
+
+// A route's map has to be committed. A map change is proposed only after the previous one is
+// committed, so only the last is in doubt. A staging is repeated unchanged if it was lost, and the
+// controller asks the log for a decision.
+ShardMap choose_map(const ShardMap& backup_map, const std::vector<LogCopy>& copies) {
+  if (copies.empty() || copies.front().log.map.version <= backup_map.version) return backup_map;
+  ShardMap map = copies.front().log.map;
+  const bool is_committed = std::ranges::any_of(
+      copies, [&](const LogCopy& copy) { return copy.log.committed_map_version >= map.version; });
+  const ShardInfo& last = map.shards.back();
+  if (!is_committed && last.parent_id != ShardId::kNone && last.state != ShardState::kStaged) {
+    reopen_last_split(map);
+  }
+  return map;
+}
+
+// A shard that the backup does not know starts on the worker of its parent.
+void place_shards(DatabaseRecord& record, const DatabaseRecord& backup,
+                  const WorkerId& default_worker) {
+  record.shards.clear();
+  for (const ShardInfo& info : record.map.shards) {
+    const ShardRecord* origin = backup.find_shard(info.id);
+    const bool is_retired = origin == nullptr && backup.map.find_shard(info.id) != nullptr;
+    if (is_retired || info.state == ShardState::kAborted) continue;
+    if (origin == nullptr) origin = record.find_shard(info.parent_id);
+    record.shards.push_back(
+        {info.id, {origin != nullptr ? origin->replicas.front() : default_worker}});
+  }
+  record.split.reset();
+  if (record.map.shards.back().state != ShardState::kStaged) return;
+  const ShardInfo& left = *(record.map.shards.end() - 2);
+  const ShardInfo& right = record.map.shards.back();
+  record.split = {.request_token = backup.split ? backup.split->request_token : 0,
+                  .stage = {left.id, left.parent_id, right.range.first, left.initial_address,
+                            right.initial_address},
+                  .left_worker = record.find_shard(left.id)->replicas.front(),
+                  .right_worker = record.find_shard(right.id)->replicas.front()};
+}
+
+std::vector<PointerRecord> make_pointers(const DatabaseRecord& record, const DatabaseBackup& backup,
+                                         uint64_t generation_base) {
+  std::vector<PointerRecord> pointers;
+  for (const ShardRecord& shard : record.shards) {
+    const DatabaseBackup::Shard* origin = backup.find_origin(record.map, shard.shard_id);
+    ManifestPointer pointer = origin != nullptr ? origin->pointer : ManifestPointer{};
+    pointer.writer_term = generation_base;
+    pointer.first_pending_sequence = 0;
+    pointer.revision = 0;
+    pointers.push_back({shard.shard_id, std::move(pointer)});
+  }
+  return pointers;
+}
+
+// Returns nothing if the log is not needed.
+Result<std::optional<DatabaseRecord>> make_record_without_backup(
+    DatabaseId database_id, const std::vector<LogCopy>& copies) {
+  const StoredLog& log = copies.front().log;
+  if (log.writer_epoch == 0 || count_voters_without_copy(copies) > 1) return std::nullopt;
+  if (log.first_index > 1) {
+    return make_error(ErrorCode::kCorruption,
+                      "it has no readable backup, and its log is released up to first_index={}",
+                      log.first_index);
+  }
+  return DatabaseRecord{.id = database_id,
+                        .name = fmt::format("recovered-{}", database_id),
+                        .retention = {.window_seconds = kUnknownRetentionSeconds}};
+}
+
+WorkerId choose_default_shard_worker(const ServerTable& servers) {
+  for (const auto& [name, server] : servers) {
+    if (server.node.role == NodeRole::kShardServer) return {name, 0};
+  }
+  return {"unknown-shard-server", 0};
+}
+
+void add_unknown_servers(const DatabaseRecord& record, ServerTable& servers) {
+  for (const auto* members : {&record.log.members, &record.log.leaving_members}) {
+    for (const LogMemberRecord& member : *members) {
+      add_server_if_unknown(servers, member, NodeRole::kLogServer);
+    }
+  }
+  for (const ShardRecord& shard : record.shards) {
+    add_server_if_unknown(servers, {shard.replicas.front()}, NodeRole::kShardServer);
+  }
+}
+
+}  // namespace
+
+Result<std::optional<DatabasePlan>> plan_database(DatabaseId database_id, DatabaseSources sources,
+                                                  uint64_t generation_base, ServerTable& servers) {
+  std::vector<LogCopy>& copies = sources.copies;
+  std::ranges::sort(copies, std::greater(), &LogCopy::get_end);
+  ASSIGN_OR_RETURN(const std::optional<DatabaseRecord> origin,
+                   sources.backup
+                       ? Result<std::optional<DatabaseRecord>>(sources.backup->decode_database())
+                       : make_record_without_backup(database_id, copies));
+  if (!origin) return std::nullopt;
+  DatabasePlan plan{*origin};
+  DatabaseRecord& record = plan.record;
+  record.map = choose_map(origin->map, copies);
+  record.log = place_log(copies.empty() ? origin->log.members : list_voters(copies.front().log),
+                         copies, servers);
+  record.log.epoch = generation_base;
+  place_shards(record, *origin, choose_default_shard_worker(servers));
+  add_unknown_servers(record, servers);
+  if (record.is_deleted) return plan;
+  plan.pointers = make_pointers(record, sources.backup.value_or(DatabaseBackup{}), generation_base);
+  if (copies.empty() || count_voters_without_copy(copies) > 1) {
+    plan.warning = "too few copies of its log remain to elect a leader";
+  } else if (!sources.backup) {
+    plan.warning = "it has no readable backup, so its name and retention are lost";
+  }
+  return plan;
+}
+
+}  // namespace pagestore::recovery

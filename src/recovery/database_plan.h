@@ -1,0 +1,42 @@
+// Derives the records of one database from its backup and from the journals. Performs no I/O.
+#pragma once
+
+#include <map>
+
+#include "metadata/backup.h"
+#include "metadata/recovery_records.h"
+
+namespace pagestore::recovery {
+
+struct LogCopy {
+  LogMemberRecord holder;
+  StoredLog log;
+
+  // Orders copies as an election does.
+  [[nodiscard]] std::pair<uint64_t, uint64_t> get_end() const {
+    return {log.last_position.epoch, log.last_position.index};
+  }
+};
+
+struct DatabaseSources {
+  std::optional<DatabaseBackup> backup;
+  std::vector<LogCopy> copies;
+};
+
+struct DatabasePlan {
+  DatabaseRecord record;
+  std::vector<PointerRecord> pointers;
+  // Set if the database cannot serve until lost disks return, or if it has a generated name.
+  std::string warning;
+};
+
+// By name. A server that is not lost has reported its logs, if it is a log server.
+using ServerTable = std::map<std::string, ServerRecord>;
+
+// Returns nothing for a log that remains of a deleted database or of a failed creation. Every
+// counter of the result is at generation_base. Adds a lost server to servers for each unknown one
+// that the record names.
+Result<std::optional<DatabasePlan>> plan_database(DatabaseId database_id, DatabaseSources sources,
+                                                  uint64_t generation_base, ServerTable& servers);
+
+}  // namespace pagestore::recovery

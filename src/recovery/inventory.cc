@@ -1,0 +1,114 @@
+#include "recovery/inventory.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/log.h"
+#include "runtime/synchronization.h"
+
+namespace pagestore::recovery {
+namespace {
+
+constexpr Duration kProgressInterval = 5s;
+
+ServerTable merge_servers(const std::vector<ServerRecord>& known_servers,
+                          const std::vector<Stored<NodeRecord>>& nodes) {
+  ServerTable servers;
+  for (const ServerRecord& server : known_servers) servers[server.node.name] = server;
+  for (const auto& [node, revision] : nodes) {
+    if (node.role == NodeRole::kController) continue;
+    ServerRecord& server = servers[node.name];
+    server.is_lost &= node.role == NodeRole::kLogServer && node.disk_uuid == server.node.disk_uuid;
+    server.node = node;
+  }
+  return servers;
+}
+
+// Returns the names of the log servers that have reported completely.
+std::set<std::string> add_reports(std::vector<Stored<InventoryRecord>> parts,
+                                  ClusterInventory& inventory) {
+  std::map<WorkerId, uint32_t> part_counts;
+  std::map<std::string, size_t> worker_counts;
+  std::set<std::string> names;
+  for (auto& [part, revision] : parts) {
+    const auto server = inventory.servers.find(part.worker.node_name);
+    if (server == inventory.servers.end()) continue;  // It registered after the listing.
+    const NodeRecord& node = server->second.node;
+    if (server->second.is_lost || node.disk_uuid != part.disk_uuid) continue;
+    for (StoredLog& log : part.logs) {
+      std::vector<LogCopy>& copies = inventory.databases[log.database_id].copies;
+      copies.push_back({{part.worker, part.disk_uuid}, std::move(log)});
+    }
+    if (++part_counts[part.worker] == part.part_count &&
+        ++worker_counts[node.name] == node.worker_addresses.size()) {
+      names.insert(node.name);
+    }
+  }
+  return names;
+}
+
+// An outdated copy can name a server that has been removed, so only the longest copy counts.
+std::set<std::string> list_required_names(const ClusterInventory& inventory) {
+  std::set<std::string> names;
+  for (const auto& [database_id, sources] : inventory.databases) {
+    const auto longest = std::ranges::max_element(sources.copies, {}, &LogCopy::get_end);
+    for (const LogMember& voter : longest->log.voters) names.insert(voter.location.node_name);
+  }
+  for (const auto& [name, server] : inventory.servers) {
+    if (server.node.role == NodeRole::kLogServer) names.insert(name);
+    if (server.is_lost) names.erase(name);
+  }
+  return names;
+}
+
+// Returns kUnavailable while a report is missing.
+Task<Result<ClusterInventory>> load_inventory(MetadataStore& store,
+                                              const std::vector<ServerRecord>& known_servers,
+                                              const std::vector<std::string>& lost_names) {
+  CO_ASSIGN_OR_RETURN(const auto nodes, co_await load_records<NodeRecord>(store, kNodePrefix));
+  CO_ASSIGN_OR_RETURN(auto parts, co_await load_records<InventoryRecord>(store, kInventoryPrefix));
+  ClusterInventory inventory{merge_servers(known_servers, nodes)};
+  for (const auto& [node, revision] : nodes) {
+    if (std::ranges::count(lost_names, node.name) == 0) continue;
+    co_return make_error(ErrorCode::kInvalidArgument, "--lost names {}, which has been started",
+                         node.name);
+  }
+  for (auto& [name, server] : inventory.servers) {
+    server.is_lost |= std::ranges::count(lost_names, name) != 0;
+  }
+  const std::set<std::string> reported_names = add_reports(std::move(parts), inventory);
+  std::set<std::string> missing_names = list_required_names(inventory);
+  std::erase_if(missing_names, [&](const std::string& name) {
+    return reported_names.contains(name) || std::ranges::count(lost_names, name) != 0;
+  });
+  if (missing_names.empty()) co_return inventory;
+  co_return make_error(ErrorCode::kUnavailable, "waiting for the log servers {}",
+                       fmt::join(missing_names, ", "));
+}
+
+}  // namespace
+
+Task<Result<ClusterInventory>> collect_inventory(Runtime& runtime, MetadataStore& store,
+                                                 std::vector<ServerRecord> known_servers,
+                                                 RecoveryOptions options) {
+  const TimePoint deadline = runtime.get_time() + options.timeout;
+  TimePoint progress_time = runtime.get_time() + 1s;
+  for (Backoff backoff(runtime, 50ms, 1s);; co_await backoff.sleep()) {
+    auto inventory = co_await load_inventory(store, known_servers, options.lost_node_names);
+    if (inventory || !is_transient(inventory.error().code)) co_return inventory;
+    if (runtime.get_time() >= deadline) {
+      co_return make_error(ErrorCode::kTimeout,
+                           "{} for {} s; start them, or name those whose disks are gone with "
+                           "--lost, and run the command again",
+                           inventory.error().message, options.timeout / 1s);
+    }
+    if (runtime.get_time() >= progress_time) {
+      log_info("recovery_progress", {{"state", inventory.error().message}});
+      progress_time = runtime.get_time() + kProgressInterval;
+    }
+  }
+}
+
+}  // namespace pagestore::recovery

@@ -1,0 +1,21 @@
+// Collects what the log servers report during a recovery.
+#pragma once
+
+#include "recovery/database_plan.h"
+#include "recovery/metadata_recovery.h"
+
+namespace pagestore::recovery {
+
+struct ClusterInventory {
+  ServerTable servers;
+  std::map<DatabaseId, DatabaseSources> databases;  // Without their backups.
+};
+
+// Returns when every log server that is in known_servers, has registered or is a voter of a log has
+// reported all its workers or is lost. Returns kTimeout, with the missing names, after
+// options.timeout.
+Task<Result<ClusterInventory>> collect_inventory(Runtime& runtime, MetadataStore& store,
+                                                 std::vector<ServerRecord> known_servers,
+                                                 RecoveryOptions options);
+
+}  // namespace pagestore::recovery

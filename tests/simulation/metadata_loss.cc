@@ -1,0 +1,57 @@
+#include "tests/simulation/metadata_loss.h"
+
+namespace pagestore::simulation {
+namespace {
+
+constexpr Duration kSupervisionInterval = 200ms;
+
+void restart_server(SimulatedServer& server) {
+  server.crash(CrashKind::kProcessKill);
+  server.start();
+}
+
+}  // namespace
+
+void restore_metadata(Simulator& simulator, const MetadataStoreState& snapshot,
+                      bool keeps_revision) {
+  MetadataStoreState& state = simulator.get_metadata_store_state();
+  // The replacement of etcd takes time, and ends the requests in progress.
+  const bool was_unavailable = std::exchange(state.faults.is_unavailable, true);
+  simulator.run_for(state.faults.max_effect_delay + state.faults.max_latency);
+  state.faults.is_unavailable = was_unavailable;
+  state.entries = snapshot.entries;
+  if (!keeps_revision) state.revision = snapshot.revision;
+}
+
+void run_with_supervisor(Simulator& simulator, const std::vector<SimulatedServer*>& servers,
+                         Duration duration) {
+  for (const TimePoint end_time = simulator.get_time() + duration;
+       simulator.get_time() < end_time;) {
+    simulator.run_for(kSupervisionInterval);
+    for (SimulatedServer* server : servers) {
+      if (server->get_stop_cause()) restart_server(*server);
+    }
+  }
+}
+
+Result<recovery::RecoveryReport> recover_metadata(Simulator& simulator, SimulatedNode& host,
+                                                  const std::vector<SimulatedServer*>& servers) {
+  recovery::RecoveryOptions options{.replaces_current_etcd = true, .timeout = 60s};
+  for (const SimulatedServer* server : servers) {
+    if (server->is_destroyed()) options.lost_node_names.push_back(server->get_name());
+  }
+  Runtime& runtime = host.get_runtime();
+  RETURN_IF_ERROR(simulator.run_task(recovery::begin_recovery(runtime, host.get_metadata_store(),
+                                                              host.get_object_store(), options)));
+  TaskGroup tasks;
+  Future<Result<recovery::RecoveryReport>> report =
+      start_task(runtime, tasks,
+                 recovery::finish_recovery(runtime, host.get_metadata_store(),
+                                           host.get_object_store(), options));
+  while (!report.is_ready()) run_with_supervisor(simulator, servers, kSupervisionInterval);
+  // Each node notices the new generation within a few seconds.
+  run_with_supervisor(simulator, servers, 4s);
+  return simulator.run_task(std::move(report));
+}
+
+}  // namespace pagestore::simulation
