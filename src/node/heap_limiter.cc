@@ -3,6 +3,7 @@
 #include <jemalloc/jemalloc.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <fstream>
 #include <thread>
 
@@ -19,6 +20,8 @@ constexpr Duration kMinCheckInterval = 20ms;
 constexpr Duration kMaxCheckInterval = 1s;
 constexpr double kMaxGrowthBytesPerSecond = 2e9;
 
+std::atomic<bool> is_above_limit = false;
+
 size_t read_private_resident_bytes() {
   size_t virtual_pages = 0;
   size_t resident_pages = 0;
@@ -31,9 +34,9 @@ void limit_heap(size_t max_resident_bytes) {
   const std::string purge_command = fmt::format("arena.{}.purge", MALLCTL_ARENAS_ALL);
   while (true) {
     const size_t resident_bytes = std::min(read_private_resident_bytes(), max_resident_bytes);
-    if (resident_bytes == max_resident_bytes) {
-      mallctl(purge_command.c_str(), nullptr, nullptr, nullptr, 0);
-    }
+    const bool needs_purge = resident_bytes == max_resident_bytes;
+    if (needs_purge) mallctl(purge_command.c_str(), nullptr, nullptr, nullptr, 0);
+    is_above_limit = needs_purge && read_private_resident_bytes() > max_resident_bytes;
     const std::chrono::duration<double> growth_time((max_resident_bytes - resident_bytes) /
                                                     kMaxGrowthBytesPerSecond);
     std::this_thread::sleep_for(std::clamp<std::chrono::duration<double>>(
@@ -42,6 +45,8 @@ void limit_heap(size_t max_resident_bytes) {
 }
 
 }  // namespace
+
+bool is_heap_above_limit() { return is_above_limit; }
 
 void start_heap_limiting(size_t max_resident_bytes) {
   if (&mallctl == nullptr) return;

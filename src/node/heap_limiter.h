@@ -9,4 +9,7 @@ namespace pagestore {
 // page faults. Has no effect without jemalloc. Call it once.
 void start_heap_limiting(size_t max_resident_bytes);
 
+// Returns true if the process was above that limit even after its last purge. Thread-safe.
+[[nodiscard]] bool is_heap_above_limit();
+
 }  // namespace pagestore

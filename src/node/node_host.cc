@@ -78,6 +78,7 @@ Status divide_storage_budgets(NodeOptions& options, uint32_t worker_count) {
   // For flushes, merges, reads in progress, network buffers and the allocator.
   const size_t reserve_bytes = std::clamp(kMinReserveBytes, worker_bytes / 5, worker_bytes / 2);
   const size_t share_bytes = (worker_bytes - reserve_bytes) / 16;
+  options.role_options.shard.is_short_of_memory = is_heap_above_limit;
   StorageOptions& storage = options.role_options.shard.storage;
   storage.fsm_index_bytes = share_bytes / 4 * 3;
   storage.page_cache_bytes = 8 * share_bytes - storage.fsm_index_bytes;
@@ -85,6 +86,8 @@ Status divide_storage_budgets(NodeOptions& options, uint32_t worker_count) {
   storage.write_buffer_bytes = 5 * share_bytes;
   storage.flush_threshold_bytes =
       std::min(storage.flush_threshold_bytes, storage.write_buffer_bytes / 4);
+  storage.max_fetch_count =
+      std::min(storage.max_fetch_count, reserve_bytes / 2 / storage.fetch_chunk_bytes);
   if (options.disk_cache_mib)
     storage.disk_cache_bytes = *options.disk_cache_mib * kMiB / worker_count;
   return {};

@@ -11,6 +11,8 @@ namespace {
 // Keys of one request whose reads overlap.
 constexpr size_t kMaxConcurrentKeyCount = 32;
 constexpr size_t kMaxReplyBytesPerConnection = 8 * kMiB;
+// Beyond this many requests in progress, a server that is short of memory lets no more wait.
+constexpr size_t kMinSheddingRequestCount = 1024;
 constexpr Duration kBatchSliceDuration = 25us;
 
 struct Metrics {
@@ -114,12 +116,14 @@ KeyResult<Item> make_key_result(Result<Item> result) {
 
 }  // namespace
 
-ReadService::ReadService(const WorkerContext& context, ShardReplicaTable& replicas)
+ReadService::ReadService(const WorkerContext& context, ShardReplicaTable& replicas,
+                         bool (*is_short_of_memory)())
     : context_(context),
       replicas_(replicas),
       batch_slicer_(context.runtime, kBatchSliceDuration),
       serves_above_cutover_(is_test_hook_active("defect.shard.serve_above_cutover")),
-      reply_limiter_(context.runtime, kMaxReplyBytesPerConnection) {
+      reply_limiter_(context.runtime, kMaxReplyBytesPerConnection),
+      is_short_of_memory_(is_short_of_memory) {
   const auto handle_keys = [&]<typename Request>(std::type_identity<Request>) {
     context.endpoint.handle_request<Request>(
         tasks_, std::bind_front(&ReadService::read_keys<Request>, this));
@@ -178,6 +182,11 @@ Task<Result<ReadService::Admission>> ReadService::admit(const ReadTarget& target
   for (std::optional<TimePoint> deadline; !refusal;) {
     const Lsn replay_lsn = get_replay_lsn(*replica, target, keys);
     if (replica->can_decide(target.lsn, replay_lsn)) break;
+    if (tasks_.get_task_count() > kMinSheddingRequestCount && is_short_of_memory_()) {
+      co_return make_error(ErrorCode::kOverloaded,
+                           "the memory budget is exceeded with request_count={} in progress",
+                           tasks_.get_task_count());
+    }
     if (!deadline) deadline = context_.runtime.get_time() + kMaxReplayWait;
     get_metrics().waits.Increment();
     CO_RETURN_IF_ERROR(co_await replica->wait_until_decidable(target.lsn, replay_lsn, *deadline));

@@ -9,7 +9,8 @@ namespace pagestore {
 // the store. Destroy it before replicas.
 class ReadService {
  public:
-  ReadService(const WorkerContext& context, ShardReplicaTable& replicas);
+  ReadService(const WorkerContext& context, ShardReplicaTable& replicas,
+              bool (*is_short_of_memory)());
   ~ReadService();
 
  private:
@@ -31,6 +32,7 @@ class ReadService {
   TimeSlicer batch_slicer_;
   const bool serves_above_cutover_;
   ReplyLimiter reply_limiter_;
+  bool (*is_short_of_memory_)();
   TaskGroup tasks_;
 };
 

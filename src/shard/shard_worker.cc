@@ -26,7 +26,7 @@ class DefaultShardWorker : public ShardWorker {
         replica_context_{context, *engine_, channels_},
         replicas_(replica_context_),
         idle_shards_(replica_context_, replicas_, options.idle_timeout),
-        reads_(context, replicas_),
+        reads_(context, replicas_, options.is_short_of_memory),
         auditor_(context.runtime, context.endpoint, options.auditor),
         scrubber_(context.runtime, context.endpoint, context.node.incarnation,
                   engine_->get_findings(), options.scrub,
