@@ -110,6 +110,9 @@ class ServerCommand final : public Command {
       arguments.require_range(0, kMaxBudgetMib);
       arguments.add_option("--layer-compression", "CODEC", roles.shard.storage.layer_compression,
                            "none, lz4 (default) or zstd");
+      arguments.add_option("--compaction-fanout", "N", roles.shard.storage.compaction_fanout,
+                           "Layers of similar size that one compaction merges");
+      arguments.require_range(2, 32);
       arguments.add_flag("--copy-local-objects", roles.shard.storage.copies_local_objects,
                          "Cache layers even if the object store is on the same file system");
     }

@@ -196,8 +196,14 @@ TEST_F(LayeredStoreTest, RetentionBoundsStoredBytes) {
   flush(replica);
   const size_t page_bytes = 10 * kPageSize;
   ASSERT_GT(get_object_bytes(), 10 * page_bytes);
+  run_for(1s);
+  EXPECT_GT(metrics.stored_bytes.Value(), page_bytes);
+  EXPECT_GT(metrics.retained_piece_bytes.Value(), page_bytes);
   advance_retention(get_last_lsn());
   collect();
+  EXPECT_GT(metrics.stored_bytes.Value(), 0);
+  EXPECT_LE(metrics.stored_bytes.Value(), get_object_bytes());
+  EXPECT_LT(metrics.retained_piece_bytes.Value(), page_bytes);
   EXPECT_LT(get_object_bytes(), page_bytes);
   EXPECT_LT(replica.node.get_disk().get_used_bytes(), page_bytes);
   expect_values(replica, 10);

@@ -1,6 +1,7 @@
 #include "storage/maintenance.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/log.h"
 #include "storage/layer_builder.h"
@@ -46,6 +47,18 @@ void Maintenance::start_tasks() {
     tasks_.spawn(run_activity(index));
   }
   if (state_.is_primary && !is_age_timer_running_) start_age_timer();
+  if (!state_.is_primary && reported_space_) report_space(nullptr);
+}
+
+void Maintenance::report_space(std::unique_ptr<SpaceUsage> usage) {
+  const auto add_usage = [&metrics = state_.context.metrics](const SpaceUsage& part, double sign) {
+    metrics.stored_bytes.Increment(sign * part.stored_bytes);
+    metrics.retained_piece_bytes.Increment(sign * part.retained_bytes);
+    metrics.expired_piece_bytes.Increment(sign * part.expired_bytes);
+  };
+  if (usage) add_usage(*usage, 1);
+  if (reported_space_) add_usage(*reported_space_, -1);
+  reported_space_ = std::move(usage);
 }
 
 Task<> Maintenance::run_activity(size_t index) {
@@ -246,6 +259,12 @@ Task<Status> Maintenance::start_compactions() {
   std::vector<LayerSummary> summaries =
       summarize_layers(*layers, state_.identity.range, get_cutoff_lsn(),
                        state_.context.runtime.get_unix_time_ms(), options);
+  SpaceUsage usage{.stored_bytes = static_cast<double>(state_.get_stored_bytes())};
+  for (const LayerSummary& summary : summaries) {
+    usage.retained_bytes += std::round(summary.get_byte_count() - summary.expired_bytes);
+    usage.expired_bytes += std::round(summary.expired_bytes);
+  }
+  report_space(std::make_unique<SpaceUsage>(usage));
   while (has_term() && compaction_count_ < kMaxCompactionCount) {
     for (size_t index = 0; index < summaries.size(); ++index) {
       const Layer* const layer = layers->layers[index].layer.get();

@@ -15,6 +15,9 @@ class Maintenance {
   explicit Maintenance(StoreState& state)
       : state_(state), publisher_(state), age_timer_(state.context.runtime) {}
 
+  Maintenance(const Maintenance&) = delete;
+  ~Maintenance() { report_space(nullptr); }
+
   // Starts the tasks that the state calls for. They do their work from the event loop.
   void start_tasks();
   void request_compaction_check() {
@@ -33,11 +36,18 @@ class Maintenance {
     bool (Maintenance::*is_needed)() const;
     Task<Status> (Maintenance::*step)();
   };
+  // The store's contribution to the gauges, as of its last check for compactions.
+  struct SpaceUsage {
+    double stored_bytes = 0;
+    double retained_bytes = 0;
+    double expired_bytes = 0;
+  };
   static constexpr size_t kActivityCount = 6;
   static const std::array<Activity, kActivityCount> kActivities;
 
   Task<> run_activity(size_t index);
   void report_failure(const char* activity_name, const Error& error);
+  void report_space(std::unique_ptr<SpaceUsage> usage);
   void start_age_timer();
   void request_flush();
   [[nodiscard]] bool has_term() const { return state_.is_writer(state_.writer_term); }
@@ -79,6 +89,7 @@ class Maintenance {
   uint32_t flush_waiter_count_ = 0;
   uint32_t compaction_count_ = 0;
   std::vector<const Layer*> compaction_inputs_;
+  std::unique_ptr<SpaceUsage> reported_space_;  // Null if all is zero.
   std::string last_failure_;
   Timer age_timer_;
   TaskGroup tasks_;

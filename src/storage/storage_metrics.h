@@ -42,6 +42,10 @@ struct StorageMetrics {
   Gauge& quarantine_entries = get_gauge("storage_quarantine_entries",
                                         "Failed keys and lost key ranges of the loaded shards.");
   Gauge& layers = get_gauge("storage_layers", "Stored layers of the loaded shards.");
+  Gauge& stored_bytes =
+      get_gauge("storage_stored_bytes", "Of the layers of primaries, compressed.");
+  Gauge& retained_piece_bytes = get_piece_gauge("retained");
+  Gauge& expired_piece_bytes = get_piece_gauge("expired");
   Gauge& write_buffer_bytes = get_gauge("storage_write_buffer_bytes", "Of in-memory layers.");
   Gauge& disk_cache_bytes = get_gauge("storage_disk_cache_bytes", "Of local layer files.");
 
@@ -57,6 +61,10 @@ struct StorageMetrics {
   static Counter& get_write_counter(const std::string& cause) {
     return get_counter("storage_written_bytes_total", "Bytes of new layer files.",
                        {{"cause", cause}});
+  }
+  static Gauge& get_piece_gauge(const std::string& state) {
+    return get_gauge("storage_piece_bytes", "In the layers of primaries, before compression.",
+                     {{"state", state}});
   }
   static Counter& get_image_counter(const std::string& cause) {
     return get_counter("storage_images_total", "Images created.", {{"cause", cause}});

@@ -143,6 +143,8 @@ def test_report_covers_every_read_class_a_split_and_a_fault(cluster, write_workl
     assert report["checked_reads"] >= sum(counts.values()) + 6 * 127
     assert report["split_read_p99_us"] <= report["split_read_max_us"]
     assert len(report["seconds"]) == 3
+    assert max(second["max_ingest_lag_us"] for second in report["seconds"]) > 0
+    assert len(report["objects"]["layers"]["stored_mib_by_second"]) == 3
     assert report["roles"]["shard-server"]["cpu_cores"] > 0
 
     split, pause = report["events"]
