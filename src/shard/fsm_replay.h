@@ -7,7 +7,7 @@
 #include <span>
 
 #include "client/database.h"
-#include "storage/shard_store.h"
+#include "shard/fsm_pusher.h"
 
 namespace pagestore {
 
@@ -15,6 +15,7 @@ struct FsmReplayContext {
   Scheduler& scheduler;
   Database& database;
   ReadPriority priority;
+  FsmPusher& pusher;
 };
 
 // Implements ShardStoreHost::apply_dependent_pieces.
