@@ -107,24 +107,10 @@ Task<Status> add_earlier_updates(Database& database, RelationId relation, Lsn af
 // Applies the updates of the heap pages `keys` in (after_lsn, lsn].
 Task<Status> apply_updates(FsmReplayContext context, std::span<const PageKey> keys, Lsn after_lsn,
                            Lsn lsn, Value& value) {
-  std::vector<SlotUpdate> pushed_updates;
-  std::vector<PageKey> pulled_keys;
-  if (kPushesFsmUpdates) {
-    const TimePoint deadline = context.scheduler.get_time() + 50ms;
-    for (size_t count = 0; const PageKey& key : keys) {
-      const auto update =
-          co_await context.pusher.find_update(context.database, key, after_lsn, lsn, deadline);
-      if (!update) pulled_keys.push_back(key);
-      if (update && *update) pushed_updates.push_back({key.block, **update});
-      if (++count % kKeysPerStep == 0) co_await yield_to_io(context.scheduler);
-    }
-  }
   const auto fetch_updates =
       context.priority == ReadPriority::kBackground ? fetch_updates_paced : fetch_updates_at_once;
-  CO_ASSIGN_OR_RETURN(
-      std::vector<SlotUpdate> updates,
-      co_await fetch_updates(context, kPushesFsmUpdates ? pulled_keys : keys, after_lsn, lsn));
-  updates.insert(updates.end(), pushed_updates.begin(), pushed_updates.end());
+  CO_ASSIGN_OR_RETURN(std::vector<SlotUpdate> updates,
+                      co_await fetch_updates(context, keys, after_lsn, lsn));
   // A page that a base backup copied in mid-write remembers overwritten values in its inner nodes.
   if (value.page && !postgres::is_fsm_tree_consistent(*value.page)) {
     CO_RETURN_IF_ERROR(

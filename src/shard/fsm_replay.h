@@ -7,7 +7,7 @@
 #include <span>
 
 #include "client/database.h"
-#include "shard/fsm_pusher.h"
+#include "storage/shard_store.h"
 
 namespace pagestore {
 
@@ -15,7 +15,6 @@ struct FsmReplayContext {
   Scheduler& scheduler;
   Database& database;
   ReadPriority priority;
-  FsmPusher& pusher;
 };
 
 // Implements ShardStoreHost::apply_dependent_pieces.

@@ -61,10 +61,6 @@ void ShardReplica::configure_store() {
   const DatabaseRoute& route = database_->get_route();
   is_primary_ = is_primary_in_route();
   store_->set_primary(is_primary_);
-  push_task_.cancel_all();
-  if (kPushesFsmUpdates && is_primary_) {
-    push_task_.spawn(fsm_pusher_.push_events(database_->get_client(), shard_id_, store_));
-  }
   store_->set_retention(route.retention_lsn, route.retention_target_lsn);
 }
 
@@ -97,7 +93,6 @@ void ShardReplica::stop() {
   is_stopped_ = true;
   stream_task_.cancel_all();
   warm_task_.cancel_all();
-  push_task_.cancel_all();
   grant_task_.cancel_all();
   close_stream(/*is_temporary=*/false);
   is_primary_ = false;
@@ -370,8 +365,8 @@ ShardStatus ShardReplica::get_status() const {
 
 Task<Status> ShardReplica::apply_dependent_pieces(PageKey key, std::span<const Piece> pieces,
                                                   Lsn lsn, ReadPriority priority, Value& value) {
-  return apply_fsm_pieces({context_.worker.runtime, database_->get_client(), priority, fsm_pusher_},
-                          key, pieces, lsn, value);
+  return apply_fsm_pieces({context_.worker.runtime, database_->get_client(), priority}, key, pieces,
+                          lsn, value);
 }
 
 Task<Status> ShardReplica::replay_log(uint64_t first_index, uint64_t last_index,

@@ -4,7 +4,6 @@
 
 #include "metadata/worker_catalog.h"
 #include "protocol/stream_messages.h"
-#include "shard/fsm_pusher.h"
 #include "shard/hosted_database.h"
 #include "shard/lsn_waiters.h"
 #include "shard/map_confirmer.h"
@@ -70,7 +69,6 @@ class ShardReplica : private ShardStoreHost {
   // Returns true if the replica's pointer and the log could restore all that it holds.
   [[nodiscard]] bool can_close() const;
   [[nodiscard]] bool is_caught_up() const { return is_live_ || has_reached_end(); }
-  [[nodiscard]] FsmPusher& get_fsm_pusher() { return fsm_pusher_; }
 
   void count_reads(size_t count) { read_count_ += count; }
   [[nodiscard]] uint64_t get_read_count() const { return read_count_; }
@@ -139,8 +137,6 @@ class ShardReplica : private ShardStoreHost {
   Signal stream_signal_;
   ReadLimiter fsm_read_limiter_;
   std::shared_ptr<ShardStore> store_;
-  FsmPusher fsm_pusher_{context_.worker.runtime, context_.worker.endpoint};
-  TaskGroup push_task_;
   TaskGroup stream_task_;
   TaskGroup warm_task_;
   TaskGroup grant_task_;

@@ -40,7 +40,6 @@ class DefaultShardWorker : public ShardWorker {
     handle_request<ReportAuditFindingRequest>(&DefaultShardWorker::quarantine_finding);
     handle_request<ReadCachedObjectRequest>(&DefaultShardWorker::read_cached_object);
     handle_notification<StreamFrame>(&DefaultShardWorker::on_frame);
-    handle_notification<PushFsmUpdates>(&DefaultShardWorker::on_fsm_updates);
     handle_notification<StreamEnd>(&DefaultShardWorker::on_stream_end);
     handle_notification<LongTailNotice>(&DefaultShardWorker::on_long_tail);
     tasks_.spawn(load_routes());
@@ -64,12 +63,6 @@ class DefaultShardWorker : public ShardWorker {
   void handle_notification(Method method) {
     handled_types_.push_back(Notification::kType);
     context_.endpoint.handle_notification<Notification>(std::bind_front(method, this));
-  }
-
-  void on_fsm_updates(const PushFsmUpdates& message, const RpcChannelPtr& /*channel*/) {
-    if (const auto replica = replicas_.get_replica(message.database_id, message.target_id)) {
-      (*replica)->get_fsm_pusher().receive_events(message);
-    }
   }
 
   Task<> load_routes() {

@@ -28,7 +28,6 @@ void FsmTracker::check_position(uint64_t store_id, const LogPosition& position) 
 
 void FsmTracker::add_batch(uint64_t store_id, const LogPosition& from, const LogPosition& to,
                            const Buffer& pieces) {
-  if (kOmitsFsmIndex) return;
   check_position(store_id, from);
   if (pieces.empty() && !positions_.contains(store_id)) return;
   positions_[store_id] = to;
@@ -46,7 +45,6 @@ void FsmTracker::add_page(uint64_t store_id, const LogPosition& position, const 
 
 void FsmTracker::remove_store(uint64_t store_id) {
   if (positions_.erase(store_id) == 0) return;
-  taken_lsns_.erase(store_id);
   applied_lsns_[store_id] = Lsn{};
   add_change({.store_id = store_id}, 0);
   job_timer_.start(0s, [this] { start_job(); });
@@ -57,7 +55,6 @@ void FsmTracker::add_change(Change change, size_t byte_count) {
     changes_.clear();
     queued_bytes_ = 0;
     must_clear_index_ = true;
-    taken_lsns_.clear();
   }
   if (changes_.empty()) job_timer_.start(kMaxQueueDuration, [this] { start_job(); });
   changes_.push_back(std::move(change));
@@ -92,19 +89,6 @@ Task<> FsmTracker::run_job() {
   is_job_running_ = false;
   job_ended_.notify_all();
   if (!changes_.empty()) job_timer_.start(kMaxQueueDuration, [this] { start_job(); });
-}
-
-Task<FsmEventBatch> FsmTracker::take_events(uint64_t store_id) {
-  if (applied_lsns_.contains(store_id)) start_job();
-  while (is_job_running_) co_await job_ended_.wait();
-  const auto position = positions_.find(store_id);
-  if (position == positions_.end() || must_clear_index_) co_return FsmEventBatch{};
-  const auto applied = applied_lsns_.find(store_id);
-  const Lsn end_lsn = applied != applied_lsns_.end() ? applied->second : position->second.lsn;
-  if (end_lsn == Lsn{}) co_return FsmEventBatch{};
-  Lsn& taken_lsn = taken_lsns_.try_emplace(store_id, end_lsn).first->second;
-  co_return FsmEventBatch{std::exchange(taken_lsn, end_lsn), end_lsn,
-                          std::exchange(index_->events[store_id], {})};
 }
 
 Task<FsmUpdateIndex::Lookup> FsmTracker::find_update(uint64_t store_id, PageKey key, Lsn after_lsn,

@@ -23,7 +23,6 @@ class FsmTracker {
 
   // Waits until the store's queued pieces up to lsn are applied.
   Task<FsmUpdateIndex::Lookup> find_update(uint64_t store_id, PageKey key, Lsn after_lsn, Lsn lsn);
-  Task<FsmEventBatch> take_events(uint64_t store_id);
 
  private:
   // Without pieces and value, it removes the store.
@@ -48,7 +47,6 @@ class FsmTracker {
   absl::flat_hash_map<uint64_t, LogPosition> positions_;  // Of the stores that can have pages.
   // For each store with queued changes, the LSN up to which the index answers without them.
   absl::flat_hash_map<uint64_t, Lsn> applied_lsns_;
-  absl::flat_hash_map<uint64_t, Lsn> taken_lsns_;
   bool must_clear_index_ = false;
   bool is_job_running_ = false;
   Signal job_ended_;

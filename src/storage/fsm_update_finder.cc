@@ -36,7 +36,7 @@ Task<Result<FsmUpdateReply>> find_fsm_update(StoreState& state, PageKey key, Lsn
   StorageContext& context = state.context;
   FsmUpdateIndex::Lookup lookup{Coverage::kHistoryMissing};
   // Replay refuses the versions that have failed a check.
-  if (!state.get_layers()->quarantine && !kOmitsFsmIndex) {
+  if (!state.get_layers()->quarantine) {
     lookup = co_await context.fsm_tracker.find_update(state.get_store_id(), key, after_lsn, lsn);
   }
   if (lookup.coverage == Coverage::kCovered) {

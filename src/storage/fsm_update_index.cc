@@ -56,43 +56,30 @@ void FsmUpdateIndex::add_pieces(uint64_t store_id, ByteSpan pieces) {
     if (is_barrier(piece.kind)) {
       apply_barrier(store, piece);
     } else if (piece.key.fork == Fork::kMain && !piece.key.is_size_key()) {
-      const TrackedPage* const page = apply_page_piece(store, piece);
-      if (!kPushesFsmUpdates || piece.kind > PieceKind::kBlockBase) continue;
-      if (page == nullptr) {
-        const auto change = postgres::decode_block_change(piece.payload, piece.key, piece.lsn);
-        if (!change || postgres::HeapOutline::can_start_with(*change)) {
-          events[store_id].push_back({piece.key, piece.lsn, 0});
-        }
-      } else if (!page->updates.empty() && page->updates.back().lsn == piece.lsn.value) {
-        events[store_id].push_back(
-            {piece.key, piece.lsn, static_cast<uint16_t>(page->updates.back().value + 1)});
-      }
+      apply_page_piece(store, piece);
     }
   }
   if (store.empty()) stores_.erase(store_id);
 }
 
-const FsmUpdateIndex::TrackedPage* FsmUpdateIndex::apply_page_piece(StorePages& store,
-                                                                    const Piece& piece) {
+void FsmUpdateIndex::apply_page_piece(StorePages& store, const Piece& piece) {
   const bool adds_page = is_base(piece.kind);
   const auto relation =
       adds_page ? store.try_emplace(piece.key.relation).first : store.find(piece.key.relation);
-  if (relation == store.end()) return nullptr;
+  if (relation == store.end()) return;
   RelationPages& pages = relation->second;
   const auto entry =
       adds_page ? pages.try_emplace(piece.key.block).first : pages.find(piece.key.block);
-  if (entry == pages.end()) return nullptr;
+  if (entry == pages.end()) return;
   TrackedPage& page = entry->second;
   if (page.outline.is_empty()) page.start_lsn = piece.lsn - 1;
   subtract_sizes(page);
   if (redo_piece(piece, page)) {
     page.change_number = ++change_count_;
-    add_sizes(page);
-    return &page;
+    return add_sizes(page);
   }
   pages.erase(entry);
   if (pages.empty()) store.erase(relation);
-  return nullptr;
 }
 
 bool FsmUpdateIndex::redo_piece(const Piece& piece, TrackedPage& page) {

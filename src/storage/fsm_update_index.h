@@ -4,7 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "postgres/heap_outline.h"
-#include "storage/redo_variants.h"
+#include "storage/value.h"
 
 namespace pagestore::storage {
 
@@ -34,8 +34,6 @@ class FsmUpdateIndex {
                                    Lsn lsn) const;
   [[nodiscard]] size_t get_byte_count() const { return page_bytes_ + history_bytes_; }
 
-  absl::flat_hash_map<uint64_t, std::vector<FsmEvent>> events;  // By store ID.
-
  private:
   struct [[gnu::packed]] PackedUpdate {
     uint64_t lsn;
@@ -55,8 +53,7 @@ class FsmUpdateIndex {
   using RelationPages = absl::flat_hash_map<BlockNumber, TrackedPage>;
   using StorePages = absl::flat_hash_map<RelationId, RelationPages>;
 
-  // Returns the page if it is tracked.
-  const TrackedPage* apply_page_piece(StorePages& store, const Piece& piece);
+  void apply_page_piece(StorePages& store, const Piece& piece);
   // Returns false if the page can no longer be tracked.
   bool redo_piece(const Piece& piece, TrackedPage& page);
   void apply_barrier(StorePages& store, const Piece& barrier);

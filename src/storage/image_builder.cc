@@ -22,11 +22,6 @@ void ImageBuilder::request_image(const PageKey& key, Lsn lsn) {
   if (!std::exchange(has_round_task_, true)) tasks_.spawn(run_rounds());
 }
 
-void ImageBuilder::request_refresh(const PageKey& key) {
-  if (requested_lsns_.size() < kMaxRequestedKeyCount) requested_lsns_.try_emplace(key);
-  if (!std::exchange(has_round_task_, true)) tasks_.spawn(run_rounds());
-}
-
 Task<> ImageBuilder::run_rounds() {
   Runtime& runtime = state_.context.runtime;
   while (!requested_lsns_.empty() || !keys_in_progress_.empty()) {
@@ -54,8 +49,6 @@ Task<> ImageBuilder::prepare_job(PageKey key, std::vector<Lsn> lsns) {
   const bool is_loaded = state_.get_layers()->is_loaded || co_await state_.load_layers();
   const LayerSetPtr layers = state_.get_layers();
   const MemoryLayer* const layer = state_.find_active_layer();
-  const Lsn refresh_lsn = lsns.empty() ? state_.position.lsn : Lsn{};
-  if (lsns.empty()) lsns.push_back(refresh_lsn);
   // The flush of a frozen layer adds its own images.
   std::erase_if(lsns, [&](Lsn lsn) {
     return layer == nullptr || lsn <= layer->get_start().lsn || lsn > state_.position.lsn;
@@ -70,14 +63,8 @@ Task<> ImageBuilder::prepare_job(PageKey key, std::vector<Lsn> lsns) {
     std::erase_if(lsns, [&](Lsn lsn) { return lsn < base_lsn; });
     const MemoryLayer::PieceList pieces = layer->get_pieces(key, lsns.back());
     if (Result<Chain> base = co_await state_.reader.load_chain(*layers, key, base_lsn)) {
-      prepared_jobs_.push_back({key,
-                                std::move(lsns),
-                                base_lsn,
-                                std::move(*base),
-                                pieces,
-                                layers->memory_layers,
-                                {},
-                                refresh_lsn});
+      prepared_jobs_.push_back(
+          {key, std::move(lsns), base_lsn, std::move(*base), pieces, layers->memory_layers});
       co_return;
     }
   }
@@ -104,7 +91,6 @@ void ImageBuilder::add_images(const Job& job) {
   StorageMetrics& metrics = state_.context.metrics;
   for (const CachedValue& image : job.images) {
     const MemoryLayer* const layer = state_.find_active_layer();
-    if (image.last_lsn == job.refresh_lsn) continue;
     if (layer == nullptr || image.last_lsn <= layer->get_start().lsn) continue;
     state_.add_image(job.key, image.last_lsn, image.value);
     metrics.ingest_images.Increment();

@@ -16,8 +16,6 @@ class ImageBuilder {
 
   // key is not dependent, and has a delta at lsn in the active layer.
   void request_image(const PageKey& key, Lsn lsn);
-  // Replays key into the page cache, up to the position at the next round.
-  void request_refresh(const PageKey& key);
   void count_dependent_piece(const Piece& piece);
   // Requests an image at the shard's position.
   void request_dependent_image(const PageKey& key);
@@ -34,7 +32,6 @@ class ImageBuilder {
     MemoryLayer::PieceList pieces;
     std::vector<MemoryLayerEntry> payload_owners;
     std::vector<CachedValue> images;  // The result.
-    Lsn refresh_lsn;                  // Of an image that is only cached.
   };
 
   // Thread-safe. Stops at the first failure.

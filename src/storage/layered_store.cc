@@ -133,8 +133,6 @@ void LayeredStore::insert_parsed_pieces(MemoryLayer& layer) {
       image_builder_.count_dependent_piece(piece);
     } else if (delta_count >= image_delta_count && delta_count % image_delta_count == 0) {
       image_builder_.request_image(piece.key, piece.lsn);
-    } else if (kEagerDeltaCount != 0 && delta_count != 0 && delta_count % kEagerDeltaCount == 0) {
-      image_builder_.request_refresh(piece.key);
     }
   }
 }

@@ -41,9 +41,6 @@ class LayeredStore final : public ShardStore {
   Task<Result<FsmUpdateReply>> find_fsm_update(PageKey key, Lsn after_lsn, Lsn lsn) override {
     return storage::find_fsm_update(state_, key, after_lsn, lsn);
   }
-  Task<FsmEventBatch> take_fsm_events() override {
-    return state_.context.fsm_tracker.take_events(state_.get_store_id());
-  }
   Task<Result<std::vector<VersionDescription>>> explain(PageKey key, Lsn lsn) override;
   Task<Result<std::vector<ForkId>>> list_forks(Lsn lsn) override;
   void quarantine_key(const PageKey& key, Lsn first_lsn, Lsn last_lsn, std::string cause) override {

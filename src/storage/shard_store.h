@@ -9,7 +9,6 @@
 #include "integrity/scrub_pacer.h"
 #include "object_store/object_store.h"
 #include "protocol/shard_messages.h"
-#include "storage/redo_variants.h"
 #include "storage/storage_options.h"
 #include "storage/value.h"
 
@@ -78,7 +77,6 @@ class ShardStore {
   virtual Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn) = 0;
   // Returns what GetFsmUpdatesRequest returns for one key.
   virtual Task<Result<FsmUpdateReply>> find_fsm_update(PageKey key, Lsn after_lsn, Lsn lsn) = 0;
-  virtual Task<FsmEventBatch> take_fsm_events() = 0;
   // Returns what ExplainRequest and ListForksRequest return.
   virtual Task<Result<std::vector<VersionDescription>>> explain(PageKey key, Lsn lsn) = 0;
   virtual Task<Result<std::vector<ForkId>>> list_forks(Lsn lsn) = 0;
