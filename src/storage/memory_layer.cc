@@ -200,34 +200,75 @@ MemoryLayer::Cursor::Cursor(const MemoryLayer& layer, uint32_t stripe_size_pages
 }
 
 void MemoryLayer::Cursor::load_next_key() {
-  constexpr size_t kPrefetchDistance = 8;
-  if (next_slot_index_ + 2 * kPrefetchDistance < slots_.size()) {
-    __builtin_prefetch(slots_[next_slot_index_ + 2 * kPrefetchDistance].second);
-    __builtin_prefetch(slots_[next_slot_index_ + kPrefetchDistance].second->newest_entry);
-  }
   const Slot& slot = *slots_[next_slot_index_++].second;
-  for (const Entry* entry = slot.newest_entry; entry != nullptr; entry = entry->previous) {
-    entries_.push_back(entry);
-  }
+  remaining_entry_count_ =
+      layer_.get_checkpoints(slot).size() * kCheckpointInterval + slot.entry_count;
   if (slot.history_number != 0) images_ = layer_.histories_[slot.history_number - 1].images;
 }
 
+// Each step along a list is a cache miss, so many segments of lists advance together.
+void MemoryLayer::Cursor::load_entries() {
+  constexpr size_t kMaxWalkCount = 32;
+  struct Walk {
+    const Entry* entry;
+    size_t begin_index;
+    size_t end_index;
+  };
+  absl::InlinedVector<Walk, kMaxWalkCount> walks;
+  size_t entry_count = 0;
+  while (walks.size() < kMaxWalkCount && loaded_slot_index_ < slots_.size()) {
+    __builtin_prefetch(
+        slots_[std::min(loaded_slot_index_ + kMaxWalkCount, slots_.size() - 1)].second);
+    const Slot& slot = *slots_[loaded_slot_index_].second;
+    const std::span<const Entry* const> checkpoints = layer_.get_checkpoints(slot);
+    const bool is_last = loaded_segment_index_ == checkpoints.size();
+    const size_t count = is_last ? slot.entry_count : kCheckpointInterval;
+    const Entry* const entry = is_last ? slot.newest_entry : checkpoints[loaded_segment_index_];
+    __builtin_prefetch(entry);
+    if (count > 0) walks.push_back({entry, entry_count, entry_count + count});
+    entry_count += count;
+    loaded_slot_index_ += is_last;
+    loaded_segment_index_ = is_last ? 0 : loaded_segment_index_ + 1;
+  }
+  entries_.resize(entry_count);
+  entry_index_ = 0;
+  while (!walks.empty()) {
+    size_t kept_count = 0;
+    for (Walk walk : walks) {
+      entries_[--walk.end_index] = walk.entry;
+      __builtin_prefetch(reinterpret_cast<const uint8_t*>(walk.entry) + 64);
+      if (walk.end_index == walk.begin_index) continue;
+      walk.entry = walk.entry->previous;
+      __builtin_prefetch(walk.entry);
+      walks[kept_count++] = walk;
+    }
+    walks.resize(kept_count);
+  }
+}
+
+const MemoryLayer::Entry* MemoryLayer::Cursor::peek_entry() {
+  if (remaining_entry_count_ == 0) return nullptr;
+  if (entry_index_ == entries_.size()) load_entries();
+  return entries_[entry_index_];
+}
+
 bool MemoryLayer::Cursor::read(KeyedPiece& output, std::vector<Buffer>& buffers) {
-  if (entries_.empty() && images_.empty()) {
+  if (remaining_entry_count_ == 0 && images_.empty()) {
     if (next_slot_index_ == slots_.size()) return false;
     load_next_key();
   }
   const LayerKey& key = slots_[next_slot_index_ - 1].first;
   output.key = key;
-  if (images_.empty() || (!entries_.empty() && entries_.back()->lsn < images_.front().lsn)) {
-    output.piece = entries_.back()->get_piece(key.get_page_key());
-    entries_.pop_back();
+  const Entry* const entry = peek_entry();
+  if (images_.empty() || (entry != nullptr && entry->lsn < images_.front().lsn)) {
+    output.piece = entry->get_piece(key.get_page_key());
+    skip_entry();
     return true;
   }
   const Image& image = images_.front();
   images_ = images_.subspan(1);
   has_corrupt_image_ |= !is_intact(*image.value);
-  if (!entries_.empty() && entries_.back()->lsn == image.lsn) entries_.pop_back();
+  if (entry != nullptr && entry->lsn == image.lsn) skip_entry();
   Bytes payload;
   append_image(payload, *image.value);
   output.piece = {PieceKind::kImage, key.get_page_key(), image.lsn, std::nullopt,

@@ -60,6 +60,7 @@ class MemoryLayer {
 
  private:
   static constexpr size_t kTableCount = 256;
+  static constexpr size_t kCheckpointInterval = 64;  // The range of Slot::entry_count.
 
   // Followed by the payload.
   struct Entry {
@@ -119,6 +120,10 @@ class MemoryLayer {
   Slot& find_or_add_slot(const PageKey& key, uint64_t key_hash);
   void grow_table(Table& table);
   History& get_history(Slot& slot);
+  [[nodiscard]] std::span<const Entry* const> get_checkpoints(const Slot& slot) const {
+    if (slot.history_number == 0) return {};
+    return histories_[slot.history_number - 1].checkpoints;
+  }
   uint8_t* allocate_bytes(size_t byte_count);
   void include_lsn(Lsn lsn) {
     min_lsn_ = std::min(min_lsn_, lsn);
@@ -167,11 +172,25 @@ class MemoryLayer::Cursor {
 
  private:
   void load_next_key();
+  // Replaces entries_ by the next ones, which can belong to several keys.
+  void load_entries();
+  // Returns the current key's next entry, or null.
+  const Entry* peek_entry();
+  void skip_entry() {
+    ++entry_index_;
+    --remaining_entry_count_;
+  }
 
   const MemoryLayer& layer_;
   std::vector<std::pair<LayerKey, const Slot*>> slots_;
   size_t next_slot_index_ = 0;
-  std::vector<const Entry*> entries_;  // The key's remaining entries, newest first.
+  size_t remaining_entry_count_ = 0;  // Of the current key.
+  std::vector<const Entry*> entries_;
+  size_t entry_index_ = 0;
+  // The first segment that load_entries has not visited. Each ends at a checkpoint or a
+  // newest_entry.
+  size_t loaded_slot_index_ = 0;
+  size_t loaded_segment_index_ = 0;
   std::span<const Image> images_;
   bool has_corrupt_image_ = false;
 };

@@ -91,14 +91,21 @@ class RedoPipeline {
   }
 
   Status insert_pieces(ByteSpan bytes, MemoryLayer& layer) {
-    Piece piece;
+    constexpr size_t kPrefetchDistance = 12;
+    parsed_pieces_.clear();
     for (PieceReader reader(bytes); !reader.is_at_end();) {
+      auto& [piece, key_hash] = parsed_pieces_.emplace_back();
       RETURN_IF_ERROR(reader.read(piece));
       if (is_barrier(piece.kind)) {
         return make_error(ErrorCode::kInvalidWal, "{} at lsn={} is not supported", piece.kind,
                           piece.lsn);
       }
-      layer.add_piece(piece, storage::compute_key_hash(piece.key));
+      key_hash = storage::compute_key_hash(piece.key);
+    }
+    for (size_t index = 0; index < parsed_pieces_.size(); ++index) {
+      layer.prefetch_key(
+          parsed_pieces_[std::min(index + kPrefetchDistance, parsed_pieces_.size() - 1)].second);
+      layer.add_piece(parsed_pieces_[index].first, parsed_pieces_[index].second);
     }
     return {};
   }
@@ -138,6 +145,7 @@ class RedoPipeline {
   ReferenceReplayer files_;  // Only reads and writes the relation files.
   Router router_{kDefaultStripeSizePages};
   absl::node_hash_map<PageKey, Value> values_;
+  std::vector<std::pair<Piece, uint64_t>> parsed_pieces_;  // With their key hashes.
   size_t record_count_ = 0;
   std::map<std::string, double> seconds_;
 };
