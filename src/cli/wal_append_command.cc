@@ -10,6 +10,20 @@ namespace {
 
 using wal_source::SegmentReader;
 
+// Returns the next chunks, or none at the end. An error follows the chunks before it.
+Result<std::vector<postgres::WalChunk>> read_chunks(SegmentReader& reader) {
+  // The reader is idle between two calls, while two threads wake each other.
+  constexpr size_t kMaxChunkCount = 16;
+  std::vector<postgres::WalChunk> chunks;
+  while (chunks.size() < kMaxChunkCount) {
+    auto chunk = reader.read_chunk();
+    if (!chunk && chunks.empty()) return Failure(std::move(chunk.error()));
+    if (!chunk || !chunk->has_value()) break;
+    chunks.push_back(std::move(**chunk));
+  }
+  return chunks;
+}
+
 class WalAppendCommand : public ClientCommand {
  public:
   void declare_arguments(ArgumentList& arguments) override {
@@ -58,22 +72,24 @@ class WalAppendCommand : public ClientCommand {
                               reader->estimate_end_lsn() - progress_lsn);
     AppendPipeline pipeline(runtime, writer);
     const auto start_read = [&] {
-      return run_offloaded(runtime, [reader] { return reader->read_chunk(); });
+      return run_offloaded(runtime, [reader] { return read_chunks(*reader); });
     };
-    auto chunk = co_await start_read();
-    while (chunk && chunk->has_value() && pipeline.get_status()) {
-      auto next_chunk = start_read();
-      const auto count_chunk = [&, end_lsn = (*chunk)->end_cursor.end_lsn,
-                                record_count = (*chunk)->record_count] {
-        progress.add_completed(end_lsn - std::exchange(progress_lsn, end_lsn));
-        record_count_ += record_count;
-        end_lsn_ = end_lsn;
-      };
-      std::ignore = co_await pipeline.append(make_append_content(**chunk), count_chunk);
-      chunk = co_await next_chunk;
+    auto chunks = co_await start_read();
+    while (chunks && !chunks->empty() && pipeline.get_status()) {
+      auto next_chunks = start_read();
+      for (const postgres::WalChunk& chunk : *chunks) {
+        const auto count_chunk = [&, end_lsn = chunk.end_cursor.end_lsn,
+                                  record_count = chunk.record_count] {
+          progress.add_completed(end_lsn - std::exchange(progress_lsn, end_lsn));
+          record_count_ += record_count;
+          end_lsn_ = end_lsn;
+        };
+        std::ignore = co_await pipeline.append(make_append_content(chunk), count_chunk);
+      }
+      chunks = co_await next_chunks;
     }
     CO_RETURN_IF_ERROR(co_await pipeline.wait_until_idle());
-    CO_RETURN_IF_ERROR(chunk);
+    CO_RETURN_IF_ERROR(chunks);
     co_return {};
   }
 
