@@ -1,4 +1,4 @@
-// node list, drain, undrain and mark-lost.
+// node list, drain, undrain, mark-lost, remove and wait.
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
@@ -84,7 +84,9 @@ class ChangeCommand final : public ClientCommand {
       CO_ASSIGN_OR_RETURN(const auto servers,
                           co_await context.client.call_controller(ListServersRequest{}));
       const auto server = std::ranges::find(servers, name_, &ServerSummary::name);
-      if (server == servers.end()) continue;  // A superseded controller answered.
+      // A drained server that is marked as lost counts as removed.
+      if (server == servers.end())
+        co_return ServerSummary{.name = name_, .is_draining = true, .is_lost = true};
       const uint64_t count = count_movable_replicas(*server, servers);
       if (kAction != ServerAction::kDrain || count == 0) co_return *server;
       if (!server->is_draining) {
@@ -105,6 +107,33 @@ class ChangeCommand final : public ClientCommand {
   std::string name_;
 };
 
+template <ServerAction kAction>
+class ConfirmCommand final : public ClientCommand {
+ public:
+  void declare_arguments(ArgumentList& arguments) override {
+    arguments.add_positional("NAME", name_, "A log or shard server");
+    if (kAction == ServerAction::kRemove) return;
+    arguments.add_duration("--timeout", timeout_, "How long to wait");
+  }
+
+ private:
+  Task<Status> run_with_client(ClientContext& context) override {
+    CO_RETURN_IF_ERROR(
+        co_await context.client.call_controller(ChangeServerRequest{name_, kAction}, timeout_));
+    const char* state = kAction == ServerAction::kRemove ? "removed" : "ready";
+    context.options.print_result({{"name", name_}, {"state", state}},
+                                 fmt::format("{} is {}", name_, state));
+    co_return {};
+  }
+
+  std::string name_;
+  Duration timeout_ = 1h;
+};
+
+const CommandRegistration<ConfirmCommand<ServerAction::kRemove>> kRemoveRegistration(
+    "node remove", "Remove a stopped server that has no replicas");
+const CommandRegistration<ConfirmCommand<ServerAction::kAwaitReady>> kWaitRegistration(
+    "node wait", "Return when a server is up and its logs have all their members");
 const CommandRegistration<ListCommand> kListRegistration(
     "node list", "List the log and shard servers as the controller sees them");
 const CommandRegistration<ChangeCommand<ServerAction::kDrain>> kDrainRegistration(

@@ -131,6 +131,10 @@ void ActiveController::on_server_change(const ServerRecord* previous, const Serv
   if (previous == nullptr || previous->node.incarnation != node.incarnation) {
     monitor_.watch_server(node);
   }
+  if (is_removed(current) &&
+      (previous == nullptr || previous->node.incarnation == node.incarnation)) {
+    monitor_.stop_pings(node.name);
+  }
   if (previous != nullptr && previous->node.worker_addresses != node.worker_addresses) {
     for (const DatabaseId id : catalog_.find_server(node.name)->database_ids) {
       publisher_.publish_route(*catalog_.find_database(id));

@@ -58,7 +58,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   Placer placer_;
   TermContext context_;
   BackupWriter backups_;
-  ServerRegistry registry_{context_};
+  ServerRegistry registry_{context_, monitor_};
   RoutePublisher publisher_{context_};
   Reconciler reconciler_{context_};
   DatabaseLifecycle lifecycle_{context_, backups_};

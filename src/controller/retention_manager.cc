@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
-#include "base/test_hook.h"
 #include "controller/retention_rules.h"
 #include "storage/shard_store.h"
 
@@ -172,9 +171,7 @@ Task<Status> RetentionManager::release_log(DatabaseId database_id, DatabaseState
   const std::pair bound(find_min_published_index(*database, pointers), database->retention.lsn);
   if (bound.first == 0 || bound.second == Lsn{} || bound == state.released_bound) co_return {};
   // Its pointers are at or after these, so the backup keeps the log that it needs.
-  if (!is_test_hook_active("defect.controller.release_without_backup")) {
-    CO_RETURN_IF_ERROR(co_await backups_.save_database(database_id));
-  }
+  CO_RETURN_IF_ERROR(co_await backups_.save_database(database_id));
   CO_RETURN_IF_ERROR(co_await context_.call_log_leader(
       ReleaseLogRequest{database_id, bound.first, bound.second}, context_.runtime.get_time() + 2s));
   state.released_bound = bound;

@@ -25,8 +25,8 @@ void RoutePublisher::publish_route_to(const WorkerId& worker, DatabaseId databas
 }
 
 Task<> RoutePublisher::publish_all_routes() {
-  for (const CatalogServer* server : context_.catalog.get_servers(NodeRole::kShardServer)) {
-    const NodeRecord& node = server->record.node;
+  for (const auto& [name, server] : context_.catalog.get_servers()) {
+    const NodeRecord& node = server.record.node;
     for (uint32_t index = 0; index < node.worker_addresses.size(); ++index) {
       queues_[{node.name, index}].needs_inventory = true;
       resume_worker({node.name, index});

@@ -16,6 +16,7 @@ constexpr int kCommonDelayFactor = 5;
 // The same factor applies for this long to a server that was only slow. Otherwise an append that
 // stalls each leader in turn, such as a 100 MB record, is repeated without end.
 constexpr Duration kSlowPeriod = 10s;
+constexpr Duration kMaxStopDuration = 10s;
 
 }  // namespace
 
@@ -40,6 +41,7 @@ void ServerMonitor::watch_server(const NodeRecord& node) {
   server.pings.cancel_all();
   server.node = node;
   server.is_restarting = !is_new;
+  server.stop_deadline = TimePoint::min();
   server.workers.assign(node.worker_addresses.size(), {});
   if (server.health == ServerHealth::kUp) {
     server.health = ServerHealth::kUnknown;
@@ -48,6 +50,12 @@ void ServerMonitor::watch_server(const NodeRecord& node) {
   for (uint32_t index = 0; index < server.workers.size(); ++index) {
     server.pings.spawn(run_pings(server, index));
   }
+}
+
+void ServerMonitor::expect_stop(const std::string& node_name) {
+  ServerState& server = servers_.at(node_name);
+  server.stop_deadline = runtime_.get_time() + kMaxStopDuration;
+  update_health(server);
 }
 
 Task<> ServerMonitor::run_pings(ServerState& server, uint32_t worker_index) {
@@ -142,7 +150,7 @@ ServerHealth ServerMonitor::compute_health(const ServerState& server) const {
   const Duration timeout = server.slow_period_remainder > 0s
                                ? options_.suspicion_timeout * kCommonDelayFactor
                                : suspicion_timeout_;
-  bool is_down = server.get_silence() > timeout;
+  bool is_down = server.get_silence() > timeout || runtime_.get_time() < server.stop_deadline;
   bool has_all_replies = true;
   for (const WorkerState& worker : server.workers) {
     is_down |= worker.outcome > PingOutcome::kHealthy;

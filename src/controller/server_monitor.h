@@ -37,6 +37,10 @@ class ServerMonitor {
 
   // Starts to ping node instead of its earlier incarnation.
   void watch_server(const NodeRecord& node);
+  // Ends the pings until the next watch_server, so the server counts as down.
+  void stop_pings(const std::string& node_name) { servers_.at(node_name).pings.cancel_all(); }
+  // The server counts as down although it answers, until it restarts or for a few seconds.
+  void expect_stop(const std::string& node_name);
 
   [[nodiscard]] ServerHealth get_health(const std::string& node_name) const;
   [[nodiscard]] bool is_up(const std::string& node_name) const {
@@ -69,6 +73,7 @@ class ServerMonitor {
     Duration time_in_state{};  // Uptime if the server is up, and otherwise downtime.
     bool is_restarting = false;
     Duration slow_period_remainder{};  // Positive after the server was suspected while only slow.
+    TimePoint stop_deadline = TimePoint::min();  // See expect_stop.
     std::vector<WorkerState> workers;
     TaskGroup pings;
 

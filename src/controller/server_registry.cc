@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace pagestore {
+namespace {
+
+constexpr Duration kConditionPollInterval = 20ms;
+// The replicas of a restarted log server have normally completed their handshakes by then.
+constexpr Duration kReadyUptime = 3s;
+
+}  // namespace
 
 Task<Status> ServerRegistry::adopt_registrations() {
   MetadataStore& store = context_.metadata_store;
@@ -17,9 +24,11 @@ Task<Status> ServerRegistry::adopt_registrations() {
       continue;
     }
     edits.push_back(context_.writer.update_server(node.name, [node](auto& record) -> Status {
+      const bool was_removed = is_removed(record);
       // Logs were elected without a disk that was declared lost, so that disk never returns.
       record.is_lost &=
           node.role == NodeRole::kLogServer && node.disk_uuid == record.node.disk_uuid;
+      if (was_removed) record.is_draining = record.is_lost;
       record.node = node;
       return {};
     }));
@@ -34,10 +43,72 @@ Task<Result<EmptyResponse>> ServerRegistry::change_server(ChangeServerRequest re
     co_return make_error(ErrorCode::kNotFound, "no log or shard server is named {:?}",
                          request.node_name);
   }
+  if (request.action == ServerAction::kHandOver) monitor_.expect_stop(request.node_name);
+  if (request.action == ServerAction::kHandOver || request.action == ServerAction::kAwaitReady) {
+    CO_RETURN_IF_ERROR(co_await wait_for_condition(request));
+    co_return EmptyResponse{};
+  }
   CO_RETURN_IF_ERROR(co_await context_.writer.update_server(
       request.node_name,
       [this, request](ServerRecord& server) { return apply_action(server, request.action); }));
   co_return EmptyResponse{};
+}
+
+Task<Status> ServerRegistry::wait_for_condition(ChangeServerRequest request) const {
+  const TimePoint deadline = context_.runtime.get_time() + kMaxHandlerWait;
+  for (;; co_await sleep_for(context_.runtime, kConditionPollInterval)) {
+    const Status status = request.action == ServerAction::kHandOver
+                              ? check_handed_over(request.node_name)
+                              : check_ready(request.node_name);
+    if (status || context_.runtime.get_time() >= deadline) co_return status;
+  }
+}
+
+Status ServerRegistry::check_handed_over(const std::string& node_name) const {
+  const auto is_up = [&](const WorkerId& worker) { return monitor_.is_up(worker.node_name); };
+  const auto can_lead = [&](const LogMemberRecord& member) {
+    return !member.is_disk_lost && is_up(member.worker);
+  };
+  const auto awaits_promotion = [&](const ShardRecord& shard) {
+    return shard.replicas.front().node_name == node_name &&
+           std::ranges::any_of(shard.replicas, is_up);
+  };
+  for (const DatabaseId id : context_.catalog.find_server(node_name)->database_ids) {
+    const DatabaseRecord& database = *context_.catalog.find_database(id);
+    const LogRecord& log = database.log;
+    if ((log.leader_name == node_name && std::ranges::any_of(log.members, can_lead)) ||
+        std::ranges::any_of(database.shards, awaits_promotion)) {
+      return make_error(ErrorCode::kTimeout, "{} still leads database_id={}", node_name, id);
+    }
+  }
+  return {};
+}
+
+Status ServerRegistry::check_ready(const std::string& node_name) const {
+  if (monitor_.get_uptime(node_name) < kReadyUptime) {
+    return make_error(ErrorCode::kTimeout, "{} has not been up for {} s", node_name,
+                      kReadyUptime / 1s);
+  }
+  const CatalogServer& server = *context_.catalog.find_server(node_name);
+  if (server.record.node.role != NodeRole::kLogServer) return {};
+  for (const DatabaseId id : server.database_ids) {
+    const LogRecord& log = context_.catalog.find_database(id)->log;
+    if (!log.leaving_members.empty() ||
+        std::ranges::any_of(log.members, &LogMemberRecord::is_disk_lost)) {
+      return make_error(ErrorCode::kTimeout, "the log of database_id={} is replacing a member", id);
+    }
+  }
+  return {};
+}
+
+Status ServerRegistry::check_removable(const ServerRecord& server) const {
+  const std::string& name = server.node.name;
+  const int64_t replica_count = context_.catalog.find_server(name)->get_total_usage().replica_count;
+  if (replica_count == 0) return {};
+  return make_error(ErrorCode::kConflict,
+                    "{} has replica_count={}; drain it, or mark it as lost and wait until other "
+                    "servers have replaced it",
+                    name, replica_count);
 }
 
 Status ServerRegistry::apply_action(ServerRecord& server, ServerAction action) const {
@@ -56,6 +127,10 @@ Status ServerRegistry::apply_action(ServerRecord& server, ServerAction action) c
     case ServerAction::kUndrain:
       server.is_draining = false;
       return {};
+    case ServerAction::kRemove:
+      RETURN_IF_ERROR(check_removable(server));
+      server.is_draining = true;
+      [[fallthrough]];
     case ServerAction::kMarkLost:
       if (context_.monitor.get_health(name) == ServerHealth::kUnknown) {
         return make_error(ErrorCode::kUnavailable, "{} has not been pinged yet", name);
@@ -65,6 +140,9 @@ Status ServerRegistry::apply_action(ServerRecord& server, ServerAction action) c
       }
       server.is_lost = true;
       return {};
+    case ServerAction::kHandOver:
+    case ServerAction::kAwaitReady:
+      break;
   }
   return make_error(ErrorCode::kInvalidArgument, "server_action={} is unknown",
                     static_cast<int>(action));
@@ -75,6 +153,7 @@ std::vector<ServerSummary> ServerRegistry::list_servers() const {
   for (const auto& [name, server] : context_.catalog.get_servers()) {
     const NodeRecord& node = server.record.node;
     const WorkerUsage usage = server.get_total_usage();
+    if (is_removed(server.record) && usage.replica_count == 0 && !monitor_.is_up(name)) continue;
     summaries.push_back({.name = name,
                          .role = to_string(node.role),
                          .zone = node.zone,

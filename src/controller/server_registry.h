@@ -5,10 +5,16 @@
 
 namespace pagestore {
 
+// The record of a removed server stays, so that a later one of its name has a higher incarnation.
+[[nodiscard]] inline bool is_removed(const ServerRecord& server) {
+  return server.is_lost && server.is_draining;
+}
+
 // Maintains the server records: copies the registrations of nodes, and applies operators' actions.
 class ServerRegistry {
  public:
-  explicit ServerRegistry(const TermContext& context) : context_(context) {}
+  ServerRegistry(const TermContext& context, ServerMonitor& monitor)
+      : context_(context), monitor_(monitor) {}
 
   // Copies every registration that is newer than its server record, if any node has registered
   // since the last successful call.
@@ -19,8 +25,14 @@ class ServerRegistry {
 
  private:
   Status apply_action(ServerRecord& server, ServerAction action) const;
+  [[nodiscard]] Status check_removable(const ServerRecord& server) const;
+  // Both return kTimeout with the reason while their condition does not hold.
+  [[nodiscard]] Status check_handed_over(const std::string& node_name) const;
+  [[nodiscard]] Status check_ready(const std::string& node_name) const;
+  Task<Status> wait_for_condition(ChangeServerRequest request) const;
 
   const TermContext& context_;
+  ServerMonitor& monitor_;
   uint64_t registration_revision_ = 0;
 };
 

@@ -120,11 +120,13 @@ TEST_F(TermTest, DeletionReturnsAllSpaceEvenIfControllerDies) {
   create_database(3);
   for (int count = 0; count < 100; ++count) append_log();
   simulator_.run_for(5s);
-  ASSERT_FALSE(simulator_.get_object_store_state().objects.empty());
+  ASSERT_THAT(simulator_.get_object_store_state().objects,
+              testing::Contains(testing::Key(testing::StartsWith("databases/"))));
   EXPECT_SUCCESS(call_controller(DeleteDatabaseRequest{get_database_id()}));
   kill_node("c1");
   wait_until([&] { return read_database().id == DatabaseId::kNone; });
-  EXPECT_THAT(simulator_.get_object_store_state().objects, testing::IsEmpty());
+  EXPECT_THAT(simulator_.get_object_store_state().objects,
+              testing::ElementsAre(testing::Key(testing::StartsWith("metadata/cluster/"))));
   EXPECT_THAT(
       *simulator_.run_task(load_manifest_pointers(node_.get_metadata_store(), get_database_id())),
       testing::IsEmpty());

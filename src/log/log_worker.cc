@@ -118,6 +118,7 @@ class LogWorkerImpl final : public LogWorker {
       if (++route_count % kRoutesPerYield == 0) co_await yield_to_io(environment_.runtime);
     }
     for (const DatabaseId id : request.deleted_database_ids) table_.delete_database(id);
+    if (request.inventory) table_.apply_inventory(*request.inventory);
     co_return EmptyResponse{};
   }
 

@@ -229,6 +229,26 @@ void ReplicaTable::delete_database(DatabaseId database_id) {
   node.mapped().replica->delete_log();
 }
 
+void ReplicaTable::apply_inventory(const RouteInventory& inventory) {
+  for (const auto& [database_id, log] : logs_) {
+    if (log.replica->find_route() != nullptr && log.revision <= inventory.revision &&
+        !std::ranges::binary_search(inventory.database_ids, database_id)) {
+      environment_.tasks.spawn(refresh_route(database_id));
+    }
+  }
+}
+
+// A journal is dropped on the word of etcd, whose history this worker checks.
+Task<> ReplicaTable::refresh_route(DatabaseId database_id) {
+  const Semaphore::Permit permit = co_await join_permits_.acquire();
+  for (Backoff backoff(environment_.runtime, 100ms, 5s);; co_await backoff.sleep()) {
+    Result<DatabaseRoute> route =
+        co_await load_route(environment_.context.metadata_store, database_id);
+    if (route) co_return update_route(std::move(*route));
+    if (route.error().code == ErrorCode::kNotFound) co_return delete_database(database_id);
+  }
+}
+
 ReplicaPtr ReplicaTable::find_stored_replica(DatabaseId database_id) const {
   const auto log = logs_.find(database_id);
   return log != logs_.end() ? log->second.replica : nullptr;

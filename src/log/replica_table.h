@@ -19,6 +19,8 @@ class ReplicaTable {
   void update_route(DatabaseRoute route);
   // The controller removes the archive.
   void delete_database(DatabaseId database_id);
+  // Looks up in etcd, in the background, each log of this worker that inventory lacks.
+  void apply_inventory(const RouteInventory& inventory);
 
   // These return nullptr if there is none.
   [[nodiscard]] ReplicaPtr find_member_replica(DatabaseId database_id) const;
@@ -49,6 +51,7 @@ class ReplicaTable {
   Task<> load_routes();
   Task<> repair_suspect_entries();
 
+  Task<> refresh_route(DatabaseId database_id);
   Task<> join_log(DatabaseId database_id);
   [[nodiscard]] bool is_member(const DatabaseRoute& route) const;
   [[nodiscard]] bool is_appointed(const DatabaseRoute& route) const;

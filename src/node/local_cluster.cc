@@ -22,7 +22,8 @@ Status stop_nodes(const ClusterLayout& layout) {
         DetachedProcess::find_running(layout.get_pid_path(node));
     if (!process) continue;
     // On SIGTERM an etcd leader waits for seconds to hand over to members that are also stopping.
-    process->send_signal(node.role == kEtcdRole ? SIGKILL : SIGTERM);
+    // So would the other nodes.
+    process->send_signal(node.role == kEtcdRole ? SIGKILL : SIGINT);
     process->send_signal(SIGCONT);
     processes.push_back(std::move(*process));
   }

@@ -3,7 +3,6 @@
 #include <sys/resource.h>
 
 #include <charconv>
-#include <csignal>
 
 #include "base/log.h"
 #include "base/machine.h"
@@ -16,6 +15,7 @@
 #include "node/heap_limiter.h"
 #include "node/heap_prefaulter.h"
 #include "node/node_probe.h"
+#include "node/termination.h"
 #include "node/worker_thread.h"
 
 namespace pagestore {
@@ -93,21 +93,6 @@ Status divide_storage_budgets(NodeOptions& options, uint32_t worker_count) {
   return {};
 }
 
-// Call before any other thread exists, so that all of them inherit the signal mask.
-void exit_on_termination_signals() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGTERM);
-  sigaddset(&signals, SIGINT);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  std::thread([signals] {
-    int signal_number = 0;
-    sigwait(&signals, &signal_number);
-    log_info("node_exiting", {{"signal", signal_number}});
-    std::_Exit(0);
-  }).detach();
-}
-
 void raise_descriptor_limit() {
   rlimit limit{};
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
@@ -153,10 +138,19 @@ class NodeHost {
          {"disk_uuid", identity.disk_uuid},
          {"addresses", fmt::to_string(fmt::join(addresses_, ","))},
          {"http_address", fmt::format("{}:{}", plan.advertised_host, admin_server->get_port())}});
+    if (options_.role != NodeRole::kController) hand_over_on_termination(*store);
     while (true) runtime_.run();
   }
 
  private:
+  void hand_over_on_termination(MetadataStore& store) {
+    set_termination_handler([this, &store] {
+      runtime_.post_from_any_thread([this, &store] {
+        tasks_.spawn(hand_over_and_exit(runtime_, *endpoint_, store, options_.name));
+      });
+    });
+  }
+
   Status check_health_from_any_thread() {
     auto promise = std::make_shared<std::promise<Status>>();
     std::future<Status> result = promise->get_future();

@@ -39,8 +39,7 @@ struct NodeOptions {
   RoleOptions role_options;
 };
 
-// Returns only if the node cannot start. SIGTERM and SIGINT end the process at once with status 0:
-// everything acknowledged is durable, so the only way to stop is the tested one, a crash.
+// Returns only if the node cannot start. termination.h describes how the process ends.
 Status run_node(NodeOptions options);
 
 }  // namespace pagestore

@@ -49,7 +49,8 @@ Failure make_response_error(const HttpRequest& request, const HttpResponse& resp
   if (status == kNotFound && s3_code == "NoSuchKey") {
     code = ErrorCode::kNotFound;
   } else if (status >= kInternalServerError || status == kRequestTimeout || status == kConflict ||
-             status == kTooManyRequests || s3_code == "RequestTimeout") {
+             status == kTooManyRequests || s3_code == "RequestTimeout" ||
+             s3_code == "IncompleteBody" || s3_code == "TemporaryRedirect") {
     code = ErrorCode::kUnavailable;
   }
   return make_error(code, "{} {}: status_code={} {}: {}", request.method, request.url, status,

@@ -66,7 +66,15 @@ struct ListServersRequest {
   using Response = std::vector<ServerSummary>;
 };
 
-enum class ServerAction : uint8_t { kDrain, kUndrain, kMarkLost };
+enum class ServerAction : uint8_t {
+  kDrain,
+  kUndrain,
+  kMarkLost,
+  kRemove,  // For a stopped server without replicas.
+  // The next two are not recorded, and return kTimeout until their condition holds.
+  kHandOver,    // The server is about to stop, and leads nothing that has another replica.
+  kAwaitReady,  // The server is up, and none of its logs is replacing a member.
+};
 
 // Returns when the action is recorded; replicas move afterwards.
 struct ChangeServerRequest {

@@ -20,7 +20,7 @@ struct UpdateRoutesRequest {
 
   std::vector<DatabaseRoute> routes;
   std::vector<DatabaseId> deleted_database_ids;
-  // Sent to each shard worker once in a term, because an earlier controller may have failed before
+  // Sent to each worker once in a term, because an earlier controller may have failed before
   // it told the worker of a removal.
   std::optional<RouteInventory> inventory;
 };

@@ -1,5 +1,6 @@
 #include "shard/repair_sources.h"
 
+#include "metadata/backup.h"
 #include "router/router.h"
 
 namespace pagestore {
@@ -51,6 +52,19 @@ Task<Result<Buffer>> read_copy_from_replicas(const WorkerContext& worker, Hosted
   }
   co_return make_error(ErrorCode::kNotFound, "no replica has object={} at offset={}",
                        request.part.name, request.part.offset);
+}
+
+Task<Result<ShardStoreHost::SavedManifest>> load_manifest_from_backup(ObjectStore& object_store,
+                                                                      HostedDatabase& database,
+                                                                      ShardId shard_id) {
+  CO_ASSIGN_OR_RETURN(const DatabaseBackup backup,
+                      co_await load_database_backup(object_store, database.get_id()));
+  const DatabaseBackup::Shard* origin = backup.find_origin(database.get_map(), shard_id);
+  if (origin == nullptr) {
+    co_return make_error(ErrorCode::kNotFound, "the backup has no manifest of shard_id={}",
+                         shard_id);
+  }
+  co_return ShardStoreHost::SavedManifest{origin->pointer.position, origin->manifest};
 }
 
 }  // namespace pagestore

@@ -15,4 +15,8 @@ Task<Status> replay_raw_log(Scheduler& scheduler, HostedDatabase& database, Hash
 Task<Result<Buffer>> read_copy_from_replicas(const WorkerContext& worker, HostedDatabase& database,
                                              ShardId shard_id, ObjectPart part);
 
+Task<Result<ShardStoreHost::SavedManifest>> load_manifest_from_backup(ObjectStore& object_store,
+                                                                      HostedDatabase& database,
+                                                                      ShardId shard_id);
+
 }  // namespace pagestore

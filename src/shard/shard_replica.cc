@@ -375,6 +375,10 @@ Task<Status> ShardReplica::replay_log(uint64_t first_index, uint64_t last_index,
                         last_index, std::move(consume));
 }
 
+Task<Result<ShardStoreHost::SavedManifest>> ShardReplica::load_saved_manifest() {
+  return load_manifest_from_backup(context_.worker.object_store, *database_, shard_id_);
+}
+
 Task<Result<Buffer>> ShardReplica::read_peer_copy(ObjectPart part) {
   return read_copy_from_replicas(context_.worker, *database_, shard_id_, std::move(part));
 }

@@ -86,6 +86,7 @@ class ShardReplica : private ShardStoreHost {
   Task<Status> replay_log(uint64_t first_index, uint64_t last_index,
                           PieceConsumer consume) override;
   Task<Result<Buffer>> read_peer_copy(ObjectPart part) override;
+  Task<Result<SavedManifest>> load_saved_manifest() override;
 
   void open_store(ManifestPointer pointer);
   [[nodiscard]] bool is_primary_in_route() const;

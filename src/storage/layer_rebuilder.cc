@@ -133,9 +133,14 @@ Task<Result<RebuiltLayer>> LayerRebuilder::replace_keys(LayerPtr layer, std::vec
   co_return co_await merge_layer(layer, true, std::move(keys));
 }
 
-Task<Result<std::vector<LayerPtr>>> LayerRebuilder::build_from_log(uint64_t end_index) {
+Task<Result<std::vector<LayerPtr>>> LayerRebuilder::build_from_log(LogPosition start,
+                                                                   uint64_t end_index) {
   uploads_replayed_layers_ = true;
-  CO_RETURN_IF_ERROR(co_await replay_log({.end_index = end_index}));
+  memory_layer_ = nullptr;  // These two can remain of a failed call.
+  for (const LayerPtr& layer : std::exchange(replayed_layers_, {}))
+    discard_layer(state_.context, layer);
+  CO_RETURN_IF_ERROR(co_await replay_log(
+      {.start_lsn = start.lsn, .start_index = start.index, .end_index = end_index}));
   co_return std::exchange(replayed_layers_, {});
 }
 

@@ -26,8 +26,8 @@ class LayerRebuilder {
   Task<Result<RebuiltLayer>> repair_layer(LayerPtr layer, bool accepts_loss);
   // Takes every piece of keys, which are sorted, from the log, and drops their images.
   Task<Result<RebuiltLayer>> replace_keys(LayerPtr layer, std::vector<PageKey> keys);
-  // Returns uploaded layers with the pieces of every entry up to end_index.
-  Task<Result<std::vector<LayerPtr>>> build_from_log(uint64_t end_index);
+  // Returns uploaded layers with the pieces of the entries after start, up to end_index.
+  Task<Result<std::vector<LayerPtr>>> build_from_log(LogPosition start, uint64_t end_index);
   // Returns the barriers of the entries that a layer covers.
   Task<Result<std::shared_ptr<const BarrierSet>>> replay_barriers(LayerInfo info);
 

@@ -125,8 +125,7 @@ Task<Status> Repairer::repair_manifest(uint64_t term) {
       CO_ASSIGN_OR_RETURN(layers, co_await recover_listed_layers(std::move(*manifest)));
     } else {
       source = "log";
-      CO_ASSIGN_OR_RETURN(auto rebuilt, co_await rebuilder.build_from_log(pointer.position.index));
-      for (LayerPtr& layer : rebuilt) layers.layers.push_back({std::move(layer)});
+      CO_ASSIGN_OR_RETURN(layers, co_await rebuild_layers(rebuilder, pointer.position.index));
     }
     if (!state_.is_writer(term)) co_return make_ended_term_error(term);
     layers.memory_layers = state_.get_layers()->memory_layers;
@@ -140,6 +139,24 @@ Task<Status> Repairer::repair_manifest(uint64_t term) {
                                  pointer.object_name, source);
   if (source == "log") co_return co_await restore_dependent_images(state_, term);
   co_return {};
+}
+
+// The log is released only up to the manifests of the database's backup.
+Task<Result<LayerSet>> Repairer::rebuild_layers(LayerRebuilder& rebuilder, uint64_t end_index) {
+  LayerSet layers{.is_loaded = true};
+  Result<std::vector<LayerPtr>> replayed = co_await rebuilder.build_from_log({}, end_index);
+  if (!replayed && replayed.error().code == ErrorCode::kLsnTooOld) {
+    const auto saved = co_await state_.host.load_saved_manifest();
+    if (!saved || saved->position.index > end_index) co_return Failure(replayed.error());
+    if (!saved->content.empty()) {
+      CO_ASSIGN_OR_RETURN(Manifest manifest, decode_manifest(saved->content));
+      CO_ASSIGN_OR_RETURN(layers, co_await recover_listed_layers(std::move(manifest)));
+    }
+    replayed = co_await rebuilder.build_from_log(saved->position, end_index);
+  }
+  CO_RETURN_IF_ERROR(replayed);
+  for (LayerPtr& layer : *replayed) layers.layers.push_back({std::move(layer)});
+  co_return layers;
 }
 
 Task<Result<LayerSet>> Repairer::recover_listed_layers(Manifest manifest) {

@@ -35,6 +35,7 @@ class Repairer {
   Task<Status> repair_layer(LayerPtr layer, uint64_t term);
   Task<Status> repair_manifest(uint64_t term);
   // Opens the layers of manifest even if a barrier file is damaged.
+  Task<Result<LayerSet>> rebuild_layers(LayerRebuilder& rebuilder, uint64_t end_index);
   Task<Result<LayerSet>> recover_listed_layers(Manifest manifest);
   Task<Result<LayerPtr>> recover_barriers(LayerInfo info);
 

@@ -41,6 +41,14 @@ class ShardStoreHost {
                                   PieceConsumer /*consume*/) {
     co_return make_error(ErrorCode::kLsnTooOld, "the host has no log: index={}", first_index);
   }
+  struct SavedManifest {
+    LogPosition position;  // The log has the entries after it.
+    Buffer content;
+  };
+  // Returns the manifest of this shard or of an ancestor from the database's backup.
+  virtual Task<Result<SavedManifest>> load_saved_manifest() {
+    co_return make_error(ErrorCode::kNotFound, "the host has no backup");
+  }
   // Returns part, verified, from read_cached_copy of another replica.
   virtual Task<Result<Buffer>> read_peer_copy(ObjectPart part) {
     co_return make_error(ErrorCode::kNotFound, "the host has no peer: object={}", part.name);

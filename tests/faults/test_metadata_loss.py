@@ -139,6 +139,25 @@ def test_database_with_released_log_survives_two_recoveries(start_small_cluster)
         )
 
 
+def test_lost_manifests_of_a_released_log_come_from_the_backup(start_small_cluster):
+    cluster = start_small_cluster(FAST_RETENTION)
+    cluster.run("database", "create", "db", "--shards=1", "--stripe-size=4", "--retention=0")
+    end_lsn = append_generated_wal(cluster, "db")
+    release_log(cluster, "db")
+    expected_pages = export_pages(cluster, "db", end_lsn, "before")
+    cluster.kill_all_nodes()
+    for name in ("shard-1", "shard-2"):
+        cluster.erase_disk(name)
+    for path in list(cluster.directory.glob("objects/databases/*/shards/*.manifest")):
+        path.unlink()
+    cluster.start()
+    wait_until(
+        lambda: cluster.run("scrub", "--rate-mib=1000", check=False).returncode == 0,
+        "the manifests are repaired",
+    )
+    assert export_pages(cluster, "db", end_lsn, "after") == expected_pages
+
+
 @contextlib.contextmanager
 def run_nodes(cluster, command_lines):
     """Runs nodes as a service manager would, without waiting for their readiness."""

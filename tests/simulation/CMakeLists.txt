@@ -14,7 +14,7 @@ set_tests_properties(simulated_seeds PROPERTIES PROCESSORS 4)
 # Each test ends at the first seed that exposes its planted defect.
 foreach(defect
     controller.decide_split_outside_log controller.write_without_term
-    controller.release_without_backup metadata.accept_any_history
+    metadata.accept_any_history
     log.acknowledge_before_sync log.ignore_writer_fencing log.skip_previous_entry_check
     log.vote_while_recovering router.drop_fsm_candidates router.drop_vm_clears
     shard.serve_above_cutover shard.skip_position_check shard.skip_replay_wait

@@ -1,8 +1,9 @@
-// A shard server is cut off while it loses a database, and until that controller has failed.
+// A server is cut off while it loses a database, and until that controller has failed.
 #include <gtest/gtest.h>
 
 #include "client/client.h"
 #include "protocol/controller_messages.h"
+#include "protocol/log_messages.h"
 #include "tests/simulation/simulated_server.h"
 
 namespace pagestore::simulation {
@@ -62,6 +63,23 @@ TEST_F(MissedRemovalTest, WorkerDropsShardThatFailedOver) {
 TEST_F(MissedRemovalTest, WorkerDropsDeletedDatabase) {
   ASSERT_TRUE(simulator.run_task(client->call_controller(DeleteDatabaseRequest{database_id})));
   expect_removal_after_controller_restart();
+}
+
+TEST_F(MissedRemovalTest, LogWorkerDropsDeletedDatabase) {
+  const auto has_log = [&] {
+    const ReadLogRequest request{.database_id = database_id, .first_index = 1, .max_bytes = kKiB};
+    return simulator.run_task(endpoint->call("log3:1", request, 1s)).has_value();
+  };
+  simulator.get_network().partition("controller", "log3");
+  ASSERT_TRUE(simulator.run_task(client->call_controller(DeleteDatabaseRequest{database_id})));
+  simulator.run_for(30s);
+  ASSERT_TRUE(has_log());
+  servers.front().crash(CrashKind::kProcessKill);
+  simulator.get_network().unblock_link("controller", "log3");
+  simulator.get_network().unblock_link("log3", "controller");
+  servers.front().start();
+  simulator.run_for(10s);
+  EXPECT_FALSE(has_log());
 }
 
 }  // namespace

@@ -1,0 +1,82 @@
+# Losing etcd
+
+## The problem
+
+A log worker dropped every replica that its routes did not list. The only protection was the cluster's
+UUID in the data directory, checked at registration. An etcd restored from a snapshot has the right UUID.
+Reading the code for other uses of etcd's word gave this list:
+
+| etcd lacks | Consequence |
+|---|---|
+| A database, or a change of members | Log workers drop the journal at their next start |
+| An appointment | Promised epochs are not stored, so an epoch gets a second leader |
+| A manifest pointer | The next primary claims a used writer term and overwrites its objects; the collector deletes the newer layers, whose log may be released |
+| A database ID | A new database inherits, and its deletion purges, another's objects |
+
+Nothing could rebuild etcd: names and pointers existed nowhere else.
+
+## Detection
+
+These options were weighed by reasoning; only the last was built.
+
+| Option | Why not |
+|---|---|
+| Require that etcd's revision never falls | A restored etcd reaches the lost revisions again at four transactions a second, or at once if the restore bumps them |
+| etcd's cluster ID | A copied data directory keeps it |
+| Write each transaction to the object store first | Puts the object store on the failover path |
+| **A position in the controllers' history** | Chosen |
+
+The term record already counted transactions. It gained a random term ID, and each takeover stores the
+last record of the term that it ends. So one or two reads tell whether etcd's history contains a given
+transaction, whatever its revisions are. Three parties remember a position: each worker in memory, each
+log worker in a file, and the object store in an object's name.
+
+The check follows the read. In the other order, a read could be answered by an etcd that was replaced
+after the check. Concurrent reads share one check.
+
+A log worker first saved its position in the background after joining a new log. That left a window in
+which a crash and a rollback dropped the log, so the join now waits for the file.
+
+## Recovery
+
+| Option for the pointers | Why not |
+|---|---|
+| The newest manifest in the object store | A manifest may never have been published, and does not hold its log position |
+| A copy of the pointer at each publication | One more write on each flush of each shard |
+| **A backup before each deletion** | Chosen |
+
+Only the controller deletes log and objects. If it first stores the pointers that it deletes against, the
+backup and the remaining log are always a complete state, however old. The same backup holds the
+manifests, which also repairs a manifest that has no other copy after the log is released.
+
+Members and the map are not taken from the backup but from the journals, which the log servers report
+through etcd. The usual election then decides the entries, so the recovery has no rule of its own for them.
+
+Finding the highest epoch, incarnation, writer term and ID would need every disk, the lost ones included.
+Each recovery instead continues all of them from the next multiple of 10^12.
+
+## What the simulator found
+
+After the faults of 15% of the rounds, etcd is wiped or rolled back under load, half of the nodes restart
+on it, and the recovery runs.
+
+| Run | Recoveries | Failing seeds | Cause |
+|---|---|---|---|
+| 425 seeds | 80 | 21 | A node with an empty disk created a new cluster in the empty etcd, and was bound to it for good. A node that registered just before the recovery began served afterwards without a record. Clients were also told that their database was deleted, which ended when a controller could no longer take a term during a recovery |
+| 1,200 seeds | 254 | 2 | The checker assumed that the retention LSN never falls, so that a granted lease condemns earlier refusals. A backup can be one step behind. A lease after a recovery now covers only later reads |
+| 450 seeds, from 700 | 95 | 0 | |
+
+With the check of the history disabled (`defect.metadata.accept_any_history`), the second seed fails on
+an overwritten object.
+
+None of the runs in the table lost an append or returned a wrong page. A wrong guess in a test: `verify` was expected to
+fail on a released log, but it starts from the retention LSN.
+
+## What remains
+
+- A snapshot that lacks only the last second of changes is not refused by the object store. Running
+  nodes refuse it, and so do log workers that joined a log or had 200 ms to save a new epoch.
+- A rollback that loses only publications, while no controller ran, is not detected. Nothing was deleted
+  meanwhile, so the older pointers are valid, but a running primary cannot publish until it restarts.
+- Quarantine entries newer than the backup are lost.
+- The cost of the extra read and of the backups was not measured.

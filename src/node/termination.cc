@@ -1,0 +1,84 @@
+#include "node/termination.h"
+
+#include <csignal>
+#include <mutex>
+#include <thread>
+
+#include "base/log.h"
+#include "metadata/records.h"
+#include "protocol/admin_messages.h"
+
+namespace pagestore {
+namespace {
+
+constexpr Duration kMaxHandOverDuration = 5s;
+// Lets the new routes reach the workers and the clients while this server still answers.
+constexpr Duration kRoutePropagationDelay = 200ms;
+
+struct TerminationHandler {
+  std::mutex mutex;
+  std::function<void()> function;
+};
+
+TerminationHandler& get_termination_handler() {
+  static TerminationHandler handler;
+  return handler;
+}
+
+bool call_termination_handler() {
+  TerminationHandler& handler = get_termination_handler();
+  const std::lock_guard lock(handler.mutex);
+  if (handler.function) handler.function();
+  return handler.function != nullptr;
+}
+
+Task<Status> request_hand_over(RpcEndpoint& endpoint, MetadataStore& store, std::string node_name) {
+  CO_ASSIGN_OR_RETURN(const auto term, co_await load_record<TermRecord>(store, kTermKey));
+  CO_ASSIGN_OR_RETURN(const auto controller, co_await load_record<NodeRecord>(
+                                                 store, make_node_key(term.record.node_name)));
+  if (controller.record.worker_addresses.empty()) {
+    co_return make_error(ErrorCode::kUnavailable, "no controller has been active");
+  }
+  const Address& address = controller.record.worker_addresses.front();
+  const ChangeServerRequest request{std::move(node_name), ServerAction::kHandOver};
+  CO_RETURN_IF_ERROR(co_await endpoint.call(address, request, kMaxHandOverDuration));
+  co_return {};
+}
+
+}  // namespace
+
+void exit_on_termination_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  std::thread([signals] {
+    int signal_number = 0;
+    sigwait(&signals, &signal_number);
+    log_info("node_exiting", {{"signal", signal_number}});
+    if (signal_number == SIGTERM && call_termination_handler()) {
+      const timespec timeout{.tv_sec = kMaxHandOverDuration / 1s};
+      sigtimedwait(&signals, nullptr, &timeout);
+    }
+    std::_Exit(0);
+  }).detach();
+}
+
+void set_termination_handler(std::function<void()> handler) {
+  const std::lock_guard lock(get_termination_handler().mutex);
+  get_termination_handler().function = std::move(handler);
+}
+
+Task<> hand_over_and_exit(Runtime& runtime, RpcEndpoint& endpoint, MetadataStore& store,
+                          std::string node_name) {
+  if (const Status status = co_await request_hand_over(endpoint, store, std::move(node_name))) {
+    log_info("leadership_handed_over");
+    co_await sleep_for(runtime, kRoutePropagationDelay);
+  } else {
+    log_warning("hand_over_failed", {{"error", status.error()}});
+  }
+  std::_Exit(0);
+}
+
+}  // namespace pagestore
