@@ -42,7 +42,8 @@ void append_fixed(Bytes& output, const T& value) {
 // empty span, so a caller can check has_failed() once after a group of reads.
 class ByteReader {
  public:
-  explicit ByteReader(ByteSpan bytes) : remaining_(bytes) {}
+  explicit ByteReader(ByteSpan bytes, size_t max_element_count = SIZE_MAX)
+      : remaining_(bytes), max_element_count_(max_element_count) {}
 
   [[nodiscard]] ByteSpan read_bytes(size_t byte_count) {
     if (byte_count > remaining_.size()) [[unlikely]] {
@@ -71,6 +72,13 @@ class ByteReader {
     return 0;
   }
 
+  // Reads the length of a vector, whose elements have at least one byte each.
+  [[nodiscard]] uint64_t read_element_count() {
+    const uint64_t count = read_varint();
+    if (count > std::min(remaining_.size(), max_element_count_)) set_failed();
+    return count;
+  }
+
   [[nodiscard]] ByteSpan get_remaining() const { return remaining_; }
   [[nodiscard]] bool is_at_end() const { return remaining_.empty(); }
   [[nodiscard]] bool has_failed() const { return has_failed_; }
@@ -81,6 +89,7 @@ class ByteReader {
 
  private:
   ByteSpan remaining_;
+  size_t max_element_count_;
   bool has_failed_ = false;
 };
 
@@ -125,8 +134,7 @@ void read_value(ByteReader& reader, const Buffer& source, T& value) {
     const ByteSpan bytes = reader.read_bytes(reader.read_varint());
     value = bytes.empty() ? Buffer() : source.get_slice(bytes.data() - source.data(), bytes.size());
   } else if constexpr (kIsInstance<T, std::vector>) {
-    const uint64_t count = reader.read_varint();
-    if (count > reader.get_remaining().size()) reader.set_failed();
+    const uint64_t count = reader.read_element_count();
     for (uint64_t index = 0; index < count && !reader.has_failed(); ++index) {
       read_value(reader, source, value.emplace_back());
     }
@@ -214,10 +222,11 @@ template <typename T>
 }
 
 // Decodes exactly one T from untrusted bytes, or returns kCorruption. Buffer fields of the result
-// share the storage of source. Enumeration values are not range-checked.
+// share the storage of source. Enumeration values are not range-checked. A decoded element can be
+// far larger than its encoding; max_element_count limits each vector.
 template <typename T>
-Result<T> decode(const Buffer& source) {
-  ByteReader reader(source);
+Result<T> decode(const Buffer& source, size_t max_element_count = SIZE_MAX) {
+  ByteReader reader(source, max_element_count);
   T value{};
   codec_internal::read_value(reader, source, value);
   if (reader.has_failed() || !reader.is_at_end()) {

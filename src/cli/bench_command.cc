@@ -16,6 +16,8 @@ class BenchCommand : public Command {
     arguments.add_option("--scale", "FACTOR", scale_, "Multiply the sizes and the rates");
     arguments.add_flag("--scale-to-machine", scales_to_machine_,
                        "Reduce the sizes and the rates to this machine's cores, memory and disk");
+    arguments.add_flag("--plaintext", is_plaintext_,
+                       "Start the temporary cluster without TLS and tokens, to measure their cost");
     arguments.add_option("--write-wal", "DIR", wal_directory_,
                          "Write the first database's WAL as segment files, without a cluster");
     arguments.add_option("--part", "NUMBER/COUNT", part_text_,
@@ -25,7 +27,12 @@ class BenchCommand : public Command {
                          "Report the saved results of all parts, without a cluster");
   }
 
-  Status check_usage(const GlobalOptions& /*options*/) override {
+  Status check_usage(const GlobalOptions& options) override {
+    if (is_plaintext_ &&
+        !(options.cluster_directory.empty() && options.controller_addresses.empty())) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--plaintext is for a temporary cluster; use `cluster up --plaintext`");
+    }
     if (duration_seconds_ && !(*duration_seconds_ >= 0.1 && *duration_seconds_ <= 604'800)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "--duration is {}, but must be between 0.1 and 604800", *duration_seconds_);
@@ -58,6 +65,7 @@ class BenchCommand : public Command {
     if (!options.controller_addresses.empty() || !options.cluster_directory.empty()) {
       ASSIGN_OR_RETURN(const ClientOptions client_options, make_client_options(options));
       target.seed_addresses = client_options.seed_addresses;
+      target.credential_sources = find_credential_sources(options);
     }
     if (target.part.count > 1 && target.seed_addresses.empty()) {
       return make_error(ErrorCode::kInvalidArgument, "--part {} needs --controller or --cluster",
@@ -72,6 +80,7 @@ class BenchCommand : public Command {
 
   Result<bench::Workload> load_adjusted_workload(const GlobalOptions& options) {
     ASSIGN_OR_RETURN(bench::Workload workload, bench::load_workload(workload_path_));
+    workload.cluster.uses_tls = !is_plaintext_;
     workload.seed = seed_.value_or(workload.seed);
     if (duration_seconds_) bench::set_duration(workload, *duration_seconds_);
     if (scales_to_machine_) {
@@ -108,6 +117,7 @@ class BenchCommand : public Command {
   std::optional<double> duration_seconds_;
   double scale_ = 1;
   bool scales_to_machine_ = false;
+  bool is_plaintext_ = false;
   std::string wal_directory_;
   std::string part_text_ = "1/1";
   std::string result_path_;

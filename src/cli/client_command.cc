@@ -2,6 +2,7 @@
 
 #include "net/system_runtime.h"
 #include "node/local_cluster.h"
+#include "security/local_registry.h"
 
 namespace pagestore {
 
@@ -21,6 +22,27 @@ Result<ClientOptions> make_client_options(const GlobalOptions& options) {
   return ClientOptions{status.get_seed_addresses()};
 }
 
+ClientCredentialSources find_credential_sources(const GlobalOptions& options) {
+  ClientCredentialSources sources{options.ca_file, options.token_file};
+  sources.add_defaults(ClientCredentialSources::locate_files(options.credentials_directory));
+  sources = find_client_credentials(options.controller_addresses, std::move(sources));
+  if (!options.controller_addresses.empty() || options.cluster_directory.empty()) return sources;
+  if (const auto status = LocalCluster(options.cluster_directory).get_status()) {
+    sources.add_defaults(ClientCredentialSources::locate_files(status->authority_directory));
+  }
+  return sources;
+}
+
+Result<CredentialsPtr> load_node_credentials(const GlobalOptions& options,
+                                             const std::vector<std::string>& etcd_endpoints) {
+  if (!options.credentials_directory.empty()) {
+    return Credentials::load_node(options.credentials_directory);
+  }
+  const std::string authority_directory = find_local_authority(etcd_endpoints);
+  if (authority_directory.empty()) return nullptr;
+  return Credentials::load_node(authority_directory + "/" + kLocalNodeDirectoryName);
+}
+
 Status ClientCommand::check_usage(const GlobalOptions& options) {
   if (!options.controller_addresses.empty() || !options.cluster_directory.empty()) return {};
   return Failure(make_client_options(options).error());
@@ -28,7 +50,9 @@ Status ClientCommand::check_usage(const GlobalOptions& options) {
 
 Status ClientCommand::run(const GlobalOptions& options) {
   ASSIGN_OR_RETURN(ClientOptions client_options, make_client_options(options));
-  ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create());
+  ASSIGN_OR_RETURN(CredentialsPtr credentials,
+                   Credentials::load_client(find_credential_sources(options)));
+  ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(std::move(credentials)));
   const std::unique_ptr<RpcEndpoint> endpoint = RpcEndpoint::create(*runtime);
   Client client(*runtime, *endpoint, std::move(client_options));
   ClientContext context{options, *runtime, *endpoint, client};

@@ -3,6 +3,7 @@
 
 #include "cli/command.h"
 #include "client/client.h"
+#include "security/credentials.h"
 
 namespace pagestore {
 
@@ -26,5 +27,12 @@ class ClientCommand : public Command {
 
 // Returns the seeds for --controller or --cluster; kInvalidArgument if neither is given.
 Result<ClientOptions> make_client_options(const GlobalOptions& options);
+
+// Takes each credential from the options, the environment or the local cluster, in this order.
+[[nodiscard]] ClientCredentialSources find_credential_sources(const GlobalOptions& options);
+
+// Returns the credentials of --credentials, or those of the local cluster of etcd_endpoints.
+Result<CredentialsPtr> load_node_credentials(const GlobalOptions& options,
+                                             const std::vector<std::string>& etcd_endpoints);
 
 }  // namespace pagestore

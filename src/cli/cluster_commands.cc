@@ -60,6 +60,8 @@ class UpCommand final : public LocalClusterCommand {
                          "Memory budget of each shard server");
     arguments.add_option("--object-store", "LOCATION", options_.object_store_location,
                          "Directory or S3 URL (default DIR/objects)");
+    arguments.add_flag("--plaintext", is_plaintext_, "Use neither TLS nor tokens, from now on");
+    arguments.add_flag("--tls", uses_tls_, "Undo --plaintext of an earlier start");
     for (auto& [role, settings] : settings_by_role_) {
       arguments.add_option("--" + role + "-config", "FILE", settings.config_path,
                            "Configuration file of `pagestore " + role + "`");
@@ -70,6 +72,9 @@ class UpCommand final : public LocalClusterCommand {
 
   // The cluster stores these settings, and no node could start with an invalid one.
   Status check_usage(const GlobalOptions& options) override {
+    if (is_plaintext_ && uses_tls_) {
+      return make_error(ErrorCode::kInvalidArgument, "--plaintext and --tls exclude each other");
+    }
     for (const auto& [role, settings] : settings_by_role_) {
       Status status = validate_settings(role, settings.config_path, settings.overrides);
       if (status) continue;
@@ -95,10 +100,13 @@ class UpCommand final : public LocalClusterCommand {
         options_.arguments_by_role[role].push_back("--" + setting);
       }
     }
+    if (is_plaintext_ || uses_tls_) options_.uses_tls = uses_tls_;
     return cluster.start(options_);
   }
 
   LocalClusterOptions options_;
+  bool is_plaintext_ = false;
+  bool uses_tls_ = false;
   std::map<std::string, RoleSettings> settings_by_role_{
       {"controller", {}}, {"log-server", {}}, {"shard-server", {}}};
 };

@@ -21,6 +21,9 @@ struct GlobalOptions {
   std::string cluster_directory;                  // --cluster or PAGESTORE_CLUSTER; may be empty.
   std::vector<std::string> controller_addresses;  // --controller; takes precedence if not empty.
   bool prints_json = false;                       // --json.
+  std::string credentials_directory;              // --credentials.
+  std::string ca_file;                            // --ca-file.
+  std::string token_file;                         // --token-file.
 
   // Writes a command's result to standard output: document with --json, and otherwise text, to
   // which it adds a final newline. Call it at most once.

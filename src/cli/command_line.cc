@@ -11,6 +11,7 @@
 
 #include "cli/command.h"
 #include "cli/config_file.h"
+#include "wal_source/replication_connection.h"
 
 namespace pagestore {
 namespace {
@@ -20,11 +21,13 @@ constexpr int kUsageStatus = 2;
 
 const std::map<std::string, std::string> kGroupDescriptions{
     {"cluster", "Start, stop and inspect a cluster on this machine"},
+    {"credentials", "Create the CA and the credentials of nodes"},
     {"database", "Create, inspect and delete databases"},
     {"metadata", "Recover the content of etcd"},
     {"node", "List, drain and remove servers"},
     {"page", "Read pages and fork sizes"},
     {"shard", "Split and move shards"},
+    {"token", "Create tokens and rotate their keys"},
     {"wal", "Append PostgreSQL WAL"},
 };
 
@@ -62,6 +65,15 @@ ArgumentList declare_global_arguments(GlobalOptions& options) {
   arguments.add_option("--controller", "HOST:PORT,...", options.controller_addresses,
                        "Controllers of any cluster");
   arguments.exclude_from_config_file();
+  arguments.add_option(
+      "--credentials", "DIR", options.credentials_directory,
+      "Of a node, or ca.crt and token of a client (default $PAGESTORE_CREDENTIALS)");
+  arguments.add_option("--ca-file", "FILE", options.ca_file,
+                       "A client's CA certificate (default $PAGESTORE_CA_FILE)");
+  arguments.exclude_from_config_file();
+  arguments.add_option("--token-file", "FILE", options.token_file,
+                       "A client's token (default $PAGESTORE_TOKEN_FILE, or $PAGESTORE_TOKEN)");
+  arguments.exclude_from_config_file();
   arguments.add_flag("--json", options.prints_json, "Print the result as one JSON document");
   arguments.exclude_from_config_file();
   return arguments;
@@ -78,6 +90,18 @@ Status apply_setting(const ArgumentList& arguments, const std::string& setting) 
       argument->parse(separator == std::string::npos ? "" : setting.substr(separator + 1));
   if (!status) status.error().message.insert(0, name + ": ");
   return status;
+}
+
+// Overwrites a connection string with a password in the memory that `ps` shows.
+void hide_passwords(std::span<char*> arguments) {
+  constexpr std::string_view kOption = "--source";
+  for (size_t index = 1; index < arguments.size(); ++index) {
+    const std::string_view text = arguments[index];
+    const bool has_value = text.starts_with(kOption) || arguments[index - 1] == kOption;
+    if (has_value && wal_source::may_contain_password(text)) {
+      std::fill_n(arguments[index], text.size(), 'x');
+    }
+  }
 }
 
 struct Subcommand {
@@ -106,6 +130,7 @@ class CommandLine {
     } catch (const CLI::ParseError& error) {
       return root_.exit(error) == 0 ? 0 : kUsageStatus;
     }
+    hide_passwords(std::span(arguments, argument_count));
     const Subcommand& selected = *std::ranges::find_if(
         commands_, [](const Subcommand& entry) { return entry.parser->parsed(); });
     Command& command = *selected.command;

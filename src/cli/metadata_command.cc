@@ -3,11 +3,11 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
-#include "cli/command.h"
+#include "cli/client_command.h"
 #include "cli/text_table.h"
 #include "metadata/etcd_store.h"
 #include "net/system_runtime.h"
-#include "node/cluster_layout.h"
+#include "node/local_credentials.h"
 #include "recovery/metadata_recovery.h"
 
 namespace pagestore {
@@ -61,6 +61,7 @@ class RecoverCommand final : public Command {
   }
 
   Status run(const GlobalOptions& options) override {
+    ASSIGN_OR_RETURN(credentials_, load_node_credentials(options, etcd_endpoints_));
     ASSIGN_OR_RETURN(const auto report, etcd_endpoints_.empty()
                                             ? recover_local_cluster(options.cluster_directory)
                                             : recover_remote_cluster());
@@ -73,7 +74,7 @@ class RecoverCommand final : public Command {
   template <typename T>
   T run_step(Task<T> (*step)(Runtime&, MetadataStore&, ObjectStore&,
                              recovery::RecoveryOptions)) const {
-    ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create());
+    ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(credentials_));
     ASSIGN_OR_RETURN(const auto store, open_etcd_store(*runtime, etcd_endpoints_));
     ASSIGN_OR_RETURN(const auto object_store, open_object_store(*runtime, object_store_location_));
     return runtime->run_task(step(*runtime, *store, *object_store, options_));
@@ -93,6 +94,7 @@ class RecoverCommand final : public Command {
     }
     // A start can change the ports.
     ASSIGN_OR_RETURN(layout, ClusterLayout::load(layout.directory));
+    ASSIGN_OR_RETURN(credentials_, load_local_credentials(layout));
     etcd_endpoints_ = layout.list_addresses(kEtcdRole);
     object_store_location_ = layout.get_object_store_location();
     return {};
@@ -116,6 +118,7 @@ class RecoverCommand final : public Command {
 
   std::vector<std::string> etcd_endpoints_;
   std::string object_store_location_;
+  CredentialsPtr credentials_;  // Of a node.
   std::vector<std::string> abandoned_ids_;
   recovery::RecoveryOptions options_;
 };

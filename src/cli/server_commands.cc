@@ -1,5 +1,5 @@
 // controller, log-server and shard-server: one node in the foreground.
-#include "cli/command.h"
+#include "cli/client_command.h"
 #include "metadata/node_registration.h"
 #include "node/node_host.h"
 
@@ -120,7 +120,10 @@ class ServerCommand final : public Command {
 
   [[nodiscard]] bool accepts_config_file() const override { return true; }
 
-  Status run(const GlobalOptions& /*options*/) override { return run_node(options_); }
+  Status run(const GlobalOptions& options) override {
+    ASSIGN_OR_RETURN(options_.credentials, load_node_credentials(options, options_.etcd_endpoints));
+    return run_node(options_);
+  }
 
  private:
   NodeOptions options_{.role = kRole};

@@ -41,6 +41,7 @@ class Client {
     while (true) {
       Error error{ErrorCode::kInvalidArgument, "no controller address is configured"};
       const size_t first_index = seed_index_;
+      bool has_other_answer = false;  // Than kUnauthenticated, from a seed that is up.
       for (size_t attempt = 0; attempt < options_.seed_addresses.size(); ++attempt) {
         // The last active controller first, then the others in order: controllers precede shard
         // servers, whose routes can be outdated.
@@ -51,14 +52,18 @@ class Client {
         if (response || !is_transient(response.error().code)) co_return response;
         const ErrorCode code = response.error().code;
         const bool is_answer = !channel->is_closed() && code != ErrorCode::kNotLeader;
-        if (attempt == 0 || is_answer) error = std::move(response.error());
+        has_other_answer |= !channel->is_closed() || code == ErrorCode::kTimeout;
+        if (attempt == 0 || is_answer || code == ErrorCode::kUnauthenticated)
+          error = std::move(response.error());
         if (is_answer && code == ErrorCode::kTimeout) {
           const TimePoint extended = runtime_.get_time() + options_.retry_timeout;
           deadline = std::max(deadline, std::min(extended, operation_deadline));
           backoff.reset();
         }
       }
-      if (!is_transient(error.code) || runtime_.get_time() >= deadline) co_return Failure(error);
+      const bool is_refused = error.code == ErrorCode::kUnauthenticated && !has_other_answer;
+      if (is_refused || !is_transient(error.code) || runtime_.get_time() >= deadline)
+        co_return Failure(error);
       co_await backoff.sleep();
     }
   }

@@ -192,11 +192,14 @@ void ActiveController::on_ping_response(const WorkerId& worker,
 
 Task<Result<DatabaseRoute>> ActiveController::handle_request(GetRouteRequest request) {
   // A superseded controller must not deny a database that its successor has created.
-  if (catalog_.find_database(request.name) == nullptr) {
+  if (const DatabaseRecord* known = catalog_.find_database(request.name);
+      known == nullptr || !accepts_database_id(request, known->id)) {
     CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
   }
   const DatabaseRecord* database = catalog_.find_database(request.name);
-  if (database == nullptr) co_return make_missing_database_error(request.name);
+  if (database == nullptr || !accepts_database_id(request, database->id)) {
+    co_return make_missing_database_error(request.name);
+  }
   // A client that waits for a failover asks for the route, which moves its repair to the front.
   reconciler_.record_activity(database->id);
   co_return catalog_.get_route(database->id);

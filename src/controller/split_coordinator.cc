@@ -54,7 +54,9 @@ Task<Result<SplitShardRequest::Response>> SplitCoordinator::split_shard(SplitSha
   const TimePoint deadline = context_.runtime.get_time() + kMaxHandlerWait;
   while (true) {
     const DatabaseRecord* database = context_.catalog.find_database(request.name);
-    if (database == nullptr) co_return make_missing_database_error(request.name);
+    if (database == nullptr || !accepts_database_id(request, database->id)) {
+      co_return make_missing_database_error(request.name);
+    }
     if (const FinishedSplit* finished = find_finished_split(*database, request.request_token)) {
       co_return report_split(*database, finished->split_id);
     }

@@ -62,8 +62,9 @@ class Batch {
 
 class EtcdStore final : public MetadataStore {
  public:
-  EtcdStore(Runtime& runtime, std::unique_ptr<HttpClient> http, std::vector<std::string> urls)
-      : runtime_(runtime), http_(std::move(http)), urls_(std::move(urls)) {}
+  EtcdStore(Runtime& runtime, std::unique_ptr<HttpClient> http, std::vector<std::string> urls,
+            TlsFiles tls)
+      : runtime_(runtime), http_(std::move(http)), urls_(std::move(urls)), tls_(std::move(tls)) {}
 
   Task<Result<std::optional<KeyValue>>> get(std::string key) override {
     CO_ASSIGN_OR_RETURN(OperationReply reply, co_await enqueue(reads_, etcd::encode_get(key)));
@@ -164,7 +165,8 @@ class EtcdStore final : public MetadataStore {
          .url = urls_[url_index] + "/v3/kv/txn",
          .headers = {"Content-Type: application/json"},
          .body = Buffer::copy_from(to_bytes(etcd::encode_batch(texts, is_write))),
-         .timeout = urls_.size() == 1 ? kSingleEndpointTimeout : kFailoverTimeout});
+         .timeout = urls_.size() == 1 ? kSingleEndpointTimeout : kFailoverTimeout,
+         .tls = tls_});
     const auto decode_replies = [response, count = texts.size(), is_write] {
       return response ? etcd::decode_batch(*response, count, is_write) : Failure(response.error());
     };
@@ -183,6 +185,7 @@ class EtcdStore final : public MetadataStore {
   Runtime& runtime_;
   std::unique_ptr<HttpClient> http_;
   std::vector<std::string> urls_;
+  TlsFiles tls_;
   size_t url_index_ = 0;
   Counter& request_counter_ = get_counter("etcd_requests_total", "HTTP requests to etcd");
   Queue reads_{.is_write = false, .free_sender_count = kReadSenderCount};
@@ -192,16 +195,20 @@ class EtcdStore final : public MetadataStore {
 
 }  // namespace
 
-Result<std::unique_ptr<MetadataStore>> open_etcd_store(Runtime& runtime,
+Result<std::unique_ptr<MetadataStore>> open_etcd_store(SystemRuntime& runtime,
                                                        std::vector<std::string> endpoints) {
   if (endpoints.empty())
     return make_error(ErrorCode::kInvalidArgument, "no etcd endpoint is given");
+  const CredentialsPtr& credentials = runtime.get_credentials();
   for (std::string& endpoint : endpoints) {
-    if (endpoint.find("://") == std::string::npos) endpoint.insert(0, "http://");
+    RETURN_IF_ERROR(check_url_has_no_secret(endpoint));
+    if (endpoint.find("://") == std::string::npos)
+      endpoint.insert(0, credentials ? "https://" : "http://");
     if (endpoint.ends_with('/')) endpoint.pop_back();
   }
   ASSIGN_OR_RETURN(std::unique_ptr<HttpClient> http, HttpClient::create(runtime));
-  return std::make_unique<EtcdStore>(runtime, std::move(http), std::move(endpoints));
+  return std::make_unique<EtcdStore>(runtime, std::move(http), std::move(endpoints),
+                                     credentials ? credentials->get_etcd_files() : TlsFiles());
 }
 
 }  // namespace pagestore

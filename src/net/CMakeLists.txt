@@ -1,4 +1,4 @@
 find_package(CURL REQUIRED GLOBAL)
 pkg_check_modules(uring REQUIRED IMPORTED_TARGET GLOBAL liburing)
-add_component(net LIBRARIES pagestore_runtime pagestore_security PkgConfig::uring CURL::libcurl
+add_component(net LIBRARIES pagestore_runtime PkgConfig::uring CURL::libcurl
               TEST_LIBRARIES pagestore_simulation)

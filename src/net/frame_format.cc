@@ -12,7 +12,9 @@ constexpr size_t kFirstReceiveBufferBytes = 32 * kKiB;
 constexpr size_t kReceiveBufferBytes = 256 * kKiB;
 constexpr size_t kMinReadBytes = 16 * kKiB;
 
-Status verify_header(const WireHeader& header) {
+}  // namespace
+
+Status verify_header(const WireHeader& header, size_t max_payload_bytes) {
   if (header.protocol_version != kProtocolVersion) {
     return make_error(ErrorCode::kCorruption,
                       "unsupported protocol: protocol_version={} expected_version={}",
@@ -21,14 +23,18 @@ Status verify_header(const WireHeader& header) {
   if (header.header_crc != compute_header_crc(header)) {
     return make_error(ErrorCode::kCorruption, "frame header CRC mismatch");
   }
-  if (header.payload_bytes > kMaxFramePayloadBytes) {
+  if (header.payload_bytes > max_payload_bytes) {
     return make_error(ErrorCode::kCorruption, "frame is too large: payload_bytes={} limit={}",
-                      header.payload_bytes, kMaxFramePayloadBytes);
+                      header.payload_bytes, max_payload_bytes);
   }
   return {};
 }
 
-}  // namespace
+Status verify_payload(const WireHeader& header, ByteSpan payload) {
+  if (compute_crc32c(payload) == header.payload_crc) return {};
+  return make_error(ErrorCode::kCorruption, "frame payload CRC mismatch: type={} byte_count={}",
+                    header.type, payload.size());
+}
 
 WireHeader make_frame_header(const Frame& frame) {
   const size_t payload_bytes = frame.get_payload_bytes();
@@ -75,15 +81,12 @@ Result<std::optional<Frame>> FrameParser::take_frame() {
   const size_t unparsed_bytes = end_offset_ - start_offset_;
   if (unparsed_bytes < std::max(sizeof(WireHeader), incomplete_frame_bytes_)) return std::nullopt;
   const auto header = load<WireHeader>(&storage_[start_offset_]);
-  RETURN_IF_ERROR(verify_header(header));
+  RETURN_IF_ERROR(verify_header(header, kMaxFramePayloadBytes));
   incomplete_frame_bytes_ = sizeof(WireHeader) + header.payload_bytes;
   if (unparsed_bytes < incomplete_frame_bytes_) return std::nullopt;
 
   const ByteSpan payload(storage_.get() + start_offset_ + sizeof(WireHeader), header.payload_bytes);
-  if (compute_crc32c(payload) != header.payload_crc) {
-    return make_error(ErrorCode::kCorruption, "frame payload CRC mismatch: type={} byte_count={}",
-                      header.type, payload.size());
-  }
+  RETURN_IF_ERROR(verify_payload(header, payload));
   start_offset_ += std::exchange(incomplete_frame_bytes_, 0);
   return Frame{header.type, header.request_id, Buffer(storage_, payload)};
 }

@@ -4,11 +4,18 @@
 #include <array>
 #include <optional>
 
+#include "base/codec.h"
 #include "runtime/network.h"
 
 namespace pagestore {
 
 constexpr uint16_t kProtocolVersion = 2;
+
+// Frame types that no message may use. A frame of any other type is a request, or a notification
+// if its request_id is 0.
+constexpr uint16_t kReplyFrameType = 0xFFFF;
+constexpr uint16_t kErrorFrameType = 0xFFFE;
+constexpr uint16_t kTokenFrameType = 0xFFFD;
 
 struct WireHeader {
   uint16_t protocol_version = kProtocolVersion;
@@ -22,6 +29,14 @@ static_assert(sizeof(WireHeader) == 24);
 
 [[nodiscard]] WireHeader make_frame_header(const Frame& frame);
 [[nodiscard]] uint32_t compute_header_crc(const WireHeader& header);
+// Both return kCorruption.
+Status verify_header(const WireHeader& header, size_t max_payload_bytes);
+Status verify_payload(const WireHeader& header, ByteSpan payload);
+
+// Returns the last frame of a connection, which tells the peer why it is being closed.
+[[nodiscard]] inline Frame make_closing_frame(const Error& error) {
+  return {kErrorFrameType, 0, encode(error)};
+}
 
 // Cuts received bytes into frames whose payloads share the receive buffer.
 class FrameParser {
@@ -33,6 +48,8 @@ class FrameParser {
   // Returns the next frame if it is complete, or kCorruption. A length is checked before it causes
   // an allocation.
   Result<std::optional<Frame>> take_frame();
+  // Returns the size of the frame for which prepare_read will allocate, or 0.
+  [[nodiscard]] size_t get_incomplete_frame_bytes() const { return incomplete_frame_bytes_; }
 
  private:
   std::shared_ptr<uint8_t[]> storage_;

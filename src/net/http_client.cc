@@ -129,6 +129,13 @@ Result<std::unique_ptr<HttpClient>> HttpClient::create(Scheduler& scheduler) {
   return std::make_unique<CurlClient>(*runtime);
 }
 
+Status check_url_has_no_secret(std::string_view url) {
+  if (url.find('@') == std::string_view::npos) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "a URL must not contain a user or a password; S3 keys belong in "
+                    "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+}
+
 std::string percent_encode(std::string_view text) {
   if (text.empty()) return {};
   const std::unique_ptr<char, decltype(&curl_free)> encoded(

@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "runtime/future.h"
+#include "security/credentials.h"
 
 namespace pagestore {
 
@@ -29,6 +30,7 @@ struct HttpRequest {
   Duration timeout = 5s;  // For the whole transfer.
   size_t max_response_bytes = kGiB;
   std::optional<AwsSigning> signing;
+  TlsFiles tls;  // For https, which always verifies the server and its name.
 };
 
 struct HttpResponse {
@@ -49,6 +51,9 @@ class HttpClient {
   // kInvalidArgument (URL, certificate or response size), or kNotFound or kIoError (body_path).
   virtual Future<Result<HttpResponse>> send(HttpRequest request) = 0;
 };
+
+// Refuses a URL with a user or a password, which logs and process arguments would show.
+Status check_url_has_no_secret(std::string_view url);
 
 // Encodes every byte other than A-Z, a-z, 0-9, '-', '.', '_' and '~'.
 [[nodiscard]] std::string percent_encode(std::string_view text);

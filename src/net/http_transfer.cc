@@ -24,6 +24,7 @@ ErrorCode get_error_code(CURLcode code) {
     case CURLE_UNSUPPORTED_PROTOCOL:
     case CURLE_URL_MALFORMAT:
     case CURLE_PEER_FAILED_VERIFICATION:
+    case CURLE_SSL_CACERT_BADFILE:
     case CURLE_WRITE_ERROR:
       return ErrorCode::kInvalidArgument;
     case CURLE_READ_ERROR:
@@ -39,6 +40,7 @@ CURL* HttpTransfer::prepare() {
   handle_.reset(curl_easy_init());
   CHECK(handle_ != nullptr);
   set_connection_options();
+  set_tls_options();
   set_headers();
   set_option(CURLOPT_ERRORBUFFER, error_text_.data());
   set_option(CURLOPT_WRITEDATA, this);
@@ -72,6 +74,19 @@ void HttpTransfer::set_connection_options() {
         ::fcntl(descriptor, F_SETFD, FD_CLOEXEC);
         return int{CURL_SOCKOPT_OK};
       });
+}
+
+void HttpTransfer::set_tls_options() {
+  // etcd 3.4.23, which Debian 12 has, stops at TLS 1.2.
+  set_option(CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_2});
+  const TlsFiles& tls = request_.tls;
+  if (!tls.ca_file.empty()) {
+    set_option(CURLOPT_CAINFO, tls.ca_file.c_str());
+    set_option(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
+  }
+  if (tls.certificate_file.empty()) return;
+  set_option(CURLOPT_SSLCERT, tls.certificate_file.c_str());
+  set_option(CURLOPT_SSLKEY, tls.key_file.c_str());
 }
 
 void HttpTransfer::set_headers() {

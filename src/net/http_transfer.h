@@ -37,6 +37,7 @@ class HttpTransfer {
     curl_easy_setopt(handle_.get(), option, value);
   }
   void set_connection_options();
+  void set_tls_options();
   void set_headers();
   Status set_body();
   static size_t append_response_bytes(char* bytes, size_t size, size_t count, HttpTransfer* self);

@@ -13,25 +13,28 @@ namespace {
 // Answers one request, with kUnavailable if its handler is cancelled.
 class PendingReply {
  public:
-  PendingReply(std::shared_ptr<ConnectionChannel> channel, uint64_t request_id)
-      : channel_(std::move(channel)), request_id_(request_id) {}
+  PendingReply(std::shared_ptr<ConnectionChannel> channel, uint64_t request_id, size_t held_bytes)
+      : channel_(std::move(channel)), request_id_(request_id), held_bytes_(held_bytes) {
+    channel_->begin_request(held_bytes_);
+  }
   PendingReply(PendingReply&&) noexcept = default;
   ~PendingReply() {
     if (channel_ != nullptr) (*this)(make_error(ErrorCode::kUnavailable, "request was cancelled"));
   }
 
   void operator()(Result<Buffer> reply) {
-    std::exchange(channel_, nullptr)->send_reply(request_id_, std::move(reply));
+    std::exchange(channel_, nullptr)->send_reply(request_id_, held_bytes_, std::move(reply));
   }
 
  private:
   std::shared_ptr<ConnectionChannel> channel_;
   uint64_t request_id_;
+  size_t held_bytes_;
 };
 
 class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
  public:
-  explicit Endpoint(Runtime& runtime) : runtime_(runtime) {}
+  Endpoint(Runtime& runtime, Authorizer authorizer) : runtime_(runtime), authorizer_(authorizer) {}
 
   ~Endpoint() override {
     listeners_.clear();
@@ -62,7 +65,7 @@ class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
 
  private:
   void set_handler(uint16_t type, FrameHandler handler) override {
-    CHECK(type != kReplyFrameType && type != kErrorFrameType, "type={}", type);
+    CHECK(type < kTokenFrameType, "type={}", type);
     handlers_[type] = std::make_shared<FrameHandler>(std::move(handler));
   }
 
@@ -76,9 +79,24 @@ class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
     return channel;
   }
 
+  // Returns the bytes that count towards kMaxHeldRequestBytes.
+  Result<size_t> authorize_frame(const Identity& peer, Frame& frame) const {
+    if (peer.scopes.contains(Scope::kNode)) return 0;
+    if (authorizer_ == nullptr) return Failure(check_scope(peer, {Scope::kNode}).error());
+    ASSIGN_OR_RETURN(const size_t reply_bytes, authorizer_(peer, frame));
+    return frame.payload.size() + reply_bytes;
+  }
+
   void dispatch_frame(const std::shared_ptr<ConnectionChannel>& channel, Frame frame) override {
+    const Identity& peer = channel->get_peer_identity();
+    // A client's request without an ID would escape the limits on unanswered requests.
+    if (frame.request_id == 0 && !peer.scopes.contains(Scope::kNode)) return channel->close();
+    Result<size_t> held_bytes = authorize_frame(peer, frame);
     Responder respond = [](const Result<Buffer>& /*reply*/) {};
-    if (frame.request_id != 0) respond = PendingReply(channel, frame.request_id);
+    if (frame.request_id != 0) {
+      respond = PendingReply(channel, frame.request_id, held_bytes.value_or(0));
+    }
+    if (!held_bytes) return respond(Failure(std::move(held_bytes.error())));
     const auto entry = handlers_.find(frame.type);
     if (entry == handlers_.end()) {
       return respond(make_error(ErrorCode::kUnavailable, "no handler: type={}", frame.type));
@@ -93,6 +111,7 @@ class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
   }
 
   Runtime& runtime_;
+  const Authorizer authorizer_;
   absl::flat_hash_map<uint16_t, std::shared_ptr<FrameHandler>> handlers_;
   std::map<uint64_t, RpcChannelPtr> channels_;
   absl::flat_hash_map<Address, RpcChannelPtr> shared_channels_;
@@ -102,8 +121,8 @@ class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
 
 }  // namespace
 
-std::unique_ptr<RpcEndpoint> RpcEndpoint::create(Runtime& runtime) {
-  return std::make_unique<Endpoint>(runtime);
+std::unique_ptr<RpcEndpoint> RpcEndpoint::create(Runtime& runtime, Authorizer authorizer) {
+  return std::make_unique<Endpoint>(runtime, authorizer);
 }
 
 }  // namespace pagestore

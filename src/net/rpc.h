@@ -58,10 +58,16 @@ class RpcChannel {
 
 using RpcChannelPtr = std::shared_ptr<RpcChannel>;
 
+// Decides about a request or notification of a peer that is not a node, and may replace its
+// payload. Returns the bytes that the reply may need.
+using Authorizer = Result<size_t> (*)(const Identity& peer, Frame& frame);
+
 // The handlers and channels of one worker. Destruction closes the channels.
 class RpcEndpoint {
  public:
-  [[nodiscard]] static std::unique_ptr<RpcEndpoint> create(Runtime& runtime);
+  // Without an authorizer, the handlers serve nodes only.
+  [[nodiscard]] static std::unique_ptr<RpcEndpoint> create(Runtime& runtime,
+                                                           Authorizer authorizer = nullptr);
   virtual ~RpcEndpoint() = default;
 
   // Returns the bound address. A request without a handler is answered with kUnavailable.

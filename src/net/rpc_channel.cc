@@ -29,7 +29,7 @@ void ConnectionChannel::start(std::shared_ptr<Connection> connection) {
   connection_ = std::move(connection);
   connection_->start({
       .on_frame = [this](Frame frame) { handle_frame(std::move(frame)); },
-      .on_close = [this](const Error& error) { close_with_reason(error.message); },
+      .on_close = [this](const Error& error) { close_with_reason(error.message, error.code); },
       .on_drain = [this] { handle_drain(); },
   });
 }
@@ -58,7 +58,14 @@ void ConnectionChannel::send_notification(uint16_t type, SplitBuffer payload) {
   connection_->send(std::move(frame));
 }
 
-void ConnectionChannel::send_reply(uint64_t request_id, Result<Buffer> reply) {
+void ConnectionChannel::begin_request(size_t held_bytes) {
+  ++unanswered_request_count_;
+  held_request_bytes_ += held_bytes;
+  is_reply_queue_full_ |= connection_->get_queued_bytes() >= kMaxQueuedReplyBytes;
+  update_reading_state();
+}
+
+void ConnectionChannel::send_reply(uint64_t request_id, size_t held_bytes, Result<Buffer> reply) {
   if (is_closed()) return;
   if (reply && reply->size() > kMaxFramePayloadBytes) reply = make_size_error(reply->size());
   if (reply) {
@@ -66,18 +73,20 @@ void ConnectionChannel::send_reply(uint64_t request_id, Result<Buffer> reply) {
   } else {
     connection_->send({kErrorFrameType, request_id, encode(reply.error())});
   }
-  if (unanswered_request_count_-- == kMaxRequestsInFlight) update_reading_state();
+  --unanswered_request_count_;
+  held_request_bytes_ -= held_bytes;
+  update_reading_state();
 }
 
 void ConnectionChannel::handle_frame(Frame frame) {
   ++received_frame_count_;
+  if (frame.type == kErrorFrameType && frame.request_id == 0) {
+    const Result<Error> decoded = decode<Error>(frame.payload);
+    const Error& error = decoded ? *decoded : decoded.error();
+    return close_with_reason(error.message, error.code);
+  }
   if (frame.type == kReplyFrameType || frame.type == kErrorFrameType) {
     return complete_call(std::move(frame));
-  }
-  if (frame.request_id != 0) {
-    ++unanswered_request_count_;
-    is_reply_queue_full_ |= connection_->get_queued_bytes() >= kMaxQueuedReplyBytes;
-    update_reading_state();
   }
   owner_.dispatch_frame(shared_from_this(), std::move(frame));
 }
@@ -109,13 +118,14 @@ void ConnectionChannel::handle_drain() {
 
 void ConnectionChannel::update_reading_state() {
   connection_->set_reading_paused(is_paused_by_user_ || is_reply_queue_full_ ||
-                                  unanswered_request_count_ >= kMaxRequestsInFlight);
+                                  unanswered_request_count_ >= kMaxRequestsInFlight ||
+                                  held_request_bytes_ >= kMaxHeldRequestBytes);
 }
 
-void ConnectionChannel::close_with_reason(const std::string& reason) {
+void ConnectionChannel::close_with_reason(const std::string& reason, ErrorCode cause) {
   if (is_closed()) return;
   const auto self = shared_from_this();  // The owner may hold the last other reference.
-  close_reason_ = reason;
+  close_error_ = {cause == ErrorCode::kUnauthenticated ? cause : ErrorCode::kUnavailable, reason};
   std::exchange(connection_, nullptr)->close();
   for (auto& [request_id, call] : std::exchange(pending_calls_, {})) {
     scheduler_.cancel_timer(call.timer_id);
@@ -127,7 +137,7 @@ void ConnectionChannel::close_with_reason(const std::string& reason) {
 }
 
 Failure ConnectionChannel::make_closed_error() const {
-  return make_error(ErrorCode::kUnavailable, "{}: address={}", close_reason_, peer_address_);
+  return make_error(close_error_.code, "{}: address={}", close_error_.message, peer_address_);
 }
 
 Future<bool> ConnectionChannel::wait_until_closed() {

@@ -3,19 +3,17 @@
 
 #include <absl/container/btree_map.h>
 
+#include "net/frame_format.h"
 #include "net/rpc.h"
 
 namespace pagestore {
-
-// Frame types that no message may use. A frame of any other type is a request, or a notification
-// if its request_id is 0.
-constexpr uint16_t kReplyFrameType = 0xFFFF;
-constexpr uint16_t kErrorFrameType = 0xFFFE;
 
 // A channel stops reading while it has this many unanswered requests, and from the arrival of a
 // request while this many bytes are queued for the peer until they have drained.
 constexpr size_t kMaxRequestsInFlight = 16384;
 constexpr size_t kMaxQueuedReplyBytes = 8 * kMiB;
+// It also stops while a client's unanswered requests and their expected replies have this size.
+constexpr size_t kMaxHeldRequestBytes = 128 * kMiB;
 
 class ConnectionChannel final : public RpcChannel,
                                 public std::enable_shared_from_this<ConnectionChannel> {
@@ -33,8 +31,13 @@ class ConnectionChannel final : public RpcChannel,
                     bool is_shared);
 
   void start(std::shared_ptr<Connection> connection);
-  // Ends a request that dispatch_frame delivered.
-  void send_reply(uint64_t request_id, Result<Buffer> reply);
+  // These begin and end a request that dispatch_frame delivered.
+  void begin_request(size_t held_bytes);
+  void send_reply(uint64_t request_id, size_t held_bytes, Result<Buffer> reply);
+  // Requires an open channel.
+  [[nodiscard]] const Identity& get_peer_identity() const {
+    return connection_->get_peer_identity();
+  }
   [[nodiscard]] const Address& get_peer_address() const { return peer_address_; }
   [[nodiscard]] bool is_shared() const { return is_shared_; }
 
@@ -66,7 +69,7 @@ class ConnectionChannel final : public RpcChannel,
   void expire_call(uint64_t request_id);
   void handle_drain();
   void update_reading_state();
-  void close_with_reason(const std::string& reason);
+  void close_with_reason(const std::string& reason, ErrorCode cause = ErrorCode::kUnavailable);
   [[nodiscard]] Failure make_closed_error() const;
 
   Scheduler& scheduler_;
@@ -75,11 +78,12 @@ class ConnectionChannel final : public RpcChannel,
   const Address peer_address_;
   const bool is_shared_;
   std::shared_ptr<Connection> connection_;
-  std::string close_reason_;
+  Error close_error_;
   absl::btree_map<uint64_t, PendingCall> pending_calls_;
   uint64_t last_request_id_ = 0;
   uint64_t received_frame_count_ = 0;
   size_t unanswered_request_count_ = 0;
+  size_t held_request_bytes_ = 0;
   bool is_paused_by_user_ = false;
   bool is_reply_queue_full_ = false;
   Signal closed_signal_;

@@ -45,7 +45,7 @@ std::mt19937_64 create_random_generator() {
 
 class EventLoopRuntime final : public SystemRuntime, private JobRunner {
  public:
-  EventLoopRuntime() {
+  explicit EventLoopRuntime(CredentialsPtr credentials) : credentials_(std::move(credentials)) {
     if (ring_ == nullptr) return;
     ring_readiness_.assign(::fcntl(ring_->get_descriptor(), F_DUPFD_CLOEXEC, 0));
     watch_ring();
@@ -64,6 +64,8 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
     }
     context_.shutdown();
   }
+
+  [[nodiscard]] const CredentialsPtr& get_credentials() const override { return credentials_; }
 
   void run() override {
     std::call_once(thread_role_flag_, [this] {
@@ -226,7 +228,8 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
   boost::asio::executor_work_guard<IoContext::executor_type> work_guard_{context_.get_executor()};
   boost::asio::steady_timer wakeup_timer_{context_};
   TimePoint wakeup_time_ = TimePoint::max();
-  TcpNetwork network_{context_, *this};
+  const CredentialsPtr credentials_;
+  TcpNetwork network_{context_, *this, credentials_};
   std::unique_ptr<IoRing> ring_ = create_ring_if_permitted();
   boost::asio::posix::stream_descriptor ring_readiness_{context_};
   bool has_refused_submission_ = false;
@@ -249,9 +252,9 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
 
 }  // namespace
 
-Result<std::unique_ptr<SystemRuntime>> SystemRuntime::create() {
+Result<std::unique_ptr<SystemRuntime>> SystemRuntime::create(CredentialsPtr credentials) {
   try {
-    return std::make_unique<EventLoopRuntime>();
+    return std::make_unique<EventLoopRuntime>(std::move(credentials));
   } catch (const boost::system::system_error& error) {
     return make_error(ErrorCode::kIoError, "cannot create an event loop: {}", error.what());
   }

@@ -4,6 +4,7 @@
 
 #include "runtime/runtime.h"
 #include "runtime/synchronization.h"
+#include "security/credentials.h"
 
 namespace pagestore {
 
@@ -11,7 +12,11 @@ namespace pagestore {
 // must be destroyed before it. Its destructor waits for running disk operations and offloaded work.
 class SystemRuntime : public Runtime {
  public:
-  static Result<std::unique_ptr<SystemRuntime>> create();
+  // With credentials every connection uses TLS and a token. Without, connections are plaintext and
+  // limited to loopback.
+  static Result<std::unique_ptr<SystemRuntime>> create(CredentialsPtr credentials = nullptr);
+
+  [[nodiscard]] virtual const CredentialsPtr& get_credentials() const = 0;
 
   // Runs the loop on the calling thread until stop(). May be called again afterwards.
   virtual void run() = 0;

@@ -6,6 +6,8 @@
 
 #include <climits>
 
+#include "net/authenticator.h"
+
 namespace pagestore {
 
 namespace {
@@ -49,33 +51,46 @@ std::shared_ptr<Connection> TcpConnection::create_handle() {
           }};
 }
 
-void TcpConnection::connect(std::deque<Endpoint> endpoints) {
+void TcpConnection::connect(std::string host, std::deque<Endpoint> endpoints) {
   if (is_closed_) return;
   const Endpoint endpoint = endpoints.front();
   endpoints.pop_front();
+  if (network_.authenticator_ == nullptr && !endpoint.address().is_loopback()) {
+    return fail({ErrorCode::kUnauthenticated,
+                 "a connection beyond loopback needs a CA certificate and a token: give "
+                 "--credentials DIR or PAGESTORE_CREDENTIALS"});
+  }
   boost::system::error_code error;
   std::ignore = socket_.close(error);
   if (!socket_.open(endpoint.protocol(), error)) configure_socket(socket_.native_handle());
-  socket_.async_connect(endpoint, [self = shared_from_this(), endpoints = std::move(endpoints)](
-                                      boost::system::error_code error) mutable {
-    if (self->is_closed_) return;
-    // TCP connects a socket to itself if it draws the unused target port as its own.
-    if (!error && self->socket_.local_endpoint(error) == self->socket_.remote_endpoint(error)) {
-      error = boost::asio::error::connection_refused;
-    }
-    if (!error) return self->handle_establishment();
-    if (!endpoints.empty()) return self->connect(std::move(endpoints));
-    self->fail(make_socket_error(error));
-  });
+  socket_.async_connect(
+      endpoint, [self = shared_from_this(), host = std::move(host),
+                 endpoints = std::move(endpoints)](boost::system::error_code error) mutable {
+        if (self->is_closed_) return;
+        // TCP connects a socket to itself if it draws the unused target port as its own.
+        if (!error && self->socket_.local_endpoint(error) == self->socket_.remote_endpoint(error)) {
+          error = boost::asio::error::connection_refused;
+        }
+        Authenticator* authenticator = self->network_.authenticator_.get();
+        if (!error && authenticator == nullptr) return self->establish(nullptr);
+        if (!error) return authenticator->start_client(self, std::move(host));
+        if (!endpoints.empty()) return self->connect(std::move(host), std::move(endpoints));
+        self->fail(make_socket_error(error));
+      });
 }
 
 void TcpConnection::adopt_socket(boost::asio::ip::tcp::socket socket) {
   socket_ = std::move(socket);
   configure_socket(socket_.native_handle());
-  handle_establishment();
 }
 
-void TcpConnection::handle_establishment() {
+void TcpConnection::set_peer(Identity identity, std::unique_ptr<ClientQuota> quota) {
+  peer_identity_ = std::move(identity);
+  quota_ = std::move(quota);
+}
+
+void TcpConnection::establish(std::unique_ptr<TlsSession> tls) {
+  tls_ = std::move(tls);
   is_established_ = true;
   if (queued_bytes_ != 0) schedule_flush();
   schedule_delivery();
@@ -84,6 +99,11 @@ void TcpConnection::handle_establishment() {
 void TcpConnection::fail(Error error) {
   if (!failure_) failure_ = std::move(error);
   schedule_delivery();
+}
+
+void TcpConnection::refuse(Error error) {
+  send(make_closing_frame(error));
+  fail(std::move(error));
 }
 
 void TcpConnection::start(Handlers handlers) {
@@ -98,6 +118,7 @@ void TcpConnection::close() {
   is_closed_ = true;
   boost::system::error_code error;
   std::ignore = socket_.close(error);
+  quota_.reset();
   queued_frames_.clear();
   queued_bytes_ = 0;
   const std::shared_ptr<Handlers> handlers = std::exchange(handlers_, nullptr);
@@ -156,6 +177,9 @@ ssize_t TcpConnection::write_queued_frames() {
     add_segment(frame.payload.data(), frame.payload.size());
     for (const Buffer& part : frame.other_parts) add_segment(part.data(), part.size());
   }
+  if (tls_ != nullptr) {
+    return tls_->write_segments(socket_.native_handle(), {segments.data(), segment_count});
+  }
   const msghdr message{.msg_iov = segments.data(), .msg_iovlen = segment_count};
   return ::sendmsg(socket_.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
 }
@@ -190,12 +214,25 @@ void TcpConnection::schedule_delivery() {
   network_.scheduler_.post([self = shared_from_this()] { self->deliver_frames(); });
 }
 
+Result<std::optional<Frame>> TcpConnection::take_frame() {
+  while (true) {
+    Result<std::optional<Frame>> frame = parser_.take_frame();
+    if (!frame || *frame) return frame;
+    if (quota_ != nullptr) {
+      RETURN_IF_ERROR(quota_->set_partial_frame_bytes(parser_.get_incomplete_frame_bytes()));
+    }
+    if (tls_ == nullptr || !tls_->can_decrypt()) return frame;
+    ASSIGN_OR_RETURN(const size_t byte_count, tls_->decrypt(parser_.prepare_read()));
+    parser_.commit_read(byte_count);
+  }
+}
+
 void TcpConnection::deliver_frames() {
   const std::shared_ptr<Handlers> handlers = handlers_;  // A handler may close the connection.
   if (handlers == nullptr) return;
   while (!is_closed_ && !is_reading_paused_) {
-    Result<std::optional<Frame>> frame = parser_.take_frame();
-    if (!frame) failure_ = std::move(frame.error());
+    Result<std::optional<Frame>> frame = take_frame();
+    if (!frame) refuse(std::move(frame.error()));
     if (!frame || !*frame) break;
     handlers->on_frame(std::move(**frame));
   }
@@ -211,12 +248,17 @@ void TcpConnection::deliver_frames() {
 
 void TcpConnection::start_read() {
   if (is_closed_) return;
-  const MutableByteSpan space = parser_.prepare_read();
+  MutableByteSpan space = parser_.prepare_read();  // Also releases the buffer of a large frame.
+  if (tls_ != nullptr) space = tls_->prepare_read();
   socket_.async_read_some(
       boost::asio::buffer(space.data(), space.size()),
       [self = shared_from_this()](const boost::system::error_code& error, size_t byte_count) {
         self->is_reading_ = false;
-        self->parser_.commit_read(byte_count);
+        if (self->tls_ != nullptr) {
+          self->tls_->commit_read(byte_count);
+        } else {
+          self->parser_.commit_read(byte_count);
+        }
         if (error && !self->failure_) self->failure_ = make_socket_error(error);
         self->deliver_frames();
       });

@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "base/log.h"
+#include "net/authenticator.h"
 #include "net/tcp_connection.h"
 #include "runtime/synchronization.h"
 
@@ -40,15 +41,15 @@ void resolve_and_connect(boost::asio::io_context& context, const HostAndPort& ta
                          const std::shared_ptr<TcpConnection>& connection) {
   boost::system::error_code error;
   const auto ip_address = boost::asio::ip::make_address(target.host, error);
-  if (!error) return connection->connect({{ip_address, target.port}});
+  if (!error) return connection->connect(target.host, {{ip_address, target.port}});
   const auto resolver = std::make_shared<tcp::resolver>(context);
-  resolver->async_resolve(target.host, std::to_string(target.port), tcp::resolver::numeric_service,
-                          [resolver, connection](const boost::system::error_code& error,
+  resolver->async_resolve(
+      target.host, std::to_string(target.port), tcp::resolver::numeric_service,
+      [resolver, connection, host = target.host](const boost::system::error_code& error,
                                                  const tcp::resolver::results_type& results) {
-                            if (error)
-                              return connection->fail({ErrorCode::kUnavailable, error.message()});
-                            connection->connect({results.begin(), results.end()});
-                          });
+        if (error) return connection->fail({ErrorCode::kUnavailable, error.message()});
+        connection->connect(host, {results.begin(), results.end()});
+      });
 }
 
 }  // namespace
@@ -74,13 +75,27 @@ class TcpNetwork::Acceptor : public std::enable_shared_from_this<Acceptor> {
         retry_timer_(network.scheduler_) {}
 
   // Returns the bound port.
-  uint16_t bind(const HostAndPort& target, boost::system::error_code& error) {
+  Result<uint16_t> bind(const HostAndPort& target) {
+    boost::system::error_code error;
+    const auto make_bind_error = [&error] {
+      return make_error(ErrorCode::kUnavailable, "{}", error.message());
+    };
     const auto results = tcp::resolver(network_.context_)
                              .resolve(target.host, std::to_string(target.port),
                                       tcp::resolver::numeric_service, error);
-    if (error || acceptor_.open(results.begin()->endpoint().protocol(), error)) return 0;
+    if (error) return make_bind_error();
+    const Authenticator* authenticator = network_.authenticator_.get();
+    if (authenticator == nullptr ? !results.begin()->endpoint().address().is_loopback()
+                                 : !authenticator->is_node()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "beyond loopback a node needs TLS and tokens; give --credentials DIR, from "
+                        "`pagestore credentials issue`");
+    }
+    if (acceptor_.open(results.begin()->endpoint().protocol(), error)) return make_bind_error();
     configure_socket(acceptor_.native_handle());
-    if (acceptor_.bind(*results.begin(), error) || acceptor_.listen(SOMAXCONN, error)) return 0;
+    if (acceptor_.bind(*results.begin(), error) || acceptor_.listen(SOMAXCONN, error)) {
+      return make_bind_error();
+    }
     return acceptor_.local_endpoint(error).port();
   }
 
@@ -100,7 +115,14 @@ class TcpNetwork::Acceptor : public std::enable_shared_from_this<Acceptor> {
     start_accept();
     const auto connection = std::make_shared<TcpConnection>(network_);
     connection->adopt_socket(std::move(socket));
-    on_accept_(connection->create_handle());
+    if (network_.authenticator_ == nullptr) {
+      connection->establish(nullptr);
+      return on_accept_(connection->create_handle());
+    }
+    network_.authenticator_->start_server(connection, [self = shared_from_this(), connection] {
+      std::shared_ptr<Connection> handle = connection->create_handle();
+      if (self->acceptor_.is_open()) self->on_accept_(std::move(handle));
+    });
   }
 
   void close() {
@@ -115,19 +137,28 @@ class TcpNetwork::Acceptor : public std::enable_shared_from_this<Acceptor> {
   Timer retry_timer_;
 };
 
+TcpNetwork::TcpNetwork(boost::asio::io_context& context, JobRunner& jobs,
+                       CredentialsPtr credentials)
+    : context_(context), scheduler_(jobs.get_scheduler()) {
+  if (credentials != nullptr) {
+    authenticator_ = std::make_unique<Authenticator>(jobs, std::move(credentials));
+  }
+}
+
+TcpNetwork::~TcpNetwork() = default;
+
 Result<std::unique_ptr<Listener>> TcpNetwork::listen(const Address& address,
                                                      AcceptHandler on_accept) {
   ASSIGN_OR_RETURN(const HostAndPort target, parse_address(address));
   const auto acceptor = std::make_shared<Acceptor>(*this, std::move(on_accept));
-  boost::system::error_code error;
-  const uint16_t port = acceptor->bind(target, error);
-  if (error) {
-    return make_error(ErrorCode::kUnavailable, "cannot listen: {}: address={}", error.message(),
+  const Result<uint16_t> port = acceptor->bind(target);
+  if (!port) {
+    return make_error(port.error().code, "cannot listen: {}: address={}", port.error().message,
                       address);
   }
   acceptor->start_accept();
   return std::make_unique<Acceptor::Handle>(
-      acceptor, fmt::format("{}:{}", address.substr(0, address.rfind(':')), port));
+      acceptor, fmt::format("{}:{}", address.substr(0, address.rfind(':')), *port));
 }
 
 std::shared_ptr<Connection> TcpNetwork::connect(const Address& address) {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "runtime/network.h"
+#include "security/credentials.h"
 
 namespace boost::asio {
 class io_context;  // NOLINT(readability-identifier-naming): declared by Boost.
@@ -10,13 +11,16 @@ class io_context;  // NOLINT(readability-identifier-naming): declared by Boost.
 
 namespace pagestore {
 
+class Authenticator;
+class JobRunner;
 class TcpConnection;
 
 // Connections and listeners must be destroyed before the network.
 class TcpNetwork final : public Network {
  public:
-  TcpNetwork(boost::asio::io_context& context, Scheduler& scheduler)
-      : context_(context), scheduler_(scheduler) {}
+  // Without credentials it uses plaintext, and refuses addresses other than loopback.
+  TcpNetwork(boost::asio::io_context& context, JobRunner& jobs, CredentialsPtr credentials);
+  ~TcpNetwork() override;
 
   Result<std::unique_ptr<Listener>> listen(const Address& address,
                                            AcceptHandler on_accept) override;
@@ -34,6 +38,7 @@ class TcpNetwork final : public Network {
 
   boost::asio::io_context& context_;
   Scheduler& scheduler_;
+  std::unique_ptr<Authenticator> authenticator_;  // nullptr for plaintext.
   std::vector<std::shared_ptr<TcpConnection>> unflushed_connections_;
   std::vector<std::shared_ptr<TcpConnection>> flushing_connections_;
   std::vector<std::shared_ptr<TcpConnection>> connections_to_read_;

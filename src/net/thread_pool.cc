@@ -19,6 +19,7 @@ namespace pagestore {
 namespace {
 
 constexpr size_t kMaxIoThreadCount = 64;
+constexpr size_t kMaxHandshakeThreadCount = 4;
 constexpr Duration kForegroundPollDuration = 3ms;
 constexpr time_t kIdleSeconds = 1;
 
@@ -46,6 +47,12 @@ ThreadPool& ThreadPool::get_io_pool() {
 ThreadPool& ThreadPool::get_foreground_pool() {
   static auto* const pool = new ThreadPool("foreground", ThreadRole::kForeground,
                                            std::max(2U, std::thread::hardware_concurrency()));
+  return *pool;
+}
+
+ThreadPool& ThreadPool::get_handshake_pool() {
+  static auto* const pool =
+      new ThreadPool("handshake", ThreadRole::kBlockingIo, kMaxHandshakeThreadCount);
   return *pool;
 }
 

@@ -20,6 +20,8 @@ class ThreadPool {
   static ThreadPool& get_io_pool();
   // For computation that a request is about to wait for. Its busy threads poll for jobs.
   static ThreadPool& get_foreground_pool();
+  // For the public key operations of new connections. Few threads, because anyone can ask for them.
+  static ThreadPool& get_handshake_pool();
   // For other computation.
   static ThreadPool& get_background_pool();
 

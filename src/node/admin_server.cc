@@ -1,30 +1,34 @@
 #include "node/admin_server.h"
 
-#include <httplib.h>
-
 #include <thread>
 
 #include "base/metrics.h"
 #include "node/heap_prefaulter.h"
+#include "node/http_server.h"
 
 namespace pagestore {
 namespace {
 
-constexpr size_t kThreadCount = 4;
-
 class HttpAdminServer final : public AdminServer {
  public:
-  explicit HttpAdminServer(std::function<Status()> check_health) {
-    server_.new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
+  HttpAdminServer(CredentialsPtr credentials, std::function<Status()> check_health)
+      : server_(std::move(credentials)) {
     server_.set_payload_max_length(0);
-    // An idle connection would occupy a thread.
-    server_.set_keep_alive_max_count(1);
     // The library's default is SO_REUSEPORT, which would let two nodes share one port.
     server_.set_socket_options([](int descriptor) {
       const int is_enabled = 1;
       setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
     });
-    server_.Get("/metrics", [](const httplib::Request&, httplib::Response& response) {
+    server_.Get("/metrics", [this](const httplib::Request& request, httplib::Response& response) {
+      if (!HttpServer::is_plaintext(request)) {
+        const Result<Identity> identity = server_.authenticate(request);
+        const Status access =
+            identity ? check_scope(*identity, {Scope::kMonitor}) : Failure(identity.error());
+        if (!access) {
+          response.status = identity ? 403 : 401;
+          return response.set_content(to_string(access.error()) + "\n", "text/plain");
+        }
+      }
       get_gauge("heap_allocated_bytes", "Size of all live heap allocations")
           .Set(static_cast<double>(get_allocated_heap_bytes()));
       response.set_content(format_metrics(), "text/plain; version=0.0.4");
@@ -61,7 +65,7 @@ class HttpAdminServer final : public AdminServer {
   [[nodiscard]] uint32_t get_port() const override { return port_; }
 
  private:
-  httplib::Server server_;
+  HttpServer server_;
   int port_ = 0;
   std::atomic<bool> has_exited_ = false;
   std::thread thread_;
@@ -70,9 +74,10 @@ class HttpAdminServer final : public AdminServer {
 }  // namespace
 
 Result<std::unique_ptr<AdminServer>> AdminServer::start(std::string host, uint32_t port,
+                                                        CredentialsPtr credentials,
                                                         std::function<Status()> check_health) {
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-  auto server = std::make_unique<HttpAdminServer>(std::move(check_health));
+  auto server = std::make_unique<HttpAdminServer>(std::move(credentials), std::move(check_health));
   RETURN_IF_ERROR(server->listen(host, static_cast<int>(port)));
   return server;
 }

@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "base/result.h"
+#include "security/credentials.h"
 
 namespace pagestore {
 
@@ -14,6 +14,7 @@ class AdminServer {
  public:
   // Port 0 selects a free port. check_health is called on the server's threads.
   static Result<std::unique_ptr<AdminServer>> start(std::string host, uint32_t port,
+                                                    CredentialsPtr credentials,
                                                     std::function<Status()> check_health);
   virtual ~AdminServer() = default;
 

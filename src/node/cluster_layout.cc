@@ -9,19 +9,21 @@
 
 #include "base/machine.h"
 #include "metadata/node_registration.h"
+#include "net/http_client.h"
 #include "node/descriptor.h"
+#include "security/local_registry.h"
 
 namespace pagestore {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalNode, name, role, worker_count, first_port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterLayout, nodes, object_store_location,
-                                   shard_server_memory_mib, arguments_by_role)
+                                   shard_server_memory_mib, arguments_by_role, uses_tls)
 
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kLayoutVersion = 1;
+constexpr int kLayoutVersion = 2;
 constexpr uint32_t kMaxNodeCount = 2000;
 constexpr uint64_t kMaxDefaultMemoryMib = 8192;
 
@@ -85,22 +87,32 @@ std::vector<std::string> make_etcd_command_line(const ClusterLayout& layout,
   }
   // A single member waits for one election timeout before its first write.
   const int heartbeat_ms = members.size() == 1 ? 10 : 50;
-  return {"etcd",
-          "--name=" + node.name,
-          "--data-dir=" + layout.get_data_directory(node),
-          "--listen-client-urls=http://" + node.get_address(),
-          "--advertise-client-urls=http://" + node.get_address(),
-          "--listen-peer-urls=" + get_peer_url(node),
-          "--initial-advertise-peer-urls=" + get_peer_url(node),
-          fmt::format("--initial-cluster={}", fmt::join(members, ",")),
-          fmt::format("--heartbeat-interval={}", heartbeat_ms),
-          fmt::format("--election-timeout={}", 10 * heartbeat_ms),
-          "--pre-vote",
-          "--auto-compaction-mode=periodic",
-          "--auto-compaction-retention=5m",
-          fmt::format("--quota-backend-bytes={}", 8 * kGiB),
-          "--logger=zap",
-          "--log-level=warn"};
+  const std::string client_url = (layout.uses_tls ? "https://" : "http://") + node.get_address();
+  std::vector<std::string> arguments{"etcd",
+                                     "--name=" + node.name,
+                                     "--data-dir=" + layout.get_data_directory(node),
+                                     "--listen-client-urls=" + client_url,
+                                     "--advertise-client-urls=" + client_url,
+                                     "--listen-metrics-urls=http://" + node.get_address(1),
+                                     "--listen-peer-urls=" + get_peer_url(node),
+                                     "--initial-advertise-peer-urls=" + get_peer_url(node),
+                                     fmt::format("--initial-cluster={}", fmt::join(members, ",")),
+                                     fmt::format("--heartbeat-interval={}", heartbeat_ms),
+                                     fmt::format("--election-timeout={}", 10 * heartbeat_ms),
+                                     "--pre-vote",
+                                     "--auto-compaction-mode=periodic",
+                                     "--auto-compaction-retention=5m",
+                                     fmt::format("--quota-backend-bytes={}", 8 * kGiB),
+                                     "--logger=zap",
+                                     "--log-level=warn"};
+  if (layout.uses_tls) {
+    arguments.insert(
+        arguments.end(),
+        {"--client-cert-auth", "--trusted-ca-file=" + layout.get_node_credentials_path(kCaFileName),
+         "--cert-file=" + layout.get_node_credentials_path(kCertificateFileName),
+         "--key-file=" + layout.get_node_credentials_path(kKeyFileName)});
+  }
+  return arguments;
 }
 
 }  // namespace
@@ -117,13 +129,17 @@ Result<ClusterLayout> ClusterLayout::load(const std::string& directory) {
                       "{} has no cluster: cluster.json: {}", directory, std::strerror(errno));
   }
   try {
-    const nlohmann::json document = nlohmann::json::parse(file);
-    if (document.at("version") != kLayoutVersion) {
+    nlohmann::json document = nlohmann::json::parse(file);
+    const bool is_outdated = document.at("version") == 1;
+    if (is_outdated) {
+      document["uses_tls"] = false;
+    } else if (document.at("version") != kLayoutVersion) {
       return make_error(ErrorCode::kCorruption, "{} has version={}, expected {}", path,
                         document.at("version").dump(), kLayoutVersion);
     }
     auto layout = document.get<ClusterLayout>();
     layout.directory = directory;
+    layout.is_outdated = is_outdated;
     return layout;
   } catch (const nlohmann::json::exception& error) {
     return make_error(ErrorCode::kCorruption, "{}: {}", path, error.what());
@@ -152,6 +168,9 @@ Status ClusterLayout::save() const try {
 Status ClusterLayout::apply_options(const LocalClusterOptions& options) {
   if (const uint32_t count = options.etcd_member_count.value_or(1); count != 1 && count != 3) {
     return make_error(ErrorCode::kInvalidArgument, "--etcd-members {} is not 1 or 3", count);
+  }
+  if (const auto& location = options.object_store_location; location && is_url(*location)) {
+    RETURN_IF_ERROR(check_url_has_no_secret(*location));
   }
   if (nodes.empty()) {
     object_store_location = options.object_store_location.value_or("objects");
@@ -200,6 +219,11 @@ std::string ClusterLayout::get_object_store_location() const {
   return fs::path(directory) / object_store_location;
 }
 
+std::string ClusterLayout::get_node_credentials_path(std::string_view file_name) const {
+  const fs::path path = fs::path(get_authority_directory()) / kLocalNodeDirectoryName;
+  return file_name.empty() ? path : path / file_name;
+}
+
 std::string ClusterLayout::get_data_directory(const LocalNode& node) const {
   return fmt::format("{}/data/{}", directory, node.name);
 }
@@ -223,6 +247,7 @@ std::vector<std::string> ClusterLayout::make_command_line(const LocalNode& node)
       "--data-directory=" + get_data_directory(node),
       fmt::format("--etcd={}", fmt::join(list_addresses(kEtcdRole), ",")),
       "--object-store=" + get_object_store_location()};
+  if (uses_tls) arguments.push_back("--credentials=" + get_node_credentials_path());
   if (node.role != to_string(NodeRole::kController)) {
     arguments.push_back(fmt::format("--workers={}", node.worker_count));
   }

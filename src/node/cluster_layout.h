@@ -13,8 +13,8 @@ struct LocalNode {
   uint32_t worker_count = 1;
   uint32_t first_port = 0;  // 0 until ports are allocated.
 
-  // The workers' ports are followed by the metrics port; etcd serves both on one.
-  [[nodiscard]] uint32_t get_port_count() const { return role == kEtcdRole ? 1 : worker_count + 1; }
+  // The workers' ports are followed by the metrics port.
+  [[nodiscard]] uint32_t get_port_count() const { return worker_count + 1; }
   [[nodiscard]] std::string get_address(uint32_t port_index = 0) const;
 };
 
@@ -24,6 +24,9 @@ struct ClusterLayout {
   std::string object_store_location;  // Relative to directory if it is a relative path.
   uint64_t shard_server_memory_mib = 0;
   std::map<std::string, std::vector<std::string>> arguments_by_role;
+  bool uses_tls = true;
+  // The file has version 1, from before TLS, in which etcd has no metrics port. Not stored.
+  bool is_outdated = false;
 
   // Returns kNotFound if directory has no cluster.
   static Result<ClusterLayout> load(const std::string& directory);
@@ -35,6 +38,9 @@ struct ClusterLayout {
 
   [[nodiscard]] std::vector<std::string> list_addresses(std::string_view role) const;
   [[nodiscard]] std::string get_object_store_location() const;
+  [[nodiscard]] std::string get_authority_directory() const { return directory + "/credentials"; }
+  // Without file_name, returns the directory.
+  [[nodiscard]] std::string get_node_credentials_path(std::string_view file_name = {}) const;
   [[nodiscard]] std::string get_data_directory(const LocalNode& node) const;
   [[nodiscard]] std::string get_log_path(const LocalNode& node) const;
   [[nodiscard]] std::string get_pid_path(const LocalNode& node) const;

@@ -8,6 +8,7 @@
 #include "metadata/etcd_store.h"
 #include "net/system_runtime.h"
 #include "node/detached_process.h"
+#include "node/local_credentials.h"
 #include "node/node_probe.h"
 #include "node/port_allocator.h"
 #include "protocol/admin_messages.h"
@@ -38,7 +39,7 @@ NodeRole get_node_role(const LocalNode& node) {
 
 class ClusterStarter {
  public:
-  ClusterStarter(Runtime& runtime, ClusterLayout& layout,
+  ClusterStarter(SystemRuntime& runtime, ClusterLayout& layout,
                  const std::vector<std::string>& node_names, bool requires_controller)
       : runtime_(runtime), layout_(layout), requires_controller_(requires_controller) {
     for (LocalNode& node : layout_.nodes) {
@@ -84,6 +85,7 @@ class ClusterStarter {
     if (missing.empty()) return {};
     RETURN_IF_ERROR(assign_ports(missing));
     RETURN_IF_ERROR(layout_.save());
+    register_cluster_addresses(layout_);
     for (const char* name : {"/logs", "/pids"}) {
       std::error_code error;  // A failure is reported by the start below.
       std::filesystem::create_directory(layout_.directory + name, error);
@@ -181,7 +183,7 @@ class ClusterStarter {
     co_return NodeProbe{};
   }
 
-  Runtime& runtime_;
+  SystemRuntime& runtime_;
   ClusterLayout& layout_;
   bool requires_controller_;
   std::vector<LocalNode*> nodes_;
@@ -194,7 +196,8 @@ class ClusterStarter {
 
 Status start_nodes(ClusterLayout& layout, const std::vector<std::string>& node_names,
                    bool requires_controller) {
-  ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create());
+  ASSIGN_OR_RETURN(CredentialsPtr credentials, load_local_credentials(layout));
+  ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(std::move(credentials)));
   ClusterStarter starter(*runtime, layout, node_names, requires_controller);
   Status status = runtime->run_task(starter.run());
   if (!status) starter.stop_started_processes();

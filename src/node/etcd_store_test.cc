@@ -7,6 +7,7 @@
 #include "net/system_runtime.h"
 #include "net/temporary_directory.h"
 #include "node/cluster_starter.h"
+#include "node/local_credentials.h"
 
 namespace pagestore {
 namespace {
@@ -15,6 +16,8 @@ class EtcdStoreTest : public testing::Test {
  protected:
   void SetUp() override {
     layout_ = {.directory = directory_.get_path(), .nodes = {{"etcd-1", kEtcdRole}}};
+    ASSERT_TRUE(create_local_credentials(layout_));
+    runtime_ = *SystemRuntime::create(*load_local_credentials(layout_));
     const Status status = start_nodes(layout_, {"etcd-1"}, /*requires_controller=*/false);
     ASSERT_TRUE(status) << to_string(status.error());
     store_ = *open_etcd_store(*runtime_, {layout_.nodes.front().get_address()});
@@ -30,7 +33,7 @@ class EtcdStoreTest : public testing::Test {
 
   TemporaryDirectory directory_;
   ClusterLayout layout_;
-  std::unique_ptr<SystemRuntime> runtime_ = *SystemRuntime::create();
+  std::unique_ptr<SystemRuntime> runtime_;
   std::unique_ptr<MetadataStore> store_;
 };
 

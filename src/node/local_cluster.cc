@@ -8,6 +8,7 @@
 #include "node/cluster_starter.h"
 #include "node/detached_process.h"
 #include "node/directory_lock.h"
+#include "node/local_credentials.h"
 
 namespace pagestore {
 namespace {
@@ -35,6 +36,26 @@ Status stop_nodes(const ClusterLayout& layout) {
                         process.get_pid());
     }
   }
+  unregister_cluster_addresses(layout);
+  return {};
+}
+
+Failure make_restart_error(std::string_view cause) {
+  return make_error(ErrorCode::kConflict, "{}: run `cluster down` and then `cluster up`", cause);
+}
+
+// A cluster from before TLS gets it at its next start.
+Status choose_transport(ClusterLayout& layout, const LocalClusterOptions& options) {
+  const bool uses_tls = options.uses_tls.value_or(layout.uses_tls || layout.is_outdated);
+  if (uses_tls == layout.uses_tls && !layout.is_outdated) return {};
+  for (LocalNode& node : layout.nodes) {
+    if (DetachedProcess::find_running(layout.get_pid_path(node))) {
+      return make_restart_error(fmt::format("{} is running with another transport", node.name));
+    }
+    if (layout.is_outdated && node.role == kEtcdRole) node.first_port = 0;
+  }
+  layout.uses_tls = uses_tls;
+  layout.is_outdated = false;
   return {};
 }
 
@@ -60,7 +81,9 @@ Status LocalCluster::start(const LocalClusterOptions& options) const {
   Result<ClusterLayout> layout = ClusterLayout::load(directory_);
   if (!layout && layout.error().code == ErrorCode::kNotFound) layout = ClusterLayout{directory_};
   RETURN_IF_ERROR(layout);
+  RETURN_IF_ERROR(choose_transport(*layout, options));
   RETURN_IF_ERROR(layout->apply_options(options));
+  RETURN_IF_ERROR(create_local_credentials(*layout));
   std::vector<std::string> node_names;
   for (const LocalNode& node : layout->nodes) node_names.push_back(node.name);
   RETURN_IF_ERROR(start_nodes(*layout, node_names, /*requires_controller=*/true));
@@ -81,12 +104,14 @@ Status LocalCluster::start_node(const std::string& name) const {
   if (std::ranges::count(layout.nodes, name, &LocalNode::name) == 0) {
     return make_error(ErrorCode::kNotFound, "the cluster in {} has no node {:?}", directory_, name);
   }
+  if (layout.is_outdated) return make_restart_error("an earlier release has started the cluster");
   return start_nodes(layout, {name}, /*requires_controller=*/false);
 }
 
 Result<LocalClusterStatus> LocalCluster::get_status() const {
   ASSIGN_OR_RETURN(const ClusterLayout layout, ClusterLayout::load(directory_));
   LocalClusterStatus status{.object_store_location = layout.get_object_store_location()};
+  if (layout.uses_tls) status.authority_directory = layout.get_authority_directory();
   for (const LocalNode& node : layout.nodes) {
     const auto process = DetachedProcess::find_running(layout.get_pid_path(node));
     status.nodes.push_back({.name = node.name,

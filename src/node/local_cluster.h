@@ -25,6 +25,8 @@ struct LocalClusterOptions {
   std::optional<uint32_t> log_worker_count;          // Of each log server.
   std::optional<uint64_t> shard_server_memory_mib;   // The budget of each shard server.
   std::optional<std::string> object_store_location;  // Default: DIRECTORY/objects.
+  // Default for a new cluster: true. It can change while all nodes are stopped.
+  std::optional<bool> uses_tls;
   // Further command-line arguments of the nodes of a role, such as "shard-server".
   std::map<std::string, std::vector<std::string>> arguments_by_role;
 };
@@ -42,6 +44,7 @@ struct LocalNodeStatus {
 struct LocalClusterStatus {
   std::vector<LocalNodeStatus> nodes;
   std::string object_store_location;
+  std::string authority_directory;  // Empty for a plaintext cluster.
 
   // Returns ClientOptions::seed_addresses: the controllers, then the shard servers.
   [[nodiscard]] std::vector<std::string> get_seed_addresses() const;

@@ -49,6 +49,9 @@ Result<ListenPlan> plan_listeners(const NodeOptions& options, uint32_t worker_co
                       "other nodes cannot connect to {}: give --advertise-host",
                       plan.advertised_host);
   }
+  if (options.credentials != nullptr) {
+    RETURN_IF_ERROR(options.credentials->check_certificate_host(plan.advertised_host));
+  }
   return plan;
 }
 
@@ -93,6 +96,15 @@ Status divide_storage_budgets(NodeOptions& options, uint32_t worker_count) {
   return {};
 }
 
+void warn_about_plaintext(const NodeOptions& options) {
+  if (options.credentials == nullptr) return log_warning("running_without_tls_and_tokens");
+  std::vector<std::string> urls = options.etcd_endpoints;
+  urls.push_back(options.object_store_location);
+  for (const std::string& url : urls) {
+    if (url.starts_with("http://")) log_warning("service_without_tls", {{"url", url}});
+  }
+}
+
 void raise_descriptor_limit() {
   rlimit limit{};
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
@@ -121,13 +133,15 @@ class NodeHost {
                                               bound.substr(bound.rfind(':')));
     }
     addresses_ = registration.worker_addresses;
-    ASSIGN_OR_RETURN(const auto admin_server,
-                     AdminServer::start(plan.host, plan.get_port(worker_count),
-                                        [this] { return check_health_from_any_thread(); }));
+    ASSIGN_OR_RETURN(
+        const auto admin_server,
+        AdminServer::start(plan.host, plan.get_port(worker_count), options_.credentials,
+                           [this] { return check_health_from_any_thread(); }));
     ASSIGN_OR_RETURN(const auto store, open_etcd_store(runtime_, options_.etcd_endpoints));
     ASSIGN_OR_RETURN(const auto object_store,
                      open_object_store(runtime_, options_.object_store_location));
     registration.object_store = object_store.get();
+    warn_about_plaintext(options_);
     ASSIGN_OR_RETURN(const NodeIdentity identity,
                      runtime_.run_task(register_node(runtime_, *store, registration)));
     for (const auto& worker : workers_) worker->start_serving(identity);
@@ -201,7 +215,7 @@ Status run_node(NodeOptions options) {
   }
   // A predecessor that has just been killed may still be exiting.
   ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::acquire(options.data_directory, 2s));
-  ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create());
+  ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(options.credentials));
   return NodeHost(std::move(options), *runtime).run();
 }
 

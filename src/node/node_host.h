@@ -3,6 +3,7 @@
 
 #include "base/log.h"
 #include "node/role_worker.h"
+#include "security/credentials.h"
 
 namespace pagestore {
 
@@ -28,6 +29,7 @@ struct NodeOptions {
   std::string data_directory;
   std::vector<std::string> etcd_endpoints;
   std::string object_store_location;
+  CredentialsPtr credentials;  // nullptr limits the node to plaintext on loopback.
   // Default: the count in an existing data directory, and otherwise scaled to the machine.
   std::optional<uint32_t> worker_count;
   // Budgets of a shard server, divided among its workers.

@@ -5,6 +5,7 @@
 #include "metadata/history_guard.h"
 #include "metadata/node_registration.h"
 #include "net/system_runtime.h"
+#include "node/access_rules.h"
 
 namespace pagestore {
 namespace {
@@ -32,12 +33,12 @@ WorkerThread::~WorkerThread() {
 // Fails only before it has reported the bound address.
 Status WorkerThread::run(const Address& listen_address) {
   pthread_setname_np(pthread_self(), fmt::format("worker-{}", worker_index_).c_str());
-  ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create());
+  ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(options_.credentials));
   runtime->set_busy_poll_duration(std::chrono::microseconds(options_.busy_poll_us));
   ASSIGN_OR_RETURN(const auto metadata_store, open_etcd_store(*runtime, options_.etcd_endpoints));
   ASSIGN_OR_RETURN(const auto object_store,
                    open_object_store(*runtime, options_.object_store_location));
-  const std::unique_ptr<RpcEndpoint> endpoint = RpcEndpoint::create(*runtime);
+  const std::unique_ptr<RpcEndpoint> endpoint = RpcEndpoint::create(*runtime, authorize_request);
   ASSIGN_OR_RETURN(Address bound_address, endpoint->listen(listen_address));
   bound_address_.set_value(std::move(bound_address));
 

@@ -26,7 +26,10 @@ Result<std::unique_ptr<ObjectStore>> open_object_store(Runtime& runtime,
                            .secret_access_key = get_environment_variable("AWS_SECRET_ACCESS_KEY"),
                            .region = get_environment_variable("AWS_REGION", "us-east-1"),
                            .service = "s3"};
-  ASSIGN_OR_RETURN(auto store, open_s3_store(runtime, {location, signing}));
+  ASSIGN_OR_RETURN(auto store,
+                   open_s3_store(runtime, {.url = location,
+                                           .signing = signing,
+                                           .ca_file = get_environment_variable("AWS_CA_BUNDLE")}));
   if (signing.access_key_id.empty() || signing.secret_access_key.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY must be set: location={}",

@@ -162,6 +162,7 @@ class S3Store final : public ObjectStore {
   // Returns a response with a status of 2xx or 416.
   Task<Result<HttpResponse>> send_with_retries(HttpRequest request) {
     const bool is_ranged = !request.headers.empty() && request.headers[0].starts_with("Range:");
+    request.tls.ca_file = options_.ca_file;
     request.signing = options_.signing;
     // Every stored format has its own checksums.
     request.headers.emplace_back("x-amz-content-sha256: UNSIGNED-PAYLOAD");
@@ -198,6 +199,7 @@ class S3Store final : public ObjectStore {
 }  // namespace
 
 Result<std::unique_ptr<ObjectStore>> open_s3_store(Runtime& runtime, S3Options options) {
+  RETURN_IF_ERROR(check_url_has_no_secret(options.url));
   const std::string url = options.url.ends_with('/') ? options.url : options.url + "/";
   const size_t host_index = url.find("://") + 3;
   const size_t bucket_index = url.find('/', host_index) + 1;

@@ -10,6 +10,7 @@ struct S3Options {
   AwsSigning signing;
   // No attempt starts later than this after the call.
   Duration retry_duration = 10s;
+  std::string ca_file;  // Empty selects the system's authorities.
 };
 
 // Returns kInvalidArgument for a malformed URL. Does not contact the server.

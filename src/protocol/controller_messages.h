@@ -36,7 +36,13 @@ struct GetRouteRequest {
   using Response = DatabaseRoute;
 
   std::string name;
+  DatabaseId database_id = DatabaseId::kNone;  // If set, a database with another ID is not found.
 };
+
+// Returns true if a request by name may act on the database with this ID and that name.
+[[nodiscard]] bool accepts_database_id(const auto& request, DatabaseId id) {
+  return request.database_id == DatabaseId::kNone || request.database_id == id;
+}
 
 // Returns when the split has finished.
 struct SplitShardRequest {
@@ -52,6 +58,7 @@ struct SplitShardRequest {
   std::string name;
   ShardId shard_id = ShardId::kNone;
   std::optional<StripeHash> cut_hash;  // Default: the load median, or the middle of the range.
+  DatabaseId database_id = DatabaseId::kNone;  // As in GetRouteRequest.
 };
 
 // Succeeds if the database does not exist.

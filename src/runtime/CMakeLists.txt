@@ -1,1 +1,1 @@
-add_component(runtime LIBRARIES pagestore_base TEST_LIBRARIES pagestore_simulation)
+add_component(runtime LIBRARIES pagestore_security TEST_LIBRARIES pagestore_simulation)

@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "runtime/scheduler.h"
+#include "security/identity.h"
 
 namespace pagestore {
 
@@ -57,6 +58,8 @@ class Connection {
   // Stops or resumes on_frame, which backs up the peer's queue.
   virtual void set_reading_paused(bool is_paused) = 0;
   virtual void close() = 0;
+  // Constant once a frame has been delivered. The peer of an outgoing connection is a node.
+  [[nodiscard]] virtual const Identity& get_peer_identity() const { return get_trusted_identity(); }
 };
 
 // Stops accepting on destruction.

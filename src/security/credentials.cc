@@ -6,6 +6,7 @@
 
 #include "base/blocking_file.h"
 #include "base/log.h"
+#include "base/metrics.h"
 #include "security/tls_context.h"
 
 namespace pagestore {
@@ -78,7 +79,13 @@ Status add_node_parts(CredentialSet& set, const TextsByName& texts, const std::s
   ASSIGN_OR_RETURN(
       const Identity identity,
       add_path_to_error(set.verifier.verify(set.token, get_unix_seconds()), token_path));
-  return add_path_to_error(check_scope(identity, {Scope::kNode}), token_path);
+  RETURN_IF_ERROR(add_path_to_error(check_scope(identity, {Scope::kNode}), token_path));
+  std::tm certificate_expiry{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(chain.front().get()), &certificate_expiry);
+  get_gauge("credentials_expiry_unix_seconds", "When the node's certificate or token expires")
+      .Set(static_cast<double>(
+          std::min<uint64_t>(identity.expiry_unix_seconds, timegm(&certificate_expiry))));
+  return {};
 }
 
 }  // namespace
@@ -174,7 +181,8 @@ Result<Identity> Credentials::verify_token(std::string_view token) {
   return get_current_set()->verifier.verify(token, get_unix_seconds());
 }
 
-Status Credentials::check_certificate_host(const std::string& host) {
+Status Credentials::check_certificate_host(std::string host) {
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
   const std::shared_ptr<const CredentialSet> set = get_current_set();
   X509* certificate = SSL_CTX_get0_certificate(set->server_context.get());
   if (X509_check_ip_asc(certificate, host.c_str(), 0) == 1 ||

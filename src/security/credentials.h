@@ -62,7 +62,7 @@ class Credentials {
 
   [[nodiscard]] bool is_node() const { return !node_directory_.empty(); }
   // Fails unless this node's certificate is valid for host, a DNS name or an IP address.
-  Status check_certificate_host(const std::string& host);
+  Status check_certificate_host(std::string host);
   // Returns etcd-ca.crt, etcd-client.crt and etcd-client.key of a node's directory, each of which
   // defaults to the node's own file.
   [[nodiscard]] TlsFiles get_etcd_files() const;

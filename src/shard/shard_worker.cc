@@ -100,7 +100,8 @@ class DefaultShardWorker : public ShardWorker {
   }
 
   Task<Result<DatabaseRoute>> get_route(GetRouteRequest request) {
-    if (const HostedDatabase* database = replicas_.find_database(request.name)) {
+    if (const HostedDatabase* database = replicas_.find_database(request.name);
+        database != nullptr && accepts_database_id(request, database->get_route().database_id)) {
       co_return database->get_route();
     }
     co_return make_error(ErrorCode::kNotLeader, "{} has no route of database '{}'",

@@ -53,7 +53,9 @@ Result<std::unique_ptr<ReplicationConnection>> ReplicationConnection::connect(
   PQconninfoFree(PQconninfoParse(conninfo.c_str(), &syntax_error));
   if (const std::unique_ptr<char, void (*)(void*)> message(syntax_error, PQfreemem); message) {
     return make_error(ErrorCode::kInvalidArgument, "invalid connection string: {}",
-                      remove_newline(message.get()));
+                      may_contain_password(conninfo)
+                          ? "the cause is not shown, because it can quote the password"
+                          : remove_newline(message.get()));
   }
   // conninfo is expanded at the position of dbname, and later values override earlier ones.
   const std::array<const char*, 5> keywords{"connect_timeout", "fallback_application_name",

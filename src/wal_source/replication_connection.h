@@ -16,6 +16,12 @@ struct pg_result;
 
 namespace pagestore::wal_source {
 
+// conninfo is a libpq connection string or URI, which may be malformed.
+[[nodiscard]] inline bool may_contain_password(std::string_view conninfo) {
+  return conninfo.find("pass") != std::string_view::npos ||
+         conninfo.find('@') != std::string_view::npos;
+}
+
 // Every wait is bounded. An error that another connection may not repeat is kUnavailable. One
 // thread calls the methods, except that any thread may call send_status.
 class ReplicationConnection {

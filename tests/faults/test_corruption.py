@@ -5,6 +5,8 @@ import json
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from tests.faults.actions import COPY_LAYERS_OPTION
 from tests.faults.corrupting_proxy import CorruptingProxy
 from tests.support.cluster import REPOSITORY_DIRECTORY, wait_until
@@ -137,8 +139,17 @@ def test_scrub_reports_archive_object_without_copy(start_small_cluster):
     assert b"no journal or object has the entry at index=" in result.stdout
 
 
-def test_corrupt_frames_and_cached_pages_give_no_wrong_answer(start_small_cluster, start_checker):
-    cluster = start_small_cluster(hook_names=["fault.storage.corrupt_cached_pages"])
+# TLS detects the flips before the CRCs of frames can.
+@pytest.mark.parametrize("transport", ["--tls", "--plaintext"])
+def test_corrupt_frames_and_cached_pages_give_no_wrong_answer(
+    start_small_cluster, start_checker, transport
+):
+    cluster = start_small_cluster(transport, hook_names=["fault.storage.corrupt_cached_pages"])
+    if transport == "--tls":
+        output_option = f"--output-directory={cluster.directory}/credentials/node"
+        cluster.run(
+            "credentials", "issue", "local", f"--host=127.0.0.1,{PROXY_HOST}", output_option
+        )
     nodes = cluster.list_nodes(SHARD_SERVER_ROLE)
     with contextlib.ExitStack() as stack:
         ports = [int(node.address.rpartition(":")[2]) for node in nodes]

@@ -53,7 +53,8 @@ class TemporaryCluster {
     const LocalCluster cluster(directory_);
     RETURN_IF_ERROR(cluster.start(options));
     ASSIGN_OR_RETURN(const LocalClusterStatus status, cluster.get_status());
-    return BenchmarkTarget{status.get_seed_addresses(), directory_};
+    return BenchmarkTarget{status.get_seed_addresses(), directory_,
+                           ClientCredentialSources::locate_files(status.authority_directory)};
   }
 
  private:
@@ -68,7 +69,7 @@ class Coordinator {
         databases_(databases),
         fleet_(fleet),
         shared_state_(fleet.get_shared_state()),
-        cluster_{target.seed_addresses},
+        cluster_{target.seed_addresses, target.credential_sources},
         part_(target.part),
         floor_directory_(get_data_directory(target.cluster_directory)),
         busy_polls_(
@@ -82,7 +83,7 @@ class Coordinator {
     RETURN_IF_ERROR(measure_floors());
     RETURN_IF_ERROR(run_preload());
     const std::string run_name = workload_.groups.front().mean_database.name + cluster_.name_suffix;
-    RETURN_IF_ERROR(wait_for_all_parts(cluster_.seed_addresses, run_name, part_, check_interrupt));
+    RETURN_IF_ERROR(wait_for_all_parts(cluster_, run_name, part_, check_interrupt));
     RETURN_IF_ERROR(run_load());
     result_.checked_reads = shared_state_.sum_counter(&LiveCounters::checked_reads);
     result_.wrong_reads = shared_state_.sum_counter(&LiveCounters::wrong_reads);
@@ -98,7 +99,7 @@ class Coordinator {
   Status choose_name_suffix() {
     for (int run_number = 2;; ++run_number) {
       const Result<DatabaseRoute> route =
-          fetch_route(cluster_.seed_addresses, {}, databases_.front().name + cluster_.name_suffix);
+          fetch_route(cluster_, {}, databases_.front().name + cluster_.name_suffix);
       if (!route && route.error().code == ErrorCode::kNotFound) return {};
       RETURN_IF_ERROR(route);
       cluster_.name_suffix = fmt::format("-run{}", run_number);
@@ -131,8 +132,8 @@ class Coordinator {
   Status run_preload() {
     const TimePoint start_time = get_current_time();
     TimePoint print_time = start_time;
-    RETURN_IF_ERROR(fleet_.broadcast_command(
-        SetupCommand{cluster_.seed_addresses, cluster_.name_suffix, busy_polls_}));
+    RETURN_IF_ERROR(fleet_.broadcast_command(SetupCommand{
+        cluster_.seed_addresses, cluster_.credential_sources, cluster_.name_suffix, busy_polls_}));
     RETURN_IF_ERROR(fleet_.collect_replies([&] {
       if (get_current_time() >= print_time) {
         print_time += 2s;

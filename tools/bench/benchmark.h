@@ -12,6 +12,7 @@ namespace pagestore::bench {
 struct BenchmarkTarget {
   std::vector<Address> seed_addresses;
   std::string cluster_directory;  // Of a local cluster; enables faults and resource figures.
+  ClientCredentialSources credential_sources;
   BenchmarkPart part;
 };
 

@@ -92,11 +92,11 @@ Result<std::vector<DatabaseSpec>> list_part_databases(const Workload& workload,
   return share;
 }
 
-Status wait_for_all_parts(const std::vector<Address>& seed_addresses, const std::string& run_name,
+Status wait_for_all_parts(const ClusterAccess& cluster, const std::string& run_name,
                           BenchmarkPart part, const std::function<Status()>& on_poll) {
   if (part.count == 1) return {};
   fmt::print(stderr, "waiting for the other parts\n");
-  return call_with_client(seed_addresses, {}, [&](Client& client) {
+  return call_with_client(cluster, {}, [&](Client& client) {
     return announce_and_wait(client, run_name, part, on_poll);
   });
 }

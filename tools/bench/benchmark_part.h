@@ -9,6 +9,7 @@
 namespace pagestore::bench {
 
 struct BenchmarkResult;
+struct ClusterAccess;
 
 struct BenchmarkPart {
   uint32_t number = 1;  // From 1 to count.
@@ -24,7 +25,7 @@ Result<std::vector<DatabaseSpec>> list_part_databases(const Workload& workload, 
 // Returns when all parts have called it with run_name. Each part announces itself by creating the
 // empty database RUN_NAME-ready-NUMBER, so the machines need no connection or clock in common.
 // Returns the first failure of on_poll.
-Status wait_for_all_parts(const std::vector<Address>& seed_addresses, const std::string& run_name,
+Status wait_for_all_parts(const ClusterAccess& cluster, const std::string& run_name,
                           BenchmarkPart part, const std::function<Status()>& on_poll);
 
 Status save_part_result(const std::string& path, BenchmarkPart part, const BenchmarkResult& result);

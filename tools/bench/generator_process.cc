@@ -79,7 +79,8 @@ Status run_generator(const Workload& workload, const std::vector<DatabaseSpec>& 
                      uint32_t generator_index, SharedState& shared_state, const Socket& socket) {
   ASSIGN_OR_RETURN(const SetupCommand setup, socket.receive_message<SetupCommand>());
   if (setup.busy_polls) partition_cpus();
-  ASSIGN_OR_RETURN(const std::unique_ptr<SystemRuntime> runtime, SystemRuntime::create());
+  ASSIGN_OR_RETURN(CredentialsPtr credentials, Credentials::load_client(setup.credential_sources));
+  ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(std::move(credentials)));
   const std::unique_ptr<RpcEndpoint> endpoint = RpcEndpoint::create(*runtime);
   Client client(*runtime, *endpoint, {.seed_addresses = setup.seed_addresses});
   LiveCounters& counters = shared_state.counters[generator_index];

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "client/client.h"
+#include "security/credentials.h"
 #include "tools/bench/shared_state.h"
 #include "tools/bench/socket.h"
 #include "tools/bench/statistics.h"
@@ -11,6 +12,7 @@ namespace pagestore::bench {
 
 struct SetupCommand {
   std::vector<Address> seed_addresses;
+  ClientCredentialSources credential_sources;
   std::string name_suffix;
   bool busy_polls = false;
 };

@@ -104,9 +104,9 @@ Status TimelineRunner::split_shard(const std::stop_token& stop_token, const Time
                                    EventOutcome& outcome) const {
   const SplitShardRequest request{.name = event.database_name + cluster_.name_suffix,
                                   .shard_id = event.shard_id};
-  ASSIGN_OR_RETURN(outcome.split,
-                   call_with_client(cluster_.seed_addresses, stop_token,
-                                    [&](Client& client) { return client.split_shard(request); }));
+  ASSIGN_OR_RETURN(outcome.split, call_with_client(cluster_, stop_token, [&](Client& client) {
+                     return client.split_shard(request);
+                   }));
   return {};
 }
 
@@ -128,8 +128,7 @@ Result<LocalNodeStatus> TimelineRunner::find_node(const std::stop_token& stop_to
   std::string name = event.node_name;
   if (event.role == "log-server" || event.role == "shard-server") {
     ASSIGN_OR_RETURN(const DatabaseRoute route,
-                     fetch_route(cluster_.seed_addresses, stop_token,
-                                 event.database_name + cluster_.name_suffix));
+                     fetch_route(cluster_, stop_token, event.database_name + cluster_.name_suffix));
     ASSIGN_OR_RETURN(name, get_serving_node_name(route, event));
   }
   ASSIGN_OR_RETURN(const LocalClusterStatus status, cluster_.local_cluster->get_status());

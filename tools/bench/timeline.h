@@ -4,12 +4,14 @@
 #include <thread>
 
 #include "protocol/controller_messages.h"
+#include "security/credentials.h"
 #include "tools/bench/recorder.h"
 
 namespace pagestore::bench {
 
 struct ClusterAccess {
   std::vector<Address> seed_addresses;
+  ClientCredentialSources credential_sources;
   std::optional<LocalCluster> local_cluster;
   std::string name_suffix;  // Follows each database name of the workload.
 };

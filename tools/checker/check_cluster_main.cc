@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "net/system_runtime.h"
+#include "security/local_registry.h"
 #include "tools/checker/workload.h"
 
 namespace pagestore::checker {
@@ -80,7 +81,13 @@ Task<Status> run_workload(Runtime& runtime, Workload& workload, EventCounter& co
 }
 
 int check_cluster(const WorkloadOptions& workload_options, const RunOptions& options) {
-  const auto runtime = SystemRuntime::create().value();
+  const Result<CredentialsPtr> credentials =
+      Credentials::load_client(find_client_credentials(workload_options.client.seed_addresses));
+  if (!credentials) {
+    fmt::print(stderr, "{}\n", credentials.error());
+    return 1;
+  }
+  const auto runtime = SystemRuntime::create(*credentials).value();
   Workload workload({runtime.get(), runtime.get()}, workload_options);
   EventCounter counter;
   std::vector<std::string> violations;

@@ -1,0 +1,61 @@
+#include "net/client_quota.h"
+
+namespace pagestore {
+
+Result<std::unique_ptr<ClientQuota>> ClientQuota::acquire(std::shared_ptr<WorkerUsage> usage,
+                                                          const Identity& identity) {
+  std::unique_ptr<ClientQuota> quota(new ClientQuota(usage, identity));
+  // Operators can still connect when clients have filled the worker.
+  if (identity.scopes.contains(Scope::kClusterAdmin)) return quota;
+  if (usage->by_database_id[identity.database_id].connection_count > kMaxDatabaseConnectionCount) {
+    return make_error(ErrorCode::kOverloaded,
+                      "the database has too many connections to this worker: limit={}",
+                      kMaxDatabaseConnectionCount);
+  }
+  if (usage->total.connection_count > kMaxClientConnectionCount) {
+    return make_error(ErrorCode::kOverloaded, "the worker has too many connections: limit={}",
+                      kMaxClientConnectionCount);
+  }
+  return quota;
+}
+
+ClientQuota::ClientQuota(std::shared_ptr<WorkerUsage> usage, const Identity& identity)
+    : usage_(std::move(usage)),
+      database_id_(identity.database_id),
+      can_append_(identity.has_any_scope({Scope::kWrite}, identity.database_id)) {
+  ++usage_->total.connection_count;
+  ++usage_->by_database_id[database_id_].connection_count;
+}
+
+ClientQuota::~ClientQuota() {
+  CHECK(reserve_bytes(0));
+  --usage_->total.connection_count;
+  if (--usage_->by_database_id[database_id_].connection_count == 0) {
+    usage_->by_database_id.erase(database_id_);
+  }
+}
+
+Status ClientQuota::reserve_bytes(size_t byte_count) {
+  if (byte_count != 0 && !can_append_) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "frame is too large without scope write: byte_count={} limit={}", byte_count,
+                      kMaxSmallFrameBytes);
+  }
+  size_t& database_bytes = usage_->by_database_id[database_id_].partial_frame_bytes;
+  size_t& total_bytes = usage_->total.partial_frame_bytes;
+  const size_t new_database_bytes = database_bytes - reserved_bytes_ + byte_count;
+  const size_t new_total_bytes = total_bytes - reserved_bytes_ + byte_count;
+  if ((database_id_ != 0 && new_database_bytes > kMaxDatabasePartialFrameBytes) ||
+      new_total_bytes > kMaxClientPartialFrameBytes) {
+    return make_error(ErrorCode::kOverloaded,
+                      "too many large frames are arriving: byte_count={} database_limit={} "
+                      "worker_limit={}",
+                      byte_count, kMaxDatabasePartialFrameBytes, kMaxClientPartialFrameBytes);
+  }
+  database_bytes = new_database_bytes;
+  total_bytes = new_total_bytes;
+  reserved_bytes_ = byte_count;
+  return {};
+}
+
+}  // namespace pagestore

@@ -1,0 +1,115 @@
+#include "node/access_rules.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/page_key.h"
+#include "log/replication_messages.h"
+#include "net/client_quota.h"
+#include "protocol/admin_messages.h"
+#include "protocol/audit_messages.h"
+#include "protocol/controller_messages.h"
+#include "protocol/log_messages.h"
+#include "protocol/node_messages.h"
+#include "protocol/scrub_messages.h"
+#include "protocol/shard_messages.h"
+#include "protocol/stream_messages.h"
+
+namespace pagestore {
+namespace {
+
+constexpr size_t kDefaultReplyBytes = 8 * kKiB;
+constexpr size_t kLargeReplyBytes = 16 * kMiB;
+
+struct AccessRule {
+  ScopeSet scopes;  // The sender needs one of them.
+  Result<size_t> (*check_request)(const Identity& peer, ScopeSet scopes, Frame& frame);
+};
+using AccessRules = absl::flat_hash_map<uint16_t, AccessRule>;
+
+template <typename Request>
+size_t estimate_reply_bytes(const Request& request) {
+  if constexpr (std::same_as<Request, GetPagesRequest>) {
+    return std::min(request.keys.size(), kMaxPagesPerRead) * kPageSize;
+  } else if constexpr (std::same_as<Request, ReadLogRequest> ||
+                       std::same_as<Request, ExplainRequest> ||
+                       std::same_as<Request, ListForksRequest>) {
+    return kLargeReplyBytes;
+  }
+  return kDefaultReplyBytes;
+}
+
+// Returns the database that request acts on, or kNone, which no database token may act on.
+template <typename Request>
+DatabaseId get_database_id(const Request& request) {
+  if constexpr (requires { request.target.database_id; }) {
+    return request.target.database_id;
+  } else if constexpr (requires { request.database_id; }) {
+    return request.database_id;
+  }
+  return DatabaseId::kNone;
+}
+
+template <typename Request>
+Result<size_t> check_request(const Identity& peer, ScopeSet scopes, Frame& frame) {
+  if (!std::same_as<Request, AppendRequest> && frame.payload.size() > kMaxSmallFrameBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "request is too large: byte_count={} limit={}",
+                      frame.payload.size(), kMaxSmallFrameBytes);
+  }
+  ASSIGN_OR_RETURN(Request request, decode<Request>(frame.payload, kMaxRequestElementCount));
+  // The handler finds the database by name, and then compares its ID.
+  if constexpr (requires { request.name, request.database_id; }) {
+    if (peer.database_id != 0) {
+      request.database_id = DatabaseId{request.name == peer.database_name ? peer.database_id : 0};
+      frame.payload = encode(request);
+    }
+  }
+  RETURN_IF_ERROR(check_scope(peer, scopes, static_cast<uint64_t>(get_database_id(request))));
+  return estimate_reply_bytes(request);
+}
+
+template <typename... Requests>
+void add_rules(AccessRules& rules, ScopeSet scopes) {
+  const auto add_rule = [&](uint16_t type, AccessRule rule) {
+    CHECK(rules.emplace(type, rule).second, "two messages have type={}", type);
+  };
+  (add_rule(Requests::kType, {scopes, check_request<Requests>}), ...);
+}
+
+// Nodes have every scope, and cluster-admin has every scope except node.
+AccessRules create_rules() {
+  using enum Scope;
+  AccessRules rules;
+  add_rules<GetRouteRequest, GetLogStatusRequest, GetShardStatusRequest>(
+      rules, {kRead, kWrite, kAdmin, kMonitor});
+  add_rules<GetPagesRequest, GetSizesRequest, GetFsmUpdatesRequest, ExplainRequest,
+            ListForksRequest, ReadLogRequest, LeaseLsnRequest>(rules, {kRead});
+  add_rules<OpenWriterRequest, AppendRequest>(rules, {kWrite});
+  add_rules<SplitShardRequest, DeleteDatabaseRequest, FlushShardRequest, ReportAuditFindingRequest>(
+      rules, {kAdmin});
+  add_rules<GetControllerStatusRequest, ListDatabasesRequest, ListServersRequest>(rules,
+                                                                                  {kMonitor});
+  add_rules<CreateDatabaseRequest, ChangeServerRequest, MigrateShardRequest, ScrubRequest>(
+      rules, {kClusterAdmin});
+  add_rules<UpdateRoutesRequest, PingRequest, GetWorkerRoutesRequest, ChangeMapRequest,
+            ReleaseLogRequest, FenceRequest, ReplicateRequest, RequestHandshakeRequest,
+            FetchLogRequest, FetchPayloadRequest, SubscribeRequest, Unsubscribe, StreamFrame,
+            StreamEnd, ProbeStreamRequest, StreamProgress, GetHotKeysRequest,
+            ReadCachedObjectRequest, WatchLogsRequest, LongTailNotice>(rules, {kNode});
+  return rules;
+}
+
+}  // namespace
+
+Result<size_t> authorize_request(const Identity& peer, Frame& frame) {
+  static const auto* const rules = new AccessRules(create_rules());
+  const auto entry = rules->find(frame.type);
+  if (entry == rules->end()) {
+    return make_error(ErrorCode::kPermissionDenied, "no access rule allows type={}", frame.type);
+  }
+  const AccessRule& rule = entry->second;
+  // A peer without the scope gets no payload decoded.
+  RETURN_IF_ERROR(check_scope(peer, rule.scopes, peer.database_id));
+  return rule.check_request(peer, rule.scopes, frame);
+}
+
+}  // namespace pagestore
