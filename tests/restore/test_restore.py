@@ -418,6 +418,30 @@ def test_restores_backup_without_configuration_files(
         assert "recovering prepared transaction" in restored.read_log()
 
 
+def test_secrets_of_the_backup_stay_out_of_the_store(
+    start_server, create_database, scratch_directory
+):
+    server = start_server()
+    recording = Recording.start(server)
+    backup = recording.backup_directory
+    for name in ("server.key", "krb5.keytab", ".pgpass"):
+        (backup / name).write_text("test-secret")
+    (backup / "combined.pem").write_text("-----BEGIN EC PRIVATE KEY-----\ntest-secret")
+    (backup / "server.crt").write_text("public")
+    with (backup / "postgresql.auto.conf").open("a") as file:
+        file.write("ssl = on\nprimary_conninfo = 'password=test-secret'\n")
+    database = create_database(recording, shard_count=1, stripe_size=2048)
+    server.mark_lsn()
+    database.append()
+
+    directory = scratch_directory / "restored"
+    with restore_to_lsn(database, recording.get_consistent_lsn(), directory) as restored:
+        assert restored.run_sql("SHOW ssl") == "off"
+        files = [path for path in restored.data_directory.iterdir() if path.is_file()]
+        assert "server.crt" in [path.name for path in files]
+        assert [path for path in files if b"test-secret" in path.read_bytes()] == []
+
+
 def test_interrupted_restore_does_not_start(
     start_server, create_database, cluster, scratch_directory
 ):

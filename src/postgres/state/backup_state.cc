@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/log.h"
 #include "base/parse_number.h"
+#include "postgres/state/backup_secrets.h"
 #include "postgres/state/control_state.h"
 #include "postgres/state/origin_file.h"
 #include "postgres/state/state_file.h"
@@ -170,7 +172,18 @@ Status BackupStateReader::add_other_files(const std::string& prefix, uint32_t& f
     std::error_code error;
     const bool is_directory = fs::is_directory(fs::symlink_status(directory_ / path, error));
     if (!is_directory && !fs::is_regular_file(directory_ / path, error)) continue;
-    const auto convert = [path, is_directory](Bytes content) {
+    ASSIGN_OR_RETURN(const SecretKind secret_kind,
+                     is_directory ? SecretKind::kNone : classify_secret_file(directory_ / path));
+    if (secret_kind != SecretKind::kNone) {
+      log_warning("secret_file_not_imported", {{"path", path}});
+      *omits_private_key_ |= secret_kind == SecretKind::kPrivateKey;
+      continue;
+    }
+    const auto convert = [path, is_directory, omits_key = omits_private_key_](Bytes content) {
+      if (path.ends_with(".conf")) content = remove_primary_conninfo(content);
+      if (*omits_key && path == "postgresql.auto.conf") {
+        content.append(to_bytes("\n# pagestore does not store private keys.\nssl = off\n"));
+      }
       return encode_state_file(
           encode_versioned(kBackupFileFormat, BackupFile{path, is_directory, std::move(content)}));
     };

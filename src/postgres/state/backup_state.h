@@ -43,6 +43,8 @@ class BackupStateReader {
   std::map<std::string, BackupManifest::FileEntry> manifest_entries_;
   std::vector<Source> sources_;
   size_t source_index_ = 0;
+  // Shared with the conversions, which run after all files are classified.
+  std::shared_ptr<bool> omits_private_key_ = std::make_shared<bool>();
   BaseBackupReader::PageRun unread_pages_;
   std::map<ForkId, BlockNumber> block_counts_;
 };
