@@ -1,10 +1,11 @@
-// Runs each test on the simulator and on the operating system's sockets.
+// Runs each test on the simulator and on the operating system's sockets with and without TLS.
 #include "net/rpc.h"
 
 #include <gmock/gmock.h>
 
 #include "net/rpc_channel.h"
 #include "net/system_runtime.h"
+#include "net/temporary_credentials.h"
 #include "simulation/simulator.h"
 
 namespace pagestore {
@@ -46,7 +47,7 @@ Buffer make_content(size_t byte_count) {
   return bytes;
 }
 
-class RpcTest : public testing::TestWithParam<bool> {
+class RpcTest : public testing::TestWithParam<std::string> {
  protected:
   RpcTest() {
     address_ = server_->listen("127.0.0.1:0").value();
@@ -81,7 +82,8 @@ class RpcTest : public testing::TestWithParam<bool> {
   template <typename T>
   T wait_for(Future<T> future) {
     Task<T> task = await_future(std::move(future));
-    return GetParam() ? simulator_.run_task(std::move(task)) : system_->run_task(std::move(task));
+    return GetParam() == "Simulated" ? simulator_.run_task(std::move(task))
+                                     : system_->run_task(std::move(task));
   }
 
   void run_for(Duration duration) {
@@ -96,8 +98,11 @@ class RpcTest : public testing::TestWithParam<bool> {
   }
 
   Simulator simulator_;
-  std::unique_ptr<SystemRuntime> system_ = SystemRuntime::create().value();
-  Runtime& runtime_ = GetParam() ? simulator_.add_node("node").get_runtime() : *system_;
+  std::unique_ptr<SystemRuntime> system_ =
+      SystemRuntime::create(GetParam() == "Tls" ? TemporaryCredentials().load_node() : nullptr)
+          .value();
+  Runtime& runtime_ =
+      GetParam() == "Simulated" ? simulator_.add_node("node").get_runtime() : *system_;
   std::unique_ptr<RpcEndpoint> server_ = RpcEndpoint::create(runtime_);
   std::unique_ptr<RpcEndpoint> client_ = RpcEndpoint::create(runtime_);
   Address address_;
@@ -220,8 +225,8 @@ TEST_P(RpcTest, ListenOnUsedAddressFails) {
   EXPECT_THAT(client_->listen(address_).error().message, HasSubstr(address_));
 }
 
-INSTANTIATE_TEST_SUITE_P(Runtimes, RpcTest, testing::Bool(),
-                         [](const auto& info) { return info.param ? "Simulated" : "System"; });
+INSTANTIATE_TEST_SUITE_P(Runtimes, RpcTest, testing::Values("Simulated", "Plaintext", "Tls"),
+                         [](const auto& info) { return info.param; });
 
 }  // namespace
 }  // namespace pagestore

@@ -11,14 +11,21 @@ CREDENTIALS = {"AWS_ACCESS_KEY_ID": "test-key", "AWS_SECRET_ACCESS_KEY": "test-s
 
 
 class MinioServer:
-    def __init__(self, directory: Path) -> None:
+    """With ca_file it serves https, with node.crt and node.key of directory/certificates."""
+
+    def __init__(self, directory: Path, ca_file: Path | None = None) -> None:
         self._directory = directory
+        self._ca_file = ca_file
+        if ca_file:
+            (directory / "certificates/node.crt").rename(directory / "certificates/public.crt")
+            (directory / "certificates/node.key").rename(directory / "certificates/private.key")
         # A bound socket that does not listen keeps the port from other programs during an outage.
         self._reservation = socket.socket()
         self._reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         self._reservation.bind(("127.0.0.1", 0))
         self._address = f"127.0.0.1:{self._reservation.getsockname()[1]}"
-        self.bucket_url = f"http://{self._address}/pages"
+        self._url = f"{'https' if ca_file else 'http'}://{self._address}"
+        self.bucket_url = f"{self._url}/pages"
         self.bucket_directory = directory / "data/pages"
         self.bucket_directory.mkdir(parents=True)
         self._process = self._spawn_process()
@@ -40,7 +47,7 @@ class MinioServer:
     def wait_until_ready(self) -> None:
         def is_ready() -> bool:
             try:
-                fetch_url(f"http://{self._address}/minio/health/cluster")
+                fetch_url(f"{self._url}/minio/health/cluster", self._ca_file)
             except OSError:
                 return False
             return True

@@ -6,6 +6,7 @@ import os
 import select
 import shutil
 import signal
+import ssl
 import subprocess
 import time
 import urllib.request
@@ -31,8 +32,12 @@ def wait_until(condition: Callable[[], T], description: str, timeout_seconds: fl
     return result
 
 
-def fetch_url(url: str) -> str:
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+def fetch_url(url: str, ca_file: Path | None = None) -> str:
+    handlers: list[urllib.request.BaseHandler] = [urllib.request.ProxyHandler({})]
+    if ca_file:
+        context = ssl.create_default_context(cafile=ca_file)
+        handlers.append(urllib.request.HTTPSHandler(context=context))
+    opener = urllib.request.build_opener(*handlers)
     with opener.open(url, timeout=30) as response:
         return str(response.read().decode())
 
