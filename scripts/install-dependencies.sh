@@ -11,7 +11,7 @@ packages=(
     libcpp-httplib-dev libcurl4-openssl-dev libexpected-dev libfmt-dev libgmock-dev libgtest-dev
     libisal-dev libjemalloc-dev liblz4-dev libpq-dev libpugixml-dev libspdlog-dev libssl-dev
     libtomlplusplus-dev liburing-dev libxxhash-dev libzstd-dev mold ninja-build
-    nlohmann-json3-dev pkg-config prometheus-cpp-dev
+    libipsec-mb-dev nlohmann-json3-dev pkg-config prometheus-cpp-dev
 )
 if [ "$1" = test ]; then
     packages+=(

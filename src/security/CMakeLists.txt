@@ -1,2 +1,3 @@
 find_package(OpenSSL 3.0 REQUIRED GLOBAL)
-add_component(security LIBRARIES pagestore_base OpenSSL::SSL absl::strings)
+find_library(IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
+add_component(security LIBRARIES pagestore_base OpenSSL::SSL absl::strings ${IPSEC_MB_LIBRARY})

@@ -2,6 +2,8 @@
 
 #include <openssl/ssl.h>
 
+#include "security/vector_aes.h"
+
 namespace pagestore {
 namespace {
 
@@ -12,7 +14,7 @@ constexpr const char* kCipherSuites =
 constexpr const char* kKeyExchangeGroups = "X25519:P-256";
 
 OpenSslPtr<SSL_CTX> create_context(const SSL_METHOD* method) {
-  OpenSslPtr<SSL_CTX> context(SSL_CTX_new(method));
+  OpenSslPtr<SSL_CTX> context(SSL_CTX_new_ex(get_vector_aes_library(), kVectorAesQuery, method));
   CHECK(context != nullptr && SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION) == 1 &&
             SSL_CTX_set_ciphersuites(context.get(), kCipherSuites) == 1 &&
             SSL_CTX_set1_groups_list(context.get(), kKeyExchangeGroups) == 1,
