@@ -8,7 +8,16 @@ import pytest
 from tests.support.cluster import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, Cluster, wait_until
 
 ROLES = ["controller", "log-server", "shard-server"]
-COMMAND_LINE_ONLY = {"help", "config", "check-config", "cluster", "controller", "json"}
+COMMAND_LINE_ONLY = {
+    "help",
+    "config",
+    "check-config",
+    "cluster",
+    "controller",
+    "json",
+    "ca-file",
+    "token-file",
+}
 REQUIRED_KEYS = 'name = "n1"\ndata-directory = "d"\netcd = ["127.0.0.1:1"]\nobject-store = "o"\n'
 
 
