@@ -6,7 +6,8 @@ namespace pagestore::storage {
 namespace {
 
 constexpr size_t kMaxRequestedKeyCount = 512;
-constexpr size_t kMaxRequestedLsnCount = 32;
+// The hottest page needs about 1,000 images a second, also while the thread pool is late.
+constexpr size_t kMaxRequestedLsnCount = 1024;
 constexpr size_t kMaxConcurrentKeyCount = 256;
 constexpr size_t kMaxDependentKeyCount = 256;
 // Waking a thread costs as much as preparing many jobs, so each round has one offloaded call.
@@ -40,7 +41,10 @@ Task<> ImageBuilder::run_rounds() {
           for (Job& job : jobs) replay_job(job);
           return std::move(jobs);
         });
-    for (const Job& job : jobs) add_images(job);
+    for (const Job& job : jobs) {
+      co_await state_.context.background_slicer.wait_for_turn();
+      add_images(job);
+    }
   }
   has_round_task_ = false;
 }

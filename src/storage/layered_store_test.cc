@@ -87,6 +87,31 @@ TEST_F(LayeredStoreTest, HotPageNeedsFewDeltasAtAnyLsn) {
   }
 }
 
+TEST_F(LayeredStoreTest, ConcurrentReadsOfLongChainsAgreeWithTheModel) {
+  TestReplica& replica = cluster.add_primary();
+  const PageKey key = make_key(0);
+  const Lsn first_lsn = append({make_base(key, 1)});
+  for (size_t count = 0; count < 6000; ++count) {
+    cluster.log.append_entry({make_delta(key, draw_content())});
+  }
+  // The images start only after this has returned.
+  ASSERT_TRUE(replica.ingest_log());
+  const std::array lsns{first_lsn + 300 * kLsnStep, get_last_lsn() - 100 * kLsnStep,
+                        get_last_lsn() - 200 * kLsnStep, get_last_lsn()};
+  std::vector<Task<Result<ValuePtr>>> reads;
+  reads.reserve(lsns.size());
+  for (const Lsn lsn : lsns) reads.push_back(replica.store->read_value(key, lsn));
+  const CounterIncrease replayed_pieces(metrics.replayed_pieces);
+  const auto values =
+      cluster.simulator.run_task(wait_for_all(replica.node.get_runtime(), std::move(reads)));
+  // The last read starts from the result of an earlier one.
+  EXPECT_LT(replayed_pieces.get_value(), 3 * 5800);
+  for (size_t index = 0; index < lsns.size(); ++index) {
+    ASSERT_TRUE(values[index]);
+    EXPECT_EQ((*values[index])->page, read(replica, key, lsns[index])->page);
+  }
+}
+
 TEST_F(LayeredStoreTest, CachedValueNeedsOnlyNewerDeltas) {
   TestReplica& replica = cluster.add_primary();
   write_pages(2, 4);

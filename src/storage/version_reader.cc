@@ -6,8 +6,10 @@
 namespace pagestore::storage {
 namespace {
 
-// Longer chains are replayed on the thread pool.
-constexpr size_t kMaxInlinePieceCount = 768;
+// A read replays this many pieces without yielding, which takes about 30 microseconds.
+constexpr size_t kStepPieceCount = 128;
+// Longer chains are gathered in steps, and replayed one at a time on the thread pool.
+constexpr size_t kMaxInlinePieceCount = 2048;
 
 Status check_history(const LayerSet& layers, const PageKey& key, Lsn lsn) {
   if (lsn >= layers.oldest_lsn) return {};
@@ -23,7 +25,7 @@ bool overlaps(const StoredLayerEntry& entry, Lsn after_lsn, Lsn lsn) {
 
 KeyQuery limit_query(KeyQuery query, const StoredLayerEntry& entry, const Chain& chain) {
   query.after_lsn = std::max(chain.after_lsn, entry.covered_lsn);
-  if (chain.max_piece_count != SIZE_MAX) query.max_piece_count = chain.max_piece_count;
+  if (chain.max_piece_count < kMaxInlinePieceCount) query.max_piece_count = chain.max_piece_count;
   return query;
 }
 
@@ -178,7 +180,7 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
       if (result == ProbeResult::kAbsent) continue;
       reads.push_back(read_layer(context_, *entry.layer, limit_query(query, entry, chain)));
       read_layers.push_back(entry.layer.get());
-      if (chain.max_piece_count != SIZE_MAX) break;
+      if (chain.max_piece_count < kMaxInlinePieceCount) break;
     }
     if (probe_count > 0) context_.metrics.layer_probes.Increment(probe_count);
     if (reads.empty()) break;
@@ -200,14 +202,14 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
   co_return {};
 }
 
-Task<Status> VersionReader::complete_dependent_chain(const LayerSet& layers, PageKey key, Lsn lsn,
-                                                     Chain& chain) {
+Task<Status> VersionReader::complete_chain_in_steps(const LayerSet& layers, PageKey key, Lsn lsn,
+                                                    Chain& chain) {
   std::vector<Chain> parts;  // Newest first.
   size_t piece_count = 0;
   do {
     if (!parts.empty()) {
       lsn = parts.back().after_lsn;
-      co_await context_.dependent_read_slicer.wait_for_turn();
+      co_await context_.background_slicer.wait_for_turn();
     }
     Chain& part = parts.emplace_back(chain);
     part.max_piece_count = context_.options.dependent_step_piece_count;
@@ -217,7 +219,7 @@ Task<Status> VersionReader::complete_dependent_chain(const LayerSet& layers, Pag
   chain = std::move(parts.back());
   chain.pieces.reserve(piece_count);
   for (parts.pop_back(); !parts.empty(); parts.pop_back()) {
-    co_await context_.dependent_read_slicer.wait_for_turn();
+    co_await context_.background_slicer.wait_for_turn();
     chain.pieces.insert(chain.pieces.end(), parts.back().pieces.begin(), parts.back().pieces.end());
     std::ranges::move(parts.back().buffers, std::back_inserter(chain.buffers));
   }
@@ -229,7 +231,7 @@ Task<Result<Chain>> VersionReader::gather_chain(const LayerSet& layers, PageKey 
   CO_RETURN_IF_ERROR(check_history(layers, key, lsn));
   Chain chain;
   CO_RETURN_IF_ERROR(co_await (is_dependent(key) && buffer_layers == nullptr
-                                   ? complete_dependent_chain(layers, key, lsn, chain)
+                                   ? complete_chain_in_steps(layers, key, lsn, chain)
                                    : complete_chain(layers, key, lsn, chain, buffer_layers)));
   co_return chain;
 }
@@ -287,27 +289,53 @@ Task<Result<ValuePtr>> VersionReader::replay_dependent_chain(PageKey key, Lsn ls
   co_return value;
 }
 
+Chain VersionReader::start_chain(const LayerSet& layers, const PageKey& key, Lsn lsn,
+                                 CachedValue& cached) {
+  const CachedValue* const entry =
+      find_cached_base(layers, make_cache_key(key, compute_key_hash(key)), lsn);
+  cached = entry != nullptr ? *entry : CachedValue{};
+  Chain chain{.max_piece_count = kMaxInlinePieceCount};
+  if (cached.value) chain.set_base_value(cached.value, std::min(cached.last_lsn, lsn));
+  return chain;
+}
+
 Task<Result<ValuePtr>> VersionReader::replay_long_chain(const LayerSet& layers, PageKey key,
                                                         Chain chain) {
-  co_return co_await run_offloaded(
-      context_.runtime, [key, chain = std::move(chain), payload_owners = layers.memory_layers] {
-        return replay_chain(key, chain);
-      });
+  if (chain.pieces.size() > kMaxInlinePieceCount) {
+    co_return co_await run_offloaded(
+        context_.runtime, [key, chain = std::move(chain), payload_owners = layers.memory_layers] {
+          return replay_chain(key, chain);
+        });
+  }
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Value> value, make_initial_value(key, chain));
+  for (std::span<const Piece> pieces = chain.pieces; !pieces.empty();) {
+    co_await yield_to_io(context_.runtime);
+    const size_t count = std::min(pieces.size(), kStepPieceCount);
+    CO_RETURN_IF_ERROR(apply_pieces(pieces.first(count), *value));
+    pieces = pieces.subspan(count);
+  }
+  seal_value(*value);
+  co_return value;
 }
 
 Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey key, Lsn lsn,
                                                  bool is_entry_end, ReadPriority priority) {
   CO_RETURN_IF_ERROR(check_history(layers, key, lsn));
-  Chain chain;
   CachedValue cached;
-  if (const auto* entry =
-          find_cached_base(layers, make_cache_key(key, compute_key_hash(key)), lsn)) {
-    cached = *entry;
-    chain.set_base_value(cached.value, std::min(cached.last_lsn, lsn));
+  Chain chain = start_chain(layers, key, lsn, cached);
+  if (!is_dependent(key))
+    CO_RETURN_IF_ERROR(co_await complete_chain(layers, key, lsn, chain, nullptr));
+  std::optional<Semaphore::Permit> permit;
+  if (chain.is_partial) [[unlikely]] {
+    // Concurrent readers of one page would each replay it, and delay the images that they lack.
+    chain = {};
+    permit.emplace(co_await context_.long_replay_permits.acquire());
+    chain = start_chain(layers, key, lsn, cached);
   }
-  CO_RETURN_IF_ERROR(co_await (is_dependent(key)
-                                   ? complete_dependent_chain(layers, key, lsn, chain)
-                                   : complete_chain(layers, key, lsn, chain, nullptr)));
+  if (permit || is_dependent(key))
+    CO_RETURN_IF_ERROR(co_await complete_chain_in_steps(layers, key, lsn, chain));
+  if (chain.barrier && chain.barrier->is_copy())
+    permit.reset();  // The read of the source can need it.
   const bool has_cached_base = cached.value && chain.base_value == cached.value;
   if (has_cached_base && chain.pieces.empty() && is_intact(*cached.value)) {
     context_.metrics.cache_hits.Increment();
@@ -327,11 +355,12 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
   Result<ValuePtr> value;
   if (is_dependent(key)) {
     value = co_await replay_dependent_chain(key, lsn, chain, priority);
-  } else if (chain.pieces.size() > kMaxInlinePieceCount) {
+  } else if (chain.pieces.size() > kStepPieceCount) {
     value = co_await replay_long_chain(layers, key, std::move(chain));
   } else {
     value = replay_chain(key, chain);
   }
+  permit.reset();
   if (!value && base_value && !is_intact(*base_value)) [[unlikely]] {
     evict_corrupt_value(key);
     if (has_cached_base) co_return co_await read_value(layers, key, lsn, is_entry_end, priority);

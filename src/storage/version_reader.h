@@ -53,14 +53,17 @@ class VersionReader {
   // Adds every version above chain.after_lsn, and finishes the chain.
   Task<Status> complete_chain(const LayerSet& layers, PageKey key, Lsn lsn, Chain& chain,
                               std::vector<const Layer*>* buffer_layers);
-  // The same in short steps, because no flush or merge bounds the chain of a dependent key.
-  Task<Status> complete_dependent_chain(const LayerSet& layers, PageKey key, Lsn lsn, Chain& chain);
+  // The same in short steps, for a chain of any length.
+  Task<Status> complete_chain_in_steps(const LayerSet& layers, PageKey key, Lsn lsn, Chain& chain);
   // Checks value, the state of key at lsn, against the key's next piece if that is in memory.
   Status check_next_piece(const LayerSet& layers, const PageKey& key, Lsn lsn, const Value& value);
   // Replaces a copy barrier by the value that the key inherits.
   Task<Status> resolve_copy(const LayerSet& layers, PageKey key, Lsn lsn, Chain& chain);
   Task<Result<ValuePtr>> replay_dependent_chain(PageKey key, Lsn lsn, const Chain& chain,
                                                 ReadPriority priority);
+  // Returns the chain with which read_value starts, and sets cached to its base, if any.
+  [[nodiscard]] Chain start_chain(const LayerSet& layers, const PageKey& key, Lsn lsn,
+                                  CachedValue& cached);
   Task<Result<ValuePtr>> replay_long_chain(const LayerSet& layers, PageKey key, Chain chain);
 
   StorageContext& context_;
