@@ -38,7 +38,8 @@ depends on it. Options:
    owner's position depends on every other shard of the database.
 3. **Pull (chosen).** The FSM owner stores candidates: "heap block h may have changed from here on".
    A read asks the heap owners for the last update of each block. Ingest needs no other shard and no
-   page. The cost moves to FSM reads, which a compute makes rarely.
+   page. The cost moves to FSM reads, which a compute makes rarely. [fsm-values.md](fsm-values.md)
+   has the measurements, and the index that later made those reads cheap.
 
 Three details are easy to get wrong.
 
