@@ -2,13 +2,13 @@
 # Installs the missing packages on Debian 12.
 # Usage: install-dependencies.sh build|test
 #   build  compilers, libraries and etcd
-#   test   also PostgreSQL, the linters and, from conda-forge into .tools/, ruff and MinIO
+#   test   also PostgreSQL, a browser, the linters and, into .tools/, ruff, MinIO and promtool
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 packages=(
     ccache clang-19 cmake etcd-server libabsl-dev libboost1.81-dev libcli11-dev
-    libcpp-httplib-dev libcurl4-openssl-dev libexpected-dev libfmt-dev libgmock-dev libgtest-dev
+    libcurl4-openssl-dev libexpected-dev libfmt-dev libgmock-dev libgtest-dev
     libisal-dev libjemalloc-dev liblz4-dev libpq-dev libpugixml-dev libspdlog-dev libssl-dev
     libtomlplusplus-dev liburing-dev libxxhash-dev libzstd-dev mold ninja-build
     libipsec-mb-dev nlohmann-json3-dev pkg-config prometheus-cpp-dev
@@ -17,6 +17,7 @@ if [ "$1" = test ]; then
     packages+=(
         bzip2 ca-certificates clang-format-19 clang-tidy-19 curl gcc git libclang-rt-19-dev llvm-19
         mypy postgresql-15 procps python3-pytest python3-pytest-xdist spin
+        chromium chromium-driver python3-jsonschema python3-selenium python3-yaml
     )
 fi
 
@@ -40,4 +41,14 @@ if [ "$1" = test ] && ! { [ -x .tools/bin/ruff ] && [ -x .tools/bin/minio ]; }; 
         exit 1
     fi
     micromamba create --yes --quiet --prefix "$PWD/.tools" --channel conda-forge ruff minio-server
+fi
+
+# Installing Debian's package would also start a Prometheus server.
+if [ "$1" = test ] && ! [ -x .tools/bin/promtool ]; then
+    (
+        cd .tools
+        apt-get download -qq prometheus
+        dpkg-deb --fsys-tarfile prometheus_*.deb | tar --extract --strip-components=2 ./usr/bin/promtool
+        rm prometheus_*.deb
+    )
 fi

@@ -23,10 +23,9 @@ struct Metrics {
       get_counter("audit_skipped_windows_total", "Windows whose log or pages were unavailable.");
 };
 
-Metrics& get_metrics() {
-  static Metrics metrics;
-  return metrics;
-}
+Metrics process_metrics;
+
+Metrics& get_metrics() { return process_metrics; }
 
 }  // namespace
 

@@ -1,17 +1,14 @@
 // Commands that talk to a cluster.
 #pragma once
 
+#include "admin/admin_session.h"
 #include "cli/command.h"
-#include "client/client.h"
 #include "security/credentials.h"
 
 namespace pagestore {
 
-struct ClientContext {
+struct ClientContext : AdminSession {
   const GlobalOptions& options;
-  Runtime& runtime;
-  RpcEndpoint& endpoint;
-  Client& client;
 };
 
 // Runs a coroutine on an event loop with a Client for the cluster that the global options name.

@@ -15,9 +15,7 @@ class LocalClusterCommand : public Command {
   void declare_arguments(ArgumentList& /*arguments*/) override {}
 
   Status check_usage(const GlobalOptions& options) override {
-    if (!options.cluster_directory.empty()) return {};
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--cluster DIR or PAGESTORE_CLUSTER is required");
+    return options.require_cluster_directory();
   }
 
   Status run(const GlobalOptions& options) final {

@@ -10,6 +10,11 @@ bool has_printed_result = false;
 
 }  // namespace
 
+Status GlobalOptions::require_cluster_directory() const {
+  if (!cluster_directory.empty()) return {};
+  return make_error(ErrorCode::kInvalidArgument, "--cluster DIR or PAGESTORE_CLUSTER is required");
+}
+
 void GlobalOptions::print_result(const Json& document, std::string_view text) const {
   has_printed_result = true;
   if (prints_json) {

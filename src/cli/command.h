@@ -6,15 +6,13 @@
 
 #include <functional>
 #include <memory>
-#include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
 
+#include "base/json.h"
 #include "cli/arguments.h"
 
 namespace pagestore {
-
-using Json = nlohmann::ordered_json;
 
 // The options that every command accepts, before or after its name.
 struct GlobalOptions {
@@ -24,6 +22,9 @@ struct GlobalOptions {
   std::string credentials_directory;              // --credentials.
   std::string ca_file;                            // --ca-file.
   std::string token_file;                         // --token-file.
+
+  // For the commands that act on a local cluster only.
+  Status require_cluster_directory() const;
 
   // Writes a command's result to standard output: document with --json, and otherwise text, to
   // which it adds a final newline. Call it at most once.

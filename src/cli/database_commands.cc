@@ -1,48 +1,24 @@
 // database create, show, list, delete and lease.
 #include <nlohmann/json.hpp>
 
+#include "admin/database_operations.h"
 #include "cli/client_command.h"
 #include "cli/import_base_backup.h"
-#include "cli/shard_description.h"
+#include "cli/shard_table.h"
 #include "cli/text_table.h"
-#include "protocol/admin_messages.h"
 
 namespace pagestore {
 namespace {
 
-Json list_member_names(const std::vector<LogMember>& members) {
-  Json names = Json::array();
-  for (const LogMember& member : members) names.push_back(member.location.node_name);
-  return names;
-}
-
-// The commit LSN and the map come from the log, which can be ahead of the controller.
 Task<Status> print_database(const ClientContext& context, Database& database) {
-  CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database.get_log_status());
-  const DatabaseRoute& route = database.get_route();
-  Json shards = Json::array();
-  for (const ShardInfo& shard : log.map.shards) {
-    const bool is_retired = shard.end_lsn < route.retention_lsn;
-    if (shard.state == ShardState::kAborted || is_retired) continue;
-    shards.push_back(describe_shard(route, shard));
-  }
-  const Json document{{"name", route.name},
-                      {"id", route.database_id},
-                      {"commit_lsn", to_string(log.commit_position.lsn)},
-                      {"retention_lsn", to_string(route.retention_lsn)},
-                      {"stripe_size", log.map.stripe_size_pages},
-                      {"map_version", log.map.version},
-                      {"log",
-                       {{"leader", route.log.leader_name},
-                        {"epoch", route.log.epoch},
-                        {"members", list_member_names(log.voters)},
-                        {"leaving_members", list_member_names(route.log.leaving_members)}}},
-                      {"shards", shards}};
+  CO_ASSIGN_OR_RETURN(const Json document, co_await describe_database(database));
   context.options.print_result(
       document,
       fmt::format("database {}: commit LSN {}, retention LSN {}, stripe size {}, log leader {}\n{}",
-                  route.name, log.commit_position.lsn, route.retention_lsn,
-                  log.map.stripe_size_pages, route.log.leader_name, format_shard_table(shards)));
+                  database.get_route().name, document["commit_lsn"].get<std::string>(),
+                  document["retention_lsn"].get<std::string>(), document["stripe_size"].dump(),
+                  document["log"]["leader"].get<std::string>(),
+                  format_shard_table(document["shards"])));
   co_return {};
 }
 
@@ -114,11 +90,7 @@ class ListCommand final : public ClientCommand {
       CO_ASSIGN_OR_RETURN(const auto summaries, co_await context.client.call_controller(request));
       if (summaries.empty()) break;
       for (const DatabaseSummary& summary : summaries) {
-        databases.push_back({{"name", summary.name},
-                             {"id", summary.database_id},
-                             {"shard_count", summary.active_shard_count},
-                             {"stripe_size", summary.stripe_size_pages},
-                             {"retention_seconds", summary.retention_seconds}});
+        databases.push_back(describe_database_summary(summary));
       }
       request.after_name = summaries.back().name;
     }
@@ -139,9 +111,8 @@ class DeleteCommand final : public ClientCommand {
   Task<Status> run_with_client(ClientContext& context) override {
     Client& client = context.client;
     CO_ASSIGN_OR_RETURN(const auto route, co_await client.call_controller(GetRouteRequest{name_}));
-    CO_RETURN_IF_ERROR(co_await client.call_controller(DeleteDatabaseRequest{route.database_id}));
-    context.options.print_result({{"name", name_}, {"id", route.database_id}},
-                                 fmt::format("deleted database {}", name_));
+    CO_ASSIGN_OR_RETURN(const Json document, co_await delete_database(context, route));
+    context.options.print_result(document, fmt::format("deleted database {}", name_));
     co_return {};
   }
 
@@ -162,10 +133,9 @@ class LeaseCommand final : public ClientCommand {
     Client& client = context.client;
     CO_ASSIGN_OR_RETURN(const auto route, co_await client.call_controller(GetRouteRequest{name_}));
     request_.database_id = route.database_id;
-    CO_RETURN_IF_ERROR(co_await client.call_controller(request_));
-    context.options.print_result(
-        {{"lsn", to_string(request_.lsn)}, {"duration_seconds", request_.duration_seconds}},
-        fmt::format("LSN {} stays readable for {} s", request_.lsn, request_.duration_seconds));
+    CO_ASSIGN_OR_RETURN(const Json document, co_await lease_lsn(context, request_));
+    context.options.print_result(document, fmt::format("LSN {} stays readable for {} s",
+                                                       request_.lsn, request_.duration_seconds));
     co_return {};
   }
 

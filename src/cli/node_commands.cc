@@ -2,45 +2,19 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "admin/server_operations.h"
 #include "cli/client_command.h"
 #include "cli/progress.h"
 #include "cli/text_table.h"
-#include "metadata/records.h"
-#include "protocol/admin_messages.h"
 
 namespace pagestore {
 namespace {
 
 constexpr Duration kMaxDrainStall = 15min;
 
-Json describe_server(const ServerSummary& server) {
-  return {{"name", server.name},
-          {"role", server.role},
-          {"zone", server.zone},
-          {"address", server.address},
-          {"worker_count", server.worker_count},
-          {"incarnation", server.incarnation},
-          {"is_up", server.is_up},
-          {"is_draining", server.is_draining},
-          {"is_lost", server.is_lost},
-          {"replica_count", server.replica_count},
-          {"leader_count", server.leader_count}};
-}
-
 std::string format_server_table(const Json& servers) {
   return format_table(servers, {"name", "role", "zone", "address", "is_up", "is_draining",
                                 "is_lost", "replica_count", "leader_count"});
-}
-
-// Log replicas can leave only if enough other log servers exist; leaderships always can.
-uint64_t count_movable_replicas(const ServerSummary& server,
-                                const std::vector<ServerSummary>& all) {
-  const size_t target_count = std::ranges::count_if(all, [&](const ServerSummary& other) {
-    return other.role == server.role && !other.is_draining && !other.is_lost;
-  });
-  const bool lacks_target =
-      server.role == to_string(NodeRole::kLogServer) && target_count < kLogMemberCount;
-  return lacks_target ? server.leader_count : server.replica_count;
 }
 
 class ListCommand final : public ClientCommand {
@@ -49,11 +23,8 @@ class ListCommand final : public ClientCommand {
 
  private:
   Task<Status> run_with_client(ClientContext& context) override {
-    CO_ASSIGN_OR_RETURN(const auto summaries,
-                        co_await context.client.call_controller(ListServersRequest{}));
-    Json servers = Json::array();
-    for (const ServerSummary& server : summaries) servers.push_back(describe_server(server));
-    context.options.print_result({{"nodes", servers}}, format_server_table(servers));
+    CO_ASSIGN_OR_RETURN(const Json document, co_await list_servers(context));
+    context.options.print_result(document, format_server_table(document["nodes"]));
     co_return {};
   }
 };
@@ -69,14 +40,13 @@ class ChangeCommand final : public ClientCommand {
   Task<Status> run_with_client(ClientContext& context) override {
     CO_RETURN_IF_ERROR(
         co_await context.client.call_controller(ChangeServerRequest{name_, kAction}));
-    CO_ASSIGN_OR_RETURN(const ServerSummary server, co_await wait_until_drained(context));
-    const Json document = describe_server(server);
+    CO_ASSIGN_OR_RETURN(const Json document, co_await wait_until_drained(context));
     context.options.print_result(document, format_server_table(Json::array({document})));
     co_return {};
   }
 
   // Returns at once if the server is not draining.
-  Task<Result<ServerSummary>> wait_until_drained(ClientContext& context) const {
+  Task<Result<Json>> wait_until_drained(ClientContext& context) const {
     ProgressReporter progress("replicas moved", ProgressReporter::Unit::kItems);
     std::optional<uint64_t> lowest_count;
     TimePoint progress_time = context.runtime.get_time();
@@ -86,9 +56,10 @@ class ChangeCommand final : public ClientCommand {
       const auto server = std::ranges::find(servers, name_, &ServerSummary::name);
       // A drained server that is marked as lost counts as removed.
       if (server == servers.end())
-        co_return ServerSummary{.name = name_, .is_draining = true, .is_lost = true};
+        co_return describe_server({.name = name_, .is_draining = true, .is_lost = true}, servers);
       const uint64_t count = count_movable_replicas(*server, servers);
-      if (kAction != ServerAction::kDrain || count == 0) co_return *server;
+      if (kAction != ServerAction::kDrain || count == 0)
+        co_return describe_server(*server, servers);
       if (!server->is_draining) {
         co_return make_error(ErrorCode::kConflict, "{} was undrained meanwhile", name_);
       }

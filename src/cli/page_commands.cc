@@ -4,8 +4,9 @@
 #include <cstring>
 #include <nlohmann/json.hpp>
 
+#include "admin/database_operations.h"
 #include "cli/client_command.h"
-#include "cli/shard_description.h"
+#include "cli/shard_table.h"
 #include "cli/text_table.h"
 
 namespace pagestore {

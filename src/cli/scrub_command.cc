@@ -1,40 +1,12 @@
 // scrub.
 #include <nlohmann/json.hpp>
 
+#include "admin/scrub_description.h"
 #include "cli/client_command.h"
 #include "cli/text_table.h"
-#include "client/cluster_scrub.h"
-#include "integrity/finding_log.h"
 
 namespace pagestore {
 namespace {
-
-constexpr uint64_t kMaxRateMib = 1'000'000;
-
-Json to_json_or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
-
-Json describe_worker(const WorkerScrubResult& result) {
-  const ScrubReport report = result.report.value_or(ScrubReport{});
-  return {
-      {"server", result.worker.node_name},
-      {"worker", result.worker.worker_index},
-      {"is_running", report.is_running},
-      {"pass_count", report.finished_pass_count},
-      {"finish_unix_time_ms", report.finish_unix_time_ms},
-      {"verified_bytes", report.verified_bytes},
-      {"error", to_json_or_null(result.report ? report.error : to_string(result.report.error()))}};
-}
-
-Json describe_finding(const WorkerLocation& worker, const Finding& finding) {
-  return {{"server", worker.node_name},
-          {"worker", worker.worker_index},
-          {"unix_time_ms", finding.unix_time_ms},
-          {"target", to_string(finding.target)},
-          {"database_id", finding.database_id},
-          {"name", finding.name},
-          {"repaired_from", to_json_or_null(finding.repair_source)},
-          {"cause", finding.cause}};
-}
 
 class ScrubCommand final : public ClientCommand {
  public:
@@ -46,9 +18,9 @@ class ScrubCommand final : public ClientCommand {
   }
 
   Status check_usage(const GlobalOptions& options) override {
-    if (rate_mib_ && (*rate_mib_ == 0 || *rate_mib_ > kMaxRateMib)) {
+    if (rate_mib_ && (*rate_mib_ == 0 || *rate_mib_ > kMaxScrubRateMib)) {
       return make_error(ErrorCode::kInvalidArgument, "--rate-mib {} is not between 1 and {}",
-                        *rate_mib_, kMaxRateMib);
+                        *rate_mib_, kMaxScrubRateMib);
     }
     return ClientCommand::check_usage(options);
   }
@@ -70,19 +42,13 @@ class ScrubCommand final : public ClientCommand {
 
   static Status print_results(const GlobalOptions& options,
                               const std::vector<WorkerScrubResult>& results) {
-    Json workers = Json::array();
-    Json findings = Json::array();
-    size_t unrepaired_count = 0;
-    size_t failed_worker_count = 0;
-    for (const WorkerScrubResult& result : results) {
-      workers.push_back(describe_worker(result));
-      failed_worker_count += !workers.back()["error"].is_null();
-      if (!result.report) continue;
-      for (const Finding& finding : result.report->findings) {
-        findings.push_back(describe_finding(result.worker, finding));
-        unrepaired_count += finding.repair_source.empty();
-      }
-    }
+    const Json document = describe_scrub(results);
+    const Json& workers = document["workers"];
+    const Json& findings = document["findings"];
+    const auto unrepaired_count = document["unrepaired_count"].get<size_t>();
+    const auto failed_worker_count =
+        std::count_if(workers.begin(), workers.end(),
+                      [](const Json& worker) { return !worker["error"].is_null(); });
     std::string text =
         format_table(workers, {"server", "worker", "pass_count", "verified_bytes", "error"});
     if (!findings.empty()) {
@@ -90,9 +56,7 @@ class ScrubCommand final : public ClientCommand {
     }
     text += fmt::format("\n{} findings, {} repaired", findings.size(),
                         findings.size() - unrepaired_count);
-    options.print_result(
-        {{"workers", workers}, {"findings", findings}, {"unrepaired_count", unrepaired_count}},
-        text);
+    options.print_result(document, text);
     if (unrepaired_count > 0) {
       return make_error(ErrorCode::kCorruption, "{} findings are not repaired", unrepaired_count);
     }

@@ -1,11 +1,10 @@
 // shard split, migrate and status.
 #include <nlohmann/json.hpp>
 
+#include "admin/database_operations.h"
 #include "cli/client_command.h"
-#include "cli/shard_description.h"
+#include "cli/shard_table.h"
 #include "cli/text_table.h"
-#include "protocol/admin_messages.h"
-#include "sharding/piece.h"
 
 namespace pagestore {
 namespace {
@@ -17,40 +16,26 @@ class SplitCommand final : public ClientCommand {
     arguments.add_required_option("--shard", "ID", shard_id_, "An active shard");
     arguments.add_option("--cut-hash", "HEX", cut_hash_,
                          "The right child's first hash (default the load median, or the middle)");
-  }
-
-  Status check_usage(const GlobalOptions& options) override {
-    if (cut_hash_) {
-      const std::string_view text = *cut_hash_;
-      const auto [end, error] =
-          std::from_chars(text.begin(), text.end(), request_.cut_hash.emplace(), 16);
-      if (error != std::errc() || end != text.end()) {
-        return make_error(ErrorCode::kInvalidArgument,
-                          "--cut-hash {:?} is not a hexadecimal number from 0 to ffffffff", text);
-      }
-    }
-    return ClientCommand::check_usage(options);
+    arguments.add_check([this]() -> Status {
+      ASSIGN_OR_RETURN(request_.cut_hash, parse_stripe_hash(cut_hash_));
+      return {};
+    });
   }
 
  private:
   Task<Status> run_with_client(ClientContext& context) override {
     request_.shard_id = ShardId{shard_id_};
-    CO_ASSIGN_OR_RETURN(const auto split, co_await context.client.split_shard(request_));
-    Json children = Json::array();
-    for (const ShardId child_id : {split.left_id, split.right_id}) {
-      children.push_back(describe_shard(split.route, *split.route.map.find_shard(child_id)));
-    }
-    context.options.print_result({{"cutover_lsn", to_string(split.cutover_lsn)},
-                                  {"parent_id", shard_id_},
-                                  {"children", children}},
+    CO_ASSIGN_OR_RETURN(const Json split, co_await split_shard(context, request_));
+    context.options.print_result(split,
                                  fmt::format("shard {} split at cutover LSN {}\n{}", shard_id_,
-                                             split.cutover_lsn, format_shard_table(children)));
+                                             split["cutover_lsn"].get<std::string>(),
+                                             format_shard_table(split["children"])));
     co_return {};
   }
 
   SplitShardRequest request_;
   uint32_t shard_id_ = 0;
-  std::optional<std::string> cut_hash_;
+  std::string cut_hash_;
 };
 
 class MigrateCommand final : public ClientCommand {
@@ -63,21 +48,10 @@ class MigrateCommand final : public ClientCommand {
 
  private:
   Task<Status> run_with_client(ClientContext& context) override {
-    Client& client = context.client;
-    const ShardId shard_id{shard_id_};
-    CO_ASSIGN_OR_RETURN(DatabaseRoute route,
-                        co_await client.call_controller(GetRouteRequest{name_}));
-    const ShardPlacement* placement = route.find_placement(shard_id);
-    if (placement == nullptr) {
-      co_return make_error(ErrorCode::kInvalidArgument, "database {:?} has no placed shard_id={}",
-                           name_, shard_id);
-    }
-    const MigrateShardRequest request{route.database_id, shard_id,
-                                      placement->replicas.front().node_name, target_name_};
-    if (request.source_node_name != target_name_) {
-      CO_ASSIGN_OR_RETURN(route, co_await client.call_controller(request, kMaxShardOperationTime));
-    }
-    const Json shard = describe_shard(route, *route.map.find_shard(shard_id));
+    CO_ASSIGN_OR_RETURN(const DatabaseRoute route,
+                        co_await context.client.call_controller(GetRouteRequest{name_}));
+    CO_ASSIGN_OR_RETURN(const Json shard,
+                        co_await migrate_shard(context, route, ShardId{shard_id_}, target_name_));
     context.options.print_result(shard, format_shard_table(Json::array({shard})));
     co_return {};
   }
@@ -87,28 +61,6 @@ class MigrateCommand final : public ClientCommand {
   std::string target_name_;
 };
 
-Json describe_replica(ShardId shard_id, const WorkerLocation& replica,
-                      const Result<ShardStatus>& status) {
-  Json row{{"id", shard_id}, {"server", replica.node_name}};
-  for (const char* key : {"replayed_lsn", "published_lsn", "stored_bytes", "read_count", "error"}) {
-    row[key] = nullptr;
-  }
-  if (!status) {
-    row["error"] = to_string(status.error());
-    return row;
-  }
-  row["replayed_lsn"] = to_string(status->position.lsn);
-  row["published_lsn"] = to_string(status->manifest.position.lsn);
-  row["stored_bytes"] = status->stored_bytes;
-  row["read_count"] = status->read_count;
-  row["piece_counts"] = Json::object();
-  for (size_t index = 0; index < status->piece_counts.size(); ++index) {
-    if (status->piece_counts[index] == 0) continue;
-    row["piece_counts"][to_string(static_cast<PieceKind>(index))] = status->piece_counts[index];
-  }
-  return row;
-}
-
 class StatusCommand final : public ClientCommand {
  public:
   void declare_arguments(ArgumentList& arguments) override {
@@ -117,27 +69,12 @@ class StatusCommand final : public ClientCommand {
 
  private:
   Task<Status> run_with_client(ClientContext& context) override {
-    constexpr Duration kStatusTimeout = 5s;
     CO_ASSIGN_OR_RETURN(const auto database, co_await context.client.open_database(name_));
-    const DatabaseRoute route = database->get_route();
-    std::vector<Future<Result<ShardStatus>>> statuses;
-    for (const ShardPlacement& placement : route.shards) {
-      for (const WorkerLocation& replica : placement.replicas) {
-        statuses.push_back(context.endpoint.call(
-            replica.address, GetShardStatusRequest{route.database_id, placement.shard_id},
-            kStatusTimeout));
-      }
-    }
-    Json rows = Json::array();
-    for (const ShardPlacement& placement : route.shards) {
-      for (const WorkerLocation& replica : placement.replicas) {
-        const Result<ShardStatus> status = co_await statuses[rows.size()];
-        rows.push_back(describe_replica(placement.shard_id, replica, status));
-      }
-    }
+    const Json document = co_await describe_replicas(context, database->get_route());
     context.options.print_result(
-        {{"replicas", rows}}, format_table(rows, {"id", "server", "replayed_lsn", "published_lsn",
-                                                  "stored_bytes", "read_count", "error"}));
+        document,
+        format_table(document["replicas"], {"id", "server", "replayed_lsn", "published_lsn",
+                                            "stored_bytes", "read_count", "error"}));
     co_return {};
   }
 

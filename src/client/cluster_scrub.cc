@@ -9,12 +9,12 @@ constexpr Duration kCallTimeout = 10s;
 constexpr int kPollAttemptCount = 3;
 
 Task<WorkerScrubResult> scrub_worker(Runtime& runtime, RpcEndpoint& endpoint, WorkerLocation worker,
-                                     ScrubRequest request) {
+                                     ScrubRequest request, bool waits_for_pass) {
   const Result<ScrubReport> start = co_await endpoint.call(worker.address, request, kCallTimeout);
   request.starts_pass = false;
   Result<ScrubReport> report = start;
   Backoff backoff(runtime, 10ms, 1s);
-  while (report && report->finished_pass_count < start->requested_pass_number) {
+  while (waits_for_pass && report && report->finished_pass_count < start->requested_pass_number) {
     for (int attempt = 0; attempt == 0 || (!report && attempt < kPollAttemptCount); ++attempt) {
       co_await backoff.sleep();
       report = co_await endpoint.call(worker.address, request, kCallTimeout);
@@ -29,7 +29,8 @@ Task<WorkerScrubResult> scrub_worker(Runtime& runtime, RpcEndpoint& endpoint, Wo
 }  // namespace
 
 Task<Result<std::vector<WorkerScrubResult>>> scrub_cluster(Runtime& runtime, RpcEndpoint& endpoint,
-                                                           Client& client, ScrubRequest request) {
+                                                           Client& client, ScrubRequest request,
+                                                           bool waits_for_pass) {
   CO_ASSIGN_OR_RETURN(const std::vector<ServerSummary> servers,
                       co_await client.call_controller(ListServersRequest{}));
   std::vector<Task<WorkerScrubResult>> tasks;
@@ -37,7 +38,8 @@ Task<Result<std::vector<WorkerScrubResult>>> scrub_cluster(Runtime& runtime, Rpc
     if (server.role == "controller" || server.is_lost) continue;
     for (uint32_t index = 0; index < server.worker_addresses.size(); ++index) {
       tasks.push_back(scrub_worker(runtime, endpoint,
-                                   {server.name, index, server.worker_addresses[index]}, request));
+                                   {server.name, index, server.worker_addresses[index]}, request,
+                                   waits_for_pass));
     }
   }
   co_return co_await wait_for_all(runtime, std::move(tasks));

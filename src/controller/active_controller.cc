@@ -8,15 +8,22 @@
 namespace pagestore {
 namespace {
 
+Counter& leader_appointments_counter =
+    get_counter("controller_leader_appointments_total", "Replaced log leaders");
+Counter& primary_changes_counter =
+    get_counter("controller_primary_changes_total", "Failovers and promotions of shards");
+const CounterFamily kHealthChanges("controller_health_changes_total",
+                                   "Changes of the health of servers",
+                                   {{"health", {"up", "unknown", "suspected", "failed", "lost"}}});
+
 // A controller that has not written for this long may have been replaced, and refuses requests.
 constexpr Duration kMaxTermAge = 3s;
 constexpr Duration kRegistrationPollInterval = 100ms;
-constexpr size_t kDatabasesPerListing = 4096;
 constexpr size_t kDatabasesPerYield = 256;
 
 void report_failovers(const DatabaseRecord& previous, const DatabaseRecord& current) {
   if (current.log.epoch != previous.log.epoch) {
-    get_counter("controller_leader_appointments_total", "Replaced log leaders").Increment();
+    leader_appointments_counter.Increment();
     log_debug("leader_appointed", {{"database_id", current.id},
                                    {"epoch", current.log.epoch},
                                    {"leader", current.log.leader_name}});
@@ -24,8 +31,7 @@ void report_failovers(const DatabaseRecord& previous, const DatabaseRecord& curr
   for (const ShardRecord& shard : current.shards) {
     const ShardRecord* before = previous.find_shard(shard.shard_id);
     if (before == nullptr || before->replicas.front() == shard.replicas.front()) continue;
-    get_counter("controller_primary_changes_total", "Failovers and promotions of shards")
-        .Increment();
+    primary_changes_counter.Increment();
     log_debug("primary_changed", {{"database_id", current.id},
                                   {"shard_id", shard.shard_id},
                                   {"primary", shard.replicas.front().node_name}});
@@ -71,12 +77,11 @@ Task<> ActiveController::load_and_poll() {
   log_info("controller_active", {{"term", term_.get_number()},
                                  {"database_count", catalog_.get_name_index().size()},
                                  {"server_count", catalog_.get_servers().size()}});
-  Gauge& database_gauge = get_gauge("controller_databases", "Databases in the catalog");
   while (true) {
     const Status status = co_await registry_.adopt_registrations();
     if (!status) log_debug("registrations_read_failed", {{"error", status.error()}});
     is_ready_ = true;
-    database_gauge.Set(static_cast<double>(catalog_.get_name_index().size()));
+    reporter_.update_gauges();
     co_await sleep_for(context_.runtime, kRegistrationPollInterval);
   }
 }
@@ -123,6 +128,7 @@ void ActiveController::on_database_change(const DatabaseRecord* previous,
   splits_.on_database_change(previous, current);
   migrator_.on_database_change(current);
   retention_.on_database_change(previous, current);
+  reporter_.on_database_change(previous, current);
 }
 
 void ActiveController::on_server_change(const ServerRecord* previous, const ServerRecord& current) {
@@ -146,9 +152,7 @@ void ActiveController::on_server_change(const ServerRecord* previous, const Serv
 }
 
 void ActiveController::on_health_change(const std::string& node_name, ServerHealth health) {
-  get_counter("controller_health_changes_total", "Changes of the health of servers",
-              {{"health", to_string(health)}})
-      .Increment();
+  kHealthChanges.get_counter({{"health", to_string(health)}}).Increment();
   reconciler_.schedule_server(node_name);
   rebalancer_.on_availability_change();
 }
@@ -220,17 +224,17 @@ Task<Result<std::vector<DatabaseRoute>>> ActiveController::handle_request(
 Task<Result<std::vector<DatabaseSummary>>> ActiveController::handle_request(
     ListDatabasesRequest request) {
   CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
-  const Catalog::NameIndex& names = catalog_.get_name_index();
-  std::vector<DatabaseSummary> summaries;
-  for (auto entry = names.upper_bound(request.after_name);
-       entry != names.end() && summaries.size() < kDatabasesPerListing; ++entry) {
-    const DatabaseRecord& database = *catalog_.find_database(entry->second);
-    const auto active_count =
-        std::ranges::count(database.map.shards, ShardState::kActive, &ShardInfo::state);
-    summaries.push_back({database.id, database.name, static_cast<uint32_t>(active_count),
-                         database.map.stripe_size_pages, database.retention.window_seconds});
-  }
-  co_return summaries;
+  co_return reporter_.list_databases(request);
+}
+
+Task<Result<ClusterActivity>> ActiveController::handle_request(
+    GetClusterActivityRequest /*request*/) {
+  co_return reporter_.get_cluster_activity();
+}
+
+Task<Result<std::vector<DatabaseActivity>>> ActiveController::handle_request(
+    ListDatabaseActivityRequest request) {
+  co_return reporter_.list_database_activity(request);
 }
 
 Task<Result<std::vector<ServerSummary>>> ActiveController::handle_request(

@@ -9,6 +9,7 @@
 #include "controller/server_registry.h"
 #include "controller/shard_migrator.h"
 #include "controller/split_coordinator.h"
+#include "controller/status_reporter.h"
 #include "controller/warm_replica_policy.h"
 
 namespace pagestore {
@@ -37,6 +38,8 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   Task<Result<std::vector<ServerSummary>>> handle_request(ListServersRequest request);
   Task<Result<EmptyResponse>> handle_request(ChangeServerRequest request);
   Task<Result<DatabaseRoute>> handle_request(MigrateShardRequest request);
+  Task<Result<ClusterActivity>> handle_request(GetClusterActivityRequest request);
+  Task<Result<std::vector<DatabaseActivity>>> handle_request(ListDatabaseActivityRequest request);
 
  private:
   Task<> load_and_poll();
@@ -70,6 +73,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   LoadBalancer load_balancer_{context_, loads_, hot_stripes_, splits_, migrator_};
   Rebalancer rebalancer_{context_, loads_, reconciler_, migrator_};
   RetentionManager retention_{context_, backups_};
+  StatusReporter reporter_{context_};
   TaskGroup tasks_;
 };
 

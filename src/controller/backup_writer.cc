@@ -9,6 +9,10 @@
 namespace pagestore {
 namespace {
 
+const CounterFamily kBackups("controller_backups_total", "Backups of metadata in the object store",
+                             {{"kind", {"cluster", "database"}},
+                              {"outcome", {"stored", "failed"}}});
+
 constexpr Duration kMinClusterBackupInterval = 1s;
 constexpr size_t kConcurrentReadCount = 16;
 
@@ -41,9 +45,7 @@ Task<Result<DatabaseBackup>> make_backup(const TermContext& context, DatabaseRec
 }
 
 void count_backup(const char* kind, const Status& status) {
-  get_counter("controller_backups_total", "Backups of metadata in the object store",
-              {{"kind", kind}, {"outcome", status ? "stored" : "failed"}})
-      .Increment();
+  kBackups.get_counter({{"kind", kind}, {"outcome", status ? "stored" : "failed"}}).Increment();
 }
 
 }  // namespace

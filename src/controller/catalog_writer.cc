@@ -7,6 +7,9 @@
 namespace pagestore {
 namespace {
 
+Counter& transaction_counter =
+    get_counter("controller_transactions_total", "etcd transactions of the active controller");
+
 // Leaves room for one more edit and the term record within etcd's 128 operations and 1.5 MiB.
 constexpr size_t kBatchWriteCount = 126 - CatalogWriter::kMaxExtraWriteCount;
 constexpr size_t kBatchBytes = 512 * kKiB;
@@ -24,8 +27,6 @@ struct CatalogWriter::Batch {
 };
 
 Task<Error> CatalogWriter::run(Duration renewal_interval, absl::AnyInvocable<bool()> should_renew) {
-  Counter& transaction_counter =
-      get_counter("controller_transactions_total", "etcd transactions of the active controller");
   while (true) {
     bool is_renewal_due = false;
     if (requests_.empty()) {

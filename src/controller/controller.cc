@@ -26,11 +26,12 @@ Task<> run_within_term(Task<Result<Response>> task, Promise<Result<Response>> pr
 class ElectedController final : public Controller {
  public:
   ElectedController(WorkerContext& context, ControllerOptions options)
-      : context_(context), options_(options) {
+      : context_(context), options_(std::move(options)) {
     forward_requests<CreateDatabaseRequest, GetRouteRequest, SplitShardRequest,
                      DeleteDatabaseRequest, LeaseLsnRequest, GetWorkerRoutesRequest,
                      ListDatabasesRequest, ListServersRequest, ChangeServerRequest,
                      MigrateShardRequest>();
+    forward_requests<GetClusterActivityRequest, ListDatabaseActivityRequest>();
     request_types_.push_back(GetControllerStatusRequest::kType);
     context_.endpoint.handle_request<GetControllerStatusRequest>(
         tasks_,
@@ -72,7 +73,8 @@ class ElectedController final : public Controller {
 
   Task<Result<GetControllerStatusRequest::Response>> get_status() const {
     co_return GetControllerStatusRequest::Response{context_.node.name, is_active(),
-                                                   active_ ? active_->get_term_number() : 0};
+                                                   active_ ? active_->get_term_number() : 0,
+                                                   options_.http_address};
   }
 
   Task<> run_terms() {
@@ -100,7 +102,7 @@ class ElectedController final : public Controller {
 }  // namespace
 
 std::unique_ptr<Controller> Controller::create(WorkerContext& context, ControllerOptions options) {
-  return std::make_unique<ElectedController>(context, options);
+  return std::make_unique<ElectedController>(context, std::move(options));
 }
 
 }  // namespace pagestore

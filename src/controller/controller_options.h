@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <string>
 
 #include "runtime/scheduler.h"
 
@@ -8,6 +9,8 @@ namespace pagestore {
 
 // No value affects correctness; they trade recovery time against needless moves.
 struct ControllerOptions {
+  std::string http_address;  // To which standbys redirect while this controller is active.
+
   // The active controller writes to etcd at least this often.
   Duration renewal_interval = 250ms;
   // A standby takes over when the active one has neither written nor answered for this long.

@@ -6,6 +6,8 @@
 namespace pagestore {
 namespace {
 
+Gauge& hot_stripes_gauge = get_gauge("controller_hot_stripes", "Shards that are hot on one stripe");
+
 // Each replica also ingests all of the shard's pieces.
 constexpr size_t kMaxReplicaCount = 4;
 constexpr double kReadLoadPerReplica = 0.4;
@@ -62,8 +64,7 @@ Task<> HotStripePolicy::release_idle_replicas() {
     hot_stripe_count += shard->hot_stripe_hash ? 1 : 0;
     ++entry;
   }
-  get_gauge("controller_hot_stripes", "Shards that are hot on one stripe")
-      .Set(static_cast<double>(hot_stripe_count));
+  hot_stripes_gauge.Set(static_cast<double>(hot_stripe_count));
   // A failed edit is repeated in the next call.
   for (Future<Status>& edit : edits) std::ignore = co_await edit;
 }

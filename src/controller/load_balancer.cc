@@ -6,6 +6,12 @@
 namespace pagestore {
 namespace {
 
+Gauge& overloaded_workers_gauge =
+    get_gauge("controller_overloaded_workers", "Shard server workers with a lasting overload");
+const CounterFamily kOperations("controller_automatic_operations_total",
+                                "Splits and migrations for load or size",
+                                {{"kind", {"split", "migration"}}, {"reason", {"load", "size"}}});
+
 constexpr Duration kSampleInterval = 1s;
 // Longer than the age of a worker's report: its measurement interval plus the ping period.
 constexpr Duration kReportDelay = 2s;
@@ -41,8 +47,7 @@ Task<> LoadBalancer::run_policy() {
       absl::erase_if(*cooldowns, [now](const auto& entry) { return entry.second <= now; });
     }
     const std::vector<WorkerId> overloaded_workers = loads_.list_overloaded_workers();
-    get_gauge("controller_overloaded_workers", "Shard server workers with a lasting overload")
-        .Set(static_cast<double>(overloaded_workers.size()));
+    overloaded_workers_gauge.Set(static_cast<double>(overloaded_workers.size()));
     if (context_.options.max_load_operation_count != 0) examine_shards();
     for (const WorkerId& worker : overloaded_workers) relieve_worker(worker);
     co_await hot_stripes_.release_idle_replicas();
@@ -212,9 +217,7 @@ Task<> LoadBalancer::run_operation(Operation operation) {
                                            {"source", operation.source.node_name},
                                            {"load", context_.monitor.get_load(operation.source)},
                                            {"target", operation.target.node_name}});
-  get_counter("controller_automatic_operations_total", "Splits and migrations for load or size",
-              {{"kind", kind}, {"reason", operation.reason}})
-      .Increment();
+  kOperations.get_counter({{"kind", kind}, {"reason", operation.reason}}).Increment();
   reserved_workers_.insert({operation.source, operation.target});
   Status status;
   if (operation.cut_hash) {

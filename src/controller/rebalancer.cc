@@ -7,6 +7,9 @@
 namespace pagestore {
 namespace {
 
+const CounterFamily kMoves("controller_rebalance_moves_total", "Finished moves of rebalancings",
+                           {{"kind", {"shard", "log_replica", "log_leader"}}});
+
 // A rebalancing starts only at this difference between two servers, so that it does not undo an
 // operator's migrations in a small cluster. It continues down to a difference of 2.
 constexpr int kMinStartDifference = 4;
@@ -284,9 +287,7 @@ Task<Status> Rebalancer::run_move(MoveKind kind, Move move) {
     status = co_await run_log_move(kind, move);
   }
   if (status) {
-    get_counter("controller_rebalance_moves_total", "Finished moves of rebalancings",
-                {{"kind", kind_name}})
-        .Increment();
+    kMoves.get_counter({{"kind", kind_name}}).Increment();
   } else {
     log_info("rebalance_move_failed", {{"database_id", move.database_id},
                                        {"kind", kind_name},

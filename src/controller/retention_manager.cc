@@ -8,6 +8,9 @@
 namespace pagestore {
 namespace {
 
+Counter& collected_objects_counter =
+    get_counter("controller_collected_objects_total", "Unreferenced objects deleted");
+
 constexpr uint64_t kMaxLeaseSeconds = 30ULL * 24 * 3600;
 // Spreads the first rounds after a takeover: 100 databases a second.
 constexpr Duration kTakeoverRoundSpacing = 10ms;
@@ -195,8 +198,7 @@ Task<Status> RetentionManager::collect_garbage(DatabaseId database_id, DatabaseS
                                                [this, database_id] {
                                                  return load_roots(context_, backups_, database_id);
                                                }));
-  get_counter("controller_collected_objects_total", "Unreferenced objects deleted")
-      .Increment(static_cast<double>(deleted_count));
+  collected_objects_counter.Increment(static_cast<double>(deleted_count));
   state.collected_version = version;
   state.collection_time = now;
   co_return {};

@@ -8,6 +8,9 @@
 namespace pagestore {
 namespace {
 
+Counter& migrations_counter =
+    get_counter("controller_migrations_total", "Finished migrations of replicas");
+
 Failure make_missing_shard_error(const DatabaseRecord& database, ShardId shard_id) {
   return make_error(ErrorCode::kInvalidArgument, "database {:?} has no placed shard_id={}",
                     database.name, shard_id);
@@ -127,7 +130,7 @@ Task<> ShardMigrator::drive_migration(DatabaseId database_id, ShardId shard_id) 
     const std::string source_name = (*shard)->leaving_node_name;
     const Status status = co_await replace_replica(database_id, shard_id, source_name);
     if (status) {
-      get_counter("controller_migrations_total", "Finished migrations of replicas").Increment();
+      migrations_counter.Increment();
       continue;
     }
     log_warning("migration_abandoned", {{"database_id", database_id},

@@ -9,6 +9,9 @@
 namespace pagestore {
 namespace {
 
+const CounterFamily kSplits("controller_splits_total", "Finished splits",
+                            {{"outcome", {"committed", "aborted"}}});
+
 constexpr size_t kFinishedSplitCount = 8;
 constexpr Duration kFlushTimeout = 15s;
 
@@ -151,7 +154,7 @@ Task<> SplitCoordinator::drive_split(DatabaseId database_id, SplitRecord split) 
     if (!status) continue;
     const ShardInfo& left = *map->find_shard(split.stage.split_id);
     const char* outcome = left.state == ShardState::kAborted ? "aborted" : "committed";
-    get_counter("controller_splits_total", "Finished splits", {{"outcome", outcome}}).Increment();
+    kSplits.get_counter({{"outcome", outcome}}).Increment();
     log_info("split_finished", {{"database_id", database_id},
                                 {"shard_id", left.parent_id},
                                 {"outcome", outcome},

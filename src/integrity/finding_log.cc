@@ -1,7 +1,6 @@
 #include "integrity/finding_log.h"
 
 #include <algorithm>
-#include <array>
 
 #include "base/log.h"
 #include "base/metrics.h"
@@ -9,15 +8,34 @@
 namespace pagestore {
 namespace {
 
+const std::vector<std::string> kTargetNames{
+    "cached_page", "cached_layer", "stored_layer", "manifest", "journal", "archive", "page"};
+const CounterFamily kFindings("integrity_findings_total", "Detected corruptions.",
+                              {{"target", kTargetNames}});
+const CounterFamily kRepairs = [] {
+  CounterFamily family("integrity_repairs_total", "Repaired corruptions.", {{"target", {}}});
+  const std::map<std::string, std::vector<std::string>> sources_by_target{
+      {"cached_page", {"layers"}},
+      {"cached_layer", {"object_store"}},
+      {"stored_layer", {"local_copy", "replica", "log", "compaction"}},
+      {"manifest", {"memory", "replica", "log"}},
+      {"journal", {"replica"}},
+      {"archive", {"journal"}},
+      {"page", {"log"}}};
+  for (const auto& [target, sources] : sources_by_target) {
+    for (const std::string& source : sources)
+      std::ignore = family.get_counter({{"target", target}, {"source", source}});
+  }
+  return family;
+}();
+
 constexpr size_t kMaxFindingCount = 1024;
 
 }  // namespace
 
 std::string to_string(FindingTarget target) {
-  constexpr std::array kNames{"cached_page", "cached_layer", "stored_layer", "manifest",
-                              "journal",     "archive",      "page"};
   const auto index = static_cast<size_t>(target);
-  return index < kNames.size() ? kNames[index] : "unknown";
+  return index < kTargetNames.size() ? kTargetNames[index] : "unknown";
 }
 
 FindingLog::Entry* FindingLog::find_unrepaired(FindingTarget target, DatabaseId database_id,
@@ -37,8 +55,7 @@ void FindingLog::report_damage(FindingTarget target, DatabaseId database_id, std
   }
   log_error("corruption_found",
             {{"target", target}, {"database_id", database_id}, {"name", name}, {"cause", cause}});
-  get_counter("integrity_findings_total", "Detected corruptions.", {{"target", to_string(target)}})
-      .Increment();
+  kFindings.get_counter({{"target", to_string(target)}}).Increment();
   if (findings_.size() == kMaxFindingCount) {
     const auto repaired = std::ranges::find_if(
         findings_, [](const Finding& finding) { return !finding.repair_source.empty(); });
@@ -57,9 +74,7 @@ void FindingLog::report_repair(FindingTarget target, DatabaseId database_id,
                                       {"database_id", database_id},
                                       {"name", name},
                                       {"source", repair_source}});
-  get_counter("integrity_repairs_total", "Repaired corruptions.",
-              {{"target", to_string(target)}, {"source", repair_source}})
-      .Increment();
+  kRepairs.get_counter({{"target", to_string(target)}, {"source", repair_source}}).Increment();
   finding->repair_source = std::move(repair_source);
 }
 

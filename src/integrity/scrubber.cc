@@ -6,6 +6,11 @@
 namespace pagestore {
 namespace {
 
+Counter& passes_counter =
+    get_counter("scrub_passes_total", "Finished scrub passes of the workers.");
+Counter& verified_bytes_counter =
+    get_counter("scrub_verified_bytes_total", "Bytes that finished scrub passes have verified.");
+
 constexpr size_t kMaxQueuedPassCount = 16;
 constexpr int kFirstDelayDivisor = 24;
 
@@ -82,9 +87,8 @@ Task<> Scrubber::run_pass(DatabaseId database_id, uint64_t bytes_per_second) {
   if (database_id == DatabaseId::kNone) {
     periodic_pass_time_ = scheduler_.get_time() + options_.interval;
   }
-  get_counter("scrub_passes_total", "Finished scrub passes of the workers.").Increment();
-  get_counter("scrub_verified_bytes_total", "Bytes that finished scrub passes have verified.")
-      .Increment(static_cast<double>(pacer.get_verified_bytes()));
+  passes_counter.Increment();
+  verified_bytes_counter.Increment(static_cast<double>(pacer.get_verified_bytes()));
 }
 
 }  // namespace pagestore

@@ -10,6 +10,9 @@
 namespace pagestore {
 namespace {
 
+Counter& archived_bytes =
+    get_counter("log_archived_bytes_total", "Bytes of log written to the object store.");
+
 constexpr Format kUnframedIndexFormat{"PSLA", 1};
 constexpr Format kIndexFormat{"PSLA", 2};
 constexpr size_t kFirstReadBytes = 16 * kKiB;
@@ -133,8 +136,6 @@ std::string Archive::get_directory(DatabaseId database_id, uint64_t index) const
 
 Task<Status> Archive::write_object(DatabaseId database_id, LogPosition last_position,
                                    std::vector<Buffer> payloads) {
-  static Counter& archived_bytes =
-      get_counter("log_archived_bytes_total", "Bytes of log written to the object store.");
   const uint64_t first_index = last_position.index + 1 - payloads.size();
   CHECK(last_position.index <= get_directory_end(first_index));
   const std::string name =

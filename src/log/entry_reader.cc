@@ -6,6 +6,9 @@
 namespace pagestore {
 namespace {
 
+Counter& repairs =
+    get_counter("log_repaired_entries_total", "Unreadable journal entries that were replaced.");
+
 constexpr size_t kMaxReadEntryCount = 1024;
 constexpr size_t kMaxReadBytes = 16 * kMiB;
 
@@ -82,8 +85,6 @@ Task<Result<Buffer>> fetch_payload(Replica& replica, EntrySummary summary, size_
 }
 
 Task<Result<Buffer>> repair_entry(Replica& replica, EntrySummary summary) {
-  static Counter& repairs =
-      get_counter("log_repaired_entries_total", "Unreadable journal entries that were replaced.");
   const LogPosition position = summary.get_position();
   const Replica::Slot* slot = replica.find_slot(position);
   if (slot == nullptr) {

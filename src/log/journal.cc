@@ -8,6 +8,10 @@
 namespace pagestore {
 namespace {
 
+Counter& failures = get_counter("log_journal_failures_total", "Journal writes that failed.");
+Counter& written_bytes =
+    get_counter("log_journal_written_bytes_total", "Bytes written to journals, with padding.");
+
 // Keeps the buffers of one write below the kernel's limit of 1,024.
 constexpr size_t kMaxFrameRecordCount = 512;
 
@@ -137,8 +141,6 @@ Task<Status> Journal::start_segment() {
 }
 
 void Journal::report_failure(const Error& error) {
-  static Counter& failures =
-      get_counter("log_journal_failures_total", "Journal writes that failed.");
   failures.Increment();
   if (is_healthy_) log_error("journal_write_failed", {{"error", error}});
   is_healthy_ = false;
@@ -162,8 +164,6 @@ Task<> Journal::abandon_segment() {
 }
 
 void Journal::write_frame() {
-  static Counter& written_bytes =
-      get_counter("log_journal_written_bytes_total", "Bytes written to journals, with padding.");
   std::vector<Buffer> payloads;
   std::vector<JournalRecord> records;
   const size_t record_count = fill_frame(payloads, records);

@@ -8,6 +8,13 @@
 namespace pagestore {
 namespace {
 
+DurationHistogram append_durations("log_append_seconds",
+                                   "Time from an append's arrival to its answer");
+Counter& throttled_seconds =
+    get_counter("log_throttled_seconds_total", "Time for which appends waited for shards.");
+Counter& appended_bytes =
+    get_counter("log_appended_bytes_total", "Bytes of accepted appends, without repetitions.");
+
 constexpr Duration kPollInterval = 2ms;
 
 }  // namespace
@@ -50,8 +57,6 @@ Task<Status> Leader::wait_for_capacity(TimePoint deadline) {
 }
 
 Task<Status> Leader::wait_for_consumers(TimePoint deadline) {
-  static Counter& throttled_seconds =
-      get_counter("log_throttled_seconds_total", "Time for which appends waited for shards.");
   while (!is_stopped_ && environment_.observer != nullptr &&
          environment_.observer->should_throttle(replica_->get_database_id())) {
     if (environment_.runtime.get_time() >= deadline) {
@@ -82,6 +87,7 @@ Task<Result<OpenWriterRequest::Response>> Leader::open_writer() {
 }
 
 Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request) {
+  const DurationObserver observer(append_durations, environment_.runtime);
   const size_t byte_count = count_content_bytes(request.entry.content);
   if (byte_count > kMaxAppendBytes) {
     co_return make_error(ErrorCode::kInvalidArgument,
@@ -123,8 +129,6 @@ Result<bool> Leader::is_repeated(const AppendEntry& entry) const {
 
 // Returns the last index of the log, which is at or after the entry.
 Task<Result<uint64_t>> Leader::propose_append(AppendEntry entry, size_t byte_count) {
-  static Counter& appended_bytes =
-      get_counter("log_appended_bytes_total", "Bytes of accepted appends, without repetitions.");
   const LogOptions& options = environment_.options;
   if (environment_.waiting_append_bytes > options.max_waiting_append_bytes) {
     co_return make_error(ErrorCode::kOverloaded, "waiting_append_bytes={} exceeds the limit of {}",

@@ -122,11 +122,14 @@ class LogWorkerImpl final : public LogWorker {
     co_return EmptyResponse{};
   }
 
-  Task<Result<PingRequest::Response>> handle(PingRequest /*request*/) {
+  Task<Result<PingRequest::Response>> handle(PingRequest request) {
     co_return PingRequest::Response{.node_name = environment_.context.node.name,
                                     .incarnation = environment_.context.node.incarnation,
                                     .is_healthy = environment_.journal.is_healthy(),
-                                    .logs = table_.collect_activities()};
+                                    .logs = table_.collect_activities(),
+                                    .recovering_log_count = request.counts_recovering_logs
+                                                                ? table_.count_recovering_replicas()
+                                                                : 0};
   }
 
   Task<Result<OpenWriterRequest::Response>> handle(OpenWriterRequest request) {

@@ -279,6 +279,13 @@ std::vector<LogActivity> ReplicaTable::collect_activities() {
   return activities;
 }
 
+size_t ReplicaTable::count_recovering_replicas() const {
+  return std::ranges::count_if(recovering_ids_, [this](DatabaseId id) {
+    const ReplicaPtr replica = find_member_replica(id);
+    return replica && replica->is_recovering();
+  });
+}
+
 void ReplicaTable::watch_recovery(DatabaseId database_id) {
   if (!recovering_ids_.insert(database_id).second) return;
   has_new_recovering_replica_ = true;

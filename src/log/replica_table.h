@@ -36,6 +36,7 @@ class ReplicaTable {
   }
 
   [[nodiscard]] std::vector<LogActivity> collect_activities();
+  [[nodiscard]] size_t count_recovering_replicas() const;
 
  private:
   struct Log {

@@ -7,6 +7,9 @@
 namespace pagestore {
 namespace {
 
+Counter& refused_connections_counter =
+    get_counter("refused_connections_total", "Connections that failed their handshake");
+
 constexpr Duration kCheckInterval = 1s;
 constexpr Duration kMinWarningInterval = 10s;
 
@@ -36,7 +39,7 @@ void Authenticator::start_server(const std::shared_ptr<TcpConnection>& connectio
       return on_success();
     }
     connection->close();
-    get_counter("refused_connections_total", "Connections that failed their handshake").Increment();
+    refused_connections_counter.Increment();
     const TimePoint now = jobs_.get_scheduler().get_time();
     // A peer that merely disconnects gives kUnavailable.
     if (tls.error().code == ErrorCode::kUnavailable || now < next_warning_time_) return;

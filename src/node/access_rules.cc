@@ -12,6 +12,7 @@
 #include "protocol/node_messages.h"
 #include "protocol/scrub_messages.h"
 #include "protocol/shard_messages.h"
+#include "protocol/status_messages.h"
 #include "protocol/stream_messages.h"
 
 namespace pagestore {
@@ -95,6 +96,8 @@ AccessRules create_rules() {
             FetchLogRequest, FetchPayloadRequest, SubscribeRequest, Unsubscribe, StreamFrame,
             StreamEnd, ProbeStreamRequest, StreamProgress, GetHotKeysRequest,
             ReadCachedObjectRequest, WatchLogsRequest, LongTailNotice>(rules, {kNode});
+  add_rules<GetClusterActivityRequest, ListDatabaseActivityRequest, ListQuarantineRequest>(rules,
+                                                                                           {kNode});
   return rules;
 }
 

@@ -14,7 +14,6 @@
 #include "node/directory_lock.h"
 #include "node/heap_limiter.h"
 #include "node/heap_prefaulter.h"
-#include "node/node_probe.h"
 #include "node/termination.h"
 #include "node/worker_thread.h"
 
@@ -22,8 +21,6 @@ namespace pagestore {
 namespace {
 
 constexpr size_t kMinReserveBytes = 128 * kMiB;
-
-constexpr Duration kHealthTimeout = 1s;
 
 struct ListenPlan {
   std::string host;
@@ -132,26 +129,27 @@ class NodeHost {
       registration.worker_addresses.push_back(plan.advertised_host +
                                               bound.substr(bound.rfind(':')));
     }
-    addresses_ = registration.worker_addresses;
-    ASSIGN_OR_RETURN(
-        const auto admin_server,
-        AdminServer::start(plan.host, plan.get_port(worker_count), options_.credentials,
-                           [this] { return check_health_from_any_thread(); }));
     ASSIGN_OR_RETURN(const auto store, open_etcd_store(runtime_, options_.etcd_endpoints));
     ASSIGN_OR_RETURN(const auto object_store,
                      open_object_store(runtime_, options_.object_store_location));
     registration.object_store = object_store.get();
+    ASSIGN_OR_RETURN(const auto admin_server,
+                     AdminServer::start({runtime_, *store, registration, options_.credentials,
+                                         [this] { return check_liveness(); }},
+                                        plan.host, plan.get_port(worker_count)));
+    const Address http_address =
+        fmt::format("{}:{}", plan.advertised_host, admin_server->get_port());
+    options_.role_options.controller.http_address = http_address;
     warn_about_plaintext(options_);
     ASSIGN_OR_RETURN(const NodeIdentity identity,
                      runtime_.run_task(register_node(runtime_, *store, registration)));
     for (const auto& worker : workers_) worker->start_serving(identity);
-    log_info(
-        "node_started",
-        {{"role", options_.role},
-         {"incarnation", identity.incarnation},
-         {"disk_uuid", identity.disk_uuid},
-         {"addresses", fmt::to_string(fmt::join(addresses_, ","))},
-         {"http_address", fmt::format("{}:{}", plan.advertised_host, admin_server->get_port())}});
+    log_info("node_started",
+             {{"role", options_.role},
+              {"incarnation", identity.incarnation},
+              {"disk_uuid", identity.disk_uuid},
+              {"addresses", fmt::to_string(fmt::join(registration.worker_addresses, ","))},
+              {"http_address", http_address}});
     if (options_.role != NodeRole::kController) hand_over_on_termination(*store);
     while (true) runtime_.run();
   }
@@ -165,24 +163,14 @@ class NodeHost {
     });
   }
 
-  Status check_health_from_any_thread() {
-    auto promise = std::make_shared<std::promise<Status>>();
-    std::future<Status> result = promise->get_future();
-    runtime_.post_from_any_thread([this, promise] { tasks_.spawn(check_health(promise)); });
-    if (result.wait_for(2 * kHealthTimeout) == std::future_status::ready) return result.get();
-    return make_error(ErrorCode::kTimeout, "the node does not answer");
-  }
-
-  Task<> check_health(std::shared_ptr<std::promise<Status>> promise) {
-    const Result<NodeProbe> probe =
-        co_await probe_node(*endpoint_, options_.role, options_.name, addresses_, kHealthTimeout);
-    promise->set_value(probe ? Status() : Failure(probe.error()));
+  Status check_liveness() const {
+    for (const auto& worker : workers_) RETURN_IF_ERROR(worker->check_liveness());
+    return {};
   }
 
   NodeOptions options_;
   SystemRuntime& runtime_;
   std::unique_ptr<RpcEndpoint> endpoint_ = RpcEndpoint::create(runtime_);
-  std::vector<Address> addresses_;
   std::vector<std::unique_ptr<WorkerThread>> workers_;
   TaskGroup tasks_;
 };

@@ -16,12 +16,15 @@ Task<Result<NodeProbe>> probe_node(RpcEndpoint& endpoint, NodeRole role, std::st
       actual_name = status.node_name;
       probe.is_active_controller = status.is_active;
     } else {
-      CO_ASSIGN_OR_RETURN(const auto ping, co_await endpoint.call(address, PingRequest{}, timeout));
+      CO_ASSIGN_OR_RETURN(
+          const auto ping,
+          co_await endpoint.call(address, PingRequest{.counts_recovering_logs = true}, timeout));
       if (!ping.is_healthy) {
         co_return make_error(ErrorCode::kIoError, "the disk of {} is full or failing", name);
       }
       actual_name = ping.node_name;
       probe.incarnation = ping.incarnation;
+      probe.recovering_log_count += ping.recovering_log_count;
     }
     if (actual_name != name) {
       co_return make_error(ErrorCode::kUnavailable, "{} belongs to {}, not {}", address,

@@ -7,6 +7,7 @@ namespace pagestore {
 
 struct NodeProbe {
   uint64_t incarnation = 0;  // Of a log or shard server.
+  uint64_t recovering_log_count = 0;
   bool is_active_controller = false;
 };
 

@@ -10,6 +10,9 @@
 namespace pagestore {
 namespace {
 
+constexpr Duration kHeartbeatInterval = 5s;
+constexpr Duration kMaxHeartbeatAge = 30s;
+
 [[noreturn]] void exit_with_error(const Error& error) {
   log_error("etcd_refused", {{"error", error.message}});
   std::_Exit(1);
@@ -28,6 +31,19 @@ WorkerThread::WorkerThread(const NodeOptions& options, uint32_t worker_index,
 WorkerThread::~WorkerThread() {
   identity_.set_value(std::nullopt);
   thread_.join();
+}
+
+Status WorkerThread::check_liveness() const {
+  const auto time = heartbeat_time_.load();
+  const Duration age = std::chrono::steady_clock::now() - time;
+  if (time.time_since_epoch() == 0s || age < kMaxHeartbeatAge) return {};
+  return make_error(ErrorCode::kTimeout, "worker_index={} is stuck for {} s", worker_index_,
+                    age / 1s);
+}
+
+Task<> WorkerThread::record_heartbeats(Runtime& runtime) {
+  for (;; co_await sleep_for(runtime, kHeartbeatInterval))
+    heartbeat_time_ = std::chrono::steady_clock::now();
 }
 
 // Fails only before it has reported the bound address.
@@ -57,6 +73,8 @@ Status WorkerThread::run(const Address& listen_address) {
                         .data_directory = directory,
                         .history_guard = &history_guard};
   const auto worker = create_role_worker(options_.role, context, options_.role_options);
+  TaskGroup tasks;
+  tasks.spawn(record_heartbeats(*runtime));
   while (true) runtime->run();
 }
 

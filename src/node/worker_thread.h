@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <future>
 #include <thread>
 
@@ -19,14 +20,18 @@ class WorkerThread {
   // Returns the bound address. Call once.
   Result<Address> wait_until_listening() { return bound_address_.get_future().get(); }
   void start_serving(NodeIdentity identity) { identity_.set_value(std::move(identity)); }
+  // Thread-safe. Fails if the event loop has started, and has not run a timer for 30 s.
+  Status check_liveness() const;
 
  private:
   Status run(const Address& listen_address);
+  Task<> record_heartbeats(Runtime& runtime);
 
   const NodeOptions& options_;
   uint32_t worker_index_;
   std::promise<Result<Address>> bound_address_;
   std::promise<std::optional<NodeIdentity>> identity_;
+  std::atomic<std::chrono::steady_clock::time_point> heartbeat_time_{};  // Zero before the first.
   std::thread thread_;
 };
 

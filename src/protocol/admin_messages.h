@@ -14,6 +14,7 @@ struct GetControllerStatusRequest {
     std::string node_name;
     bool is_active = false;  // It holds the term and has recently written to etcd.
     uint64_t term = 0;
+    Address http_address;
   };
 };
 
@@ -38,12 +39,16 @@ struct DatabaseSummary {
   uint64_t retention_seconds = 0;
 };
 
+constexpr uint32_t kMaxListedDatabaseCount = 4096;
+
 // Returns the next databases in the order of their names; none at the end.
 struct ListDatabasesRequest {
   static constexpr uint16_t kType = 72;
   using Response = std::vector<DatabaseSummary>;
 
   std::string after_name;
+  std::string search_text;  // Part of the name, in any ASCII letter case.
+  uint32_t max_count = kMaxListedDatabaseCount;
 };
 
 struct ServerSummary {

@@ -58,7 +58,10 @@ struct PingRequest {
     // seconds, or that need a new leader or have leaving members.
     std::vector<LogActivity> logs;
     std::vector<ShardActivity> shards;
+    uint64_t recovering_log_count = 0;  // Replicas that count in no quorum yet.
   };
+
+  bool counts_recovering_logs = false;
 };
 
 }  // namespace pagestore

@@ -18,10 +18,9 @@ struct Metrics {
   }
 };
 
-Metrics& get_metrics() {
-  static Metrics metrics;
-  return metrics;
-}
+Metrics process_metrics;
+
+Metrics& get_metrics() { return process_metrics; }
 
 }  // namespace
 

@@ -15,10 +15,9 @@ struct Metrics {
       get_counter("stream_catch_up_bytes_total", "Log bytes routed by catch-up cursors");
 };
 
-Metrics& get_metrics() {
-  static Metrics metrics;
-  return metrics;
-}
+Metrics process_metrics;
+
+Metrics& get_metrics() { return process_metrics; }
 
 bool has_ended(const ShardMap& map, ShardId shard_id) {
   const ShardInfo* shard = map.find_shard(shard_id);

@@ -22,10 +22,10 @@ struct Metrics {
   Counter& waits = get_counter("shard_replay_waits_total", "Reads that waited for their LSN");
 };
 
-Metrics& get_metrics() {
-  static Metrics metrics;
-  return metrics;
-}
+Metrics process_metrics;
+DurationHistogram read_durations("shard_read_seconds", "Time to answer a read request");
+
+Metrics& get_metrics() { return process_metrics; }
 
 template <typename Request>
 Status check_keys(const Request& request) {
@@ -206,6 +206,7 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
                                                                 RpcChannelPtr channel) {
   using Item = typename Request::Item;
   using Response = typename Request::Response;
+  const DurationObserver observer(read_durations, context_.runtime);
   CO_RETURN_IF_ERROR(check_keys(request));
   CO_ASSIGN_OR_RETURN(Admission admission, co_await admit(request.target, request.keys));
   if (auto* refusal = std::get_if<Refusal>(&admission)) co_return Response(std::move(*refusal));

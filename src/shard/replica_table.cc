@@ -7,6 +7,10 @@
 namespace pagestore {
 namespace {
 
+Gauge& open_gauge = get_gauge("shard_open_replicas", "Replicas that follow their logs");
+Gauge& closed_gauge =
+    get_gauge("shard_closed_replicas", "Idle replicas that hold only their manifest pointers");
+
 // Enough to fill the batches of the etcd client when a worker starts.
 constexpr size_t kMaxConcurrentAttachCount = 128;
 
@@ -22,9 +26,6 @@ ShardReplicaTable::~ShardReplicaTable() {
 }
 
 void ShardReplicaTable::update_gauges() {
-  static Gauge& open_gauge = get_gauge("shard_open_replicas", "Replicas that follow their logs");
-  static Gauge& closed_gauge =
-      get_gauge("shard_closed_replicas", "Idle replicas that hold only their manifest pointers");
   const auto report = [](Gauge& gauge, size_t count, size_t& reported_count) {
     gauge.Increment(static_cast<double>(count) -
                     static_cast<double>(std::exchange(reported_count, count)));

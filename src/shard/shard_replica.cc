@@ -20,11 +20,8 @@ constexpr Duration kFollowerStreamDuration = 2s;
 // The first attempts go to the leader; the later ones alternate with the other members.
 constexpr size_t kLeaderAttemptCount = 4;
 
-Counter& get_rejected_frame_counter() {
-  static Counter& counter = get_counter("shard_rejected_frames_total",
-                                        "Stream frames with a wrong position, range or checksum");
-  return counter;
-}
+Counter& rejected_frame_counter = get_counter(
+    "shard_rejected_frames_total", "Stream frames with a wrong position, range or checksum");
 
 }  // namespace
 
@@ -252,7 +249,7 @@ void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
                             const StreamFrame::Batch* batch) {
   if (&channel != channel_.get() || stream_state_ == StreamState::kNone) return;
   if (const Status status = ingest(frame, batch); !status) {
-    get_rejected_frame_counter().Increment();
+    rejected_frame_counter.Increment();
     // A wrong position is normal after a resubscription, or after adopting a newer manifest.
     const bool is_expected = status.error().code == ErrorCode::kConflict;
     spdlog::log(is_expected ? spdlog::level::debug : spdlog::level::err,

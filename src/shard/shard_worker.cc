@@ -12,6 +12,9 @@
 namespace pagestore {
 namespace {
 
+Counter& findings_counter =
+    get_counter("audit_findings_total", "Keys that an audit has reported to this server.");
+
 constexpr size_t kMaxHotKeyCount = 2048;
 constexpr Duration kMaxOpeningWait = 1s;
 
@@ -39,6 +42,7 @@ class DefaultShardWorker : public ShardWorker {
     handle_request<GetHotKeysRequest>(&DefaultShardWorker::get_hot_keys);
     handle_request<ReportAuditFindingRequest>(&DefaultShardWorker::quarantine_finding);
     handle_request<ReadCachedObjectRequest>(&DefaultShardWorker::read_cached_object);
+    handle_request<ListQuarantineRequest>(&DefaultShardWorker::list_quarantine);
     handle_notification<StreamFrame>(&DefaultShardWorker::on_frame);
     handle_notification<StreamEnd>(&DefaultShardWorker::on_stream_end);
     handle_notification<LongTailNotice>(&DefaultShardWorker::on_long_tail);
@@ -147,11 +151,24 @@ class DefaultShardWorker : public ShardWorker {
   Task<Result<EmptyResponse>> quarantine_finding(ReportAuditFindingRequest request) {
     CO_ASSIGN_OR_RETURN(const auto replica,
                         replicas_.get_replica(request.database_id, request.shard_id));
-    get_counter("audit_findings_total", "Keys that an audit has reported to this server.")
-        .Increment();
+    findings_counter.Increment();
     auto& [key, first_lsn, last_lsn, cause] = request.finding;
     replica->get_store()->quarantine_key(key, first_lsn, last_lsn, std::move(cause));
     co_return EmptyResponse{};
+  }
+
+  Task<Result<ListQuarantineRequest::Response>> list_quarantine(ListQuarantineRequest request) {
+    CO_RETURN_IF_ERROR(check_routes_loaded());
+    ListQuarantineRequest::Response response;
+    for (const auto& [key, replica] : replicas_.get_open_replicas()) {
+      if (request.database_id != DatabaseId::kNone && key.first != request.database_id) continue;
+      for (QuarantineEntry& entry : replica->get_store()->list_quarantine()) {
+        if (++response.entry_count > kMaxListedQuarantineCount) continue;
+        entry.database_name = replica->get_database().get_route().name;
+        response.entries.push_back(std::move(entry));
+      }
+    }
+    co_return response;
   }
 
   void start_audit(const StreamFrame& frame) {

@@ -16,6 +16,9 @@
 namespace pagestore {
 namespace {
 
+Counter& collected_count =
+    get_counter("storage_collected_objects_total", "Deleted layers and manifests.");
+
 constexpr size_t kConcurrentRemovalCount = 16;
 
 bool can_be_published(const storage::ObjectId& id, const CollectionRoots& roots) {
@@ -48,8 +51,6 @@ Task<Result<absl::flat_hash_set<std::string>>> load_referenced_names(Scheduler& 
 Task<Result<size_t>> collect_objects(
     Scheduler& scheduler, ObjectStore& object_store, DatabaseId database_id,
     absl::AnyInvocable<Task<Result<CollectionRoots>>()> load_roots) {
-  static Counter& collected_count =
-      get_counter("storage_collected_objects_total", "Deleted layers and manifests.");
   const bool ignores_pending = is_test_hook_active("defect.storage.collect_unpublished_upload");
   CO_ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects,
                       co_await object_store.list(storage::make_object_prefix(database_id)));

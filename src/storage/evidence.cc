@@ -10,6 +10,14 @@
 namespace pagestore::storage {
 namespace {
 
+const CounterFamily kFailures("replay_verification_failures_total",
+                              "Checks in which replay contradicted evidence.",
+                              {{"evidence",
+                                {to_string(Evidence::kBeforeDigest),
+                                 to_string(Evidence::kPreviousLsn), to_string(Evidence::kHintImage),
+                                 to_string(Evidence::kAfterDigest),
+                                 to_string(Evidence::kVerificationImage)}}});
+
 bool has_block_image(const Piece& piece) {
   return (piece.kind == PieceKind::kBlockDelta || piece.kind == PieceKind::kBlockBase) &&
          postgres::has_encoded_image(piece.payload);
@@ -44,10 +52,7 @@ Status check_sources(std::span<const Evidence> sources, const Piece& piece, cons
   for (const Evidence evidence : sources) {
     const Status status = check_evidence(evidence, piece, value);
     if (status) continue;
-    get_counter("replay_verification_failures_total",
-                "Checks in which replay contradicted evidence.",
-                {{"evidence", to_string(evidence)}})
-        .Increment();
+    kFailures.get_counter({{"evidence", to_string(evidence)}}).Increment();
     return make_error(ErrorCode::kCorruption, "evidence={}: {}", to_string(evidence),
                       status.error().message);
   }

@@ -215,6 +215,23 @@ bool LayeredStore::is_quiescent() const {
          state_.layers_version == state_.published_version;
 }
 
+std::vector<QuarantineEntry> LayeredStore::list_quarantine() const {
+  const QuarantinePtr& quarantine = state_.get_layers()->quarantine;
+  if (!quarantine) return {};
+  const ShardIdentity& shard = state_.identity;
+  std::vector<QuarantineEntry> entries;
+  for (const FailedKey& failure : quarantine->failed_keys) {
+    entries.push_back({shard.shard_id, to_string(failure.key), failure.first_lsn, failure.cause});
+  }
+  for (const LostRange& range : quarantine->lost_ranges) {
+    entries.push_back(
+        {shard.shard_id,
+         fmt::format("{} to {}", range.first_key.get_page_key(), range.last_key.get_page_key()),
+         range.first_lsn, "no intact copy of " + range.object_name});
+  }
+  return entries;
+}
+
 void LayeredStore::fill_status(ShardStatus& status) const {
   status.position = state_.position;
   status.manifest = state_.pointer;

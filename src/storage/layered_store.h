@@ -58,6 +58,7 @@ class LayeredStore final : public ShardStore {
   [[nodiscard]] uint64_t get_stored_bytes() const override { return state_.get_stored_bytes(); }
   [[nodiscard]] bool is_quiescent() const override;
   void fill_status(ShardStatus& status) const override;
+  [[nodiscard]] std::vector<QuarantineEntry> list_quarantine() const override;
 
   [[nodiscard]] size_t get_buffered_bytes() const { return state_.get_buffered_bytes(); }
 

@@ -9,6 +9,7 @@
 #include "integrity/scrub_pacer.h"
 #include "object_store/object_store.h"
 #include "protocol/shard_messages.h"
+#include "protocol/status_messages.h"
 #include "storage/storage_options.h"
 #include "storage/value.h"
 
@@ -125,6 +126,8 @@ class ShardStore {
   [[nodiscard]] virtual bool is_quiescent() const = 0;
   // Sets position, manifest, stored_bytes, ingested_bytes, piece_counts and the two hashes.
   virtual void fill_status(ShardStatus& status) const = 0;
+  // Returns nothing while the manifest is not loaded.
+  [[nodiscard]] virtual std::vector<QuarantineEntry> list_quarantine() const = 0;
 };
 
 // The caches, budgets and background work of one worker. Outlives its stores.

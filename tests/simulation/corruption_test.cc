@@ -225,8 +225,8 @@ TEST(CorruptionTest, TenThousandFaultsGiveNoWrongPageAndAreAllRepaired) {
                                        {"manifest", "log"},
                                        {"journal", "replica"},
                                        {"archive", "journal"}}) {
-    EXPECT_THAT(repairs,
-                testing::HasSubstr(fmt::format(R"(source="{}",target="{}")", source, target)));
+    EXPECT_THAT(repairs, testing::ContainsRegex(
+                             fmt::format(R"(source="{}",target="{}"\}} [1-9])", source, target)));
   }
 }
 

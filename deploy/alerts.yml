@@ -1,0 +1,98 @@
+# Prometheus alerting rules for one cluster. Test changes with: promtool test rules alerts_test.yml
+groups:
+  - name: pagestore
+    rules:
+      - alert: PagestoreNodeDown
+        expr: up{job="pagestore"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {description: "The node does not answer. Start it, or replace it."}
+      - alert: PagestoreNodeNotReady
+        expr: pagestore_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {description: "/health/ready names the failing check."}
+      - alert: PagestoreNodeRestarting
+        expr: changes(pagestore_start_time_seconds[30m]) > 3
+        labels: {severity: warning}
+        annotations: {description: "Read the last lines of its log."}
+      - alert: PagestoreNoActiveController
+        expr: absent(pagestore_controller_term > 0)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {description: "Failover waits. Check the controllers and etcd."}
+      - alert: PagestoreNoStandbyController
+        expr: count(pagestore_controller_term) < 2
+        for: 15m
+        labels: {severity: warning}
+        annotations: {description: "Start a second controller."}
+      - alert: PagestoreEtcdUnreachable
+        expr: pagestore_etcd_reachable == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {description: "Publication and restarts wait. Check etcd."}
+      - alert: PagestoreServerDown
+        expr: pagestore_controller_servers{state="down"} > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {description: "`pagestore node list` names the server."}
+      - alert: PagestoreSeveralLogServersDown
+        expr: pagestore_controller_servers{role="log-server",state="down"} > 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {description: "Logs on two of them cannot commit."}
+      - alert: PagestoreJournalFailing
+        expr: increase(pagestore_log_journal_failures_total[10m]) > 0
+        labels: {severity: critical}
+        annotations: {description: "The disk of the log server is full or failing."}
+      - alert: PagestoreCacheDiskFailing
+        expr: increase(pagestore_storage_disk_errors_total[10m]) > 0
+        labels: {severity: warning}
+        annotations: {description: "The disk of the shard server is full or failing."}
+      - alert: PagestoreBackgroundWorkFailing
+        expr: increase(pagestore_storage_background_failures_total[5m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {description: "Check the object store, and maintenance_failed in the log."}
+      - alert: PagestorePagesQuarantined
+        expr: pagestore_storage_quarantine_entries > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {description: "Their reads fail. The status page lists them."}
+      - alert: PagestoreCorruptionFound
+        expr: increase(pagestore_integrity_findings_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {description: "`pagestore scrub --report-only` shows the repairs."}
+      - alert: PagestoreReadsFailing
+        expr: increase(pagestore_shard_failed_keys_total[5m]) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations: {description: "Check the quarantine and the object store."}
+      - alert: PagestoreReadsSlow
+        expr: histogram_quantile(0.99, rate(pagestore_shard_read_seconds_bucket[5m])) > 0.01
+        for: 15m
+        labels: {severity: warning}
+        annotations: {description: "The p99 is above 10 ms. Check load and lag on the status page."}
+      - alert: PagestoreCommitsSlow
+        expr: histogram_quantile(0.99, rate(pagestore_log_append_seconds_bucket[5m])) > 0.05
+        for: 15m
+        labels: {severity: warning}
+        annotations: {description: "The p99 is above 50 ms. Check the disks of the log servers."}
+      - alert: PagestoreWritersThrottled
+        expr: rate(pagestore_log_throttled_seconds_total[5m]) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {description: "Shards lag. Split them, or add shard servers."}
+      - alert: PagestoreWorkersOverloaded
+        expr: pagestore_controller_overloaded_workers > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {description: "Migrations have not helped. Add shard servers."}
+      - alert: PagestoreSplitsAborted
+        expr: increase(pagestore_controller_splits_total{outcome="aborted"}[1h]) > 0
+        labels: {severity: warning}
+        annotations: {description: "The children did not catch up. Check their servers."}
+      - alert: PagestoreCredentialsExpiring
+        expr: pagestore_credentials_expiry_unix_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations: {description: "Issue new credentials for the node within 14 days."}

@@ -1,0 +1,208 @@
+# Each input is healthy for an hour, and then shows the fault.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="pagestore"}', values: 1+0x59 0+0x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreNodeDown}
+      - eval_time: 90m
+        alertname: PagestoreNodeDown
+        exp_alerts:
+          - exp_labels: {severity: warning, job: pagestore}
+            exp_annotations: {description: "The node does not answer. Start it, or replace it."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_ready', values: 1+0x59 0+0x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreNodeNotReady}
+      - eval_time: 90m
+        alertname: PagestoreNodeNotReady
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {description: "/health/ready names the failing check."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_start_time_seconds', values: 0+0x59 1+1x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreNodeRestarting}
+      - eval_time: 90m
+        alertname: PagestoreNodeRestarting
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {description: "Read the last lines of its log."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_controller_term', values: 3+0x59 0+0x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreNoActiveController}
+      - eval_time: 90m
+        alertname: PagestoreNoActiveController
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {description: "Failover waits. Check the controllers and etcd."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_controller_term{instance="a"}', values: 1+0x120}
+      - {series: 'pagestore_controller_term{instance="b"}', values: 0+0x59}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreNoStandbyController}
+      - eval_time: 90m
+        alertname: PagestoreNoStandbyController
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {description: "Start a second controller."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_etcd_reachable', values: 1+0x59 0+0x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreEtcdUnreachable}
+      - eval_time: 90m
+        alertname: PagestoreEtcdUnreachable
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {description: "Publication and restarts wait. Check etcd."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_controller_servers{state="down"}', values: 0+0x59 1+0x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreServerDown}
+      - eval_time: 90m
+        alertname: PagestoreServerDown
+        exp_alerts:
+          - exp_labels: {severity: warning, state: down}
+            exp_annotations: {description: "`pagestore node list` names the server."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_controller_servers{role="log-server",state="down"}', values: 1+0x59 2+0x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreSeveralLogServersDown}
+      - eval_time: 90m
+        alertname: PagestoreSeveralLogServersDown
+        exp_alerts:
+          - exp_labels: {severity: critical, state: down, role: log-server}
+            exp_annotations: {description: "Logs on two of them cannot commit."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_log_journal_failures_total', values: 0+0x59 1+1x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreJournalFailing}
+      - eval_time: 90m
+        alertname: PagestoreJournalFailing
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {description: "The disk of the log server is full or failing."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_storage_disk_errors_total', values: 0+0x59 1+1x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreCacheDiskFailing}
+      - eval_time: 90m
+        alertname: PagestoreCacheDiskFailing
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {description: "The disk of the shard server is full or failing."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_storage_background_failures_total', values: 0+0x59 1+1x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreBackgroundWorkFailing}
+      - eval_time: 90m
+        alertname: PagestoreBackgroundWorkFailing
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {description: "Check the object store, and maintenance_failed in the log."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_storage_quarantine_entries', values: 0+0x59 1+0x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestorePagesQuarantined}
+      - eval_time: 90m
+        alertname: PagestorePagesQuarantined
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {description: "Their reads fail. The status page lists them."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_integrity_findings_total', values: 0+0x59 1+1x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreCorruptionFound}
+      - eval_time: 90m
+        alertname: PagestoreCorruptionFound
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {description: "`pagestore scrub --report-only` shows the repairs."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_shard_failed_keys_total', values: 0+0x59 1+1x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreReadsFailing}
+      - eval_time: 90m
+        alertname: PagestoreReadsFailing
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {description: "Check the quarantine and the object store."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_shard_read_seconds_bucket{le="0.005"}', values: 0+100x59 6000+10x60}
+      - {series: 'pagestore_shard_read_seconds_bucket{le="0.1"}', values: 0+100x120}
+      - {series: 'pagestore_shard_read_seconds_bucket{le="+Inf"}', values: 0+100x120}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreReadsSlow}
+      - eval_time: 90m
+        alertname: PagestoreReadsSlow
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {description: "The p99 is above 10 ms. Check load and lag on the status page."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_log_append_seconds_bucket{le="0.005"}', values: 0+100x59 6000+10x60}
+      - {series: 'pagestore_log_append_seconds_bucket{le="0.1"}', values: 0+100x120}
+      - {series: 'pagestore_log_append_seconds_bucket{le="+Inf"}', values: 0+100x120}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreCommitsSlow}
+      - eval_time: 90m
+        alertname: PagestoreCommitsSlow
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {description: "The p99 is above 50 ms. Check the disks of the log servers."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_log_throttled_seconds_total', values: 0+0x59 30+30x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreWritersThrottled}
+      - eval_time: 90m
+        alertname: PagestoreWritersThrottled
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {description: "Shards lag. Split them, or add shard servers."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_controller_overloaded_workers', values: 0+0x59 1+0x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreWorkersOverloaded}
+      - eval_time: 90m
+        alertname: PagestoreWorkersOverloaded
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {description: "Migrations have not helped. Add shard servers."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_controller_splits_total{outcome="aborted"}', values: 0+0x59 1+1x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreSplitsAborted}
+      - eval_time: 90m
+        alertname: PagestoreSplitsAborted
+        exp_alerts:
+          - exp_labels: {severity: warning, outcome: aborted}
+            exp_annotations: {description: "The children did not catch up. Check their servers."}
+  - interval: 1m
+    input_series:
+      - {series: pagestore_credentials_expiry_unix_seconds, values: 1213200+0x120}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreCredentialsExpiring}
+      - eval_time: 90m
+        alertname: PagestoreCredentialsExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {description: "Issue new credentials for the node within 14 days."}

@@ -1,0 +1,570 @@
+openapi: 3.1.0
+info:
+  title: pagestore admin API
+  version: "1"
+  description: >-
+    Served on the HTTP port of each controller. The token needs one of the scopes in x-scopes;
+    cluster-admin implies them all. read, write and admin apply to the token's own database.
+security: [{token: []}]
+paths:
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      summary: Counts, controllers, the load of shard servers, and recent splits
+      x-scopes: [monitor]
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Cluster"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      summary: The log and shard servers
+      x-scopes: [monitor]
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Nodes"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/nodes/{node}:
+    get:
+      operationId: getNode
+      summary: One log or shard server
+      x-scopes: [monitor]
+      parameters:
+        - $ref: "#/components/parameters/node"
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/nodes/{node}/drain:
+    post:
+      operationId: drainNode
+      summary: Starts to move everything off a server; poll until pending_move_count is 0
+      x-scopes: [cluster-admin]
+      parameters:
+        - $ref: "#/components/parameters/node"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NoInput"}}}
+      responses:
+        "202":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/nodes/{node}/undrain:
+    post:
+      operationId: undrainNode
+      summary: Lets a server accept replicas again
+      x-scopes: [cluster-admin]
+      parameters:
+        - $ref: "#/components/parameters/node"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NoInput"}}}
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/nodes/{node}/mark-lost:
+    post:
+      operationId: markNodeLost
+      summary: Declares that the disk of a stopped server is gone for good
+      x-scopes: [cluster-admin]
+      parameters:
+        - $ref: "#/components/parameters/node"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NoInput"}}}
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/databases:
+    get:
+      operationId: listDatabases
+      summary: A page of databases, in the byte order of their names
+      x-scopes: [monitor]
+      parameters:
+        - $ref: "#/components/parameters/search"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/DatabasePage"}}}
+        default: {$ref: "#/components/responses/Failure"}
+    post:
+      operationId: createDatabase
+      summary: Creates an empty database
+      x-scopes: [cluster-admin]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewDatabase"}}}
+      responses:
+        "201":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Database"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/databases/{database}:
+    get:
+      operationId: getDatabase
+      summary: The LSNs, the log and the shards
+      x-scopes: [read, write, admin, monitor]
+      parameters:
+        - $ref: "#/components/parameters/database"
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Database"}}}
+        default: {$ref: "#/components/responses/Failure"}
+    delete:
+      operationId: deleteDatabase
+      summary: Deletes a database and all its data, for good
+      x-scopes: [admin]
+      parameters:
+        - $ref: "#/components/parameters/database"
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/DeletedDatabase"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/databases/{database}/replicas:
+    get:
+      operationId: listReplicas
+      summary: The positions and counts of each shard replica
+      x-scopes: [read, write, admin, monitor]
+      parameters:
+        - $ref: "#/components/parameters/database"
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Replicas"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/databases/{database}/leases:
+    post:
+      operationId: createLease
+      summary: Keeps an LSN readable beyond the retention window
+      x-scopes: [read]
+      parameters:
+        - $ref: "#/components/parameters/database"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Lease"}}}
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Lease"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/databases/{database}/shards/{shard}/split:
+    post:
+      operationId: splitShard
+      summary: Splits a shard, and returns after the cutover
+      x-scopes: [admin]
+      parameters:
+        - $ref: "#/components/parameters/database"
+        - $ref: "#/components/parameters/shard"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SplitInput"}}}
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Split"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/databases/{database}/shards/{shard}/migrate:
+    post:
+      operationId: migrateShard
+      summary: Moves a shard's primary, and returns when the old replica is gone
+      x-scopes: [cluster-admin]
+      parameters:
+        - $ref: "#/components/parameters/database"
+        - $ref: "#/components/parameters/shard"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/MigrationInput"}}}
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Shard"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/activity:
+    get:
+      operationId: listActivity
+      summary: Load and lag of each shard; idle databases have a lag only if they are named
+      x-scopes: [read, write, admin, monitor]
+      parameters:
+        - $ref: "#/components/parameters/onlyDatabase"
+        - $ref: "#/components/parameters/search"
+        - $ref: "#/components/parameters/order"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/activityLimit"
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/ActivityPage"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/quarantine:
+    get:
+      operationId: listQuarantine
+      summary: The quarantined pages of the shards that are loaded
+      x-scopes: [read, write, admin, monitor]
+      parameters:
+        - $ref: "#/components/parameters/onlyDatabase"
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Quarantine"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/scrub:
+    get:
+      operationId: getScrub
+      summary: The last scrub pass and the findings of each worker
+      x-scopes: [cluster-admin]
+      parameters:
+        - $ref: "#/components/parameters/onlyDatabase"
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Scrub"}}}
+        default: {$ref: "#/components/responses/Failure"}
+    post:
+      operationId: startScrub
+      summary: Starts a scrub pass; poll until no worker is_running
+      x-scopes: [cluster-admin]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ScrubInput"}}}
+      responses:
+        "202":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Scrub"}}}
+        default: {$ref: "#/components/responses/Failure"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, bearerFormat: JWT}
+  responses:
+    Failure:
+      description: >-
+        307 from a standby, with the active controller in Location; 400, 405, 413 or 431 for an
+        invalid request; 401 or 403 for the token; 404; 409 for a conflict; 503 or 504 if the cluster
+        did not answer, in which case a change may still take effect.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+  parameters:
+    node: {name: node, in: path, required: true, schema: {type: string}}
+    database: {name: database, in: path, required: true, schema: {type: string}}
+    shard: {name: shard, in: path, required: true, schema: {type: integer}}
+    onlyDatabase: {name: database, in: query, description: Default all, schema: {type: string}}
+    search:
+      name: search
+      in: query
+      description: Part of the name, in any ASCII letter case
+      schema: {type: string}
+    order:
+      name: order
+      in: query
+      description: load gives one page of the databases in use, the busiest first
+      schema: {enum: [name, load], default: name}
+    cursor: {name: cursor, in: query, description: The last next_cursor, schema: {type: string}}
+    limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+    activityLimit:
+      name: limit
+      in: query
+      schema: {type: integer, minimum: 1, maximum: 100, default: 25}
+  schemas:
+    Lsn: {type: string, pattern: "^[0-9A-Fa-f]+/[0-9A-Fa-f]+$"}
+    OptionalLsn: {type: [string, "null"], pattern: "^[0-9A-F]+/[0-9A-F]+$"}
+    Error:
+      type: object
+      additionalProperties: false
+      required: [error]
+      properties:
+        error: {$ref: "#/components/schemas/ErrorDetails"}
+    ErrorDetails:
+      type: object
+      additionalProperties: false
+      required: [code, message]
+      properties:
+        code: {type: string}
+        message: {type: string}
+    Cluster:
+      type: object
+      additionalProperties: false
+      required: [database_count, shard_count, controllers, shard_servers, splits]
+      properties:
+        database_count: {type: integer}
+        shard_count: {type: integer}
+        controllers: {type: array, items: {$ref: "#/components/schemas/Controller"}}
+        shard_servers: {type: array, items: {$ref: "#/components/schemas/ServerLoad"}}
+        splits: {type: array, items: {$ref: "#/components/schemas/SplitState"}}
+    Controller:
+      type: object
+      additionalProperties: false
+      required: [name, address, is_up, is_active]
+      properties:
+        name: {type: string}
+        address: {type: string}
+        is_up: {type: boolean}
+        is_active: {type: boolean}
+    ServerLoad:
+      type: object
+      additionalProperties: false
+      required: [name, load_percent, reads_per_second, ingested_bytes_per_second]
+      properties:
+        name: {type: string}
+        load_percent: {type: integer, description: "Of the busiest worker"}
+        reads_per_second: {type: integer}
+        ingested_bytes_per_second: {type: integer}
+    SplitState:
+      type: object
+      additionalProperties: false
+      required: [database, parent_id, child_ids, state, cutover_lsn, unix_time_ms]
+      properties:
+        database: {type: string}
+        parent_id: {type: integer}
+        child_ids: {type: array, items: {type: integer}}
+        state: {enum: [running, committed, aborted]}
+        cutover_lsn: {$ref: "#/components/schemas/OptionalLsn"}
+        unix_time_ms: {type: integer, description: "Of its end, or of its start while it runs"}
+    Nodes:
+      type: object
+      additionalProperties: false
+      required: [nodes]
+      properties:
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+    Node:
+      type: object
+      additionalProperties: false
+      required: [name, role, zone, address, worker_count, incarnation, is_up, is_draining,
+        is_lost, replica_count, leader_count, pending_move_count]
+      properties:
+        name: {type: string}
+        role: {enum: [log-server, shard-server]}
+        zone: {type: string}
+        address: {type: string}
+        worker_count: {type: integer}
+        incarnation: {type: integer}
+        is_up: {type: boolean}
+        is_draining: {type: boolean}
+        is_lost: {type: boolean}
+        replica_count: {type: integer}
+        leader_count: {type: integer}
+        pending_move_count: {type: integer, description: "What a drain still has to move"}
+    DatabasePage:
+      type: object
+      additionalProperties: false
+      required: [databases, next_cursor]
+      properties:
+        databases: {type: array, items: {$ref: "#/components/schemas/DatabaseSummary"}}
+        next_cursor: {type: [string, "null"], description: "Null on the last page"}
+    DatabaseSummary:
+      type: object
+      additionalProperties: false
+      required: [name, id, shard_count, stripe_size, retention_seconds]
+      properties:
+        name: {type: string}
+        id: {type: integer}
+        shard_count: {type: integer}
+        stripe_size: {type: integer}
+        retention_seconds: {type: integer}
+    Database:
+      type: object
+      additionalProperties: false
+      required: [name, id, commit_lsn, retention_lsn, stripe_size, map_version, log, shards]
+      properties:
+        name: {type: string}
+        id: {type: integer}
+        commit_lsn: {$ref: "#/components/schemas/Lsn"}
+        retention_lsn: {$ref: "#/components/schemas/Lsn"}
+        stripe_size: {type: integer}
+        map_version: {type: integer}
+        log: {$ref: "#/components/schemas/Log"}
+        shards: {type: array, items: {$ref: "#/components/schemas/Shard"}}
+    Log:
+      type: object
+      additionalProperties: false
+      required: [leader, epoch, members, leaving_members]
+      properties:
+        leader: {type: string}
+        epoch: {type: integer}
+        members: {type: array, items: {type: string}}
+        leaving_members: {type: array, items: {type: string}}
+    Shard:
+      type: object
+      additionalProperties: false
+      required: [id, state, hash_range, start_lsn, end_lsn, server, replicas, hot_stripe,
+        parent_id]
+      properties:
+        id: {type: integer}
+        state: {enum: [staged, active, sealed]}
+        hash_range: {type: string, pattern: "^[0-9a-f]{8}-[0-9a-f]{8}$"}
+        start_lsn: {$ref: "#/components/schemas/OptionalLsn"}
+        end_lsn: {$ref: "#/components/schemas/OptionalLsn"}
+        server: {type: [string, "null"], description: "The primary"}
+        replicas: {type: array, items: {type: string}}
+        hot_stripe: {type: [string, "null"]}
+        parent_id: {type: [integer, "null"]}
+    DeletedDatabase:
+      type: object
+      additionalProperties: false
+      required: [name, id]
+      properties:
+        name: {type: string}
+        id: {type: integer}
+    Replicas:
+      type: object
+      additionalProperties: false
+      required: [replicas]
+      properties:
+        replicas: {type: array, items: {$ref: "#/components/schemas/Replica"}}
+    Replica:
+      type: object
+      additionalProperties: false
+      required: [id, server, replayed_lsn, published_lsn, stored_bytes, read_count, error]
+      properties:
+        id: {type: integer}
+        server: {type: string}
+        replayed_lsn: {$ref: "#/components/schemas/OptionalLsn"}
+        published_lsn: {$ref: "#/components/schemas/OptionalLsn"}
+        stored_bytes: {type: [integer, "null"]}
+        read_count: {type: [integer, "null"]}
+        error: {type: [string, "null"]}
+        piece_counts: {type: object, additionalProperties: {type: integer}}
+    Lease:
+      type: object
+      additionalProperties: false
+      required: [lsn, duration_seconds]
+      properties:
+        lsn: {$ref: "#/components/schemas/Lsn"}
+        duration_seconds: {type: integer, description: "At most 30 days"}
+    Split:
+      type: object
+      additionalProperties: false
+      required: [cutover_lsn, parent_id, children]
+      properties:
+        cutover_lsn: {$ref: "#/components/schemas/Lsn"}
+        parent_id: {type: integer}
+        children: {type: array, items: {$ref: "#/components/schemas/Shard"}}
+    ActivityPage:
+      type: object
+      additionalProperties: false
+      required: [databases, next_cursor]
+      properties:
+        databases: {type: array, items: {$ref: "#/components/schemas/DatabaseActivity"}}
+        next_cursor: {type: [string, "null"], description: "Null on the last page"}
+    DatabaseActivity:
+      type: object
+      additionalProperties: false
+      required: [name, id, commit_lsn, retention_lsn, log_leader, shards]
+      properties:
+        name: {type: string}
+        id: {type: integer}
+        commit_lsn: {$ref: "#/components/schemas/OptionalLsn"}
+        retention_lsn: {$ref: "#/components/schemas/Lsn"}
+        log_leader: {type: string}
+        shards: {type: array, items: {$ref: "#/components/schemas/ShardActivity"}}
+    ShardActivity:
+      type: object
+      additionalProperties: false
+      required: [id, state, hash_range, start_lsn, end_lsn, server, replicas, hot_stripe,
+        parent_id, reads_per_second, ingested_bytes_per_second, lag_bytes, stored_bytes]
+      properties:
+        id: {type: integer}
+        state: {enum: [staged, active, sealed]}
+        hash_range: {type: string, pattern: "^[0-9a-f]{8}-[0-9a-f]{8}$"}
+        start_lsn: {$ref: "#/components/schemas/OptionalLsn"}
+        end_lsn: {$ref: "#/components/schemas/OptionalLsn"}
+        server: {type: [string, "null"], description: "The primary"}
+        replicas: {type: array, items: {type: string}}
+        hot_stripe: {type: [string, "null"]}
+        parent_id: {type: [integer, "null"]}
+        reads_per_second: {type: integer}
+        ingested_bytes_per_second: {type: integer}
+        lag_bytes: {type: [integer, "null"], description: "Committed WAL that the primary lacks"}
+        stored_bytes: {type: [integer, "null"]}
+    Quarantine:
+      type: object
+      additionalProperties: false
+      required: [entry_count, entries, unreachable_servers]
+      properties:
+        entry_count: {type: integer, description: "Over all replicas; at most 200 are listed"}
+        entries: {type: array, items: {$ref: "#/components/schemas/QuarantineEntry"}}
+        unreachable_servers: {type: array, items: {type: string}}
+    QuarantineEntry:
+      type: object
+      additionalProperties: false
+      required: [database, shard_id, server, keys, first_lsn, cause]
+      properties:
+        database: {type: string}
+        shard_id: {type: integer}
+        server: {type: string}
+        keys: {type: string, description: "One key, or FIRST to LAST"}
+        first_lsn: {$ref: "#/components/schemas/Lsn"}
+        cause: {type: string}
+    Scrub:
+      type: object
+      additionalProperties: false
+      required: [workers, findings, unrepaired_count]
+      properties:
+        workers: {type: array, items: {$ref: "#/components/schemas/ScrubWorker"}}
+        findings: {type: array, items: {$ref: "#/components/schemas/Finding"}}
+        unrepaired_count: {type: integer}
+    ScrubWorker:
+      type: object
+      additionalProperties: false
+      required: [server, worker, is_running, pass_count, finish_unix_time_ms, verified_bytes,
+        error]
+      properties:
+        server: {type: string}
+        worker: {type: integer}
+        is_running: {type: boolean}
+        pass_count: {type: integer}
+        finish_unix_time_ms: {type: integer}
+        verified_bytes: {type: integer}
+        error: {type: [string, "null"]}
+    Finding:
+      type: object
+      additionalProperties: false
+      required: [server, worker, unix_time_ms, target, database_id, name, repaired_from, cause]
+      properties:
+        server: {type: string}
+        worker: {type: integer}
+        unix_time_ms: {type: integer}
+        target: {type: string}
+        database_id: {type: integer}
+        name: {type: string}
+        repaired_from: {type: [string, "null"]}
+        cause: {type: string}
+    NoInput:
+      type: object
+      additionalProperties: false
+      properties: {}
+    NewDatabase:
+      type: object
+      additionalProperties: false
+      required: [name, shard_count]
+      properties:
+        name: {type: string, description: "1 to 255 bytes without control characters"}
+        shard_count: {type: integer, minimum: 1, maximum: 1024}
+        stripe_size: {type: integer, minimum: 1, default: 2048}
+        retention_seconds: {type: integer, minimum: 0, default: 86400}
+    SplitInput:
+      type: object
+      additionalProperties: false
+      properties:
+        cut_hash: {type: string, description: "Hexadecimal; default the median of the load"}
+    MigrationInput:
+      type: object
+      additionalProperties: false
+      properties:
+        to: {type: string, description: "A shard server; default the least loaded"}
+    ScrubInput:
+      type: object
+      additionalProperties: false
+      properties:
+        database: {type: string, description: "Default all"}
+        rate_mib: {type: integer, minimum: 1, description: "MiB/s of each worker"}

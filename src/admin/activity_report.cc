@@ -1,0 +1,129 @@
+#include "admin/activity_report.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "admin/controller_directory.h"
+#include "admin/database_operations.h"
+
+namespace pagestore {
+namespace {
+
+constexpr Duration kStatusTimeout = 1s;
+
+struct ShardProgress {
+  uint64_t lag_bytes = 0;
+  uint64_t stored_bytes = 0;
+};
+
+struct DatabaseProgress {
+  std::optional<Lsn> commit_lsn;
+  std::map<ShardId, ShardProgress> shards;  // Those whose primary has answered.
+};
+
+// The log is asked first, so the time between the two requests cannot appear as lag.
+Task<DatabaseProgress> measure_progress(RpcEndpoint& endpoint, const DatabaseRoute& route) {
+  const LogMember* leader = route.find_log_leader();
+  if (leader == nullptr) co_return {};
+  const Result<LogStatus> log = co_await endpoint.call(
+      leader->location.address, GetLogStatusRequest{route.database_id}, kStatusTimeout);
+  if (!log) co_return {};
+  DatabaseProgress progress{log->commit_position.lsn};
+  std::vector<std::pair<ShardId, Future<Result<ShardStatus>>>> calls;
+  for (const ShardPlacement& shard : route.shards) {
+    calls.emplace_back(
+        shard.shard_id,
+        endpoint.call(shard.replicas.front().address,
+                      GetShardStatusRequest{route.database_id, shard.shard_id}, kStatusTimeout));
+  }
+  for (auto& [shard_id, call] : calls) {
+    const Result<ShardStatus> status = co_await call;
+    const ShardInfo* shard = log->map.find_shard(shard_id);
+    if (!status || shard == nullptr) continue;
+    const Lsn end_lsn = std::min(log->commit_position.lsn, shard->end_lsn);
+    progress.shards[shard_id] = {end_lsn - std::min(end_lsn, status->position.lsn),
+                                 status->stored_bytes};
+  }
+  co_return progress;
+}
+
+Json describe_shard_activity(const DatabaseActivity& database, const DatabaseProgress& progress,
+                             const ShardInfo& shard) {
+  const auto found = std::ranges::find(database.shards, shard.id, &ShardActivity::shard_id);
+  const ShardActivity activity = found != database.shards.end() ? *found : ShardActivity{};
+  const auto measured = progress.shards.find(shard.id);
+  const bool is_measured = measured != progress.shards.end();
+  Json document = describe_shard(database.route, shard);
+  document["reads_per_second"] = activity.reads_per_second;
+  document["ingested_bytes_per_second"] = activity.ingested_bytes_per_second;
+  document["lag_bytes"] = is_measured ? Json(measured->second.lag_bytes) : Json();
+  document["stored_bytes"] = is_measured ? Json(measured->second.stored_bytes) : Json();
+  return document;
+}
+
+Json describe_split(const SplitActivity& split) {
+  const auto left_id = static_cast<uint32_t>(split.left_id);
+  const char* outcome = split.cutover_lsn ? "committed" : "aborted";
+  return {{"database", split.database_name},
+          {"parent_id", split.parent_id},
+          {"child_ids", {left_id, left_id + 1}},
+          {"state", split.is_running ? "running" : outcome},
+          {"cutover_lsn", split.cutover_lsn ? Json(to_string(*split.cutover_lsn)) : Json()},
+          {"unix_time_ms", split.unix_time_ms}};
+}
+
+Json describe_controller(const ControllerState& controller) {
+  const bool is_up = controller.status && controller.status->node_name == controller.name;
+  return {{"name", controller.name},
+          {"address", controller.address},
+          {"is_up", is_up},
+          {"is_active", is_up && controller.status->is_active}};
+}
+
+}  // namespace
+
+Task<Result<Json>> describe_cluster(AdminSession session, MetadataStore& store) {
+  CO_ASSIGN_OR_RETURN(const ClusterActivity cluster,
+                      co_await session.client.call_controller(GetClusterActivityRequest{}));
+  CO_ASSIGN_OR_RETURN(const auto controllers, co_await list_controllers(store, session.endpoint));
+  Json document{{"database_count", cluster.database_count},
+                {"shard_count", cluster.shard_count},
+                {"controllers", Json::array()},
+                {"shard_servers", Json::array()},
+                {"splits", Json::array()}};
+  for (const ControllerState& controller : controllers) {
+    document["controllers"].push_back(describe_controller(controller));
+  }
+  for (const ServerActivity& server : cluster.servers) {
+    document["shard_servers"].push_back(
+        {{"name", server.name},
+         {"load_percent", server.load_percent},
+         {"reads_per_second", server.reads_per_second},
+         {"ingested_bytes_per_second", server.ingested_bytes_per_second}});
+  }
+  for (const SplitActivity& split : cluster.splits)
+    document["splits"].push_back(describe_split(split));
+  co_return document;
+}
+
+Task<Json> describe_activity(AdminSession session, DatabaseActivity activity, bool measures_idle) {
+  const DatabaseRoute& route = activity.route;
+  DatabaseProgress progress;
+  if (measures_idle || !activity.shards.empty()) {
+    progress = co_await measure_progress(session.endpoint, route);
+  }
+  Json shards = Json::array();
+  for (const ShardInfo& shard : route.map.shards) {
+    if (is_listed_shard(route, shard))
+      shards.push_back(describe_shard_activity(activity, progress, shard));
+  }
+  co_return Json{
+      {"name", route.name},
+      {"id", route.database_id},
+      {"commit_lsn", progress.commit_lsn ? Json(to_string(*progress.commit_lsn)) : Json()},
+      {"retention_lsn", to_string(route.retention_lsn)},
+      {"log_leader", route.log.leader_name},
+      {"shards", shards}};
+}
+
+}  // namespace pagestore

@@ -1,0 +1,159 @@
+#include "admin/database_operations.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/parse_number.h"
+#include "sharding/piece.h"
+
+namespace pagestore {
+namespace {
+
+constexpr Duration kStatusTimeout = 5s;
+
+Json list_member_names(const std::vector<LogMember>& members) {
+  Json names = Json::array();
+  for (const LogMember& member : members) names.push_back(member.location.node_name);
+  return names;
+}
+
+Json describe_replica(ShardId shard_id, const WorkerLocation& replica,
+                      const Result<ShardStatus>& status) {
+  Json row{{"id", shard_id}, {"server", replica.node_name}};
+  for (const char* key : {"replayed_lsn", "published_lsn", "stored_bytes", "read_count", "error"}) {
+    row[key] = nullptr;
+  }
+  if (!status) {
+    row["error"] = to_string(status.error());
+    return row;
+  }
+  row["replayed_lsn"] = to_string(status->position.lsn);
+  row["published_lsn"] = to_string(status->manifest.position.lsn);
+  row["stored_bytes"] = status->stored_bytes;
+  row["read_count"] = status->read_count;
+  row["piece_counts"] = Json::object();
+  for (size_t index = 0; index < status->piece_counts.size(); ++index) {
+    if (status->piece_counts[index] == 0) continue;
+    row["piece_counts"][to_string(static_cast<PieceKind>(index))] = status->piece_counts[index];
+  }
+  return row;
+}
+
+}  // namespace
+
+Json describe_database_summary(const DatabaseSummary& summary) {
+  return {{"name", summary.name},
+          {"id", summary.database_id},
+          {"shard_count", summary.active_shard_count},
+          {"stripe_size", summary.stripe_size_pages},
+          {"retention_seconds", summary.retention_seconds}};
+}
+
+Json describe_shard(const DatabaseRoute& route, const ShardInfo& shard) {
+  Json servers = Json::array();
+  Json hot_stripe;
+  if (const ShardPlacement* placement = route.find_placement(shard.id)) {
+    if (placement->hot_stripe_hash) hot_stripe = fmt::format("{:08x}", *placement->hot_stripe_hash);
+    for (const WorkerLocation& replica : placement->replicas) servers.push_back(replica.node_name);
+  }
+  const bool has_started = shard.state != ShardState::kStaged;
+  return {{"id", shard.id},
+          {"state", to_string(shard.state)},
+          {"hash_range", to_string(shard.range)},
+          {"start_lsn", has_started ? Json(to_string(shard.start_lsn)) : Json()},
+          {"end_lsn", shard.end_lsn != kMaxLsn ? Json(to_string(shard.end_lsn)) : Json()},
+          {"server", servers.empty() ? Json() : servers.front()},
+          {"replicas", servers},
+          {"hot_stripe", hot_stripe},
+          {"parent_id", shard.parent_id != ShardId::kNone ? Json(shard.parent_id) : Json()}};
+}
+
+bool is_listed_shard(const DatabaseRoute& route, const ShardInfo& shard) {
+  return shard.state != ShardState::kAborted && shard.end_lsn >= route.retention_lsn;
+}
+
+Result<StripeHash> parse_stripe_hash(std::string_view text) {
+  if (const auto hash = parse_number<StripeHash>(text, 16)) return *hash;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{:?} is not a hexadecimal number from 0 to ffffffff", text);
+}
+
+// The commit LSN and the map come from the log, which can be ahead of the controller.
+Task<Result<Json>> describe_database(Database& database) {
+  CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database.get_log_status());
+  const DatabaseRoute& route = database.get_route();
+  Json shards = Json::array();
+  for (const ShardInfo& shard : log.map.shards) {
+    if (is_listed_shard(route, shard)) shards.push_back(describe_shard(route, shard));
+  }
+  co_return Json{{"name", route.name},
+                 {"id", route.database_id},
+                 {"commit_lsn", to_string(log.commit_position.lsn)},
+                 {"retention_lsn", to_string(route.retention_lsn)},
+                 {"stripe_size", log.map.stripe_size_pages},
+                 {"map_version", log.map.version},
+                 {"log",
+                  {{"leader", route.log.leader_name},
+                   {"epoch", route.log.epoch},
+                   {"members", list_member_names(log.voters)},
+                   {"leaving_members", list_member_names(route.log.leaving_members)}}},
+                 {"shards", shards}};
+}
+
+Task<Json> describe_replicas(AdminSession session, DatabaseRoute route) {
+  std::vector<Future<Result<ShardStatus>>> statuses;
+  for (const ShardPlacement& placement : route.shards) {
+    for (const WorkerLocation& replica : placement.replicas) {
+      statuses.push_back(session.endpoint.call(
+          replica.address, GetShardStatusRequest{route.database_id, placement.shard_id},
+          kStatusTimeout));
+    }
+  }
+  Json rows = Json::array();
+  for (const ShardPlacement& placement : route.shards) {
+    for (const WorkerLocation& replica : placement.replicas) {
+      const Result<ShardStatus> status = co_await statuses[rows.size()];
+      rows.push_back(describe_replica(placement.shard_id, replica, status));
+    }
+  }
+  co_return Json{{"replicas", rows}};
+}
+
+Task<Result<Json>> delete_database(AdminSession session, DatabaseRoute route) {
+  CO_RETURN_IF_ERROR(
+      co_await session.client.call_controller(DeleteDatabaseRequest{route.database_id}));
+  co_return Json{{"name", route.name}, {"id", route.database_id}};
+}
+
+Task<Result<Json>> lease_lsn(AdminSession session, LeaseLsnRequest request) {
+  CO_RETURN_IF_ERROR(co_await session.client.call_controller(request));
+  co_return Json{{"lsn", to_string(request.lsn)}, {"duration_seconds", request.duration_seconds}};
+}
+
+Task<Result<Json>> split_shard(AdminSession session, SplitShardRequest request) {
+  CO_ASSIGN_OR_RETURN(const auto split, co_await session.client.split_shard(request));
+  Json children = Json::array();
+  for (const ShardId child_id : {split.left_id, split.right_id}) {
+    children.push_back(describe_shard(split.route, *split.route.map.find_shard(child_id)));
+  }
+  co_return Json{{"cutover_lsn", to_string(split.cutover_lsn)},
+                 {"parent_id", request.shard_id},
+                 {"children", children}};
+}
+
+Task<Result<Json>> migrate_shard(AdminSession session, DatabaseRoute route, ShardId shard_id,
+                                 std::string target_name) {
+  const ShardPlacement* placement = route.find_placement(shard_id);
+  if (placement == nullptr) {
+    co_return make_error(ErrorCode::kInvalidArgument, "database {:?} has no placed shard_id={}",
+                         route.name, shard_id);
+  }
+  const MigrateShardRequest request{route.database_id, shard_id,
+                                    placement->replicas.front().node_name, target_name};
+  if (request.source_node_name != target_name) {
+    CO_ASSIGN_OR_RETURN(route,
+                        co_await session.client.call_controller(request, kMaxShardOperationTime));
+  }
+  co_return describe_shard(route, *route.map.find_shard(shard_id));
+}
+
+}  // namespace pagestore

@@ -1,0 +1,27 @@
+// Operations on a database. Each result is the document that docs/openapi.yaml describes.
+#pragma once
+
+#include "admin/admin_session.h"
+#include "protocol/admin_messages.h"
+
+namespace pagestore {
+
+[[nodiscard]] Json describe_database_summary(const DatabaseSummary& summary);
+[[nodiscard]] Json describe_shard(const DatabaseRoute& route, const ShardInfo& shard);
+// Returns false for an aborted child, and for a parent that ends below the retention LSN.
+[[nodiscard]] bool is_listed_shard(const DatabaseRoute& route, const ShardInfo& shard);
+Result<StripeHash> parse_stripe_hash(std::string_view text);
+
+Task<Result<Json>> describe_database(Database& database);
+// Asks every replica of every shard. One that does not answer has an "error".
+Task<Json> describe_replicas(AdminSession session, DatabaseRoute route);
+Task<Result<Json>> delete_database(AdminSession session, DatabaseRoute route);
+Task<Result<Json>> lease_lsn(AdminSession session, LeaseLsnRequest request);
+
+// These return when the operation has finished.
+Task<Result<Json>> split_shard(AdminSession session, SplitShardRequest request);
+// An empty target_name lets the controller choose.
+Task<Result<Json>> migrate_shard(AdminSession session, DatabaseRoute route, ShardId shard_id,
+                                 std::string target_name);
+
+}  // namespace pagestore

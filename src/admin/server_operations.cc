@@ -1,0 +1,43 @@
+#include "admin/server_operations.h"
+
+#include <nlohmann/json.hpp>
+
+#include "metadata/records.h"
+
+namespace pagestore {
+
+uint64_t count_movable_replicas(const ServerSummary& server,
+                                const std::vector<ServerSummary>& all) {
+  const size_t target_count = std::ranges::count_if(all, [&](const ServerSummary& other) {
+    return other.role == server.role && !other.is_draining && !other.is_lost;
+  });
+  const bool lacks_target =
+      server.role == to_string(NodeRole::kLogServer) && target_count < kLogMemberCount;
+  return lacks_target ? server.leader_count : server.replica_count;
+}
+
+Json describe_server(const ServerSummary& server, const std::vector<ServerSummary>& all) {
+  return {{"name", server.name},
+          {"role", server.role},
+          {"zone", server.zone},
+          {"address", server.address},
+          {"worker_count", server.worker_count},
+          {"incarnation", server.incarnation},
+          {"is_up", server.is_up},
+          {"is_draining", server.is_draining},
+          {"is_lost", server.is_lost},
+          {"replica_count", server.replica_count},
+          {"leader_count", server.leader_count},
+          {"pending_move_count", server.is_draining ? count_movable_replicas(server, all) : 0}};
+}
+
+Task<Result<Json>> list_servers(AdminSession session) {
+  CO_ASSIGN_OR_RETURN(const auto summaries,
+                      co_await session.client.call_controller(ListServersRequest{}));
+  Json servers = Json::array();
+  for (const ServerSummary& server : summaries)
+    servers.push_back(describe_server(server, summaries));
+  co_return Json{{"nodes", servers}};
+}
+
+}  // namespace pagestore

@@ -1,0 +1,209 @@
+#include "controller/status_reporter.h"
+
+#include <algorithm>
+#include <cctype>
+#include <cmath>
+
+#include "base/metrics.h"
+
+namespace pagestore {
+namespace {
+
+constexpr size_t kMaxListedSplitCount = 20;  // Of running ones, and again of finished ones.
+
+struct ServerGauges {
+  explicit ServerGauges(NodeRole role) : role(role) {}
+
+  [[nodiscard]] Gauge& create_gauge(const char* state) const {
+    return get_gauge("controller_servers", "Servers by role and state",
+                     {{"role", to_string(role)}, {"state", state}});
+  }
+  void set_counts(const std::array<double, 4>& counts) const {
+    for (size_t index = 0; index < counts.size(); ++index) gauges[index]->Set(counts[index]);
+  }
+
+  NodeRole role;
+  // In the order of get_state_index.
+  std::array<Gauge*, 4> gauges{&create_gauge("lost"), &create_gauge("draining"),
+                               &create_gauge("up"), &create_gauge("down")};
+};
+
+const std::array kServerGauges{ServerGauges(NodeRole::kLogServer),
+                               ServerGauges(NodeRole::kShardServer)};
+Gauge& database_gauge = get_gauge("controller_databases", "Databases in the catalog");
+Gauge& shard_gauge = get_gauge("controller_shards", "Shards that have a placement");
+Gauge& split_gauge = get_gauge("controller_running_splits", "Splits that have not finished");
+
+size_t get_state_index(const ServerRecord& server, bool is_up) {
+  if (server.is_lost) return 0;
+  if (server.is_draining) return 1;
+  return is_up ? 2 : 3;
+}
+
+bool contains_text(std::string_view name, std::string_view text) {
+  const auto to_lower = [](unsigned char character) { return std::tolower(character); };
+  return text.empty() || !std::ranges::search(name, text, {}, to_lower, to_lower).empty();
+}
+
+}  // namespace
+
+StatusReporter::~StatusReporter() {
+  for (const ServerGauges& gauges : kServerGauges) gauges.set_counts({});
+  for (Gauge* gauge : {&database_gauge, &shard_gauge, &split_gauge}) gauge->Set(0);
+}
+
+void StatusReporter::on_database_change(const DatabaseRecord* previous,
+                                        const DatabaseRecord& current) {
+  const uint64_t unix_time_ms = context_.runtime.get_unix_time_ms();
+  if (current.split && !current.is_deleted) {
+    const StageSplit& stage = current.split->stage;
+    running_splits_.emplace(current.id, SplitActivity{.database_name = current.name,
+                                                      .parent_id = stage.parent_id,
+                                                      .left_id = stage.split_id,
+                                                      .unix_time_ms = unix_time_ms});
+    return;
+  }
+  if (previous == nullptr || !previous->split) return;
+  const auto entry = running_splits_.extract(current.id);
+  if (entry.empty() || current.is_deleted) return;
+  SplitActivity& split = finished_splits_.emplace_front(entry.mapped());
+  split.is_running = false;
+  split.unix_time_ms = unix_time_ms;
+  const ShardInfo* left = current.map.find_shard(split.left_id);
+  if (left != nullptr && left->state != ShardState::kAborted) split.cutover_lsn = left->start_lsn;
+  if (finished_splits_.size() > kMaxListedSplitCount) finished_splits_.pop_back();
+}
+
+void StatusReporter::update_gauges() const {
+  for (const ServerGauges& gauges : kServerGauges) {
+    std::array<double, 4> counts{};
+    for (const CatalogServer* server : context_.catalog.get_servers(gauges.role)) {
+      ++counts.at(
+          get_state_index(server->record, context_.monitor.is_up(server->record.node.name)));
+    }
+    gauges.set_counts(counts);
+  }
+  database_gauge.Set(static_cast<double>(context_.catalog.get_name_index().size()));
+  shard_gauge.Set(static_cast<double>(count_shards()));
+  split_gauge.Set(static_cast<double>(running_splits_.size()));
+}
+
+std::vector<DatabaseSummary> StatusReporter::list_databases(
+    const ListDatabasesRequest& request) const {
+  std::vector<DatabaseSummary> summaries;
+  for (const DatabaseId id : select_by_name(request)) {
+    const DatabaseRecord& database = *context_.catalog.find_database(id);
+    const auto active_count =
+        std::ranges::count(database.map.shards, ShardState::kActive, &ShardInfo::state);
+    summaries.push_back({database.id, database.name, static_cast<uint32_t>(active_count),
+                         database.map.stripe_size_pages, database.retention.window_seconds});
+  }
+  return summaries;
+}
+
+ClusterActivity StatusReporter::get_cluster_activity() const {
+  ClusterActivity cluster{context_.catalog.get_name_index().size(), count_shards()};
+  for (const WorkerId& worker : list_shard_workers()) {
+    if (worker.worker_index == 0) cluster.servers.push_back({worker.node_name});
+    ServerActivity& server = cluster.servers.back();
+    const auto percent = std::lround(100 * context_.monitor.get_load(worker));
+    server.load_percent = std::max(server.load_percent, static_cast<uint32_t>(percent));
+    for (const ShardActivity& shard : context_.monitor.get_activity(worker)) {
+      server.reads_per_second += shard.reads_per_second;
+      server.ingested_bytes_per_second += shard.ingested_bytes_per_second;
+    }
+  }
+  for (const auto& [id, split] : running_splits_) {
+    if (cluster.splits.size() < kMaxListedSplitCount) cluster.splits.push_back(split);
+  }
+  cluster.splits.insert(cluster.splits.end(), finished_splits_.begin(), finished_splits_.end());
+  return cluster;
+}
+
+Result<std::vector<DatabaseActivity>> StatusReporter::list_database_activity(
+    const ListDatabaseActivityRequest& request) const {
+  const ShardActivities activities = collect_shard_activities();
+  ListDatabasesRequest listing = request.listing;
+  listing.max_count = std::min(listing.max_count, kMaxActivityDatabaseCount);
+  std::vector<DatabaseId> ids{request.database_id};
+  if (request.database_id == DatabaseId::kNone) {
+    ids = request.sorts_by_load ? select_by_load(listing, activities) : select_by_name(listing);
+  }
+  std::vector<DatabaseActivity> databases;
+  for (const DatabaseId id : ids) {
+    DatabaseActivity& database = databases.emplace_back();
+    ASSIGN_OR_RETURN(database.route, context_.catalog.get_route(id));
+    for (auto entry = activities.lower_bound({id, ShardId::kNone});
+         entry != activities.end() && entry->first.first == id; ++entry) {
+      database.shards.push_back(entry->second);
+    }
+  }
+  return databases;
+}
+
+uint64_t StatusReporter::count_shards() const {
+  uint64_t count = 0;
+  for (const CatalogServer* server : context_.catalog.get_servers(NodeRole::kShardServer)) {
+    count += server->get_total_usage().leader_count;
+  }
+  return count;
+}
+
+std::vector<WorkerId> StatusReporter::list_shard_workers() const {
+  std::vector<WorkerId> workers;
+  for (const CatalogServer* server : context_.catalog.get_servers(NodeRole::kShardServer)) {
+    const NodeRecord& node = server->record.node;
+    for (uint32_t index = 0; index < node.worker_addresses.size(); ++index) {
+      workers.push_back({node.name, index});
+    }
+  }
+  return workers;
+}
+
+StatusReporter::ShardActivities StatusReporter::collect_shard_activities() const {
+  ShardActivities activities;
+  for (const WorkerId& worker : list_shard_workers()) {
+    for (const ShardActivity& replica : context_.monitor.get_activity(worker)) {
+      const auto [entry, is_first] =
+          activities.try_emplace({replica.database_id, replica.shard_id}, replica);
+      if (is_first) continue;
+      ShardActivity& shard = entry->second;
+      shard.reads_per_second += replica.reads_per_second;
+      shard.ingested_bytes_per_second =
+          std::max(shard.ingested_bytes_per_second, replica.ingested_bytes_per_second);
+    }
+  }
+  return activities;
+}
+
+std::vector<DatabaseId> StatusReporter::select_by_name(const ListDatabasesRequest& request) const {
+  const size_t max_count = std::min(request.max_count, kMaxListedDatabaseCount);
+  const Catalog::NameIndex& names = context_.catalog.get_name_index();
+  std::vector<DatabaseId> ids;
+  for (auto entry = names.upper_bound(request.after_name);
+       entry != names.end() && ids.size() < max_count; ++entry) {
+    if (contains_text(entry->first, request.search_text)) ids.push_back(entry->second);
+  }
+  return ids;
+}
+
+std::vector<DatabaseId> StatusReporter::select_by_load(const ListDatabasesRequest& request,
+                                                       const ShardActivities& activities) const {
+  std::vector<std::pair<double, DatabaseId>> loads;
+  for (const auto& [key, shard] : activities) {
+    if (loads.empty() || loads.back().second != key.first) loads.emplace_back(0, key.first);
+    loads.back().first +=
+        context_.options.compute_load(shard.reads_per_second, shard.ingested_bytes_per_second);
+  }
+  std::ranges::sort(loads, std::greater());
+  std::vector<DatabaseId> ids;
+  for (const auto& [load, id] : loads) {
+    if (ids.size() == request.max_count) break;
+    const DatabaseRecord* database = context_.catalog.find_database(id);
+    if (database != nullptr && contains_text(database->name, request.search_text))
+      ids.push_back(id);
+  }
+  return ids;
+}
+
+}  // namespace pagestore

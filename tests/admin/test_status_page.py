@@ -1,0 +1,175 @@
+"""The status page in headless Chromium. PAGESTORE_SCREENSHOT_DIRECTORY keeps screenshots."""
+
+import json
+import os
+import subprocess
+
+import pytest
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.by import By
+from selenium.webdriver.support.select import Select
+
+from tests.support.admin_api import HttpClient, create_token
+from tests.support.cluster import BUILD_DIRECTORY, wait_until
+
+MARKUP_NAME = "<img src=x onerror=alert(1)>&amp;#?/"
+
+
+@pytest.fixture
+def browser():
+    options = webdriver.ChromeOptions()
+    for argument in [
+        "headless",
+        "no-sandbox",
+        "disable-dev-shm-usage",
+        "no-proxy-server",
+        "window-size=1300,1300",
+        "host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+    ]:
+        options.add_argument(f"--{argument}")
+    options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
+    with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as driver:
+        yield driver
+
+
+def read_rows(browser, selector):
+    """Returns the texts of the cells of each row, read in one step because the page redraws."""
+    script = """return [...document.querySelectorAll(arguments[0] + " tbody tr")]
+        .map((row) => [...row.cells].map((cell) => cell.textContent))"""
+    return browser.execute_script(script, selector)
+
+
+def wait_for_row(browser, selector, predicate):
+    def find_row():
+        return next(filter(predicate, read_rows(browser, selector)), None)
+
+    return wait_until(find_row, f"{selector} has the expected row")
+
+
+def wait_for_names(browser, predicate):
+    def find_names():
+        names = [row[0] for row in read_rows(browser, "#databases")]
+        return names if names and predicate(names) else None
+
+    return wait_until(find_names, "the expected databases are listed")
+
+
+def click_link(browser, selector, text):
+    script = """[...document.querySelectorAll(arguments[0] + " a")]
+        .find((link) => link.textContent === arguments[1]).click()"""
+    browser.execute_script(script, selector, text)
+
+
+def save_screenshot(browser, name):
+    if directory := os.environ.get("PAGESTORE_SCREENSHOT_DIRECTORY"):
+        browser.save_screenshot(f"{directory}/{name}.png")
+
+
+def open_page(browser, client):
+    browser.get(f"http://{client.address}/#token={client.token}")
+
+
+def check_split(browser, cluster):
+    with cluster.hold_at_hook("hold.split.staged"):
+        split = cluster.start_command("shard", "split", "shop", "--shard=2")
+        wait_for_row(browser, "#splits", lambda row: row[:3] == ["shop", "2 → 5, 6", "running"])
+    cutover_lsn = json.loads(split.communicate()[0])["cutover_lsn"]
+    wait_for_row(browser, "#splits", lambda row: row[2:4] == ["committed", cutover_lsn])
+
+
+def check_drawn_ranges(browser):
+    script = """const bar = document.querySelector("#database .ranges").getBoundingClientRect();
+        return [...document.querySelectorAll("#database .range")].map((range) => {
+          const box = range.getBoundingClientRect();
+          return [(box.left - bar.left) / bar.width, (box.right - bar.left) / bar.width, box.top];
+        })"""
+    boxes = browser.execute_script(script)
+    rows = read_rows(browser, "#database section:last-child")
+    assert len(boxes) == len(rows) == 6
+    for (left, right, _), row in zip(boxes, rows, strict=True):
+        expected = [int(text, 16) / 2**32 for text in row[3].split("-")]
+        assert [left, right] == pytest.approx(expected, abs=0.005)
+    assert boxes[4][2] == boxes[5][2] > boxes[1][2]
+
+
+def test_page_shows_load_split_quarantine_and_failed_node(start_cluster, browser, write_workload):
+    cluster = start_cluster(
+        "--controllers=2", "--shard-servers=3", "--workers=1", "--memory-mib=512", has_hooks=True
+    )
+    cluster.run("database", "create", MARKUP_NAME, "--shards=16")
+    # From the start, while the visibility map still has bits to clear.
+    cluster.activate_hook("defect.router.drop_vm_clears")
+    cluster.start_command("bench", "--workload", write_workload(duration_seconds=600))
+    browser.get(cluster.run_json("cluster", "status-page")["url"])
+    row = wait_for_row(browser, "#databases", lambda row: row[0] == "shop" and row[3] != "0")
+    assert row[1] == "4" and row[5].endswith("B")
+    check_split(browser, cluster)
+
+    wait_until(lambda: cluster.run("audit", "shop", check=False).returncode == 1, "an audit fails")
+    wait_for_row(browser, "#quarantine", lambda row: row[0] == "shop" and ":vm:" in row[3])
+    cluster.kill_node("log-3")
+    wait_for_row(browser, "#nodes", lambda row: row[:3] == ["log-3", "log-server", "down"])
+    assert read_rows(browser, "#nodes")[0][0] == "log-3"
+    save_screenshot(browser, "overview")
+
+    click_link(browser, "#databases", "shop")
+    wait_for_row(browser, "#database", lambda row: row[0] == "2" and row[1].startswith("sealed"))
+    wait_for_row(browser, "#database", lambda row: "quarantine" in row[1])
+    check_drawn_ranges(browser)
+    save_screenshot(browser, "database")
+
+    click_link(browser, "#databases", MARKUP_NAME)
+    wait_for_row(browser, "#database", lambda row: row[0] == "16")
+    assert MARKUP_NAME in browser.execute_script(
+        "return document.querySelector('#database h2').textContent"
+    )
+    assert browser.find_elements(By.TAG_NAME, "img") == []
+    urls = browser.execute_script(
+        "return performance.getEntriesByType('resource').map((entry) => entry.name)"
+    )
+    assert {url.split("/")[2] for url in urls} == {browser.current_url.split("/")[2]}
+    assert browser.get_log("browser") == []
+
+
+def test_page_searches_and_pages_through_30000_databases(start_cluster, browser):
+    cluster = start_cluster("--controllers=1", "--shard-servers=2", "--memory-mib=2048")
+    command = [BUILD_DIRECTORY / "fleet_client", "create-databases", "30000"]
+    subprocess.run(command, check=True, env=cluster.environment)
+    names = [database["name"] for database in cluster.run_json("database", "list")["databases"]]
+    open_page(browser, HttpClient.connect(cluster))
+    wait_for_names(browser, lambda listed: listed == names[:25])
+    assert "30,000" in browser.find_element(By.ID, "totals").text
+    browser.find_element(By.ID, "next-page").click()
+    wait_for_names(browser, lambda listed: listed == names[25:50])
+    save_screenshot(browser, "fleet")
+    browser.find_element(By.ID, "previous-page").click()
+    wait_for_names(browser, lambda listed: listed == names[:25])
+    browser.find_element(By.ID, "search").send_keys("2999")
+    wait_for_names(browser, lambda listed: listed == [name for name in names if "2999" in name])
+    assert not browser.find_element(By.ID, "next-page").is_enabled()
+    Select(browser.find_element(By.ID, "order")).select_by_value("load")
+    wait_until(lambda: read_rows(browser, "#databases") == [], "idle databases are hidden")
+
+
+def test_page_of_a_standby_moves_and_reports_a_lost_controller(cluster, api, browser):
+    active_name = cluster.find_active_controller()
+    (standby_name,) = {"controller-1", "controller-2"} - {active_name}
+    open_page(browser, HttpClient.connect(cluster, standby_name))
+    wait_for_row(browser, "#nodes", lambda row: row[:3] == [standby_name, "controller", "standby"])
+    assert api.address in browser.current_url and "token" not in browser.current_url
+    cluster.kill_node(active_name)
+    wait_until(lambda: "Cannot update" in browser.find_element(By.ID, "error").text, "it says so")
+    cluster.find_active_controller()
+    cluster.start_node(active_name)
+    wait_for_row(browser, "#nodes", lambda row: row[:3] == [active_name, "controller", "standby"])
+
+
+def test_page_asks_for_a_token(cluster, api, browser):
+    browser.get(f"http://{api.address}/")
+    field = browser.find_element(By.ID, "token")
+    wait_until(field.is_displayed, "the form appears")
+    field.send_keys("invalid\n")
+    wait_until(browser.find_element(By.ID, "error").is_displayed, "the token is refused")
+    field.send_keys(create_token(cluster, "monitor") + "\n")
+    wait_for_row(browser, "#nodes", lambda row: row[0] == "shard-1")
