@@ -67,7 +67,7 @@ def main() -> None:
         tempfile.TemporaryDirectory(dir=options.directory, prefix="stripe-") as name,
         redirect_stdout(sys.stderr),
     ):
-        report = [run_case(Path(name), *case, options) for case in cases]
+        report = [run_case(Path(name), workload, size, options) for workload, size in cases]
     print(json.dumps(report))
 
 
