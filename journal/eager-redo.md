@@ -86,3 +86,7 @@ for each record, on the overloaded CPUs.
   every 64th entry, so their segments can be walked together. Every flush gains from it. No function of the
   decoder now has more than 2% of the profile, and I left it unchanged.
 - The reference replayer, which works in log order, took 680 ns: it waits for a cache miss on each page.
+- Later runs of the whole comparison gave 2.1 and 2.3 times stock recovery on the reserved CPUs, and 1.7 and
+  2.0 on the overloaded ones. Before the change, one run there gave 1.4.
+- `wal append` now reads 16 chunks in each job, not one, so that its reader does not wait for two wakeups after
+  every 256 KiB. The machine was too loaded to measure that.
