@@ -67,6 +67,7 @@ name a database get the token's ID written into them, and their handlers compare
 ## Found on the way
 
 - OpenSSL does not update AES-GCM keys by itself. At 700 MB/s, RFC 8446's limit for one key arrives within ten minutes.
-- cpp-httplib 0.11 reads a request line of any length, so the HTTP port has its own stream with limits.
+- cpp-httplib 0.11, which served the HTTP port then, has no limit on a request's total size or time. The port got a stream
+  with limits, and later another server.
 - A list element of 6 bytes decodes to about ten times as many, so a frame limit alone does not bound memory.
 - A first test of S3 over TLS passed no data to S3: the split of an empty database writes no object.

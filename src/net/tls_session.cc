@@ -143,8 +143,6 @@ bool TlsSession::encrypt(ByteSpan plaintext) {
   return SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &byte_count) == 1;
 }
 
-void TlsSession::shut_down() { SSL_shutdown(ssl_.get()); }
-
 // OpenSSL has no gathering write, so a record that spans segments is assembled first.
 bool TlsSession::encrypt_segments(std::span<const iovec> segments) {
   std::array<uint8_t, kRecordBytes> record;

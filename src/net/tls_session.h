@@ -21,7 +21,6 @@ class TlsSession {
   // The server's certificate must be valid for host, a DNS name or an IP address.
   Status start_client(SSL_CTX& context, const std::string& host);
   [[nodiscard]] bool is_started() const { return ssl_ != nullptr; }
-  [[nodiscard]] const SSL* get_ssl() const { return ssl_.get(); }
   // Consumes the input, and returns true if the handshake has finished. A certificate that is not
   // trusted gives kUnauthenticated.
   Result<bool> continue_handshake();
@@ -36,8 +35,6 @@ class TlsSession {
 
   // Adds records to the output. Returns false if the session has failed.
   [[nodiscard]] bool encrypt(ByteSpan plaintext);
-  // Adds the record that ends the stream. Frames need none, because they carry their lengths.
-  void shut_down();
   // Returns true if the kernel has accepted all of the output, and otherwise sets errno.
   [[nodiscard]] bool send_output(int descriptor);
   // Like a non-blocking writev. After EAGAIN, the next call's segments must start with the same
