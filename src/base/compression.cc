@@ -21,7 +21,8 @@ struct Frame {
 // Returns the size of the compressed bytes, or 0 if they do not fit into output.
 size_t compress_bytes(Compression compression, ByteSpan content, MutableByteSpan output) {
   if (compression == Compression::kLz4) {
-    return LZ4_compress_default(to_text(content).data(), reinterpret_cast<char*>(output.data()),
+    return LZ4_compress_default(reinterpret_cast<const char*>(content.data()),
+                                reinterpret_cast<char*>(output.data()),
                                 static_cast<int>(content.size()), static_cast<int>(output.size()));
   }
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
@@ -39,9 +40,9 @@ bool decompress_frame(const Frame& frame, uint8_t* output) {
   }
   if (frame.compression == Compression::kLz4) {
     const auto content_bytes = static_cast<int>(frame.content_bytes);
-    return LZ4_decompress_safe(to_text(frame.stored).data(), reinterpret_cast<char*>(output),
-                               static_cast<int>(frame.stored.size()),
-                               content_bytes) == content_bytes;
+    return LZ4_decompress_safe(
+               reinterpret_cast<const char*>(frame.stored.data()), reinterpret_cast<char*>(output),
+               static_cast<int>(frame.stored.size()), content_bytes) == content_bytes;
   }
   thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
                                                                                   ZSTD_freeDCtx);

@@ -29,6 +29,23 @@ class ScopedIncrement {
   Count& count_;
 };
 
+// Frees the cached index of a replaced layer, which would otherwise stay until the cache is full.
+Task<> erase_cached_index(StorageContext& context, LayerPtr layer) {
+  constexpr size_t kLeavesBetweenYields = 64;
+  for (size_t index = 0; index < layer->info.files.size(); ++index) {
+    const IndexCacheKey root_key{layer->files[index]->get_id(),
+                                 layer->info.files[index].root.offset};
+    const IndexBlockPtr* const cached = context.index_cache.peek(root_key);
+    if (cached == nullptr) continue;
+    const IndexBlockPtr root = *cached;
+    context.index_cache.erase(root_key);
+    for (size_t leaf_count = 0; const IndexEntry& leaf : root->get_entries()) {
+      if (leaf_count++ % kLeavesBetweenYields == 0) co_await yield_to_io(context.runtime);
+      context.index_cache.erase({root_key.file_id, leaf.block.offset});
+    }
+  }
+}
+
 }  // namespace
 
 const std::array<Maintenance::Activity, Maintenance::kActivityCount> Maintenance::kActivities{{
@@ -363,6 +380,11 @@ Task<Status> Maintenance::compact_layers(std::vector<StoredLayerEntry> inputs, u
                 [&](const MaterializedCopy& copy) { return copy.copy_lsn < layers.oldest_lsn; });
   state_.set_layers(std::move(layers));
   ++state_.layers_version;
+  for (const StoredLayerEntry& input : inputs) {
+    // Another shard of the worker can still use a layer from before a split.
+    if (input.layer->info.range != state_.identity.range) continue;
+    tasks_.spawn(erase_cached_index(state_.context, input.layer));
+  }
   co_return {};
 }
 
