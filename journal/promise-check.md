@@ -144,5 +144,5 @@ The second model reviewed these four replacements; commit 0c9debe has its additi
   faults of round 3. A server then refuses them, but splits and replay slow down: up to 217 s for a split in round 3.
 - A shard server exceeds a memory budget of 256 MiB: commonly twice, and in round 13 the three servers
   that restarted with empty disks, each beside one other server, peaked at 1.4 to 2.1 GB. After
-  the load they had 0.15 to 0.18 GB allocated and 0.9 to 1.3 GB resident. The cause is not known.
+  the load they had 0.15 to 0.18 GB allocated and 0.9 to 1.3 GB resident. [memory-budget.md](memory-budget.md) has the cause.
 - A server that returns gets no shards back, so after many faults one or two servers hold them all.

@@ -39,6 +39,18 @@ struct Settings {
 
 PageKey make_key(uint32_t block) { return {{{1663, 5}, 16384}, Fork::kMain, block}; }
 
+// Like the generator's rows, it has random bytes, text and blanks in equal parts.
+Buffer make_full_page() {
+  constexpr size_t kPartBytes = 80;
+  std::mt19937 random;
+  Page page = make_page(1, kContentOffset);
+  for (size_t offset = kPartBytes; offset < kPageSize; ++offset) {
+    const std::array<uint64_t, 3> choices{random(), 'a' + random() % 16, ' '};
+    page[offset] = static_cast<uint8_t>(choices[offset / kPartBytes % choices.size()]);
+  }
+  return Buffer::copy_from(page);
+}
+
 double get_thread_seconds() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
@@ -204,10 +216,10 @@ class Benchmark final : ShardStoreHost {
 
   Task<Status> import_pages() {
     const TimePoint start_time = runtime_.get_time();
-    const OwnedPiece page = make_imported_page(make_key(0), 1);
+    const Buffer page = make_full_page();
     PieceWriter writer;
     for (uint32_t block = 0; block < settings_.page_count; ++block) {
-      writer.append({page.kind, make_key(block), kImportLsn, std::nullopt, page.payload});
+      writer.append({PieceKind::kImportedPage, make_key(block), kImportLsn, std::nullopt, page});
       if (writer.get_byte_count() < kMiB) continue;
       CO_RETURN_IF_ERROR(ingest({}, writer.take_bytes()));
       co_await yield_to_io(runtime_);
@@ -368,6 +380,8 @@ int main(int argc, char** argv) {
   app.add_option("--image-delta-count", options.image_delta_count);
   app.add_option("--compaction-fanout", options.compaction_fanout);
   app.add_option("--target-block-bytes", options.target_block_bytes);
+  app.add_option("--layer-compression", options.layer_compression, "0: none, 1: LZ4, 2: zstd")
+      ->check(CLI::Range(0, 2));
   app.add_option("--direct-io", options.uses_direct_io);
   CLI11_PARSE(app, argc, argv);
   const pagestore::Status status = pagestore::storage::run_benchmark(std::move(settings));
