@@ -115,6 +115,6 @@ fewer bytes: compressed layers and archive, or no local copy when the object sto
 
 ## Not built
 
-Compressed layers. Later entries compare [pushed FSM values](fsm-values.md), [eager redo](eager-redo.md) and
+Later entries compare [compressed layers](layer-compression.md), [pushed FSM values](fsm-values.md), [eager redo](eager-redo.md) and
 [stripe sizes](stripe-size.md). At 240 MB/s the
 disk had 1.3 GB/s of writes and up to 22% I/O wait, and the log reached 178 MB/s.
