@@ -32,7 +32,7 @@ std::string format_object(Writer write_object) {
   const OpenSslPtr<BIO> output(BIO_new(BIO_s_mem()));
   CHECK(output != nullptr && write_object(output.get()) == 1, "{}", take_openssl_error());
   char* text = nullptr;
-  const size_t byte_count = BIO_get_mem_data(output.get(), static_cast<void*>(&text));
+  const size_t byte_count = BIO_ctrl(output.get(), BIO_CTRL_INFO, 0, static_cast<void*>(&text));
   return {text, byte_count};
 }
 
