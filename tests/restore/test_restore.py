@@ -436,6 +436,7 @@ def test_secrets_of_the_backup_stay_out_of_the_store(
 
     directory = scratch_directory / "restored"
     with restore_to_lsn(database, recording.get_consistent_lsn(), directory) as restored:
+        restored.start()
         assert restored.run_sql("SHOW ssl") == "off"
         files = [path for path in restored.data_directory.iterdir() if path.is_file()]
         assert "server.crt" in [path.name for path in files]
