@@ -64,15 +64,21 @@ of 9.6 MB/s, and lag and latency mean nothing. No read was wrong or failed.
 | 768 MiB | 1.34 | 1.95 | 511, rising to 945 | 166 to 444 | 1,456 to 1,464, of 1,536 |
 | 768 MiB, retention paced | 1.03 | 1.79 | 448, rising to 1,102 | 159, rising to 773 | 1,421 to 1,526 |
 
-**Retention is limited by the free space map, not by compaction.** Each step images every changed FSM page
+**Retention appears to be limited by the free space map, not by compaction.** Each step images every changed FSM page
 at an LSN that is a whole window old. The heap owners answer from their [index of updates](fsm-values.md)
 if it reaches back that far, and otherwise replay each heap page: 4% of the lookups in the first row, 16% in
 the second. A step that takes long leaves the next one further behind the index. Before that index
 existed, and in a later run at 25% and a load average of up to 260, retention nearly stopped and reads timed
 out.
 
+**No run at 25% was flat**: in all four with the default fanout, at a load average above 100, the archive
+started to grow after 60 to 110 s. I guessed that the index was too small, but the last run had 8,192 MiB,
+and still 15% of its lookups were replayed and a step timed out. The index is maintained on low-priority
+threads, which that load starves, and several runs had failovers. I have not separated these causes from a
+defect; that needs an idle machine.
+
 I tried to give these images the pacing of background reads, to protect other reads. Its many small round
 trips made retention slower still (third row), so it was not committed.
 
 The index leaves of replaced layers stayed cached until the cache was full, so memory kept growing for a
-long time. A compaction now erases those of its inputs. That came after these runs.
+long time. A compaction now erases those of its inputs. That came after the runs in the table.
