@@ -130,13 +130,7 @@ def test_database_with_released_log_survives_two_recoveries(start_small_cluster)
             cluster.erase_disk(name)
         assert cluster.run_json("metadata", "recover")["generation"] == generation
         assert export_pages(cluster, "db", end_lsn, f"after-{generation}") == expected_pages
-        wait_until(
-            lambda: (
-                not cluster.show_database("db")["log"]["leaving_members"]
-                and cluster.show_database("db")["log"]["members"][2:] == [f"log-{generation}"]
-            ),  # noqa: B023
-            "the erased log server is a voter again",
-        )
+        cluster.run("node", "wait", f"log-{generation}")
 
 
 def test_lost_manifests_of_a_released_log_come_from_the_backup(start_small_cluster):
