@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "controller/active_controller.h"
+#include "net/rpc_handlers.h"
 
 namespace pagestore {
 namespace {
@@ -32,15 +33,10 @@ class ElectedController final : public Controller {
                      ListDatabasesRequest, ListServersRequest, ChangeServerRequest,
                      MigrateShardRequest>();
     forward_requests<GetClusterActivityRequest, ListDatabaseActivityRequest>();
-    request_types_.push_back(GetControllerStatusRequest::kType);
-    context_.endpoint.handle_request<GetControllerStatusRequest>(
+    handlers_.handle_request<GetControllerStatusRequest>(
         tasks_,
         [this](auto /*request*/, const RpcChannelPtr& /*channel*/) { return get_status(); });
     tasks_.spawn(run_terms());
-  }
-
-  ~ElectedController() override {
-    for (const uint16_t type : request_types_) context_.endpoint.remove_handler(type);
   }
 
   [[nodiscard]] bool is_active() const override { return active_ && active_->is_serving(); }
@@ -51,8 +47,7 @@ class ElectedController final : public Controller {
     const auto handler = [this](auto request, const RpcChannelPtr& /*channel*/) {
       return this->forward_request(std::move(request));
     };
-    (context_.endpoint.handle_request<Requests>(tasks_, handler), ...);
-    (request_types_.push_back(Requests::kType), ...);
+    (handlers_.handle_request<Requests>(tasks_, handler), ...);
   }
 
   template <typename Request, typename Response = typename Request::Response>
@@ -94,7 +89,7 @@ class ElectedController final : public Controller {
 
   WorkerContext& context_;
   ControllerOptions options_;
-  std::vector<uint16_t> request_types_;
+  RpcHandlers handlers_{context_.endpoint};
   std::unique_ptr<ActiveController> active_;
   TaskGroup tasks_;
 };

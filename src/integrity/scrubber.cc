@@ -19,13 +19,13 @@ constexpr int kFirstDelayDivisor = 24;
 Scrubber::Scrubber(Scheduler& scheduler, RpcEndpoint& endpoint, uint64_t incarnation,
                    FindingLog& findings, ScrubOptions options, Pass pass)
     : scheduler_(scheduler),
-      endpoint_(endpoint),
+      handlers_(endpoint),
       findings_(findings),
       options_(options),
       pass_(std::move(pass)),
       report_{.incarnation = incarnation} {
   CHECK(options.mib_per_second > 0);
-  endpoint_.handle_request<ScrubRequest>(
+  handlers_.handle_request<ScrubRequest>(
       tasks_, [this](ScrubRequest request, const RpcChannelPtr& /*channel*/) {
         return answer_request(request);
       });

@@ -3,6 +3,7 @@
 #include "integrity/finding_log.h"
 #include "integrity/scrub_options.h"
 #include "integrity/scrub_pacer.h"
+#include "net/rpc_handlers.h"
 
 namespace pagestore {
 
@@ -16,7 +17,6 @@ class Scrubber {
 
   Scrubber(Scheduler& scheduler, RpcEndpoint& endpoint, uint64_t incarnation, FindingLog& findings,
            ScrubOptions options, Pass pass);
-  ~Scrubber() { endpoint_.remove_handler(ScrubRequest::kType); }
 
  private:
   Task<Result<ScrubReport>> answer_request(ScrubRequest request);
@@ -25,7 +25,7 @@ class Scrubber {
   Task<> run_requested_passes();
 
   Scheduler& scheduler_;
-  RpcEndpoint& endpoint_;
+  RpcHandlers handlers_;
   FindingLog& findings_;
   const ScrubOptions options_;
   Pass pass_;

@@ -32,32 +32,25 @@ Status check_subscription(const SubscribeRequest& request, const LogStatus* stat
 
 StreamServer::StreamServer(Scheduler& scheduler, RpcEndpoint& endpoint, LogSource& source,
                            StreamOptions options)
-    : scheduler_(scheduler), endpoint_(endpoint), source_(source), options_(options) {
-  endpoint.handle_request<SubscribeRequest>(tasks_,
-                                            std::bind_front(&StreamServer::subscribe, this));
-  endpoint.handle_request<WatchLogsRequest>(tasks_,
-                                            std::bind_front(&StreamServer::watch_logs, this));
-  endpoint.handle_request<ProbeStreamRequest>(tasks_, answer_probe);
-  endpoint.handle_notification<Unsubscribe>(
+    : scheduler_(scheduler), handlers_(endpoint), source_(source), options_(options) {
+  handlers_.handle_request<SubscribeRequest>(tasks_,
+                                             std::bind_front(&StreamServer::subscribe, this));
+  handlers_.handle_request<WatchLogsRequest>(tasks_,
+                                             std::bind_front(&StreamServer::watch_logs, this));
+  handlers_.handle_request<ProbeStreamRequest>(tasks_, answer_probe);
+  handlers_.handle_notification<Unsubscribe>(
       [this](const Unsubscribe& request, const RpcChannelPtr& channel) {
         if (DatabaseStreams* streams = find_streams(request.database_id)) {
           streams->unsubscribe(*channel, request.shard_id, request.is_temporary);
           if (!streams->has_subscribers()) databases_.erase(request.database_id);
         }
       });
-  endpoint.handle_notification<StreamProgress>(
+  handlers_.handle_notification<StreamProgress>(
       [this](const StreamProgress& report, const RpcChannelPtr& channel) {
         if (DatabaseStreams* streams = find_streams(report.database_id)) {
           streams->apply_progress(*channel, report);
         }
       });
-}
-
-StreamServer::~StreamServer() {
-  for (const uint16_t type : {SubscribeRequest::kType, ProbeStreamRequest::kType,
-                              Unsubscribe::kType, StreamProgress::kType, WatchLogsRequest::kType}) {
-    endpoint_.remove_handler(type);
-  }
 }
 
 DatabaseStreams* StreamServer::find_streams(DatabaseId database_id) {

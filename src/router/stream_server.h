@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "log/log_source.h"
+#include "net/rpc_handlers.h"
 #include "router/database_streams.h"
 
 namespace pagestore {
@@ -16,7 +17,6 @@ class StreamServer : public LogObserver {
  public:
   StreamServer(Scheduler& scheduler, RpcEndpoint& endpoint, LogSource& source,
                StreamOptions options = {});
-  ~StreamServer() override;
 
   void on_append(DatabaseId database_id, const LogEntryPtr& entry) override;
   void on_commit(DatabaseId database_id, const std::vector<LogEntryPtr>& entries) override;
@@ -33,7 +33,7 @@ class StreamServer : public LogObserver {
   [[nodiscard]] DatabaseStreams* find_streams(DatabaseId database_id);
 
   Scheduler& scheduler_;
-  RpcEndpoint& endpoint_;
+  RpcHandlers handlers_;
   LogSource& source_;
   const StreamOptions options_;
   absl::btree_map<DatabaseId, std::unique_ptr<DatabaseStreams>> databases_;

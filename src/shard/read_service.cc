@@ -125,23 +125,15 @@ ReadService::ReadService(const WorkerContext& context, ShardReplicaTable& replic
       reply_limiter_(context.runtime, kMaxReplyBytesPerConnection),
       is_short_of_memory_(is_short_of_memory) {
   const auto handle_keys = [&]<typename Request>(std::type_identity<Request>) {
-    context.endpoint.handle_request<Request>(
-        tasks_, std::bind_front(&ReadService::read_keys<Request>, this));
+    handlers_.handle_request<Request>(tasks_,
+                                      std::bind_front(&ReadService::read_keys<Request>, this));
   };
   handle_keys(std::type_identity<GetPagesRequest>());
   handle_keys(std::type_identity<GetSizesRequest>());
   handle_keys(std::type_identity<GetFsmUpdatesRequest>());
   handle_keys(std::type_identity<ExplainRequest>());
-  context.endpoint.handle_request<ListForksRequest>(
-      tasks_, std::bind_front(&ReadService::list_forks, this));
-}
-
-ReadService::~ReadService() {
-  for (const uint16_t type :
-       {GetPagesRequest::kType, GetSizesRequest::kType, GetFsmUpdatesRequest::kType,
-        ExplainRequest::kType, ListForksRequest::kType}) {
-    context_.endpoint.remove_handler(type);
-  }
+  handlers_.handle_request<ListForksRequest>(tasks_,
+                                             std::bind_front(&ReadService::list_forks, this));
 }
 
 std::optional<Refusal> ReadService::check_ownership(const ShardReplica& replica,

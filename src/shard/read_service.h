@@ -1,5 +1,6 @@
 #pragma once
 
+#include "net/rpc_handlers.h"
 #include "shard/replica_table.h"
 #include "shard/reply_limiter.h"
 
@@ -11,7 +12,6 @@ class ReadService {
  public:
   ReadService(const WorkerContext& context, ShardReplicaTable& replicas,
               bool (*is_short_of_memory)());
-  ~ReadService();
 
  private:
   // A replica that may answer a request, or the reason why it refuses.
@@ -33,6 +33,7 @@ class ReadService {
   const bool serves_above_cutover_;
   ReplyLimiter reply_limiter_;
   bool (*is_short_of_memory_)();
+  RpcHandlers handlers_{context_.endpoint};
   TaskGroup tasks_;
 };
 

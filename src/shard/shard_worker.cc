@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "integrity/scrubber.h"
+#include "net/rpc_handlers.h"
 #include "protocol/controller_messages.h"
 #include "shard/activity_meter.h"
 #include "shard/idle_shard_manager.h"
@@ -49,15 +50,10 @@ class DefaultShardWorker : public ShardWorker {
     tasks_.spawn(load_routes());
   }
 
-  ~DefaultShardWorker() override {
-    for (const uint16_t type : handled_types_) context_.endpoint.remove_handler(type);
-  }
-
  private:
   template <typename Request, typename Method>
   void handle_request(Method method) {
-    handled_types_.push_back(Request::kType);
-    context_.endpoint.handle_request<Request>(
+    handlers_.handle_request<Request>(
         tasks_, [this, method](Request request, const RpcChannelPtr& /*channel*/) {
           return (this->*method)(std::move(request));
         });
@@ -65,8 +61,7 @@ class DefaultShardWorker : public ShardWorker {
 
   template <typename Notification, typename Method>
   void handle_notification(Method method) {
-    handled_types_.push_back(Notification::kType);
-    context_.endpoint.handle_notification<Notification>(std::bind_front(method, this));
+    handlers_.handle_notification<Notification>(std::bind_front(method, this));
   }
 
   Task<> load_routes() {
@@ -249,7 +244,7 @@ class DefaultShardWorker : public ShardWorker {
   audit::BackgroundAuditor auditor_;
   Scrubber scrubber_;
   ActivityMeter activity_meter_;
-  std::vector<uint16_t> handled_types_;
+  RpcHandlers handlers_{context_.endpoint};
   bool has_loaded_routes_ = false;
   TaskGroup tasks_;
 };
