@@ -65,6 +65,7 @@ on it, and the recovery runs.
 | 425 seeds | 80 | 21 | A node with an empty disk created a new cluster in the empty etcd, and was bound to it for good. A node that registered just before the recovery began served afterwards without a record. Clients were also told that their database was deleted, which ended when a controller could no longer take a term during a recovery |
 | 1,200 seeds | 254 | 2 | The checker assumed that the retention LSN never falls, so that a granted lease condemns earlier refusals. A backup can be one step behind. A lease after a recovery now covers only later reads |
 | 450 seeds, from 700 | 95 | 0 | |
+| 1,400 further runs, on later commits | 282 | 0 | |
 
 With the check of the history disabled (`defect.metadata.accept_any_history`), the second seed fails on
 an overwritten object.
