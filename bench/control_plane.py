@@ -40,10 +40,11 @@ class ControlPlaneBenchmark:
         self.etcd = cluster.get_node("etcd-1")
 
     def start_servers(self, server_count: int) -> None:
+        template = self.cluster.get_node("shard-1")
         for index in range(server_count):
             zone = ZONES[index % len(ZONES)]
             name = f"{zone}-{index}"
-            self.servers[name] = self.cluster.start_extra_node("shard-1", name, f"--zone={zone}")
+            self.servers[name] = self.cluster.start_extra_node(template, name, f"--zone={zone}")
         self.wait_until_up(server_count + 1)
 
     def wait_until_up(self, server_count: int) -> None:

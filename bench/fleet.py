@@ -184,7 +184,7 @@ def main() -> int:
         cluster.start(
             f"--shard-servers={max(2, round(50 * arguments.scale))}",
             "--workers=1",
-            "--memory-mib=512",
+            "--memory-mib=256",
             "--shard-server-options=busy-poll-us=0",
         )
         shard_servers = cluster.list_nodes("shard-server")

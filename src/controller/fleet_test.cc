@@ -142,10 +142,5 @@ class FleetTest : public ClusterFixture {
 
 TEST_F(FleetTest, WorkIsBatchedAndBalancedAndIdleDatabasesCauseNone) { run_fleet(2000, 9, 50); }
 
-// Prints the figures of docs/capacity.md. Run it with --gtest_also_run_disabled_tests.
-TEST_F(FleetTest, DISABLED_ThirtyThousandDatabasesOnOneThousandServers) {
-  run_fleet(30'000, 30, 1000);
-}
-
 }  // namespace
 }  // namespace pagestore

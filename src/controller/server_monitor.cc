@@ -17,6 +17,8 @@ constexpr int kCommonDelayFactor = 5;
 // stalls each leader in turn, such as a 100 MB record, is repeated without end.
 constexpr Duration kSlowPeriod = 10s;
 constexpr Duration kMaxStopDuration = 10s;
+constexpr int64_t kServersPerSlowdownStep = 250;
+constexpr int64_t kMaxSlowdown = 4;
 
 }  // namespace
 
@@ -58,11 +60,18 @@ void ServerMonitor::expect_stop(const std::string& node_name) {
   update_health(server);
 }
 
+int64_t ServerMonitor::get_slowdown(const ServerState& server) const {
+  if (server.node.role != NodeRole::kShardServer) return 1;
+  return std::clamp<int64_t>(std::ssize(servers_) / kServersPerSlowdownStep, 1, kMaxSlowdown);
+}
+
 Task<> ServerMonitor::run_pings(ServerState& server, uint32_t worker_index) {
   const auto worker_count = static_cast<int64_t>(server.workers.size());
-  const Duration period = std::min(options_.ping_interval * worker_count, kMaxWorkerPingPeriod);
-  const Duration phase = period * worker_index / worker_count;
-  Backoff backoff(runtime_, 10ms, period);
+  const auto get_period = [&] {
+    return std::min(options_.ping_interval * worker_count * get_slowdown(server),
+                    kMaxWorkerPingPeriod);
+  };
+  Backoff backoff(runtime_, 10ms, get_period());
   while (true) {
     co_await ping_worker(server, worker_index);
     update_health(server);
@@ -71,6 +80,8 @@ Task<> ServerMonitor::run_pings(ServerState& server, uint32_t worker_index) {
       continue;
     }
     backoff.reset();
+    const Duration period = get_period();
+    const Duration phase = period * worker_index / worker_count;
     const Duration now = runtime_.get_time().time_since_epoch();
     co_await sleep_for(runtime_, period - (now + phase) % period);
   }
@@ -89,7 +100,8 @@ Task<> ServerMonitor::ping_worker(ServerState& server, uint32_t worker_index) {
   WorkerState& worker = server.workers[worker_index];
   if (!response && response.error().code == ErrorCode::kTimeout) {
     // After a pause of this process the timer can fire although the reply has arrived.
-    if (worker.silence >= kPingTimeout * 3 / 4) worker.outcome = PingOutcome::kTimeout;
+    if (worker.silence * get_slowdown(server) >= kPingTimeout * 3 / 4)
+      worker.outcome = PingOutcome::kTimeout;
     co_return;
   }
   if (const Duration silence = server.get_silence();
@@ -130,7 +142,7 @@ void ServerMonitor::advance_time(Duration elapsed) {
   for (auto& [name, server] : servers_) {
     server.time_in_state += elapsed;
     server.slow_period_remainder = std::max(server.slow_period_remainder - elapsed, Duration());
-    for (WorkerState& worker : server.workers) worker.silence += elapsed;
+    for (WorkerState& worker : server.workers) worker.silence += elapsed / get_slowdown(server);
     const Duration silence = server.get_silence();
     if (silence < kIsolationTimeout) is_isolated_ = false;
     if (server.health > ServerHealth::kUnknown) continue;

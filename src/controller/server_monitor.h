@@ -80,6 +80,9 @@ class ServerMonitor {
     [[nodiscard]] Duration get_silence() const;
   };
 
+  // Returns the factor by which a shard server's pings are rarer, and its silence counts less, in a
+  // fleet of 500 servers or more.
+  [[nodiscard]] int64_t get_slowdown(const ServerState& server) const;
   Task<> run_ticks();
   Task<> run_pings(ServerState& server, uint32_t worker_index);
   Task<> ping_worker(ServerState& server, uint32_t worker_index);

@@ -50,7 +50,9 @@ Task<> WorkerThread::record_heartbeats(Runtime& runtime) {
 Status WorkerThread::run(const Address& listen_address) {
   pthread_setname_np(pthread_self(), fmt::format("worker-{}", worker_index_).c_str());
   ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(options_.credentials));
-  runtime->set_busy_poll_duration(std::chrono::microseconds(options_.busy_poll_us));
+  if (options_.role != NodeRole::kController) {
+    runtime->set_busy_poll_duration(std::chrono::microseconds(options_.busy_poll_us));
+  }
   ASSIGN_OR_RETURN(const auto metadata_store, open_etcd_store(*runtime, options_.etcd_endpoints));
   ASSIGN_OR_RETURN(const auto object_store,
                    open_object_store(*runtime, options_.object_store_location));

@@ -9,6 +9,7 @@ constexpr uint64_t kSmallShardBytes = 16 * kMiB;
 constexpr uint64_t kMaxTimeoutFactor = 16;
 constexpr int kSweepsPerTimeout = 8;
 constexpr size_t kReplicasPerYield = 64;
+constexpr size_t kRoutesPerYield = 256;
 constexpr size_t kMaxItemsPerRequest = 64;
 constexpr Duration kWatchTimeout = 5s;
 // Each flush syncs two objects. Thousands at once would delay the other users of the disk.
@@ -46,6 +47,7 @@ Task<> IdleShardManager::run_sweeps() {
   while (true) {
     co_await sleep_for(runtime, idle_timeout_ / kSweepsPerTimeout);
     if (std::exchange(has_closed_replica_, false)) co_await context_.engine.evict_closed_stores();
+    while (replicas_.pack_idle_routes(kRoutesPerYield)) co_await yield_to_io(runtime);
     auto entry = open_replicas.begin();
     for (size_t count = 1; entry != open_replicas.end(); ++count) {
       const ReplicaKey key = entry->first;

@@ -73,6 +73,7 @@ Result<ShardReplicaTable::ReplicaPtr> ShardReplicaTable::get_replica(DatabaseId 
 
 const ShardReplicaTable::ReplicaPtr& ShardReplicaTable::open_replica(const ReplicaKey& key,
                                                                      ManifestPointer pointer) {
+  CHECK(find_database(key.first) != nullptr);
   auto replica = std::make_shared<ShardReplica>(context_, databases_.at(key.first), key.second,
                                                 std::move(pointer));
   const auto entry = replicas_.emplace(key, std::move(replica)).first;
@@ -87,12 +88,32 @@ void ShardReplicaTable::close_replica(const ReplicaKey& key) {
   update_gauges();
 }
 
-HostedDatabase* ShardReplicaTable::find_database(DatabaseId database_id) const {
-  const auto entry = databases_.find(database_id);
-  return entry != databases_.end() ? entry->second.get() : nullptr;
+HostedDatabase* ShardReplicaTable::find_database(DatabaseId database_id) {
+  if (const auto entry = databases_.find(database_id); entry != databases_.end()) {
+    return entry->second.get();
+  }
+  const auto packed = packed_routes_.extract(database_id);
+  if (!packed) return nullptr;
+  auto database = std::make_shared<HostedDatabase>(
+      context_.worker, decode<DatabaseRoute>(packed.mapped().bytes).value());
+  return (databases_[database_id] = std::move(database)).get();
 }
 
-const HostedDatabase* ShardReplicaTable::find_database(const std::string& name) const {
+bool ShardReplicaTable::pack_idle_routes(size_t max_count) {
+  for (auto entry = databases_.begin(); entry != databases_.end();) {
+    if (entry->second.use_count() > 1) {
+      ++entry;
+      continue;
+    }
+    if (max_count-- == 0) return true;
+    const DatabaseRoute& route = entry->second->get_route();
+    packed_routes_[entry->first] = {route.revision, Buffer::copy_from(encode(route))};
+    databases_.erase(entry++);
+  }
+  return false;
+}
+
+const HostedDatabase* ShardReplicaTable::find_database(const std::string& name) {
   const auto entry = database_ids_by_name_.find(name);
   return entry != database_ids_by_name_.end() ? find_database(entry->second) : nullptr;
 }
@@ -143,20 +164,22 @@ void ShardReplicaTable::remove_database(DatabaseId database_id) {
   const HostedDatabase* database = find_database(database_id);
   if (database == nullptr) return;
   update_replicas(database_id, nullptr);
-  if (find_database(database->get_route().name) == database) {
-    database_ids_by_name_.erase(database->get_route().name);
+  if (const auto named = database_ids_by_name_.find(database->get_route().name);
+      named != database_ids_by_name_.end() && named->second == database_id) {
+    database_ids_by_name_.erase(named);
   }
   databases_.erase(database_id);
 }
 
 void ShardReplicaTable::apply_inventory(const RouteInventory& inventory) {
   absl::btree_set<DatabaseId> removed_ids;
-  for (const auto& [id, database] : databases_) {
-    if (database->get_route().revision <= inventory.revision &&
-        !std::ranges::binary_search(inventory.database_ids, id)) {
+  const auto check_database = [&](DatabaseId id, uint64_t revision) {
+    if (revision <= inventory.revision && !std::ranges::binary_search(inventory.database_ids, id)) {
       removed_ids.insert(id);
     }
-  }
+  };
+  for (const auto& [id, database] : databases_) check_database(id, database->get_route().revision);
+  for (const auto& [id, packed] : packed_routes_) check_database(id, packed.revision);
   for (const DatabaseId id : removed_ids) {
     remove_database(id);
     final_revisions_[id] = inventory.revision;
@@ -184,7 +207,7 @@ void ShardReplicaTable::update_replicas(DatabaseId database_id, const DatabaseRo
 
 void ShardReplicaTable::update_closed_shards(DatabaseId database_id, bool has_new_leader,
                                              bool has_new_retention) {
-  const DatabaseRoute& route = databases_.at(database_id)->get_route();
+  const DatabaseRoute& route = find_database(database_id)->get_route();
   for (const ShardPlacement& placement : route.shards) {
     const ReplicaKey key{database_id, placement.shard_id};
     const auto closed = closed_shards_.find(key);
@@ -198,7 +221,7 @@ void ShardReplicaTable::update_closed_shards(DatabaseId database_id, bool has_ne
   }
 }
 
-std::vector<ShardId> ShardReplicaTable::get_unattached_shard_ids(DatabaseId database_id) const {
+std::vector<ShardId> ShardReplicaTable::get_unattached_shard_ids(DatabaseId database_id) {
   std::vector<ShardId> shard_ids;
   const HostedDatabase* database = find_database(database_id);
   if (database == nullptr) return shard_ids;
@@ -233,7 +256,7 @@ Task<bool> ShardReplicaTable::try_attach(DatabaseId database_id) {
   if (shard_ids.empty()) co_return true;
   // The shards of a new database start empty, and open, because they are about to be written. If
   // the route is outdated, they have merely read their pointers early.
-  const DatabaseRoute& first_route = databases_.at(database_id)->get_route();
+  const DatabaseRoute& first_route = find_database(database_id)->get_route();
   const bool is_new = !first_route.log.is_created && first_route.map.version <= 1;
   Result<std::vector<ShardPointer>> pointers;
   if (!is_new) {
@@ -242,7 +265,7 @@ Task<bool> ShardReplicaTable::try_attach(DatabaseId database_id) {
   }
   for (const ShardId shard_id : get_unattached_shard_ids(database_id)) {
     if (!pointers || std::ranges::count(shard_ids, shard_id) == 0) continue;
-    const DatabaseRoute& route = databases_.at(database_id)->get_route();
+    const DatabaseRoute& route = find_database(database_id)->get_route();
     auto pointer = find_start_pointer(*pointers, *route.map.find_shard(shard_id));
     if (!pointer) continue;
     const ReplicaKey key{database_id, shard_id};

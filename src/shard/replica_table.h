@@ -35,12 +35,16 @@ class ShardReplicaTable {
   // Return nullptr if there is none.
   [[nodiscard]] ShardReplica* find_open_replica(DatabaseId database_id, ShardId shard_id) const;
   [[nodiscard]] const ManifestPointer* find_pointer(const ReplicaKey& key) const;
-  [[nodiscard]] HostedDatabase* find_database(DatabaseId database_id) const;
-  [[nodiscard]] const HostedDatabase* find_database(const std::string& name) const;
+  // These two decode a packed route. The result is valid until the caller next suspends.
+  [[nodiscard]] HostedDatabase* find_database(DatabaseId database_id);
+  [[nodiscard]] const HostedDatabase* find_database(const std::string& name);
   // Opens a closed replica, without I/O. Returns kUnavailable if the shard is not attached.
   Result<ReplicaPtr> get_replica(DatabaseId database_id, ShardId shard_id);
   // The replica is open, and ShardReplica::can_close.
   void close_replica(const ReplicaKey& key);
+  // Replaces up to max_count databases without an open replica by their encoded routes, which take
+  // a third of the memory. Returns true if it should be called again.
+  bool pack_idle_routes(size_t max_count);
   // Returns the first attached shard above key.
   [[nodiscard]] std::optional<ReplicaKey> find_next_key(const ReplicaKey& key) const;
   [[nodiscard]] const absl::btree_map<ReplicaKey, ReplicaPtr>& get_open_replicas() const {
@@ -51,8 +55,13 @@ class ShardReplicaTable {
   }
 
  private:
+  struct PackedRoute {
+    uint64_t revision = 0;
+    Buffer bytes;
+  };
+
   [[nodiscard]] bool is_placed_here(const DatabaseRoute& route, ShardId shard_id) const;
-  [[nodiscard]] std::vector<ShardId> get_unattached_shard_ids(DatabaseId database_id) const;
+  [[nodiscard]] std::vector<ShardId> get_unattached_shard_ids(DatabaseId database_id);
   // Stops the replicas that route does not place here; all of them if it is null.
   void update_replicas(DatabaseId database_id, const DatabaseRoute* route);
   void update_closed_shards(DatabaseId database_id, bool has_new_leader, bool has_new_retention);
@@ -65,6 +74,7 @@ class ShardReplicaTable {
 
   const ReplicaContext& context_;
   absl::flat_hash_map<DatabaseId, std::shared_ptr<HostedDatabase>> databases_;
+  absl::btree_map<DatabaseId, PackedRoute> packed_routes_;  // Of those not in databases_.
   absl::flat_hash_map<std::string, DatabaseId> database_ids_by_name_;
   // Of the databases that have left this worker, so that a delayed route cannot bring one back.
   absl::flat_hash_map<DatabaseId, uint64_t> final_revisions_;

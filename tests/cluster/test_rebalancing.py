@@ -43,8 +43,8 @@ def test_log_spreads_to_new_zones_and_survives_loss_of_one(start_cluster, load_d
     commit_lsn = load_database(cluster)
     start_time = time.monotonic()
     for zone in "bc":
-        cluster.start_extra_node("log-1", f"log-{zone}", f"--zone={zone}")
-    cluster.start_extra_node("shard-1", "shard-b", "--zone=b")
+        cluster.start_extra_node(cluster.get_node("log-1"), f"log-{zone}", f"--zone={zone}")
+    cluster.start_extra_node(cluster.get_node("shard-1"), "shard-b", "--zone=b")
 
     def has_spread(name):
         log = cluster.show_database(name)["log"]

@@ -157,11 +157,9 @@ class Cluster:
     def start_node(self, name: str) -> None:
         self.run("cluster", "start-node", name)
 
-    def start_extra_node(
-        self, template_name: str, name: str, *options: str
-    ) -> subprocess.Popen[str]:
-        """Starts a node outside `cluster status`, with the command line of a running one."""
-        command_line = Path(f"/proc/{self.get_node(template_name).pid}/cmdline").read_text()
+    def start_extra_node(self, template: Node, name: str, *options: str) -> subprocess.Popen[str]:
+        """Starts a node outside `cluster status`, with the command line of template."""
+        command_line = Path(f"/proc/{template.pid}/cmdline").read_text()
         own_options = [
             f"--name={name}",
             "--listen=127.0.0.1:0",

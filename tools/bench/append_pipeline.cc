@@ -75,7 +75,7 @@ double AppendPipeline::get_tick_seconds(uint64_t tick) const {
 
 StepResult AppendPipeline::generate_slice(uint32_t partition_index) {
   Stage& stage = stages_[partition_index];
-  if (stage.slices.is_full()) return StepResult::kBlocked;
+  if (!is_started_ || stage.slices.is_full()) return StepResult::kBlocked;
   if (!stage.partition) {
     stage.partition = std::make_unique<generator::Partition>(database_.compute, partition_index);
   }

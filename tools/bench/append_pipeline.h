@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <memory>
 #include <mutex>
@@ -58,6 +59,8 @@ class AppendPipeline {
 
   // Appends one job for each partition and one that assigns LSNs. The pipeline must outlive them.
   void add_jobs(std::vector<BackgroundJob>& jobs);
+  // The jobs are blocked until this is called, so that preloads do not all occupy memory at once.
+  void start_jobs() { is_started_ = true; }
   // Returns nullopt if the next append is not ready.
   std::optional<PlannedAppend> take_append() { return appends_.pop_item(); }
 
@@ -83,6 +86,7 @@ class AppendPipeline {
   StepResult assemble_append();
 
   const DatabaseSpec& database_;
+  std::atomic<bool> is_started_ = false;
   uint64_t last_tick_;
   double first_tick_seconds_;
   generator::ProbeCounts probe_counts_;

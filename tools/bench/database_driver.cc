@@ -19,6 +19,7 @@ DatabaseDriver::DatabaseDriver(DriverContext& context, const DatabaseSpec& spec,
       recorder_(context.workload, spec, context.window, context.shared_state, context.statistics) {}
 
 Task<Status> DatabaseDriver::preload_database(std::string name_suffix) {
+  pipeline_.start_jobs();
   CO_ASSIGN_OR_RETURN(database_, co_await context_.client.create_database(
                                      {.name = spec_.name + name_suffix,
                                       .shard_count = spec_.shard_count,

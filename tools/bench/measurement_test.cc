@@ -72,6 +72,7 @@ uint32_t compute_pipeline_crc(const Workload& workload, size_t thread_count) {
   AppendPipeline pipeline(workload, database);
   std::vector<BackgroundJob> jobs;
   pipeline.add_jobs(jobs);
+  pipeline.start_jobs();
   const BackgroundPool pool(std::move(jobs), thread_count, 100us);
   uint32_t crc = 0;
   for (uint64_t tick_count = 0; tick_count <= pipeline.get_last_tick();) {

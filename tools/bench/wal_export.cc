@@ -58,6 +58,7 @@ Result<WalExport> export_wal(const Workload& workload, const std::filesystem::pa
   AppendPipeline pipeline(workload, database);
   std::vector<BackgroundJob> jobs;
   pipeline.add_jobs(jobs);
+  pipeline.start_jobs();
   const BackgroundPool pool(std::move(jobs), database.compute.partition_count + 1, 1ms);
 
   SegmentWriter writer(directory);
