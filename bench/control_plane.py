@@ -1,6 +1,6 @@
 """Measures the controller and etcd with 1,000 shard server processes and 240,000 empty shards.
 
-All nodes are the real program. Needs about 12 GiB of memory and 15,000 threads.
+All nodes are the real program. Needs about 12 GiB of memory and 20,000 threads.
 """
 
 import argparse
@@ -23,13 +23,14 @@ from bench.fleet_support import (
     read_private_bytes,
     sum_samples,
     wait_for_failover,
+    wait_until_controller_is_idle,
 )
 from tests.support.cluster import Cluster, wait_until
 
 ZONES = ("a", "b", "c")
 PR_SET_THP_DISABLE = 41
-# A shard stays open for 30 s after its creation, and the controller then samples its log.
-SETTLING_SECONDS = 50
+# A shard stays open for 30 s after its creation.
+SETTLING_SECONDS = 40
 
 
 class ControlPlaneBenchmark:
@@ -114,6 +115,7 @@ class ControlPlaneBenchmark:
             lambda: subprocess.run(command, env=self.cluster.environment, check=True),
         )
         time.sleep(SETTLING_SECONDS)
+        wait_until_controller_is_idle(self.cluster)
         self.measure_phase("Steady state", lambda: time.sleep(10))
         self.print_sizes()
         self.measure_loss("Loss of one server", [next(iter(self.servers))])

@@ -1,7 +1,7 @@
 """Runs workloads/fleet.toml on a local cluster, then measures the idle cost and the restarts.
 
 Prints every figure beside its target, and exits with status 1 if one is missed. At scale 1 it
-needs about 30 GiB of memory and 25 GB of disk.
+needs about 30 GiB of memory and 10 GB of disk.
 """
 
 import argparse
@@ -25,6 +25,7 @@ from bench.fleet_support import (
     read_private_bytes,
     sum_samples,
     wait_for_failover,
+    wait_until_controller_is_idle,
 )
 from tests.support.cluster import REPOSITORY_DIRECTORY, Cluster, wait_until
 
@@ -65,6 +66,15 @@ def run_workload(cluster: Cluster, table: ResultTable, scale: float, seconds: fl
         if usage["process_count"]:
             table.print_row(f"CPU of role {role}", usage["cpu_cores"], "cores")
             table.print_row(f"Peak memory of role {role}", usage["max_memory_mib"], "MiB")
+
+
+def wait_until_idle(cluster: Cluster, scale: float) -> None:
+    urls = [node.metrics_url for node in cluster.list_nodes("shard-server")]
+    # The few shards above 16 MiB stay open for minutes.
+    while sum_samples(urls, OPEN_METRIC) > 240 * scale:
+        time.sleep(2)
+    time.sleep(SETTLING_SECONDS)
+    wait_until_controller_is_idle(cluster)
 
 
 def measure_idle_cost(cluster: Cluster, table: ResultTable, title: str, empty_bytes: int) -> None:
@@ -190,11 +200,8 @@ def main() -> int:
         shard_servers = cluster.list_nodes("shard-server")
         empty_bytes = read_private_bytes(node.pid for node in shard_servers)
         run_workload(cluster, table, arguments.scale, arguments.duration)
-        urls = [node.metrics_url for node in shard_servers]
-        # The few shards above 16 MiB stay open for minutes.
-        while sum_samples(urls, OPEN_METRIC) > 240 * arguments.scale:
-            time.sleep(2)
-        time.sleep(SETTLING_SECONDS)
+        seconds = measure_seconds(lambda: wait_until_idle(cluster, arguments.scale))
+        table.print_row("From the end of the load until the fleet is idle", seconds, "s")
         measure_idle_cost(cluster, table, "Idle, without a restart", empty_bytes)
         measure_server_restart(cluster, table)
         measure_cold_reads(cluster, table, arguments.scale)

@@ -54,6 +54,18 @@ def wait_for_failover(cluster: Cluster, names: list[str]) -> None:
     wait_until(has_failed_over, f"{len(names)} servers are replaced", 300)
 
 
+def wait_until_controller_is_idle(cluster: Cluster) -> None:
+    """Returns when, for 5 s, the controllers have only renewed the term and polled etcd."""
+    urls = [node.metrics_url for node in cluster.list_nodes("controller")]
+
+    def is_idle() -> bool:
+        start_count = sum_samples(urls, "pagestore_etcd_requests_total")
+        time.sleep(5)
+        return sum_samples(urls, "pagestore_etcd_requests_total") - start_count < 5 * 30
+
+    wait_until(is_idle, "the controller has finished its rounds of retention", 600)
+
+
 def measure_controller_restart(cluster: Cluster) -> float:
     """Times from the kill of all controllers until one of them has restarted and answers."""
     names = [node.name for node in cluster.list_nodes("controller")]

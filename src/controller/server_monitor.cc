@@ -17,6 +17,7 @@ constexpr int kCommonDelayFactor = 5;
 // stalls each leader in turn, such as a 100 MB record, is repeated without end.
 constexpr Duration kSlowPeriod = 10s;
 constexpr Duration kMaxStopDuration = 10s;
+constexpr Duration kFullReportInterval = 500ms;  // Half of the duration of a sample.
 constexpr int64_t kServersPerSlowdownStep = 250;
 constexpr int64_t kMaxSlowdown = 4;
 
@@ -122,8 +123,22 @@ Task<> ServerMonitor::ping_worker(ServerState& server, uint32_t worker_index) {
     for (const ShardActivity& shard : worker.shards) {
       worker.load += options_.compute_load(shard.reads_per_second, shard.ingested_bytes_per_second);
     }
+    omit_repeated_activity(worker, response->shards);
     observer_.on_ping_response({server.node.name, worker_index}, *response);
   }
+}
+
+// Consecutive pings return the same sample. Only the timing of a busy shard's reports matters.
+void ServerMonitor::omit_repeated_activity(WorkerState& worker,
+                                           std::vector<ShardActivity>& shards) const {
+  if (runtime_.get_time() >= worker.next_full_report_time) {
+    worker.next_full_report_time = runtime_.get_time() + kFullReportInterval;
+    return;
+  }
+  std::erase_if(shards, [&](const ShardActivity& shard) {
+    return !shard.is_starting &&
+           4 * uint64_t{shard.reads_per_second} < options_.warm_replica_reads_per_second;
+  });
 }
 
 Task<> ServerMonitor::run_ticks() {

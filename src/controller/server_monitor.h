@@ -65,6 +65,7 @@ class ServerMonitor {
     Duration silence{};
     double load = 0;
     std::vector<ShardActivity> shards;
+    TimePoint next_full_report_time = TimePoint::min();
   };
 
   struct ServerState {
@@ -86,6 +87,7 @@ class ServerMonitor {
   Task<> run_ticks();
   Task<> run_pings(ServerState& server, uint32_t worker_index);
   Task<> ping_worker(ServerState& server, uint32_t worker_index);
+  void omit_repeated_activity(WorkerState& worker, std::vector<ShardActivity>& shards) const;
   void advance_time(Duration elapsed);
   [[nodiscard]] ServerHealth compute_health(const ServerState& server) const;
   void update_health(ServerState& server);
