@@ -61,7 +61,7 @@ def wait_until_controller_is_idle(cluster: Cluster) -> None:
     def is_idle() -> bool:
         start_count = sum_samples(urls, "pagestore_etcd_requests_total")
         time.sleep(5)
-        return sum_samples(urls, "pagestore_etcd_requests_total") - start_count < 5 * 30
+        return sum_samples(urls, "pagestore_etcd_requests_total") - start_count < 5 * 50
 
     wait_until(is_idle, "the controller has finished its rounds of retention", 600)
 

@@ -45,6 +45,23 @@ database to another (`tests/cluster/test_automatic_split.py`). In two runs on a 
 four splits took 7.0 to 8.0 s, and the busiest server's share of the reads fell from 0.85-0.91 to
 0.47-0.51.
 
+With the default delay of 15 s (`PAGESTORE_HOT_SHARD_DELAY=15`), one run took 16.8 s and 16.7 s. The
+share fell from 0.85 to 0.45 and from 0.91 to 0.57, and no other operation followed. An attempt with the
+default capacity and 48,000 reads/s did not finish in 150 s on a machine with a load average of 150.
+
+`tests/cluster/test_rebalancing.py` covers the rest on real processes, with a rebalancing delay of 1 s:
+
+| Event | Until | Time |
+|---|---|---|
+| Two servers join two others that have 98 shards | 25, 25, 24 and 24 shards | 5.1 s |
+| One is killed | 32, 33 and 33 | 5.0 s |
+| It returns | 24, 25, 25 and 24 | 4.0 s |
+| Log servers join in two new zones | The log has a member in each zone | 1.7 s |
+| Retention passes a cutover | The parent has retired, and its manifests are deleted | 1.8 s |
+
+That test found that a rebalancing moved only one member of each log, so that a log with three members
+in one zone kept two there until the next change of servers. The pass is now repeated.
+
 The main job at a tenth of its rates, with a tenth of the capacities and one worker on each of four
 servers, ran for 50 s without an automatic operation. The bulk load rule has a unit test only.
 

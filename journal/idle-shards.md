@@ -59,6 +59,19 @@ Memory took three more steps, each measured on servers with 4,816 shards, per sh
 The purge by itself: without it, a server of 12,000 closed shards had 100 MB in use and 575 MB
 resident, of which 250 MB were huge pages, and still 420 MB a minute later.
 
+## One thousand servers
+
+The control plane ran with 1,000 real shard server processes ([capacity.md](../docs/capacity.md)). In a
+first attempt the controller took 0.33 cores with 354 servers, pinging each ten times a second and polling
+in between. Shard servers of a large fleet are now pinged up to four times less often; with both changes
+it takes 0.16 cores for 1,000.
+
+Losing a zone is slow: 80,004 shards took 146 s. etcd used 175 CPU seconds for 190,274 requests, because
+666 workers each read their few new pointers one by one, and the controller's transactions waited among
+them. In one sample, 30% of the controller's time went into connecting to the dead servers. Not tried:
+sending the pointers with the routes, delaying the reads of idle shards, and a longer backoff for failed
+servers.
+
 ## Wrong guesses, and bugs that tests found
 
 - I expected the routes to be most of the 10.8 KB. The heap profile found only 13 MB of the 45 MB

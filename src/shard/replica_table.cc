@@ -277,7 +277,8 @@ Task<bool> ShardReplicaTable::try_attach(DatabaseId database_id) {
     }
   }
   update_gauges();
-  co_return get_unattached_shard_ids(database_id).empty();
+  const bool is_complete = get_unattached_shard_ids(database_id).empty();
+  co_return is_complete;
 }
 
 }  // namespace pagestore

@@ -1,6 +1,6 @@
 """The controller's automatic splits and read replicas, with thresholds that any machine reaches.
 
-With PAGESTORE_DEFAULT_THRESHOLDS=1 they are the defaults, and the load is 48,000 reads/s.
+PAGESTORE_HOT_SHARD_DELAY=15 selects the default delay, and `pytest -rP` prints the figures.
 """
 
 import json
@@ -27,29 +27,26 @@ log_mb_per_s = 0.02
 append_interval_ms = 20
 schema = {{ indexes_per_table = 0 }}
 skew = {{ zipf_exponent = 0, hot_shard = {hot_shard_id}, hot_fraction = {hot_fraction} }}
-reads = {{ cache_miss = {read_rate} }}
+reads = {{ cache_miss = 800 }}
 """
-DURATION_SECONDS, READ_RATE, CONTROLLER_OPTIONS = (
-    (50, 48_000, [])
-    if os.environ.get("PAGESTORE_DEFAULT_THRESHOLDS")
-    else (20, 800, ["--controller-options=worker-reads=1000,hot-shard-delay=6"])
-)
+DELAY_SECONDS = int(os.environ.get("PAGESTORE_HOT_SHARD_DELAY", "6"))
+DURATION_SECONDS = 8 + 2 * DELAY_SECONDS
 
 
 @pytest.fixture
 def cluster(tmp_path):
     with Cluster(tmp_path / "cluster") as cluster:
-        cluster.start("--workers=1", "--memory-mib=256", *CONTROLLER_OPTIONS)
+        cluster.start(
+            "--workers=1",
+            "--memory-mib=256",
+            f"--controller-options=worker-reads=1000,hot-shard-delay={DELAY_SECONDS}",
+        )
         yield cluster
 
 
 def start_bench(cluster, name, **parameters):
     path = cluster.directory / f"{name}.toml"
-    path.write_text(
-        WORKLOAD.format(
-            name=name, duration_seconds=DURATION_SECONDS, read_rate=READ_RATE, **parameters
-        )
-    )
+    path.write_text(WORKLOAD.format(name=name, duration_seconds=DURATION_SECONDS, **parameters))
     process = cluster.start_command("bench", f"--workload={path}")
     wait_until(
         lambda: cluster.run("database", "show", name, check=False).returncode == 0,

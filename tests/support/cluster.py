@@ -174,6 +174,7 @@ class Cluster:
                 env=self.environment,
                 stderr=log_file,
                 stdout=log_file,
+                start_new_session=True,  # Like the other nodes, for a fair share of the CPUs.
                 text=True,
             )
         self._processes.append(process)
