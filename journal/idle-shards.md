@@ -88,6 +88,8 @@ servers.
   24,800 active shards ten times a second; it now does so twice.
 - In the first whole run after these changes, reads took seconds and the generators sent up to 29 s
   late, with 2.2 cores between them. The kernel's autogroup scheduler shares contended CPUs by session,
-  and each server has its own, so 300 generators counted as one process. Each now has a session.
+  and each server has its own, so 300 generators counted as one process. Giving each its own session was
+  worse: their preloads starved a log server until it was declared failed, and the run ended after 30 s.
+  That was removed again. The whole fleet needs a machine without other work.
 - Loading a worker's routes had a timeout of 500 ms for one reply of up to 30,000 routes, and then
   scanned etcd. They now come in pages of 512.

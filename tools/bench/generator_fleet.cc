@@ -34,8 +34,6 @@ Status GeneratorFleet::fork_generator(const Workload& workload,
   }
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   prctl(PR_SET_NAME, "generator");
-  // The kernel can share the CPUs by session, and each server has its own.
-  setsid();
   std::signal(SIGINT, SIG_IGN);  // The coordinator handles Ctrl-C.
   std::signal(SIGTERM, SIG_DFL);
   sockets_.clear();
