@@ -44,6 +44,7 @@ class RpcChannel {
   virtual Future<bool> wait_until_drained() = 0;
   // These three are as in Connection.
   virtual void flush() = 0;
+  virtual void allow_parallel_writes() = 0;
   [[nodiscard]] virtual size_t get_queued_bytes() const = 0;
   virtual void set_reading_paused(bool is_paused) = 0;
 

@@ -152,6 +152,10 @@ void ConnectionChannel::flush() {
   if (!is_closed()) connection_->flush();
 }
 
+void ConnectionChannel::allow_parallel_writes() {
+  if (!is_closed()) connection_->allow_parallel_writes();
+}
+
 size_t ConnectionChannel::get_queued_bytes() const {
   return is_closed() ? 0 : connection_->get_queued_bytes();
 }

@@ -47,6 +47,7 @@ class ConnectionChannel final : public RpcChannel,
   Future<bool> wait_until_closed() override;
   Future<bool> wait_until_drained() override;
   void flush() override;
+  void allow_parallel_writes() override;
   [[nodiscard]] size_t get_queued_bytes() const override;
   void set_reading_paused(bool is_paused) override;
 

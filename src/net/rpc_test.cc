@@ -137,6 +137,40 @@ TEST_P(RpcTest, PipelinedCallsOfEverySizeReturnTheirOwnReplies) {
   for (auto& [content, future] : calls) EXPECT_TRUE(wait_for(std::move(future)).value() == content);
 }
 
+TEST_P(RpcTest, ParallelWritesKeepOrderWhileRepliesArrive) {
+  const RpcChannelPtr channel = client_->open_channel(address_);
+  channel->allow_parallel_writes();
+  std::vector<std::pair<Buffer, Future<Result<Buffer>>>> calls;
+  for (size_t index = 0; index < 200; ++index) {
+    // Some fill the socket's buffer, and some stay on the event loop.
+    const Buffer content = make_content(index % 20 == 0 ? 6 * kMiB : 1 + index % 7 * 20'000);
+    calls.emplace_back(content, channel->call(EchoRequest{content}, 60s));
+    run_for(0s);
+  }
+  for (auto& [content, reply] : calls) EXPECT_TRUE(wait_for(std::move(reply)).value() == content);
+}
+
+TEST_P(RpcTest, CloseDuringParallelWriteDeliversItsFrames) {
+  size_t received_count = 0;
+  RpcChannelPtr server_channel;
+  server_->handle_notification<ManyBuffersNotification>(
+      [&](const ManyBuffersNotification& received, const RpcChannelPtr& channel) {
+        EXPECT_EQ(received.trailing_number, received_count++);
+        server_channel = channel;
+      });
+  const RpcChannelPtr channel = client_->open_channel(address_);
+  channel->allow_parallel_writes();
+  channel->notify(ManyBuffersNotification{{}, 0});
+  wait_until([&] { return received_count == 1; });
+  channel->notify(ManyBuffersNotification{{make_content(33 * kKiB)}, 1});
+  runtime_.start_timer(0s, [&] {
+    channel->notify(ManyBuffersNotification{{}, 2});
+    channel->close();
+  });
+  wait_until([&] { return server_channel->is_closed(); });
+  EXPECT_EQ(received_count, 3);
+}
+
 TEST_P(RpcTest, HandlerErrorReachesCaller) {
   const Error error = wait_for(client_->call(address_, EchoRequest{}, 60s)).error();
   EXPECT_EQ(error.code, ErrorCode::kWrongShard);

@@ -4,8 +4,6 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
-#include <climits>
-
 #include "net/authenticator.h"
 
 namespace pagestore {
@@ -92,7 +90,7 @@ void TcpConnection::set_peer(Identity identity, std::unique_ptr<ClientQuota> quo
 void TcpConnection::establish(std::unique_ptr<TlsSession> tls) {
   tls_ = std::move(tls);
   is_established_ = true;
-  if (queued_bytes_ != 0) schedule_flush();
+  if (get_queued_bytes() != 0) schedule_flush();
   schedule_delivery();
 }
 
@@ -113,22 +111,24 @@ void TcpConnection::start(Handlers handlers) {
 }
 
 void TcpConnection::close() {
-  if (is_closed_) return;
-  flush();
-  is_closed_ = true;
+  if (std::exchange(is_closed_, true)) return;
+  if (!parallel_writer_) close_socket();
+  quota_.reset();
+  const std::shared_ptr<Handlers> handlers = std::exchange(handlers_, nullptr);
+}
+
+void TcpConnection::close_socket() {
+  if (is_established_ && !is_write_blocked_) {
+    writer_.write_frames(socket_.native_handle(), tls_.get());
+  }
   boost::system::error_code error;
   std::ignore = socket_.close(error);
-  quota_.reset();
-  queued_frames_.clear();
-  queued_bytes_ = 0;
-  const std::shared_ptr<Handlers> handlers = std::exchange(handlers_, nullptr);
+  writer_ = {};
 }
 
 void TcpConnection::send(Frame frame) {
   if (is_closed_) return;
-  const WireHeader header = make_frame_header(frame);
-  queued_bytes_ += sizeof(WireHeader) + header.payload_bytes;
-  queued_frames_.push_back({header, std::move(frame.payload), std::move(frame.other_parts)});
+  writer_.add_frame(std::move(frame));
   schedule_flush();
 }
 
@@ -140,59 +140,45 @@ void TcpConnection::schedule_flush() {
 void TcpConnection::run_scheduled_flush() {
   is_flush_scheduled_ = false;
   flush();
-  if (queued_bytes_ != 0 || handlers_ == nullptr || !handlers_->on_drain) return;
+  if (get_queued_bytes() != 0 || handlers_ == nullptr || !handlers_->on_drain) return;
   const std::shared_ptr<Handlers> handlers = handlers_;
   handlers->on_drain();
 }
 
 void TcpConnection::flush() {
-  while (is_established_ && !is_write_blocked_ && !queued_frames_.empty()) {
-    const ssize_t result = write_queued_frames();
-    if (result >= 0) {
-      remove_written_bytes(result);
-    } else if (errno == EAGAIN) {
-      wait_until_writable();
-    } else if (errno != EINTR) {
-      is_write_blocked_ = true;
-      fail(make_socket_error({errno, boost::system::system_category()}));
-    }
+  if (!is_established_ || is_write_blocked_ || is_closed_ || parallel_writer_) return;
+  const int error_number = writer_.write_frames(socket_.native_handle(), tls_.get());
+  if (error_number == EAGAIN) {
+    wait_until_writable();
+  } else if (error_number != 0) {
+    is_write_blocked_ = true;
+    fail(make_socket_error({error_number, boost::system::system_category()}));
   }
 }
 
-// Boost.Asio passes at most 64 segments to one call, so this calls the kernel itself.
-ssize_t TcpConnection::write_queued_frames() {
-  std::array<iovec, IOV_MAX> segments;
-  size_t segment_count = 0;
-  size_t skipped_bytes = first_frame_written_bytes_;
-  const auto add_segment = [&](const void* address, size_t byte_count) {
-    const size_t offset = std::min(skipped_bytes, byte_count);
-    skipped_bytes -= offset;
-    if (offset == byte_count || segment_count == segments.size()) return;
-    segments[segment_count++] = {static_cast<uint8_t*>(const_cast<void*>(address)) + offset,
-                                 byte_count - offset};
-  };
-  for (const QueuedFrame& frame : queued_frames_) {
-    if (segment_count == segments.size()) break;
-    add_segment(&frame.header, sizeof(frame.header));
-    add_segment(frame.payload.data(), frame.payload.size());
-    for (const Buffer& part : frame.other_parts) add_segment(part.data(), part.size());
-  }
-  if (tls_ != nullptr) {
-    return tls_->write_segments(socket_.native_handle(), {segments.data(), segment_count});
-  }
-  const msghdr message{.msg_iov = segments.data(), .msg_iovlen = segment_count};
-  return ::sendmsg(socket_.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+bool TcpConnection::can_write_in_parallel() const {
+  return allows_parallel_writes_ && is_established_ && !is_write_blocked_ && !is_closed_ &&
+         !parallel_writer_;
 }
 
-void TcpConnection::remove_written_bytes(size_t byte_count) {
-  queued_bytes_ -= byte_count;
-  first_frame_written_bytes_ += byte_count;
-  while (!queued_frames_.empty()) {
-    const size_t frame_bytes = sizeof(WireHeader) + queued_frames_.front().header.payload_bytes;
-    if (first_frame_written_bytes_ < frame_bytes) break;
-    first_frame_written_bytes_ -= frame_bytes;
-    queued_frames_.pop_front();
-  }
+void TcpConnection::start_parallel_write() {
+  is_flush_scheduled_ = false;
+  parallel_bytes_ = writer_.get_queued_bytes();
+  parallel_writer_ = std::make_unique<FrameWriter>(std::exchange(writer_, {}));
+}
+
+// After a failure, the next flush fails too.
+void TcpConnection::run_parallel_write() {
+  parallel_writer_->write_frames(socket_.native_handle(), tls_.get());
+}
+
+void TcpConnection::finish_parallel_write() {
+  parallel_writer_->add_frames(std::move(writer_));
+  writer_ = std::move(*std::exchange(parallel_writer_, nullptr));
+  parallel_bytes_ = 0;
+  if (is_closed_) return close_socket();
+  schedule_flush();
+  schedule_delivery();
 }
 
 void TcpConnection::wait_until_writable() {
@@ -229,7 +215,7 @@ Result<std::optional<Frame>> TcpConnection::take_frame() {
 
 void TcpConnection::deliver_frames() {
   const std::shared_ptr<Handlers> handlers = handlers_;  // A handler may close the connection.
-  if (handlers == nullptr) return;
+  if (handlers == nullptr || parallel_writer_) return;
   while (!is_closed_ && !is_reading_paused_) {
     Result<std::optional<Frame>> frame = take_frame();
     if (!frame) refuse(std::move(frame.error()));

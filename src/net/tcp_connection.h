@@ -5,6 +5,7 @@
 
 #include "net/client_quota.h"
 #include "net/frame_format.h"
+#include "net/frame_writer.h"
 #include "net/tcp_network.h"
 #include "net/tls_session.h"
 
@@ -43,25 +44,26 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   void run_scheduled_flush();
   void start_read();
 
+  [[nodiscard]] bool can_write_in_parallel() const;
+  // These three replace run_scheduled_flush. The second may run on any thread.
+  void start_parallel_write();
+  void run_parallel_write();
+  void finish_parallel_write();
+
   void start(Handlers handlers) override;
   void send(Frame frame) override;
   void flush() override;
-  [[nodiscard]] size_t get_queued_bytes() const override { return queued_bytes_; }
+  [[nodiscard]] size_t get_queued_bytes() const override {
+    return writer_.get_queued_bytes() + parallel_bytes_;
+  }
+  void allow_parallel_writes() override { allows_parallel_writes_ = true; }
   void set_reading_paused(bool is_paused) override;
   void close() override;
   [[nodiscard]] const Identity& get_peer_identity() const override { return peer_identity_; }
 
  private:
-  struct QueuedFrame {
-    WireHeader header;
-    Buffer payload;
-    std::vector<Buffer> other_parts;
-  };
-
   void schedule_flush();
-  // Returns the result of one sendmsg call.
-  ssize_t write_queued_frames();
-  void remove_written_bytes(size_t byte_count);
+  void close_socket();
   void wait_until_writable();
   void schedule_delivery();
   Result<std::optional<Frame>> take_frame();
@@ -74,9 +76,11 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   Identity peer_identity_ = get_trusted_identity();
   std::unique_ptr<ClientQuota> quota_;
   FrameParser parser_;
-  std::deque<QueuedFrame> queued_frames_;
-  size_t first_frame_written_bytes_ = 0;
-  size_t queued_bytes_ = 0;
+  FrameWriter writer_;
+  // While it exists, another thread owns it and tls_, and the socket must stay open.
+  std::unique_ptr<FrameWriter> parallel_writer_;
+  size_t parallel_bytes_ = 0;
+  bool allows_parallel_writes_ = false;
   std::optional<Error> failure_;
   bool is_established_ = false;
   bool is_closed_ = false;

@@ -12,6 +12,8 @@ namespace pagestore {
 
 namespace {
 
+// A smaller write does not repay the hand-off to another thread.
+constexpr size_t kMinParallelBytes = 32 * kKiB;
 using boost::asio::ip::tcp;
 
 constexpr Duration kAcceptRetryDelay = 100ms;
@@ -139,7 +141,7 @@ class TcpNetwork::Acceptor : public std::enable_shared_from_this<Acceptor> {
 
 TcpNetwork::TcpNetwork(boost::asio::io_context& context, JobRunner& jobs,
                        CredentialsPtr credentials)
-    : context_(context), scheduler_(jobs.get_scheduler()) {
+    : context_(context), jobs_(jobs), scheduler_(jobs.get_scheduler()) {
   if (credentials != nullptr) {
     authenticator_ = std::make_unique<Authenticator>(jobs, std::move(credentials));
   }
@@ -171,9 +173,35 @@ std::shared_ptr<Connection> TcpNetwork::connect(const Address& address) {
   return connection->create_handle();
 }
 
+// Takes connections out of flushing_connections_.
+void TcpNetwork::start_parallel_writes() {
+  size_t byte_count = 0;
+  for (const auto& connection : flushing_connections_) {
+    if (connection->can_write_in_parallel()) byte_count += connection->get_queued_bytes();
+  }
+  if (byte_count < kMinParallelBytes) return;
+  std::vector<std::shared_ptr<TcpConnection>> owners;
+  std::vector<TcpConnection*> connections;
+  std::erase_if(flushing_connections_, [&](const std::shared_ptr<TcpConnection>& connection) {
+    if (!connection->can_write_in_parallel() || connection->get_queued_bytes() == 0) return false;
+    connection->start_parallel_write();
+    connections.push_back(owners.emplace_back(connection).get());
+    return true;
+  });
+  jobs_.run_job(
+      ThreadPool::get_foreground_pool(),
+      [connections = std::move(connections)] {
+        for (TcpConnection* connection : connections) connection->run_parallel_write();
+      },
+      [owners = std::move(owners)] {
+        for (const auto& connection : owners) connection->finish_parallel_write();
+      });
+}
+
 bool TcpNetwork::flush_connections() {
   if (unflushed_connections_.empty()) return false;
   flushing_connections_.swap(unflushed_connections_);
+  start_parallel_writes();
   for (const auto& connection : flushing_connections_) connection->run_scheduled_flush();
   flushing_connections_.clear();
   return true;

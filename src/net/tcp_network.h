@@ -36,7 +36,10 @@ class TcpNetwork final : public Network {
   friend class TcpConnection;
   class Acceptor;
 
+  void start_parallel_writes();
+
   boost::asio::io_context& context_;
+  JobRunner& jobs_;
   Scheduler& scheduler_;
   std::unique_ptr<Authenticator> authenticator_;  // nullptr for plaintext.
   std::vector<std::shared_ptr<TcpConnection>> unflushed_connections_;

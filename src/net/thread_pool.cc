@@ -22,6 +22,7 @@ constexpr size_t kMaxIoThreadCount = 64;
 constexpr size_t kMaxHandshakeThreadCount = 4;
 constexpr Duration kForegroundPollDuration = 3ms;
 constexpr time_t kIdleSeconds = 1;
+constexpr unsigned kMinPollingCpuCount = 8;
 
 }  // namespace
 
@@ -67,7 +68,8 @@ class ThreadPool::Worker {
   explicit Worker(ThreadRole role) {
     ::sem_init(&semaphore_, 0, 0);
     // On a small machine, event loops need the cores more.
-    if (role == ThreadRole::kForeground && find_shared_cpus() != nullptr) {
+    if (role == ThreadRole::kForeground &&
+        std::thread::hardware_concurrency() >= kMinPollingCpuCount) {
       poller_.set_poll_duration(kForegroundPollDuration);
     }
   }

@@ -72,6 +72,7 @@ Task<Result<SubscribeRequest::Response>> StreamServer::subscribe(SubscribeReques
     streams = std::make_unique<DatabaseStreams>(scheduler_, source_, request.database_id,
                                                 request.stripe_size_pages, options_);
   }
+  channel->allow_parallel_writes();
   streams->subscribe(request, channel);
   const auto [entry, is_new_channel] = database_ids_by_channel_.try_emplace(channel->get_id());
   entry->second.insert(request.database_id);

@@ -53,6 +53,9 @@ class Connection {
   virtual void send(Frame frame) = 0;
   // Starts to write the queued frames now. For use before a long computation.
   virtual void flush() = 0;
+  // Lets another thread checksum, encrypt and write large batches. It then also delays received
+  // frames, and the order among connections no longer holds.
+  virtual void allow_parallel_writes() {}
   // Returns the bytes sent but not yet accepted by the kernel. Senders keep this bounded.
   [[nodiscard]] virtual size_t get_queued_bytes() const = 0;
   // Stops or resumes on_frame, which backs up the peer's queue.
