@@ -64,6 +64,7 @@ void Writer::resend_all() {
   last_error_ = address ? Error{ErrorCode::kTimeout, fmt::format("no answer from {}", *address)}
                         : address.error();
   channel_ = address ? endpoint_.get_channel(*address) : nullptr;
+  if (channel_) channel_->allow_parallel_writes();
   for (size_t index = 0; index < pending_.size() && channel_; ++index) send(pending_[index].entry);
 }
 

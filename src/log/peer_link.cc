@@ -41,7 +41,11 @@ void PeerLink::enqueue(std::shared_ptr<FollowerStream> stream) {
 }
 
 void PeerLink::send_now() {
-  if (send_batch()) environment_.context.endpoint.get_channel(peer_.location.address)->flush();
+  if (send_batch()) {
+    const RpcChannelPtr channel = environment_.context.endpoint.get_channel(peer_.location.address);
+    channel->allow_parallel_writes();
+    channel->flush();
+  }
   if (!queue_.empty() && has_window()) send_soon();
 }
 

@@ -139,13 +139,19 @@ void TcpConnection::schedule_flush() {
 
 void TcpConnection::run_scheduled_flush() {
   is_flush_scheduled_ = false;
-  flush();
+  write_frames();
   if (get_queued_bytes() != 0 || handlers_ == nullptr || !handlers_->on_drain) return;
   const std::shared_ptr<Handlers> handlers = handlers_;
   handlers->on_drain();
 }
 
 void TcpConnection::flush() {
+  std::vector connections{shared_from_this()};
+  network_.start_parallel_writes(connections);
+  write_frames();
+}
+
+void TcpConnection::write_frames() {
   if (!is_established_ || is_write_blocked_ || is_closed_ || parallel_writer_) return;
   const int error_number = writer_.write_frames(socket_.native_handle(), tls_.get());
   if (error_number == EAGAIN) {

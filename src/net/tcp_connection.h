@@ -63,6 +63,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
 
  private:
   void schedule_flush();
+  void write_frames();
   void close_socket();
   void wait_until_writable();
   void schedule_delivery();

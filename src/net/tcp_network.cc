@@ -13,7 +13,9 @@ namespace pagestore {
 namespace {
 
 // A smaller write does not repay the hand-off to another thread.
-constexpr size_t kMinParallelBytes = 32 * kKiB;
+constexpr size_t kMinParallelBytes = 40 * kKiB;
+// One send costs about as much as writing this many more bytes.
+constexpr size_t kSystemCallBytes = 8 * kKiB;
 using boost::asio::ip::tcp;
 
 constexpr Duration kAcceptRetryDelay = 100ms;
@@ -173,16 +175,17 @@ std::shared_ptr<Connection> TcpNetwork::connect(const Address& address) {
   return connection->create_handle();
 }
 
-// Takes connections out of flushing_connections_.
-void TcpNetwork::start_parallel_writes() {
+void TcpNetwork::start_parallel_writes(std::vector<std::shared_ptr<TcpConnection>>& candidates) {
   size_t byte_count = 0;
-  for (const auto& connection : flushing_connections_) {
-    if (connection->can_write_in_parallel()) byte_count += connection->get_queued_bytes();
+  for (const auto& connection : candidates) {
+    if (connection->can_write_in_parallel() && connection->get_queued_bytes() > 0) {
+      byte_count += kSystemCallBytes + connection->get_queued_bytes();
+    }
   }
   if (byte_count < kMinParallelBytes) return;
   std::vector<std::shared_ptr<TcpConnection>> owners;
   std::vector<TcpConnection*> connections;
-  std::erase_if(flushing_connections_, [&](const std::shared_ptr<TcpConnection>& connection) {
+  std::erase_if(candidates, [&](const std::shared_ptr<TcpConnection>& connection) {
     if (!connection->can_write_in_parallel() || connection->get_queued_bytes() == 0) return false;
     connection->start_parallel_write();
     connections.push_back(owners.emplace_back(connection).get());
@@ -201,7 +204,7 @@ void TcpNetwork::start_parallel_writes() {
 bool TcpNetwork::flush_connections() {
   if (unflushed_connections_.empty()) return false;
   flushing_connections_.swap(unflushed_connections_);
-  start_parallel_writes();
+  start_parallel_writes(flushing_connections_);
   for (const auto& connection : flushing_connections_) connection->run_scheduled_flush();
   flushing_connections_.clear();
   return true;

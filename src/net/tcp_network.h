@@ -36,7 +36,8 @@ class TcpNetwork final : public Network {
   friend class TcpConnection;
   class Acceptor;
 
-  void start_parallel_writes();
+  // Removes from candidates those that another thread now writes.
+  void start_parallel_writes(std::vector<std::shared_ptr<TcpConnection>>& candidates);
 
   boost::asio::io_context& context_;
   JobRunner& jobs_;

@@ -78,6 +78,8 @@ void partition_cpus() {
       partition.reservable_cpus.push_back(cpu);
     }
   }
+  // Linux gives the interrupt of a device with one queue to the last CPU.
+  partition.reservable_cpus.pop_back();
   cpu_partition = new CpuPartition(std::move(partition));
 }
 
