@@ -5,8 +5,9 @@ import ssl
 import struct
 from pathlib import Path
 
-PROTOCOL_VERSION = 2
-REPLY_TYPE, ERROR_TYPE, TOKEN_TYPE = 0xFFFF, 0xFFFE, 0xFFFD
+from pagestore.crc32c import compute_crc32c
+from pagestore.frames import ERROR_TYPE, TOKEN_TYPE, encode_header
+
 UNAUTHENTICATED, PERMISSION_DENIED = 15, 16
 
 
@@ -14,22 +15,6 @@ class RemoteError(Exception):
     def __init__(self, payload: bytes) -> None:
         super().__init__(payload[1:].decode(errors="replace"))
         self.code = payload[0]
-
-
-def _make_crc_table_entry(value: int) -> int:
-    for _ in range(8):
-        value = value >> 1 ^ (0x82F63B78 if value & 1 else 0)
-    return value
-
-
-_CRC_TABLE = [_make_crc_table_entry(value) for value in range(256)]
-
-
-def compute_crc32c(content: bytes) -> int:
-    crc = 0xFFFFFFFF
-    for byte in content:
-        crc = _CRC_TABLE[(crc ^ byte) & 0xFF] ^ crc >> 8
-    return crc ^ 0xFFFFFFFF
 
 
 def encode(*fields: int | bytes) -> bytes:
@@ -47,8 +32,7 @@ def encode(*fields: int | bytes) -> bytes:
 
 
 def make_header(frame_type: int, byte_count: int, request_id: int = 1, crc: int = 0) -> bytes:
-    fields = struct.pack("<HHIQI", PROTOCOL_VERSION, frame_type, byte_count, request_id, crc)
-    return fields + struct.pack("<I", compute_crc32c(fields))
+    return encode_header(frame_type, byte_count, request_id, crc)
 
 
 def make_frame(frame_type: int, payload: bytes, request_id: int = 1) -> bytes:

@@ -1,0 +1,63 @@
+"""The entry point: a cluster, reached through its controllers."""
+
+from collections.abc import Sequence
+
+from .connection import ConnectionPool, Credentials, parse_address
+from .database import Database
+from .messages import DatabaseSummary, GetRoute, ListDatabases, ReplyT, Request
+from .retry import call_first_available, call_with_retries
+from .route_cache import RouteCache
+
+
+class Client:
+    """A client and its databases and writers are for one thread at a time.
+
+    seed_addresses are the HOST:PORT of the controllers, optionally followed by shard servers; a
+    string may separate them by commas. Without credentials, connections are plaintext and limited
+    to loopback. Each call retries transient failures for retry_seconds, and then raises the last.
+    """
+
+    def __init__(
+        self,
+        seed_addresses: str | Sequence[str],
+        credentials: Credentials | None,
+        retry_seconds: float = 30,
+    ) -> None:
+        if isinstance(seed_addresses, str):
+            seed_addresses = seed_addresses.split(",")
+        if not seed_addresses:
+            raise ValueError("seed_addresses is empty")
+        for address in seed_addresses:
+            parse_address(address)
+        self._seed_addresses = list(seed_addresses)
+        self._retry_seconds = retry_seconds
+        self._pool = ConnectionPool(credentials)
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._pool.close()
+
+    def list_databases(self) -> list[DatabaseSummary]:
+        """Returns all databases in the order of their names. Needs the scope `monitor`."""
+        summaries: list[DatabaseSummary] = []
+        while part := self._call_controller(ListDatabases(summaries[-1].name if summaries else "")):
+            summaries += part
+        return summaries
+
+    def open_database(self, name: str) -> Database:
+        route = self._call_controller(GetRoute(name))
+        return Database(RouteCache(self._pool, self._seed_addresses, self._retry_seconds, route))
+
+    def _call_controller(self, request: Request[ReplyT]) -> ReplyT:
+        def attempt(timeout_seconds: float) -> ReplyT:
+            return call_first_available(
+                self._seed_addresses,
+                lambda address: self._pool.send_request(address, request, timeout_seconds),
+            )
+
+        return call_with_retries(attempt, self._retry_seconds)

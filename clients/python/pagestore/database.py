@@ -1,0 +1,169 @@
+"""Reads of one database, routed to the shards that own the keys."""
+
+import struct
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from typing import TypeVar
+
+from .crc32c import compute_crc32c
+from .errors import TRANSIENT_CODES, ErrorCode, PagestoreError
+from .keys import PAGE_SIZE, SIZE_BLOCK, ForkId, PageKey, format_lsn
+from .messages import (
+    Error,
+    ForkSize,
+    GetLogStatus,
+    GetPages,
+    GetSizes,
+    LogStatus,
+    OpenWriter,
+    PageReply,
+    ReadTarget,
+    Refusal,
+    Request,
+)
+from .retry import call_first_available
+from .route import DatabaseRoute, ShardInfo
+from .route_cache import RouteCache
+from .writer import Writer
+
+ItemT = TypeVar("ItemT")
+ResultT = TypeVar("ResultT")
+_RequestFactory = Callable[[ReadTarget, list[PageKey]], Request[list[ItemT | Error] | Refusal]]
+_ItemConverter = Callable[[ReadTarget, PageKey, ItemT], ResultT]
+
+# A server sends one reply without interruption, so large ones would delay other readers.
+_KEYS_PER_REQUEST = 32
+# A read that the shard answers with TIMEOUT has already waited for its LSN as long as it may.
+_RETRIED_READ_CODES = TRANSIENT_CODES - {ErrorCode.TIMEOUT}
+
+
+@dataclass(frozen=True)
+class Page:
+    content: bytes  # 8,192 bytes; zeros if the page is absent.
+    is_present: bool  # False if the page has no version at the LSN.
+
+
+def verify_page(target: ReadTarget, key: PageKey, reply: PageReply) -> Page:
+    """Raises CORRUPTION unless reply is the answer for this database, key and LSN."""
+    relation = key.relation
+    identity = struct.pack(
+        "<5Q",
+        target.database_id,
+        relation.tablespace_oid << 32 | relation.database_oid,
+        relation.relation_number << 32 | key.block,
+        key.fork,
+        target.lsn,
+    )
+    crc = compute_crc32c(reply.page + identity)
+    if crc != reply.crc or len(reply.page) not in (0, PAGE_SIZE):
+        raise PagestoreError(
+            ErrorCode.CORRUPTION,
+            f"reply checksum mismatch: key={key} lsn={format_lsn(target.lsn)} "
+            f"shard_id={target.shard_id} crc={crc:08x} expected_crc={reply.crc:08x}",
+        )
+    return Page(reply.page or bytes(PAGE_SIZE), bool(reply.page))
+
+
+def _convert_size(_target: ReadTarget, _key: PageKey, size: ForkSize) -> int | None:
+    return size.block_count if size.exists else None
+
+
+class Database:
+    """A read at an LSN reflects every record that ends at or below it.
+
+    Calls follow splits and failovers by themselves. Results are in the order of the keys.
+    """
+
+    def __init__(self, routes: RouteCache) -> None:
+        self._routes = routes
+
+    def get_route(self) -> DatabaseRoute:
+        """Returns the newest route and map seen so far, without a request."""
+        return self._routes.route
+
+    def get_log_status(self) -> LogStatus:
+        status = self._routes.call_leader(GetLogStatus(self.get_route().database_id))
+        self._routes.update_map(status.map)
+        return status
+
+    def get_commit_lsn(self) -> int:
+        """The result is at or above every append that was acknowledged before the call."""
+        return self.get_log_status().commit_position.lsn
+
+    def open_writer(self) -> Writer:
+        """Fences the previous writer."""
+        reply = self._routes.call_leader(OpenWriter(self.get_route().database_id))
+        self._routes.update_map(reply.map)
+        return Writer(self._routes, reply)
+
+    def get_page(self, key: PageKey, lsn: int) -> Page:
+        return self.get_pages([key], lsn)[0]
+
+    def get_pages(self, keys: Iterable[PageKey], lsn: int) -> list[Page]:
+        return self._read_keys(list(keys), lsn, GetPages, verify_page)
+
+    def get_block_count(self, fork_id: ForkId, lsn: int) -> int | None:
+        return self.get_block_counts([fork_id], lsn)[0]
+
+    def get_block_counts(self, fork_ids: Iterable[ForkId], lsn: int) -> list[int | None]:
+        """Returns None for each fork that does not exist at lsn."""
+        keys = [PageKey(fork_id.relation, fork_id.fork, SIZE_BLOCK) for fork_id in fork_ids]
+        return self._read_keys(keys, lsn, GetSizes, _convert_size)
+
+    def _read_keys(
+        self,
+        keys: Sequence[PageKey],
+        lsn: int,
+        make_request: _RequestFactory[ItemT],
+        convert_item: _ItemConverter[ItemT, ResultT],
+    ) -> list[ResultT]:
+        results: dict[PageKey, ResultT] = {}
+
+        def read_missing_keys(timeout_seconds: float) -> None:
+            missing_keys = [key for key in dict.fromkeys(keys) if key not in results]
+            for shard, batch in self._group_keys(missing_keys, lsn):
+                route = self.get_route()
+                target = ReadTarget(
+                    route.database_id, shard.id, shard.range, route.map.version, lsn
+                )
+                read_batch(shard, target, batch, timeout_seconds)
+
+        def read_batch(
+            shard: ShardInfo, target: ReadTarget, batch: list[PageKey], timeout_seconds: float
+        ) -> None:
+            def read_from_replica(address: str) -> None:
+                request = make_request(target, batch)
+                reply = self._routes.pool.send_request(address, request, timeout_seconds)
+                for key, item in zip(batch, self._unwrap_reply(reply, len(batch)), strict=True):
+                    if isinstance(item, Error):
+                        raise PagestoreError(item.code, item.message)
+                    results[key] = convert_item(target, key, item)
+
+            call_first_available(self.get_route().list_replica_addresses(shard), read_from_replica)
+
+        self._routes.call_with_refresh(read_missing_keys, _RETRIED_READ_CODES)
+        return [results[key] for key in keys]
+
+    def _group_keys(self, keys: list[PageKey], lsn: int) -> list[tuple[ShardInfo, list[PageKey]]]:
+        route = self.get_route()
+        if lsn < route.retention_lsn:
+            retention_text = format_lsn(route.retention_lsn)
+            message = f"lsn={format_lsn(lsn)} is below retention_lsn={retention_text}"
+            raise PagestoreError(ErrorCode.LSN_TOO_OLD, message)
+        keys_by_shard: dict[ShardInfo, list[PageKey]] = {}
+        for key in keys:
+            keys_by_shard.setdefault(route.map.find_owner(key, lsn), []).append(key)
+        return [
+            (shard, shard_keys[index : index + _KEYS_PER_REQUEST])
+            for shard, shard_keys in keys_by_shard.items()
+            for index in range(0, len(shard_keys), _KEYS_PER_REQUEST)
+        ]
+
+    def _unwrap_reply(self, reply: list[ItemT] | Refusal, key_count: int) -> list[ItemT]:
+        if isinstance(reply, Refusal):
+            self._routes.update_map(reply.map)
+            raise PagestoreError(ErrorCode.WRONG_SHARD, reply.message)
+        if len(reply) != key_count:
+            message = f"a shard has answered {len(reply)} of {key_count} keys"
+            raise PagestoreError(ErrorCode.CORRUPTION, message)
+        return reply

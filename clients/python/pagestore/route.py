@@ -1,0 +1,112 @@
+"""A database's shard map and placements. Field order is the wire format."""
+
+from dataclasses import dataclass
+from enum import IntEnum
+
+from .errors import ErrorCode, PagestoreError
+from .keys import PageKey, compute_stripe_hash
+
+
+class ShardState(IntEnum):
+    STAGED = 0
+    ACTIVE = 1
+    SEALED = 2
+    ABORTED = 3
+
+
+@dataclass(frozen=True)
+class HashRange:
+    first: int
+    last: int
+
+
+@dataclass(frozen=True)
+class ShardInfo:
+    id: int
+    parent_id: int
+    range: HashRange
+    state: ShardState
+    start_lsn: int
+    end_lsn: int
+    initial_address: str
+
+    def owns_lsn(self, lsn: int) -> bool:
+        has_started = lsn > self.start_lsn or self.parent_id == 0
+        is_committed = self.state in (ShardState.ACTIVE, ShardState.SEALED)
+        return is_committed and has_started and lsn <= self.end_lsn
+
+
+@dataclass(frozen=True)
+class ShardMap:
+    version: int
+    stripe_size_pages: int
+    shards: list[ShardInfo]
+
+    def find_owner(self, key: PageKey, lsn: int) -> ShardInfo:
+        stripe_hash = compute_stripe_hash(key, self.stripe_size_pages)
+        for shard in self.shards:
+            if shard.range.first <= stripe_hash <= shard.range.last and shard.owns_lsn(lsn):
+                return shard
+        message = f"no shard of map_version={self.version} owns key={key} at lsn={lsn}"
+        raise PagestoreError(ErrorCode.CORRUPTION, message)
+
+
+@dataclass(frozen=True)
+class WorkerLocation:
+    node_name: str
+    worker_index: int
+    address: str
+
+
+@dataclass(frozen=True)
+class LogMember:
+    location: WorkerLocation
+    disk_uuid: str
+    is_disk_lost: bool
+
+
+@dataclass(frozen=True)
+class LogPlacement:
+    epoch: int
+    leader_name: str
+    leader_worker_index: int
+    leader_incarnation: int
+    members: list[LogMember]
+    leaving_members: list[LogMember]
+    is_created: bool
+
+
+@dataclass(frozen=True)
+class ShardPlacement:
+    shard_id: int
+    replicas: list[WorkerLocation]
+    hot_stripe_hash: int | None
+
+
+@dataclass(frozen=True)
+class DatabaseRoute:
+    database_id: int
+    revision: int
+    name: str
+    map: ShardMap
+    log: LogPlacement
+    shards: list[ShardPlacement]
+    retention_lsn: int
+    retention_target_lsn: int
+    record_revision: int
+
+    def get_version(self) -> tuple[int, int]:
+        return self.log.epoch, self.revision
+
+    def list_replica_addresses(self, shard: ShardInfo) -> list[str]:
+        for placement in self.shards:
+            if placement.shard_id == shard.id:
+                return [replica.address for replica in placement.replicas]
+        return [shard.initial_address] if shard.initial_address else []
+
+    def get_leader_address(self) -> str:
+        leader = (self.log.leader_name, self.log.leader_worker_index)
+        for member in self.log.members + self.log.leaving_members:
+            if (member.location.node_name, member.location.worker_index) == leader:
+                return member.location.address
+        raise PagestoreError(ErrorCode.UNAVAILABLE, f"the log of {self.name!r} has no leader")

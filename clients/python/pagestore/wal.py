@@ -1,0 +1,101 @@
+"""Cuts raw PostgreSQL 15 WAL at record boundaries. The log server validates the records."""
+
+import struct
+from collections.abc import Iterator
+
+from .errors import ErrorCode, PagestoreError
+from .keys import PAGE_SIZE, format_lsn
+from .messages import WalChunk
+
+_PAGE_HEADER = struct.Struct("<HHIQI")  # Magic, flags, timeline, LSN, remaining record bytes.
+_SHORT_HEADER_BYTES, _LONG_HEADER_BYTES = 24, 40
+_CONTINUATION_FLAG = 1
+_RECORD_HEADER = struct.Struct("<I12xBB6x")  # Total length, info, resource manager.
+_SWITCH_RECORD = (0, 0x40)  # Resource manager and the high bits of info.
+
+
+class _EndOfWalError(Exception):
+    pass
+
+
+class _WalReader:
+    def __init__(self, content: bytes, start_lsn: int, segment_size: int) -> None:
+        self.lsn = start_lsn
+        self._content = content
+        self._start_lsn = start_lsn
+        self._segment_size = segment_size
+
+    def _take_bytes(self, byte_count: int) -> bytes:
+        offset = self.lsn - self._start_lsn
+        if offset + byte_count > len(self._content):
+            raise _EndOfWalError
+        self.lsn += byte_count
+        return self._content[offset : offset + byte_count]
+
+    def _read_page_header(self) -> tuple[int, int]:
+        """Returns the flags, and the remaining bytes of the record that the page continues."""
+        page_lsn = self.lsn
+        size = _SHORT_HEADER_BYTES if page_lsn % self._segment_size else _LONG_HEADER_BYTES
+        _, flags, _, stated_lsn, remaining_bytes = _PAGE_HEADER.unpack_from(self._take_bytes(size))
+        if stated_lsn != page_lsn:  # Zeros, or a page of a recycled segment.
+            raise _EndOfWalError
+        return flags, remaining_bytes
+
+    def _read_record_bytes(self, byte_count: int) -> bytes:
+        content = bytearray()
+        while len(content) < byte_count:
+            if self.lsn % PAGE_SIZE == 0 and not self._read_page_header()[0] & _CONTINUATION_FLAG:
+                message = (
+                    f"the record that continues at lsn={format_lsn(self.lsn)} was overwritten "
+                    "after a crash of PostgreSQL; use `pagestore wal append` to pass it"
+                )
+                raise PagestoreError(ErrorCode.INVALID_WAL, message)
+            available_bytes = PAGE_SIZE - self.lsn % PAGE_SIZE
+            content += self._take_bytes(min(byte_count - len(content), available_bytes))
+        return bytes(content)
+
+    def skip_record(self) -> bool:
+        """Moves to the aligned end of the next record. Returns whether it is a segment switch."""
+        if self.lsn % PAGE_SIZE == 0:
+            flags, remaining_bytes = self._read_page_header()
+            if flags & _CONTINUATION_FLAG:  # The stream starts within a record.
+                self._read_record_bytes(remaining_bytes)
+                self._take_bytes(-self.lsn % 8)
+                return self.skip_record()
+        header = self._take_bytes(8)
+        if int.from_bytes(header[:4], "little") == 0:
+            raise _EndOfWalError
+        header += self._read_record_bytes(_RECORD_HEADER.size - 8)
+        total_bytes, info, manager = _RECORD_HEADER.unpack(header)
+        self._read_record_bytes(total_bytes - _RECORD_HEADER.size)
+        self._take_bytes(-self.lsn % 8)
+        return (manager, info & 0xF0) == _SWITCH_RECORD
+
+
+def cut_wal_chunks(
+    content: bytes, start_lsn: int, segment_size: int = 16 << 20, chunk_bytes: int = 256 << 10
+) -> Iterator[WalChunk]:
+    """Yields the complete records of content, in chunks of about chunk_bytes.
+
+    content is the WAL from start_lsn, which is the end of the log or, for an empty log, the start
+    of a segment. It may end anywhere, and may have the zeros or stale pages of a segment's tail.
+    """
+    reader = _WalReader(content, start_lsn, segment_size)
+    chunk_lsn = end_lsn = start_lsn
+
+    def make_chunk() -> WalChunk:
+        return WalChunk(chunk_lsn, content[chunk_lsn - start_lsn : end_lsn - start_lsn])
+
+    while True:
+        try:
+            is_switch = reader.skip_record()
+        except _EndOfWalError:
+            break
+        end_lsn = reader.lsn
+        if is_switch or end_lsn - chunk_lsn >= chunk_bytes:
+            yield make_chunk()
+            if is_switch:
+                reader.lsn += -reader.lsn % segment_size
+            chunk_lsn = end_lsn = reader.lsn
+    if end_lsn > chunk_lsn:
+        yield make_chunk()

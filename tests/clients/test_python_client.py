@@ -1,0 +1,228 @@
+"""The Python client against a cluster of real processes."""
+
+import concurrent.futures
+import dataclasses
+import itertools
+import random
+import shutil
+import subprocess
+import sys
+
+import pytest
+from pagestore import (
+    Client,
+    Credentials,
+    ErrorCode,
+    Fork,
+    ForkId,
+    PageKey,
+    PagestoreError,
+    Relation,
+    cut_wal_chunks,
+    format_lsn,
+    parse_lsn,
+)
+from pagestore.crc32c import compute_crc32c
+from pagestore.messages import GetPages, PageReply, WalChunk
+
+from tests.support import postgres
+from tests.support.cluster import REPOSITORY_DIRECTORY
+
+TABLE = Relation(1663, 5, 16384)
+INDEX = Relation(1663, 5, 16387)
+SEGMENT_SIZE = 16 << 20
+FIRST_LSN = 2 * SEGMENT_SIZE
+WORKLOAD = """
+SELECT pg_switch_wal();
+CHECKPOINT;
+CREATE TABLE items (id int PRIMARY KEY, count int);
+INSERT INTO items SELECT generate_series(1, 8000), 0;
+SELECT pg_switch_wal();
+UPDATE items SET count = 1 WHERE id % 3 = 0;
+VACUUM items;
+UPDATE items SET count = 2 WHERE id % 4 = 0;
+"""
+
+
+@pytest.fixture(scope="module")
+def wal():
+    """The segments from FIRST_LSN, which have the whole history of TABLE and INDEX."""
+    with postgres.create_scratch_directory() as directory:
+        with postgres.PostgresServer.initialize(directory / "data", {}) as server:
+            server.start()
+            server.run_sql(WORKLOAD)
+        return b"".join(path.read_bytes() for path in sorted(server.wal_directory.glob("0*"))[1:])
+
+
+@pytest.fixture
+def chunks(wal):
+    return list(cut_wal_chunks(wal, FIRST_LSN, SEGMENT_SIZE, chunk_bytes=32 << 10))
+
+
+@pytest.fixture
+def connect(cluster):
+    """Returns a function that makes a client, by default with the scope cluster-admin."""
+    cluster.run("database", "create", "db", "--shards=2", "--stripe-size=2")
+    addresses = [node.address for node in cluster.list_nodes("controller")]
+    credentials = Credentials.load_directory(cluster.directory / "credentials")
+    clients = []
+
+    def create_client(**changes):
+        clients.append(Client(addresses, dataclasses.replace(credentials, **changes)))
+        return clients[-1]
+
+    yield create_client
+    for client in clients:
+        client.close()
+
+
+def get_error_code(function, *arguments):
+    with pytest.raises(PagestoreError) as caught:
+        function(*arguments)
+    return caught.value.code
+
+
+def read_relations(database, lsn):
+    forks = [ForkId(relation, fork) for relation in (TABLE, INDEX) for fork in Fork]
+    keys = [
+        PageKey(fork.relation, fork.fork, block)
+        for fork, count in zip(forks, database.get_block_counts(forks, lsn), strict=True)
+        for block in range(count or 0)
+    ]
+    return dict(zip(keys, database.get_pages(keys, lsn), strict=True))
+
+
+def compare_with_command_line(cluster, pages, lsn):
+    for key in random.Random(lsn).sample(sorted(pages), min(len(pages), 4)):
+        options = [f"--relation={key.relation}", f"--fork={key.fork.name.lower()}"]
+        options += [f"--block={key.block}", f"--lsn={format_lsn(lsn)}"]
+        assert pages[key].content == cluster.run("page", "get", "db", *options).stdout
+
+
+def test_appends_and_reads_continue_during_splits(cluster, connect, chunks):
+    database = connect().open_database("db")
+    idle_database = connect().open_database("db")
+    writer = database.open_writer()
+    split_index = len(chunks) // 2
+    lsns = [writer.append(chunk) for chunk in chunks[:split_index]]
+    pages_by_lsn = {}
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        splits = [
+            executor.submit(cluster.run, "shard", "split", "db", f"--shard={shard_id}")
+            for shard_id in (1, 2)
+        ]
+        for chunk in chunks[split_index:-1]:
+            lsns.append(writer.append(chunk))
+            pages_by_lsn[lsns[-1]] = read_relations(database, lsns[-1])
+        while not splits[-1].done():
+            assert read_relations(database, lsns[-1]) == pages_by_lsn[lsns[-1]]
+    assert all(split.result() for split in splits)
+    lsn = writer.append(chunks[-1])
+
+    assert idle_database.get_route().map.version == 1
+    pages = read_relations(idle_database, lsn)
+    assert len(idle_database.get_route().map.shards) == 6
+    assert {key.fork for key in pages} == {Fork.MAIN, Fork.FSM, Fork.VM}
+    compare_with_command_line(cluster, pages, lsn)
+    for old_lsn, old_pages in itertools.islice(pages_by_lsn.items(), 0, None, 10):
+        assert read_relations(idle_database, old_lsn) == old_pages
+        compare_with_command_line(cluster, old_pages, old_lsn)
+    size = cluster.run_json("page", "size", "db", f"--relation={TABLE}")
+    assert database.get_block_count(ForkId(TABLE), lsn) == size["block_count"]
+    assert database.get_block_count(ForkId(TABLE, Fork.INIT), lsn) is None
+    assert not database.get_page(PageKey(TABLE, Fork.MAIN, 10**6), lsn).is_present
+    assert parse_lsn(cluster.show_database("db")["commit_lsn"]) == database.get_commit_lsn() == lsn
+    cluster.verify_database("db")
+
+
+@pytest.mark.parametrize("fault", ["kill_node", "pause_node"])
+def test_calls_survive_the_failure_of_each_role(cluster, connect, chunks, fault):
+    database = connect().open_database("db")
+    writer = database.open_writer()
+    lsn = [writer.append(chunk) for chunk in chunks[:-2]][-1]
+    expected_pages = read_relations(database, lsn)
+    route = database.get_route()
+    getattr(cluster, fault)(cluster.find_active_controller(), route.shards[0].replicas[0].node_name)
+    assert read_relations(database, lsn) == expected_pages
+    getattr(cluster, fault)(database.get_route().log.leader_name)
+    lsn = [writer.append(chunk) for chunk in chunks[-2:]][-1]
+    pages = read_relations(database, lsn)
+    cluster.resume_node(*(node.name for node in cluster.list_nodes()))
+    compare_with_command_line(cluster, pages, lsn)
+    cluster.verify_database("db")
+
+
+def test_refused_appends_change_nothing(connect, wal, chunks):
+    database = connect().open_database("db")
+    old_writer = database.open_writer()
+    lsn = old_writer.append(chunks[0])
+    writer = database.open_writer()
+    assert get_error_code(old_writer.append, chunks[1]) == ErrorCode.FENCED
+    torn_chunk = WalChunk(chunks[1].start_lsn, chunks[1].content[:-8])
+    assert get_error_code(writer.append, torn_chunk) == ErrorCode.INVALID_WAL
+    assert get_error_code(writer.append, chunks[1]) == ErrorCode.INVALID_WAL
+
+    writer = database.open_writer()
+    assert writer.initial_cursor.end_lsn == lsn
+    [chunk] = cut_wal_chunks(wal[lsn - FIRST_LSN :][:100_001], lsn, SEGMENT_SIZE)
+    assert writer.append(chunk) == lsn + len(chunk.content) > lsn + 90_000
+
+
+def test_tokens_and_certificates_are_checked(cluster, connect, tmp_path):
+    cluster.run("database", "create", "other", "--shards=3")
+    client = connect()
+    summaries = client.list_databases()
+    assert [(s.name, s.active_shard_count) for s in summaries] == [("db", 2), ("other", 3)]
+    assert get_error_code(client.open_database, "missing") == ErrorCode.NOT_FOUND
+
+    token = cluster.run("token", "create", "--database=db", "--scope=read").stdout.decode()
+    reader = connect(token=token)
+    assert get_error_code(reader.open_database("db").open_writer) == ErrorCode.PERMISSION_DENIED
+    assert get_error_code(reader.open_database, "other") == ErrorCode.PERMISSION_DENIED
+    assert get_error_code(connect(token="x").list_databases) == ErrorCode.UNAUTHENTICATED
+    cluster.run("credentials", "init", f"--authority={tmp_path}/foreign")
+    foreign_client = connect(ca_file=tmp_path / "foreign/ca.crt")
+    assert get_error_code(foreign_client.list_databases) == ErrorCode.UNAUTHENTICATED
+
+
+@pytest.mark.parametrize("defect", ["changed_byte", "other_key", "other_lsn"])
+def test_wrong_page_is_detected(connect, chunks, monkeypatch, defect):
+    client = connect()
+    database = client.open_database("db")
+    writer = database.open_writer()
+    lsn = [writer.append(chunk) for chunk in chunks][-1]
+    key = PageKey(TABLE, Fork.MAIN, 0)
+    assert database.get_page(key, lsn).is_present
+    send_request = client._pool.send_request
+
+    def send_with_defect(address, request, timeout_seconds):
+        if defect == "other_key":
+            request = GetPages(request.target, [dataclasses.replace(key, block=1)])
+        elif defect == "other_lsn":
+            request = GetPages(dataclasses.replace(request.target, lsn=lsn - 8), request.keys)
+        [reply] = send_request(address, request, timeout_seconds)
+        return [PageReply(b"\xff" * 8192, reply.crc) if defect == "changed_byte" else reply]
+
+    monkeypatch.setattr(client._pool, "send_request", send_with_defect)
+    assert get_error_code(database.get_page, key, lsn) == ErrorCode.CORRUPTION
+
+
+def test_crc32c_equals_the_bitwise_definition():
+    assert compute_crc32c(b"123456789") == 0xE3069283
+    content = random.Random(1).randbytes(70_001)
+    for size in [*range(300), 8192, 8196, 8197, 8232, len(content)]:
+        expected_crc = postgres.compute_crc32c(content[:size])
+        assert compute_crc32c(content[:size]) == expected_crc
+        middle = size // 3
+        assert (
+            compute_crc32c(content[middle:size], compute_crc32c(content[:middle])) == expected_crc
+        )
+
+
+def test_pip_installs_a_typed_package(tmp_path):
+    source = shutil.copytree(REPOSITORY_DIRECTORY / "clients/python", tmp_path / "source")
+    options = ["--no-index", "--no-build-isolation", f"--target={tmp_path}/site"]
+    subprocess.run([sys.executable, "-m", "pip", "install", *options, source], check=True)
+    assert (tmp_path / "site/pagestore/py.typed").exists()
+    command = [sys.executable, "-S", "-c", "from pagestore import Client"]
+    subprocess.run(command, cwd=tmp_path / "site", check=True)
