@@ -1,0 +1,56 @@
+"""The Python codec decodes and re-encodes the recorded frames, as wire_fixture_test.cc does."""
+
+import io
+
+import pytest
+from pagestore import PagestoreError
+from pagestore.codec import decode_payload, encode_payload
+from pagestore.database import verify_page
+from pagestore.frames import ERROR_TYPE, REPLY_TYPE, Frame, encode_frame, read_frame
+from pagestore.messages import Error, GetPages, Refusal, Request
+
+from tests.compatibility.recorded_frames import FRAMES_FILE
+
+REQUEST_CLASSES = {cls.frame_type: cls for cls in Request.__subclasses__()}
+
+
+def list_frames():
+    """Yields the bytes, the frame and the payload type of each line."""
+    request_class = None
+    for content in map(bytes.fromhex, FRAMES_FILE.read_text().split()):
+        frame = read_frame(io.BytesIO(content).read)
+        if frame.type == ERROR_TYPE:
+            yield content, frame, Error
+        elif frame.type == REPLY_TYPE:
+            yield content, frame, request_class.reply_type
+        else:
+            request_class = REQUEST_CLASSES[frame.type]
+            yield content, frame, request_class
+
+
+def test_recorded_frames_are_reencoded_exactly():
+    values = []
+    for content, frame, value_type in list_frames():
+        values.append(decode_payload(value_type, frame.payload))
+        payload = encode_payload(value_type, values[-1])
+        assert encode_frame(Frame(frame.type, frame.request_id, payload)) == content
+    assert {type(value) for value in values} >= {*REQUEST_CLASSES.values(), Error, Refusal}
+    pages = [
+        verify_page(request.target, key, item)
+        for request, reply in zip(values[::2], values[1::2], strict=True)
+        if isinstance(request, GetPages) and isinstance(reply, list)
+        for key, item in zip(request.keys, reply, strict=True)
+    ]
+    assert [page.is_present for page in pages] == [True, False]
+
+
+def test_damaged_frames_and_payloads_are_refused():
+    for content, frame, value_type in list_frames():
+        for offset in [*range(24), len(content) - 1]:
+            damaged = bytearray(content)
+            damaged[offset] ^= 1
+            with pytest.raises(PagestoreError, match="CRC"):
+                read_frame(io.BytesIO(damaged).read)
+        for payload in (frame.payload[:-1], frame.payload + b"\0"):
+            with pytest.raises(PagestoreError, match="malformed"):
+                decode_payload(value_type, payload)
