@@ -38,3 +38,5 @@ foreach(component_file IN LISTS component_files)
   cmake_path(GET component_file PARENT_PATH component_directory)
   add_subdirectory(${component_directory})
 endforeach()
+
+include(cmake/packaging.cmake)

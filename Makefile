@@ -11,7 +11,7 @@ JOB_COUNT ?= $(shell nproc)
 # Debian's interpreter, which sees the modules installed by apt.
 PYTHON := /usr/bin/python3
 
-.PHONY: build dependencies test-dependencies configure test fuzzers fuzz demo lint format clean
+.PHONY: build dependencies test-dependencies lint-dependencies configure package test fuzzers fuzz demo lint format clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --target $(TARGET)
@@ -22,10 +22,17 @@ dependencies:
 test-dependencies:
 	@scripts/install-dependencies.sh test
 
+lint-dependencies:
+	@scripts/install-dependencies.sh lint
+
 configure: dependencies
 	@test -f $(BUILD_DIRECTORY)/build.ninja || cmake -S . -B $(BUILD_DIRECTORY) -G Ninja \
 		-DCMAKE_CXX_COMPILER=clang++-19 -DCMAKE_CXX_COMPILER_LAUNCHER=ccache \
 		-DPAGESTORE_SANITIZERS=$(SANITIZERS) $(CMAKE_OPTIONS)
+
+package:
+	$(MAKE) build TARGET=installed_files
+	cd $(BUILD_DIRECTORY) && cpack
 
 test: test-dependencies build fuzzers
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-failure
@@ -44,10 +51,10 @@ fuzz: fuzzers
 demo: build
 	scripts/demo.sh $(BUILD_DIRECTORY)/pagestore
 
-lint: test-dependencies configure
+lint: lint-dependencies configure
 	scripts/lint.sh $(BUILD_DIRECTORY)
 
-format: test-dependencies
+format: lint-dependencies
 	git ls-files -co --exclude-standard '*.cc' '*.h' | xargs clang-format-19 -i
 	.tools/bin/ruff format --quiet
 

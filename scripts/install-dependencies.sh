@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # Installs the missing packages on Debian 12.
-# Usage: install-dependencies.sh build|test
-#   build  compilers, libraries and etcd
-#   test   also PostgreSQL, a browser, the linters and, into .tools/, ruff, MinIO and promtool
+# Usage: install-dependencies.sh build|test|lint
+#   build  compilers, libraries, packaging tools and etcd
+#   test   also PostgreSQL, a browser, promtool and, if micromamba is on PATH, MinIO and ruff
+#   lint   the same, but fails without ruff
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -11,13 +12,14 @@ packages=(
     libcurl4-openssl-dev libexpected-dev libfmt-dev libgmock-dev libgtest-dev
     libisal-dev libjemalloc-dev liblz4-dev libpq-dev libpugixml-dev libspdlog-dev libssl-dev
     libtomlplusplus-dev liburing-dev libxxhash-dev libzstd-dev mold ninja-build
-    libipsec-mb-dev nlohmann-json3-dev pkg-config prometheus-cpp-dev
+    libipsec-mb-dev nlohmann-json3-dev pkg-config prometheus-cpp-dev dpkg-dev file
 )
-if [ "$1" = test ]; then
+if [ "$1" != build ]; then
     packages+=(
         bzip2 ca-certificates clang-format-19 clang-tidy-19 curl gcc git libclang-rt-19-dev llvm-19
         mypy postgresql-15 procps python3-pytest python3-pytest-xdist spin
         chromium chromium-driver python3-jsonschema python3-selenium python3-yaml
+        g++ python3-pip python3-setuptools python3-wheel zstd
     )
 fi
 
@@ -35,16 +37,25 @@ if [ ${#missing_packages[@]} -gt 0 ]; then
         apt-get install -y -qq --no-install-recommends "${missing_packages[@]}" >&2
 fi
 
-if [ "$1" = test ] && ! { [ -x .tools/bin/ruff ] && [ -x .tools/bin/minio ]; }; then
-    if ! command -v micromamba >/dev/null; then
-        echo "The tests need ruff and minio-server from conda-forge: put micromamba on PATH" >&2
-        exit 1
+if [ "$1" != build ] && ! { [ -x .tools/bin/ruff ] && [ -x .tools/bin/minio ]; }; then
+    # conda-meta marks the directory as one that micromamba may replace.
+    mkdir -p .tools/conda-meta
+    if command -v micromamba >/dev/null; then
+        micromamba create --yes --quiet --prefix "$PWD/.tools" --channel conda-forge ruff minio-server
+    else
+        cat >&2 <<'END'
+micromamba is not on PATH. It installs two programs that Debian 12 lacks from conda-forge:
+MinIO, without which `make test` skips the tests against S3, and ruff, which `make lint` and
+`make format` need. It is one executable: download micromamba-linux-64 from
+https://github.com/mamba-org/micromamba-releases/releases, save it as `micromamba` in a
+directory on PATH, and run `chmod +x` on it.
+END
+        [ "$1" = test ] || [ -x .tools/bin/ruff ] || exit 1
     fi
-    micromamba create --yes --quiet --prefix "$PWD/.tools" --channel conda-forge ruff minio-server
 fi
 
 # Installing Debian's package would also start a Prometheus server.
-if [ "$1" = test ] && ! [ -x .tools/bin/promtool ]; then
+if [ "$1" != build ] && ! [ -x .tools/bin/promtool ]; then
     (
         cd .tools
         apt-get download -qq prometheus

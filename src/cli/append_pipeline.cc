@@ -1,7 +1,5 @@
 #include "cli/append_pipeline.h"
 
-#include "postgres/wal_format.h"
-
 namespace pagestore {
 
 Task<Status> AppendPipeline::append(AppendContent content, Callback on_acknowledged) {
@@ -24,14 +22,6 @@ Task<> AppendPipeline::await_acknowledgement(Future<Result<Lsn>> future, Callbac
     status_ = Failure(result.error());
   }
   completed_.notify_all();
-}
-
-WalChunk make_append_content(const postgres::WalChunk& chunk) {
-  // The stream of an unbound cursor starts with a segment header, which states its LSN.
-  const Lsn start_lsn = chunk.start_cursor.end_lsn != Lsn{}
-                            ? chunk.start_cursor.end_lsn
-                            : Lsn{load<postgres::WalPageHeader>(chunk.bytes.data()).page_lsn};
-  return {.start_lsn = start_lsn, .bytes = chunk.bytes};
 }
 
 }  // namespace pagestore

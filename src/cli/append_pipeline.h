@@ -1,7 +1,7 @@
 #pragma once
 
+#include "client/wal_content.h"
 #include "client/writer.h"
-#include "postgres/wal_chunker.h"
 
 namespace pagestore {
 
@@ -27,7 +27,5 @@ class AppendPipeline {
   Signal completed_;
   TaskGroup tasks_;
 };
-
-[[nodiscard]] WalChunk make_append_content(const postgres::WalChunk& chunk);
 
 }  // namespace pagestore

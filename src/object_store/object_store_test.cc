@@ -87,10 +87,11 @@ Buffer make_content(size_t byte_count) {
 
 class ObjectStoreTest : public testing::TestWithParam<std::string> {
  protected:
-  ObjectStoreTest() {
+  void SetUp() override {
     if (GetParam() == "Directory") {
       owned_store_ = open_object_store(*system_, directory_.get_path() + "/objects").value();
     } else if (GetParam() == "S3") {
+      if (::access(MINIO_PATH, X_OK) != 0) GTEST_SKIP() << MINIO_PATH " is not installed";
       minio_.emplace(*system_);
       owned_store_ = open_s3(minio_->get_bucket_url() + "/a prefix+&%", 60s);
     }

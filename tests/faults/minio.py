@@ -5,8 +5,11 @@ import socket
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from tests.support.cluster import REPOSITORY_DIRECTORY, fetch_url, wait_until
 
+PROGRAM = REPOSITORY_DIRECTORY / ".tools/bin/minio"
 CREDENTIALS = {"AWS_ACCESS_KEY_ID": "test-key", "AWS_SECRET_ACCESS_KEY": "test-secret"}
 
 
@@ -14,6 +17,8 @@ class MinioServer:
     """With ca_file it serves https, with node.crt and node.key of directory/certificates."""
 
     def __init__(self, directory: Path, ca_file: Path | None = None) -> None:
+        if not PROGRAM.exists():
+            pytest.skip(f"{PROGRAM} is not installed; see `make test-dependencies`")
         self._directory = directory
         self._ca_file = ca_file
         if ca_file:
@@ -39,9 +44,8 @@ class MinioServer:
             "MINIO_CALLHOME_ENABLE": "off",
             "HOME": str(self._directory),
         }
-        program = REPOSITORY_DIRECTORY / ".tools/bin/minio"
         options = [f"--address={self._address}", f"--certs-dir={self._directory}/certificates"]
-        command = [str(program), "server", "--quiet", *options, str(self._directory / "data")]
+        command = [str(PROGRAM), "server", "--quiet", *options, str(self._directory / "data")]
         return subprocess.Popen(command, env=environment)
 
     def wait_until_ready(self) -> None:

@@ -1,0 +1,75 @@
+# The installed files, and two Debian packages of them: pagestore and libpagestore-dev.
+include(CMakePackageConfigHelpers)
+
+# Component `server`: the program, its units and configuration, and the manual.
+install(TARGETS pagestore DESTINATION bin COMPONENT server)
+foreach(role controller log-server shard-server)
+  configure_file(deploy/pagestore.service.in packaging/pagestore-${role}.service @ONLY)
+  install(FILES ${PROJECT_BINARY_DIR}/packaging/pagestore-${role}.service
+          DESTINATION lib/systemd/system COMPONENT server)
+  install(FILES deploy/${role}.toml DESTINATION /etc/pagestore COMPONENT server)
+endforeach()
+install(FILES deploy/alerts.yml docs/openapi.yaml DESTINATION share/pagestore COMPONENT server)
+install(DIRECTORY bench/workloads DESTINATION share/pagestore COMPONENT server)
+install(FILES README.md CHANGELOG.md DESTINATION share/doc/pagestore COMPONENT server)
+install(DIRECTORY docs DESTINATION share/doc/pagestore COMPONENT server)
+
+# Component `client`: the C++ library. Each archive precedes those that it depends on.
+set(client_components sdk client protocol net postgres sharding runtime security base)
+set(archive_directory lib/pagestore)
+foreach(component IN LISTS client_components)
+  get_target_property(type pagestore_${component} TYPE)
+  if(type STREQUAL STATIC_LIBRARY)
+    install(TARGETS pagestore_${component} DESTINATION ${archive_directory} COMPONENT client)
+  else()
+    list(REMOVE_ITEM client_components ${component})
+  endif()
+endforeach()
+# CPack strips programs only.
+install(CODE "
+  file(GLOB archives \$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}/${archive_directory}/*.a)
+  execute_process(COMMAND ${CMAKE_STRIP} --strip-debug \${archives} COMMAND_ERROR_IS_FATAL ANY)"
+  COMPONENT client)
+if(PAGESTORE_SANITIZERS)
+  set(sanitizer_option -fsanitize=${PAGESTORE_SANITIZERS})
+endif()
+configure_package_config_file(cmake/pagestore-config.cmake.in packaging/pagestore-config.cmake
+                              INSTALL_DESTINATION lib/cmake/pagestore)
+write_basic_package_version_file(packaging/pagestore-config-version.cmake
+                                 COMPATIBILITY SameMinorVersion)
+install(FILES ${PROJECT_BINARY_DIR}/packaging/pagestore-config.cmake
+              ${PROJECT_BINARY_DIR}/packaging/pagestore-config-version.cmake
+        DESTINATION lib/cmake/pagestore COMPONENT client)
+install(DIRECTORY src/sdk/include/ DESTINATION include COMPONENT client)
+install(DIRECTORY examples/cpp/ DESTINATION share/doc/libpagestore-dev/example COMPONENT client)
+
+add_custom_target(installed_files DEPENDS pagestore pagestore_sdk)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_DEB_COMPONENT_INSTALL ON)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_VERBATIM_VARIABLES ON)
+set(CPACK_PACKAGE_CONTACT "pagestore maintainers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Sharded page store for PostgreSQL 15")
+set(CPACK_INSTALL_DEFAULT_DIRECTORY_PERMISSIONS
+    OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE WORLD_READ WORLD_EXECUTE)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+
+set(CPACK_DEBIAN_SERVER_PACKAGE_NAME pagestore)
+set(CPACK_DEBIAN_SERVER_PACKAGE_SECTION database)
+set(CPACK_DEBIAN_SERVER_DESCRIPTION "The command line, controller, log server and shard server.")
+set(CPACK_DEBIAN_SERVER_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_SERVER_PACKAGE_DEPENDS adduser)
+# Only `cluster up` runs etcd, and its package starts a service that other machines do not need.
+set(CPACK_DEBIAN_SERVER_PACKAGE_RECOMMENDS etcd-server)
+set(CPACK_DEBIAN_SERVER_PACKAGE_SUGGESTS postgresql-15)
+file(GLOB CPACK_DEBIAN_SERVER_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/deploy/debian/*)
+
+set(CPACK_DEBIAN_CLIENT_PACKAGE_NAME libpagestore-dev)
+set(CPACK_DEBIAN_CLIENT_PACKAGE_SECTION libdevel)
+set(CPACK_DEBIAN_CLIENT_DESCRIPTION "The static C++ client library and its CMake package.")
+set(CPACK_DEBIAN_CLIENT_PACKAGE_DEPENDS
+    "libabsl-dev, libcurl4-openssl-dev, libfmt-dev, libipsec-mb-dev, libisal-dev, liblz4-dev, \
+libspdlog-dev, libssl-dev, liburing-dev, libzstd-dev, prometheus-cpp-dev")
+include(CPack)

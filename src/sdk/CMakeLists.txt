@@ -1,0 +1,2 @@
+add_component(sdk LIBRARIES pagestore_client)
+target_include_directories(pagestore_sdk PUBLIC include)

@@ -1,0 +1,163 @@
+// Implements pagestore/client.h: each call runs the asynchronous client on a private event loop.
+#include <algorithm>
+
+#include "client/client.h"
+#include "client/wal_content.h"
+#include "net/system_runtime.h"
+#include "pagestore/client.h"
+#include "security/local_registry.h"
+
+namespace pagestore {
+namespace {
+
+static_assert(static_cast<int>(sdk::ErrorCode::kPermissionDenied) ==
+              static_cast<int>(ErrorCode::kPermissionDenied));
+
+sdk::Error convert_error(const Error& error) {
+  return {static_cast<sdk::ErrorCode>(error.code), to_string(error)};
+}
+
+ForkId convert_fork_id(const sdk::ForkId& id) {
+  return {{{id.tablespace_oid, id.database_oid}, id.relation_number}, static_cast<Fork>(id.fork)};
+}
+
+// The members are destroyed in the order that Client requires.
+struct Session {
+  std::unique_ptr<SystemRuntime> runtime;
+  std::unique_ptr<RpcEndpoint> endpoint;
+  std::unique_ptr<Client> client;
+  std::unique_ptr<Database> database;
+
+  Status open(const sdk::Options& options, const std::string& name) {
+    ASSIGN_OR_RETURN(CredentialsPtr credentials,
+                     Credentials::load_client(find_client_credentials(
+                         options.seed_addresses, {options.ca_file, options.token_file})));
+    ASSIGN_OR_RETURN(runtime, SystemRuntime::create(std::move(credentials)));
+    endpoint = RpcEndpoint::create(*runtime);
+    client = std::make_unique<Client>(*runtime, *endpoint,
+                                      ClientOptions{options.seed_addresses, options.retry_timeout});
+    ASSIGN_OR_RETURN(database, runtime->run_task(client->open_database(name)));
+    return {};
+  }
+};
+
+class StreamAppender {
+ public:
+  explicit StreamAppender(std::unique_ptr<Writer> writer)
+      : writer_(std::move(writer)),
+        chunker_(writer_->get_initial_cursor(), {}),
+        end_lsn_(writer_->get_initial_cursor().end_lsn) {}
+
+  [[nodiscard]] Lsn get_end_lsn() const { return end_lsn_; }
+
+  Task<Status> append(ByteSpan bytes) {
+    // Bounds the copy in the chunker, and the unacknowledged bytes.
+    constexpr size_t kSliceBytes = 16 * kMiB;
+    for (size_t offset = 0; offset < bytes.size() && status_; offset += kSliceBytes) {
+      chunker_.append_bytes(bytes.subspan(offset, std::min(kSliceBytes, bytes.size() - offset)));
+      status_ = co_await append_buffered_chunks();
+    }
+    co_return status_;
+  }
+
+ private:
+  // Returns an error of the stream only after the valid records before it are saved.
+  Task<Status> append_buffered_chunks() {
+    std::vector<std::pair<Lsn, Future<Result<Lsn>>>> appends;
+    auto chunk = chunker_.read_chunk();
+    for (; chunk && chunk->has_value(); chunk = chunker_.read_chunk()) {
+      appends.emplace_back((*chunk)->end_cursor.end_lsn,
+                           writer_->append(make_append_content(**chunk)));
+    }
+    for (const auto& [end_lsn, future] : appends) {
+      CO_RETURN_IF_ERROR(co_await future);
+      end_lsn_ = end_lsn;
+    }
+    CO_RETURN_IF_ERROR(chunk);
+    co_return {};
+  }
+
+  std::unique_ptr<Writer> writer_;
+  postgres::WalChunker chunker_;
+  Lsn end_lsn_;
+  Status status_;
+};
+
+}  // namespace
+
+struct sdk::Database::State {
+  Session session;
+};
+
+struct sdk::Writer::State {
+  State(std::shared_ptr<Database::State> owner, std::unique_ptr<pagestore::Writer> writer)
+      : database(std::move(owner)), appender(std::move(writer)) {}
+
+  std::shared_ptr<Database::State> database;
+  StreamAppender appender;
+};
+
+namespace sdk {
+
+Writer::Writer(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Writer::Writer(Writer&&) noexcept = default;
+Writer& Writer::operator=(Writer&&) noexcept = default;
+Writer::~Writer() = default;
+
+Lsn Writer::get_end_lsn() const { return state_->appender.get_end_lsn().value; }
+
+Result<Lsn> Writer::append(std::span<const uint8_t> wal_bytes) {
+  SystemRuntime& runtime = *state_->database->session.runtime;
+  const Status status = runtime.run_task(state_->appender.append(wal_bytes));
+  if (!status) return convert_error(status.error());
+  return get_end_lsn();
+}
+
+Result<Database> Database::open(const Options& options, const std::string& name) {
+  auto state = std::make_shared<State>();
+  const Status status = state->session.open(options, name);
+  if (!status) return convert_error(status.error());
+  return Database(std::move(state));
+}
+
+Result<Lsn> Database::get_commit_lsn() {
+  const Session& session = state_->session;
+  const auto status = session.runtime->run_task(session.database->get_log_status());
+  if (!status) return convert_error(status.error());
+  return status->commit_position.lsn.value;
+}
+
+Result<std::vector<Page>> Database::get_pages(std::span<const PageKey> keys, Lsn lsn) {
+  std::vector<pagestore::PageKey> converted_keys;
+  for (const PageKey& key : keys) {
+    converted_keys.push_back(make_page_key(convert_fork_id(key.fork_id), key.block));
+  }
+  const Session& session = state_->session;
+  const auto replies =
+      session.runtime->run_task(session.database->get_pages(std::move(converted_keys), {lsn}));
+  if (!replies) return convert_error(replies.error());
+  std::vector<Page> pages(replies->size());
+  for (size_t index = 0; index < pages.size(); ++index) {
+    std::ranges::copy((*replies)[index].bytes, pages[index].bytes.begin());
+    pages[index].is_present = (*replies)[index].is_present;
+  }
+  return pages;
+}
+
+Result<std::optional<uint32_t>> Database::get_block_count(const ForkId& fork_id, Lsn lsn) {
+  const Session& session = state_->session;
+  const auto size =
+      session.runtime->run_task(session.database->get_size(convert_fork_id(fork_id), {lsn}));
+  if (!size) return convert_error(size.error());
+  return size->exists ? std::optional(size->block_count) : std::nullopt;
+}
+
+Result<Writer> Database::open_writer() {
+  const Session& session = state_->session;
+  auto writer = session.runtime->run_task(session.database->open_writer());
+  if (!writer) return convert_error(writer.error());
+  return Writer(std::make_unique<Writer::State>(state_, std::move(*writer)));
+}
+
+}  // namespace sdk
+}  // namespace pagestore

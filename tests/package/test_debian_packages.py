@@ -1,0 +1,80 @@
+"""The packages work without the checkout."""
+
+import shutil
+import subprocess
+
+import pytest
+
+from tests.support.cluster import Cluster
+
+ROLES = ["controller", "log-server", "shard-server"]
+
+
+def run_command(*command, **options):
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, **options).stdout
+
+
+def test_control_files_declare_dependencies_and_configuration(package_root):
+    control = (package_root / "pagestore/control").read_text()
+    fields = dict(line.split(": ", 1) for line in control.splitlines() if line[:1].isalpha())
+    assert {"libssl3", "liburing2", "libpq5", "adduser"} <= set(
+        fields["Depends"].replace(",", "").split()
+    )
+    assert fields["Recommends"] == "etcd-server"
+    configuration_files = {f"/etc/pagestore/{p.name}" for p in package_root.glob("etc/pagestore/*")}
+    assert set((package_root / "pagestore/conffiles").read_text().split()) == configuration_files
+    assert b", stripped" in run_command("file", package_root / "usr/bin/pagestore")
+    for path in ["pagestore/alerts.yml", "pagestore/openapi.yaml", "doc/pagestore/docs/runbook.md"]:
+        assert (package_root / "usr/share" / path).stat().st_size > 0
+
+
+@pytest.mark.parametrize("role", ROLES)
+def test_unit_starts_the_program_with_a_valid_configuration(package_root, tmp_path, role):
+    name = f"pagestore-{role}.service"
+    unit = (package_root / "usr/lib/systemd/system" / name).read_text()
+    settings = dict(line.split("=", 1) for line in unit.splitlines() if line[:1].isalpha())
+    command = (
+        settings["ExecStart"]
+        .replace("/usr", f"{package_root}/usr")
+        .replace(" /etc", f" {package_root}/etc")
+    )
+    run_command(*command.split(), "--check-config")
+    configuration = (package_root / f"etc/pagestore/{role}.toml").read_text()
+    assert all(f'"/var/lib/{path}"' in configuration for path in settings["StateDirectory"].split())
+
+    if shutil.which("systemd-analyze"):
+        (tmp_path / name).write_text(unit.replace(settings["ExecStart"], command))
+        analysis = run_command(
+            "systemd-analyze", "verify", "--man=no", tmp_path / name, stderr=subprocess.STDOUT
+        )
+        assert name.encode() not in analysis
+
+
+def test_packaged_program_and_library_serve_a_database(package_root, tmp_path, wal_directory):
+    example_directory = package_root / "usr/share/doc/libpagestore-dev/example"
+    options = [f"-DCMAKE_PREFIX_PATH={package_root}/usr", "-DCMAKE_CXX_COMPILER=g++", "-GNinja"]
+    run_command("cmake", "-S", example_directory, "-B", tmp_path / "example", *options)
+    subprocess.run(["cmake", "--build", tmp_path / "example"], check=True)
+
+    with Cluster(tmp_path / "cluster") as cluster:
+        cluster.program = package_root / "usr/bin/pagestore"
+        cluster.start("--controllers=1", "--shard-servers=2", "--workers=1", "--memory-mib=512")
+        for name in ("expected", "example"):
+            cluster.run("database", "create", name, "--shards=2", "--stripe-size=4")
+        cluster.run("wal", "append", "expected", f"--wal-directory={wal_directory}")
+        cluster.run("shard", "split", "expected", "--shard=1")
+        cluster.verify_database("expected")
+        lsn = cluster.show_database("expected")["commit_lsn"]
+        cluster.run("export", "expected", f"--lsn={lsn}", f"--output-directory={tmp_path}/export")
+        main_forks = [path for path in tmp_path.glob("export/base/*/*") if path.name.isdecimal()]
+        path = max(main_forks, key=lambda path: path.stat().st_size)
+
+        program = tmp_path / "example/append_and_read"
+        address = cluster.list_nodes("controller")[0].address
+        arguments = [address, "example", f"1663/{path.parent.name}/{path.name}"]
+        wal = b"".join(path.read_bytes() for path in sorted(wal_directory.iterdir()))
+        assert run_command(program, *arguments, input=wal) == path.read_bytes() != b""
+        assert cluster.show_database("example")["commit_lsn"] == lsn
+
+        repetition = subprocess.run([program, *arguments], input=wal, capture_output=True)
+        assert (repetition.returncode, repetition.stderr.lower()[:12]) == (1, b"invalid wal:")
