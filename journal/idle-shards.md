@@ -88,8 +88,10 @@ servers.
   24,800 active shards ten times a second; it now does so twice.
 - In the first whole run after these changes, reads took seconds and the generators sent up to 29 s
   late, with 2.2 cores between them. The kernel's autogroup scheduler shares contended CPUs by session,
-  and each server has its own, so 300 generators counted as one process. Giving each its own session was
-  worse: their preloads starved a log server until it was declared failed, and the run ended after 30 s.
-  That was removed again. The whole fleet needs a machine without other work.
+  and each server has its own, so 300 generators counted as one process. With a session each, their
+  preloads starved a log server until it was declared failed, so that was removed again.
+- Two whole runs on the loaded machine ended when a creation had taken 30 s, with the misleading error
+  "no handler". After each "still running" of the controller, the client had asked all 50 shard servers.
+  It now asks the controller again, and for up to four times as long.
 - Loading a worker's routes had a timeout of 500 ms for one reply of up to 30,000 routes, and then
   scanned etcd. They now come in pages of 512.

@@ -19,7 +19,8 @@ Task<> forward_newer_route(Future<Result<DatabaseRoute>> future,
 
 Task<Result<std::unique_ptr<Database>>> Client::create_database(CreateDatabaseRequest request) {
   request.request_token = runtime_.get_random();
-  CO_ASSIGN_OR_RETURN(DatabaseRoute route, co_await call_controller(std::move(request)));
+  CO_ASSIGN_OR_RETURN(DatabaseRoute route,
+                      co_await call_controller(std::move(request), 4 * options_.retry_timeout));
   co_return make_database(std::move(route));
 }
 

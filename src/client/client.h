@@ -59,6 +59,8 @@ class Client {
           const TimePoint extended = runtime_.get_time() + options_.retry_timeout;
           deadline = std::max(deadline, std::min(extended, operation_deadline));
           backoff.reset();
+          // This is the active controller, so the other seeds would only cost connections.
+          if constexpr (!std::is_same_v<Request, GetRouteRequest>) break;
         }
       }
       const bool is_refused = error.code == ErrorCode::kUnauthenticated && !has_other_answer;
