@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
 # Installs the missing packages on Debian 12.
-# Usage: install-dependencies.sh build|test|lint
+# Usage: install-dependencies.sh build|test|lint|bench
 #   build  compilers, libraries, packaging tools and etcd
 #   test   also PostgreSQL, a browser, promtool and, if micromamba is on PATH, MinIO and ruff
 #   lint   the same, but fails without ruff
+#   bench  as lint, and also fio and, from conda-forge into .tools/, Valkey
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -22,6 +23,7 @@ if [ "$1" != build ]; then
         g++ python3-pip python3-setuptools python3-wheel zstd
     )
 fi
+[ "$1" != bench ] || packages+=(fio)
 
 missing_packages=()
 for package in "${packages[@]}"; do
@@ -62,4 +64,8 @@ if [ "$1" != build ] && ! [ -x .tools/bin/promtool ]; then
         dpkg-deb --fsys-tarfile prometheus_*.deb | tar --extract --strip-components=2 ./usr/bin/promtool
         rm prometheus_*.deb
     )
+fi
+
+if [ "$1" = bench ] && ! [ -x .tools/bin/valkey-server ]; then
+    micromamba install --yes --quiet --prefix "$PWD/.tools" --channel conda-forge valkey-server
 fi

@@ -115,6 +115,8 @@ class ServerCommand final : public Command {
       arguments.require_range(2, 32);
       arguments.add_flag("--copy-local-objects", roles.shard.storage.copies_local_objects,
                          "Cache layers even if the object store is on the same file system");
+      arguments.add_flag("--direct-io", roles.shard.storage.uses_direct_io,
+                         "Bypass the kernel's cache for layer files");
     }
   }
 

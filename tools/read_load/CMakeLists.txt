@@ -1,0 +1,5 @@
+add_component(read_load LIBRARIES pagestore_bench)
+if(NOT PAGESTORE_SANITIZERS)
+  pkg_check_modules(read_load_jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+  target_link_libraries(read_load PRIVATE PkgConfig::read_load_jemalloc)
+endif()
