@@ -9,7 +9,7 @@ namespace {
 // Requests of one call that are in flight together.
 constexpr size_t kMaxConcurrentRequests = 64;
 // A server sends one reply without interruption, so large ones would delay other readers.
-constexpr size_t kPagesPerRequest = 32;
+constexpr size_t kPagesPerRequest = 16;
 constexpr Page kZeroPage{};
 
 // Decides whether and when a failed operation is tried again.

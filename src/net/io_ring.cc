@@ -11,15 +11,16 @@ namespace {
 // The completion queue is twice as large, so it cannot overflow.
 constexpr unsigned kMaxInFlightCount = 256;
 // The device sees no operation of a submission before the kernel has prepared all of them.
-constexpr unsigned kMaxSubmissionCount = 4;
+constexpr unsigned kMaxSubmissionCount = 16;
 
 void prepare_entry(io_uring_sqe* entry, const IoRing::Operation& operation) {
   using Kind = IoRing::Operation::Kind;
   if (operation.kind == Kind::kSync) {
     io_uring_prep_fsync(entry, operation.descriptor, IORING_FSYNC_DATASYNC);
   } else if (operation.kind == Kind::kRead) {
-    io_uring_prep_readv(entry, operation.descriptor, operation.segments.data(),
-                        operation.segments.size(), operation.offset);
+    const iovec& segment = operation.segments.front();
+    io_uring_prep_read(entry, operation.descriptor, segment.iov_base, segment.iov_len,
+                       operation.offset);
   } else {
     io_uring_prep_writev2(entry, operation.descriptor, operation.segments.data(),
                           operation.segments.size(), operation.offset,
@@ -31,7 +32,10 @@ void prepare_entry(io_uring_sqe* entry, const IoRing::Operation& operation) {
 
 Result<std::unique_ptr<IoRing>> IoRing::create() {
   auto ring = std::make_unique<io_uring>();
-  if (const int result = io_uring_queue_init(kMaxInFlightCount, ring.get(), 0); result < 0) {
+  // Without the flag, which Linux 5.19 introduced, each completion interrupts the loop's CPU.
+  int result = io_uring_queue_init(kMaxInFlightCount, ring.get(), IORING_SETUP_COOP_TASKRUN);
+  if (result == -EINVAL) result = io_uring_queue_init(kMaxInFlightCount, ring.get(), 0);
+  if (result < 0) {
     return make_error(ErrorCode::kIoError, "io_uring_setup failed: {}",
                       std::generic_category().message(-result));
   }

@@ -23,7 +23,7 @@ class IoRing {
     Kind kind = Kind::kRead;
     int descriptor = -1;
     uint64_t offset = 0;
-    std::vector<iovec> segments;
+    std::vector<iovec> segments;  // One for a read.
     // Receives a byte count or a negated errno. Owns the descriptor and the memory of segments.
     absl::AnyInvocable<void(int)> on_complete;
   };

@@ -13,7 +13,11 @@ constexpr size_t kMaxConcurrentKeyCount = 32;
 constexpr size_t kMaxReplyBytesPerConnection = 8 * kMiB;
 // Beyond this many requests in progress, a server that is short of memory lets no more wait.
 constexpr size_t kMinSheddingRequestCount = 1024;
-constexpr Duration kBatchSliceDuration = 25us;
+// Requests of more keys, such as scans and FSM resolution, are a flow of their own.
+constexpr size_t kMaxPointKeyCount = 4;
+constexpr size_t kReadAheadKeyCount = 32;
+// The device needs about as long for this many adjacent pages as for one random read.
+constexpr size_t kReadAheadKeysPerSlot = 5;
 
 struct Metrics {
   Counter& keys = get_counter("shard_read_keys_total", "Keys read");
@@ -64,8 +68,9 @@ Lsn get_replay_lsn(const ShardReplica& replica, const ReadTarget& target,
 
 // What the reads of one request's keys share.
 struct ReadSource {
-  ShardStore& store;
-  Database& database;
+  ShardReplica& replica;
+  std::shared_ptr<ShardStore> store;
+  RpcChannel& channel;
   // Below the request's LSN if its hint allows that. The store never learns of the higher LSN, so a
   // wrong hint cannot reach its cache.
   Lsn lsn;
@@ -74,7 +79,7 @@ struct ReadSource {
 Task<Result<PageReply>> read_item(const ReadSource& source, const GetPagesRequest& request,
                                   PageKey key) {
   const Lsn lsn = request.target.lsn;
-  CO_ASSIGN_OR_RETURN(const ValuePtr value, co_await source.store.read_value(key, source.lsn));
+  CO_ASSIGN_OR_RETURN(const ValuePtr value, co_await source.store->read_value(key, source.lsn));
   if (value->orphan_delta_lsn != Lsn{}) {
     co_return make_error(ErrorCode::kCorruption,
                          "key={} at lsn={} has a delta at lsn={} but no page to apply it to", key,
@@ -87,17 +92,18 @@ Task<Result<PageReply>> read_item(const ReadSource& source, const GetPagesReques
 
 Task<Result<ForkSize>> read_item(const ReadSource& source, const GetSizesRequest& /*request*/,
                                  PageKey key) {
-  CO_ASSIGN_OR_RETURN(const ValuePtr value, co_await source.store.read_value(key, source.lsn));
-  co_return co_await resolve_fork_size(source.database, key.get_fork_id(), value->size,
-                                       value->candidate_block_count, source.lsn);
+  CO_ASSIGN_OR_RETURN(const ValuePtr value, co_await source.store->read_value(key, source.lsn));
+  co_return co_await resolve_fork_size(source.replica.get_database().get_client(),
+                                       key.get_fork_id(), value->size, value->candidate_block_count,
+                                       source.lsn);
 }
 
 auto read_item(const ReadSource& source, const GetFsmUpdatesRequest& request, PageKey key) {
-  return source.store.find_fsm_update(key, request.after_lsn, source.lsn);
+  return source.store->find_fsm_update(key, request.after_lsn, source.lsn);
 }
 
 auto read_item(const ReadSource& source, const ExplainRequest& /*request*/, PageKey key) {
-  return source.store.explain(key, source.lsn);
+  return source.store->explain(key, source.lsn);
 }
 
 template <typename Item>
@@ -114,13 +120,73 @@ KeyResult<Item> make_key_result(Result<Item> result) {
   return std::move(result.error());
 }
 
+template <typename Request>
+Task<Result<typename Request::Item>> read_key(const ReadSource& source, const Request& request,
+                                              const PageKey& key) {
+  auto task = read_item(source, request, key);
+  const bool is_fsm_leaf = std::is_same_v<Request, GetPagesRequest> && key.fork == Fork::kFsm &&
+                           postgres::is_fsm_leaf_block(key.block);
+  if (!is_fsm_leaf) return task;
+  return run_with_permit(source.replica.get_fsm_read_limiter(), {&source.channel, key},
+                         std::move(task));
+}
+
+template <typename T>
+Task<T> run_in_slot(ReadScheduler::Slot slot, Task<T> task) {
+  const ReadScheduler::Slot held_slot = std::move(slot);
+  co_return co_await task;
+}
+
+template <typename Request, typename Item = typename Request::Item>
+Task<Result<std::vector<KeyResult<Item>>>> read_many_keys(Runtime& runtime,
+                                                          ReadScheduler& scheduler,
+                                                          const ReadSource& source,
+                                                          const Request& request) {
+  const std::span<const PageKey> keys = request.keys;
+  const ReadScheduler::FlowId flow_id{request.target.database_id, keys.size() > kMaxPointKeyCount};
+  // The caller has given up by then, and its retries would pile up behind this request.
+  const TimePoint deadline = runtime.get_time() + ShardCaller::kCallTimeout;
+  std::shared_ptr<void> read_ahead;
+  std::vector<KeyResult<Item>> results;
+  results.reserve(keys.size());
+  std::vector<Future<Result<Item>>> futures;
+  TaskGroup tasks;
+  while (results.size() < keys.size()) {
+    const size_t index = futures.size();
+    if (index == keys.size() || index - results.size() == kMaxConcurrentKeyCount) {
+      results.push_back(make_key_result(co_await futures[results.size()]));
+      continue;
+    }
+    if (std::is_same_v<Request, GetPagesRequest> && index % kReadAheadKeyCount == 0) {
+      const auto next_keys = keys.subspan(index, std::min(kReadAheadKeyCount, keys.size() - index));
+      ReadScheduler::Slot slot = co_await scheduler.wait_for_turn(flow_id);
+      slot.set_weight(next_keys.size() / kReadAheadKeysPerSlot + 1);
+      read_ahead = co_await source.store->read_ahead(next_keys, source.lsn);
+    }
+    ReadScheduler::Slot slot = co_await scheduler.wait_for_turn(flow_id);
+    if (runtime.get_time() > deadline) {
+      co_return make_error(ErrorCode::kOverloaded, "only {} of {} keys were read in time",
+                           results.size(), keys.size());
+    }
+    for (size_t distance = 1; distance <= ShardStore::kPrefetchDistance; ++distance) {
+      if (index + distance < keys.size())
+        source.store->prefetch_value(keys[index + distance], distance);
+    }
+    futures.push_back(start_task(
+        runtime, tasks, run_in_slot(std::move(slot), read_key(source, request, keys[index]))));
+  }
+  co_return results;
+}
+
+static_assert(ReadScheduler::kPrefetchDistance == ShardStore::kPrefetchDistance);
+
 }  // namespace
 
 ReadService::ReadService(const WorkerContext& context, ShardReplicaTable& replicas,
                          bool (*is_short_of_memory)())
     : context_(context),
       replicas_(replicas),
-      batch_slicer_(context.runtime, kBatchSliceDuration),
+      scheduler_(context.runtime, {}),
       serves_above_cutover_(is_test_hook_active("defect.shard.serve_above_cutover")),
       reply_limiter_(context.runtime, kMaxReplyBytesPerConnection),
       is_short_of_memory_(is_short_of_memory) {
@@ -196,55 +262,37 @@ Task<Result<ReadService::Admission>> ReadService::admit(const ReadTarget& target
 template <typename Request>
 Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
                                                                 RpcChannelPtr channel) {
-  using Item = typename Request::Item;
   using Response = typename Request::Response;
   const DurationObserver observer(read_durations, context_.runtime);
   CO_RETURN_IF_ERROR(check_keys(request));
   CO_ASSIGN_OR_RETURN(Admission admission, co_await admit(request.target, request.keys));
   if (auto* refusal = std::get_if<Refusal>(&admission)) co_return Response(std::move(*refusal));
   ShardReplica& replica = *std::get<ShardReplicaTable::ReplicaPtr>(admission);
-  const std::shared_ptr<ShardStore> store = replica.get_store();
-  const ReadSource source{*store, replica.get_database().get_client(),
-                          std::min(request.target.lsn, store->get_position().lsn)};
-  ReplyLimiter::Reservation reservation;
-  if (std::is_same_v<Request, GetPagesRequest> &&
-      (request.keys.size() > 1 || reply_limiter_.is_queue_full(*channel))) {
-    reservation = co_await reply_limiter_.reserve_bytes(channel, request.keys.size() * kPageSize);
-  }
+  ReadSource source{replica, replica.get_store(), *channel};
+  source.lsn = std::min(request.target.lsn, source.store->get_position().lsn);
   replica.count_reads(request.keys.size());
   get_metrics().keys.Increment(static_cast<double>(request.keys.size()));
-
-  std::vector<KeyResult<Item>> results;
-  results.reserve(request.keys.size());
-  const auto read_key = [&](const PageKey& key) {
-    Task<Result<Item>> task = read_item(source, request, key);
-    const bool is_fsm_leaf = std::is_same_v<Request, GetPagesRequest> && key.fork == Fork::kFsm &&
-                             postgres::is_fsm_leaf_block(key.block);
-    return is_fsm_leaf ? run_with_permit(replica.get_fsm_read_limiter(), {channel.get(), key},
-                                         std::move(task))
-                       : std::move(task);
-  };
-  if (request.keys.size() == 1) {
-    results.push_back(make_key_result(co_await read_key(request.keys[0])));
+  constexpr bool kReadsPages = std::is_same_v<Request, GetPagesRequest>;
+  ReplyLimiter::Reservation reservation;
+  if (request.keys.size() != 1) {
+    if (kReadsPages) {
+      reservation = co_await reply_limiter_.reserve_bytes(channel, request.keys.size() * kPageSize);
+    }
+    CO_ASSIGN_OR_RETURN(auto results,
+                        co_await read_many_keys(context_.runtime, scheduler_, source, request));
     co_return Response(std::move(results));
   }
-  // The caller has given up by then, and its retries would pile up behind this request.
-  const TimePoint deadline = context_.runtime.get_time() + ShardCaller::kCallTimeout;
-  std::vector<Future<Result<Item>>> futures;
-  TaskGroup tasks;
-  while (results.size() < request.keys.size()) {
-    if (futures.size() == request.keys.size() ||
-        futures.size() - results.size() == kMaxConcurrentKeyCount) {
-      results.push_back(make_key_result(co_await futures[results.size()]));
-      continue;
-    }
-    co_await batch_slicer_.wait_for_turn();
-    if (context_.runtime.get_time() > deadline) {
-      co_return make_error(ErrorCode::kOverloaded, "only {} of {} keys were read in time",
-                           results.size(), request.keys.size());
-    }
-    futures.push_back(start_task(context_.runtime, tasks, read_key(request.keys[futures.size()])));
+  const PageKey& key = request.keys.front();
+  const ReadScheduler::FlowId flow_id{request.target.database_id};
+  std::optional slot = co_await scheduler_.wait_for_turn(
+      flow_id, [&source, &key](size_t distance) { source.store->prefetch_value(key, distance); });
+  if (kReadsPages && reply_limiter_.is_queue_full(*channel)) [[unlikely]] {
+    slot.reset();
+    reservation = co_await reply_limiter_.reserve_bytes(channel, kPageSize);
+    slot.emplace(co_await scheduler_.wait_for_turn(flow_id));
   }
+  std::vector<KeyResult<typename Request::Item>> results;
+  results.push_back(make_key_result(co_await read_key(source, request, key)));
   co_return Response(std::move(results));
 }
 

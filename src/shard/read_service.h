@@ -1,6 +1,7 @@
 #pragma once
 
 #include "net/rpc_handlers.h"
+#include "shard/read_scheduler.h"
 #include "shard/replica_table.h"
 #include "shard/reply_limiter.h"
 
@@ -28,8 +29,7 @@ class ReadService {
 
   const WorkerContext& context_;
   ShardReplicaTable& replicas_;
-  // Requests of many keys, such as scans and FSM resolution, yield to single reads.
-  TimeSlicer batch_slicer_;
+  ReadScheduler scheduler_;
   const bool serves_above_cutover_;
   ReplyLimiter reply_limiter_;
   bool (*is_short_of_memory_)();

@@ -1,30 +1,47 @@
 // A scan-resistant cache (S3-FIFO). A new entry waits in a small queue, and moves to the main queue
 // only if it is used there or was evicted recently. The hash table has a fixed size, so no
 // operation pauses for a rehash.
+//
+// Each owner has its own queues. Space is taken from an idle owner, or else from the one that has
+// most, so an active owner keeps its entries up to an equal share of the capacity.
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 #include <bit>
 #include <boost/intrusive/list.hpp>
 #include <cstdint>
+#include <list>
 #include <memory>
 #include <utility>
 #include <vector>
 
+#include "runtime/scheduler.h"
+
 namespace pagestore::storage {
+
+struct CacheOwner {
+  uint64_t id = 0;
+  TimePoint time;  // The present.
+};
 
 // Key has get_hash() and operator==. Pointers to items are valid until the next insert or erase.
 template <typename Key, typename Item>
 class Cache {
  public:
+  // An owner is idle after this long without an insertion or a use.
+  static constexpr Duration kIdleDuration = 30s;
+
   Cache(size_t capacity_bytes, size_t typical_item_bytes)
       : capacity_bytes_(capacity_bytes),
         buckets_(std::bit_ceil(2 * capacity_bytes / typical_item_bytes + 1)),
         evicted_fingerprints_(buckets_.size()) {}
   Cache(const Cache&) = delete;
   ~Cache() {
-    for (Queue* queue : {&small_queue_, &main_queue_}) {
-      queue->clear_and_dispose(std::default_delete<Node>());
+    for (Partition& partition : partitions_) {
+      partition.small_queue.clear_and_dispose(std::default_delete<Node>());
+      partition.main_queue.clear_and_dispose(std::default_delete<Node>());
     }
   }
 
@@ -33,6 +50,7 @@ class Cache {
     Node* const node = *find_link(key);
     if (node == nullptr) return nullptr;
     if (node->use_count < kMaxUseCount) ++node->use_count;
+    node->partition->is_used = true;
     return &node->item;
   }
 
@@ -41,15 +59,29 @@ class Cache {
     return node == nullptr ? nullptr : &node->item;
   }
 
+  // The two memory accesses of a lookup. The second reads the result of the first.
+  void prefetch_bucket(const Key& key) const { __builtin_prefetch(&buckets_[get_index(key)]); }
+  void prefetch_entry(const Key& key) const {
+    if (const Node* const node = buckets_[get_index(key)]) {
+      __builtin_prefetch(&node->next_in_bucket);
+      __builtin_prefetch(&node->item);
+      __builtin_prefetch(&node->use_count, 1);
+    }
+  }
+
   // Has no effect if key is present.
-  void insert(const Key& key, Item item, size_t byte_count) {
+  void insert(const Key& key, Item item, size_t byte_count, CacheOwner owner = {}) {
     Node** const link = find_link(key);
     if (*link != nullptr) return;
-    Node* const node = new Node{{}, nullptr, key, std::move(item), byte_count + sizeof(Node)};
+    Partition& partition = find_or_add_partition(owner.id);
+    partition.use_time = owner.time;
+    Node* const node =
+        new Node{{}, nullptr, key, std::move(item), &partition, byte_count + sizeof(Node)};
     *link = node;
-    node->is_in_main_queue = get_fingerprint_slot(key) == get_fingerprint(key);
+    node->is_in_main_queue = evicted_fingerprints_[get_index(key)] == get_fingerprint(key);
     enqueue(*node);
-    while (small_bytes_ + main_bytes_ > capacity_bytes_) advance_eviction();
+    update_largest_partition(partition);
+    while (byte_count_ > capacity_bytes_) advance_eviction(choose_victim(owner));
   }
 
   void erase(const Key& key) {
@@ -58,6 +90,7 @@ class Cache {
     if (node == nullptr) return;
     *link = node->next_in_bucket;
     dequeue(*node);
+    if (node->partition->byte_count == 0) remove_partition(*node->partition);
     delete node;
   }
 
@@ -75,59 +108,110 @@ class Cache {
     return end_index < buckets_.size();
   }
 
-  // Calls visit(key) for the main queue and then the small one, newest first, until it returns
-  // false.
+  // Calls visit(key) for the owner's main queue and then its small one, newest first, until it
+  // returns false.
   template <typename Visitor>
-  void visit_keys(Visitor visit) const {
-    for (const Queue* queue : {&main_queue_, &small_queue_}) {
+  void visit_keys(uint64_t owner_id, Visitor visit) const {
+    const auto entry = partitions_by_owner_.find(owner_id);
+    if (entry == partitions_by_owner_.end()) return;
+    for (const Queue* queue : {&entry->second->main_queue, &entry->second->small_queue}) {
       for (const Node& node : *queue) {
         if (!visit(node.key)) return;
       }
     }
   }
 
-  [[nodiscard]] size_t get_byte_count() const { return small_bytes_ + main_bytes_; }
+  [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
 
  private:
   static constexpr uint8_t kMaxUseCount = 3;
   static constexpr size_t kSmallQueueDivisor = 10;
 
+  struct Partition;
   struct Node : boost::intrusive::list_base_hook<> {
     Node* next_in_bucket;
     Key key;
     Item item;
+    Partition* partition;
     size_t byte_count;
     uint8_t use_count = 0;
     bool is_in_main_queue = false;
   };
   using Queue = boost::intrusive::list<Node>;
 
+  // The entries of one owner, of which there is at least one.
+  struct Partition {
+    uint64_t owner_id = 0;
+    Queue small_queue;
+    Queue main_queue;
+    size_t small_bytes = 0;
+    size_t byte_count = 0;
+    TimePoint use_time;
+    bool is_used = false;  // Since use_time.
+  };
+
+  [[nodiscard]] size_t get_index(const Key& key) const {
+    return key.get_hash() & (buckets_.size() - 1);
+  }
   Node** find_link(const Key& key) {
-    Node** link = &buckets_[key.get_hash() & (buckets_.size() - 1)];
+    Node** link = &buckets_[get_index(key)];
     while (*link != nullptr && !((*link)->key == key)) link = &(*link)->next_in_bucket;
     return link;
   }
   static uint32_t get_fingerprint(const Key& key) { return key.get_hash() >> 32 | 1; }
-  uint32_t& get_fingerprint_slot(const Key& key) {
-    return evicted_fingerprints_[key.get_hash() & (buckets_.size() - 1)];
+
+  Partition& find_or_add_partition(uint64_t owner_id) {
+    const auto [entry, is_new] = partitions_by_owner_.try_emplace(owner_id);
+    if (is_new) entry->second = partitions_.insert(partitions_.end(), Partition{owner_id});
+    return *entry->second;
+  }
+  void remove_partition(const Partition& partition) {
+    if (largest_partition_ == &partition) largest_partition_ = nullptr;
+    partitions_.erase(partitions_by_owner_.extract(partition.owner_id).mapped());
+  }
+  void update_largest_partition(Partition& partition) {
+    if (largest_partition_ == nullptr || partition.byte_count > largest_partition_->byte_count) {
+      largest_partition_ = &partition;
+    }
   }
 
   void enqueue(Node& node) {
-    (node.is_in_main_queue ? main_queue_ : small_queue_).push_front(node);
-    (node.is_in_main_queue ? main_bytes_ : small_bytes_) += node.byte_count;
+    Partition& partition = *node.partition;
+    (node.is_in_main_queue ? partition.main_queue : partition.small_queue).push_front(node);
+    if (!node.is_in_main_queue) partition.small_bytes += node.byte_count;
+    partition.byte_count += node.byte_count;
+    byte_count_ += node.byte_count;
   }
   void dequeue(Node& node) {
-    (node.is_in_main_queue ? main_queue_ : small_queue_).erase(Queue::s_iterator_to(node));
-    (node.is_in_main_queue ? main_bytes_ : small_bytes_) -= node.byte_count;
+    Partition& partition = *node.partition;
+    (node.is_in_main_queue ? partition.main_queue : partition.small_queue)
+        .erase(Queue::s_iterator_to(node));
+    if (!node.is_in_main_queue) partition.small_bytes -= node.byte_count;
+    partition.byte_count -= node.byte_count;
+    byte_count_ -= node.byte_count;
+  }
+
+  // Each call examines one partition, in turn, for being idle or the largest.
+  Partition& choose_victim(const CacheOwner& inserter) {
+    Partition& examined = partitions_.front();
+    if (std::exchange(examined.is_used, false)) examined.use_time = inserter.time;
+    const auto own = partitions_by_owner_.find(inserter.id);
+    if (own != partitions_by_owner_.end() &&
+        own->second->small_bytes > capacity_bytes_ / kSmallQueueDivisor) {
+      return *own->second;
+    }
+    if (inserter.time - examined.use_time > kIdleDuration) return examined;
+    partitions_.splice(partitions_.end(), partitions_, partitions_.begin());
+    update_largest_partition(examined);
+    return *largest_partition_;
   }
 
   // Evicts the oldest entry of one queue, or moves it to the front of the main queue.
-  void advance_eviction() {
-    const bool uses_small_queue =
-        main_queue_.empty() || small_bytes_ > capacity_bytes_ / kSmallQueueDivisor;
-    Node& node = (uses_small_queue ? small_queue_ : main_queue_).back();
+  void advance_eviction(Partition& partition) {
+    const bool uses_small_queue = partition.small_bytes > partition.byte_count / kSmallQueueDivisor;
+    Node& node = (uses_small_queue ? partition.small_queue : partition.main_queue).back();
     if (node.use_count == 0) {
-      if (uses_small_queue) get_fingerprint_slot(node.key) = get_fingerprint(node.key);
+      if (uses_small_queue) evicted_fingerprints_[get_index(node.key)] = get_fingerprint(node.key);
       erase(Key(node.key));
       return;
     }
@@ -138,12 +222,12 @@ class Cache {
   }
 
   size_t capacity_bytes_;
-  size_t small_bytes_ = 0;
-  size_t main_bytes_ = 0;
+  size_t byte_count_ = 0;
   std::vector<Node*> buckets_;
   std::vector<uint32_t> evicted_fingerprints_;
-  Queue small_queue_;
-  Queue main_queue_;
+  std::list<Partition> partitions_;
+  absl::flat_hash_map<uint64_t, typename std::list<Partition>::iterator> partitions_by_owner_;
+  Partition* largest_partition_ = nullptr;  // Of those that were examined or grew lately.
 };
 
 }  // namespace pagestore::storage

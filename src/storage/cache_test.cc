@@ -42,6 +42,35 @@ TEST(CacheTest, NewWorkingSetReplacesOldOne) {
   }
 }
 
+// Reads item_count items of an owner in a cycle, each twice, and returns the hits of the first
+// reads.
+size_t read_items(Cache<IndexCacheKey, int>& cache, CacheOwner owner, uint32_t item_count) {
+  size_t hit_count = 0;
+  for (uint32_t index = 0; index < item_count; ++index) {
+    hit_count += cache.find({owner.id, index}) != nullptr;
+    cache.insert({owner.id, index}, 0, kItemBytes, owner);
+    std::ignore = cache.find({owner.id, index});
+  }
+  return hit_count;
+}
+
+TEST(CacheTest, BusyOwnerDoesNotEvictActiveOwnerBelowItsShare) {
+  Cache<IndexCacheKey, int> cache(kCapacityBytes, kItemBytes);
+  read_items(cache, {2}, 1000);
+  for (int round = 0; round < 4; ++round) read_items(cache, {1}, 40);
+  for (TimePoint time; time < TimePoint(5min); time += 10s) {
+    read_items(cache, {2, time}, 1000);
+    EXPECT_EQ(read_items(cache, {1, time}, 40), 40);
+  }
+}
+
+TEST(CacheTest, IdleOwnersGiveUpTheirShares) {
+  Cache<IndexCacheKey, int> cache(kCapacityBytes, kItemBytes);
+  for (uint64_t owner_id = 10; owner_id < 40; ++owner_id) read_items(cache, {owner_id}, 3);
+  for (TimePoint time; time < TimePoint(2min); time += 10s) read_items(cache, {1, time}, 90);
+  EXPECT_EQ(read_items(cache, {1, TimePoint(2min)}, 90), 90);
+}
+
 TEST(CacheTest, ItemAboveCapacityIsNotKept) {
   Cache<IndexCacheKey, int> cache(0, kItemBytes);
   cache.insert({1, 1}, 0, kItemBytes);

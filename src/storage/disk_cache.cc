@@ -11,16 +11,6 @@ constexpr size_t kMaxPendingStoreCount = 256;
 constexpr int kFetchAttemptCount = 2;
 constexpr size_t kVerificationReadBytes = 2 * kMiB;
 
-// bytes start at the first block.
-bool are_blocks_intact(std::span<const IndexEntry> blocks, ByteSpan bytes) {
-  return std::ranges::all_of(blocks, [&](const IndexEntry& entry) {
-    const BlockReference& block = entry.block;
-    const size_t offset = block.offset - blocks.front().block.offset;
-    return offset + block.byte_count <= bytes.size() &&
-           compute_crc32c(bytes.subspan(offset, block.byte_count)) == block.crc;
-  });
-}
-
 // Like get_slice, but cut short at the end of bytes.
 Buffer get_available_slice(const Buffer& bytes, size_t offset, size_t byte_count) {
   if (offset >= bytes.size()) return {};
@@ -48,8 +38,8 @@ std::string DiskCache::make_local_name(std::string object_name) {
 }
 
 DiskCache::Extent DiskCache::get_extent(std::span<const IndexEntry> blocks) {
-  const BlockReference& last = blocks.back().block;
-  return {blocks.front().block.offset, uint64_t{last.offset} + last.byte_count};
+  const BlockExtent extent = get_block_extent(blocks);
+  return {extent.offset, extent.get_end()};
 }
 
 DiskCache::Extent DiskCache::align_extent(Extent extent, uint64_t alignment) {

@@ -7,6 +7,8 @@
 namespace pagestore::storage {
 namespace {
 
+constexpr size_t kSearchFanout = 12;
+
 // The header byte of a piece. With neither key flag, the piece has the previous piece's key.
 constexpr uint8_t kKindMask = 0x0F;
 constexpr uint8_t kHasDigests = 0x10;
@@ -78,11 +80,43 @@ Result<IndexBlock> IndexBlock::decode(ByteSpan bytes) {
   return block;
 }
 
+bool are_blocks_intact(std::span<const IndexEntry> blocks, ByteSpan bytes) {
+  return std::ranges::all_of(blocks, [&](const IndexEntry& entry) {
+    const BlockReference& block = entry.block;
+    const size_t offset = block.offset - blocks.front().block.offset;
+    return offset + block.byte_count <= bytes.size() &&
+           compute_crc32c(bytes.subspan(offset, block.byte_count)) == block.crc;
+  });
+}
+
+void IndexBlock::prefetch_lookup(uint64_t key_hash) const {
+  __builtin_prefetch(&filter_[get_filter_line_index(key_hash, filter_.size())]);
+  const size_t step = entries_.size() / kSearchFanout + 1;
+  for (size_t index = step; index < entries_.size(); index += step) {
+    __builtin_prefetch(&entries_[index]);
+  }
+}
+
+// The entries that one round compares are independent loads, so a leaf that is not in the CPU's
+// cache costs two memory latencies, and not the seven of a binary search.
 const IndexEntry& IndexBlock::find_entry(const LayerKey& key, Lsn lsn) const {
   const auto starts_at_or_before = [&](const IndexEntry& entry) {
     return std::tie(entry.first_key, entry.first_lsn) <= std::tie(key, lsn);
   };
-  return *(std::partition_point(entries_.begin() + 1, entries_.end(), starts_at_or_before) - 1);
+  std::span<const IndexEntry> candidates = entries_;
+  while (candidates.size() > 1) {
+    const size_t step = candidates.size() / kSearchFanout + 1;
+    for (size_t index = step; index < candidates.size(); index += step) {
+      __builtin_prefetch(&candidates[index]);
+    }
+    size_t first_index = 0;
+    while (first_index + step < candidates.size() &&
+           starts_at_or_before(candidates[first_index + step])) {
+      first_index += step;
+    }
+    candidates = candidates.subspan(first_index, std::min(step, candidates.size() - first_index));
+  }
+  return candidates.front();
 }
 
 bool IndexBlock::test_filter(uint64_t key_hash, bool is_base_item) const {

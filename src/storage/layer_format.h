@@ -23,6 +23,23 @@ struct IndexEntry {
 };
 static_assert(sizeof(IndexEntry) == 48);
 
+// The bytes of consecutive blocks.
+struct BlockExtent {
+  uint32_t offset = 0;
+  uint32_t byte_count = 0;
+
+  [[nodiscard]] uint64_t get_end() const { return uint64_t{offset} + byte_count; }
+  friend bool operator==(const BlockExtent&, const BlockExtent&) = default;
+};
+
+[[nodiscard]] inline BlockExtent get_block_extent(std::span<const IndexEntry> blocks) {
+  const uint32_t offset = blocks.front().block.offset;
+  return {offset, blocks.back().block.offset - offset + blocks.back().block.byte_count};
+}
+
+// Returns true if bytes, which start at the first of blocks, match their CRCs.
+[[nodiscard]] bool are_blocks_intact(std::span<const IndexEntry> blocks, ByteSpan bytes);
+
 // The filter of an index leaf holds each key, and separately each key that has a base piece.
 struct FilterItem {
   uint64_t key_hash = 0;
@@ -40,6 +57,8 @@ class IndexBlock {
   [[nodiscard]] const std::vector<IndexEntry>& get_entries() const { return entries_; }
   // Returns the last entry that starts at or before (key, lsn); the first one does.
   [[nodiscard]] const IndexEntry& find_entry(const LayerKey& key, Lsn lsn) const;
+  // Starts to load what find_entry and the filter read first into the CPU's cache.
+  void prefetch_lookup(uint64_t key_hash) const;
   // Both have false positives, and are for leaves only.
   [[nodiscard]] bool may_have_key(uint64_t key_hash) const { return test_filter(key_hash, false); }
   [[nodiscard]] bool may_have_base(uint64_t key_hash) const { return test_filter(key_hash, true); }

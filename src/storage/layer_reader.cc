@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/read_ahead.h"
+
 namespace pagestore::storage {
 namespace {
 
@@ -36,6 +38,42 @@ Task<Result<IndexBlockPtr>> load_index(StorageContext& context, LayerFile& file,
   const auto index = std::make_shared<const IndexBlock>(std::move(decoded));
   context.index_cache.insert(cache_key, index, bytes.size());
   co_return index;
+}
+
+// Returns null unless the root and the leaf of the query are cached.
+IndexBlockPtr peek_leaf(StorageContext& context, const LayerFile& file,
+                        const BlockReference& root_block, const KeyQuery& query) {
+  const IndexBlockPtr* const root = context.index_cache.peek({file.get_id(), root_block.offset});
+  if (root == nullptr) return nullptr;
+  const IndexBlockPtr* const leaf = context.index_cache.peek(
+      {file.get_id(), (*root)->find_entry(query.key, query.lsn).block.offset});
+  return leaf != nullptr ? *leaf : nullptr;
+}
+
+PageCacheKey make_block_cache_key(const LayerFile& file, std::span<const IndexEntry> blocks) {
+  const BlockExtent extent = get_block_extent(blocks);
+  return {.hash = IndexCacheKey{file.get_id(), extent.offset}.get_hash(),
+          .file_id = file.get_id(),
+          .blocks = extent};
+}
+
+// Returns an empty buffer unless the page cache has an intact copy.
+Buffer find_cached_blocks(StorageContext& context, const LayerFile& file,
+                          std::span<const IndexEntry> blocks) {
+  const PageCacheKey cache_key = make_block_cache_key(file, blocks);
+  const CachedValue* const cached = context.page_cache.find(cache_key);
+  if (cached == nullptr) return {};
+  if (are_blocks_intact(blocks, *cached->blocks)) return {cached->blocks, *cached->blocks};
+  context.metrics.memory_corruptions.Increment();
+  context.page_cache.erase(cache_key);
+  return {};
+}
+
+void cache_blocks(StorageContext& context, const LayerFile& file,
+                  std::span<const IndexEntry> blocks, ByteSpan bytes, DatabaseId database_id) {
+  context.page_cache.insert(make_block_cache_key(file, blocks),
+                            {.blocks = std::make_shared<const Bytes>(bytes)}, bytes.size(),
+                            {static_cast<uint64_t>(database_id), context.runtime.get_time()});
 }
 
 // Returns true if pieces that query needs can precede the block of entry.
@@ -83,17 +121,19 @@ void skip_unselected(std::span<const IndexEntry>& entries, const KeySelection& s
 
 }  // namespace
 
-ProbeResult probe_layer(StorageContext& context, const Layer& layer, const KeyQuery& query) {
+BlockLookup look_up_blocks(StorageContext& context, const Layer& layer, const KeyQuery& query) {
   const std::optional<size_t> file_index = find_file(layer, query);
-  if (!file_index) return ProbeResult::kAbsent;
-  const LayerFile& file = *layer.files[*file_index];
+  if (!file_index) return {ProbeResult::kAbsent};
+  LayerFile& file = *layer.files[*file_index];
   const auto* root = find_cached_index(context, file, layer.info.files[*file_index].root);
-  if (root == nullptr) return ProbeResult::kDeltas;
+  if (root == nullptr) return {ProbeResult::kDeltas};
   const auto* leaf =
       find_cached_index(context, file, (*root)->find_entry(query.key, query.lsn).block);
-  if (leaf == nullptr) return ProbeResult::kDeltas;
-  if (!(*leaf)->may_have_key(query.key_hash)) return ProbeResult::kAbsent;
-  return (*leaf)->may_have_base(query.key_hash) ? ProbeResult::kHasBase : ProbeResult::kDeltas;
+  if (leaf == nullptr) return {ProbeResult::kDeltas};
+  (*leaf)->prefetch_lookup(query.key_hash);
+  if (!(*leaf)->may_have_key(query.key_hash)) return {ProbeResult::kAbsent};
+  return {(*leaf)->may_have_base(query.key_hash) ? ProbeResult::kHasBase : ProbeResult::kDeltas,
+          &file, leaf, find_blocks(**leaf, query)};
 }
 
 Task<Result<LayerVersions>> read_layer(StorageContext& context, const Layer& layer,
@@ -101,16 +141,26 @@ Task<Result<LayerVersions>> read_layer(StorageContext& context, const Layer& lay
   LayerVersions versions;
   while (const std::optional<size_t> file_index = find_file(layer, query)) {
     LayerFile& file = *layer.files[*file_index];
-    CO_ASSIGN_OR_RETURN(const IndexBlockPtr root,
-                        co_await load_index(context, file, layer.info.files[*file_index].root));
-    CO_ASSIGN_OR_RETURN(
-        const IndexBlockPtr leaf,
-        co_await load_index(context, file, root->find_entry(query.key, query.lsn).block));
+    const BlockReference& root_block = layer.info.files[*file_index].root;
+    IndexBlockPtr leaf = peek_leaf(context, file, root_block, query);
+    if (leaf == nullptr) {
+      CO_ASSIGN_OR_RETURN(const IndexBlockPtr root, co_await load_index(context, file, root_block));
+      CO_ASSIGN_OR_RETURN(
+          leaf, co_await load_index(context, file, root->find_entry(query.key, query.lsn).block));
+    }
     if (!leaf->may_have_key(query.key_hash)) break;
     const std::span<const IndexEntry> blocks = find_blocks(*leaf, query);
-    context.metrics.block_reads.Increment();
-    CO_ASSIGN_OR_RETURN(const Buffer stored,
-                        co_await context.disk_cache.read_blocks(file, blocks, ReadPattern::kPoint));
+    // The kernel's cache does the same for buffered files.
+    const bool caches_blocks =
+        context.options.uses_direct_io && !leaf->may_have_base(query.key_hash);
+    Buffer stored = find_read_ahead_blocks(context, file, blocks);
+    if (stored.empty() && caches_blocks) stored = find_cached_blocks(context, file, blocks);
+    if (stored.empty()) {
+      context.metrics.block_reads.Increment();
+      CO_ASSIGN_OR_RETURN(
+          stored, co_await context.disk_cache.read_blocks(file, blocks, ReadPattern::kPoint));
+      if (caches_blocks) cache_blocks(context, file, blocks, stored, query.database_id);
+    }
     CO_ASSIGN_OR_RETURN(Buffer bytes, decompress_blocks(stored));
     CO_RETURN_IF_ERROR(extract_pieces(bytes, query, versions.pieces));
     versions.buffers.push_back(std::move(bytes));

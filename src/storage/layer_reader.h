@@ -12,6 +12,7 @@ struct KeyQuery {
   Lsn lsn;
   // If not 0, read_layer may omit the older pieces once it has more than this many.
   size_t max_piece_count = 0;
+  DatabaseId database_id = DatabaseId::kNone;  // Whose share of the cache holds the blocks.
 };
 
 enum class ProbeResult : uint8_t {
@@ -20,9 +21,18 @@ enum class ProbeResult : uint8_t {
   kHasBase,  // The layer probably has a base piece.
 };
 
+// Valid until the index cache next changes.
+struct BlockLookup {
+  ProbeResult result = ProbeResult::kAbsent;
+  // The first blocks that read_layer reads; unset if there are none or their leaf is not cached.
+  LayerFile* file = nullptr;
+  const IndexBlockPtr* leaf = nullptr;
+  std::span<const IndexEntry> blocks;
+};
+
 // Consults the cached index only.
-[[nodiscard]] ProbeResult probe_layer(StorageContext& context, const Layer& layer,
-                                      const KeyQuery& query);
+[[nodiscard]] BlockLookup look_up_blocks(StorageContext& context, const Layer& layer,
+                                         const KeyQuery& query);
 
 struct LayerVersions {
   std::vector<Piece> pieces;  // Newest first.

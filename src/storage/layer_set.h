@@ -39,6 +39,11 @@ struct StoredLayerEntry {
   // Written in a writer term that ended before its publication. Its objects may be collected, so
   // it must be rewritten from the local files before it can be published.
   bool is_orphan = false;
+
+  // Returns true if the layer can hold a piece in (after_lsn, lsn].
+  [[nodiscard]] bool overlaps(Lsn after_lsn, Lsn lsn) const {
+    return layer->info.max_lsn > after_lsn && layer->info.min_lsn <= lsn && covered_lsn < lsn;
+  }
 };
 
 struct LayerSet {

@@ -9,7 +9,7 @@
 namespace pagestore::storage {
 namespace {
 
-constexpr size_t kPrefetchDistance = 12;
+constexpr size_t kInsertPrefetchDistance = 12;
 constexpr uint32_t kSecondaryImageFactor = 16;
 constexpr size_t kLoadSampleSize = 512;
 // A read costs about as much as this many pieces.
@@ -112,12 +112,12 @@ void LayeredStore::insert_parsed_pieces(MemoryLayer& layer) {
   const auto image_delta_count = static_cast<uint32_t>(state_.context.options.image_delta_count) *
                                  (state_.is_primary ? 1 : kSecondaryImageFactor);
   const std::span<const ParsedPiece> parsed = parsed_pieces_;
-  for (const ParsedPiece& item : parsed.first(std::min(kPrefetchDistance, parsed.size()))) {
+  for (const ParsedPiece& item : parsed.first(std::min(kInsertPrefetchDistance, parsed.size()))) {
     layer.prefetch_key(item.key_hash);
   }
   for (size_t index = 0; index < parsed.size(); ++index) {
-    if (index + kPrefetchDistance < parsed.size()) {
-      layer.prefetch_key(parsed[index + kPrefetchDistance].key_hash);
+    if (index + kInsertPrefetchDistance < parsed.size()) {
+      layer.prefetch_key(parsed[index + kInsertPrefetchDistance].key_hash);
     }
     const auto& [piece, key_hash] = parsed[index];
     ++piece_counts_[static_cast<size_t>(piece.kind)];

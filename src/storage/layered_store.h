@@ -41,6 +41,12 @@ class LayeredStore final : public ShardStore {
   Task<Result<FsmUpdateReply>> find_fsm_update(PageKey key, Lsn after_lsn, Lsn lsn) override {
     return storage::find_fsm_update(state_, key, after_lsn, lsn);
   }
+  Task<std::shared_ptr<void>> read_ahead(std::span<const PageKey> keys, Lsn lsn) override {
+    return state_.reader.read_ahead(state_.get_layers(), keys, lsn);
+  }
+  void prefetch_value(const PageKey& key, size_t distance) override {
+    state_.reader.prefetch_value(*state_.get_layers(), key, distance);
+  }
   Task<Result<std::vector<VersionDescription>>> explain(PageKey key, Lsn lsn) override;
   Task<Result<std::vector<ForkId>>> list_forks(Lsn lsn) override;
   void quarantine_key(const PageKey& key, Lsn first_lsn, Lsn last_lsn, std::string cause) override {

@@ -86,6 +86,13 @@ class ShardStore {
   virtual Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn) = 0;
   // Returns what GetFsmUpdatesRequest returns for one key.
   virtual Task<Result<FsmUpdateReply>> find_fsm_update(PageKey key, Lsn after_lsn, Lsn lsn) = 0;
+  // Reads the adjacent blocks of keys at lsn together. While the result exists, read_value of those
+  // keys needs no further I/O for them. Destroy it before the engine.
+  virtual Task<std::shared_ptr<void>> read_ahead(std::span<const PageKey> keys, Lsn lsn) = 0;
+  // Loads what a cached read of key needs into the CPU's cache, one dependent access for each call.
+  // distance counts down from kPrefetchDistance to 1, with other work between the calls.
+  static constexpr size_t kPrefetchDistance = 3;
+  virtual void prefetch_value(const PageKey& key, size_t distance) = 0;
   // Returns what ExplainRequest and ListForksRequest return.
   virtual Task<Result<std::vector<VersionDescription>>> explain(PageKey key, Lsn lsn) = 0;
   virtual Task<Result<std::vector<ForkId>>> list_forks(Lsn lsn) = 0;

@@ -18,10 +18,14 @@ struct IndexCacheKey {
   friend bool operator==(const IndexCacheKey&, const IndexCacheKey&) = default;
 };
 
+// Names a key of a store, or blocks of deltas in a layer file. One such block serves dozens of
+// pages, so the two compete for the same memory.
 struct PageCacheKey {
   uint64_t hash = 0;  // Of the other fields.
   uint64_t store_id = 0;
   PageKey key;
+  uint64_t file_id = 0;
+  BlockExtent blocks;  // Empty for a key of a store.
 
   [[nodiscard]] uint64_t get_hash() const { return hash; }
   friend bool operator==(const PageCacheKey&, const PageCacheKey&) = default;
@@ -32,7 +36,11 @@ struct CachedValue {
   ValuePtr value;
   Lsn first_lsn;
   Lsn last_lsn;
+  std::shared_ptr<const Bytes> blocks;  // Instead of the other fields, as they are stored.
 };
+
+// Verified blocks by file ID and offset.
+using ReadAheadExtents = std::multimap<std::pair<uint64_t, uint32_t>, Buffer>;
 
 using IndexBlockPtr = std::shared_ptr<const IndexBlock>;
 
@@ -57,6 +65,9 @@ class StorageContext {
   Cache<IndexCacheKey, IndexBlockPtr> index_cache;
   Cache<PageCacheKey, CachedValue> page_cache;
   FsmTracker fsm_tracker{runtime, options.fsm_index_bytes};
+  // Of the cached value that is probably read after the next one. It is only ever prefetched.
+  const char* next_value_address = nullptr;
+  ReadAheadExtents read_ahead_extents;
   Semaphore flush_permits;
   // Separate, so that merges of many gigabytes never delay those of new layers.
   Semaphore small_merge_permits;

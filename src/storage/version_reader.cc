@@ -2,6 +2,7 @@
 
 #include "base/test_hook.h"
 #include "storage/evidence.h"
+#include "storage/read_ahead.h"
 
 namespace pagestore::storage {
 namespace {
@@ -15,12 +16,6 @@ Status check_history(const LayerSet& layers, const PageKey& key, Lsn lsn) {
   if (lsn >= layers.oldest_lsn) return {};
   return make_error(ErrorCode::kLsnTooOld, "history has been dropped: key={} lsn={} oldest_lsn={}",
                     key, lsn, layers.oldest_lsn);
-}
-
-// Returns true if the layer can hold a piece in (after_lsn, lsn].
-bool overlaps(const StoredLayerEntry& entry, Lsn after_lsn, Lsn lsn) {
-  const LayerInfo& info = entry.layer->info;
-  return info.max_lsn > after_lsn && info.min_lsn <= lsn && entry.covered_lsn < lsn;
 }
 
 KeyQuery limit_query(KeyQuery query, const StoredLayerEntry& entry, const Chain& chain) {
@@ -47,6 +42,22 @@ std::optional<Piece> find_next_piece(const LayerSet& layers, const PageKey& key,
     return is_next && !layers.find_barrier(key, lsn, piece->lsn) ? piece : std::nullopt;
   }
   return std::nullopt;
+}
+
+// As is_intact. Meanwhile loads the page at next_address, which may be null or freed. Interleaving
+// keeps the memory busy, and takes half the time of a prefetch before the CRC.
+bool check_and_prefetch(const Value& value, const char* next_address) {
+  constexpr size_t kStepBytes = kKiB;
+  constexpr size_t kCacheLineBytes = 64;
+  if (!value.page || next_address == nullptr) return is_intact(value);
+  uint32_t crc = 0;
+  for (size_t offset = 0; offset < kPageSize; offset += kStepBytes) {
+    for (size_t line_offset = 0; line_offset < kStepBytes; line_offset += kCacheLineBytes) {
+      __builtin_prefetch(next_address + offset + line_offset, 0, 2);
+    }
+    crc = compute_crc32c(ByteSpan(*value.page).subspan(offset, kStepBytes), crc);
+  }
+  return crc == value.page_crc;
 }
 
 // For tests: returns, for one page in eight, a copy with one flipped bit.
@@ -89,6 +100,24 @@ void VersionReader::evict_corrupt_value(const PageKey& key) {
   erase_cached_value(key);
 }
 
+void VersionReader::prefetch_value(const LayerSet& layers, const PageKey& key, size_t distance) {
+  const uint64_t key_hash = compute_key_hash(key);
+  const PageCacheKey cache_key = make_cache_key(key, key_hash);
+  if (distance == 3) {
+    if (!layers.memory_layers.empty()) layers.memory_layers.back().layer->prefetch_key(key_hash);
+    context_.page_cache.prefetch_bucket(cache_key);
+  } else if (distance == 2) {
+    context_.page_cache.prefetch_entry(cache_key);
+  } else if (const CachedValue* const cached = context_.page_cache.peek(cache_key)) {
+    // make_shared has put the reference counts just before the value.
+    const auto* const start = reinterpret_cast<const char*>(cached->value.get());
+    __builtin_prefetch(start - 16, 1);
+    __builtin_prefetch(start + kPageSize);
+    __builtin_prefetch(start + sizeof(Value) - 1);
+    context_.next_value_address = start;
+  }
+}
+
 ValuePtr VersionReader::find_current_value(const LayerSet& layers, const PageKey& key, Lsn lsn) {
   const uint64_t key_hash = compute_key_hash(key);
   const PageCacheKey cache_key = make_cache_key(key, key_hash);
@@ -96,7 +125,8 @@ ValuePtr VersionReader::find_current_value(const LayerSet& layers, const PageKey
   if (context_.page_cache.find(cache_key) == nullptr || lsn < layers.oldest_lsn) return nullptr;
   CachedValue* const cached = find_cached_base(layers, cache_key, lsn);
   if (cached == nullptr) return nullptr;
-  if (!is_intact(*cached->value)) [[unlikely]] {
+  if (!check_and_prefetch(*cached->value, std::exchange(context_.next_value_address, nullptr)))
+      [[unlikely]] {
     evict_corrupt_value(key);
     return nullptr;
   }
@@ -107,7 +137,7 @@ ValuePtr VersionReader::find_current_value(const LayerSet& layers, const PageKey
       return nullptr;
     }
     for (const StoredLayerEntry& entry : layers.layers) {
-      if (overlaps(entry, cached->last_lsn, lsn)) return nullptr;
+      if (entry.overlaps(cached->last_lsn, lsn)) return nullptr;
     }
     if (layers.find_barrier(key, cached->last_lsn, lsn)) return nullptr;
     for (const MemoryLayerEntry& entry : layers.memory_layers) {
@@ -131,7 +161,8 @@ void VersionReader::cache_value(const PageKey& key, CachedValue entry) {
   const PageCacheKey cache_key = make_cache_key(key, compute_key_hash(key));
   CachedValue* const cached = context_.page_cache.peek(cache_key);
   if (cached == nullptr) {
-    context_.page_cache.insert(cache_key, std::move(entry), sizeof(Value));
+    context_.page_cache.insert(cache_key, std::move(entry), sizeof(Value),
+                               {static_cast<uint64_t>(database_id_), context_.runtime.get_time()});
   } else if (entry.last_lsn > cached->last_lsn) {
     *cached = std::move(entry);
   }
@@ -140,16 +171,36 @@ void VersionReader::cache_value(const PageKey& key, CachedValue entry) {
 std::vector<PageKey> VersionReader::get_cached_keys(HashRange range, size_t max_count) const {
   std::vector<PageKey> keys;
   size_t visited_count = 0;
-  context_.page_cache.visit_keys([&](const PageCacheKey& entry) {
-    // Other shards' entries count too, because each visit is a cache miss on the event loop.
-    if (++visited_count > max_count) return false;
-    if (entry.store_id == store_id_ &&
-        range.contains(compute_stripe_hash(entry.key, stripe_size_pages_))) {
-      keys.push_back(entry.key);
-    }
-    return true;
-  });
+  context_.page_cache.visit_keys(
+      static_cast<uint64_t>(database_id_), [&](const PageCacheKey& entry) {
+        // Other shards' entries count too, because each visit is a cache miss on the event loop.
+        if (++visited_count > max_count) return false;
+        if (entry.store_id == store_id_ && entry.blocks.byte_count == 0 &&
+            range.contains(compute_stripe_hash(entry.key, stripe_size_pages_))) {
+          keys.push_back(entry.key);
+        }
+        return true;
+      });
   return keys;
+}
+
+KeyQuery VersionReader::make_query(const PageKey& key, Lsn lsn) const {
+  return {.key = make_layer_key(key, stripe_size_pages_),
+          .key_hash = compute_key_hash(key),
+          .lsn = lsn,
+          .database_id = database_id_};
+}
+
+Task<std::shared_ptr<void>> VersionReader::read_ahead(LayerSetPtr layers,
+                                                      std::span<const PageKey> keys, Lsn lsn) {
+  std::vector<KeyQuery> queries;
+  queries.reserve(keys.size());
+  for (const PageKey& key : keys) {
+    if (is_dependent(key)) continue;
+    KeyQuery& query = queries.emplace_back(make_query(key, lsn));
+    query.after_lsn = find_cached_lsn(*layers, key, lsn);
+  }
+  return read_blocks_ahead(context_, std::move(layers), std::move(queries));
 }
 
 void VersionReader::collect_from_memory(const LayerSet& layers, const PageKey& key,
@@ -164,7 +215,7 @@ void VersionReader::collect_from_memory(const LayerSet& layers, const PageKey& k
 
 Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, Lsn lsn,
                                            Chain& chain, std::vector<const Layer*>* buffer_layers) {
-  const KeyQuery query{make_layer_key(key, stripe_size_pages_), compute_key_hash(key), {}, lsn};
+  const KeyQuery query = make_query(key, lsn);
   collect_from_memory(layers, key, query.key_hash, lsn, chain);
   // Each round concurrently reads the layers down to the first that probably has a base.
   for (size_t remaining_count = layers.layers.size(); remaining_count > 0;) {
@@ -174,9 +225,9 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
     for (auto result = ProbeResult::kAbsent;
          remaining_count > 0 && result != ProbeResult::kHasBase;) {
       const StoredLayerEntry& entry = layers.layers[--remaining_count];
-      if (!overlaps(entry, chain.after_lsn, lsn)) continue;
+      if (!entry.overlaps(chain.after_lsn, lsn)) continue;
       ++probe_count;
-      result = probe_layer(context_, *entry.layer, query);
+      result = look_up_blocks(context_, *entry.layer, query).result;
       if (result == ProbeResult::kAbsent) continue;
       reads.push_back(read_layer(context_, *entry.layer, limit_query(query, entry, chain)));
       read_layers.push_back(entry.layer.get());

@@ -13,11 +13,16 @@ class VersionReader {
   VersionReader(StorageContext& context, ShardStoreHost& host, DatabaseId database_id,
                 uint32_t stripe_size_pages, uint64_t store_id);
 
+  // As ShardStore::prefetch_value.
+  void prefetch_value(const LayerSet& layers, const PageKey& key, size_t distance);
   // Returns the cached value if no layer can have changed it, and null otherwise.
   [[nodiscard]] ValuePtr find_current_value(const LayerSet& layers, const PageKey& key, Lsn lsn);
   // is_entry_end tells that lsn ends a log entry, so that a dependent key's value may be cached.
   Task<Result<ValuePtr>> read_value(const LayerSet& layers, PageKey key, Lsn lsn, bool is_entry_end,
                                     ReadPriority priority = ReadPriority::kForeground);
+  // As ShardStore::read_ahead.
+  Task<std::shared_ptr<void>> read_ahead(LayerSetPtr layers, std::span<const PageKey> keys,
+                                         Lsn lsn);
   // Returns the stored versions, finished, without consulting the page cache. If buffer_layers is
   // not null, it receives the layer of each of the chain's buffers.
   Task<Result<Chain>> gather_chain(const LayerSet& layers, PageKey key, Lsn lsn,
@@ -45,6 +50,7 @@ class VersionReader {
   [[nodiscard]] PageCacheKey make_cache_key(const PageKey& key, uint64_t key_hash) const {
     return {key_hash ^ store_hash_, store_id_, key};
   }
+  [[nodiscard]] KeyQuery make_query(const PageKey& key, Lsn lsn) const;
   // Returns the cache's entry if it can be the base of a read at lsn.
   CachedValue* find_cached_base(const LayerSet& layers, const PageCacheKey& cache_key, Lsn lsn);
   void evict_corrupt_value(const PageKey& key);
