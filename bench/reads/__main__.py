@@ -1,8 +1,8 @@
-"""Measures reads of one shard worker on a local cluster, with its peers or floor.
+"""Measures reads of one shard server on a local cluster, with its peers or floor.
 
 Usage: python3 -m bench.reads {cached,cold,scan,fairness}
-Prints one JSON report; docs/read-benchmarks.md defines its figures. The worker gets the first
-CPU that the command may use, and all other threads share the rest.
+Prints one JSON report; docs/read-benchmarks.md defines its figures. The server's workers get the
+first CPUs that the command may use, and all other threads share the rest.
 """
 
 import argparse
@@ -19,6 +19,7 @@ from bench.reads.store import Figures, Store, start_store
 
 PAGES_PER_MIB = 128
 CACHED_DEPTH = 64
+MAX_SCAN_WORKER_COUNT = 4
 MAX_COLD_P99_US = 1000
 NEIGHBOUR_READS_PER_S = 5000
 
@@ -131,7 +132,7 @@ def make_neighbour(database: str, cpus: CpuPlan, page_count: int) -> Figures:
 
 def measure_scan(arguments: argparse.Namespace, cpus: CpuPlan) -> Figures:
     size_mib = arguments.size_mib or 2048
-    scan = {"database": "cold", "cpus": cpus.client_cpus[:1], "pages_per_read": 64, "depth": 4}
+    scan = {"database": "cold", "cpus": cpus.client_cpus[:-1][:2], "pages_per_read": 64, "depth": 8}
     with start_store(arguments.directory, cpus, size_mib // 8, uses_direct_io=True) as store:
         load_database(store, arguments, "cold", size_mib)
         runs = [store.measure(scan, seconds=arguments.seconds) for _ in range(arguments.repeats)]
@@ -142,6 +143,7 @@ def measure_scan(arguments: argparse.Namespace, cpus: CpuPlan) -> Figures:
     for figures in neighbours.values():
         figures["scan_mb_per_s"] = round(figures["load_pages_per_s"] * peers.PAGE_SIZE / 1e6)
     return {
+        "worker_count": len(cpus.server_cpus),
         "scan_mb_per_s": [round(run[0]["pages_per_s"] * peers.PAGE_SIZE / 1e6) for run in runs],
         "server": runs[-1][-1],
         "beside_readers": neighbours,
@@ -186,7 +188,7 @@ def main() -> None:
     rates = [20_000, 40_000, 50_000, 60_000, 70_000, 80_000]
     parser.add_argument("--rates", type=int, nargs="+", default=rates, help="for cold")
     arguments = parser.parse_args()
-    cpus = CpuPlan.from_affinity()
+    cpus = CpuPlan.from_affinity(MAX_SCAN_WORKER_COUNT if arguments.benchmark == "scan" else 1)
     os.sched_setaffinity(0, cpus.client_cpus)
     print(json.dumps(BENCHMARKS[arguments.benchmark](arguments, cpus), indent=2))
 

@@ -26,7 +26,9 @@ def require_program(program: Path | str) -> None:
 
 
 def run_program(*command: object) -> str:
-    return subprocess.run(list(map(str, command)), check=True, stdout=-1, text=True).stdout
+    return subprocess.run(
+        list(map(str, command)), check=True, stdout=subprocess.PIPE, text=True
+    ).stdout
 
 
 def find_free_port() -> int:
@@ -41,13 +43,15 @@ def measure_valkey(cpus: CpuPlan, page_count: int, depth: int, request_count: in
     address = ["-h", "127.0.0.1", "-p", port]
     benchmark = [VALKEY_DIRECTORY / "valkey-benchmark", *address, "--csv", "-r", page_count]
     ping = list(map(str, [VALKEY_DIRECTORY / "valkey-cli", *address, "ping"]))
-    with subprocess.Popen([*server_command, "--port", str(port)], stdout=-3) as server:
+    with subprocess.Popen(
+        [*server_command, "--port", str(port)], stdout=subprocess.DEVNULL
+    ) as server:
         try:
             wait_until(lambda: b"PONG" in subprocess.run(ping, capture_output=True).stdout, "ping")
             run_program(
                 *benchmark, *("-t", "set", "--sequential", "-d", PAGE_SIZE, "-n", page_count)
             )
-            pin_threads(server.pid, [cpus.server_cpu])
+            pin_threads(server.pid, cpus.server_cpus)
             thread_count = min(len(cpus.client_cpus), 3)
             load = ["--threads", thread_count, "-c", 2 * thread_count, "-P", depth // 2]
             start_cpu_seconds = read_cpu_seconds(server.pid)
@@ -71,7 +75,7 @@ def measure_postgres(cpus: CpuPlan, page_count: int, seconds: int) -> Figures:
         postgres.create_scratch_directory() as directory,
         postgres.PostgresServer.initialize(directory / "data", settings) as server,
     ):
-        os.sched_setaffinity(0, [cpus.server_cpu])  # The server inherits it.
+        os.sched_setaffinity(0, cpus.server_cpus)  # The server inherits it.
         server.start()
         os.sched_setaffinity(0, cpus.client_cpus)
         server.run_sql(f"""
@@ -101,7 +105,7 @@ def measure_device(parent_directory: Path, cpus: CpuPlan, seconds: int) -> Figur
         time.sleep(1)
         output = run_program(
             *(*job, "--rw=randread", "--bs=8k", "--ioengine=io_uring", "--iodepth=32"),
-            *(f"--cpus_allowed={cpus.server_cpu}", "--time_based", f"--runtime={seconds}"),
+            *(f"--cpus_allowed={cpus.server_cpus[0]}", "--time_based", f"--runtime={seconds}"),
             "--output-format=json",
         )
     result = json.loads(output)["jobs"][0]

@@ -9,19 +9,19 @@ from pathlib import Path
 
 @dataclass(frozen=True)
 class CpuPlan:
-    """The server under measurement has one CPU, and all other threads share the rest."""
+    """Each worker under measurement has one CPU, and all other threads share the rest."""
 
-    server_cpu: int
+    server_cpus: list[int]
     client_cpus: list[int]
 
     @classmethod
-    def from_affinity(cls) -> "CpuPlan":
-        cpus = sorted(os.sched_getaffinity(0))
+    def from_affinity(cls, max_worker_count: int = 1) -> "CpuPlan":
+        # On 16 or more CPUs, servers would place their threads themselves.
+        cpus = sorted(os.sched_getaffinity(0))[:8]
         if len(cpus) < 4:
             raise SystemExit(f"the benchmark needs 4 CPUs, but may use only {cpus}")
-        return cls(
-            cpus[0], cpus[1:8]
-        )  # On 16 or more CPUs, servers place their threads themselves.
+        worker_count = min(max_worker_count, len(cpus) // 2)
+        return cls(cpus[:worker_count], cpus[worker_count:])
 
 
 def pin_threads(pid: int, cpus: Iterable[int], name_prefix: str = "") -> None:

@@ -1,4 +1,4 @@
-"""A cluster with one shard worker, and the checked loads that read_load runs on it."""
+"""A cluster with one shard server, and the checked loads that read_load runs on it."""
 
 import contextlib
 import json
@@ -27,6 +27,7 @@ class Store:
     def load_database(self, name: str, size_mib: int, update_mib: int, zipf_exponent: float) -> int:
         """Returns the page count of the largest relation."""
         sizes = {"size_mib": size_mib, "update_mib": update_mib}
+        sizes["shard_count"] = len(self._cpus.server_cpus)
         self._send_command({"database": name, "zipf_exponent": zipf_exponent, **sizes})
         page_count = int(self._receive_line()["relation_page_count"])
         self._wait_for_compaction()
@@ -54,7 +55,8 @@ class Store:
         Raises RuntimeError after a wrong page or a failed read.
         """
         pin_threads(self._pid, self._cpus.client_cpus)
-        pin_threads(self._pid, [self._cpus.server_cpu], "worker-")
+        for index, cpu in enumerate(self._cpus.server_cpus):
+            pin_threads(self._pid, [cpu], f"worker-{index}")
         times = {"seconds": seconds, "warmup_seconds": warmup_seconds}
         self._send_command({"streams": streams, "ingest_mb_per_s": ingest_mb_per_s, **times})
         self._receive_line()
@@ -105,21 +107,32 @@ class Store:
 
 
 @contextlib.contextmanager
+def attach_store(cluster: Cluster, cpus: CpuPlan) -> Iterator[Store]:
+    command = [BUILD_DIRECTORY / "read_load", cluster.directory]
+    pipe = subprocess.PIPE
+    with subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True) as loader:
+        try:
+            yield Store(cluster, loader, cpus)
+        finally:
+            loader.kill()
+
+
+@contextlib.contextmanager
 def start_store(
     parent_directory: Path, cpus: CpuPlan, memory_mib: int, uses_direct_io: bool = False
 ) -> Iterator[Store]:
     directory = Path(tempfile.mkdtemp(prefix="pagestore-reads-", dir=parent_directory))
     with contextlib.redirect_stdout(None), Cluster(directory) as cluster:
         cluster.start(
-            *("--shard-servers=1", "--workers=1", "--controllers=1", f"--memory-mib={memory_mib}"),
+            *(
+                "--shard-servers=1",
+                f"--workers={len(cpus.server_cpus)}",
+                "--controllers=1",
+                f"--memory-mib={memory_mib}",
+            ),
             "--controller-options=load-operations=0",  # The shard must not split.
             "--log-server-options=busy-poll-us=0",  # They share their CPUs with the clients.
             *(["--shard-server-options=direct-io=1"] if uses_direct_io else []),
         )
-        command = [BUILD_DIRECTORY / "read_load", directory]
-        pipe = subprocess.PIPE
-        with subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True) as loader:
-            try:
-                yield Store(cluster, loader, cpus)
-            finally:
-                loader.kill()
+        with attach_store(cluster, cpus) as store:
+            yield store

@@ -40,16 +40,6 @@ Task<Result<IndexBlockPtr>> load_index(StorageContext& context, LayerFile& file,
   co_return index;
 }
 
-// Returns null unless the root and the leaf of the query are cached.
-IndexBlockPtr peek_leaf(StorageContext& context, const LayerFile& file,
-                        const BlockReference& root_block, const KeyQuery& query) {
-  const IndexBlockPtr* const root = context.index_cache.peek({file.get_id(), root_block.offset});
-  if (root == nullptr) return nullptr;
-  const IndexBlockPtr* const leaf = context.index_cache.peek(
-      {file.get_id(), (*root)->find_entry(query.key, query.lsn).block.offset});
-  return leaf != nullptr ? *leaf : nullptr;
-}
-
 PageCacheKey make_block_cache_key(const LayerFile& file, std::span<const IndexEntry> blocks) {
   const BlockExtent extent = get_block_extent(blocks);
   return {.hash = IndexCacheKey{file.get_id(), extent.offset}.get_hash(),
@@ -82,18 +72,6 @@ bool continues_chain(const IndexEntry& entry, const KeyQuery& query) {
          entry.first_lsn - 1 > query.after_lsn;
 }
 
-// Returns the block with the newest piece, and those before it that continue the chain.
-std::span<const IndexEntry> find_blocks(const IndexBlock& leaf, const KeyQuery& query) {
-  const IndexEntry* const last = &leaf.find_entry(query.key, query.lsn);
-  const IndexEntry* first = last;
-  while (query.max_piece_count == 0 && first != leaf.get_entries().data() &&
-         continues_chain(*first, query) &&
-         static_cast<size_t>(last - first) + 1 < kMaxBlocksPerRead) {
-    --first;
-  }
-  return {first, last + 1};
-}
-
 // Appends, newest first, the pieces that read_layer returns. bytes are consecutive blocks.
 Status extract_pieces(ByteSpan bytes, const KeyQuery& query, std::vector<Piece>& pieces) {
   const size_t previous_count = pieces.size();
@@ -121,7 +99,18 @@ void skip_unselected(std::span<const IndexEntry>& entries, const KeySelection& s
 
 }  // namespace
 
-BlockLookup look_up_blocks(StorageContext& context, const Layer& layer, const KeyQuery& query) {
+std::span<const IndexEntry> find_blocks(const IndexBlock& leaf, const KeyQuery& query) {
+  const IndexEntry* const last = &leaf.find_entry(query.key, query.lsn);
+  const IndexEntry* first = last;
+  while (query.max_piece_count == 0 && first != leaf.get_entries().data() &&
+         continues_chain(*first, query) &&
+         static_cast<size_t>(last - first) + 1 < kMaxBlocksPerRead) {
+    --first;
+  }
+  return {first, last + 1};
+}
+
+LayerProbe probe_layer(StorageContext& context, const Layer& layer, const KeyQuery& query) {
   const std::optional<size_t> file_index = find_file(layer, query);
   if (!file_index) return {ProbeResult::kAbsent};
   LayerFile& file = *layer.files[*file_index];
@@ -133,18 +122,18 @@ BlockLookup look_up_blocks(StorageContext& context, const Layer& layer, const Ke
   (*leaf)->prefetch_lookup(query.key_hash);
   if (!(*leaf)->may_have_key(query.key_hash)) return {ProbeResult::kAbsent};
   return {(*leaf)->may_have_base(query.key_hash) ? ProbeResult::kHasBase : ProbeResult::kDeltas,
-          &file, leaf, find_blocks(**leaf, query)};
+          &file, leaf};
 }
 
-Task<Result<LayerVersions>> read_layer(StorageContext& context, const Layer& layer,
-                                       KeyQuery query) {
+Task<Result<LayerVersions>> read_layer(StorageContext& context, const Layer& layer, KeyQuery query,
+                                       IndexBlockPtr first_leaf) {
   LayerVersions versions;
   while (const std::optional<size_t> file_index = find_file(layer, query)) {
     LayerFile& file = *layer.files[*file_index];
-    const BlockReference& root_block = layer.info.files[*file_index].root;
-    IndexBlockPtr leaf = peek_leaf(context, file, root_block, query);
+    IndexBlockPtr leaf = std::exchange(first_leaf, nullptr);
     if (leaf == nullptr) {
-      CO_ASSIGN_OR_RETURN(const IndexBlockPtr root, co_await load_index(context, file, root_block));
+      CO_ASSIGN_OR_RETURN(const IndexBlockPtr root,
+                          co_await load_index(context, file, layer.info.files[*file_index].root));
       CO_ASSIGN_OR_RETURN(
           leaf, co_await load_index(context, file, root->find_entry(query.key, query.lsn).block));
     }

@@ -22,17 +22,20 @@ enum class ProbeResult : uint8_t {
 };
 
 // Valid until the index cache next changes.
-struct BlockLookup {
+struct LayerProbe {
   ProbeResult result = ProbeResult::kAbsent;
-  // The first blocks that read_layer reads; unset if there are none or their leaf is not cached.
+  // Null if the key is absent, or its index leaf is not cached.
   LayerFile* file = nullptr;
   const IndexBlockPtr* leaf = nullptr;
-  std::span<const IndexEntry> blocks;
 };
 
 // Consults the cached index only.
-[[nodiscard]] BlockLookup look_up_blocks(StorageContext& context, const Layer& layer,
-                                         const KeyQuery& query);
+[[nodiscard]] LayerProbe probe_layer(StorageContext& context, const Layer& layer,
+                                     const KeyQuery& query);
+
+// Returns the block with the query's newest piece, and those before it that continue the chain.
+[[nodiscard]] std::span<const IndexEntry> find_blocks(const IndexBlock& leaf,
+                                                      const KeyQuery& query);
 
 struct LayerVersions {
   std::vector<Piece> pieces;  // Newest first.
@@ -40,7 +43,9 @@ struct LayerVersions {
 };
 
 // Returns the key's pieces in (after_lsn, lsn] from the last base piece among them onwards.
-Task<Result<LayerVersions>> read_layer(StorageContext& context, const Layer& layer, KeyQuery query);
+// first_leaf is that of probe_layer, or null.
+Task<Result<LayerVersions>> read_layer(StorageContext& context, const Layer& layer, KeyQuery query,
+                                       IndexBlockPtr first_leaf = nullptr);
 
 // Visits, in order, the data blocks of a layer that can hold selected keys.
 class LayerScanner {

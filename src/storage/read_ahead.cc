@@ -16,16 +16,16 @@ struct BlockRun {
   std::span<const IndexEntry> blocks;
   size_t key_count = 0;
 
-  // Returns false if the blocks of lookup, which follow those of the run, are too far away.
-  bool try_extend(const BlockLookup& lookup) {
-    if (lookup.leaf->get() != leaf.get()) return false;
+  // Returns false if next_blocks, which follow those of the run, are too far away.
+  bool try_extend(const IndexBlockPtr& next_leaf, std::span<const IndexEntry> next_blocks) {
+    if (next_leaf != leaf) return false;
     const BlockExtent extent = get_block_extent(blocks);
-    const BlockExtent addition = get_block_extent(lookup.blocks);
+    const BlockExtent addition = get_block_extent(next_blocks);
     if (addition.offset < extent.offset || addition.offset > extent.get_end() + kMaxGapBytes ||
         addition.get_end() - extent.offset > kMaxExtentBytes) {
       return false;
     }
-    blocks = {blocks.data(), std::max(&blocks.back(), &lookup.blocks.back()) + 1};
+    blocks = {blocks.data(), std::max(&blocks.back(), &next_blocks.back()) + 1};
     ++key_count;
     return true;
   }
@@ -39,11 +39,13 @@ std::vector<BlockRun> plan_runs(StorageContext& context, const LayerSet& layers,
     // A key that has a base in this layer needs no older one.
     std::erase_if(queries, [&](const KeyQuery& query) {
       if (!entry->overlaps(query.after_lsn, query.lsn)) return false;
-      const BlockLookup lookup = look_up_blocks(context, *entry->layer, query);
-      if (!lookup.blocks.empty() && (runs.empty() || !runs.back().try_extend(lookup))) {
-        runs.push_back({lookup.file, *lookup.leaf, lookup.blocks, 1});
+      const LayerProbe probe = probe_layer(context, *entry->layer, query);
+      if (probe.leaf == nullptr) return false;
+      const std::span<const IndexEntry> blocks = find_blocks(**probe.leaf, query);
+      if (runs.empty() || !runs.back().try_extend(*probe.leaf, blocks)) {
+        runs.push_back({probe.file, *probe.leaf, blocks, 1});
       }
-      return lookup.result == ProbeResult::kHasBase;
+      return probe.result == ProbeResult::kHasBase;
     });
   }
   std::erase_if(runs, [&](const BlockRun& run) {

@@ -227,9 +227,11 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
       const StoredLayerEntry& entry = layers.layers[--remaining_count];
       if (!entry.overlaps(chain.after_lsn, lsn)) continue;
       ++probe_count;
-      result = look_up_blocks(context_, *entry.layer, query).result;
+      const LayerProbe probe = probe_layer(context_, *entry.layer, query);
+      result = probe.result;
       if (result == ProbeResult::kAbsent) continue;
-      reads.push_back(read_layer(context_, *entry.layer, limit_query(query, entry, chain)));
+      reads.push_back(read_layer(context_, *entry.layer, limit_query(query, entry, chain),
+                                 probe.leaf != nullptr ? *probe.leaf : nullptr));
       read_layers.push_back(entry.layer.get());
       if (chain.max_piece_count < kMaxInlinePieceCount) break;
     }

@@ -37,9 +37,9 @@ Dataset::Dataset(Runtime& runtime, RpcEndpoint& endpoint, uint64_t size_mib, dou
       endpoint_(endpoint),
       compute_(make_compute_options(size_mib, zipf_exponent, seed)) {}
 
-Task<Status> Dataset::load_database(Client& client, std::string name, uint64_t update_bytes) {
-  CO_ASSIGN_OR_RETURN(database_,
-                      co_await client.create_database({.name = std::move(name), .shard_count = 1}));
+Task<Status> Dataset::load_database(Client& client, CreateDatabaseRequest request,
+                                    uint64_t update_bytes) {
+  CO_ASSIGN_OR_RETURN(database_, co_await client.create_database(std::move(request)));
   CO_ASSIGN_OR_RETURN(writer_, co_await database_->open_writer());
   for (uint64_t appended_bytes = 0; appended_bytes < update_bytes || !compute_.is_preloaded();) {
     const bool is_update = compute_.is_preloaded();
@@ -52,12 +52,15 @@ Task<Status> Dataset::load_database(Client& client, std::string name, uint64_t u
     co_await yield_to_io(runtime_);
   }
   CO_RETURN_IF_ERROR(co_await writer_->append(compute_.generate_nonempty_append(1).chunk));
-  co_return co_await flush_shard();
+  const ShardMap map = database_->get_route().map;
+  for (const ShardInfo& shard : map.shards) {
+    CO_RETURN_IF_ERROR(co_await flush_shard(shard.id));
+  }
+  co_return {};
 }
 
-Task<Status> Dataset::flush_shard() {
+Task<Status> Dataset::flush_shard(ShardId shard_id) {
   const TimePoint deadline = runtime_.get_time() + kFlushTimeout;
-  const ShardId shard_id{1};
   while (true) {
     const DatabaseRoute& route = database_->get_route();
     CO_ASSIGN_OR_RETURN(

@@ -23,7 +23,7 @@ struct IngestPlan {
   std::atomic<size_t> acknowledged_count = 0;
 };
 
-// A database of one shard, and the model that knows its pages.
+// A database, and the model that knows its pages.
 class Dataset {
  public:
   // zipf_exponent is the skew of the writes.
@@ -31,8 +31,8 @@ class Dataset {
           uint64_t seed);
 
   // Creates the database, appends its pages and then update_bytes of OLTP
-  // log, and returns when the shard has published all of that.
-  Task<Status> load_database(Client& client, std::string name, uint64_t update_bytes);
+  // log, and returns when the shards have published all of that.
+  Task<Status> load_database(Client& client, CreateDatabaseRequest request, uint64_t update_bytes);
 
   // Returns the pages of the largest relation in block order, at the end of the log.
   [[nodiscard]] const Snapshot& get_relation_snapshot();
@@ -43,7 +43,7 @@ class Dataset {
   Task<Status> run_ingest(IngestPlan& plan);
 
  private:
-  Task<Status> flush_shard();
+  Task<Status> flush_shard(ShardId shard_id);
   [[nodiscard]] generator::Probe make_probe(const PageKey& key) const;
 
   Runtime& runtime_;

@@ -83,8 +83,9 @@ class LoadDriver {
             .try_emplace(name, *session_.runtime, *session_.endpoint, command.at("size_mib"),
                          command.at("zipf_exponent"), ++seed_)
             .first->second;
-    RETURN_IF_ERROR(session_.runtime->run_task(
-        dataset.load_database(session_.client, name, command.value("update_mib", 0) * kMiB)));
+    RETURN_IF_ERROR(session_.runtime->run_task(dataset.load_database(
+        session_.client, {.name = name, .shard_count = command.at("shard_count")},
+        command.value("update_mib", 0) * kMiB)));
     return Json{{"relation_page_count", dataset.get_relation_snapshot().probes.size()}};
   }
 

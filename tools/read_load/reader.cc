@@ -20,15 +20,14 @@ class Reader {
       : runtime_(runtime),
         database_(database),
         options_(options),
-        random_(options.seed, options.thread_index),
-        scan_index_(options.probes.size() * options.thread_index / options.thread_count) {}
+        random_(options.seed, options.thread_index) {}
 
   Task<ReaderStatistics> run() {
     co_await sleep_for(runtime_, options_.start_time - runtime_.get_time());
     if (options_.reads_per_second > 0) {
       co_await send_on_schedule();
     } else {
-      for (size_t index = 0; index < options_.depth; ++index) tasks_.spawn(read_repeatedly());
+      for (size_t index = 0; index < options_.depth; ++index) tasks_.spawn(read_repeatedly(index));
     }
     co_await sleep_for(runtime_, options_.end_time - runtime_.get_time());
     while (tasks_.get_task_count() > 0) co_await sleep_for(runtime_, 1ms);
@@ -49,19 +48,18 @@ class Reader {
       }
       // The reads that are still unsent are later than those that have been timed.
       if (runtime_.get_time() > options_.end_time + 1s) break;
-      tasks_.spawn(read_once(scheduled_time));
+      tasks_.spawn(read_page(scheduled_time));
     }
   }
 
-  Task<> read_repeatedly() {
+  Task<> read_repeatedly(size_t task_index) {
+    size_t scan_index = options_.probes.size() *
+                        (options_.thread_index * options_.depth + task_index) /
+                        (options_.thread_count * options_.depth);
     for (TimePoint now = runtime_.get_time(); now < options_.end_time; now = runtime_.get_time()) {
-      co_await read_once(now);
+      co_await (options_.pages_per_read == 1 ? read_page(now) : read_next_pages(now, scan_index));
       if (statistics_.failed_read_count > 0) break;
     }
-  }
-
-  Task<> read_once(TimePoint send_time) {
-    return options_.pages_per_read == 1 ? read_page(send_time) : read_next_pages(send_time);
   }
 
   // Uses each probe of a plan once while there are any, because a repetition would hit the cache.
@@ -95,10 +93,10 @@ class Reader {
     check_page(probe, lsn, *page);
   }
 
-  Task<> read_next_pages(TimePoint send_time) {
+  Task<> read_next_pages(TimePoint send_time, size_t& scan_index) {
     const std::span<const Probe> probes = options_.probes.subspan(
-        scan_index_, std::min(options_.pages_per_read, options_.probes.size() - scan_index_));
-    scan_index_ = (scan_index_ + probes.size()) % options_.probes.size();
+        scan_index, std::min(options_.pages_per_read, options_.probes.size() - scan_index));
+    scan_index = (scan_index + probes.size()) % options_.probes.size();
     std::vector<PageKey> keys(probes.size());
     std::ranges::transform(probes, keys.begin(), &Probe::key);
     const auto pages = co_await database_.get_pages(std::move(keys), options_.lsn);
@@ -134,7 +132,6 @@ class Reader {
   Database& database_;
   const ReaderOptions& options_;
   generator::Random random_;
-  size_t scan_index_;
   std::vector<size_t> used_probe_counts_;  // For each acknowledged snapshot of the plan.
   std::vector<size_t> unused_snapshot_indexes_;
   ReaderStatistics statistics_;

@@ -12,7 +12,7 @@ struct ReaderOptions {
   double reads_per_second = 0;
   // Otherwise this many reads are kept in flight.
   size_t depth = 1;
-  // A read of several pages continues where the previous one has ended.
+  // Above 1, the load is a parallel scan: each of the depth readers reads on from its own block.
   size_t pages_per_read = 1;
   uint64_t seed = 0;
   // Divides the pages between the threads that scan one relation or follow one IngestPlan.
