@@ -11,6 +11,7 @@ import os
 import statistics
 import tempfile
 from collections.abc import Callable
+from contextlib import AbstractContextManager
 from pathlib import Path
 
 from bench.reads import peers
@@ -32,6 +33,12 @@ def compute_median(runs: list[Figures], name: str) -> float:
     return float(statistics.median(run[name] for run in runs))
 
 
+def open_store(
+    arguments: argparse.Namespace, cpus: CpuPlan, memory_mib: int, uses_direct_io: bool
+) -> AbstractContextManager[Store]:
+    return start_store(arguments.directory, cpus, memory_mib, uses_direct_io, arguments.uses_tls)
+
+
 def load_database(store: Store, arguments: argparse.Namespace, name: str, size_mib: int) -> int:
     return store.load_database(name, size_mib, size_mib // 32, arguments.write_skew)
 
@@ -41,10 +48,10 @@ def measure_cached_reads(arguments: argparse.Namespace, cpus: CpuPlan) -> Figure
     runs: list[Figures] = []
     valkey_runs: list[Figures] = []
     size_mib = arguments.size_mib or 900
-    with start_store(arguments.directory, cpus, memory_mib=max(4 * size_mib, 256)) as store:
+    with open_store(arguments, cpus, max(4 * size_mib, 256), uses_direct_io=False) as store:
         page_count = min(load_database(store, arguments, "cached", size_mib), 100_000)
         stream = {"database": "cached", "cpus": cpus.client_cpus[:3], "page_count": page_count}
-        store.measure(stream | {"pages_per_read": 256}, seconds=2)
+        store.measure(stream | {"pages_per_read": 256}, seconds=3)
         for _ in range(arguments.repeats):
             reads, server = store.measure(
                 stream | {"depth": CACHED_DEPTH}, seconds=arguments.seconds
@@ -52,7 +59,11 @@ def measure_cached_reads(arguments: argparse.Namespace, cpus: CpuPlan) -> Figure
             rate = round(reads["pages_per_s"] / server["cores"])
             runs.append(reads | server | {"pages_per_core_second": rate})
             request_count = round(150_000 * arguments.seconds)
-            valkey_runs.append(peers.measure_valkey(cpus, page_count, CACHED_DEPTH, request_count))
+            valkey_runs.append(
+                peers.measure_valkey(
+                    cpus, page_count, CACHED_DEPTH, request_count, arguments.uses_tls
+                )
+            )
     postgres = peers.measure_postgres(cpus, page_count, round(arguments.seconds))
     median_rate = compute_median(runs, "pages_per_core_second")
     return {
@@ -69,10 +80,12 @@ def measure_cold_reads(arguments: argparse.Namespace, cpus: CpuPlan) -> Figures:
     peers.require_program("fio")
     size_mib = arguments.size_mib or 2048
     runs: list[Figures] = []
-    with start_store(arguments.directory, cpus, size_mib // 8, uses_direct_io=True) as store:
+    with open_store(arguments, cpus, size_mib // 8, uses_direct_io=True) as store:
         load_database(store, arguments, "cold", size_mib)
         stream = {"database": "cold", "cpus": cpus.client_cpus[-2:]}
         store.measure(stream | {"depth": 16}, seconds=1)
+        reads, server = store.measure(stream | {"depth": 24}, seconds=arguments.seconds)
+        saturated = reads | server
         for rate in arguments.rates:
             reads, server = store.measure(
                 stream | {"reads_per_s": rate},
@@ -80,7 +93,8 @@ def measure_cold_reads(arguments: argparse.Namespace, cpus: CpuPlan) -> Figures:
                 ingest_mb_per_s=arguments.ingest_mb_per_s,
             )
             runs.append({"offered_per_s": rate} | reads | server)
-        saturated, server = store.measure(stream | {"depth": 24}, seconds=arguments.seconds)
+            if reads["pages_per_s"] < 0.9 * rate:
+                break
     device = peers.measure_device(arguments.directory, cpus, round(arguments.seconds))
     rate = max(
         (
@@ -95,7 +109,7 @@ def measure_cold_reads(arguments: argparse.Namespace, cpus: CpuPlan) -> Figures:
         "device_ratio": divide(rate, device["pages_per_s"]),
         "size_mib": size_mib,
         "runs": runs,
-        "saturated_without_ingest": saturated | server,
+        "saturated_without_ingest": saturated,
         "device": device,
     }
 
@@ -133,7 +147,7 @@ def make_neighbour(database: str, cpus: CpuPlan, page_count: int) -> Figures:
 def measure_scan(arguments: argparse.Namespace, cpus: CpuPlan) -> Figures:
     size_mib = arguments.size_mib or 2048
     scan = {"database": "cold", "cpus": cpus.client_cpus[:-1][:2], "pages_per_read": 64, "depth": 8}
-    with start_store(arguments.directory, cpus, size_mib // 8, uses_direct_io=True) as store:
+    with open_store(arguments, cpus, size_mib // 8, uses_direct_io=True) as store:
         load_database(store, arguments, "cold", size_mib)
         runs = [store.measure(scan, seconds=arguments.seconds) for _ in range(arguments.repeats)]
         neighbours = {
@@ -161,7 +175,7 @@ def measure_fairness(arguments: argparse.Namespace, cpus: CpuPlan) -> Figures:
         "cache": (neighbour, load | {"page_count": 2 * cache_page_count}),
         "device": (neighbour | {"page_count": size_mib * PAGES_PER_MIB}, load),
     }
-    with start_store(arguments.directory, cpus, memory_mib, uses_direct_io=True) as store:
+    with open_store(arguments, cpus, memory_mib, uses_direct_io=True) as store:
         load_database(store, arguments, "neighbour", size_mib // 2)
         load_database(store, arguments, "cold", size_mib)
         store.measure(neighbour | {"reads_per_s": 0, "depth": 8}, seconds=1)
@@ -180,6 +194,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("benchmark", choices=BENCHMARKS)
     parser.add_argument("--directory", type=Path, default=Path(tempfile.gettempdir()))
+    parser.add_argument("--plaintext", dest="uses_tls", action="store_false", help="without TLS")
     parser.add_argument("--size-mib", type=int, help="size of the database")
     parser.add_argument("--seconds", type=float, default=3, help="duration of one run")
     parser.add_argument("--repeats", type=int, default=3)
@@ -190,7 +205,9 @@ def main() -> None:
     arguments = parser.parse_args()
     cpus = CpuPlan.from_affinity(MAX_SCAN_WORKER_COUNT if arguments.benchmark == "scan" else 1)
     os.sched_setaffinity(0, cpus.client_cpus)
-    print(json.dumps(BENCHMARKS[arguments.benchmark](arguments, cpus), indent=2))
+    report = BENCHMARKS[arguments.benchmark](arguments, cpus)
+    conditions = {"uses_tls": arguments.uses_tls, "load_average": round(os.getloadavg()[0])}
+    print(json.dumps(conditions | report, indent=2))
 
 
 if __name__ == "__main__":

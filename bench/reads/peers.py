@@ -1,5 +1,6 @@
 """The peers and the floor: Valkey, PostgreSQL and the device. Their answers are not checked."""
 
+import contextlib
 import csv
 import json
 import os
@@ -9,6 +10,7 @@ import socket
 import subprocess
 import tempfile
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 from bench.reads.processes import CpuPlan, pin_threads, read_cpu_seconds
@@ -36,29 +38,50 @@ def find_free_port() -> int:
         return int(listener.getsockname()[1])
 
 
-def measure_valkey(cpus: CpuPlan, page_count: int, depth: int, request_count: int) -> Figures:
-    """Measures uniform GETs of page_count values of 8 KB, with depth in flight for each CPU."""
-    port = find_free_port()
-    server_command = [VALKEY_DIRECTORY / "valkey-server", "--bind", "127.0.0.1", "--save", ""]
-    address = ["-h", "127.0.0.1", "-p", port]
-    benchmark = [VALKEY_DIRECTORY / "valkey-benchmark", *address, "--csv", "-r", page_count]
-    ping = list(map(str, [VALKEY_DIRECTORY / "valkey-cli", *address, "ping"]))
-    with subprocess.Popen(
-        [*server_command, "--port", str(port)], stdout=subprocess.DEVNULL
-    ) as server:
-        try:
-            wait_until(lambda: b"PONG" in subprocess.run(ping, capture_output=True).stdout, "ping")
+@contextlib.contextmanager
+def start_valkey(uses_tls: bool) -> Iterator[tuple[int, list[str]]]:
+    """Yields the server's process ID, and the options with which a client reaches it."""
+    port = str(find_free_port())
+    server_options = ["--bind", "127.0.0.1", "--save", "", "--port", "0" if uses_tls else port]
+    client_options = ["-h", "127.0.0.1", "-p", port]
+    with tempfile.TemporaryDirectory() as directory:
+        if uses_tls:
+            key_file, certificate_file = f"{directory}/key.pem", f"{directory}/certificate.pem"
+            key_options = ["-newkey", "ed25519", "-noenc", "-keyout", key_file]
             run_program(
-                *benchmark, *("-t", "set", "--sequential", "-d", PAGE_SIZE, "-n", page_count)
+                *("openssl", "req", "-x509", "-subj", "/CN=localhost", *key_options),
+                *("-addext", "subjectAltName=IP:127.0.0.1", "-out", certificate_file),
             )
-            pin_threads(server.pid, cpus.server_cpus)
-            thread_count = min(len(cpus.client_cpus), 3)
-            load = ["--threads", thread_count, "-c", 2 * thread_count, "-P", depth // 2]
-            start_cpu_seconds = read_cpu_seconds(server.pid)
-            output = run_program(*benchmark, "-t", "get", *load, "-n", request_count)
-            cpu_seconds = read_cpu_seconds(server.pid) - start_cpu_seconds
-        finally:
-            server.kill()
+            server_options += ["--tls-port", port, "--tls-auth-clients", "no"]
+            server_options += ["--tls-cert-file", certificate_file, "--tls-key-file", key_file]
+            server_options += ["--tls-ciphersuites", "TLS_AES_128_GCM_SHA256"]
+            client_options += ["--tls", "--cacert", certificate_file]
+        command = [str(VALKEY_DIRECTORY / "valkey-server"), *server_options]
+        ping = [str(VALKEY_DIRECTORY / "valkey-cli"), *client_options, "ping"]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL, cwd=directory) as server:
+            try:
+                wait_until(
+                    lambda: b"PONG" in subprocess.run(ping, capture_output=True).stdout,
+                    "Valkey answers",
+                )
+                yield server.pid, client_options
+            finally:
+                server.kill()
+
+
+def measure_valkey(
+    cpus: CpuPlan, page_count: int, depth: int, request_count: int, uses_tls: bool
+) -> Figures:
+    """Measures uniform GETs of page_count values of 8 KB, with depth in flight for each thread."""
+    with start_valkey(uses_tls) as (pid, options):
+        benchmark = [VALKEY_DIRECTORY / "valkey-benchmark", *options, "--csv", "-r", page_count]
+        run_program(*benchmark, "-t", "set", "--sequential", "-d", PAGE_SIZE, "-n", page_count)
+        pin_threads(pid, cpus.server_cpus)
+        thread_count = min(len(cpus.client_cpus), 3)
+        load = ["--threads", thread_count, "-c", 2 * thread_count, "-P", depth // 2]
+        start_cpu_seconds = read_cpu_seconds(pid)
+        output = run_program(*benchmark, "-t", "get", *load, "-n", request_count)
+        cpu_seconds = read_cpu_seconds(pid) - start_cpu_seconds
     row = next(csv.DictReader(output.splitlines()))
     return {
         "pages_per_s": round(float(row["rps"])),

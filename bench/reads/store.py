@@ -119,7 +119,7 @@ def attach_store(cluster: Cluster, cpus: CpuPlan) -> Iterator[Store]:
 
 @contextlib.contextmanager
 def start_store(
-    parent_directory: Path, cpus: CpuPlan, memory_mib: int, uses_direct_io: bool = False
+    parent_directory: Path, cpus: CpuPlan, memory_mib: int, uses_direct_io: bool, uses_tls: bool
 ) -> Iterator[Store]:
     directory = Path(tempfile.mkdtemp(prefix="pagestore-reads-", dir=parent_directory))
     with contextlib.redirect_stdout(None), Cluster(directory) as cluster:
@@ -132,6 +132,7 @@ def start_store(
             ),
             "--controller-options=load-operations=0",  # The shard must not split.
             "--log-server-options=busy-poll-us=0",  # They share their CPUs with the clients.
+            "--tls" if uses_tls else "--plaintext",
             *(["--shard-server-options=direct-io=1"] if uses_direct_io else []),
         )
         with attach_store(cluster, cpus) as store:

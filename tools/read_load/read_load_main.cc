@@ -8,6 +8,7 @@
 
 #include "net/system_runtime.h"
 #include "node/local_cluster.h"
+#include "security/credentials.h"
 #include "tools/bench/clock.h"
 #include "tools/read_load/reader.h"
 
@@ -23,7 +24,10 @@ constexpr Duration kReaderPollDuration = 2ms;
 // A client with its own event loop.
 struct Session {
   static Result<std::unique_ptr<Session>> create(const LocalClusterStatus& cluster) {
-    ASSIGN_OR_RETURN(std::unique_ptr<SystemRuntime> runtime, SystemRuntime::create());
+    ASSIGN_OR_RETURN(CredentialsPtr credentials,
+                     Credentials::load_client(
+                         ClientCredentialSources::locate_files(cluster.authority_directory)));
+    ASSIGN_OR_RETURN(auto runtime, SystemRuntime::create(std::move(credentials)));
     return std::make_unique<Session>(std::move(runtime), cluster);
   }
   Session(std::unique_ptr<SystemRuntime> new_runtime, const LocalClusterStatus& cluster)

@@ -1,0 +1,49 @@
+# Fairness between databases
+
+## Problem
+
+A worker served reads in the order of arrival. With commit 9180add, in plaintext, on 4 reserved vCPUs of
+a loaded VM, a neighbour of a database with 512 reads in flight had these p99s in three runs each:
+
+| The busy database reads | Neighbour alone, us | Beside it, us |
+|---|---|---|
+| Cached pages | 999 to 1,951 | 5,247 to 8,575 |
+| Twice the page cache; the neighbour's pages are cached | 107 to 455 | 38,399 to 47,615 |
+| From the device, as does the neighbour | 359 to 435 | 45,055 to 58,879 |
+
+The loop handled a whole receive buffer before it polled again, and the ring took 256 operations.
+
+## Design
+
+- **Deficit round robin with priority for sparse flows,** as in FQ-CoDel. Plain round robin would make
+  a light database wait for one turn of every busy one. A rate limit would need a setting, and would
+  waste an idle worker. Turns are charged by the clock, because reads differ in cost by a factor of 100.
+- **Two quanta.** A cached read takes 20 us end to end, so twice its p99 leaves room for turns of about
+  12 us. Those send two to four replies with each system call. Turns therefore last 200 us unless there
+  is somebody to yield to.
+- **Slots that expire.** A plain bound on the reads in progress could deadlock FSM reads, which wait
+  for other reads, and would cap a database that reads from S3 at a few hundred a second.
+- **Queues for each database in the page cache.** Sparing a small database's entries in one shared queue
+  would have made a single eviction walk past thousands of them. Equal shares alone would let 30,000 idle
+  databases hold the cache, hence the idle time.
+
+My first version made every flow yield to any other. Background FSM reads are a flow, so a database
+would have throttled its own single reads. Batches now yield to single reads, but not the reverse.
+
+## Result
+
+Single runs of 1 s at a load average of about 70, with that first version:
+
+| The busy database reads | Neighbour's p50 alone and beside it, us | Its p99, us | The busy one, reads/s |
+|---|---|---|---|
+| Cached pages | 19, 29 | 60, 287 | 134,000 |
+| From the device; the neighbour's pages are cached | 19, 44 | 55, 583 | 12,000 |
+| From the device, as does the neighbour | 125, 259 | 2,367, 2,335 | 13,000 |
+
+The tails fell by a factor of 20 or more, but a cached neighbour's p99 was not within twice its own.
+I could not separate the scheduler's share from the machine's noise: in other runs the p99 alone ranged
+from 55 us to 2 ms. Three kinds of work are outside a turn: parsing a burst of requests, completing up
+to 8 device reads, and writing a reply of 16 pages.
+
+The cost is real. With 8 slots on a congested device, the busy database's cold reads fell to 13,000/s
+from the 41,000 to 50,000/s that it has alone.
