@@ -40,10 +40,13 @@ Single runs of 1 s at a load average of about 70, with that first version:
 | From the device; the neighbour's pages are cached | 19, 44 | 55, 583 | 12,000 |
 | From the device, as does the neighbour | 125, 259 | 2,367, 2,335 | 13,000 |
 
-The tails fell by a factor of 20 or more, but a cached neighbour's p99 was not within twice its own.
+The tails in these runs are a twentieth of those above or less, but a cached neighbour's p99 was not within twice its own.
 I could not separate the scheduler's share from the machine's noise: in other runs the p99 alone ranged
 from 55 us to 2 ms. Three kinds of work are outside a turn: parsing a burst of requests, completing up
 to 8 device reads, and writing a reply of 16 pages.
+
+The full benchmark at a load average of 120 to 150 gave ratios of 11, 3.5 and 20, against 6.7, 371 and
+149 before. The busy database's p99 and Valkey's also had stalls of several milliseconds then.
 
 The cost is real. With 8 slots on a congested device, the busy database's cold reads fell to 13,000/s
 from the 41,000 to 50,000/s that it has alone.

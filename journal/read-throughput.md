@@ -37,7 +37,10 @@ the prefetch instructions. A loop over random pages of 1 GB, four runs, in ns a 
 | Prefetch 1 KB of the next page before each 1 KB of the CRC (kept) | 622 to 813 |
 
 Four cluster runs with different prefetch variants gave 132,000 to 239,000/s, with more spread within
-a variant than between them, so the gain on the cluster rests on the profile.
+a variant than between them. The final code gave 1.22 and 1.03 times Valkey in two runs at load averages
+of 120 to 160, against 1.13 before. In the second, the lookup and its prefetches were 8% of the profile,
+but CRCs were still 28%. **No gain on the cluster is proven.** Not tried: sending the page without its
+copy into the reply, and deriving the frame's CRC from the page's.
 
 ## Cold reads
 
