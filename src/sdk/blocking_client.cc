@@ -1,5 +1,9 @@
 // Implements pagestore/client.h: each call runs the asynchronous client on a private event loop.
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <mutex>
 
 #include "client/client.h"
 #include "client/wal_content.h"
@@ -19,6 +23,13 @@ sdk::Error convert_error(const Error& error) {
 
 ForkId convert_fork_id(const sdk::ForkId& id) {
   return {{{id.tablespace_oid, id.database_oid}, id.relation_number}, static_cast<Fork>(id.fork)};
+}
+
+// spdlog's initial logger, which has no name, would write into the program's standard output.
+void redirect_initial_logger() {
+  if (!spdlog::default_logger_raw()->name().empty()) return;
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>(
+      "pagestore", std::make_shared<spdlog::sinks::stderr_sink_mt>()));
 }
 
 // The members are destroyed in the order that Client requires.
@@ -114,6 +125,8 @@ Result<Lsn> Writer::append(std::span<const uint8_t> wal_bytes) {
 }
 
 Result<Database> Database::open(const Options& options, const std::string& name) {
+  static std::once_flag logger_flag;
+  std::call_once(logger_flag, redirect_initial_logger);
   auto state = std::make_shared<State>();
   const Status status = state->session.open(options, name);
   if (!status) return convert_error(status.error());

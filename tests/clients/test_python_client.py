@@ -44,14 +44,19 @@ UPDATE items SET count = 2 WHERE id % 4 = 0;
 """
 
 
-@pytest.fixture(scope="module")
-def wal():
-    """The segments from FIRST_LSN, which have the whole history of TABLE and INDEX."""
+def record_wal(script):
+    """Returns the segments from FIRST_LSN."""
     with postgres.create_scratch_directory() as directory:
         with postgres.PostgresServer.initialize(directory / "data", {}) as server:
             server.start()
-            server.run_sql(WORKLOAD)
+            server.run_sql(script)
         return b"".join(path.read_bytes() for path in sorted(server.wal_directory.glob("0*"))[1:])
+
+
+@pytest.fixture(scope="module")
+def wal():
+    """Has the whole history of TABLE and INDEX."""
+    return record_wal(WORKLOAD)
 
 
 @pytest.fixture
@@ -166,6 +171,21 @@ def test_refused_appends_change_nothing(connect, wal, chunks):
     assert writer.initial_cursor.end_lsn == lsn
     [chunk] = cut_wal_chunks(wal[lsn - FIRST_LSN :][:100_001], lsn, SEGMENT_SIZE)
     assert writer.append(chunk) == lsn + len(chunk.content) > lsn + 90_000
+
+
+def test_stream_may_start_within_a_record_and_a_record_may_span_segments(
+    cluster, connect, tmp_path
+):
+    wal = record_wal("SELECT pg_logical_emit_message(true, '', repeat('m', 17000000));" * 2)
+    writer = connect().open_database("db").open_writer()
+    lsn = [writer.append(chunk) for chunk in cut_wal_chunks(wal, FIRST_LSN)][-1]
+
+    for offset in range(0, len(wal), SEGMENT_SIZE):
+        name = f"00000001{(FIRST_LSN + offset) // SEGMENT_SIZE:016X}"
+        (tmp_path / name).write_bytes(wal[offset : offset + SEGMENT_SIZE])
+    cluster.run("database", "create", "other", "--shards=1")
+    summary = cluster.run_json("wal", "append", "other", f"--wal-directory={tmp_path}")
+    assert parse_lsn(summary["end_lsn"]) == lsn > FIRST_LSN + SEGMENT_SIZE
 
 
 def test_tokens_and_certificates_are_checked(cluster, connect, tmp_path):

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from tests.support.cluster import Cluster
+from tests.support.cluster import Cluster, wait_until
 
 ROLES = ["controller", "log-server", "shard-server"]
 
@@ -78,3 +78,12 @@ def test_packaged_program_and_library_serve_a_database(package_root, tmp_path, w
 
         repetition = subprocess.run([program, *arguments], input=wal, capture_output=True)
         assert (repetition.returncode, repetition.stderr.lower()[:12]) == (1, b"invalid wal:")
+
+        cluster.run("database", "create", "fenced", "--shards=1")
+        pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+        with subprocess.Popen([program, address, "fenced", arguments[-1]], **pipes) as process:
+            process.stdin.write(wal[:1_000_000])
+            process.stdin.flush()
+            wait_until(lambda: cluster.show_database("fenced")["commit_lsn"] != "0/0", "an append")
+            cluster.run("wal", "append", "fenced", f"--wal-directory={wal_directory}")
+            assert process.communicate(wal[1_000_000:])[1].startswith(b"fenced:")
