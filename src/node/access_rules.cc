@@ -94,7 +94,7 @@ AccessRules create_rules() {
   add_rules<UpdateRoutesRequest, PingRequest, GetWorkerRoutesRequest, ChangeMapRequest,
             ReleaseLogRequest, FenceRequest, ReplicateRequest, RequestHandshakeRequest,
             FetchLogRequest, FetchPayloadRequest, SubscribeRequest, Unsubscribe, StreamFrame,
-            StreamPreview, StreamEnd, ProbeStreamRequest, StreamProgress, GetHotKeysRequest,
+            StreamEnd, ProbeStreamRequest, StreamProgress, GetHotKeysRequest,
             ReadCachedObjectRequest, WatchLogsRequest, LongTailNotice>(rules, {kNode});
   add_rules<GetClusterActivityRequest, ListDatabaseActivityRequest, ListQuarantineRequest>(rules,
                                                                                            {kNode});

@@ -39,7 +39,7 @@ struct StreamFrame {
   struct Batch {
     ShardId shard_id = ShardId::kNone;
     HashRange range;
-    Buffer pieces;     // Written by PieceWriter. Empty if a StreamPreview has carried them.
+    Buffer pieces;     // Written by PieceWriter.
     uint32_t crc = 0;  // Of pieces, computed by the router.
   };
 
@@ -50,20 +50,6 @@ struct StreamFrame {
   std::optional<ShardMap> map;  // Present if the entries change the map.
   std::vector<Batch> batches;
   std::vector<ShardId> idle_shard_ids;  // Shards without pieces, which only advance.
-};
-
-// The pieces of an entry that is not committed yet, so that their transfer overlaps the journal's
-// write. A shard only keeps them for the StreamFrame that ends at position, which has their CRC.
-struct StreamPreview {
-  static constexpr uint16_t kType = 206;
-  struct Batch {
-    ShardId shard_id = ShardId::kNone;
-    Buffer pieces;
-  };
-
-  DatabaseId database_id = DatabaseId::kNone;
-  LogPosition position;
-  std::vector<Batch> batches;
 };
 
 // The shard subscribes again, possibly elsewhere.

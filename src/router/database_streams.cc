@@ -48,8 +48,7 @@ Result<StreamFrame> route_stored_entries(Router& router, const std::vector<LogEn
   return frame;
 }
 
-template <typename Message = StreamFrame>
-void send_frame(RpcChannel& channel, const Message& frame) {
+void send_frame(RpcChannel& channel, const StreamFrame& frame) {
   const size_t queued_bytes = channel.get_queued_bytes();
   channel.notify(frame);
   get_metrics().sent_bytes.Increment(
@@ -236,9 +235,8 @@ void DatabaseStreams::update_live_targets() {
 
 void DatabaseStreams::prepare_entry(const LogEntryPtr& entry) {
   if (!live_cursor_) {
-    live_cursor_ = std::make_unique<LiveCursor>(
-        scheduler_, stripe_size_pages_, options_.min_parallel_entry_bytes,
-        std::bind_front(&DatabaseStreams::send_preview, this));
+    live_cursor_ = std::make_unique<LiveCursor>(scheduler_, stripe_size_pages_,
+                                                options_.min_parallel_entry_bytes);
     live_cursor_->set_targets(live_ranges_);
   }
   live_cursor_->add_entry(entry);
@@ -273,39 +271,17 @@ void DatabaseStreams::on_commit(const std::vector<LogEntryPtr>& entries) {
       discard_live_cursor();  // Another leader has replaced the prepared entries.
     }
     if (get_prepared_count() == 0) prepare_entry(entry);
-    const bool is_previewed = live_cursor_->is_first_previewed();
     const Result<std::vector<RoutedBatch>> batches = live_cursor_->take_batches();
     if (!batches) {
       discard_live_cursor();
       return end_all_streams(batches.error());
     }
-    send_live_entry(*entry, *batches, is_previewed);
-  }
-}
-
-bool DatabaseStreams::is_last_on_channel(size_t live_index) const {
-  return live_index + 1 == live_subscribers_.size() ||
-         live_subscribers_[live_index + 1]->channel != live_subscribers_[live_index]->channel;
-}
-
-void DatabaseStreams::send_preview(const LogPosition& position,
-                                   const std::vector<RoutedBatch>& batches) {
-  // Otherwise the cursor is discarded before the next commit.
-  if (!are_live_targets_current_) return;
-  StreamPreview preview{database_id_, position};
-  for (size_t index = 0; index < live_subscribers_.size(); ++index) {
-    const Subscriber& subscriber = *live_subscribers_[index];
-    const Buffer& pieces = batches[subscriber.target_index].pieces;
-    if (!pieces.empty()) preview.batches.push_back({subscriber.shard_id, pieces});
-    if (is_last_on_channel(index) && !preview.batches.empty()) {
-      send_frame(*subscriber.channel, preview);
-      preview.batches.clear();
-    }
+    send_live_entry(*entry, *batches);
   }
 }
 
 void DatabaseStreams::send_live_entry(const LogEntry& entry,
-                                      const std::vector<RoutedBatch>& batches, bool is_previewed) {
+                                      const std::vector<RoutedBatch>& batches) {
   StreamFrame frame{
       .database_id = database_id_, .from = live_position_, .to = entry.position, .is_live = true};
   if (const auto* map_entry = std::get_if<MapEntry>(&entry.body)) frame.map = map_entry->map;
@@ -313,8 +289,8 @@ void DatabaseStreams::send_live_entry(const LogEntry& entry,
   for (size_t index = 0; index < live_subscribers_.size(); ++index) {
     const Subscriber& subscriber = *live_subscribers_[index];
     add_batch(frame, subscriber.shard_id, subscriber.range, batches[subscriber.target_index]);
-    if (is_previewed && !frame.batches.empty()) frame.batches.back().pieces = {};
-    if (is_last_on_channel(index)) {
+    if (index + 1 == live_subscribers_.size() ||
+        live_subscribers_[index + 1]->channel != subscriber.channel) {
       send_frame(*subscriber.channel, frame);
       frame.batches.clear();
       frame.idle_shard_ids.clear();

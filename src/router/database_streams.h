@@ -21,8 +21,8 @@ struct StreamOptions {
   // Log bytes that a catch-up cursor routes, on the thread pool, for one frame; up to 16 times
   // as many while it is far behind.
   size_t catch_up_step_bytes = 512 * kKiB;
-  // The live cursor routes an entry of this size on another thread, and previews its pieces. A
-  // smaller one does not repay the wakeup and the additional messages.
+  // The live cursor routes an entry of this size on another thread. A smaller one does
+  // not repay the wakeup.
   size_t min_parallel_entry_bytes = 16 * kKiB;
   TailLimits tail_limits;
 };
@@ -88,10 +88,7 @@ class DatabaseStreams {
     return live_cursor_ ? live_cursor_->get_entry_count() : 0;
   }
   void prepare_entry(const LogEntryPtr& entry);
-  [[nodiscard]] bool is_last_on_channel(size_t live_index) const;
-  void send_preview(const LogPosition& position, const std::vector<RoutedBatch>& batches);
-  void send_live_entry(const LogEntry& entry, const std::vector<RoutedBatch>& batches,
-                       bool is_previewed);
+  void send_live_entry(const LogEntry& entry, const std::vector<RoutedBatch>& batches);
   void discard_live_cursor();
 
   Scheduler& scheduler_;

@@ -21,17 +21,12 @@ void LiveCursor::SharedState::route_all_entries() {
   while (!is_routing && !unrouted_entries.empty()) route_next_entry(lock);
 }
 
-LiveCursor::LiveCursor(Scheduler& scheduler, uint32_t stripe_size_pages, size_t min_parallel_bytes,
-                       PreviewHandler on_preview)
+LiveCursor::LiveCursor(Scheduler& scheduler, uint32_t stripe_size_pages, size_t min_parallel_bytes)
     : scheduler_(scheduler),
       min_parallel_bytes_(min_parallel_bytes),
-      state_(std::make_shared<SharedState>(stripe_size_pages)),
-      on_preview_(std::move(on_preview)) {
-  state_->cursor = this;
-}
+      state_(std::make_shared<SharedState>(stripe_size_pages)) {}
 
 LiveCursor::~LiveCursor() {
-  state_->cursor = nullptr;
   const std::lock_guard lock(state_->mutex);
   state_->unrouted_entries.clear();
 }
@@ -52,24 +47,11 @@ void LiveCursor::add_entry(LogEntryPtr entry) {
     return state_->route_next_entry(lock);
   }
   lock.unlock();
-  scheduler_.run_in_parallel([state = state_] { state->route_all_entries(); },
-                             [state = state_] {
-                               if (state->cursor != nullptr)
-                                 state->cursor->preview_routed_entries();
-                             });
-}
-
-void LiveCursor::preview_routed_entries() {
-  const std::lock_guard lock(state_->mutex);
-  const auto& results = state_->results;
-  for (; previewed_count_ < results.size() && results[previewed_count_]; ++previewed_count_) {
-    on_preview_(positions_[previewed_count_], *results[previewed_count_]);
-  }
+  scheduler_.run_in_parallel([state = state_] { state->route_all_entries(); });
 }
 
 Result<std::vector<RoutedBatch>> LiveCursor::take_batches() {
   positions_.pop_front();
-  if (previewed_count_ > 0) --previewed_count_;
   std::unique_lock lock(state_->mutex);
   state_->entry_routed.wait(lock,
                             [this] { return !state_->results.empty() || !state_->is_routing; });

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <condition_variable>
-#include <deque>
 #include <list>
 #include <memory>
 #include <mutex>
@@ -16,13 +15,8 @@ namespace pagestore {
 // Call the methods from one event loop.
 class LiveCursor {
  public:
-  using PreviewHandler =
-      absl::AnyInvocable<void(const LogPosition&, const std::vector<RoutedBatch>&)>;
-
-  // Entries of min_parallel_bytes or more are routed on another thread. Those that it finishes
-  // before they are taken go to on_preview, in order and from the event loop.
-  LiveCursor(Scheduler& scheduler, uint32_t stripe_size_pages, size_t min_parallel_bytes,
-             PreviewHandler on_preview);
+  // Entries of min_parallel_bytes or more are routed on another thread.
+  LiveCursor(Scheduler& scheduler, uint32_t stripe_size_pages, size_t min_parallel_bytes);
   ~LiveCursor();
 
   // Requires get_entry_count() == 0.
@@ -32,7 +26,6 @@ class LiveCursor {
   // These refer to the entries that have been added and not taken.
   [[nodiscard]] size_t get_entry_count() const { return positions_.size(); }
   [[nodiscard]] const LogPosition& get_first_position() const { return positions_.front(); }
-  [[nodiscard]] bool is_first_previewed() const { return previewed_count_ > 0; }
   // Returns one batch of the first entry for each target. Blocks while another thread routes that
   // entry, and routes it itself if none has started to. After an error the cursor is unusable.
   Result<std::vector<RoutedBatch>> take_batches();
@@ -50,18 +43,13 @@ class LiveCursor {
     bool is_routing = false;  // The thread that has set it owns router.
     Router router;
     std::list<LogEntryPtr> unrouted_entries;
-    std::deque<Result<std::vector<RoutedBatch>>> results;
-    LiveCursor* cursor = nullptr;  // For the event loop; null once it is destroyed.
+    std::list<Result<std::vector<RoutedBatch>>> results;
   };
-
-  void preview_routed_entries();
 
   Scheduler& scheduler_;
   const size_t min_parallel_bytes_;
   const std::shared_ptr<SharedState> state_;
-  PreviewHandler on_preview_;
-  std::deque<LogPosition> positions_;
-  size_t previewed_count_ = 0;
+  std::list<LogPosition> positions_;
 };
 
 }  // namespace pagestore

@@ -2,29 +2,17 @@
 
 #include <gtest/gtest.h>
 
-#include <map>
-
 #include "net/system_runtime.h"
 #include "postgres/wal_test_support.h"
 
 namespace pagestore {
 namespace {
 
-Task<bool> run_loop(Scheduler& scheduler) {
-  co_await sleep_for(scheduler, 1ms);
-  co_return true;
-}
-
 TEST(LiveCursorTest, BatchesDoNotDependOnRoutingThread) {
   constexpr uint32_t kStripeSizePages = 1;
   const std::vector<HashRange> ranges{{0, 0x7FFFFFFF}, {0x80000000, 0xFFFFFFFF}};
   const std::unique_ptr<SystemRuntime> runtime = SystemRuntime::create().value();
-  std::map<uint64_t, Buffer> previewed_pieces;
-  LiveCursor cursor(
-      *runtime, kStripeSizePages, 4 * kKiB,
-      [&](const LogPosition& position, const std::vector<RoutedBatch>& batches) {
-        EXPECT_TRUE(previewed_pieces.emplace(position.index, batches[0].pieces).second);
-      });
+  LiveCursor cursor(*runtime, kStripeSizePages, 4 * kKiB);
   cursor.set_targets(ranges);
   Router reference(kStripeSizePages);
   reference.set_targets(ranges);
@@ -43,19 +31,13 @@ TEST(LiveCursorTest, BatchesDoNotDependOnRoutingThread) {
     ASSERT_TRUE(reference.add_entry(*entry));
     expected_batches.push_back(reference.take_batches());
     cursor.add_entry(entry);
-    if (index % 10 == 0) runtime->run_task(run_loop(*runtime));
     for (; cursor.get_entry_count() > index % 5; expected_batches.pop_front()) {
-      const auto preview = previewed_pieces.find(cursor.get_first_position().index);
-      ASSERT_EQ(cursor.is_first_previewed(), preview != previewed_pieces.end());
-      if (cursor.is_first_previewed())
-        ASSERT_EQ(preview->second, expected_batches.front()[0].pieces);
       const std::vector<RoutedBatch> batches = cursor.take_batches().value();
       for (size_t target = 0; target < ranges.size(); ++target) {
         ASSERT_EQ(batches[target].pieces, expected_batches.front()[target].pieces);
       }
     }
   }
-  EXPECT_FALSE(previewed_pieces.empty());
 }
 
 }  // namespace

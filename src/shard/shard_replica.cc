@@ -235,7 +235,6 @@ void ShardReplica::close_stream(bool is_temporary) {
   if (channel_) channel_->notify(Unsubscribe{database_->get_id(), shard_id_, is_temporary});
   if (!is_temporary) channel_ = nullptr;
   stream_state_ = StreamState::kNone;
-  previews_ = {};
   is_live_ = false;
   stream_signal_.notify_all();
 }
@@ -244,12 +243,6 @@ void ShardReplica::on_stream_end(const RpcChannel& channel, const Error& cause) 
   if (&channel != channel_.get()) return;
   is_log_released_ |= cause.code == ErrorCode::kLsnTooOld;
   close_stream(/*is_temporary=*/false);
-}
-
-void ShardReplica::on_preview(const RpcChannel& channel, const LogPosition& position,
-                              Buffer pieces) {
-  if (&channel != channel_.get() || stream_state_ == StreamState::kNone) return;
-  previews_.add_pieces(position, std::move(pieces));
 }
 
 void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
@@ -321,20 +314,15 @@ Status ShardReplica::ingest(const StreamFrame& frame, const StreamFrame::Batch* 
     return make_error(ErrorCode::kConflict, "from={} is not position={}", frame.from,
                       store_->get_position());
   }
-  const Buffer previewed_pieces = previews_.take_pieces(frame.to);
   if (batch == nullptr) return frame.to == frame.from ? Status() : store_->ingest(frame.to, {});
-  const Buffer& pieces = batch->pieces.empty() ? previewed_pieces : batch->pieces;
-  if (pieces.empty()) {
-    return make_error(ErrorCode::kConflict, "position={} has not been previewed", frame.to);
-  }
-  if (const uint32_t crc = compute_crc32c(pieces);
+  if (const uint32_t crc = compute_crc32c(batch->pieces);
       crc != batch->crc || batch->range != get_info().range) {
     return make_error(ErrorCode::kCorruption,
                       "batch has range={} and crc={:08x}; expected range={} and crc={:08x}",
                       batch->range, crc, get_info().range, batch->crc);
   }
-  ingested_bytes_ += pieces.size();
-  return store_->ingest(frame.to, pieces);
+  ingested_bytes_ += batch->pieces.size();
+  return store_->ingest(frame.to, batch->pieces);
 }
 
 Task<> ShardReplica::warm_caches() {

@@ -7,7 +7,6 @@
 #include "shard/hosted_database.h"
 #include "shard/lsn_waiters.h"
 #include "shard/map_confirmer.h"
-#include "shard/preview_queue.h"
 #include "shard/progress_reporter.h"
 #include "shard/read_limiter.h"
 #include "shard/stream_channels.h"
@@ -39,7 +38,6 @@ class ShardReplica : private ShardStoreHost {
   // Stream events. batch is null if the frame has no pieces for this shard.
   void on_frame(const RpcChannel& channel, const StreamFrame& frame,
                 const StreamFrame::Batch* batch);
-  void on_preview(const RpcChannel& channel, const LogPosition& position, Buffer pieces);
   void on_stream_end(const RpcChannel& channel, const Error& cause);
 
   // Returns true if the map is known through lsn and the store through replay_lsn <= lsn, or if the
@@ -127,7 +125,6 @@ class ShardReplica : private ShardStoreHost {
   bool is_log_released_ = false;  // The log no longer has the entry after the store's position.
   StreamState stream_state_ = StreamState::kNone;
   uint64_t stream_epoch_ = 0;  // Of the route when the stream was requested.
-  PreviewQueue previews_;
   RpcChannelPtr channel_;
   uint64_t read_count_ = 0;
   uint64_t ingested_bytes_ = 0;

@@ -45,7 +45,6 @@ class DefaultShardWorker : public ShardWorker {
     handle_request<ReadCachedObjectRequest>(&DefaultShardWorker::read_cached_object);
     handle_request<ListQuarantineRequest>(&DefaultShardWorker::list_quarantine);
     handle_notification<StreamFrame>(&DefaultShardWorker::on_frame);
-    handle_notification<StreamPreview>(&DefaultShardWorker::on_preview);
     handle_notification<StreamEnd>(&DefaultShardWorker::on_stream_end);
     handle_notification<LongTailNotice>(&DefaultShardWorker::on_long_tail);
     tasks_.spawn(load_routes());
@@ -215,14 +214,6 @@ class DefaultShardWorker : public ShardWorker {
     for (const ShardId shard_id : frame.idle_shard_ids) deliver(shard_id, nullptr);
     if (storage::kVerifiesReplay && !frame.batches.empty() && auditor_.is_ready())
       start_audit(frame);
-  }
-
-  void on_preview(const StreamPreview& preview, const RpcChannelPtr& channel) {
-    for (const StreamPreview::Batch& batch : preview.batches) {
-      if (auto* replica = replicas_.find_open_replica(preview.database_id, batch.shard_id)) {
-        replica->on_preview(*channel, preview.position, batch.pieces);
-      }
-    }
   }
 
   void on_stream_end(const StreamEnd& end, const RpcChannelPtr& channel) {

@@ -93,7 +93,6 @@ ServerOptions draw_server_options(RandomSource& random) {
           .stream = {.max_queued_bytes = draw_scaled(random, 4 * kKiB, 256 * kKiB),
                      .min_lag_limit_bytes = draw_scaled(random, 64 * kKiB, 4 * kMiB),
                      .catch_up_step_bytes = draw_scaled(random, 2 * kKiB, 64 * kKiB),
-                     .min_parallel_entry_bytes = draw_scaled<size_t>(random, 64, 8 * kKiB),
                      .tail_limits = {.max_entry_count = draw_scaled<uint64_t>(random, 1, 256)}},
           .shard = {.storage = draw_storage_options(random),
                     .idle_timeout = draw_scaled<Duration>(random, 20ms, 2560ms)},
