@@ -60,10 +60,12 @@ class Cache {
   }
 
   // The two memory accesses of a lookup. The second reads the result of the first.
-  void prefetch_bucket(const Key& key) const { __builtin_prefetch(&buckets_[get_index(key)]); }
+  void prefetch_bucket(const Key& key) const {
+    __builtin_prefetch(static_cast<const void*>(&buckets_[get_index(key)]));
+  }
   void prefetch_entry(const Key& key) const {
     if (const Node* const node = buckets_[get_index(key)]) {
-      __builtin_prefetch(&node->next_in_bucket);
+      __builtin_prefetch(static_cast<const void*>(&node->next_in_bucket));
       __builtin_prefetch(&node->item);
       __builtin_prefetch(&node->use_count, 1);
     }
