@@ -2,7 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "audit/window_audit.h"
-#include "cli/client_command.h"
+#include "cli/database_command.h"
 #include "cli/progress.h"
 
 namespace pagestore {
@@ -10,26 +10,24 @@ namespace {
 
 constexpr size_t kMaxListedFindingCount = 100;
 
-class AuditCommand final : public ClientCommand {
+class AuditCommand final : public DatabaseCommand {
  public:
-  void declare_arguments(ArgumentList& arguments) override {
-    arguments.add_positional("NAME", name_, "The database");
+  void declare_options(ArgumentList& arguments) override {
     arguments.add_option("--window-kib", "N", window_kib_,
                          "Log between two comparisons, at least one entry (default 4096)");
   }
 
  private:
-  Task<Status> run_with_client(ClientContext& context) override {
-    CO_ASSIGN_OR_RETURN(const auto database, co_await context.client.open_database(name_));
-    CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database->get_log_status());
-    audit::WindowAuditor auditor(context.runtime, context.endpoint, *database);
+  Task<Status> run_with_database(ClientContext& context, Database& database) override {
+    CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database.get_log_status());
+    audit::WindowAuditor auditor(context.runtime, context.endpoint, database);
     ProgressReporter progress("Auditing", ProgressReporter::Unit::kBytes);
     for (uint64_t index = std::max<uint64_t>(log.first_index, 1);
          index <= log.commit_position.index;) {
       CO_ASSIGN_OR_RETURN(std::vector<LogEntry> entries,
                           co_await auditor.read_window(index, window_kib_ * kKiB, true));
       index = entries.back().position.index + 1;
-      const Lsn retention_lsn = database->get_route().retention_lsn;
+      const Lsn retention_lsn = database.get_route().retention_lsn;
       std::erase_if(entries, [&](const LogEntry& entry) {
         return entry.start_cursor.end_lsn < retention_lsn;
       });
@@ -85,7 +83,6 @@ class AuditCommand final : public ClientCommand {
                          text);
   }
 
-  std::string name_;
   uint32_t window_kib_ = 4096;
   uint64_t finding_count_ = 0;
   audit::AuditReport total_;  // Lists the first findings only.

@@ -2,7 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/database_operations.h"
-#include "cli/client_command.h"
+#include "cli/database_command.h"
 #include "cli/import_base_backup.h"
 #include "cli/shard_table.h"
 #include "cli/text_table.h"
@@ -64,19 +64,11 @@ class CreateCommand final : public ClientCommand {
   std::optional<std::string> backup_directory_;
 };
 
-class ShowCommand final : public ClientCommand {
- public:
-  void declare_arguments(ArgumentList& arguments) override {
-    arguments.add_positional("NAME", name_, "The database");
-  }
-
+class ShowCommand final : public DatabaseCommand {
  private:
-  Task<Status> run_with_client(ClientContext& context) override {
-    CO_ASSIGN_OR_RETURN(const auto database, co_await context.client.open_database(name_));
-    co_return co_await print_database(context, *database);
+  Task<Status> run_with_database(ClientContext& context, Database& database) override {
+    co_return co_await print_database(context, database);
   }
-
-  std::string name_;
 };
 
 class ListCommand final : public ClientCommand {

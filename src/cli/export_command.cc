@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "cli/database_command.h"
 #include "cli/fork_export.h"
 
 namespace pagestore {
@@ -19,10 +20,9 @@ Status check_backup_covers(const postgres::WalCursor& cursor, Lsn lsn, size_t fo
   return {};
 }
 
-class ExportCommand : public ClientCommand {
+class ExportCommand : public DatabaseCommand {
  public:
-  void declare_arguments(ArgumentList& arguments) override {
-    arguments.add_positional("NAME", name_, "The database");
+  void declare_options(ArgumentList& arguments) override {
     arguments.add_required_option("--lsn", "LSN", lsn_,
                                   "Include the records that end at or below LSN");
     arguments.add_required_option("--output-directory", "DIR", output_directory_,
@@ -30,11 +30,10 @@ class ExportCommand : public ClientCommand {
   }
 
  protected:
-  Task<Status> run_with_client(ClientContext& context) override {
-    CO_ASSIGN_OR_RETURN(const auto database, co_await context.client.open_database(name_));
-    CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database->get_log_status());
+  Task<Status> run_with_database(ClientContext& context, Database& database) override {
+    CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database.get_log_status());
     CO_ASSIGN_OR_RETURN(const Lsn read_lsn, resolve_read_lsn(status, lsn_));
-    SnapshotReader reader(context, *database, read_lsn);
+    SnapshotReader reader(context, database, read_lsn);
     CO_ASSIGN_OR_RETURN(const std::vector<ForkListing> forks, co_await reader.list_forks());
     CO_RETURN_IF_ERROR(check_backup_covers(status.cursor, read_lsn, forks.size()));
 
@@ -54,7 +53,6 @@ class ExportCommand : public ClientCommand {
   }
 
  private:
-  std::string name_;
   Lsn lsn_;
   std::string output_directory_;
 };

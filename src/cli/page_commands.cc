@@ -5,17 +5,16 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/database_operations.h"
-#include "cli/client_command.h"
+#include "cli/database_command.h"
 #include "cli/shard_table.h"
 #include "cli/text_table.h"
 
 namespace pagestore {
 namespace {
 
-class ForkCommand : public ClientCommand {
+class ForkCommand : public DatabaseCommand {
  public:
-  void declare_arguments(ArgumentList& arguments) override {
-    arguments.add_positional("NAME", name_, "The database");
+  void declare_options(ArgumentList& arguments) override {
     arguments.add_required_option("--relation", "SPC/DB/REL", key_.relation,
                                   "Tablespace OID, database OID and relation file number");
     arguments.add_option("--fork", "FORK", key_.fork, "main, fsm, vm or init (default main)");
@@ -35,24 +34,22 @@ class ForkCommand : public ClientCommand {
   PageKey key_;
 
  private:
-  Task<Status> run_with_client(ClientContext& context) final {
-    CO_ASSIGN_OR_RETURN(const auto database, co_await context.client.open_database(name_));
+  Task<Status> run_with_database(ClientContext& context, Database& database) final {
     if (!lsn_) {
-      CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database->get_log_status());
+      CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database.get_log_status());
       lsn_ = log.commit_position.lsn;
     }
-    co_return co_await read_at(context.options, *database, *lsn_);
+    co_return co_await read_at(context.options, database, *lsn_);
   }
 
-  std::string name_;
   std::optional<Lsn> lsn_;
   std::optional<Lsn> not_modified_since_;
 };
 
 class PageCommand : public ForkCommand {
  public:
-  void declare_arguments(ArgumentList& arguments) override {
-    ForkCommand::declare_arguments(arguments);
+  void declare_options(ArgumentList& arguments) override {
+    ForkCommand::declare_options(arguments);
     arguments.add_required_option("--block", "N", key_.block, "Block number");
     arguments.add_option("--shard", "ID", shard_id_, "Ask this shard only, without retry");
   }
@@ -76,8 +73,8 @@ class PageCommand : public ForkCommand {
 };
 
 class GetCommand final : public PageCommand {
-  void declare_arguments(ArgumentList& arguments) override {
-    PageCommand::declare_arguments(arguments);
+  void declare_options(ArgumentList& arguments) override {
+    PageCommand::declare_options(arguments);
     declare_hint(arguments);
   }
 
@@ -134,8 +131,8 @@ class ExplainCommand final : public PageCommand {
 };
 
 class SizeCommand final : public ForkCommand {
-  void declare_arguments(ArgumentList& arguments) override {
-    ForkCommand::declare_arguments(arguments);
+  void declare_options(ArgumentList& arguments) override {
+    ForkCommand::declare_options(arguments);
     declare_hint(arguments);
   }
 

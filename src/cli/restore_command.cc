@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cli/database_command.h"
 #include "cli/fork_export.h"
 #include "cli/restore_state.h"
 #include "cli/restore_time.h"
@@ -24,10 +25,9 @@ Result<DataDirectoryWriter> create_private_directory(const fs::path& directory) 
                     error.message());
 }
 
-class RestoreCommand : public ClientCommand {
+class RestoreCommand : public DatabaseCommand {
  public:
-  void declare_arguments(ArgumentList& arguments) override {
-    arguments.add_positional("NAME", name_, "The database");
+  void declare_options(ArgumentList& arguments) override {
     arguments.add_option("--lsn", "LSN", lsn_, "Include the records that end at or below LSN");
     arguments.add_option("--time", "TIMESTAMP", time_text_,
                          "Stop before the first commit after TIMESTAMP, as recovery_target_time "
@@ -47,11 +47,10 @@ class RestoreCommand : public ClientCommand {
   }
 
  protected:
-  Task<Status> run_with_client(ClientContext& context) override {
-    CO_ASSIGN_OR_RETURN(const auto database, co_await context.client.open_database(name_));
-    CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database->get_log_status());
-    CO_ASSIGN_OR_RETURN(const Lsn lsn, co_await resolve_target(context, *database, status));
-    SnapshotReader reader(context, *database, lsn);
+  Task<Status> run_with_database(ClientContext& context, Database& database) override {
+    CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database.get_log_status());
+    CO_ASSIGN_OR_RETURN(const Lsn lsn, co_await resolve_target(context, database, status));
+    SnapshotReader reader(context, database, lsn);
     CO_ASSIGN_OR_RETURN(const ControlState state, co_await read_control_state(reader));
     CO_ASSIGN_OR_RETURN(const std::vector<ForkListing> forks,
                         co_await reader.list_forks(postgres::ForkScope::kRelationsAndState));
@@ -125,7 +124,6 @@ class RestoreCommand : public ClientCommand {
     co_return count_pages(forks);
   }
 
-  std::string name_;
   std::optional<Lsn> lsn_;
   std::optional<std::string> time_text_;
   postgres::Timestamp time_;

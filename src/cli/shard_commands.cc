@@ -2,7 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/database_operations.h"
-#include "cli/client_command.h"
+#include "cli/database_command.h"
 #include "cli/shard_table.h"
 #include "cli/text_table.h"
 
@@ -61,24 +61,16 @@ class MigrateCommand final : public ClientCommand {
   std::string target_name_;
 };
 
-class StatusCommand final : public ClientCommand {
- public:
-  void declare_arguments(ArgumentList& arguments) override {
-    arguments.add_positional("NAME", name_, "The database");
-  }
-
+class StatusCommand final : public DatabaseCommand {
  private:
-  Task<Status> run_with_client(ClientContext& context) override {
-    CO_ASSIGN_OR_RETURN(const auto database, co_await context.client.open_database(name_));
-    const Json document = co_await describe_replicas(context, database->get_route());
+  Task<Status> run_with_database(ClientContext& context, Database& database) override {
+    const Json document = co_await describe_replicas(context, database.get_route());
     context.options.print_result(
         document,
         format_table(document["replicas"], {"id", "server", "replayed_lsn", "published_lsn",
                                             "stored_bytes", "read_count", "error"}));
     co_return {};
   }
-
-  std::string name_;
 };
 
 const CommandRegistration<StatusCommand> kStatusRegistration(

@@ -1,6 +1,7 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "cli/database_command.h"
 #include "cli/log_replay.h"
 #include "cli/snapshot_reader.h"
 
@@ -78,10 +79,9 @@ Status compare_pages(const ReferenceReplayer& replayer, DifferenceList& differen
   return {};
 }
 
-class VerifyCommand : public ClientCommand {
+class VerifyCommand : public DatabaseCommand {
  public:
-  void declare_arguments(ArgumentList& arguments) override {
-    arguments.add_positional("NAME", name_, "The database");
+  void declare_options(ArgumentList& arguments) override {
     arguments.add_required_option("--lsn", "LSN", lsn_,
                                   "Include the records that end at or below LSN");
     arguments.add_option("--memory-mib", "MIB", memory_mib_,
@@ -89,9 +89,8 @@ class VerifyCommand : public ClientCommand {
   }
 
  protected:
-  Task<Status> run_with_client(ClientContext& context) override {
-    CO_ASSIGN_OR_RETURN(const auto database, co_await context.client.open_database(name_));
-    CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database->get_log_status());
+  Task<Status> run_with_database(ClientContext& context, Database& database) override {
+    CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database.get_log_status());
     CO_ASSIGN_OR_RETURN(const Lsn read_lsn, resolve_read_lsn(status, lsn_));
     replay_ = {.first_index = std::max<uint64_t>(status.first_index, 1),
                .last_index = status.commit_position.index,
@@ -99,15 +98,15 @@ class VerifyCommand : public ClientCommand {
                .max_page_count = memory_mib_ * kMiB / kPageSize};
     if (replay_.first_index > 1) {
       // The retention LSN advances before the log is released, so this one is late enough.
-      CO_ASSIGN_OR_RETURN(const auto route,
-                          co_await context.client.call_controller(GetRouteRequest{name_}));
+      CO_ASSIGN_OR_RETURN(const auto route, co_await context.client.call_controller(
+                                                GetRouteRequest{get_database_name()}));
       replay_.base_lsn = route.retention_lsn;
     }
-    SnapshotReader reader(context, *database, read_lsn);
+    SnapshotReader reader(context, database, read_lsn);
     CO_ASSIGN_OR_RETURN(forks_, co_await reader.list_forks(kScope));
     for (uint64_t first_number = 0; first_number <= kMaxRelationNumber; ++pass_count_) {
       CO_ASSIGN_OR_RETURN(const uint64_t last_number,
-                          co_await run_pass(context, *database, reader, first_number));
+                          co_await run_pass(context, database, reader, first_number));
       first_number = last_number + 1;
     }
     print_report(context.options);
@@ -210,7 +209,6 @@ class VerifyCommand : public ClientCommand {
     options.print_result(document, text);
   }
 
-  std::string name_;
   Lsn lsn_;
   uint32_t memory_mib_ = 4096;
 

@@ -1,7 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/append_pipeline.h"
-#include "cli/client_command.h"
+#include "cli/database_command.h"
 #include "cli/progress.h"
 #include "wal_source/segment_reader.h"
 
@@ -24,10 +24,9 @@ Result<std::vector<postgres::WalChunk>> read_chunks(SegmentReader& reader) {
   return chunks;
 }
 
-class WalAppendCommand : public ClientCommand {
+class WalAppendCommand : public DatabaseCommand {
  public:
-  void declare_arguments(ArgumentList& arguments) override {
-    arguments.add_positional("NAME", name_, "The database");
+  void declare_options(ArgumentList& arguments) override {
     arguments.add_required_option("--wal-directory", "DIR", directory_,
                                   "A WAL archive or a pg_wal directory");
     arguments.add_option("--until-lsn", "LSN", until_lsn_,
@@ -37,13 +36,12 @@ class WalAppendCommand : public ClientCommand {
   }
 
  protected:
-  Task<Status> run_with_client(ClientContext& context) override {
-    CO_ASSIGN_OR_RETURN(const auto database, co_await context.client.open_database(name_));
+  Task<Status> run_with_database(ClientContext& context, Database& database) override {
     // A directory that is refused must not fence the current writer.
-    CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database->get_log_status());
+    CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database.get_log_status());
     CO_RETURN_IF_ERROR(open_reader(status.cursor));
 
-    CO_ASSIGN_OR_RETURN(const auto writer, co_await database->open_writer());
+    CO_ASSIGN_OR_RETURN(const auto writer, co_await database.open_writer());
     CO_ASSIGN_OR_RETURN(auto opened_reader, open_reader(writer->get_initial_cursor()));
     const auto reader = std::make_shared<SegmentReader>(std::move(opened_reader));
     end_lsn_ = writer->get_initial_cursor().end_lsn;
@@ -110,7 +108,6 @@ class WalAppendCommand : public ClientCommand {
         document, fmt::format("Appended {} records; the log ends at {}", record_count_, end_lsn_));
   }
 
-  std::string name_;
   std::string directory_;
   std::optional<Lsn> until_lsn_;
   std::optional<uint32_t> timeline_;

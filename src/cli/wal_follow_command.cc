@@ -4,7 +4,7 @@
 
 #include "base/log.h"
 #include "cli/append_pipeline.h"
-#include "cli/client_command.h"
+#include "cli/database_command.h"
 #include "cli/progress.h"
 #include "wal_source/wal_receiver.h"
 
@@ -26,10 +26,9 @@ void install_stop_handlers() {
   for (const int signal_number : {SIGINT, SIGTERM}) sigaction(signal_number, &action, nullptr);
 }
 
-class WalFollowCommand : public ClientCommand {
+class WalFollowCommand : public DatabaseCommand {
  public:
-  void declare_arguments(ArgumentList& arguments) override {
-    arguments.add_positional("NAME", name_, "The database");
+  void declare_options(ArgumentList& arguments) override {
     arguments.add_required_option("--source", "CONNINFO", source_.conninfo,
                                   "The libpq connection string of a PostgreSQL server");
     arguments.add_option("--slot", "SLOT", slot_name_,
@@ -53,17 +52,18 @@ class WalFollowCommand : public ClientCommand {
   }
 
  protected:
-  Task<Status> run_with_client(ClientContext& context) override {
-    if (!uses_no_slot_) source_.slot_name = slot_name_.value_or(wal_source::make_slot_name(name_));
+  Task<Status> run_with_database(ClientContext& context, Database& database) override {
+    if (!uses_no_slot_) {
+      source_.slot_name = slot_name_.value_or(wal_source::make_slot_name(get_database_name()));
+    }
     Runtime& runtime = context.runtime;
-    CO_ASSIGN_OR_RETURN(const auto database, co_await context.client.open_database(name_));
     install_stop_handlers();
     const TimePoint deadline = runtime.get_time() + startup_timeout_seconds_ * 1s;
     Backoff backoff(runtime, 10ms, 500ms);
     std::unique_ptr<Writer> writer;
     while (!is_stop_requested) {
       const Lsn previous_lsn = acknowledged_lsn_;
-      const Status status = co_await follow_once(runtime, *database, writer);
+      const Status status = co_await follow_once(runtime, database, writer);
       if (status) break;
       if (!is_transient(status.error().code) || (!has_streamed_ && runtime.get_time() > deadline)) {
         co_return status;
@@ -128,7 +128,6 @@ class WalFollowCommand : public ClientCommand {
     co_return {};
   }
 
-  std::string name_;
   WalReceiver::Options source_;
   std::optional<std::string> slot_name_;
   bool uses_no_slot_ = false;

@@ -1,0 +1,32 @@
+// Commands whose first argument is the name of an existing database.
+#pragma once
+
+#include "cli/client_command.h"
+
+namespace pagestore {
+
+class DatabaseCommand : public ClientCommand {
+ public:
+  void declare_arguments(ArgumentList& arguments) final {
+    arguments.add_positional("NAME", name_, "The database");
+    declare_options(arguments);
+  }
+
+ protected:
+  // Declares the arguments that follow NAME.
+  virtual void declare_options(ArgumentList& /*arguments*/) {}
+
+  virtual Task<Status> run_with_database(ClientContext& context, Database& database) = 0;
+
+  [[nodiscard]] const std::string& get_database_name() const { return name_; }
+
+ private:
+  Task<Status> run_with_client(ClientContext& context) final {
+    CO_ASSIGN_OR_RETURN(const auto database, co_await context.client.open_database(name_));
+    co_return co_await run_with_database(context, *database);
+  }
+
+  std::string name_;
+};
+
+}  // namespace pagestore
