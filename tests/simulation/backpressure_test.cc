@@ -4,7 +4,7 @@
 #include "base/metrics.h"
 #include "client/client.h"
 #include "postgres/wal_test_support.h"
-#include "tests/simulation/simulated_server.h"
+#include "tests/simulation/small_cluster_fixture.h"
 
 namespace pagestore::simulation {
 namespace {
@@ -16,22 +16,18 @@ constexpr size_t kWriterWindowBytes = 256 * kKiB;
 
 double read_counter(const std::string& name) { return get_counter(name, "").Value(); }
 
-class BackpressureTest : public testing::Test {
+class BackpressureTest : public SmallClusterFixture {
  protected:
   BackpressureTest() {
     options.shard.storage.write_buffer_bytes = 4 * kMiB;
     options.shard.storage.flush_threshold_bytes = kMiB;
     options.controller.warm_replica_reads_per_second = 5;
     options.controller.warm_replica_delay = 500ms;
-    servers.emplace_back(simulator, "controller", NodeRole::kController, 1, options);
-    for (const char* name : {"log1", "log2", "log3"}) {
-      SimulatedServer& server =
-          servers.emplace_back(simulator, name, NodeRole::kLogServer, 1, options);
+    start_cluster();
+    for (SimulatedServer& server : servers) {
       // Limits the writer to about 10 MB/s.
-      set_disk_latency(server, 20ms);
+      if (server.get_node().get_name().starts_with("log")) set_disk_latency(server, 20ms);
     }
-    servers.emplace_back(simulator, "shard", NodeRole::kShardServer, 1, options);
-    client.emplace(runtime, *endpoint, ClientOptions{{servers.front().get_address()}});
     database = simulator.run_task(client->create_database({.name = "a", .shard_count = 2})).value();
     writer = simulator.run_task(database->open_writer()).value();
   }
@@ -88,13 +84,7 @@ class BackpressureTest : public testing::Test {
     return acknowledged_lsn - start_lsn;
   }
 
-  Simulator simulator;
-  ServerOptions options;
   ServerOptions standby_options;
-  std::list<SimulatedServer> servers;
-  Runtime& runtime = simulator.add_node("client").get_runtime();
-  std::unique_ptr<RpcEndpoint> endpoint = RpcEndpoint::create(runtime);
-  std::optional<Client> client;
   std::unique_ptr<Database> database;
   std::unique_ptr<Writer> writer;
   Lsn acknowledged_lsn;

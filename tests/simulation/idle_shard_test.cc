@@ -5,7 +5,7 @@
 #include "client/client.h"
 #include "postgres/wal_test_support.h"
 #include "protocol/controller_messages.h"
-#include "tests/simulation/simulated_server.h"
+#include "tests/simulation/small_cluster_fixture.h"
 
 namespace pagestore::simulation {
 namespace {
@@ -16,16 +16,9 @@ constexpr size_t kShardCount = 2;
 constexpr size_t kLongTailEntryCount = TailLimits().max_entry_count + 1;
 constexpr Duration kClosingTime = 45s;
 
-class IdleShardTest : public testing::Test {
+class IdleShardTest : public SmallClusterFixture {
  protected:
-  IdleShardTest() {
-    servers.emplace_back(simulator, "controller", NodeRole::kController, 1, options);
-    for (const char* name : {"log1", "log2", "log3"}) {
-      servers.emplace_back(simulator, name, NodeRole::kLogServer, 1, options);
-    }
-    servers.emplace_back(simulator, "shard", NodeRole::kShardServer, 1, options);
-    client.emplace(runtime, *endpoint, ClientOptions{{servers.front().get_address()}});
-  }
+  IdleShardTest() { start_cluster(); }
 
   void create_closed_database(uint64_t retention_seconds = 86'400) {
     database =
@@ -70,12 +63,6 @@ class IdleShardTest : public testing::Test {
                               [](SimulatedServer& server) { return server.get_node().get_name(); });
   }
 
-  Simulator simulator;
-  ServerOptions options;
-  std::list<SimulatedServer> servers;
-  Runtime& runtime = simulator.add_node("client").get_runtime();
-  std::unique_ptr<RpcEndpoint> endpoint = RpcEndpoint::create(runtime);
-  std::optional<Client> client;
   std::shared_ptr<Database> database;
   std::unique_ptr<Writer> writer;
   postgres::WalWriter wal_writer{postgres::make_initial_cursor()};

@@ -4,26 +4,20 @@
 #include "client/client.h"
 #include "protocol/controller_messages.h"
 #include "protocol/log_messages.h"
-#include "tests/simulation/simulated_server.h"
+#include "tests/simulation/small_cluster_fixture.h"
 
 namespace pagestore::simulation {
 namespace {
 
-class MissedRemovalTest : public testing::Test {
+class MissedRemovalTest : public SmallClusterFixture {
  protected:
   MissedRemovalTest() {
     options.controller.deletion_grace_period = 1s;
-    servers.emplace_back(simulator, "controller", NodeRole::kController, 1, options);
-    for (const char* name : {"log1", "log2", "log3"}) {
-      servers.emplace_back(simulator, name, NodeRole::kLogServer, 1, options);
-    }
-    servers.emplace_back(simulator, "shard1", NodeRole::kShardServer, 1, options);
-    first_host_address = servers.back().get_address();
-    client.emplace(runtime, *endpoint, ClientOptions{{servers.front().get_address()}});
+    first_host_address = start_cluster("shard1").get_address();
     const auto database =
         simulator.run_task(client->create_database({.name = "a", .shard_count = 1}));
     database_id = database.value()->get_route().database_id;
-    servers.emplace_back(simulator, "shard2", NodeRole::kShardServer, 1, options);
+    add_server("shard2", NodeRole::kShardServer);
     simulator.run_for(20s);
     simulator.get_network().partition("controller", "shard1");
   }
@@ -45,12 +39,6 @@ class MissedRemovalTest : public testing::Test {
     EXPECT_FALSE(has_route(first_host_address));
   }
 
-  Simulator simulator;
-  ServerOptions options;
-  std::list<SimulatedServer> servers;
-  Runtime& runtime = simulator.add_node("client").get_runtime();
-  std::unique_ptr<RpcEndpoint> endpoint = RpcEndpoint::create(runtime);
-  std::optional<Client> client;
   DatabaseId database_id = DatabaseId::kNone;
   Address first_host_address;
 };

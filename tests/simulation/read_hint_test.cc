@@ -4,7 +4,7 @@
 #include "client/client.h"
 #include "postgres/wal_test_support.h"
 #include "tests/hooks/hooks.h"
-#include "tests/simulation/simulated_server.h"
+#include "tests/simulation/small_cluster_fixture.h"
 
 namespace pagestore::simulation {
 namespace {
@@ -16,16 +16,10 @@ constexpr PageKey kUnchangedKey{kRelation, Fork::kMain, 0};
 constexpr PageKey kChangedKey{kRelation, Fork::kMain, 1};
 
 // The shard has replayed up to replayed_lsn, and the log has changed kChangedKey since.
-class ReadHintTest : public testing::Test {
+class ReadHintTest : public SmallClusterFixture {
  protected:
   ReadHintTest() {
-    servers.emplace_back(simulator, "controller", NodeRole::kController, 1, options);
-    for (const char* name : {"log1", "log2", "log3"}) {
-      servers.emplace_back(simulator, name, NodeRole::kLogServer, 1, options);
-    }
-    SimulatedServer& shard =
-        servers.emplace_back(simulator, "shard", NodeRole::kShardServer, 1, options);
-    client.emplace(runtime, *endpoint, ClientOptions{{servers.front().get_address()}});
+    SimulatedServer& shard = start_cluster();
     database = simulator.run_task(client->create_database({.name = "a", .shard_count = 1})).value();
     writer = simulator.run_task(database->open_writer()).value();
     wait_for(writer->append(ImportEnd{wal_writer.get_cursor()}));
@@ -64,12 +58,6 @@ class ReadHintTest : public testing::Test {
     return page ? ErrorCode::kNotFound : page.error().code;
   }
 
-  Simulator simulator;
-  ServerOptions options;
-  std::list<SimulatedServer> servers;
-  Runtime& runtime = simulator.add_node("client").get_runtime();
-  std::unique_ptr<RpcEndpoint> endpoint = RpcEndpoint::create(runtime);
-  std::optional<Client> client;
   std::unique_ptr<Database> database;
   std::unique_ptr<Writer> writer;
   postgres::WalWriter wal_writer{postgres::make_initial_cursor()};
