@@ -3,24 +3,11 @@
 
 #include "storage/fsm_update_finder.h"
 #include "storage/image_builder.h"
+#include "storage/load_sample.h"
 #include "storage/maintenance.h"
 #include "storage/verifier.h"
 
 namespace pagestore::storage {
-
-// A sample of the stripe hashes of recent reads and pieces.
-class LoadSample {
- public:
-  void add_hash(StripeHash hash);
-  // Returns the lowest hash of the upper part of the most even division, if there is one.
-  [[nodiscard]] std::optional<StripeHash> compute_median() const;
-  // Returns the hash that makes up more than two thirds of the sample, if there is one.
-  [[nodiscard]] std::optional<StripeHash> find_dominant_hash() const;
-
- private:
-  std::vector<StripeHash> hashes_;
-  uint32_t next_index_ = 0;
-};
 
 struct ParsedPiece {
   Piece piece;

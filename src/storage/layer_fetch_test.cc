@@ -1,0 +1,125 @@
+// Reads of layers from the object store and the disk cache.
+#include <gtest/gtest.h>
+
+#include "storage/testing/store_fixture.h"
+
+namespace pagestore::storage::testing {
+namespace {
+
+using LayerFetchTest = StoreFixture;
+
+TEST_F(LayerFetchTest, ChildFetchesOnlyItsRangeAndRewritesNothing) {
+  TestReplica& parent = cluster.add_primary();
+  write_pages(3000, 1);
+  flush(parent);
+  collect();
+  const size_t parent_bytes = get_object_bytes();
+  const CounterIncrease fetched_bytes(metrics.fetched_bytes);
+  TestReplica& child = cluster.add_child(ShardId{1}, 2, kLeftRange);
+  ASSERT_TRUE(cluster.simulator.run_task(child.store->prefetch_layers()));
+  flush(child);
+  run_for(1s);
+  EXPECT_LT(fetched_bytes.get_value(), 0.7 * parent_bytes);
+  EXPECT_EQ(get_object_bytes(), parent_bytes);
+  ShardStatus status;
+  child.store->fill_status(status);
+  EXPECT_NEAR(status.stored_bytes, 0.5 * parent_bytes, 0.05 * parent_bytes);
+
+  cluster.simulator.get_object_store_state().faults.is_unavailable = true;
+  expect_values(child, 3000);
+}
+
+TEST_F(LayerFetchTest, ConcurrentColdReadsFetchEachChunkOnce) {
+  constexpr BlockNumber kPageCount = 1000;
+  TestReplica& replica = cluster.add_primary();
+  write_pages(kPageCount, 1);
+  flush(replica);
+  restart(replica);
+  const CounterIncrease fetched_bytes(metrics.fetched_bytes);
+  std::vector<Task<Result<ValuePtr>>> reads;
+  reads.reserve(kPageCount);
+  for (BlockNumber block = 0; block < kPageCount; ++block) {
+    reads.push_back(replica.store->read_value(make_key(block), get_last_lsn()));
+  }
+  const auto values =
+      cluster.simulator.run_task(wait_for_all(replica.node.get_runtime(), std::move(reads)));
+  EXPECT_TRUE(std::ranges::all_of(values, &Result<ValuePtr>::has_value));
+  // A block that spans two chunks needs a request for both.
+  EXPECT_LT(fetched_bytes.get_value(), 4 * get_object_bytes());
+}
+
+class FetchLimitTest : public StoreFixture {
+ protected:
+  FetchLimitTest() : StoreFixture(make_options()) {}
+
+  static StorageOptions make_options() {
+    StorageOptions options = make_tiny_options();
+    options.max_fetch_count = 2;
+    return options;
+  }
+};
+
+TEST_F(FetchLimitTest, ColdReadsBeyondTheLimitAreRefused) {
+  TestReplica& replica = cluster.add_primary();
+  write_pages(1000, 1);
+  flush(replica);
+  restart(replica);
+  std::vector<Task<Result<ValuePtr>>> reads;
+  while (reads.size() < 1000) {
+    reads.push_back(replica.store->read_value(make_key(reads.size()), get_last_lsn()));
+  }
+  const auto values =
+      cluster.simulator.run_task(wait_for_all(replica.node.get_runtime(), std::move(reads)));
+  const auto failure = std::ranges::find_if_not(values, &Result<ValuePtr>::has_value);
+  ASSERT_NE(failure, values.end());
+  EXPECT_EQ(failure->error().code, ErrorCode::kOverloaded);
+  run_for(1s);
+  EXPECT_TRUE(read(replica, make_key(failure - values.begin()), get_last_lsn())->page);
+}
+
+TEST_F(LayerFetchTest, DiskCacheSurvivesRestartAndRepairsCorruptBlocks) {
+  TestReplica& replica = cluster.add_primary();
+  write_pages(200, 1);
+  flush(replica);
+  const CounterIncrease fetched_bytes(metrics.fetched_bytes);
+  const CounterIncrease corruptions(metrics.disk_corruptions);
+  restart(replica, false);
+  expect_values(replica, 200);
+  EXPECT_EQ(fetched_bytes.get_value(), 0);
+
+  SimulatedDisk& disk = replica.node.get_disk();
+  const std::vector<std::string> paths = disk.get_file_paths();
+  for (const std::string& path : paths) disk.flip_bit(path, 100);
+  for (int round = 0; round < 2; ++round) {
+    restart(replica, false);
+    expect_values(replica, 200);
+    EXPECT_EQ(corruptions.get_value(), paths.size());
+  }
+}
+
+TEST_F(LayerFetchTest, CorruptObjectFailsOnlyItsKeys) {
+  TestReplica& primary = cluster.add_primary();
+  write_pages(20, 1);
+  const std::string manifest_name = flush(primary).object_name;
+  const auto flip_bit = [](Buffer& content) {
+    Bytes bytes(content);
+    bytes[50] ^= 1;
+    content = std::move(bytes);
+  };
+  for (auto& [name, content] : get_objects()) flip_bit(content);
+  TestReplica& reader = cluster.add_replica();
+  EXPECT_EQ(try_read(reader, make_key(0), get_last_lsn()).error().code, ErrorCode::kCorruption);
+
+  flip_bit(get_objects()[manifest_name]);
+  int failure_count = 0;
+  for (BlockNumber block = 0; block < 20; ++block) {
+    const Status status =
+        cluster.simulator.run_task(cluster.check_value(reader, make_key(block), get_last_lsn()));
+    if (!status) EXPECT_EQ(status.error().code, ErrorCode::kCorruption);
+    failure_count += !status;
+  }
+  EXPECT_EQ(failure_count, 1);
+}
+
+}  // namespace
+}  // namespace pagestore::storage::testing

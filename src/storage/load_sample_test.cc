@@ -1,0 +1,26 @@
+#include "storage/load_sample.h"
+
+#include <gtest/gtest.h>
+
+namespace pagestore::storage {
+namespace {
+
+TEST(LoadSampleTest, MedianDividesLoadMostEvenly) {
+  LoadSample sample;
+  for (int count = 0; count < 6; ++count) sample.add_hash(300);
+  EXPECT_EQ(sample.compute_median(), std::nullopt);
+  for (const StripeHash hash : {100, 100, 200, 400}) sample.add_hash(hash);
+  EXPECT_EQ(sample.compute_median(), 250);
+}
+
+TEST(LoadSampleTest, DominantHashHasMoreThanTwoThirdsOfLoad) {
+  LoadSample sample;
+  EXPECT_EQ(sample.find_dominant_hash(), std::nullopt);
+  for (const StripeHash hash : {300, 100, 300}) sample.add_hash(hash);
+  EXPECT_EQ(sample.find_dominant_hash(), std::nullopt);
+  sample.add_hash(300);
+  EXPECT_EQ(sample.find_dominant_hash(), 300);
+}
+
+}  // namespace
+}  // namespace pagestore::storage
