@@ -263,7 +263,17 @@ Task<Result<EmptyResponse>> ActiveController::handle_request(LeaseLsnRequest req
 
 Task<Result<EmptyResponse>> ActiveController::handle_request(ChangeServerRequest request) {
   CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
-  co_return co_await registry_.change_server(std::move(request));
+  CO_RETURN_IF_ERROR(co_await registry_.change_server(request));
+  if (request.action == ServerAction::kHandOver || request.action == ServerAction::kAwaitReady) {
+    co_return EmptyResponse{};
+  }
+  // A recovery of etcd takes the draining and lost flags from the backup.
+  if (const Status saved = co_await backups_.request_cluster_backup(); !saved) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the change of {} is in effect, but not in the backup yet: {}",
+                         request.node_name, saved.error());
+  }
+  co_return EmptyResponse{};
 }
 
 Task<Result<DatabaseRoute>> ActiveController::handle_request(MigrateShardRequest request) {

@@ -9,7 +9,8 @@ namespace pagestore {
 
 // Keeps the backups of metadata/backup.h. A database's backup is stored before its creation or
 // deletion is acknowledged, and before any of its log or objects is deleted. The cluster's backup
-// precedes each of these, and follows every other change of the catalog within about a second.
+// precedes each of these and the acknowledgement of an operator's change to a server, and follows
+// every other change of the catalog within about a second.
 class BackupWriter {
  public:
   // history_guard may be null.
@@ -17,6 +18,8 @@ class BackupWriter {
       : context_(context), term_(term), history_guard_(history_guard) {}
 
   void schedule_cluster_backup();
+  // Succeeds when the cluster's backup has every change that was committed before the call.
+  Future<Status> request_cluster_backup() { return cluster_saving_.request_execution(); }
 
   // Stores the record, also that of a deleted database, with its current pointers. Returns these.
   Task<Result<std::vector<ShardPointer>>> save_database(DatabaseId database_id);

@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "controller/testing/cluster_fixture.h"
+#include "metadata/backup.h"
 #include "tests/hooks/hooks.h"
 
 namespace pagestore {
@@ -122,6 +123,24 @@ TEST_F(FailoverTest, MarkLostReplacesMemberAtOnceButRefusesRunningServer) {
   EXPECT_LT(wait_until([&] { return list_member_names() != members; }), 1s);
   wait_until_members_settled();
   verify_without_member(members[1]);
+}
+
+TEST_F(FailoverTest, ServerChangeIsAcknowledgedOnlyAfterItsBackup) {
+  start_cluster();
+  const auto count_draining_servers = [&] {
+    const auto backup = simulator_.run_task(load_cluster_backup(node_.get_object_store()));
+    return std::ranges::count_if(backup.value().servers, &ServerRecord::is_draining);
+  };
+  EXPECT_SUCCESS(call_controller(ChangeServerRequest{"l2", ServerAction::kDrain}));
+  EXPECT_EQ(count_draining_servers(), 1);
+
+  const ChangeServerRequest request{"l2", ServerAction::kUndrain};
+  simulator_.get_object_store_state().faults.is_unavailable = true;
+  EXPECT_EQ(get_error_code(simulator_.run_task(client_.call_controller(request))),
+            ErrorCode::kUnavailable);
+  simulator_.get_object_store_state().faults.is_unavailable = false;
+  EXPECT_SUCCESS(call_controller(request));
+  EXPECT_EQ(count_draining_servers(), 0);
 }
 
 TEST_F(FailoverTest, LogServerWithNewDiskRejoinsAsNewMember) {
