@@ -4,6 +4,9 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kAppendTimeout = 5s;
+// Later appends wait here. On the connection they would time out behind the earlier ones, and their
+// repetitions would then take the bandwidth. See journal/scale-out.md.
+constexpr size_t kMaxSentBytes = 16 * kMiB;
 constexpr Duration kMonitorInterval = 10ms;
 // Without an acknowledgement for this long, the writer looks for a new leader.
 constexpr Duration kSuspicionDelay = 100ms;
@@ -41,7 +44,7 @@ Future<Result<Lsn>> Writer::append(AppendContent content) {
                       .byte_count = byte_count,
                       .promise = Promise<Result<Lsn>>(runtime_)});
   Future<Result<Lsn>> future = pending_.back().promise.get_future();
-  if (channel_) send(pending_.back().entry);
+  send_waiting_appends();
   if (monitor_task_.get_task_count() == 0) monitor_task_.spawn(monitor_progress());
   return future;
 }
@@ -50,11 +53,15 @@ Task<> Writer::wait_for_capacity(size_t max_bytes) {
   while (pending_bytes_ >= max_bytes && !failure_) co_await capacity_signal_.wait();
 }
 
-void Writer::send(const AppendEntry& entry) {
-  const DatabaseRoute& route = routes_.get_route();
-  const AppendRequest request{route.database_id, route.map.version, entry};
-  response_tasks_.spawn(
-      receive_response(entry.sequence, attempt_, channel_->call(request, kAppendTimeout)));
+void Writer::send_waiting_appends() {
+  while (channel_ && sent_count_ < pending_.size() && sent_bytes_ < kMaxSentBytes) {
+    const PendingAppend& pending = pending_[sent_count_++];
+    sent_bytes_ += pending.byte_count;
+    const DatabaseRoute& route = routes_.get_route();
+    const AppendRequest request{route.database_id, route.map.version, pending.entry};
+    response_tasks_.spawn(receive_response(request.entry.sequence, attempt_,
+                                           channel_->call(request, kAppendTimeout)));
+  }
 }
 
 void Writer::resend_all() {
@@ -65,7 +72,8 @@ void Writer::resend_all() {
                         : address.error();
   channel_ = address ? endpoint_.get_channel(*address) : nullptr;
   if (channel_) channel_->allow_parallel_writes();
-  for (size_t index = 0; index < pending_.size() && channel_; ++index) send(pending_[index].entry);
+  sent_count_ = sent_bytes_ = 0;
+  send_waiting_appends();
 }
 
 Task<> Writer::receive_response(uint64_t sequence, uint64_t attempt,
@@ -94,9 +102,14 @@ void Writer::acknowledge(uint64_t last_sequence, Lsn end_lsn) {
   while (!pending_.empty() && pending_.front().entry.sequence <= last_sequence) {
     pending_.front().promise.set_value(end_lsn);
     pending_bytes_ -= pending_.front().byte_count;
+    if (sent_count_ > 0) {
+      --sent_count_;
+      sent_bytes_ -= pending_.front().byte_count;
+    }
     pending_.pop_front();
     progress_time_ = runtime_.get_time();
   }
+  send_waiting_appends();
   capacity_signal_.notify_all();
 }
 
@@ -106,6 +119,10 @@ void Writer::fail(uint64_t first_sequence, const Error& error) {
   while (!pending_.empty() && pending_.back().entry.sequence >= first_sequence) {
     pending_.back().promise.set_value(Failure(error));
     pending_bytes_ -= pending_.back().byte_count;
+    if (sent_count_ == pending_.size()) {
+      --sent_count_;
+      sent_bytes_ -= pending_.back().byte_count;
+    }
     pending_.pop_back();
   }
   capacity_signal_.notify_all();

@@ -18,7 +18,7 @@ class Writer {
   // Returns the end of the log when the writer was opened.
   [[nodiscard]] const postgres::WalCursor& get_initial_cursor() const { return initial_cursor_; }
 
-  // Sends content at once, behind the earlier appends, and resends it across leader changes.
+  // Sends content behind the earlier appends, and resends it across leader changes.
   // Returns an LSN at or above its end once it is saved. After a failure, such as kFenced or
   // kInvalidWal, every later append fails too: open a new writer to learn the end of the log.
   // Returns kOverloaded, which is not such a failure, above kMaxUnacknowledgedBytes.
@@ -34,7 +34,7 @@ class Writer {
     Promise<Result<Lsn>> promise;
   };
 
-  void send(const AppendEntry& entry);
+  void send_waiting_appends();
   void resend_all();
   Task<> receive_response(uint64_t sequence, uint64_t attempt,
                           Future<Result<AppendRequest::Response>> future);
@@ -59,6 +59,8 @@ class Writer {
   uint64_t attempt_ = 0;
   uint64_t attempt_epoch_ = 0;
   RpcChannelPtr channel_;  // Null between attempts.
+  size_t sent_count_ = 0;  // The first pending appends, which this attempt has sent.
+  size_t sent_bytes_ = 0;
   TimePoint progress_time_;
   Error last_error_;
   TaskGroup monitor_task_;
