@@ -1,6 +1,7 @@
 #include "controller/placer.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace pagestore {
 namespace {
@@ -9,6 +10,8 @@ constexpr size_t kSampleCount = 16;
 // Relative to one more shard of the same database.
 constexpr double kSaturatedWorkerCost = 12;
 constexpr double kIdleShardCost = 0.02;
+constexpr double kRecentShardCost = 0.5;
+constexpr std::chrono::duration<double> kRecentChoiceHalfLife = 2s;
 
 uint32_t get_worker_count(const CatalogServer& server) {
   return static_cast<uint32_t>(server.record.node.worker_addresses.size());
@@ -81,7 +84,23 @@ std::optional<WorkerId> Placer::choose_worker(NodeRole role,
     }
   }
   if (best_server == nullptr) return std::nullopt;
-  return choose_worker_on(*best_server, get_cost);
+  const WorkerId worker = choose_worker_on(*best_server, get_cost);
+  recent_choices_[worker] = {count_recent_choices(worker) + 1, runtime_.get_time()};
+  return worker;
+}
+
+double Placer::count_recent_choices(const WorkerId& worker) const {
+  const auto entry = recent_choices_.find(worker);
+  if (entry == recent_choices_.end()) return 0;
+  const auto& [count, time] = entry->second;
+  return count * std::exp2((time - runtime_.get_time()) / kRecentChoiceHalfLife);
+}
+
+Placer::CostFunction Placer::make_log_cost() const {
+  return [this](const CatalogServer& server, uint32_t worker_index) {
+    return get_log_cost(server, worker_index) +
+           count_recent_choices({server.record.node.name, worker_index});
+  };
 }
 
 WorkerId Placer::choose_worker_on(const CatalogServer& server, const CostFunction& get_cost) {
@@ -104,13 +123,14 @@ Placer::CostFunction Placer::make_shard_cost(const DatabaseRecord& database) con
     const auto siblings = sibling_counts.find(worker);
     return (siblings != sibling_counts.end() ? siblings->second : 0) +
            kSaturatedWorkerCost * monitor_.get_load(worker) +
+           kRecentShardCost * count_recent_choices(worker) +
            kIdleShardCost * static_cast<double>(server.usage[worker_index].replica_count);
   };
 }
 
 std::optional<WorkerId> Placer::choose_log_worker(
     const std::vector<WorkerId>& other_replicas) const {
-  return choose_worker(NodeRole::kLogServer, other_replicas, get_log_cost);
+  return choose_worker(NodeRole::kLogServer, other_replicas, make_log_cost());
 }
 
 WorkerId Placer::choose_log_worker_on(const CatalogServer& server) {

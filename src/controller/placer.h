@@ -38,6 +38,14 @@ class Placer {
  private:
   using CostFunction = absl::AnyInvocable<double(const CatalogServer&, uint32_t) const>;
 
+  struct RecentChoices {
+    double count = 0;
+    TimePoint time;
+  };
+
+  // Returns how often the worker has been chosen in the last seconds, with exponential decay.
+  [[nodiscard]] double count_recent_choices(const WorkerId& worker) const;
+  [[nodiscard]] CostFunction make_log_cost() const;
   [[nodiscard]] CostFunction make_shard_cost(const DatabaseRecord& database) const;
   [[nodiscard]] std::vector<const CatalogServer*> sample_candidates(
       NodeRole role, const std::vector<WorkerId>& other_replicas) const;
@@ -50,6 +58,8 @@ class Placer {
   Runtime& runtime_;
   const Catalog& catalog_;
   const ServerMonitor& monitor_;
+  // The catalog and the loads show a choice only later, so concurrent choices would all coincide.
+  mutable std::map<WorkerId, RecentChoices> recent_choices_;
 };
 
 }  // namespace pagestore
