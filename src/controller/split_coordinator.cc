@@ -14,6 +14,16 @@ const CounterFamily kSplits("controller_splits_total", "Finished splits",
 
 constexpr size_t kFinishedSplitCount = 8;
 constexpr Duration kFlushTimeout = 15s;
+// Above this load of ingest, a worker cannot also let a child catch up. See journal/large-split.md.
+constexpr double kMaxSharedIngestLoad = 0.25;
+
+double get_ingest_load(const TermContext& context, const WorkerId& worker) {
+  uint64_t bytes_per_second = 0;
+  for (const ShardActivity& activity : context.monitor.get_activity(worker)) {
+    bytes_per_second += activity.ingested_bytes_per_second;
+  }
+  return context.options.compute_load(0, bytes_per_second);
+}
 
 const FinishedSplit* find_finished_split(const DatabaseRecord& database, uint64_t request_token) {
   const auto split =
@@ -107,6 +117,10 @@ Status SplitCoordinator::record_split(DatabaseRecord& database, const SplitShard
   if (!left) return make_error(ErrorCode::kUnavailable, "no shard server is up and not draining");
   if (!right) right = placer.choose_shard_worker(database, {*left});
   if (!right) right = placer.choose_shard_worker(database, {});
+  // The left child shares the parent's caches unless that worker is too busy.
+  if (get_ingest_load(context_, *left) > kMaxSharedIngestLoad) {
+    left = placer.choose_shard_worker(database, {*right}).value_or(*left);
+  }
   const StageSplit stage{database.map.get_next_shard_id(), request.shard_id, *request.cut_hash,
                          context_.catalog.get_address(*left), context_.catalog.get_address(*right)};
   RETURN_IF_ERROR(apply_map_change(database.map, stage, Lsn{}));
