@@ -108,7 +108,7 @@ Task<> JournalCleaner::run() {
       continue;
     }
     std::optional<Journal::ClosedSegment> segment = journal.find_oldest_closed_segment();
-    if (!segment) {
+    if (!segment || is_needed_by_split(*segment)) {
       co_await backoff.sleep();
       continue;
     }
@@ -148,6 +148,17 @@ bool JournalCleaner::exceeds_target_size() const {
   return live_bytes > 2 * options.segment_bytes &&
          (is_under_pressure() ||
           live_bytes > options.retained_journal_bytes + kInverseCopyFraction * live_copied_bytes);
+}
+
+// Staged children catch up from the journal faster than from the archive.
+bool JournalCleaner::is_needed_by_split(const Journal::ClosedSegment& segment) {
+  if (is_under_pressure() || environment_.journal.has_retired_segment()) return false;
+  return std::ranges::any_of(segment.keys, [&](uint64_t key) {
+    const ReplicaPtr replica = find_replica_(DatabaseId{key});
+    const ShardMap* map = replica ? replica->get_committed_state().map.get() : nullptr;
+    return map != nullptr &&
+           std::ranges::count(map->shards, ShardState::kStaged, &ShardInfo::state) > 0;
+  });
 }
 
 Task<Status> JournalCleaner::clean_segment(Journal::ClosedSegment segment) {
