@@ -92,6 +92,9 @@ void read_skew(TableReader reader, DatabaseSpec& database) {
   options.hot_range = make_initial_map(database.shard_count, options.stripe_size_pages)
                           ->shards[hot_shard - 1]
                           .range;
+  if (reader.find_boolean("static_pages_in_hot_shard").value_or(false)) {
+    options.static_range = options.hot_range;
+  }
 }
 
 void read_reads(TableReader reader, DatabaseSpec& database) {

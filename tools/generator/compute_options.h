@@ -51,6 +51,7 @@ struct ComputeOptions {
   // which 32 bytes identify the page and the rest is random. The length is a multiple of 8.
   uint64_t static_page_count = 0;
   uint32_t static_row_bytes = 32;
+  HashRange static_range;  // Of their stripes.
 
   OperationMix mix = kUniformMix;
   uint32_t operations_per_transaction = 4;

@@ -138,6 +138,22 @@ TEST(ComputeTest, ReferenceReplaysStaticTablesToTheComputedPages) {
   }
 }
 
+TEST(ComputeTest, StaticPagesLieInTheStripesOfTheirRange) {
+  const ComputeOptions options{
+      .static_page_count = 301, .static_range = {0, UINT32_MAX / 4}, .stripe_size_pages = 3};
+  Replay replay(options);
+  replay.run_and_compare(10, 8 * kKiB, 5);
+  const ForkId fork_id = replay.compute.list_forks().front();
+  uint64_t page_count = 0;
+  for (BlockNumber block = 0; block < *replay.compute.get_fork_size(fork_id); ++block) {
+    const PageKey key = make_page_key(fork_id, block);
+    const bool is_present = replay.compute.get_page(key) != Page{};
+    EXPECT_EQ(is_present, options.static_range.contains(compute_stripe_hash(key, 3)));
+    page_count += is_present;
+  }
+  EXPECT_EQ(page_count, options.static_page_count);
+}
+
 TEST(ComputeTest, ReferenceReplaysTruncationOfSeveralFsmLeavesToTheModelPages) {
   Replay replay({.staging_table_pages = 10'000, .mix = kBulkMix});
   replay.run_and_compare(60, 2 * kMiB, 20);

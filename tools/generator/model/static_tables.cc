@@ -8,7 +8,7 @@ namespace pagestore::generator {
 namespace {
 
 constexpr uint64_t kPagesPerRecord = 32;  // The most block references of one WAL record.
-constexpr uint64_t kPagesPerTable = uint64_t{1} << 22;
+constexpr uint64_t kBlocksPerTable = uint64_t{1} << 22;
 constexpr uint32_t kFrozenTransactionId = 2;
 
 uint64_t divide_rounding_up(uint64_t dividend, uint64_t divisor) {
@@ -22,12 +22,27 @@ StaticTables::StaticTables(Session& session, uint32_t partition_index)
       page_count_((session.options.static_page_count + partition_index) /
                   session.options.partition_count),
       first_slot_(session.catalog.reserve_slots(divide_rounding_up(page_count_, kPagesPerRecord))) {
-  for (uint64_t first_index = 0; first_index < page_count_; first_index += kPagesPerTable) {
-    Relation& relation = session.create_relation();
-    relation.static_block_count = std::min(kPagesPerTable, page_count_ - first_index);
-    relation_ids_.push_back(relation.id);
+  for (uint64_t page_count = 0; page_count < page_count_;) {
+    page_count += add_table(page_count_ - page_count);
   }
   if (page_count_ > 0) scratch_page_ = std::make_unique<ModelPage>();
+}
+
+uint64_t StaticTables::add_table(uint64_t max_page_count) {
+  const ComputeOptions& options = session_.options;
+  const uint64_t stripe_size = options.stripe_size_pages;
+  Relation& relation = session_.create_relation();
+  uint64_t page_count = 0;
+  for (uint64_t block = 0; block < kBlocksPerTable && page_count < max_page_count;
+       block += stripe_size) {
+    const PageKey key{relation.id, Fork::kMain, static_cast<BlockNumber>(block)};
+    if (!options.static_range.contains(compute_stripe_hash(key, stripe_size))) continue;
+    stripe_keys_.push_back(key);
+    const uint64_t count = std::min(stripe_size, max_page_count - page_count);
+    page_count += count;
+    relation.static_block_count = block + count;
+  }
+  return page_count;
 }
 
 void StaticTables::build_page(uint64_t page_index, ModelPage& page) const {
@@ -36,8 +51,8 @@ void StaticTables::build_page(uint64_t page_index, ModelPage& page) const {
     page.initialize();
     page.allocate_item(1, options.static_row_bytes);
   }
-  page.key = {relation_ids_[page_index / kPagesPerTable], Fork::kMain,
-              static_cast<BlockNumber>(page_index % kPagesPerTable)};
+  page.key = stripe_keys_[page_index / options.stripe_size_pages];
+  page.key.block += page_index % options.stripe_size_pages;
   page.slot = first_slot_ + page_index / kPagesPerRecord;
   page.is_logged = true;
   page.is_digest_current = false;
@@ -71,12 +86,13 @@ DraftProbe StaticTables::choose_probe() {
 }
 
 std::optional<ModelPage> StaticTables::find_page(const PageKey& key) const {
-  const uint64_t table_index =
-      std::ranges::find(relation_ids_, key.relation) - relation_ids_.begin();
-  const uint64_t page_index = table_index * kPagesPerTable + key.block;
-  if (key.fork != Fork::kMain || key.block >= kPagesPerTable || page_index >= logged_page_count_) {
-    return std::nullopt;
-  }
+  const uint64_t stripe_size = session_.options.stripe_size_pages;
+  PageKey stripe_key = key;
+  stripe_key.block -= key.block % stripe_size;
+  const auto stripe = std::ranges::lower_bound(stripe_keys_, stripe_key);
+  const uint64_t page_index =
+      (stripe - stripe_keys_.begin()) * stripe_size + key.block % stripe_size;
+  if (page_index >= logged_page_count_ || *stripe != stripe_key) return std::nullopt;
   std::optional<ModelPage> page(std::in_place);
   build_page(page_index, *page);
   return page;

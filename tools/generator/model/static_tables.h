@@ -5,8 +5,8 @@
 namespace pagestore::generator {
 
 // One partition's heaps that the preload writes and nothing changes. A page is a function of the
-// seed and its key, so the model stores none: its only state is the LSN of each preload record, in
-// the Sequencer, which is 8 bytes for 32 pages.
+// seed and its key, so the model stores none: it keeps a key for each stripe, and the Sequencer
+// keeps an LSN for each preload record of 32 pages.
 class StaticTables {
  public:
   // Logs the creation of the relations. session must outlive this object.
@@ -23,6 +23,8 @@ class StaticTables {
   [[nodiscard]] std::optional<ModelPage> find_page(const PageKey& key) const;
 
  private:
+  // Creates a relation whose stripes outside static_range are holes. Returns its number of pages.
+  uint64_t add_table(uint64_t max_page_count);
   // Changes page, which is empty or the result of an earlier call, into the page of page_index.
   void build_page(uint64_t page_index, ModelPage& page) const;
 
@@ -30,7 +32,7 @@ class StaticTables {
   uint64_t page_count_;
   uint64_t logged_page_count_ = 0;
   uint32_t first_slot_;
-  std::vector<RelationId> relation_ids_;  // Ascending.
+  std::vector<PageKey> stripe_keys_;  // Of the first page of each stripe; ascending.
   std::unique_ptr<ModelPage> scratch_page_;
 };
 
