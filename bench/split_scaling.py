@@ -6,6 +6,7 @@ Prints one JSON line for each size, the input of bench.plot_split_scaling.
 
 import argparse
 import json
+import os
 import re
 import subprocess
 import tempfile
@@ -30,6 +31,16 @@ class Sample:
     max_resident_bytes: float  # Of one shard server.
 
 
+def fetch_metrics(url: str) -> dict[str, str]:
+    """Returns the samples without labels. Uses the client's credentials, if it has any."""
+    if directory := os.environ.get("PAGESTORE_CREDENTIALS"):
+        token = Path(directory, "token").read_text().strip()
+        text = fetch_url(url, Path(directory, "ca.crt"), token)
+    else:
+        text = fetch_url(url)
+    return dict(re.findall(r"^(\w+) (\S+)$", text, re.MULTILINE))
+
+
 class ServerSampler:
     """Samples the shard servers' metrics. A server may restart between two samples."""
 
@@ -42,7 +53,7 @@ class ServerSampler:
         resident_bytes = 0.0
         for url, previous in self._counters.items():
             try:
-                metrics = dict(re.findall(r"^(\w+) (\S+)$", fetch_url(url), re.MULTILINE))
+                metrics = fetch_metrics(url)
             except OSError:
                 continue
             counter = float(metrics.get(FETCHED_METRIC, 0))

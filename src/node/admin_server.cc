@@ -7,6 +7,7 @@
 
 #include "admin/admin_api.h"
 #include "base/metrics.h"
+#include "node/heap_limiter.h"
 #include "http/http_server.h"
 #include "node/heap_prefaulter.h"
 #include "node/node_health.h"
@@ -18,6 +19,7 @@ namespace {
 constexpr Duration kHealthLifetime = 200ms;
 
 Gauge& heap_gauge = get_gauge("heap_allocated_bytes", "Size of all live heap allocations");
+Gauge& resident_gauge = get_gauge("resident_bytes", "Private resident memory of the process");
 Gauge& ready_gauge = get_gauge("ready", "1 if /health/ready succeeds");
 Gauge& etcd_gauge = get_gauge("etcd_reachable", "1 if etcd answers a read");
 Gauge& start_gauge = get_gauge("start_time_seconds", "Unix time at which the node started");
@@ -129,6 +131,7 @@ class DefaultAdminServer final : public AdminServer {
     const NodeHealth health = co_await get_health();
     ready_gauge.Set(health.is_ready() ? 1 : 0);
     etcd_gauge.Set(health.etcd ? 1 : 0);
+    resident_gauge.Set(static_cast<double>(read_private_resident_bytes()));
     heap_gauge.Set(static_cast<double>(get_allocated_heap_bytes()));
     co_return HttpServerResponse{
         200, "text/plain; version=0.0.4",

@@ -22,14 +22,6 @@ constexpr double kMaxGrowthBytesPerSecond = 2e9;
 
 std::atomic<bool> is_above_limit = false;
 
-size_t read_private_resident_bytes() {
-  size_t virtual_pages = 0;
-  size_t resident_pages = 0;
-  size_t shared_pages = 0;
-  std::ifstream("/proc/self/statm") >> virtual_pages >> resident_pages >> shared_pages;
-  return (resident_pages - shared_pages) * ::sysconf(_SC_PAGESIZE);
-}
-
 void limit_heap(size_t max_resident_bytes) {
   const std::string purge_command = fmt::format("arena.{}.purge", MALLCTL_ARENAS_ALL);
   while (true) {
@@ -47,6 +39,14 @@ void limit_heap(size_t max_resident_bytes) {
 }  // namespace
 
 bool is_heap_above_limit() { return is_above_limit; }
+
+size_t read_private_resident_bytes() {
+  size_t virtual_pages = 0;
+  size_t resident_pages = 0;
+  size_t shared_pages = 0;
+  std::ifstream("/proc/self/statm") >> virtual_pages >> resident_pages >> shared_pages;
+  return (resident_pages - shared_pages) * ::sysconf(_SC_PAGESIZE);
+}
 
 void start_heap_limiting(size_t max_resident_bytes) {
   if (&mallctl == nullptr) return;

@@ -4,6 +4,8 @@
 
 namespace pagestore {
 
+[[nodiscard]] size_t read_private_resident_bytes();
+
 // Makes jemalloc return its unused memory to the kernel at once while the process has more than
 // max_resident_bytes of private memory. Below that it keeps freed memory for minutes, which avoids
 // page faults. Has no effect without jemalloc. Call it once.

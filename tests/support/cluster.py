@@ -32,12 +32,14 @@ def wait_until(condition: Callable[[], T], description: str, timeout_seconds: fl
     return result
 
 
-def fetch_url(url: str, ca_file: Path | None = None) -> str:
+def fetch_url(url: str, ca_file: Path | None = None, token: str = "") -> str:
     handlers: list[urllib.request.BaseHandler] = [urllib.request.ProxyHandler({})]
     if ca_file:
         context = ssl.create_default_context(cafile=ca_file)
         handlers.append(urllib.request.HTTPSHandler(context=context))
     opener = urllib.request.build_opener(*handlers)
+    if token:
+        opener.addheaders.append(("Authorization", f"Bearer {token}"))
     with opener.open(url, timeout=30) as response:
         return str(response.read().decode())
 
