@@ -14,14 +14,16 @@ SIZE_TICKS_GB = (1, 10, 100, 1000)
 MIN_SIZE_GB, MAX_SIZE_GB = 0.6, 4000
 COMPRESSIBLE_ROW_BYTES = 32
 SERIES_COLORS = {"nearly empty pages": "#1f77b4", "incompressible pages": "#d95f02"}
-PANELS: dict[str, Callable[[Any], float]] = {
+PANELS: dict[str, Callable[[Any], Any]] = {
     "Split duration, s": lambda run: run["split_seconds"],
     "Bytes moved during the split, MB": lambda run: run["moved_mb"],
     "Worst read during the split, ms": lambda run: run["reads_during_split"]["max_us"] / 1000,
 }
 
 
-def format_text(x: float, y: float, text: object, anchor: str = "middle", fill: str = "#000") -> str:
+def format_text(
+    x: float, y: float, text: object, anchor: str = "middle", fill: str = "#000"
+) -> str:
     return f'<text x="{x:.0f}" y="{y:.0f}" text-anchor="{anchor}" fill="{fill}">{text}</text>'
 
 
@@ -70,7 +72,9 @@ def main() -> None:
         x = LEFT_MARGIN + index * (LEFT_MARGIN + PANEL_WIDTH)
         print(f'<g transform="translate({x} {TOP_MARGIN})">', *draw_panel(title, runs), "</g>")
     for index, (name, color) in enumerate(SERIES_COLORS.items()):
-        print(format_text(LEFT_MARGIN + 170 * index, height - 10, f"&#9679; {name}", "start", color))
+        print(
+            format_text(LEFT_MARGIN + 170 * index, height - 10, f"&#9679; {name}", "start", color)
+        )
     print("</svg>")
 
 

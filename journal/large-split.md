@@ -59,3 +59,8 @@ Two of three shard servers had failed to start, so one server held all shards an
 was killed when the children were placed, and started again at once. The split of 268 million pages
 committed after 4.2 s with no wrong read, but reads of other shards timed out while ten shards
 replayed their log, and the run averaged 88 MB/s.
+
+## The billion pages
+
+The VM's disk was nearly full before the load ended, so I moved 4 GB of old archive objects to another
+file system and left symbolic links. Nothing else was changed during the run.

@@ -50,3 +50,7 @@ small ones.
 |---|---|
 | 48 shard servers, no warm replicas | In the docs. One of three history checkers finished, without violations; I ended the other two too early, during their recovery check |
 | 12 shard servers, warm replicas of all shards created under full load | Reads had a p99 of 1 to 5 s before the fault, from item 4. 1.96 of 9.96 million reads failed and none was wrong. Three checkers found no violation |
+| The same, warm replicas created under a light log | In the docs. Reads had a p99 of 40 to 225 ms before the fault. Afterwards some shards answered only from a replica that was 200 MB of log behind. I have not found why their caught-up replicas did not answer |
+
+A client also sends every read that takes 10 ms to the second replica. After the cut the median read took
+longer than that, so most reads were probably sent twice.

@@ -84,7 +84,7 @@ std::optional<WorkerId> Placer::choose_worker(NodeRole role,
     }
   }
   if (best_server == nullptr) return std::nullopt;
-  const WorkerId worker = choose_worker_on(*best_server, get_cost);
+  WorkerId worker = choose_worker_on(*best_server, get_cost);
   recent_choices_[worker] = {count_recent_choices(worker) + 1, runtime_.get_time()};
   return worker;
 }

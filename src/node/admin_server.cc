@@ -7,8 +7,8 @@
 
 #include "admin/admin_api.h"
 #include "base/metrics.h"
-#include "node/heap_limiter.h"
 #include "http/http_server.h"
+#include "node/heap_limiter.h"
 #include "node/heap_prefaulter.h"
 #include "node/node_health.h"
 
