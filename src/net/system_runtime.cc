@@ -26,6 +26,8 @@ namespace {
 // Pending I/O is handled before due timers, but delays them by about this much at most, or by twice
 // the duration of the previous batch of timers, so that a backlog of timers cannot starve I/O.
 constexpr Duration kMaxIoDurationBeforeTimers = 200us;
+// Further due timers wait for the next poll, so that background steps do not add up before a read.
+constexpr Duration kMaxTimerBatchDuration = 50us;
 constexpr Duration kWakeupLatency = 60us;
 constexpr Duration kMaxTimerDelay = 24h * 365 * 10;
 
@@ -149,7 +151,7 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
           break;
       }
       const TimePoint batch_start_time = get_time();
-      run_timers_due_by(now);
+      run_timers_due_by(now, batch_start_time + kMaxTimerBatchDuration);
       timer_batch_duration_ = get_time() - batch_start_time;
       has_handled_event_ = true;
     } else if (should_poll || now >= get_wakeup_deadline() || has_refused_submission_) {
@@ -165,10 +167,11 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
     run_ready_work();
   }
 
-  void run_timers_due_by(TimePoint time) {
+  void run_timers_due_by(TimePoint time, TimePoint end_time) {
     while (timers_.get_first_deadline() <= time) {
       timers_.take_first()();
       run_posted_callbacks();
+      if (get_time() >= end_time) break;
     }
   }
 

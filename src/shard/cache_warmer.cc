@@ -7,6 +7,8 @@ constexpr Duration kHotKeysTimeout = 1s;
 constexpr Duration kMaxWarmDuration = 2s;
 // Hides the object store's latency. More readers would delay the other shards of the worker.
 constexpr size_t kReaderCount = 4;
+// Leaves most of the event loop's time to the reads of other shards, such as the parent.
+constexpr Duration kReadInterval = 2ms;
 
 // Reads from the front of keys, which it shares with concurrent calls.
 Task<Status> read_keys(Runtime& runtime, ShardStore& store, std::span<const PageKey>& keys,
@@ -15,7 +17,7 @@ Task<Status> read_keys(Runtime& runtime, ShardStore& store, std::span<const Page
     const PageKey key = std::exchange(keys, keys.subspan(1)).front();
     if (is_dependent(key)) continue;
     std::ignore = co_await store.read_value(key, store.get_position().lsn);
-    co_await yield_to_io(runtime);
+    co_await sleep_for(runtime, kReadInterval);
   }
   co_return {};
 }

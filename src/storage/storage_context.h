@@ -75,7 +75,8 @@ class StorageContext {
   size_t waiting_merge_count = 0;  // For either. Merges do not pause while any waits.
   Semaphore prefetch_permits;
   Semaphore repair_permits{runtime, 2};
-  Semaphore long_replay_permits{runtime, 1};
+  // Indexed by the hash of a key.
+  std::array<Semaphore, 4> long_replay_mutexes{{{runtime, 1}, {runtime, 1}, {runtime, 1}, {runtime, 1}}};
   TimeSlicer background_slicer{runtime, 15us};
   absl::flat_hash_set<uint64_t> open_store_ids;
   // The shards that have in-memory layers, by store ID, and the total size of those.

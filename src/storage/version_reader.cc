@@ -7,9 +7,10 @@
 namespace pagestore::storage {
 namespace {
 
-// A read replays this many pieces without yielding, which takes about 30 microseconds.
-constexpr size_t kStepPieceCount = 128;
-// Longer chains are gathered in steps, and replayed one at a time on the thread pool.
+// A read gathers or replays this many pieces without yielding, in about 100 microseconds. The reads
+// of a longer chain take turns, so that each starts from the page that the previous one has cached.
+constexpr size_t kStepPieceCount = 512;
+// Longer chains are replayed on the thread pool.
 constexpr size_t kMaxInlinePieceCount = 2048;
 
 Status check_history(const LayerSet& layers, const PageKey& key, Lsn lsn) {
@@ -20,7 +21,7 @@ Status check_history(const LayerSet& layers, const PageKey& key, Lsn lsn) {
 
 KeyQuery limit_query(KeyQuery query, const StoredLayerEntry& entry, const Chain& chain) {
   query.after_lsn = std::max(chain.after_lsn, entry.covered_lsn);
-  if (chain.max_piece_count < kMaxInlinePieceCount) query.max_piece_count = chain.max_piece_count;
+  if (chain.max_piece_count < kStepPieceCount) query.max_piece_count = chain.max_piece_count;
   return query;
 }
 
@@ -233,7 +234,7 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
       reads.push_back(read_layer(context_, *entry.layer, limit_query(query, entry, chain),
                                  probe.leaf != nullptr ? *probe.leaf : nullptr));
       read_layers.push_back(entry.layer.get());
-      if (chain.max_piece_count < kMaxInlinePieceCount) break;
+      if (chain.max_piece_count < kStepPieceCount) break;
     }
     if (probe_count > 0) context_.metrics.layer_probes.Increment(probe_count);
     if (reads.empty()) break;
@@ -347,7 +348,7 @@ Chain VersionReader::start_chain(const LayerSet& layers, const PageKey& key, Lsn
   const CachedValue* const entry =
       find_cached_base(layers, make_cache_key(key, compute_key_hash(key)), lsn);
   cached = entry != nullptr ? *entry : CachedValue{};
-  Chain chain{.max_piece_count = kMaxInlinePieceCount};
+  Chain chain{.max_piece_count = kStepPieceCount};
   if (cached.value) chain.set_base_value(cached.value, std::min(cached.last_lsn, lsn));
   return chain;
 }
@@ -382,7 +383,8 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
   if (chain.is_partial) [[unlikely]] {
     // Concurrent readers of one page would each replay it, and delay the images that they lack.
     chain = {};
-    permit.emplace(co_await context_.long_replay_permits.acquire());
+    auto& mutexes = context_.long_replay_mutexes;
+    permit.emplace(co_await mutexes[compute_key_hash(key) % mutexes.size()].acquire());
     chain = start_chain(layers, key, lsn, cached);
   }
   if (permit || is_dependent(key))
