@@ -64,3 +64,11 @@ replayed their log, and the run averaged 88 MB/s.
 
 The VM's disk was nearly full before the load ended, so I moved 4 GB of old archive objects to another
 file system and left symbolic links. Nothing else was changed during the run.
+
+## The cost of fetching on demand from S3
+
+In the main job on separate machines, the splitting shard's longest read was 18 to 110 ms before the split and
+230 to 4,800 ms during it, at half of the job's rates. At the full rates, which saturate those machines, reads took up to
+14 s after the cutover. The slow seconds start at the cutover, so I attribute them to the children's fetches; 2,048 hot keys
+cover little of a Zipf distribution. I did not run the former prefetch on the same machines. A prefetch of the newest
+layers that is bounded in bytes, or children that read from the parent's disk cache, should reduce this.
