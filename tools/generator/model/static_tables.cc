@@ -74,7 +74,7 @@ void StaticTables::build_page(uint64_t page_index, ModelPage& page) const {
 void StaticTables::preload_pages() {
   session_.begin_image_record();
   const uint64_t count = std::min(kPagesPerRecord, page_count_ - logged_page_count_);
-  for (uint8_t block_id = 0; block_id < count; ++block_id) {
+  for (uint64_t block_id = 0; block_id < count; ++block_id) {
     build_page(logged_page_count_++, *scratch_page_);
     session_.builder.add_static_image(block_id, *scratch_page_);
   }
