@@ -30,6 +30,7 @@ Task<DatabaseProgress> measure_progress(RpcEndpoint& endpoint, const DatabaseRou
   if (!log) co_return {};
   DatabaseProgress progress{log->commit_position.lsn};
   std::vector<std::pair<ShardId, Future<Result<ShardStatus>>>> calls;
+  calls.reserve(route.shards.size());
   for (const ShardPlacement& shard : route.shards) {
     calls.emplace_back(
         shard.shard_id,

@@ -108,7 +108,9 @@ def test_only_the_hot_shard_splits_as_the_hot_spot_moves(cluster):
     run_hot_spot(cluster, "first", 2)
     run_hot_spot(cluster, "second", 3)
     metrics = cluster.read_metrics(cluster.find_active_controller())
-    operations = {key: count for key, count in metrics.items() if "automatic_operations" in key}
+    operations = {
+        key: count for key, count in metrics.items() if "automatic_operations" in key and count > 0
+    }
     assert operations == {
         'pagestore_controller_automatic_operations_total{kind="split",reason="load"}': 2
     }
