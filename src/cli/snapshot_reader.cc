@@ -65,9 +65,14 @@ SnapshotReader::SnapshotReader(ClientContext& context, Database& database, Lsn l
 Task<> SnapshotReader::renew_lease() {
   while (true) {
     co_await sleep_for(context_.runtime, kLeaseRenewalInterval);
-    std::ignore = co_await context_.client.call_controller(
-        LeaseLsnRequest{database_.get_route().database_id, lsn_, kLeaseSeconds});
+    std::ignore = co_await request_lease();
   }
+}
+
+Task<Status> SnapshotReader::request_lease() {
+  CO_RETURN_IF_ERROR(co_await context_.client.call_controller(
+      LeaseLsnRequest{database_.get_route().database_id, lsn_, kLeaseSeconds}));
+  co_return {};
 }
 
 Task<Result<std::vector<ForkListing>>> SnapshotReader::list_forks(postgres::ForkScope scope) {

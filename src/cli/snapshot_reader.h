@@ -21,6 +21,10 @@ class SnapshotReader {
 
   SnapshotReader(ClientContext& context, Database& database, Lsn lsn);
 
+  // Takes the lease now, which otherwise happens after a few seconds. Returns kLsnTooOld if
+  // retention has passed the LSN.
+  Task<Status> request_lease();
+
   Task<Result<std::vector<ForkListing>>> list_forks(
       postgres::ForkScope scope = postgres::ForkScope::kRelations);
   Task<Result<std::vector<PageData>>> get_pages(std::span<const PageKey> keys);

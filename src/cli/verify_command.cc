@@ -10,6 +10,7 @@ namespace {
 
 using reference::ReferenceReplayer;
 
+constexpr int kMaxLeaseAttemptCount = 10;
 constexpr auto kScope = postgres::ForkScope::kRelationsAndState;
 constexpr size_t kMaxListedDifferences = 100;
 constexpr uint32_t kMaxRelationNumber = std::numeric_limits<uint32_t>::max();
@@ -96,17 +97,16 @@ class VerifyCommand : public DatabaseCommand {
                .last_index = status.commit_position.index,
                .until_lsn = read_lsn,
                .max_page_count = memory_mib_ * kMiB / kPageSize};
+    // Its lease holds retention back until the last pass has ended.
+    std::optional<SnapshotReader> base_reader;
     if (replay_.first_index > 1) {
-      // The retention LSN advances before the log is released, so this one is late enough.
-      CO_ASSIGN_OR_RETURN(const auto route, co_await context.client.call_controller(
-                                                GetRouteRequest{get_database_name()}));
-      replay_.base_lsn = route.retention_lsn;
+      CO_RETURN_IF_ERROR(co_await lease_base_lsn(context, database, base_reader));
     }
     SnapshotReader reader(context, database, read_lsn);
     CO_ASSIGN_OR_RETURN(forks_, co_await reader.list_forks(kScope));
     for (uint64_t first_number = 0; first_number <= kMaxRelationNumber; ++pass_count_) {
       CO_ASSIGN_OR_RETURN(const uint64_t last_number,
-                          co_await run_pass(context, database, reader, first_number));
+                          co_await run_pass(context, database, base_reader, reader, first_number));
       first_number = last_number + 1;
     }
     print_report(context.options);
@@ -117,12 +117,29 @@ class VerifyCommand : public DatabaseCommand {
   }
 
  private:
+  // Sets base_lsn to the retention LSN, which advances before the log is released and so is late
+  // enough. It can advance again until it is leased.
+  Task<Status> lease_base_lsn(ClientContext& context, Database& database,
+                              std::optional<SnapshotReader>& base_reader) {
+    for (int attempt_count = 1;; ++attempt_count) {
+      CO_ASSIGN_OR_RETURN(const auto route, co_await context.client.call_controller(
+                                                GetRouteRequest{get_database_name()}));
+      replay_.base_lsn = route.retention_lsn;
+      Status lease =
+          co_await base_reader.emplace(context, database, replay_.base_lsn).request_lease();
+      // Reads need no controller, so another failure only leaves them unprotected.
+      if (lease || lease.error().code != ErrorCode::kLsnTooOld) co_return {};
+      if (attempt_count == kMaxLeaseAttemptCount) co_return lease;
+    }
+  }
+
   // Verifies as many relation numbers from first_number as fit in memory, and returns the last.
   Task<Result<uint32_t>> run_pass(ClientContext& context, Database& database,
+                                  std::optional<SnapshotReader>& base_reader,
                                   SnapshotReader& reader, uint32_t first_number) {
     ReferenceReplayer replayer({.first_relation_number = first_number});
     if (replay_.base_lsn != Lsn{}) {
-      CO_RETURN_IF_ERROR(co_await load_base_pages(context, database, first_number, replayer));
+      CO_RETURN_IF_ERROR(co_await load_base_pages(*base_reader, first_number, replayer));
     }
     CO_RETURN_IF_ERROR(co_await replay_log(context.runtime, database, replay_, replayer));
     const uint32_t last_number = replayer.limit_page_count(replay_.max_page_count);
@@ -140,9 +157,8 @@ class VerifyCommand : public DatabaseCommand {
   }
 
   // Replaces the released part of the log with the cluster's own pages at base_lsn.
-  Task<Status> load_base_pages(ClientContext& context, Database& database, uint32_t first_number,
+  Task<Status> load_base_pages(SnapshotReader& reader, uint32_t first_number,
                                ReferenceReplayer& replayer) const {
-    SnapshotReader reader(context, database, replay_.base_lsn);
     CO_ASSIGN_OR_RETURN(const auto all_forks, co_await reader.list_forks(kScope));
     std::vector<ForkListing> forks = select_forks(all_forks, first_number, kMaxRelationNumber);
     std::ranges::sort(forks, {}, [](const ForkListing& fork) {

@@ -1,6 +1,7 @@
 """Inputs and refusals of database create, export and verify, and the comparer's sensitivity."""
 
 import shutil
+import time
 
 import pytest
 
@@ -174,6 +175,26 @@ def test_verify_starts_from_stored_pages_once_the_log_is_released(start_server, 
     assert report["base_lsn"] == format_lsn(base_lsn) and report["pass_count"] > 1
     assert report["record_counts"]["Heap/DELETE"] == 4995
     assert b"has been released" in database.run_command("verify", f"--lsn={format_lsn(lsn)}")
+
+
+def test_verify_leases_the_lsn_of_its_stored_pages(start_server, start_cluster):
+    server = start_server()
+    cluster = start_cluster(
+        "--workers=2", "--memory-mib=1024", "--controller-options=collection-interval=0.2"
+    )
+    database = OracleDatabase(cluster, "released", Recording.start(server))
+    database.create(1, 7, keeps_history=False)
+    database.append(server.mark_lsn())
+    database.wait_for_retention()
+    base_lsn = database.get_commit_lsn()
+    wait_until(lambda: database.verify(base_lsn)["base_lsn"] != "0/0", "the log is released")
+
+    start_time = time.monotonic()
+    database.verify(base_lsn)
+    server.run_sql("CREATE TABLE items AS SELECT 1")
+    database.append(server.mark_lsn())
+    database.wait_for_retention()
+    assert time.monotonic() - start_time > 19  # The lease lasts for 20 s.
 
 
 def test_dropped_vm_clears_fail_both_comparisons(start_server, start_cluster):
