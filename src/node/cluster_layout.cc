@@ -88,6 +88,7 @@ std::vector<std::string> make_etcd_command_line(const ClusterLayout& layout,
   // A single member waits for one election timeout before its first write.
   const int heartbeat_ms = members.size() == 1 ? 10 : 50;
   const std::string client_url = (layout.uses_tls ? "https://" : "http://") + node.get_address();
+  // At the level warn, the gateway logs a line for every request over TLS.
   std::vector<std::string> arguments{"etcd",
                                      "--name=" + node.name,
                                      "--data-dir=" + layout.get_data_directory(node),
@@ -104,7 +105,7 @@ std::vector<std::string> make_etcd_command_line(const ClusterLayout& layout,
                                      "--auto-compaction-retention=5m",
                                      fmt::format("--quota-backend-bytes={}", 8 * kGiB),
                                      "--logger=zap",
-                                     "--log-level=warn"};
+                                     "--log-level=error"};
   if (layout.uses_tls) {
     arguments.insert(
         arguments.end(),
