@@ -36,6 +36,13 @@ Task<Status> upload_object(ReplicaPtr replica, uint64_t first_index, uint64_t la
                                                       std::move(payloads));
 }
 
+Task<Status> upload_and_notify(ReplicaPtr replica, uint64_t first_index, uint64_t last_index,
+                               Signal& completion_signal) {
+  Status status = co_await upload_object(std::move(replica), first_index, last_index);
+  completion_signal.notify_all();
+  co_return status;
+}
+
 // A second archiver would read and upload the same entries again, and slow the first one further.
 Task<> wait_for_leader_archive(const Replica& replica, uint64_t index) {
   LogEnvironment& environment = replica.get_environment();
@@ -60,11 +67,6 @@ Task<Status> archive_entries(ReplicaPtr replica, size_t max_remaining_bytes) {
   const Semaphore::Permit permit = co_await replica->get_archive_mutex().acquire();
   const uint64_t first_commit_index = replica->get_commit_index();
   Signal completion_signal(environment.runtime);
-  const auto upload = [&](uint64_t first_index, uint64_t last_index) -> Task<Status> {
-    Status result = co_await upload_object(replica, first_index, last_index);
-    completion_signal.notify_all();
-    co_return result;
-  };
   TaskGroup tasks;
   std::deque<Upload> uploads;
   Status status;
@@ -83,8 +85,9 @@ Task<Status> archive_entries(ReplicaPtr replica, size_t max_remaining_bytes) {
         const uint64_t last_index = replica->find_batch_end(
             index + 1, std::min(commit_index, environment.archive.get_directory_end(index + 1)),
             object_bytes);
-        uploads.push_back(
-            {last_index, start_task(environment.runtime, tasks, upload(index + 1, last_index))});
+        uploads.push_back({last_index, start_task(environment.runtime, tasks,
+                                                  upload_and_notify(replica, index + 1, last_index,
+                                                                    completion_signal))});
         continue;
       }
     }

@@ -229,8 +229,10 @@ TEST_P(DirectoryStoreTest, LinkedFileSharesItsBlocksAndOutlivesBothNames) {
   std::filesystem::remove(path);
   const std::shared_ptr<File> file = run(store_->open_object("a/object", false)).value();
   ASSERT_TRUE(run(store_->remove("a/object")));
-  const auto read_file = [&]() -> Task<Result<Buffer>> { co_return co_await file->read(0, kMiB); };
-  EXPECT_TRUE(run(read_file()).value() == content);
+  const auto read_file = [](File& source) -> Task<Result<Buffer>> {
+    co_return co_await source.read(0, kMiB);
+  };
+  EXPECT_TRUE(run(read_file(*file)).value() == content);
   EXPECT_EQ(run(store_->open_object("a/object", false)).error().code, ErrorCode::kNotFound);
 }
 
