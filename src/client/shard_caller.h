@@ -24,7 +24,8 @@ class ShardCaller {
   template <typename Request, typename Response = typename Request::Response>
   Task<Result<Response>> call(const Request& request) {
     Race<Response> race{.signal = Signal(runtime_)};
-    Duration delay = kHedgeDelay;
+    Duration delay =
+        std::is_same_v<Request, GetFsmUpdatesRequest> ? kFsmUpdateHedgeDelay : kHedgeDelay;
     count_call();
     while (true) {
       if (const Address* address = find_next_replica(request.target.shard_id, race.addresses)) {
@@ -55,6 +56,8 @@ class ShardCaller {
 
  private:
   static constexpr Duration kHedgeDelay = 10ms;
+  // A secondary's FSM index is nearly empty, so it would replay each of the request's heap pages.
+  static constexpr Duration kFsmUpdateHedgeDelay = 1s;
 
   using AddressSet = absl::InlinedVector<Address, 2>;
 

@@ -11,7 +11,7 @@ namespace {
 // These bound the work between two polls of the event loop.
 constexpr size_t kPiecesPerStep = 256;
 constexpr size_t kKeysPerStep = 256;
-// A background read has one request in flight, and pauses after those that were expensive.
+// The smallest request of a read that has one in flight, and a background read's pause after it.
 constexpr size_t kMinPacedKeyCount = 8;
 constexpr Duration kPausePerReplay = 500us;
 
@@ -86,6 +86,8 @@ Task<Result<std::vector<SlotUpdate>>> fetch_updates_paced(FsmReplayContext conte
     step_key_count =
         std::clamp(replay_count < kMinPacedKeyCount / 2 ? 2 * step_key_count : step_key_count / 4,
                    kMinPacedKeyCount, kKeysPerStep);
+    // With pauses, retention could not keep up with the log after a split.
+    if (context.priority == ReadPriority::kRetention) continue;
     co_await sleep_for(context.scheduler, replay_count * kPausePerReplay);
   }
   co_return updates;
@@ -108,7 +110,7 @@ Task<Status> add_earlier_updates(Database& database, RelationId relation, Lsn af
 Task<Status> apply_updates(FsmReplayContext context, std::span<const PageKey> keys, Lsn after_lsn,
                            Lsn lsn, Value& value) {
   const auto fetch_updates =
-      context.priority == ReadPriority::kBackground ? fetch_updates_paced : fetch_updates_at_once;
+      context.priority == ReadPriority::kForeground ? fetch_updates_at_once : fetch_updates_paced;
   CO_ASSIGN_OR_RETURN(std::vector<SlotUpdate> updates,
                       co_await fetch_updates(context, keys, after_lsn, lsn));
   // A page that a base backup copied in mid-write remembers overwritten values in its inner nodes.

@@ -1,5 +1,7 @@
 #include "storage/fsm_tracker.h"
 
+#include "base/metrics.h"
+
 namespace pagestore::storage {
 namespace {
 
@@ -8,9 +10,13 @@ constexpr size_t kJobBytes = 256 * kKiB;
 constexpr Duration kMaxQueueDuration = 500ms;
 // A small batch can keep a larger receive buffer alive.
 constexpr size_t kMinChangeBytes = 2 * kKiB;
-// If the thread pool falls this far behind, the index starts again without any page.
-constexpr size_t kMaxQueuedBytes = 32 * kMiB;
+// If the thread pool falls this far behind, and by half the index's capacity, the index is emptied.
+constexpr size_t kMinQueueLimitBytes = 32 * kMiB;
 constexpr int kMaxWaitCount = 16;
+
+Counter& overflow_counter =
+    get_counter("storage_fsm_index_overflows_total",
+                "Overflows of the queue of the FSM index, each of which empties it.");
 
 }  // namespace
 
@@ -27,13 +33,14 @@ void FsmTracker::check_position(uint64_t store_id, const LogPosition& position) 
 }
 
 void FsmTracker::add_batch(uint64_t store_id, const LogPosition& from, const LogPosition& to,
-                           const Buffer& pieces) {
+                           const Buffer& pieces, Lsn retention_lsn) {
   check_position(store_id, from);
   if (pieces.empty() && !positions_.contains(store_id)) return;
   positions_[store_id] = to;
   if (pieces.empty()) return;
   applied_lsns_.try_emplace(store_id, from.lsn);
-  add_change({.store_id = store_id, .pieces = pieces}, pieces.size());
+  add_change({.store_id = store_id, .pieces = pieces, .retention_lsn = retention_lsn},
+             pieces.size());
 }
 
 void FsmTracker::add_page(uint64_t store_id, const LogPosition& position, const PageKey& key,
@@ -51,10 +58,11 @@ void FsmTracker::remove_store(uint64_t store_id) {
 }
 
 void FsmTracker::add_change(Change change, size_t byte_count) {
-  if (queued_bytes_ > kMaxQueuedBytes) {
+  if (queued_bytes_ > std::max(kMinQueueLimitBytes, capacity_bytes_ / 2)) {
     changes_.clear();
     queued_bytes_ = 0;
     must_clear_index_ = true;
+    overflow_counter.Increment();
   }
   if (changes_.empty()) job_timer_.start(kMaxQueueDuration, [this] { start_job(); });
   changes_.push_back(std::move(change));
@@ -76,7 +84,7 @@ Task<> FsmTracker::run_job() {
     if (must_clear) *index = FsmUpdateIndex(capacity_bytes);
     for (const Change& change : changes) {
       if (!change.pieces.empty()) {
-        index->add_pieces(change.store_id, change.pieces);
+        index->add_pieces(change.store_id, change.pieces, change.retention_lsn);
       } else if (change.value) {
         index->add_page(change.store_id, change.key, *change.value);
       } else {

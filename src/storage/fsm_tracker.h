@@ -16,7 +16,7 @@ class FsmTracker {
 
   // Call for every batch of a store, also an empty one. After a gap, the store's pages are removed.
   void add_batch(uint64_t store_id, const LogPosition& from, const LogPosition& to,
-                 const Buffer& pieces);
+                 const Buffer& pieces, Lsn retention_lsn);
   // value is the state of key at the store's position.
   void add_page(uint64_t store_id, const LogPosition& position, const PageKey& key, ValuePtr value);
   void remove_store(uint64_t store_id);
@@ -29,6 +29,7 @@ class FsmTracker {
   struct Change {
     uint64_t store_id = 0;
     Buffer pieces;
+    Lsn retention_lsn;
     PageKey key;
     ValuePtr value;
   };

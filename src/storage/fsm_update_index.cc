@@ -18,6 +18,21 @@ size_t FsmUpdateIndex::TrackedPage::get_history_bytes() const {
   return (std::max<size_t>(updates.capacity(), 1) - 1) * sizeof(PackedUpdate);
 }
 
+void FsmUpdateIndex::TrackedPage::add_update(PackedUpdate update, Lsn retention_lsn) {
+  if (updates.size() == updates.capacity()) {
+    const auto first_kept = std::ranges::partition_point(
+        updates, [&](const PackedUpdate& other) { return other.lsn <= retention_lsn.value; });
+    if (first_kept != updates.begin()) start_lsn = Lsn{first_kept[-1].lsn};
+    // The spare capacity keeps the cost of an update constant.
+    const auto kept_count = static_cast<size_t>(updates.end() - first_kept);
+    std::vector<PackedUpdate> kept;
+    kept.reserve(kept_count + kept_count / 2 + 1);
+    kept.assign(first_kept, updates.end());
+    updates = std::move(kept);
+  }
+  updates.push_back(update);
+}
+
 void FsmUpdateIndex::add_sizes(const TrackedPage& page) {
   page_bytes_ += page.get_fixed_bytes();
   history_bytes_ += page.get_history_bytes();
@@ -47,7 +62,7 @@ void FsmUpdateIndex::visit_relations(Visitor visit) {
   absl::erase_if(stores_, [](const auto& entry) { return entry.second.empty(); });
 }
 
-void FsmUpdateIndex::add_pieces(uint64_t store_id, ByteSpan pieces) {
+void FsmUpdateIndex::add_pieces(uint64_t store_id, ByteSpan pieces, Lsn retention_lsn) {
   StorePages& store = stores_[store_id];
   Piece piece;
   for (PieceReader reader(pieces); !reader.is_at_end();) {
@@ -56,13 +71,13 @@ void FsmUpdateIndex::add_pieces(uint64_t store_id, ByteSpan pieces) {
     if (is_barrier(piece.kind)) {
       apply_barrier(store, piece);
     } else if (piece.key.fork == Fork::kMain && !piece.key.is_size_key()) {
-      apply_page_piece(store, piece);
+      apply_page_piece(store, piece, retention_lsn);
     }
   }
   if (store.empty()) stores_.erase(store_id);
 }
 
-void FsmUpdateIndex::apply_page_piece(StorePages& store, const Piece& piece) {
+void FsmUpdateIndex::apply_page_piece(StorePages& store, const Piece& piece, Lsn retention_lsn) {
   const bool adds_page = is_base(piece.kind);
   const auto relation =
       adds_page ? store.try_emplace(piece.key.relation).first : store.find(piece.key.relation);
@@ -74,7 +89,7 @@ void FsmUpdateIndex::apply_page_piece(StorePages& store, const Piece& piece) {
   TrackedPage& page = entry->second;
   if (page.outline.is_empty()) page.start_lsn = piece.lsn - 1;
   subtract_sizes(page);
-  if (redo_piece(piece, page)) {
+  if (redo_piece(piece, page, retention_lsn)) {
     page.change_number = ++change_count_;
     return add_sizes(page);
   }
@@ -82,7 +97,7 @@ void FsmUpdateIndex::apply_page_piece(StorePages& store, const Piece& piece) {
   if (pages.empty()) store.erase(relation);
 }
 
-bool FsmUpdateIndex::redo_piece(const Piece& piece, TrackedPage& page) {
+bool FsmUpdateIndex::redo_piece(const Piece& piece, TrackedPage& page, Lsn retention_lsn) {
   const auto previous_digest = std::exchange(
       page.digest, piece.digests ? std::optional(piece.digests->after) : std::nullopt);
   if (piece.kind == PieceKind::kImportedPage && piece.payload.size() == kPageSize) {
@@ -99,7 +114,9 @@ bool FsmUpdateIndex::redo_piece(const Piece& piece, TrackedPage& page) {
   const auto change = postgres::decode_block_change(piece.payload, piece.key, piece.lsn);
   if (!change || !postgres::HeapOutline::can_start_with(*change)) return false;
   const auto result = page.outline.redo(*change, is_base, scratch_page_);
-  if (result && result->fsm_value) page.updates.push_back({piece.lsn.value, *result->fsm_value});
+  if (result && result->fsm_value) {
+    page.add_update({piece.lsn.value, *result->fsm_value}, retention_lsn);
+  }
   return result.has_value();
 }
 

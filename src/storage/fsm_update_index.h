@@ -21,8 +21,9 @@ class FsmUpdateIndex {
 
   explicit FsmUpdateIndex(size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
-  // pieces is a valid sequence for PieceReader.
-  void add_pieces(uint64_t store_id, ByteSpan pieces);
+  // pieces is a valid sequence for PieceReader. New updates reuse the memory of a page's updates at
+  // or below retention_lsn, which the store's FSM images already include.
+  void add_pieces(uint64_t store_id, ByteSpan pieces, Lsn retention_lsn);
   // value is the state of key after the last of the store's pieces so far.
   void add_page(uint64_t store_id, const PageKey& key, const Value& value);
   void remove_store(uint64_t store_id);
@@ -49,13 +50,14 @@ class FsmUpdateIndex {
     [[nodiscard]] size_t get_fixed_bytes() const;
     // Returns the bytes of the updates before the last, which can be dropped without the page.
     [[nodiscard]] size_t get_history_bytes() const;
+    void add_update(PackedUpdate update, Lsn retention_lsn);
   };
   using RelationPages = absl::flat_hash_map<BlockNumber, TrackedPage>;
   using StorePages = absl::flat_hash_map<RelationId, RelationPages>;
 
-  void apply_page_piece(StorePages& store, const Piece& piece);
+  void apply_page_piece(StorePages& store, const Piece& piece, Lsn retention_lsn);
   // Returns false if the page can no longer be tracked.
-  bool redo_piece(const Piece& piece, TrackedPage& page);
+  bool redo_piece(const Piece& piece, TrackedPage& page, Lsn retention_lsn);
   void apply_barrier(StorePages& store, const Piece& barrier);
   void add_sizes(const TrackedPage& page);
   void subtract_sizes(const TrackedPage& page);

@@ -30,6 +30,7 @@ class IndexComparison {
     Piece piece;
     for (PieceReader reader(pieces); !reader.is_at_end();) {
       CHECK(reader.read(piece));
+      end_lsn = piece.lsn;
       if (piece.key.fork != Fork::kMain || piece.kind > PieceKind::kBlockBase) continue;
       CHECK(apply_pieces({&piece, 1}, values[piece.key]));
       const std::optional<FsmUpdate>& update = values[piece.key].fsm_update;
@@ -40,17 +41,19 @@ class IndexComparison {
 
   void add_batches(size_t batch_count) {
     for (; batch_count > 0; --batch_count) {
-      index.add_pieces(kStoreId, replay_next_batch());
+      index.add_pieces(kStoreId, replay_next_batch(), retention_lsn);
       index.limit_size();
     }
   }
 
-  // Looks up every update, and the interval before it. Returns the count of each outcome.
-  std::map<Coverage, size_t> check_lookups() {
+  // Looks up every update above after_lsn, and the interval before it. Returns the count of each
+  // outcome.
+  std::map<Coverage, size_t> check_lookups(Lsn after_lsn = {}) {
     std::map<Coverage, size_t> counts;
     for (const auto& [key, updates] : updates_) {
-      Lsn previous_lsn = updates.front().lsn - 1;
+      Lsn previous_lsn = std::max(updates.front().lsn - 1, after_lsn);
       for (const FsmUpdate& expected : updates) {
+        if (expected.lsn <= after_lsn) continue;
         const auto lookup = index.find_update(kStoreId, key, previous_lsn, expected.lsn);
         ++counts[lookup.coverage];
         if (lookup.coverage == Coverage::kCovered) {
@@ -65,6 +68,8 @@ class IndexComparison {
   }
 
   FsmUpdateIndex index;
+  Lsn retention_lsn;
+  Lsn end_lsn;
   std::map<PageKey, Value> values;
 
  private:
@@ -89,6 +94,21 @@ TEST(FsmUpdateIndexTest, EvictionLeavesOnlyRightAnswers) {
   comparison.add_batches(300);
   EXPECT_LE(comparison.index.get_byte_count(), 24 * kKiB);
   EXPECT_EQ(comparison.check_lookups().size(), 3);
+}
+
+TEST(FsmUpdateIndexTest, RetentionBoundsTheHistoryAndKeepsItsWindow) {
+  IndexComparison comparison(64 * kMiB);
+  IndexComparison unbounded(64 * kMiB);
+  for (int round = 0; round < 60; ++round) {
+    comparison.retention_lsn = comparison.end_lsn;
+    comparison.add_batches(20);
+    unbounded.add_batches(20);
+  }
+  auto counts = comparison.check_lookups(comparison.retention_lsn);
+  EXPECT_GT(counts[Coverage::kCovered], 100);
+  EXPECT_EQ(counts.size(), 1);
+  EXPECT_GT(comparison.check_lookups()[Coverage::kHistoryMissing], 0);
+  EXPECT_LT(comparison.index.get_byte_count(), unbounded.index.get_byte_count() / 2);
 }
 
 TEST(FsmUpdateIndexTest, AddedPagesAreTrackedFromTheirLastUpdate) {

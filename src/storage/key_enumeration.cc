@@ -36,11 +36,27 @@ Task<> add_memory_forks(Scheduler& scheduler, const MemoryLayer& layer, Lsn lsn,
   }
 }
 
+// Returns the last piece in (after_lsn, lsn] of each selected key, without its payload.
+Result<std::vector<Piece>> find_last_pieces(const Buffer& blocks, KeySelection selection,
+                                            Lsn after_lsn, Lsn lsn) {
+  ASSIGN_OR_RETURN(const Buffer content, decompress_blocks(blocks));
+  std::vector<Piece> pieces;
+  DataBlockReader reader(content);
+  for (KeyedPiece item; reader.read(item);) {
+    const Piece& piece = item.piece;
+    if (piece.lsn <= after_lsn || piece.lsn > lsn || !selection.contains(item.key)) continue;
+    if (!pieces.empty() && pieces.back().key == piece.key) pieces.pop_back();
+    pieces.push_back({piece.kind, piece.key, piece.lsn});
+  }
+  if (reader.has_failed()) return make_malformed_block_error();
+  return pieces;
+}
+
 }  // namespace
 
 PieceScanner::PieceScanner(StorageContext& context, const LayerSet& layers, KeySelection selection,
                            Lsn after_lsn, Lsn lsn)
-    : selection_(selection), after_lsn_(after_lsn), lsn_(lsn) {
+    : scheduler_(context.runtime), selection_(selection), after_lsn_(after_lsn), lsn_(lsn) {
   for (const StoredLayerEntry& entry : layers.layers) {
     const LayerInfo& info = entry.layer->info;
     if (info.max_lsn > after_lsn && info.min_lsn <= lsn) {
@@ -52,17 +68,15 @@ PieceScanner::PieceScanner(StorageContext& context, const LayerSet& layers, KeyS
 Task<Result<std::vector<Piece>>> PieceScanner::read_next_pieces() {
   std::vector<Piece> pieces;
   while (pieces.empty() && !scanners_.empty()) {
-    CO_ASSIGN_OR_RETURN(const Buffer blocks, co_await scanners_.back().read_next_blocks());
-    if (blocks.empty()) scanners_.pop_back();
-    CO_ASSIGN_OR_RETURN(const Buffer content, decompress_blocks(blocks));
-    DataBlockReader reader(content);
-    for (KeyedPiece item; reader.read(item);) {
-      const Piece& piece = item.piece;
-      if (piece.lsn <= after_lsn_ || piece.lsn > lsn_ || !selection_.contains(item.key)) continue;
-      if (!pieces.empty() && pieces.back().key == piece.key) pieces.pop_back();
-      pieces.push_back({piece.kind, piece.key, piece.lsn});
+    CO_ASSIGN_OR_RETURN(Buffer blocks, co_await scanners_.back().read_next_blocks());
+    if (blocks.empty()) {
+      scanners_.pop_back();
+      continue;
     }
-    if (reader.has_failed()) co_return make_malformed_block_error();
+    // One read holds tens of thousands of FSM candidates.
+    CO_ASSIGN_OR_RETURN(pieces, co_await run_offloaded(
+                                    scheduler_, std::bind_front(find_last_pieces, std::move(blocks),
+                                                                selection_, after_lsn_, lsn_)));
   }
   co_return pieces;
 }

@@ -16,6 +16,7 @@ class PieceScanner {
   Task<Result<std::vector<Piece>>> read_next_pieces();
 
  private:
+  Scheduler& scheduler_;
   KeySelection selection_;
   Lsn after_lsn_;
   Lsn lsn_;

@@ -113,7 +113,8 @@ Status LayeredStore::ingest(const LogPosition& to, const Buffer& pieces) {
   }
   RETURN_IF_ERROR(parse_pieces(pieces));
   if (!pieces.empty()) insert_parsed_pieces(state_.get_active_layer());
-  state_.context.fsm_tracker.add_batch(state_.get_store_id(), position, to, pieces);
+  state_.context.fsm_tracker.add_batch(state_.get_store_id(), position, to, pieces,
+                                       state_.retention_lsn);
   state_.position = to;
   if (!pieces.empty()) {
     ingested_bytes_ += pieces.size();

@@ -13,6 +13,7 @@ namespace pagestore::storage {
 namespace {
 
 constexpr size_t kConcurrentImageCount = 8;
+constexpr size_t kMaxPendingKeyCount = 1024;
 constexpr size_t kMaxVisitedKeyCount = 65536;
 
 bool is_empty(const Value& value) {
@@ -99,14 +100,18 @@ class Preparation {
   Task<Status> image_dependent_keys(Lsn after_lsn) {
     PieceScanner scanner(state_.context, *state_.get_layers(),
                          {state_.identity.range, KeyClass::kFsmPage}, after_lsn, target_lsn_);
+    // One step of the scan finds few keys, and finds them again in each layer.
+    absl::btree_set<PageKey> keys;
     while (true) {
       CO_ASSIGN_OR_RETURN(const std::vector<Piece> pieces, co_await scanner.read_next_pieces());
-      if (pieces.empty()) co_return {};
-      std::vector<PageKey> keys;
       for (const Piece& piece : pieces) {
-        if (is_dependent(piece.key) && piece.kind != PieceKind::kImage) keys.push_back(piece.key);
+        if (is_dependent(piece.key) && piece.kind != PieceKind::kImage) keys.insert(piece.key);
       }
-      CO_RETURN_IF_ERROR(co_await image_keys(keys));
+      if (!pieces.empty() && keys.size() < kMaxPendingKeyCount) continue;
+      const std::vector<PageKey> pending_keys(keys.begin(), keys.end());
+      CO_RETURN_IF_ERROR(co_await image_keys(pending_keys));
+      if (pieces.empty()) co_return {};
+      keys.clear();
     }
   }
 
@@ -180,7 +185,8 @@ class Preparation {
                           !layers->is_materialized(*chain.barrier, target_lsn_);
     if (!inherits && !(is_dependent(key) && has_pieces)) co_return {};
 
-    Result<ValuePtr> value = co_await state_.reader.read_value(*layers, key, target_lsn_, true);
+    Result<ValuePtr> value = co_await state_.reader.read_value(*layers, key, target_lsn_, true,
+                                                               ReadPriority::kRetention);
     CO_RETURN_IF_ERROR(check_role());
     if (!value) {
       const ErrorCode code = value.error().code;

@@ -15,8 +15,12 @@
 
 namespace pagestore {
 
-// A background read paces its reads of other keys.
-enum class ReadPriority : uint8_t { kForeground, kBackground };
+// How a read requests the other keys that it needs.
+enum class ReadPriority : uint8_t {
+  kForeground,  // All at once.
+  kRetention,   // One request at a time.
+  kBackground,  // One request at a time, with a pause after an expensive one.
+};
 
 // What a ShardStore needs from the shard that owns it.
 class ShardStoreHost {
