@@ -16,7 +16,7 @@ namespace {
 Counter& findings_counter =
     get_counter("audit_findings_total", "Keys that an audit has reported to this server.");
 
-constexpr size_t kMaxHotKeyCount = 2048;
+constexpr size_t kMaxHotKeyCount = 3072;
 constexpr Duration kMaxOpeningWait = 1s;
 
 class DefaultShardWorker : public ShardWorker {

@@ -110,19 +110,6 @@ class Cache {
     return end_index < buckets_.size();
   }
 
-  // Calls visit(key) for the owner's main queue and then its small one, newest first, until it
-  // returns false.
-  template <typename Visitor>
-  void visit_keys(uint64_t owner_id, Visitor visit) const {
-    const auto entry = partitions_by_owner_.find(owner_id);
-    if (entry == partitions_by_owner_.end()) return;
-    for (const Queue* queue : {&entry->second->main_queue, &entry->second->small_queue}) {
-      for (const Node& node : *queue) {
-        if (!visit(node.key)) return;
-      }
-    }
-  }
-
   [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
 
  private:

@@ -128,6 +128,7 @@ Status LayeredStore::ingest(const LogPosition& to, const Buffer& pieces) {
 
 Task<Result<ValuePtr>> LayeredStore::read_value(PageKey key, Lsn lsn) {
   sample_load(key, kReadWeight);
+  state_.reader.record_read(key);
   return state_.read_value(key, lsn);
 }
 

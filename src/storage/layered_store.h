@@ -46,7 +46,7 @@ class LayeredStore final : public ShardStore {
   Task<Result<ManifestPointer>> flush() override { return maintenance_.flush(); }
   Task<Status> prefetch_layers() override;
   [[nodiscard]] std::vector<PageKey> get_hot_keys(HashRange range, size_t max_count) override {
-    return state_.reader.get_cached_keys(range, max_count);
+    return state_.reader.list_read_keys(range, max_count);
   }
   [[nodiscard]] uint64_t get_stored_bytes() const override { return state_.get_stored_bytes(); }
   [[nodiscard]] bool is_quiescent() const override;

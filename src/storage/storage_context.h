@@ -6,6 +6,7 @@
 #include "storage/cache.h"
 #include "storage/disk_cache.h"
 #include "storage/fsm_tracker.h"
+#include "storage/recent_reads.h"
 #include "storage/value.h"
 
 namespace pagestore::storage {
@@ -74,6 +75,7 @@ class StorageContext {
   Semaphore large_merge_permits;
   size_t waiting_merge_count = 0;  // For either. Merges do not pause while any waits.
   Semaphore prefetch_permits;
+  RecentReads recent_reads;
   Semaphore repair_permits{runtime, 2};
   // Indexed by the hash of a key.
   std::array<Semaphore, 4> long_replay_mutexes{

@@ -169,20 +169,10 @@ void VersionReader::cache_value(const PageKey& key, CachedValue entry) {
   }
 }
 
-std::vector<PageKey> VersionReader::get_cached_keys(HashRange range, size_t max_count) const {
-  std::vector<PageKey> keys;
-  size_t visited_count = 0;
-  context_.page_cache.visit_keys(
-      static_cast<uint64_t>(database_id_), [&](const PageCacheKey& entry) {
-        // Other shards' entries count too, because each visit is a cache miss on the event loop.
-        if (++visited_count > max_count) return false;
-        if (entry.store_id == store_id_ && entry.blocks.byte_count == 0 &&
-            range.contains(compute_stripe_hash(entry.key, stripe_size_pages_))) {
-          keys.push_back(entry.key);
-        }
-        return true;
-      });
-  return keys;
+std::vector<PageKey> VersionReader::list_read_keys(HashRange range, size_t max_count) const {
+  return context_.recent_reads.list_keys(store_id_, max_count, [&](const PageKey& key) {
+    return range.contains(compute_stripe_hash(key, stripe_size_pages_));
+  });
 }
 
 KeyQuery VersionReader::make_query(const PageKey& key, Lsn lsn) const {

@@ -37,7 +37,8 @@ class VersionReader {
   void erase_cached_value(const PageKey& key) {
     context_.page_cache.erase(make_cache_key(key, compute_key_hash(key)));
   }
-  [[nodiscard]] std::vector<PageKey> get_cached_keys(HashRange range, size_t max_count) const;
+  void record_read(const PageKey& key) { context_.recent_reads.add_read(store_id_, key); }
+  [[nodiscard]] std::vector<PageKey> list_read_keys(HashRange range, size_t max_count) const;
 
   // Called when a read replays at least dependent_image_piece_count pieces of a dependent key.
   absl::AnyInvocable<void(const PageKey&)> on_long_dependent_chain;
