@@ -66,7 +66,8 @@ on it, and the recovery runs.
 | 1,200 seeds | 254 | 2 | The checker assumed that the retention LSN never falls, so that a granted lease condemns earlier refusals. A backup can be one step behind. A lease after a recovery now covers only later reads |
 | 450 seeds, from 700 | 95 | 0 | |
 | 1,400 further runs, on later commits | 282 | 0 | |
-| Seeds 313 and 725 of a later commit | | 2 | An undrain was acknowledged, and etcd was lost before the next backup of the cluster. The recovery drained the server again, so a log with a lost disk had no target for its third replica. A change to a server is now acknowledged after the backup |
+| 1,000 seeds on a later commit | 214 | 2 | An undrain was acknowledged, and etcd was lost before the next backup of the cluster. The recovery drained the server again, so a log with a lost disk had no target for its third replica. A change to a server is now acknowledged after the backup |
+| 3,000 seeds after that fix | 610 | 0 | |
 
 With the check of the history disabled (`defect.metadata.accept_any_history`), the second seed fails on
 an overwritten object.
