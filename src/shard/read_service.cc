@@ -138,10 +138,9 @@ Task<T> run_in_slot(ReadScheduler::Slot slot, Task<T> task) {
 }
 
 template <typename Request, typename Item = typename Request::Item>
-Task<Result<std::vector<KeyResult<Item>>>> read_many_keys(Runtime& runtime,
-                                                          ReadScheduler& scheduler,
-                                                          const ReadSource& source,
-                                                          const Request& request) {
+Task<Result<std::vector<KeyResult<Item>>>> read_each_key(Runtime& runtime, ReadScheduler& scheduler,
+                                                         const ReadSource& source,
+                                                         const Request& request) {
   const std::span<const PageKey> keys = request.keys;
   const ReadScheduler::FlowId flow_id{request.target.database_id, keys.size() > kMaxPointKeyCount};
   // The caller has given up by then, and its retries would pile up behind this request.
@@ -176,6 +175,31 @@ Task<Result<std::vector<KeyResult<Item>>>> read_many_keys(Runtime& runtime,
         runtime, tasks, run_in_slot(std::move(slot), read_key(source, request, keys[index]))));
   }
   co_return results;
+}
+
+// Searches the FSM index for all keys at once, and schedules only the rest as reads.
+Task<Result<std::vector<KeyResult<FsmUpdateReply>>>> read_many_keys(
+    Runtime& runtime, ReadScheduler& scheduler, const ReadSource& source,
+    const GetFsmUpdatesRequest& request) {
+  const auto replies =
+      co_await source.store->find_indexed_fsm_updates(request.keys, request.after_lsn, source.lsn);
+  GetFsmUpdatesRequest rest{request.target, {}, request.after_lsn};
+  for (size_t index = 0; index < replies.size(); ++index) {
+    if (!replies[index]) rest.keys.push_back(request.keys[index]);
+  }
+  CO_ASSIGN_OR_RETURN(auto replayed, co_await read_each_key(runtime, scheduler, source, rest));
+  std::vector<KeyResult<FsmUpdateReply>> results;
+  results.reserve(replies.size());
+  for (auto next = replayed.begin(); const std::optional<FsmUpdateReply>& reply : replies) {
+    results.push_back(reply ? make_key_result<FsmUpdateReply>(*reply) : std::move(*next++));
+  }
+  co_return results;
+}
+
+template <typename Request>
+auto read_many_keys(Runtime& runtime, ReadScheduler& scheduler, const ReadSource& source,
+                    const Request& request) {
+  return read_each_key(runtime, scheduler, source, request);
 }
 
 static_assert(ReadScheduler::kPrefetchDistance == ShardStore::kPrefetchDistance);

@@ -13,6 +13,8 @@ constexpr size_t kMinChangeBytes = 2 * kKiB;
 // If the thread pool falls this far behind, and by half the index's capacity, the index is emptied.
 constexpr size_t kMinQueueLimitBytes = 32 * kMiB;
 constexpr int kMaxWaitCount = 16;
+constexpr size_t kKeysPerSearchStep = 32;
+constexpr Duration kSearchSliceDuration = 15us;
 
 Counter& overflow_counter =
     get_counter("storage_fsm_index_overflows_total",
@@ -24,6 +26,7 @@ FsmTracker::FsmTracker(Scheduler& scheduler, size_t capacity_bytes)
     : scheduler_(scheduler),
       capacity_bytes_(capacity_bytes),
       index_(std::make_shared<FsmUpdateIndex>(capacity_bytes)),
+      search_slicer_(scheduler, kSearchSliceDuration),
       job_ended_(scheduler),
       job_timer_(scheduler) {}
 
@@ -58,7 +61,8 @@ void FsmTracker::remove_store(uint64_t store_id) {
 }
 
 void FsmTracker::add_change(Change change, size_t byte_count) {
-  if (queued_bytes_ > std::max(kMinQueueLimitBytes, capacity_bytes_ / 2)) {
+  const size_t max_queued_bytes = std::max(kMinQueueLimitBytes, capacity_bytes_ / 2);
+  if (queued_bytes_ > max_queued_bytes) {
     changes_.clear();
     queued_bytes_ = 0;
     must_clear_index_ = true;
@@ -67,7 +71,9 @@ void FsmTracker::add_change(Change change, size_t byte_count) {
   if (changes_.empty()) job_timer_.start(kMaxQueueDuration, [this] { start_job(); });
   changes_.push_back(std::move(change));
   queued_bytes_ += std::max(byte_count, kMinChangeBytes);
-  if (queued_bytes_ >= kJobBytes) start_job();
+  // A job would make the running searches wait again.
+  const bool has_search = search_token_.use_count() > 1;
+  if (queued_bytes_ >= (has_search ? max_queued_bytes / 4 : kJobBytes)) start_job();
 }
 
 void FsmTracker::start_job() {
@@ -99,22 +105,38 @@ Task<> FsmTracker::run_job() {
   if (!changes_.empty()) job_timer_.start(kMaxQueueDuration, [this] { start_job(); });
 }
 
-Task<FsmUpdateIndex::Lookup> FsmTracker::find_update(uint64_t store_id, PageKey key, Lsn after_lsn,
-                                                     Lsn lsn) {
+bool FsmTracker::is_searchable(uint64_t store_id, Lsn lsn) const {
+  const auto applied = applied_lsns_.find(store_id);
+  return !is_job_running_ && !must_clear_index_ &&
+         (applied == applied_lsns_.end() || lsn <= applied->second);
+}
+
+Task<std::vector<FsmUpdateIndex::Lookup>> FsmTracker::find_updates(uint64_t store_id,
+                                                                   std::span<const PageKey> keys,
+                                                                   Lsn after_lsn, Lsn lsn) {
+  const std::shared_ptr<char> token = search_token_;
+  std::vector<FsmUpdateIndex::Lookup> lookups;
+  lookups.reserve(keys.size());
   // The first job can lack the pieces, and another waiter can start a job before this one resumes.
-  for (int wait_count = 0; wait_count < kMaxWaitCount; ++wait_count) {
+  for (int wait_count = 0; lookups.size() < keys.size() && wait_count < kMaxWaitCount;) {
+    co_await search_slicer_.wait_for_turn();
     const auto position = positions_.find(store_id);
-    if (position == positions_.end() || lsn > position->second.lsn)
-      co_return FsmUpdateIndex::Lookup{};
-    const auto applied = applied_lsns_.find(store_id);
-    if (!is_job_running_ && !must_clear_index_ &&
-        (applied == applied_lsns_.end() || lsn <= applied->second)) {
-      co_return index_->find_update(store_id, key, after_lsn, lsn);
+    if (position == positions_.end() || lsn > position->second.lsn) {
+      lookups.resize(keys.size());
+    } else if (is_searchable(store_id, lsn)) {
+      const size_t end_index = std::min(lookups.size() + kKeysPerSearchStep, keys.size());
+      while (lookups.size() < end_index) {
+        lookups.push_back(index_->find_update(store_id, keys[lookups.size()], after_lsn, lsn));
+      }
+      wait_count = 0;
+    } else {
+      start_job();
+      ++wait_count;
+      co_await job_ended_.wait();
     }
-    start_job();
-    co_await job_ended_.wait();
   }
-  co_return FsmUpdateIndex::Lookup{FsmUpdateIndex::Coverage::kHistoryMissing};
+  lookups.resize(keys.size(), {FsmUpdateIndex::Coverage::kHistoryMissing});
+  co_return lookups;
 }
 
 }  // namespace pagestore::storage

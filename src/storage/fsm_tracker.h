@@ -21,8 +21,10 @@ class FsmTracker {
   void add_page(uint64_t store_id, const LogPosition& position, const PageKey& key, ValuePtr value);
   void remove_store(uint64_t store_id);
 
-  // Waits until the store's queued pieces up to lsn are applied.
-  Task<FsmUpdateIndex::Lookup> find_update(uint64_t store_id, PageKey key, Lsn after_lsn, Lsn lsn);
+  // Waits until the store's queued pieces up to lsn are applied. Returns one lookup for each key.
+  Task<std::vector<FsmUpdateIndex::Lookup>> find_updates(uint64_t store_id,
+                                                         std::span<const PageKey> keys,
+                                                         Lsn after_lsn, Lsn lsn);
 
  private:
   // Without pieces and value, it removes the store.
@@ -37,6 +39,8 @@ class FsmTracker {
   // Removes the store unless the tracker has its batches up to exactly position.
   void check_position(uint64_t store_id, const LogPosition& position);
   void add_change(Change change, size_t byte_count);
+  // Returns true if the event loop may search the index for the store's updates up to lsn.
+  [[nodiscard]] bool is_searchable(uint64_t store_id, Lsn lsn) const;
   void start_job();
   Task<> run_job();
 
@@ -50,6 +54,9 @@ class FsmTracker {
   absl::flat_hash_map<uint64_t, Lsn> applied_lsns_;
   bool must_clear_index_ = false;
   bool is_job_running_ = false;
+  // Each running find_updates holds one reference.
+  std::shared_ptr<char> search_token_ = std::make_shared<char>();
+  TimeSlicer search_slicer_;
   Signal job_ended_;
   Timer job_timer_;
   TaskGroup tasks_;

@@ -9,4 +9,8 @@ namespace pagestore::storage {
 Task<Result<FsmUpdateReply>> find_fsm_update(StoreState& state, PageKey key, Lsn after_lsn,
                                              Lsn lsn);
 
+// Implements ShardStore::find_indexed_fsm_updates.
+Task<std::vector<std::optional<FsmUpdateReply>>> find_indexed_fsm_updates(
+    StoreState& state, std::span<const PageKey> keys, Lsn after_lsn, Lsn lsn);
+
 }  // namespace pagestore::storage

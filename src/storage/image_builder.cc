@@ -108,10 +108,10 @@ void ImageBuilder::add_images(const Job& job) {
   keys_in_progress_.erase(job.key);
 }
 
-void ImageBuilder::count_dependent_piece(const Piece& piece) {
+void ImageBuilder::count_dependent_piece(const Piece& piece, uint32_t interval_factor) {
   uint32_t& count = dependent_piece_counts_[piece.key];
   count = is_base(piece.kind) ? 0 : count + 1;
-  if (count < state_.context.options.dependent_image_piece_count) return;
+  if (count < interval_factor * state_.context.options.dependent_image_piece_count) return;
   count = 0;
   request_dependent_image(piece.key);
 }

@@ -16,7 +16,8 @@ class ImageBuilder {
 
   // key is not dependent, and has a delta at lsn in the active layer.
   void request_image(const PageKey& key, Lsn lsn);
-  void count_dependent_piece(const Piece& piece);
+  // Requests an image after interval_factor times dependent_image_piece_count pieces of one key.
+  void count_dependent_piece(const Piece& piece, uint32_t interval_factor);
   // Requests an image at the shard's position.
   void request_dependent_image(const PageKey& key);
   // Forgets the counts of dependent pieces.

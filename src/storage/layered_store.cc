@@ -76,8 +76,9 @@ void LayeredStore::sample_load(const PageKey& key, uint32_t weight) {
 void LayeredStore::insert_parsed_pieces(MemoryLayer& layer) {
   // A secondary's images are never stored. They only bound its first reads after a failover, and
   // each needs a base that it may have to fetch.
-  const auto image_delta_count = static_cast<uint32_t>(state_.context.options.image_delta_count) *
-                                 (state_.is_primary ? 1 : kSecondaryImageFactor);
+  const uint32_t interval_factor = state_.is_primary ? 1 : kSecondaryImageFactor;
+  const auto image_delta_count =
+      static_cast<uint32_t>(state_.context.options.image_delta_count) * interval_factor;
   const std::span<const ParsedPiece> parsed = parsed_pieces_;
   for (const ParsedPiece& item : parsed.first(std::min(kInsertPrefetchDistance, parsed.size()))) {
     layer.prefetch_key(item.key_hash);
@@ -97,7 +98,7 @@ void LayeredStore::insert_parsed_pieces(MemoryLayer& layer) {
     // The most frequently changed keys are verified by their images.
     if (state_.is_primary && delta_count < image_delta_count) verifier_.sample_piece(piece);
     if (is_dependent(piece.key)) {
-      image_builder_.count_dependent_piece(piece);
+      image_builder_.count_dependent_piece(piece, interval_factor);
     } else if (delta_count >= image_delta_count && delta_count % image_delta_count == 0) {
       image_builder_.request_image(piece.key, piece.lsn);
     }

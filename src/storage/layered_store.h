@@ -28,6 +28,10 @@ class LayeredStore final : public ShardStore {
   Task<Result<FsmUpdateReply>> find_fsm_update(PageKey key, Lsn after_lsn, Lsn lsn) override {
     return storage::find_fsm_update(state_, key, after_lsn, lsn);
   }
+  Task<std::vector<std::optional<FsmUpdateReply>>> find_indexed_fsm_updates(
+      std::span<const PageKey> keys, Lsn after_lsn, Lsn lsn) override {
+    return storage::find_indexed_fsm_updates(state_, keys, after_lsn, lsn);
+  }
   Task<std::shared_ptr<void>> read_ahead(std::span<const PageKey> keys, Lsn lsn) override {
     return state_.reader.read_ahead(state_.get_layers(), keys, lsn);
   }
