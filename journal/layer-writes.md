@@ -54,7 +54,7 @@ about 26,000 flushes, so by calculation fanout 8 rewrites a byte five times and 
 
 ## Steady state
 
-`steady.toml` has not yet run at its full rate. These are single runs of 240 s at 8% of its size, on tmpfs,
+[steady-state.md](steady-state.md) has the cause of what this section describes, and later runs. These are single runs of 240 s at 8% of its size, on tmpfs,
 with two servers of two workers. The load average was between 90 and 500, so the generator reached 7 to 8
 of 9.6 MB/s, and lag and latency mean nothing. No read was wrong or failed.
 

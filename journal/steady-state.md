@@ -19,7 +19,7 @@ evicted none, no redo had failed and its queue had not overflowed. The replays w
 A client repeats a read on the next replica after 10 ms, and a lookup of 256 pages can take that long. A
 secondary starts when its shard gets busy, after the preload, so its index is nearly empty. It replayed
 each page twice, at the old LSN and at its position, on an event loop that also runs a primary. That made
-more lookups take 10 ms. Retention also sent up to 32,000 keys at once, so requests timed out and its step
+more lookups take 10 ms. Retention also requested all heap pages of an FSM page at once, so requests timed out and its step
 started again.
 
 My wrong guesses were the eviction of old updates, overflows of the queue, and a record type that redo on
@@ -30,8 +30,8 @@ outlines cannot handle.
 | Change | Effect |
 |---|---|
 | The index drops updates below the retention LSN as it adds new ones. Before, it filled up and then dropped half of each page's updates, also those inside the window | None seen: no run was long enough to fill it. A unit test checks the size and the coverage |
-| Retention has one request in flight for each of 8 FSM pages, without the pauses of a background image. Its scan is parsed on the thread pool, and each key is imaged once | Not measured alone. With it and the first change, 5 to 19% of the lookups were still replayed |
-| **FSM lookups are repeated on a secondary after 1 s** | At 30% of the size, in the first 40 s: from 18,462 replays among 569,000 lookups to 0 among 547,000. Retention keeps up |
+| Retention has one request in flight for each of 8 FSM pages, without the pauses of a background image. Its scan is parsed on the thread pool, and each key is imaged once | Not measured alone. With it and the first change, 5 to 20% of the lookups were still replayed |
+| **FSM lookups are repeated on a secondary after 1 s** | At 30% of the size, in the first 30 s: from 18,462 replays among 569,000 lookups to 0 among 547,000. Retention keeps up |
 | A request searches the index for all its keys at once, in slices of 15 us. Before, each key waited for a turn of the read scheduler, and each 32 keys for a job of the index | See the runs at full rate below |
 | A secondary makes 16 times fewer FSM images | Together with the previous change, about half the lookups: 12,000 a second instead of 23,000 |
 
