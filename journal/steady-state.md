@@ -32,7 +32,7 @@ outlines cannot handle.
 | The index drops updates below the retention LSN as it adds new ones. Before, it filled up and then dropped half of each page's updates, also those inside the window | None seen: no run was long enough to fill it. A unit test checks the size and the coverage |
 | Retention has one request in flight for each of 8 FSM pages, without the pauses of a background image. Its scan is parsed on the thread pool, and each key is imaged once | Not measured alone. With it and the first change, 5 to 20% of the lookups were still replayed |
 | **FSM lookups are repeated on a secondary after 1 s** | At 30% of the size, in the first 30 s: from 18,462 replays among 569,000 lookups to 0 among 547,000. Retention keeps up |
-| A request searches the index for all its keys at once, in slices of 15 us. Before, each key waited for a turn of the read scheduler, and each 32 keys for a job of the index | See the runs at full rate below |
+| A request searches the index for all its keys at once, in slices of 15 us. Before, each key waited for a turn of the read scheduler, and each 32 keys for a job of the index | Not separated from the machine's load; see below |
 | A secondary makes 16 times fewer FSM images | Together with the previous change, about half the lookups: 12,000 a second instead of 23,000 |
 
 I also ran large jobs of the index at normal priority. No queue overflowed with or without that, so it was
@@ -53,13 +53,22 @@ or failed. Write amplification was 1.35, and the highest space amplification 1.3
 | 110 to 120 | 895 | 2,361 | 4,557 | 12 |
 
 The layers grow after a split until the parent retires. Resident memory follows the caches, which were
-far below their budgets.
+far below their budgets. With all changes, a run of 200 s at a load average of 125 reached 29 of 36 MB/s.
+No read failed, and after the first 40 s the archive stayed between 568 and 877 MiB and the layers between
+1,840 and 2,336 MiB.
 
 The loaded machine could not sustain the full rate. With the first three changes, at a load average of 80,
 the log reached 75 to 127 MB/s and no read failed in 108 s, but the lookups fell to 10,000 a second and
 retention made no image for 30 s. That led to the fourth change. With it, at a load average of 100 to 165
 and 30 to 60 MB/s, retention went on making images until well after the split. The generator fell far behind
 its schedule there, and about 4,000 reads failed from the split onwards, whose errors I did not capture.
+
+A last run with all changes, at a load average of 75 to 100, reached 77 MB/s and was **not flat**. The
+generator sent its reads a median of 73 s late. Retention made almost no image for 60 s although nearly
+no lookup was replayed, and the archive grew from 1,865 to 6,131 MiB before one step cut it to 2,940. Ingest
+lag reached 11 s around the split, and 31,000 reads failed; those with a recorded error had timed out. I did not
+find which part of the step was slow. It waits for flushes and scans on low-priority threads, and gathers
+candidates in slices of a busy event loop.
 
 ## Limits
 
