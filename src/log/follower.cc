@@ -119,10 +119,11 @@ Task<Result<ReplicateRequest::Response>> accept_items(LogEnvironment& environmen
 
   ReplicateRequest::Response replies;
   for (size_t index = 0; index < items.size(); ++index) {
-    const bool was_incomplete = replicas[index] && replicas[index]->is_incomplete();
-    replies.push_back(make_reply(replicas[index].get(), items[index], results[index]));
-    if (was_incomplete && !replicas[index]->is_incomplete()) {
-      ticket = environment.journal.get_last_ticket();  // The record that clears the flag.
+    Replica* replica = replicas[index].get();
+    replies.push_back(make_reply(replica, items[index], results[index]));
+    // Waits for the record that clears the flag, which a concurrent request may have appended.
+    if (replica != nullptr && !replica->is_incomplete() && replica->is_incomplete_on_disk()) {
+      ticket = environment.journal.get_last_ticket();
     }
   }
   if (!environment.defects.acknowledges_before_sync) {

@@ -340,6 +340,41 @@ TEST(LogFailoverTest, LostVoterLeavesBeforeItsSuccessorVotes) {
   EXPECT_EQ(list_voter_counts(log), (std::vector<size_t>{3, 2, 3}));
 }
 
+// The test acts as the leader of a replica that has left the log and joined it again.
+TEST(LogFailoverTest, ReplicaThatReportsRecoveryIsCompleteAfterPowerLoss) {
+  LogScenario log;
+  log.append(5);
+  LogServer& server = log.servers[2];
+  log.change_route([](LogPlacement& placement) { placement.members.pop_back(); });
+  log.simulator.run_for(1s);
+  log.separate(2);
+  log.change_route(
+      [&](LogPlacement& placement) { placement.members.push_back(server.get_member()); });
+  const uint64_t epoch = log.routes.at(kDatabaseId).log.epoch;
+  const auto fetch_vote = [&] {
+    log.simulator.run_for(1s);
+    log.endpoint->get_channel(server.get_address())->close();
+    const FenceRequest request{server.get_member(), {{kDatabaseId, epoch}}};
+    return log.simulator.run_task(log.endpoint->call(server.get_address(), request, 1s))->at(0);
+  };
+  const FenceRequest::Vote vote = fetch_vote();
+  ASSERT_TRUE(vote.is_incomplete);
+
+  server.node.get_disk().get_faults() = {.min_latency = 100ms, .max_latency = 100ms};
+  // Both requests wait for the write of the snapshot, and the first then ends the recovery.
+  ReplicateRequest request{server.get_member(), {{kDatabaseId, epoch, vote.instance_id}}};
+  request.items[0].previous = {.epoch = epoch, .index = 1};
+  request.items[0].snapshot = StateChange{.tail = {.position = request.items[0].previous}};
+  const RpcChannelPtr channel = log.endpoint->get_channel(server.get_address());
+  const auto first_replies = channel->call(request, 10s);
+  ASSERT_FALSE(log.simulator.run_task(channel->call(request, 10s))->at(0).is_recovering);
+  server.node.get_disk().get_faults() = {};
+  log.restart(2);
+  const FenceRequest::Vote later_vote = fetch_vote();
+  ASSERT_EQ(later_vote.outcome, ReplicaOutcome::kAccepted);
+  EXPECT_FALSE(later_vote.is_incomplete);
+}
+
 TEST(LogFailoverTest, TransientReadErrorDoesNotCountAsSecondLostDisk) {
   LogScenario log;
   log.append(5);
