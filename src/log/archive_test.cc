@@ -1,0 +1,57 @@
+#include "log/archive.h"
+
+#include <gtest/gtest.h>
+
+#include "simulation/simulator.h"
+
+namespace pagestore {
+namespace {
+
+constexpr DatabaseId kDatabaseId{1};
+
+class ArchiveTest : public testing::TestWithParam<Compression> {
+ protected:
+  // Returns the number of entries whose read fails. The others must be intact.
+  size_t count_corrupt_entries() {
+    Archive archive(node_.get_runtime(), node_.get_object_store(), options_);
+    size_t corrupt_count = 0;
+    for (size_t index = 1; index <= payloads_.size(); ++index) {
+      const auto result = simulator_.run_task(archive.read_payloads(kDatabaseId, index, 1));
+      if (result) {
+        EXPECT_EQ(result->front(), payloads_[index - 1]);
+      } else {
+        EXPECT_EQ(result.error().code, ErrorCode::kCorruption);
+        ++corrupt_count;
+      }
+    }
+    return corrupt_count;
+  }
+
+  Simulator simulator_;
+  SimulatedNode& node_ = simulator_.add_node("log");
+  const LogOptions options_{.archive_compression = GetParam()};
+  const std::vector<Buffer> payloads_{
+      Buffer::copy_from(to_bytes("the first payload" + std::string(300, 'a'))),
+      Buffer::copy_from(to_bytes("the second payload"))};
+};
+
+TEST_P(ArchiveTest, FlipOfAnySingleByteIsDetected) {
+  Archive archive(node_.get_runtime(), node_.get_object_store(), options_);
+  ASSERT_TRUE(simulator_.run_task(archive.write_object(kDatabaseId, {.index = 2}, payloads_)));
+  ASSERT_EQ(count_corrupt_entries(), 0);
+  Buffer& content = simulator_.get_object_store_state().objects.begin()->second;
+  const Buffer intact_content = content;
+  for (size_t offset = 0; offset < intact_content.size(); ++offset) {
+    Bytes bytes(intact_content);
+    bytes[offset] ^= 1;
+    content = std::move(bytes);
+    EXPECT_GT(count_corrupt_entries(), 0) << "offset=" << offset;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Codecs, ArchiveTest,
+                         testing::Values(Compression::kNone, Compression::kLz4,
+                                         Compression::kZstd));
+
+}  // namespace
+}  // namespace pagestore
