@@ -10,6 +10,8 @@ namespace {
 constexpr std::string_view kFilePrefix = "segment-";
 // Small enough not to delay a concurrent journal write by much.
 constexpr size_t kZeroWriteBytes = 256 * kKiB;
+// A file system that discards freed blocks stalls the journal if many files are removed at once.
+constexpr Duration kRemovalInterval = 100ms;
 
 }  // namespace
 
@@ -49,8 +51,16 @@ Task<Result<SegmentFile>> SegmentPool::take_file() {
 }
 
 void SegmentPool::recycle_file(SegmentFile segment) {
-  if (spare_files_.size() >= options_.max_spare_segment_count) return remove_file(segment);
   spare_files_.push_back(std::move(segment));
+  if (removal_.get_task_count() == 0) removal_.spawn(remove_surplus_files());
+}
+
+Task<> SegmentPool::remove_surplus_files() {
+  while (spare_files_.size() > options_.max_spare_segment_count) {
+    remove_file(std::move(spare_files_.back()));
+    spare_files_.pop_back();
+    co_await sleep_for(runtime_, kRemovalInterval);
+  }
 }
 
 // A file that survives a failed removal is a spare file after the next start.

@@ -34,6 +34,7 @@ class SegmentPool {
   Task<Result<SegmentFile>> create_file();
   Task<Status> write_zeros(std::shared_ptr<File> file);
   Task<> prepare_spare_files();
+  Task<> remove_surplus_files();
   [[nodiscard]] size_t get_target_spare_count();
 
   Runtime& runtime_;
@@ -43,6 +44,7 @@ class SegmentPool {
   std::deque<SegmentFile> spare_files_;
   std::deque<TimePoint> recent_take_times_;
   TaskGroup preparation_;
+  TaskGroup removal_;
 };
 
 }  // namespace pagestore

@@ -12,9 +12,8 @@ namespace {
 constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr size_t kMinInputBytes = 2 * kKiB;
 constexpr size_t kMaxInputBytes = 128 * kKiB;
-// The plaintext of one system call. The ciphertext stays in the L2 cache until the kernel copies
-// it.
-constexpr size_t kMaxBatchBytes = 8 * kRecordBytes;
+// The plaintext of one system call. The peer decrypts one batch while this side encrypts the next.
+constexpr size_t kMaxBatchBytes = 3 * kRecordBytes;
 
 // A session borrows this while it writes, and keeps it only if its socket is full.
 thread_local Bytes spare_output;

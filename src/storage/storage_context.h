@@ -77,9 +77,6 @@ class StorageContext {
   Semaphore prefetch_permits;
   RecentReads recent_reads;
   Semaphore repair_permits{runtime, 2};
-  // Indexed by the hash of a key.
-  std::array<Semaphore, 4> long_replay_mutexes{
-      {{runtime, 1}, {runtime, 1}, {runtime, 1}, {runtime, 1}}};
   TimeSlicer background_slicer{runtime, 15us};
   absl::flat_hash_set<uint64_t> open_store_ids;
   // The shards that have in-memory layers, by store ID, and the total size of those.

@@ -7,11 +7,11 @@
 namespace pagestore::storage {
 namespace {
 
-// A read gathers or replays this many pieces without yielding, in about 100 microseconds. The reads
+// A read gathers or replays this many pieces without yielding, in about 200 microseconds. The reads
 // of a longer chain take turns, so that each starts from the page that the previous one has cached.
-constexpr size_t kStepPieceCount = 512;
+constexpr size_t kStepPieceCount = 1024;
 // Longer chains are replayed on the thread pool.
-constexpr size_t kMaxInlinePieceCount = 2048;
+constexpr size_t kMaxInlinePieceCount = 4096;
 
 Status check_history(const LayerSet& layers, const PageKey& key, Lsn lsn) {
   if (lsn >= layers.oldest_lsn) return {};
@@ -250,20 +250,22 @@ Task<Status> VersionReader::complete_chain_in_steps(const LayerSet& layers, Page
                                                     Chain& chain) {
   std::vector<Chain> parts;  // Newest first.
   size_t piece_count = 0;
+  const bool is_fsm = is_dependent(key);
   do {
     if (!parts.empty()) {
       lsn = parts.back().after_lsn;
-      co_await context_.background_slicer.wait_for_turn();
+      co_await (is_fsm ? context_.background_slicer.wait_for_turn()
+                       : yield_to_io(context_.runtime));
     }
     Chain& part = parts.emplace_back(chain);
-    part.max_piece_count = context_.options.dependent_step_piece_count;
+    part.max_piece_count = context_.options.dependent_step_piece_count * (is_fsm ? 1 : 4);
     CO_RETURN_IF_ERROR(co_await complete_chain(layers, key, lsn, part, nullptr));
     piece_count += part.pieces.size();
   } while (parts.back().is_partial);
   chain = std::move(parts.back());
   chain.pieces.reserve(piece_count);
   for (parts.pop_back(); !parts.empty(); parts.pop_back()) {
-    co_await context_.background_slicer.wait_for_turn();
+    if (is_fsm) co_await context_.background_slicer.wait_for_turn();
     chain.pieces.insert(chain.pieces.end(), parts.back().pieces.begin(), parts.back().pieces.end());
     std::ranges::move(parts.back().buffers, std::back_inserter(chain.buffers));
   }
@@ -343,6 +345,16 @@ Chain VersionReader::start_chain(const LayerSet& layers, const PageKey& key, Lsn
   return chain;
 }
 
+std::shared_ptr<Semaphore> VersionReader::get_replay_mutex(const PageKey& key) {
+  std::erase_if(replay_mutexes_, [](const auto& entry) { return entry.second.expired(); });
+  for (const auto& [mutex_key, mutex] : replay_mutexes_) {
+    if (mutex_key == key) return mutex.lock();
+  }
+  auto mutex = std::make_shared<Semaphore>(context_.runtime, 1);
+  replay_mutexes_.emplace_back(key, mutex);
+  return mutex;
+}
+
 Task<Result<ValuePtr>> VersionReader::replay_long_chain(const LayerSet& layers, PageKey key,
                                                         Chain chain) {
   if (chain.pieces.size() > kMaxInlinePieceCount) {
@@ -369,18 +381,17 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
   Chain chain = start_chain(layers, key, lsn, cached);
   if (!is_dependent(key))
     CO_RETURN_IF_ERROR(co_await complete_chain(layers, key, lsn, chain, nullptr));
+  std::shared_ptr<Semaphore> mutex;
   std::optional<Semaphore::Permit> permit;
   if (chain.is_partial) [[unlikely]] {
     // Concurrent readers of one page would each replay it, and delay the images that they lack.
     chain = {};
-    auto& mutexes = context_.long_replay_mutexes;
-    permit.emplace(co_await mutexes[compute_key_hash(key) % mutexes.size()].acquire());
+    mutex = get_replay_mutex(key);
+    permit.emplace(co_await mutex->acquire());
     chain = start_chain(layers, key, lsn, cached);
   }
   if (permit || is_dependent(key))
     CO_RETURN_IF_ERROR(co_await complete_chain_in_steps(layers, key, lsn, chain));
-  if (chain.barrier && chain.barrier->is_copy())
-    permit.reset();  // The read of the source can need it.
   const bool has_cached_base = cached.value && chain.base_value == cached.value;
   if (has_cached_base && chain.pieces.empty() && is_intact(*cached.value)) {
     context_.metrics.cache_hits.Increment();

@@ -71,6 +71,7 @@ class VersionReader {
   // Returns the chain with which read_value starts, and sets cached to its base, if any.
   [[nodiscard]] Chain start_chain(const LayerSet& layers, const PageKey& key, Lsn lsn,
                                   CachedValue& cached);
+  [[nodiscard]] std::shared_ptr<Semaphore> get_replay_mutex(const PageKey& key);
   Task<Result<ValuePtr>> replay_long_chain(const LayerSet& layers, PageKey key, Chain chain);
 
   StorageContext& context_;
@@ -80,6 +81,8 @@ class VersionReader {
   bool corrupts_cached_pages_;
   bool has_corrupt_image_ = false;
   bool ignores_barriers_;
+  // Of the keys whose long chains are being read.
+  std::vector<std::pair<PageKey, std::weak_ptr<Semaphore>>> replay_mutexes_;
   uint64_t store_id_;
   uint64_t store_hash_;
 };
