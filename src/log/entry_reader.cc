@@ -204,7 +204,6 @@ Task<Result<std::vector<LogEntryPtr>>> read_committed_entries(ReplicaPtr replica
   std::vector<LogEntryPtr> entries;
   const uint64_t commit_index = replica->get_commit_index();
   if (first_index > commit_index) co_return entries;
-  replica->record_read(first_index);
   const auto payloads =
       co_await read_committed_payloads(replica, first_index, std::min(max_bytes, kMaxReadBytes));
   if (!payloads) {

@@ -52,6 +52,7 @@ class LogWorkerImpl final : public LogWorker {
   Task<Result<std::vector<LogEntryPtr>>> read_entries(DatabaseId database_id, uint64_t first_index,
                                                       size_t max_bytes) override {
     CO_ASSIGN_OR_RETURN(const ReplicaPtr replica, get_replica(database_id));
+    replica->record_read(first_index);
     co_return co_await read_committed_entries(replica, first_index, max_bytes);
   }
 
@@ -158,9 +159,10 @@ class LogWorkerImpl final : public LogWorker {
   }
 
   Task<Result<ReadLogRequest::Response>> handle(ReadLogRequest request) {
+    CO_ASSIGN_OR_RETURN(const ReplicaPtr replica, get_replica(request.database_id));
     CO_ASSIGN_OR_RETURN(
         const std::vector<LogEntryPtr> entries,
-        co_await read_entries(request.database_id, request.first_index, request.max_bytes));
+        co_await read_committed_entries(replica, request.first_index, request.max_bytes));
     ReadLogRequest::Response response;
     for (const LogEntryPtr& entry : entries) response.push_back(*entry);
     co_return response;

@@ -84,6 +84,7 @@ void ReadScheduler::activate_flow(const FlowPtr& flow) {
   flow->state = Flow::State::kScheduled;
   flow->balance = std::min(get_limits(*flow).quantum,
                            flow->balance + (time_ - flow->run_end_time) / kSparseShareDivisor);
+  if (!flow->is_batch && !must_yield(*flow)) flow->balance = options_.burst_duration;
   if (flow->balance <= 0s) return add_to_backlog(flow);
   sparse_flows_.push_back(flow);
   if (sparse_flows_.size() > 1) return;
@@ -106,15 +107,19 @@ void ReadScheduler::run_next_backlogged_flow() {
   const FlowPtr flow = std::move(backlogged_flows_.front());
   backlogged_flows_.pop_front();
   if (!backlogged_flows_.empty()) timer_.start(0s, [this] { run_next_backlogged_flow(); });
-  flow->balance = std::min<Duration>(flow->balance, 0s) + get_limits(*flow).quantum;
+  flow->balance = !flow->is_batch && !must_yield(*flow)
+                      ? options_.burst_duration
+                      : std::min<Duration>(flow->balance, 0s) + get_limits(*flow).quantum;
   run_flow(flow);
 }
 
-const ReadScheduler::Limits& ReadScheduler::get_limits(const Flow& flow) const {
+bool ReadScheduler::must_yield(const Flow& flow) const {
   const TimePoint start_time = time_ - options_.sharing_duration;
-  const bool must_yield =
-      database_switch_time_ > start_time || (flow.is_batch && single_read_time_ > start_time);
-  return must_yield ? options_.shared_limits : options_.exclusive_limits;
+  return database_switch_time_ > start_time || (flow.is_batch && single_read_time_ > start_time);
+}
+
+const ReadScheduler::Limits& ReadScheduler::get_limits(const Flow& flow) const {
+  return must_yield(flow) ? options_.shared_limits : options_.exclusive_limits;
 }
 
 bool ReadScheduler::has_free_slot(Flow& flow) const {

@@ -29,6 +29,9 @@ class ReadScheduler {
     // Large batches amortize system calls, so these apply unless a flow has to yield: to another
     // database or, for a batch flow, to single reads, within the last sharing_duration.
     Limits exclusive_limits{200us, 128};
+    // Single reads that need not yield may use this much whenever they arrive. A backlogged flow
+    // queues behind the loop's background work, which can take most of its time during a split.
+    Duration burst_duration = 2ms;
     Limits shared_limits{12us, 8};
     Duration sharing_duration = 1s;
     // What each read is charged for its share of writing the reply, besides its measured time.
@@ -73,6 +76,7 @@ class ReadScheduler {
   void run_next_backlogged_flow();
   void run_flow(const FlowPtr& flow);
   void block_flow(const FlowPtr& flow);
+  [[nodiscard]] bool must_yield(const Flow& flow) const;
   [[nodiscard]] const Limits& get_limits(const Flow& flow) const;
   [[nodiscard]] bool has_free_slot(Flow& flow) const;
 

@@ -75,6 +75,8 @@ class StorageContext {
   Semaphore large_merge_permits;
   size_t waiting_merge_count = 0;  // For either. Merges do not pause while any waits.
   Semaphore prefetch_permits;
+  // Of the keys whose long chains are being read.
+  std::vector<std::pair<PageCacheKey, std::weak_ptr<Semaphore>>> replay_mutexes;
   RecentReads recent_reads;
   Semaphore repair_permits{runtime, 2};
   TimeSlicer background_slicer{runtime, 15us};

@@ -346,12 +346,13 @@ Chain VersionReader::start_chain(const LayerSet& layers, const PageKey& key, Lsn
 }
 
 std::shared_ptr<Semaphore> VersionReader::get_replay_mutex(const PageKey& key) {
-  std::erase_if(replay_mutexes_, [](const auto& entry) { return entry.second.expired(); });
-  for (const auto& [mutex_key, mutex] : replay_mutexes_) {
-    if (mutex_key == key) return mutex.lock();
+  const PageCacheKey cache_key = make_cache_key(key, compute_key_hash(key));
+  std::erase_if(context_.replay_mutexes, [](const auto& entry) { return entry.second.expired(); });
+  for (const auto& [mutex_key, mutex] : context_.replay_mutexes) {
+    if (mutex_key == cache_key) return mutex.lock();
   }
   auto mutex = std::make_shared<Semaphore>(context_.runtime, 1);
-  replay_mutexes_.emplace_back(key, mutex);
+  context_.replay_mutexes.emplace_back(cache_key, mutex);
   return mutex;
 }
 

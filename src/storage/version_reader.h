@@ -81,8 +81,6 @@ class VersionReader {
   bool corrupts_cached_pages_;
   bool has_corrupt_image_ = false;
   bool ignores_barriers_;
-  // Of the keys whose long chains are being read.
-  std::vector<std::pair<PageKey, std::weak_ptr<Semaphore>>> replay_mutexes_;
   uint64_t store_id_;
   uint64_t store_hash_;
 };
