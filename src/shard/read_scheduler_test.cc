@@ -120,8 +120,8 @@ TEST_F(ReadSchedulerTest, SingleReadsAreNotLimitedForBatchesOfTheirOwnDatabase) 
 
 TEST_F(ReadSchedulerTest, BackloggedFlowsShareTimeRegardlessOfDepthAndCost) {
   other.cpu_time = 48us;
-  start_load(busy, 2000);
   start_load(other, 20);
+  start_load(busy, 2000);
   loop.run_for(100ms);
   const auto get_charge_ms = [](const Load& load) {
     return 1.0 * load.read_count * (load.cpu_time + kOptions.reply_cost) / 1ms;
