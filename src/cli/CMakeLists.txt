@@ -8,6 +8,8 @@ add_component(cli
             pagestore_recovery
             pagestore_reference pagestore_wal_source
             CLI11::CLI11 nlohmann_json::nlohmann_json)
+set_property(SOURCE command_line.cc PROPERTY COMPILE_DEFINITIONS
+             PAGESTORE_VERSION="${PROJECT_VERSION}")
 
 # The same program with the test hooks of tests/hooks.
 add_executable(pagestore_testing pagestore_main.cc)

@@ -118,6 +118,7 @@ class CommandLine {
       options_.cluster_directory = directory;
     }
     root_.require_subcommand(1);
+    root_.set_version_flag("--version", "pagestore " PAGESTORE_VERSION);
     add_arguments(root_, global_arguments_);
     std::vector<CommandDefinition> definitions = get_command_definitions();
     std::ranges::sort(definitions, {}, &CommandDefinition::path);
