@@ -69,6 +69,7 @@ Redo stays lazy. It is eager only where a small part of each page suffices: [fsm
 - **The second held.** A read stops gathering at 2,048 deltas, waits for the worker's one permit, and starts
   again in short steps, usually from the previous reader's result. Four runs replayed 1.7 to 2.0 million
   deltas, as runs without a collapse do, with medians of 1.5 to 19 ms on the saturated CPUs.
+- The steps of 128 and the single permit did not last; see [split-latency.md](split-latency.md).
 
 ## Redo records per core
 

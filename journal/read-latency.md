@@ -11,6 +11,10 @@ means that nothing else ran on it; "loaded" means a load average of 30 to 70. Si
 effects only. Several changes were measured together, and the text says where.
 [baseline.md](baseline.md) has the alternating comparison.
 
+This entry ends at 9180add, and its explanation of the tail proved incomplete. The work continues in
+[thread-placement.md](thread-placement.md), [log-archive.md](log-archive.md),
+[parallel-writes.md](parallel-writes.md) and [split-latency.md](split-latency.md).
+
 ## Roofline
 
 | Resource | Limit | The main job needs |
@@ -113,7 +117,7 @@ It was far worse. It also shows that **the 30 s job depends on deferred writes**
 the journals, the archive and two copies of every layer at 120 MB/s. A steady state on one disk needs
 fewer bytes: compressed layers and archive, or no local copy when the object store is a local directory.
 
-## Not built
+## Not built at that commit
 
 Later entries compare [compressed layers](layer-compression.md), [pushed FSM values](fsm-values.md), [eager redo](eager-redo.md) and
 [stripe sizes](stripe-size.md). At 240 MB/s the
