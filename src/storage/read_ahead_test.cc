@@ -32,6 +32,7 @@ TEST_F(DeviceReadTest, OneReadOfDeltasServesAllTheirPages) {
 
 TEST_F(DeviceReadTest, ReadAheadReplacesTheReadsOfItsKeysWhileItExists) {
   std::vector<PageKey> keys;
+  keys.reserve(kPageCount);
   for (BlockNumber block = 0; block < kPageCount; ++block) keys.push_back(make_key(block));
   const CounterIncrease block_reads(metrics.block_reads);
   std::shared_ptr<void> read_ahead =
