@@ -192,7 +192,10 @@ Task<> ShardReplica::skip_to_primary() {
   if (pointer) skip_to_pointer(std::move(*pointer));
 }
 
+// A primary that has not noticed a recovery of the metadata has a pointer of a lower term, which
+// can be ahead of etcd's. Adopting etcd's later would lose the pieces between the two.
 void ShardReplica::skip_to_pointer(ManifestPointer pointer) {
+  if (pointer.writer_term < store_->get_pointer().writer_term) return;
   if (pointer.position.index > store_->get_position().index) open_store(std::move(pointer));
 }
 
