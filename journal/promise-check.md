@@ -98,7 +98,7 @@ five rounds ended without a violation, and no server crashed. No round was disca
 
 ## Defects found
 
-None broke P1 to P4 or P6. All of them stopped progress.
+None of these broke P1 to P4 or P6. All of them stopped progress. The next section has three later ones.
 
 1. **Fetches collapsed the object store.** An FSM read asks for hundreds of neighboring heap pages,
    and after a failover each fetched the same chunk: 5 GB for 180 MB of ingested pieces. Uploads
@@ -137,6 +137,86 @@ The second model reviewed these four replacements; commit 0c9debe has its additi
 | No wait for appends | The same assertion, after 20 writers instead of 2. Its shorter takeover interval had no run on a correct cluster, and now has one. A refused append satisfies it too. Requiring a lost append passed 3 of 3 runs, but I dropped that: refusals can use up the limit of 10 reports |
 | 200 pages instead of 8 | The same assertions, and it still requires that both reads are in progress. Layers of one chunk were no longer raced; a further test deletes them before the first fetch |
 
+## Repetition with TLS, hints, idle shards and metadata recovery
+
+A third model, which had written none of the system, repeated the check. It then wrote the fixes of
+defects 7 and 8, which nobody else has reviewed.
+
+| Further promise | Check |
+|---|---|
+| A hinted read returns a state between the hint and its LSN, and harms no other read | A quarter of the checker's reads have a hint, which is often wrong. An answer that is too old but within the hint passes, as documented |
+| Closing an idle shard changes no answer | Idle timeouts of 20 ms to 2.6 s in the simulator. On the VMs 1 s, with a nearly idle database; up to 75 replicas of a server were closed |
+| SIGTERM is as safe as a kill | A fault on the VMs. The simulator has none, and the checker does not time the hand-over |
+| Compression changes no page | LZ4, zstd, and LZ4 with direct I/O, on one cluster each |
+| `metadata recover` keeps every append, split and lease | 15% of the simulator's rounds, and round 18. `check_cluster` does not know that a recovery can lower the retention LSN, so that round has no short retention |
+| TLS carries the right bytes, also when another thread writes | Every connection to a node or to etcd's client port on the VMs. The simulator has no TLS |
+| Tokens, scopes, rotation and limits | Not in the checker, which has `cluster-admin`; `tests/security` |
+| Restore, following PostgreSQL, the admin API, old formats, the Python client | Not in the checker; each has its own tests |
+
+The layout is that of rounds 9 to 13, with 2 cores for each log server. Each cluster had two more
+databases: the nearly idle one, and one with appends of up to 1 MiB and 250 KB on average, which are
+above the thresholds of parallel routing and parallel writes. No metric counts the use of those paths.
+
+| Round | Commit | Faults | Faults on each cluster | Splits | Acknowledged appends | Checked answers | Failed reads | Result |
+|---|---|---|---|---|---|---|---|---|
+| 14 | 3ed4e9e | Power losses, pauses, partitions, SIGTERM, an empty shard disk, a rolled-back log disk | 42 | 374 | 249,066 | 201,363 | 1.1 million | Passed |
+| 15 | 3ed4e9e | Power losses of all log or shard servers, an empty log disk, full and slow disks, packet loss, MinIO cut off, a paused controller; small caches | 29 | 518 | 411,193 | 333,864 | 9.8 million | Passed, at 1.6 GB |
+| 16 | 1f638a8 | As 14, and kills | 47 | 595 | 413,706 | 303,166 | 3.2 million | **One read took 52.12 s**; the limit is 52 s |
+| 17 | 1f638a8 | As 15, and kills and SIGTERM | 39 | 369 | 268,328 | 229,805 | 3.0 million | Passed |
+| 18 | 1f638a8 | etcd wiped under load and recovered; three databases | 2 | 125 | 89,167 | 81,589 | 0.2 million | Passed |
+
+No answer was wrong, no append was lost and no server crashed in these rounds, and none was repeated.
+A first start of round 14 ended before any fault, because servers started before their bucket existed.
+With `defect.log.acknowledge_before_sync` and a power loss, all three checkers reported P1.
+
+- The slow read was the size of an FSM fork. The limit is the retry timeout plus two call timeouts, but
+  the client has no deadline for a whole read, and asks each further replica that a new route names.
+  The record does not show whether that was the cause. The limit was not changed.
+- Failed reads include direct reads of servers that no longer host a shard. They say nothing about availability.
+- Power losses damaged unsynced cache files 1,171 times. Each was repaired from MinIO, and logged as an error.
+- 5 of 33 hand-overs in round 17 timed out. No split was aborted on the VMs.
+- Shard servers with a budget of 256 MiB peaked at 0.8 to 1.6 GB in round 15, whose last power loss came
+  two minutes before the load ended, and at up to 0.85 GB in the other rounds that measured it.
+
+| Commit | Simulation seeds | Failures |
+|---|---|---|
+| 3ed4e9e | 40,000 | 4704683: defect 7 |
+| 8cc7769 | 71,900 | 4300514: defect 8 |
+| 1f638a8 | 1 to 205,000 | 6453, 113741 and 195395: defect 9 |
+
+The last run had 2.8 million faults, 42,671 metadata recoveries, 831,357 committed and 16,648 aborted
+splits, 43 million appends and 115 million answers. Each of these defects appeared once in 40,000 to
+70,000 seeds, so a few thousand seeds would probably have found none.
+
+7. **One lost disk stopped a log for good.** A replica that rejoins is incomplete until a checkpoint clears
+   the flag. Of two pipelined requests only the first waited for that checkpoint, so the leader could make
+   the replica a voter, and after a power loss it counted as a second lost disk. Fixed in 90e64bb. The fix
+   changes the seed's trace early, so the seed proves nothing. My first directed test passed without the fix
+   too: both requests must already be waiting for a write. The committed one fails without it.
+8. **Reads were wrong after a metadata recovery.** I first suspected the checker's rule for hints, and then
+   reused object names. In fact a new standby took the manifest pointer of a primary that had not noticed
+   the recovery. When promoted it adopted etcd's older pointer but kept its position, and published a manifest
+   without the pieces between the two. The audit found the pages 0.3 s later. Since 1f638a8 a replica ignores a
+   pointer of a lower writer term, and the seed passes. There is no regression test: my scripted scenario
+   passed without the fix, probably because the controller had already declared the stale primary failed.
+   `adopt_pointer` still assumes that a pointer's position never decreases.
+9. **A split on a rolled-back etcd leaves its children without a placement.** Not fixed in 1f638a8. Until a
+   node refuses that etcd, a controller can repeat a split that the log has already committed. It then copies
+   the log's map and skips the placement. A split of such a child crashes the controller (6453, 113741), and
+   `metadata recover` takes the children for retired, so their keys stay unreadable (195395). No answer was wrong.
+   `finish_split` should refuse a map with a shard that is neither aborted nor in etcd's map; that is untested.
+
+| Change of a fault test since 9180add | Verdict |
+|---|---|
+| A lease granted after a metadata recovery covers only later reads | As strict. Runs without a recovery, and leases from before one, are judged as before. A recovery can lower the retention LSN, so a later lease says nothing about an earlier refusal |
+| `TermTest` lets the cluster's backup remain | As strict. Exactly one object may remain, under `metadata/cluster/`, and the database must have had objects |
+| `--copy-local-objects` in the tests of damaged caches | As strict, because there is no cache to damage without it. Two new tests damage layers that are read in place |
+| `CorruptArchiveObjectIsAnError` damages every 20th byte | Weak: it passes without the CRC check of entries. `ArchiveTest` now flips each byte in turn, with each codec, and fails without that check |
+| Hints in the checker | A quarter of the reads of main forks and sizes allow several states; the rest are as strict as before |
+| The read that races with compaction uses uncompressed layers | The same race, but no directed test has it with the default codec |
+| The test of S3 is skipped without MinIO | Weaker on a machine without it, which the README says |
+| Corrupt frames with and without TLS; repair counters above 0 | Stricter |
+
 ## What remains
 
 - An FSM read at an old LSN replays every heap page that has changed since the leaf's last image.
@@ -145,4 +225,4 @@ The second model reviewed these four replacements; commit 0c9debe has its additi
 - A shard server exceeds a memory budget of 256 MiB: commonly twice, and in round 13 the three servers
   that restarted with empty disks, each beside one other server, peaked at 1.4 to 2.1 GB. After
   the load they had 0.15 to 0.18 GB allocated and 0.9 to 1.3 GB resident. [memory-budget.md](memory-budget.md) has the cause.
-- A server that returns gets no shards back, so after many faults one or two servers hold them all.
+- Defect 9, and a regression test for defect 8.
