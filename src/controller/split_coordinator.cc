@@ -48,6 +48,14 @@ Result<const ShardRecord*> find_active_shard(const DatabaseRecord& database, Sha
 Status finish_split(CatalogWriter::DatabaseEdit& edit, const SplitRecord& split,
                     const ShardMap& map) {
   DatabaseRecord& database = edit.record;
+  // A recovery of the metadata would take a shard that has no placement for a retired one.
+  for (const ShardInfo& shard : map.shards) {
+    if (shard.state != ShardState::kAborted && database.map.find_shard(shard.id) == nullptr) {
+      return make_error(ErrorCode::kConflict,
+                        "the log has shard_id={}, which etcd lacks; etcd has been rolled back",
+                        shard.id);
+    }
+  }
   database.map = map;
   database.split.reset();
   std::vector<FinishedSplit>& finished = database.finished_splits;
