@@ -35,3 +35,24 @@ No run had a wrong or failed read. Latencies are in microseconds.
 verification. It halves the median read, at twice the CPU time. **It shows no gain in the p99 on the
 splitting shard:** the ranges overlap. The baseline's slow splits also spread that quantile over more
 calm seconds.
+
+## Version 0.1.0
+
+The same method, with the server code of 7e50a5c, which uses TLS; the baseline has none. The first baseline run collapsed, and failed 2,175 reads.
+
+| Measure | Baseline, 058c2c0 | 7e50a5c |
+|---|---|---|
+| Log rate, MB/s | 42, 120, 120 | 120, 120, 120 |
+| **Read p99 on the splitting shard** | 7,274,495; 3,103; 3,487 | 1,247; 5,119; 1,791 |
+| Read p99 of all shards | 12,713,983; 3,359; 3,199 | 791; 1,055; 1,183 |
+| Floor's read p99 | 359, 423, 459 | 399, 447, 495 |
+| Commit p99, ms | 21,234; 303; 319 | 3.2; 2.7; 6.9 |
+| Split duration, s | 16.6, 5.8, 10.4 | 2.6, 2.8, 2.7 |
+| Disk writes of the servers, MB/s | 360; 1,069; 1,040 | 635; 645; 643 |
+| Cores of log and shard servers | 6.7, 5.5, 5.6 | 16.6, 16.7, 16.6 |
+
+With TLS the median of the splitting shard's p99 halves, but one run is worse than two of the baseline's. Three plaintext runs directly
+afterwards, not alternating, had 551, 567 and 423. The gains beyond doubt are the p99 of all shards and that of commits, for three times the CPU time.
+
+A continuous scrub at the default rate, measured on 0c9debe, gave a read p99 of 1,823, 1,839 and 2,207 us over all shards, against 2,847,
+1,839 and 2,111 us without it.

@@ -183,8 +183,9 @@ With `defect.log.acknowledge_before_sync` and a power loss, all three checkers r
 | 3ed4e9e | 40,000 | 4704683: defect 7 |
 | 8cc7769 | 71,900 | 4300514: defect 8 |
 | 1f638a8 | 1 to 205,000 | 6453, 113741 and 195395: defect 9 |
+| eed3438 | 1 to 100,000, and those three | None |
 
-The last run had 2.8 million faults, 42,671 metadata recoveries, 831,357 committed and 16,648 aborted
+The run on 1f638a8 had 2.8 million faults, 42,671 metadata recoveries, 831,357 committed and 16,648 aborted
 splits, 43 million appends and 115 million answers. Each of these defects appeared once in 40,000 to
 70,000 seeds, so a few thousand seeds would probably have found none.
 
@@ -200,11 +201,11 @@ splits, 43 million appends and 115 million answers. Each of these defects appear
    pointer of a lower writer term, and the seed passes. There is no regression test: my scripted scenario
    passed without the fix, probably because the controller had already declared the stale primary failed.
    `adopt_pointer` still assumes that a pointer's position never decreases.
-9. **A split on a rolled-back etcd leaves its children without a placement.** Not fixed in 1f638a8. Until a
+9. **A split on a rolled-back etcd leaves its children without a placement.** Until a
    node refuses that etcd, a controller can repeat a split that the log has already committed. It then copies
    the log's map and skips the placement. A split of such a child crashes the controller (6453, 113741), and
    `metadata recover` takes the children for retired, so their keys stay unreadable (195395). No answer was wrong.
-   `finish_split` should refuse a map with a shard that is neither aborted nor in etcd's map; that is untested.
+   Fixed in eed3438: `finish_split` refuses a map with a shard that is neither aborted nor in etcd's map. Like 8, it has no test of its own.
 
 | Change of a fault test since 9180add | Verdict |
 |---|---|

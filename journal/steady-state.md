@@ -1,5 +1,8 @@
 # Retention in steady state
 
+A later run on an idle machine was flat at the full rate; [docs/performance.md](../docs/performance.md#steady-state) has it. Its commit p99 of
+55 ms fits the suspicion that removing objects stalls the disk ([thread-placement.md](thread-placement.md#what-remains)).
+
 ## Problem
 
 `steady.toml` keeps 30 s of history. In every run at a quarter of its size, the archive started to grow
