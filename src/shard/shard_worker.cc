@@ -8,7 +8,7 @@
 #include "shard/activity_meter.h"
 #include "shard/idle_shard_manager.h"
 #include "shard/read_service.h"
-#include "storage/evidence.h"
+#include "storage/verification/evidence.h"
 
 namespace pagestore {
 namespace {

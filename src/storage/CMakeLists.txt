@@ -11,6 +11,6 @@ endif()
 # Saves the time in journal/replay-verification.md, and serves pages that replay has got wrong.
 option(PAGESTORE_WITHOUT_VERIFICATION "For benchmarks only: omit verification and the auditor")
 if(PAGESTORE_WITHOUT_VERIFICATION)
-  set_source_files_properties(evidence.cc PROPERTIES
+  set_source_files_properties(verification/evidence.cc PROPERTIES
                               COMPILE_DEFINITIONS PAGESTORE_WITHOUT_VERIFICATION)
 endif()

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "storage/explain.h"
-#include "storage/key_enumeration.h"
-#include "storage/store_scrub.h"
+#include "storage/read/explain.h"
+#include "storage/read/key_enumeration.h"
+#include "storage/repair/store_scrub.h"
 
 namespace pagestore::storage {
 namespace {

@@ -1,11 +1,11 @@
 // The implementation of ShardStore.
 #pragma once
 
-#include "storage/fsm_update_finder.h"
-#include "storage/image_builder.h"
+#include "storage/compaction/image_builder.h"
+#include "storage/fsm/fsm_update_finder.h"
 #include "storage/load_sample.h"
 #include "storage/maintenance.h"
-#include "storage/verifier.h"
+#include "storage/verification/verifier.h"
 
 namespace pagestore::storage {
 

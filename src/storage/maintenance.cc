@@ -4,8 +4,8 @@
 #include <cmath>
 
 #include "base/log.h"
-#include "storage/layer_builder.h"
-#include "storage/retention.h"
+#include "storage/compaction/layer_builder.h"
+#include "storage/compaction/retention.h"
 
 namespace pagestore::storage {
 namespace {

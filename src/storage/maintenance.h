@@ -2,9 +2,9 @@
 // publishes. A secondary follows the published pointer.
 #pragma once
 
-#include "storage/compaction_policy.h"
-#include "storage/publisher.h"
-#include "storage/repairer.h"
+#include "storage/compaction/compaction_policy.h"
+#include "storage/publication/publisher.h"
+#include "storage/repair/repairer.h"
 
 namespace pagestore::storage {
 

@@ -3,10 +3,10 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "integrity/finding_log.h"
-#include "storage/cache.h"
-#include "storage/disk_cache.h"
-#include "storage/fsm_tracker.h"
-#include "storage/recent_reads.h"
+#include "storage/cache/cache.h"
+#include "storage/cache/disk_cache.h"
+#include "storage/fsm/fsm_tracker.h"
+#include "storage/read/recent_reads.h"
 #include "storage/value.h"
 
 namespace pagestore::storage {

@@ -2,7 +2,7 @@
 // and their relation to the published pointer.
 #pragma once
 
-#include "storage/version_reader.h"
+#include "storage/read/version_reader.h"
 
 namespace pagestore::storage {
 

@@ -5,9 +5,9 @@
 #include "postgres/block_change.h"
 #include "postgres/free_space_map.h"
 #include "postgres/visibility_map.h"
-#include "storage/evidence.h"
-#include "storage/page_payload.h"
-#include "storage/replay_defect.h"
+#include "storage/format/page_payload.h"
+#include "storage/verification/evidence.h"
+#include "storage/verification/replay_defect.h"
 
 namespace pagestore {
 namespace {

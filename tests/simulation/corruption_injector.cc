@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "metadata/records.h"
-#include "storage/manifest.h"
+#include "storage/format/manifest.h"
 
 namespace pagestore::simulation {
 namespace {

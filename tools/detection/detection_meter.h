@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "router/router.h"
-#include "storage/barrier_set.h"
-#include "storage/evidence.h"
-#include "storage/replay_defect.h"
+#include "storage/verification/evidence.h"
+#include "storage/verification/replay_defect.h"
+#include "storage/version/barrier_set.h"
 
 namespace pagestore::detection {
 

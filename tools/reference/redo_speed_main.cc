@@ -7,8 +7,8 @@
 
 #include "postgres/free_space_map.h"
 #include "router/router.h"
-#include "storage/memory_layer.h"
 #include "storage/storage_options.h"
+#include "storage/version/memory_layer.h"
 #include "tools/reference/reference_files.h"
 #include "wal_source/segment_reader.h"
 

@@ -3,7 +3,7 @@
 
 #include <gtest/gtest.h>
 
-#include "storage/layer_key.h"
+#include "storage/format/layer_key.h"
 #include "storage/storage_metrics.h"
 #include "storage/testing/test_cluster.h"
 

@@ -1,0 +1,423 @@
+#include "storage/cache/disk_cache.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace pagestore::storage {
+namespace {
+
+constexpr size_t kMaxPendingStoreCount = 256;
+constexpr int kFetchAttemptCount = 2;
+constexpr size_t kVerificationReadBytes = 2 * kMiB;
+
+// Like get_slice, but cut short at the end of bytes.
+Buffer get_available_slice(const Buffer& bytes, size_t offset, size_t byte_count) {
+  if (offset >= bytes.size()) return {};
+  return bytes.get_slice(offset, std::min(byte_count, bytes.size() - offset));
+}
+
+}  // namespace
+
+DiskCache::DiskCache(Runtime& runtime, ObjectStore& object_store, const StorageOptions& options,
+                     StorageMetrics& metrics, FindingLog& findings)
+    : runtime_(runtime),
+      object_store_(object_store),
+      options_(options),
+      metrics_(metrics),
+      findings_(findings),
+      directory_listed_(runtime) {
+  tasks_.spawn(register_existing_files());
+}
+
+DiskCache::~DiskCache() { metrics_.disk_cache_bytes.Decrement(used_bytes_); }
+
+std::string DiskCache::make_local_name(std::string object_name) {
+  std::ranges::replace(object_name, '/', '+');
+  return object_name;
+}
+
+DiskCache::Extent DiskCache::get_extent(std::span<const IndexEntry> blocks) {
+  const BlockExtent extent = get_block_extent(blocks);
+  return {extent.offset, extent.get_end()};
+}
+
+DiskCache::Extent DiskCache::align_extent(Extent extent, uint64_t alignment) {
+  return {extent.offset / alignment * alignment,
+          (extent.end + alignment - 1) / alignment * alignment};
+}
+
+Task<> DiskCache::register_existing_files() {
+  Disk& disk = runtime_.get_disk();
+  const auto names = co_await disk.list_directory(options_.cache_directory);
+  reads_in_place_ = !options_.copies_local_objects &&
+                    co_await object_store_.shares_file_system(options_.cache_directory);
+  std::vector<LayerFilePtr> files;
+  for (const std::string& name : names.value_or(std::vector<std::string>())) {
+    if (reads_in_place_) {
+      evict_file(*find_or_add_file(name));
+      continue;
+    }
+    files.push_back(find_or_add_file(name));
+    files.back()->is_from_previous_run_ = true;
+  }
+  is_directory_listed_ = true;
+  directory_listed_.notify_all();
+  for (const LayerFilePtr& file : files) {
+    const auto handle = co_await disk.open(file->path_, {});
+    if (!handle) continue;
+    // The length overestimates a sparse file.
+    const Result<uint64_t> byte_count = co_await (*handle)->get_size();
+    if (byte_count && file->is_from_previous_run_) set_local_bytes(*file, *byte_count);
+  }
+  make_space(0);
+}
+
+LayerFilePtr DiskCache::find_or_add_file(const std::string& local_name) {
+  const std::string path = options_.cache_directory + "/" + local_name;
+  LayerFilePtr& file = files_[path];
+  if (!file) file = std::make_shared<LayerFile>(runtime_, ++last_file_id_, path);
+  return file;
+}
+
+LayerFilePtr DiskCache::get_reference(const LayerFile& file) const { return files_.at(file.path_); }
+
+LayerFilePtr DiskCache::get_file(const std::string& name, uint64_t byte_count) {
+  LayerFilePtr file = find_or_add_file(make_local_name(name));
+  file->name_ = name;
+  file->byte_count_ = byte_count;
+  file->is_uploaded_ = true;
+  file->is_obsolete_ = false;
+  file->is_lost_ = false;
+  unpin_file(*file);
+  return file;
+}
+
+LayerFilePtr DiskCache::create_file(const std::string& name) {
+  LayerFilePtr file = get_file(name, 0);
+  if (file->is_from_previous_run_) evict_file(*file);
+  file->is_uploaded_ = false;
+  file->is_pinned_ = true;
+  return file;
+}
+
+void DiskCache::unpin_file(LayerFile& file) {
+  if (!std::exchange(file.is_pinned_, false)) return;
+  pinned_bytes_ -= file.local_bytes_;
+  if (reads_in_place_) evict_file(file);
+}
+
+Task<Result<std::shared_ptr<File>>> DiskCache::open_file(LayerFile& file) {
+  while (!is_directory_listed_) co_await directory_listed_.wait();
+  const Semaphore::Permit permit = co_await file.path_mutex_.acquire();
+  if (file.handle_) co_return file.handle_;
+  const uint64_t eviction_count = file.eviction_count_;
+  auto handle = co_await (is_read_in_place(file)
+                              ? object_store_.open_object(file.name_, options_.uses_direct_io)
+                              : open_local_file(file.path_));
+  if (!handle || file.eviction_count_ != eviction_count) co_return handle;
+  file.handle_ = *handle;
+  file.open_entry_ = open_files_.insert(open_files_.end(), &file);
+  if (open_files_.size() > options_.max_open_file_count) close_file(*open_files_.front());
+  co_return handle;
+}
+
+Task<Result<std::shared_ptr<File>>> DiskCache::open_local_file(std::string path) {
+  const OpenOptions open_options{
+      .creates_file = true, .is_direct = options_.uses_direct_io, .writes_through = true};
+  Disk& disk = runtime_.get_disk();
+  auto handle = co_await disk.open(path, open_options);
+  if (handle || handle.error().code != ErrorCode::kNotFound) co_return handle;
+  CO_RETURN_IF_ERROR(co_await disk.create_directories(options_.cache_directory));
+  co_return co_await disk.open(path, open_options);
+}
+
+void DiskCache::close_file(LayerFile& file) {
+  if (std::exchange(file.handle_, nullptr)) open_files_.erase(file.open_entry_);
+}
+
+bool DiskCache::has_blocks(const LayerFile& file, std::span<const IndexEntry> blocks) const {
+  return is_read_in_place(file) || has_extent(file, get_extent(blocks));
+}
+
+bool DiskCache::has_extent(const LayerFile& file, Extent extent) const {
+  const size_t last_index = (extent.end - 1) / options_.fetch_chunk_bytes;
+  if (last_index >= file.present_chunks_.size()) return false;
+  for (size_t index = extent.offset / options_.fetch_chunk_bytes; index <= last_index; ++index) {
+    if (!file.present_chunks_[index]) return false;
+  }
+  return true;
+}
+
+Task<Result<Buffer>> DiskCache::read_local(LayerFile& file, Extent extent, bool counts_as_use) {
+  std::shared_ptr<File> handle = file.handle_;
+  if (handle) {
+    open_files_.splice(open_files_.end(), open_files_, file.open_entry_);
+  } else {
+    CO_ASSIGN_OR_RETURN(handle, co_await open_file(file));
+  }
+  if (file.recency_entry_ && counts_as_use) {
+    local_files_.splice(local_files_.end(), local_files_, *file.recency_entry_);
+  }
+  const Extent aligned =
+      options_.uses_direct_io ? align_extent(extent, kDirectIoAlignment) : extent;
+  CO_ASSIGN_OR_RETURN(const Buffer bytes,
+                      co_await handle->read(aligned.offset, aligned.end - aligned.offset));
+  co_return get_available_slice(bytes, extent.offset - aligned.offset, extent.end - extent.offset);
+}
+
+Task<Result<Buffer>> DiskCache::read_block(LayerFile& file, BlockReference block,
+                                           ReadPattern pattern) {
+  const IndexEntry entry{.block = block};
+  co_return co_await read_blocks(file, {&entry, 1}, pattern);
+}
+
+Task<Result<Buffer>> DiskCache::read_blocks(LayerFile& file, std::span<const IndexEntry> blocks,
+                                            ReadPattern pattern) {
+  while (!is_directory_listed_) co_await directory_listed_.wait();
+  bool is_corrupt = false;
+  bool is_reported = false;
+  if (file.is_from_previous_run_ || has_blocks(file, blocks)) {
+    Result<Buffer> bytes = co_await read_local(file, get_extent(blocks));
+    if (bytes && are_blocks_intact(blocks, *bytes)) [[likely]]
+      co_return bytes;
+    is_corrupt = bytes.has_value();
+    if (is_read_in_place(file)) {
+      // The fetch tells damage from an outage, and from a stale handle of a replaced object.
+      object_store_.close_object(file.name_);
+      if (is_corrupt) close_file(file);
+    } else if (is_corrupt) {
+      is_reported = report_mismatch(file, blocks, *bytes);
+    } else {
+      metrics_.disk_errors.Increment();
+      if (!file.is_uploaded_) co_return make_error(ErrorCode::kUnavailable, "{}", bytes.error());
+    }
+  }
+  Result<Buffer> fetched =
+      make_error(ErrorCode::kUnavailable,
+                 "local layer file fails its CRC before its upload: path={}", file.path_);
+  if (file.is_uploaded_) fetched = co_await fetch_blocks(file, blocks, pattern);
+  if (!fetched && is_corrupt && file.is_pinned_ &&
+      (!file.is_uploaded_ || fetched.error().code == ErrorCode::kNotFound)) {
+    file.is_lost_ = true;
+  }
+  if (fetched && is_reported) report_refetch(file, blocks.front().block.offset);
+  if (!fetched && is_damage(fetched.error())) mark_damaged(file, fetched.error());
+  co_return fetched;
+}
+
+bool DiskCache::report_mismatch(const LayerFile& file, std::span<const IndexEntry> blocks,
+                                ByteSpan bytes) {
+  const Extent extent = get_extent(blocks);
+  if (!has_blocks(file, blocks)) {
+    // Zeros, or bytes of several chunks, may be a chunk that was never fetched.
+    const Extent chunks = align_extent(extent, options_.fetch_chunk_bytes);
+    if (chunks.end - chunks.offset > options_.fetch_chunk_bytes ||
+        std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; })) {
+      return false;
+    }
+  }
+  metrics_.disk_corruptions.Increment();
+  log_warning("cached_block_corrupt", {{"path", file.path_},
+                                       {"offset", extent.offset},
+                                       {"byte_count", extent.end - extent.offset}});
+  return true;
+}
+
+// Concurrent reads of one chunk share a request. One FSM read can ask for thousands of neighboring
+// heap pages, and a request for each of them overloads the object store.
+std::shared_ptr<RangeFetch> DiskCache::find_or_start_fetch(LayerFile& file, Extent extent,
+                                                           ReadPattern pattern) {
+  for (const std::shared_ptr<RangeFetch>& fetch : file.fetches_) {
+    if (fetch->offset <= extent.offset && extent.end <= fetch->end) return fetch;
+  }
+  if (pattern == ReadPattern::kPoint && fetch_count_ >= options_.max_fetch_count) return nullptr;
+  Extent fetched = align_extent(extent, options_.fetch_chunk_bytes);
+  while (pattern == ReadPattern::kScan && fetched.end < file.byte_count_ &&
+         fetched.end - fetched.offset < options_.scan_fetch_bytes &&
+         !has_extent(file, {fetched.end, fetched.end + 1})) {
+    fetched.end += options_.fetch_chunk_bytes;
+  }
+  auto fetch = std::make_shared<RangeFetch>(fetched.offset, fetched.end, Signal(runtime_));
+  file.fetches_.push_back(fetch);
+  ++fetch_count_;
+  tasks_.spawn(run_fetch(get_reference(file), fetch, pattern));
+  return fetch;
+}
+
+Task<> DiskCache::run_fetch(LayerFilePtr file, std::shared_ptr<RangeFetch> fetch,
+                            ReadPattern pattern) {
+  Result<Buffer> chunks =
+      co_await object_store_.get_range(file->name_, fetch->offset, fetch->end - fetch->offset);
+  if (chunks) metrics_.fetched_bytes.Increment(chunks->size());
+  // A scan waits for the disk, which limits the bytes that are on their way to it.
+  if (chunks && pattern == ReadPattern::kScan) {
+    co_await store_fetched_bytes(file, fetch->offset, *chunks);
+  }
+  fetch->chunks = chunks;
+  fetch->finished.notify_all();
+  if (chunks && pattern == ReadPattern::kPoint) {
+    co_await store_fetched_bytes(file, fetch->offset, *chunks);
+  }
+  std::erase(file->fetches_, fetch);
+  --fetch_count_;
+}
+
+Task<Result<Buffer>> DiskCache::fetch_blocks(LayerFile& file, std::span<const IndexEntry> blocks,
+                                             ReadPattern pattern) {
+  const Extent extent = get_extent(blocks);
+  for (int attempt = 0; attempt < kFetchAttemptCount; ++attempt) {
+    const std::shared_ptr<RangeFetch> fetch = find_or_start_fetch(file, extent, pattern);
+    if (!fetch) {
+      co_return make_error(ErrorCode::kOverloaded, "fetch_count={} ranges are being fetched",
+                           fetch_count_);
+    }
+    while (!fetch->chunks) co_await fetch->finished.wait();
+    CO_ASSIGN_OR_RETURN(const Buffer chunks, Result<Buffer>(*fetch->chunks));
+    const Buffer bytes =
+        get_available_slice(chunks, extent.offset - fetch->offset, extent.end - extent.offset);
+    if (are_blocks_intact(blocks, bytes)) {
+      // A slice would keep the whole chunk in memory while the read waits for its other layers.
+      co_return pattern == ReadPattern::kPoint ? Buffer::copy_from(bytes) : bytes;
+    }
+    std::erase(file.fetches_, fetch);
+  }
+  metrics_.object_corruptions.Increment();
+  co_return make_error(ErrorCode::kCorruption,
+                       "stored layer block fails its CRC: name={} offset={} byte_count={}",
+                       file.name_, extent.offset, extent.end - extent.offset);
+}
+
+Task<> DiskCache::store_fetched_bytes(LayerFilePtr file, uint64_t offset, Buffer bytes) {
+  if (reads_in_place_) co_return;
+  // A short reply must not mark the rest of its last chunk as present.
+  const uint64_t end = offset + bytes.size();
+  if (end != file->byte_count_ && end % options_.fetch_chunk_bytes != 0) co_return;
+  if (!make_space(bytes.size())) co_return;
+  if (pending_store_count_ >= kMaxPendingStoreCount) co_return;
+  ++pending_store_count_;
+  const std::shared_ptr<void> counter_guard(nullptr, [this](void*) { --pending_store_count_; });
+  (void)co_await write_local(*file, offset, std::move(bytes));
+}
+
+Task<Status> DiskCache::write_local(LayerFile& file, uint64_t offset, Buffer bytes) {
+  const uint64_t eviction_count = file.eviction_count_;
+  const Extent extent = align_extent({offset, offset + bytes.size()}, options_.fetch_chunk_bytes);
+  const auto handle = co_await open_file(file);
+  const Status status =
+      handle ? co_await (*handle)->write(offset, {std::move(bytes)}) : Failure(handle.error());
+  if (!status) metrics_.disk_errors.Increment();
+  if (file.eviction_count_ != eviction_count) {
+    if (file.local_bytes_ == 0) evict_file(file);
+    co_return status;
+  }
+  const size_t chunk_bytes = options_.fetch_chunk_bytes;
+  uint64_t local_bytes = std::max<uint64_t>(file.local_bytes_, 1);
+  if (status) {
+    std::vector<bool>& chunks = file.present_chunks_;
+    chunks.resize(std::max(chunks.size(), extent.end / chunk_bytes));
+    for (size_t index = extent.offset / chunk_bytes; index < extent.end / chunk_bytes; ++index) {
+      if (!chunks[index]) local_bytes += chunk_bytes;
+      chunks[index] = true;
+    }
+  }
+  set_local_bytes(file,
+                  file.is_pinned_ ? file.byte_count_ : std::min(local_bytes, file.byte_count_));
+  make_space(0);
+  co_return status;
+}
+
+Task<Status> DiskCache::append_to_file(LayerFile& file, Buffer bytes, uint32_t file_crc) {
+  make_space(bytes.size());
+  const uint64_t offset = std::exchange(file.byte_count_, file.byte_count_ + bytes.size());
+  file.crc_ = file_crc;
+  co_return co_await write_local(file, offset, std::move(bytes));
+}
+
+Task<Status> DiskCache::upload_file(LayerFile& file) {
+  if (file.is_uploaded_) co_return {};
+  const Status status = co_await (reads_in_place_ ? object_store_.link_file(file.name_, file.path_)
+                                                  : object_store_.put_file(file.name_, file.path_));
+  if (!status && is_transient(status.error().code)) co_return status;
+  // The check follows the upload, so it also covers damage while the upload was waiting.
+  CO_RETURN_IF_ERROR(co_await verify_local_file(file));
+  file.is_uploaded_ = file.is_uploaded_ || status.has_value();
+  co_return status;
+}
+
+Task<Status> DiskCache::verify_local_file(LayerFile& file) {
+  close_file(file);  // The upload has read the path, which may no longer be the open file.
+  uint32_t crc = 0;
+  for (uint64_t offset = 0; offset < file.byte_count_; offset += kVerificationReadBytes) {
+    const uint64_t end = std::min<uint64_t>(offset + kVerificationReadBytes, file.byte_count_);
+    CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await read_local(file, {offset, end}));
+    crc = co_await run_offloaded(runtime_, [bytes, crc] { return compute_crc32c(bytes, crc); });
+  }
+  if (crc == file.crc_) co_return {};
+  metrics_.disk_corruptions.Increment();
+  file.is_lost_ = file.is_pinned_;
+  co_return make_error(ErrorCode::kCorruption,
+                       "new layer file fails its CRC: path={} crc={:08x} expected_crc={:08x}",
+                       file.path_, crc, file.crc_);
+}
+
+void DiskCache::set_local_bytes(LayerFile& file, uint64_t byte_count) {
+  const auto increase = static_cast<int64_t>(byte_count - file.local_bytes_);
+  used_bytes_ += increase;
+  if (file.is_pinned_) pinned_bytes_ += increase;
+  metrics_.disk_cache_bytes.Increment(increase);
+  file.local_bytes_ = byte_count;
+  if (file.recency_entry_) local_files_.erase(*std::exchange(file.recency_entry_, std::nullopt));
+  if (byte_count > 0) file.recency_entry_ = local_files_.insert(local_files_.end(), &file);
+}
+
+bool DiskCache::make_space(uint64_t byte_count) {
+  auto cursor = local_files_.begin();
+  while (used_bytes_ + byte_count > options_.disk_cache_bytes) {
+    if (cursor == local_files_.end()) return false;
+    LayerFile& file = **cursor++;
+    if (!file.is_pinned_) evict_file(file);
+  }
+  return true;
+}
+
+void DiskCache::evict_file(LayerFile& file) {
+  close_file(file);
+  set_local_bytes(file, 0);
+  file.present_chunks_.clear();
+  file.is_from_previous_run_ = false;
+  ++file.eviction_count_;
+  released_paths_.insert(file.path_);
+  tasks_.spawn(remove_local_file(get_reference(file)));
+}
+
+Task<> DiskCache::remove_local_file(LayerFilePtr file) {
+  const Semaphore::Permit permit = co_await file->path_mutex_.acquire();
+  close_file(*file);
+  if (!co_await runtime_.get_disk().remove(file->path_)) metrics_.disk_errors.Increment();
+}
+
+void DiskCache::release_file(LayerFile& file, bool is_obsolete) {
+  file.is_obsolete_ |= is_obsolete;
+  released_paths_.insert(file.path_);
+}
+
+bool DiskCache::remove_unused_files() {
+  for (const std::string& path : std::exchange(released_paths_, {})) {
+    const auto entry = files_.find(path);
+    if (entry == files_.end()) continue;
+    LayerFile& file = *entry->second;
+    if (entry->second.use_count() > 1) {
+      if (file.is_obsolete_) released_paths_.insert(path);
+    } else if (file.is_obsolete_ || file.is_pinned_) {
+      evict_file(file);
+      file.is_obsolete_ = file.is_pinned_ = false;
+    } else if (file.local_bytes_ == 0) {
+      close_file(file);
+      files_.erase(entry);
+    }
+  }
+  return !released_paths_.empty();
+}
+
+}  // namespace pagestore::storage

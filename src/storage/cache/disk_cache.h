@@ -1,0 +1,195 @@
+// Local copies of layer files. They are sparse and never synced: every block is checked against
+// its CRC when it is read, and fetched from the object store if it fails.
+//
+// Objects on the cache's own file system are read in place instead. A new file is then local only
+// until it is unpinned, and its upload is a hard link.
+#pragma once
+
+#include <list>
+#include <map>
+#include <set>
+
+#include "integrity/finding_log.h"
+#include "object_store/object_store.h"
+#include "protocol/shard_messages.h"
+#include "runtime/synchronization.h"
+#include "storage/format/layer_format.h"
+#include "storage/storage_metrics.h"
+#include "storage/storage_options.h"
+
+namespace pagestore::storage {
+
+// A range of an object, from its request until its bytes are in the local file.
+struct RangeFetch {
+  uint64_t offset = 0;
+  uint64_t end = 0;
+  Signal finished;
+  std::optional<Result<Buffer>> chunks;
+};
+
+// The first evidence that a stored object is corrupt or missing.
+struct FileDamage {
+  TimePoint time;
+  std::string cause;
+};
+
+// The unverified content of one chunk of a local file. It is short if the file is.
+struct CachedChunk {
+  uint64_t offset = 0;
+  size_t byte_count = 0;
+  Buffer bytes;
+  bool may_be_absent = false;  // Zeros then mean that it was never fetched.
+};
+
+// One object, shared by all shards of a worker that refer to it. Used on the loop's thread only.
+class LayerFile {
+ public:
+  LayerFile(Scheduler& scheduler, uint64_t id, std::string path)
+      : id_(id), path_(std::move(path)), path_mutex_(scheduler, 1) {}
+
+  // Unique within the worker.
+  [[nodiscard]] uint64_t get_id() const { return id_; }
+  [[nodiscard]] const std::string& get_name() const { return name_; }
+  [[nodiscard]] bool is_uploaded() const { return is_uploaded_; }
+  // Returns true if the file was written here, is not published, and has no intact copy.
+  [[nodiscard]] bool is_lost() const { return is_lost_; }
+  [[nodiscard]] bool has_local_bytes() const { return local_bytes_ > 0; }
+  // Returns null unless a read of the stored object has failed for good.
+  [[nodiscard]] const FileDamage* get_damage() const { return damage_.get(); }
+
+ private:
+  friend class DiskCache;
+
+  uint64_t id_;
+  std::string path_;
+  std::string name_;
+  uint64_t byte_count_ = 0;
+  uint32_t crc_ = 0;  // Of a file that is written here.
+  bool is_uploaded_ = true;
+  bool is_pinned_ = false;
+  bool is_obsolete_ = false;
+  bool is_lost_ = false;
+  std::unique_ptr<FileDamage> damage_;
+
+  bool is_from_previous_run_ = false;  // Any chunk may be present.
+  std::vector<bool> present_chunks_;
+  std::vector<std::shared_ptr<RangeFetch>> fetches_;
+  uint64_t local_bytes_ = 0;
+  uint64_t eviction_count_ = 0;
+  std::optional<std::list<LayerFile*>::iterator> recency_entry_;
+  std::shared_ptr<File> handle_;
+  std::list<LayerFile*>::iterator open_entry_;
+  Semaphore path_mutex_;  // Orders the opening and the removal of path_.
+};
+
+using LayerFilePtr = std::shared_ptr<LayerFile>;
+
+enum class ReadPattern : uint8_t { kPoint, kScan };
+
+// Callers hold a LayerFilePtr to the file during each call.
+class DiskCache {
+ public:
+  // Starts to register the files that a previous run left in options.cache_directory.
+  DiskCache(Runtime& runtime, ObjectStore& object_store, const StorageOptions& options,
+            StorageMetrics& metrics, FindingLog& findings);
+  ~DiskCache();
+
+  // Returns the file of an object in the object store.
+  [[nodiscard]] LayerFilePtr get_file(const std::string& name, uint64_t byte_count);
+  // Returns the bytes from the start of the first block to the end of the last, which are all
+  // verified. Returns kNotFound if the object has been deleted.
+  Task<Result<Buffer>> read_blocks(LayerFile& file, std::span<const IndexEntry> blocks,
+                                   ReadPattern pattern);
+  Task<Result<Buffer>> read_block(LayerFile& file, BlockReference block,
+                                  ReadPattern pattern = ReadPattern::kPoint);
+  // Returns true if the blocks are read in place, or have been stored locally by this process.
+  [[nodiscard]] bool has_blocks(const LayerFile& file, std::span<const IndexEntry> blocks) const;
+
+  // For scrub and repair; in disk_cache_repair.cc.
+  void mark_damaged(LayerFile& file, const Error& cause);
+  // Returns the local chunks in a range that starts at a chunk.
+  Task<std::vector<CachedChunk>> read_cached_chunks(LayerFile& file, uint64_t offset,
+                                                    size_t byte_count);
+  // Replaces such a range, whose local copy is corrupt, from the object store.
+  Task<Status> refetch_range(LayerFile& file, uint64_t offset, size_t byte_count);
+  // Returns the unverified local bytes of part, or kNotFound.
+  Task<Result<Buffer>> read_cached_part(ObjectPart part);
+
+  // Returns a new empty file. It is pinned: it stays on the disk while it has a reference.
+  [[nodiscard]] LayerFilePtr create_file(const std::string& name);
+  // file_crc covers the whole file, bytes included.
+  Task<Status> append_to_file(LayerFile& file, Buffer bytes, uint32_t file_crc);
+  // Stores the file in the object store, and checks that the local copy was intact.
+  Task<Status> upload_file(LayerFile& file);
+  void unpin_file(LayerFile& file);
+
+  // Tells that a shard is dropping its reference. The local copy of an obsolete file is deleted
+  // once no reference remains.
+  void release_file(LayerFile& file, bool is_obsolete);
+  // Deletes the released files that are obsolete or pinned and have no reference. Returns true if
+  // it should be called again.
+  bool remove_unused_files();
+
+  [[nodiscard]] uint64_t get_used_bytes() const { return used_bytes_; }
+  [[nodiscard]] uint64_t get_pinned_bytes() const { return pinned_bytes_; }
+
+ private:
+  struct Extent {
+    uint64_t offset = 0;
+    uint64_t end = 0;
+  };
+
+  [[nodiscard]] static Extent get_extent(std::span<const IndexEntry> blocks);
+  [[nodiscard]] static Extent align_extent(Extent extent, uint64_t alignment);
+  [[nodiscard]] bool has_extent(const LayerFile& file, Extent extent) const;
+  [[nodiscard]] bool is_read_in_place(const LayerFile& file) const {
+    return reads_in_place_ && !file.is_pinned_;
+  }
+  Task<> register_existing_files();
+  LayerFilePtr find_or_add_file(const std::string& local_name);
+  Task<Result<std::shared_ptr<File>>> open_file(LayerFile& file);
+  Task<Result<std::shared_ptr<File>>> open_local_file(std::string path);
+  void close_file(LayerFile& file);
+  Task<Result<Buffer>> read_local(LayerFile& file, Extent extent, bool counts_as_use = true);
+  Task<Result<Buffer>> fetch_blocks(LayerFile& file, std::span<const IndexEntry> blocks,
+                                    ReadPattern pattern);
+  // Returns null if a point read needs another fetch, and max_fetch_count are in progress.
+  std::shared_ptr<RangeFetch> find_or_start_fetch(LayerFile& file, Extent extent,
+                                                  ReadPattern pattern);
+  Task<> run_fetch(LayerFilePtr file, std::shared_ptr<RangeFetch> fetch, ReadPattern pattern);
+  Task<> store_fetched_bytes(LayerFilePtr file, uint64_t offset, Buffer bytes);
+  Task<Status> write_local(LayerFile& file, uint64_t offset, Buffer bytes);
+  Task<Status> verify_local_file(LayerFile& file);
+  // Returns false if bytes may be a chunk that was never fetched.
+  bool report_mismatch(const LayerFile& file, std::span<const IndexEntry> blocks, ByteSpan bytes);
+  void report_refetch(const LayerFile& file, uint64_t offset);
+  [[nodiscard]] static std::string make_local_name(std::string object_name);
+  void set_local_bytes(LayerFile& file, uint64_t byte_count);
+  // Evicts the least recently used files until byte_count more bytes fit. Returns false if they
+  // do not.
+  bool make_space(uint64_t byte_count);
+  void evict_file(LayerFile& file);
+  Task<> remove_local_file(LayerFilePtr file);
+  [[nodiscard]] LayerFilePtr get_reference(const LayerFile& file) const;
+
+  Runtime& runtime_;
+  ObjectStore& object_store_;
+  const StorageOptions& options_;
+  StorageMetrics& metrics_;
+  FindingLog& findings_;
+  std::map<std::string, LayerFilePtr> files_;  // By path.
+  std::set<std::string> released_paths_;       // The candidates of remove_unused_files.
+  std::list<LayerFile*> local_files_;          // Least recently used first.
+  std::list<LayerFile*> open_files_;           // Likewise.
+  uint64_t last_file_id_ = 0;
+  uint64_t used_bytes_ = 0;
+  uint64_t pinned_bytes_ = 0;
+  size_t pending_store_count_ = 0;
+  size_t fetch_count_ = 0;
+  bool reads_in_place_ = false;
+  bool is_directory_listed_ = false;
+  Signal directory_listed_;
+  TaskGroup tasks_;
+};
+
+}  // namespace pagestore::storage

@@ -1,0 +1,127 @@
+#include "storage/compaction/compaction_policy.h"
+
+#include <algorithm>
+
+namespace pagestore::storage {
+namespace {
+
+// A tiered merge makes each of its inputs part of a layer at least this share of the fanout larger.
+constexpr double kMinGrowthShare = 0.75;
+// Layers below this share of the flush threshold count as equal in size.
+constexpr double kSmallLayerShare = 1.0 / 64;
+constexpr size_t kMaxWindowLength = 64;
+constexpr double kMergeTimeShare = 0.25;
+
+// Returns the longest prefix of which at least half has expired, or that has an overdue barrier.
+std::optional<MergeWindow> choose_retention_window(std::span<const LayerSummary> layers) {
+  std::optional<MergeWindow> window;
+  double total_bytes = 0;
+  double expired_bytes = 0;
+  for (size_t index = 0; index < std::min(layers.size(), kMaxWindowLength); ++index) {
+    const LayerSummary& layer = layers[index];
+    if (!layer.is_available) break;
+    total_bytes += layer.get_byte_count();
+    expired_bytes += layer.expired_bytes;
+    if (layer.has_overdue_barrier ||
+        (layer.expired_bytes > 0 && 2 * expired_bytes >= total_bytes)) {
+      window = {0, index + 1};
+    }
+  }
+  return window;
+}
+
+// Returns the newest, and then longest, window of at least `fanout` layers of similar size.
+std::optional<MergeWindow> choose_tier_window(std::span<const LayerSummary> layers,
+                                              const StorageOptions& options) {
+  const double min_growth = kMinGrowthShare * options.compaction_fanout;
+  const double min_bytes = kSmallLayerShare * options.flush_threshold_bytes;
+  std::optional<MergeWindow> window;
+  for (size_t end_index = layers.size(); end_index > 0 && !window; --end_index) {
+    double total_bytes = 0;
+    double max_bytes = 0;
+    for (size_t length = 1; length <= std::min(end_index, kMaxWindowLength); ++length) {
+      const LayerSummary& layer = layers[end_index - length];
+      if (!layer.is_available) break;
+      total_bytes += std::max(layer.get_byte_count(), min_bytes);
+      max_bytes = std::max({max_bytes, layer.get_byte_count(), min_bytes});
+      if (length >= options.compaction_fanout && total_bytes >= min_growth * max_bytes) {
+        window = {end_index - length, end_index};
+      }
+    }
+  }
+  return window;
+}
+
+// Returns the window of `length` layers with the fewest bytes.
+std::optional<MergeWindow> choose_smallest_window(std::span<const LayerSummary> layers,
+                                                  size_t length) {
+  std::optional<MergeWindow> window;
+  double min_bytes = 0;
+  for (size_t begin_index = 0; begin_index + length <= layers.size(); ++begin_index) {
+    const auto candidates = layers.subspan(begin_index, length);
+    if (!std::ranges::all_of(candidates, &LayerSummary::is_available)) continue;
+    double byte_count = 0;
+    for (const LayerSummary& layer : candidates) byte_count += layer.get_byte_count();
+    if (window && byte_count >= min_bytes) continue;
+    window = {begin_index, begin_index + length};
+    min_bytes = byte_count;
+  }
+  return window;
+}
+
+// Assumes that the history is spread evenly over the layer's LSNs.
+double estimate_expired_share(const LayerInfo& info, Lsn cutoff_lsn) {
+  const Lsn first_lsn = std::max({info.min_lsn - 1, info.start_lsn, info.folded_lsn});
+  if (cutoff_lsn <= first_lsn) return 0;
+  if (cutoff_lsn >= info.max_lsn) return 1;
+  return static_cast<double>(cutoff_lsn - first_lsn) / (info.max_lsn - first_lsn);
+}
+
+}  // namespace
+
+Lsn compute_cutoff_lsn(const LayerSet& layers, Lsn retention_lsn) {
+  Lsn cutoff_lsn = std::max(retention_lsn, layers.oldest_lsn);
+  const std::vector<Barrier> copies = layers.get_copies(cutoff_lsn);
+  for (auto copy = copies.rbegin(); copy != copies.rend(); ++copy) {
+    if (!layers.is_materialized(*copy, cutoff_lsn)) cutoff_lsn = copy->lsn;
+  }
+  return cutoff_lsn;
+}
+
+std::vector<LayerSummary> summarize_layers(const LayerSet& layers, HashRange range, Lsn cutoff_lsn,
+                                           uint64_t unix_time_ms, const StorageOptions& options) {
+  std::vector<LayerSummary> summaries;
+  for (const StoredLayerEntry& entry : layers.layers) {
+    const Layer& layer = *entry.layer;
+    const LayerInfo& oldest = layers.layers.front().layer->info;
+    LayerSummary& summary = summaries.emplace_back();
+    summary.live_bytes = layer.get_share(range) * layer.info.live_bytes;
+    summary.history_bytes = layer.get_share(range) * layer.info.history_bytes;
+    summary.expired_bytes = summary.history_bytes * estimate_expired_share(layer.info, cutoff_lsn);
+    const std::vector<Barrier>& barriers = layer.barriers->get_barriers();
+    const auto barrier = std::ranges::upper_bound(barriers, oldest.folded_lsn, {}, &Barrier::lsn);
+    summary.has_overdue_barrier =
+        barrier != barriers.end() && barrier->lsn <= cutoff_lsn &&
+        unix_time_ms >= oldest.creation_time_ms + options.barrier_reclaim_interval / 1ms;
+  }
+  return summaries;
+}
+
+double choose_merge_rate(double byte_count, Duration oldest_input_age,
+                         const StorageOptions& options) {
+  const double seconds =
+      std::chrono::duration<double>(std::max<Duration>(oldest_input_age, 1ms)).count();
+  return std::max<double>(options.min_merge_bytes_per_second,
+                          byte_count / (kMergeTimeShare * seconds));
+}
+
+std::optional<MergeWindow> choose_merge_window(std::span<const LayerSummary> layers,
+                                               const StorageOptions& options) {
+  if (const auto window = choose_retention_window(layers)) return window;
+  if (const auto window = choose_tier_window(layers, options)) return window;
+  const size_t available_count = std::ranges::count_if(layers, &LayerSummary::is_available);
+  if (available_count <= options.max_layer_count) return std::nullopt;
+  return choose_smallest_window(layers, std::max<size_t>(2, options.compaction_fanout / 2));
+}
+
+}  // namespace pagestore::storage

@@ -1,0 +1,48 @@
+// The choice of the layers that the next compaction merges.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "storage/version/layer_set.h"
+
+namespace pagestore::storage {
+
+// The shard's share of one layer.
+struct LayerSummary {
+  bool is_available = true;  // It is published, and no input of a running merge.
+  double live_bytes = 0;
+  double history_bytes = 0;
+  double expired_bytes = 0;  // The estimated part of history_bytes below the cutoff LSN.
+  bool has_overdue_barrier = false;
+
+  [[nodiscard]] double get_byte_count() const { return live_bytes + history_bytes; }
+};
+
+// The indexes from begin_index up to, but excluding, end_index.
+struct MergeWindow {
+  size_t begin_index = 0;
+  size_t end_index = 0;
+
+  friend bool operator==(const MergeWindow&, const MergeWindow&) = default;
+};
+
+// Returns the highest LSN up to retention_lsn below which history can be dropped, because no read
+// at or above it needs the source of an earlier directory copy. It is at least layers.oldest_lsn.
+[[nodiscard]] Lsn compute_cutoff_lsn(const LayerSet& layers, Lsn retention_lsn);
+
+// Returns one summary for each stored layer, all available.
+[[nodiscard]] std::vector<LayerSummary> summarize_layers(const LayerSet& layers, HashRange range,
+                                                         Lsn cutoff_lsn, uint64_t unix_time_ms,
+                                                         const StorageOptions& options);
+
+// Returns the rate that spreads a merge of byte_count bytes over a part of the time in which they
+// have accumulated, so that merges load the disk and the CPUs evenly and still keep up.
+[[nodiscard]] double choose_merge_rate(double byte_count, Duration oldest_input_age,
+                                       const StorageOptions& options);
+
+// layers are oldest first.
+[[nodiscard]] std::optional<MergeWindow> choose_merge_window(std::span<const LayerSummary> layers,
+                                                             const StorageOptions& options);
+
+}  // namespace pagestore::storage

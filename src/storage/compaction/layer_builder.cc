@@ -1,0 +1,274 @@
+#include "storage/compaction/layer_builder.h"
+
+#include <algorithm>
+
+#include "storage/compaction/merger.h"
+#include "storage/repair/layer_salvager.h"
+
+namespace pagestore::storage {
+namespace {
+
+constexpr size_t kConcurrentBaseCount = 8;
+// Images are optional, so a flush goes on without them while the object store is unavailable.
+constexpr Duration kMaxBaseWait = 2s;
+
+using Bases = std::vector<std::optional<Chain>>;
+
+// Holds the requests of a planned step, or the output of an encoded one.
+struct StepResult {
+  std::vector<BaseRequest> requests;
+  std::vector<FileChunk> chunks;
+};
+
+Result<StepResult> plan_and_try_encoding(Merger& merger) {
+  ASSIGN_OR_RETURN(std::vector<BaseRequest> requests, merger.plan_step());
+  if (!requests.empty()) return StepResult{.requests = std::move(requests)};
+  return StepResult{.chunks = merger.encode_step({})};
+}
+
+class LayerBuilder {
+ public:
+  LayerBuilder(StoreState& state, MergeJob job)
+      : state_(state), context_(state.context), job_(std::move(job)), layers_(*state.get_layers()) {
+    describe_layer();
+    const MergeRules rules = make_rules();
+    if (rules.includes_oldest_layer) layer_.info.folded_lsn = rules.cutoff_lsn;
+    MergeInput input(state.identity.range, state.identity.stripe_size_pages);
+    for (const StoredLayerEntry& entry : job_.stored_inputs) {
+      input.add_stored_source(entry.covered_lsn, job_.omitted_keys);
+      scanners_.emplace_back(context_, entry.layer, KeySelection{state.identity.range});
+    }
+    for (const LayerPtr& layer : job_.replayed_layers.value_or(std::vector<LayerPtr>())) {
+      input.add_stored_source({}, {});
+      scanners_.emplace_back(context_, layer, KeySelection{state.identity.range});
+    }
+    // Later in-memory layers are irrelevant to the bases, and must not be kept alive.
+    layers_.memory_layers.clear();
+    if (job_.memory_input) {
+      input.add_memory_source(*job_.memory_input);
+      layers_.memory_layers.push_back(*job_.memory_input);
+    }
+    merger_ = std::make_shared<Merger>(context_.options, rules, std::move(input));
+  }
+  LayerBuilder(const LayerBuilder&) = delete;
+  ~LayerBuilder() {
+    if (open_file_) layer_.files.push_back(std::move(open_file_));
+    for (const LayerFilePtr& file : layer_.files) context_.disk_cache.release_file(*file, true);
+    context_.retire(std::move(merger_));
+  }
+
+  Task<Result<LayerPtr>> run() {
+    TaskGroup write_group;
+    Future<Status> previous_write = make_ready_future(Status());
+    do {
+      CO_ASSIGN_OR_RETURN(std::vector<FileChunk> chunks, co_await run_step());
+      CO_RETURN_IF_ERROR(co_await previous_write);
+      previous_write = start_task(context_.runtime, write_group, write_chunks(std::move(chunks)));
+      if (!job_.get_pause || merger_->is_finished()) continue;
+      const Duration pause = job_.get_pause(merger_->get_statistics().input_bytes);
+      if (pause > 0s) co_await sleep_for(context_.runtime, pause);
+    } while (!merger_->is_finished());
+    CO_RETURN_IF_ERROR(co_await previous_write);
+    co_return finish_layer();
+  }
+
+ private:
+  void describe_layer() {
+    LayerInfo& info = layer_.info;
+    info.range = state_.identity.range;
+    info.creation_time_ms = context_.runtime.get_unix_time_ms();
+    if (job_.memory_input) {
+      const auto& [layer, covered_lsn] = *job_.memory_input;
+      info.start_lsn = std::max(layer->get_start().lsn, covered_lsn);
+      info.start_index = layer->get_start().index;
+      info.end_index = layer->get_end_index();
+      return;
+    }
+    const auto& [first_layer, covered_lsn, is_orphan] = job_.stored_inputs.front();
+    info.start_lsn = std::max(first_layer->info.start_lsn, covered_lsn);
+    info.start_index = first_layer->info.start_index;
+    for (const StoredLayerEntry& entry : job_.stored_inputs) {
+      info.start_index = std::min(info.start_index, entry.layer->info.start_index);
+      info.end_index = std::max(info.end_index, entry.layer->info.end_index);
+    }
+  }
+
+  [[nodiscard]] MergeRules make_rules() const {
+    MergeRules rules{.start_lsn = layer_.info.start_lsn,
+                     .cutoff_lsn = job_.cutoff_lsn,
+                     .oldest_readable_lsn = layers_.oldest_lsn,
+                     .quarantine = layers_.quarantine,
+                     .creates_images = job_.creates_images};
+    for (const StoredLayerEntry& entry : layers_.layers) {
+      const auto& barriers = entry.layer->barriers;
+      if (!barriers->is_empty()) rules.all_barriers.push_back(barriers);
+      if (std::ranges::count(job_.stored_inputs, entry.layer, &StoredLayerEntry::layer) > 0) {
+        rules.input_barriers.push_back(barriers);
+        rules.includes_oldest_layer |= &entry == layers_.layers.data();
+      } else {
+        rules.min_other_lsn = std::min(rules.min_other_lsn, entry.layer->info.min_lsn);
+      }
+    }
+    for (const MemoryLayerEntry& entry : layers_.memory_layers) {
+      rules.min_other_lsn = std::min(rules.min_other_lsn, entry.layer->get_min_lsn());
+    }
+    if (job_.memory_input) {
+      const auto& layer = job_.memory_input->layer;
+      rules.input_barriers.emplace_back(layer, &layer->get_barriers());
+      rules.all_barriers.push_back(rules.input_barriers.back());
+      rules.includes_oldest_layer = layers_.layers.empty();
+    }
+    if (job_.replayed_layers) {
+      rules.input_barriers.clear();
+      for (const LayerPtr& layer : *job_.replayed_layers) {
+        rules.input_barriers.push_back(layer->barriers);
+      }
+    }
+    if (rules.includes_oldest_layer) rules.start_lsn = {};
+    return rules;
+  }
+
+  Status check_role() const {
+    if (state_.is_writer(job_.writer_term)) return {};
+    return make_error(ErrorCode::kNotLeader, "writer term has ended: writer_term={}",
+                      job_.writer_term);
+  }
+
+  Task<Result<std::vector<FileChunk>>> run_step() {
+    CO_RETURN_IF_ERROR(check_role());
+    MergeInput& input = merger_->get_input();
+    for (size_t index = 0; index < scanners_.size(); ++index) {
+      while (input.needs_blocks(index, context_.options.merge_step_bytes)) {
+        Task<Result<Buffer>> read = index == 0 && job_.salvager != nullptr
+                                        ? job_.salvager->read_next_blocks()
+                                        : scanners_[index].read_next_blocks();
+        CO_ASSIGN_OR_RETURN(Buffer blocks, co_await read);
+        input.add_blocks(index, std::move(blocks));
+      }
+    }
+    CO_ASSIGN_OR_RETURN(StepResult step,
+                        co_await run_offloaded(context_.runtime, [merger = merger_] {
+                          return plan_and_try_encoding(*merger);
+                        }));
+    if (step.requests.empty()) co_return std::move(step.chunks);
+    Bases bases = co_await load_bases(step.requests);
+    co_return co_await run_offloaded(context_.runtime,
+                                     [merger = merger_, bases = std::move(bases)]() mutable {
+                                       return merger->encode_step(std::exchange(bases, {}));
+                                     });
+  }
+
+  struct BaseLoad {
+    std::span<const BaseRequest> requests;
+    Bases bases;
+    Signal progress;
+    Semaphore start_mutex;
+    size_t started_count = 0;
+  };
+
+  Task<> load_next_bases(BaseLoad& load) {
+    while (load.started_count < load.requests.size()) {
+      const size_t index = load.started_count++;
+      {
+        // At most one load starts in each iteration of the event loop.
+        const Semaphore::Permit permit = co_await load.start_mutex.acquire();
+        co_await yield_to_io(context_.runtime);
+      }
+      const auto& [key, lsn] = load.requests[index];
+      Result<Chain> chain = co_await state_.reader.load_chain(layers_, key, lsn);
+      if (chain) load.bases[index] = std::move(*chain);
+      load.progress.notify_all();
+    }
+  }
+
+  Task<Bases> load_bases(std::span<const BaseRequest> requests) {
+    BaseLoad load{requests, Bases(requests.size()), Signal(context_.runtime),
+                  Semaphore(context_.runtime, 1)};
+    TaskGroup loaders;
+    for (size_t index = 0; index < kConcurrentBaseCount && !skips_bases_; ++index) {
+      loaders.spawn(load_next_bases(load));
+    }
+    const TimePoint deadline = context_.runtime.get_time() + kMaxBaseWait;
+    while (loaders.get_task_count() > 0 && !skips_bases_) {
+      if (job_.is_compaction) {
+        co_await load.progress.wait();
+      } else {
+        skips_bases_ = !co_await load.progress.wait_until(deadline);
+      }
+    }
+    loaders.cancel_all();
+    co_return std::move(load.bases);
+  }
+
+  Task<Status> write_chunks(std::vector<FileChunk> chunks) {
+    DiskCache& disk_cache = context_.disk_cache;
+    for (FileChunk& chunk : chunks) {
+      CO_RETURN_IF_ERROR(check_role());
+      if (!open_file_) {
+        open_file_ = disk_cache.create_file(
+            job_.allocate_name(chunk.is_barrier_file ? "barriers" : "layer"));
+      }
+      (job_.is_compaction ? context_.metrics.compacted_bytes : context_.metrics.flushed_bytes)
+          .Increment(chunk.bytes.size());
+      CO_RETURN_IF_ERROR(
+          co_await disk_cache.append_to_file(*open_file_, std::move(chunk.bytes), chunk.file_crc));
+      if (!chunk.completed_file) continue;
+      const LayerFilePtr file = layer_.files.emplace_back(std::move(open_file_));
+      FileInfo& info = chunk.is_barrier_file ? layer_.info.barrier_file.emplace()
+                                             : layer_.info.files.emplace_back();
+      info = std::move(*chunk.completed_file);
+      info.name = file->get_name();
+      info.crc = chunk.file_crc;
+      if (!job_.is_compaction) continue;
+      CO_RETURN_IF_ERROR(co_await upload_with_retries(*file));
+      disk_cache.unpin_file(*file);
+    }
+    co_return {};
+  }
+
+  // A long merge outlasts an outage of the object store.
+  Task<Status> upload_with_retries(LayerFile& file) {
+    Backoff backoff(context_.runtime, 100ms, 5s);
+    while (true) {
+      const Status status = co_await context_.disk_cache.upload_file(file);
+      if (status || !is_transient(status.error().code)) co_return status;
+      co_await backoff.sleep();
+      CO_RETURN_IF_ERROR(check_role());
+    }
+  }
+
+  LayerPtr finish_layer() {
+    const MergeStatistics& statistics = merger_->get_statistics();
+    context_.metrics.merge_images.Increment(statistics.image_count);
+    context_.metrics.image_failures.Increment(statistics.image_failure_count);
+    for (const auto& [key, lsn] : statistics.suspect_versions) {
+      state_.reader.on_suspect_version(key, lsn);
+    }
+    if (layer_.files.empty()) return nullptr;
+    layer_.info.min_lsn = statistics.min_lsn;
+    layer_.info.max_lsn = statistics.max_lsn;
+    layer_.info.live_bytes = statistics.live_bytes;
+    layer_.info.history_bytes = statistics.history_bytes;
+    layer_.barriers = merger_->get_barriers();
+    return std::make_shared<const Layer>(std::move(layer_));
+  }
+
+  StoreState& state_;
+  StorageContext& context_;
+  MergeJob job_;
+  LayerSet layers_;
+  std::vector<LayerScanner> scanners_;
+  std::shared_ptr<Merger> merger_;
+  Layer layer_;
+  LayerFilePtr open_file_;
+  bool skips_bases_ = false;
+};
+
+}  // namespace
+
+Task<Result<LayerPtr>> build_layer(StoreState& state, MergeJob job) {
+  LayerBuilder builder(state, std::move(job));
+  co_return co_await builder.run();
+}
+
+}  // namespace pagestore::storage

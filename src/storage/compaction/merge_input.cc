@@ -1,0 +1,83 @@
+#include "storage/compaction/merge_input.h"
+
+namespace pagestore::storage {
+namespace {
+
+bool precedes(const KeyedPiece& left, const KeyedPiece& right) {
+  if (const auto order = left.key <=> right.key; order != 0) return order < 0;
+  if (left.piece.lsn != right.piece.lsn) return left.piece.lsn < right.piece.lsn;
+  return left.piece.kind == PieceKind::kImage && right.piece.kind != PieceKind::kImage;
+}
+
+}  // namespace
+
+void MergeInput::add_memory_source(const MemoryLayerEntry& entry) {
+  Source& source = sources_.emplace_back();
+  source.covered_lsn = entry.covered_lsn;
+  source.has_all_blocks = true;
+  source.memory_layer = entry.layer;
+}
+
+void MergeInput::add_blocks(size_t source_index, Buffer blocks) {
+  Source& source = sources_[source_index];
+  source.has_all_blocks = blocks.empty();
+  source.queued_bytes += blocks.size();
+  if (!blocks.empty()) source.queued_blocks.push_back(std::move(blocks));
+}
+
+bool MergeInput::read_from_source(Source& source) {
+  if (source.memory_layer) {
+    if (!source.cursor) source.cursor.emplace(*source.memory_layer, stripe_size_pages_);
+    return source.cursor->read(source.head, consumed_buffers_);
+  }
+  while (!source.reader.read(source.head)) {
+    if (source.queued_blocks.empty() || source.reader.has_failed()) return false;
+    Result<Buffer> content = decompress_blocks(source.queued_blocks.front());
+    source.is_malformed = !content;
+    if (!content) return false;
+    consumed_buffers_.push_back(std::exchange(source.current_blocks, std::move(*content)));
+    source.queued_bytes -= source.queued_blocks.front().size();
+    source.queued_blocks.pop_front();
+    source.reader = DataBlockReader(source.current_blocks);
+  }
+  return true;
+}
+
+MergeInput::ReadResult MergeInput::read(KeyedPiece& item) {
+  while (true) {
+    Source* first = nullptr;
+    for (Source& source : sources_) {
+      while (!source.has_head && read_from_source(source)) {
+        source.has_head = source.head.piece.lsn > source.covered_lsn &&
+                          selection_.contains(source.head.key) &&
+                          !std::ranges::binary_search(source.omitted_keys, source.head.piece.key);
+      }
+      if (!source.has_head && !source.has_all_blocks) return ReadResult::kNeedsBlocks;
+      if (source.has_head && (first == nullptr || precedes(source.head, first->head))) {
+        first = &source;
+      }
+    }
+    if (first == nullptr) return ReadResult::kEnd;
+    first->has_head = false;
+    if (first->head.piece.lsn == previous_lsn_ && first->head.key == previous_key_) continue;
+    item = first->head;
+    previous_key_ = item.key;
+    previous_lsn_ = item.piece.lsn;
+    return ReadResult::kPiece;
+  }
+}
+
+// A memory source is always the only one, so no head refers to a consumed buffer here.
+void MergeInput::release_buffers() { consumed_buffers_.clear(); }
+
+Status MergeInput::get_status() const {
+  for (const Source& source : sources_) {
+    if (source.is_malformed || source.reader.has_failed()) return make_malformed_block_error();
+    if (source.cursor && source.cursor->has_corrupt_image()) {
+      return make_error(ErrorCode::kCorruption, "image in an in-memory layer fails its CRC");
+    }
+  }
+  return {};
+}
+
+}  // namespace pagestore::storage

@@ -1,0 +1,67 @@
+// The sorted union of the layers that a flush or compaction reads. Performs no I/O.
+#pragma once
+
+#include <deque>
+
+#include "storage/version/layer_set.h"
+
+namespace pagestore::storage {
+
+class MergeInput {
+ public:
+  enum class ReadResult : uint8_t { kPiece, kNeedsBlocks, kEnd };
+
+  MergeInput(HashRange range, uint32_t stripe_size_pages)
+      : selection_{range}, stripe_size_pages_(stripe_size_pages) {}
+
+  // Adds a source, whose pieces up to covered_lsn are skipped, as are those of the sorted
+  // omitted_keys. Sources are numbered from 0.
+  void add_stored_source(Lsn covered_lsn, std::vector<PageKey> omitted_keys) {
+    sources_.emplace_back().covered_lsn = covered_lsn;
+    sources_.back().omitted_keys = std::move(omitted_keys);
+  }
+  void add_memory_source(const MemoryLayerEntry& entry);
+
+  // The sources together queue about twice target_bytes.
+  [[nodiscard]] bool needs_blocks(size_t source_index, size_t target_bytes) const {
+    const Source& source = sources_[source_index];
+    return !source.has_all_blocks &&
+           source.queued_bytes < std::max<size_t>(1, 2 * target_bytes / sources_.size());
+  }
+  // Empty blocks mark the end of the source.
+  void add_blocks(size_t source_index, Buffer blocks);
+
+  // Of several pieces with the same key and LSN, returns one, and an image if there is one. The
+  // payload stays valid until release_buffers.
+  ReadResult read(KeyedPiece& item);
+  void release_buffers();
+  // Returns kCorruption if a source was malformed.
+  Status get_status() const;
+
+ private:
+  struct Source {
+    Lsn covered_lsn;
+    std::vector<PageKey> omitted_keys;
+    KeyedPiece head;
+    bool has_head = false;
+    bool has_all_blocks = false;
+    bool is_malformed = false;
+    std::deque<Buffer> queued_blocks;
+    size_t queued_bytes = 0;
+    Buffer current_blocks;
+    DataBlockReader reader;
+    std::shared_ptr<const MemoryLayer> memory_layer;
+    std::optional<MemoryLayer::Cursor> cursor;
+  };
+
+  bool read_from_source(Source& source);
+
+  KeySelection selection_;
+  uint32_t stripe_size_pages_;
+  std::deque<Source> sources_;
+  std::vector<Buffer> consumed_buffers_;
+  LayerKey previous_key_ = kMaxLayerKey;
+  Lsn previous_lsn_;
+};
+
+}  // namespace pagestore::storage

@@ -1,0 +1,238 @@
+#include "storage/compaction/merger.h"
+
+#include <algorithm>
+
+namespace pagestore::storage {
+namespace {
+
+constexpr size_t kPieceOverheadBytes = 8;
+constexpr size_t kMaxSuspectCount = 1024;
+// Times image_delta_count. Inside a key's history the limit exceeds 1, so that joining two layers
+// that have their own images adds none.
+constexpr size_t kSegmentLengthFactor = 2;
+// The same for pieces below the cutoff, which a later base can still make obsolete.
+constexpr size_t kExpiredSegmentLengthFactor = 256;
+
+}  // namespace
+
+std::optional<Barrier> Merger::find_barrier(const PageKey& key, Lsn lsn) const {
+  std::optional<Barrier> newest;
+  for (const auto& barriers : rules_.all_barriers) barriers->find_newest(key, {}, lsn, newest);
+  return newest;
+}
+
+Result<std::vector<BaseRequest>> Merger::plan_step() {
+  KeyedPiece item;
+  for (const uint64_t end = statistics_.input_bytes + step_bytes_; statistics_.input_bytes < end;) {
+    const MergeInput::ReadResult result = input_.read(item);
+    if (result == MergeInput::ReadResult::kNeedsBlocks) break;
+    if (result == MergeInput::ReadResult::kEnd || item.key != key_) {
+      close_segment(get_open_pieces().size() >= image_delta_count_);
+      is_finished_ = result == MergeInput::ReadResult::kEnd;
+      if (is_finished_) break;
+      start_key(item);
+    }
+    if (item.piece.lsn >= first_visible_lsn_) add_piece(item.piece);
+    statistics_.input_bytes += item.piece.payload.size() + kPieceOverheadBytes;
+  }
+  RETURN_IF_ERROR(input_.get_status());
+  return std::exchange(requests_, {});
+}
+
+void Merger::start_key(const KeyedPiece& item) {
+  key_ = item.key;
+  is_first_segment_ = true;
+  previous_image_lsn_.reset();
+  previous_digests_.reset();
+  first_visible_lsn_ = {};
+  if (item.piece.lsn >= rules_.cutoff_lsn) return;
+  if (const auto barrier = find_barrier(item.piece.key, rules_.cutoff_lsn)) {
+    first_visible_lsn_ = barrier->lsn;
+  }
+}
+
+void Merger::add_suspect_version(const PageKey& key, Lsn lsn) {
+  auto& versions = statistics_.suspect_versions;
+  if (versions.size() < kMaxSuspectCount && (versions.empty() || versions.back().first != key)) {
+    versions.emplace_back(key, lsn);
+  }
+}
+
+void Merger::add_piece(const Piece& piece) {
+  const std::optional<PageDigests> previous = std::exchange(previous_digests_, piece.digests);
+  if (previous && piece.digests && previous->after != piece.digests->before &&
+      !is_base(piece.kind)) {
+    add_suspect_version(piece.key, piece.lsn);
+  }
+  const bool is_expired = piece.lsn <= rules_.cutoff_lsn;
+  if (is_base(piece.kind) && is_expired) {
+    pieces_.resize(get_open_index());
+  } else if (is_base(piece.kind) || (!is_expired && can_fold_open_pieces())) {
+    close_segment(false);
+  }
+  pieces_.push_back(piece);
+  const size_t length_factor = is_expired ? kExpiredSegmentLengthFactor : kSegmentLengthFactor;
+  if (get_open_pieces().size() >= length_factor * image_delta_count_) close_segment(true);
+}
+
+bool Merger::can_fold_open_pieces() const {
+  const std::span<const Piece> pieces = get_open_pieces();
+  // Folding a few deltas without their base would add a whole page.
+  return pieces.size() >= 2 && pieces.back().lsn <= rules_.cutoff_lsn &&
+         (is_base(pieces[0].kind) || pieces[0].key.is_size_key() ||
+          pieces.size() >= image_delta_count_);
+}
+
+void Merger::close_segment(bool needs_image) {
+  const std::span<const Piece> pieces = get_open_pieces();
+  if (pieces.empty()) return;
+  Segment segment{.key = key_, .end_index = pieces_.size(), .is_folded = can_fold_open_pieces()};
+  if (rules_.creates_images && (needs_image || segment.is_folded) && !is_dependent(pieces[0].key) &&
+      !is_base(pieces.back().kind)) {
+    choose_base(segment);
+    if (has_lost_pieces(segment)) {
+      if (segment.base_source == BaseSource::kRequest) requests_.pop_back();
+      segment.base_source = BaseSource::kNoImage;
+    }
+  }
+  previous_image_lsn_.reset();
+  if (segment.base_source != BaseSource::kNoImage) previous_image_lsn_ = pieces.back().lsn;
+  is_first_segment_ = false;
+  segments_.push_back(segment);
+}
+
+bool Merger::has_lost_pieces(const Segment& segment) const {
+  if (!rules_.quarantine) return false;
+  const std::span<const Piece> pieces = get_open_pieces();
+  Lsn base_lsn = segment.base_lsn;
+  if (segment.base_source == BaseSource::kFirstPiece) base_lsn = pieces.front().lsn;
+  if (segment.base_source == BaseSource::kPreviousImage) base_lsn = *previous_image_lsn_;
+  return !rules_.quarantine->check_pieces(key_, base_lsn, pieces.back().lsn);
+}
+
+void Merger::choose_base(Segment& segment) {
+  const std::span<const Piece> pieces = get_open_pieces();
+  const Piece& first = pieces.front();
+  const std::optional<Barrier> barrier = find_barrier(first.key, pieces.back().lsn);
+  const Lsn barrier_lsn = barrier ? barrier->lsn : Lsn{};
+  const std::optional<Lsn> base_lsn = is_base(first.kind) ? first.lsn : previous_image_lsn_;
+  if (base_lsn && *base_lsn >= std::max(rules_.start_lsn, barrier_lsn)) {
+    segment.base_source =
+        is_base(first.kind) ? BaseSource::kFirstPiece : BaseSource::kPreviousImage;
+    return;
+  }
+  if (!base_lsn && is_first_segment_ && rules_.includes_oldest_layer && barrier_lsn <= first.lsn &&
+      !(barrier && barrier->is_copy())) {
+    segment.base_source = BaseSource::kEmpty;
+    segment.base_lsn = barrier ? barrier_lsn - 1 : Lsn{};
+    return;
+  }
+  const Lsn first_delta_lsn = pieces[is_base(first.kind) ? 1 : 0].lsn;
+  segment.base_lsn = std::max({first_delta_lsn - 1, barrier_lsn, rules_.oldest_readable_lsn});
+  if (segment.base_lsn > pieces.back().lsn) return;
+  segment.base_source = BaseSource::kRequest;
+  requests_.push_back({first.key, segment.base_lsn});
+}
+
+std::shared_ptr<Value> Merger::compute_image(const Segment& segment, std::span<const Piece> pieces,
+                                             const std::optional<Chain>* base) {
+  const Lsn image_lsn = pieces.back().lsn;
+  std::shared_ptr<Value> value;
+  Status status;
+  if (segment.base_source == BaseSource::kPreviousImage) {
+    value = std::move(previous_image_);
+  } else if (segment.base_source != BaseSource::kRequest) {
+    value = std::make_shared_for_overwrite<Value>();
+    value->history_start_lsn = segment.base_lsn;
+  } else if (base->has_value()) {
+    value = make_initial_value(pieces[0].key, **base).value_or(nullptr);
+    if (value) status = apply_pieces((*base)->pieces, *value);
+    pieces = {std::ranges::upper_bound(pieces, segment.base_lsn, {}, &Piece::lsn), pieces.end()};
+  }
+  if (!value) return nullptr;
+  if (status && apply_pieces(pieces, *value) &&
+      (!rules_.quarantine ||
+       rules_.quarantine->check_value(segment.key.get_page_key(), image_lsn, *value))) {
+    return value;
+  }
+  ++statistics_.image_failure_count;
+  add_suspect_version(segment.key.get_page_key(), image_lsn);
+  return nullptr;
+}
+
+std::vector<FileChunk> Merger::encode_step(const std::vector<std::optional<Chain>>& bases) {
+  size_t begin_index = 0;
+  const std::optional<Chain>* next_base = bases.data();
+  for (const Segment& segment : segments_) {
+    const auto pieces = std::span(pieces_).subspan(begin_index, segment.end_index - begin_index);
+    begin_index = segment.end_index;
+    if (segment.base_source == BaseSource::kNoImage) {
+      for (const Piece& piece : pieces) encode_piece(segment.key, piece);
+      continue;
+    }
+    previous_image_ = compute_image(
+        segment, pieces, segment.base_source == BaseSource::kRequest ? next_base++ : nullptr);
+    if (previous_image_) {
+      image_payload_.clear();
+      append_image(image_payload_, *previous_image_);
+      Piece& last = pieces.back();
+      last = {PieceKind::kImage, last.key, last.lsn, std::nullopt, image_payload_};
+      ++statistics_.image_count;
+    }
+    for (const Piece& piece : previous_image_&& segment.is_folded ? pieces.last(1) : pieces) {
+      encode_piece(segment.key, piece);
+    }
+  }
+  discard_encoded_pieces();
+  if (is_finished_) finish_layer();
+  return encoder_.take_chunks();
+}
+
+void Merger::encode_piece(const LayerKey& key, const Piece& piece) {
+  encoder_.add_piece({key, piece});
+  statistics_.min_lsn = std::min(statistics_.min_lsn, piece.lsn);
+  statistics_.max_lsn = std::max(statistics_.max_lsn, piece.lsn);
+  const bool is_live = piece.kind == PieceKind::kImportedPage ||
+                       (rules_.includes_oldest_layer && piece.lsn <= rules_.cutoff_lsn);
+  (is_live ? statistics_.live_bytes : statistics_.history_bytes) +=
+      piece.payload.size() + kPieceOverheadBytes;
+}
+
+void Merger::discard_encoded_pieces() {
+  pieces_.erase(pieces_.begin(), pieces_.begin() + get_open_index());
+  segments_.clear();
+  Bytes payloads;
+  for (const Piece& piece : pieces_) payloads.append(piece.payload);
+  const uint8_t* address = payloads.data();
+  for (Piece& piece : pieces_) {
+    piece.payload = {address, piece.payload.size()};
+    address += piece.payload.size();
+  }
+  open_payloads_ = std::move(payloads);
+  input_.release_buffers();
+}
+
+bool Merger::is_obsolete(const Barrier& barrier) const {
+  if (!rules_.includes_oldest_layer || barrier.lsn >= rules_.cutoff_lsn) return false;
+  // Until the images of a copy's materialization are merged too, its barrier tells later merges
+  // that the oldest deltas of a key do not apply to an empty value.
+  return rules_.min_other_lsn > (barrier.is_copy() ? rules_.cutoff_lsn : barrier.lsn);
+}
+
+void Merger::finish_layer() {
+  std::vector<Barrier> barriers;
+  for (const auto& set : rules_.input_barriers) {
+    std::ranges::copy_if(set->get_barriers(), std::back_inserter(barriers),
+                         [&](const Barrier& barrier) { return !is_obsolete(barrier); });
+  }
+  std::sort(barriers.begin(), barriers.end(),
+            [](const Barrier& left, const Barrier& right) { return left.lsn < right.lsn; });
+  if (!barriers.empty()) {
+    statistics_.min_lsn = std::min(statistics_.min_lsn, barriers.front().lsn);
+    statistics_.max_lsn = std::max(statistics_.max_lsn, barriers.back().lsn);
+  }
+  encoder_.finish(barriers);
+  for (const Barrier& barrier : barriers) output_barriers_->add(barrier);
+}
+
+}  // namespace pagestore::storage

@@ -1,0 +1,124 @@
+// The computation of a flush or compaction: drops expired history, inserts images and encodes the
+// result. Performs no I/O and owns all that it uses, so its steps run on the thread pool.
+#pragma once
+
+#include "storage/compaction/merge_input.h"
+#include "storage/format/layer_encoder.h"
+
+namespace pagestore::storage {
+
+struct MergeRules {
+  // The inputs have every piece above this LSN, up to their last. Below it they have only images.
+  Lsn start_lsn;
+  // No other layer precedes the inputs.
+  bool includes_oldest_layer = false;
+  // Versions that no read at or above this LSN needs are dropped.
+  Lsn cutoff_lsn;
+  // The lowest LSN in any layer that is not an input.
+  Lsn min_other_lsn = kMaxLsn;
+  // Bases can be requested at or above this LSN.
+  Lsn oldest_readable_lsn;
+  std::vector<std::shared_ptr<const BarrierSet>> input_barriers;
+  std::vector<std::shared_ptr<const BarrierSet>> all_barriers;  // Of the inputs and other layers.
+  QuarantinePtr quarantine;  // A quarantined version is not imaged.
+  bool creates_images = true;
+};
+
+// Asks for the chain of a key whose base is not among the inputs.
+struct BaseRequest {
+  PageKey key;
+  Lsn lsn;
+};
+
+struct MergeStatistics {
+  Lsn min_lsn = kMaxLsn;
+  Lsn max_lsn;
+  uint64_t input_bytes = 0;  // In the unit of the next two.
+  uint64_t live_bytes = 0;
+  uint64_t history_bytes = 0;
+  uint64_t image_count = 0;
+  uint64_t image_failure_count = 0;
+  // Versions whose image failed, or whose digests are not linked to those of the previous piece.
+  std::vector<std::pair<PageKey, Lsn>> suspect_versions;
+};
+
+// The caller alternates plan_step and encode_step until is_finished, and gives get_input() more
+// blocks before each plan_step.
+class Merger {
+ public:
+  Merger(const StorageOptions& options, MergeRules rules, MergeInput input)
+      : image_delta_count_(options.image_delta_count),
+        step_bytes_(options.merge_step_bytes),
+        rules_(std::move(rules)),
+        input_(std::move(input)),
+        encoder_(options) {}
+
+  [[nodiscard]] MergeInput& get_input() { return input_; }
+  Result<std::vector<BaseRequest>> plan_step();
+  // bases has one element for each request. Without a base, the image is omitted.
+  [[nodiscard]] std::vector<FileChunk> encode_step(const std::vector<std::optional<Chain>>& bases);
+  [[nodiscard]] bool is_finished() const { return is_finished_; }
+  [[nodiscard]] const MergeStatistics& get_statistics() const { return statistics_; }
+  [[nodiscard]] std::shared_ptr<const BarrierSet> get_barriers() const { return output_barriers_; }
+
+ private:
+  enum class BaseSource : uint8_t { kNoImage, kFirstPiece, kPreviousImage, kEmpty, kRequest };
+
+  // Consecutive pieces of one key. An image can replace the last one, or all of them.
+  struct Segment {
+    LayerKey key;
+    size_t end_index = 0;  // Into pieces_. It starts at the end of the previous segment.
+    BaseSource base_source = BaseSource::kNoImage;
+    bool is_folded = false;
+    Lsn base_lsn;  // For kRequest, the LSN of the request; for kEmpty, history_start_lsn.
+  };
+
+  [[nodiscard]] size_t get_open_index() const {
+    return segments_.empty() ? 0 : segments_.back().end_index;
+  }
+  [[nodiscard]] std::span<const Piece> get_open_pieces() const {
+    return std::span(pieces_).subspan(get_open_index());
+  }
+  [[nodiscard]] std::optional<Barrier> find_barrier(const PageKey& key, Lsn lsn) const;
+  void start_key(const KeyedPiece& item);
+  void add_piece(const Piece& piece);
+  void add_suspect_version(const PageKey& key, Lsn lsn);
+  [[nodiscard]] bool can_fold_open_pieces() const;
+  void close_segment(bool needs_image);
+  [[nodiscard]] bool has_lost_pieces(const Segment& segment) const;
+  void choose_base(Segment& segment);
+  // Returns null if replay fails or has no base.
+  [[nodiscard]] std::shared_ptr<Value> compute_image(const Segment& segment,
+                                                     std::span<const Piece> pieces,
+                                                     const std::optional<Chain>* base);
+  void encode_piece(const LayerKey& key, const Piece& piece);
+  // Keeps the pieces of the open segment, with their own copy of the payloads.
+  void discard_encoded_pieces();
+  [[nodiscard]] bool is_obsolete(const Barrier& barrier) const;
+  void finish_layer();
+
+  size_t image_delta_count_;
+  size_t step_bytes_;
+  MergeRules rules_;
+  MergeInput input_;
+  LayerEncoder encoder_;
+  MergeStatistics statistics_;
+  std::shared_ptr<BarrierSet> output_barriers_ = std::make_shared<BarrierSet>();
+  bool is_finished_ = false;
+
+  std::vector<Piece> pieces_;
+  std::vector<Segment> segments_;
+  std::vector<BaseRequest> requests_;
+  Bytes open_payloads_;
+  std::shared_ptr<Value> previous_image_;
+  Bytes image_payload_;
+
+  // The key that is being planned.
+  LayerKey key_ = kMaxLayerKey;
+  Lsn first_visible_lsn_;
+  bool is_first_segment_ = true;
+  std::optional<Lsn> previous_image_lsn_;
+  std::optional<PageDigests> previous_digests_;
+};
+
+}  // namespace pagestore::storage

@@ -1,0 +1,245 @@
+#include "storage/compaction/retention.h"
+
+#include <absl/container/btree_set.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/log.h"
+#include "storage/read/key_enumeration.h"
+
+namespace pagestore::storage {
+namespace {
+
+constexpr size_t kConcurrentImageCount = 8;
+constexpr size_t kMaxPendingKeyCount = 1024;
+constexpr size_t kMaxVisitedKeyCount = 65536;
+
+bool is_empty(const Value& value) {
+  return !value.page && value.size == ForkSize{} && value.candidate_block_count == 0 &&
+         value.orphan_delta_lsn == Lsn{};
+}
+
+using Destinations = std::map<DirectoryId, std::set<DirectoryId>>;
+
+// Maps each directory to those that can inherit its keys through a series of copies, which are in
+// ascending order of LSN.
+Destinations find_destinations(std::span<const Barrier> copies) {
+  Destinations destinations;
+  for (const Barrier& copy : copies) {
+    const DirectoryId& destination = copy.key.relation.directory;
+    for (auto& [source, reached] : destinations) {
+      if (reached.contains(copy.source)) reached.insert(destination);
+    }
+    destinations[copy.source].insert(destination);
+  }
+  return destinations;
+}
+
+class Preparation {
+ public:
+  Preparation(StoreState& state, uint64_t writer_term, Lsn target_lsn, bool skips_corrupt_keys)
+      : state_(state),
+        writer_term_(writer_term),
+        target_lsn_(target_lsn),
+        skips_corrupt_keys_(skips_corrupt_keys) {}
+
+  Task<Status> restore_images() {
+    CO_RETURN_IF_ERROR(co_await image_dependent_keys({}));
+    co_return needs_flush_ ? co_await flush_memory_layers() : Status();
+  }
+
+  Task<Status> run() {
+    CO_RETURN_IF_ERROR(co_await state_.load_layers());
+    // The scans then need no in-memory layer, and the published position reaches target_lsn.
+    const auto& memory_layers = state_.get_layers()->memory_layers;
+    if (!memory_layers.empty() && memory_layers.front().layer->get_start().lsn < target_lsn_) {
+      CO_RETURN_IF_ERROR(co_await flush_memory_layers());
+    }
+    CO_RETURN_IF_ERROR(co_await image_dependent_keys(state_.prepared_lsn));
+    std::vector<Barrier> copies = state_.get_layers()->get_copies(target_lsn_);
+    std::set<Lsn> copy_lsns;
+    for (const Barrier& copy : copies) {
+      if (!state_.get_layers()->is_materialized(copy, target_lsn_)) copy_lsns.insert(copy.lsn);
+    }
+    if (!copy_lsns.empty()) {
+      // A copy that was materialized before every remaining one has left its keys as images.
+      std::erase_if(copies, [&](const Barrier& copy) {
+        return state_.get_layers()->is_materialized(copy, *copy_lsns.begin());
+      });
+      CO_RETURN_IF_ERROR(co_await image_copied_keys(copies));
+    }
+    if (needs_flush_) CO_RETURN_IF_ERROR(co_await flush_memory_layers());
+    CO_RETURN_IF_ERROR(check_role());
+    record_materialized_copies(copy_lsns);
+    state_.prepared_lsn = target_lsn_;
+    co_return {};
+  }
+
+ private:
+  Status check_role() const {
+    if (state_.is_writer(writer_term_)) return {};
+    return make_error(ErrorCode::kNotLeader, "writer term has ended: writer_term={}", writer_term_);
+  }
+
+  Task<Status> flush_memory_layers() {
+    CO_RETURN_IF_ERROR(check_role());
+    if (state_.get_layers()->memory_layers.empty()) co_return {};
+    const auto last_layer = state_.get_layers()->memory_layers.back().layer;
+    state_.freeze_active_layer();
+    state_.notify_change();
+    while (state_.is_writer(writer_term_) &&
+           std::ranges::count(state_.get_layers()->memory_layers, last_layer,
+                              &MemoryLayerEntry::layer) > 0) {
+      co_await state_.changed.wait();
+    }
+    co_return check_role();
+  }
+
+  Task<Status> image_dependent_keys(Lsn after_lsn) {
+    PieceScanner scanner(state_.context, *state_.get_layers(),
+                         {state_.identity.range, KeyClass::kFsmPage}, after_lsn, target_lsn_);
+    // One step of the scan finds few keys, and finds them again in each layer.
+    absl::btree_set<PageKey> keys;
+    while (true) {
+      CO_ASSIGN_OR_RETURN(const std::vector<Piece> pieces, co_await scanner.read_next_pieces());
+      for (const Piece& piece : pieces) {
+        if (is_dependent(piece.key) && piece.kind != PieceKind::kImage) keys.insert(piece.key);
+      }
+      if (!pieces.empty() && keys.size() < kMaxPendingKeyCount) continue;
+      const std::vector<PageKey> pending_keys(keys.begin(), keys.end());
+      CO_RETURN_IF_ERROR(co_await image_keys(pending_keys));
+      if (pieces.empty()) co_return {};
+      keys.clear();
+    }
+  }
+
+  // Images the keys that inherit through any of copies.
+  Task<Status> image_copied_keys(std::span<const Barrier> copies) {
+    const Destinations destinations = find_destinations(copies);
+    if (const QuarantinePtr& quarantine = state_.get_layers()->quarantine;
+        quarantine && !quarantine->check_scan({state_.identity.range}, copies.back().lsn)) {
+      for (const Barrier& copy : copies) failed_copy_lsns_.insert(copy.lsn);
+      co_return {};
+    }
+    absl::btree_set<PageKey> visited_keys;  // Spares most of the repeated lookups of a small copy.
+    PieceScanner scanner(state_.context, *state_.get_layers(), {state_.identity.range}, {},
+                         copies.back().lsn);
+    while (true) {
+      CO_ASSIGN_OR_RETURN(const std::vector<Piece> pieces, co_await scanner.read_next_pieces());
+      if (pieces.empty()) co_return {};
+      std::vector<PageKey> keys;
+      for (const Piece& piece : pieces) {
+        const auto entry = destinations.find(piece.key.relation.directory);
+        if (entry == destinations.end()) continue;
+        for (const DirectoryId& destination : entry->second) {
+          const PageKey key{
+              {destination, piece.key.relation.relation_number}, piece.key.fork, piece.key.block};
+          if (!visited_keys.contains(key)) keys.push_back(key);
+          if (visited_keys.size() < kMaxVisitedKeyCount) visited_keys.insert(key);
+        }
+      }
+      CO_RETURN_IF_ERROR(co_await image_keys(keys));
+    }
+  }
+
+  Task<Status> image_keys(std::span<const PageKey> keys) {
+    Runtime& runtime = state_.context.runtime;
+    while (!keys.empty()) {
+      while (state_.is_writer(writer_term_) && state_.get_layers()->memory_layers.size() > 2) {
+        co_await state_.changed.wait();
+      }
+      CO_RETURN_IF_ERROR(check_role());
+      std::vector<Task<Status>> tasks;
+      for (; !keys.empty() && tasks.size() < kConcurrentImageCount; keys = keys.subspan(1)) {
+        tasks.push_back(image_key(keys.front()));
+      }
+      for (const Status& status : co_await wait_for_all(runtime, std::move(tasks))) {
+        if (!status) co_return status;
+      }
+      co_await yield_to_io(runtime);
+    }
+    co_return check_role();
+  }
+
+  Task<Status> image_key(PageKey key) {
+    const LayerSetPtr layers = state_.get_layers();
+    CO_RETURN_IF_ERROR(check_role());
+    const Result<Chain> gathered = co_await state_.reader.gather_chain(*layers, key, target_lsn_);
+    if (!gathered) {
+      state_.check_damage();
+      // The key is in a lost range, which keeps failing its reads.
+      const bool is_lost = gathered.error().code == ErrorCode::kCorruption && !state_.has_damage &&
+                           layers->quarantine && !layers->quarantine->lost_ranges.empty();
+      if (!is_lost) co_return Failure(gathered.error());
+      if (const auto barrier = layers->find_barrier(key, {}, target_lsn_)) {
+        failed_copy_lsns_.insert(barrier->lsn);
+      }
+      co_return {};
+    }
+    const Chain& chain = *gathered;
+    needs_flush_ |= chain.base_value != nullptr;  // An image that is only in memory.
+    const bool has_pieces = !chain.pieces.empty() && chain.pieces.back().kind != PieceKind::kImage;
+    const bool inherits = chain.barrier && chain.barrier->is_copy() &&
+                          !layers->is_materialized(*chain.barrier, target_lsn_);
+    if (!inherits && !(is_dependent(key) && has_pieces)) co_return {};
+
+    Result<ValuePtr> value = co_await state_.reader.read_value(*layers, key, target_lsn_, true,
+                                                               ReadPriority::kRetention);
+    CO_RETURN_IF_ERROR(check_role());
+    if (!value) {
+      const ErrorCode code = value.error().code;
+      if ((code != ErrorCode::kCorruption || !skips_corrupt_keys_) &&
+          code != ErrorCode::kLsnTooOld) {
+        co_return Failure(value.error());
+      }
+      log_error("image_failed", {{"key", key}, {"lsn", target_lsn_}, {"error", value.error()}});
+      state_.context.metrics.image_failures.Increment();
+      if (inherits) failed_copy_lsns_.insert(chain.barrier->lsn);
+    } else if (has_pieces || !is_empty(**value)) {
+      state_.add_image(key, target_lsn_, std::move(*value));
+      state_.context.metrics.retention_images.Increment();
+      needs_flush_ = true;
+    }
+    co_return {};
+  }
+
+  void record_materialized_copies(const std::set<Lsn>& copy_lsns) {
+    if (copy_lsns.empty()) return;
+    LayerSet layers = *state_.get_layers();
+    for (const Lsn copy_lsn : copy_lsns) {
+      if (failed_copy_lsns_.contains(copy_lsn)) continue;
+      layers.materialized_copies.push_back({copy_lsn, target_lsn_});
+    }
+    state_.set_layers(std::move(layers));
+    ++state_.layers_version;
+  }
+
+  StoreState& state_;
+  uint64_t writer_term_;
+  Lsn target_lsn_;
+  bool skips_corrupt_keys_;
+  bool needs_flush_ = false;
+  std::set<Lsn> failed_copy_lsns_;
+};
+
+}  // namespace
+
+Task<Status> prepare_retention(StoreState& state, uint64_t writer_term, Lsn target_lsn,
+                               bool skips_corrupt_keys) {
+  if (state.is_settled) {
+    state.prepared_lsn = target_lsn;
+    co_return {};
+  }
+  Preparation preparation(state, writer_term, target_lsn, skips_corrupt_keys);
+  co_return co_await preparation.run();
+}
+
+Task<Status> restore_dependent_images(StoreState& state, uint64_t writer_term) {
+  if (state.prepared_lsn == Lsn{}) co_return {};
+  Preparation preparation(state, writer_term, state.prepared_lsn, true);
+  co_return co_await preparation.restore_images();
+}
+
+}  // namespace pagestore::storage

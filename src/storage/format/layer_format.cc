@@ -1,0 +1,203 @@
+#include "storage/format/layer_format.h"
+
+#include <algorithm>
+
+#include "base/compression.h"
+
+namespace pagestore::storage {
+namespace {
+
+constexpr size_t kSearchFanout = 12;
+
+// The header byte of a piece. With neither key flag, the piece has the previous piece's key.
+constexpr uint8_t kKindMask = 0x0F;
+constexpr uint8_t kHasDigests = 0x10;
+constexpr uint8_t kHasFullKey = 0x20;
+constexpr uint8_t kHasPageIncrement = 0x40;
+// With kHasPageIncrement: the LSN is a signed difference from the previous piece's. With the
+// previous piece's key: the before digest is omitted, and equals the previous after digest.
+constexpr uint8_t kIsRelative = 0x80;
+// Blocks of version 1 are not in frames. They start with a piece, which is never a barrier.
+static_assert(is_barrier(PieceKind{kFirstFrameMarker}));
+constexpr size_t kMaxPieceHeaderBytes =
+    1 + sizeof(LayerKey) + 2 * kMaxVarintBytes + sizeof(PageDigests);
+
+constexpr size_t kFilterLineBits = 512;
+constexpr size_t kFilterBitsPerItem = 12;
+constexpr int kFilterProbeCount = 7;
+
+size_t get_filter_line_index(uint64_t key_hash, size_t line_count) {
+  return (key_hash >> 32) * line_count >> 32;
+}
+
+// Calls visit(word_index, mask) for each bit of one item in its line.
+template <typename Visitor>
+void visit_filter_bits(uint64_t key_hash, bool is_base_item, Visitor visit) {
+  uint64_t bits = mix_bits(is_base_item ? ~key_hash : key_hash);
+  for (int index = 0; index < kFilterProbeCount; ++index, bits /= kFilterLineBits) {
+    visit(bits % kFilterLineBits / 64, uint64_t{1} << (bits % 64));
+  }
+}
+
+template <typename T>
+void append_array(Bytes& output, std::span<const T> elements) {
+  append_fixed(output, static_cast<uint32_t>(elements.size()));
+  output.append({reinterpret_cast<const uint8_t*>(elements.data()), elements.size_bytes()});
+}
+
+template <typename T>
+void read_array(ByteReader& reader, std::vector<T>& elements) {
+  const ByteSpan bytes = reader.read_bytes(size_t{reader.read_fixed<uint32_t>()} * sizeof(T));
+  elements.resize(bytes.size() / sizeof(T));
+  std::ranges::copy(bytes, reinterpret_cast<uint8_t*>(elements.data()));
+}
+
+}  // namespace
+
+void IndexBlock::append_encoding(Bytes& output, std::span<const IndexEntry> entries,
+                                 std::span<const FilterItem> filter_items) {
+  const size_t item_count =
+      filter_items.size() + std::ranges::count(filter_items, true, &FilterItem::has_base);
+  std::vector<FilterLine> filter(item_count * kFilterBitsPerItem / kFilterLineBits + 1);
+  for (const FilterItem& item : filter_items) {
+    FilterLine& line = filter[get_filter_line_index(item.key_hash, filter.size())];
+    const auto set_bit = [&](size_t word_index, uint64_t mask) { line.words[word_index] |= mask; };
+    visit_filter_bits(item.key_hash, false, set_bit);
+    if (item.has_base) visit_filter_bits(item.key_hash, true, set_bit);
+  }
+  append_array(output, entries);
+  append_array<FilterLine>(output, filter);
+}
+
+Result<IndexBlock> IndexBlock::decode(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  IndexBlock block;
+  read_array(reader, block.entries_);
+  read_array(reader, block.filter_);
+  if (!reader.is_at_end() || block.entries_.empty() || block.filter_.empty()) {
+    return make_malformed_block_error();
+  }
+  return block;
+}
+
+bool are_blocks_intact(std::span<const IndexEntry> blocks, ByteSpan bytes) {
+  return std::ranges::all_of(blocks, [&](const IndexEntry& entry) {
+    const BlockReference& block = entry.block;
+    const size_t offset = block.offset - blocks.front().block.offset;
+    return offset + block.byte_count <= bytes.size() &&
+           compute_crc32c(bytes.subspan(offset, block.byte_count)) == block.crc;
+  });
+}
+
+void IndexBlock::prefetch_lookup(uint64_t key_hash) const {
+  __builtin_prefetch(&filter_[get_filter_line_index(key_hash, filter_.size())]);
+  const size_t step = entries_.size() / kSearchFanout + 1;
+  for (size_t index = step; index < entries_.size(); index += step) {
+    __builtin_prefetch(&entries_[index]);
+  }
+}
+
+// The entries that one round compares are independent loads, so a leaf that is not in the CPU's
+// cache costs two memory latencies, and not the seven of a binary search.
+const IndexEntry& IndexBlock::find_entry(const LayerKey& key, Lsn lsn) const {
+  const auto starts_at_or_before = [&](const IndexEntry& entry) {
+    return std::tie(entry.first_key, entry.first_lsn) <= std::tie(key, lsn);
+  };
+  std::span<const IndexEntry> candidates = entries_;
+  while (candidates.size() > 1) {
+    const size_t step = candidates.size() / kSearchFanout + 1;
+    for (size_t index = step; index < candidates.size(); index += step) {
+      __builtin_prefetch(&candidates[index]);
+    }
+    size_t first_index = 0;
+    while (first_index + step < candidates.size() &&
+           starts_at_or_before(candidates[first_index + step])) {
+      first_index += step;
+    }
+    candidates = candidates.subspan(first_index, std::min(step, candidates.size() - first_index));
+  }
+  return candidates.front();
+}
+
+bool IndexBlock::test_filter(uint64_t key_hash, bool is_base_item) const {
+  const FilterLine& line = filter_[get_filter_line_index(key_hash, filter_.size())];
+  uint64_t missing_bits = 0;
+  visit_filter_bits(key_hash, is_base_item, [&](size_t word_index, uint64_t mask) {
+    missing_bits |= mask & ~line.words[word_index];
+  });
+  return missing_bits == 0;
+}
+
+void DataBlockWriter::append(Bytes& output, const KeyedPiece& item) {
+  const auto& [key, piece] = item;
+  output.reserve(output.size() + kMaxPieceHeaderBytes + piece.payload.size());
+  uint8_t* cursor = output.end();
+  uint8_t& header = *cursor++;
+  header = static_cast<uint8_t>(piece.kind) | (piece.digests ? kHasDigests : 0);
+  uint64_t lsn_number = piece.lsn - previous_lsn_;
+  bool is_linked = false;
+  if (key.prefix != previous_key_.prefix || key.directory != previous_key_.directory) {
+    header |= kHasFullKey;
+    store(cursor, key);
+    cursor += sizeof(key);
+    lsn_number = piece.lsn.value;
+  } else if (key.page != previous_key_.page) {
+    header |= kHasPageIncrement | kIsRelative;
+    cursor = store_varint(cursor, key.page - previous_key_.page);
+    lsn_number = lsn_number << 1 ^ (0 - (lsn_number >> 63));
+  } else if (piece.digests && previous_digest_ == piece.digests->before) {
+    header |= kIsRelative;
+    is_linked = true;
+  }
+  cursor = store_varint(cursor, lsn_number);
+  previous_digest_.reset();
+  if (piece.digests) {
+    store(cursor, piece.digests->before);
+    if (!is_linked) cursor += sizeof(uint32_t);
+    store(cursor, previous_digest_.emplace(piece.digests->after));
+    cursor += sizeof(uint32_t);
+  }
+  cursor = store_varint(cursor, piece.payload.size());
+  output.resize(cursor - output.data());
+  output.append(piece.payload);
+  previous_key_ = key;
+  previous_lsn_ = piece.lsn;
+}
+
+Result<Buffer> decompress_blocks(const Buffer& blocks) {
+  if (blocks.empty() || !is_frame_marker(*blocks.begin())) return blocks;
+  return decode_frames(blocks);
+}
+
+bool DataBlockReader::read(KeyedPiece& item) {
+  if (reader_.is_at_end()) return false;
+  auto& [key, piece] = item;
+  const auto header = reader_.read_fixed<uint8_t>();
+  const bool is_new_key = (header & (kHasFullKey | kHasPageIncrement)) != 0;
+  const bool is_relative = (header & kIsRelative) != 0;
+  if (is_new_key) {
+    if ((header & kHasFullKey) != 0) {
+      key = reader_.read_fixed<LayerKey>();
+    } else {
+      key.page += reader_.read_varint();
+    }
+    piece.key = key.get_page_key();
+    if (!is_relative) piece.lsn = {};
+  }
+  piece.kind = static_cast<PieceKind>(header & kKindMask);
+  if (is_barrier(piece.kind)) reader_.set_failed();
+  const uint64_t lsn_number = reader_.read_varint();
+  piece.lsn.value +=
+      is_new_key && is_relative ? lsn_number >> 1 ^ (0 - (lsn_number & 1)) : lsn_number;
+  if ((header & kHasDigests) == 0) {
+    piece.digests.reset();
+  } else if (is_relative && !is_new_key) {
+    piece.digests = {piece.digests.value_or(PageDigests()).after, reader_.read_fixed<uint32_t>()};
+  } else {
+    piece.digests = reader_.read_fixed<PageDigests>();
+  }
+  piece.payload = reader_.read_bytes(reader_.read_varint());
+  return !reader_.has_failed();
+}
+
+}  // namespace pagestore::storage

@@ -1,0 +1,96 @@
+#include "storage/format/layer_format.h"
+
+#include <gtest/gtest.h>
+
+#include "storage/format/layer_encoder.h"
+#include "storage/format/page_payload.h"
+#include "storage/testing/piece_factory.h"
+
+namespace pagestore::storage {
+namespace {
+
+KeyedPiece make_item(BlockNumber block, uint64_t lsn, std::optional<PageDigests> digests = {}) {
+  const PageKey key{{{1663, 5}, 16384}, Fork::kMain, block};
+  return {make_layer_key(key, 1 << 30), {PieceKind::kBlockDelta, key, Lsn{lsn}, digests, {}}};
+}
+
+std::string format_item(const KeyedPiece& item) {
+  const Piece& piece = item.piece;
+  const PageDigests digests = piece.digests.value_or(PageDigests{});
+  return fmt::format("{} {} {} {} {};", piece.key, piece.lsn, piece.digests.has_value(),
+                     digests.before, digests.after);
+}
+
+std::string format_block(const Buffer& stored) {
+  const Buffer content = decompress_blocks(stored).value();
+  std::string text;
+  DataBlockReader reader(content);
+  for (KeyedPiece item; reader.read(item);) text += format_item(item);
+  return reader.has_failed() ? "malformed" : text;
+}
+
+TEST(LayerFormatTest, BlockKeepsDescendingLsnsAndLinkedAndUnlinkedDigests) {
+  Bytes content;
+  std::string expected;
+  DataBlockWriter writer;
+  for (const KeyedPiece& item :
+       {make_item(1, 900, {{1, 2}}), make_item(1, 901, {{2, 3}}), make_item(1, 902, {{4, 0}}),
+        make_item(1, 903), make_item(1, 904, {{0, 5}}), make_item(2, 7, {{5, 6}}),
+        make_item(9, UINT64_MAX - 1), make_item(10, 1)}) {
+    writer.append(content, item);
+    expected += format_item(item);
+  }
+  Bytes frame;
+  append_frame(frame, content, Compression::kLz4);
+  EXPECT_EQ(format_block(Bytes(frame)), expected);
+
+  KeyedPiece item;
+  EXPECT_FALSE(DataBlockReader(frame).read(item));
+}
+
+TEST(LayerFormatTest, BlockOfVersion1IsReadable) {
+  Bytes block;
+  block.push_back(0x20);
+  append_fixed(block, make_item(1, 0).key);
+  // Two LSNs of block 1, the second with digests, and an absolute LSN of block 3.
+  block.append(std::array<uint8_t, 17>{100, 0, 0x10, 5, 1, 0, 0, 0, 2, 0, 0, 0, 0, 0x40, 2, 50, 0});
+  EXPECT_EQ(format_block(std::move(block)), format_item(make_item(1, 100)) +
+                                                format_item(make_item(1, 105, {{1, 2}})) +
+                                                format_item(make_item(3, 50)));
+}
+
+TEST(LayerFormatTest, PagePayloadOmitsARunOfZerosAtAnyOffset) {
+  for (const size_t offset : {0, 1, 63, 64, 4000, 8064}) {
+    for (const size_t length : {size_t{0}, size_t{5}, size_t{128}, kPageSize - offset}) {
+      Page page;
+      page.fill(7);
+      std::fill_n(&page[offset], length, 0);
+      Bytes payload;
+      append_page_payload(payload, page);
+      EXPECT_EQ(payload.size(), length < 128 ? kPageSize : kPageSize - length + 4);
+      Page decoded;
+      decoded.fill(9);
+      ASSERT_TRUE(decode_page_payload(payload, decoded));
+      EXPECT_EQ(decoded, page);
+      EXPECT_FALSE(decode_page_payload(ByteSpan(payload).first(payload.size() - 1), decoded));
+    }
+  }
+}
+
+TEST(LayerFormatTest, NearlyEmptyPageTakesFewerThan32BytesWithItsIndex) {
+  constexpr BlockNumber kPageCount = 50'000;
+  LayerEncoder encoder{StorageOptions()};
+  for (BlockNumber block = 0; block < kPageCount; ++block) {
+    const Page page = testing::make_page(mix_bits(block));
+    KeyedPiece item = make_item(block, 1 << 24);
+    item.piece.kind = PieceKind::kImportedPage;
+    item.piece.payload = page;
+    encoder.add_piece(item);
+  }
+  encoder.finish({});
+  const uint64_t byte_count = encoder.take_chunks().back().completed_file->byte_count;
+  EXPECT_LT(byte_count, 32 * kPageCount);
+}
+
+}  // namespace
+}  // namespace pagestore::storage

@@ -1,0 +1,69 @@
+#include "storage/format/manifest.h"
+
+#include <charconv>
+
+#include "runtime/synchronization.h"
+
+namespace pagestore::storage {
+namespace {
+
+Result<Manifest> verify_manifest(const ManifestPointer& pointer, const Buffer& bytes) {
+  const uint32_t crc = compute_crc32c(bytes);
+  if (crc != pointer.crc) {
+    return make_error(ErrorCode::kCorruption,
+                      "manifest fails its CRC: name={} crc={:08x} expected_crc={:08x}",
+                      pointer.object_name, crc, pointer.crc);
+  }
+  return decode_manifest(bytes);
+}
+
+// Removes a decimal number and the following separator from the start of text.
+std::optional<uint64_t> take_number(std::string_view& text, char separator) {
+  uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error != std::errc() || end == text.end() || *end != separator) return std::nullopt;
+  text.remove_prefix(end + 1 - text.begin());
+  return number;
+}
+
+}  // namespace
+
+Result<Manifest> decode_manifest(const Buffer& bytes) {
+  // Version 2 has the same fields. It keeps programs that cannot read its layers from opening them.
+  Result<Manifest> manifest = decode_versioned<Manifest>({kManifestFormat.magic, 1}, bytes);
+  return manifest ? std::move(manifest) : decode_versioned<Manifest>(kManifestFormat, bytes);
+}
+
+Task<Result<Manifest>> load_manifest(Scheduler& scheduler, ObjectStore& object_store,
+                                     ManifestPointer pointer) {
+  if (pointer.object_name.empty()) co_return Manifest{};
+  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await object_store.get(pointer.object_name));
+  co_return co_await run_offloaded(scheduler,
+                                   [pointer, bytes] { return verify_manifest(pointer, bytes); });
+}
+
+std::string make_object_prefix(DatabaseId database_id) {
+  return fmt::format("databases/{}/shards/", static_cast<uint64_t>(database_id));
+}
+
+std::string make_object_name(DatabaseId database_id, const ObjectId& id,
+                             std::string_view extension) {
+  return fmt::format("{}{}-{}-{}.{}", make_object_prefix(database_id),
+                     static_cast<uint64_t>(id.shard_id), id.writer_term, id.sequence, extension);
+}
+
+DatabaseId parse_database_id(std::string_view name) {
+  name.remove_prefix(name.find('/') + 1);
+  return DatabaseId{take_number(name, '/').value_or(0)};
+}
+
+std::optional<ObjectId> parse_object_name(std::string_view name) {
+  name.remove_prefix(name.rfind('/') + 1);
+  const auto shard_number = take_number(name, '-');
+  const auto writer_term = take_number(name, '-');
+  const auto sequence = take_number(name, '.');
+  if (!shard_number || !writer_term || !sequence) return std::nullopt;
+  return ObjectId{static_cast<ShardId>(*shard_number), *writer_term, *sequence};
+}
+
+}  // namespace pagestore::storage

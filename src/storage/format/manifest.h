@@ -1,0 +1,96 @@
+// The stored description of a shard's layers, and the names of its objects.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "object_store/object_store.h"
+#include "protocol/manifest_pointer.h"
+#include "storage/format/layer_format.h"
+#include "storage/format/quarantine.h"
+
+namespace pagestore::storage {
+
+struct FileInfo {
+  std::string name;
+  uint64_t byte_count = 0;
+  BlockReference root;  // Of the index; in a barrier file, the encoded barriers.
+  LayerKey first_key;
+  Lsn first_lsn;
+  LayerKey last_key;
+  uint32_t crc = 0;  // Of the whole file.
+};
+
+// One sorted sequence of pieces. It holds every piece of `range` above start_lsn in the log entries
+// (start_index, end_index], and can hold images at lower LSNs.
+struct LayerInfo {
+  std::vector<FileInfo> files;  // In key order. One key can span several.
+  std::optional<FileInfo> barrier_file;
+  HashRange range;
+  Lsn start_lsn;
+  uint64_t start_index = 0;
+  uint64_t end_index = 0;
+  // The bounds of its pieces, images and barriers.
+  Lsn min_lsn = kMaxLsn;
+  Lsn max_lsn;
+  // Nonzero if a merge that included the oldest layer has dropped the history below this LSN.
+  Lsn folded_lsn;
+  // The bytes of pieces up to folded_lsn and of imported pages, and those of all other pieces.
+  uint64_t live_bytes = 0;
+  uint64_t history_bytes = 0;
+  uint64_t creation_time_ms = 0;
+
+  // Calls visit(const FileInfo&) for files, then for barrier_file.
+  template <typename Visitor>
+  void visit_files(Visitor visit) const {
+    for (const FileInfo& file : files) visit(file);
+    if (barrier_file) visit(*barrier_file);
+  }
+  // Identifies the layer, which has at least one file.
+  [[nodiscard]] const std::string& get_name() const {
+    return files.empty() ? barrier_file->name : files.front().name;
+  }
+};
+
+// Every key that inherits a value through the copy barriers at copy_lsn has an image at image_lsn.
+struct MaterializedCopy {
+  Lsn copy_lsn;
+  Lsn image_lsn;
+};
+
+struct Manifest {
+  std::vector<LayerInfo> layers;  // In ascending order of log position.
+  Lsn oldest_lsn;                 // History below it has been dropped.
+  // Omits the copies below oldest_lsn, which are all materialized at or below it.
+  std::vector<MaterializedCopy> materialized_copies;
+  Quarantine quarantine;
+};
+
+constexpr Format kManifestFormat{"PSMF", 2};
+constexpr Format kLayerFileFormat{"PSLY", 2};
+
+// Accepts every version.
+Result<Manifest> decode_manifest(const Buffer& bytes);
+
+// Returns the manifest that pointer names, after checking its CRC.
+Task<Result<Manifest>> load_manifest(Scheduler& scheduler, ObjectStore& object_store,
+                                     ManifestPointer pointer);
+
+struct ObjectId {
+  ShardId shard_id = ShardId::kNone;
+  uint64_t writer_term = 0;
+  uint64_t sequence = 0;
+};
+
+// Returns "databases/<id>/shards/".
+[[nodiscard]] std::string make_object_prefix(DatabaseId database_id);
+// Returns "databases/<id>/shards/<shard>-<term>-<sequence>.<extension>".
+[[nodiscard]] std::string make_object_name(DatabaseId database_id, const ObjectId& id,
+                                           std::string_view extension);
+// Returns DatabaseId::kNone if make_object_name has not produced name.
+[[nodiscard]] DatabaseId parse_database_id(std::string_view name);
+// Returns nothing if make_object_name has not produced name.
+[[nodiscard]] std::optional<ObjectId> parse_object_name(std::string_view name);
+
+}  // namespace pagestore::storage

@@ -1,0 +1,114 @@
+#include "storage/read/key_enumeration.h"
+
+#include <absl/container/btree_map.h>
+
+namespace pagestore::storage {
+namespace {
+
+constexpr size_t kKeysBetweenYields = 512;
+
+// Maps a fork to an upper bound of the LSN of its last size piece.
+using ForkVersions = absl::btree_map<ForkId, Lsn>;
+
+void add_fork(ForkVersions& forks, const ForkId& fork_id, Lsn lsn) {
+  Lsn& last_lsn = forks[fork_id];
+  last_lsn = std::max(last_lsn, lsn);
+}
+
+void add_copied_forks(ForkVersions& forks, const Barrier& copy) {
+  std::vector<ForkId> copied_forks;
+  for (auto entry = forks.lower_bound({{copy.source}});
+       entry != forks.end() && entry->first.relation.directory == copy.source; ++entry) {
+    copied_forks.push_back(entry->first);
+    copied_forks.back().relation.directory = copy.key.relation.directory;
+  }
+  for (const ForkId& fork_id : copied_forks) add_fork(forks, fork_id, copy.lsn);
+}
+
+Task<> add_memory_forks(Scheduler& scheduler, const MemoryLayer& layer, Lsn lsn,
+                        ForkVersions& forks) {
+  // The vector can grow during a yield.
+  for (size_t index = 0; index < layer.get_size_keys().size(); ++index) {
+    const PageKey key = layer.get_size_keys()[index];
+    const Lsn last_lsn = layer.find_last_lsn(key, lsn);
+    if (last_lsn != Lsn{}) add_fork(forks, key.get_fork_id(), last_lsn);
+    if ((index + 1) % kKeysBetweenYields == 0) co_await yield_to_io(scheduler);
+  }
+}
+
+// Returns the last piece in (after_lsn, lsn] of each selected key, without its payload.
+Result<std::vector<Piece>> find_last_pieces(const Buffer& blocks, KeySelection selection,
+                                            Lsn after_lsn, Lsn lsn) {
+  ASSIGN_OR_RETURN(const Buffer content, decompress_blocks(blocks));
+  std::vector<Piece> pieces;
+  DataBlockReader reader(content);
+  for (KeyedPiece item; reader.read(item);) {
+    const Piece& piece = item.piece;
+    if (piece.lsn <= after_lsn || piece.lsn > lsn || !selection.contains(item.key)) continue;
+    if (!pieces.empty() && pieces.back().key == piece.key) pieces.pop_back();
+    pieces.push_back({piece.kind, piece.key, piece.lsn});
+  }
+  if (reader.has_failed()) return make_malformed_block_error();
+  return pieces;
+}
+
+}  // namespace
+
+PieceScanner::PieceScanner(StorageContext& context, const LayerSet& layers, KeySelection selection,
+                           Lsn after_lsn, Lsn lsn)
+    : scheduler_(context.runtime), selection_(selection), after_lsn_(after_lsn), lsn_(lsn) {
+  for (const StoredLayerEntry& entry : layers.layers) {
+    const LayerInfo& info = entry.layer->info;
+    if (info.max_lsn > after_lsn && info.min_lsn <= lsn) {
+      scanners_.emplace_back(context, entry.layer, selection);
+    }
+  }
+}
+
+Task<Result<std::vector<Piece>>> PieceScanner::read_next_pieces() {
+  std::vector<Piece> pieces;
+  while (pieces.empty() && !scanners_.empty()) {
+    CO_ASSIGN_OR_RETURN(Buffer blocks, co_await scanners_.back().read_next_blocks());
+    if (blocks.empty()) {
+      scanners_.pop_back();
+      continue;
+    }
+    // One read holds tens of thousands of FSM candidates.
+    CO_ASSIGN_OR_RETURN(pieces, co_await run_offloaded(
+                                    scheduler_, std::bind_front(find_last_pieces, std::move(blocks),
+                                                                selection_, after_lsn_, lsn_)));
+  }
+  co_return pieces;
+}
+
+Task<Result<std::vector<ForkId>>> list_forks(StorageContext& context, const LayerSet& layers,
+                                             HashRange range, Lsn lsn) {
+  if (lsn < layers.oldest_lsn) {
+    co_return make_error(ErrorCode::kLsnTooOld, "history has been dropped: lsn={} oldest_lsn={}",
+                         lsn, layers.oldest_lsn);
+  }
+  if (layers.quarantine) {
+    CO_RETURN_IF_ERROR(layers.quarantine->check_scan({range, KeyClass::kSize}, lsn));
+  }
+  ForkVersions forks;
+  PieceScanner scanner(context, layers, {range, KeyClass::kSize}, {}, lsn);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const std::vector<Piece> pieces, co_await scanner.read_next_pieces());
+    if (pieces.empty()) break;
+    for (const Piece& piece : pieces) add_fork(forks, piece.key.get_fork_id(), piece.lsn);
+  }
+  for (const MemoryLayerEntry& entry : layers.memory_layers) {
+    co_await add_memory_forks(context.runtime, *entry.layer, lsn, forks);
+  }
+  for (const Barrier& copy : layers.get_copies(lsn)) add_copied_forks(forks, copy);
+
+  std::vector<ForkId> fork_ids;
+  size_t visited_count = 0;
+  for (const auto& [fork_id, last_lsn] : forks) {
+    if (!layers.find_barrier(make_size_key(fork_id), last_lsn, lsn)) fork_ids.push_back(fork_id);
+    if (++visited_count % kKeysBetweenYields == 0) co_await yield_to_io(context.runtime);
+  }
+  co_return fork_ids;
+}
+
+}  // namespace pagestore::storage

@@ -1,0 +1,31 @@
+// Finding keys without knowing their names.
+#pragma once
+
+#include "storage/read/layer_reader.h"
+
+namespace pagestore::storage {
+
+// Visits the selected pieces of the stored layers that can hold an LSN in (after_lsn, lsn].
+class PieceScanner {
+ public:
+  PieceScanner(StorageContext& context, const LayerSet& layers, KeySelection selection,
+               Lsn after_lsn, Lsn lsn);
+
+  // Returns the last piece in (after_lsn, lsn] of each of the next keys, without its payload, or
+  // nothing at the end. A key can recur.
+  Task<Result<std::vector<Piece>>> read_next_pieces();
+
+ private:
+  Scheduler& scheduler_;
+  KeySelection selection_;
+  Lsn after_lsn_;
+  Lsn lsn_;
+  std::vector<LayerScanner> scanners_;
+};
+
+// Returns, in ascending order, a superset of the forks that exist at lsn and whose size key is in
+// range.
+Task<Result<std::vector<ForkId>>> list_forks(StorageContext& context, const LayerSet& layers,
+                                             HashRange range, Lsn lsn);
+
+}  // namespace pagestore::storage

@@ -1,0 +1,243 @@
+#include "storage/read/layer_reader.h"
+
+#include <algorithm>
+
+#include "storage/read/read_ahead.h"
+
+namespace pagestore::storage {
+namespace {
+
+constexpr size_t kMaxBlocksPerRead = 8;
+constexpr double kMaxPrefetchedDiskShare = 0.9;
+
+// Returns the index of the file that would hold the key's last piece at or below query.lsn.
+std::optional<size_t> find_file(const Layer& layer, const KeyQuery& query) {
+  const std::vector<FileInfo>& files = layer.info.files;
+  const auto successor =
+      std::partition_point(files.begin(), files.end(), [&](const FileInfo& file) {
+        return std::tie(file.first_key, file.first_lsn) <= std::tie(query.key, query.lsn);
+      });
+  if (successor == files.begin() || (successor - 1)->last_key < query.key) return std::nullopt;
+  return successor - 1 - files.begin();
+}
+
+const IndexBlockPtr* find_cached_index(StorageContext& context, const LayerFile& file,
+                                       const BlockReference& block) {
+  return context.index_cache.find({file.get_id(), block.offset});
+}
+
+Task<Result<IndexBlockPtr>> load_index(StorageContext& context, LayerFile& file,
+                                       BlockReference block,
+                                       ReadPattern pattern = ReadPattern::kPoint) {
+  const IndexCacheKey cache_key{file.get_id(), block.offset};
+  if (const IndexBlockPtr* cached = context.index_cache.peek(cache_key)) co_return *cached;
+  context.metrics.index_reads.Increment();
+  CO_ASSIGN_OR_RETURN(const Buffer bytes,
+                      co_await context.disk_cache.read_block(file, block, pattern));
+  CO_ASSIGN_OR_RETURN(IndexBlock decoded, IndexBlock::decode(bytes));
+  const auto index = std::make_shared<const IndexBlock>(std::move(decoded));
+  context.index_cache.insert(cache_key, index, bytes.size());
+  co_return index;
+}
+
+PageCacheKey make_block_cache_key(const LayerFile& file, std::span<const IndexEntry> blocks) {
+  const BlockExtent extent = get_block_extent(blocks);
+  return {.hash = IndexCacheKey{file.get_id(), extent.offset}.get_hash(),
+          .file_id = file.get_id(),
+          .blocks = extent};
+}
+
+// Returns an empty buffer unless the page cache has an intact copy.
+Buffer find_cached_blocks(StorageContext& context, const LayerFile& file,
+                          std::span<const IndexEntry> blocks) {
+  const PageCacheKey cache_key = make_block_cache_key(file, blocks);
+  const CachedValue* const cached = context.page_cache.find(cache_key);
+  if (cached == nullptr) return {};
+  if (are_blocks_intact(blocks, *cached->blocks)) return {cached->blocks, *cached->blocks};
+  context.metrics.memory_corruptions.Increment();
+  context.page_cache.erase(cache_key);
+  return {};
+}
+
+void cache_blocks(StorageContext& context, const LayerFile& file,
+                  std::span<const IndexEntry> blocks, ByteSpan bytes, DatabaseId database_id) {
+  context.page_cache.insert(make_block_cache_key(file, blocks),
+                            {.blocks = std::make_shared<const Bytes>(bytes)}, bytes.size(),
+                            {static_cast<uint64_t>(database_id), context.runtime.get_time()});
+}
+
+// Returns true if pieces that query needs can precede the block of entry.
+bool continues_chain(const IndexEntry& entry, const KeyQuery& query) {
+  return entry.is_continuation != 0 && entry.first_key == query.key &&
+         entry.first_lsn - 1 > query.after_lsn;
+}
+
+// Appends, newest first, the pieces that read_layer returns. bytes are consecutive blocks.
+Status extract_pieces(ByteSpan bytes, const KeyQuery& query, std::vector<Piece>& pieces) {
+  const size_t previous_count = pieces.size();
+  DataBlockReader reader(bytes);
+  for (KeyedPiece item; reader.read(item) && item.key <= query.key;) {
+    if (item.key != query.key || item.piece.lsn <= query.after_lsn) continue;
+    if (item.piece.lsn > query.lsn) break;
+    if (is_base(item.piece.kind)) pieces.resize(previous_count);
+    pieces.push_back(item.piece);
+  }
+  if (reader.has_failed()) return make_malformed_block_error();
+  std::reverse(pieces.begin() + previous_count, pieces.end());
+  return {};
+}
+
+// Removes the leading entries whose blocks hold no selected key. No key exceeds last_key.
+void skip_unselected(std::span<const IndexEntry>& entries, const KeySelection& selection,
+                     const LayerKey& last_key) {
+  while (!entries.empty() &&
+         !selection.intersects(entries[0].first_key,
+                               entries.size() > 1 ? entries[1].first_key : last_key)) {
+    entries = entries.subspan(1);
+  }
+}
+
+}  // namespace
+
+std::span<const IndexEntry> find_blocks(const IndexBlock& leaf, const KeyQuery& query) {
+  const IndexEntry* const last = &leaf.find_entry(query.key, query.lsn);
+  const IndexEntry* first = last;
+  while (query.max_piece_count == 0 && first != leaf.get_entries().data() &&
+         continues_chain(*first, query) &&
+         static_cast<size_t>(last - first) + 1 < kMaxBlocksPerRead) {
+    --first;
+  }
+  return {first, last + 1};
+}
+
+LayerProbe probe_layer(StorageContext& context, const Layer& layer, const KeyQuery& query) {
+  const std::optional<size_t> file_index = find_file(layer, query);
+  if (!file_index) return {ProbeResult::kAbsent};
+  LayerFile& file = *layer.files[*file_index];
+  const auto* root = find_cached_index(context, file, layer.info.files[*file_index].root);
+  if (root == nullptr) return {ProbeResult::kDeltas};
+  const auto* leaf =
+      find_cached_index(context, file, (*root)->find_entry(query.key, query.lsn).block);
+  if (leaf == nullptr) return {ProbeResult::kDeltas};
+  (*leaf)->prefetch_lookup(query.key_hash);
+  if (!(*leaf)->may_have_key(query.key_hash)) return {ProbeResult::kAbsent};
+  return {(*leaf)->may_have_base(query.key_hash) ? ProbeResult::kHasBase : ProbeResult::kDeltas,
+          &file, leaf};
+}
+
+Task<Result<LayerVersions>> read_layer(StorageContext& context, const Layer& layer, KeyQuery query,
+                                       IndexBlockPtr first_leaf) {
+  LayerVersions versions;
+  while (const std::optional<size_t> file_index = find_file(layer, query)) {
+    LayerFile& file = *layer.files[*file_index];
+    IndexBlockPtr leaf = std::exchange(first_leaf, nullptr);
+    if (leaf == nullptr) {
+      CO_ASSIGN_OR_RETURN(const IndexBlockPtr root,
+                          co_await load_index(context, file, layer.info.files[*file_index].root));
+      CO_ASSIGN_OR_RETURN(
+          leaf, co_await load_index(context, file, root->find_entry(query.key, query.lsn).block));
+    }
+    if (!leaf->may_have_key(query.key_hash)) break;
+    const std::span<const IndexEntry> blocks = find_blocks(*leaf, query);
+    // The kernel's cache does the same for buffered files.
+    const bool caches_blocks =
+        context.options.uses_direct_io && !leaf->may_have_base(query.key_hash);
+    Buffer stored = find_read_ahead_blocks(context, file, blocks);
+    if (stored.empty() && caches_blocks) stored = find_cached_blocks(context, file, blocks);
+    if (stored.empty()) {
+      context.metrics.block_reads.Increment();
+      CO_ASSIGN_OR_RETURN(
+          stored, co_await context.disk_cache.read_blocks(file, blocks, ReadPattern::kPoint));
+      if (caches_blocks) cache_blocks(context, file, blocks, stored, query.database_id);
+    }
+    CO_ASSIGN_OR_RETURN(Buffer bytes, decompress_blocks(stored));
+    CO_RETURN_IF_ERROR(extract_pieces(bytes, query, versions.pieces));
+    versions.buffers.push_back(std::move(bytes));
+    if (!continues_chain(blocks.front(), query) ||
+        (!versions.pieces.empty() && is_base(versions.pieces.back().kind))) {
+      break;
+    }
+    if (query.max_piece_count != 0 && versions.pieces.size() > query.max_piece_count) break;
+    query.lsn = blocks.front().first_lsn - 1;
+  }
+  co_return versions;
+}
+
+Task<Result<bool>> LayerScanner::load_next_leaf() {
+  const std::vector<FileInfo>& files = layer_->info.files;
+  while (true) {
+    if (root_) skip_unselected(remaining_leaves_, selection_, files[next_file_index_ - 1].last_key);
+    if (!remaining_leaves_.empty()) break;
+    if (next_file_index_ == files.size()) co_return false;
+    const FileInfo& file = files[next_file_index_++];
+    if (!selection_.intersects(file.first_key, file.last_key)) continue;
+    CO_ASSIGN_OR_RETURN(root_, co_await load_index(context_, get_file(), file.root));
+    remaining_leaves_ = root_->get_entries();
+  }
+  CO_ASSIGN_OR_RETURN(leaf_, co_await load_index(context_, get_file(), remaining_leaves_[0].block,
+                                                 ReadPattern::kScan));
+  remaining_leaves_ = remaining_leaves_.subspan(1);
+  remaining_blocks_ = leaf_->get_entries();
+  co_return true;
+}
+
+Task<Result<std::span<const IndexEntry>>> LayerScanner::find_next_blocks() {
+  while (true) {
+    if (!remaining_blocks_.empty()) {
+      skip_unselected(remaining_blocks_, selection_,
+                      remaining_leaves_.empty() ? layer_->info.files[next_file_index_ - 1].last_key
+                                                : remaining_leaves_[0].first_key);
+    }
+    if (!remaining_blocks_.empty()) break;
+    CO_ASSIGN_OR_RETURN(const bool has_leaf, co_await load_next_leaf());
+    if (!has_leaf) co_return std::span<const IndexEntry>();
+  }
+  const uint64_t end = remaining_blocks_[0].block.offset + context_.options.scan_read_bytes;
+  size_t count = 1;
+  while (count < remaining_blocks_.size() && remaining_blocks_[count].block.offset < end &&
+         selection_.contains(remaining_blocks_[count].first_key)) {
+    ++count;
+  }
+  co_return std::exchange(remaining_blocks_, remaining_blocks_.subspan(count)).first(count);
+}
+
+Task<Result<Buffer>> LayerScanner::read_next_blocks() {
+  co_await yield_to_io(context_.runtime);
+  CO_ASSIGN_OR_RETURN(const auto entries, co_await find_next_blocks());
+  if (entries.empty()) co_return Buffer();
+  co_return co_await context_.disk_cache.read_blocks(get_file(), entries, ReadPattern::kScan);
+}
+
+Task<Status> LayerScanner::prefetch_blocks() {
+  DiskCache& disk_cache = context_.disk_cache;
+  const double max_bytes = context_.options.disk_cache_bytes * kMaxPrefetchedDiskShare;
+  const Duration fetch_interval =
+      Duration(1s) * context_.options.scan_fetch_bytes / context_.options.prefetch_bytes_per_second;
+  IndexBlockPtr previous_leaf;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const auto entries, co_await find_next_blocks());
+    if (entries.empty()) co_return {};
+    if (!disk_cache.has_blocks(get_file(), entries) && disk_cache.get_used_bytes() < max_bytes) {
+      const TimePoint end_time = context_.runtime.get_time() + fetch_interval;
+      CO_RETURN_IF_ERROR(co_await disk_cache.read_blocks(get_file(), entries, ReadPattern::kScan));
+      co_await sleep_for(context_.runtime,
+                         std::max<Duration>(end_time - context_.runtime.get_time(), 0s));
+    } else if (std::exchange(previous_leaf, leaf_) == leaf_) {
+      continue;
+    }
+    co_await yield_to_io(context_.runtime);
+  }
+}
+
+Task<Status> prefetch_layer_set(StorageContext& context, std::vector<StoredLayerEntry> layers,
+                                HashRange range) {
+  const Semaphore::Permit permit = co_await context.prefetch_permits.acquire();
+  // Newest first, because the disk budget can end the prefetch.
+  for (auto entry = layers.rbegin(); entry != layers.rend(); ++entry) {
+    LayerScanner scanner(context, entry->layer, {range});
+    CO_RETURN_IF_ERROR(co_await scanner.prefetch_blocks());
+  }
+  co_return {};
+}
+
+}  // namespace pagestore::storage

@@ -1,0 +1,437 @@
+#include "storage/read/version_reader.h"
+
+#include "base/test_hook.h"
+#include "storage/read/read_ahead.h"
+#include "storage/verification/evidence.h"
+
+namespace pagestore::storage {
+namespace {
+
+// A read gathers or replays this many pieces without yielding, in about 200 microseconds. The reads
+// of a longer chain take turns, so that each starts from the page that the previous one has cached.
+constexpr size_t kStepPieceCount = 1024;
+// Longer chains are replayed on the thread pool.
+constexpr size_t kMaxInlinePieceCount = 4096;
+
+Status check_history(const LayerSet& layers, const PageKey& key, Lsn lsn) {
+  if (lsn >= layers.oldest_lsn) return {};
+  return make_error(ErrorCode::kLsnTooOld, "history has been dropped: key={} lsn={} oldest_lsn={}",
+                    key, lsn, layers.oldest_lsn);
+}
+
+KeyQuery limit_query(KeyQuery query, const StoredLayerEntry& entry, const Chain& chain) {
+  query.after_lsn = std::max(chain.after_lsn, entry.covered_lsn);
+  if (chain.max_piece_count < kStepPieceCount) query.max_piece_count = chain.max_piece_count;
+  return query;
+}
+
+// Returns the LSN of the chain's last change.
+Lsn get_version_lsn(const Chain& chain) {
+  if (!chain.pieces.empty()) return chain.pieces.back().lsn;
+  return chain.barrier ? chain.barrier->lsn : chain.after_lsn;
+}
+
+// Returns the first piece of key above lsn, unless a stored layer or a barrier can precede it.
+std::optional<Piece> find_next_piece(const LayerSet& layers, const PageKey& key, Lsn lsn) {
+  const uint64_t key_hash = compute_key_hash(key);
+  for (const MemoryLayerEntry& entry : layers.memory_layers) {
+    const std::optional<Piece> piece = entry.layer->find_next_piece(key, key_hash, lsn);
+    if (!piece) continue;
+    const bool is_next = std::ranges::none_of(layers.layers, [&](const StoredLayerEntry& stored) {
+      return stored.layer->info.max_lsn > lsn;
+    });
+    return is_next && !layers.find_barrier(key, lsn, piece->lsn) ? piece : std::nullopt;
+  }
+  return std::nullopt;
+}
+
+// As is_intact. Meanwhile loads the page at next_address, which may be null or freed. Interleaving
+// keeps the memory busy, and takes half the time of a prefetch before the CRC.
+bool check_and_prefetch(const Value& value, const char* next_address) {
+  constexpr size_t kStepBytes = kKiB;
+  constexpr size_t kCacheLineBytes = 64;
+  if (!value.page || next_address == nullptr) return is_intact(value);
+  uint32_t crc = 0;
+  for (size_t offset = 0; offset < kPageSize; offset += kStepBytes) {
+    for (size_t line_offset = 0; line_offset < kStepBytes; line_offset += kCacheLineBytes) {
+      __builtin_prefetch(next_address + offset + line_offset, 0, 2);
+    }
+    crc = compute_crc32c(ByteSpan(*value.page).subspan(offset, kStepBytes), crc);
+  }
+  return crc == value.page_crc;
+}
+
+// For tests: returns, for one page in eight, a copy with one flipped bit.
+ValuePtr inject_page_fault(Scheduler& scheduler, ValuePtr value) {
+  const uint64_t random = scheduler.get_random();
+  if (!value->page || random % 8 != 0) return value;
+  auto copy = std::make_shared<Value>(*value);
+  (*copy->page)[(random >> 6) % kPageSize] ^= 1 << (random >> 3) % 8;
+  if (is_test_hook_active("defect.storage.seal_corrupt_pages")) seal_value(*copy);
+  get_counter("storage_injected_page_faults_total", "Bit flips by a test hook.").Increment();
+  return copy;
+}
+
+}  // namespace
+
+VersionReader::VersionReader(StorageContext& context, ShardStoreHost& host, DatabaseId database_id,
+                             uint32_t stripe_size_pages, uint64_t store_id)
+    : context_(context),
+      host_(host),
+      database_id_(database_id),
+      stripe_size_pages_(stripe_size_pages),
+      corrupts_cached_pages_(is_test_hook_active("fault.storage.corrupt_cached_pages")),
+      ignores_barriers_(is_test_hook_active("defect.storage.ignore_barriers")),
+      store_id_(store_id),
+      store_hash_(mix_bits(store_id)) {}
+
+CachedValue* VersionReader::find_cached_base(const LayerSet& layers, const PageCacheKey& cache_key,
+                                             Lsn lsn) {
+  CachedValue* const cached = context_.page_cache.peek(cache_key);
+  if (cached == nullptr || cached->first_lsn > lsn) return nullptr;
+  if (!layers.check_value(cache_key.key, lsn, *cached->value)) return nullptr;
+  // Barriers below oldest_lsn may have been dropped.
+  return cached->last_lsn >= layers.oldest_lsn ? cached : nullptr;
+}
+
+void VersionReader::evict_corrupt_value(const PageKey& key) {
+  context_.metrics.memory_corruptions.Increment();
+  context_.findings.report_repaired_damage(FindingTarget::kCachedPage, database_id_, to_string(key),
+                                           "the page in memory fails its CRC", "layers");
+  erase_cached_value(key);
+}
+
+void VersionReader::prefetch_value(const LayerSet& layers, const PageKey& key, size_t distance) {
+  const uint64_t key_hash = compute_key_hash(key);
+  const PageCacheKey cache_key = make_cache_key(key, key_hash);
+  if (distance == 3) {
+    if (!layers.memory_layers.empty()) layers.memory_layers.back().layer->prefetch_key(key_hash);
+    context_.page_cache.prefetch_bucket(cache_key);
+  } else if (distance == 2) {
+    context_.page_cache.prefetch_entry(cache_key);
+  } else if (const CachedValue* const cached = context_.page_cache.peek(cache_key)) {
+    // make_shared has put the reference counts just before the value.
+    const auto* const start = reinterpret_cast<const char*>(cached->value.get());
+    __builtin_prefetch(start - 16, 1);
+    __builtin_prefetch(start + kPageSize);
+    __builtin_prefetch(start + sizeof(Value) - 1);
+    context_.next_value_address = start;
+  }
+}
+
+ValuePtr VersionReader::find_current_value(const LayerSet& layers, const PageKey& key, Lsn lsn) {
+  const uint64_t key_hash = compute_key_hash(key);
+  const PageCacheKey cache_key = make_cache_key(key, key_hash);
+  if (!layers.memory_layers.empty()) layers.memory_layers.back().layer->prefetch_key(key_hash);
+  if (context_.page_cache.find(cache_key) == nullptr || lsn < layers.oldest_lsn) return nullptr;
+  CachedValue* const cached = find_cached_base(layers, cache_key, lsn);
+  if (cached == nullptr) return nullptr;
+  if (!check_and_prefetch(*cached->value, std::exchange(context_.next_value_address, nullptr)))
+      [[unlikely]] {
+    evict_corrupt_value(key);
+    return nullptr;
+  }
+  if (lsn > cached->last_lsn) {
+    if (layers.quarantine && !layers.quarantine->lost_ranges.empty() &&
+        !layers.quarantine->check_pieces(make_layer_key(key, stripe_size_pages_), cached->last_lsn,
+                                         lsn)) {
+      return nullptr;
+    }
+    for (const StoredLayerEntry& entry : layers.layers) {
+      if (entry.overlaps(cached->last_lsn, lsn)) return nullptr;
+    }
+    if (layers.find_barrier(key, cached->last_lsn, lsn)) return nullptr;
+    for (const MemoryLayerEntry& entry : layers.memory_layers) {
+      if (entry.layer->has_newer_piece(key, key_hash, cached->last_lsn)) return nullptr;
+    }
+    cached->last_lsn = lsn;
+  }
+  context_.metrics.cache_hits.Increment();
+  return cached->value;
+}
+
+Lsn VersionReader::find_cached_lsn(const LayerSet& layers, const PageKey& key, Lsn lsn) {
+  const CachedValue* const cached =
+      find_cached_base(layers, make_cache_key(key, compute_key_hash(key)), lsn);
+  return cached != nullptr ? std::min(cached->last_lsn, lsn) : Lsn{};
+}
+
+void VersionReader::cache_value(const PageKey& key, CachedValue entry) {
+  if (corrupts_cached_pages_) [[unlikely]]
+    entry.value = inject_page_fault(context_.runtime, entry.value);
+  const PageCacheKey cache_key = make_cache_key(key, compute_key_hash(key));
+  CachedValue* const cached = context_.page_cache.peek(cache_key);
+  if (cached == nullptr) {
+    context_.page_cache.insert(cache_key, std::move(entry), sizeof(Value),
+                               {static_cast<uint64_t>(database_id_), context_.runtime.get_time()});
+  } else if (entry.last_lsn > cached->last_lsn) {
+    *cached = std::move(entry);
+  }
+}
+
+std::vector<PageKey> VersionReader::list_read_keys(HashRange range, size_t max_count) const {
+  return context_.recent_reads.list_keys(store_id_, max_count, [&](const PageKey& key) {
+    return range.contains(compute_stripe_hash(key, stripe_size_pages_));
+  });
+}
+
+KeyQuery VersionReader::make_query(const PageKey& key, Lsn lsn) const {
+  return {.key = make_layer_key(key, stripe_size_pages_),
+          .key_hash = compute_key_hash(key),
+          .lsn = lsn,
+          .database_id = database_id_};
+}
+
+Task<std::shared_ptr<void>> VersionReader::read_ahead(LayerSetPtr layers,
+                                                      std::span<const PageKey> keys, Lsn lsn) {
+  std::vector<KeyQuery> queries;
+  queries.reserve(keys.size());
+  for (const PageKey& key : keys) {
+    if (is_dependent(key)) continue;
+    KeyQuery& query = queries.emplace_back(make_query(key, lsn));
+    query.after_lsn = find_cached_lsn(*layers, key, lsn);
+  }
+  return read_blocks_ahead(context_, std::move(layers), std::move(queries));
+}
+
+void VersionReader::collect_from_memory(const LayerSet& layers, const PageKey& key,
+                                        uint64_t key_hash, Lsn lsn, Chain& chain) const {
+  const std::optional<Barrier> barrier = layers.find_barrier(key, chain.after_lsn, lsn);
+  if (barrier && !ignores_barriers_) chain.set_barrier(*barrier);
+  for (size_t index = layers.memory_layers.size(); index-- > 0;) {
+    const MemoryLayerEntry& entry = layers.memory_layers[index];
+    entry.layer->collect_versions(key, key_hash, entry.covered_lsn, lsn, chain);
+  }
+}
+
+Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, Lsn lsn,
+                                           Chain& chain, std::vector<const Layer*>* buffer_layers) {
+  const KeyQuery query = make_query(key, lsn);
+  collect_from_memory(layers, key, query.key_hash, lsn, chain);
+  // Each round concurrently reads the layers down to the first that probably has a base.
+  for (size_t remaining_count = layers.layers.size(); remaining_count > 0;) {
+    std::vector<Task<Result<LayerVersions>>> reads;
+    absl::InlinedVector<const Layer*, 8> read_layers;
+    size_t probe_count = 0;
+    for (auto result = ProbeResult::kAbsent;
+         remaining_count > 0 && result != ProbeResult::kHasBase;) {
+      const StoredLayerEntry& entry = layers.layers[--remaining_count];
+      if (!entry.overlaps(chain.after_lsn, lsn)) continue;
+      ++probe_count;
+      const LayerProbe probe = probe_layer(context_, *entry.layer, query);
+      result = probe.result;
+      if (result == ProbeResult::kAbsent) continue;
+      reads.push_back(read_layer(context_, *entry.layer, limit_query(query, entry, chain),
+                                 probe.leaf != nullptr ? *probe.leaf : nullptr));
+      read_layers.push_back(entry.layer.get());
+      if (chain.max_piece_count < kStepPieceCount) break;
+    }
+    if (probe_count > 0) context_.metrics.layer_probes.Increment(probe_count);
+    if (reads.empty()) break;
+    auto results = co_await wait_for_all(context_.runtime, std::move(reads));
+    for (size_t index = 0; index < results.size(); ++index) {
+      // A newer layer's base can make the failure of an older layer irrelevant.
+      if (read_layers[index]->info.max_lsn <= chain.after_lsn) continue;
+      if (!results[index]) {
+        co_return make_error(results[index].error().code, "cannot read key={} at lsn={}: {}", key,
+                             lsn, results[index].error().message);
+      }
+      for (const Piece& piece : results[index]->pieces) chain.add_piece(piece);
+      for (Buffer& buffer : results[index]->buffers) chain.buffers.push_back(std::move(buffer));
+      if (buffer_layers != nullptr) buffer_layers->resize(chain.buffers.size(), read_layers[index]);
+    }
+  }
+  finish_chain(chain);
+  if (layers.quarantine) co_return layers.quarantine->check_pieces(query.key, chain.after_lsn, lsn);
+  co_return {};
+}
+
+Task<Status> VersionReader::complete_chain_in_steps(const LayerSet& layers, PageKey key, Lsn lsn,
+                                                    Chain& chain) {
+  std::vector<Chain> parts;  // Newest first.
+  size_t piece_count = 0;
+  const bool is_fsm = is_dependent(key);
+  do {
+    if (!parts.empty()) {
+      lsn = parts.back().after_lsn;
+      co_await (is_fsm ? context_.background_slicer.wait_for_turn()
+                       : yield_to_io(context_.runtime));
+    }
+    Chain& part = parts.emplace_back(chain);
+    part.max_piece_count = context_.options.dependent_step_piece_count * (is_fsm ? 1 : 4);
+    CO_RETURN_IF_ERROR(co_await complete_chain(layers, key, lsn, part, nullptr));
+    piece_count += part.pieces.size();
+  } while (parts.back().is_partial);
+  chain = std::move(parts.back());
+  chain.pieces.reserve(piece_count);
+  for (parts.pop_back(); !parts.empty(); parts.pop_back()) {
+    if (is_fsm) co_await context_.background_slicer.wait_for_turn();
+    chain.pieces.insert(chain.pieces.end(), parts.back().pieces.begin(), parts.back().pieces.end());
+    std::ranges::move(parts.back().buffers, std::back_inserter(chain.buffers));
+  }
+  co_return {};
+}
+
+Task<Result<Chain>> VersionReader::gather_chain(const LayerSet& layers, PageKey key, Lsn lsn,
+                                                std::vector<const Layer*>* buffer_layers) {
+  CO_RETURN_IF_ERROR(check_history(layers, key, lsn));
+  Chain chain;
+  CO_RETURN_IF_ERROR(co_await (is_dependent(key) && buffer_layers == nullptr
+                                   ? complete_chain_in_steps(layers, key, lsn, chain)
+                                   : complete_chain(layers, key, lsn, chain, buffer_layers)));
+  co_return chain;
+}
+
+Status VersionReader::check_next_piece(const LayerSet& layers, const PageKey& key, Lsn lsn,
+                                       const Value& value) {
+  if (!kVerifiesReplay || !value.page) return {};
+  const std::optional<Piece> piece = find_next_piece(layers, key, lsn);
+  if (!piece) return {};
+  Status status = check_before_evidence(*piece, value);
+  if (!status) on_suspect_version(key, piece->lsn);
+  return status;
+}
+
+Task<Status> VersionReader::resolve_copy(const LayerSet& layers, PageKey key, Lsn lsn,
+                                         Chain& chain) {
+  if (!chain.barrier || !chain.barrier->is_copy()) co_return {};
+  const Barrier copy = *chain.barrier;
+  // The key has no image of the materialization, so it has inherited nothing.
+  if (layers.is_materialized(copy, lsn)) co_return {};
+  key.relation.directory = copy.source;
+  CO_ASSIGN_OR_RETURN(const ValuePtr source, co_await read_value(layers, key, copy.lsn, false));
+  auto value = std::make_shared<Value>(*source);
+  value->fsm_update.reset();
+  value->history_start_lsn = copy.lsn - 1;
+  chain.set_base_value(std::move(value), copy.lsn - 1);
+  co_return {};
+}
+
+Task<Result<Chain>> VersionReader::load_chain(const LayerSet& layers, PageKey key, Lsn lsn) {
+  CO_RETURN_IF_ERROR(check_history(layers, key, lsn));
+  Chain chain;
+  const CachedValue* const cached =
+      find_cached_base(layers, make_cache_key(key, compute_key_hash(key)), lsn);
+  if (cached != nullptr) chain.set_base_value(cached->value, std::min(cached->last_lsn, lsn));
+  CO_RETURN_IF_ERROR(co_await complete_chain(layers, key, lsn, chain, nullptr));
+  CO_RETURN_IF_ERROR(co_await resolve_copy(layers, key, lsn, chain));
+  co_return chain;
+}
+
+Task<Result<ValuePtr>> VersionReader::replay_dependent_chain(PageKey key, Lsn lsn,
+                                                             const Chain& chain,
+                                                             ReadPriority priority) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Value> value, make_initial_value(key, chain));
+  std::span<const Piece> pieces = chain.pieces;
+  if (!pieces.empty() && pieces.front().kind == PieceKind::kImage) {
+    CO_RETURN_IF_ERROR(apply_pieces(pieces.first(1), *value));
+    pieces = pieces.subspan(1);
+  }
+  if (pieces.size() >= context_.options.dependent_image_piece_count) on_long_dependent_chain(key);
+  if (!pieces.empty()) {
+    CO_RETURN_IF_ERROR(co_await host_.apply_dependent_pieces(key, pieces, lsn, priority, *value));
+  }
+  seal_value(*value);
+  co_return value;
+}
+
+Chain VersionReader::start_chain(const LayerSet& layers, const PageKey& key, Lsn lsn,
+                                 CachedValue& cached) {
+  const CachedValue* const entry =
+      find_cached_base(layers, make_cache_key(key, compute_key_hash(key)), lsn);
+  cached = entry != nullptr ? *entry : CachedValue{};
+  Chain chain{.max_piece_count = kStepPieceCount};
+  if (cached.value) chain.set_base_value(cached.value, std::min(cached.last_lsn, lsn));
+  return chain;
+}
+
+std::shared_ptr<Semaphore> VersionReader::get_replay_mutex(const PageKey& key) {
+  const PageCacheKey cache_key = make_cache_key(key, compute_key_hash(key));
+  std::erase_if(context_.replay_mutexes, [](const auto& entry) { return entry.second.expired(); });
+  for (const auto& [mutex_key, mutex] : context_.replay_mutexes) {
+    if (mutex_key == cache_key) return mutex.lock();
+  }
+  auto mutex = std::make_shared<Semaphore>(context_.runtime, 1);
+  context_.replay_mutexes.emplace_back(cache_key, mutex);
+  return mutex;
+}
+
+Task<Result<ValuePtr>> VersionReader::replay_long_chain(const LayerSet& layers, PageKey key,
+                                                        Chain chain) {
+  if (chain.pieces.size() > kMaxInlinePieceCount) {
+    co_return co_await run_offloaded(
+        context_.runtime, [key, chain = std::move(chain), payload_owners = layers.memory_layers] {
+          return replay_chain(key, chain);
+        });
+  }
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Value> value, make_initial_value(key, chain));
+  for (std::span<const Piece> pieces = chain.pieces; !pieces.empty();) {
+    co_await yield_to_io(context_.runtime);
+    const size_t count = std::min(pieces.size(), kStepPieceCount);
+    CO_RETURN_IF_ERROR(apply_pieces(pieces.first(count), *value));
+    pieces = pieces.subspan(count);
+  }
+  seal_value(*value);
+  co_return value;
+}
+
+Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey key, Lsn lsn,
+                                                 bool is_entry_end, ReadPriority priority) {
+  CO_RETURN_IF_ERROR(check_history(layers, key, lsn));
+  CachedValue cached;
+  Chain chain = start_chain(layers, key, lsn, cached);
+  if (!is_dependent(key))
+    CO_RETURN_IF_ERROR(co_await complete_chain(layers, key, lsn, chain, nullptr));
+  std::shared_ptr<Semaphore> mutex;
+  std::optional<Semaphore::Permit> permit;
+  if (chain.is_partial) [[unlikely]] {
+    // Concurrent readers of one page would each replay it, and delay the images that they lack.
+    chain = {};
+    mutex = get_replay_mutex(key);
+    permit.emplace(co_await mutex->acquire());
+    chain = start_chain(layers, key, lsn, cached);
+  }
+  if (permit || is_dependent(key))
+    CO_RETURN_IF_ERROR(co_await complete_chain_in_steps(layers, key, lsn, chain));
+  const bool has_cached_base = cached.value && chain.base_value == cached.value;
+  if (has_cached_base && chain.pieces.empty() && is_intact(*cached.value)) {
+    context_.metrics.cache_hits.Increment();
+    cache_value(key, {cached.value, cached.first_lsn, lsn});
+    co_return cached.value;
+  }
+  (has_cached_base ? context_.metrics.cache_updates : context_.metrics.cache_misses).Increment();
+  context_.metrics.replayed_pieces.Increment(chain.pieces.size());
+  // A dependent piece can take effect at any later LSN of its log entry.
+  const bool has_dependent_pieces =
+      is_dependent(key) && !chain.pieces.empty() && chain.pieces.back().kind != PieceKind::kImage;
+  const Lsn first_lsn =
+      has_dependent_pieces ? lsn : std::max(get_version_lsn(chain), layers.oldest_lsn);
+  if (chain.barrier) CO_RETURN_IF_ERROR(co_await resolve_copy(layers, key, lsn, chain));
+
+  const ValuePtr base_value = chain.base_value;
+  Result<ValuePtr> value;
+  if (is_dependent(key)) {
+    value = co_await replay_dependent_chain(key, lsn, chain, priority);
+  } else if (chain.pieces.size() > kStepPieceCount) {
+    value = co_await replay_long_chain(layers, key, std::move(chain));
+  } else {
+    value = replay_chain(key, chain);
+  }
+  permit.reset();
+  if (!value && base_value && !is_intact(*base_value)) [[unlikely]] {
+    evict_corrupt_value(key);
+    if (has_cached_base) co_return co_await read_value(layers, key, lsn, is_entry_end, priority);
+    has_corrupt_image_ = true;
+    co_return make_error(ErrorCode::kUnavailable, "{}", value.error().message);
+  }
+  if (!value) {
+    on_suspect_version(key, lsn);
+    co_return value;
+  }
+  CO_RETURN_IF_ERROR(layers.check_value(key, lsn, **value));
+  CO_RETURN_IF_ERROR(check_next_piece(layers, key, lsn, **value));
+  if (is_entry_end || !has_dependent_pieces) cache_value(key, {*value, first_lsn, lsn});
+  co_return value;
+}
+
+}  // namespace pagestore::storage

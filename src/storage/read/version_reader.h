@@ -1,0 +1,88 @@
+// Reconstruction of one key at one LSN from the page cache and a set of layers.
+#pragma once
+
+#include "storage/read/layer_reader.h"
+#include "storage/shard_store.h"
+
+namespace pagestore::storage {
+
+// In every method, `layers` is loaded, holds all pieces up to lsn, and outlives the call and its
+// result. They return kLsnTooOld below layers.oldest_lsn, and kNotFound if an object is missing.
+class VersionReader {
+ public:
+  VersionReader(StorageContext& context, ShardStoreHost& host, DatabaseId database_id,
+                uint32_t stripe_size_pages, uint64_t store_id);
+
+  // As ShardStore::prefetch_value.
+  void prefetch_value(const LayerSet& layers, const PageKey& key, size_t distance);
+  // Returns the cached value if no layer can have changed it, and null otherwise.
+  [[nodiscard]] ValuePtr find_current_value(const LayerSet& layers, const PageKey& key, Lsn lsn);
+  // is_entry_end tells that lsn ends a log entry, so that a dependent key's value may be cached.
+  Task<Result<ValuePtr>> read_value(const LayerSet& layers, PageKey key, Lsn lsn, bool is_entry_end,
+                                    ReadPriority priority = ReadPriority::kForeground);
+  // As ShardStore::read_ahead.
+  Task<std::shared_ptr<void>> read_ahead(LayerSetPtr layers, std::span<const PageKey> keys,
+                                         Lsn lsn);
+  // Returns the stored versions, finished, without consulting the page cache. If buffer_layers is
+  // not null, it receives the layer of each of the chain's buffers.
+  Task<Result<Chain>> gather_chain(const LayerSet& layers, PageKey key, Lsn lsn,
+                                   std::vector<const Layer*>* buffer_layers = nullptr);
+  // Returns the highest LSN up to lsn at which the page cache has the value of key, or 0.
+  [[nodiscard]] Lsn find_cached_lsn(const LayerSet& layers, const PageKey& key, Lsn lsn);
+  // Returns a chain for replay_chain. key is not dependent.
+  Task<Result<Chain>> load_chain(const LayerSet& layers, PageKey key, Lsn lsn);
+
+  // Has no effect if the key is cached at a higher LSN.
+  void cache_value(const PageKey& key, CachedValue entry);
+  void erase_cached_value(const PageKey& key) {
+    context_.page_cache.erase(make_cache_key(key, compute_key_hash(key)));
+  }
+  void record_read(const PageKey& key) { context_.recent_reads.add_read(store_id_, key); }
+  [[nodiscard]] std::vector<PageKey> list_read_keys(HashRange range, size_t max_count) const;
+
+  // Called when a read replays at least dependent_image_piece_count pieces of a dependent key.
+  absl::AnyInvocable<void(const PageKey&)> on_long_dependent_chain;
+  // Called with a version that has failed a check, here or in a background task of the store.
+  absl::AnyInvocable<void(const PageKey&, Lsn)> on_suspect_version;
+  // Returns true once after a read has found that an image in an in-memory layer fails its CRC.
+  [[nodiscard]] bool take_corrupt_image_flag() { return std::exchange(has_corrupt_image_, false); }
+
+ private:
+  [[nodiscard]] PageCacheKey make_cache_key(const PageKey& key, uint64_t key_hash) const {
+    return {key_hash ^ store_hash_, store_id_, key};
+  }
+  [[nodiscard]] KeyQuery make_query(const PageKey& key, Lsn lsn) const;
+  // Returns the cache's entry if it can be the base of a read at lsn.
+  CachedValue* find_cached_base(const LayerSet& layers, const PageCacheKey& cache_key, Lsn lsn);
+  void evict_corrupt_value(const PageKey& key);
+  void collect_from_memory(const LayerSet& layers, const PageKey& key, uint64_t key_hash, Lsn lsn,
+                           Chain& chain) const;
+  // Adds every version above chain.after_lsn, and finishes the chain.
+  Task<Status> complete_chain(const LayerSet& layers, PageKey key, Lsn lsn, Chain& chain,
+                              std::vector<const Layer*>* buffer_layers);
+  // The same in short steps, for a chain of any length.
+  Task<Status> complete_chain_in_steps(const LayerSet& layers, PageKey key, Lsn lsn, Chain& chain);
+  // Checks value, the state of key at lsn, against the key's next piece if that is in memory.
+  Status check_next_piece(const LayerSet& layers, const PageKey& key, Lsn lsn, const Value& value);
+  // Replaces a copy barrier by the value that the key inherits.
+  Task<Status> resolve_copy(const LayerSet& layers, PageKey key, Lsn lsn, Chain& chain);
+  Task<Result<ValuePtr>> replay_dependent_chain(PageKey key, Lsn lsn, const Chain& chain,
+                                                ReadPriority priority);
+  // Returns the chain with which read_value starts, and sets cached to its base, if any.
+  [[nodiscard]] Chain start_chain(const LayerSet& layers, const PageKey& key, Lsn lsn,
+                                  CachedValue& cached);
+  [[nodiscard]] std::shared_ptr<Semaphore> get_replay_mutex(const PageKey& key);
+  Task<Result<ValuePtr>> replay_long_chain(const LayerSet& layers, PageKey key, Chain chain);
+
+  StorageContext& context_;
+  ShardStoreHost& host_;
+  DatabaseId database_id_;
+  uint32_t stripe_size_pages_;
+  bool corrupts_cached_pages_;
+  bool has_corrupt_image_ = false;
+  bool ignores_barriers_;
+  uint64_t store_id_;
+  uint64_t store_hash_;
+};
+
+}  // namespace pagestore::storage

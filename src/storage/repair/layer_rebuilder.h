@@ -1,0 +1,54 @@
+// Writes replacements for layers, from their intact blocks and from the log.
+#pragma once
+
+#include "storage/compaction/layer_builder.h"
+#include "storage/publication/publisher.h"
+
+namespace pagestore::storage {
+
+struct RebuiltLayer {
+  LayerPtr layer;                      // Null if it is empty.
+  std::vector<LostRange> lost_ranges;  // Must be quarantined when it is installed.
+  std::string source;                  // "local_copy", "replica" or "log".
+};
+
+// For one job of a primary in its present writer term. Its outputs have new names, which the
+// collector spares while it exists. It does not change the shard's layers.
+class LayerRebuilder {
+ public:
+  LayerRebuilder(StoreState& state, Publisher& publisher)
+      : state_(state), publisher_(publisher), reservation_(publisher) {}
+  LayerRebuilder(const LayerRebuilder&) = delete;
+  ~LayerRebuilder();
+
+  // Reads the log only if a block has no intact copy. If the log cannot replace that block either,
+  // the call fails unless accepts_loss.
+  Task<Result<RebuiltLayer>> repair_layer(LayerPtr layer, bool accepts_loss);
+  // Takes every piece of keys, which are sorted, from the log, and drops their images.
+  Task<Result<RebuiltLayer>> replace_keys(LayerPtr layer, std::vector<PageKey> keys);
+  // Returns uploaded layers with the pieces of the entries after start, up to end_index.
+  Task<Result<std::vector<LayerPtr>>> build_from_log(LogPosition start, uint64_t end_index);
+  // Returns the barriers of the entries that a layer covers.
+  Task<Result<std::shared_ptr<const BarrierSet>>> replay_barriers(LayerInfo info);
+
+ private:
+  [[nodiscard]] MergeJob make_job();
+  // Fills replayed_layers_ with the pieces of the entries that info covers.
+  Task<Status> replay_log(LayerInfo info);
+  Task<Status> add_pieces(Lsn start_lsn, LogPosition position, Buffer pieces);
+  Task<Status> flush_pieces();
+  // Returns true if layer can hold images that the log cannot reproduce.
+  [[nodiscard]] bool may_hold_copied_keys(const Layer& layer) const;
+  Task<Result<RebuiltLayer>> merge_layer(LayerPtr layer, bool uses_log, std::vector<PageKey> keys);
+
+  StoreState& state_;
+  Publisher& publisher_;
+  const Publisher::Reservation reservation_;
+  const uint64_t writer_term_ = state_.writer_term;
+  bool uploads_replayed_layers_ = false;
+  LogPosition replay_position_;
+  std::shared_ptr<MemoryLayer> memory_layer_;
+  std::vector<LayerPtr> replayed_layers_;
+};
+
+}  // namespace pagestore::storage

@@ -1,0 +1,190 @@
+#include "storage/repair/repairer.h"
+
+#include <algorithm>
+
+#include "storage/compaction/retention.h"
+#include "storage/repair/layer_salvager.h"
+
+namespace pagestore::storage {
+namespace {
+
+constexpr Duration kFirstRetryDelay = 100ms;
+
+Failure make_ended_term_error(uint64_t term) {
+  return make_error(ErrorCode::kNotLeader, "writer term has ended: writer_term={}", term);
+}
+
+}  // namespace
+
+void Repairer::wait_before_next_attempt(Duration delay) {
+  is_waiting_ = true;
+  retry_timer_.start(delay, [this] {
+    is_waiting_ = false;
+    state_.notify_change();
+  });
+}
+
+Task<Status> Repairer::run_repairs() {
+  const Publisher::Reservation job(publisher_);  // Also keeps the manifest loaded.
+  const uint64_t term = state_.writer_term;
+  const bool has_damage = state_.has_damage;
+  const Status status = has_damage ? co_await repair_damage(term) : co_await rebuild_keys(term);
+  state_.is_repair_failing = has_damage && !status;
+  if (status) {
+    retry_delay_ = {};
+  } else {
+    retry_delay_ = std::max(kFirstRetryDelay,
+                            std::min(2 * retry_delay_, state_.context.options.repair_timeout / 4));
+    wait_before_next_attempt(retry_delay_);
+  }
+  co_return status;
+}
+
+Task<Status> Repairer::repair_damage(uint64_t term) {
+  if (!state_.get_layers()->is_loaded || state_.is_manifest_damaged) {
+    CO_RETURN_IF_ERROR(co_await repair_manifest(term));
+  }
+  Status first_failure;
+  for (const LayerSetPtr layers = state_.get_layers(); const auto& entry : layers->layers) {
+    if (!entry.layer->is_damaged()) continue;
+    const Status status = co_await repair_layer(entry.layer, term);
+    if (first_failure) first_failure = status;
+  }
+  state_.has_damage = state_.is_manifest_damaged;
+  state_.check_damage();
+  co_return first_failure;
+}
+
+Task<Status> Repairer::repair_layer(LayerPtr layer, uint64_t term) {
+  StorageContext& context = state_.context;
+  const DatabaseId database_id = state_.identity.database_id;
+  const Semaphore::Permit permit = co_await context.repair_permits.acquire();
+  if (!state_.is_writer(term)) co_return make_ended_term_error(term);
+  // As for a compaction: the output could not be rewritten if it became an orphan.
+  if (layer->info.end_index > state_.pointer.position.index) {
+    co_return make_error(ErrorCode::kUnavailable, "layer={} is not published",
+                         layer->info.get_name());
+  }
+  TimePoint damage_time;
+  for (const LayerFilePtr& file : layer->files) {
+    if (!file->get_damage()) continue;
+    damage_time = std::max(damage_time, file->get_damage()->time);
+    context.findings.report_damage(FindingTarget::kStoredLayer, database_id, file->get_name(),
+                                   file->get_damage()->cause);
+  }
+  const bool accepts_loss =
+      context.runtime.get_time() >= damage_time + context.options.repair_timeout;
+  LayerRebuilder rebuilder(state_, publisher_);
+  CO_ASSIGN_OR_RETURN(const RebuiltLayer rebuilt,
+                      co_await rebuilder.repair_layer(layer, accepts_loss));
+  CO_RETURN_IF_ERROR(install_layer(layer, rebuilt, term));
+  if (rebuilt.source == "log") co_return co_await restore_dependent_images(state_, term);
+  co_return {};
+}
+
+Status Repairer::install_layer(const LayerPtr& layer, const RebuiltLayer& rebuilt, uint64_t term) {
+  LayerSet layers = *state_.get_layers();
+  if (state_.writer_term != term || !replace_layers(layers, {{layer}}, rebuilt.layer)) {
+    discard_layer(state_.context, rebuilt.layer);
+    return make_error(ErrorCode::kNotLeader, "layer={} was replaced during its repair",
+                      layer->info.get_name());
+  }
+  Quarantine quarantine = copy_quarantine(layers.quarantine);
+  std::ranges::copy(rebuilt.lost_ranges, std::back_inserter(quarantine.lost_ranges));
+  layers.quarantine = share_quarantine(std::move(quarantine));
+  state_.set_layers(std::move(layers), rebuilt.source);
+  ++state_.layers_version;
+  state_.notify_change();
+  return {};
+}
+
+Task<Status> Repairer::repair_manifest(uint64_t term) {
+  StorageContext& context = state_.context;
+  const ManifestPointer pointer = state_.pointer;
+  const Status status = co_await state_.load_layers();
+  if (!state_.is_manifest_damaged) co_return status;
+  std::string source = "memory";
+  Result<Manifest> manifest =
+      co_await load_manifest(context.runtime, context.object_store, pointer);
+  if (!manifest) {
+    if (!is_damage(manifest.error())) co_return Failure(manifest.error());
+    context.findings.report_damage(FindingTarget::kManifest, state_.identity.database_id,
+                                   pointer.object_name, manifest.error().message);
+  }
+  LayerRebuilder rebuilder(state_, publisher_);
+  if (!state_.get_layers()->is_loaded) {
+    if (!manifest) {
+      source = "replica";
+      const Result<Buffer> copy =
+          co_await state_.host.read_peer_copy({.name = pointer.object_name, .crc = pointer.crc});
+      if (copy) manifest = decode_manifest(*copy);
+    }
+    if (!state_.is_writer(term)) co_return make_ended_term_error(term);
+    LayerSet layers{.is_loaded = true};
+    if (manifest) {
+      CO_ASSIGN_OR_RETURN(layers, co_await recover_listed_layers(std::move(*manifest)));
+    } else {
+      source = "log";
+      CO_ASSIGN_OR_RETURN(layers, co_await rebuild_layers(rebuilder, pointer.position.index));
+    }
+    if (!state_.is_writer(term)) co_return make_ended_term_error(term);
+    layers.memory_layers = state_.get_layers()->memory_layers;
+    if (!state_.get_layers()->is_loaded) state_.set_layers(std::move(layers));
+  }
+  if (!state_.is_writer(term)) co_return make_ended_term_error(term);
+  state_.is_manifest_damaged = false;
+  ++state_.layers_version;
+  state_.notify_change();
+  context.findings.report_repair(FindingTarget::kManifest, state_.identity.database_id,
+                                 pointer.object_name, source);
+  if (source == "log") co_return co_await restore_dependent_images(state_, term);
+  co_return {};
+}
+
+// The log is released only up to the manifests of the database's backup.
+Task<Result<LayerSet>> Repairer::rebuild_layers(LayerRebuilder& rebuilder, uint64_t end_index) {
+  LayerSet layers{.is_loaded = true};
+  Result<std::vector<LayerPtr>> replayed = co_await rebuilder.build_from_log({}, end_index);
+  if (!replayed && replayed.error().code == ErrorCode::kLsnTooOld) {
+    const auto saved = co_await state_.host.load_saved_manifest();
+    if (!saved || saved->position.index > end_index) co_return Failure(replayed.error());
+    if (!saved->content.empty()) {
+      CO_ASSIGN_OR_RETURN(Manifest manifest, decode_manifest(saved->content));
+      CO_ASSIGN_OR_RETURN(layers, co_await recover_listed_layers(std::move(manifest)));
+    }
+    replayed = co_await rebuilder.build_from_log(saved->position, end_index);
+  }
+  CO_RETURN_IF_ERROR(replayed);
+  for (LayerPtr& layer : *replayed) layers.layers.push_back({std::move(layer)});
+  co_return layers;
+}
+
+Task<Result<LayerSet>> Repairer::recover_listed_layers(Manifest manifest) {
+  auto recovered = std::make_shared<LayerSet>();
+  for (const LayerInfo& info : manifest.layers) {
+    if (!info.barrier_file) continue;
+    CO_ASSIGN_OR_RETURN(LayerPtr layer, co_await recover_barriers(info));
+    recovered->layers.push_back({std::move(layer)});
+  }
+  co_return co_await open_layer_set(state_.context, std::move(manifest), std::move(recovered));
+}
+
+// A failed read marks the barrier file as damaged, so the layer is rewritten next.
+Task<Result<LayerPtr>> Repairer::recover_barriers(LayerInfo info) {
+  const std::shared_ptr<Layer> layer = make_unopened_layer(state_.context, info);
+  LayerSalvager salvager(state_, layer);
+  const Result<Buffer> bytes =
+      co_await salvager.read_block(*layer->files.back(), info.barrier_file->root);
+  if (bytes) {
+    CO_ASSIGN_OR_RETURN(layer->barriers, decode_barriers(*bytes));
+    co_return LayerPtr(layer);
+  }
+  if (!is_damage(bytes.error())) co_return Failure(bytes.error());
+  state_.context.findings.report_damage(FindingTarget::kStoredLayer, state_.identity.database_id,
+                                        info.barrier_file->name, bytes.error().message);
+  LayerRebuilder rebuilder(state_, publisher_);
+  CO_ASSIGN_OR_RETURN(layer->barriers, co_await rebuilder.replay_barriers(info));
+  co_return LayerPtr(layer);
+}
+
+}  // namespace pagestore::storage

@@ -1,0 +1,62 @@
+// A primary's repair of its manifest, its damaged layers and its quarantined keys.
+#pragma once
+
+#include "storage/repair/layer_rebuilder.h"
+
+namespace pagestore::storage {
+
+class Repairer {
+ public:
+  using Flush = absl::AnyInvocable<Task<Result<ManifestPointer>>()>;
+
+  Repairer(StoreState& state, Publisher& publisher, Flush flush_store)
+      : state_(state),
+        publisher_(publisher),
+        flush_store_(std::move(flush_store)),
+        retry_timer_(state.context.runtime),
+        key_rebuild_timer_(state.context.runtime) {}
+
+  [[nodiscard]] bool needs_repair() const {
+    return !is_waiting_ &&
+           (state_.has_damage || (!is_key_rebuild_deferred_ && has_key_to_rebuild()));
+  }
+  // A compaction would mix rebuilt layers with others.
+  [[nodiscard]] bool is_rebuilding_keys() const { return is_rebuilding_keys_; }
+  // Makes one attempt in the present writer term. After a failure, needs_repair is false for an
+  // exponentially growing time.
+  Task<Status> run_repairs();
+
+ private:
+  // Fails if a flush, compaction or adoption has replaced `layer`.
+  Status install_layer(const LayerPtr& layer, const RebuiltLayer& rebuilt, uint64_t term);
+  void wait_before_next_attempt(Duration delay);
+
+  Task<Status> repair_damage(uint64_t term);
+  Task<Status> repair_layer(LayerPtr layer, uint64_t term);
+  Task<Status> repair_manifest(uint64_t term);
+  // Opens the layers of manifest even if a barrier file is damaged.
+  Task<Result<LayerSet>> rebuild_layers(LayerRebuilder& rebuilder, uint64_t end_index);
+  Task<Result<LayerSet>> recover_listed_layers(Manifest manifest);
+  Task<Result<LayerPtr>> recover_barriers(LayerInfo info);
+
+  [[nodiscard]] bool has_key_to_rebuild() const;
+  Task<Status> rebuild_keys(uint64_t term);
+  Task<Status> replace_keys(std::vector<FailedKey> failures, uint64_t term);
+  // Returns the encoded value of the key at last_lsn, regardless of its quarantine, or nothing if
+  // its replay fails.
+  Task<Result<std::optional<std::string>>> replay_failed_key(FailedKey failure);
+  void finish_rebuild(const FailedKey& failure, bool is_repaired);
+
+  StoreState& state_;
+  Publisher& publisher_;
+  Flush flush_store_;
+  bool is_key_rebuild_deferred_ = false;
+  bool is_waiting_ = false;
+  bool is_rebuilding_keys_ = false;
+  Duration retry_delay_{};
+  TimePoint next_key_rebuild_time_;
+  Timer retry_timer_;
+  Timer key_rebuild_timer_;
+};
+
+}  // namespace pagestore::storage

@@ -1,0 +1,134 @@
+// Rebuilds quarantined keys: replaces their pieces in every layer from first_lsn on by those of the
+// log, and ends the quarantine if that changes the value.
+#include <algorithm>
+
+#include "storage/compaction/retention.h"
+#include "storage/repair/repairer.h"
+
+namespace pagestore::storage {
+namespace {
+
+// Entries without a piece for the shard lie between layers, and one of them may lack its piece by
+// mistake. Returns the layer at index, extended over the adjacent such entries from first_lsn on.
+LayerPtr extend_over_gaps(std::span<const StoredLayerEntry> entries, size_t index, Lsn first_lsn,
+                          uint64_t end_index) {
+  auto layer = std::make_shared<Layer>(*entries[index].layer);
+  const LayerInfo previous = index > 0 ? entries[index - 1].layer->info : LayerInfo();
+  if (first_lsn <= layer->info.start_lsn && previous.end_index < layer->info.start_index) {
+    layer->info.start_index = previous.end_index;
+    layer->info.start_lsn = std::min(layer->info.start_lsn, previous.max_lsn);
+  }
+  if (index + 1 == entries.size()) layer->info.end_index = end_index;
+  return layer;
+}
+
+}  // namespace
+
+bool Repairer::has_key_to_rebuild() const {
+  const QuarantinePtr& quarantine = state_.get_layers()->quarantine;
+  return quarantine &&
+         !std::ranges::all_of(quarantine->failed_keys, &FailedKey::is_rebuild_attempted);
+}
+
+Task<Status> Repairer::rebuild_keys(uint64_t term) {
+  Runtime& runtime = state_.context.runtime;
+  if (runtime.get_time() < next_key_rebuild_time_) {
+    is_key_rebuild_deferred_ = true;
+    key_rebuild_timer_.start(next_key_rebuild_time_ - runtime.get_time(), [this] {
+      is_key_rebuild_deferred_ = false;
+      state_.notify_change();
+    });
+    co_return {};
+  }
+  CO_RETURN_IF_ERROR(co_await state_.load_layers());
+  std::vector<FailedKey> failures = copy_quarantine(state_.get_layers()->quarantine).failed_keys;
+  std::erase_if(failures, [](const FailedKey& failure) { return failure.is_rebuild_attempted; });
+  // Every suspect piece and image is then in a stored layer, and the quarantine is published.
+  CO_RETURN_IF_ERROR(co_await flush_store_());
+  std::vector<std::optional<std::string>> previous_values;
+  for (const FailedKey& failure : failures) {
+    CO_ASSIGN_OR_RETURN(previous_values.emplace_back(), co_await replay_failed_key(failure));
+  }
+  is_rebuilding_keys_ = true;
+  const Status status = co_await replace_keys(failures, term);
+  is_rebuilding_keys_ = false;
+  if (!status && status.error().code != ErrorCode::kLsnTooOld) co_return status;
+  for (size_t index = 0; index < failures.size(); ++index) {
+    CO_ASSIGN_OR_RETURN(const auto value, co_await replay_failed_key(failures[index]));
+    if (!state_.is_writer(term)) co_return {};
+    // An equal value would fail the same check again.
+    finish_rebuild(failures[index], status && value && value != previous_values[index]);
+  }
+  next_key_rebuild_time_ = runtime.get_time() + state_.context.options.key_rebuild_interval;
+  co_return co_await restore_dependent_images(state_, term);
+}
+
+Task<Status> Repairer::replace_keys(std::vector<FailedKey> failures, uint64_t term) {
+  const Semaphore::Permit permit = co_await state_.context.repair_permits.acquire();
+  std::vector<PageKey> keys;
+  Lsn first_lsn = kMaxLsn;
+  for (const FailedKey& failure : failures) {
+    keys.push_back(failure.key);
+    first_lsn = std::min(first_lsn, failure.first_lsn);
+  }
+  const uint64_t end_index = state_.pointer.position.index;
+  std::vector<LayerPtr> rebuilt_layers;
+  while (state_.is_writer(term)) {
+    const std::vector<StoredLayerEntry>& entries = state_.get_layers()->layers;
+    const auto entry = std::ranges::find_if(entries, [&](const StoredLayerEntry& candidate) {
+      const LayerInfo& info = candidate.layer->info;
+      return (info.max_lsn >= first_lsn || &candidate == &entries.back()) &&
+             info.end_index <= end_index &&
+             std::ranges::count(rebuilt_layers, candidate.layer) == 0;
+    });
+    if (entry == entries.end()) co_return {};
+    const LayerPtr layer = entry->layer;
+    const LayerPtr extended_layer =
+        extend_over_gaps(entries, entry - entries.begin(), first_lsn, end_index);
+    LayerRebuilder rebuilder(state_, publisher_);
+    CO_ASSIGN_OR_RETURN(const RebuiltLayer rebuilt,
+                        co_await rebuilder.replace_keys(extended_layer, keys));
+    if (install_layer(layer, rebuilt, term)) rebuilt_layers.push_back(rebuilt.layer);
+  }
+  co_return make_error(ErrorCode::kNotLeader, "writer term has ended: writer_term={}", term);
+}
+
+Task<Result<std::optional<std::string>>> Repairer::replay_failed_key(FailedKey failure) {
+  LayerSet layers = *state_.get_layers();
+  Quarantine quarantine = copy_quarantine(layers.quarantine);
+  quarantine.failed_keys.clear();
+  layers.quarantine = share_quarantine(std::move(quarantine));
+  const Lsn lsn = std::min(std::max(failure.last_lsn, layers.oldest_lsn), state_.position.lsn);
+  state_.reader.erase_cached_value(failure.key);
+  const Result<ValuePtr> value = co_await state_.reader.read_value(layers, failure.key, lsn, false);
+  state_.reader.erase_cached_value(failure.key);
+  state_.check_damage();
+  if (!value) {
+    if (is_transient(value.error().code) || state_.has_damage) co_return Failure(value.error());
+    co_return std::optional<std::string>();
+  }
+  Bytes image;
+  append_image(image, **value);
+  co_return std::optional<std::string>(to_text(image));
+}
+
+void Repairer::finish_rebuild(const FailedKey& failure, bool is_repaired) {
+  LayerSet layers = *state_.get_layers();
+  Quarantine quarantine = copy_quarantine(layers.quarantine);
+  // An entry that has been extended towards lower LSNs needs another rebuild.
+  const auto is_rebuilt = [&](const FailedKey& entry) {
+    return entry.key == failure.key && entry.first_lsn == failure.first_lsn;
+  };
+  for (Quarantine* copy : {&quarantine, &state_.reported_failures}) {
+    if (is_repaired) std::erase_if(copy->failed_keys, is_rebuilt);
+    for (FailedKey& entry : copy->failed_keys) entry.is_rebuild_attempted |= is_rebuilt(entry);
+  }
+  layers.quarantine = share_quarantine(std::move(quarantine));
+  state_.set_layers(std::move(layers));
+  ++state_.layers_version;
+  if (!is_repaired) return;
+  state_.context.findings.report_repair(FindingTarget::kPage, state_.identity.database_id,
+                                        to_string(failure.key), "log");
+}
+
+}  // namespace pagestore::storage

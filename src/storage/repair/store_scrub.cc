@@ -1,0 +1,158 @@
+// Reads each layer file from the object store, checks it against the manifest's CRC of the whole
+// file, and compares the cached chunks with it.
+#include "storage/repair/store_scrub.h"
+
+#include <algorithm>
+
+namespace pagestore::storage {
+namespace {
+
+struct RangeCheck {
+  uint32_t crc = 0;
+  bool has_equal_copy = true;
+};
+
+RangeCheck check_range(const Buffer& stored, const std::vector<CachedChunk>& chunks,
+                       uint64_t offset, uint32_t previous_crc) {
+  RangeCheck check{compute_crc32c(stored, previous_crc)};
+  for (const CachedChunk& chunk : chunks) {
+    const bool is_hole =
+        chunk.may_be_absent && std::ranges::all_of(chunk.bytes, std::logical_not());
+    const size_t start = std::min<size_t>(chunk.offset - offset, stored.size());
+    const ByteSpan expected =
+        ByteSpan(stored).subspan(start, std::min(chunk.byte_count, stored.size() - start));
+    if (is_hole || (chunk.bytes.size() == expected.size() &&
+                    std::memcmp(chunk.bytes.data(), expected.data(), expected.size()) == 0)) {
+      continue;
+    }
+    check.has_equal_copy = false;
+  }
+  return check;
+}
+
+// Returns kCorruption or kNotFound if the stored object is damaged.
+Task<Status> scrub_file(StorageContext& context, LayerFile& file, FileInfo info,
+                        ScrubPacer& pacer) {
+  const size_t chunk_bytes = context.options.fetch_chunk_bytes;
+  const size_t step_bytes = std::max<size_t>(1, ScrubPacer::kStepBytes / chunk_bytes) * chunk_bytes;
+  context.object_store.close_object(info.name);
+  uint32_t crc = 0;
+  std::vector<uint64_t> unequal_offsets;
+  for (uint64_t offset = 0; offset < info.byte_count; offset += step_bytes) {
+    const size_t byte_count = std::min<uint64_t>(step_bytes, info.byte_count - offset);
+    co_await pacer.wait_for_budget(byte_count);
+    CO_ASSIGN_OR_RETURN(Buffer stored,
+                        co_await context.object_store.get_range(info.name, offset, byte_count));
+    auto chunks = co_await context.disk_cache.read_cached_chunks(file, offset, byte_count);
+    const RangeCheck check = co_await run_offloaded(
+        context.runtime, [stored = std::move(stored), chunks = std::move(chunks), offset, crc] {
+          return check_range(stored, chunks, offset, crc);
+        });
+    crc = check.crc;
+    if (!check.has_equal_copy) unequal_offsets.push_back(offset);
+  }
+  if (crc != info.crc) {
+    context.metrics.object_corruptions.Increment();
+    co_return make_error(ErrorCode::kCorruption,
+                         "stored layer file fails its CRC: name={} crc={:08x} expected_crc={:08x}",
+                         info.name, crc, info.crc);
+  }
+  for (const uint64_t offset : unequal_offsets) {
+    CO_RETURN_IF_ERROR(co_await context.disk_cache.refetch_range(file, offset, step_bytes));
+  }
+  co_return {};
+}
+
+bool has_layer(const StoreState& state, const LayerPtr& layer) {
+  return std::ranges::count(state.get_layers()->layers, layer, &StoredLayerEntry::layer) > 0;
+}
+
+Task<Status> scrub_layer(StoreState& state, LayerPtr layer, ScrubPacer& pacer) {
+  std::vector<FileInfo> infos;
+  layer->info.visit_files([&](const FileInfo& info) { infos.push_back(info); });
+  for (size_t index = 0; index < infos.size(); ++index) {
+    LayerFile& file = *layer->files[index];
+    if (!has_layer(state, layer)) break;
+    // The stored objects are the primary's concern.
+    if (!file.is_uploaded() || (!state.is_primary && !file.has_local_bytes())) continue;
+    const Status status = co_await scrub_file(state.context, file, infos[index], pacer);
+    if (status) continue;
+    if (!is_damage(status.error())) co_return status;
+    state.context.disk_cache.mark_damaged(file, status.error());
+    if (state.is_primary && has_layer(state, layer)) {
+      state.context.findings.report_damage(FindingTarget::kStoredLayer, state.identity.database_id,
+                                           file.get_name(), status.error().message);
+    }
+    state.check_damage();
+  }
+  co_return {};
+}
+
+Task<Status> scrub_manifest(StoreState& state, ScrubPacer& pacer) {
+  StorageContext& context = state.context;
+  const ManifestPointer pointer = state.pointer;
+  if (!state.is_primary || pointer.object_name.empty()) co_return {};
+  co_await pacer.wait_for_budget(0);
+  const auto manifest = co_await load_manifest(context.runtime, context.object_store, pointer);
+  if (manifest) co_return {};
+  if (!is_damage(manifest.error())) co_return Failure(manifest.error());
+  if (pointer.object_name == state.pointer.object_name) {
+    context.findings.report_damage(FindingTarget::kManifest, state.identity.database_id,
+                                   pointer.object_name, manifest.error().message);
+    state.report_manifest_damage();
+  }
+  co_return {};
+}
+
+// Returns when the repairs are published or have failed, so that the report tells which.
+Task<> wait_for_repairs(StoreState& state) {
+  if (!state.has_damage) co_return;
+  const TimePoint deadline = state.context.runtime.get_time() + state.context.options.flush_timeout;
+  while (state.is_primary && state.has_damage && !state.is_repair_failing) {
+    if (!co_await state.changed.wait_until(deadline)) co_return;
+  }
+  for (const uint64_t version = state.layers_version;
+       state.is_primary && state.published_version < version;) {
+    if (!co_await state.changed.wait_until(deadline)) co_return;
+  }
+}
+
+// Lists the entries that an earlier primary or process has published too.
+void report_quarantine(StoreState& state) {
+  const Quarantine quarantine = copy_quarantine(state.get_layers()->quarantine);
+  const DatabaseId database_id = state.identity.database_id;
+  for (const FailedKey& failure : quarantine.failed_keys) {
+    state.context.findings.report_damage(FindingTarget::kPage, database_id, to_string(failure.key),
+                                         failure.cause);
+  }
+  for (const LostRange& range : quarantine.lost_ranges) {
+    state.context.findings.report_damage(
+        FindingTarget::kStoredLayer, database_id, range.object_name,
+        fmt::format("versions between first_lsn={} and last_lsn={} are lost", range.first_lsn,
+                    range.last_lsn));
+  }
+}
+
+}  // namespace
+
+Task<Status> scrub_store(StoreState& state, ScrubPacer& pacer) {
+  CO_RETURN_IF_ERROR(co_await scrub_manifest(state, pacer));
+  Status status = co_await state.load_layers();
+  co_await wait_for_repairs(state);
+  if (!status) CO_RETURN_IF_ERROR(co_await state.load_layers());
+  // Weak, so that a slow pass keeps no replaced layer on the disk.
+  std::vector<std::weak_ptr<const Layer>> layers;
+  for (const StoredLayerEntry& entry : state.get_layers()->layers) layers.push_back(entry.layer);
+  ++state.running_job_count;
+  const std::shared_ptr<void> job_guard(nullptr, [&state](void*) { --state.running_job_count; });
+  for (const std::weak_ptr<const Layer>& reference : layers) {
+    if (LayerPtr layer = reference.lock()) {
+      CO_RETURN_IF_ERROR(co_await scrub_layer(state, std::move(layer), pacer));
+    }
+  }
+  co_await wait_for_repairs(state);
+  if (state.is_primary) report_quarantine(state);
+  co_return {};
+}
+
+}  // namespace pagestore::storage

@@ -1,0 +1,154 @@
+#include "storage/verification/evidence.h"
+
+#include "base/metrics.h"
+#include "postgres/image_evidence.h"
+#include "postgres/page_mask.h"
+#include "postgres/redo/consistency_mask.h"
+#include "postgres/redo/heap_format.h"
+#include "postgres/redo/resource_manager.h"
+
+namespace pagestore::storage {
+namespace {
+
+const CounterFamily kFailures("replay_verification_failures_total",
+                              "Checks in which replay contradicted evidence.",
+                              {{"evidence",
+                                {to_string(Evidence::kBeforeDigest),
+                                 to_string(Evidence::kPreviousLsn), to_string(Evidence::kHintImage),
+                                 to_string(Evidence::kAfterDigest),
+                                 to_string(Evidence::kVerificationImage)}}});
+
+bool has_block_image(const Piece& piece) {
+  return (piece.kind == PieceKind::kBlockDelta || piece.kind == PieceKind::kBlockBase) &&
+         postgres::has_encoded_image(piece.payload);
+}
+
+Status check_digest(const Piece& piece, const Page& page, uint32_t expected_digest) {
+  const uint32_t digest = postgres::compute_page_digest(piece.key.fork, page);
+  if (digest == expected_digest) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "replayed page differs from its writer's: key={} lsn={} digest={:08x} "
+                    "expected_digest={:08x}",
+                    piece.key, piece.lsn, digest, expected_digest);
+}
+
+Status check_image(Evidence evidence, const Piece& piece, const Value& value) {
+  const auto change = postgres::decode_block_change(piece.payload, piece.key, piece.lsn);
+  if (!change) return {};  // Redo reports it.
+  if (evidence == Evidence::kVerificationImage) {
+    // Heap2/VISIBLE alone can change a torn page of a base backup before an image replaces it.
+    const bool can_be_torn = value.is_imported && change->resource_manager == postgres::kHeap2Id &&
+                             change->info == postgres::heap::kVisible;
+    if (can_be_torn || !postgres::has_verification_image(*change)) return {};
+    return postgres::check_verification_image(*change, *value.page);
+  }
+  if (value.is_imported) return {};
+  return evidence == Evidence::kHintImage ? postgres::check_hint_image(*change, *value.page)
+                                          : postgres::check_previous_lsn(*change, *value.page);
+}
+
+Status check_sources(std::span<const Evidence> sources, const Piece& piece, const Value& value) {
+  if (!kVerifiesReplay || (!piece.digests && !has_block_image(piece))) return {};
+  for (const Evidence evidence : sources) {
+    const Status status = check_evidence(evidence, piece, value);
+    if (status) continue;
+    kFailures.get_counter({{"evidence", to_string(evidence)}}).Increment();
+    return make_error(ErrorCode::kCorruption, "evidence={}: {}", to_string(evidence),
+                      status.error().message);
+  }
+  return {};
+}
+
+// Returns the last LSN up to which the start of chain is known to be right.
+Lsn get_initial_good_lsn(const Chain& chain, const Value& value) {
+  // Only with digests has the shard's own image been compared with evidence.
+  if (!chain.pieces.empty() && chain.pieces.back().digests) return chain.after_lsn;
+  return std::min(chain.after_lsn, value.history_start_lsn + 1);
+}
+
+// Checks all evidence of every piece, which takes several times as long as replay_chain.
+std::optional<VerificationFailure> locate_failure(const PageKey& key, const Chain& chain,
+                                                  const Piece* next_piece) {
+  const std::shared_ptr<Value> value = make_initial_value(key, chain).value_or(nullptr);
+  if (!value) return std::nullopt;  // Damage in memory is no error of replay.
+  Lsn good_lsn = get_initial_good_lsn(chain, *value);
+  const auto make_failure = [&](Lsn last_lsn, const Status& status) {
+    return VerificationFailure{std::min(good_lsn + 1, last_lsn), last_lsn, status.error().message};
+  };
+  for (const Piece& piece : chain.pieces) {
+    if (const Status status = check_before_evidence(piece, *value); !status) {
+      return make_failure(piece.lsn - 1, status);
+    }
+    if (piece.digests) good_lsn = piece.lsn - 1;
+    if (const Status status = redo_piece(piece, *value); !status) {
+      // Recovery of a base backup can meet a page that belongs to a later state of the file.
+      if (value->is_imported) return std::nullopt;
+      return VerificationFailure{piece.lsn, piece.lsn, status.error().message};
+    }
+    if (piece.kind == PieceKind::kImage) {
+      good_lsn = get_initial_good_lsn(chain, *value);
+      continue;
+    }
+    if (is_base(piece.kind)) good_lsn = piece.lsn - 1;
+    if (const Status status = check_after_evidence(piece, *value); !status) {
+      return make_failure(piece.lsn, status);
+    }
+    if (is_base(piece.kind) || piece.digests || has_block_image(piece)) good_lsn = piece.lsn;
+  }
+  if (next_piece == nullptr) return std::nullopt;
+  const Status status = check_before_evidence(*next_piece, *value);
+  if (status) return std::nullopt;
+  return make_failure(next_piece->lsn - 1, status);
+}
+
+}  // namespace
+
+#ifdef PAGESTORE_WITHOUT_VERIFICATION
+const bool kVerifiesReplay = false;
+#else
+const bool kVerifiesReplay = true;
+#endif
+
+std::string to_string(Evidence evidence) {
+  constexpr std::array kNames{"before_digest", "previous_lsn", "hint_image", "after_digest",
+                              "verification_image"};
+  return kNames.at(static_cast<size_t>(evidence));
+}
+
+Status check_evidence(Evidence evidence, const Piece& piece, const Value& value) {
+  if (!value.page || piece.key.fork == Fork::kFsm) return {};
+  if (evidence == Evidence::kBeforeDigest || evidence == Evidence::kAfterDigest) {
+    // The writer may first log a page after a base backup has copied it.
+    if (!piece.digests || (value.is_imported && is_base(piece.kind))) return {};
+    const auto [before, after] = *piece.digests;
+    return check_digest(piece, *value.page, evidence == Evidence::kBeforeDigest ? before : after);
+  }
+  if (piece.key.fork == Fork::kVm || !has_block_image(piece)) return {};
+  return check_image(evidence, piece, value);
+}
+
+Status check_before_evidence(const Piece& piece, const Value& value) {
+  return check_sources(kBeforeEvidence, piece, value);
+}
+
+Status check_after_evidence(const Piece& piece, const Value& value) {
+  return check_sources(kAfterEvidence, piece, value);
+}
+
+bool has_image_evidence(const Piece& piece) {
+  if (!has_block_image(piece) || piece.key.fork != Fork::kMain) return false;
+  const auto change = postgres::decode_block_change(piece.payload, piece.key, piece.lsn);
+  return change &&
+         (postgres::has_before_evidence(*change) || postgres::has_verification_image(*change));
+}
+
+std::optional<VerificationFailure> verify_chain(const PageKey& key, const Chain& chain,
+                                                const Piece* next_piece) {
+  const Result<ValuePtr> value = replay_chain(key, chain);
+  if (value && (next_piece == nullptr || check_before_evidence(*next_piece, **value))) {
+    return std::nullopt;
+  }
+  return locate_failure(key, chain, next_piece);
+}
+
+}  // namespace pagestore::storage

@@ -1,0 +1,56 @@
+// Comparison of replayed values with what the writer's digests and the WAL's images say about them.
+// All functions are thread-safe. docs/integrity.md describes the sources of evidence.
+#pragma once
+
+#include "storage/read/chain.h"
+
+namespace pagestore::storage {
+
+// False only in the benchmark build, PAGESTORE_WITHOUT_VERIFICATION.
+extern const bool kVerifiesReplay;
+
+enum class Evidence : uint8_t {
+  kBeforeDigest,
+  kPreviousLsn,
+  kHintImage,
+  kAfterDigest,
+  kVerificationImage,
+};
+// The first three describe the value before their piece.
+constexpr std::array kBeforeEvidence{Evidence::kBeforeDigest, Evidence::kPreviousLsn,
+                                     Evidence::kHintImage};
+constexpr std::array kAfterEvidence{Evidence::kAfterDigest, Evidence::kVerificationImage};
+
+// Returns the snake_case name.
+[[nodiscard]] std::string to_string(Evidence evidence);
+
+// Returns kCorruption if piece has this evidence and value contradicts it.
+Status check_evidence(Evidence evidence, const Piece& piece, const Value& value);
+// These check each source in turn, and count a failure in replay_verification_failures_total. For
+// the first, no piece or barrier of the key lies between value and piece.
+Status check_before_evidence(const Piece& piece, const Value& value);
+Status check_after_evidence(const Piece& piece, const Value& value);
+
+// Returns true if piece has an image that is evidence.
+[[nodiscard]] bool has_image_evidence(const Piece& piece);
+
+// Returns true if the writer's page after piece is its page before next_piece. A check of the
+// result of next_piece then also stands for that of piece.
+[[nodiscard]] inline bool are_digests_linked(const Piece& piece, const Piece& next_piece) {
+  return piece.digests && next_piece.digests && piece.digests->after == next_piece.digests->before;
+}
+
+// The key became wrong at an LSN from first_lsn to last_lsn.
+struct VerificationFailure {
+  Lsn first_lsn;
+  Lsn last_lsn;
+  std::string cause;
+};
+
+// Checks a finished chain as apply_pieces does, then the before evidence of next_piece if that is
+// not null. After a failure it replays again, to find the last evidence that holds.
+[[nodiscard]] std::optional<VerificationFailure> verify_chain(const PageKey& key,
+                                                              const Chain& chain,
+                                                              const Piece* next_piece);
+
+}  // namespace pagestore::storage

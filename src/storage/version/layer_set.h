@@ -1,0 +1,100 @@
+// Immutable snapshots of the layers of one shard.
+#pragma once
+
+#include <algorithm>
+
+#include "storage/format/manifest.h"
+#include "storage/storage_context.h"
+#include "storage/version/memory_layer.h"
+
+namespace pagestore::storage {
+
+struct Layer {
+  LayerInfo info;
+  std::vector<LayerFilePtr> files;  // In the order of info.visit_files.
+  std::shared_ptr<const BarrierSet> barriers;
+
+  [[nodiscard]] bool is_damaged() const {
+    return std::ranges::any_of(files,
+                               [](const auto& file) { return file->get_damage() != nullptr; });
+  }
+  // Estimates the share of the layer's bytes that belongs to range, a part of info.range.
+  [[nodiscard]] double get_share(const HashRange& range) const {
+    return (range.last - range.first + 1.0) / (info.range.last - info.range.first + 1.0);
+  }
+};
+
+using LayerPtr = std::shared_ptr<const Layer>;
+
+// A layer that overlaps an adopted manifest has that manifest's LSN as its covered_lsn, and its
+// pieces and images up to there are ignored.
+struct MemoryLayerEntry {
+  std::shared_ptr<MemoryLayer> layer;
+  Lsn covered_lsn;
+};
+
+struct StoredLayerEntry {
+  LayerPtr layer;
+  Lsn covered_lsn;
+  // Written in a writer term that ended before its publication. Its objects may be collected, so
+  // it must be rewritten from the local files before it can be published.
+  bool is_orphan = false;
+
+  // Returns true if the layer can hold a piece in (after_lsn, lsn].
+  [[nodiscard]] bool overlaps(Lsn after_lsn, Lsn lsn) const {
+    return layer->info.max_lsn > after_lsn && layer->info.min_lsn <= lsn && covered_lsn < lsn;
+  }
+};
+
+struct LayerSet {
+  // Both oldest first. Only the last in-memory layer can still receive pieces.
+  std::vector<StoredLayerEntry> layers;
+  std::vector<MemoryLayerEntry> memory_layers;
+  // If false, layers and the following fields lack the content of the published manifest.
+  bool is_loaded = false;
+  Lsn oldest_lsn;
+  std::vector<MaterializedCopy> materialized_copies;
+  QuarantinePtr quarantine;
+
+  // As Quarantine::check_value.
+  Status check_value(const PageKey& key, Lsn lsn, const Value& value) const {
+    return quarantine ? quarantine->check_value(key, lsn, value) : Status();
+  }
+  // Calls visit(const BarrierSet&) for each layer.
+  template <typename Visitor>
+  void visit_barrier_sets(Visitor visit) const {
+    for (const StoredLayerEntry& entry : layers) visit(*entry.layer->barriers);
+    for (const MemoryLayerEntry& entry : memory_layers) visit(entry.layer->get_barriers());
+  }
+  // Returns the last barrier in (after_lsn, lsn] that covers key.
+  [[nodiscard]] std::optional<Barrier> find_barrier(const PageKey& key, Lsn after_lsn,
+                                                    Lsn lsn) const;
+  // Returns the copy barriers up to lsn, in ascending order of LSN.
+  [[nodiscard]] std::vector<Barrier> get_copies(Lsn lsn) const;
+  // Returns true if no read at lsn, which is at least oldest_lsn, needs the source of copy.
+  [[nodiscard]] bool is_materialized(const Barrier& copy, Lsn lsn) const;
+};
+
+using LayerSetPtr = std::shared_ptr<const LayerSet>;
+
+// Returns the layers of the manifest that pointer names, without in-memory layers. Those that
+// `previous` has too are shared with it.
+Task<Result<LayerSet>> load_layer_set(StorageContext& context, ManifestPointer pointer,
+                                      LayerSetPtr previous);
+
+Task<Result<LayerSet>> open_layer_set(StorageContext& context, Manifest manifest,
+                                      LayerSetPtr previous);
+// Returns a layer without its barriers.
+[[nodiscard]] std::shared_ptr<Layer> make_unopened_layer(StorageContext& context, LayerInfo info);
+Result<std::shared_ptr<const BarrierSet>> decode_barriers(const Buffer& bytes);
+
+// Replaces the adjacent layers `inputs` by output, which may be null. Without inputs, appends it.
+// Returns false, having changed nothing, if layers no longer has the inputs.
+bool replace_layers(LayerSet& layers, const std::vector<StoredLayerEntry>& inputs,
+                    const LayerPtr& output);
+// Releases the local files of a layer, which may be null, that will not be installed.
+void discard_layer(StorageContext& context, const LayerPtr& layer);
+
+[[nodiscard]] Manifest make_manifest(const LayerSet& layers);
+
+}  // namespace pagestore::storage

@@ -1,0 +1,198 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "protocol/log_entry.h"
+#include "storage/format/layer_key.h"
+#include "storage/read/chain.h"
+
+namespace pagestore::storage {
+
+// The pieces of a range of log positions, and images at any LSN. Payloads never move or change, so
+// other threads may read those of a Chain. Once frozen, the whole layer is immutable.
+class MemoryLayer {
+ public:
+  class Cursor;
+  class PieceList;
+
+  explicit MemoryLayer(const LogPosition& start) : start_(start), end_index_(start.index) {}
+
+  // key_hash is compute_key_hash of the key, here and below.
+  void prefetch_key(uint64_t key_hash) const {
+    const Table& table = tables_[get_table_index(key_hash)];
+    __builtin_prefetch(table.slots.get() + (key_hash & table.mask), 1);
+    __builtin_prefetch(table.slots.get() + ((key_hash + 1) & table.mask), 1);
+  }
+  // The LSNs of one key do not decrease. Returns the number of the key's deltas since its last base
+  // piece in this layer.
+  uint32_t add_piece(const Piece& piece, uint64_t key_hash);
+  void add_barrier(const Barrier& barrier);
+  // value is the sealed state of key at lsn.
+  void add_image(const PageKey& key, Lsn lsn, ValuePtr value);
+  void set_end_index(uint64_t index) { end_index_ = index; }
+  void freeze() { is_frozen_ = true; }
+
+  // Returns true if key has a piece above after_lsn.
+  [[nodiscard]] bool has_newer_piece(const PageKey& key, uint64_t key_hash, Lsn after_lsn) const;
+  // Returns the first piece of key above lsn.
+  [[nodiscard]] std::optional<Piece> find_next_piece(const PageKey& key, uint64_t key_hash,
+                                                     Lsn lsn) const;
+  // Returns the pieces of key up to lsn, without visiting them.
+  [[nodiscard]] PieceList get_pieces(const PageKey& key, Lsn lsn) const;
+  // Returns the LSN of the last image of key up to lsn, or 0.
+  [[nodiscard]] Lsn find_image_lsn(const PageKey& key, Lsn lsn) const;
+  // Returns the LSN of the last piece or image of key up to lsn, or 0.
+  [[nodiscard]] Lsn find_last_lsn(const PageKey& key, Lsn lsn) const;
+  // Adds to chain the versions of key in (max(chain.after_lsn, covered_lsn), lsn].
+  void collect_versions(const PageKey& key, uint64_t key_hash, Lsn covered_lsn, Lsn lsn,
+                        Chain& chain) const;
+
+  [[nodiscard]] const LogPosition& get_start() const { return start_; }
+  [[nodiscard]] uint64_t get_end_index() const { return end_index_; }
+  [[nodiscard]] Lsn get_min_lsn() const { return min_lsn_; }
+  [[nodiscard]] Lsn get_max_lsn() const { return max_lsn_; }
+  [[nodiscard]] bool is_frozen() const { return is_frozen_; }
+  [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
+  [[nodiscard]] const BarrierSet& get_barriers() const { return barriers_; }
+  [[nodiscard]] const std::vector<PageKey>& get_size_keys() const { return size_keys_; }
+
+ private:
+  static constexpr size_t kTableCount = 256;
+  static constexpr size_t kCheckpointInterval = 64;  // The range of Slot::entry_count.
+
+  // Followed by the payload.
+  struct Entry {
+    const Entry* previous;
+    Lsn lsn;
+    PageDigests digests;
+    uint32_t payload_bytes;
+    PieceKind kind;
+    bool has_digests;
+
+    [[nodiscard]] Piece get_piece(const PageKey& key) const;
+  };
+  struct Image {
+    Lsn lsn;
+    ValuePtr value;
+  };
+  // Exists for the keys with an image or a long list of entries. Both vectors ascend in LSN.
+  struct History {
+    std::vector<const Entry*> checkpoints;  // Every 64th entry.
+    std::vector<Image> images;
+  };
+  // Two fit in a cache line.
+  struct alignas(32) Slot {
+    uint64_t directory = 0;  // As in LayerKey.
+    uint64_t page = 0;
+    const Entry* newest_entry = nullptr;
+    uint32_t delta_count = 0;
+    uint32_t history_number : 24 = 0;  // Index into histories_ plus one.
+    uint32_t fork : 2 = 0;
+    uint32_t entry_count : 6 = 0;  // Wraps to 0 at each checkpoint.
+
+    [[nodiscard]] bool is_used() const { return newest_entry != nullptr || history_number != 0; }
+    [[nodiscard]] PageKey get_key() const { return LayerKey{fork, directory, page}.get_page_key(); }
+  };
+  // Linear probing.
+  struct Table {
+    std::unique_ptr<Slot[]> slots;
+    uint32_t mask = 0;
+    uint32_t used_count = 0;
+
+    // Returns the slot of key, or the unused one where it belongs. slots is not null.
+    [[nodiscard]] Slot& probe(const PageKey& key, uint64_t key_hash) const;
+  };
+
+  // The tables' shares of the keys vary by a factor of two, so they do not all grow at once.
+  [[nodiscard]] static size_t get_table_index(uint64_t key_hash) {
+    const uint64_t fraction = key_hash >> 48;
+    return fraction * (4 * 65536 - fraction) / (3 * (uint64_t{1} << 32) / kTableCount);
+  }
+  struct Versions {
+    const Entry* entry = nullptr;
+    const Image* image = nullptr;
+    const Entry* next_entry = nullptr;
+  };
+  // Returns the last entry and the last image of key up to lsn, and the entry that follows.
+  [[nodiscard]] Versions find_versions(const PageKey& key, uint64_t key_hash, Lsn lsn) const;
+  Slot& find_or_add_slot(const PageKey& key, uint64_t key_hash);
+  void grow_table(Table& table);
+  History& get_history(Slot& slot);
+  [[nodiscard]] std::span<const Entry* const> get_checkpoints(const Slot& slot) const {
+    if (slot.history_number == 0) return {};
+    return histories_[slot.history_number - 1].checkpoints;
+  }
+  uint8_t* allocate_bytes(size_t byte_count);
+  void include_lsn(Lsn lsn) {
+    min_lsn_ = std::min(min_lsn_, lsn);
+    max_lsn_ = std::max(max_lsn_, lsn);
+  }
+
+  LogPosition start_;
+  uint64_t end_index_;
+  Lsn min_lsn_ = kMaxLsn;
+  Lsn max_lsn_;
+  bool is_frozen_ = false;
+  size_t byte_count_ = sizeof(MemoryLayer);
+  uint8_t* free_address_ = nullptr;
+  size_t free_bytes_ = 0;
+  std::vector<std::unique_ptr<uint8_t[]>> chunks_;
+  std::vector<History> histories_;
+  std::vector<PageKey> size_keys_;
+  BarrierSet barriers_;
+  std::array<Table, kTableCount> tables_;
+};
+
+// May be used on any thread while the layer exists, even as that receives more pieces.
+class MemoryLayer::PieceList {
+ public:
+  PieceList(const PageKey& key, const Entry* newest_entry)
+      : key_(key), newest_entry_(newest_entry) {}
+
+  // Returns those above after_lsn, oldest first.
+  [[nodiscard]] std::vector<Piece> copy_pieces(Lsn after_lsn) const;
+
+ private:
+  PageKey key_;
+  const Entry* newest_entry_;
+};
+
+// Visits a frozen layer in the order of key and LSN. An image replaces the piece at its LSN.
+class MemoryLayer::Cursor {
+ public:
+  // Sorts the keys, which takes tens of milliseconds.
+  Cursor(const MemoryLayer& layer, uint32_t stripe_size_pages);
+
+  // Returns false at the end. Appends the owner of an image's payload to buffers.
+  bool read(KeyedPiece& output, std::vector<Buffer>& buffers);
+  // Returns true if an image that has been read fails its CRC.
+  [[nodiscard]] bool has_corrupt_image() const { return has_corrupt_image_; }
+
+ private:
+  void load_next_key();
+  // Replaces entries_ by the next ones, which can belong to several keys.
+  void load_entries();
+  // Returns the current key's next entry, or null.
+  const Entry* peek_entry();
+  void skip_entry() {
+    ++entry_index_;
+    --remaining_entry_count_;
+  }
+
+  const MemoryLayer& layer_;
+  std::vector<std::pair<LayerKey, const Slot*>> slots_;
+  size_t next_slot_index_ = 0;
+  size_t remaining_entry_count_ = 0;  // Of the current key.
+  std::vector<const Entry*> entries_;
+  size_t entry_index_ = 0;
+  // The first segment that load_entries has not visited. Each ends at a checkpoint or a
+  // newest_entry.
+  size_t loaded_slot_index_ = 0;
+  size_t loaded_segment_index_ = 0;
+  std::span<const Image> images_;
+  bool has_corrupt_image_ = false;
+};
+
+}  // namespace pagestore::storage
