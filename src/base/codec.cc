@@ -27,6 +27,13 @@ Buffer add_envelope(Format format, ByteSpan content) {
   return output;
 }
 
+Status check_format_version(Format format, uint32_t stored_version) {
+  if (stored_version <= format.version) return {};
+  return make_error(ErrorCode::kUnsupportedFormat,
+                    "written by a later release: magic={} version={} supported_version={}",
+                    format.magic, stored_version, format.version);
+}
+
 Result<Buffer> remove_envelope(Format format, const Buffer& bytes) {
   ByteReader reader(bytes);
   const std::string_view magic = to_text(reader.read_bytes(format.magic.size()));
@@ -36,16 +43,16 @@ Result<Buffer> remove_envelope(Format format, const Buffer& bytes) {
     return make_error(ErrorCode::kCorruption, "missing magic={}: byte_count={}", format.magic,
                       bytes.size());
   }
-  if (version != format.version) {
-    return make_error(ErrorCode::kCorruption,
-                      "unsupported format: magic={} version={} supported_version={}", magic,
-                      version, format.version);
-  }
   const ByteSpan content = reader.get_remaining();
   if (const uint32_t crc = compute_crc32c(content); crc != stored_crc) {
     return make_error(ErrorCode::kCorruption,
                       "checksum mismatch: magic={} stored_crc={:08x} computed_crc={:08x}", magic,
                       stored_crc, crc);
+  }
+  RETURN_IF_ERROR(check_format_version(format, version));
+  if (version != format.version) {
+    return make_error(ErrorCode::kCorruption, "magic={} has version={}, expected_version={}", magic,
+                      version, format.version);
   }
   return bytes.get_slice(bytes.size() - content.size(), content.size());
 }

@@ -244,7 +244,12 @@ struct Format {
 // Returns magic, version, CRC-32C of content, content.
 [[nodiscard]] Buffer add_envelope(Format format, ByteSpan content);
 
-// Returns the content, or kCorruption that names the mismatch of magic, version or CRC.
+// Returns kUnsupportedFormat if stored_version is above format.version. The caller has verified the
+// checksum of the data.
+Status check_format_version(Format format, uint32_t stored_version);
+
+// Returns the content; kUnsupportedFormat for an intact envelope of a later version; or kCorruption
+// that names the mismatch of magic, version or CRC.
 Result<Buffer> remove_envelope(Format format, const Buffer& bytes);
 
 template <typename T>

@@ -86,5 +86,17 @@ TEST(CodecTest, EnvelopeDetectsEveryBitFlipAndNamesVersionMismatch) {
   EXPECT_THAT(decode_versioned<Sample>({"TEST", 4}, source).error().message, HasSubstr("version"));
 }
 
+TEST(CodecTest, LaterVersionIsUnsupportedOnlyIfItsChecksumMatches) {
+  const Buffer later = encode_versioned({"TEST", 4}, make_sample());
+  const Error error = remove_envelope({"TEST", 3}, later).error();
+  EXPECT_EQ(error.code, ErrorCode::kUnsupportedFormat);
+  EXPECT_THAT(error.message, HasSubstr("magic=TEST version=4 supported_version=3"));
+  Bytes damaged(later);
+  damaged[damaged.size() - 1] ^= 1;
+  EXPECT_EQ(remove_envelope({"TEST", 3}, std::move(damaged)).error().code, ErrorCode::kCorruption);
+  EXPECT_EQ(remove_envelope({"TEST", 1}, add_envelope({"TEST", 0}, {})).error().code,
+            ErrorCode::kCorruption);
+}
+
 }  // namespace
 }  // namespace pagestore

@@ -39,6 +39,8 @@ std::string_view get_error_name(ErrorCode code) {
       return "unauthenticated";
     case ErrorCode::kPermissionDenied:
       return "permission denied";
+    case ErrorCode::kUnsupportedFormat:
+      return "unsupported format";
   }
   return "unknown error";
 }

@@ -29,6 +29,8 @@ enum class ErrorCode : uint8_t {
   kOverloaded = 14,        // A bounded queue is full; retry later.
   kUnauthenticated = 15,   // A token or a certificate is missing, invalid or expired.
   kPermissionDenied = 16,  // The token lacks the scope that the request needs.
+  // Stored data has a format version of a later release. It must not be repaired or removed.
+  kUnsupportedFormat = 17,
 };
 
 // Returns the lower-case name of code, for example "wrong shard".

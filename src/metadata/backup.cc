@@ -36,7 +36,7 @@ Task<Result<Backup>> load_newest_backup(ObjectStore& object_store, std::string p
     if (!bytes) co_return Failure(bytes.error());
     Result<Backup> backup = decode_versioned<Backup>(Backup::kFormat, *bytes);
     if (backup) co_return backup;
-    co_return make_error(ErrorCode::kCorruption, "object={}: {}", objects.back().name,
+    co_return make_error(backup.error().code, "object={}: {}", objects.back().name,
                          backup.error().message);
   }
   co_return make_error(ErrorCode::kUnavailable, "the backup under {} keeps changing", prefix);

@@ -18,7 +18,7 @@ Task<Result<std::optional<Record>>> load_record_file(Disk& disk, std::string pat
   if (!file) co_return Failure(file.error());
   CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await (*file)->read(0, kMaxFileBytes));
   Result<Record> record = decode_versioned<Record>(Record::kFormat, bytes);
-  if (!record) co_return make_error(ErrorCode::kCorruption, "{}: {}", path, record.error().message);
+  if (!record) co_return make_error(record.error().code, "{}: {}", path, record.error().message);
   co_return std::move(*record);
 }
 

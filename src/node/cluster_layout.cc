@@ -135,7 +135,7 @@ Result<ClusterLayout> ClusterLayout::load(const std::string& directory) {
     if (is_outdated) {
       document["uses_tls"] = false;
     } else if (document.at("version") != kLayoutVersion) {
-      return make_error(ErrorCode::kCorruption, "{} has version={}, expected {}", path,
+      return make_error(ErrorCode::kUnsupportedFormat, "{} has version={}, expected {}", path,
                         document.at("version").dump(), kLayoutVersion);
     }
     auto layout = document.get<ClusterLayout>();

@@ -14,8 +14,8 @@
 namespace pagestore {
 namespace {
 
-static_assert(static_cast<int>(sdk::ErrorCode::kPermissionDenied) ==
-              static_cast<int>(ErrorCode::kPermissionDenied));
+static_assert(static_cast<int>(sdk::ErrorCode::kUnsupportedFormat) ==
+              static_cast<int>(ErrorCode::kUnsupportedFormat));
 
 sdk::Error convert_error(const Error& error) {
   return {static_cast<sdk::ErrorCode>(error.code), to_string(error)};

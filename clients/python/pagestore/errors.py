@@ -20,6 +20,7 @@ class ErrorCode(IntEnum):
     OVERLOADED = 14
     UNAUTHENTICATED = 15
     PERMISSION_DENIED = 16
+    UNSUPPORTED_FORMAT = 17
 
 
 # The same request can succeed later or at another node.

@@ -36,6 +36,7 @@ enum class ErrorCode : uint8_t {
   kOverloaded,
   kUnauthenticated,
   kPermissionDenied,
+  kUnsupportedFormat,
 };
 
 struct Error {
