@@ -83,9 +83,9 @@ Task<Result<SplitShardRequest::Response>> SplitCoordinator::split_shard(SplitSha
     }
     if (database->split) {
       const ShardId parent_id = database->split->stage.parent_id;
+      const DatabaseId database_id = database->id;
       if (co_await context_.writer.wait_for_change(deadline)) continue;
-      co_return make_error(ErrorCode::kTimeout, "the split of shard_id={} is still running",
-                           parent_id);
+      co_return report_unfinished_split(database_id, parent_id);
     }
     const DatabaseId database_id = database->id;
     Result<StripeHash> cut_hash = request.cut_hash.value_or(0);
@@ -158,32 +158,50 @@ void SplitCoordinator::on_database_change(const DatabaseRecord* previous,
   }
 }
 
+Failure SplitCoordinator::report_unfinished_split(DatabaseId database_id, ShardId parent_id) const {
+  const auto entry = last_errors_.find(database_id);
+  if (entry == last_errors_.end()) {
+    return make_error(ErrorCode::kTimeout, "the split of shard_id={} is still running", parent_id);
+  }
+  const Error& error = entry->second;
+  return make_error(is_transient(error.code) ? ErrorCode::kTimeout : error.code,
+                    "the split of shard_id={} is being retried; its last attempt failed: {}",
+                    parent_id, error.message);
+}
+
 Task<> SplitCoordinator::drive_split(DatabaseId database_id, SplitRecord split) {
-  const Semaphore::Permit permit = co_await permits_.acquire();
   const TimePoint start_time = context_.runtime.get_time();
   Backoff backoff(context_.runtime, 10ms, 1s);
   for (; context_.catalog.find_database(database_id) != nullptr; co_await backoff.sleep()) {
-    const Result<ShardMap> map = co_await decide_split(database_id, split);
-    if (!map) {
+    const Result<ShardInfo> left = co_await run_split_steps(database_id, split);
+    if (!left) {
       log_warning("split_step_failed", {{"database_id", database_id},
                                         {"split_id", split.stage.split_id},
-                                        {"error", map.error()}});
+                                        {"error", left.error()}});
+      last_errors_.insert_or_assign(database_id, left.error());
       continue;
     }
-    co_await context_.hold_at_hook("hold.split.decided");
-    const Status status = co_await context_.writer.update_database(
-        database_id, [split, map = *map](auto& edit) { return finish_split(edit, split, map); });
-    if (!status) continue;
-    const ShardInfo& left = *map->find_shard(split.stage.split_id);
-    const char* outcome = left.state == ShardState::kAborted ? "aborted" : "committed";
+    const char* outcome = left->state == ShardState::kAborted ? "aborted" : "committed";
     kSplits.get_counter({{"outcome", outcome}}).Increment();
     log_info("split_finished", {{"database_id", database_id},
-                                {"shard_id", left.parent_id},
+                                {"shard_id", left->parent_id},
                                 {"outcome", outcome},
-                                {"cutover_lsn", left.start_lsn},
+                                {"cutover_lsn", left->start_lsn},
                                 {"duration_ms", (context_.runtime.get_time() - start_time) / 1ms}});
-    co_return;
+    break;
   }
+  last_errors_.erase(database_id);
+}
+
+// The permit covers one attempt, so a split that keeps failing does not block other databases.
+Task<Result<ShardInfo>> SplitCoordinator::run_split_steps(DatabaseId database_id,
+                                                          const SplitRecord& split) {
+  const Semaphore::Permit permit = co_await permits_.acquire();
+  CO_ASSIGN_OR_RETURN(const ShardMap map, co_await decide_split(database_id, split));
+  co_await context_.hold_at_hook("hold.split.decided");
+  CO_RETURN_IF_ERROR(co_await context_.writer.update_database(
+      database_id, [split, map](auto& edit) { return finish_split(edit, split, map); }));
+  co_return *map.find_shard(split.stage.split_id);
 }
 
 // Returns a committed map in which the split is decided.

@@ -30,8 +30,11 @@ class SplitCoordinator {
                       std::optional<WorkerId> right) const;
   Result<SplitShardRequest::Response> report_split(const DatabaseRecord& database,
                                                    ShardId split_id) const;
+  Failure report_unfinished_split(DatabaseId database_id, ShardId parent_id) const;
 
   Task<> drive_split(DatabaseId database_id, SplitRecord split);
+  // Makes one attempt. Returns the left child.
+  Task<Result<ShardInfo>> run_split_steps(DatabaseId database_id, const SplitRecord& split);
   Task<Result<ShardMap>> decide_split(DatabaseId database_id, const SplitRecord& split);
   Task<Status> prepare_children(DatabaseId database_id, const SplitRecord& split, ShardMap map);
   Task<Status> place_children(DatabaseId database_id, const SplitRecord& split, ShardMap map);
@@ -39,6 +42,7 @@ class SplitCoordinator {
 
   const TermContext& context_;
   Semaphore permits_{context_.runtime, context_.options.max_concurrent_split_count};
+  std::map<DatabaseId, Error> last_errors_;  // Of the running splits that have failed an attempt.
   TaskGroup tasks_;
 };
 

@@ -44,6 +44,14 @@ class SplitTest : public ClusterFixture {
     EXPECT_EQ(result.has_value(), read_state(1) == ShardState::kSealed);
   }
 
+  // Appends change to the log without the controller.
+  void change_log_map(MapChange change) {
+    const auto route = call_controller(GetRouteRequest{kName});
+    EXPECT_SUCCESS(simulator_.run_task(
+        endpoint_->call(route->find_log_leader()->location.address,
+                        ChangeMapRequest{get_database_id(), std::move(change)}, 1s)));
+  }
+
   void make_standby_abort_splits() {
     standby_options_ = options_;
     standby_options_->controller.catch_up_timeout = 0s;
@@ -131,6 +139,28 @@ TEST_F(SplitTest, DeletionDuringSplitLeavesNoRecord) {
   wait_until([&] { return read_database().id == DatabaseId::kNone; });
   EXPECT_THAT(simulator_.run_task(node_.get_metadata_store().list("pagestore/pointers/"))->entries,
               testing::IsEmpty());
+}
+
+// A rolled-back etcd has a recorded split that the log has finished, and followed by another.
+TEST_F(SplitTest, ShardsThatEtcdLacksFailSplitWithCauseAndBlockNoOtherDatabase) {
+  options_.controller.max_concurrent_split_count = 1;
+  start_cluster();
+  create_database(1);
+  std::optional<ScopedTestHook> hold("hold.split.recorded");
+  auto split = start_split(1);
+  simulator_.run_for(1s);
+  change_log_map(read_database().split->stage);
+  change_log_map(CommitSplit{ShardId{2}});
+  change_log_map(StageSplit{ShardId{4}, ShardId{2}, 0x10});
+  hold.reset();
+  const auto result = simulator_.run_task(std::move(split), 30s);
+  ASSERT_EQ(get_error_code(result), ErrorCode::kConflict);
+  EXPECT_THAT(result.error().message, testing::HasSubstr("etcd has been rolled back"));
+  EXPECT_EQ(read_database().map.shards.size(), 1);
+
+  EXPECT_SUCCESS(simulator_.run_task(client_.create_database({0, "other", 1})));
+  EXPECT_SUCCESS(
+      simulator_.run_task(client_.split_shard({.name = "other", .shard_id = ShardId{1}}), 10s));
 }
 
 // The successor aborts a split that the log has committed.
