@@ -147,6 +147,12 @@ def test_report_covers_every_read_class_a_split_and_a_fault(cluster, write_workl
     assert len(report["objects"]["layers"]["stored_mib_by_second"]) == 3
     assert report["roles"]["shard-server"]["cpu_cores"] > 0
 
+    server = report["servers"]["shard-1"]
+    assert min(server["peak_memory_mib"], server["memory_budget_mib"]) > 0
+    assert report["steal_cores"] >= 0
+    # The pause of the log leader delays no read, but the first read of an append.
+    assert report["append_to_read"]["max_us"] >= report["commits"]["max_us"] > 100_000
+
     split, pause = report["events"]
     shards = {shard["id"]: shard for shard in cluster.show_database("busy")["shards"]}
     assert parse_lsn(split["cutover_lsn"]) == parse_lsn(shards[1]["end_lsn"])
@@ -155,6 +161,27 @@ def test_report_covers_every_read_class_a_split_and_a_fault(cluster, write_workl
 
     repetition = cluster.run_json("bench", "--workload", write_workload(WORKLOAD), "--duration=0.5")
     assert repetition["databases"][0]["name"] == "busy-run2"
+
+
+def test_rates_vary_and_appends_are_skipped_while_commits_stall(cluster, write_workload):
+    text = """
+        duration_seconds = 3
+        warmup_seconds = 0
+        read_timeout_seconds = 20
+        floor_seconds = 0
+        timeline = [{ at_seconds = 0, action = "pause", role = "log-server", duration_seconds = 1 }]
+        [[databases]]
+        name = "varying"
+        log_mb_per_s = 1
+        append_interval_ms = 10
+        max_unacknowledged_mib = 0.02
+        reads = { just_acknowledged = [[1, 0], [1, 200], [2, 200], [2, 50]] }
+    """
+    report = cluster.run_json("bench", "--workload", write_workload(text))
+
+    assert [second["offered_reads_per_s"] for second in report["seconds"]] == [0, 200, 50]
+    assert [second["reads"]["count"] for second in report["seconds"]] == [0, 200, 50]
+    assert 0 < report["commits"]["count"] < 295
 
 
 def test_parts_drive_disjoint_databases_and_merge_into_one_report(
@@ -217,7 +244,7 @@ def test_own_cluster_measures_the_floors_and_is_removed(tmp_path, write_workload
     result = run_bench("--workload", workload, "--duration=1", TMPDIR=str(tmp_path))
 
     assert result.returncode == 0, result.stderr
-    for line in ("read: floor", "commit: floor", "wrong reads: 0"):
+    for line in ("floor, from memory", "commit: floor, beside the load", "wrong reads: 0"):
         assert line in result.stdout
     assert list(tmp_path.iterdir()) == [workload]
     assert list_processes_that_name(tmp_path) == []

@@ -12,8 +12,9 @@ double get_total_seconds(const Workload& workload) {
 }
 
 size_t compute_queue_length(const DatabaseSpec& database) {
-  constexpr double kLookaheadSeconds = 0.25;
-  return 4 + static_cast<size_t>(kLookaheadSeconds / database.append_interval_seconds);
+  // Appends that were generated for a rate above the capacity are still sent after it has fallen.
+  const double lookahead_seconds = database.max_unacknowledged_bytes == 0 ? 0.25 : 0.05;
+  return 4 + static_cast<size_t>(lookahead_seconds / database.append_interval_seconds);
 }
 
 // The probes of tick 0 suffice for a database with no writes and few reads.
@@ -26,10 +27,13 @@ uint64_t compute_last_tick(const Workload& workload, const DatabaseSpec& databas
 }
 
 // Captures three times the mean demand, so that reads rarely repeat a probe.
-generator::ProbeCounts compute_probe_counts(const DatabaseSpec& database, double seconds) {
-  const auto compute_count = [&](ReadClass read_class, double share = 1) {
-    return static_cast<uint32_t>(
-        std::ceil(3 * database.get_read_rate(read_class) * share * seconds));
+generator::ProbeCounts compute_probe_counts(const DatabaseSpec& database, double start_seconds,
+                                            double seconds) {
+  const auto compute_count = [&](ReadClass read_class, double share = 1) -> uint32_t {
+    if (!database.has_reads(read_class)) return 0;
+    // While commits stall, the reads of any later time use these probes.
+    const double rate = database.get_read_rates(read_class).get_rate(start_seconds);
+    return std::max(1.0, std::ceil(3 * rate * share * seconds));
   };
   const uint32_t half_count = compute_count(ReadClass::kJustAcknowledged, 0.5);
   return {.by_kind = {half_count,
@@ -52,9 +56,8 @@ AppendPipeline::AppendPipeline(const Workload& workload, const DatabaseSpec& dat
       first_tick_seconds_(generator::Random(database.compute.seed, UINT32_MAX).draw_fraction() *
                               database.append_interval_seconds -
                           workload.warmup_seconds),
-      probe_counts_(compute_probe_counts(database, last_tick_ == 0
-                                                       ? get_total_seconds(workload)
-                                                       : database.append_interval_seconds)),
+      seconds_per_append_(last_tick_ == 0 ? get_total_seconds(workload)
+                                          : database.append_interval_seconds),
       sequencer_(database.compute),
       appends_(compute_queue_length(database)) {
   for (uint32_t index = 0; index < database.compute.partition_count; ++index) {
@@ -84,10 +87,11 @@ StepResult AppendPipeline::generate_slice(uint32_t partition_index) {
     planned.slice = stage.partition->generate_preload_slice(kPreloadAppendBytes);
   } else {
     const uint64_t tick = stage.next_tick++;
-    const double rate =
-        tick == 0 ? 0 : database_.log_bytes_per_second.get_rate(get_tick_seconds(tick));
+    const double seconds = get_tick_seconds(tick + skipped_tick_count_);
+    const double rate = tick == 0 ? 0 : database_.log_bytes_per_second.get_rate(seconds);
     planned.slice = stage.partition->generate_slice(
-        std::llround(rate * database_.append_interval_seconds), probe_counts_);
+        std::llround(rate * database_.append_interval_seconds),
+        compute_probe_counts(database_, seconds, seconds_per_append_));
   }
   const size_t byte_count = planned.slice.payload.size() * stages_.size();
   stage.slices.push_item(std::move(planned), byte_count);

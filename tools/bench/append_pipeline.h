@@ -51,7 +51,7 @@ struct PlannedAppend {
 
 // Generates one database's log ahead of time on background threads. The sequence is the preload,
 // then tick 0, which has only probes, then one append for each further tick. It does not depend on
-// the threads' timing. The model's memory is freed after the last tick.
+// the threads' timing unless ticks are skipped. The model's memory is freed after the last tick.
 class AppendPipeline {
  public:
   // database must outlive the pipeline.
@@ -63,6 +63,8 @@ class AppendPipeline {
   void start_jobs() { is_started_ = true; }
   // Returns nullopt if the next append is not ready.
   std::optional<PlannedAppend> take_append() { return appends_.pop_item(); }
+  // Postpones the remaining appends by one tick. Those not generated yet get that tick's rates.
+  void skip_tick() { ++skipped_tick_count_; }
 
   [[nodiscard]] uint64_t get_last_tick() const { return last_tick_; }
   // Returns the time at which the append of tick is due.
@@ -89,7 +91,8 @@ class AppendPipeline {
   std::atomic<bool> is_started_ = false;
   uint64_t last_tick_;
   double first_tick_seconds_;
-  generator::ProbeCounts probe_counts_;
+  double seconds_per_append_;
+  std::atomic<uint64_t> skipped_tick_count_ = 0;
   std::deque<Stage> stages_;
   generator::Sequencer sequencer_;
   uint64_t assembled_tick_count_ = 0;

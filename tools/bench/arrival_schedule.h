@@ -3,21 +3,22 @@
 #include <cmath>
 #include <optional>
 
+#include "tools/bench/workload.h"
 #include "tools/generator/model/random.h"
 
 namespace pagestore::bench {
 
 // The send times of an open-loop request stream: a Poisson process, conditioned on each whole
-// second having the stated number of requests.
+// second having the number of requests that is the rate at its middle.
 class ArrivalSchedule {
  public:
-  ArrivalSchedule(double rate_per_second, double start_seconds, double end_seconds,
+  ArrivalSchedule(RateCurve rates, double start_seconds, double end_seconds,
                   generator::Random random)
-      : rate_(rate_per_second),
+      : rates_(std::move(rates)),
         start_seconds_(start_seconds),
         end_seconds_(end_seconds),
         random_(random),
-        phase_(random_.draw_fraction()),
+        carried_fraction_(random_.draw_fraction()),
         interval_end_(std::floor(start_seconds)) {}
 
   // Returns ascending times in [start_seconds, end_seconds), and then nullopt.
@@ -35,15 +36,15 @@ class ArrivalSchedule {
  private:
   void start_next_second() {
     time_ = interval_end_++;
-    remaining_count_ =
-        std::floor(interval_end_ * rate_ + phase_) - std::floor(time_ * rate_ + phase_);
+    carried_fraction_ =
+        std::modf(carried_fraction_ + rates_.get_rate(time_ + 0.5), &remaining_count_);
   }
 
-  double rate_;
+  RateCurve rates_;
   double start_seconds_;
   double end_seconds_;
   generator::Random random_;
-  double phase_;
+  double carried_fraction_;  // Of a request.
   double interval_end_;
   double time_ = 0;
   double remaining_count_ = 0;

@@ -5,7 +5,6 @@
 
 #include "base/machine.h"
 #include "tools/bench/blocking_client.h"
-#include "tools/bench/floor.h"
 #include "tools/bench/generator_fleet.h"
 
 namespace pagestore::bench {
@@ -90,6 +89,8 @@ class Coordinator {
     result_.failed_reads = shared_state_.sum_counter(&LiveCounters::failed_reads);
     measure_stored_bytes();
     result_.usage_by_role = monitor_.get_usage();
+    result_.memory_by_server = monitor_.get_memory_by_server();
+    result_.steal_seconds_by_second = monitor_.get_steal_seconds();
     result_.objects_by_second = object_monitor_.get_samples();
     return std::move(result_);
   }
@@ -106,26 +107,11 @@ class Coordinator {
     }
   }
 
-  // Reads have the rate of the whole workload, and commits those of its busiest database.
   Status measure_floors() {
     if (workload_.floor_seconds == 0) return {};
     fmt::print(stderr, "measuring the floors of this machine\n");
-    FloorOptions options{floor_directory_, workload_.floor_seconds, 0, busy_polls_};
-    for (const DatabaseSpec& spec : databases_)
-      options.requests_per_second += spec.get_total_read_rate();
-    if (options.requests_per_second > 0) {
-      ASSIGN_OR_RETURN(result_.read_floor, measure_read_floor(options));
-    }
-    RETURN_IF_ERROR(check_interrupt());
-    const auto get_log_rate = [](const DatabaseSpec& spec) {
-      return spec.log_bytes_per_second.get_max_rate();
-    };
-    const DatabaseSpec& busiest = *std::ranges::max_element(databases_, {}, get_log_rate);
-    if (get_log_rate(busiest) == 0) return {};
-    options.requests_per_second = 1 / busiest.append_interval_seconds;
-    const double append_bytes = get_log_rate(busiest) * busiest.append_interval_seconds;
-    ASSIGN_OR_RETURN(result_.commit_floor,
-                     measure_commit_floor(options, std::clamp<size_t>(append_bytes, 1, 64 * kMiB)));
+    ASSIGN_OR_RETURN(floors_, LocalFloors::start(databases_, floor_directory_, busy_polls_));
+    ASSIGN_OR_RETURN(result_.floors, floors_->measure_before_load(workload_.floor_seconds));
     return check_interrupt();
   }
 
@@ -158,6 +144,7 @@ class Coordinator {
     window_.end_time = window_.get_time_at(workload_.duration_seconds);
     RETURN_IF_ERROR(
         fleet_.broadcast_command(StartCommand{window_.start_time.time_since_epoch().count()}));
+    if (floors_) floors_->start_beside_load(window_);
     TimelineRunner timeline(workload_, cluster_, window_, shared_state_);
     ASSIGN_OR_RETURN(result_.statistics, fleet_.collect_replies([this] {
       take_due_samples();
@@ -169,6 +156,9 @@ class Coordinator {
       std::this_thread::sleep_for(10ms);
     }
     result_.events = timeline.take_outcomes();
+    if (floors_) {
+      ASSIGN_OR_RETURN(result_.concurrent_floors, floors_->wait_for_latencies_beside_load());
+    }
     return {};
   }
 
@@ -183,7 +173,7 @@ class Coordinator {
       for (const pid_t id : fleet_.get_process_ids()) processes.push_back({"generator", id});
       const LocalClusterStatus status = get_cluster_status();
       for (const LocalNodeStatus& node : status.nodes) {
-        processes.push_back({node.role, node.pid});
+        processes.push_back({node.role, node.pid, node.name});
       }
       monitor_.add_sample(processes);
       if (databases_.size() <= kMaxMonitoredDatabaseCount &&
@@ -230,6 +220,7 @@ class Coordinator {
   BenchmarkPart part_;
   std::string floor_directory_;
   bool busy_polls_;
+  std::unique_ptr<LocalFloors> floors_;  // Null if the workload skips the floors.
   MeasurementWindow window_;
   ResourceMonitor monitor_;
   ObjectMonitor object_monitor_;

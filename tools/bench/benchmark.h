@@ -2,6 +2,7 @@
 #pragma once
 
 #include "tools/bench/benchmark_part.h"
+#include "tools/bench/local_floors.h"
 #include "tools/bench/object_monitor.h"
 #include "tools/bench/resource_monitor.h"
 #include "tools/bench/timeline.h"
@@ -27,8 +28,10 @@ struct BenchmarkResult {
   uint32_t part_count = 1;
   uint64_t start_unix_ms = 0;    // Of the measurement, in the earliest part.
   uint64_t start_spread_ms = 0;  // Until it started in the last part.
-  Histogram read_floor;
-  Histogram commit_floor;
+  FloorLatencies floors;
+  FloorLatencies concurrent_floors;
+  std::vector<double> steal_seconds_by_second;
+  std::map<std::string, ServerMemory> memory_by_server;
   std::vector<EventOutcome> events;
   std::map<std::string, RoleUsage> usage_by_role;
   std::vector<ObjectSample> objects_by_second;  // Empty unless a local directory was monitored.

@@ -10,7 +10,7 @@
 namespace pagestore::bench {
 namespace {
 
-constexpr Format kPartResultFormat{"PSBR", 1};
+constexpr Format kPartResultFormat{"PSBR", 2};
 constexpr Duration kReadinessTimeout = 1h;
 constexpr Duration kReadinessPollInterval = 50ms;
 

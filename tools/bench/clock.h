@@ -1,6 +1,8 @@
 // The monotonic clock, which all processes of a machine share.
 #pragma once
 
+#include <condition_variable>
+
 #include "runtime/scheduler.h"
 
 namespace pagestore::bench {
@@ -18,6 +20,13 @@ namespace pagestore::bench {
 // Rounds up; 0 for a negative duration.
 [[nodiscard]] inline uint64_t to_microseconds(Duration duration) {
   return std::max<int64_t>(0, std::chrono::ceil<std::chrono::microseconds>(duration).count());
+}
+
+// Returns early if stop_token is set.
+inline void sleep_until(const std::stop_token& stop_token, TimePoint time) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_until(lock, stop_token, time, [] { return false; });
 }
 
 }  // namespace pagestore::bench

@@ -6,6 +6,8 @@ namespace {
 constexpr size_t kMaxUnacknowledgedPreloadBytes = 16 * kMiB;
 // Above this, appends are sent late. Their latency still counts from the scheduled time.
 constexpr size_t kMaxUnacknowledgedBytes = 128 * kMiB;
+// With max_unacknowledged_bytes, a generator that is too slow for the rate skips appends too.
+constexpr Duration kMaxDelayWithSkipping = 100ms;
 constexpr uint64_t kMaxAppendsWithoutPolling = 8;
 constexpr Duration kPreloadReplayTimeout = 300s;
 
@@ -26,7 +28,11 @@ Task<Status> DatabaseDriver::preload_database(std::string name_suffix) {
                                       .stripe_size_pages = spec_.compute.stripe_size_pages,
                                       .retention_seconds = spec_.retention_seconds}));
   CO_ASSIGN_OR_RETURN(writer_, co_await database_->open_writer());
-  reads_.emplace(context_, spec_, *database_, recorder_);
+  if (context_.read_client != nullptr) {
+    CO_ASSIGN_OR_RETURN(read_database_,
+                        co_await context_.read_client->open_database(spec_.name + name_suffix));
+  }
+  reads_.emplace(context_, spec_, read_database_ ? *read_database_ : *database_, recorder_);
   CO_RETURN_IF_ERROR(co_await append_preload());
 
   const TimePoint deadline = get_current_time() + kPreloadReplayTimeout;
@@ -70,7 +76,6 @@ Task<Status> DatabaseDriver::run_load() {
   while (receiver_task_.get_task_count() > 0 || !reads_->is_finished()) {
     co_await sleep_for(context_.runtime, 50ms);
   }
-  context_.statistics.refusal_count += database_->get_refusal_count();
   if (spec_.has_shard_figures) {
     context_.statistics.databases.push_back(
         {database_->get_route().name, acknowledged_lsn_, recorder_.get_shards()});
@@ -88,11 +93,18 @@ Task<> DatabaseDriver::send_appends() {
     // A backlog of overdue appends must not keep the loop from reads and replies.
     if (tick % kMaxAppendsWithoutPolling == 0) co_await yield_to_io(context_.runtime);
     co_await context_.sleep_until(scheduled_time);
+    if (spec_.max_unacknowledged_bytes != 0 &&
+        (unacknowledged_bytes_ >= spec_.max_unacknowledged_bytes ||
+         get_current_time() > scheduled_time + kMaxDelayWithSkipping)) {
+      pipeline_.skip_tick();
+      continue;
+    }
     co_await writer_->wait_for_capacity(kMaxUnacknowledgedBytes);
     generator::Append append = (co_await wait_for_append(window.contains(scheduled_time))).append;
     PendingAppend& pending = pending_appends_.emplace_back();
     pending.scheduled_time = scheduled_time;
     pending.byte_count = append.chunk.bytes.size();
+    unacknowledged_bytes_ += pending.byte_count;
     if (pending.byte_count > 0) {
       pending.acknowledgement = writer_->append(std::exchange(append.chunk, {}));
     }
@@ -113,6 +125,8 @@ Task<> DatabaseDriver::receive_acknowledgements() {
       recorder_.record_commit({pending.scheduled_time, get_current_time()}, pending.byte_count,
                               pending.append.record_count, database_->get_route().map);
       context_.counters.acknowledged_bytes += pending.byte_count;
+      unacknowledged_bytes_ -= pending.byte_count;
+      reads_->add_unread_append(pending.scheduled_time);
     }
     acknowledged_lsn_ = pending.append.end_lsn;
     reads_->publish_acknowledgement(acknowledged_lsn_, std::move(pending.append.probes));

@@ -36,11 +36,13 @@ class DatabaseDriver {
   AppendPipeline& pipeline_;
   Recorder recorder_;
   std::unique_ptr<Database> database_;
+  std::unique_ptr<Database> read_database_;  // Of DriverContext::read_client.
   std::unique_ptr<Writer> writer_;
   std::optional<ReadDriver> reads_;
   std::deque<PendingAppend> pending_appends_;
   Status writer_status_;
   Lsn acknowledged_lsn_;
+  uint64_t unacknowledged_bytes_ = 0;
   TaskGroup receiver_task_;
 };
 

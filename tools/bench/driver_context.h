@@ -11,6 +11,7 @@ struct DriverContext {
   const Workload& workload;
   Runtime& runtime;
   Client& client;
+  Client* read_client;  // Has Workload::read_timeout_seconds. Null without that.
   AnswerChecker& checker;
   const SharedState& shared_state;
   LiveCounters& counters;

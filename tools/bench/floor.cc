@@ -17,35 +17,19 @@ namespace {
 constexpr size_t kReadConnectionCount = 32;
 constexpr size_t kCommitConnectionCount = 8;
 
-// The connections of one measurement, and their servers if those are local.
-struct FloorConnections {
-  std::unique_ptr<FloorServer> disk_server;
-  std::unique_ptr<FloorServer> forwarding_server;
-  std::vector<Socket> sockets;
-};
-
-Result<FloorConnections> open_connections(const FloorOptions& options,
-                                          const FloorProtocol& protocol, size_t default_count) {
+Result<std::vector<Socket>> open_connections(const FloorOptions& options,
+                                             const FloorProtocol& protocol, size_t default_count) {
   const size_t count = options.connection_count != 0 ? options.connection_count : default_count;
-  FloorConnections connections;
-  std::string address = options.server_address;
-  if (address.empty()) {
-    ASSIGN_OR_RETURN(connections.disk_server, FloorServer::start({.directory = options.directory}));
-    address = connections.disk_server->get_address();
-  }
-  if (connections.disk_server && protocol.operation == FloorOperation::kWrite) {
-    ASSIGN_OR_RETURN(connections.forwarding_server, FloorServer::start({.next_address = address}));
-    address = connections.forwarding_server->get_address();
-  }
+  std::vector<Socket> sockets;
   // One exchange keeps the start of the servers' threads out of the measurement.
   std::vector<uint8_t> buffer(std::max(protocol.request_bytes, protocol.reply_bytes));
-  while (connections.sockets.size() < count) {
-    ASSIGN_OR_RETURN(Socket socket, connect_to_floor_server(address, protocol));
+  while (sockets.size() < count) {
+    ASSIGN_OR_RETURN(Socket socket, connect_to_floor_server(options.server_address, protocol));
     RETURN_IF_ERROR(socket.send_all(std::span(buffer).first(protocol.request_bytes)));
     RETURN_IF_ERROR(socket.receive_all(std::span(buffer).first(protocol.reply_bytes)));
-    connections.sockets.push_back(std::move(socket));
+    sockets.push_back(std::move(socket));
   }
-  return connections;
+  return sockets;
 }
 
 // Sends each request on the first idle connection, or as soon as there is one.
@@ -60,13 +44,14 @@ class FloorClient {
         busy_polls_(busy_polls) {}
 
   // take_next_time returns seconds from the start, or nullopt at the end.
-  Result<Histogram> run_requests(double seconds,
+  Result<Histogram> run_requests(const FloorOptions& options,
                                  const std::function<std::optional<double>()>& take_next_time) {
     prctl(PR_SET_TIMERSLACK, 1);
     const TimePoint start_time = get_current_time();
     // A device that cannot sustain the rate must not prolong the run without bound.
-    const TimePoint deadline = start_time + to_duration(2 * seconds + 1);
+    const TimePoint deadline = start_time + to_duration(2 * options.seconds + 1);
     for (auto next = take_next_time(); next && get_current_time() < deadline;) {
+      if (options.stop_token.stop_requested()) break;
       const TimePoint scheduled_time = start_time + to_duration(*next);
       const Duration delay = scheduled_time - get_current_time();
       const size_t index = std::ranges::find(polls_, -1, &pollfd::fd) - polls_.begin();
@@ -106,36 +91,48 @@ class FloorClient {
   Histogram latencies_;
 };
 
+Result<Histogram> measure_page_replies(const FloorOptions& options, FloorOperation operation,
+                                       size_t connection_count) {
+  const FloorProtocol protocol{.operation = operation, .reply_bytes = kPageSize};
+  ASSIGN_OR_RETURN(auto sockets, open_connections(options, protocol, connection_count));
+  ArrivalSchedule schedule({{{0, options.requests_per_second}}}, 0, options.seconds,
+                           generator::Random(1, 0));
+  return FloorClient(protocol, std::move(sockets), options.busy_polls).run_requests(options, [&] {
+    return schedule.take_next_time();
+  });
+}
+
 }  // namespace
 
 Result<Histogram> measure_read_floor(const FloorOptions& options) {
-  const FloorProtocol protocol{.operation = FloorOperation::kRead, .reply_bytes = kPageSize};
-  ASSIGN_OR_RETURN(FloorConnections connections,
-                   open_connections(options, protocol, kReadConnectionCount));
-  ArrivalSchedule schedule(options.requests_per_second, 0, options.seconds,
-                           generator::Random(1, 0));
-  return FloorClient(protocol, std::move(connections.sockets), options.busy_polls)
-      .run_requests(options.seconds, [&] { return schedule.take_next_time(); });
+  return measure_page_replies(options, FloorOperation::kRead, kReadConnectionCount);
+}
+
+Result<Histogram> measure_cached_read_floor(const FloorOptions& options) {
+  // Each connection has one request at a time, and a core of the server.
+  constexpr double kRequestsPerConnection = 10'000;
+  constexpr double kMaxConnectionCount = 4;
+  return measure_page_replies(options, FloorOperation::kPolledReply,
+                              std::min(kMaxConnectionCount, std::ceil(options.requests_per_second /
+                                                                      kRequestsPerConnection)));
 }
 
 Result<Histogram> measure_commit_floor(const FloorOptions& options, size_t append_bytes) {
   const FloorProtocol protocol{FloorOperation::kWrite, static_cast<uint32_t>(append_bytes)};
-  ASSIGN_OR_RETURN(FloorConnections connections,
-                   open_connections(options, protocol, kCommitConnectionCount));
+  ASSIGN_OR_RETURN(auto sockets, open_connections(options, protocol, kCommitConnectionCount));
   double request_count = 0;
-  return FloorClient(protocol, std::move(connections.sockets), options.busy_polls)
-      .run_requests(options.seconds, [&] {
-        const double seconds = request_count++ / options.requests_per_second;
-        return seconds < options.seconds ? std::optional(seconds) : std::nullopt;
-      });
+  return FloorClient(protocol, std::move(sockets), options.busy_polls).run_requests(options, [&] {
+    const double seconds = request_count++ / options.requests_per_second;
+    return seconds < options.seconds ? std::optional(seconds) : std::nullopt;
+  });
 }
 
 Result<double> measure_reply_rate(const FloorOptions& options, uint32_t reply_bytes) {
   constexpr size_t kWindowBytes = 2 * kMiB;
   constexpr size_t kMaxBatchSize = 128;
   const FloorProtocol protocol{.reply_bytes = reply_bytes};
-  ASSIGN_OR_RETURN(const FloorConnections connections, open_connections(options, protocol, 1));
-  const Socket& socket = connections.sockets.front();
+  ASSIGN_OR_RETURN(const auto sockets, open_connections(options, protocol, 1));
+  const Socket& socket = sockets.front();
   const size_t batch_size = std::clamp<size_t>(kWindowBytes / reply_bytes, 1, kMaxBatchSize);
   const std::vector<uint8_t> requests(batch_size * protocol.request_bytes);
   std::vector<uint8_t> replies(batch_size * reply_bytes);

@@ -1,7 +1,10 @@
 #include "tools/bench/floor_server.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/socket.h>
+
+#include <algorithm>
 
 #include "runtime/disk.h"
 #include "tools/generator/model/random.h"
@@ -57,6 +60,44 @@ Result<FloorProtocol> receive_protocol(const Socket& socket) {
                     protocol.request_bytes, protocol.reply_bytes, kMaxMessageBytes);
 }
 
+// Sends each request to several servers. The replies of the minority are received with later ones.
+class QuorumForwarder {
+ public:
+  Status connect_to_servers(const std::vector<std::string>& addresses,
+                            const FloorProtocol& protocol) {
+    for (const std::string& address : addresses) {
+      ASSIGN_OR_RETURN(sockets_.emplace_back(), connect_to_floor_server(address, protocol));
+      polls_.push_back({.fd = sockets_.back().get_descriptor(), .events = POLLIN});
+    }
+    unanswered_counts_.resize(sockets_.size());
+    return {};
+  }
+
+  Status forward_request(ByteSpan request, MutableByteSpan reply) {
+    for (const Socket& socket : sockets_) RETURN_IF_ERROR(socket.send_all(request));
+    for (size_t& count : unanswered_counts_) ++count;
+    while (2 * std::ranges::count(unanswered_counts_, 0) <= std::ssize(sockets_)) {
+      if (poll(polls_.data(), polls_.size(), -1) <= 0) continue;
+      for (size_t index = 0; index < polls_.size(); ++index) {
+        if (polls_[index].revents == 0) continue;
+        RETURN_IF_ERROR(sockets_[index].receive_all(reply));
+        --unanswered_counts_[index];
+      }
+    }
+    return {};
+  }
+
+ private:
+  std::vector<Socket> sockets_;
+  std::vector<pollfd> polls_;
+  std::vector<size_t> unanswered_counts_;
+};
+
+void poll_until_readable(const Socket& socket) {
+  pollfd entry{.fd = socket.get_descriptor(), .events = POLLIN};
+  while (poll(&entry, 1, 0) == 0) std::this_thread::yield();
+}
+
 }  // namespace
 
 Result<Socket> connect_to_floor_server(const std::string& address, const FloorProtocol& protocol) {
@@ -68,8 +109,8 @@ Result<Socket> connect_to_floor_server(const std::string& address, const FloorPr
 }
 
 Result<std::unique_ptr<FloorServer>> FloorServer::start(const FloorServerOptions& options) {
-  std::unique_ptr<FloorServer> server(new FloorServer(options.next_address));
-  if (options.next_address.empty()) {
+  std::unique_ptr<FloorServer> server(new FloorServer(options.next_addresses));
+  if (options.next_addresses.empty()) {
     ASSIGN_OR_RETURN(server->file_, create_written_file(options.directory));
   }
   ASSIGN_OR_RETURN(server->listener_, Socket::listen_tcp(options.listen_address));
@@ -90,20 +131,18 @@ void FloorServer::accept_connections() {
 
 Status FloorServer::serve_connection(const Socket& socket, uint64_t connection_index) {
   ASSIGN_OR_RETURN(const FloorProtocol protocol, receive_protocol(socket));
-  Socket next;
-  if (!file_) {
-    ASSIGN_OR_RETURN(next, connect_to_floor_server(next_address_, protocol));
-  }
+  QuorumForwarder forwarder;
+  RETURN_IF_ERROR(forwarder.connect_to_servers(next_addresses_, protocol));
   AlignedBuffer buffer(std::max(protocol.request_bytes, protocol.reply_bytes));
   const MutableByteSpan request = buffer.get_bytes().first(protocol.request_bytes);
   const MutableByteSpan reply = buffer.get_bytes().first(protocol.reply_bytes);
   for (generator::Random random(0, connection_index);;) {
+    if (protocol.operation == FloorOperation::kPolledReply) poll_until_readable(socket);
     RETURN_IF_ERROR(socket.receive_all(request));
     if (file_) {
       RETURN_IF_ERROR(execute_request(protocol, random.draw_bits(), buffer.get_bytes()));
     } else {
-      RETURN_IF_ERROR(next.send_all(request));
-      RETURN_IF_ERROR(next.receive_all(reply));
+      RETURN_IF_ERROR(forwarder.forward_request(request, reply));
     }
     RETURN_IF_ERROR(socket.send_all(reply));
   }

@@ -83,10 +83,16 @@ Status run_generator(const Workload& workload, const std::vector<DatabaseSpec>& 
   ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(std::move(credentials)));
   const std::unique_ptr<RpcEndpoint> endpoint = RpcEndpoint::create(*runtime);
   Client client(*runtime, *endpoint, {.seed_addresses = setup.seed_addresses});
+  std::optional<Client> read_client;
+  if (workload.read_timeout_seconds) {
+    read_client.emplace(
+        *runtime, *endpoint,
+        ClientOptions{setup.seed_addresses, to_duration(*workload.read_timeout_seconds)});
+  }
   LiveCounters& counters = shared_state.counters[generator_index];
   AnswerChecker checker(counters);
-  DriverContext context{
-      workload, *runtime, client, checker, shared_state, counters, make_empty_statistics(workload)};
+  DriverContext context{workload, *runtime,     client,   read_client ? &*read_client : nullptr,
+                        checker,  shared_state, counters, make_empty_statistics(workload)};
   std::vector<const DatabaseSpec*> specs;
   std::deque<AppendPipeline> pipelines;
   std::deque<DatabaseDriver> drivers;

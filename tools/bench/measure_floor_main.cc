@@ -28,7 +28,8 @@ int run_program(int argument_count, char** arguments) {
   CLI::App* serve = application.add_subcommand("serve", "Answer any client, without TLS or tokens");
   serve->add_option("--listen", server_options.listen_address, "HOST:PORT");
   serve->add_option("--directory", server_options.directory, "For a temporary file of 256 MiB");
-  serve->add_option("--forward-to", server_options.next_address, "HOST:PORT of a second server");
+  serve->add_option("--forward-to", server_options.next_addresses,
+                    "HOST:PORT of further servers, of which a majority must answer");
 
   CLI::App* read = application.add_subcommand("read", "Latency of a direct 8 KB read");
   CLI::App* commit = application.add_subcommand("commit", "Latency of a synchronous write");

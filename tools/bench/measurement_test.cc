@@ -22,7 +22,7 @@ TEST(HistogramTest, QuantilesOfMergedHistogramsAreNeverLowAndWithinTwoPercent) {
 }
 
 TEST(ArrivalScheduleTest, EachSecondHasTheRateAndGapsAreExponential) {
-  ArrivalSchedule schedule(5000, -0.5, 2, generator::Random(1, 0));
+  ArrivalSchedule schedule({{{0, 5000}}}, -0.5, 2, generator::Random(1, 0));
   std::map<double, int> counts_by_second;
   int long_gap_count = 0;
   double previous_time = -0.5;
@@ -35,6 +35,14 @@ TEST(ArrivalScheduleTest, EachSecondHasTheRateAndGapsAreExponential) {
   EXPECT_EQ(counts_by_second[0], 5000);
   EXPECT_EQ(counts_by_second[1], 5000);
   EXPECT_NEAR(long_gap_count, 12'500 * std::exp(-2), 150);
+}
+
+TEST(ArrivalScheduleTest, EachSecondFollowsTheRateCurve) {
+  ArrivalSchedule schedule({{{1, 10}, {1, 500}, {2, 500}, {4, 100}}}, 0, 5,
+                           generator::Random(1, 0));
+  std::vector<int> counts_by_second(5);
+  while (const auto time = schedule.take_next_time()) ++counts_by_second[std::floor(*time)];
+  EXPECT_THAT(counts_by_second, testing::ElementsAre(10, 500, 400, 200, 100));
 }
 
 TEST(AnswerCheckerTest, CountsAFlippedBitAStalePageAndAWrongSize) {
@@ -136,6 +144,22 @@ TEST_F(RecorderTest, SplitWindowEndsTwoSecondsAfterTheCutover) {
   EXPECT_EQ(statistics.events[0].reads_during_split.max_value, 2000);
   EXPECT_EQ(statistics.traffic_by_group[0].reads.count, 5);
   EXPECT_EQ(recorder.get_shards().at(1).reads.max_value, 7000);
+}
+
+TEST_F(RecorderTest, FixedSplitWindowDoesNotDependOnTheCutover) {
+  map.shards[0].state = ShardState::kSealed;
+  recorder.record_commit(make_times(10.1, 0ms), 100, 1, map);
+  for (const double seconds : {9.9, 10.1, 19.9, 20.1}) record_read(seconds, 1ms);
+  EXPECT_EQ(statistics.events[0].reads_during_split.count, 1);
+  EXPECT_EQ(statistics.events[0].reads_in_fixed_window.count, 2);
+}
+
+TEST_F(RecorderTest, GoodputCountsOnlyAnswersInTheSecondOfTheirArrival) {
+  record_read(-0.5, 2s);
+  recorder.record_read(ReadClass::kSize, make_times(1.1, 5ms), /*page_count=*/0, {}, Lsn{1}, map);
+  EXPECT_EQ(statistics.traffic_by_second[0].answered_read_count, 0);
+  EXPECT_EQ(statistics.traffic_by_second[1].answered_read_count, 1);
+  EXPECT_EQ(statistics.traffic_by_second[1].failed_reads.max_value, 5000);
 }
 
 TEST_F(RecorderTest, StallBelongsToEachEventDuringWhichTheRequestWasOutstanding) {

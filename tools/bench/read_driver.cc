@@ -38,12 +38,11 @@ std::vector<ForkId> list_one_fork_per_shard(const ShardMap& map, Lsn lsn) {
 constexpr std::array kAnyLsnClasses{ReadClass::kHotPage, ReadClass::kVmPage, ReadClass::kFsmPage};
 
 Duration compute_kept_history(const DatabaseSpec& spec) {
-  const auto is_used = [&](ReadClass read_class) { return spec.get_read_rate(read_class) > 0; };
+  const auto is_used = [&](ReadClass read_class) { return spec.has_reads(read_class); };
   const bool reads_history =
       is_used(ReadClass::kHistory) || std::ranges::any_of(kAnyLsnClasses, is_used);
-  return to_duration(
-      std::max(reads_history ? spec.history_seconds : 0,
-               spec.get_read_rate(ReadClass::kLaggingReplica) > 0 ? spec.replica_lag_seconds : 0));
+  return to_duration(std::max(reads_history ? spec.history_seconds : 0,
+                              is_used(ReadClass::kLaggingReplica) ? spec.replica_lag_seconds : 0));
 }
 
 }  // namespace
@@ -78,10 +77,14 @@ void ReadDriver::publish_acknowledgement(Lsn lsn, generator::ProbeSet probes) {
   }
 }
 
+void ReadDriver::add_unread_append(TimePoint scheduled_time) {
+  if (spec_.has_reads(ReadClass::kJustAcknowledged)) unread_append_times_.push_back(scheduled_time);
+}
+
 void ReadDriver::start_reads() {
   for (size_t index = 0; index < kReadClassNames.size(); ++index) {
-    if (spec_.reads_per_second[index] > 0)
-      tasks_.spawn(run_schedule(static_cast<ReadClass>(index)));
+    const auto read_class = static_cast<ReadClass>(index);
+    if (spec_.has_reads(read_class)) tasks_.spawn(run_schedule(read_class));
   }
   if (spec_.has_shard_figures && spec_.log_bytes_per_second.get_max_rate() > 0) {
     next_lag_sample_time_ = context_.window.start_time;
@@ -92,7 +95,7 @@ Task<> ReadDriver::run_schedule(ReadClass read_class) {
   constexpr size_t kMaxReadsWithoutPolling = 64;
   const MeasurementWindow& window = context_.window;
   ArrivalSchedule schedule(
-      spec_.get_read_rate(read_class), -context_.workload.warmup_seconds,
+      spec_.get_read_rates(read_class), -context_.workload.warmup_seconds,
       context_.workload.duration_seconds,
       generator::Random(spec_.compute.seed, kFirstRandomStream + 1 + static_cast<int>(read_class)));
   size_t overdue_count = 0;
@@ -136,7 +139,10 @@ void ReadDriver::send_read(ReadClass read_class, TimePoint scheduled_time) {
   const auto kind = static_cast<size_t>(choose_probe_kind(read_class));
   const std::vector<Probe>& probes = source.probes.by_kind[kind];
   const Probe& probe = probes[source.used_probe_counts[kind]++ % probes.size()];
-  tasks_.spawn(read_key(read_class, scheduled_time, probe, source.lsn));
+  std::vector<TimePoint> append_times;
+  if (kind == static_cast<size_t>(ProbeKind::kAppendedPage))
+    append_times.swap(unread_append_times_);
+  tasks_.spawn(read_key(read_class, scheduled_time, probe, source.lsn, std::move(append_times)));
 }
 
 ReadDriver::Acknowledgement& ReadDriver::choose_acknowledgement(ReadClass read_class,
@@ -178,7 +184,8 @@ ProbeKind ReadDriver::choose_probe_kind(ReadClass read_class) {
   }
 }
 
-Task<> ReadDriver::read_key(ReadClass read_class, TimePoint scheduled_time, Probe probe, Lsn lsn) {
+Task<> ReadDriver::read_key(ReadClass read_class, TimePoint scheduled_time, Probe probe, Lsn lsn,
+                            std::vector<TimePoint> append_times) {
   Result<decltype(Answer::value)> value;
   if (probe.key.is_size_key()) {
     value = co_await database_.get_size(probe.key.get_fork_id(), lsn);
@@ -188,10 +195,8 @@ Task<> ReadDriver::read_key(ReadClass read_class, TimePoint scheduled_time, Prob
       return decltype(Answer::value)(std::move(page.bytes));
     });
   }
-  --context_.outstanding_read_count;
-  --outstanding_read_count_;
-  recorder_.record_read(read_class, {scheduled_time, get_current_time()}, value ? 1 : 0, probe.key,
-                        lsn, database_.get_route().map);
+  finish_read(read_class, scheduled_time, value ? 1 : 0, probe.key, lsn);
+  for (const TimePoint time : append_times) recorder_.record_first_read({time, get_current_time()});
   if (value) {
     context_.checker.submit_answer({spec_.name, lsn, probe, std::move(*value)});
   } else {
@@ -203,16 +208,24 @@ Task<> ReadDriver::read_scan(TimePoint scheduled_time, std::vector<Probe> probes
   std::vector<PageKey> keys(probes.size());
   std::ranges::transform(probes, keys.begin(), &Probe::key);
   Result<std::vector<PageData>> pages = co_await database_.get_pages(std::move(keys), lsn);
-  --context_.outstanding_read_count;
-  --outstanding_read_count_;
-  recorder_.record_read(ReadClass::kScan, {scheduled_time, get_current_time()},
-                        pages ? probes.size() : 0, probes.front().key, lsn,
-                        database_.get_route().map);
+  finish_read(ReadClass::kScan, scheduled_time, pages ? probes.size() : 0, probes.front().key, lsn);
   if (!pages) co_return report_failure(probes.front().key, lsn, pages.error());
   for (size_t index = 0; index < probes.size(); ++index) {
     context_.checker.submit_answer(
         {spec_.name, lsn, probes[index], std::move(pages->at(index).bytes)});
   }
+}
+
+void ReadDriver::finish_read(ReadClass read_class, TimePoint scheduled_time, size_t page_count,
+                             const PageKey& key, Lsn lsn) {
+  --context_.outstanding_read_count;
+  --outstanding_read_count_;
+  const TimePoint now = get_current_time();
+  recorder_.record_read(read_class, {scheduled_time, now}, page_count, key, lsn,
+                        database_.get_route().map);
+  const uint64_t refusal_count = database_.get_refusal_count();
+  recorder_.record_refusals(now, refusal_count - recorded_refusal_count_);
+  recorded_refusal_count_ = refusal_count;
 }
 
 Task<Status> ReadDriver::wait_for_all_shards(Lsn lsn) {

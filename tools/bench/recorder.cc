@@ -6,6 +6,7 @@ namespace pagestore::bench {
 namespace {
 
 constexpr Duration kSplitWindowAfterCutover = 2s;
+constexpr Duration kFixedSplitWindow = 10s;
 // Keeps the reads that are in flight at the end from lowering the achieved rate.
 constexpr Duration kCompletionGracePeriod = 50ms;
 
@@ -39,11 +40,17 @@ Recorder::Recorder(const Workload& workload, const DatabaseSpec& database,
 void Recorder::record_read(ReadClass read_class, RequestTimes times, size_t page_count,
                            const PageKey& key, Lsn lsn, const ShardMap& map) {
   record_stall(times, &EventStatistics::max_read_us);
+  const bool is_late =
+      workload_.read_timeout_seconds &&
+      times.completed - times.scheduled > to_duration(*workload_.read_timeout_seconds);
+  if (page_count > 0 && !is_late && window_.contains(times.completed)) {
+    ++get_second(times.completed).answered_read_count;
+  }
   if (!window_.contains(times.scheduled)) return;
   const uint64_t latency_us = times.get_latency_us();
   statistics_.reads_by_class[static_cast<size_t>(read_class)].add_value(latency_us);
-  statistics_.traffic_by_group[database_.group_index].reads.add_value(latency_us);
-  get_second(times.scheduled).reads.add_value(latency_us);
+  record_latency(&TrafficStatistics::reads, times);
+  if (page_count == 0) record_latency(&TrafficStatistics::failed_reads, times);
   if (page_count > 0 && times.completed < window_.end_time + kCompletionGracePeriod) {
     ++statistics_.timely_read_count;
     if (!key.is_size_key()) statistics_.page_count += page_count;
@@ -62,10 +69,7 @@ void Recorder::record_commit(RequestTimes times, size_t byte_count, size_t recor
                              const ShardMap& map) {
   record_stall(times, &EventStatistics::max_commit_us);
   TrafficStatistics& group = statistics_.traffic_by_group[database_.group_index];
-  if (window_.contains(times.scheduled)) {
-    group.commits.add_value(times.get_latency_us());
-    get_second(times.scheduled).commits.add_value(times.get_latency_us());
-  }
+  record_latency(&TrafficStatistics::commits, times);
   if (window_.contains(times.completed)) {
     for (TrafficStatistics* traffic : {&group, &get_second(times.completed)}) {
       traffic->log_bytes += byte_count;
@@ -80,6 +84,22 @@ void Recorder::record_commit(RequestTimes times, size_t byte_count, size_t recor
       cutover_time_us = to_microseconds(times.completed - window_.start_time);
     }
   }
+}
+
+void Recorder::record_first_read(RequestTimes times) {
+  record_latency(&TrafficStatistics::appends_to_reads, times);
+}
+
+void Recorder::record_refusals(TimePoint time, uint64_t refusal_count) {
+  statistics_.refusal_count += refusal_count;
+  if (window_.contains(time)) get_second(time).refusal_count += refusal_count;
+}
+
+void Recorder::record_latency(Histogram TrafficStatistics::* histogram, RequestTimes times) {
+  if (!window_.contains(times.scheduled)) return;
+  (statistics_.traffic_by_group[database_.group_index].*histogram)
+      .add_value(times.get_latency_us());
+  (get_second(times.scheduled).*histogram).add_value(times.get_latency_us());
 }
 
 TrafficStatistics& Recorder::get_second(TimePoint time) {
@@ -113,6 +133,9 @@ void Recorder::record_split_read(size_t event_index, RequestTimes times, const P
   if (times.scheduled < window_.get_time_at(event.at_seconds)) {
     statistics.reads_before_split.add_value(times.get_latency_us());
     return;
+  }
+  if (times.scheduled < window_.get_time_at(event.at_seconds) + kFixedSplitWindow) {
+    statistics.reads_in_fixed_window.add_value(times.get_latency_us());
   }
   // Without writes, the cutover is known only from the end of the split.
   TimePoint cutover_time = times.scheduled;

@@ -41,11 +41,16 @@ class Recorder {
                    Lsn lsn, const ShardMap& map);
   void record_commit(RequestTimes times, size_t byte_count, size_t record_count,
                      const ShardMap& map);
+  // times.scheduled is that of the append.
+  void record_first_read(RequestTimes times);
+  void record_refusals(TimePoint time, uint64_t refusal_count);
 
   [[nodiscard]] const std::vector<ShardStatistics>& get_shards() const { return shards_; }
 
  private:
   TrafficStatistics& get_second(TimePoint time);
+  // Adds the latency to the database's group and to the second of times.scheduled.
+  void record_latency(Histogram TrafficStatistics::* histogram, RequestTimes times);
   void record_stall(RequestTimes times, uint64_t EventStatistics::* max_latency_us);
   void record_split_read(size_t event_index, RequestTimes times, const PageKey& key,
                          const ShardMap& map);

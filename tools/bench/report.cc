@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 namespace pagestore::bench {
 namespace {
@@ -17,7 +18,43 @@ Json describe_traffic(Json element, const TrafficStatistics& traffic, double sec
   element["log_mb_per_s"] = round_figure(traffic.log_bytes / 1e6 / seconds);
   element["reads"] = describe_latencies(traffic.reads);
   element["commits"] = describe_latencies(traffic.commits);
+  element["append_to_read"] = describe_latencies(traffic.appends_to_reads);
+  element["read_failures"] = describe_latencies(traffic.failed_reads);
   return element;
+}
+
+Json describe_second(const Workload& workload, const BenchmarkResult& result, size_t index) {
+  const TrafficStatistics& traffic = result.statistics.traffic_by_second[index];
+  const double seconds = std::min(1.0, workload.duration_seconds - index);
+  double offered_log_bytes = 0;
+  double offered_reads = 0;
+  for (const DatabaseGroup& group : workload.groups) {
+    const DatabaseSpec& database = group.mean_database;
+    offered_log_bytes += group.count * database.log_bytes_per_second.get_rate(index + 0.5);
+    for (const RateCurve& curve : database.reads_per_second) {
+      offered_reads += group.count * curve.get_rate(index + 0.5);
+    }
+  }
+  const std::vector<double>& steal_seconds = result.steal_seconds_by_second;
+  return describe_traffic(
+      {{"second", index},
+       {"max_ingest_lag_us", traffic.max_ingest_lag_us},
+       {"steal_cores",
+        index < steal_seconds.size() ? Json(round_figure(steal_seconds[index] / seconds)) : Json()},
+       {"offered_reads_per_s", round_figure(offered_reads)},
+       {"answered_reads_per_s", round_figure(traffic.answered_read_count / seconds)},
+       {"refusals", traffic.refusal_count},
+       {"offered_log_mb_per_s", round_figure(offered_log_bytes / 1e6)}},
+      traffic, seconds);
+}
+
+Json describe_servers(const std::map<std::string, ServerMemory>& memory_by_server) {
+  Json servers = Json::object();
+  for (const auto& [name, memory] : memory_by_server) {
+    servers[name] = {{"peak_memory_mib", memory.peak_resident_bytes / kMiB},
+                     {"memory_budget_mib", memory.budget_mib ? Json(*memory.budget_mib) : Json()}};
+  }
+  return servers;
 }
 
 Json describe_databases(std::vector<DatabaseStatistics> databases) {
@@ -57,6 +94,7 @@ Json describe_event(const TimelineEvent& event, const EventOutcome& outcome,
   }
   element["reads_before_split"] = describe_latencies(statistics.reads_before_split);
   element["reads_during_split"] = describe_latencies(statistics.reads_during_split);
+  element["reads_10s_from_split"] = describe_latencies(statistics.reads_in_fixed_window);
   return element;
 }
 
@@ -111,14 +149,17 @@ Json describe_headline(const Workload& workload, const BenchmarkResult& result,
     shard_count += uint64_t{group.count} * group.mean_database.shard_count;
   }
   Histogram split_reads;
+  Histogram fixed_window_reads;
   for (const EventStatistics& event : result.statistics.events) {
     split_reads.add_histogram(event.reads_during_split);
+    fixed_window_reads.add_histogram(event.reads_in_fixed_window);
   }
+  const std::vector<double>& steal_seconds = result.steal_seconds_by_second;
   const double seconds = workload.duration_seconds;
   return {{"database_count", database_count},
           {"shard_count", shard_count},
           {"generator_count", workload.generator_count * result.part_count},
-          {"floor_read_p99_us", describe_quantile(result.read_floor, 0.99)},
+          {"floor_read_p99_us", describe_quantile(result.floors.reads, 0.99)},
           {"log_mb_per_s", round_figure(total.log_bytes / 1e6 / seconds)},
           {"reads_per_s", round_figure(result.statistics.timely_read_count / seconds)},
           {"checked_reads", result.checked_reads},
@@ -131,7 +172,14 @@ Json describe_headline(const Workload& workload, const BenchmarkResult& result,
           {"split_read_p999_us", describe_quantile(split_reads, 0.999)},
           {"split_read_max_us", describe_quantile(split_reads, 1)},
           {"commit_p99_us", describe_quantile(total.commits, 0.99)},
-          {"floor_commit_p99_us", describe_quantile(result.commit_floor, 0.99)}};
+          {"floor_commit_p99_us", describe_quantile(result.floors.commits, 0.99)},
+          {"split_10s_read_p99_us", describe_quantile(fixed_window_reads, 0.99)},
+          {"append_to_read_p99_us", describe_quantile(total.appends_to_reads, 0.99)},
+          {"steal_cores",
+           steal_seconds.empty()
+               ? Json()
+               : Json(round_figure(std::reduce(steal_seconds.begin(), steal_seconds.end()) /
+                                   seconds))}};
 }
 
 Json describe_totals(const Workload& workload, const BenchmarkResult& result,
@@ -156,8 +204,14 @@ Json describe_totals(const Workload& workload, const BenchmarkResult& result,
           {"commits", describe_latencies(total.commits)},
           {"ingest_lag", describe_latencies(statistics.ingest_lag)},
           {"send_delay", describe_latencies(statistics.send_delay)},
-          {"floor_reads", describe_latencies(result.read_floor)},
-          {"floor_commits", describe_latencies(result.commit_floor)}};
+          {"append_to_read", describe_latencies(total.appends_to_reads)},
+          {"read_failures", describe_latencies(total.failed_reads)},
+          {"floor_reads", describe_latencies(result.floors.reads)},
+          {"floor_cached_reads", describe_latencies(result.floors.cached_reads)},
+          {"floor_commits", describe_latencies(result.floors.commits)},
+          {"concurrent_floor_reads", describe_latencies(result.concurrent_floors.reads)},
+          {"concurrent_floor_commits", describe_latencies(result.concurrent_floors.commits)},
+          {"servers", describe_servers(result.memory_by_server)}};
 }
 
 }  // namespace
@@ -200,10 +254,7 @@ Json make_report(const Workload& workload, const BenchmarkResult& result) {
     report["roles"][role] = describe_role(usage, seconds);
   }
   for (size_t index = 0; index < statistics.traffic_by_second.size(); ++index) {
-    const TrafficStatistics& traffic = statistics.traffic_by_second[index];
-    report["seconds"].push_back(
-        describe_traffic({{"second", index}, {"max_ingest_lag_us", traffic.max_ingest_lag_us}},
-                         traffic, std::min(1.0, seconds - index)));
+    report["seconds"].push_back(describe_second(workload, result, index));
   }
   if (const std::vector<ObjectSample>& samples = result.objects_by_second; !samples.empty()) {
     const auto retained_bytes = compute_retained_bytes(workload, statistics.traffic_by_second);

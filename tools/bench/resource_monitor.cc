@@ -9,6 +9,8 @@
 #include <optional>
 #include <utility>
 
+#include "base/parse_number.h"
+
 namespace pagestore::bench {
 namespace {
 
@@ -37,6 +39,32 @@ std::optional<ResourceMonitor::ProcessCounters> read_counters(pid_t process_id) 
   return counters;
 }
 
+// The eighth number of the first line of /proc/stat is the steal time of all CPUs, in clock ticks.
+double read_steal_seconds() {
+  std::ifstream file("/proc/stat");
+  std::string label;
+  uint64_t tick_count = 0;
+  file >> label;
+  for (int index = 0; index < 8; ++index) file >> tick_count;
+  return static_cast<double>(tick_count) / static_cast<double>(sysconf(_SC_CLK_TCK));
+}
+
+// The kernel's high-water mark includes peaks between samples.
+void update_server_memory(pid_t process_id, ServerMemory& memory) {
+  std::ifstream status_file(fmt::format("/proc/{}/status", process_id));
+  for (std::string word; status_file >> word;) {
+    if (uint64_t kib = 0; word == "VmHWM:" && status_file >> kib) {
+      memory.peak_resident_bytes = std::max(memory.peak_resident_bytes, kib * 1024);
+    }
+  }
+  constexpr std::string_view kOption = "--memory-mib=";
+  std::ifstream arguments_file(fmt::format("/proc/{}/cmdline", process_id));
+  for (std::string argument; std::getline(arguments_file, argument, '\0');) {
+    if (!argument.starts_with(kOption)) continue;
+    memory.budget_mib = parse_number<uint64_t>(argument.substr(kOption.size()));
+  }
+}
+
 uint64_t compute_increase(uint64_t previous_value, uint64_t value) {
   return value > previous_value ? value - previous_value : 0;
 }
@@ -44,12 +72,18 @@ uint64_t compute_increase(uint64_t previous_value, uint64_t value) {
 }  // namespace
 
 void ResourceMonitor::add_sample(const std::vector<MonitoredProcess>& processes) {
+  const double steal_seconds = read_steal_seconds();
+  if (sample_count_ > 0) steal_seconds_.push_back(steal_seconds - previous_steal_seconds_);
+  previous_steal_seconds_ = steal_seconds;
   for (const MonitoredProcess& process : processes) {
     RoleUsage& usage = usage_[process.role];
     usage.resident_bytes.resize(sample_count_);
     usage.cumulative_cpu_seconds.resize(sample_count_, usage.cpu_seconds);
     const std::optional<ProcessCounters> counters = read_counters(process.process_id);
     if (!counters) continue;
+    if (!process.server_name.empty()) {
+      update_server_memory(process.process_id, memory_by_server_[process.server_name]);
+    }
     const ProcessCounters previous =
         std::exchange(previous_counters_[process.process_id], *counters);
     if (sample_count_ == 0) {

@@ -10,6 +10,7 @@ void add_event(EventStatistics& total, const EventStatistics& other) {
   total.max_commit_us = std::max(total.max_commit_us, other.max_commit_us);
   total.reads_before_split.add_histogram(other.reads_before_split);
   total.reads_during_split.add_histogram(other.reads_during_split);
+  total.reads_in_fixed_window.add_histogram(other.reads_in_fixed_window);
   if (other.cutover_time_us) total.cutover_time_us = other.cutover_time_us;
 }
 
@@ -26,6 +27,10 @@ void add_elements(std::vector<T>& totals, const std::vector<T>& others, Function
 void add_traffic(TrafficStatistics& total, const TrafficStatistics& other) {
   total.reads.add_histogram(other.reads);
   total.commits.add_histogram(other.commits);
+  total.appends_to_reads.add_histogram(other.appends_to_reads);
+  total.failed_reads.add_histogram(other.failed_reads);
+  total.answered_read_count += other.answered_read_count;
+  total.refusal_count += other.refusal_count;
   total.log_bytes += other.log_bytes;
   total.record_count += other.record_count;
   total.append_count += other.append_count;

@@ -14,7 +14,11 @@ namespace pagestore::bench {
 struct TrafficStatistics {
   Histogram reads;
   Histogram commits;
-  uint64_t log_bytes = 0;  // By the time of the acknowledgement, like the next two.
+  Histogram appends_to_reads;  // From an append's scheduled time to the answer of its first read.
+  Histogram failed_reads;      // A subset of reads.
+  uint64_t answered_read_count = 0;  // Only by second, by the time of the answer.
+  uint64_t refusal_count = 0;        // Likewise.
+  uint64_t log_bytes = 0;            // By the time of the acknowledgement, like the next two.
   uint64_t record_count = 0;
   uint64_t append_count = 0;
   uint64_t max_ingest_lag_us = 0;  // Only by second.
@@ -35,10 +39,11 @@ struct EventStatistics {
   // Of the requests that were outstanding between this event and the next.
   uint64_t max_read_us = 0;
   uint64_t max_commit_us = 0;
-  // Just-acknowledged reads of a splitting shard's keys, before the split and from its start to
-  // two seconds after its cutover.
+  // Just-acknowledged reads of a splitting shard's keys, before the split, from its start to two
+  // seconds after its cutover, and from its start for ten seconds.
   Histogram reads_before_split;
   Histogram reads_during_split;
+  Histogram reads_in_fixed_window;
   std::optional<uint64_t> cutover_time_us;  // When the writer first saw the cutover.
 };
 

@@ -15,13 +15,14 @@ std::string format_rates(const Json& report) {
   return fmt::format(
       "Databases: {}, shards: {}, generators: {}, preload: {:.0f} MB, measured: {:g} s\n"
       "Log:       {:.1f} MB/s, {:.0f} records/s of {} bytes, {:.0f} appends/s\n"
-      "Reads:     {:.0f}/s, refusals followed: {}\n",
+      "Reads:     {:.0f}/s, refusals followed: {}\n"
+      "Steal:     {} cores\n",
       get_text(report, "database_count"), get_text(report, "shard_count"),
       get_text(report, "generator_count"), get_number(report, "preload_mb"),
       get_number(report, "duration_seconds"), get_number(report, "log_mb_per_s"),
       get_number(report, "records_per_s"), get_text(report, "mean_record_bytes"),
       get_number(report, "appends_per_s"), get_number(report, "reads_per_s"),
-      get_text(report, "refusals"));
+      get_text(report, "refusals"), get_text(report, "steal_cores"));
 }
 
 std::string format_latency_row(std::string_view label, const Json& latencies) {
@@ -42,15 +43,22 @@ std::string format_latencies(const Json& report) {
     const std::string label = fmt::format("read: shard {} ", get_text(event, "shard"));
     text += format_latency_row(label + "before its split", event.at("reads_before_split"));
     text += format_latency_row(label + "during its split", event.at("reads_during_split"));
+    text += format_latency_row(label + "10 s from its split", event.at("reads_10s_from_split"));
   }
   if (report.at("groups").size() > 1) {
     for (const Json& group : report.at("groups")) {
       text += format_latency_row("read: group " + get_text(group, "name"), group.at("reads"));
     }
   }
+  text += format_latency_row("read: failed", report.at("read_failures"));
   text += format_latency_row("read: floor", report.at("floor_reads"));
+  text += format_latency_row("read: floor, from memory", report.at("floor_cached_reads"));
+  text += format_latency_row("read: floor, beside the load", report.at("concurrent_floor_reads"));
   text += format_latency_row("commit", report.at("commits"));
   text += format_latency_row("commit: floor", report.at("floor_commits"));
+  text +=
+      format_latency_row("commit: floor, beside the load", report.at("concurrent_floor_commits"));
+  text += format_latency_row("append to its first read", report.at("append_to_read"));
   text += format_latency_row("ingest lag", report.at("ingest_lag"));
   return text + format_latency_row("generator's send delay", report.at("send_delay"));
 }
@@ -64,6 +72,11 @@ std::string format_roles(const Json& report) {
                         get_text(usage, "process_count"), get_number(usage, "cpu_cores"),
                         get_text(usage, "max_memory_mib"), get_number(usage, "disk_read_mb_per_s"),
                         get_number(usage, "disk_write_mb_per_s"), get_text(usage, "stored_mib"));
+  }
+  for (const auto& [name, memory] : report.at("servers").items()) {
+    if (memory.at("memory_budget_mib").is_null()) continue;
+    text += fmt::format("Peak memory of {}: {} MiB of a budget of {} MiB\n", name,
+                        get_text(memory, "peak_memory_mib"), get_text(memory, "memory_budget_mib"));
   }
   const Json objects = report.value("objects", Json::object());
   for (const auto& [kind, usage] : objects.items()) {

@@ -8,13 +8,6 @@
 namespace pagestore::bench {
 namespace {
 
-// Returns early if stop_token is set.
-void sleep_until(const std::stop_token& stop_token, TimePoint time) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any().wait_until(lock, stop_token, time, [] { return false; });
-}
-
 // Returns the leader of the log, or the primary of the event's shard.
 Result<std::string> get_serving_node_name(const DatabaseRoute& route, const TimelineEvent& event) {
   if (event.role == "log-server") return route.log.leader_name;

@@ -30,8 +30,8 @@ void scale_size(DatabaseSpec& database, double factor) {
 }
 
 void scale_rates(DatabaseSpec& database, double factor) {
-  for (RateCurve::Point& point : database.log_bytes_per_second.points) point.rate *= factor;
-  for (double& rate : database.reads_per_second) rate *= factor;
+  database.log_bytes_per_second.scale_points(1, factor);
+  for (RateCurve& curve : database.reads_per_second) curve.scale_points(1, factor);
 }
 
 }  // namespace
@@ -50,8 +50,14 @@ double RateCurve::get_max_rate() const {
   return points.empty() ? 0 : std::ranges::max(points, {}, &Point::rate).rate;
 }
 
+void RateCurve::scale_points(double seconds_factor, double rate_factor) {
+  for (Point& point : points) point = {point.seconds * seconds_factor, point.rate * rate_factor};
+}
+
 double DatabaseSpec::get_total_read_rate() const {
-  return std::accumulate(reads_per_second.begin(), reads_per_second.end(), 0.0);
+  double total_rate = 0;
+  for (const RateCurve& curve : reads_per_second) total_rate += curve.get_max_rate();
+  return total_rate;
 }
 
 std::vector<DatabaseSpec> list_databases(const Workload& workload) {
@@ -78,7 +84,8 @@ void set_duration(Workload& workload, double duration_seconds) {
   workload.duration_seconds = duration_seconds;
   for (TimelineEvent& event : workload.timeline) event.at_seconds *= factor;
   for (DatabaseGroup& group : workload.groups) {
-    for (auto& point : group.mean_database.log_bytes_per_second.points) point.seconds *= factor;
+    group.mean_database.log_bytes_per_second.scale_points(factor, 1);
+    for (RateCurve& curve : group.mean_database.reads_per_second) curve.scale_points(factor, 1);
   }
 }
 

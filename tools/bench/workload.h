@@ -38,6 +38,7 @@ struct RateCurve {
 
   [[nodiscard]] double get_rate(double seconds) const;
   [[nodiscard]] double get_max_rate() const;
+  void scale_points(double seconds_factor, double rate_factor);
 };
 
 struct DatabaseSpec {
@@ -49,16 +50,22 @@ struct DatabaseSpec {
   generator::ComputeOptions compute;
   RateCurve log_bytes_per_second;
   double append_interval_seconds = 0.001;
-  std::array<double, kReadClassNames.size()> reads_per_second{};
+  // If not 0, an append that is due while this many bytes are unacknowledged is skipped.
+  uint64_t max_unacknowledged_bytes = 0;
+  std::array<RateCurve, kReadClassNames.size()> reads_per_second;
   double replica_lag_seconds = 1;
   double history_seconds = 60;
   uint32_t pages_per_scan = 128;
   // If not 0, a read that is due while this many of the database are unanswered is skipped.
   uint32_t max_outstanding_read_count = 0;
 
-  [[nodiscard]] double get_read_rate(ReadClass read_class) const {
+  [[nodiscard]] const RateCurve& get_read_rates(ReadClass read_class) const {
     return reads_per_second[static_cast<size_t>(read_class)];
   }
+  [[nodiscard]] bool has_reads(ReadClass read_class) const {
+    return get_read_rates(read_class).get_max_rate() > 0;
+  }
+  // Returns the sum of the highest rates of the classes.
   [[nodiscard]] double get_total_read_rate() const;
 };
 
@@ -93,7 +100,8 @@ struct Workload {
   double warmup_seconds = 2;
   double floor_seconds = 3;
   uint32_t generator_count = 1;
-  std::optional<bool> busy_polls;  // Default: if the machine has cores to spare.
+  std::optional<double> read_timeout_seconds;  // Default: that of the client library.
+  std::optional<bool> busy_polls;              // Default: if the machine has cores to spare.
   LocalClusterOptions cluster;
   std::vector<DatabaseGroup> groups;
   std::vector<TimelineEvent> timeline;  // In ascending order of time.

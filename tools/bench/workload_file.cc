@@ -33,14 +33,22 @@ void read_cluster(TableReader reader, LocalClusterOptions& options) {
     options.arguments_by_role["controller"].push_back(
         fmt::format("--collection-interval={}", *collection_interval_seconds));
   }
+  if (!reader.find_boolean("warm_replicas").value_or(true)) {
+    options.arguments_by_role["controller"].emplace_back("--warm-replica-reads=0");
+  }
+  if (reader.find_boolean("direct_io").value_or(false)) {
+    options.arguments_by_role["shard-server"].emplace_back("--direct-io");
+  }
+  std::string object_store_location;
+  reader.read_string("object_store", object_store_location);
+  if (!object_store_location.empty()) options.object_store_location = object_store_location;
 }
 
-void read_log_rate(TableReader& reader, RateCurve& curve) {
-  constexpr std::string_view kKey = "log_mb_per_s";
-  const toml::node* node = reader.find_node(kKey);
+void read_rate_curve(TableReader& reader, std::string_view key, double max_rate, RateCurve& curve) {
+  const toml::node* node = reader.find_node(key);
   if (node == nullptr) return;
   if (!node->is_array()) {
-    curve.points = {{0, reader.find_number(kKey, false, 0, kMaxLogMbPerSecond).value_or(0) * 1e6}};
+    curve.points = {{0, reader.find_number(key, false, 0, max_rate).value_or(0)}};
     return;
   }
   for (const toml::node& element : *node->as_array()) {
@@ -48,15 +56,15 @@ void read_log_rate(TableReader& reader, RateCurve& curve) {
     const double seconds = pair[0].value_or(-1.0);
     const double rate = pair[1].value_or(-1.0);
     const bool is_in_range =
-        seconds >= 0 && seconds <= kMaxSeconds && rate >= 0 && rate <= kMaxLogMbPerSecond;
+        seconds >= 0 && seconds <= kMaxSeconds && rate >= 0 && rate <= max_rate;
     if (!is_in_range || pair[2] ||
         (!curve.points.empty() && seconds < curve.points.back().seconds)) {
       return reader.report_error(
-          kKey, fmt::format("must be a rate, or [seconds, rate] pairs in ascending order of "
-                            "seconds, with rates between 0 and {}",
-                            kMaxLogMbPerSecond));
+          key, fmt::format("must be a rate, or [seconds, rate] pairs in ascending order of "
+                           "seconds, with rates between 0 and {}",
+                           max_rate));
     }
-    curve.points.push_back({seconds, rate * 1e6});
+    curve.points.push_back({seconds, rate});
   }
 }
 
@@ -99,7 +107,7 @@ void read_skew(TableReader reader, DatabaseSpec& database) {
 
 void read_reads(TableReader reader, DatabaseSpec& database) {
   for (size_t index = 0; index < kReadClassNames.size(); ++index) {
-    reader.read_number(kReadClassNames[index], database.reads_per_second[index], 0, 1e7);
+    read_rate_curve(reader, kReadClassNames[index], 1e7, database.reads_per_second[index]);
   }
   const double retention_seconds = static_cast<double>(database.retention_seconds);
   database.history_seconds = std::min(database.history_seconds, retention_seconds / 2);
@@ -124,7 +132,9 @@ void read_group(TableReader& reader, DatabaseGroup& group) {
   reader.read_number("stripe_size_pages", compute.stripe_size_pages, 1, UINT32_MAX);
   reader.read_number("retention_seconds", database.retention_seconds, 1, UINT32_MAX);
   reader.read_number("threads", compute.partition_count, 1, 64);
-  read_log_rate(reader, database.log_bytes_per_second);
+  read_rate_curve(reader, "log_mb_per_s", kMaxLogMbPerSecond, database.log_bytes_per_second);
+  database.log_bytes_per_second.scale_points(1, 1e6);
+  read_mib(reader, "max_unacknowledged_mib", kMiB, database.max_unacknowledged_bytes);
   if (const auto interval_ms = reader.find_number("append_interval_ms", false, 0.05, 60'000)) {
     database.append_interval_seconds = *interval_ms / 1000;
   }
@@ -180,6 +190,7 @@ void read_workload(TableReader reader, Workload& workload) {
   reader.read_number("warmup_seconds", workload.warmup_seconds, 0, kMaxSeconds);
   reader.read_number("floor_seconds", workload.floor_seconds, 0, 600);
   reader.read_number("generators", workload.generator_count, 1, kMaxGeneratorCount);
+  reader.read_number("read_timeout_seconds", workload.read_timeout_seconds, 0.001, 3600);
   workload.busy_polls = reader.find_boolean("busy_poll");
   read_cluster(reader.open_table("cluster"), workload.cluster);
   reader.read_tables("databases", [&](TableReader& element) {
