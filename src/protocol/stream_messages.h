@@ -9,7 +9,8 @@
 namespace pagestore {
 
 // Starts or restarts the shard's stream on this channel. The stream ends with the channel, with a
-// StreamEnd, or with the entry that seals or aborts the shard.
+// StreamEnd, or with the entry that seals or aborts the shard. After a seal, the streams of both
+// children start on the same channel without a request; the receiver confirms or ends each.
 struct SubscribeRequest {
   static constexpr uint16_t kType = 200;
   struct Response {
@@ -21,6 +22,9 @@ struct SubscribeRequest {
   HashRange range;
   uint32_t stripe_size_pages = 0;
   LogPosition position;
+  // position ends the parent's last frame, and the shard has received every later frame of this
+  // channel. The stream that has started there goes on, if it still exists.
+  bool continues_parent = false;
 };
 
 struct Unsubscribe {

@@ -84,11 +84,16 @@ void DatabaseStreams::set_mode(Subscriber& subscriber, Mode mode) {
 }
 
 void DatabaseStreams::subscribe(const SubscribeRequest& request, const RpcChannelPtr& channel) {
+  const SubscriberPtr previous = find_subscriber(*channel, request.shard_id);
+  if (previous && request.continues_parent &&
+      std::exchange(previous->unconfirmed_position, std::nullopt) == request.position) {
+    return;
+  }
   const auto subscriber = std::make_shared<Subscriber>(Subscriber{.shard_id = request.shard_id,
                                                                   .range = request.range,
                                                                   .channel = channel,
                                                                   .position = request.position});
-  if (const SubscriberPtr previous = find_subscriber(*channel, request.shard_id)) {
+  if (previous) {
     subscriber->writer_limit = previous->writer_limit;
     set_mode(*previous, Mode::kEnded);
   }
@@ -98,6 +103,7 @@ void DatabaseStreams::subscribe(const SubscribeRequest& request, const RpcChanne
 
 void DatabaseStreams::unsubscribe(const RpcChannel& channel, ShardId shard_id, bool is_temporary) {
   if (const SubscriberPtr subscriber = find_subscriber(channel, shard_id)) {
+    subscriber->unconfirmed_position.reset();
     set_mode(*subscriber, is_temporary ? Mode::kPaused : Mode::kEnded);
   }
 }
@@ -121,6 +127,27 @@ void DatabaseStreams::remove_channel(const RpcChannel& channel) {
 void DatabaseStreams::end_stream(Subscriber& subscriber, const Error& cause) {
   subscriber.channel->notify(StreamEnd{database_id_, subscriber.shard_id, cause});
   set_mode(subscriber, Mode::kEnded);
+}
+
+void DatabaseStreams::finish_stream(Subscriber& subscriber, const ShardMap& map) {
+  const bool was_live = subscriber.mode == Mode::kLive;
+  set_mode(subscriber, Mode::kEnded);
+  const ShardInfo* left = map.find_left_child(subscriber.shard_id);
+  if (left == nullptr) return;
+  for (const ShardId child_id : {left->id, get_right_child_id(left->id)}) {
+    if (find_subscriber(*subscriber.channel, child_id)) continue;
+    const SubscriberPtr child = subscribers_.emplace_back(
+        std::make_shared<Subscriber>(Subscriber{.shard_id = child_id,
+                                                .range = map.find_shard(child_id)->range,
+                                                .channel = subscriber.channel,
+                                                .position = subscriber.position,
+                                                .unconfirmed_position = subscriber.position}));
+    if (was_live) {
+      set_mode(*child, Mode::kLive);
+    } else {
+      start_catch_up(child);
+    }
+  }
 }
 
 void DatabaseStreams::end_all_streams(const Error& cause) {
@@ -163,7 +190,7 @@ Task<> DatabaseStreams::catch_up(SubscriberPtr subscriber) {
     get_metrics().catch_up_bytes.Increment(static_cast<double>(frame->to.lsn - frame->from.lsn));
     subscriber->position = frame->to;
     if (frame->map && has_ended(*frame->map, subscriber->shard_id)) {
-      set_mode(*subscriber, Mode::kEnded);
+      finish_stream(*subscriber, *frame->map);
     }
   }
 }
@@ -298,7 +325,7 @@ void DatabaseStreams::send_live_entry(const LogEntry& entry,
   }
   for (const SubscriberPtr& subscriber : live_subscribers_) {
     if (frame.map && has_ended(*frame.map, subscriber->shard_id)) {
-      set_mode(*subscriber, Mode::kEnded);
+      finish_stream(*subscriber, *frame.map);
     } else if (subscriber->channel->get_queued_bytes() > options_.max_queued_bytes) {
       start_catch_up(subscriber);
     }

@@ -31,7 +31,8 @@ struct StreamOptions {
 //
 // Live subscribers are all at the commit position and share one cursor, which routes an entry
 // while the log replicates it. Any other subscriber has its own cursor on the stored log, and
-// becomes live when that reaches the commit position.
+// becomes live when that reaches the commit position. The children of a live subscriber are live
+// from the entry that seals it.
 class DatabaseStreams {
  public:
   DatabaseStreams(Scheduler& scheduler, LogSource& source, DatabaseId database_id,
@@ -63,6 +64,8 @@ class DatabaseStreams {
     RpcChannelPtr channel;
     Mode mode = Mode::kCatchingUp;
     LogPosition position;  // Of the last frame sent; not maintained while live.
+    // Where the stream of a child has started, until the child confirms or ends it.
+    std::optional<LogPosition> unconfirmed_position;
     WriterLimit writer_limit;
     size_t target_index = 0;  // Into the live cursor's batches.
   };
@@ -78,6 +81,8 @@ class DatabaseStreams {
   [[nodiscard]] SubscriberPtr find_subscriber(const RpcChannel& channel, ShardId shard_id) const;
   void set_mode(Subscriber& subscriber, Mode mode);
   void end_stream(Subscriber& subscriber, const Error& cause);
+  // Replaces subscriber, whose last frame has ended with map, by its children, if it has any.
+  void finish_stream(Subscriber& subscriber, const ShardMap& map);
   void start_catch_up(const SubscriberPtr& subscriber);
   Task<> catch_up(SubscriberPtr subscriber);
   Future<Result<std::vector<LogEntryPtr>>> start_read(CatchUpCursor& cursor,

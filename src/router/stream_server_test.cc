@@ -30,6 +30,7 @@ class MemoryLog : public LogSource {
   Task<Result<std::vector<LogEntryPtr>>> read_entries(DatabaseId /*database_id*/,
                                                       uint64_t first_index,
                                                       size_t /*max_bytes*/) override {
+    ++read_count;
     co_return std::vector{entries.at(first_index - 1)};
   }
 
@@ -49,6 +50,7 @@ class MemoryLog : public LogSource {
                    .map = make_initial_map(4, kStripeSizePages).value()};
   std::vector<LogEntryPtr> entries;
   uint64_t journal_bytes = 0;
+  size_t read_count = 0;
 };
 
 class StreamServerTest : public testing::Test {
@@ -70,7 +72,7 @@ class StreamServerTest : public testing::Test {
   }
 
   void receive(const StreamFrame& frame, ShardId shard_id, ByteSpan pieces) {
-    Stream& stream = streams.at(shard_id);
+    Stream& stream = streams.try_emplace(shard_id, Stream{frame.from}).first->second;
     ASSERT_EQ(frame.from, stream.position);
     stream.position = frame.to;
     if (frame.map) stream.map_version = frame.map->version;
@@ -85,12 +87,13 @@ class StreamServerTest : public testing::Test {
     return index > 0 ? log.entries[index - 1]->position : MemoryLog().status.commit_position;
   }
 
-  Future<Result<SubscribeRequest::Response>> subscribe(uint32_t shard_number, uint64_t index) {
+  Future<Result<SubscribeRequest::Response>> subscribe(uint32_t shard_number, uint64_t index,
+                                                       bool continues_parent = false) {
     const ShardId shard_id{shard_number};
-    streams[shard_id] = {.position = get_position(index)};
+    if (!continues_parent) streams[shard_id] = {.position = get_position(index)};
     return channel->call(
         SubscribeRequest{kDatabaseId, shard_id, log.status.map.find_shard(shard_id)->range,
-                         kStripeSizePages, get_position(index)},
+                         kStripeSizePages, get_position(index), continues_parent},
         1s);
   }
 
@@ -195,8 +198,38 @@ TEST_F(StreamServerTest, ParentsStreamEndsAtCommitAndChildsContinues) {
   EXPECT_EQ(streams[ShardId{1}].map_version, 3);
   EXPECT_EQ(streams[ShardId{5}].map_version, 3);
 
+  channel->notify(Unsubscribe{kDatabaseId, ShardId{6}});
+  streams.erase(ShardId{6});
   ASSERT_TRUE(simulator.run_task(subscribe(1, 1)));
   expect_stream(1, 1, 12);
+}
+
+TEST_F(StreamServerTest, ChildrenOfLiveSubscriberAreLiveWithoutReadingStoredLog) {
+  ASSERT_TRUE(simulator.run_task(subscribe(1, 0)));
+  commit_wal(5, 1s);
+  commit_map_change(StageSplit{ShardId{5}, ShardId{1}, 0x20000000});
+  commit_map_change(CommitSplit{ShardId{5}});
+  commit_wal(5);
+  ASSERT_TRUE(simulator.run_task(subscribe(5, 7, /*continues_parent=*/true)));
+  commit_wal(5);
+  expect_stream(5, 7, 17);
+  channel->notify(Unsubscribe{kDatabaseId, ShardId{6}});
+  simulator.run_for(1s);
+  commit_wal(5);
+  expect_stream(5, 7, 22);
+  expect_stream(6, 7, 17);
+  EXPECT_EQ(log.read_count, 0);
+}
+
+TEST_F(StreamServerTest, ContinuationOfEndedStreamStartsNewStream) {
+  ASSERT_TRUE(simulator.run_task(subscribe(1, 0)));
+  commit_map_change(StageSplit{ShardId{5}, ShardId{1}, 0x20000000});
+  commit_map_change(CommitSplit{ShardId{5}});
+  simulator.run_for(1s);
+  channel->notify(Unsubscribe{kDatabaseId, ShardId{5}});
+  ASSERT_TRUE(simulator.run_task(subscribe(5, 2, /*continues_parent=*/true)));
+  commit_wal(5);
+  expect_stream(5, 2, 7);
 }
 
 // Known bug 19: a shard ingested under another stripe size.

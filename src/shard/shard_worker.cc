@@ -208,6 +208,9 @@ class DefaultShardWorker : public ShardWorker {
     const auto deliver = [&](ShardId shard_id, const StreamFrame::Batch* batch) {
       if (ShardReplica* replica = replicas_.find_open_replica(frame.database_id, shard_id)) {
         replica->on_frame(*channel, frame, batch);
+      } else {
+        // The log server starts the streams of split children without a request.
+        channel->notify(Unsubscribe{frame.database_id, shard_id});
       }
     };
     for (const StreamFrame::Batch& batch : frame.batches) deliver(batch.shard_id, &batch);

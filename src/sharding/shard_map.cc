@@ -36,9 +36,7 @@ Status apply_step(ShardMap& map, const StageSplit& stage, Lsn /*end_lsn*/) {
     return make_error(ErrorCode::kConflict, "shard_id={} is {}; only an active shard can split",
                       parent->id, parent->state);
   }
-  if (std::ranges::any_of(map.shards, [&](const ShardInfo& shard) {
-        return shard.parent_id == parent->id && shard.state == ShardState::kStaged;
-      })) {
+  if (map.find_left_child(parent->id) != nullptr) {
     return make_error(ErrorCode::kConflict, "shard_id={} is already splitting", parent->id);
   }
   if (stage.split_id != map.get_next_shard_id()) {
@@ -109,6 +107,13 @@ std::string to_string(ShardState state) {
 const ShardInfo* ShardMap::find_shard(ShardId id) const {
   const size_t index = static_cast<size_t>(id) - 1;
   return index < shards.size() ? &shards[index] : nullptr;
+}
+
+const ShardInfo* ShardMap::find_left_child(ShardId parent_id) const {
+  const auto child = std::ranges::find_if(shards, [&](const ShardInfo& shard) {
+    return shard.parent_id == parent_id && shard.state != ShardState::kAborted;
+  });
+  return child != shards.end() ? &*child : nullptr;
 }
 
 const ShardInfo* ShardMap::find_owner(const PageKey& key, Lsn lsn) const {

@@ -69,6 +69,8 @@ struct ShardMap {
   // Returns the one shard that owns key at lsn, or nullptr if the map is malformed. An old map
   // returns a shard that refuses the key and replies with a newer map.
   [[nodiscard]] const ShardInfo* find_owner(const PageKey& key, Lsn lsn) const;
+  // Returns the left child of the split of parent_id that has not been aborted, or nullptr.
+  [[nodiscard]] const ShardInfo* find_left_child(ShardId parent_id) const;
   [[nodiscard]] ShardId get_next_shard_id() const {
     return ShardId{static_cast<uint32_t>(shards.size() + 1)};
   }
