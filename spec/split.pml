@@ -3,8 +3,9 @@
  *
  * The log is the committed log of election.pml: a sequence of WAL entries, each of which adds one
  * to the LSN, and of the stage, commit and abort of one split. Two controllers act at once, on
- * outdated knowledge. The parent and the children read the log at their own speed, and serve by the
- * map that they have seen. A read names an acknowledged LSN and a key of either child's range.
+ * outdated knowledge; only those of release 0.1 abort. The parent and the children read the log at
+ * their own speed, or a child takes over the position of the sealed parent. All serve by the map
+ * that they have seen. A read names an acknowledged LSN and a key of either child's range.
  *
  * Each -D switch removes one rule, and the verification must then fail:
  *   NO_FINAL_DECISION     the log accepts a second decision
@@ -13,6 +14,7 @@
  *   NO_SEAL               the parent answers above the cutover LSN
  *   NO_START_LSN          a child answers at or below the cutover LSN
  *   SERVE_WHILE_STAGED    a child answers before it has seen the commit
+ *   INHERIT_WITHOUT_MAP   a child takes over its parent's position, but not its map
  *   DELETE_BEFORE_ABORT   a controller deletes the children without a committed abort
  */
 #define MAX_LSN 3
@@ -30,6 +32,8 @@ mtype split_state = unsplit;
 byte cutover_lsn;
 
 bool are_children_deleted;
+/* The length of the log at the entry that has sealed the parent's replica; 0 before it. */
+byte sealed_length;
 
 /* For the properties only: the shard, plus one, that has served each LSN for each child's range. */
 byte server[2 * (MAX_LSN + 1)];
@@ -137,9 +141,19 @@ end:
           /* The stage entry is what creates the children. */
           assert(seen_state != unsplit);
           seen_state = committed;
-          seen_cutover_lsn = seen_lsn
+          seen_cutover_lsn = seen_lsn;
+          sealed_length = (shard == PARENT -> seen_length + 1 : sealed_length)
        fi;
        seen_length++
+     }
+  :: d_step {
+       shard != PARENT && seen_length < sealed_length ->
+       seen_length = sealed_length;
+       seen_lsn = cutover_lsn;
+#ifndef INHERIT_WITHOUT_MAP
+       seen_cutover_lsn = cutover_lsn;
+       seen_state = committed
+#endif
      }
   :: d_step { CAN_SERVE(1) -> serve(1) }
   :: d_step { CAN_SERVE(2) -> serve(2) }

@@ -46,8 +46,9 @@ def run_verifier(directory, model_name, definitions, optimization):
         ("election.pml", ["MAX_EPOCH=4", "MAX_RESTARTS=0"]),
         ("election.pml", ["MAX_EPOCH=3", "MAX_RESTARTS=3"]),
         ("split.pml", []),
+        ("inheritance.pml", []),
     ],
-    ids=["election", "recovery", "split"],
+    ids=["election", "recovery", "split", "inheritance"],
 )
 def test_model_holds(tmp_path, model_name, definitions):
     output = run_verifier(tmp_path, model_name, definitions, "-O2")
@@ -57,7 +58,8 @@ def test_model_holds(tmp_path, model_name, definitions):
 
 
 @pytest.mark.parametrize(
-    ("model_name", "switch"), list_switches("election.pml") + list_switches("split.pml")
+    ("model_name", "switch"),
+    list_switches("election.pml") + list_switches("split.pml") + list_switches("inheritance.pml"),
 )
 def test_model_fails_without_rule(tmp_path, model_name, switch):
     # The counterexample of Raft's figure 8 needs four epochs, and no restart.
