@@ -2,6 +2,7 @@
 
 #include "postgres/block_image.h"
 #include "postgres/redo/consistency_mask.h"
+#include "postgres/redo/heap_format.h"
 #include "postgres/redo/resource_manager.h"
 #include "postgres/wal_format.h"
 
@@ -28,14 +29,6 @@ std::optional<uint8_t> find_page_manager(const Page& page) {
   return std::nullopt;
 }
 
-// Returns true if the primary can have advanced pd_lsn with a record whose redo does not.
-bool can_lag_primary_lsn(const BlockChange& change, const Page& page) {
-  // A stream without a base backup does not tell that the primary has data checksums, with which
-  // Heap2/VISIBLE sets the heap page's pd_lsn.
-  const bool is_all_visible = (load<uint16_t>(&page[kPageFlagsOffset]) & kPageAllVisible) != 0;
-  return change.has_imageless_hints || (is_all_visible && !change.has_hint_logging);
-}
-
 }  // namespace
 
 bool has_before_evidence(const BlockChange& change) {
@@ -45,15 +38,19 @@ bool has_before_evidence(const BlockChange& change) {
           is_hint_record(change));
 }
 
-Status check_previous_lsn(const BlockChange& change, const Page& page) {
-  if (!has_before_evidence(change) || !find_page_manager(page) ||
-      can_lag_primary_lsn(change, page)) {
+bool is_visible_record(const BlockChange& change) {
+  return change.resource_manager == kHeap2Id && change.info == heap::kVisible;
+}
+
+Status check_previous_lsn(const BlockChange& change, const Page& page, Lsn visible_lsn) {
+  if (!has_before_evidence(change) || !find_page_manager(page) || change.has_imageless_hints) {
     return {};
   }
   Page image;
   if (!restore_image(change.block.image, image)) return {};  // Redo reports it.
   const Lsn previous_lsn = get_page_lsn(image);
-  if (previous_lsn <= get_page_lsn(page) || previous_lsn >= change.end_lsn) return {};
+  if (previous_lsn <= std::max(get_page_lsn(page), visible_lsn) || previous_lsn >= change.end_lsn)
+    return {};
   return make_error(ErrorCode::kCorruption,
                     "replay has missed a record: key={} end_lsn={} page_lsn={} "
                     "expected_page_lsn={}",

@@ -9,13 +9,18 @@ namespace pagestore::postgres {
 // of main forks qualify, so FSM and VM images are never evidence.
 [[nodiscard]] bool has_before_evidence(const BlockChange& change);
 
+// Returns true for Heap2/VISIBLE. Whether it sets the heap page's pd_lsn depends on wal_log_hints
+// of the server that writes or replays it, so a promoted standby need not agree with its primary.
+[[nodiscard]] bool is_visible_record(const BlockChange& change);
+
 // In both functions, page is the replayed page before change, and does not derive from a base
 // backup. They return kCorruption for a mismatch, and succeed if change has no such evidence or
 // page is neither a heap nor a B-tree page.
 
 // An image holds the primary's previous pd_lsn. A higher one than that of page means that replay
-// has missed a record. A lower one is legal: concurrent hint images need not set pd_lsn.
-Status check_previous_lsn(const BlockChange& change, const Page& page);
+// has missed a record. A lower one is legal: concurrent hint images need not set pd_lsn. So is
+// one up to visible_lsn, the end of the page's last replayed Heap2/VISIBLE record.
+Status check_previous_lsn(const BlockChange& change, const Page& page, Lsn visible_lsn);
 
 // An FPI_FOR_HINT record changes nothing, so its image equals page after mask_primary_page.
 Status check_hint_image(const BlockChange& change, const Page& page);

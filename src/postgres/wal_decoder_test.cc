@@ -141,11 +141,13 @@ TEST_F(WalDecoderTest, FollowsTimelineIncrease) {
   expect_refused("timeline decreases from 2 to 1");
 }
 
-TEST_F(WalDecoderTest, ParameterChangeTurnsHintLoggingOn) {
+TEST_F(WalDecoderTest, ParameterChangeTurnsHintLoggingOnOnlyWithoutBaseBackup) {
   write_record(
       {kXlogId, kXlogParameterChange, pack_values(std::array<int, 6>{}, true, true, uint16_t{0})});
   EXPECT_TRUE(validate_chunk(cursor, chunk).value().has_hint_logging);
   EXPECT_TRUE(validate_chunk(cursor, chunk).value().tracks_commit_timestamps);
+  cursor.consistent_lsn = kMaxLsn;
+  EXPECT_FALSE(validate_chunk(cursor, chunk).value().has_hint_logging);
 }
 
 TEST_F(WalDecoderTest, RefusesBytesAfterSegmentSwitch) {

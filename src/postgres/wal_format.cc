@@ -59,8 +59,10 @@ void apply_xlog_record(WalCursor& cursor, uint8_t info, ByteSpan main_data,
   } else if (info == kXlogParameterChange && main_data.size() >= sizeof(ServerParameters)) {
     const auto parameters = load<ServerParameters>(main_data.data());
     cursor.tracks_commit_timestamps = parameters.tracks_commit_timestamps != 0;
-    // The flag is never cleared, because it may also stand for data checksums.
-    cursor.has_hint_logging |= parameters.has_wal_log_hints != 0;
+    // Stock recovery of a base backup uses its own wal_log_hints throughout. Without a backup the
+    // flag is never cleared, because it may also stand for data checksums.
+    if (cursor.consistent_lsn == Lsn{})
+      cursor.has_hint_logging |= parameters.has_wal_log_hints != 0;
   }
 }
 

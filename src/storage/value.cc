@@ -4,6 +4,8 @@
 
 #include "postgres/block_change.h"
 #include "postgres/free_space_map.h"
+#include "postgres/image_evidence.h"
+#include "postgres/page.h"
 #include "postgres/visibility_map.h"
 #include "storage/format/page_payload.h"
 #include "storage/verification/evidence.h"
@@ -16,6 +18,8 @@ constexpr uint8_t kImageHasPage = 0x01;
 constexpr uint8_t kImageHasFsmUpdate = 0x02;
 constexpr uint8_t kImageForkExists = 0x04;
 constexpr uint8_t kImageIsImported = 0x08;
+// Value::visible_lsn is at most pd_lsn. Images of release 0.1.0 never have this flag.
+constexpr uint8_t kImageHasCurrentPageLsn = 0x10;
 
 Failure make_malformed_error() { return make_error(ErrorCode::kCorruption, "malformed payload"); }
 
@@ -25,6 +29,7 @@ Page& get_or_create_page(Value& value) { return value.page ? *value.page : value
 void start_history(const Piece& piece, Value& value) {
   value.orphan_delta_lsn = {};
   value.is_imported = piece.kind == PieceKind::kImportedPage;
+  value.visible_lsn = {};
   value.fsm_update.reset();
   value.history_start_lsn = piece.lsn - 1;
 }
@@ -46,6 +51,10 @@ Status apply_vm_clear(const Piece& piece, Value& value) {
   return {};
 }
 
+bool is_all_visible(const Page& page) {
+  return (load<uint16_t>(&page[postgres::kPageFlagsOffset]) & postgres::kPageAllVisible) != 0;
+}
+
 Status apply_image(const Piece& piece, Value& value) {
   ByteReader reader(piece.payload);
   const auto flags = reader.read_fixed<uint8_t>();
@@ -60,8 +69,15 @@ Status apply_image(const Piece& piece, Value& value) {
     value.fsm_update = {{reader.read_varint()}, reader.read_fixed<uint8_t>()};
   }
   if (reader.has_failed()) return make_malformed_error();
-  if ((flags & kImageHasPage) != 0) return set_page(reader.get_remaining(), value);
-  value.page.reset();
+  value.visible_lsn = {};
+  if ((flags & kImageHasPage) == 0) {
+    value.page.reset();
+    return {};
+  }
+  RETURN_IF_ERROR(set_page(reader.get_remaining(), value));
+  if ((flags & kImageHasCurrentPageLsn) == 0 && is_all_visible(*value.page)) {
+    value.visible_lsn = piece.lsn;
+  }
   return {};
 }
 
@@ -135,6 +151,7 @@ Status redo_block_piece(const Piece& piece, Value& value) {
   const Result<postgres::RedoResult> result =
       postgres::redo_block(change, get_or_create_page(value));
   if (result) [[likely]] {
+    if (postgres::is_visible_record(change)) value.visible_lsn = piece.lsn;
     if (result->fsm_value) value.fsm_update = {piece.lsn, *result->fsm_value};
     return {};
   }
@@ -173,9 +190,12 @@ Status apply_pieces(std::span<const Piece> pieces, Value& value) {
 void seal_value(Value& value) { value.page_crc = value.page ? compute_crc32c(*value.page) : 0; }
 
 void append_image(Bytes& output, const Value& value) {
+  const bool has_current_page_lsn =
+      value.page && value.visible_lsn <= postgres::get_page_lsn(*value.page);
   output.push_back((value.page ? kImageHasPage : 0) | (value.fsm_update ? kImageHasFsmUpdate : 0) |
                    (value.size.exists ? kImageForkExists : 0) |
-                   (value.is_imported ? kImageIsImported : 0));
+                   (value.is_imported ? kImageIsImported : 0) |
+                   (has_current_page_lsn ? kImageHasCurrentPageLsn : 0));
   append_varint(output, value.history_start_lsn.value);
   append_varint(output, value.orphan_delta_lsn.value);
   append_varint(output, value.size.block_count);

@@ -18,6 +18,9 @@ struct Value {
   Lsn orphan_delta_lsn;
   // The page derives from a base backup, whose copy can be torn or newer than the log.
   bool is_imported = false;
+  // If the page's last Heap2/VISIBLE record has not set pd_lsn: at least that record's LSN, which
+  // the primary's pd_lsn can have. Otherwise at most pd_lsn.
+  Lsn visible_lsn;
   // The page's last FSM update above history_start_lsn. Earlier ones are found by reading the key
   // at history_start_lsn, which is 0 if the key has no earlier version.
   std::optional<FsmUpdate> fsm_update;

@@ -6,6 +6,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from tests.support.postgres import get_minor_version
+
 PAGE_SIZE = 8192
 PAGE_HEADER_SIZE = 24
 SEGMENT_SIZE = 1 << 30
@@ -15,6 +17,9 @@ MAX_DIFFERENCE_COUNT = 50
 RELATION_DIRECTORY_PATTERNS = ("global", "base/[0-9]*", "pg_tblspc/*/PG_15_*/[0-9]*")
 RELATION_FILE_PATTERN = re.compile(r"(\d+(?:_fsm|_vm|_init)?)(?:\.(\d+))?")
 BRIN_RANGE_MAP_PAGE_TYPE = b"\x92\xf0"
+GIST_PAGE_ID = b"\x81\xff"
+GIST_TUPLES_DELETED = 0x04
+PAGE_ALL_VISIBLE = 0x04
 
 
 @dataclass
@@ -53,6 +58,10 @@ def mask_page(fork_name: str, page: bytes) -> bytes:
         is_empty = masked[PAGE_HEADER_SIZE:] == ZERO_PAGE[PAGE_HEADER_SIZE:]
         return ZERO_PAGE if is_empty else bytes(masked)
     lower, upper, special = struct.unpack_from("<3H", page, 12)
+    if special == PAGE_SIZE - 16 and page.endswith(GIST_PAGE_ID):
+        masked[-4] &= ~GIST_TUPLES_DELETED  # Redo sets this unused flag before 15.20.
+    if page[10] & PAGE_ALL_VISIBLE and get_minor_version() < 2:
+        masked[:8] = bytes(8)  # With hint logging, Heap2/VISIBLE sets pd_lsn only since 15.2.
     # A BRIN range map page keeps its content between pd_lower and pd_upper.
     is_range_map = special == PAGE_SIZE - 8 and page.endswith(BRIN_RANGE_MAP_PAGE_TYPE)
     if PAGE_HEADER_SIZE <= lower <= upper <= special <= PAGE_SIZE and not is_range_map:

@@ -4,6 +4,7 @@ from contextlib import ExitStack
 import pytest
 
 from tests.oracle.database import OracleDatabase
+from tests.oracle.recording import Recording
 from tests.support import postgres
 
 
@@ -25,6 +26,28 @@ def start_server(scratch_directory):
             return server
 
         yield start
+
+
+@pytest.fixture
+def promote_standby(scratch_directory):
+    """Returns a function that replaces a primary by a standby with other settings.
+
+    It returns the promoted server, and the recording that continues on the new timeline.
+    """
+    indexes = itertools.count()
+    with ExitStack() as stack:
+
+        def promote(primary, recording, settings):
+            primary.mark_lsn()
+            primary.crash()
+            directory = scratch_directory / f"standby_{next(indexes)}"
+            standby = postgres.PostgresServer.copy_from(recording.backup_directory, directory)
+            standby.prepare_promotion(primary.wal_directory)
+            standby.add_settings(settings)
+            stack.enter_context(standby).start()
+            return standby, Recording(recording.backup_directory, standby.wal_directory)
+
+        yield promote
 
 
 @pytest.fixture

@@ -1,5 +1,6 @@
 """Seeded random server configurations and SQL scripts. The sessions' interleaving is not seeded."""
 
+import os
 import random
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -9,6 +10,7 @@ from tests.support.postgres import PostgresServer, Settings
 
 TABLE_COUNT = 4
 MAX_ROW_ID = 6000
+LOCK_STRENGTHS = ["UPDATE", "NO KEY UPDATE", "SHARE", "KEY SHARE"]
 INDEX_DEFINITIONS = [
     "btree (id)",
     "btree (category)",
@@ -30,26 +32,44 @@ SETUP_SCRIPT = """
 CREATE EXTENSION bloom;
 CREATE EXTENSION pg_visibility;
 CREATE TABLESPACE extra LOCATION '';
+CREATE TABLE history (id int PRIMARY KEY, version int DEFAULT 0);
 CREATE SEQUENCE counter CACHE 1;
 CREATE DATABASE copy_0 TEMPLATE template0 STRATEGY FILE_COPY;
 """
 
 
+def list_seeds(default_range: str) -> range:
+    """PAGESTORE_ORACLE_SEEDS is one seed, or an inclusive range such as 1-200."""
+    first, _, last = os.environ.get("PAGESTORE_ORACLE_SEEDS", default_range).partition("-")
+    return range(int(first), int(last or first) + 1)
+
+
+def choose_image_settings(generator: random.Random) -> Settings:
+    """Returns the settings that decide which records have images."""
+    return {
+        "full_page_writes": generator.choice(["off", "on", "on"]),
+        "wal_log_hints": generator.choice(["off", "on"]),
+    }
+
+
 def choose_settings(generator: random.Random) -> Settings:
     choices: dict[str, list[str]] = {
         "autovacuum": ["off", "on"],
-        "full_page_writes": ["off", "on"],
         "shared_buffers": ["2MB", "64MB"],
         "wal_compression": ["off", "pglz", "lz4", "zstd"],
         "wal_level": ["replica", "replica", "logical"],
-        "wal_log_hints": ["off", "off", "on"],
     }
     settings = {name: generator.choice(values) for name, values in choices.items()}
-    return {**settings, "autovacuum_naptime": "1s", "deadlock_timeout": "50ms"}
+    return {
+        **settings,
+        **choose_image_settings(generator),
+        "autovacuum_naptime": "1s",
+        "deadlock_timeout": "50ms",
+    }
 
 
 def choose_initdb_options(generator: random.Random) -> list[str]:
-    checksum_options = ["--data-checksums"] if generator.random() < 0.3 else []
+    checksum_options = ["--data-checksums"] if generator.random() < 0.4 else []
     return [f"--wal-segsize={generator.choice([1, 4, 16, 64])}", *checksum_options]
 
 
@@ -67,6 +87,7 @@ class ScriptGenerator:
         weights: dict[Callable[[str], str], int] = {
             self._make_dml: 50,
             self._make_transaction: 14,
+            self._make_row_history: 10,
             self._make_maintenance: 20,
             self._make_index_change: 6,
             self._make_table_change: 5,
@@ -119,7 +140,7 @@ class ScriptGenerator:
 
     def _make_dml(self, table: str) -> str:
         where = f"WHERE {self._make_predicate()}"
-        strength = self._random.choice(["UPDATE", "NO KEY UPDATE", "SHARE", "KEY SHARE"])
+        strength = self._random.choice(LOCK_STRENGTHS)
         toasted_body = "(SELECT string_agg(md5(id || ':' || n), '') FROM generate_series(1, 200) n)"
         start = self._random.randrange(MAX_ROW_ID, 1000 * MAX_ROW_ID)
         return self._random.choice(
@@ -155,6 +176,38 @@ class ScriptGenerator:
         return ";\n".join(
             [*statements, f"PREPARE TRANSACTION {name}", f"{decision} PREPARED {name}"]
         )
+
+    def _make_row_change(self, first_id: int) -> str:
+        where = f"WHERE id >= {first_id + self._random.randrange(4)} AND id < {first_id + 4}"
+        return self._random.choice(
+            [
+                *(f"SELECT FROM history {where} FOR {strength}" for strength in LOCK_STRENGTHS),
+                f"UPDATE history SET version = version + 1 {where}",
+                f"UPDATE history SET id = id + 4 {where}",
+                f"DELETE FROM history {where}",
+                f"INSERT INTO history VALUES ({first_id}) ON CONFLICT (id) "
+                "DO UPDATE SET version = 0",
+            ]
+        )
+
+    def _make_row_history(self, _table: str) -> str:
+        """Takes a few rows through combo command IDs, multixacts, freezing and hint images."""
+        first_id = self._random.randrange(1 << 24) * 16
+        statements = [
+            "BEGIN",
+            f"INSERT INTO history SELECT generate_series({first_id}, {first_id + 3})",
+        ]
+        for round_index in range(3):
+            for _ in range(self._random.randint(1, 3)):
+                decision = self._random.choice(["ROLLBACK TO", "RELEASE"])
+                statements += ["SAVEPOINT s", self._make_row_change(first_id), f"{decision} s"]
+            # The scan sets a hint bit of the new row.
+            statements += [f"INSERT INTO history VALUES ({first_id + 8 + round_index})", "COMMIT"]
+            statements += self._random.sample(
+                ["VACUUM FREEZE history", "CHECKPOINT", "SELECT sum(version) FROM history"], 3
+            )
+            statements.append("BEGIN")
+        return ";\n".join([*statements, "COMMIT"])
 
     def _make_maintenance(self, table: str) -> str:
         def call_on_indexes(method: str, call: str) -> str:

@@ -1,16 +1,20 @@
 """A base backup with its WAL, and what stock recovery makes of them."""
 
+import json
 import random
 import re
+import subprocess
 import tempfile
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from tests.oracle.comparison import ForkIndex, index_forks
 from tests.support import postgres
+from tests.support.cluster import BUILD_DIRECTORY
 from tests.support.postgres import PostgresServer
 
 WORKLOAD_PATHS = sorted((Path(__file__).parent / "workloads").glob("*.sql"))
@@ -35,6 +39,21 @@ class Recording:
         control_data = postgres.run_program("pg_controldata", self.backup_directory)[0]
         return bool(re.search(r"wal_log_hints setting: +on|checksum version: +1", control_data))
 
+    def measure_detection(self) -> Any:
+        """Checks all evidence in the WAL, which the cluster's verifier does only at its own rate.
+
+        Asserts that none contradicts a correct replay, and returns the tool's report.
+        """
+        options = [
+            f"--base-backup={self.backup_directory}",
+            f"--wal-directory={self.wal_directory}",
+        ]
+        report = json.loads(
+            subprocess.check_output([BUILD_DIRECTORY / "measure_detection", *options])
+        )
+        assert report["false_alarms"] == []
+        return report
+
     def sample_lsns(self, last_lsn: int, count: int, seed: int) -> list[int]:
         """Returns last_lsn and up to count record boundaries between the backup's end and it."""
         generator = random.Random(seed)
@@ -53,8 +72,8 @@ class Recording:
     def recover_forks(self, lsn: int) -> Iterator[ForkIndex]:
         """Yields the expected forks at lsn.
 
-        With hint logging, recovery loses free space map updates at buffer eviction, so those forks
-        come from a second recovery without it.
+        With hint logging, recovery loses free space map updates at buffer eviction; 15.18 and 15.19
+        lose only those of a truncation. Those forks come from a second recovery without it.
         """
         with tempfile.TemporaryDirectory(dir=self.backup_directory.parent) as name:
             postgres.grant_to_server_user(Path(name))

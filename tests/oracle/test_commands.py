@@ -44,7 +44,7 @@ def test_comparer_reports_each_kind_of_difference(start_server, scratch_director
 
     last_block_offset = (copy_directory / table).stat().st_size - PAGE_SIZE
     for name, offset in [
-        (table, 4),  # pd_lsn
+        (ranges, 4),  # pd_lsn
         (table, 10),  # pd_flags
         (table, 5 * PAGE_SIZE + 8000),
         (f"{table}_vm", 4000),

@@ -1,13 +1,11 @@
 """The evidence in stock WAL: it never contradicts a correct replay, and detects planted bugs."""
 
 import json
-import subprocess
 
 import pytest
 
 from tests.oracle import random_workload
 from tests.oracle.recording import Recording, run_workloads
-from tests.support.cluster import BUILD_DIRECTORY
 
 CHECKSUMS = ("--data-checksums",)
 # The settings, the options of initdb and the source of evidence that they add.
@@ -26,11 +24,8 @@ CONFIGURATIONS = {
 def measure_detection(server, recording):
     server.mark_lsn()
     server.stop()
-    command = [BUILD_DIRECTORY / "measure_detection", "--base-backup", recording.backup_directory]
-    output = subprocess.check_output([*command, "--wal-directory", recording.wal_directory])
-    report = json.loads(output)
+    report = recording.measure_detection()
     print(json.dumps(report))
-    assert report["false_alarms"] == []
     return report
 
 
@@ -47,14 +42,15 @@ def test_every_resource_manager_raises_no_false_alarm(start_server, name):
     assert count_detections(measure_detection(server, recording), source) > 0
 
 
+@pytest.mark.parametrize("seed", random_workload.list_seeds("1"))
 @pytest.mark.parametrize("name", CONFIGURATIONS)
-def test_concurrent_sessions_raise_no_false_alarm(start_server, name):
+def test_concurrent_sessions_raise_no_false_alarm(start_server, name, seed):
     settings, initdb_options, source = CONFIGURATIONS[name]
     server = start_server({**settings, "shared_buffers": "1MB"}, initdb_options)
     recording = Recording.start(server)
-    server.run_sql(random_workload.ScriptGenerator(name).make_setup_script())
+    server.run_sql(random_workload.ScriptGenerator(f"{name}/{seed}").make_setup_script())
     for round_index in range(3):
-        random_workload.run_sessions(server, f"{name}/{round_index}", 3, 20)
+        random_workload.run_sessions(server, f"{name}/{seed}/{round_index}", 3, 20)
         server.run_sql("CHECKPOINT")
     assert count_detections(measure_detection(server, recording), source) > 0
 

@@ -1,7 +1,6 @@
 """The cluster against stock recovery, on every SQL workload and in each configuration."""
 
 import json
-import os
 import random
 import subprocess
 from collections import Counter
@@ -11,6 +10,7 @@ from dataclasses import dataclass, field
 import pytest
 
 from tests.oracle import random_workload
+from tests.oracle.random_workload import list_seeds
 from tests.oracle.recording import Recording, run_workloads
 from tests.support.cluster import BUILD_DIRECTORY
 
@@ -38,12 +38,6 @@ CONFIGURATIONS = {
     "logical_zstd": Configuration(64, 2048, {"wal_level": "logical", "wal_compression": "zstd"}),
     "concurrent": Configuration(8, 8, {"autovacuum": "on"}, is_concurrent=True),
 }
-
-
-def list_seeds(default_range):
-    """PAGESTORE_ORACLE_SEEDS is one seed, or an inclusive range such as 1-200."""
-    first, _, last = os.environ.get("PAGESTORE_ORACLE_SEEDS", default_range).partition("-")
-    return range(int(first), int(last or first) + 1)
 
 
 def compare_workloads(start_server, create_database, configuration):
@@ -126,7 +120,9 @@ def test_verification_images_match_redo(start_server, create_database):
 
 
 @pytest.mark.parametrize("seed", list_seeds("1-4"))
-def test_random_workload_matches_stock_recovery(start_server, create_database, seed):
+def test_random_workload_matches_stock_recovery(
+    start_server, promote_standby, create_database, seed
+):
     generator = random.Random(seed)
     server = start_server(
         random_workload.choose_settings(generator), random_workload.choose_initdb_options(generator)
@@ -140,13 +136,22 @@ def test_random_workload_matches_stock_recovery(start_server, create_database, s
         backup = executor.submit(Recording.start, server)
         run_sessions("backup", generator.choice([0, 60]))
     recording = backup.result()
-    run_sessions("first", 120)
-    if generator.random() < 0.3:
-        server.crash()
-        server.start()
-    run_sessions("second", 120)
+    run_sessions("first", 80)
+    for phase in ("second", "third"):
+        event = generator.choice(["checkpoint", "crash", "promotion"])
+        settings = random_workload.choose_image_settings(generator)
+        if event == "checkpoint":
+            server.run_sql("VACUUM; CHECKPOINT")
+        elif event == "crash":
+            server.crash()
+            server.add_settings(settings)
+            server.start()
+        else:
+            server, recording = promote_standby(server, recording, settings)
+        run_sessions(phase, 80)
     lsns = recording.sample_lsns(server.mark_lsn(), count=2, seed=seed)
     server.stop()
+    recording.measure_detection()
     shard_count, stripe_size = generator.choice([1, 8, 64]), generator.choice([1, 7, 8, 2048])
     create_database(recording, shard_count, stripe_size).ingest_and_compare(lsns)
 

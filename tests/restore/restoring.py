@@ -10,6 +10,7 @@ from tests.support import postgres
 from tests.support.postgres import PostgresServer
 
 SLRU_DIRECTORIES = ("pg_xact", "pg_multixact/offsets", "pg_multixact/members", "pg_commit_ts")
+MULTIXACT_OFFSETS_PER_SEGMENT = 32 * 2048
 # The lines of pg_controldata that a restore and stock recovery share.
 SHARED_CONTROL_FIELDS = re.compile(
     r"identifier|cluster state|NextOID|NextMulti|oldestXID|oldestMulti|oldestCommitTsXid|setting"
@@ -37,13 +38,25 @@ def read_control_fields(data_directory: Path) -> dict[str, str]:
     return {name: value.strip() for name, _, value in (line.partition(":") for line in lines)}
 
 
+def mask_next_multixact_offset(data_directory: Path, files: dict[Path, bytes]) -> None:
+    """Zeroes the offset of the next multixact, which recovery stores only since 15.16."""
+    next_id = int(read_control_fields(data_directory)["Latest checkpoint's NextMultiXactId"])
+    segment_number, index = divmod(max(next_id, 1), MULTIXACT_OFFSETS_PER_SEGMENT)
+    path = data_directory / f"pg_multixact/offsets/{segment_number:04X}"
+    content = files.get(path, b"")
+    files[path] = content[: 4 * index] + bytes(4) + content[4 * index + 4 :]
+
+
 def read_state_files(data_directory: Path) -> dict[str, bytes]:
     """Omits the zeros at the end of an SLRU segment, and segments that have nothing else."""
     files = {
-        path: path.read_bytes().rstrip(b"\0")
+        path: path.read_bytes()
         for name in SLRU_DIRECTORIES
         for path in (data_directory / name).iterdir()
     }
+    if postgres.get_minor_version() < 16:
+        mask_next_multixact_offset(data_directory, files)
+    files = {path: content.rstrip(b"\0") for path, content in files.items()}
     for pattern in ("**/pg_filenode.map", "**/PG_VERSION", "pg_twophase/*"):
         files |= {path: path.read_bytes() for path in data_directory.glob(pattern)}
     return {str(path.relative_to(data_directory)): data for path, data in files.items() if data}

@@ -1,11 +1,14 @@
 """Stock PostgreSQL 15 servers on Unix sockets, base backups, and recovery to an LSN."""
 
+import functools
 import os
 import re
+import shutil
 import signal
 import struct
 import subprocess
 import tempfile
+import warnings
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -13,7 +16,7 @@ from typing import Any
 
 from tests.support.cluster import wait_until
 
-BIN_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
+BIN_DIRECTORY = Path(os.environ.get("PAGESTORE_POSTGRES_BIN", "/usr/lib/postgresql/15/bin"))
 TIMEOUT_SECONDS = 900
 # PostgreSQL refuses to run as root.
 SERVER_USER = "postgres" if os.geteuid() == 0 else None
@@ -97,6 +100,22 @@ def run_program(name: str, *arguments: object, input_text: str = "") -> tuple[st
     return output, errors
 
 
+@functools.cache
+def get_minor_version() -> int:
+    return int(re.findall(r" 15\.(\d+)", run_program("postgres", "--version")[0])[0])
+
+
+@functools.cache
+def choose_wal_compression(method: str) -> str:
+    """Returns method, or pglz with a warning if the server was built without that library."""
+    if method not in ("lz4", "zstd"):
+        return method
+    if f"lib{method}.so".encode() in (BIN_DIRECTORY / "postgres").read_bytes():
+        return method
+    warnings.warn(f"{BIN_DIRECTORY} lacks wal_compression={method}; using pglz", stacklevel=1)
+    return "pglz"
+
+
 class PostgresServer:
     """A server process on an existing data directory. Leaving the context ends the process."""
 
@@ -117,7 +136,8 @@ class PostgresServer:
         common_options = ["--no-sync", "--auth=trust", "--username=postgres", "--encoding=UTF8"]
         run_program("initdb", *common_options, *initdb_options, data_directory)
         server = cls(data_directory)
-        server.add_settings({**DEFAULT_SETTINGS, **settings})
+        compression = choose_wal_compression(str(settings.get("wal_compression", "off")))
+        server.add_settings({**DEFAULT_SETTINGS, **settings, "wal_compression": compression})
         return server
 
     @classmethod
@@ -127,6 +147,13 @@ class PostgresServer:
         data_directory.chmod(0o700)
         grant_to_server_user(data_directory)
         return cls(data_directory)
+
+    def prepare_promotion(self, wal_directory: Path) -> None:
+        """Makes this copy of a base backup replay all of wal_directory and start a new timeline."""
+        shutil.copytree(wal_directory, self.wal_directory, dirs_exist_ok=True)
+        self.add_settings({"hot_standby": "off", "restore_command": "false"})
+        (self.data_directory / "recovery.signal").touch()
+        grant_to_server_user(self.data_directory)
 
     def __enter__(self) -> "PostgresServer":
         return self
@@ -203,11 +230,11 @@ def find_record(wal_directory: Path, lsn: int, *filter_options: str) -> tuple[in
     """
     # Unless it is given file names, pg_waldump may take its settings from a preallocated segment.
     names_by_lsn = {}
-    for path in wal_directory.glob("[0-9A-F]" * 24):
+    for path in sorted(wal_directory.glob("[0-9A-F]" * 24)):  # The newest timeline is last.
         with path.open("rb") as file:
             names_by_lsn[int.from_bytes(file.read(16)[8:], "little")] = path.name
     first_name = names_by_lsn[max(start for start in names_by_lsn if start <= lsn)]
-    last_name = names_by_lsn[max(names_by_lsn)]
+    last_name = max(name for name in names_by_lsn.values() if name[:8] == first_name[:8])
     options = [f"--path={wal_directory}", f"--start={format_lsn(lsn)}", "--limit=1"]
     line = run_program("pg_waldump", *options, *filter_options, first_name, last_name)[0]
     return parse_lsn(re.findall(r" lsn: (\S+),", line)[0]), line
@@ -230,6 +257,19 @@ def set_control_field(data_directory: Path, offset: int, value: int) -> None:
     struct.pack_into("<I", content, offset, value)
     struct.pack_into("<I", content, crc_offset, compute_crc32c(content[:crc_offset]))
     path.write_bytes(content)
+
+
+def reset_unlogged_sequences(data_directory: Path) -> None:
+    """Copies each sequence's init fork to its main fork, as recovery does since 15.19.
+
+    Older releases copy the init fork's file before redo has written its buffer, which leaves zeros
+    or an old state in the main fork.
+    """
+    sequence_special_space = struct.pack("<Q", 0x1717)
+    for pattern in ("base/*/*_init", "pg_tblspc/*/*/*/*_init"):
+        for path in data_directory.glob(pattern):
+            if path.read_bytes().endswith(sequence_special_space):
+                shutil.copyfile(path, path.with_name(path.name.removesuffix("_init")))
 
 
 def recover_to_lsn(
@@ -263,3 +303,5 @@ def recover_to_lsn(
         log = server.read_log()
     if "recovery stopping before WAL location" not in log or "system is shut down" not in log:
         raise RuntimeError(f"recovery to lsn={format_lsn(lsn)} failed:\n{log[-3000:]}")
+    if get_minor_version() < 19:
+        reset_unlogged_sequences(output_directory)

@@ -12,8 +12,20 @@ namespace {
 // Every index page type keeps its flags at a fixed distance from the end of the page.
 constexpr size_t kBtreeFlagsOffset = kPageSize - 4;
 constexpr size_t kBtreeCycleIdOffset = kPageSize - 2;
+constexpr size_t kBtreeLeftLinkOffset = kPageSize - 16;
 constexpr uint16_t kBtreeLeaf = 0x01;
+constexpr uint16_t kBtreeMeta = 0x08;
+constexpr uint16_t kBtreeHalfDead = 0x10;
 constexpr uint16_t kBtreeUnloggedFlags = 0x60;  // End of a split group; has garbage.
+constexpr size_t kBtreeMetaTupleCountOffset = kPageHeaderSize + 32;
+// pd_lower of a metapage, before PostgreSQL 13 added btm_allequalimage and since.
+constexpr size_t kOldBtreeMetaEnd = kPageHeaderSize + 40;
+constexpr size_t kBtreeMetaEnd = kPageHeaderSize + 48;
+
+// The bits of a frozen tuple's infomask that can differ. The first two are hints. Redo of a row
+// lock clears the others, and the primary does not.
+constexpr uint16_t kUnloggedFrozenTupleBits =
+    heap::kXmaxCommitted | heap::kXmaxInvalid | heap::kHasComboCommandId | heap::kMovedByVacuum;
 
 constexpr size_t kHashFlagsOffset = kPageSize - 4;
 constexpr uint16_t kHashPageTypeMask = 0x0F;
@@ -27,7 +39,8 @@ constexpr uint16_t kGinDeleted = 0x04;
 constexpr size_t kGistSequenceNumberOffset = kPageSize - 16;
 constexpr size_t kGistFlagsOffset = kPageSize - 4;
 constexpr uint16_t kGistLeaf = 0x01;
-constexpr uint16_t kGistUnloggedFlags = 0x18;  // Follow right; has garbage.
+// Tuples deleted, which releases before 15.20 set; follow right; has garbage.
+constexpr uint16_t kGistUnloggedFlags = 0x1C;
 
 constexpr size_t kBrinFlagsOffset = kPageSize - 4;
 constexpr size_t kBrinPageTypeOffset = kPageSize - 2;
@@ -63,8 +76,7 @@ void mask_heap_page(BlockNumber block, PageView& page) {
     if (pointer.state != ItemState::kNormal) continue;
     auto header = page.read<heap::TupleHeader>(pointer.offset);
     const bool is_frozen = (header.infomask & heap::kXminFrozen) == heap::kXminFrozen;
-    header.infomask &=
-        ~(is_frozen ? heap::kXmaxCommitted | heap::kXmaxInvalid : heap::kVisibilityBits);
+    header.infomask &= ~(is_frozen ? kUnloggedFrozenTupleBits : heap::kVisibilityBits);
     header.command_id = 0;
     if (header.next_version.item_number == heap::kSpeculativeItemNumber) {
       header.next_version = heap::make_tuple_id(block, number);
@@ -74,8 +86,26 @@ void mask_heap_page(BlockNumber block, PageView& page) {
   }
 }
 
+// Returns true if some bytes above pd_upper belong to no tuple.
+bool has_unreferenced_storage(PageView page) {
+  size_t storage_end = page.get_upper();
+  for (size_t number = 1; number <= page.get_item_count(); ++number) {
+    storage_end += align_to_8(page.get_line_pointer(number).length);
+  }
+  return storage_end < page.get_special_offset();
+}
+
 void mask_btree_page(PageView& page) {
-  if ((page.read<uint16_t>(kBtreeFlagsOffset) & kBtreeLeaf) != 0) mask_item_states(page);
+  const auto flags = page.read<uint16_t>(kBtreeFlagsOffset);
+  if ((flags & kBtreeLeaf) != 0) mask_item_states(page);
+  // UNLINK_PAGE logs the left link that it read before it relocked the leaf. A split of the left
+  // sibling can change that link in between.
+  if ((flags & kBtreeHalfDead) != 0) page.write<BlockNumber>(kBtreeLeftLinkOffset, 0);
+  if ((flags & kBtreeMeta) != 0) {
+    // Redo resets both fields. The primary keeps what a release before pg_upgrade has stored.
+    page.write<uint64_t>(kBtreeMetaTupleCountOffset, 0);
+    if (page.get_lower() == kOldBtreeMetaEnd) page.set_lower(kBtreeMetaEnd);
+  }
   page.update_bits(kBtreeFlagsOffset, kBtreeUnloggedFlags, 0);
   page.write<uint16_t>(kBtreeCycleIdOffset, 0);
 }
@@ -144,6 +174,14 @@ Status compare_with_image(const BlockChange& change, uint8_t resource_manager, c
     return make_failure("malformed image");
   }
   Page actual = page;
+  // pg_surgery removes a tuple without freeing its storage. Redo of the first insertion into the
+  // emptied page initializes it, so the tuples have other offsets until the next prune.
+  if ((resource_manager == kHeapId || resource_manager == kHeap2Id) &&
+      PageView(actual).get_upper() > PageView(expected).get_upper() &&
+      has_unreferenced_storage(PageView(expected))) {
+    PageView(expected).repair_fragmentation();
+    PageView(actual).repair_fragmentation();
+  }
   mask_primary_page(resource_manager, change.block.key, expected);
   mask_primary_page(resource_manager, change.block.key, actual);
   if (actual == expected) return {};

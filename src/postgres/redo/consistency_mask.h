@@ -9,7 +9,8 @@ namespace pagestore::postgres {
 
 // Hides what a primary changes without WAL in a page of resource_manager: pd_lsn, pd_checksum, the
 // free range, hint bits and command IDs. This is wider than mask_page, and would hide redo errors
-// if it were used between two replays. Safe for any page content.
+// if it were used between two replays. journal/primary-masks.md derives each mask. Safe for any
+// page content.
 void mask_primary_page(uint8_t resource_manager, const PageKey& key, Page& page);
 
 // Returns true if change has a wal_consistency_checking image.

@@ -4,8 +4,6 @@
 #include "postgres/image_evidence.h"
 #include "postgres/page_mask.h"
 #include "postgres/redo/consistency_mask.h"
-#include "postgres/redo/heap_format.h"
-#include "postgres/redo/resource_manager.h"
 
 namespace pagestore::storage {
 namespace {
@@ -37,14 +35,14 @@ Status check_image(Evidence evidence, const Piece& piece, const Value& value) {
   if (!change) return {};  // Redo reports it.
   if (evidence == Evidence::kVerificationImage) {
     // Heap2/VISIBLE alone can change a torn page of a base backup before an image replaces it.
-    const bool can_be_torn = value.is_imported && change->resource_manager == postgres::kHeap2Id &&
-                             change->info == postgres::heap::kVisible;
+    const bool can_be_torn = value.is_imported && postgres::is_visible_record(*change);
     if (can_be_torn || !postgres::has_verification_image(*change)) return {};
     return postgres::check_verification_image(*change, *value.page);
   }
   if (value.is_imported) return {};
-  return evidence == Evidence::kHintImage ? postgres::check_hint_image(*change, *value.page)
-                                          : postgres::check_previous_lsn(*change, *value.page);
+  return evidence == Evidence::kHintImage
+             ? postgres::check_hint_image(*change, *value.page)
+             : postgres::check_previous_lsn(*change, *value.page, value.visible_lsn);
 }
 
 Status check_sources(std::span<const Evidence> sources, const Piece& piece, const Value& value) {

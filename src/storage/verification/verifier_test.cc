@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "postgres/page_mask.h"
+#include "postgres/redo/heap_format.h"
 #include "postgres/redo/resource_manager.h"
 #include "postgres/visibility_map.h"
 #include "postgres/wal_format.h"
@@ -19,6 +20,7 @@ struct ImageOptions {
   uint8_t info = postgres::kXlogImageForHint;
   Lsn previous_lsn;
   bool has_imageless_hints = false;
+  bool has_hint_logging = false;
 };
 
 // An applied image of make_page(content).
@@ -30,12 +32,28 @@ OwnedPiece make_image(const PageKey& key, uint64_t content, const ImageOptions& 
                                        .image = postgres::make_block_image(page, true, storage)};
   postgres::WalCursor cursor = postgres::make_initial_cursor();
   cursor.has_imageless_hints = options.has_imageless_hints;
+  cursor.has_hint_logging = options.has_hint_logging;
   Bytes payload;
   postgres::append_block_change(
       payload, cursor,
       {.resource_manager = options.resource_manager, .info = options.info, .blocks = {&block, 1}},
       0);
   return {PieceKind::kBlockBase, key, std::move(payload)};
+}
+
+// The heap page's part of a Heap2/VISIBLE record, which does not set pd_lsn.
+OwnedPiece make_visible(const PageKey& key) {
+  const postgres::BlockReference block{.id = postgres::heap::kVisibleHeapPageId, .key = key};
+  Bytes main_data;
+  append_fixed(main_data, postgres::heap::VisibleData{.vm_bits = 1});
+  Bytes payload;
+  postgres::append_block_change(payload, postgres::make_initial_cursor(),
+                                {.resource_manager = postgres::kHeap2Id,
+                                 .info = postgres::heap::kVisible,
+                                 .main_data = main_data,
+                                 .blocks = {&block, 1}},
+                                0);
+  return {PieceKind::kBlockDelta, key, std::move(payload)};
 }
 
 // Applies the clear to page too, which is the writer's.
@@ -101,6 +119,41 @@ TEST_F(VerifierTest, PreviousLsnRevealsAMissingRecordUnlessHintsLackedImages) {
     EXPECT_EQ(get_read_error(key, missing_lsn).find("evidence=previous_lsn") == std::string::npos,
               has_imageless_hints);
   }
+}
+
+TEST_F(VerifierTest, PreviousLsnMayBeThatOfAVisibleRecordButNoHigher) {
+  BlockNumber block = 1;
+  for (const bool has_hint_logging : {false, true}) {
+    for (const bool misses_record : {false, true}) {
+      const PageKey key = make_key(block++);
+      append({make_base(key, 1)});
+      const Lsn visible_lsn = append({make_visible(key)}, 0);
+      const Lsn later_lsn = append({make_base(kKey, 1)});
+      append({make_image(key, 2,
+                         {.resource_manager = postgres::kHeapId,
+                          .info = postgres::heap::kDelete,
+                          .previous_lsn = misses_record ? later_lsn : visible_lsn,
+                          .has_hint_logging = has_hint_logging})});
+      run_for(1s);
+      EXPECT_EQ(get_read_error(key, later_lsn).empty(), !misses_record) << key.block;
+    }
+  }
+}
+
+TEST_F(VerifierTest, StoredImageKeepsAnUpperBoundOfTheVisibleLsn) {
+  append({make_base(kKey, 1)});
+  const Lsn visible_lsn = append({make_visible(kKey)}, 0);
+  Value value = *read(replica, kKey, visible_lsn);
+  const auto get_restored_visible_lsn = [&] {
+    Bytes image;
+    append_image(image, value);
+    Value restored;
+    EXPECT_TRUE(redo_piece({PieceKind::kImage, kKey, visible_lsn + 8, {}, image}, restored));
+    return restored.visible_lsn;
+  };
+  EXPECT_EQ(get_restored_visible_lsn(), visible_lsn + 8);
+  postgres::PageView(*value.page).set_lsn(visible_lsn);
+  EXPECT_EQ(get_restored_visible_lsn(), Lsn{});
 }
 
 TEST_F(VerifierTest, ImportedTruncatedAndEqualPagesRaiseNoAlarm) {
