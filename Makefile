@@ -11,7 +11,7 @@ JOB_COUNT ?= $(shell nproc)
 # Debian's interpreter, which sees the modules installed by apt.
 PYTHON := /usr/bin/python3
 
-.PHONY: build dependencies test-dependencies lint-dependencies configure package test fuzzers fuzz demo lint format clean
+.PHONY: build dependencies test-dependencies lint-dependencies configure package test fuzzers fuzz record-frames demo lint format clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --target $(TARGET)
@@ -47,6 +47,10 @@ fuzz: fuzzers
 	$(MAKE) build TARGET=make_fuzz_seeds
 	PAGESTORE_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) PAGESTORE_FUZZ_SECONDS=$(FUZZ_SECONDS) \
 		$(PYTHON) -m pytest --numprocesses $(JOB_COUNT) --maxprocesses 5 -rP tests/fuzz
+
+# Rewrites tests/compatibility/fixtures/frames-VERSION.txt with the program that was built last.
+record-frames:
+	PYTHONPATH=clients/python $(PYTHON) -m tests.compatibility.recorded_frames $(BUILD_DIRECTORY)/pagestore
 
 demo: build
 	scripts/demo.sh $(BUILD_DIRECTORY)/pagestore

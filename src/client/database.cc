@@ -13,9 +13,9 @@ constexpr size_t kPagesPerRequest = 16;
 constexpr Page kZeroPage{};
 
 // Decides whether and when a failed operation is tried again.
-class RetryPolicy {
+class CallRetrier {
  public:
-  RetryPolicy(Scheduler& scheduler, Duration timeout)
+  CallRetrier(Scheduler& scheduler, Duration timeout)
       : scheduler_(scheduler),
         deadline_(scheduler.get_time() + timeout),
         backoff_(scheduler, 1ms, 50ms) {}
@@ -85,8 +85,13 @@ Database::Database(Runtime& runtime, RpcEndpoint& endpoint, DatabaseRoute route,
       shard_caller_(runtime, endpoint, routes_) {}
 
 ReadTarget Database::make_target(const ShardInfo& shard, Lsn lsn, Lsn not_modified_since) const {
-  return {get_route().database_id, shard.id, shard.range,
-          get_route().map.version, lsn,      not_modified_since};
+  return {.database_id = get_route().database_id,
+          .shard_id = shard.id,
+          .range = shard.range,
+          .map_version = get_route().map.version,
+          .lsn = lsn,
+          .not_modified_since = not_modified_since,
+          .skips_range_check = skips_range_check_};
 }
 
 Status Database::check_readable(Lsn lsn) const {
@@ -184,11 +189,12 @@ Task<Status> Database::read_missing_items(const Request& request, size_t max_key
 }
 
 template <typename Request>
-Task<Result<Database::Items<Request>>> Database::read_keys(Request request, size_t max_key_count) {
+Task<Result<Database::Items<Request>>> Database::read_keys(Request request, size_t max_key_count,
+                                                           TimePoint deadline) {
   Items<Request> items(request.keys.size());
   std::vector<size_t> missing_indexes(request.keys.size());
   std::iota(missing_indexes.rbegin(), missing_indexes.rend(), 0);
-  RetryPolicy retry(runtime_, retry_timeout_);
+  CallRetrier retry(runtime_, std::min(retry_timeout_, deadline - runtime_.get_time()));
   while (!missing_indexes.empty()) {
     const uint64_t map_version = get_route().map.version;
     const Status status =
@@ -200,16 +206,20 @@ Task<Result<Database::Items<Request>>> Database::read_keys(Request request, size
   co_return items;
 }
 
-Task<Result<PageData>> Database::get_page(PageKey key, Lsn lsn, Lsn not_modified_since) {
+Task<Result<PageData>> Database::get_page(PageKey key, Lsn lsn, Lsn not_modified_since,
+                                          TimePoint deadline) {
   GetPagesRequest request{{.lsn = lsn, .not_modified_since = not_modified_since}, {key}};
-  CO_ASSIGN_OR_RETURN(auto replies, co_await read_keys(std::move(request), kMaxPagesPerRead));
+  CO_ASSIGN_OR_RETURN(auto replies,
+                      co_await read_keys(std::move(request), kMaxPagesPerRead, deadline));
   co_return make_page_data(std::move(replies.front()));
 }
 
 Task<Result<std::vector<PageData>>> Database::get_pages(std::vector<PageKey> keys, Lsn lsn,
-                                                        Lsn not_modified_since) {
+                                                        Lsn not_modified_since,
+                                                        TimePoint deadline) {
   GetPagesRequest request{{.lsn = lsn, .not_modified_since = not_modified_since}, std::move(keys)};
-  CO_ASSIGN_OR_RETURN(auto replies, co_await read_keys(std::move(request), kPagesPerRequest));
+  CO_ASSIGN_OR_RETURN(auto replies,
+                      co_await read_keys(std::move(request), kPagesPerRequest, deadline));
   std::vector<PageData> pages;
   pages.reserve(replies.size());
   for (PageReply& reply : replies) pages.push_back(make_page_data(std::move(reply)));
@@ -234,16 +244,19 @@ Task<Result<PageData>> Database::get_page_from_shard(ShardId shard_id, PageKey k
   co_return make_page_data(std::move(replies.front()));
 }
 
-Task<Result<ForkSize>> Database::get_size(ForkId fork_id, Lsn lsn, Lsn not_modified_since) {
-  CO_ASSIGN_OR_RETURN(const auto sizes, co_await get_sizes({fork_id}, lsn, not_modified_since));
+Task<Result<ForkSize>> Database::get_size(ForkId fork_id, Lsn lsn, Lsn not_modified_since,
+                                          TimePoint deadline) {
+  CO_ASSIGN_OR_RETURN(const auto sizes,
+                      co_await get_sizes({fork_id}, lsn, not_modified_since, deadline));
   co_return sizes.front();
 }
 
 Task<Result<std::vector<ForkSize>>> Database::get_sizes(std::vector<ForkId> fork_ids, Lsn lsn,
-                                                        Lsn not_modified_since) {
+                                                        Lsn not_modified_since,
+                                                        TimePoint deadline) {
   GetSizesRequest request{{.lsn = lsn, .not_modified_since = not_modified_since}};
   for (const ForkId& fork_id : fork_ids) request.keys.push_back(make_size_key(fork_id));
-  return read_keys(std::move(request), kMaxPagesPerRead);
+  return read_keys(std::move(request), kMaxPagesPerRead, deadline);
 }
 
 Task<Result<std::vector<VersionDescription>>> Database::explain(PageKey key, Lsn lsn) {
@@ -252,9 +265,10 @@ Task<Result<std::vector<VersionDescription>>> Database::explain(PageKey key, Lsn
 }
 
 Task<Result<std::vector<FsmUpdateReply>>> Database::get_fsm_updates(std::vector<PageKey> keys,
-                                                                    Lsn after_lsn, Lsn lsn) {
-  return read_keys(GetFsmUpdatesRequest{{.lsn = lsn}, std::move(keys), after_lsn},
-                   kMaxPagesPerRead);
+                                                                    Lsn after_lsn, Lsn lsn,
+                                                                    TimePoint deadline) {
+  return read_keys(GetFsmUpdatesRequest{{.lsn = lsn}, std::move(keys), after_lsn}, kMaxPagesPerRead,
+                   deadline);
 }
 
 // The owners at lsn according to one map cover the hash space, and each one confirms its part.
@@ -278,7 +292,7 @@ Task<Result<std::vector<ForkId>>> Database::list_candidate_forks(Lsn lsn) {
 }
 
 Task<Result<std::vector<ForkListing>>> Database::list_forks(Lsn lsn, postgres::ForkScope scope) {
-  RetryPolicy retry(runtime_, retry_timeout_);
+  CallRetrier retry(runtime_, retry_timeout_);
   Result<std::vector<ForkId>> fork_ids = co_await list_candidate_forks(lsn);
   while (!fork_ids) {
     if (!retry.allows_read_retry(fork_ids.error())) co_return Failure(fork_ids.error());
@@ -297,7 +311,7 @@ Task<Result<std::vector<ForkListing>>> Database::list_forks(Lsn lsn, postgres::F
 template <typename Request>
 Task<Result<typename Request::Response>> Database::call_leader(Request request,
                                                                Duration first_timeout) {
-  RetryPolicy retry(runtime_, retry_timeout_);
+  CallRetrier retry(runtime_, retry_timeout_);
   Duration timeout = first_timeout;
   while (true) {
     CO_RETURN_IF_ERROR(routes_.check_exists());

@@ -31,17 +31,22 @@ class Database {
   Database(Runtime& runtime, RpcEndpoint& endpoint, DatabaseRoute route,
            RouteCache::Fetcher fetch_route, Duration retry_timeout);
 
-  // For not_modified_since, see ReadTarget.
-  Task<Result<PageData>> get_page(PageKey key, Lsn lsn, Lsn not_modified_since = {});
+  // For not_modified_since, see ReadTarget. A call ends at deadline if that precedes its timeout; a
+  // nested read passes the deadline of the request that causes it.
+  Task<Result<PageData>> get_page(PageKey key, Lsn lsn, Lsn not_modified_since = {},
+                                  TimePoint deadline = kNoDeadline);
   Task<Result<std::vector<PageData>>> get_pages(std::vector<PageKey> keys, Lsn lsn,
-                                                Lsn not_modified_since = {});
+                                                Lsn not_modified_since = {},
+                                                TimePoint deadline = kNoDeadline);
   // Asks the primary of one shard, without retry; kWrongShard if it refuses.
   Task<Result<PageData>> get_page_from_shard(ShardId shard_id, PageKey key, Lsn lsn,
                                              Lsn not_modified_since = {});
 
-  Task<Result<ForkSize>> get_size(ForkId fork_id, Lsn lsn, Lsn not_modified_since = {});
+  Task<Result<ForkSize>> get_size(ForkId fork_id, Lsn lsn, Lsn not_modified_since = {},
+                                  TimePoint deadline = kNoDeadline);
   Task<Result<std::vector<ForkSize>>> get_sizes(std::vector<ForkId> fork_ids, Lsn lsn,
-                                                Lsn not_modified_since = {});
+                                                Lsn not_modified_since = {},
+                                                TimePoint deadline = kNoDeadline);
   // Returns every fork of scope that exists at lsn, sorted.
   Task<Result<std::vector<ForkListing>>> list_forks(
       Lsn lsn, postgres::ForkScope scope = postgres::ForkScope::kRelations);
@@ -49,7 +54,11 @@ class Database {
   // See ExplainRequest and GetFsmUpdatesRequest.
   Task<Result<std::vector<VersionDescription>>> explain(PageKey key, Lsn lsn);
   Task<Result<std::vector<FsmUpdateReply>>> get_fsm_updates(std::vector<PageKey> keys,
-                                                            Lsn after_lsn, Lsn lsn);
+                                                            Lsn after_lsn, Lsn lsn,
+                                                            TimePoint deadline = kNoDeadline);
+
+  // Sets ReadTarget::skips_range_check in all later reads.
+  void skip_range_check() { skips_range_check_ = true; }
 
   // Fences the previous writer.
   Task<Result<std::unique_ptr<Writer>>> open_writer();
@@ -69,7 +78,8 @@ class Database {
   using Items = std::vector<typename Request::Item>;
 
   template <typename Request>
-  Task<Result<Items<Request>>> read_keys(Request request, size_t max_key_count);
+  Task<Result<Items<Request>>> read_keys(Request request, size_t max_key_count,
+                                         TimePoint deadline = kNoDeadline);
   template <typename Request>
   Task<Status> read_missing_items(const Request& request, size_t max_key_count,
                                   std::vector<size_t>& missing_indexes, Items<Request>& items);
@@ -90,6 +100,7 @@ class Database {
   RouteCache routes_;
   ShardCaller shard_caller_;
   uint64_t refusal_count_ = 0;
+  bool skips_range_check_ = false;
 };
 
 }  // namespace pagestore

@@ -23,7 +23,8 @@ Task<bool> is_holder_gone(WorkerContext& context, const ControllerOptions& optio
                                                      GetControllerStatusRequest{}, kProbeTimeout);
   // A holder that waits for a slow etcd is not replaced: its successor would wait as well.
   if (status && status->is_active && status->node_name == holder_name) co_return false;
-  const bool is_refused = !status && status.error().code == ErrorCode::kUnavailable;
+  const bool is_refused = !status && (status.error().code == ErrorCode::kUnavailable ||
+                                      status.error().code == ErrorCode::kNotLeader);
   co_return is_refused || silence >= options.takeover_timeout;
 }
 

@@ -12,14 +12,17 @@ constexpr size_t kFirstReceiveBufferBytes = 32 * kKiB;
 constexpr size_t kReceiveBufferBytes = 256 * kKiB;
 constexpr size_t kMinReadBytes = 16 * kKiB;
 
+Status verify_version(uint16_t protocol_version) {
+  if (protocol_version == kProtocolVersion) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "unsupported protocol: protocol_version={} expected_version={}",
+                    protocol_version, kProtocolVersion);
+}
+
 }  // namespace
 
 Status verify_header(const WireHeader& header, size_t max_payload_bytes) {
-  if (header.protocol_version != kProtocolVersion) {
-    return make_error(ErrorCode::kCorruption,
-                      "unsupported protocol: protocol_version={} expected_version={}",
-                      header.protocol_version, kProtocolVersion);
-  }
+  RETURN_IF_ERROR(verify_version(header.protocol_version));
   if (header.header_crc != compute_header_crc(header)) {
     return make_error(ErrorCode::kCorruption, "frame header CRC mismatch");
   }
@@ -42,6 +45,7 @@ WireHeader make_frame_header(const Frame& frame) {
   WireHeader header{.type = frame.type,
                     .payload_bytes = static_cast<uint32_t>(payload_bytes),
                     .request_id = frame.request_id,
+                    .timeout_us = frame.timeout_us,
                     .payload_crc = compute_crc32c(frame.payload)};
   for (const Buffer& part : frame.other_parts) {
     header.payload_crc = compute_crc32c(part, header.payload_crc);
@@ -79,6 +83,10 @@ MutableByteSpan FrameParser::prepare_read() {
 
 Result<std::optional<Frame>> FrameParser::take_frame() {
   const size_t unparsed_bytes = end_offset_ - start_offset_;
+  if (unparsed_bytes >= sizeof(uint16_t) && unparsed_bytes < sizeof(WireHeader)) [[unlikely]] {
+    // A whole frame of another version can be shorter than this version's header.
+    RETURN_IF_ERROR(verify_version(load<uint16_t>(&storage_[start_offset_])));
+  }
   if (unparsed_bytes < std::max(sizeof(WireHeader), incomplete_frame_bytes_)) return std::nullopt;
   const auto header = load<WireHeader>(&storage_[start_offset_]);
   RETURN_IF_ERROR(verify_header(header, kMaxFramePayloadBytes));
@@ -88,7 +96,7 @@ Result<std::optional<Frame>> FrameParser::take_frame() {
   const ByteSpan payload(storage_.get() + start_offset_ + sizeof(WireHeader), header.payload_bytes);
   RETURN_IF_ERROR(verify_payload(header, payload));
   start_offset_ += std::exchange(incomplete_frame_bytes_, 0);
-  return Frame{header.type, header.request_id, Buffer(storage_, payload)};
+  return Frame{header.type, header.request_id, Buffer(storage_, payload), {}, header.timeout_us};
 }
 
 }  // namespace pagestore

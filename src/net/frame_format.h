@@ -1,4 +1,4 @@
-// The encoding of frames in a byte stream. See README.md for the layout.
+// The encoding of frames in a byte stream. See docs/protocol.md for the layout.
 #pragma once
 
 #include <array>
@@ -9,7 +9,7 @@
 
 namespace pagestore {
 
-constexpr uint16_t kProtocolVersion = 2;
+constexpr uint16_t kProtocolVersion = 3;
 
 // Frame types that no message may use. A frame of any other type is a request, or a notification
 // if its request_id is 0.
@@ -22,10 +22,11 @@ struct WireHeader {
   uint16_t type = 0;
   uint32_t payload_bytes = 0;
   uint64_t request_id = 0;
+  uint64_t timeout_us = 0;
   uint32_t payload_crc = 0;
   uint32_t header_crc = 0;  // Of the preceding fields.
 };
-static_assert(sizeof(WireHeader) == 24);
+static_assert(sizeof(WireHeader) == 32);
 
 [[nodiscard]] WireHeader make_frame_header(const Frame& frame);
 [[nodiscard]] uint32_t compute_header_crc(const WireHeader& header);
@@ -50,6 +51,10 @@ class FrameParser {
   Result<std::optional<Frame>> take_frame();
   // Returns the size of the frame for which prepare_read will allocate, or 0.
   [[nodiscard]] size_t get_incomplete_frame_bytes() const { return incomplete_frame_bytes_; }
+  // Returns the type of that frame, or 0.
+  [[nodiscard]] uint16_t get_incomplete_frame_type() const {
+    return incomplete_frame_bytes_ == 0 ? 0 : load<WireHeader>(&storage_[start_offset_]).type;
+  }
 
  private:
   std::shared_ptr<uint8_t[]> storage_;

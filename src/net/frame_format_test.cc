@@ -74,5 +74,10 @@ TEST(FrameFormatTest, OversizedLengthAndOtherVersionAreNamed) {
   EXPECT_THAT(get_message({.protocol_version = 9}), testing::HasSubstr("protocol_version=9"));
 }
 
+TEST(FrameFormatTest, ShorterHeaderOfPreviousVersionIsRefused) {
+  const std::array<uint8_t, 24> header{2};
+  EXPECT_THAT(parse_stream(header, 100).error().message, testing::HasSubstr("protocol_version=2"));
+}
+
 }  // namespace
 }  // namespace pagestore

@@ -32,6 +32,12 @@ class PendingReply {
   size_t held_bytes_;
 };
 
+Duration get_timeout(const Frame& frame) {
+  if (frame.timeout_us == 0 || frame.timeout_us > kMaxRequestTimeout / 1us)
+    return kMaxRequestTimeout;
+  return std::chrono::microseconds(frame.timeout_us);
+}
+
 class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
  public:
   Endpoint(Runtime& runtime, Authorizer authorizer) : runtime_(runtime), authorizer_(authorizer) {}
@@ -65,7 +71,7 @@ class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
 
  private:
   void set_handler(uint16_t type, FrameHandler handler) override {
-    CHECK(type < kTokenFrameType, "type={}", type);
+    CHECK(type < ProbeRequest::kType, "type={}", type);
     handlers_[type] = std::make_shared<FrameHandler>(std::move(handler));
   }
 
@@ -91,6 +97,9 @@ class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
     const Identity& peer = channel->get_peer_identity();
     // A client's request without an ID would escape the limits on unanswered requests.
     if (frame.request_id == 0 && !peer.scopes.contains(Scope::kNode)) return channel->close();
+    if (frame.type == ProbeRequest::kType && frame.request_id != 0) {
+      return PendingReply(channel, frame.request_id, 0)(encode(EmptyResponse{}));
+    }
     Result<size_t> held_bytes = authorize_frame(peer, frame);
     Responder respond = [](const Result<Buffer>& /*reply*/) {};
     if (frame.request_id != 0) {
@@ -99,10 +108,13 @@ class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
     if (!held_bytes) return respond(Failure(std::move(held_bytes.error())));
     const auto entry = handlers_.find(frame.type);
     if (entry == handlers_.end()) {
-      return respond(make_error(ErrorCode::kUnavailable, "no handler: type={}", frame.type));
+      return respond(make_error(ErrorCode::kNotLeader,
+                                "the node is starting or lacks the role for request type={}",
+                                frame.type));
     }
     const std::shared_ptr<FrameHandler> handler = entry->second;  // It may remove itself.
-    (*handler)(frame.payload, channel, std::move(respond));
+    (*handler)(frame.payload, channel, runtime_.get_time() + get_timeout(frame),
+               std::move(respond));
   }
 
   void remove_channel(const ConnectionChannel& channel) override {

@@ -12,13 +12,17 @@
 
 namespace pagestore {
 
+// A longer timeout, or none, reaches the handler as this one.
+constexpr Duration kMaxRequestTimeout = 24h;
+constexpr Duration kMinSilenceDuration = 200ms;
+
 // One end of a connection. Holding a reference does not keep the connection open.
 class RpcChannel {
  public:
   virtual ~RpcChannel() = default;
 
   // Sends request at once; requests on one channel are dispatched in order. Returns the handler's
-  // result, kUnavailable if the channel closes first, or kTimeout.
+  // result, kUnavailable if the channel closes first, or kTimeout. The request carries timeout.
   template <typename Request, typename Response = typename Request::Response>
   Future<Result<Response>> call(const Request& request, Duration timeout) {
     const Promise<Result<Response>> promise(get_scheduler());
@@ -26,6 +30,13 @@ class RpcChannel {
       promise.set_value(reply ? decode<Response>(*reply) : Failure(std::move(reply.error())));
     });
     return promise.get_future();
+  }
+
+  // For a nested request, with the deadline of the request that causes it. Returns kTimeout without
+  // sending if deadline has passed.
+  template <typename Request>
+  auto call(const Request& request, TimePoint deadline) {
+    return call(request, deadline - get_scheduler().get_time());
   }
 
   template <typename Notification>
@@ -36,6 +47,8 @@ class RpcChannel {
   // Returns a number that is unique in this endpoint and increases with the time of creation.
   [[nodiscard]] virtual uint64_t get_id() const = 0;
   [[nodiscard]] virtual bool is_closed() const = 0;
+  // Increases with each frame from the peer, and so shows whether it is silent.
+  [[nodiscard]] virtual uint64_t get_received_frame_count() const = 0;
   // Fails the pending calls.
   virtual void close() = 0;
   // Becomes ready when the channel is closed, by either side.
@@ -71,11 +84,12 @@ class RpcEndpoint {
                                                            Authorizer authorizer = nullptr);
   virtual ~RpcEndpoint() = default;
 
-  // Returns the bound address. A request without a handler is answered with kUnavailable.
+  // Returns the bound address. A request without a handler is answered with kNotLeader.
   virtual Result<Address> listen(const Address& address) = 0;
 
   // Returns the shared channel to address, and connects if there is no open one. A channel on
-  // which a call times out, with nothing received since that call was sent, is closed.
+  // which a call times out after kMinSilenceDuration or more, with nothing received since that call
+  // was sent, is closed.
   [[nodiscard]] virtual RpcChannelPtr get_channel(const Address& address) = 0;
   // Returns a new channel that get_channel does not share. The caller closes it.
   [[nodiscard]] virtual RpcChannelPtr open_channel(const Address& address) = 0;
@@ -85,30 +99,42 @@ class RpcEndpoint {
     return get_channel(address)->call(request, timeout);
   }
 
+  template <typename Request>
+  auto call(const Address& address, const Request& request, TimePoint deadline) {
+    return get_channel(address)->call(request, deadline);
+  }
+
   // handler(Request, RpcChannelPtr) returns Task<Result<Request::Response>>, which is spawned in
   // tasks on arrival and runs on if the channel closes. No frame may be dispatched after handler's
   // object is destroyed: destroy it together with the endpoint, or call remove_handler.
+  // A handler with a third parameter of type TimePoint also gets the deadline after which the
+  // caller no longer waits. It is at most kMaxRequestTimeout away.
   template <typename Request, typename Handler>
   void handle_request(TaskGroup& tasks, Handler handler) {
-    set_handler(Request::kType, [&tasks, handler = std::move(handler)](const Buffer& payload,
-                                                                       const RpcChannelPtr& channel,
-                                                                       Responder respond) mutable {
+    set_handler(Request::kType, [&tasks, handler = std::move(handler)](
+                                    const Buffer& payload, const RpcChannelPtr& channel,
+                                    TimePoint deadline, Responder respond) mutable {
       Result<Request> request = decode<Request>(payload);
       if (!request) return respond(Failure(std::move(request.error())));
-      tasks.spawn(send_response(handler(std::move(*request), channel), std::move(respond)));
+      if constexpr (std::is_invocable_v<Handler&, Request, const RpcChannelPtr&, TimePoint>) {
+        tasks.spawn(
+            send_response(handler(std::move(*request), channel, deadline), std::move(respond)));
+      } else {
+        tasks.spawn(send_response(handler(std::move(*request), channel), std::move(respond)));
+      }
     });
   }
 
   // handler(Notification, const RpcChannelPtr&) returns void. A malformed one closes the channel.
   template <typename Notification, typename Handler>
   void handle_notification(Handler handler) {
-    set_handler(Notification::kType,
-                [handler = std::move(handler)](const Buffer& payload, const RpcChannelPtr& channel,
-                                               Responder /*respond*/) mutable {
-                  Result<Notification> notification = decode<Notification>(payload);
-                  if (!notification) return channel->close();
-                  handler(std::move(*notification), channel);
-                });
+    set_handler(Notification::kType, [handler = std::move(handler)](
+                                         const Buffer& payload, const RpcChannelPtr& channel,
+                                         TimePoint /*deadline*/, Responder /*respond*/) mutable {
+      Result<Notification> notification = decode<Notification>(payload);
+      if (!notification) return channel->close();
+      handler(std::move(*notification), channel);
+    });
   }
 
   virtual void remove_handler(uint16_t type) = 0;
@@ -116,7 +142,8 @@ class RpcEndpoint {
  protected:
   // Sends the reply if the frame was a request and its channel is still open.
   using Responder = absl::AnyInvocable<void(Result<Buffer>)>;
-  using FrameHandler = absl::AnyInvocable<void(const Buffer&, const RpcChannelPtr&, Responder)>;
+  using FrameHandler =
+      absl::AnyInvocable<void(const Buffer&, const RpcChannelPtr&, TimePoint, Responder)>;
 
   virtual void set_handler(uint16_t type, FrameHandler handler) = 0;
 
@@ -130,5 +157,12 @@ class RpcEndpoint {
 
 // The response of a request that returns nothing.
 struct EmptyResponse {};
+
+// Every endpoint answers it at once, for any peer. The reply distinguishes a slow request from a
+// silent server.
+struct ProbeRequest {
+  static constexpr uint16_t kType = 0xFFFC;
+  using Response = EmptyResponse;
+};
 
 }  // namespace pagestore

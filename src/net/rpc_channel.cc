@@ -37,7 +37,14 @@ void ConnectionChannel::start(std::shared_ptr<Connection> connection) {
 void ConnectionChannel::send_request(uint16_t type, SplitBuffer payload, Duration timeout,
                                      ReplyHandler on_reply) {
   if (is_closed()) return on_reply(make_closed_error());
+  if (timeout <= Duration::zero()) [[unlikely]] {
+    return on_reply(make_error(
+        ErrorCode::kTimeout, "the deadline passed before the request was sent: address={} type={}",
+        peer_address_, type));
+  }
+  timeout = std::min(timeout, kMaxRequestTimeout);
   Frame frame = make_frame(type, std::move(payload));
+  frame.timeout_us = std::chrono::ceil<std::chrono::microseconds>(timeout).count();
   const size_t byte_count = frame.get_payload_bytes();
   if (byte_count > kMaxFramePayloadBytes) return on_reply(make_size_error(byte_count));
   const uint64_t request_id = frame.request_id = ++last_request_id_;
@@ -106,7 +113,8 @@ void ConnectionChannel::expire_call(uint64_t request_id) {
   PendingCall call = std::move(pending_calls_.extract(request_id).mapped());
   call.on_reply(make_error(ErrorCode::kTimeout, "no reply: address={} type={} timeout_ms={}",
                            peer_address_, call.type, call.timeout / 1ms));
-  if (is_shared_ && call.received_frame_count == received_frame_count_) {
+  if (is_shared_ && call.timeout >= kMinSilenceDuration &&
+      call.received_frame_count == received_frame_count_) {
     close_with_reason("a call timed out on a silent connection");
   }
 }

@@ -43,6 +43,7 @@ class ConnectionChannel final : public RpcChannel,
 
   [[nodiscard]] uint64_t get_id() const override { return id_; }
   [[nodiscard]] bool is_closed() const override { return connection_ == nullptr; }
+  [[nodiscard]] uint64_t get_received_frame_count() const override { return received_frame_count_; }
   void close() override { close_with_reason("the connection was closed locally"); }
   Future<bool> wait_until_closed() override;
   Future<bool> wait_until_drained() override;

@@ -177,15 +177,42 @@ TEST_P(RpcTest, HandlerErrorReachesCaller) {
   EXPECT_EQ(error.message, "empty content");
 }
 
-TEST_P(RpcTest, MissingHandlerIsUnavailable) {
+TEST_P(RpcTest, MissingHandlerIsNotLeader) {
   server_->remove_handler(EchoRequest::kType);
   const Error error = wait_for(client_->call(address_, EchoRequest{}, 60s)).error();
-  EXPECT_THAT(to_string(error), HasSubstr("unavailable: no handler: type=1"));
+  EXPECT_THAT(to_string(error), HasSubstr("not leader: the node is starting or lacks the role"));
+}
+
+TEST_P(RpcTest, HandlerReceivesDeadlineAndExpiredRequestIsNotSent) {
+  std::vector<TimePoint> deadlines;
+  server_->handle_request<EchoRequest>(
+      tasks_, [&](const EchoRequest& request, const RpcChannelPtr&, TimePoint deadline) {
+        deadlines.push_back(deadline);
+        return echo(request.content);
+      });
+  const EchoRequest request{make_content(1)};
+  const TimePoint start_time = runtime_.get_time();
+  EXPECT_EQ(wait_for(client_->call(address_, request, start_time)).error().code,
+            ErrorCode::kTimeout);
+  EXPECT_TRUE(wait_for(client_->call(address_, request, start_time + 60s)));
+  ASSERT_EQ(deadlines.size(), 1);
+  EXPECT_GE(deadlines[0], start_time + 60s);
+  EXPECT_LE(deadlines[0], runtime_.get_time() + 60s);
+}
+
+TEST_P(RpcTest, ProbeIsAnsweredWhileRequestIsBlocked) {
+  const RpcChannelPtr channel = client_->get_channel(address_);
+  const auto blocked_call = channel->call(BlockingRequest{}, 60s);
+  EXPECT_TRUE(wait_for(channel->call(ProbeRequest{}, 60s)));
+  EXPECT_EQ(channel->get_received_frame_count(), 1);
 }
 
 TEST_P(RpcTest, TimeoutClosesSilentSharedChannelAndNextCallReconnects) {
   const RpcChannelPtr channel = client_->get_channel(address_);
-  EXPECT_EQ(wait_for(channel->call(BlockingRequest{}, 20ms)).error().code, ErrorCode::kTimeout);
+  EXPECT_EQ(wait_for(channel->call(BlockingRequest{}, 1ms)).error().code, ErrorCode::kTimeout);
+  EXPECT_FALSE(channel->is_closed()) << "a short timeout does not show that the peer is silent";
+  EXPECT_EQ(wait_for(channel->call(BlockingRequest{}, kMinSilenceDuration)).error().code,
+            ErrorCode::kTimeout);
   EXPECT_TRUE(channel->is_closed());
   EXPECT_TRUE(wait_for(client_->call(address_, EchoRequest{make_content(1)}, 60s)));
 }

@@ -52,6 +52,7 @@ struct LogStatus {
   ShardMap map;                   // At commit_position.
   std::vector<LogMember> voters;  // At commit_position.
   uint64_t first_index = 0;       // The oldest entry that can be read.
+  Lsn import_lsn;                 // Of an unfinished import; otherwise 0.
 };
 
 // Leader only. The status includes every append acknowledged before the request was sent.

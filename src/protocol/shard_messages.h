@@ -23,6 +23,14 @@ struct ReadTarget {
   // shard that owns lsn may then answer with their state at any LSN of that range, or at its start.
   // Ignored in a request that has a key of a VM or FSM fork.
   Lsn not_modified_since;
+  // What remains of the call's kMaxReplayWait after its earlier attempts.
+  uint32_t max_replay_wait_ms = kMaxReplayWait / 1ms;
+  // Another replica may be working on the same read. A replica that is still catching up or filling
+  // its caches answers kUnavailable at once.
+  bool is_hedge = false;
+  // Also answers outside the LSNs at which recovery would be consistent. For reads that are part of
+  // replay, and for the auditor.
+  bool skips_range_check = false;
 };
 
 // The shard does not own a key at the LSN.

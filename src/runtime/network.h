@@ -24,6 +24,8 @@ struct Frame {
   Buffer payload;  // A received payload may pin a larger receive buffer.
   // The rest of the payload of a frame to send. A received frame has none.
   std::vector<Buffer> other_parts;
+  // Of a request: the time for which its caller still waits, or 0 for no limit.
+  uint64_t timeout_us = 0;
 
   [[nodiscard]] size_t get_payload_bytes() const {
     size_t byte_count = payload.size();

@@ -12,6 +12,8 @@ using TimePoint = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 using Callback = absl::AnyInvocable<void()>;
 using namespace std::chrono_literals;
 
+constexpr TimePoint kNoDeadline = TimePoint::max();
+
 enum class TimerId : uint64_t { kNone = 0 };
 
 // One single-threaded event loop with its clock and random source. Everything that is built on a

@@ -26,7 +26,8 @@ Task<bool> Signal::wait_until(TimePoint deadline) {
   if (now >= deadline) co_return false;
   const Promise<bool> promise = add_waiter();
   Timer timer(scheduler_);
-  timer.start(deadline - now, [&promise] { promise.set_value(false); });
+  if (deadline != kNoDeadline)
+    timer.start(deadline - now, [&promise] { promise.set_value(false); });
   co_return co_await promise.get_future();
 }
 

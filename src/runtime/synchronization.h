@@ -98,7 +98,7 @@ class TimeSlicer {
   Semaphore mutex_;
 };
 
-// Exponential delays with jitter between attempts of an operation.
+// Exponential delays with jitter. To repeat an operation that fails, use retry.h.
 class Backoff {
  public:
   Backoff(Scheduler& scheduler, Duration first_delay, Duration max_delay)

@@ -260,6 +260,10 @@ Task<Result<ReadService::Admission>> ReadService::admit(const ReadTarget& target
   CO_ASSIGN_OR_RETURN(ShardReplicaTable::ReplicaPtr replica,
                       replicas_.get_replica(target.database_id, target.shard_id));
   std::optional<Refusal> refusal = check_ownership(*replica, target, keys);
+  if (target.is_hedge && !refusal && !replica->accepts_hedges()) [[unlikely]] {
+    co_return make_error(ErrorCode::kUnavailable, "shard_id={} is catching up or cold",
+                         target.shard_id);
+  }
   // Retention can advance during a wait, and the replay LSN with it.
   for (std::optional<TimePoint> deadline; !refusal;) {
     const Lsn replay_lsn = get_replay_lsn(*replica, target, keys);
@@ -269,7 +273,8 @@ Task<Result<ReadService::Admission>> ReadService::admit(const ReadTarget& target
                            "the memory budget is exceeded with request_count={} in progress",
                            tasks_.get_task_count());
     }
-    if (!deadline) deadline = context_.runtime.get_time() + kMaxReplayWait;
+    const Duration max_wait = std::min<Duration>(kMaxReplayWait, target.max_replay_wait_ms * 1ms);
+    if (!deadline) deadline = context_.runtime.get_time() + max_wait;
     get_metrics().waits.Increment();
     CO_RETURN_IF_ERROR(co_await replica->wait_until_decidable(target.lsn, replay_lsn, *deadline));
     refusal = check_ownership(*replica, target, keys);

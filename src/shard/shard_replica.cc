@@ -134,10 +134,10 @@ Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoi
         co_await (has_replayed(replay_lsn) ? map_confirmer_.wait_until(lsn, deadline)
                                            : waiters_.wait_until(replay_lsn, deadline));
     if (!is_notified && !can_decide(lsn, replay_lsn)) {
-      co_return make_error(ErrorCode::kTimeout,
-                           "shard_id={} has replayed up to lsn={}, and did not reach lsn={} "
-                           "within {} s",
-                           shard_id_, store_->get_position().lsn, lsn, kMaxReplayWait / 1s);
+      co_return make_error(
+          ErrorCode::kTimeout,
+          "shard_id={} has replayed up to lsn={}, and did not reach lsn={} in time", shard_id_,
+          store_->get_position().lsn, lsn);
     }
   }
   co_return {};

@@ -69,6 +69,10 @@ class ShardReplica : private ShardStoreHost {
   // Returns true if the replica's pointer and the log could restore all that it holds.
   [[nodiscard]] bool can_close() const;
   [[nodiscard]] bool is_caught_up() const { return is_live_ || has_reached_end(); }
+  // See ReadTarget::is_hedge.
+  [[nodiscard]] bool accepts_hedges() const {
+    return is_caught_up() && warm_task_.get_task_count() == 0;
+  }
 
   void count_reads(size_t count) { read_count_ += count; }
   [[nodiscard]] uint64_t get_read_count() const { return read_count_; }

@@ -12,11 +12,10 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kRetransmissionInterval = 200ms;
-constexpr size_t kHeaderBytes = 24;
 // Only a prefix of each payload enters the trace, which keeps large transfers cheap.
 constexpr size_t kTracedPayloadBytes = 256;
 
-size_t get_wire_size(const Frame& frame) { return kHeaderBytes + frame.payload.size(); }
+size_t get_wire_size(const Frame& frame) { return sizeof(WireHeader) + frame.payload.size(); }
 
 uint64_t compute_frame_hash(const Frame& frame) {
   const ByteSpan prefix(frame.payload.data(), std::min(frame.payload.size(), kTracedPayloadBytes));

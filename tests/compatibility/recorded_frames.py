@@ -1,6 +1,6 @@
 """Records the frames of a session with a real cluster: one in hexadecimal on each line.
 
-Usage: PYTHONPATH=clients/python python3 -m tests.compatibility.recorded_frames PROGRAM
+Usage: make record-frames
 """
 
 import contextlib

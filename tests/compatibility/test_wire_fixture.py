@@ -1,12 +1,13 @@
 """The Python codec decodes and re-encodes the recorded frames, as wire_fixture_test.cc does."""
 
+import dataclasses
 import io
 
 import pytest
 from pagestore import PagestoreError
 from pagestore.codec import decode_payload, encode_payload
 from pagestore.database import verify_page
-from pagestore.frames import ERROR_TYPE, REPLY_TYPE, Frame, encode_frame, read_frame
+from pagestore.frames import ERROR_TYPE, HEADER_BYTES, REPLY_TYPE, encode_frame, read_frame
 from pagestore.messages import Error, GetPages, Refusal, Request
 
 from tests.compatibility.recorded_frames import FRAMES_FILE
@@ -33,7 +34,7 @@ def test_recorded_frames_are_reencoded_exactly():
     for content, frame, value_type in list_frames():
         values.append(decode_payload(value_type, frame.payload))
         payload = encode_payload(value_type, values[-1])
-        assert encode_frame(Frame(frame.type, frame.request_id, payload)) == content
+        assert encode_frame(dataclasses.replace(frame, payload=payload)) == content
     assert {type(value) for value in values} >= {*REQUEST_CLASSES.values(), Error, Refusal}
     pages = [
         verify_page(request.target, key, item)
@@ -46,10 +47,10 @@ def test_recorded_frames_are_reencoded_exactly():
 
 def test_damaged_frames_and_payloads_are_refused():
     for content, frame, value_type in list_frames():
-        for offset in [*range(24), len(content) - 1]:
+        for offset in [*range(HEADER_BYTES), len(content) - 1]:
             damaged = bytearray(content)
             damaged[offset] ^= 1
-            with pytest.raises(PagestoreError, match="CRC"):
+            with pytest.raises(PagestoreError, match="protocol_version" if offset < 2 else "CRC"):
                 read_frame(io.BytesIO(damaged).read)
         for payload in (frame.payload[:-1], frame.payload + b"\0"):
             with pytest.raises(PagestoreError, match="malformed"):

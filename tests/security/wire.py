@@ -6,7 +6,7 @@ import struct
 from pathlib import Path
 
 from pagestore.crc32c import compute_crc32c
-from pagestore.frames import ERROR_TYPE, TOKEN_TYPE, encode_header
+from pagestore.frames import ERROR_TYPE, HEADER_BYTES, TOKEN_TYPE, encode_header
 
 UNAUTHENTICATED, PERMISSION_DENIED = 15, 16
 
@@ -70,7 +70,7 @@ class Connection:
 
     def receive_reply(self) -> bytes:
         """Raises RemoteError for an error frame."""
-        _, frame_type, byte_count = struct.unpack_from("<HHI", self._receive_bytes(24))
+        _, frame_type, byte_count = struct.unpack_from("<HHI", self._receive_bytes(HEADER_BYTES))
         payload = self._receive_bytes(byte_count)
         if frame_type == ERROR_TYPE:
             raise RemoteError(payload)

@@ -86,7 +86,9 @@ class ConnectionPool:
         """Raises UNAVAILABLE if the connection fails or is silent for timeout_seconds."""
         self._request_count += 1
         payload = encode_payload(type(request), request)
-        frame = Frame(request.frame_type, self._request_count, payload)
+        frame = Frame(
+            request.frame_type, self._request_count, payload, round(timeout_seconds * 1e6)
+        )
         connection = self._connections.pop(address, None)
         try:
             connection = connection or self._open_connection(address, timeout_seconds)

@@ -7,10 +7,11 @@ from dataclasses import dataclass
 from .crc32c import compute_crc32c
 from .errors import ErrorCode, PagestoreError
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 REPLY_TYPE, ERROR_TYPE, TOKEN_TYPE = 0xFFFF, 0xFFFE, 0xFFFD
 _MAX_PAYLOAD_BYTES = 320 << 20
-_HEADER_FIELDS = struct.Struct("<HHIQI")
+_HEADER_FIELDS = struct.Struct("<HHIQQI")
+HEADER_BYTES = _HEADER_FIELDS.size + 4
 
 
 @dataclass(frozen=True)
@@ -18,30 +19,38 @@ class Frame:
     type: int
     request_id: int
     payload: bytes
+    timeout_us: int = 0
 
 
-def encode_header(frame_type: int, byte_count: int, request_id: int, payload_crc: int) -> bytes:
-    fields = _HEADER_FIELDS.pack(PROTOCOL_VERSION, frame_type, byte_count, request_id, payload_crc)
+def encode_header(
+    frame_type: int, byte_count: int, request_id: int, payload_crc: int, timeout_us: int = 0
+) -> bytes:
+    fields = _HEADER_FIELDS.pack(
+        PROTOCOL_VERSION, frame_type, byte_count, request_id, timeout_us, payload_crc
+    )
     return fields + compute_crc32c(fields).to_bytes(4, "little")
 
 
 def encode_frame(frame: Frame) -> bytes:
     crc = compute_crc32c(frame.payload)
-    return encode_header(frame.type, len(frame.payload), frame.request_id, crc) + frame.payload
+    header = encode_header(frame.type, len(frame.payload), frame.request_id, crc, frame.timeout_us)
+    return header + frame.payload
 
 
 def read_frame(read_bytes: Callable[[int], bytes]) -> Frame:
     """read_bytes(count) returns exactly count bytes. Raises CORRUPTION for an invalid frame."""
-    header = read_bytes(_HEADER_FIELDS.size + 4)
-    version, frame_type, byte_count, request_id, payload_crc = _HEADER_FIELDS.unpack_from(header)
-    if compute_crc32c(header[:-4]) != int.from_bytes(header[-4:], "little"):
-        cause = "the header's CRC does not match"
-    elif version != PROTOCOL_VERSION:
+    header = read_bytes(HEADER_BYTES)
+    version, frame_type, byte_count, request_id, timeout_us, payload_crc = (
+        _HEADER_FIELDS.unpack_from(header)
+    )
+    if version != PROTOCOL_VERSION:
         cause = f"protocol_version={version} expected={PROTOCOL_VERSION}"
+    elif compute_crc32c(header[:-4]) != int.from_bytes(header[-4:], "little"):
+        cause = "the header's CRC does not match"
     elif byte_count > _MAX_PAYLOAD_BYTES:
         cause = f"byte_count={byte_count} limit={_MAX_PAYLOAD_BYTES}"
     elif compute_crc32c(payload := read_bytes(byte_count)) != payload_crc:
         cause = "the payload's CRC does not match"
     else:
-        return Frame(frame_type, request_id, payload)
+        return Frame(frame_type, request_id, payload, timeout_us)
     raise PagestoreError(ErrorCode.CORRUPTION, f"invalid frame: {cause}")

@@ -114,6 +114,7 @@ class LogStatus:
     map: ShardMap
     voters: list[LogMember]
     first_index: int
+    import_lsn: int
 
 
 @dataclass(frozen=True)
@@ -129,6 +130,9 @@ class ReadTarget:
     map_version: int
     lsn: int
     not_modified_since: int = 0
+    max_replay_wait_ms: int = 5000
+    is_hedge: bool = False
+    skips_range_check: bool = False
 
 
 @dataclass(frozen=True)
