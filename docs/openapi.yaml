@@ -374,10 +374,15 @@ components:
     Database:
       type: object
       additionalProperties: false
-      required: [name, id, commit_lsn, retention_lsn, stripe_size, map_version, log, shards]
+      required: [name, id, commit_lsn, retention_lsn, consistent_lsn, is_importing, stripe_size,
+        map_version, log, shards]
       properties:
         name: {type: string}
         id: {type: integer}
+        consistent_lsn:
+          $ref: "#/components/schemas/OptionalLsn"
+          description: "The end of the base backup; 0/0 without one, null if it does not state its end"
+        is_importing: {type: boolean, description: "An import is running or has been interrupted"}
         commit_lsn: {$ref: "#/components/schemas/Lsn"}
         retention_lsn: {$ref: "#/components/schemas/Lsn"}
         stripe_size: {type: integer}

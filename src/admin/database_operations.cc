@@ -81,22 +81,26 @@ Result<StripeHash> parse_stripe_hash(std::string_view text) {
 Task<Result<Json>> describe_database(Database& database) {
   CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database.get_log_status());
   const DatabaseRoute& route = database.get_route();
+  const Lsn consistent_lsn = log.cursor.consistent_lsn;
   Json shards = Json::array();
   for (const ShardInfo& shard : log.map.shards) {
     if (is_listed_shard(route, shard)) shards.push_back(describe_shard(route, shard));
   }
-  co_return Json{{"name", route.name},
-                 {"id", route.database_id},
-                 {"commit_lsn", to_string(log.commit_position.lsn)},
-                 {"retention_lsn", to_string(route.retention_lsn)},
-                 {"stripe_size", log.map.stripe_size_pages},
-                 {"map_version", log.map.version},
-                 {"log",
-                  {{"leader", route.log.leader_name},
-                   {"epoch", route.log.epoch},
-                   {"members", list_member_names(log.voters)},
-                   {"leaving_members", list_member_names(route.log.leaving_members)}}},
-                 {"shards", shards}};
+  co_return Json{
+      {"name", route.name},
+      {"id", route.database_id},
+      {"commit_lsn", to_string(log.commit_position.lsn)},
+      {"retention_lsn", to_string(route.retention_lsn)},
+      {"consistent_lsn", consistent_lsn == kMaxLsn ? Json() : Json(to_string(consistent_lsn))},
+      {"is_importing", log.import_lsn != Lsn{}},
+      {"stripe_size", log.map.stripe_size_pages},
+      {"map_version", log.map.version},
+      {"log",
+       {{"leader", route.log.leader_name},
+        {"epoch", route.log.epoch},
+        {"members", list_member_names(log.voters)},
+        {"leaving_members", list_member_names(route.log.leaving_members)}}},
+      {"shards", shards}};
 }
 
 Task<Json> describe_replicas(AdminSession session, DatabaseRoute route) {

@@ -68,6 +68,11 @@ Status BlockingFile::set_size(uint64_t size) const {
   return {};
 }
 
+Status BlockingFile::sync_data() const {
+  if (::fdatasync(descriptor_) == 0 || errno == EROFS || errno == EINVAL) return {};
+  return make_file_error("sync", path_);
+}
+
 Status BlockingFile::sync_file_system() const {
   if (::syncfs(descriptor_) != 0) return make_file_error("sync the file system of", path_);
   return {};

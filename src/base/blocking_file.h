@@ -28,6 +28,9 @@ class BlockingFile {
   Status write_at(uint64_t offset, ByteSpan bytes) const;
   Result<uint64_t> get_size() const;
   Status set_size(uint64_t size) const;
+  // Makes the content durable, whichever process wrote it. Also succeeds on a file system that is
+  // read-only or cannot sync.
+  Status sync_data() const;
   // Makes every write to the file system of this file durable.
   Status sync_file_system() const;
 

@@ -20,6 +20,7 @@ class AuditCommand final : public DatabaseCommand {
  private:
   Task<Status> run_with_database(ClientContext& context, Database& database) override {
     CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database.get_log_status());
+    database.skip_range_check();  // Replay is also checked below the consistency point.
     audit::WindowAuditor auditor(context.runtime, context.endpoint, database);
     ProgressReporter progress("Auditing", ProgressReporter::Unit::kBytes);
     for (uint64_t index = std::max<uint64_t>(log.first_index, 1);

@@ -5,6 +5,7 @@
 #include "cli/database_command.h"
 #include "cli/import_base_backup.h"
 #include "cli/shard_table.h"
+#include "cli/stop_signal.h"
 #include "cli/text_table.h"
 
 namespace pagestore {
@@ -12,13 +13,20 @@ namespace {
 
 Task<Status> print_database(const ClientContext& context, Database& database) {
   CO_ASSIGN_OR_RETURN(const Json document, co_await describe_database(database));
+  std::string note;
+  if (document["is_importing"]) {
+    note = "The import is unfinished. If it has been interrupted, run `database delete`.\n";
+  } else if (const Json& lsn = document["consistent_lsn"]; lsn.is_string() && lsn != "0/0") {
+    note = fmt::format("The base backup is consistent from LSN {}.\n", lsn.get<std::string>());
+  }
   context.options.print_result(
       document,
-      fmt::format("database {}: commit LSN {}, retention LSN {}, stripe size {}, log leader {}\n{}",
-                  database.get_route().name, document["commit_lsn"].get<std::string>(),
-                  document["retention_lsn"].get<std::string>(), document["stripe_size"].dump(),
-                  document["log"]["leader"].get<std::string>(),
-                  format_shard_table(document["shards"])));
+      fmt::format(
+          "database {}: commit LSN {}, retention LSN {}, stripe size {}, log leader {}\n{}{}",
+          database.get_route().name, document["commit_lsn"].get<std::string>(),
+          document["retention_lsn"].get<std::string>(), document["stripe_size"].dump(),
+          document["log"]["leader"].get<std::string>(), note,
+          format_shard_table(document["shards"])));
   co_return {};
 }
 
@@ -42,13 +50,14 @@ class CreateCommand final : public ClientCommand {
 
  private:
   Task<Status> run_with_client(ClientContext& context) override {
-    std::optional<postgres::BaseBackupReader> reader;
+    std::optional<OpenedBackup> backup;
     if (backup_directory_) {
-      CO_ASSIGN_OR_RETURN(reader, postgres::BaseBackupReader::open(*backup_directory_));
+      CO_ASSIGN_OR_RETURN(backup, open_base_backup(*backup_directory_));
+      install_stop_handlers();
     }
     CO_ASSIGN_OR_RETURN(const auto database, co_await context.client.create_database(request_));
-    if (reader) {
-      Status import = co_await import_base_backup(context.runtime, *database, std::move(*reader));
+    if (backup) {
+      Status import = co_await import_base_backup(context.runtime, *database, std::move(*backup));
       if (!import) {
         const auto deletion = co_await context.client.call_controller(
             DeleteDatabaseRequest{database->get_route().database_id});

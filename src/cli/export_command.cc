@@ -8,18 +8,6 @@ namespace {
 
 using postgres::DataDirectoryWriter;
 
-Status check_backup_covers(const postgres::WalCursor& cursor, Lsn lsn, size_t fork_count) {
-  if (lsn >= cursor.consistent_lsn) return {};
-  if (fork_count == 0) {
-    return make_error(ErrorCode::kLsnTooOld, "lsn={} precedes the start of the base backup", lsn);
-  }
-  if (cursor.consistent_lsn != kMaxLsn) {
-    fmt::print(stderr, "Warning: pages can be newer than {}, because the base backup ends at {}\n",
-               lsn, cursor.consistent_lsn);
-  }
-  return {};
-}
-
 class ExportCommand : public DatabaseCommand {
  public:
   void declare_options(ArgumentList& arguments) override {
@@ -35,10 +23,9 @@ class ExportCommand : public DatabaseCommand {
     CO_ASSIGN_OR_RETURN(const Lsn read_lsn, resolve_read_lsn(status, lsn_));
     SnapshotReader reader(context, database, read_lsn);
     CO_ASSIGN_OR_RETURN(const std::vector<ForkListing> forks, co_await reader.list_forks());
-    CO_RETURN_IF_ERROR(check_backup_covers(status.cursor, read_lsn, forks.size()));
 
     CO_ASSIGN_OR_RETURN(const auto writer, DataDirectoryWriter::create(output_directory_));
-    Status result = co_await export_forks(reader, writer, forks, PageChecksums::kAsStored);
+    Status result = co_await export_forks(reader, writer, forks, std::nullopt);
     if (result) result = writer.sync();
     if (!result) {
       co_return make_error(result.error().code, "{}; the files in {} are incomplete",

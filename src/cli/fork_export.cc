@@ -29,7 +29,7 @@ Status create_forks(const DataDirectoryWriter& writer, std::span<const ForkListi
 }
 
 // Writes each run of consecutive pages with one call. Absent pages stay holes.
-Status write_batch(const DataDirectoryWriter& writer, PageChecksums checksums,
+Status write_batch(const DataDirectoryWriter& writer, std::optional<ChecksumOptions> checksums,
                    std::span<const PageKey> keys, std::span<const PageData> pages) {
   Bytes run;
   run.reserve(keys.size() * kPageSize);
@@ -40,7 +40,11 @@ Status write_batch(const DataDirectoryWriter& writer, PageChecksums checksums,
          ++end) {
       run.append(pages[end].bytes);
     }
-    if (checksums == PageChecksums::kComputed) postgres::set_page_checksums(keys[first].block, run);
+    if (checksums) {
+      // Redo changes map pages without advancing their pd_lsn.
+      postgres::set_page_checksums(keys[first].block, run,
+                                   is_map_fork(keys[first].fork) ? Lsn{} : checksums->backup_lsn);
+    }
     RETURN_IF_ERROR(writer.write_pages(keys[first], run));
   }
   return {};
@@ -49,7 +53,8 @@ Status write_batch(const DataDirectoryWriter& writer, PageChecksums checksums,
 }  // namespace
 
 Task<Status> export_forks(SnapshotReader& reader, const DataDirectoryWriter& writer,
-                          std::vector<ForkListing> forks, PageChecksums checksums) {
+                          std::vector<ForkListing> forks,
+                          std::optional<ChecksumOptions> checksums) {
   remove_unlogged_content(forks);
   CO_RETURN_IF_ERROR(create_forks(writer, forks));
   ProgressReporter progress("Writing", ProgressReporter::Unit::kPages, count_pages(forks));

@@ -6,11 +6,16 @@
 
 namespace pagestore {
 
-enum class PageChecksums : uint8_t { kAsStored, kComputed };
+struct ChecksumOptions {
+  // A page with a lower pd_lsn is as in the base backup. It keeps its checksum, so that damage
+  // which an import of version 0.1.0 accepted stays detectable.
+  Lsn backup_lsn;
+};
 
 // Writes forks, which are sorted. As at the end of recovery, an unlogged relation gets only its
-// init fork, and a copy of that as its main fork. Does not sync.
+// init fork, and a copy of that as its main fork. Computes pd_checksum if checksums is present.
+// Does not sync.
 Task<Status> export_forks(SnapshotReader& reader, const postgres::DataDirectoryWriter& writer,
-                          std::vector<ForkListing> forks, PageChecksums checksums);
+                          std::vector<ForkListing> forks, std::optional<ChecksumOptions> checksums);
 
 }  // namespace pagestore

@@ -2,7 +2,10 @@
 
 #include "cli/append_pipeline.h"
 #include "cli/progress.h"
+#include "cli/stop_signal.h"
+#include "postgres/state/backup_slru_check.h"
 #include "postgres/state/backup_state.h"
+#include "wal_source/backup_wal.h"
 
 namespace pagestore {
 namespace {
@@ -44,6 +47,9 @@ Task<Status> import_pages(Runtime& runtime, AppendPipeline& pipeline, ProgressRe
   };
   for (auto next_chunk = start_read();;) {
     CO_ASSIGN_OR_RETURN(ImportChunk chunk, co_await next_chunk);
+    if (is_stop_requested()) {
+      co_return make_error(ErrorCode::kUnavailable, "the import was interrupted by a signal");
+    }
     if (chunk.runs.empty()) co_return {};
     next_chunk = start_read();
     size_t size = 0;
@@ -55,8 +61,24 @@ Task<Status> import_pages(Runtime& runtime, AppendPipeline& pipeline, ProgressRe
 
 }  // namespace
 
-Task<Status> import_base_backup(Runtime& runtime, Database& database,
-                                postgres::BaseBackupReader reader) {
+Result<OpenedBackup> open_base_backup(const std::filesystem::path& directory) {
+  ASSIGN_OR_RETURN(auto reader, postgres::BaseBackupReader::open(directory));
+  ASSIGN_OR_RETURN(const auto wal, wal_source::verify_backup_wal(reader));
+  if (wal && !reader.has_manifest()) reader.set_consistent_lsn(wal->end_lsn);
+  // pg_control is copied last, so it can have a later checkpoint than the backup's start.
+  const postgres::ControlFile& control_file = reader.get_control_file();
+  const postgres::Checkpoint checkpoint =
+      wal && wal->start_checkpoint ? *wal->start_checkpoint : control_file.checkpoint;
+  if (checkpoint.redo_lsn == reader.get_label().start_lsn) {
+    RETURN_IF_ERROR(postgres::check_current_slru_pages(
+        directory, checkpoint, control_file.parameters.tracks_commit_timestamps != 0));
+  }
+  return OpenedBackup{std::make_shared<postgres::BaseBackupReader>(std::move(reader)),
+                      wal.has_value()};
+}
+
+Task<Status> import_base_backup(Runtime& runtime, Database& database, OpenedBackup backup) {
+  const postgres::BaseBackupReader& reader = *backup.reader;
   const postgres::WalCursor cursor = reader.get_cursor();
   CO_ASSIGN_OR_RETURN(auto opened_state, postgres::BackupStateReader::open(reader));
   const auto state_reader = std::make_shared<postgres::BackupStateReader>(std::move(opened_state));
@@ -69,9 +91,10 @@ Task<Status> import_base_backup(Runtime& runtime, Database& database,
   const auto state_forks = state_reader->list_forks();
   CO_RETURN_IF_ERROR(co_await import_sizes(pipeline, lsn, state_forks));
   CO_RETURN_IF_ERROR(co_await import_sizes(pipeline, lsn, reader.get_forks()));
-  CO_RETURN_IF_ERROR(
-      co_await import_pages(runtime, pipeline, progress, lsn,
-                            std::make_shared<postgres::BaseBackupReader>(std::move(reader))));
+  CO_RETURN_IF_ERROR(co_await import_pages(runtime, pipeline, progress, lsn, backup.reader));
+  CO_RETURN_IF_ERROR(co_await run_offloaded(runtime, [backup] {
+    return wal_source::check_invalid_pages(*backup.reader, backup.has_wal);
+  }));
   CO_RETURN_IF_ERROR(co_await pipeline.append(ImportEnd{cursor}, [] {}));
   co_return co_await pipeline.wait_until_idle();
 }

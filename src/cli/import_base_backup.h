@@ -5,9 +5,17 @@
 
 namespace pagestore {
 
-// Appends the backup to the empty log of database, and shows progress. After a failure the database
-// holds part of the backup and must be deleted, so open the reader before creating the database.
-Task<Status> import_base_backup(Runtime& runtime, Database& database,
-                                postgres::BaseBackupReader reader);
+struct OpenedBackup {
+  std::shared_ptr<postgres::BaseBackupReader> reader;
+  bool has_wal = false;  // Its pg_wal reaches its consistency point.
+};
+
+// Makes every check that does not need the content of relation files.
+Result<OpenedBackup> open_base_backup(const std::filesystem::path& directory);
+
+// Appends the backup to the empty log of database, and shows progress. Fails once a stop is
+// requested (stop_signal.h). After a failure the database holds part of the backup and must be
+// deleted.
+Task<Status> import_base_backup(Runtime& runtime, Database& database, OpenedBackup backup);
 
 }  // namespace pagestore

@@ -117,8 +117,9 @@ class RestoreCommand : public DatabaseCommand {
     std::erase_if(forks, [](const ForkListing& fork) {
       return postgres::is_state_relation(fork.fork_id.relation);
     });
-    const auto checksums =
-        backup.has_data_checksums ? PageChecksums::kComputed : PageChecksums::kAsStored;
+    const auto checksums = backup.has_data_checksums
+                               ? std::optional(ChecksumOptions{state.backup_start_lsn})
+                               : std::nullopt;
     CO_RETURN_IF_ERROR(co_await export_forks(reader, writer, forks, checksums));
     CO_RETURN_IF_ERROR(complete_restored_directory(writer, state, point));
     co_return count_pages(forks);

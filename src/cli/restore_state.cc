@@ -1,5 +1,6 @@
 #include "cli/restore_state.h"
 
+#include "base/log.h"
 #include "postgres/state/restored_directory.h"
 #include "postgres/state/slru_segments.h"
 
@@ -10,41 +11,62 @@ using postgres::ControlState;
 using postgres::DataDirectoryWriter;
 using postgres::SlruSegment;
 
-Task<Result<Bytes>> read_concatenated_pages(SnapshotReader& reader, std::vector<PageKey> keys) {
-  constexpr size_t kKeysPerStep = 4 * kMaxPagesPerRead;
+struct ConcatenatedPages {
   Bytes bytes;
+  std::vector<bool> is_present;
+};
+
+Task<Result<ConcatenatedPages>> read_concatenated_pages(SnapshotReader& reader,
+                                                        std::vector<PageKey> keys) {
+  constexpr size_t kKeysPerStep = 4 * kMaxPagesPerRead;
+  ConcatenatedPages result;
   for (std::span<const PageKey> rest = keys; !rest.empty();) {
     CO_ASSIGN_OR_RETURN(const std::vector<PageData> pages,
                         co_await reader.get_pages(rest.first(std::min(rest.size(), kKeysPerStep))));
-    for (const PageData& page : pages) bytes.append(page.bytes);
+    for (const PageData& page : pages) {
+      result.bytes.append(page.bytes);
+      result.is_present.push_back(page.is_present);
+    }
     rest = rest.subspan(pages.size());
   }
-  co_return bytes;
+  co_return result;
 }
 
 // Returns the content.
 Task<Result<Bytes>> restore_segment(SnapshotReader& reader, const DataDirectoryWriter& writer,
-                                    const SlruSegment& segment) {
-  CO_ASSIGN_OR_RETURN(const Bytes pages,
+                                    const ControlState& state, const SlruSegment& segment) {
+  CO_ASSIGN_OR_RETURN(const auto pages,
                       co_await read_concatenated_pages(reader, segment.list_keys()));
-  Bytes content = segment.make_content(pages);
+  CO_ASSIGN_OR_RETURN(const auto missing_index, segment.find_missing_page(pages.is_present));
+  Bytes content = segment.make_content(pages.bytes);
+  if (missing_index) {
+    content.resize(*missing_index * kPageSize);
+    log_warning("segment_incomplete_in_base_backup",
+                {{"path", segment.get_path()},
+                 {"size", content.size()},
+                 {"effect", "the server reports an error for a row that needs the missing part"}});
+    if (content.empty()) co_return content;
+  }
+  if (segment.slru.kind == postgres::kOffsetSlru.kind) clear_stale_offsets(state, segment, content);
   CO_RETURN_IF_ERROR(writer.write_file(segment.get_path(), content));
   co_return content;
 }
 
 Task<Status> restore_slrus(SnapshotReader& reader, const DataDirectoryWriter& writer,
                            const ControlState& state) {
+  CO_ASSIGN_OR_RETURN(const auto backup, parse_backup_control_file(state));
   std::optional<uint32_t> oldest_offset;
   for (const SlruSegment& segment : list_offset_segments(state)) {
-    CO_ASSIGN_OR_RETURN(const Bytes content, co_await restore_segment(reader, writer, segment));
+    CO_ASSIGN_OR_RETURN(const Bytes content,
+                        co_await restore_segment(reader, writer, state, segment));
     if (!oldest_offset) oldest_offset = find_oldest_offset(state, segment, content);
   }
   for (const SlruSegment& segment :
        list_member_segments(state, oldest_offset.value_or(state.checkpoint.next_member_offset))) {
-    CO_RETURN_IF_ERROR(co_await restore_segment(reader, writer, segment));
+    CO_RETURN_IF_ERROR(co_await restore_segment(reader, writer, state, segment));
   }
-  for (const SlruSegment& segment : list_transaction_segments(state)) {
-    CO_RETURN_IF_ERROR(co_await restore_segment(reader, writer, segment));
+  for (const SlruSegment& segment : list_transaction_segments(state, backup.checkpoint)) {
+    CO_RETURN_IF_ERROR(co_await restore_segment(reader, writer, state, segment));
   }
   co_return {};
 }
@@ -71,8 +93,9 @@ Task<Status> restore_state_files(SnapshotReader& reader, const DataDirectoryWrit
     if (!postgres::is_restored_whole(fork_id.relation)) continue;
     std::vector<PageKey> keys;
     while (keys.size() < block_count) keys.push_back(make_page_key(fork_id, keys.size()));
-    CO_ASSIGN_OR_RETURN(Bytes pages, co_await read_concatenated_pages(reader, std::move(keys)));
-    CO_RETURN_IF_ERROR(postgres::write_state_relation(writer, fork_id.relation, std::move(pages)));
+    CO_ASSIGN_OR_RETURN(auto pages, co_await read_concatenated_pages(reader, std::move(keys)));
+    CO_RETURN_IF_ERROR(
+        postgres::write_state_relation(writer, fork_id.relation, std::move(pages.bytes)));
   }
   co_return co_await restore_slrus(reader, writer, state);
 }

@@ -28,6 +28,11 @@ ResultTask retry_on_timeout(StartAttempt start_attempt) {
 
 Result<Lsn> resolve_read_lsn(const LogStatus& status, Lsn lsn) {
   const postgres::WalCursor& cursor = status.cursor;
+  if (cursor.end_lsn == Lsn{}) {
+    return make_error(ErrorCode::kInvalidArgument, "the database has no data: {}",
+                      status.import_lsn != Lsn{} ? "the import of its base backup is unfinished"
+                                                 : "its log is empty");
+  }
   if (lsn > postgres::get_last_equivalent_lsn(cursor)) {
     return make_error(ErrorCode::kInvalidArgument, "lsn={} is beyond the end of the log, {}", lsn,
                       cursor.end_lsn);

@@ -97,10 +97,15 @@ class VerifyCommand : public DatabaseCommand {
                .last_index = status.commit_position.index,
                .until_lsn = read_lsn,
                .max_page_count = memory_mib_ * kMiB / kPageSize};
+    std::unique_ptr<Database> base_database;
     // Its lease holds retention back until the last pass has ended.
     std::optional<SnapshotReader> base_reader;
     if (replay_.first_index > 1) {
-      CO_RETURN_IF_ERROR(co_await lease_base_lsn(context, database, base_reader));
+      // The retention LSN can be below the consistency point.
+      CO_ASSIGN_OR_RETURN(base_database,
+                          co_await context.client.open_database(get_database_name()));
+      base_database->skip_range_check();
+      CO_RETURN_IF_ERROR(co_await lease_base_lsn(context, *base_database, base_reader));
     }
     SnapshotReader reader(context, database, read_lsn);
     CO_ASSIGN_OR_RETURN(forks_, co_await reader.list_forks(kScope));

@@ -1,9 +1,12 @@
 #include "postgres/backup_manifest.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "base/blocking_file.h"
-#include "base/parse_number.h"
 
 namespace pagestore::postgres {
 namespace {
@@ -13,42 +16,96 @@ using nlohmann::json;
 // The nesting depth of the elements of "Files" and "WAL-Ranges".
 constexpr int kEntryDepth = 2;
 
-void add_entry(const json& entry, BackupManifest& manifest) {
-  if (const auto end_lsn = parse_lsn(entry.value("End-LSN", ""))) {
-    manifest.end_lsn = std::max(manifest.end_lsn, *end_lsn);
+Result<std::string> read_path(const json& entry) {
+  if (!entry.contains("Encoded-Path")) return entry.at("Path").get<std::string>();
+  // A path that is not valid UTF-8, or any path with --manifest-force-encode.
+  const auto digits = entry.at("Encoded-Path").get<std::string>();
+  if (entry.contains("Path") || digits.size() % 2 != 0 ||
+      !std::ranges::all_of(digits, absl::ascii_isxdigit)) {
+    return make_error(ErrorCode::kCorruption, "invalid Encoded-Path={}", digits);
   }
-  const std::string path = entry.value("Path", "");
-  if (path.empty()) return;
-  const std::optional<ForkSegment> segment = parse_segment_path(path);
-  BackupManifest::FileEntry& file =
-      segment ? manifest.relation_files[*segment] : manifest.other_files[path];
-  file.size = entry.at("Size").get<uint64_t>();
-  if (entry.value("Checksum-Algorithm", "") != "CRC32C") return;
-  // The digits are those of the little-endian bytes.
-  file.crc = __builtin_bswap32(parse_number<uint32_t>(entry.value("Checksum", ""), 16).value_or(0));
+  return absl::HexStringToBytes(digits);
+}
+
+Status add_file(const json& entry, BackupManifest& manifest) {
+  ASSIGN_OR_RETURN(const std::string path, read_path(entry));
+  const BackupManifest::FileEntry file{
+      .size = entry.at("Size").get<uint64_t>(),
+      .algorithm = entry.value("Checksum-Algorithm", "NONE"),
+      .checksum_digits = absl::AsciiStrToLower(entry.value("Checksum", ""))};
+  if (manifest.files.emplace(path, file).second) return {};
+  return make_error(ErrorCode::kCorruption, "duplicate path {}", path);
+}
+
+Status add_wal_range(const json& entry, BackupManifest& manifest) {
+  ASSIGN_OR_RETURN(const Lsn start_lsn, parse_lsn(entry.at("Start-LSN").get<std::string>()));
+  ASSIGN_OR_RETURN(const Lsn end_lsn, parse_lsn(entry.at("End-LSN").get<std::string>()));
+  // The ranges are in descending order of timeline.
+  if (start_lsn <= manifest.start_lsn) {
+    manifest.start_lsn = start_lsn;
+    manifest.start_timeline = entry.at("Timeline").get<uint32_t>();
+  }
+  manifest.end_lsn = std::max(manifest.end_lsn, end_lsn);
+  return {};
+}
+
+// The checksum covers every line but the last, which states it.
+Status check_own_checksum(std::string_view text, const std::string& stated_digits) {
+  if (text.ends_with('\n')) text.remove_suffix(1);
+  ASSIGN_OR_RETURN(BackupChecksum checksum, BackupChecksum::create("SHA256"));
+  checksum.add_bytes(to_bytes(text.substr(0, text.rfind('\n') + 1)));
+  const std::string digits = checksum.finish_digits();
+  if (digits == absl::AsciiStrToLower(stated_digits)) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "manifest checksum mismatch: Manifest-Checksum={} computed={}", stated_digits,
+                    digits);
+}
+
+// Throws json::exception for a missing field or a wrong type.
+Result<BackupManifest> parse_manifest(std::string_view text) {
+  BackupManifest manifest;
+  Status status;
+  // Discards each entry once it is read, so that no document tree of every file is built.
+  const auto consume_entry = [&](int depth, json::parse_event_t event, const json& value) {
+    if (depth != kEntryDepth || event != json::parse_event_t::object_end) return true;
+    if (status) {
+      status =
+          value.contains("Timeline") ? add_wal_range(value, manifest) : add_file(value, manifest);
+    }
+    return false;
+  };
+  const json document = json::parse(text, consume_entry);
+  if (const json& version = document.at("PostgreSQL-Backup-Manifest-Version"); version != 1) {
+    return make_error(ErrorCode::kCorruption, "manifest version={}, expected 1", version.dump());
+  }
+  RETURN_IF_ERROR(check_own_checksum(text, document.at("Manifest-Checksum").get<std::string>()));
+  RETURN_IF_ERROR(status);
+  if (manifest.end_lsn >= manifest.start_lsn) return manifest;
+  return make_error(ErrorCode::kCorruption, "it has no valid entry in WAL-Ranges");
 }
 
 }  // namespace
 
+Status BackupManifest::FileEntry::compare_checksum(const std::filesystem::path& path,
+                                                   BackupChecksum& checksum) const {
+  const std::string digits = checksum.finish_digits();
+  if (digits == checksum_digits) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "checksum mismatch: {} has {}={}, but backup_manifest has {}", path.string(),
+                    algorithm, digits, checksum_digits);
+}
+
 Result<BackupManifest> read_backup_manifest(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(const Bytes bytes, read_whole_file(path));
-  BackupManifest manifest;
-  // Discards each entry once it is read, so that no document tree of every file is built.
-  const auto consume_entry = [&](int depth, json::parse_event_t event, const json& value) {
-    if (depth != kEntryDepth || event != json::parse_event_t::object_end) return true;
-    add_entry(value, manifest);
-    return false;
-  };
+  std::string cause;
   try {
-    std::ignore = json::parse(bytes.begin(), bytes.end(), consume_entry);
+    Result<BackupManifest> manifest = parse_manifest(to_text(bytes));
+    if (manifest) return manifest;
+    cause = manifest.error().message;
   } catch (const json::exception& exception) {
-    return make_error(ErrorCode::kCorruption, "cannot parse {}: {}", path.string(),
-                      exception.what());
+    cause = exception.what();
   }
-  if (manifest.end_lsn == Lsn{}) {
-    return make_error(ErrorCode::kCorruption, "{} has no End-LSN", path.string());
-  }
-  return manifest;
+  return make_error(ErrorCode::kCorruption, "cannot parse {}: {}", path.string(), cause);
 }
 
 }  // namespace pagestore::postgres

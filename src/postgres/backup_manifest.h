@@ -3,25 +3,31 @@
 
 #include <filesystem>
 #include <map>
-#include <optional>
 
 #include "base/lsn.h"
-#include "postgres/data_directory.h"
+#include "postgres/backup_checksum.h"
 
 namespace pagestore::postgres {
 
 struct BackupManifest {
   struct FileEntry {
+    // Returns kCorruption unless checksum, of the whole file at path, is the expected one.
+    Status compare_checksum(const std::filesystem::path& path, BackupChecksum& checksum) const;
+
     uint64_t size = 0;
-    std::optional<uint32_t> crc;  // Absent unless the checksum algorithm is the default, CRC-32C.
+    std::string algorithm = "NONE";
+    std::string checksum_digits;  // In lower case.
   };
 
-  std::map<ForkSegment, FileEntry> relation_files;
-  std::map<std::string, FileEntry> other_files;  // By relative path.
+  std::map<std::string, FileEntry> files;  // By relative path.
+  // The WAL that recovery must replay, and the timeline of its start.
+  Lsn start_lsn = kMaxLsn;
   Lsn end_lsn;
+  uint32_t start_timeline = 0;
 };
 
-// Returns kNotFound if the file is missing, and kCorruption if it is not a manifest.
+// Returns kNotFound if the file is missing, and kCorruption if it is not a manifest or differs from
+// its own checksum.
 Result<BackupManifest> read_backup_manifest(const std::filesystem::path& path);
 
 }  // namespace pagestore::postgres

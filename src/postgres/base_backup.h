@@ -6,7 +6,10 @@
 #include <vector>
 
 #include "base/blocking_file.h"
+#include "postgres/backup_label.h"
 #include "postgres/backup_manifest.h"
+#include "postgres/control_file.h"
+#include "postgres/data_directory.h"
 #include "postgres/wal_cursor.h"
 
 namespace pagestore::postgres {
@@ -26,6 +29,13 @@ class BaseBackupReader {
     Buffer pages;  // One or more consecutive pages.
   };
 
+  // A page that PostgreSQL would not read, or the first page of a gap between segment files.
+  struct InvalidPage {
+    std::string description;
+    bool can_be_concurrent_write = false;  // The source may have changed it during the backup.
+  };
+  using InvalidPages = std::map<PageKey, InvalidPage>;
+
   // Reads the metadata. Returns kInvalidArgument with the cause if directory is not a plain-format
   // backup of a supported cluster, and kCorruption if its files differ from its manifest.
   static Result<BaseBackupReader> open(const std::filesystem::path& directory);
@@ -33,21 +43,23 @@ class BaseBackupReader {
   // Returns the position at which replay of the backup starts.
   [[nodiscard]] const WalCursor& get_cursor() const { return cursor_; }
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
-  // Returns the START WAL LOCATION of backup_label.
-  [[nodiscard]] Lsn get_label_lsn() const;
-  // Returns BackupManifest::other_files, which is empty without a manifest.
-  [[nodiscard]] const std::map<std::string, BackupManifest::FileEntry>& get_other_file_entries()
-      const {
-    return other_file_entries_;
-  }
+  [[nodiscard]] const BackupLabel& get_label() const { return label_; }
+  [[nodiscard]] const ControlFile& get_control_file() const { return control_file_; }
+  [[nodiscard]] bool has_manifest() const { return has_manifest_; }
+  // For a backup that does not state its end.
+  void set_consistent_lsn(Lsn lsn) { cursor_.consistent_lsn = lsn; }
   // Returns every fork in ascending order.
   [[nodiscard]] const std::vector<ForkLength>& get_forks() const { return forks_; }
   // Returns the total size of all runs.
   [[nodiscard]] uint64_t get_page_bytes() const { return page_bytes_; }
 
   // Returns the next pages in key order, or nullopt after the last. Returns kCorruption instead of
-  // the last run of a file whose CRC differs from the manifest's.
+  // the last run of a file whose checksum differs from the manifest's. An invalid page is replaced
+  // by a marker (page_verification.h), or by zeros in a map fork, as PostgreSQL reads it there.
   Result<std::optional<PageRun>> read_run(size_t max_page_count = 128);
+
+  // Returns those of the main and init forks in the runs that have been read.
+  [[nodiscard]] const InvalidPages& get_invalid_pages() const { return invalid_pages_; }
 
  private:
   struct SourceFile {
@@ -56,19 +68,26 @@ class BaseBackupReader {
   };
 
   BaseBackupReader() = default;
-  Status add_file(const ForkSegment& segment, const BackupManifest* manifest);
+  Status read_start_position();
+  Status add_file(const ForkSegment& segment);
+  Status apply_manifest(const BackupManifest& manifest);
+  void check_segment_gap(const Page& first_page);
+  Status check_pages(PageKey key, MutableByteSpan pages);
 
   std::filesystem::path directory_;
+  BackupLabel label_;
+  ControlFile control_file_;
+  bool has_manifest_ = false;
   WalCursor cursor_;
   std::vector<ForkLength> forks_;
-  std::map<std::string, BackupManifest::FileEntry> other_file_entries_;
   std::vector<SourceFile> files_;  // Those with at least one page.
   uint64_t page_bytes_ = 0;
 
   size_t file_index_ = 0;
   std::optional<BlockingFile> open_file_;
   uint64_t file_offset_ = 0;
-  uint32_t file_crc_ = 0;
+  std::optional<BackupChecksum> file_checksum_;
+  InvalidPages invalid_pages_;
 };
 
 }  // namespace pagestore::postgres

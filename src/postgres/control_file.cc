@@ -18,9 +18,17 @@ constexpr size_t kChecksumVersionOffset = 252;
 constexpr size_t kCrcOffset = kControlFileContentSize;
 constexpr size_t kFileSize = 8192;
 
+enum ServerState : uint8_t {
+  kShutDown = 1,
+  kShutDownInRecovery = 2,
+  kInArchiveRecovery = 5,
+  kInProduction = 6,
+};
+
 // The fields from kStatusOffset that a clean shutdown determines.
 struct ServerStatus {
-  uint64_t state = 1;  // Shut down.
+  uint32_t state = kShutDown;
+  uint32_t padding = 0;
   int64_t unix_time = 0;
   Lsn checkpoint_lsn;
   Checkpoint checkpoint;
@@ -70,12 +78,18 @@ Result<ControlFile> parse_control_file(ByteSpan bytes) {
   }
   RETURN_IF_ERROR(check_fields(bytes, kBuildFields));
   const auto status = load<ServerStatus>(&bytes[kStatusOffset]);
+  if (status.state < kShutDown || status.state > kInProduction) {
+    return make_error(ErrorCode::kCorruption, "pg_control has an invalid cluster state={}",
+                      status.state);
+  }
   const ControlFile control_file{
       .system_identifier = load<uint64_t>(&bytes[kSystemIdentifierOffset]),
       .major_version = kMajorVersion,
       .wal_segment_size = load<uint32_t>(&bytes[kWalSegmentSizeOffset]),
       .has_data_checksums = load<uint32_t>(&bytes[kChecksumVersionOffset]) != 0,
       .has_wal_log_hints = bytes[kWalLogHintsOffset] != 0,
+      .is_in_archive_recovery =
+          status.state == kShutDownInRecovery || status.state == kInArchiveRecovery,
       .min_recovery_lsn = status.min_recovery_lsn,
       .checkpoint = status.checkpoint,
       .parameters = {.limits = load<decltype(ServerParameters::limits)>(&bytes[kLimitsOffset]),

@@ -14,6 +14,9 @@ constexpr std::string_view kControlFilePath = "global/pg_control";
 // The bytes that the CRC covers.
 constexpr size_t kControlFileContentSize = 288;
 
+constexpr uint32_t kMinimalWalLevel = 0;
+constexpr uint32_t kFirstNormalTransactionId = 3;
+
 // The oldest ID that pages can contain, and a database that has it.
 struct OldestId {
   uint32_t id = 0;
@@ -60,7 +63,8 @@ struct ControlFile {
   uint32_t wal_segment_size = 0;
   bool has_data_checksums = false;
   bool has_wal_log_hints = false;
-  Lsn min_recovery_lsn;  // 0 unless the server is in recovery.
+  bool is_in_archive_recovery = false;  // Also if it has shut down in that state.
+  Lsn min_recovery_lsn;                 // 0 unless the server is in recovery.
   Checkpoint checkpoint;
   ServerParameters parameters;
 };

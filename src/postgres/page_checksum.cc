@@ -23,9 +23,14 @@ void mix_row(Row& hashes, const Row& row) {
   }
 }
 
-uint16_t compute_checksum(const uint8_t* page, BlockNumber block) {
+}  // namespace
+
+uint16_t compute_page_checksum(const uint8_t* page, BlockNumber block) {
   Row hashes = kSeeds;
-  for (size_t offset = 0; offset < kPageSize; offset += sizeof(Row)) {
+  Row first_row = load<Row>(page);
+  first_row[kPageChecksumOffset / sizeof(uint32_t)] &= ~uint32_t{UINT16_MAX};
+  mix_row(hashes, first_row);
+  for (size_t offset = sizeof(Row); offset < kPageSize; offset += sizeof(Row)) {
     mix_row(hashes, load<Row>(page + offset));
   }
   mix_row(hashes, {});
@@ -35,14 +40,12 @@ uint16_t compute_checksum(const uint8_t* page, BlockNumber block) {
   return combined % UINT16_MAX + 1;
 }
 
-}  // namespace
-
-void set_page_checksums(BlockNumber first_block, MutableByteSpan pages) {
+void set_page_checksums(BlockNumber first_block, MutableByteSpan pages, Lsn first_changed_lsn) {
   for (size_t index = 0; index < pages.size() / kPageSize; ++index) {
     uint8_t* page = &pages[index * kPageSize];
-    if (load<uint16_t>(page + kPageUpperOffset) == 0) continue;
-    store<uint16_t>(page + kPageChecksumOffset, 0);
-    store(page + kPageChecksumOffset, compute_checksum(page, first_block + index));
+    const Lsn page_lsn{std::rotl(load<uint64_t>(page), 32)};
+    if (load<uint16_t>(page + kPageUpperOffset) == 0 || page_lsn < first_changed_lsn) continue;
+    store(page + kPageChecksumOffset, compute_page_checksum(page, first_block + index));
   }
 }
 

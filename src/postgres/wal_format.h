@@ -71,7 +71,9 @@ constexpr uint8_t kImageUsesZstd = 0x10;
 
 // Record types of the XLOG resource manager.
 constexpr uint8_t kXlogShutdownCheckpoint = 0x00;
+constexpr uint8_t kXlogOnlineCheckpoint = 0x10;
 constexpr uint8_t kXlogSwitch = 0x40;
+constexpr uint8_t kXlogBackupEnd = 0x50;
 constexpr uint8_t kXlogParameterChange = 0x60;
 constexpr uint8_t kXlogEndOfRecovery = 0x90;
 constexpr uint8_t kXlogImageForHint = 0xA0;

@@ -2,6 +2,7 @@
 
 #include "client/database.h"
 #include "metadata/worker_context.h"
+#include "shard/readable_range.h"
 
 namespace pagestore {
 
@@ -11,9 +12,13 @@ class HostedDatabase {
  public:
   HostedDatabase(const WorkerContext& context, DatabaseRoute route)
       : client_(context.runtime, context.endpoint, std::move(route), report_no_route,
-                kMaxReplayWait) {}
+                kMaxReplayWait),
+        readable_range_(context.runtime, client_) {
+    client_.skip_range_check();
+  }
 
   [[nodiscard]] Database& get_client() { return client_; }
+  [[nodiscard]] ReadableRange& get_readable_range() { return readable_range_; }
   // Valid until the caller next suspends.
   [[nodiscard]] const DatabaseRoute& get_route() const { return client_.get_route(); }
   [[nodiscard]] const ShardMap& get_map() const { return get_route().map; }
@@ -30,6 +35,7 @@ class HostedDatabase {
   }
 
   Database client_;
+  ReadableRange readable_range_;
 };
 
 }  // namespace pagestore

@@ -3,6 +3,7 @@
 #include "base/metrics.h"
 #include "base/test_hook.h"
 #include "postgres/free_space_map.h"
+#include "postgres/page_verification.h"
 #include "shard/fsm_replay.h"
 
 namespace pagestore {
@@ -84,6 +85,10 @@ Task<Result<PageReply>> read_item(const ReadSource& source, const GetPagesReques
     co_return make_error(ErrorCode::kCorruption,
                          "key={} at lsn={} has a delta at lsn={} but no page to apply it to", key,
                          lsn, value->orphan_delta_lsn);
+  }
+  if (value->page && postgres::is_invalid_page_marker(*value->page) &&
+      !request.target.skips_range_check) [[unlikely]] {
+    co_return postgres::make_invalid_page_error(key, lsn);
   }
   co_return PageReply{
       .page = value->page ? Buffer(value, *value->page) : Buffer(),
@@ -264,8 +269,17 @@ Task<Result<ReadService::Admission>> ReadService::admit(const ReadTarget& target
     co_return make_error(ErrorCode::kUnavailable, "shard_id={} is catching up or cold",
                          target.shard_id);
   }
+  ReadableRange& range = replica->get_database().get_readable_range();
+  bool is_range_checked = false;
   // Retention can advance during a wait, and the replay LSN with it.
   for (std::optional<TimePoint> deadline; !refusal;) {
+    if (!range.is_known_readable(target.lsn) && !target.skips_range_check &&
+        !std::exchange(is_range_checked, true)) [[unlikely]] {
+      const Lsn replayed_lsn = replica->get_store()->get_position().lsn;
+      CO_RETURN_IF_ERROR(co_await range.check_lsn(target.lsn, replayed_lsn));
+      refusal = check_ownership(*replica, target, keys);
+      continue;
+    }
     const Lsn replay_lsn = get_replay_lsn(*replica, target, keys);
     if (replica->can_decide(target.lsn, replay_lsn)) break;
     if (tasks_.get_task_count() > kMinSheddingRequestCount && is_short_of_memory_()) {
@@ -277,6 +291,7 @@ Task<Result<ReadService::Admission>> ReadService::admit(const ReadTarget& target
     if (!deadline) deadline = context_.runtime.get_time() + max_wait;
     get_metrics().waits.Increment();
     CO_RETURN_IF_ERROR(co_await replica->wait_until_decidable(target.lsn, replay_lsn, *deadline));
+    is_range_checked = false;
     refusal = check_ownership(*replica, target, keys);
   }
   if (refusal) co_return Admission(std::move(*refusal));

@@ -117,6 +117,12 @@ Result<size_t> SegmentDirectory::read_at(Lsn lsn, MutableByteSpan bytes) {
                              bytes.first(std::min(bytes.size(), file.end_lsn - lsn)));
 }
 
+Result<size_t> SegmentDirectory::read_durably_at(Lsn lsn, MutableByteSpan bytes) {
+  ASSIGN_OR_RETURN(const size_t read_size, read_at(lsn, bytes));
+  if (read_size != 0) RETURN_IF_ERROR(open_file_->sync_data());
+  return read_size;
+}
+
 Result<bool> SegmentDirectory::is_page_written(Lsn page_lsn) {
   std::array<uint8_t, sizeof(postgres::WalPageHeader)> bytes{};
   RETURN_IF_ERROR(read_at(page_lsn, bytes));

@@ -23,6 +23,10 @@ class SegmentDirectory {
   // Reads from one segment. Returns the number of bytes read: 0 if no file has the byte at lsn.
   Result<size_t> read_at(Lsn lsn, MutableByteSpan bytes);
 
+  // As read_at, and then makes the bytes durable in their file. A running server writes WAL before
+  // it flushes it, and would otherwise lose in a power failure what the log has already accepted.
+  Result<size_t> read_durably_at(Lsn lsn, MutableByteSpan bytes);
+
   // Returns whether the WAL page at page_lsn has been written, as opposed to being missing,
   // preallocated or recycled.
   Result<bool> is_page_written(Lsn page_lsn);

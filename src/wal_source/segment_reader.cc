@@ -65,7 +65,7 @@ Result<std::optional<postgres::WalChunk>> SegmentReader::read_contiguous_chunk()
     if (chunker_->get_stop_reason() != StopReason::kNeedsMoreBytes) break;
     // The file of a segment that ends with a switch record need not contain the padding.
     if (read_lsn_ < get_cursor().end_lsn) restart_at(get_cursor());
-    ASSIGN_OR_RETURN(const size_t read_size, directory_.read_at(read_lsn_, read_buffer_));
+    ASSIGN_OR_RETURN(const size_t read_size, directory_.read_durably_at(read_lsn_, read_buffer_));
     if (read_size == 0) break;
     chunker_->append_bytes(ByteSpan(read_buffer_).first(read_size));
     read_lsn_ = read_lsn_ + read_size;

@@ -2,8 +2,20 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "net/temporary_directory.h"
 #include "postgres/wal_test_support.h"
+
+namespace {
+std::set<std::string> synced_paths;
+}
+
+// Replaces the C library's function in this program.
+extern "C" int fdatasync(int descriptor) {  // NOLINT(readability-inconsistent-declaration-*)
+  synced_paths.insert(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor)));
+  return 0;
+}
 
 namespace pagestore::wal_source {
 namespace {
@@ -85,6 +97,16 @@ class SegmentReaderTest : public testing::Test {
   Bytes stream;
   const Page zeros{};
 };
+
+TEST_F(SegmentReaderTest, SyncsEachSegmentBeforeItReturnsItsRecords) {
+  synced_paths.clear();
+  auto reader = SegmentReader::open(directory, cursors[0], {});
+  while (const auto chunk = reader->read_chunk().value()) {
+    const size_t index = (chunk->end_cursor.end_lsn - kStartLsn - 1) / kSegmentSize;
+    EXPECT_THAT(synced_paths, testing::Contains(fs::canonical(get_path(index)).string()));
+  }
+  EXPECT_EQ(synced_paths.size(), 3);
+}
 
 TEST_F(SegmentReaderTest, ResumesAtEveryKindOfCursor) {
   for (const WalCursor& cursor : {WalCursor{}, cursors[0], cursors[400], cursors.back()}) {

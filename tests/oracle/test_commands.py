@@ -110,7 +110,7 @@ def test_unusable_backups_are_refused(start_server, create_database, scratch_dir
         "cannot parse": lambda copy: (copy / "backup_manifest").write_text("{"),
         "1259 is in backup_manifest": lambda copy: (copy / "base/5/1259").unlink(),
         "1259 has size=0": lambda copy: (copy / "base/5/1259").write_bytes(b""),
-        "1259 has CRC": lambda copy: flip_byte(copy / "base/5/1259", 9000),
+        "1259 has CRC32C=": lambda copy: flip_byte(copy / "base/5/1259", 9000),
     }.items():
         copy_directory = shutil.copytree(recording.backup_directory, scratch_directory / "copy")
         damage(copy_directory)
@@ -134,7 +134,7 @@ def test_export_and_verify_refuse_unusable_arguments(
             lsn + 1000,
             output_directory,
         ),
-        ("precedes the start of the base backup", 8, output_directory),
+        ("below the base backup's consistency point", 8, output_directory),
     ]:
         with pytest.raises(RuntimeError, match=cause):
             database.export(export_lsn, directory)

@@ -343,13 +343,13 @@ def test_secrets_of_the_backup_stay_out_of_the_store(
     start_server, create_database, scratch_directory
 ):
     server = start_server()
-    recording = Recording.start(server)
-    backup = recording.backup_directory
+    source = server.data_directory
     for name in ("server.key", "krb5.keytab", ".pgpass"):
-        (backup / name).write_text("test-secret")
-    (backup / "combined.pem").write_text("-----BEGIN EC PRIVATE KEY-----\ntest-secret")
-    (backup / "server.crt").write_text("public")
-    with (backup / "postgresql.auto.conf").open("a") as file:
+        (source / name).write_text("test-secret")
+    (source / "combined.pem").write_text("-----BEGIN EC PRIVATE KEY-----\ntest-secret")
+    (source / "server.crt").write_text("public")
+    recording = Recording.start(server)
+    with (recording.backup_directory / "postgresql.auto.conf").open("a") as file:
         file.write("ssl = on\nprimary_conninfo = 'password=test-secret'\n")
     database = create_database(recording, shard_count=1, stripe_size=2048)
     server.mark_lsn()
@@ -429,7 +429,7 @@ def test_import_refuses_damaged_transaction_status_file(start_server, create_dat
     recording = Recording.start(start_server())
     path = recording.backup_directory / "pg_xact/0000"
     path.write_bytes(b"\xff" + path.read_bytes()[1:])
-    with pytest.raises(RuntimeError, match="pg_xact/0000 differs from backup_manifest"):
+    with pytest.raises(RuntimeError, match="checksum mismatch: .*pg_xact/0000"):
         create_database(recording, shard_count=1, stripe_size=8, name="damaged")
     path.unlink()
     with pytest.raises(RuntimeError, match="pg_xact/0000 is in backup_manifest but not in"):

@@ -9,6 +9,7 @@
 #include "postgres/state/origin_file.h"
 #include "postgres/state/state_file.h"
 #include "postgres/state/state_pages.h"
+#include "postgres/transaction_record.h"
 
 namespace pagestore::postgres {
 namespace {
@@ -36,9 +37,21 @@ constexpr std::array kSlrus{kTransactionSlru, kOffsetSlru, kMemberSlru, kCommitT
 Result<Bytes> convert_whole_file(const Bytes& content) { return encode_state_file(content); }
 
 // The stored form is the main data of the PREPARE record, which has no CRC.
-Result<Bytes> convert_prepared_file(const Bytes& content) {
-  const size_t size = std::max(content.size(), sizeof(uint32_t)) - sizeof(uint32_t);
-  return encode_state_file(ByteSpan(content).first(size));
+Result<Bytes> convert_prepared_file(uint32_t transaction_id, const Bytes& content) {
+  constexpr uint32_t kMagic = 0x57F94534;
+  if (content.size() >= sizeof(PrepareHeader) + sizeof(uint32_t)) {
+    const auto header = load<PrepareHeader>(content.data());
+    const ByteSpan data = ByteSpan(content).first(content.size() - sizeof(uint32_t));
+    if (header.magic == kMagic && header.file_size == content.size() &&
+        header.transaction_id == transaction_id &&
+        load<uint32_t>(content.data() + data.size()) == compute_crc32c(data)) {
+      return encode_state_file(data);
+    }
+  }
+  return make_error(ErrorCode::kCorruption,
+                    "pg_twophase/{:08X} is damaged: its magic number, size={}, transaction ID or "
+                    "CRC checksum is wrong",
+                    transaction_id, content.size());
 }
 
 Result<Bytes> convert_status_segment(const Bytes& content) {
@@ -61,21 +74,11 @@ Result<std::map<uint32_t, std::string>> list_numbered_files(const fs::path& dire
   return files;
 }
 
-// Users edit configuration files in a backup, but never these.
-bool is_maintained_by_server(std::string_view path) {
-  return path.starts_with("pg_twophase/") || path.ends_with(kRelationMapFileName) ||
-         std::ranges::any_of(kSlrus,
-                             [&](const Slru& slru) { return path.starts_with(slru.directory); });
-}
-
 }  // namespace
 
 Result<BackupStateReader> BackupStateReader::open(const BaseBackupReader& relations) {
   BackupStateReader reader;
   reader.directory_ = relations.get_directory();
-  reader.manifest_entries_ = relations.get_other_file_entries();
-  std::erase_if(reader.manifest_entries_,
-                [](const auto& entry) { return !is_maintained_by_server(entry.first); });
   reader.add_control_file(relations);
   RETURN_IF_ERROR(reader.add_slru_files());
   RETURN_IF_ERROR(reader.add_prepared_transactions());
@@ -87,29 +90,24 @@ Result<BackupStateReader> BackupStateReader::open(const BaseBackupReader& relati
                                make_state_key(StateKind::kReplicationOrigins, 0),
                                parse_origin_file});
   }
-  RETURN_IF_ERROR(reader.check_manifest_is_covered());
   return reader;
 }
 
 void BackupStateReader::add_control_file(const BaseBackupReader& relations) {
   const auto convert =
-      [start_lsn = relations.get_label_lsn(),
+      [start_lsn = relations.get_label().start_lsn,
        end_lsn = relations.get_cursor().consistent_lsn](const Bytes& content) -> Result<Bytes> {
     ASSIGN_OR_RETURN(const ControlFile file, parse_control_file(content));
-    // A backup of a standby has no BACKUP_END record.
-    const bool uses_recovery_lsn = end_lsn == kMaxLsn && file.min_recovery_lsn != Lsn{};
     ControlState state{
         .format_version = ControlState::kFormatVersion,
         .backup_start_lsn = start_lsn,
-        .consistent_lsn = uses_recovery_lsn ? file.min_recovery_lsn : end_lsn,
+        .consistent_lsn = end_lsn,
         .checkpoint = file.checkpoint,
         .parameters = file.parameters,
-        .backup_control_file = load<decltype(state.backup_control_file)>(content.data())};
-    // The checkpoint can precede the start of tracking.
-    if (uint32_t& oldest_id = state.checkpoint.oldest_commit_timestamp_id;
-        oldest_id == 0 && file.parameters.tracks_commit_timestamps != 0) {
-      oldest_id = static_cast<uint32_t>(state.checkpoint.next_transaction_id);
-    }
+        .backup_control_file = load<decltype(state.backup_control_file)>(content.data()),
+        .has_checked_wal = 1};
+    // The checkpoint can precede the start or the end of tracking.
+    apply_tracking_state(state);
     Bytes page;
     append_fixed(page, state);
     return page;
@@ -126,7 +124,9 @@ Status BackupStateReader::add_slru_files() {
     for (const auto& [number, name] : files) {
       if (number > (slru.get_page_count() - 1) / kSlruPagesPerSegment) continue;
       const auto convert = [has_statuses](Bytes content) {
-        content.resize(std::min(content.size(), kSlruPagesPerSegment * kPageSize));
+        // PostgreSQL cannot read a partial page either.
+        content.resize(std::min<size_t>(content.size() / kPageSize, kSlruPagesPerSegment) *
+                       kPageSize);
         return has_statuses ? convert_status_segment(content) : std::move(content);
       };
       sources_.push_back({fmt::format("{}/{}", slru.directory, name),
@@ -141,7 +141,7 @@ Status BackupStateReader::add_prepared_transactions() {
   for (const auto& [transaction_id, name] : files) {
     sources_.push_back({"pg_twophase/" + name,
                         {make_state_relation(StateKind::kPreparedTransaction, transaction_id)},
-                        convert_prepared_file});
+                        std::bind_front(convert_prepared_file, transaction_id)});
   }
   return {};
 }
@@ -194,28 +194,10 @@ Status BackupStateReader::add_other_files(const std::string& prefix, uint32_t& f
   return {};
 }
 
-Status BackupStateReader::check_manifest_is_covered() const {
-  for (const auto& [path, entry] : manifest_entries_) {
-    if (std::error_code error; fs::exists(directory_ / path, error)) continue;
-    return make_error(ErrorCode::kCorruption, "{} is in backup_manifest but not in {}", path,
-                      directory_.string());
-  }
-  return {};
-}
-
 Status BackupStateReader::load_source(const Source& source) {
   Bytes content;
   if (!source.is_directory) {
     ASSIGN_OR_RETURN(content, read_whole_file(directory_ / source.path));
-  }
-  if (const auto entry = manifest_entries_.find(source.path); entry != manifest_entries_.end()) {
-    const auto& [size, crc] = entry->second;
-    if (content.size() != size || (crc && compute_crc32c(content) != *crc)) {
-      return make_error(ErrorCode::kCorruption,
-                        "{} differs from backup_manifest: size={} expected_size={} CRC={:#010x}",
-                        (directory_ / source.path).string(), content.size(), size,
-                        compute_crc32c(content));
-    }
   }
   ASSIGN_OR_RETURN(Bytes pages, source.convert(std::move(content)));
   const size_t padding_size = (kPageSize - pages.size() % kPageSize) % kPageSize;

@@ -15,7 +15,7 @@ class BackupStateReader {
   static Result<BackupStateReader> open(const BaseBackupReader& relations);
 
   // Returns the next state pages, or nullopt after the last. Returns kCorruption for a file that
-  // PostgreSQL maintains and that is missing or differs from the manifest.
+  // PostgreSQL would refuse at its start.
   Result<std::optional<BaseBackupReader::PageRun>> read_run(size_t max_page_count = 128);
 
   // Returns the forks of the runs that have been read, in ascending order.
@@ -36,11 +36,9 @@ class BackupStateReader {
   Status add_prepared_transactions();
   Status add_database_directories();
   Status add_other_files(const std::string& prefix, uint32_t& file_count);
-  Status check_manifest_is_covered() const;
   Status load_source(const Source& source);
 
   std::filesystem::path directory_;
-  std::map<std::string, BackupManifest::FileEntry> manifest_entries_;
   std::vector<Source> sources_;
   size_t source_index_ = 0;
   // Shared with the conversions, which run after all files are classified.

@@ -9,10 +9,7 @@
 namespace pagestore::postgres {
 namespace {
 
-constexpr uint8_t kXlogOnlineCheckpoint = 0x10;
 constexpr uint8_t kXlogNextOid = 0x30;
-constexpr uint8_t kXlogBackupEnd = 0x50;
-constexpr uint32_t kFirstNormalTransactionId = 3;
 
 struct EndOfRecoveryData {
   int64_t timestamp;
@@ -60,8 +57,12 @@ void apply_online_checkpoint(ControlState& state, const Checkpoint& logged, Lsn 
   advance_oldest(current.oldest_multixact, logged.oldest_multixact);
 }
 
+// Recovery ignores the logged range of commit timestamps. After a crash with tracking off, it is
+// that of an older checkpoint, whose timestamps have been discarded.
 void apply_shutdown_checkpoint(ControlState& state, const Checkpoint& logged, Lsn /*end_lsn*/) {
+  const uint32_t oldest_id = state.checkpoint.oldest_commit_timestamp_id;
   state.checkpoint = logged;
+  state.checkpoint.oldest_commit_timestamp_id = oldest_id;
 }
 
 void apply_next_oid(ControlState& state, const uint32_t& next_oid, Lsn /*end_lsn*/) {
@@ -74,15 +75,13 @@ void apply_backup_end(ControlState& state, const Lsn& start_lsn, Lsn end_lsn) {
   }
 }
 
-void apply_parameters(ControlState& state, const ServerParameters& logged, Lsn /*end_lsn*/) {
-  Checkpoint& current = state.checkpoint;
-  if (logged.tracks_commit_timestamps == 0) {
-    current.oldest_commit_timestamp_id = 0;
-  } else if (current.oldest_commit_timestamp_id == 0) {
-    current.oldest_commit_timestamp_id = static_cast<uint32_t>(current.next_transaction_id);
-  }
+void apply_parameters(ControlState& state, const ServerParameters& logged, Lsn end_lsn) {
   state.parameters = logged;
   state.parameters.padding = 0;
+  apply_tracking_state(state);
+  if (logged.wal_level == kMinimalWalLevel && state.minimal_wal_lsn == Lsn{}) {
+    state.minimal_wal_lsn = end_lsn;
+  }
 }
 
 void apply_end_of_recovery(ControlState& state, const EndOfRecoveryData& data, Lsn /*end_lsn*/) {
@@ -167,6 +166,15 @@ void update_control_state(ControlState& state, uint8_t resource_manager, uint8_t
   const ControlRecordType* type = find_type(resource_manager, info);
   CHECK(type != nullptr && data.size() == type->data_size);
   type->apply(state, data, end_lsn);
+}
+
+void apply_tracking_state(ControlState& state) {
+  uint32_t& oldest_id = state.checkpoint.oldest_commit_timestamp_id;
+  if (state.parameters.tracks_commit_timestamps == 0) {
+    oldest_id = 0;
+  } else if (oldest_id == 0) {
+    oldest_id = static_cast<uint32_t>(state.checkpoint.next_transaction_id);
+  }
 }
 
 uint64_t get_unused_transaction_id(const ControlState& state) {

@@ -33,6 +33,9 @@ struct ControlState {
   ServerParameters parameters;
   uint32_t padding = 0;
   std::array<uint8_t, kControlFileContentSize> backup_control_file{};
+  // The fields below are 0 in a page that version 0.1.0 has stored.
+  uint64_t has_checked_wal = 0;  // 1 if every record has passed check_recoverable.
+  Lsn minimal_wal_lsn;           // The end of the first record that set wal_level to minimal, or 0.
 };
 static_assert(std::has_unique_object_representations_v<ControlState>);
 
@@ -43,6 +46,10 @@ static_assert(std::has_unique_object_representations_v<ControlState>);
 // Applies one record. data has get_control_data_size bytes.
 void update_control_state(ControlState& state, uint8_t resource_manager, uint8_t info,
                           ByteSpan data, Lsn end_lsn);
+
+// Discards the commit timestamps if state.parameters do not track them, and otherwise starts to
+// track them unless it already does.
+void apply_tracking_state(ControlState& state);
 
 // Returns the 64-bit ID with which a restored server continues: the first of a new pg_xact page.
 // PostgreSQL logs the zeroing of a page before it assigns any ID of that page, so no stored page

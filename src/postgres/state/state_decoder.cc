@@ -102,6 +102,13 @@ void StateDecoder::zero_page(const Slru& slru) {
   const auto page_number = reader_.read_fixed<BlockNumber>();
   if (page_number >= slru.get_page_count()) {
     defect_ = "page number is beyond the range of 32-bit IDs";
+  } else if (slru.kind == StateKind::kMultiXactOffsets) {
+    // Before release 15.16, the creation of the previous page's last multixact can precede this
+    // record, and has set the first entry. See also clear_stale_offsets.
+    static constexpr Page kZeros{};
+    const size_t kept_size = (page_number == 0 ? 2 : 1) * sizeof(uint32_t);  // No ID is 0.
+    write_bytes(make_state_key(slru.kind, page_number), kept_size,
+                ByteSpan(kZeros).subspan(kept_size));
   } else if (slru.kind != StateKind::kTransactionStatus) {
     select_page(make_state_key(slru.kind, page_number), StateOperation::kWrite, true);
   } else {

@@ -129,12 +129,63 @@ TEST_F(StateTest, TruncationsAdvanceOldestIdsAndFirstSegments) {
   const auto has_path = [](const char* path) {
     return testing::Property(&SlruSegment::get_path, path);
   };
-  EXPECT_THAT(list_transaction_segments(get_control_state()),
+  EXPECT_THAT(list_transaction_segments(get_control_state(), {}),
               ElementsAre(has_path("pg_xact/0002")));
   EXPECT_THAT(
       list_offset_segments(get_control_state()),
       ElementsAre(has_path("pg_multixact/offsets/0001"), has_path("pg_multixact/offsets/0002")));
   EXPECT_EQ(get_control_state().checkpoint.oldest_transaction.database_oid, 5);
+}
+
+// The order of releases before 15.16.
+TEST_F(StateTest, ZeroingOffsetsPageKeepsEndOfPreviousMultixact) {
+  const PageKey key = make_state_key(kOffsetSlru.kind, 1);
+  pages[key].fill(0xAA);  // From before a wraparound.
+  ASSERT_TRUE(apply_record({kMultiXactId, kMultiXactCreate, pack_values(2047U, 90U, 1U, 7U, 0U)}));
+  ASSERT_TRUE(apply_record({kMultiXactId, kMultiXactZeroOffsetPage, pack_values(1U)}));
+  Page expected{};
+  store(expected.data(), 91U);
+  EXPECT_EQ(pages[key], expected);
+}
+
+TEST(SlruSegmentTest, ClearsOnlyFirstOffsetThatIsNotBetweenItsNeighbors) {
+  const ControlState state{.checkpoint = {.next_multixact_id = 2060,
+                                          .next_member_offset = 120,
+                                          .oldest_multixact = {1}}};
+  for (const auto& [offset, expected] : {std::pair(95U, 95U), {50U, 0U}, {110U, 0U}, {500U, 0U}}) {
+    std::vector<uint32_t> entries(4096);
+    entries[2046] = 90;
+    entries[2048] = offset;
+    entries[2050] = 100;
+    clear_stale_offsets(state, {kOffsetSlru},
+                        {reinterpret_cast<uint8_t*>(entries.data()), 2 * kPageSize});
+    EXPECT_EQ(entries[2048], expected) << offset;
+  }
+}
+
+TEST(SlruSegmentTest, FileEndsBeforeMissingPageUnlessLaterPageIsNeeded) {
+  const ControlState state{
+      .checkpoint = {.next_multixact_id = 34 * 2048 + 5, .oldest_multixact = {2 * 2048 + 5}}};
+  const std::vector<SlruSegment> segments = list_offset_segments(state);
+  std::vector<bool> is_present(kSlruPagesPerSegment, true);
+  is_present[1] = false;  // Below the oldest ID.
+  EXPECT_EQ(segments[0].find_missing_page(is_present).value(), std::nullopt);
+  is_present[31] = false;
+  EXPECT_EQ(segments[0].find_missing_page(is_present).value(), 31);
+  is_present[2] = false;
+  EXPECT_THAT(segments[0].find_missing_page(is_present).error().message,
+              HasSubstr("pg_multixact/offsets/0000 was missing"));
+  EXPECT_FALSE(segments[1].find_missing_page({true, true, false}));
+}
+
+TEST_F(StateTest, RemembersFirstChangeToMinimalWalLevel) {
+  std::vector<Lsn> lsns;
+  for (const uint32_t level : {1, 0, 1, 0, 2}) {
+    const ServerParameters parameters{.wal_level = level};
+    ASSERT_TRUE(apply_record({kXlogId, kXlogParameterChange, pack_values(parameters)}));
+    lsns.push_back(writer.get_cursor().end_lsn);
+  }
+  EXPECT_EQ(get_control_state().minimal_wal_lsn, lsns[1]);
 }
 
 TEST_F(StateTest, RefusesMalformedRecords) {

@@ -1,0 +1,89 @@
+#include "postgres/backup_verification.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/blocking_file.h"
+#include "base/log.h"
+
+namespace pagestore::postgres {
+namespace {
+
+namespace fs = std::filesystem;
+
+// pg_basebackup writes or changes these after the server has sent the manifest's content.
+constexpr std::array<std::string_view, 5> kIgnoredPaths{
+    "backup_manifest", "pg_wal", "postgresql.auto.conf", "recovery.signal", "standby.signal"};
+
+bool is_ignored(std::string_view path) {
+  return std::ranges::find(kIgnoredPaths, path.substr(0, path.find('/'))) != kIgnoredPaths.end();
+}
+
+// Follows links, as those of tablespaces.
+// NOLINTNEXTLINE(misc-no-recursion): the kernel's limit on links in a path bounds the depth.
+Status collect_paths(const fs::path& directory, const std::string& prefix,
+                     std::set<std::string>& paths) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, list_file_names(directory / prefix));
+  for (const std::string& name : names) {
+    const std::string path = prefix + name;
+    if (is_ignored(path)) continue;
+    if (std::error_code error; fs::is_directory(directory / path, error)) {
+      RETURN_IF_ERROR(collect_paths(directory, path + "/", paths));
+    } else {
+      paths.insert(path);
+    }
+  }
+  return {};
+}
+
+Status verify_file(const fs::path& path, const BackupManifest::FileEntry& entry,
+                   bool reads_content) {
+  std::error_code error;
+  const uint64_t size = fs::file_size(path, error);
+  if (error) {
+    return make_error(ErrorCode::kCorruption,
+                      "{} is in backup_manifest, but is missing or not a regular file: {}",
+                      path.string(), error.message());
+  }
+  if (size != entry.size) {
+    return make_error(ErrorCode::kCorruption, "{} has size={}, but backup_manifest has size={}",
+                      path.string(), size, entry.size);
+  }
+  if (!reads_content) return {};
+  ASSIGN_OR_RETURN(BackupChecksum checksum, BackupChecksum::create(entry.algorithm));
+  ASSIGN_OR_RETURN(const auto file, BlockingFile::open(path));
+  Bytes buffer(std::min<uint64_t>(size, kMiB));
+  for (uint64_t offset = 0; offset < size; offset += buffer.size()) {
+    ASSIGN_OR_RETURN(const size_t read_size, file.read_at(offset, buffer));
+    checksum.add_bytes(ByteSpan(buffer).first(read_size));
+  }
+  return entry.compare_checksum(path, checksum);
+}
+
+Status tolerate_configuration_change(const std::string& path, Status status) {
+  if (status || !path.ends_with(".conf")) return status;
+  log_warning("configuration_differs_from_manifest", {{"cause", status.error().message}});
+  return {};
+}
+
+}  // namespace
+
+Status verify_backup_files(const fs::path& directory, const BackupManifest& manifest,
+                           const std::function<bool(const std::string& path)>& is_read_later) {
+  std::set<std::string> extra_paths;
+  RETURN_IF_ERROR(collect_paths(directory, "", extra_paths));
+  for (const auto& [path, entry] : manifest.files) {
+    if (is_ignored(path)) continue;
+    extra_paths.erase(path);
+    RETURN_IF_ERROR(tolerate_configuration_change(
+        path, verify_file(directory / path, entry, !is_read_later(path))));
+  }
+  for (const std::string& path : extra_paths) {
+    RETURN_IF_ERROR(tolerate_configuration_change(
+        path, make_error(ErrorCode::kCorruption, "{} is present on disk but not in backup_manifest",
+                         (directory / path).string())));
+  }
+  return {};
+}
+
+}  // namespace pagestore::postgres

@@ -1,0 +1,144 @@
+#include "shard/readable_range.h"
+
+#include "postgres/recovery_checks.h"
+#include "postgres/state/control_state.h"
+#include "postgres/state/state_keys.h"
+
+namespace pagestore {
+namespace {
+
+using postgres::ControlState;
+using postgres::kControlKey;
+
+// After this time the control page alone decides, so that reads do not depend on the log's leader.
+constexpr Duration kLeaderTimeout = 200ms;
+// Two for each image of the control page, which has one for every 256 changes.
+constexpr int kMaxSearchStepCount = 1024;
+
+Task<Result<ControlState>> read_control_state(Database& database, Lsn lsn) {
+  CO_ASSIGN_OR_RETURN(const PageData page, co_await database.get_page(kControlKey, lsn));
+  co_return load<ControlState>(page.bytes.data());
+}
+
+// For a log that version 0.1.0 accepted. An image of the control page that it stored lacks
+// minimal_wal_lsn, so this also reads the page before each retained image. Returns kMaxLsn if no
+// version up to lsn shows the change.
+Task<Result<Lsn>> find_minimal_wal_lsn(Database& database, Lsn lsn) {
+  Lsn found_lsn = kMaxLsn;
+  for (int step_count = 0; step_count < kMaxSearchStepCount; ++step_count) {
+    // First, because a read would add a cached image.
+    CO_ASSIGN_OR_RETURN(const auto versions, co_await database.explain(kControlKey, lsn));
+    CO_ASSIGN_OR_RETURN(const ControlState state, co_await read_control_state(database, lsn));
+    if (state.format_version == 0) break;
+    if (state.minimal_wal_lsn != Lsn{}) {
+      found_lsn = state.minimal_wal_lsn;
+    } else if (state.parameters.wal_level == postgres::kMinimalWalLevel) {
+      found_lsn = lsn;
+    }
+    const Lsn retention_lsn = database.get_route().retention_lsn;
+    if (versions.empty() || versions.front().kind != PieceKind::kImage || lsn <= retention_lsn) {
+      break;
+    }
+    lsn = std::max(retention_lsn, std::min(versions.front().lsn, lsn - 1));
+  }
+  co_return found_lsn;
+}
+
+Task<> fetch_log_status(Database& database, std::optional<Result<LogStatus>>& status,
+                        Signal& completed) {
+  status = co_await database.get_log_status();
+  completed.notify_all();
+}
+
+}  // namespace
+
+ReadableRange::ReadableRange(Scheduler& scheduler, Database& database)
+    : scheduler_(scheduler),
+      database_(database),
+      lookup_(scheduler, [this] { return look_up_range(); }) {}
+
+Task<Status> ReadableRange::check_lsn(Lsn lsn, Lsn replayed_lsn) {
+  const auto is_decided = [&] { return known_through_lsn_ != Lsn{} && lsn <= known_through_lsn_; };
+  replayed_lsn_ = std::max(replayed_lsn_, replayed_lsn);
+  // The message of a refusal names the consistency point if the log has reached it meanwhile.
+  if (!is_decided() || first_lsn_ == kMaxLsn) {
+    Status status = co_await lookup_.request_execution();
+    // Retention has passed the LSN of the lookup, which says nothing about lsn.
+    if (!status && status.error().code == ErrorCode::kLsnTooOld) {
+      status.error().code = ErrorCode::kUnavailable;
+    }
+    CO_RETURN_IF_ERROR(status);
+  }
+  if (lsn >= minimal_wal_lsn_) co_return postgres::make_minimal_wal_error(minimal_wal_lsn_);
+  if (!is_decided() || lsn >= first_lsn_) co_return {};
+  if (first_lsn_ == kMaxLsn) {
+    co_return make_error(ErrorCode::kLsnTooOld,
+                         "lsn={} is below the base backup's consistency point, which the log has "
+                         "not reached; append the backup's WAL",
+                         lsn);
+  }
+  co_return make_error(ErrorCode::kLsnTooOld,
+                       "lsn={} is below the base backup's consistency point, {}; it is readable "
+                       "from there, once the WAL up to it is appended",
+                       lsn, first_lsn_);
+}
+
+// Returns nullopt after kLeaderTimeout, unless no shard has replayed anything.
+Task<std::optional<Result<LogStatus>>> ReadableRange::ask_leader() {
+  if (replayed_lsn_ == Lsn{}) co_return co_await database_.get_log_status();
+  std::optional<Result<LogStatus>> status;
+  Signal completed(scheduler_);
+  TaskGroup task;
+  task.spawn(fetch_log_status(database_, status, completed));
+  if (!status) co_await completed.wait_until(scheduler_.get_time() + kLeaderTimeout);
+  co_return status;
+}
+
+Task<Status> ReadableRange::look_up_range() {
+  if (known_through_lsn_ == kMaxLsn) co_return {};
+  const std::optional<Result<LogStatus>> answer = co_await ask_leader();
+  if (!answer || !*answer) {
+    if (replayed_lsn_ == Lsn{}) co_return Failure(answer->error());
+    co_return co_await read_range(replayed_lsn_);
+  }
+  const LogStatus& status = **answer;
+  if (status.import_lsn != Lsn{}) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "the import of the base backup is unfinished; if it has been interrupted, "
+                         "delete the database and create it again");
+  }
+  if (status.cursor.end_lsn == Lsn{}) co_return {};
+  if (status.cursor.consistent_lsn == Lsn{}) {
+    first_lsn_ = Lsn{};
+    known_through_lsn_ = kMaxLsn;
+    co_return {};
+  }
+  // An LSN that this worker has replayed usually decides, and needs no wait for a lagging shard.
+  if (replayed_lsn_ != Lsn{}) CO_RETURN_IF_ERROR(co_await read_range(replayed_lsn_));
+  if (known_through_lsn_ != kMaxLsn) CO_RETURN_IF_ERROR(co_await read_range(status.cursor.end_lsn));
+  // A writer other than `database create` imports no control page.
+  if (first_lsn_ == Lsn{} && status.cursor.consistent_lsn != kMaxLsn) {
+    first_lsn_ = status.cursor.consistent_lsn;
+  }
+  // Each later record passes check_recoverable.
+  if (first_lsn_ != kMaxLsn) known_through_lsn_ = kMaxLsn;
+  co_return {};
+}
+
+// lsn is at or above the start of the log.
+Task<Status> ReadableRange::read_range(Lsn lsn) {
+  lsn = std::max(lsn, database_.get_route().retention_lsn);
+  CO_ASSIGN_OR_RETURN(const ControlState state, co_await read_control_state(database_, lsn));
+  const bool has_backup = state.format_version != 0;
+  const bool is_unchecked = has_backup && state.has_checked_wal == 0;
+  if (is_unchecked) {
+    CO_ASSIGN_OR_RETURN(const Lsn found_lsn, co_await find_minimal_wal_lsn(database_, lsn));
+    minimal_wal_lsn_ = std::min(minimal_wal_lsn_, found_lsn);
+  }
+  first_lsn_ = std::min(first_lsn_, has_backup ? state.consistent_lsn : Lsn{});
+  const bool is_final = !is_unchecked && first_lsn_ != kMaxLsn;
+  known_through_lsn_ = std::max(known_through_lsn_, is_final ? kMaxLsn : lsn);
+  co_return {};
+}
+
+}  // namespace pagestore

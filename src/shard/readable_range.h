@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+
+#include "client/database.h"
+#include "runtime/coalesced_operation.h"
+
+namespace pagestore {
+
+// The LSNs of a database at which stock recovery could stop: from the consistency point of its base
+// backup up to the first change to wal_level=minimal. Pages outside that range look valid, but are
+// not those of any state of the source. A worker looks the range up once, at the first read.
+class ReadableRange {
+ public:
+  // The reads of database must skip this check.
+  ReadableRange(Scheduler& scheduler, Database& database);
+
+  // Returns true if check_lsn would succeed without a lookup.
+  [[nodiscard]] bool is_known_readable(Lsn lsn) const {
+    return lsn >= first_lsn_ && lsn < minimal_wal_lsn_ && lsn <= known_through_lsn_;
+  }
+
+  // Returns kLsnTooOld below the range, kInvalidWal above it, and kInvalidArgument during an
+  // import. Also succeeds if the log does not reach lsn yet, so repeat the call after waiting for
+  // replay. replayed_lsn is the position of the caller's shard.
+  Task<Status> check_lsn(Lsn lsn, Lsn replayed_lsn);
+
+ private:
+  Task<std::optional<Result<LogStatus>>> ask_leader();
+  Task<Status> look_up_range();
+  Task<Status> read_range(Lsn lsn);
+
+  Scheduler& scheduler_;
+  Database& database_;
+  Lsn first_lsn_ = kMaxLsn;
+  Lsn minimal_wal_lsn_ = kMaxLsn;
+  Lsn known_through_lsn_;  // The two bounds decide about the LSNs up to here, unless this is 0.
+  Lsn replayed_lsn_;       // The highest that a caller has passed.
+  CoalescedOperation lookup_;
+};
+
+}  // namespace pagestore

@@ -1,0 +1,142 @@
+#include "wal_source/backup_wal.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "postgres/redo/resource_manager.h"
+#include "postgres/wal_decoder.h"
+#include "postgres/wal_format.h"
+#include "wal_source/segment_reader.h"
+
+namespace pagestore::wal_source {
+namespace {
+
+using postgres::BaseBackupReader;
+using postgres::DecodedRecord;
+using postgres::WalRecord;
+
+bool is_xlog_record(const WalRecord& record, uint8_t info, size_t data_size) {
+  return record.resource_manager == postgres::kXlogId && record.info == info &&
+         record.main_data.size() >= data_size;
+}
+
+// Visits the records up to the end of the backup, and returns that end.
+Result<Lsn> visit_records(const BaseBackupReader& backup,
+                          const std::function<Status(const DecodedRecord&)>& visit_record) {
+  const postgres::WalCursor& cursor = backup.get_cursor();
+  ASSIGN_OR_RETURN(SegmentReader reader,
+                   SegmentReader::open(backup.get_directory() / "pg_wal", cursor,
+                                       {.chunker = {.until_lsn = cursor.consistent_lsn}}));
+  postgres::WalDecoder decoder(postgres::WalDecoder::CrcCheck::kSkip);
+  while (true) {
+    ASSIGN_OR_RETURN(const auto chunk, reader.read_chunk());
+    if (!chunk) break;
+    decoder.start_chunk(chunk->start_cursor, chunk->bytes);
+    while (true) {
+      ASSIGN_OR_RETURN(const DecodedRecord* decoded, decoder.read_record());
+      if (decoded == nullptr) break;
+      RETURN_IF_ERROR(visit_record(*decoded));
+      const WalRecord& record = decoded->record;
+      if (is_xlog_record(record, postgres::kXlogBackupEnd, sizeof(Lsn)) &&
+          load<Lsn>(record.main_data.data()) == backup.get_label().start_lsn) {
+        return std::min(record.end_lsn, cursor.consistent_lsn);
+      }
+    }
+  }
+  if (reader.has_reached_until_lsn()) return cursor.consistent_lsn;
+  return make_error(ErrorCode::kInvalidWal, "the WAL ends at {}, before the end of the backup",
+                    reader.get_cursor().end_lsn);
+}
+
+Result<postgres::Checkpoint> read_start_checkpoint(const postgres::BackupLabel& label,
+                                                   const WalRecord& record) {
+  constexpr size_t kSize = sizeof(postgres::Checkpoint);
+  if (record.start_lsn == label.checkpoint_lsn &&
+      (is_xlog_record(record, postgres::kXlogOnlineCheckpoint, kSize) ||
+       is_xlog_record(record, postgres::kXlogShutdownCheckpoint, kSize))) {
+    const auto checkpoint = load<postgres::Checkpoint>(record.main_data.data());
+    if (checkpoint.redo_lsn == label.start_lsn) return checkpoint;
+  }
+  return make_error(ErrorCode::kCorruption,
+                    "backup_label does not match the WAL: no checkpoint record at CHECKPOINT "
+                    "LOCATION={} has the redo LSN START WAL LOCATION={}",
+                    label.checkpoint_lsn, label.start_lsn);
+}
+
+// Erases the pages whose content after the record does not depend on their content before it.
+void erase_replaced_pages(const DecodedRecord& decoded, BaseBackupReader::InvalidPages& pages) {
+  const postgres::RecordEffects& effects = decoded.effects;
+  for (const postgres::BlockEffect& effect : effects.blocks) {
+    if (effect.is_base) pages.erase(decoded.record.blocks[effect.block_index].key);
+  }
+  const auto erase_range = [&](const PageKey& first_key, const PageKey& last_key) {
+    pages.erase(pages.lower_bound(first_key), pages.upper_bound(last_key));
+  };
+  const auto erase_directory = [&](const DirectoryId& directory) {
+    erase_range({{directory}}, {{directory, UINT32_MAX}, Fork::kInit, kSizeBlock});
+  };
+  if (const auto& truncation = effects.truncation; truncation && truncation->truncates_main) {
+    erase_range({truncation->relation, Fork::kMain, truncation->heap_block_count},
+                {truncation->relation, Fork::kMain, kSizeBlock});
+  }
+  for (const RelationId& relation : effects.dropped_relations) {
+    erase_range({relation}, {relation, Fork::kInit, kSizeBlock});
+  }
+  std::ranges::for_each(effects.dropped_directories, erase_directory);
+  if (effects.directory_copy) erase_directory(effects.directory_copy->destination);
+}
+
+}  // namespace
+
+Result<std::optional<BackupWal>> verify_backup_wal(const BaseBackupReader& backup) {
+  const std::filesystem::path directory = backup.get_directory() / "pg_wal";
+  const auto is_segment = [](const std::string& name) {
+    const auto fields = postgres::parse_segment_file_name(name);
+    return fields && !fields->suffix.ends_with(".backup");
+  };
+  const Result<std::vector<std::string>> names = list_file_names(directory);
+  if (!names && names.error().code != ErrorCode::kNotFound) return Failure(names.error());
+  if (!names || std::ranges::none_of(*names, is_segment)) return std::nullopt;
+
+  BackupWal wal;
+  const postgres::BackupLabel& label = backup.get_label();
+  const Result<Lsn> end_lsn = visit_records(backup, [&](const DecodedRecord& decoded) -> Status {
+    if (wal.start_checkpoint || decoded.record.end_lsn <= label.checkpoint_lsn) return {};
+    ASSIGN_OR_RETURN(wal.start_checkpoint, read_start_checkpoint(label, decoded.record));
+    return {};
+  });
+  if (end_lsn) {
+    wal.end_lsn = *end_lsn;
+    return wal;
+  }
+  if (end_lsn.error().code != ErrorCode::kInvalidWal) return Failure(end_lsn.error());
+  if (!backup.has_manifest()) return std::nullopt;
+  return make_error(
+      ErrorCode::kInvalidWal,
+      "{} lacks valid WAL for the range {} to {} of backup_manifest: {}; to take that "
+      "WAL from an archive instead, empty this directory",
+      directory.string(), label.start_lsn, backup.get_cursor().consistent_lsn,
+      end_lsn.error().message);
+}
+
+Status check_invalid_pages(const BaseBackupReader& backup, bool has_wal) {
+  BaseBackupReader::InvalidPages pages = backup.get_invalid_pages();
+  if (has_wal && !pages.empty()) {
+    RETURN_IF_ERROR(visit_records(backup, [&](const DecodedRecord& decoded) {
+      erase_replaced_pages(decoded, pages);
+      return Status();
+    }));
+  }
+  for (const auto& [key, page] : pages) {
+    if (has_wal || !page.can_be_concurrent_write) {
+      return make_error(ErrorCode::kCorruption,
+                        "{}, and no record in the backup's pg_wal replaces it; "
+                        "invalid_page_count={}",
+                        page.description, pages.size());
+    }
+    log_warning("page_needs_image_from_wal", {{"cause", page.description}});
+  }
+  return {};
+}
+
+}  // namespace pagestore::wal_source

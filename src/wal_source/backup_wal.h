@@ -1,0 +1,24 @@
+// Checks a base backup against the WAL in its own pg_wal.
+#pragma once
+
+#include <optional>
+
+#include "postgres/base_backup.h"
+
+namespace pagestore::wal_source {
+
+struct BackupWal {
+  Lsn end_lsn;  // The backup's consistency point.
+  std::optional<postgres::Checkpoint> start_checkpoint;
+};
+
+// Validates the records from the start of the backup to its end. Returns nullopt if pg_wal has no
+// segment. If it has only part of that WAL, returns kInvalidWal for a backup with a manifest, and
+// nullopt for one without, which can be a copy of a running server's files.
+Result<std::optional<BackupWal>> verify_backup_wal(const postgres::BaseBackupReader& backup);
+
+// Call after the last run of backup. Returns kCorruption for an invalid page that the backup's WAL
+// does not replace or remove. Without that WAL, it accepts a page that a concurrent write explains.
+Status check_invalid_pages(const postgres::BaseBackupReader& backup, bool has_wal);
+
+}  // namespace pagestore::wal_source

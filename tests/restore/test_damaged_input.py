@@ -1,0 +1,116 @@
+"""Input that stock recovery refuses, or that it restores with an error."""
+
+import os
+import signal
+
+import pytest
+
+from tests.oracle.comparison import PAGE_SIZE
+from tests.oracle.recording import Recording
+from tests.restore.restoring import list_state_differences, restore_to_lsn
+from tests.support import postgres
+from tests.support.postgres import format_lsn
+
+PG_CLASS = "1663/5/1259"
+
+
+def restart_server(server, settings, is_crash=False):
+    server.stop(signal.SIGQUIT if is_crash else signal.SIGINT)
+    server.add_settings(settings)
+    server.start()
+
+
+def expect_every_read_to_fail(database, lsn, cause, output_directory):
+    lsn_option = f"--lsn={format_lsn(lsn)}"
+    for read in (
+        lambda: database.get_page(PG_CLASS, "main", 0, lsn),
+        lambda: database.run_command("page", "size", f"--relation={PG_CLASS}", lsn_option),
+        lambda: database.verify(lsn),
+        lambda: database.export(lsn, output_directory),
+    ):
+        with pytest.raises(RuntimeError, match=cause):
+            read()
+    with pytest.raises(RuntimeError):
+        restore_to_lsn(database, lsn, output_directory)
+    assert not output_directory.exists()
+
+
+@pytest.mark.parametrize("has_manifest", [True, False])
+def test_reads_below_the_consistency_point_are_refused(
+    start_server, create_database, scratch_directory, has_manifest
+):
+    server = start_server()
+    recording = Recording.start(server)
+    consistent_lsn = recording.get_consistent_lsn()
+    if not has_manifest:
+        (recording.backup_directory / "backup_manifest").unlink()
+    database = create_database(recording, 2, 4)
+    start_lsn = database.get_commit_lsn()
+    output_directory = scratch_directory / "output"
+    expect_every_read_to_fail(database, start_lsn, "consistency point", output_directory)
+
+    server.mark_lsn()
+    database.append()
+    database.restart_cluster()
+    for lsn in (0, start_lsn - 8, start_lsn, consistent_lsn - 8):
+        cause = f"consistency point, {format_lsn(consistent_lsn)}"
+        expect_every_read_to_fail(database, lsn, cause, output_directory)
+    assert any(database.get_page(PG_CLASS, "main", 0, consistent_lsn))
+
+
+def test_missing_part_of_pg_xact_stays_missing(start_server, create_database, scratch_directory):
+    server = start_server()
+    server.run_sql("CREATE TABLE items (id int); VACUUM FREEZE")
+    # No query reads this row, so it has no hint bit and depends on pg_xact/0000.
+    server.run_sql("INSERT INTO items VALUES (1)")
+    server.stop()
+    oldest_id = postgres.run_program("pg_controldata", server.data_directory)[0]
+    oldest_id = oldest_id.partition("oldestXID:")[2].split()[0]
+    postgres.run_program("pg_resetwal", "-x", 2**20 + 100, "-u", oldest_id, server.data_directory)
+    for name in ("0000", "0001"):
+        with (server.data_directory / "pg_xact" / name).open("ab") as file:
+            file.truncate(32 * PAGE_SIZE)
+    postgres.grant_to_server_user(server.data_directory)
+    server.start()
+    recording = Recording.start(server, "--no-manifest")
+    lsn = server.mark_lsn()
+
+    for size, cause in ((PAGE_SIZE, None), (100, "could not access status of transaction")):
+        os.truncate(recording.backup_directory / "pg_xact/0000", size)
+        database = create_database(recording, 2, 4)
+        database.append()
+        with restore_to_lsn(database, lsn, scratch_directory / f"restored_{size}") as restored:
+            segment = restored.data_directory / "pg_xact/0000"
+            assert segment.stat().st_size == size if cause is None else not segment.exists()
+            restored.start()
+            if cause is None:
+                assert restored.run_sql("TABLE items") == "1"
+            else:
+                with pytest.raises(RuntimeError, match=cause):
+                    restored.run_sql("TABLE items")
+
+
+def test_commit_timestamps_stay_discarded_after_a_crash_without_tracking(
+    start_server, create_database, scratch_directory
+):
+    server = start_server({"track_commit_timestamp": "on"})
+    recording = Recording.start(server)
+    server.run_sql("CREATE TABLE events AS SELECT 1 AS id")
+    restart_server(server, {"track_commit_timestamp": "off"})
+    restart_server(server, {"track_commit_timestamp": "on"}, is_crash=True)
+    server.run_sql("INSERT INTO events VALUES (2)")
+    lsn = server.mark_lsn()
+    database = create_database(recording, 2, 4)
+    database.append()
+
+    expected_directory = scratch_directory / "expected"
+    postgres.recover_to_lsn(
+        recording.backup_directory, server.wal_directory, lsn, expected_directory
+    )
+    with restore_to_lsn(database, lsn, scratch_directory / "restored") as restored:
+        differences = list_state_differences(expected_directory, restored.data_directory)
+        # The file still has the discarded entries, below the oldest ID that can be queried.
+        assert set(differences) <= {"pg_commit_ts/0000"}
+        restored.start()
+        query = "SELECT id FROM events WHERE pg_xact_commit_timestamp(xmin) IS NOT NULL"
+        assert restored.run_sql(query) == "2"
