@@ -9,19 +9,25 @@ namespace pagestore {
 namespace {
 
 using wal_source::SegmentReader;
+using Chunks = std::vector<postgres::WalChunk>;
 
 // Returns the next chunks, or none at the end. An error follows the chunks before it.
-Result<std::vector<postgres::WalChunk>> read_chunks(SegmentReader& reader) {
+Result<Chunks> read_chunks(SegmentReader& reader) {
   // The reader is idle between two calls, while two threads wake each other.
   constexpr size_t kMaxChunkCount = 16;
-  std::vector<postgres::WalChunk> chunks;
-  while (chunks.size() < kMaxChunkCount) {
+  Chunks chunks;
+  while (chunks.size() < kMaxChunkCount &&
+         (chunks.empty() || chunks.back().bytes.size() < 16 * kMiB)) {
     auto chunk = reader.read_chunk();
     if (!chunk && chunks.empty()) return Failure(std::move(chunk.error()));
     if (!chunk || !chunk->has_value()) break;
     chunks.push_back(std::move(**chunk));
   }
   return chunks;
+}
+
+Future<Result<Chunks>> start_read(Runtime& runtime, std::shared_ptr<SegmentReader> reader) {
+  return run_offloaded(runtime, [reader = std::move(reader)] { return read_chunks(*reader); });
 }
 
 class WalAppendCommand : public DatabaseCommand {
@@ -37,15 +43,11 @@ class WalAppendCommand : public DatabaseCommand {
 
  protected:
   Task<Status> run_with_database(ClientContext& context, Database& database) override {
-    // A directory that is refused must not fence the current writer.
     CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database.get_log_status());
-    CO_RETURN_IF_ERROR(open_reader(status.cursor));
-
-    CO_ASSIGN_OR_RETURN(const auto writer, co_await database.open_writer());
-    CO_ASSIGN_OR_RETURN(auto opened_reader, open_reader(writer->get_initial_cursor()));
+    CO_ASSIGN_OR_RETURN(auto opened_reader, open_reader(status.cursor));
     const auto reader = std::make_shared<SegmentReader>(std::move(opened_reader));
-    end_lsn_ = writer->get_initial_cursor().end_lsn;
-    Status result = co_await append_chunks(context.runtime, *writer, reader);
+    end_lsn_ = status.cursor.end_lsn;
+    Status result = co_await append_new_records(context.runtime, database, reader);
     if (result) result = check_end(*reader);
     if (!result) {
       co_return make_error(result.error().code, "{}; appended {} records, acknowledged up to {}",
@@ -62,19 +64,32 @@ class WalAppendCommand : public DatabaseCommand {
         {.chunker = {.until_lsn = until_lsn_.value_or(kMaxLsn)}, .timeline = timeline_});
   }
 
-  // Returns a read error only after everything before it has been acknowledged.
+  // Only a directory with a valid record that the log lacks fences the current writer.
+  Task<Status> append_new_records(Runtime& runtime, Database& database,
+                                  std::shared_ptr<SegmentReader> reader) {
+    Result<Chunks> chunks = co_await start_read(runtime, reader);
+    CO_RETURN_IF_ERROR(chunks);
+    if (chunks->empty()) co_return {};
+    CO_ASSIGN_OR_RETURN(const auto writer, co_await database.open_writer());
+    if (const postgres::WalCursor& cursor = writer->get_initial_cursor();
+        cursor.end_lsn != end_lsn_) {
+      end_lsn_ = cursor.end_lsn;
+      CO_ASSIGN_OR_RETURN(*reader, open_reader(cursor));
+      chunks = co_await start_read(runtime, reader);
+    }
+    co_return co_await append_chunks(runtime, *writer, reader, std::move(chunks));
+  }
+
+  // Starts with chunks, which have already been read. Returns a read error only after everything
+  // before it has been acknowledged.
   Task<Status> append_chunks(Runtime& runtime, Writer& writer,
-                             std::shared_ptr<SegmentReader> reader) {
+                             std::shared_ptr<SegmentReader> reader, Result<Chunks> chunks) {
     Lsn progress_lsn = reader->get_start_lsn();
     ProgressReporter progress("Appending", ProgressReporter::Unit::kBytes,
                               reader->estimate_end_lsn() - progress_lsn);
     AppendPipeline pipeline(runtime, writer);
-    const auto start_read = [&] {
-      return run_offloaded(runtime, [reader] { return read_chunks(*reader); });
-    };
-    auto chunks = co_await start_read();
     while (chunks && !chunks->empty() && pipeline.get_status()) {
-      auto next_chunks = start_read();
+      auto next_chunks = start_read(runtime, reader);
       for (const postgres::WalChunk& chunk : *chunks) {
         const auto count_chunk = [&, end_lsn = chunk.end_cursor.end_lsn,
                                   record_count = chunk.record_count] {

@@ -12,6 +12,7 @@ namespace pagestore {
 namespace {
 
 using wal_source::WalReceiver;
+using Chunks = std::vector<postgres::WalChunk>;
 
 // Bounds the time until a stop request or a failed append is noticed.
 constexpr auto kReceiveTimeout = 100ms;
@@ -24,6 +25,11 @@ void install_stop_handlers() {
   action.sa_handler = [](int /*signal_number*/) { is_stop_requested = true; };
   action.sa_flags = SA_RESETHAND | SA_RESTART;
   for (const int signal_number : {SIGINT, SIGTERM}) sigaction(signal_number, &action, nullptr);
+}
+
+Future<Result<Chunks>> read_chunks(Runtime& runtime, std::shared_ptr<WalReceiver> receiver) {
+  return run_offloaded(
+      runtime, [receiver = std::move(receiver)] { return receiver->read_chunks(kReceiveTimeout); });
 }
 
 class WalFollowCommand : public DatabaseCommand {
@@ -80,26 +86,33 @@ class WalFollowCommand : public DatabaseCommand {
   }
 
  private:
-  // Streams over one source connection. Succeeds only when a stop is requested. Opens writer
-  // if it is null, and resets it if it fails.
+  // Streams over one source connection. Succeeds only when a stop is requested. If writer is
+  // null, opens it once the source has sent a valid record that the log lacks, so that a wrong
+  // source fences nobody. Resets writer if it fails.
   Task<Status> follow_once(Runtime& runtime, Database& database, std::unique_ptr<Writer>& writer) {
     if (writer == nullptr) {
-      CO_ASSIGN_OR_RETURN(writer, co_await database.open_writer());
-      cursor_ = writer->get_initial_cursor();
-      acknowledged_lsn_ = cursor_.end_lsn;
+      CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database.get_log_status());
+      start_at(log.cursor);
     }
     CO_ASSIGN_OR_RETURN(const auto receiver,
                         co_await run_offloaded(runtime, [source = source_, cursor = cursor_] {
                           return WalReceiver::open(source, cursor);
                         }));
     has_streamed_ = true;
-    last_warning_.clear();
     log_info("streaming_started",
              {{"lsn", cursor_.end_lsn}, {"slot", uses_no_slot_ ? "none" : source_.slot_name}});
     receiver->report_flushed(acknowledged_lsn_);
+    Chunks chunks;
+    while (chunks.empty()) {
+      if (is_stop_requested) co_return {};
+      CO_ASSIGN_OR_RETURN(chunks, co_await read_chunks(runtime, receiver));
+    }
+    if (writer == nullptr) CO_RETURN_IF_ERROR(co_await open_writer(database, writer));
+    last_warning_.clear();
     ProgressReporter progress("Following", ProgressReporter::Unit::kBytes);
     AppendPipeline pipeline(runtime, *writer);
-    const Status source_status = co_await append_stream(runtime, receiver, pipeline, progress);
+    const Status source_status =
+        co_await append_stream(runtime, receiver, std::move(chunks), pipeline, progress);
     if (const Status status = co_await pipeline.wait_until_idle(); !status) {
       // Only a new writer learns which of the unacknowledged appends were saved.
       writer.reset();
@@ -108,13 +121,28 @@ class WalFollowCommand : public DatabaseCommand {
     co_return source_status;
   }
 
-  Task<Status> append_stream(Runtime& runtime, std::shared_ptr<WalReceiver> receiver,
+  void start_at(const postgres::WalCursor& cursor) {
+    cursor_ = cursor;
+    acknowledged_lsn_ = cursor.end_lsn;
+  }
+
+  // Returns kUnavailable if the log no longer ends at cursor_, where the source was checked.
+  Task<Status> open_writer(Database& database, std::unique_ptr<Writer>& writer) {
+    const Failure has_advanced = make_error(
+        ErrorCode::kUnavailable, "another writer has advanced the log; checking the source again");
+    CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database.get_log_status());
+    if (log.cursor != cursor_) co_return has_advanced;
+    CO_ASSIGN_OR_RETURN(writer, co_await database.open_writer());
+    if (writer->get_initial_cursor() == cursor_) co_return {};
+    start_at(writer->get_initial_cursor());
+    co_return has_advanced;
+  }
+
+  // Starts with chunks, which have already been received.
+  Task<Status> append_stream(Runtime& runtime, std::shared_ptr<WalReceiver> receiver, Chunks chunks,
                              AppendPipeline& pipeline, ProgressReporter& progress) {
-    while (!is_stop_requested && pipeline.get_status()) {
-      CO_ASSIGN_OR_RETURN(const auto chunks, co_await run_offloaded(runtime, [receiver] {
-                            return receiver->read_chunks(kReceiveTimeout);
-                          }));
-      for (const postgres::WalChunk& chunk : chunks) {
+    while (true) {
+      for (const postgres::WalChunk& chunk : std::exchange(chunks, {})) {
         cursor_ = chunk.end_cursor;
         const auto report = [this, &progress, receiver, end_lsn = cursor_.end_lsn,
                              size = chunk.bytes.size()] {
@@ -124,8 +152,9 @@ class WalFollowCommand : public DatabaseCommand {
         };
         CO_RETURN_IF_ERROR(co_await pipeline.append(make_append_content(chunk), report));
       }
+      if (is_stop_requested || !pipeline.get_status()) co_return {};
+      CO_ASSIGN_OR_RETURN(chunks, co_await read_chunks(runtime, receiver));
     }
-    co_return {};
   }
 
   WalReceiver::Options source_;

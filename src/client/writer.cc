@@ -10,6 +10,26 @@ constexpr size_t kMaxSentBytes = 16 * kMiB;
 constexpr Duration kMonitorInterval = 10ms;
 // Without an acknowledgement for this long, the writer looks for a new leader.
 constexpr Duration kSuspicionDelay = 100ms;
+constexpr size_t kPartBytes = kMiB;
+
+// No other append is sent along with such a chunk.
+bool needs_parts(const AppendContent& content) {
+  const auto* chunk = std::get_if<WalChunk>(&content);
+  return chunk != nullptr && chunk->bytes.size() > kMaxSentBytes;
+}
+
+AppendPartRequest make_part(const DatabaseRoute& route, const AppendEntry& entry, size_t offset) {
+  const WalChunk& chunk = std::get<WalChunk>(entry.content);
+  const size_t byte_count = std::min(kPartBytes, chunk.bytes.size() - offset);
+  const bool is_last = offset + byte_count == chunk.bytes.size();
+  return {route.database_id,
+          route.map.version,
+          entry.writer_epoch,
+          entry.sequence,
+          {offset, is_last},
+          {chunk.start_lsn, chunk.bytes.get_slice(offset, byte_count),
+           is_last ? chunk.digests : Buffer()}};
+}
 
 }  // namespace
 
@@ -26,11 +46,11 @@ Writer::Writer(Runtime& runtime, RpcEndpoint& endpoint, RouteCache& routes, uint
 }
 
 Future<Result<Lsn>> Writer::append(AppendContent content) {
-  const size_t byte_count = count_content_bytes(content);
-  if (!failure_ && byte_count > kMaxAppendBytes) {
+  const size_t byte_count = std::min(count_content_bytes(content), kMaxUnacknowledgedBytes / 2);
+  if (!failure_ && !needs_parts(content) && byte_count > kMaxAppendBytes) {
     failure_ = Error{ErrorCode::kInvalidArgument,
                      fmt::format("append of byte_count={} exceeds the limit of {} bytes",
-                                 byte_count, kMaxAppendBytes)};
+                                 count_content_bytes(content), kMaxAppendBytes)};
   }
   if (failure_) return make_ready_future<Result<Lsn>>(Failure(*failure_));
   if (pending_bytes_ + byte_count > kMaxUnacknowledgedBytes) {
@@ -55,12 +75,45 @@ Task<> Writer::wait_for_capacity(size_t max_bytes) {
 
 void Writer::send_waiting_appends() {
   while (channel_ && sent_count_ < pending_.size() && sent_bytes_ < kMaxSentBytes) {
-    const PendingAppend& pending = pending_[sent_count_++];
+    const PendingAppend& pending = pending_[sent_count_];
+    const bool has_parts = needs_parts(pending.entry.content);
+    if (has_parts && sent_count_ > 0) return;
+    ++sent_count_;
     sent_bytes_ += pending.byte_count;
+    if (has_parts) {
+      return response_tasks_.spawn(
+          send_parts(pending.entry, pending.staged_bytes, attempt_, channel_));
+    }
     const DatabaseRoute& route = routes_.get_route();
     const AppendRequest request{route.database_id, route.map.version, pending.entry};
     response_tasks_.spawn(receive_response(request.entry.sequence, attempt_,
                                            channel_->call(request, kAppendTimeout)));
+  }
+}
+
+// entry is the first pending append, until it is acknowledged or fails.
+Task<> Writer::send_parts(AppendEntry entry, size_t offset, uint64_t attempt,
+                          RpcChannelPtr channel) {
+  const size_t chunk_bytes = std::get<WalChunk>(entry.content).bytes.size();
+  std::deque<Future<Result<AppendRequest::Response>>> responses;
+  for (size_t sent_offset = offset;; offset += kPartBytes) {
+    for (; sent_offset < std::min(chunk_bytes, offset + kMaxSentBytes); sent_offset += kPartBytes) {
+      responses.push_back(
+          channel->call(make_part(routes_.get_route(), entry, sent_offset), kAppendTimeout));
+    }
+    Result<AppendRequest::Response> response = co_await responses.front();
+    responses.pop_front();
+    const bool is_current = attempt == attempt_ && !pending_.empty() &&
+                            pending_.front().entry.sequence == entry.sequence;
+    if (!response || offset + kPartBytes >= chunk_bytes) {
+      if (is_current && !response && response.error().code == ErrorCode::kConflict) {
+        pending_.front().staged_bytes = 0;
+      }
+      co_return handle_response(entry.sequence, attempt, std::move(response));
+    }
+    if (!is_current) co_return;
+    pending_.front().staged_bytes = offset + kPartBytes;
+    progress_time_ = runtime_.get_time();
   }
 }
 
@@ -78,15 +131,19 @@ void Writer::resend_all() {
 
 Task<> Writer::receive_response(uint64_t sequence, uint64_t attempt,
                                 Future<Result<AppendRequest::Response>> future) {
-  Result<AppendRequest::Response> response = co_await future;
+  handle_response(sequence, attempt, co_await future);
+}
+
+void Writer::handle_response(uint64_t sequence, uint64_t attempt,
+                             Result<AppendRequest::Response> response) {
   if (response) {
     if (response->map) routes_.update_map(std::move(*response->map));
     acknowledge(sequence, response->end_lsn);
-    co_return;
+    return;
   }
   const bool is_pending = !pending_.empty() && sequence >= pending_.front().entry.sequence &&
                           sequence <= pending_.back().entry.sequence;
-  if (attempt != attempt_ || !channel_ || !is_pending) co_return;
+  if (attempt != attempt_ || !channel_ || !is_pending) return;
   const ErrorCode code = response.error().code;
   // kConflict means that the leader lacks an earlier append, which the next attempt supplies.
   if (is_transient(code) || code == ErrorCode::kConflict) {

@@ -19,9 +19,11 @@ class Writer {
   [[nodiscard]] const postgres::WalCursor& get_initial_cursor() const { return initial_cursor_; }
 
   // Sends content behind the earlier appends, and resends it across leader changes.
+  // A WalChunk may have any size; the log stores all of it or nothing.
   // Returns an LSN at or above its end once it is saved. After a failure, such as kFenced or
   // kInvalidWal, every later append fails too: open a new writer to learn the end of the log.
-  // Returns kOverloaded, which is not such a failure, above kMaxUnacknowledgedBytes.
+  // Returns kOverloaded, which is not such a failure, above kMaxUnacknowledgedBytes, of which one
+  // chunk counts for at most half.
   Future<Result<Lsn>> append(AppendContent content);
 
   // Returns when fewer than max_bytes are unacknowledged, or the writer has failed.
@@ -32,12 +34,16 @@ class Writer {
     AppendEntry entry;
     size_t byte_count = 0;
     Promise<Result<Lsn>> promise;
+    size_t staged_bytes = 0;  // The parts that the leader has confirmed.
   };
 
   void send_waiting_appends();
   void resend_all();
   Task<> receive_response(uint64_t sequence, uint64_t attempt,
                           Future<Result<AppendRequest::Response>> future);
+  Task<> send_parts(AppendEntry entry, size_t offset, uint64_t attempt, RpcChannelPtr channel);
+  void handle_response(uint64_t sequence, uint64_t attempt,
+                       Result<AppendRequest::Response> response);
   void acknowledge(uint64_t last_sequence, Lsn end_lsn);
   void fail(uint64_t first_sequence, const Error& error);
   Task<> monitor_progress();

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "postgres/abridged_chunk.h"
+#include "postgres/block_change.h"
 #include "postgres/wal_decoder.h"
 #include "postgres/wal_format.h"
 #include "postgres/wal_version.h"
@@ -57,32 +59,34 @@ class DigestChecker {
   ByteSpan remaining_;
 };
 
-Status check_start(const LogTail& tail, const WalChunk& chunk) {
-  if (tail.import_lsn != Lsn{}) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "WAL cannot follow the unfinished import of lsn={}", tail.import_lsn);
-  }
-  if (chunk.bytes.empty()) return make_error(ErrorCode::kInvalidWal, "the WAL chunk is empty");
-  Lsn expected_lsn = tail.cursor.end_lsn;
-  if (expected_lsn == Lsn{} && chunk.bytes.size() >= sizeof(postgres::WalPageHeader)) {
-    expected_lsn = Lsn{load<postgres::WalPageHeader>(chunk.bytes.data()).page_lsn};
-  }
-  if (chunk.start_lsn == expected_lsn) return {};
-  return make_error(ErrorCode::kInvalidWal, "WAL is not contiguous: start_lsn={} expected_lsn={}",
-                    chunk.start_lsn, expected_lsn);
+// Each block's piece repeats the record's main data and tags. PostgreSQL writes little main data in
+// a record with many blocks, so its chunks stay far below this limit.
+Status check_routed_size(const WalChunk& chunk, size_t change_bytes) {
+  const size_t max_bytes = 2 * postgres::get_decoded_size(chunk.bytes) + 64 * kMiB;
+  if (change_bytes <= max_bytes) return {};
+  return make_error(
+      ErrorCode::kInvalidWal,
+      "the chunk at lsn={} expands to change_bytes={} for its shards, above the limit "
+      "of {}; append it in smaller chunks",
+      chunk.start_lsn, change_bytes, max_bytes);
 }
 
 Status apply_content(LogTail& tail, const WalChunk& chunk) {
-  RETURN_IF_ERROR(check_start(tail, chunk));
+  RETURN_IF_ERROR(check_chunk_start(tail, chunk));
   thread_local postgres::WalDecoder decoder;
   decoder.start_chunk(tail.cursor, chunk.bytes);
   DigestChecker digests(chunk.digests);
   uint32_t record_count = 0;
+  size_t change_bytes = 0;
   while (true) {
     ASSIGN_OR_RETURN(const postgres::DecodedRecord* decoded, decoder.read_record());
     if (decoded == nullptr) break;
     RETURN_IF_ERROR(digests.check_record(record_count++, *decoded));
+    for (const postgres::BlockEffect& effect : decoded->effects.blocks) {
+      change_bytes += postgres::get_max_change_size(decoded->record, effect.block_index);
+    }
   }
+  RETURN_IF_ERROR(check_routed_size(chunk, change_bytes));
   RETURN_IF_ERROR(digests.check_end(record_count));
   if (record_count == 0) {
     return make_error(ErrorCode::kInvalidWal, "the chunk at lsn={} has no record", chunk.start_lsn);
@@ -144,6 +148,21 @@ Status apply_content(LogTail& tail, const ImportEnd& end) {
 }
 
 }  // namespace
+
+Status check_chunk_start(const LogTail& tail, const WalChunk& chunk) {
+  if (tail.import_lsn != Lsn{}) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "WAL cannot follow the unfinished import of lsn={}", tail.import_lsn);
+  }
+  if (chunk.bytes.empty()) return make_error(ErrorCode::kInvalidWal, "the WAL chunk is empty");
+  Lsn expected_lsn = tail.cursor.end_lsn;
+  if (expected_lsn == Lsn{} && chunk.bytes.size() >= sizeof(postgres::WalPageHeader)) {
+    expected_lsn = postgres::get_stated_start_lsn(chunk.bytes);
+  }
+  if (chunk.start_lsn == expected_lsn) return {};
+  return make_error(ErrorCode::kInvalidWal, "WAL is not contiguous: start_lsn={} expected_lsn={}",
+                    chunk.start_lsn, expected_lsn);
+}
 
 Result<LogTail> validate_append(LogTail tail, const AppendContent& content) {
   RETURN_IF_ERROR(std::visit([&](const auto& part) { return apply_content(tail, part); }, content));

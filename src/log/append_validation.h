@@ -8,4 +8,7 @@ namespace pagestore {
 // state after it. Returns kInvalidWal or kInvalidArgument with the cause. Thread-safe.
 Result<LogTail> validate_append(LogTail tail, const AppendContent& content);
 
+// The part of validate_append that needs only the first bytes of a chunk.
+Status check_chunk_start(const LogTail& tail, const WalChunk& chunk);
+
 }  // namespace pagestore

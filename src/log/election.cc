@@ -186,7 +186,7 @@ Task<Status> Election::adopt_log(const Participant& source) {
   FetchLogRequest request{replica_->get_database_id(), epoch_, vote.instance_id};
   uint64_t index = replica_->find_common_index(vote.outline);
   // The size of the response is unknown, so the timeout allows for the largest append.
-  const Duration timeout = environment_.get_peer_timeout(kMaxAppendBytes / 8);
+  const Duration timeout = environment_.get_peer_timeout(kMaxEntryBytes / 8);
   // The replica's own log may be committed and trimmed beyond index during a fetch.
   while (std::max(index, replica_->get_commit_index()) < last_index) {
     index = std::max(index, replica_->get_commit_index());

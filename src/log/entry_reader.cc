@@ -28,10 +28,8 @@ Task<LocalEntries> read_local_entries(Replica& replica, uint64_t first_index, ui
   std::vector<StoredEntry> entries;
   std::vector<JournalLocation> locations;
   for (uint64_t index = first_index; index <= last_index; ++index) {
-    const Replica::Slot& slot = replica.get_slot(index);
-    const auto cached = slot.cached_payload.lock();
-    entries.push_back({replica.get_summary(index), cached ? *cached : Buffer()});
-    if (!cached) locations.push_back(slot.location);
+    entries.push_back({replica.get_summary(index), replica.get_cached_payload(index)});
+    if (entries.back().payload.empty()) locations.push_back(replica.get_slot(index).location);
   }
   if (locations.empty()) co_return {std::move(entries)};
   const auto payloads = co_await environment.journal.read_payloads(std::move(locations));
@@ -78,7 +76,9 @@ Task<Result<Buffer>> fetch_payload(Replica& replica, EntrySummary summary, size_
     is_absent = is_absent && !payload && payload.error().code == ErrorCode::kNotFound;
   }
   const Result<Buffer> payload = co_await read_archived_payload(replica, request.position);
-  if (payload) co_return payload;
+  if (payload && co_await verify_payload(environment, *payload, summary.payload_crc)) {
+    co_return payload;
+  }
   co_return make_error(is_absent ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
                        "no readable copy of database_id={} position={}", request.database_id,
                        request.position);
@@ -166,9 +166,9 @@ std::vector<StoredEntry> get_cached_entries(const Replica& replica, uint64_t fir
   std::vector<StoredEntry> entries;
   for (uint64_t index = first_index; index <= last_index && entries.size() < kMaxReadEntryCount;
        ++index) {
-    const auto payload = replica.get_slot(index).cached_payload.lock();
-    if (!payload) break;
-    entries.push_back({replica.get_summary(index), *payload});
+    Buffer payload = replica.get_cached_payload(index);
+    if (payload.empty()) break;
+    entries.push_back({replica.get_summary(index), std::move(payload)});
   }
   return entries;
 }

@@ -86,6 +86,8 @@ bool store_entries(Replica& replica, LogPosition previous, std::vector<StoredEnt
     }
     if (entry.payload.size() < kMinSharedPayloadBytes)
       entry.payload = Buffer::copy_from(entry.payload);
+    // The frame's CRC covers only the transfer. The sender reads the entry again after a refusal.
+    if (compute_crc32c(entry.payload) != entry.summary.payload_crc) return false;
     replica.store_entry(entry);
     previous = entry.summary.get_position();
   }

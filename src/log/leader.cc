@@ -52,6 +52,7 @@ void Leader::stop() {
     waiters->clear();
   }
   expiry_timer_.cancel();
+  staged_chunk_ = nullptr;
   election_signal_.notify_all();
   mark_active();
 }

@@ -31,7 +31,9 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
 
   // leader_requests.cc
   Task<Result<OpenWriterRequest::Response>> open_writer();
-  Task<Result<AppendRequest::Response>> append(AppendRequest request);
+  // With part, the content is a WalChunk as in AppendPartRequest.
+  Task<Result<AppendRequest::Response>> append(AppendRequest request,
+                                               std::optional<ChunkPart> part = std::nullopt);
   Task<Result<ShardMap>> change_map(MapChange change);
   Task<Result<LogStatus>> get_status();
   Task<Result<EmptyResponse>> release_entries(ReleaseLogRequest request);
@@ -44,6 +46,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   };
   // By the index or the confirmation round that they wait for.
   using Waiters = std::multimap<uint64_t, Waiter>;
+  struct StagedChunk;
   struct EncodedEntry {
     Buffer payload;
     uint32_t crc = 0;
@@ -85,10 +88,18 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   Task<Status> wait_until_ready();
   Task<Status> wait_for_capacity(TimePoint deadline);
   Task<Status> wait_for_consumers(TimePoint deadline);
-  Task<Result<uint64_t>> propose_append(AppendEntry entry, size_t byte_count);
+  Task<Result<uint64_t>> propose_append(AppendEntry entry, size_t byte_count,
+                                        std::optional<ChunkPart> part);
+  Task<Result<uint64_t>> validate_and_replicate(AppendEntry entry, bool runs_inline);
   [[nodiscard]] Result<bool> is_repeated(const AppendEntry& entry) const;
   Task<Result<std::vector<Archive::ObjectRange>>> list_releasable_objects(
       ReleaseLogRequest request);
+
+  // leader_parts.cc
+  // Returns nullptr before the last part. After it, entry has the abridged chunk, and the result
+  // holds the memory reservation for its validation. The caller holds proposal_mutex_.
+  Task<Result<std::shared_ptr<StagedChunk>>> stage_part(AppendEntry& entry, ChunkPart part);
+  Status reserve_staging_memory(StagedChunk& staged);
 
   LogEnvironment& environment_;
   ReplicaPtr replica_;
@@ -109,6 +120,8 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   Signal election_signal_;
   Semaphore proposal_mutex_;       // Keeps proposals in arrival order across their waits.
   bool is_tail_reserved_ = false;  // The next entry is being prepared on the thread pool.
+  std::shared_ptr<StagedChunk> staged_chunk_;
+  Timer staging_timer_{environment_.runtime};
   Semaphore release_mutex_;
   uint64_t confirmation_round_ = 0;
   Waiters commit_waiters_;

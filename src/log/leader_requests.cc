@@ -4,6 +4,7 @@
 #include "base/metrics.h"
 #include "log/append_validation.h"
 #include "log/leader.h"
+#include "postgres/abridged_chunk.h"
 
 namespace pagestore {
 namespace {
@@ -86,7 +87,8 @@ Task<Result<OpenWriterRequest::Response>> Leader::open_writer() {
   co_return OpenWriterRequest::Response{state.tail.writer_epoch, state.tail.cursor, *state.map};
 }
 
-Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request) {
+Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request,
+                                                     std::optional<ChunkPart> part) {
   const DurationObserver observer(append_durations, environment_.runtime);
   const size_t byte_count = count_content_bytes(request.entry.content);
   if (byte_count > kMaxAppendBytes) {
@@ -94,8 +96,14 @@ Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request) {
                          "append of byte_count={} exceeds the limit of {} bytes", byte_count,
                          kMaxAppendBytes);
   }
+  // The records of an abridged chunk no longer have their CRCs, so only a leader may make one.
+  if (const auto* wal = std::get_if<WalChunk>(&request.entry.content);
+      wal != nullptr && !part && postgres::find_abridged_header(wal->bytes)) {
+    co_return make_error(ErrorCode::kInvalidWal, "lsn={}: the chunk is not raw WAL",
+                         wal->start_lsn);
+  }
   CO_ASSIGN_OR_RETURN(const uint64_t index,
-                      co_await propose_append(std::move(request.entry), byte_count));
+                      co_await propose_append(std::move(request.entry), byte_count, part));
   const Lsn end_lsn = replica_->get_state(index).tail.position.lsn;
   CO_RETURN_IF_ERROR(co_await wait_for_commit(index));
 
@@ -127,8 +135,10 @@ Result<bool> Leader::is_repeated(const AppendEntry& entry) const {
   return entry.sequence <= tail.sequence;
 }
 
-// Returns the last index of the log, which is at or after the entry.
-Task<Result<uint64_t>> Leader::propose_append(AppendEntry entry, size_t byte_count) {
+// Returns the last index of the log, which is at or after the entry, or the commit index after a
+// part that is only staged.
+Task<Result<uint64_t>> Leader::propose_append(AppendEntry entry, size_t byte_count,
+                                              std::optional<ChunkPart> part) {
   const LogOptions& options = environment_.options;
   if (environment_.waiting_append_bytes > options.max_waiting_append_bytes) {
     co_return make_error(ErrorCode::kOverloaded, "waiting_append_bytes={} exceeds the limit of {}",
@@ -147,6 +157,21 @@ Task<Result<uint64_t>> Leader::propose_append(AppendEntry entry, size_t byte_cou
   CO_RETURN_IF_ERROR(co_await wait_for_consumers(deadline));
   CO_RETURN_IF_ERROR(co_await wait_for_capacity(deadline));
 
+  std::shared_ptr<StagedChunk> completed_chunk;
+  if (part) {
+    CO_ASSIGN_OR_RETURN(completed_chunk, co_await stage_part(entry, *part));
+  }
+  uint64_t index = replica_->get_commit_index();
+  if (!part || part->is_last) {
+    staged_chunk_ = nullptr;
+    const bool runs_inline = !part && byte_count <= options.max_inline_bytes;
+    CO_ASSIGN_OR_RETURN(index, co_await validate_and_replicate(std::move(entry), runs_inline));
+  }
+  appended_bytes.Increment(static_cast<double>(byte_count));
+  co_return index;
+}
+
+Task<Result<uint64_t>> Leader::validate_and_replicate(AppendEntry entry, bool runs_inline) {
   LogState state = make_next_state();
   state.tail.sequence = entry.sequence;
   auto prepare = [tail = state.tail, log_entry = make_entry(state, std::move(entry))]() mutable
@@ -156,7 +181,7 @@ Task<Result<uint64_t>> Leader::propose_append(AppendEntry entry, size_t byte_cou
     return std::pair(tail, encode_entry(log_entry));
   };
   Result<std::pair<LogTail, EncodedEntry>> prepared;
-  if (byte_count <= options.max_inline_bytes) {
+  if (runs_inline) {
     prepared = prepare();
   } else {
     is_tail_reserved_ = true;
@@ -166,7 +191,6 @@ Task<Result<uint64_t>> Leader::propose_append(AppendEntry entry, size_t byte_cou
   }
   if (prepared) {
     state.tail = prepared->first;
-    appended_bytes.Increment(static_cast<double>(byte_count));
     replicate_entry(state, prepared->second);
   }
   reconcile_membership();

@@ -77,6 +77,7 @@ struct LogEnvironment {
   Semaphore upload_permits;
   size_t entry_count = 0;  // In the journal, over all logs.
   size_t waiting_append_bytes = 0;
+  std::weak_ptr<const DatabaseId> bulk_permit;  // Held by at most one staged chunk.
   // Every task of the replicas. Each holds shared references to the objects that it uses.
   TaskGroup tasks;
 };

@@ -26,9 +26,9 @@ class LogWorkerImpl final : public LogWorker {
                   environment_.findings, options.scrub,
                   std::bind_front(&LogWorkerImpl::scrub, this)) {
     register_handlers<UpdateRoutesRequest, PingRequest, OpenWriterRequest, AppendRequest,
-                      ChangeMapRequest, GetLogStatusRequest, ReadLogRequest, ReleaseLogRequest,
-                      FenceRequest, ReplicateRequest, RequestHandshakeRequest, FetchLogRequest,
-                      FetchPayloadRequest>();
+                      AppendPartRequest, ChangeMapRequest, GetLogStatusRequest, ReadLogRequest,
+                      ReleaseLogRequest, FenceRequest, ReplicateRequest, RequestHandshakeRequest,
+                      FetchLogRequest, FetchPayloadRequest>();
     environment_.tasks.spawn(run());
   }
 
@@ -141,6 +141,13 @@ class LogWorkerImpl final : public LogWorker {
   Task<Result<AppendRequest::Response>> handle(AppendRequest request) {
     CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
     co_return co_await leader->append(std::move(request));
+  }
+
+  Task<Result<AppendRequest::Response>> handle(AppendPartRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    AppendEntry entry{request.writer_epoch, request.sequence, std::move(request.chunk)};
+    co_return co_await leader->append({request.database_id, request.map_version, std::move(entry)},
+                                      request.part);
   }
 
   Task<Result<ShardMap>> handle(ChangeMapRequest request) {

@@ -2,8 +2,14 @@
 
 #include <algorithm>
 
+#include "base/log.h"
+#include "base/metrics.h"
+
 namespace pagestore {
 namespace {
+
+Counter& corrupt_cached_payloads = get_counter(
+    "log_corrupt_cached_reads_total", "Reads of an entry in memory that failed its checksum.");
 
 // Bounds the size of a message. Older epochs are covered by the commit index.
 constexpr size_t kMaxOutlineEpochCount = 16;
@@ -93,6 +99,17 @@ EntrySummary Replica::get_summary(uint64_t index) const {
   const Slot& slot = get_slot(index);
   const LogState& previous = get_state(index - 1);
   return {make_state_change(slot.state, previous), previous.tail.position.epoch, slot.payload_crc};
+}
+
+Buffer Replica::get_cached_payload(uint64_t index) const {
+  const Slot& slot = get_slot(index);
+  const auto payload = slot.cached_payload.lock();
+  if (!payload) return {};
+  if (compute_crc32c(*payload) == slot.payload_crc) [[likely]]
+    return *payload;
+  corrupt_cached_payloads.Increment();
+  log_error("cached_entry_corrupt", {{"database_id", database_id_}, {"index", index}});
+  return {};
 }
 
 const Replica::Slot* Replica::find_slot(const LogPosition& position) const {
@@ -208,7 +225,7 @@ void Replica::write_entry(Slot& slot, EntrySummary summary, Buffer payload, bool
   const uint64_t index = summary.get_position().index;
   auto pinned =
       is_copy ? std::make_shared<const Buffer>(payload) : environment_.cache.insert(payload);
-  if (slot.cached_payload.expired()) slot.cached_payload = pinned;
+  if (!is_copy || get_cached_payload(index).empty()) slot.cached_payload = pinned;
   slot.is_copy = is_copy;
   const ReplicaRecord record =
       EntryRecord{std::move(summary), is_copy, std::min(commit_index_, index),
@@ -264,9 +281,9 @@ void Replica::advance_commit_index(uint64_t index) {
   if (environment_.observer == nullptr || !state.map) return;
   std::vector<LogEntryPtr> entries;
   for (; index > previous_index && entries.size() < kMaxNotifiedEntryCount; --index) {
-    const auto payload = get_slot(index).cached_payload.lock();
-    if (!payload) break;
-    Result<LogEntryPtr> entry = decode_entry(*payload);
+    const Buffer payload = get_cached_payload(index);
+    if (payload.empty()) break;
+    Result<LogEntryPtr> entry = decode_entry(payload);
     if (!entry) break;
     entries.push_back(std::move(*entry));
   }

@@ -33,7 +33,8 @@ class Replica : public std::enable_shared_from_this<Replica> {
     uint64_t cumulative_bytes = 0;  // Of the payloads up to this one, from an arbitrary origin.
     Journal::Ticket ticket = 0;     // Of the newest record.
     JournalLocation location;       // Empty until the entry is durable.
-    std::weak_ptr<const Buffer> cached_payload;  // Never expires before the entry is durable.
+    // Never expires before the entry is durable. Read it with get_cached_payload.
+    std::weak_ptr<const Buffer> cached_payload;
   };
 
   // The replica starts as recovering.
@@ -77,6 +78,8 @@ class Replica : public std::enable_shared_from_this<Replica> {
   // index is above the base index.
   [[nodiscard]] const Slot& get_slot(uint64_t index) const;
   [[nodiscard]] EntrySummary get_summary(uint64_t index) const;
+  // Returns an empty buffer unless the payload is in memory and matches its CRC.
+  [[nodiscard]] Buffer get_cached_payload(uint64_t index) const;
   // Returns nullptr unless the journal has the entry at position.
   [[nodiscard]] const Slot* find_slot(const LogPosition& position) const;
   // Returns the payload bytes of the entries in (after_index, last_index].

@@ -52,7 +52,9 @@ DatabaseId get_database_id(const Request& request) {
 
 template <typename Request>
 Result<size_t> check_request(const Identity& peer, ScopeSet scopes, Frame& frame) {
-  if (!std::same_as<Request, AppendRequest> && frame.payload.size() > kMaxSmallFrameBytes) {
+  constexpr bool kIsAppend =
+      std::same_as<Request, AppendRequest> || std::same_as<Request, AppendPartRequest>;
+  if (!kIsAppend && frame.payload.size() > kMaxSmallFrameBytes) {
     return make_error(ErrorCode::kInvalidArgument, "request is too large: byte_count={} limit={}",
                       frame.payload.size(), kMaxSmallFrameBytes);
   }
@@ -84,7 +86,7 @@ AccessRules create_rules() {
       rules, {kRead, kWrite, kAdmin, kMonitor});
   add_rules<GetPagesRequest, GetSizesRequest, GetFsmUpdatesRequest, ExplainRequest,
             ListForksRequest, ReadLogRequest, LeaseLsnRequest>(rules, {kRead});
-  add_rules<OpenWriterRequest, AppendRequest>(rules, {kWrite});
+  add_rules<OpenWriterRequest, AppendRequest, AppendPartRequest>(rules, {kWrite});
   add_rules<SplitShardRequest, DeleteDatabaseRequest, FlushShardRequest, ReportAuditFindingRequest>(
       rules, {kAdmin});
   add_rules<GetControllerStatusRequest, ListDatabasesRequest, ListServersRequest>(rules,
@@ -94,7 +96,7 @@ AccessRules create_rules() {
   add_rules<UpdateRoutesRequest, PingRequest, GetWorkerRoutesRequest, ChangeMapRequest,
             ReleaseLogRequest, FenceRequest, ReplicateRequest, RequestHandshakeRequest,
             FetchLogRequest, FetchPayloadRequest, SubscribeRequest, Unsubscribe, StreamFrame,
-            StreamEnd, ProbeStreamRequest, StreamProgress, GetHotKeysRequest,
+            StreamFramePart, StreamEnd, ProbeStreamRequest, StreamProgress, GetHotKeysRequest,
             ReadCachedObjectRequest, WatchLogsRequest, LongTailNotice>(rules, {kNode});
   add_rules<GetClusterActivityRequest, ListDatabaseActivityRequest, ListQuarantineRequest>(rules,
                                                                                            {kNode});

@@ -33,6 +33,10 @@ ByteSpan get_needed_data(const BlockReference& block) {
   return block.image.is_applied ? ByteSpan() : block.data;
 }
 
+ByteSpan get_needed_main_data(const WalRecord& record) {
+  return record.main_data.first(std::min(record.main_data.size(), kMaxUsedMainDataSize));
+}
+
 // An XLOG record has up to 32 independent page images, whose tags would make its size quadratic.
 bool needs_other_tags(const WalRecord& record) {
   return record.blocks.size() > 1 && record.resource_manager != kXlogId;
@@ -119,7 +123,7 @@ BlockChange make_block_change(const WalCursor& cursor, const WalRecord& record,
                      .transaction_id = record.transaction_id,
                      .resource_manager = record.resource_manager,
                      .info = record.info,
-                     .main_data = record.main_data,
+                     .main_data = get_needed_main_data(record),
                      .block = record.blocks[block_index]};
   change.block.data = get_needed_data(change.block);
   for (const BlockReference& block : record.blocks) {
@@ -128,12 +132,17 @@ BlockChange make_block_change(const WalCursor& cursor, const WalRecord& record,
   return change;
 }
 
+size_t get_max_change_size(const WalRecord& record, size_t block_index) {
+  const BlockReference& block = record.blocks[block_index];
+  return kMaxFixedFieldSize + record.blocks.size() * kMaxTagSize +
+         get_needed_main_data(record).size() + block.image.bytes.size() + block.data.size();
+}
+
 ByteSpan append_block_change(Bytes& output, const WalCursor& cursor, const WalRecord& record,
                              size_t block_index) {
   const BlockReference& block = record.blocks[block_index];
   const ByteSpan data = get_needed_data(block);
-  output.reserve(output.size() + kMaxFixedFieldSize + record.blocks.size() * kMaxTagSize +
-                 record.main_data.size() + block.image.bytes.size() + data.size());
+  output.reserve(output.size() + get_max_change_size(record, block_index));
   uint8_t* const start = output.end();
   uint8_t* address = start;
   const uint8_t flags = make_flags(cursor, record, block);
@@ -151,7 +160,7 @@ ByteSpan append_block_change(Bytes& output, const WalCursor& cursor, const WalRe
       address = store_varint(address, other.key.block);
     }
   }
-  address = put_sized_bytes(address, record.main_data);
+  address = put_sized_bytes(address, get_needed_main_data(record));
   if ((flags & kHasImage) != 0) {
     *address++ = cursor.has_imageless_hints ? 1 : 0;
     address = store_varint(store_varint(address, block.image.hole_offset), block.image.hole_length);

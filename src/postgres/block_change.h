@@ -47,6 +47,9 @@ struct BlockChange {
 ByteSpan append_block_change(Bytes& output, const WalCursor& cursor, const WalRecord& record,
                              size_t block_index);
 
+// Returns an upper bound of the bytes that append_block_change appends.
+[[nodiscard]] size_t get_max_change_size(const WalRecord& record, size_t block_index);
+
 // The bit of the stored form's first byte that announces an image.
 constexpr uint8_t kHasImage = 0x04;
 

@@ -121,7 +121,7 @@ void collect_block_effects(const ResourceManager& manager, const WalRecord& reco
 }  // namespace
 
 const char* parse_record(ByteSpan bytes, std::array<BlockReference, kMaxBlockReferences>& blocks,
-                         WalRecord& record) {
+                         WalRecord& record, size_t omitted_size) {
   ByteReader reader(bytes);
   const auto header = reader.read_fixed<RecordHeader>();
   record.transaction_id = header.transaction_id;
@@ -133,7 +133,7 @@ const char* parse_record(ByteSpan bytes, std::array<BlockReference, kMaxBlockRef
   size_t block_count = 0;
   size_t payload_size = 0;
   size_t main_data_size = 0;
-  while (reader.get_remaining().size() > payload_size) {
+  while (!reader.is_at_end() && reader.get_remaining().size() + omitted_size > payload_size) {
     const auto id = reader.read_fixed<uint8_t>();
     if (id < kMaxBlockReferences) {
       const BlockReference* previous = block_count == 0 ? nullptr : &blocks[block_count - 1];
@@ -157,7 +157,8 @@ const char* parse_record(ByteSpan bytes, std::array<BlockReference, kMaxBlockRef
       return "invalid block reference ID";
     }
   }
-  if (reader.has_failed() || reader.get_remaining().size() != payload_size + main_data_size) {
+  if (reader.has_failed() || omitted_size > main_data_size ||
+      reader.get_remaining().size() + omitted_size != payload_size + main_data_size) {
     return "payload sizes do not add up to the record size";
   }
   for (size_t index = 0; index < block_count; ++index) {

@@ -8,14 +8,6 @@
 namespace pagestore::postgres {
 namespace {
 
-constexpr size_t kMaxRetainedFragmentSize = kMiB;
-
-// Releases the memory of a large record.
-void clear_fragments(Bytes& fragments) {
-  if (fragments.size() > kMaxRetainedFragmentSize) fragments = Bytes();
-  fragments.clear();
-}
-
 bool is_all_zeros(ByteSpan bytes) {
   return std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; });
 }
@@ -52,7 +44,8 @@ void RecordReader::start_stream(const WalCursor& cursor) {
   missing_size_ = 0;
   skips_fragments_ = false;
   decoded_.record = {};
-  clear_fragments(fragments_);
+  fragments_.start_record(0);
+  release_large_record();
   set_input({});
 }
 
@@ -175,6 +168,15 @@ inline RecordReader::Stop RecordReader::check_link(const RecordHeader& header) {
                             previous_lsn, expected_lsn));
 }
 
+inline RecordReader::Stop RecordReader::check_crc(ByteSpan bytes, uint32_t computed_crc) {
+  const auto stored_crc = load<uint32_t>(bytes.data() + offsetof(RecordHeader, crc));
+  if (computed_crc == stored_crc) [[likely]]
+    return std::nullopt;
+  return report(Outcome::kInvalid, get_record_lsn(),
+                fmt::format("torn or corrupt record: computed CRC={:#010x} stored={:#010x}",
+                            computed_crc, stored_crc));
+}
+
 // Reads a record that lies within one page, or starts to collect the fragments of a longer one.
 inline RecordReader::Stop RecordReader::read_record_start() {
   const ByteSpan unread = get_unread();
@@ -194,50 +196,52 @@ inline RecordReader::Stop RecordReader::read_record_start() {
     if (const Stop stop = check_link(load<RecordHeader>(unread.data()))) return stop;
   }
   if (size > page_remainder) [[unlikely]] {
-    clear_fragments(fragments_);
+    fragments_.start_record(size);
     missing_size_ = size;
     return std::nullopt;
   }
   if (unread.size() < align_to_8(size)) return Outcome::kNeedsMoreBytes;
   position_ = position_ + align_to_8(size);
-  return finish_record(unread.first(size));
+  const ByteSpan bytes = unread.first(size);
+  if (crc_check_ == WalDecoder::CrcCheck::kVerify) {
+    if (const Stop stop = check_crc(bytes, compute_record_crc(bytes))) return stop;
+  }
+  return finish_record(bytes);
 }
 
 RecordReader::Stop RecordReader::read_fragment() {
   const size_t size = std::min(missing_size_, get_page_remainder());
   if (get_unread().size() < align_to_8(size)) return Outcome::kNeedsMoreBytes;
-  if (!skips_fragments_) fragments_.append(get_unread().first(size));
+  if (!skips_fragments_) fragments_.append_fragment(get_unread().first(size));
   position_ = position_ + align_to_8(size);
   missing_size_ -= size;
   if (missing_size_ != 0 || std::exchange(skips_fragments_, false)) return std::nullopt;
-  if (const Stop stop = check_link(load<RecordHeader>(fragments_.data()))) return stop;
-  return finish_record(fragments_);
+  const ByteSpan bytes = fragments_.get_bytes();
+  if (const Stop stop = check_link(load<RecordHeader>(bytes.data()))) return stop;
+  if (crc_check_ == WalDecoder::CrcCheck::kVerify) {
+    if (const Stop stop = check_crc(bytes, fragments_.compute_crc())) return stop;
+  }
+  return finish_record(bytes);
 }
 
 RecordReader::Outcome RecordReader::finish_record(ByteSpan bytes) {
-  const auto stored_crc = load<uint32_t>(bytes.data() + offsetof(RecordHeader, crc));
-  if (crc_check_ == WalDecoder::CrcCheck::kVerify) {
-    if (const uint32_t crc = compute_record_crc(bytes); crc != stored_crc) [[unlikely]] {
-      return report(Outcome::kInvalid, get_record_lsn(),
-                    fmt::format("torn or corrupt record: computed CRC={:#010x} stored={:#010x}",
-                                crc, stored_crc));
-    }
-  }
+  const size_t record_size = load<uint32_t>(bytes.data());
+  record_bytes_ = bytes;
   WalRecord& record = decoded_.record;
   record.end_lsn = position_;
-  const char* defect = parse_record(bytes, blocks_, record);
+  const char* defect = parse_record(bytes, blocks_, record, record_size - bytes.size());
   if (defect == nullptr) defect = derive_effects(*version_, record, decoded_.effects);
-  if (defect == nullptr && can_change_state(record.resource_manager)) {
+  if (defect == nullptr && can_change_state(record.resource_manager) && derives_state_effects_) {
     defect = collect_state_effects(cursor_, record, decoded_.effects.state);
   }
   if (defect != nullptr) [[unlikely]] {
     return report(Outcome::kInvalid, get_record_lsn(),
                   fmt::format("{}: record_type={} record_size={}", defect,
-                              get_record_type_name(record, cursor_.major_version), bytes.size()));
+                              get_record_type_name(record, cursor_.major_version), record_size));
   }
   cursor_.end_lsn = record_end_lsn_ = position_;
   cursor_.last_record_lsn = get_record_lsn();
-  cursor_.last_record_crc = stored_crc;
+  cursor_.last_record_crc = load<uint32_t>(bytes.data() + offsetof(RecordHeader, crc));
   cursor_.timeline = page_timeline_;
   if (record.resource_manager == kXlogId) {
     apply_xlog_record(cursor_, record.info, record.main_data, record.blocks);
@@ -245,6 +249,21 @@ RecordReader::Outcome RecordReader::finish_record(ByteSpan bytes) {
     page_timeline_ = cursor_.timeline;
   }
   return Outcome::kRecord;
+}
+
+RecordReader::Outcome RecordReader::read_abridged_record(const RecordLocation& location,
+                                                         ByteSpan bytes) {
+  if (version_ == nullptr) {
+    if (const Stop stop = start_reading()) return *stop;
+  }
+  if (bytes.size() < sizeof(RecordHeader)) {
+    return report(Outcome::kInvalid, cursor_.end_lsn, "abridged chunk ends within a record");
+  }
+  decoded_.record.start_lsn = location.start_lsn;
+  position_ = location.end_lsn;
+  page_timeline_ = location.timeline;
+  if (const Stop stop = check_link(load<RecordHeader>(bytes.data()))) return *stop;
+  return finish_record(bytes);
 }
 
 RecordReader::Outcome RecordReader::read_record() {

@@ -20,17 +20,35 @@ constexpr uint32_t kHasStatistics = 0x100;
 constexpr size_t kStatisticsItemSize = 12;
 constexpr size_t kInvalidationSize = 16;
 
-void read_sections(ByteReader& reader, TransactionEnd& end) {
+struct ArraySection {
+  uint32_t flag;
+  size_t element_size;
+};
+
+constexpr ArraySection kUnusedArrays[] = {{kHasStatistics, kStatisticsItemSize},
+                                          {kHasInvalidations, kInvalidationSize}};
+
+// Reads the count of an array, if the record has it, and returns the size of its elements.
+size_t read_array_size(ByteReader& reader, uint32_t sections, const ArraySection& array) {
+  return (sections & array.flag) == 0 ? 0 : reader.read_fixed<uint32_t>() * array.element_size;
+}
+
+// Reads the sections before kUnusedArrays. Returns the flags of all sections.
+uint32_t read_leading_sections(ByteReader& reader, TransactionEnd& end) {
   const auto sections = reader.read_fixed<uint32_t>();
-  const auto read_array = [&](uint32_t section, size_t element_size) {
-    if ((sections & section) == 0) return ByteSpan();
-    return reader.read_bytes(reader.read_fixed<uint32_t>() * element_size);
-  };
   if ((sections & kHasDatabase) != 0) std::ignore = reader.read_fixed<DirectoryId>();
-  end.subtransaction_ids = read_array(kHasSubtransactions, sizeof(uint32_t));
-  end.dropped_relations = read_array(kHasRelations, sizeof(RelationId));
-  read_array(kHasStatistics, kStatisticsItemSize);
-  read_array(kHasInvalidations, kInvalidationSize);
+  end.subtransaction_ids =
+      reader.read_bytes(read_array_size(reader, sections, {kHasSubtransactions, sizeof(uint32_t)}));
+  end.dropped_relations =
+      reader.read_bytes(read_array_size(reader, sections, {kHasRelations, sizeof(RelationId)}));
+  return sections;
+}
+
+void read_sections(ByteReader& reader, TransactionEnd& end) {
+  const uint32_t sections = read_leading_sections(reader, end);
+  for (const ArraySection& array : kUnusedArrays) {
+    std::ignore = reader.read_bytes(read_array_size(reader, sections, array));
+  }
   if ((sections & kHasPreparedId) != 0) end.transaction_id = reader.read_fixed<uint32_t>();
   if ((sections & kHasPreparedName) != 0) {
     const ByteSpan rest = reader.get_remaining();
@@ -50,6 +68,20 @@ bool parse_transaction_end(const WalRecord& record, TransactionEnd& end) {
   end.timestamp = reader.read_fixed<int64_t>();
   if (type != record.info) read_sections(reader, end);
   return !reader.has_failed();
+}
+
+std::optional<ArrayExtent> find_unused_array(uint8_t info, ByteSpan prefix) {
+  if ((info & kTransactionHasSections) == 0) return std::nullopt;
+  ByteReader reader(prefix);
+  TransactionEnd end;
+  end.timestamp = reader.read_fixed<int64_t>();
+  const uint32_t sections = read_leading_sections(reader, end);
+  for (const ArraySection& array : kUnusedArrays) {
+    if (const size_t size = read_array_size(reader, sections, array); size != 0) {
+      return ArrayExtent{prefix.size() - reader.get_remaining().size(), size};
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace pagestore::postgres

@@ -42,6 +42,16 @@ struct TransactionEnd {
 // data is too short.
 [[nodiscard]] bool parse_transaction_end(const WalRecord& record, TransactionEnd& end);
 
+// The elements of an array in a record's main data. Their 32-bit count precedes them.
+struct ArrayExtent {
+  size_t offset = 0;
+  size_t size = 0;
+};
+
+// Returns the first nonempty array that TransactionEnd does not use, if its count is in prefix, the
+// start of the main data of a record that is_transaction_end.
+[[nodiscard]] std::optional<ArrayExtent> find_unused_array(uint8_t info, ByteSpan prefix);
+
 // The start of a PREPARE record, and of a file in pg_twophase.
 struct PrepareHeader {
   uint32_t magic = 0;

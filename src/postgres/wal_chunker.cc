@@ -16,6 +16,27 @@ struct WalChunker::State {
     padding_size -= dropped_size;
   }
 
+  // Growth by doubling would hold a very large record twice. Page headers add less than 1/256.
+  void reserve_for_large_record() {
+    constexpr size_t kFollowingSize = 32 * kMiB;
+    if (get_buffered().size() <= RecordAssembler::kMaxWholeSize ||
+        std::exchange(reserved_lsn, cursor.end_lsn) == cursor.end_lsn) {
+      return;
+    }
+    buffer.reserve(buffer.size() + reader.get_missing_size() / 256 * 257 + kFollowingSize);
+  }
+
+  // A very large chunk takes the buffer itself, and the bytes after it are copied instead.
+  Buffer take_bytes(size_t size) {
+    const ByteSpan buffered = get_buffered();
+    if (size <= RecordAssembler::kMaxWholeSize || size < buffered.size() / 2) {
+      buffer_offset += size;
+      return Buffer::copy_from(buffered.first(size));
+    }
+    const Buffer taken = std::exchange(buffer, Bytes(buffered.subspan(size)));
+    return taken.get_slice(std::exchange(buffer_offset, 0), size);
+  }
+
   [[nodiscard]] bool has_stopped() const {
     return error.has_value() || stop_reason != StopReason::kNeedsMoreBytes;
   }
@@ -47,7 +68,8 @@ struct WalChunker::State {
   WalCursor cursor;
   RecordReader reader{WalDecoder::CrcCheck::kVerify};
   Bytes buffer;
-  size_t buffer_offset = 0;  // The bytes before it are consumed.
+  size_t buffer_offset = 0;    // The bytes before it are consumed.
+  Lsn reserved_lsn = kMaxLsn;  // The cursor at the last reservation.
   size_t padding_size = 0;
   StopReason stop_reason = StopReason::kNeedsMoreBytes;
   std::optional<Error> error;
@@ -79,13 +101,13 @@ void WalChunker::append_bytes(ByteSpan bytes) {
 Result<std::optional<WalChunk>> WalChunker::read_chunk() {
   State& state = *state_;
   WalChunk chunk{.start_cursor = state.cursor};
-  const ByteSpan input = state.get_buffered();
-  state.reader.set_input(input);
+  state.reader.set_input(state.get_buffered());
   size_t chunk_size = 0;
   while (!state.has_stopped() && state.read_record()) {
     ++chunk.record_count;
     chunk_size = state.reader.get_consumed_size();
     state.cursor = state.reader.get_cursor();
+    state.reader.release_large_record();
     if (state.reader.has_switched_segment()) {
       state.padding_size = state.reader.get_padding_size();
       break;
@@ -94,11 +116,11 @@ Result<std::optional<WalChunk>> WalChunker::read_chunk() {
   }
   if (chunk.record_count == 0) {
     if (state.error) return Failure(*state.error);
+    state.reserve_for_large_record();
     return std::nullopt;
   }
   chunk.end_cursor = state.cursor;
-  chunk.bytes = Buffer::copy_from(input.first(chunk_size));
-  state.buffer_offset += chunk_size;
+  chunk.bytes = state.take_bytes(chunk_size);
   state.drop_padding();
   return chunk;
 }

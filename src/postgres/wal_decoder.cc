@@ -1,6 +1,7 @@
 #include "postgres/wal_decoder.h"
 
-#include "postgres/record_reader.h"
+#include "base/codec.h"
+#include "postgres/abridged_chunk.h"
 
 namespace pagestore::postgres {
 
@@ -13,26 +14,71 @@ struct WalDecoder::State {
     return Failure(*error);
   }
 
+  void start_abridged_chunk(WalCursor cursor, const AbridgedChunkHeader& header, ByteSpan chunk);
+  Result<const DecodedRecord*> read_abridged_record();
+
   RecordReader reader;
-  size_t chunk_size = 0;
+  size_t chunk_size = 0;  // 0 for an abridged chunk.
+  Bytes abridged_content;
+  ByteReader abridged_reader{ByteSpan()};
   std::optional<Error> error;
 };
+
+void WalDecoder::State::start_abridged_chunk(WalCursor cursor, const AbridgedChunkHeader& header,
+                                             ByteSpan chunk) {
+  if (cursor.end_lsn == Lsn{}) {
+    cursor.end_lsn = header.start_lsn;
+    cursor.system_identifier = header.system_identifier;
+    cursor.segment_size = header.segment_size;
+    cursor.major_version = header.major_version;
+  }
+  reader.start_stream(cursor);
+  chunk_size = 0;
+  if (Result<Bytes> content = expand_abridged_chunk(chunk)) {
+    abridged_content = std::move(*content);
+    abridged_reader = ByteReader(abridged_content);
+  } else {
+    fail(std::move(content.error().message));
+  }
+}
+
+Result<const DecodedRecord*> WalDecoder::State::read_abridged_record() {
+  if (abridged_reader.is_at_end()) {
+    abridged_content = Bytes();
+    return nullptr;
+  }
+  const auto location = abridged_reader.read_fixed<RecordLocation>();
+  const ByteSpan bytes = abridged_reader.read_bytes(location.kept_size);
+  if (reader.read_abridged_record(location, bytes) == RecordReader::Outcome::kRecord) {
+    return &reader.get_record();
+  }
+  abridged_content = Bytes();
+  reader.release_large_record();
+  return fail(reader.get_error().message);
+}
 
 WalDecoder::WalDecoder(CrcCheck crc_check) : state_(std::make_unique<State>(crc_check)) {}
 
 WalDecoder::~WalDecoder() = default;
 
 void WalDecoder::start_chunk(const WalCursor& cursor, ByteSpan chunk) {
+  state_->error.reset();
+  state_->abridged_reader = ByteReader(ByteSpan());
+  state_->abridged_content = Bytes();
+  if (const auto header = find_abridged_header(chunk)) [[unlikely]]
+    return state_->start_abridged_chunk(cursor, *header, chunk);
   state_->reader.start_stream(cursor);
   state_->reader.set_input(chunk);
   state_->chunk_size = chunk.size();
-  state_->error.reset();
 }
 
 Result<const DecodedRecord*> WalDecoder::read_record() {
   RecordReader& reader = state_->reader;
   if (state_->error) [[unlikely]]
     return Failure(*state_->error);
+  reader.release_large_record();
+  if (state_->chunk_size == 0) [[unlikely]]
+    return state_->read_abridged_record();
   const size_t unread_size = state_->chunk_size - reader.get_consumed_size();
   if (unread_size == 0) return nullptr;
   if (reader.has_switched_segment()) [[unlikely]] {
@@ -50,6 +96,11 @@ Result<const DecodedRecord*> WalDecoder::read_record() {
 }
 
 const WalCursor& WalDecoder::get_cursor() const { return state_->reader.get_cursor(); }
+
+Lsn get_stated_start_lsn(ByteSpan chunk) {
+  if (const auto header = find_abridged_header(chunk)) return header->start_lsn;
+  return Lsn{ByteReader(chunk).read_fixed<WalPageHeader>().page_lsn};
+}
 
 Result<WalCursor> validate_chunk(const WalCursor& cursor, ByteSpan chunk) {
   thread_local WalDecoder decoder;

@@ -19,6 +19,7 @@ struct DecodedRecord {
 // Parses a chunk: the raw bytes of a WAL stream, page headers included, from a cursor's end_lsn to
 // the 8-byte-aligned end of a record. The zero padding after a segment switch record is never part
 // of a chunk; that record's end_lsn is the start of the next segment, and it ends its chunk.
+// Also parses the stored form of a very large chunk, which abridged_chunk.h defines.
 //
 // Validates page headers, the cluster identity, the previous-record link, the record type and the
 // bounds of every field that RecordEffects depends on. Not thread-safe.
@@ -43,6 +44,10 @@ class WalDecoder {
   struct State;
   std::unique_ptr<State> state_;
 };
+
+// Returns the LSN that the first chunk of an unbound cursor states as its start, or 0 if it is too
+// short.
+[[nodiscard]] Lsn get_stated_start_lsn(ByteSpan chunk);
 
 // Decodes every record of chunk and returns the cursor after it.
 Result<WalCursor> validate_chunk(const WalCursor& cursor, ByteSpan chunk);

@@ -13,6 +13,10 @@ namespace pagestore::postgres {
 // Block reference IDs are 0 to 32.
 constexpr size_t kMaxBlockReferences = 33;
 
+// Redo of a page reads no main data beyond this size. PostgreSQL writes more only for logical
+// decoding: the old row of a heap record, of up to 1 GB.
+constexpr size_t kMaxUsedMainDataSize = 256 * kKiB;
+
 enum class ImageCompression : uint8_t { kNone, kPglz, kLz4, kZstd };
 
 // A full-page image as logged: possibly compressed, and without its hole.
@@ -39,7 +43,7 @@ struct WalRecord {
   uint8_t resource_manager = 0;
   uint8_t info = 0;
   uint16_t origin_id = 0;  // The replication origin, or 0.
-  ByteSpan main_data;
+  ByteSpan main_data;      // Of a very large record, only what RecordAssembler keeps.
   std::span<const BlockReference> blocks;  // In ascending order of id.
 };
 

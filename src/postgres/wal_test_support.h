@@ -107,6 +107,38 @@ inline TestRecord make_dropping_commit(const RelationId& relation) {
           pack_values(int64_t{0}, 7U, relation.directory, 2U, 701U, 702U, 1U, relation)};
 }
 
+struct CommitCounts {
+  uint32_t subtransactions = 0;
+  uint32_t relations = 0;  // Their numbers descend to that of kRelation.
+  uint32_t statistics = 0;
+  uint32_t invalidations = 0;
+};
+
+// Returns a commit record with every array, followed by an origin at LSN 77.
+inline TestRecord make_large_commit(const CommitCounts& counts) {
+  Bytes data = pack_values(int64_t{0}, 0x12EU, counts.subtransactions);
+  for (uint32_t index = 1; index <= counts.subtransactions; ++index) {
+    append_fixed(data, kTransactionNumber + index);
+  }
+  append_fixed(data, counts.relations);
+  for (uint32_t index = counts.relations; index-- > 0;) {
+    append_fixed(data, RelationId{kRelation.directory, kRelation.relation_number + index});
+  }
+  for (const auto& [count, element_size] :
+       {std::pair(counts.statistics, size_t{12}), std::pair(counts.invalidations, size_t{16})}) {
+    append_fixed(data, count);
+    std::memset(data.extend(count * element_size), 0xAB, count * element_size);
+  }
+  data.append(pack_values(uint64_t{77}, int64_t{78}));
+  return {kTransactionId, 0x80, std::move(data)};
+}
+
+inline TestRecord make_prepare(size_t main_data_size) {
+  TestRecord record = make_message(main_data_size + sizeof(RecordHeader) + 5);
+  store(&record.main_data[8], kTransactionNumber);
+  return {kTransactionId, 0x10, std::move(record.main_data)};
+}
+
 inline TestRecord make_directory_copy(const DirectoryId& source, const DirectoryId& destination) {
   return {kDatabaseId, 0x00,
           pack_values(destination.database_oid, destination.tablespace_oid, source.database_oid,

@@ -8,7 +8,10 @@
 
 namespace pagestore {
 
-constexpr size_t kMaxAppendBytes = 256 * kMiB;
+// Of one request. A larger WalChunk is sent with AppendPartRequest.
+constexpr size_t kMaxAppendBytes = 32 * kMiB;
+// Of the content of a stored entry. With the entries that are read along with it, it fits a frame.
+constexpr size_t kMaxEntryBytes = 288 * kMiB;
 
 // Leader only. Fences the previous writer once it is committed.
 struct OpenWriterRequest {
@@ -35,6 +38,28 @@ struct AppendRequest {
   DatabaseId database_id = DatabaseId::kNone;
   uint64_t map_version = 0;
   AppendEntry entry;
+};
+
+struct ChunkPart {
+  uint64_t offset = 0;  // In the chunk's bytes.
+  bool is_last = false;
+};
+
+// Leader only. Appends a WalChunk of any size in consecutive parts with one sequence number. The
+// last part is answered like an AppendRequest. The others are only validated and staged in the
+// leader's memory, and their responses acknowledge nothing. Repeating a part is harmless. Returns
+// kConflict if the leader lacks an earlier part; the writer then starts again at offset 0.
+struct AppendPartRequest {
+  static constexpr uint16_t kType = 106;
+  using Response = AppendRequest::Response;
+
+  DatabaseId database_id = DatabaseId::kNone;
+  uint64_t map_version = 0;
+  uint64_t writer_epoch = 0;
+  uint64_t sequence = 0;
+  ChunkPart part;
+  WalChunk
+      chunk;  // The whole chunk's start_lsn, the part's bytes, and in the last part the digests.
 };
 
 // Leader only. Returns the committed map that includes the change; errors as apply_map_change.

@@ -56,6 +56,14 @@ struct StreamFrame {
   std::vector<ShardId> idle_shard_ids;  // Shards without pieces, which only advance.
 };
 
+// A slice of an encoded StreamFrame. The slices of one frame are consecutive on their channel.
+struct StreamFramePart {
+  static constexpr uint16_t kType = 206;
+
+  uint64_t frame_bytes = 0;
+  Buffer bytes;
+};
+
 // The shard subscribes again, possibly elsewhere.
 struct StreamEnd {
   static constexpr uint16_t kType = 203;

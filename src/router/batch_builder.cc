@@ -27,6 +27,7 @@ Metrics& get_metrics() { return process_metrics; }
 void BatchBuilder::set_targets(std::span<const HashRange> ranges) {
   index_ = TargetIndex(ranges);
   writers_.assign(ranges.size(), {});
+  barrier_count_ = 0;
 }
 
 void BatchBuilder::add_number_piece(PieceKind kind, const PageKey& key, Lsn lsn,
@@ -53,8 +54,11 @@ void BatchBuilder::mark_owners(const ForkId& fork_id, BlockNumber first_block,
 }
 
 void BatchBuilder::add_barrier(const Piece& barrier, const TargetMask& mask) {
+  if (has_overflowed()) return;
   for (uint32_t target = 0; target < mask.size(); ++target) {
-    if (mask[target]) add_piece(barrier, {&target, 1});
+    if (!mask[target]) continue;
+    add_piece(barrier, {&target, 1});
+    ++barrier_count_;
   }
 }
 
@@ -64,6 +68,7 @@ void BatchBuilder::broadcast_barrier(const Piece& barrier) {
 }
 
 std::vector<RoutedBatch> BatchBuilder::take_batches() {
+  barrier_count_ = 0;
   std::vector<RoutedBatch> batches(writers_.size());
   for (size_t target = 0; target < writers_.size(); ++target) {
     if (writers_[target].get_byte_count() == 0) continue;

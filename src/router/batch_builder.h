@@ -42,14 +42,24 @@ class BatchBuilder {
   void add_barrier(const Piece& barrier, const TargetMask& mask);
   void broadcast_barrier(const Piece& barrier);
 
+  // Barriers for several targets have exceeded kMaxSharedBarrierCount since take_batches, and
+  // the batches are incomplete.
+  [[nodiscard]] bool has_overflowed() const {
+    return writers_.size() > 1 && barrier_count_ > kMaxSharedBarrierCount;
+  }
+
   // Returns one batch for each target, and starts new ones.
   [[nodiscard]] std::vector<RoutedBatch> take_batches();
 
  private:
+  // Bounds the product of dropped relations and shards to about 16 MiB of pieces.
+  static constexpr size_t kMaxSharedBarrierCount = 2'000'000;
+
   uint32_t stripe_size_pages_;
   TargetIndex index_;
   std::vector<PieceWriter> writers_;
   std::array<uint64_t, kPieceKindCount> piece_counts_{};
+  size_t barrier_count_ = 0;
 };
 
 }  // namespace pagestore

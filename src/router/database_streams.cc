@@ -3,21 +3,29 @@
 #include <algorithm>
 
 #include "base/metrics.h"
-#include "log/append_validation.h"
+#include "router/frame_transfer.h"
 
 namespace pagestore {
 namespace {
 
-struct Metrics {
-  Counter& sent_bytes =
-      get_counter("stream_sent_bytes_total", "Encoded bytes of the frames sent to shards");
-  Counter& catch_up_bytes =
-      get_counter("stream_catch_up_bytes_total", "Log bytes routed by catch-up cursors");
-};
+Counter& catch_up_bytes =
+    get_counter("stream_catch_up_bytes_total", "Log bytes routed by catch-up cursors");
 
-Metrics process_metrics;
+// The catch-up cursors of a worker route such entries one at a time, which bounds their memory.
+constexpr size_t kMinLargeEntryBytes = 2 * kMiB;
 
-Metrics& get_metrics() { return process_metrics; }
+// Removes the entries after the first large one, or after about LiveCursor::kMaxEntryBytes of
+// records, which compressed entries can exceed. Returns the decoded size of the last that remains.
+size_t truncate_after_large_entry(std::vector<LogEntryPtr>& entries) {
+  size_t total_bytes = 0;
+  const auto large = std::ranges::find_if(entries, [&](const LogEntryPtr& entry) {
+    const size_t byte_count = count_decoded_wal_bytes(*entry);
+    total_bytes += byte_count;
+    return byte_count >= kMinLargeEntryBytes || total_bytes >= LiveCursor::kMaxEntryBytes;
+  });
+  if (large != entries.end()) entries.erase(large + 1, entries.end());
+  return count_decoded_wal_bytes(*entries.back());
+}
 
 bool has_ended(const ShardMap& map, ShardId shard_id) {
   const ShardInfo* shard = map.find_shard(shard_id);
@@ -48,22 +56,17 @@ Result<StreamFrame> route_stored_entries(Router& router, const std::vector<LogEn
   return frame;
 }
 
-void send_frame(RpcChannel& channel, const StreamFrame& frame) {
-  const size_t queued_bytes = channel.get_queued_bytes();
-  channel.notify(frame);
-  get_metrics().sent_bytes.Increment(
-      static_cast<double>(std::max(channel.get_queued_bytes(), queued_bytes) - queued_bytes));
-}
-
 }  // namespace
 
 DatabaseStreams::DatabaseStreams(Scheduler& scheduler, LogSource& source, DatabaseId database_id,
-                                 uint32_t stripe_size_pages, const StreamOptions& options)
+                                 uint32_t stripe_size_pages, const StreamOptions& options,
+                                 Semaphore& large_step_mutex)
     : scheduler_(scheduler),
       source_(source),
       database_id_(database_id),
       stripe_size_pages_(stripe_size_pages),
-      options_(options) {}
+      options_(options),
+      large_step_mutex_(large_step_mutex) {}
 
 DatabaseStreams::SubscriberPtr DatabaseStreams::find_subscriber(const RpcChannel& channel,
                                                                 ShardId shard_id) const {
@@ -179,7 +182,7 @@ Task<> DatabaseStreams::catch_up(SubscriberPtr subscriber) {
                                                   .is_live = true,
                                                   .idle_shard_ids = {subscriber->shard_id}});
     }
-    if (subscriber->channel->get_queued_bytes() > options_.max_queued_bytes / 8) {
+    if (is_congested(*subscriber)) {
       co_await subscriber->channel->wait_until_drained();
       continue;
     }
@@ -187,7 +190,7 @@ Task<> DatabaseStreams::catch_up(SubscriberPtr subscriber) {
     if (subscriber->mode != Mode::kCatchingUp) break;
     if (!frame) co_return end_stream(*subscriber, frame.error());
     send_frame(*subscriber->channel, *frame);
-    get_metrics().catch_up_bytes.Increment(static_cast<double>(frame->to.lsn - frame->from.lsn));
+    catch_up_bytes.Increment(static_cast<double>(frame->to.lsn - frame->from.lsn));
     subscriber->position = frame->to;
     if (frame->map && has_ended(*frame->map, subscriber->shard_id)) {
       finish_stream(*subscriber, *frame->map);
@@ -206,6 +209,22 @@ Future<Result<std::vector<LogEntryPtr>>> DatabaseStreams::start_read(CatchUpCurs
                     source_.read_entries(database_id_, from.index + 1, step_bytes));
 }
 
+bool DatabaseStreams::is_congested(const Subscriber& subscriber) const {
+  return subscriber.channel->get_queued_bytes() > options_.max_queued_bytes / 8;
+}
+
+// The frames of the earlier holders may have filled the channel, which is drained without the
+// mutex.
+Task<Semaphore::Permit> DatabaseStreams::wait_for_large_step(const Subscriber& subscriber) {
+  while (true) {
+    {
+      Semaphore::Permit permit = co_await large_step_mutex_.acquire();
+      if (subscriber.mode != Mode::kCatchingUp || !is_congested(subscriber)) co_return permit;
+    }
+    co_await subscriber.channel->wait_until_drained();
+  }
+}
+
 Task<Result<StreamFrame>> DatabaseStreams::route_next_step(CatchUpCursor& cursor,
                                                            const Subscriber& subscriber) {
   if (!cursor.router) {
@@ -219,10 +238,17 @@ Task<Result<StreamFrame>> DatabaseStreams::route_next_step(CatchUpCursor& cursor
     co_return make_error(ErrorCode::kUnavailable, "position={} of shard_id={} is not in this log",
                          from, subscriber.shard_id);
   }
+  const size_t last_entry_bytes = truncate_after_large_entry(entries);
+  std::optional<Semaphore::Permit> permit;
+  if (last_entry_bytes >= kMinLargeEntryBytes) {
+    permit.emplace(co_await wait_for_large_step(subscriber));
+    if (subscriber.mode != Mode::kCatchingUp) co_return StreamFrame{};
+  }
   // The last step runs on the event loop, so that no commit can come between it and going live.
   const LogStatus* status = source_.find_status(database_id_);
-  const bool is_last_step =
-      status != nullptr && entries.back()->position == status->commit_position;
+  const bool is_last_step = status != nullptr &&
+                            entries.back()->position == status->commit_position &&
+                            last_entry_bytes <= LiveCursor::kMaxEntryBytes;
   // Near the end, a read ahead would miss the commits during this step, and so would every next
   // one.
   const LogPosition& to = entries.back()->position;
@@ -301,7 +327,9 @@ void DatabaseStreams::on_commit(const std::vector<LogEntryPtr>& entries) {
     const Result<std::vector<RoutedBatch>> batches = live_cursor_->take_batches();
     if (!batches) {
       discard_live_cursor();
-      return end_all_streams(batches.error());
+      if (batches.error().code != ErrorCode::kOverloaded) return end_all_streams(batches.error());
+      for (const SubscriberPtr& subscriber : live_subscribers_) start_catch_up(subscriber);
+      continue;
     }
     send_live_entry(*entry, *batches);
   }

@@ -35,8 +35,10 @@ struct StreamOptions {
 // from the entry that seals it.
 class DatabaseStreams {
  public:
+  // The logs of a worker share large_step_mutex.
   DatabaseStreams(Scheduler& scheduler, LogSource& source, DatabaseId database_id,
-                  uint32_t stripe_size_pages, const StreamOptions& options);
+                  uint32_t stripe_size_pages, const StreamOptions& options,
+                  Semaphore& large_step_mutex);
 
   // request.position is at or below the commit position.
   void subscribe(const SubscribeRequest& request, const RpcChannelPtr& channel);
@@ -88,6 +90,8 @@ class DatabaseStreams {
   Future<Result<std::vector<LogEntryPtr>>> start_read(CatchUpCursor& cursor,
                                                       const LogPosition& from);
   Task<Result<StreamFrame>> route_next_step(CatchUpCursor& cursor, const Subscriber& subscriber);
+  [[nodiscard]] bool is_congested(const Subscriber& subscriber) const;
+  Task<Semaphore::Permit> wait_for_large_step(const Subscriber& subscriber);
   void update_live_targets();
   [[nodiscard]] size_t get_prepared_count() const {
     return live_cursor_ ? live_cursor_->get_entry_count() : 0;
@@ -101,6 +105,7 @@ class DatabaseStreams {
   const DatabaseId database_id_;
   const uint32_t stripe_size_pages_;
   const StreamOptions& options_;
+  Semaphore& large_step_mutex_;
 
   std::vector<SubscriberPtr> subscribers_;
   AppendedEnd appended_end_;

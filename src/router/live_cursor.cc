@@ -4,12 +4,21 @@
 
 namespace pagestore {
 
+Result<std::vector<RoutedBatch>> LiveCursor::SharedState::route_entry(const LogEntry& entry) {
+  if (const size_t byte_count = count_decoded_wal_bytes(entry); byte_count > kMaxEntryBytes) {
+    return make_error(ErrorCode::kOverloaded, "byte_count={} exceeds the live cursor's limit of {}",
+                      byte_count, kMaxEntryBytes);
+  }
+  RETURN_IF_ERROR(router.add_entry(entry));
+  return router.take_batches();
+}
+
 void LiveCursor::SharedState::route_next_entry(std::unique_lock<std::mutex>& lock) {
   const LogEntryPtr entry = std::move(unrouted_entries.front());
   unrouted_entries.pop_front();
   is_routing = true;
   lock.unlock();
-  auto result = router.add_entry(*entry).map([this] { return router.take_batches(); });
+  auto result = route_entry(*entry);
   lock.lock();
   is_routing = false;
   results.push_back(std::move(result));
@@ -38,7 +47,8 @@ void LiveCursor::set_targets(std::span<const HashRange> ranges) {
 
 void LiveCursor::add_entry(LogEntryPtr entry) {
   const auto* append = std::get_if<AppendEntry>(&entry->body);
-  const size_t byte_count = append != nullptr ? count_content_bytes(append->content) : 0;
+  const size_t byte_count = std::max(append != nullptr ? count_content_bytes(append->content) : 0,
+                                     count_decoded_wal_bytes(*entry));
   positions_.push_back(entry->position);
   std::unique_lock lock(state_->mutex);
   state_->unrouted_entries.push_back(std::move(entry));

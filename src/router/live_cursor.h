@@ -15,6 +15,9 @@ namespace pagestore {
 // Call the methods from one event loop.
 class LiveCursor {
  public:
+  // The event loop may wait for the routing of an entry, so a larger one gets kOverloaded.
+  static constexpr size_t kMaxEntryBytes = 16 * kMiB;
+
   // Entries of min_parallel_bytes or more are routed on another thread.
   LiveCursor(Scheduler& scheduler, uint32_t stripe_size_pages, size_t min_parallel_bytes);
   ~LiveCursor();
@@ -37,6 +40,8 @@ class LiveCursor {
     // Requires !is_routing. Releases lock while it computes.
     void route_next_entry(std::unique_lock<std::mutex>& lock);
     void route_all_entries();
+
+    Result<std::vector<RoutedBatch>> route_entry(const LogEntry& entry);
 
     std::mutex mutex;
     std::condition_variable entry_routed;

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/test_hook.h"
+#include "postgres/abridged_chunk.h"
 #include "postgres/block_change.h"
 #include "postgres/free_space_map.h"
 #include "postgres/state/state_redo.h"
@@ -54,6 +55,11 @@ class Router::DigestReader {
   uint32_t record_index_ = 0;
 };
 
+size_t count_decoded_wal_bytes(const LogEntry& entry) {
+  const auto* wal = entry.find_content<WalChunk>();
+  return wal != nullptr ? postgres::get_decoded_size(wal->bytes) : 0;
+}
+
 Router::Router(uint32_t stripe_size_pages)
     : batches_(stripe_size_pages),
       candidate_slots_(kCandidateSlotCount),
@@ -100,6 +106,9 @@ Status Router::add_wal(const postgres::WalCursor& cursor, const WalChunk& chunk)
     if (!effects.state.is_empty()) add_state_changes(effects.state, lsn);
     if (has_file_operations(effects)) [[unlikely]]
       add_file_operations(effects, lsn);
+    if (batches_.has_overflowed()) [[unlikely]] {
+      return make_error(ErrorCode::kOverloaded, "lsn={}: too many barriers for one cursor", lsn);
+    }
   }
 }
 

@@ -19,8 +19,9 @@ class Router {
   // Applies from the next entry on. Call it after take_batches.
   void set_targets(std::span<const HashRange> ranges) { batches_.set_targets(ranges); }
 
-  // Returns an error only for an entry that the log should have refused; the router is then
-  // unusable.
+  // Returns kOverloaded if the entry has too many barriers for the targets, which never happens
+  // with one target. Other errors are for an entry that the log should have refused. After either,
+  // the batches are incomplete.
   Status add_entry(const LogEntry& entry);
 
   // Returns one batch for each target, with the pieces since the last call.
@@ -57,5 +58,8 @@ class Router {
   const bool drops_vm_clears_;
   const bool drops_fsm_candidates_;
 };
+
+// Returns the bytes of WAL records that routing the entry decodes.
+[[nodiscard]] size_t count_decoded_wal_bytes(const LogEntry& entry);
 
 }  // namespace pagestore

@@ -69,8 +69,9 @@ Task<Result<SubscribeRequest::Response>> StreamServer::subscribe(SubscribeReques
   }
   std::unique_ptr<DatabaseStreams>& streams = databases_[request.database_id];
   if (!streams) {
-    streams = std::make_unique<DatabaseStreams>(scheduler_, source_, request.database_id,
-                                                request.stripe_size_pages, options_);
+    streams =
+        std::make_unique<DatabaseStreams>(scheduler_, source_, request.database_id,
+                                          request.stripe_size_pages, options_, large_step_mutex_);
   }
   channel->allow_parallel_writes();
   streams->subscribe(request, channel);

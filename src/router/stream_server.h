@@ -36,6 +36,7 @@ class StreamServer : public LogObserver {
   RpcHandlers handlers_;
   LogSource& source_;
   const StreamOptions options_;
+  Semaphore large_step_mutex_{scheduler_, 1};
   absl::btree_map<DatabaseId, std::unique_ptr<DatabaseStreams>> databases_;
   absl::btree_map<uint64_t, absl::btree_set<DatabaseId>> database_ids_by_channel_;
   absl::btree_set<DatabaseId> active_database_ids_;  // Those that may have a live cursor.

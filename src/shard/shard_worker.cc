@@ -5,6 +5,7 @@
 #include "integrity/scrubber.h"
 #include "net/rpc_handlers.h"
 #include "protocol/controller_messages.h"
+#include "router/frame_transfer.h"
 #include "shard/activity_meter.h"
 #include "shard/idle_shard_manager.h"
 #include "shard/read_service.h"
@@ -45,6 +46,7 @@ class DefaultShardWorker : public ShardWorker {
     handle_request<ReadCachedObjectRequest>(&DefaultShardWorker::read_cached_object);
     handle_request<ListQuarantineRequest>(&DefaultShardWorker::list_quarantine);
     handle_notification<StreamFrame>(&DefaultShardWorker::on_frame);
+    handle_notification<StreamFramePart>(&DefaultShardWorker::on_frame_part);
     handle_notification<StreamEnd>(&DefaultShardWorker::on_stream_end);
     handle_notification<LongTailNotice>(&DefaultShardWorker::on_long_tail);
     tasks_.spawn(load_routes());
@@ -219,6 +221,16 @@ class DefaultShardWorker : public ShardWorker {
       start_audit(frame);
   }
 
+  void on_frame_part(const StreamFramePart& part, const RpcChannelPtr& channel) {
+    const Result<std::optional<StreamFrame>> frame = frame_assembler_.add_part(*channel, part);
+    if (!frame) {
+      log_error("stream_frame_malformed", {{"error", frame.error()}});
+      channel->close();
+    } else if (frame->has_value()) {
+      on_frame(**frame, channel);
+    }
+  }
+
   void on_stream_end(const StreamEnd& end, const RpcChannelPtr& channel) {
     if (ShardReplica* replica = replicas_.find_open_replica(end.database_id, end.shard_id)) {
       replica->on_stream_end(*channel, end.cause);
@@ -232,6 +244,7 @@ class DefaultShardWorker : public ShardWorker {
 
   void on_channel_closed(const Address& address, const RpcChannel& channel) {
     idle_shards_.on_channel_closed(address);
+    frame_assembler_.remove_channel(channel);
     const Error cause{ErrorCode::kUnavailable, "the channel is closed"};
     for (const auto& [key, replica] : replicas_.get_open_replicas())
       replica->on_stream_end(channel, cause);
@@ -239,6 +252,7 @@ class DefaultShardWorker : public ShardWorker {
 
   const WorkerContext& context_;
   const std::unique_ptr<StorageEngine> engine_;
+  FrameAssembler frame_assembler_;
   StreamChannels channels_;
   const ReplicaContext replica_context_;
   ShardReplicaTable replicas_;

@@ -1,5 +1,6 @@
 """wal follow against a live server."""
 
+import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
@@ -161,9 +162,52 @@ def test_copy_of_the_server_with_other_records_is_refused(
 def test_another_writer_stops_the_follower(server, database, start_follower):
     follower = start_follower(server.conninfo)
     wait_for_lsn(database, follower, server.mark_lsn())
-    database.append()
+    follower.send_signal(signal.SIGSTOP)
     server.run_sql(INSERTION)
+    assert database.append(server.mark_lsn())["record_count"] > 0
+    follower.send_signal(signal.SIGCONT)
     assert "fenced" in read_failure(follower)
+
+
+def test_wrong_sources_do_not_fence_the_follower(
+    server, database, start_follower, start_server, scratch_directory
+):
+    def expect_running_follower():
+        server.run_sql("INSERT INTO items VALUES (1)")
+        wait_for_lsn(database, follower, server.mark_lsn())
+
+    def expect_refusal(cause, conninfo, *options):
+        assert cause in read_failure(start_follower(conninfo, "--startup-timeout=0", *options))
+        expect_running_follower()
+
+    server.run_sql("CREATE ROLE application LOGIN")
+    server.stop()
+    with PostgresServer.copy_from(server.data_directory, scratch_directory / "copy") as copy:
+        server.start()
+        follower = start_follower(server.conninfo)
+        expect_running_follower()
+        expect_refusal("No such file or directory", f"host={scratch_directory}")
+        expect_refusal("another cluster", start_server().conninfo)
+        expect_refusal("replication role", f"{server.conninfo} user=application")
+        expect_refusal("is active for PID", server.conninfo)
+
+        copy.start()
+        expect_refusal("diverged history", copy.conninfo)  # It ends before the log.
+        copy.run_sql(INSERTION * 2)
+        expect_refusal("diverged history", copy.conninfo)  # It has other records.
+        with pytest.raises(RuntimeError, match="diverged history"):
+            database.append(wal_directory=copy.wal_directory)
+        copy.run_sql("ALTER SYSTEM SET wal_keep_size = 0; SELECT pg_reload_conf()")
+        copy.run_sql("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
+        copy.run_sql(f"{INSERTION} SELECT pg_switch_wal(); CHECKPOINT;" * 3)
+        expect_refusal("has already been removed", copy.conninfo, "--no-slot")
+
+    # These files end before the log.
+    old_directory = scratch_directory / "old_wal"
+    shutil.copytree(server.wal_directory, old_directory)
+    expect_running_follower()
+    assert database.append(wal_directory=old_directory)["record_count"] == 0
+    expect_running_follower()
 
 
 def test_database_without_a_base_backup_starts_at_the_current_segment(server, cluster):

@@ -101,6 +101,17 @@ class Append(Request[AppendReply], frame_type=101):
 
 
 @dataclass(frozen=True)
+class AppendPart(Request[AppendReply], frame_type=106):
+    database_id: int
+    map_version: int
+    writer_epoch: int
+    sequence: int
+    offset: int
+    is_last: bool
+    part: WalChunk
+
+
+@dataclass(frozen=True)
 class LogPosition:
     epoch: int
     index: int

@@ -41,9 +41,8 @@ class _WalReader:
             raise _EndOfWalError
         return flags, remaining_bytes
 
-    def _read_record_bytes(self, byte_count: int) -> bytes:
-        content = bytearray()
-        while len(content) < byte_count:
+    def _read_fragments(self, byte_count: int) -> Iterator[bytes]:
+        while byte_count > 0:
             if self.lsn % PAGE_SIZE == 0 and not self._read_page_header()[0] & _CONTINUATION_FLAG:
                 message = (
                     f"the record that continues at lsn={format_lsn(self.lsn)} was overwritten "
@@ -51,23 +50,27 @@ class _WalReader:
                 )
                 raise PagestoreError(ErrorCode.INVALID_WAL, message)
             available_bytes = PAGE_SIZE - self.lsn % PAGE_SIZE
-            content += self._take_bytes(min(byte_count - len(content), available_bytes))
-        return bytes(content)
+            yield self._take_bytes(min(byte_count, available_bytes))
+            byte_count -= available_bytes
+
+    def _skip_record_bytes(self, byte_count: int) -> None:
+        for _ in self._read_fragments(byte_count):
+            pass
 
     def skip_record(self) -> bool:
         """Moves to the aligned end of the next record. Returns whether it is a segment switch."""
         if self.lsn % PAGE_SIZE == 0:
             flags, remaining_bytes = self._read_page_header()
             if flags & _CONTINUATION_FLAG:  # The stream starts within a record.
-                self._read_record_bytes(remaining_bytes)
+                self._skip_record_bytes(remaining_bytes)
                 self._take_bytes(-self.lsn % 8)
                 return self.skip_record()
         header = self._take_bytes(8)
         if int.from_bytes(header[:4], "little") == 0:
             raise _EndOfWalError
-        header += self._read_record_bytes(_RECORD_HEADER.size - 8)
+        header += b"".join(self._read_fragments(_RECORD_HEADER.size - 8))
         total_bytes, info, manager = _RECORD_HEADER.unpack(header)
-        self._read_record_bytes(total_bytes - _RECORD_HEADER.size)
+        self._skip_record_bytes(total_bytes - _RECORD_HEADER.size)
         self._take_bytes(-self.lsn % 8)
         return (manager, info & 0xF0) == _SWITCH_RECORD
 

@@ -1,10 +1,12 @@
 """The one writer of a database's log."""
 
 from .errors import ErrorCode, PagestoreError
-from .messages import Append, OpenWriterReply, WalChunk
+from .messages import Append, AppendPart, AppendReply, OpenWriterReply, WalChunk
 from .route_cache import RouteCache
 
-_MAX_APPEND_BYTES = 256 << 20
+_MAX_WHOLE_CHUNK_BYTES = 16 << 20
+_PART_BYTES = 1 << 20
+_MAX_RESTART_COUNT = 16
 
 
 class Writer:
@@ -25,21 +27,38 @@ class Writer:
         """
         if self._failure:
             raise self._failure
-        if len(chunk.content) > _MAX_APPEND_BYTES:
-            message = f"byte_count={len(chunk.content)} exceeds the limit of {_MAX_APPEND_BYTES}"
-            raise PagestoreError(ErrorCode.INVALID_ARGUMENT, message)
         self._sequence += 1
-        route = self._routes.route
-        request = Append(
-            route.database_id, route.map.version, self._epoch, self._sequence, 0, chunk
-        )
         # Remains set if an exception such as KeyboardInterrupt ends the call.
         self._failure = PagestoreError(ErrorCode.TIMEOUT, "an earlier append was interrupted")
         try:
-            reply = self._routes.call_leader(request)
+            reply = self._send_chunk(chunk)
         except PagestoreError as error:
             self._failure = error
             raise
         self._failure = None
         self._routes.update_map(reply.map)
         return reply.end_lsn
+
+    def _send_chunk(self, chunk: WalChunk) -> AppendReply:
+        route = self._routes.route
+        header = (route.database_id, route.map.version, self._epoch, self._sequence)
+        if len(chunk.content) <= _MAX_WHOLE_CHUNK_BYTES:
+            return self._routes.call_leader(Append(*header, 0, chunk))
+        offset = restart_count = 0
+        while True:
+            end_offset = offset + _PART_BYTES
+            is_last = end_offset >= len(chunk.content)
+            digests = chunk.digests if is_last else b""
+            part = WalChunk(chunk.start_lsn, chunk.content[offset:end_offset], digests)
+            try:
+                reply = self._routes.call_leader(AppendPart(*header, offset, is_last, part))
+            except PagestoreError as error:
+                # After a conflict the leader, which may be a new one, lacks the earlier parts.
+                restart_count += 1
+                if error.code != ErrorCode.CONFLICT or restart_count > _MAX_RESTART_COUNT:
+                    raise
+                end_offset = 0
+            else:
+                if is_last:
+                    return reply
+            offset = end_offset

@@ -1,0 +1,73 @@
+// The form in which the log stores a chunk that is too large for one append. It has the records of
+// the raw chunk without page headers, each as RecordAssembler keeps it, and compressed. WalDecoder
+// reads both forms, and yields the same records. docs/formats.md has the layout.
+#pragma once
+
+#include "postgres/record_reader.h"
+
+namespace pagestore::postgres {
+
+// No raw chunk starts with this, which is neither a page's magic nor a record's size.
+constexpr uint32_t kAbridgedChunkMarker = 0xFFFFFFFF;
+
+struct AbridgedChunkHeader {
+  uint32_t marker = kAbridgedChunkMarker;
+  uint32_t content_crc = 0;
+  uint64_t content_size = 0;  // Before compression.
+  Lsn start_lsn;
+  // These bind an unbound cursor.
+  uint64_t system_identifier = 0;
+  uint32_t segment_size = 0;
+  uint32_t major_version = 0;
+};
+static_assert(sizeof(AbridgedChunkHeader) == 40);
+
+// Returns nullopt for a raw chunk.
+[[nodiscard]] inline std::optional<AbridgedChunkHeader> find_abridged_header(ByteSpan chunk) {
+  if (chunk.size() < sizeof(AbridgedChunkHeader) ||
+      load<uint32_t>(chunk.data()) != kAbridgedChunkMarker) {
+    return std::nullopt;
+  }
+  return load<AbridgedChunkHeader>(chunk.data());
+}
+
+// Returns the bytes of records that a decoder reads in a chunk of either form.
+[[nodiscard]] inline size_t get_decoded_size(ByteSpan chunk) {
+  const auto header = find_abridged_header(chunk);
+  return header ? header->content_size : chunk.size();
+}
+
+// Returns the content of an abridged chunk: each record's RecordLocation and bytes. Returns
+// kCorruption if it is malformed or fails its CRC.
+Result<Bytes> expand_abridged_chunk(ByteSpan chunk);
+
+// Is fed a raw chunk in parts of any size, and validates it as WalDecoder does, except for state
+// effects. Is unusable after an error. Not thread-safe.
+class ChunkAbridger {
+ public:
+  explicit ChunkAbridger(const WalCursor& cursor);
+
+  // Returns kInvalidWal with the LSN and the cause.
+  Status append_part(ByteSpan part);
+  // Returns the abridged chunk, or kInvalidWal unless the parts end with a record.
+  Result<Buffer> finish_chunk();
+
+  [[nodiscard]] size_t get_compressed_size() const { return output_.size(); }
+  [[nodiscard]] size_t get_retained_size() const {
+    return output_.size() + reader_.get_fragment_size();
+  }
+
+ private:
+  void append_content(ByteSpan bytes);
+  void compress_block();
+
+  RecordReader reader_{WalDecoder::CrcCheck::kVerify};
+  AbridgedChunkHeader header_;
+  Bytes input_;  // From the reader's position onwards.
+  uint64_t received_size_ = 0;
+  Lsn record_end_lsn_;  // Of the last record, without the padding of a segment switch.
+  Bytes block_;         // Content that is not compressed yet.
+  Bytes output_;
+};
+
+}  // namespace pagestore::postgres

@@ -1,0 +1,54 @@
+#include "router/frame_transfer.h"
+
+#include "base/metrics.h"
+
+namespace pagestore {
+namespace {
+
+Counter& sent_bytes =
+    get_counter("stream_sent_bytes_total", "Encoded bytes of the frames sent to shards");
+
+constexpr size_t kMaxWholeFrameBytes = 16 * kMiB;
+constexpr size_t kPartBytes = kMiB;
+
+void send_parts(RpcChannel& channel, const StreamFrame& frame) {
+  SplitBuffer encoded = encode_split(frame);
+  std::vector<Buffer>& buffers = encoded.other_parts;
+  buffers.insert(buffers.begin(), encoded.first_part);
+  StreamFramePart part;
+  for (const Buffer& buffer : buffers) part.frame_bytes += buffer.size();
+  for (const Buffer& buffer : buffers) {
+    for (size_t offset = 0; offset < buffer.size(); offset += kPartBytes) {
+      part.bytes = buffer.get_slice(offset, std::min(kPartBytes, buffer.size() - offset));
+      channel.notify(part);
+    }
+  }
+}
+
+}  // namespace
+
+void send_frame(RpcChannel& channel, const StreamFrame& frame) {
+  const size_t queued_bytes = channel.get_queued_bytes();
+  size_t piece_bytes = 0;
+  for (const StreamFrame::Batch& batch : frame.batches) piece_bytes += batch.pieces.size();
+  if (piece_bytes <= kMaxWholeFrameBytes) {
+    channel.notify(frame);
+  } else {
+    send_parts(channel, frame);
+  }
+  sent_bytes.Increment(
+      static_cast<double>(std::max(channel.get_queued_bytes(), queued_bytes) - queued_bytes));
+}
+
+Result<std::optional<StreamFrame>> FrameAssembler::add_part(const RpcChannel& channel,
+                                                            const StreamFramePart& part) {
+  Bytes& bytes = partial_frames_[channel.get_id()];
+  bytes.reserve(part.frame_bytes);
+  bytes.append(part.bytes);
+  if (bytes.size() < part.frame_bytes) return std::nullopt;
+  const Buffer encoded = std::move(bytes);
+  remove_channel(channel);
+  return decode<StreamFrame>(encoded);
+}
+
+}  // namespace pagestore

@@ -1,0 +1,25 @@
+// Both ends of the transfer of a StreamFrame of any size.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "protocol/stream_messages.h"
+
+namespace pagestore {
+
+// Sends a frame with many bytes of pieces as consecutive StreamFrameParts.
+void send_frame(RpcChannel& channel, const StreamFrame& frame);
+
+// Joins the parts that arrive on each channel.
+class FrameAssembler {
+ public:
+  // Returns the frame after its last part, nullopt before it, or kCorruption.
+  Result<std::optional<StreamFrame>> add_part(const RpcChannel& channel,
+                                              const StreamFramePart& part);
+  void remove_channel(const RpcChannel& channel) { partial_frames_.erase(channel.get_id()); }
+
+ private:
+  absl::flat_hash_map<uint64_t, Bytes> partial_frames_;  // By channel ID.
+};
+
+}  // namespace pagestore
