@@ -49,7 +49,11 @@ class RestoreCommand : public DatabaseCommand {
  protected:
   Task<Status> run_with_database(ClientContext& context, Database& database) override {
     CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database.get_log_status());
-    CO_ASSIGN_OR_RETURN(const Lsn lsn, co_await resolve_target(context, database, status));
+    // The search reads the end of the log, which can be unreadable although the target is not.
+    CO_ASSIGN_OR_RETURN(const auto whole_log,
+                        co_await context.client.open_database(get_database_name()));
+    whole_log->skip_range_check();
+    CO_ASSIGN_OR_RETURN(const Lsn lsn, co_await resolve_target(context, *whole_log, status));
     SnapshotReader reader(context, database, lsn);
     CO_ASSIGN_OR_RETURN(const ControlState state, co_await read_control_state(reader));
     CO_ASSIGN_OR_RETURN(const std::vector<ForkListing> forks,

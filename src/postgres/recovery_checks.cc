@@ -1,5 +1,6 @@
 #include "postgres/recovery_checks.h"
 
+#include "base/test_hook.h"
 #include "postgres/control_file.h"
 #include "postgres/redo/resource_manager.h"
 #include "postgres/wal_format.h"
@@ -34,7 +35,8 @@ Status check_recoverable(const WalRecord& record, uint32_t timeline, const WalCu
     return {};
   const ByteSpan data = record.main_data;
   if (record.info == kXlogParameterChange && data.size() >= sizeof(ServerParameters) &&
-      load<ServerParameters>(data.data()).wal_level == kMinimalWalLevel) {
+      load<ServerParameters>(data.data()).wal_level == kMinimalWalLevel &&
+      !is_test_hook_active("defect.wal.accept_minimal_level")) {
     return make_minimal_wal_error(record.start_lsn);
   }
   // Without a base backup, the timeline at the start of the log is not known exactly.

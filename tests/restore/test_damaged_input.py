@@ -6,9 +6,11 @@ import signal
 import pytest
 
 from tests.oracle.comparison import PAGE_SIZE
+from tests.oracle.database import OracleDatabase
 from tests.oracle.recording import Recording
 from tests.restore.restoring import list_state_differences, restore_to_lsn
 from tests.support import postgres
+from tests.support.cluster import wait_until
 from tests.support.postgres import format_lsn
 
 PG_CLASS = "1663/5/1259"
@@ -56,6 +58,81 @@ def test_reads_below_the_consistency_point_are_refused(
         cause = f"consistency point, {format_lsn(consistent_lsn)}"
         expect_every_read_to_fail(database, lsn, cause, output_directory)
     assert any(database.get_page(PG_CLASS, "main", 0, consistent_lsn))
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
+def test_interrupted_import_is_deleted_or_refused(
+    start_server, cluster, scratch_directory, signal_number
+):
+    server = start_server()
+    recording = Recording.start(server, "--no-manifest")
+    # Sparse files, so that the import is still running when the signal arrives.
+    for number in range(90000, 90100):
+        with (recording.backup_directory / f"base/5/{number}").open("wb") as file:
+            file.truncate(1 << 30)
+    database = OracleDatabase(cluster, "interrupted", recording)
+
+    def is_importing():
+        try:
+            return database.run_json_command("database", "show")["is_importing"]
+        except RuntimeError:
+            return False
+
+    backup_option = f"--from-base-backup={recording.backup_directory}"
+    process = cluster.start_command(
+        "database", "create", database.name, "--shards=1", backup_option
+    )
+    wait_until(is_importing, "the import has started")
+    process.send_signal(signal_number)
+    errors = process.communicate(timeout=60)[1]
+    if signal_number == signal.SIGKILL:
+        assert b"import is unfinished" in database.run_command("database", "show")
+        expect_every_read_to_fail(database, 0, "unfinished", scratch_directory / "output")
+    else:
+        assert process.returncode == 1 and "interrupted by a signal" in errors
+        assert database.name.encode() not in cluster.run("database", "list").stdout
+
+
+def run_period_of_minimal_wal(server):
+    """Returns an LSN before the period and one after it."""
+    server.run_sql("CREATE TABLE logged AS SELECT 1 AS id")
+    earlier_lsn = server.mark_lsn()
+    restart_server(server, {"wal_level": "minimal", "max_wal_senders": 0})
+    server.run_sql("CREATE TABLE skipped AS SELECT generate_series(1, 100000)")
+    restart_server(server, {"wal_level": "replica", "max_wal_senders": 4})
+    return earlier_lsn, server.mark_lsn()
+
+
+def test_stored_period_of_minimal_wal_is_unreadable(start_server, start_cluster, scratch_directory):
+    """Version 0.1.0 accepted such WAL."""
+    server = start_server()
+    cluster = start_cluster("--workers=2", "--memory-mib=1024", has_hooks=True)
+    cluster.activate_hook("defect.wal.accept_minimal_level")
+    database = OracleDatabase(cluster, "stored", Recording.start(server))
+    database.create(2, 4, keeps_history=True)
+    earlier_lsn, lsn = run_period_of_minimal_wal(server)
+    database.append()
+
+    expect_every_read_to_fail(database, lsn, "wal_level=minimal", scratch_directory / "refused")
+    with restore_to_lsn(database, earlier_lsn, scratch_directory / "restored") as restored:
+        restored.start()
+        assert restored.run_sql("TABLE logged") == "1"
+
+
+def test_log_ends_before_wal_level_minimal(start_server, create_database, scratch_directory):
+    server = start_server()
+    database = create_database(Recording.start(server), 2, 4)
+    earlier_lsn, lsn = run_period_of_minimal_wal(server)
+
+    with pytest.raises(RuntimeError, match="wal_level=minimal"):
+        database.append()
+    with pytest.raises(RuntimeError, match="wal_level=minimal"):
+        database.run_command("wal", "follow", f"--source={server.conninfo}", "--no-slot")
+    with pytest.raises(RuntimeError, match="beyond the end of the log"):
+        restore_to_lsn(database, lsn, scratch_directory / "refused")
+    with restore_to_lsn(database, earlier_lsn, scratch_directory / "restored") as restored:
+        restored.start()
+        assert restored.run_sql("TABLE logged") == "1"
 
 
 def test_missing_part_of_pg_xact_stays_missing(start_server, create_database, scratch_directory):
@@ -114,3 +191,14 @@ def test_commit_timestamps_stay_discarded_after_a_crash_without_tracking(
         restored.start()
         query = "SELECT id FROM events WHERE pg_xact_commit_timestamp(xmin) IS NOT NULL"
         assert restored.run_sql(query) == "2"
+
+
+def test_restored_server_starts_no_subscription(start_server, create_database, scratch_directory):
+    """It would consume the changes that the source's own subscription needs."""
+    server = start_server()
+    database = create_database(Recording.start(server), 1, 64)
+    lsn = server.mark_lsn()
+    database.append()
+    with restore_to_lsn(database, lsn, scratch_directory / "restored") as restored:
+        restored.start()
+        assert restored.run_sql("SHOW max_logical_replication_workers") == "0"

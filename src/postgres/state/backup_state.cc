@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/parse_number.h"
+#include "base/test_hook.h"
 #include "postgres/state/backup_secrets.h"
 #include "postgres/state/control_state.h"
 #include "postgres/state/origin_file.h"
@@ -105,7 +106,7 @@ void BackupStateReader::add_control_file(const BaseBackupReader& relations) {
         .checkpoint = file.checkpoint,
         .parameters = file.parameters,
         .backup_control_file = load<decltype(state.backup_control_file)>(content.data()),
-        .has_checked_wal = 1};
+        .has_checked_wal = !is_test_hook_active("defect.wal.accept_minimal_level")};
     // The checkpoint can precede the start or the end of tracking.
     apply_tracking_state(state);
     Bytes page;

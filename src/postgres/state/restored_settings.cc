@@ -65,7 +65,8 @@ Status write_restored_settings(const DataDirectoryWriter& writer,
   const std::vector<std::string> backup_lines = format_parameters(backup_parameters);
   std::string all_settings;
   std::string added_settings =
-      "\n# Added by pagestore restore.\narchive_mode = off\nsynchronous_standby_names = ''\n";
+      "\n# Added by pagestore restore.\narchive_mode = off\nsynchronous_standby_names = ''\n"
+      "max_logical_replication_workers = 0\n";
   for (size_t index = 0; index < lines.size(); ++index) {
     all_settings += lines[index];
     if (lines[index] != backup_lines[index]) added_settings += lines[index];
