@@ -1,11 +1,11 @@
 
-#include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
 #include "cli/append_pipeline.h"
 #include "cli/database_command.h"
 #include "cli/progress.h"
+#include "cli/stop_signal.h"
 #include "wal_source/wal_receiver.h"
 
 namespace pagestore {
@@ -16,16 +16,6 @@ using Chunks = std::vector<postgres::WalChunk>;
 
 // Bounds the time until a stop request or a failed append is noticed.
 constexpr auto kReceiveTimeout = 100ms;
-
-std::atomic<bool> is_stop_requested = false;
-
-// A second signal has its default effect.
-void install_stop_handlers() {
-  struct sigaction action{};
-  action.sa_handler = [](int /*signal_number*/) { is_stop_requested = true; };
-  action.sa_flags = SA_RESETHAND | SA_RESTART;
-  for (const int signal_number : {SIGINT, SIGTERM}) sigaction(signal_number, &action, nullptr);
-}
 
 Future<Result<Chunks>> read_chunks(Runtime& runtime, std::shared_ptr<WalReceiver> receiver) {
   return run_offloaded(
@@ -67,7 +57,7 @@ class WalFollowCommand : public DatabaseCommand {
     const TimePoint deadline = runtime.get_time() + startup_timeout_seconds_ * 1s;
     Backoff backoff(runtime, 10ms, 500ms);
     std::unique_ptr<Writer> writer;
-    while (!is_stop_requested) {
+    while (!is_stop_requested()) {
       const Lsn previous_lsn = acknowledged_lsn_;
       const Status status = co_await follow_once(runtime, database, writer);
       if (status) break;
@@ -104,7 +94,7 @@ class WalFollowCommand : public DatabaseCommand {
     receiver->report_flushed(acknowledged_lsn_);
     Chunks chunks;
     while (chunks.empty()) {
-      if (is_stop_requested) co_return {};
+      if (is_stop_requested()) co_return {};
       CO_ASSIGN_OR_RETURN(chunks, co_await read_chunks(runtime, receiver));
     }
     if (writer == nullptr) CO_RETURN_IF_ERROR(co_await open_writer(database, writer));
@@ -152,7 +142,7 @@ class WalFollowCommand : public DatabaseCommand {
         };
         CO_RETURN_IF_ERROR(co_await pipeline.append(make_append_content(chunk), report));
       }
-      if (is_stop_requested || !pipeline.get_status()) co_return {};
+      if (is_stop_requested() || !pipeline.get_status()) co_return {};
       CO_ASSIGN_OR_RETURN(chunks, co_await read_chunks(runtime, receiver));
     }
   }

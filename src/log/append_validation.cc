@@ -4,6 +4,7 @@
 
 #include "postgres/abridged_chunk.h"
 #include "postgres/block_change.h"
+#include "postgres/recovery_checks.h"
 #include "postgres/wal_decoder.h"
 #include "postgres/wal_format.h"
 #include "postgres/wal_version.h"
@@ -79,8 +80,10 @@ Status apply_content(LogTail& tail, const WalChunk& chunk) {
   uint32_t record_count = 0;
   size_t change_bytes = 0;
   while (true) {
+    const uint32_t timeline = decoder.get_cursor().timeline;
     ASSIGN_OR_RETURN(const postgres::DecodedRecord* decoded, decoder.read_record());
     if (decoded == nullptr) break;
+    RETURN_IF_ERROR(postgres::check_recoverable(decoded->record, timeline, decoder.get_cursor()));
     RETURN_IF_ERROR(digests.check_record(record_count++, *decoded));
     for (const postgres::BlockEffect& effect : decoded->effects.blocks) {
       change_bytes += postgres::get_max_change_size(decoded->record, effect.block_index);

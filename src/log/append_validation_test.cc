@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "postgres/control_file.h"
 #include "postgres/wal_test_support.h"
 
 namespace pagestore {
@@ -38,6 +39,15 @@ TEST(AppendValidationTest, WalBindsCursorAndMustBeContiguous) {
   expect_refused(tail, WalChunk{tail.position.lsn}, "empty");
   chunk.start_lsn = Lsn{8};
   expect_refused({}, chunk, "not contiguous");
+}
+
+TEST(AppendValidationTest, RefusesChangeToMinimalWalLevel) {
+  postgres::WalWriter writer;
+  const Lsn start_lsn = writer.get_cursor().end_lsn;
+  const postgres::ServerParameters parameters{.wal_level = postgres::kMinimalWalLevel};
+  writer.append_record({.info = postgres::kXlogParameterChange,
+                        .main_data = postgres::test_support::pack_values(parameters)});
+  expect_refused({}, WalChunk{start_lsn, writer.take_chunk()}, "wal_level=minimal");
 }
 
 TEST(AppendValidationTest, DigestsNameExistingTargetsInOrder) {

@@ -147,6 +147,7 @@ const LogStatus* Replica::find_status() {
   status_->commit_position = state.tail.position;
   status_->cursor = state.tail.cursor;
   status_->first_index = state.tail.first_index;
+  status_->import_lsn = state.tail.import_lsn;
   status_state_ = state;
   return status_.get();
 }

@@ -2,7 +2,6 @@
 
 #include "base/test_hook.h"
 #include "postgres/control_file.h"
-#include "postgres/redo/resource_manager.h"
 #include "postgres/wal_format.h"
 
 namespace pagestore::postgres {
@@ -30,9 +29,7 @@ Status check_timelines(const WalRecord& record, uint32_t timeline, const WalCurs
 
 }  // namespace
 
-Status check_recoverable(const WalRecord& record, uint32_t timeline, const WalCursor& cursor) {
-  if (record.resource_manager != kXlogId) [[likely]]
-    return {};
+Status check_xlog_record(const WalRecord& record, uint32_t timeline, const WalCursor& cursor) {
   const ByteSpan data = record.main_data;
   if (record.info == kXlogParameterChange && data.size() >= sizeof(ServerParameters) &&
       load<ServerParameters>(data.data()).wal_level == kMinimalWalLevel &&

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "postgres/record_reader.h"
+#include "postgres/recovery_checks.h"
 
 namespace pagestore::postgres {
 
@@ -49,8 +50,14 @@ struct WalChunker::State {
     }
     switch (reader.read_record()) {
       case RecordReader::Outcome::kRecord:
-        if (reader.get_cursor().end_lsn <= options.until_lsn) return true;
-        stop_reason = StopReason::kReachedUntilLsn;
+        if (reader.get_cursor().end_lsn > options.until_lsn) {
+          stop_reason = StopReason::kReachedUntilLsn;
+        } else if (const Status status = check_recoverable(reader.get_record().record,
+                                                           cursor.timeline, reader.get_cursor())) {
+          return true;
+        } else {
+          error = status.error();
+        }
         break;
       case RecordReader::Outcome::kEndOfWal:
         stop_reason = StopReason::kEndOfWal;
