@@ -6,6 +6,8 @@
 #include <openssl/err.h>
 #include <openssl/evp.h>
 
+#include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "base/bytes.h"
@@ -66,16 +68,44 @@ bool is_signature_valid(const Key& key, ByteSpan message, ByteSpan signature) {
   return is_valid;
 }
 
-// Throws json::exception.
-Result<Identity> parse_claims(const json& claims) {
-  if (claims.at("aud") != kAudience || !claims.at("exp").is_number_unsigned()) {
-    return make_error(ErrorCode::kInvalidArgument, "aud must be {:?} and exp a Unix time",
-                      kAudience);
+bool has_audience(const json& audience) {
+  if (!audience.is_array()) return audience == kAudience;
+  return std::ranges::any_of(audience, [](const json& element) { return element == kAudience; });
+}
+
+// A NumericDate of RFC 7519 can be negative or fractional. Returns a value that gmtime accepts.
+Result<double> parse_time_claim(const json& claims, const std::string& name) {
+  constexpr double kMaxUnixSeconds = 253'402'300'799;  // The end of the year 9999.
+  const json& value = claims.at(name);
+  if (value.is_number()) return std::clamp(value.get<double>(), 0.0, kMaxUnixSeconds);
+  return make_error(ErrorCode::kInvalidArgument, "{} is a {}, expected a Unix time", name,
+                    value.type_name());
+}
+
+std::string format_unix_time(uint64_t unix_seconds) {
+  return fmt::format("{:%F %T} UTC", fmt::gmtime(static_cast<time_t>(unix_seconds)));
+}
+
+// Throws json::exception. Times are rounded so that the token is valid for less time, never more.
+Result<Identity> parse_claims(const json& claims, uint64_t unix_seconds) {
+  if (!has_audience(claims.at("aud"))) {
+    return make_error(ErrorCode::kInvalidArgument, "aud must be or contain \"{}\"", kAudience);
+  }
+  if (claims.contains("nbf")) {
+    ASSIGN_OR_RETURN(const double start_time, parse_time_claim(claims, "nbf"));
+    if (const auto start = static_cast<uint64_t>(std::ceil(start_time)); unix_seconds < start) {
+      return make_error(ErrorCode::kInvalidArgument, "nbf is {}, which is in the future",
+                        format_unix_time(start));
+    }
+  }
+  ASSIGN_OR_RETURN(const double expiry_time, parse_time_claim(claims, "exp"));
+  if (claims.contains("database_id") && !claims.at("database_id").is_number_unsigned()) {
+    return make_error(ErrorCode::kInvalidArgument, "database_id must be an unsigned integer");
   }
   Identity identity{.subject = claims.value("sub", ""),
                     .database_id = claims.value("database_id", uint64_t{0}),
                     .database_name = claims.value("database", ""),
-                    .expiry_unix_seconds = claims.at("exp")};
+                    .expiry_unix_seconds = static_cast<uint64_t>(expiry_time)};
   const std::vector<std::string> names = absl::StrSplit(claims.at("scope").get<std::string>(), ' ');
   for (const std::string& name : names) {
     ASSIGN_OR_RETURN(const Scope scope, parse_scope(name));
@@ -157,7 +187,9 @@ Result<Identity> TokenVerifier::verify(std::string_view token, uint64_t unix_sec
                           to_bytes(decode_part(parts[2])))) {
     return make_token_error("has an invalid signature");
   }
-  Result<Identity> identity = parse_claims(json::parse(decode_part(parts[1])));
+  // RFC 7515 requires this of a verifier that implements no extension.
+  if (header.contains("crit")) return make_token_error("has the unsupported header parameter crit");
+  Result<Identity> identity = parse_claims(json::parse(decode_part(parts[1])), unix_seconds);
   if (!identity) return make_token_error("has invalid claims: " + identity.error().message);
   identity->key_id = key->first;
   RETURN_IF_ERROR(check_validity(*identity, unix_seconds));
@@ -169,8 +201,7 @@ Result<Identity> TokenVerifier::verify(std::string_view token, uint64_t unix_sec
 Status TokenVerifier::check_validity(const Identity& identity, uint64_t unix_seconds) const {
   if (!keys_by_id_.contains(identity.key_id)) return make_unknown_key_error();
   if (unix_seconds < identity.expiry_unix_seconds) return {};
-  return make_token_error(fmt::format(
-      "expired at {:%F %T} UTC", fmt::gmtime(static_cast<time_t>(identity.expiry_unix_seconds))));
+  return make_token_error("expired at " + format_unix_time(identity.expiry_unix_seconds));
 }
 
 uint64_t get_unix_seconds() { return std::time(nullptr); }
