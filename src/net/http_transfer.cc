@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -32,6 +33,11 @@ ErrorCode get_error_code(CURLcode code) {
     default:
       return ErrorCode::kUnavailable;
   }
+}
+
+bool has_default_ca_file() {
+  const char* path = curl_version_info(CURLVERSION_NOW)->cainfo;
+  return path != nullptr && ::access(path, R_OK) == 0;
 }
 
 }  // namespace
@@ -80,11 +86,15 @@ void HttpTransfer::set_tls_options() {
   // etcd 3.4.23, which Debian 12 has, stops at TLS 1.2.
   set_option(CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_2});
   const TlsFiles& tls = request_.tls;
-  if (!tls.ca_file.empty()) {
-    set_option(CURLOPT_CAINFO, tls.ca_file.c_str());
+  if (!tls.ca_file.empty()) set_option(CURLOPT_CAINFO, tls.ca_file.c_str());
+  // libcurl keeps a parsed CA file for later connections only if no CA directory is set.
+  static const bool kHasDefaultCaFile = has_default_ca_file();
+  if (!tls.ca_file.empty() || kHasDefaultCaFile) {
     set_option(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
   }
   if (tls.certificate_file.empty()) return;
+  // The cache has one entry, which the cluster's small CA file must not take from the system's.
+  set_option(CURLOPT_CA_CACHE_TIMEOUT, 0L);
   set_option(CURLOPT_SSLCERT, tls.certificate_file.c_str());
   set_option(CURLOPT_SSLKEY, tls.key_file.c_str());
 }

@@ -275,6 +275,31 @@ TEST_P(S3StoreTest, SilentServerTimesOut) {
   EXPECT_EQ(run(store->get_range("a", 0, 1)).error().code, ErrorCode::kTimeout);
 }
 
+uint64_t count_read_bytes() {
+  std::string label;
+  uint64_t byte_count = 0;
+  std::ifstream("/proc/self/io") >> label >> byte_count;
+  return byte_count;
+}
+
+TEST(HttpsStoreTest, NewConnectionsDoNotReadTheSystemCaFileAgain) {
+  const auto runtime = SystemRuntime::create().value();
+  size_t connection_count = 0;
+  const auto listener =
+      runtime->get_network().listen("127.0.0.1:0", [&](auto) { ++connection_count; }).value();
+  const auto store =
+      open_s3_store(*runtime, {"https://" + listener->get_address() + "/pages", kSigning, 1ms})
+          .value();
+  const auto count_bytes_of_connections = [&](size_t end_count) {
+    const uint64_t first_byte_count = count_read_bytes();
+    while (connection_count < end_count) EXPECT_FALSE(runtime->run_task(store->get("a")));
+    return count_read_bytes() - first_byte_count;
+  };
+  count_bytes_of_connections(10);
+  // The file has about 200 KiB.
+  EXPECT_LT(count_bytes_of_connections(40), 400 * kKiB);
+}
+
 INSTANTIATE_TEST_SUITE_P(Stores, S3StoreTest, testing::Values("S3"), kGetParameter);
 
 }  // namespace

@@ -1,5 +1,8 @@
 #include "object_store/s3_store.h"
 
+#include <absl/strings/escaping.h>
+#include <endian.h>
+
 #include <algorithm>
 #include <pugixml.hpp>
 
@@ -16,6 +19,8 @@ constexpr size_t kMaxConcurrentRequestCount = 32;
 constexpr Duration kSmallRequestTimeout = 5s;
 constexpr Duration kLargeRequestTimeout = 10min;
 constexpr size_t kMaxSmallRequestBytes = kMiB;
+// The loop is held for the checksum of at most this much.
+constexpr size_t kChecksumStepBytes = kMiB;
 
 enum HttpStatus : int {
   kPartialContent = 206,
@@ -50,7 +55,8 @@ Failure make_response_error(const HttpRequest& request, const HttpResponse& resp
     code = ErrorCode::kNotFound;
   } else if (status >= kInternalServerError || status == kRequestTimeout || status == kConflict ||
              status == kTooManyRequests || s3_code == "RequestTimeout" ||
-             s3_code == "IncompleteBody" || s3_code == "TemporaryRedirect") {
+             s3_code == "IncompleteBody" || s3_code == "TemporaryRedirect" ||
+             s3_code == "BadDigest" || s3_code == "XAmzContentChecksumMismatch") {
     code = ErrorCode::kUnavailable;
   }
   return make_error(code, "{} {}: status_code={} {}: {}", request.method, request.url, status,
@@ -78,6 +84,17 @@ Result<std::string> parse_listing(const Buffer& body, const std::string& key_pre
   return token;
 }
 
+Task<Result<uint32_t>> compute_file_crc(Disk& disk, std::string path) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, co_await disk.open(path, {}));
+  CO_ASSIGN_OR_RETURN(const uint64_t byte_count, co_await file->get_size());
+  uint32_t crc = 0;
+  for (uint64_t offset = 0; offset < byte_count; offset += kChecksumStepBytes) {
+    CO_ASSIGN_OR_RETURN(const Buffer chunk, co_await file->read(offset, kChecksumStepBytes));
+    crc = compute_crc32c(chunk, crc);
+  }
+  co_return crc;
+}
+
 class S3Store final : public ObjectStore {
  public:
   S3Store(Runtime& runtime, std::unique_ptr<HttpClient> client, S3Options options,
@@ -91,11 +108,20 @@ class S3Store final : public ObjectStore {
         request_permits_(runtime, kMaxConcurrentRequestCount) {}
 
   Task<Status> put(std::string name, Buffer content) override {
-    return upload(std::move(name), {.body = content, .timeout = get_timeout(content.size())});
+    uint32_t crc = 0;
+    if (content.size() <= kChecksumStepBytes) {
+      crc = compute_crc32c(content);
+    } else {
+      crc = co_await run_offloaded(runtime_, [content] { return compute_crc32c(content); });
+    }
+    co_return co_await upload(std::move(name),
+                              {.body = content, .timeout = get_timeout(content.size())}, crc);
   }
 
   Task<Status> put_file(std::string name, std::string path) override {
-    return upload(std::move(name), {.body_path = std::move(path), .timeout = kLargeRequestTimeout});
+    CO_ASSIGN_OR_RETURN(const uint32_t crc, co_await compute_file_crc(runtime_.get_disk(), path));
+    co_return co_await upload(std::move(name),
+                              {.body_path = std::move(path), .timeout = kLargeRequestTimeout}, crc);
   }
 
   Task<Result<Buffer>> get(std::string name) override {
@@ -146,7 +172,12 @@ class S3Store final : public ObjectStore {
   }
 
  private:
-  Task<Status> upload(std::string name, HttpRequest request) {
+  // The server refuses a body that differs from crc, and the upload is then repeated.
+  Task<Status> upload(std::string name, HttpRequest request, uint32_t crc) {
+    const uint32_t big_endian_crc = htobe32(crc);
+    request.headers.push_back(
+        "x-amz-checksum-crc32c: " +
+        absl::Base64Escape({reinterpret_cast<const char*>(&big_endian_crc), sizeof(crc)}));
     request.method = "PUT";
     request.headers.emplace_back("Content-Type: application/octet-stream");
     CO_RETURN_IF_ERROR(co_await send_object_request(std::move(name), std::move(request)));
@@ -164,7 +195,6 @@ class S3Store final : public ObjectStore {
     const bool is_ranged = !request.headers.empty() && request.headers[0].starts_with("Range:");
     request.tls.ca_file = options_.ca_file;
     request.signing = options_.signing;
-    // Every stored format has its own checksums.
     request.headers.emplace_back("x-amz-content-sha256: UNSIGNED-PAYLOAD");
     const TimePoint deadline = runtime_.get_time() + options_.retry_duration;
     const Semaphore::Permit permit =
