@@ -4,6 +4,7 @@
 #include <csignal>
 #include <filesystem>
 #include <fstream>
+#include <set>
 
 #include "metadata/etcd_store.h"
 #include "net/system_runtime.h"
@@ -61,6 +62,19 @@ class ClusterStarter {
     }
   }
 
+  // An etcd that is killed after creating its log, but before writing its own membership there,
+  // can never elect a leader again. It then accepts connections and answers none.
+  Task<Status> wait_for_started_etcd() {
+    const TimePoint deadline = runtime_.get_time() + kStartTimeout;
+    for (const LocalNode* node : nodes_) {
+      if (!new_etcd_names_.contains(node->name)) continue;
+      for (Backoff backoff(runtime_, 10ms, 40ms); is_running(*node); co_await backoff.sleep()) {
+        if (co_await probe_local_node(*node) || runtime_.get_time() >= deadline) break;
+      }
+    }
+    co_return {};
+  }
+
   void stop_started_processes() const {
     for (const auto& [name, process] : started_) process.send_signal(SIGKILL);
     for (const auto& [name, process] : started_) static_cast<void>(process.wait_for_exit(10s));
@@ -91,6 +105,11 @@ class ClusterStarter {
       std::filesystem::create_directory(layout_.directory + name, error);
     }
     for (const LocalNode* node : missing) {
+      std::error_code error;
+      if (node->role == kEtcdRole &&
+          !std::filesystem::exists(layout_.get_data_directory(*node), error)) {
+        new_etcd_names_.insert(node->name);
+      }
       ASSIGN_OR_RETURN(
           DetachedProcess process,
           DetachedProcess::start(layout_.make_command_line(*node), layout_.directory,
@@ -173,6 +192,7 @@ class ClusterStarter {
     const auto running_count = std::ranges::count_if(layout_.nodes, [&](const LocalNode& member) {
       return member.role == kEtcdRole && is_running(member);
     });
+    if (!is_running(node)) co_return make_error(ErrorCode::kUnavailable, "it is not running");
     // Without a quorum a member answers nothing, so running is all that it can do.
     if (started_.contains(node.name) &&
         2 * running_count < std::ssize(layout_.list_addresses(kEtcdRole))) {
@@ -188,6 +208,7 @@ class ClusterStarter {
   bool requires_controller_;
   std::vector<LocalNode*> nodes_;
   std::map<std::string, DetachedProcess> started_;
+  std::set<std::string> new_etcd_names_;  // Of the members that started without data.
   PortAllocator ports_;
   std::unique_ptr<RpcEndpoint> endpoint_ = RpcEndpoint::create(runtime_);
 };
@@ -200,7 +221,11 @@ Status start_nodes(ClusterLayout& layout, const std::vector<std::string>& node_n
   ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(std::move(credentials)));
   ClusterStarter starter(*runtime, layout, node_names, requires_controller);
   Status status = runtime->run_task(starter.run());
-  if (!status) starter.stop_started_processes();
+  if (status) return status;
+  if (status.error().code != ErrorCode::kTimeout) {
+    std::ignore = runtime->run_task(starter.wait_for_started_etcd());
+  }
+  starter.stop_started_processes();
   return status;
 }
 

@@ -1,6 +1,7 @@
 """cluster up, down, status and start-node, and nodes in the foreground."""
 
 import contextlib
+import shutil
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -108,6 +109,18 @@ def test_failed_up_names_the_cause_and_leaves_no_process(tmp_path):
         assert b"--memory-mib: 1 is below the minimum of 32" in result.stderr
         assert set(get_pids(cluster).values()) == {None}
         cluster.start("--memory-mib=256")
+
+
+def test_failed_up_does_not_interrupt_the_first_start_of_etcd(tmp_path):
+    """An etcd that is killed at a certain step of its first start never elects a leader."""
+    slow_etcd = tmp_path / "etcd"
+    slow_etcd.write_text(f'#!/bin/sh\nsleep 1\nexec {shutil.which("etcd")} "$@"\n')
+    slow_etcd.chmod(0o755)
+    with Cluster(tmp_path / "cluster") as cluster:
+        cluster.environment["PATH"] = f"{tmp_path}:{cluster.environment['PATH']}"
+        assert cluster.run("cluster", "up", "--memory-mib=1", check=False).returncode == 1
+        assert set(get_pids(cluster).values()) == {None}
+        assert Path(cluster.get_node("etcd-1").data_directory, "member/wal").exists()
 
 
 def test_foreground_node_joins_locks_its_directory_and_exits_on_sigterm(cluster):
