@@ -31,6 +31,11 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {description: "Publication and restarts wait. Check etcd."}
+      - alert: PagestoreObjectStoreUnreachable
+        expr: pagestore_object_store_reachable == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {description: "Uploads wait. /health/ready names the cause."}
       - alert: PagestoreServerDown
         expr: pagestore_controller_servers{state="down"} > 0
         for: 2m

@@ -64,6 +64,16 @@ tests:
             exp_annotations: {description: "Publication and restarts wait. Check etcd."}
   - interval: 1m
     input_series:
+      - {series: 'pagestore_object_store_reachable', values: 1+0x59 0+0x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreObjectStoreUnreachable}
+      - eval_time: 90m
+        alertname: PagestoreObjectStoreUnreachable
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {description: "Uploads wait. /health/ready names the cause."}
+  - interval: 1m
+    input_series:
       - {series: 'pagestore_controller_servers{state="down"}', values: 0+0x59 1+0x60}
     alert_rule_test:
       - {eval_time: 55m, alertname: PagestoreServerDown}

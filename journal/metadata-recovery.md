@@ -75,10 +75,35 @@ an overwritten object.
 None of the runs in the table lost an append or returned a wrong page. A wrong guess in a test: `verify` was expected to
 fail on a released log, but it starts from the retention LSN.
 
+## Removing the clocks
+
+Three parts of the protection rested on time: a shard worker read the backup only if it had not reached etcd for 7 s, a new
+controller waited 1 s for that check, and a log worker saved its position within 200 ms of a new epoch. A rollback between two
+polls passed all three.
+
+| Option for reused writer terms | Why not |
+|---|---|
+| Conditional PUTs | A server that ignores `If-None-Match` gives no protection and no error, and a repair must overwrite. They also do nothing for epochs |
+| Check the backup before each publication | One listing for each flush. A claim, and so a flush to the local disk, would fail during an outage of the object store |
+| **Check it between a claim and the next upload** | Chosen. One listing for each claim |
+
+That needs an order on the other side too. A cluster backup in flight during the rollback could appear after the shard's check,
+so the controller checks etcd again after storing it, and before anything relies on it. Either the controller sees the rollback,
+or the shard sees the backup.
+
+For epochs, each voter checks and saves etcd's position before it votes, and the candidate then finds its appointment in etcd.
+Any two quorums share a voter, so an etcd that lacks the first election cannot hold a second. My first design remembered the
+saved epoch, which would have let a second leader of the same epoch skip the check; votes are keyed by a random election ID.
+An election now costs two more rounds of an etcd read and a synced file, and needs etcd. That time was not measured. With these
+rules the controller's wait protects nothing, and is gone.
+
+etcd before 3.4.42 can answer a read with an old value after a pause. Reading again would only make a false refusal less likely.
+A refusal is instead confirmed by a transaction that compares the revision that was read.
+
 ## What remains
 
 - A snapshot that lacks only the last second of changes is not refused by the object store. Running
-  nodes refuse it, and so do log workers that joined a log or had 200 ms to save a new epoch.
+  nodes refuse it, and so do log workers that joined a log or voted since.
 - A rollback that loses only publications, while no controller ran, is not detected. Nothing was deleted
   meanwhile, so the older pointers are valid, but a running primary cannot publish until it restarts.
 - Quarantine entries newer than the backup are lost.

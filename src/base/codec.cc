@@ -1,5 +1,7 @@
 #include "base/codec.h"
 
+#include <bit>
+
 namespace pagestore {
 
 SplitBuffer SplitEncoder::take_parts() {
@@ -49,7 +51,13 @@ Result<Buffer> remove_envelope(Format format, const Buffer& bytes) {
                       "checksum mismatch: magic={} stored_crc={:08x} computed_crc={:08x}", magic,
                       stored_crc, crc);
   }
-  RETURN_IF_ERROR(check_format_version(format, version));
+  // The CRC does not cover the version. No release uses a version that differs from an earlier one
+  // in a single high bit, so most flipped bits are still recognized as damage.
+  constexpr uint32_t kLowestHighBit = 16;
+  if (const uint32_t difference = version ^ format.version;
+      difference < kLowestHighBit || !std::has_single_bit(difference)) {
+    RETURN_IF_ERROR(check_format_version(format, version));
+  }
   if (version != format.version) {
     return make_error(ErrorCode::kCorruption, "magic={} has version={}, expected_version={}", magic,
                       version, format.version);

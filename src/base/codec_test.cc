@@ -94,6 +94,8 @@ TEST(CodecTest, LaterVersionIsUnsupportedOnlyIfItsChecksumMatches) {
   Bytes damaged(later);
   damaged[damaged.size() - 1] ^= 1;
   EXPECT_EQ(remove_envelope({"TEST", 3}, std::move(damaged)).error().code, ErrorCode::kCorruption);
+  EXPECT_EQ(remove_envelope({"TEST", 3}, add_envelope({"TEST", 3 + 256}, {})).error().code,
+            ErrorCode::kCorruption);
   EXPECT_EQ(remove_envelope({"TEST", 1}, add_envelope({"TEST", 0}, {})).error().code,
             ErrorCode::kCorruption);
 }

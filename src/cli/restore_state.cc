@@ -82,7 +82,7 @@ Task<Result<ControlState>> read_control_state(SnapshotReader& reader) {
                          "the database was not created from a base backup, so it has no catalogs "
                          "or control state to restore; see database create --from-base-backup");
   }
-  co_return make_error(ErrorCode::kCorruption,
+  co_return make_error(ErrorCode::kUnsupportedFormat,
                        "the control page has format_version={}, expected {}", state.format_version,
                        ControlState::kFormatVersion);
 }

@@ -67,24 +67,28 @@ Task<> BackupWriter::save_cluster_changes() {
 }
 
 Task<Status> BackupWriter::save_cluster() {
+  const Status status = co_await store_cluster();
+  co_return history_guard_ != nullptr ? history_guard_->stop_if_fenced(status) : status;
+}
+
+Task<Status> BackupWriter::store_cluster() {
   MetadataStore& store = context_.metadata_store;
   if (cluster_uuid_.empty()) {
     CO_ASSIGN_OR_RETURN(const auto cluster,
                         co_await load_record<ClusterRecord>(store, kClusterKey));
     cluster_uuid_ = cluster.record.uuid;
   }
-  auto previous = co_await check_cluster_backup(store, context_.object_store);
-  if (!previous) {
-    const Status failure = Failure(previous.error());
-    co_return history_guard_ != nullptr ? history_guard_->stop_if_fenced(failure) : failure;
-  }
+  CO_ASSIGN_OR_RETURN(auto previous, co_await check_cluster_backup(store, context_.object_store));
   ClusterBackup backup{cluster_uuid_, term_.get_committed_position()};
   for (const auto& [name, server] : context_.catalog.get_servers()) {
     backup.servers.push_back(server.record);
   }
-  co_return co_await replace_backup(
-      context_.object_store, make_cluster_backup_name(backup.position),
-      encode_versioned(ClusterBackup::kFormat, backup), std::move(*previous));
+  CO_RETURN_IF_ERROR(co_await replace_backup(
+      context_.object_store, ClusterBackup::kFormat, make_cluster_backup_name(backup.position),
+      encode_versioned(ClusterBackup::kFormat, backup), std::move(previous)));
+  // The object then existed before any rollback of etcd, so each later check finds it.
+  CO_RETURN_IF_ERROR(co_await check_history(store, backup.position, "this node"));
+  co_return {};
 }
 
 // One at a time for a database, so that a higher name never has older pointers.
@@ -158,8 +162,8 @@ Task<Status> BackupWriter::store_database(std::string name, DatabaseRecord datab
   Buffer content = co_await run_offloaded(context_.runtime, [backup = std::move(backup)] {
     return encode_versioned(DatabaseBackup::kFormat, backup);
   });
-  co_return co_await replace_backup(object_store, std::move(name), std::move(content),
-                                    std::move(previous));
+  co_return co_await replace_backup(object_store, DatabaseBackup::kFormat, std::move(name),
+                                    std::move(content), std::move(previous));
 }
 
 // In ascending order, so that the record of the deletion is the last to go.

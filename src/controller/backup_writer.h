@@ -31,6 +31,7 @@ class BackupWriter {
  private:
   Task<> save_cluster_changes();
   Task<Status> save_cluster();
+  Task<Status> store_cluster();
   Task<Result<std::vector<ShardPointer>>> save_current_state(DatabaseId database_id);
   [[nodiscard]] Result<Stored<DatabaseRecord>> copy_record(DatabaseId database_id) const;
   [[nodiscard]] std::string make_name(const Stored<DatabaseRecord>& database,

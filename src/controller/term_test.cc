@@ -126,7 +126,8 @@ TEST_F(TermTest, DeletionReturnsAllSpaceEvenIfControllerDies) {
   kill_node("c1");
   wait_until([&] { return read_database().id == DatabaseId::kNone; });
   EXPECT_THAT(simulator_.get_object_store_state().objects,
-              testing::ElementsAre(testing::Key(testing::StartsWith("metadata/cluster/"))));
+              testing::ElementsAre(testing::Key(testing::StartsWith("metadata/cluster/")),
+                                   testing::Key(testing::StartsWith("metadata/identity/"))));
   EXPECT_THAT(
       *simulator_.run_task(load_manifest_pointers(node_.get_metadata_store(), get_database_id())),
       testing::IsEmpty());

@@ -206,7 +206,7 @@ Task<Result<Archive::OpenObjectPtr>> Archive::open_object(DatabaseId database_id
                        index->frames.database_id, index->frames.first_index);
   }
   if (!index) {
-    co_return make_error(ErrorCode::kCorruption, "invalid index in object={}: {}", range.name,
+    co_return make_error(index.error().code, "invalid index in object={}: {}", range.name,
                          index.error().message);
   }
   co_return std::make_shared<const OpenObject>(OpenObject{

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "log/follower.h"
+#include "metadata/history_guard.h"
 
 namespace pagestore {
 namespace {
@@ -29,6 +30,7 @@ Election::Election(ReplicaPtr replica, PeerLinks& links, uint64_t epoch)
       replica_(std::move(replica)),
       links_(links),
       epoch_(epoch),
+      id_(environment_.runtime.get_random() | 1),
       start_time_(environment_.runtime.get_time()),
       vote_signal_(environment_.runtime),
       retry_signal_(environment_.runtime) {}
@@ -41,11 +43,35 @@ Task<Result<Voters>> Election::run() {
     Voters voters = get_voters(best);
     const Status status = co_await adopt_log(best);
     CO_RETURN_IF_ERROR(check_not_cancelled());
-    if (status) co_return voters;
+    if (status) {
+      CO_RETURN_IF_ERROR(co_await confirm_appointment());
+      co_return voters;
+    }
     log_warning("log_fetch_failed", {{"database_id", replica_->get_database_id()},
                                      {"peer", best.member.location.node_name},
                                      {"error", status.error()}});
     co_await backoff.sleep();
+  }
+}
+
+// Each voter has saved etcd's position before its vote. If etcd has the appointment after that,
+// those positions include it, and an election on an etcd that lacks it stops one of the voters.
+Task<Status> Election::confirm_appointment() {
+  const WorkerContext& context = environment_.context;
+  if (context.history_guard == nullptr) co_return {};
+  const std::string key = make_database_key(replica_->get_database_id());
+  for (Backoff backoff(environment_.runtime, 10ms, 500ms);; co_await backoff.sleep()) {
+    const auto database = co_await load_record<DatabaseRecord>(context.metadata_store, key);
+    const bool is_saved = database && co_await context.history_guard->save_position();
+    CO_RETURN_IF_ERROR(check_not_cancelled());
+    if (!is_saved) continue;
+    const LogRecord& log = database->record.log;
+    if (log.epoch == epoch_ && log.is_leader({context.node.name, context.worker_index}) &&
+        log.leader_incarnation == context.node.incarnation) {
+      co_return {};
+    }
+    co_return make_error(ErrorCode::kNotLeader, "etcd has epoch={} leader={}, not epoch={}",
+                         log.epoch, log.leader_name, epoch_);
   }
 }
 
@@ -106,7 +132,8 @@ Task<> Election::request_vote(Participant& participant) {
   while (!is_cancelled_) {
     participant.member = replica_->resolve_member(participant.member);
     const std::shared_ptr<PeerLink> link = links_.get_link(participant.member);
-    Result<FenceRequest::Vote> vote = co_await link->fence({replica_->get_database_id(), epoch_});
+    Result<FenceRequest::Vote> vote =
+        co_await link->fence({replica_->get_database_id(), epoch_, id_});
     participant.is_unreachable = !vote;
     // The node is asked again, because it may restart with its former disk.
     if (!vote && vote.error().code == ErrorCode::kFenced &&

@@ -44,6 +44,7 @@ class Election {
   };
 
   Task<Status> collect_quorum();
+  Task<Status> confirm_appointment();
   void add_participants(const std::vector<LogMember>& members, TaskGroup& requests);
   Task<> request_vote(Participant& participant);
   [[nodiscard]] const Participant& find_best_participant() const;
@@ -57,6 +58,7 @@ class Election {
   ReplicaPtr replica_;
   PeerLinks& links_;
   uint64_t epoch_;
+  uint64_t id_;
   TimePoint start_time_;
   bool is_cancelled_ = false;
   std::deque<Participant> participants_;  // The first is this replica.

@@ -55,7 +55,7 @@ Task<Result<Journal::RecoveredFile>> Journal::identify_file(SegmentFile storage)
     header = find_newest_frame_header(content, crc_seed_);
   }
   if (header && header->version != FrameHeader::kVersion) {
-    co_return make_error(ErrorCode::kCorruption,
+    co_return make_error(ErrorCode::kUnsupportedFormat,
                          "unsupported journal format: path={} version={} supported_version={}",
                          storage.path, header->version, FrameHeader::kVersion);
   }

@@ -9,7 +9,7 @@ namespace pagestore {
 namespace {
 
 // The key of a record is its number, from 1, and determines its payload.
-class JournalFixture : private JournalVisitor {
+class JournalFixture : public JournalVisitor {
  public:
   explicit JournalFixture(uint64_t seed = 1) : simulator(seed), node(simulator.add_node("node")) {
     spdlog::set_level(spdlog::level::off);
@@ -143,6 +143,31 @@ TEST(JournalTest, MissingSegmentIsDamage) {
     EXPECT_EQ(fixture.damage_count, 1);
     EXPECT_EQ(fixture.records.size(), 24);
   }
+}
+
+TEST(JournalTest, LaterVersionIsRefusedAndDamagedVersionIsDamage) {
+  const std::string path = "journal/segment-00000001";
+  JournalFixture fixture;
+  fixture.append_durably(40);
+  SimulatedDisk& disk = fixture.node.get_disk();
+  Bytes segment(disk.read_file(path).value());
+  auto header = load<FrameHeader>(segment.data());
+  header.version = FrameHeader::kVersion + 1;
+  std::memcpy(segment.data(), &header, sizeof(header));
+  disk.replace_content(path, Bytes(segment));
+  fixture.reopen(CrashKind::kProcessKill);
+  EXPECT_GT(fixture.damage_count, 0);
+
+  header.header_crc = compute_crc32c(ByteSpan(segment).first(offsetof(FrameHeader, header_crc)),
+                                     compute_crc32c(to_bytes("uuid")));
+  std::memcpy(segment.data(), &header, sizeof(header));
+  fixture.node.crash(CrashKind::kProcessKill, [&] { fixture.journal.reset(); });
+  disk.replace_content(path, Bytes(segment));
+  const LogOptions options = make_tiny_log_options();
+  Journal journal(fixture.node.get_runtime(), "journal", "uuid", options);
+  EXPECT_EQ(fixture.simulator.run_task(journal.open(fixture)).error().code,
+            ErrorCode::kUnsupportedFormat);
+  EXPECT_EQ(disk.read_file(path).value(), Buffer(std::move(segment)));
 }
 
 TEST(JournalTest, FramesOfAnotherDiskAreIgnored) {

@@ -27,6 +27,11 @@ class ArchiveScrub {
       const Status status =
           co_await environment_.archive.verify_object(database_id_, object, pacer_);
       if (status) continue;
+      if (status.error().code == ErrorCode::kUnsupportedFormat) {
+        environment_.findings.report_damage(FindingTarget::kArchive, database_id_, object.name,
+                                            to_string(status.error()));
+        continue;
+      }
       if (!is_damage(status.error())) co_return status;
       co_await restore_entries(object.first_index, object.last_index, object.name,
                                status.error().message);

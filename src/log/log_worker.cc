@@ -177,6 +177,7 @@ class LogWorkerImpl final : public LogWorker {
 
   Task<Result<FenceRequest::Response>> handle(FenceRequest request) {
     CO_RETURN_IF_ERROR(check_recipient(request.recipient));
+    CO_RETURN_IF_ERROR(co_await table_.prepare_votes(request.items));
     FenceRequest::Response votes;
     for (const FenceRequest::Item& item : request.items) {
       votes.push_back(

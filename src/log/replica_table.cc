@@ -109,6 +109,26 @@ Task<> ReplicaTable::repair_suspect_entries() {
   }
 }
 
+// The save continues after the request has timed out, so that a retry succeeds even on a slow disk.
+Task<Status> ReplicaTable::prepare_votes(std::vector<FenceRequest::Item> items) {
+  std::erase_if(items, [this](const FenceRequest::Item& item) {
+    const auto log = logs_.find(item.database_id);
+    return log == logs_.end() || log->second.prepared_election_id == item.election_id;
+  });
+  if (items.empty() || environment_.context.history_guard == nullptr) co_return {};
+  co_return co_await start_task(environment_.runtime, environment_.tasks,
+                                save_etcd_position(std::move(items)));
+}
+
+Task<Status> ReplicaTable::save_etcd_position(std::vector<FenceRequest::Item> items) {
+  CO_RETURN_IF_ERROR(co_await environment_.context.history_guard->save_position());
+  for (const FenceRequest::Item& item : items) {
+    const auto log = logs_.find(item.database_id);
+    if (log != logs_.end()) log->second.prepared_election_id = item.election_id;
+  }
+  co_return {};
+}
+
 bool ReplicaTable::is_member(const DatabaseRoute& route) const {
   return is_listed(route.log, environment_.self);
 }
@@ -163,11 +183,6 @@ void ReplicaTable::apply_route(DatabaseRoute route, RouteOrigin origin) {
   Log& log = logs_[database_id];
   if (!log.replica) log.replica = create_replica(route, origin);
   log.revision = route.revision;
-  // After a restart the promised epoch comes from etcd, which must not have lost it.
-  if (HistoryGuard* guard = environment_.context.history_guard;
-      guard != nullptr && route.log.epoch > log.replica->get_promised_epoch()) {
-    guard->schedule_position_save();
-  }
   log.replica->set_route(std::move(route));
   update_leader(log);
   if (needs_handshake(*log.replica)) watch_recovery(database_id);

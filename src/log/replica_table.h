@@ -22,6 +22,10 @@ class ReplicaTable {
   // Looks up in etcd, in the background, each log of this worker that inventory lacks.
   void apply_inventory(const RouteInventory& inventory);
 
+  // Checks etcd's history and saves its position, once for each election. After a restart the
+  // promised epoch comes from etcd, which must not have lost it.
+  Task<Status> prepare_votes(std::vector<FenceRequest::Item> items);
+
   // These return nullptr if there is none.
   [[nodiscard]] ReplicaPtr find_member_replica(DatabaseId database_id) const;
   [[nodiscard]] std::shared_ptr<Leader> find_leader(DatabaseId database_id) const;
@@ -44,6 +48,7 @@ class ReplicaTable {
     std::shared_ptr<Leader> leader;  // Stays, even if stopped, until the route has a newer epoch.
     uint64_t led_epoch = 0;
     uint64_t revision = 0;
+    uint64_t prepared_election_id = 0;
   };
   enum class RouteOrigin : uint8_t { kStart, kLater };
 
@@ -52,6 +57,7 @@ class ReplicaTable {
   Task<> load_routes();
   Task<> repair_suspect_entries();
 
+  Task<Status> save_etcd_position(std::vector<FenceRequest::Item> items);
   Task<> refresh_route(DatabaseId database_id);
   Task<> join_log(DatabaseId database_id);
   [[nodiscard]] bool is_member(const DatabaseRoute& route) const;

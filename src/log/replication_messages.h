@@ -25,6 +25,7 @@ struct FenceRequest {
   struct Item {
     DatabaseId database_id = DatabaseId::kNone;
     uint64_t epoch = 0;
+    uint64_t election_id = 0;  // Random, because a rolled-back etcd can grant an epoch again.
   };
   struct Vote {
     ReplicaOutcome outcome = ReplicaOutcome::kNoReplica;

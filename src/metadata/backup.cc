@@ -93,8 +93,18 @@ Task<Result<DatabaseBackup>> load_database_backup(ObjectStore& object_store,
   return load_newest_backup<DatabaseBackup>(object_store, make_database_backup_prefix(database_id));
 }
 
-Task<Status> replace_backup(ObjectStore& object_store, std::string name, Buffer content,
-                            std::vector<ObjectInfo> previous) {
+Task<Status> replace_backup(ObjectStore& object_store, Format format, std::string name,
+                            Buffer content, std::vector<ObjectInfo> previous) {
+  for (const ObjectInfo& object : previous) {
+    const Result<Buffer> bytes = co_await object_store.get(object.name);
+    if (!bytes && bytes.error().code == ErrorCode::kNotFound) continue;
+    CO_RETURN_IF_ERROR(bytes);
+    const Result<Buffer> stored = remove_envelope(format, *bytes);
+    if (!stored && stored.error().code == ErrorCode::kUnsupportedFormat) {
+      co_return make_error(stored.error().code, "object={}: {}", object.name,
+                           stored.error().message);
+    }
+  }
   CO_RETURN_IF_ERROR(co_await object_store.put(name, std::move(content)));
   for (const ObjectInfo& object : previous) {
     if (object.name < name) CO_RETURN_IF_ERROR(co_await object_store.remove(object.name));

@@ -59,8 +59,9 @@ Task<Result<ClusterBackup>> load_cluster_backup(ObjectStore& object_store);
 Task<Result<DatabaseBackup>> load_database_backup(ObjectStore& object_store,
                                                   DatabaseId database_id);
 
-// Stores content as name, and then removes those of previous that have lower names.
-Task<Status> replace_backup(ObjectStore& object_store, std::string name, Buffer content,
-                            std::vector<ObjectInfo> previous);
+// Stores content as name, and then removes those of previous that have lower names. Changes
+// nothing, and returns kUnsupportedFormat, if one of previous has a version above that of format.
+Task<Status> replace_backup(ObjectStore& object_store, Format format, std::string name,
+                            Buffer content, std::vector<ObjectInfo> previous);
 
 }  // namespace pagestore

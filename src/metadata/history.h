@@ -19,8 +19,6 @@ constexpr uint64_t kGenerationSpan = 1'000'000'000'000;
 
 // One transaction of a controller. The default value precedes every history.
 struct HistoryPosition {
-  static constexpr Format kFormat{"PSHP", 1};
-
   uint64_t term = 0;
   uint64_t transaction_count = 0;
   uint64_t term_id = 0;
@@ -32,8 +30,12 @@ struct HistoryPosition {
   return {record.term, record.transaction_count, record.term_id};
 }
 
+// Returns kUnavailable unless the keys still have the revisions of reads. etcd can answer a read
+// with an old value after its process was paused, but evaluates a write at its current state.
+Task<Status> confirm_reads(MetadataStore& store, std::vector<Transaction::Condition> reads);
+
 // Returns etcd's current position if its history contains known, and otherwise kFenced with a
-// message for the operator. source says who has seen known.
+// message for the operator. source says who has seen known. A stale read causes no refusal.
 Task<Result<HistoryPosition>> check_history(MetadataStore& store, HistoryPosition known,
                                             std::string_view source);
 

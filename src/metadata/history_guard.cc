@@ -2,30 +2,12 @@
 
 #include "base/log.h"
 #include "metadata/backup.h"
-#include "metadata/record_file.h"
+#include "metadata/position_file.h"
 
 namespace pagestore {
 namespace {
 
-constexpr const char* kPositionFileName = "/etcd-position";
 constexpr Duration kPollInterval = 3s;
-constexpr Duration kMaxVerificationGap = 2 * kPollInterval + 1s;
-constexpr Duration kMinSaveInterval = 200ms;
-// How long a takeover waits for the object store.
-constexpr Duration kControllerBackupTimeout = 1s;
-
-Task<> forward_status(Future<Status> future, Promise<Status> promise) {
-  promise.set_value(co_await future);
-}
-
-Task<> wait_at_most(Scheduler& scheduler, Future<Status> future, Duration timeout) {
-  const Promise<Status> promise(scheduler);
-  Timer timer(scheduler);
-  timer.start(timeout, [promise] { promise.set_value({}); });
-  TaskGroup forwarding;
-  forwarding.spawn(forward_status(std::move(future), promise));
-  std::ignore = co_await promise.get_future();
-}
 
 }  // namespace
 
@@ -33,9 +15,10 @@ HistoryGuard::HistoryGuard(Runtime& runtime, MetadataStore& store, ObjectStore& 
                            Options options)
     : runtime_(runtime),
       store_(store),
-      object_store_(object_store),
       options_(std::move(options)),
-      verification_time_(runtime.get_time()) {
+      object_store_(runtime, *this, object_store,
+                    {options_.node.cluster_uuid, options_.node.store_identity_name,
+                     [this] { return authorize_upload(); }}) {
   if (options_.worker_index == 0) poll_task_.spawn(poll_history());
 }
 
@@ -51,89 +34,94 @@ Task<Result<Snapshot>> HistoryGuard::list(std::string prefix) {
   co_return snapshot;
 }
 
-// A shard server that claimed a lost writer term would overwrite that term's objects. A controller
-// has to take over without the object store; it checks the backup again before each deletion.
 Task<Result<uint64_t>> HistoryGuard::commit(Transaction transaction) {
-  check_for_gap();
-  if (needs_backup_check_ && options_.role == NodeRole::kShardServer) {
-    CO_RETURN_IF_ERROR(co_await backup_check_.request_execution());
-  } else if (needs_backup_check_ && options_.role == NodeRole::kController) {
-    co_await wait_at_most(runtime_, backup_check_.request_execution(), kControllerBackupTimeout);
-    needs_backup_check_ = false;
-  }
   CO_RETURN_IF_ERROR(stop_status_);
   co_return co_await store_.commit(std::move(transaction));
 }
 
-Status HistoryGuard::stop_if_fenced(Status status) {
-  if (stop_status_ && !status && status.error().code == ErrorCode::kFenced) {
-    stop_status_ = Failure(Error{ErrorCode::kUnavailable, status.error().message});
-    options_.stop_node(status.error());
+Status HistoryGuard::stop_node(const Error& error) {
+  if (stop_status_) {
+    stop_status_ = Failure(Error{ErrorCode::kUnavailable, error.message});
+    options_.stop_node(error);
   }
+  return stop_status_;
+}
+
+Status HistoryGuard::stop_if_fenced(Status status) {
+  if (!status && status.error().code == ErrorCode::kFenced) return stop_node(status.error());
   return stop_status_ ? status : stop_status_;
 }
 
-void HistoryGuard::check_for_gap() {
-  needs_backup_check_ |= runtime_.get_time() > verification_time_ + kMaxVerificationGap;
+Task<Status> HistoryGuard::verify_cluster_uuid() {
+  CO_ASSIGN_OR_RETURN(const auto cluster, co_await load_record<ClusterRecord>(store_, kClusterKey));
+  if (cluster.record.uuid == options_.node.cluster_uuid) co_return {};
+  CO_RETURN_IF_ERROR(co_await confirm_reads(store_, {{kClusterKey, cluster.revision}}));
+  co_return stop_node(
+      {ErrorCode::kFenced,
+       fmt::format(
+           "etcd is empty or another cluster's: it has cluster_uuid={:?}, and this node has "
+           "cluster_uuid={:?}; check --etcd, or run `pagestore metadata recover`",
+           cluster.record.uuid, options_.node.cluster_uuid)});
 }
 
 Task<Status> HistoryGuard::verify_history() {
   CO_RETURN_IF_ERROR(stop_status_);
   std::optional<HistoryPosition> known = position_;
   if (!known) {
-    const auto saved = co_await load_record_file<HistoryPosition>(
-        runtime_.get_disk(), options_.data_directory + kPositionFileName);
+    const auto saved = co_await load_position_file(runtime_.get_disk(), options_.data_directory);
+    if (!saved && saved.error().code == ErrorCode::kUnsupportedFormat) {
+      co_return stop_node(saved.error());
+    }
     if (!saved) log_warning("etcd_position_unreadable", {{"error", saved.error()}});
     if (saved) known = *saved;
   }
   // The node has registered in the current generation, unless a recovery has begun since.
-  const uint64_t generation_base = get_generation_base(options_.incarnation);
+  const uint64_t generation_base = get_generation_base(options_.node.incarnation);
   if (known && known->term < generation_base) known.reset();
   const Result<HistoryPosition> current =
       co_await check_history(store_, known.value_or(HistoryPosition{}), "this node");
   if (!current) co_return stop_if_fenced(Failure(current.error()));
+  // Every history contains the position of a worker that has seen no controller yet.
+  if (!known || known->term == 0) CO_RETURN_IF_ERROR(co_await verify_cluster_uuid());
   if (get_generation_base(current->term) != generation_base) {
     co_return stop_if_fenced(make_error(
         ErrorCode::kFenced, "etcd was replaced during this start: term={} incarnation={}",
-        current->term, options_.incarnation));
+        current->term, options_.node.incarnation));
   }
-  check_for_gap();
-  verification_time_ = runtime_.get_time();
   position_ = *current;
   co_return stop_status_;
 }
 
 Task<Status> HistoryGuard::verify_backup_position() {
-  CO_RETURN_IF_ERROR(co_await verification_.request_execution());
-  if (!needs_backup_check_) co_return {};
+  const uint64_t claim_count = claim_count_;
   const auto names = co_await check_cluster_backup(store_, object_store_);
   if (!names) co_return stop_if_fenced(Failure(names.error()));
-  needs_backup_check_ = false;
-  verification_time_ = runtime_.get_time();
-  co_return stop_status_;
+  // A recovery replaces both etcd and the backup, and only the generation shows that.
+  CO_RETURN_IF_ERROR(co_await verification_.request_execution());
+  checked_claim_count_ = claim_count;
+  is_backup_check_due_ = false;
+  co_return {};
+}
+
+Task<Status> HistoryGuard::authorize_upload() {
+  if (checked_claim_count_ == claim_count_) co_return stop_status_;
+  co_return co_await backup_check_.request_execution();
 }
 
 Task<Status> HistoryGuard::write_position_file() {
   CO_RETURN_IF_ERROR(co_await verification_.request_execution());
-  co_return co_await store_record_file(runtime_.get_disk(),
-                                       options_.data_directory + kPositionFileName, *position_);
+  co_return co_await store_position_file(runtime_.get_disk(), options_.data_directory, *position_);
 }
 
-void HistoryGuard::schedule_position_save() {
-  is_save_due_ = true;
-  if (save_task_.get_task_count() == 0) save_task_.spawn(save_positions());
-}
-
-Task<> HistoryGuard::save_positions() {
-  while (std::exchange(is_save_due_, false)) {
-    if (!co_await save_position()) is_save_due_ = true;
-    co_await sleep_for(runtime_, kMinSaveInterval);
-  }
-}
+Task<> HistoryGuard::check_backup() { std::ignore = co_await backup_check_.request_execution(); }
 
 Task<> HistoryGuard::poll_history() {
   while (stop_status_) {
-    std::ignore = co_await backup_check_.request_execution();
+    if (!co_await verification_.request_execution()) {
+      is_backup_check_due_ = true;
+    } else if (is_backup_check_due_ && backup_task_.get_task_count() == 0) {
+      backup_task_.spawn(check_backup());
+    }
     co_await sleep_for(runtime_, kPollInterval);
   }
 }

@@ -1,7 +1,8 @@
 #pragma once
 
+#include "metadata/guarded_object_store.h"
 #include "metadata/history.h"
-#include "object_store/object_store.h"
+#include "metadata/worker_context.h"
 #include "runtime/coalesced_operation.h"
 
 namespace pagestore {
@@ -13,7 +14,7 @@ class HistoryGuard final : public MetadataStore {
  public:
   struct Options {
     NodeRole role = NodeRole::kController;
-    uint64_t incarnation = 0;
+    NodeIdentity node;
     uint32_t worker_index = 0;  // Worker 0 also checks etcd while it is idle.
     std::string data_directory;
     // Called at most once. Every later call of the guard fails with kUnavailable.
@@ -26,10 +27,15 @@ class HistoryGuard final : public MetadataStore {
   Task<Result<Snapshot>> list(std::string prefix) override;
   Task<Result<uint64_t>> commit(Transaction transaction) override;
 
+  // The object store that the worker must use.
+  [[nodiscard]] ObjectStore& get_object_store() { return object_store_; }
+
+  // Call after claiming a writer term. A rolled-back etcd grants a term again, whose objects a
+  // backup may name. So the next upload waits until etcd has been compared with the backup.
+  void require_backup_check() { ++claim_count_; }
+
   // Stores etcd's current position in the data directory, so that it is required after a restart.
   Future<Status> save_position() { return saving_.request_execution(); }
-  // The same in the background, until it succeeds.
-  void schedule_position_save();
 
   // Stops the node if status is a refusal of check_history. Returns the status for the caller.
   Status stop_if_fenced(Status status);
@@ -38,24 +44,27 @@ class HistoryGuard final : public MetadataStore {
   Task<Status> verify_history();
   Task<Status> write_position_file();
   Task<Status> verify_backup_position();
-  Task<> save_positions();
+  Task<> check_backup();
   Task<> poll_history();
-  void check_for_gap();
+  Task<Status> verify_cluster_uuid();
+  Task<Status> authorize_upload();
+  Status stop_node(const Error& error);
 
   Runtime& runtime_;
   MetadataStore& store_;
-  ObjectStore& object_store_;
   Options options_;
+  GuardedObjectStore object_store_;
   std::optional<HistoryPosition> position_;  // Absent until the first verification.
-  TimePoint verification_time_;
-  // This worker may have missed a part of the history, which only the backup can show.
-  bool needs_backup_check_ = true;
-  bool is_save_due_ = false;
+  // This worker may have missed a part of the history, which only the backup can show. The check
+  // stops a useless node early; no promise depends on it.
+  bool is_backup_check_due_ = true;
+  uint64_t claim_count_ = 0;
+  uint64_t checked_claim_count_ = 0;
   Status stop_status_;
   CoalescedOperation verification_{runtime_, [this] { return verify_history(); }};
   CoalescedOperation saving_{runtime_, [this] { return write_position_file(); }};
   CoalescedOperation backup_check_{runtime_, [this] { return verify_backup_position(); }};
-  TaskGroup save_task_;
+  TaskGroup backup_task_;
   TaskGroup poll_task_;
 };
 

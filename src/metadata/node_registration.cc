@@ -7,12 +7,15 @@
 #include "metadata/backup.h"
 #include "metadata/record_file.h"
 #include "metadata/recovery_records.h"
+#include "metadata/store_identity.h"
 
 namespace pagestore {
 namespace {
 
 constexpr size_t kMaxIdentifierLength = 63;
 constexpr const char* kIdentityFileName = "/identity";
+// How long a restart waits for an object store that does not answer.
+constexpr Duration kRestartStoreTimeout = 1s;
 
 // The content of the file "identity" in a data directory.
 struct DiskIdentity {
@@ -69,6 +72,42 @@ Task<Result<std::string>> load_cluster_uuid(Runtime& runtime, MetadataStore& sto
   co_return cluster.record.uuid;
 }
 
+Task<Status> verify_object_store(Runtime& runtime, MetadataStore& store, ObjectStore& object_store,
+                                 std::string cluster_uuid) {
+  CO_ASSIGN_OR_RETURN(
+      const std::string identity_name,
+      co_await establish_store_identity(runtime, store, object_store, cluster_uuid));
+  CO_RETURN_IF_ERROR(co_await check_store_identity(object_store, identity_name));
+  CO_RETURN_IF_ERROR(co_await check_cluster_backup(store, object_store));
+  co_return {};
+}
+
+// A known node must be able to return during an outage of the object store. Its workers repeat the
+// check before they rely on the store.
+Task<Status> verify_object_store_if_available(Runtime& runtime, MetadataStore& store,
+                                              ObjectStore& object_store, std::string cluster_uuid) {
+  const Promise<Status> outcome(runtime);
+  Timer timer(runtime);
+  timer.start(kRestartStoreTimeout, [outcome] { outcome.set_value({}); });
+  TaskGroup verification;
+  verification.spawn(
+      forward_result(verify_object_store(runtime, store, object_store, cluster_uuid), outcome));
+  const Status status = co_await outcome.get_future();
+  co_return status || is_transient(status.error().code) ? Status() : status;
+}
+
+// Returns NodeIdentity::store_identity_name.
+Task<Result<std::string>> check_object_store(Runtime& runtime, MetadataStore& store,
+                                             ObjectStore* object_store, std::string cluster_uuid,
+                                             bool is_restart) {
+  if (object_store == nullptr) co_return std::string();
+  const auto verify = is_restart ? verify_object_store_if_available : verify_object_store;
+  CO_RETURN_IF_ERROR(co_await verify(runtime, store, *object_store, std::move(cluster_uuid)));
+  CO_ASSIGN_OR_RETURN(const auto stored,
+                      co_await load_record<StoreIdentityRecord>(store, kStoreIdentityKey));
+  co_return stored.record.object_name;
+}
+
 Task<Result<NodeIdentity>> try_register_node(Runtime& runtime, MetadataStore& store,
                                              const NodeRegistration& registration) {
   Disk& disk = runtime.get_disk();
@@ -85,13 +124,16 @@ Task<Result<NodeIdentity>> try_register_node(Runtime& runtime, MetadataStore& st
     co_return make_error(ErrorCode::kInvalidArgument, "node name '{}' belongs to a {}, not a {}",
                          registration.name, previous.record.role, registration.role);
   }
+  if (identity) CO_RETURN_IF_ERROR(check_identity(*identity, registration, uuid));
+  CO_ASSIGN_OR_RETURN(const std::string store_identity_name,
+                      co_await check_object_store(runtime, store, registration.object_store, uuid,
+                                                  identity || previous.revision != 0));
   if (!identity) {
     identity = {uuid, generate_uuid(runtime), registration.name, registration.role, worker_count};
     CO_RETURN_IF_ERROR(co_await disk.create_directories(registration.data_directory));
     CO_RETURN_IF_ERROR(co_await store_record_file(
         disk, registration.data_directory + kIdentityFileName, *identity));
   }
-  CO_RETURN_IF_ERROR(check_identity(*identity, registration, uuid));
   for (uint32_t index = 0; index < worker_count; ++index) {
     CO_RETURN_IF_ERROR(
         co_await disk.create_directories(get_worker_directory(registration.data_directory, index)));
@@ -108,7 +150,8 @@ Task<Result<NodeIdentity>> try_register_node(Runtime& runtime, MetadataStore& st
       const uint64_t revision,
       co_await store.commit({{{key, previous.revision}},
                              {{key, encode_record(node)}, {kRegistrationKey, node.name}}}));
-  co_return NodeIdentity{node.name, node.incarnation, node.disk_uuid, worker_count, revision};
+  co_return NodeIdentity{node.name, node.incarnation,   node.disk_uuid, worker_count, revision,
+                         uuid,      store_identity_name};
 }
 
 }  // namespace

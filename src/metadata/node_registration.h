@@ -13,7 +13,7 @@ struct NodeRegistration {
   std::string zone;
   std::string data_directory;
   std::vector<Address> worker_addresses;
-  // If set, a new data directory joins no etcd without a term while this holds a cluster's backup.
+  // Must be the cluster's; see store_identity.h. Null in tests of one component.
   ObjectStore* object_store = nullptr;
 };
 
@@ -30,7 +30,8 @@ Task<Result<std::optional<uint32_t>>> load_worker_count(Disk& disk, std::string 
 // Registers one start of a node with a new incarnation, and creates the workers' directories. The
 // first start stores the name, the role, the worker count, the cluster's UUID and a new disk UUID
 // in data_directory; a later start that contradicts them gets kInvalidArgument. Retries until etcd
-// is available, so the caller bounds the wait by cancellation.
+// is available, and for a new name also the object store, so the caller bounds the wait by
+// cancellation.
 Task<Result<NodeIdentity>> register_node(Runtime& runtime, MetadataStore& store,
                                          NodeRegistration registration);
 

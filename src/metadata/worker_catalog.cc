@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/test_hook.h"
+#include "metadata/history_guard.h"
 #include "metadata/records.h"
 #include "protocol/admin_messages.h"
 
@@ -177,6 +178,10 @@ Task<Result<ManifestPointer>> publish_manifest_pointer(const WorkerContext& cont
     }
     transaction.conditions.push_back({key, expected_revision});
     const Result<uint64_t> revision = co_await context.metadata_store.commit(transaction);
+    // Only a claim of a writer term publishes a pointer before its first object.
+    if (pointer.first_pending_sequence == 0 && context.history_guard != nullptr) {
+      context.history_guard->require_backup_check();
+    }
     if (revision) {
       pointer.revision = *revision;
       co_return pointer;

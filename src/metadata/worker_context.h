@@ -18,6 +18,8 @@ struct NodeIdentity {
   std::string disk_uuid;     // Created with the data directory.
   uint32_t worker_count = 0;
   uint64_t record_revision = 0;  // Of this start's node record; 0 if it is unknown.
+  std::string cluster_uuid;
+  std::string store_identity_name;  // See store_identity.h. Empty if the cluster has none yet.
 };
 
 // What the host, a process or the simulator, gives to one worker of a node. It outlives the worker.

@@ -22,6 +22,8 @@ Gauge& heap_gauge = get_gauge("heap_allocated_bytes", "Size of all live heap all
 Gauge& resident_gauge = get_gauge("resident_bytes", "Private resident memory of the process");
 Gauge& ready_gauge = get_gauge("ready", "1 if /health/ready succeeds");
 Gauge& etcd_gauge = get_gauge("etcd_reachable", "1 if etcd answers a read");
+Gauge& object_store_gauge =
+    get_gauge("object_store_reachable", "1 if the object store answers and is the cluster's");
 Gauge& start_gauge = get_gauge("start_time_seconds", "Unix time at which the node started");
 
 // One program contains the metrics of all roles.
@@ -49,7 +51,8 @@ HttpServerResponse describe_readiness(const NodeHealth& health) {
   const Json checks{{"workers", describe(health.workers)},
                     {"recovery", describe(health.recovery)},
                     {"etcd", describe(health.etcd)},
-                    {"leadership", describe(health.leadership)}};
+                    {"leadership", describe(health.leadership)},
+                    {"object_store", describe(health.object_store)}};
   return make_json_response({{"is_ready", health.is_ready()}, {"checks", checks}},
                             health.is_ready() ? 200 : 503);
 }
@@ -131,6 +134,7 @@ class DefaultAdminServer final : public AdminServer {
     const NodeHealth health = co_await get_health();
     ready_gauge.Set(health.is_ready() ? 1 : 0);
     etcd_gauge.Set(health.etcd ? 1 : 0);
+    object_store_gauge.Set(health.object_store ? 1 : 0);
     resident_gauge.Set(static_cast<double>(read_private_resident_bytes()));
     heap_gauge.Set(static_cast<double>(get_allocated_heap_bytes()));
     co_return HttpServerResponse{
@@ -142,7 +146,7 @@ class DefaultAdminServer final : public AdminServer {
     const Semaphore::Permit permit = co_await health_mutex_.acquire();
     if (!health_time_ || context_.runtime.get_time() - *health_time_ > kHealthLifetime) {
       health_ = co_await check_node_health(context_.runtime, *endpoint_, context_.metadata_store,
-                                           context_.node);
+                                           context_.node, store_identity_name_);
       health_time_ = context_.runtime.get_time();
     }
     co_return health_;
@@ -153,6 +157,7 @@ class DefaultAdminServer final : public AdminServer {
   std::optional<AdminApi> api_;
   Semaphore health_mutex_{context_.runtime, 1};
   NodeHealth health_;
+  std::string store_identity_name_;
   std::optional<TimePoint> health_time_;
   std::unique_ptr<HttpServer> server_;
   TaskGroup tasks_;

@@ -1,6 +1,7 @@
 #include "node/node_health.h"
 
 #include "admin/controller_directory.h"
+#include "metadata/store_identity.h"
 #include "node/node_probe.h"
 
 namespace pagestore {
@@ -28,18 +29,33 @@ Task<> check_metadata(RpcEndpoint& endpoint, MetadataStore& store, NodeRole role
   health.leadership = active ? Status() : Failure(active.error());
 }
 
+Task<Status> check_object_store(MetadataStore& store, ObjectStore& object_store,
+                                std::string& identity_name) {
+  if (identity_name.empty()) {
+    CO_ASSIGN_OR_RETURN(const auto identity,
+                        co_await load_record<StoreIdentityRecord>(store, kStoreIdentityKey));
+    identity_name = identity.record.object_name;
+  }
+  if (!identity_name.empty()) co_return co_await check_store_identity(object_store, identity_name);
+  co_return make_error(ErrorCode::kUnavailable, "the cluster has no object store yet");
+}
+
+Task<> store_status(Task<Status> check, Status& status) { status = co_await check; }
+
 }  // namespace
 
 Task<NodeHealth> check_node_health(Runtime& runtime, RpcEndpoint& endpoint, MetadataStore& store,
-                                   const NodeRegistration& node) {
+                                   const NodeRegistration& node, std::string& store_identity_name) {
   const Status timeout =
       make_error(ErrorCode::kTimeout, "no answer within {} s", kCheckTimeout / 1s);
   NodeHealth health{timeout, timeout, timeout,
-                    node.role == NodeRole::kController ? timeout : Status()};
+                    node.role == NodeRole::kController ? timeout : Status(), timeout};
   const TimePoint deadline = runtime.get_time() + kCheckTimeout;
   TaskGroup checks;
   checks.spawn(check_workers(endpoint, node, health));
   checks.spawn(check_metadata(endpoint, store, node.role, health));
+  checks.spawn(store_status(check_object_store(store, *node.object_store, store_identity_name),
+                            health.object_store));
   while (checks.get_task_count() > 0 && runtime.get_time() < deadline)
     co_await sleep_for(runtime, 2ms);
   co_return health;

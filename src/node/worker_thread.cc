@@ -63,13 +63,12 @@ Status WorkerThread::run(const Address& listen_address) {
   std::optional<NodeIdentity> identity = identity_.get_future().get();
   if (!identity) return {};
   const std::string directory = get_worker_directory(options_.data_directory, worker_index_);
-  HistoryGuard history_guard(
-      *runtime, *metadata_store, *object_store,
-      {options_.role, identity->incarnation, worker_index_, directory, exit_with_error});
+  HistoryGuard history_guard(*runtime, *metadata_store, *object_store,
+                             {options_.role, *identity, worker_index_, directory, exit_with_error});
   WorkerContext context{.runtime = *runtime,
                         .endpoint = *endpoint,
                         .metadata_store = history_guard,
-                        .object_store = *object_store,
+                        .object_store = history_guard.get_object_store(),
                         .node = std::move(*identity),
                         .worker_index = worker_index_,
                         .data_directory = directory,

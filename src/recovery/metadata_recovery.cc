@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "base/parse_number.h"
+#include "metadata/store_identity.h"
 #include "recovery/inventory.h"
 #include "runtime/synchronization.h"
 
@@ -188,14 +189,17 @@ Task<Status> begin_recovery(Runtime& runtime, MetadataStore& store, ObjectStore&
       .term = base, .last_database_id = base, .term_id = runtime.get_random() | 1};
   // The generation is used up before any node can see it. No former controller deletes after this.
   backup.position = get_history_position(term);
-  CO_RETURN_IF_ERROR(
-      co_await replace_backup(object_store, make_cluster_backup_name(backup.position),
-                              encode_versioned(ClusterBackup::kFormat, backup), {{previous_name}}));
+  CO_RETURN_IF_ERROR(co_await replace_backup(
+      object_store, ClusterBackup::kFormat, make_cluster_backup_name(backup.position),
+      encode_versioned(ClusterBackup::kFormat, backup), {{previous_name}}));
+  CO_ASSIGN_OR_RETURN(const StoreIdentityRecord store_identity,
+                      co_await write_store_identity(runtime, object_store, backup.cluster_uuid));
   // Running nodes stop, and no former node registers, from here until the last transaction.
   CO_RETURN_IF_ERROR(co_await store.commit({.writes = {{kTermKey}, {kClusterKey}}}));
   CO_RETURN_IF_ERROR(co_await erase_keys(store, kRootPrefix));
   CO_RETURN_IF_ERROR(co_await store.commit(
       {.writes = {{kClusterKey, encode_record(ClusterRecord{backup.cluster_uuid})},
+                  {kStoreIdentityKey, encode_record(store_identity)},
                   {kTermKey, encode_record(term)},
                   {kRecoveryKey, "running"}}}));
   co_return {};

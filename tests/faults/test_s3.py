@@ -2,11 +2,14 @@
 
 import contextlib
 import shutil
+from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 
 from tests.faults import actions
 from tests.faults.minio import CREDENTIALS, MinioServer
+from tests.faults.upload_proxy import DamagingUploadProxy
 from tests.support.cluster import wait_until
 
 
@@ -45,3 +48,31 @@ def test_outage_stops_no_append_and_loses_nothing(minio, start_small_cluster, st
     actions.erase_shard_caches(cluster)
     assert checker.assert_promises_kept()["split_count"] == 2
     assert actions.sum_metric(cluster, "storage_fetched_bytes_total") > 0
+
+
+def test_upload_that_is_damaged_in_transit_is_repeated(minio, start_small_cluster, start_checker):
+    with contextlib.closing(DamagingUploadProxy(urlsplit(minio.bucket_url).netloc)) as proxy:
+        location = f"--object-store=http://{proxy.address}/pages"
+        cluster = start_small_cluster(location, environment=CREDENTIALS)
+        checker = start_checker(cluster, flush_interval_ms=200)
+        wait_until(
+            lambda: {".layer", ".manifest"} <= {Path(p).suffix for p in [*proxy.damaged_statuses]},
+            "a layer and a manifest are uploaded",
+        )
+        assert set(proxy.damaged_statuses.values()) == {400}
+        actions.erase_shard_caches(cluster)
+        checker.assert_promises_kept()
+
+
+def test_nodes_restart_and_serve_during_an_outage(minio, start_small_cluster, start_checker):
+    cluster = start_small_cluster(f"--object-store={minio.bucket_url}", environment=CREDENTIALS)
+    checker = start_checker(cluster)
+    minio.begin_outage("pause")
+    names = [
+        node.name for node in cluster.list_nodes() if node.role in ("controller", "log-server")
+    ]
+    cluster.kill_node(*names)
+    cluster.start()
+    checker.wait_for_appends()
+    minio.end_outage("pause")
+    checker.assert_promises_kept()

@@ -65,10 +65,10 @@ void SimulatedServer::add_worker(const NodeIdentity& identity, uint32_t worker_i
   const std::string directory = get_worker_directory(kDataDirectory, worker_index);
   HistoryGuard& guard = worker.history_guard.emplace(
       runtime, node_.get_metadata_store(), node_.get_object_store(),
-      HistoryGuard::Options{registration_.role, identity.incarnation, worker_index, directory,
+      HistoryGuard::Options{registration_.role, identity, worker_index, directory,
                             [this](const Error& error) { stop_cause_ = error; }});
   WorkerContext& context =
-      worker.context.emplace(runtime, *worker.endpoint, guard, node_.get_object_store(), identity,
+      worker.context.emplace(runtime, *worker.endpoint, guard, guard.get_object_store(), identity,
                              worker_index, directory, &guard);
   worker.role_worker =
       create_role_worker(registration_.role, context,

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "metadata/metadata_store.h"
+#include "object_store/object_store.h"
+#include "runtime/coalesced_operation.h"
+
+namespace pagestore {
+
+// A worker's view of the object store, whose directory or bucket can be unmounted or replaced at
+// any time. It looks for the cluster's identity object
+//
+//   - before each upload and removal, so that it changes nothing in another store;
+//   - after each upload, so that no caller releases its own copy of data that went elsewhere;
+//   - after each listing and each kNotFound, so that no caller takes an object for lost.
+//
+// Concurrent calls share a check. While the identity object is missing, they fail with
+// kUnavailable, as in an outage.
+class GuardedObjectStore final : public ObjectStore {
+ public:
+  struct Options {
+    std::string cluster_uuid;
+    std::string identity_name;  // Empty if the cluster had none when the node registered.
+    absl::AnyInvocable<Task<Status>()> authorize_upload;
+  };
+
+  GuardedObjectStore(Runtime& runtime, MetadataStore& metadata_store, ObjectStore& object_store,
+                     Options options);
+
+  Task<Status> put(std::string name, Buffer content) override;
+  Task<Status> put_file(std::string name, std::string path) override;
+  Task<Status> link_file(std::string name, std::string path) override;
+  Task<Status> remove(std::string name) override;
+  Task<Result<Buffer>> get(std::string name) override;
+  Task<Result<Buffer>> get_range(std::string name, uint64_t offset, size_t byte_count) override;
+  Task<Result<std::shared_ptr<File>>> open_object(std::string name, bool is_direct) override;
+  Task<Result<std::vector<ObjectInfo>>> list(std::string prefix) override;
+  void close_object(const std::string& name) override { object_store_.close_object(name); }
+  Task<bool> shares_file_system(std::string directory) override {
+    return object_store_.shares_file_system(std::move(directory));
+  }
+
+ private:
+  Task<Status> check_identity();
+  Task<Status> verify_identity();
+  Task<Status> guard_upload(Task<Status> upload);
+  template <typename T>
+  Task<Result<T>> guard_read(Task<Result<T>> read);
+
+  Runtime& runtime_;
+  MetadataStore& metadata_store_;
+  ObjectStore& object_store_;
+  Options options_;
+  bool is_refused_ = false;  // The last conclusive check has failed.
+  CoalescedOperation verification_{runtime_, [this] { return verify_identity(); }};
+};
+
+}  // namespace pagestore

@@ -1,0 +1,110 @@
+// Nodes whose object store is not the cluster's, from their start or later.
+#include "metadata/store_identity.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/simulation/small_cluster_fixture.h"
+
+namespace pagestore::simulation {
+namespace {
+
+using testing::HasSubstr;
+using Objects = std::map<std::string, Buffer>;
+
+class StoreIdentityTest : public SmallClusterFixture {
+ protected:
+  StoreIdentityTest() {
+    start_cluster();
+    database = simulator.run_task(client->create_database({.name = "a", .shard_count = 1})).value();
+    simulator.run_for(5s);
+  }
+
+  // Returns the outcome of a node's start with an object store of the given content.
+  std::string register_with_store(SimulatedNode& node, Objects& content) {
+    std::swap(objects, content);
+    const Result<NodeIdentity> identity = simulator.run_task(register_node(
+        node.get_runtime(), node.get_metadata_store(),
+        {node.get_name(), NodeRole::kShardServer, "", "/data", {"x:1"}, &node.get_object_store()}));
+    std::swap(objects, content);
+    return identity ? "registered" : to_string(identity.error());
+  }
+
+  // Leaves the stopped cluster as release 0.1.0 stores it.
+  void remove_identity() {
+    for (SimulatedServer& server : servers) server.crash(CrashKind::kProcessKill);
+    const auto identity = decode_record<StoreIdentityRecord>(etcd.entries.at(kStoreIdentityKey));
+    ASSERT_EQ(objects.erase(identity->record.object_name), 1);
+    etcd.entries.erase(kStoreIdentityKey);
+  }
+
+  Objects& objects = simulator.get_object_store_state().objects;
+  MetadataStoreState& etcd = simulator.get_metadata_store_state();
+  std::shared_ptr<Database> database;
+};
+
+TEST_F(StoreIdentityTest, NewAndRestartedNodesRefuseAnotherStore) {
+  SimulatedNode& node = simulator.add_node("new");
+  Objects empty_store;
+  Objects cluster_store = objects;
+  EXPECT_THAT(register_with_store(node, empty_store), HasSubstr("is not this cluster's"));
+  EXPECT_FALSE(etcd.entries.contains(make_node_key("new")));
+  EXPECT_EQ(register_with_store(node, cluster_store), "registered");
+  EXPECT_THAT(register_with_store(node, empty_store), HasSubstr("is not this cluster's"));
+  EXPECT_TRUE(empty_store.empty());
+}
+
+TEST_F(StoreIdentityTest, UpgradeAcceptsOneStoreWhichHasTheBackup) {
+  remove_identity();
+  Objects empty_store;
+  Objects first_copy = objects;
+  Objects second_copy = objects;
+  EXPECT_THAT(register_with_store(simulator.add_node("a"), empty_store), HasSubstr("no backup"));
+  EXPECT_EQ(register_with_store(simulator.add_node("b"), first_copy), "registered");
+  EXPECT_THAT(register_with_store(simulator.add_node("c"), second_copy), HasSubstr("lacks object"));
+}
+
+TEST_F(StoreIdentityTest, NewClusterRefusesTheStoreOfAnotherThatHasNoBackupYet) {
+  for (SimulatedServer& server : servers) server.crash(CrashKind::kProcessKill);
+  Objects store = objects;
+  std::erase_if(store, [](auto& entry) { return !entry.first.starts_with("metadata/identity/"); });
+  etcd.entries.clear();
+  EXPECT_THAT(register_with_store(simulator.add_node("a"), store), HasSubstr("it has object="));
+}
+
+TEST_F(StoreIdentityTest, UpgradeDuringAnOutageServesAndEstablishesTheIdentityAfterwards) {
+  remove_identity();
+  simulator.get_object_store_state().faults.is_unavailable = true;
+  for (SimulatedServer& server : servers) server.start();
+  EXPECT_TRUE(simulator.run_task(database->open_writer()));
+  EXPECT_FALSE(etcd.entries.contains(kStoreIdentityKey));
+  simulator.get_object_store_state().faults.is_unavailable = false;
+  simulator.run_for(10s);
+  EXPECT_TRUE(etcd.entries.contains(kStoreIdentityKey));
+}
+
+TEST_F(StoreIdentityTest, ReplacedStoreIsTreatedAsAnOutage) {
+  SimulatedNode& node = simulator.add_node("worker");
+  const auto identity = decode_record<StoreIdentityRecord>(etcd.entries.at(kStoreIdentityKey));
+  GuardedObjectStore store(
+      node.get_runtime(), node.get_metadata_store(), node.get_object_store(),
+      {"", identity->record.object_name, []() -> Task<Status> { co_return {}; }});
+  // The store is unmounted after the first check of an upload.
+  TaskGroup tasks;
+  auto upload = start_task(runtime, tasks, store.put("early", {}));
+  simulator.run_for(1001us);
+  const Objects cluster_store = std::exchange(objects, {{"foreign", {}}});
+  EXPECT_FALSE(simulator.run_task(std::move(upload)));
+
+  EXPECT_EQ(simulator.run_task(store.put("late", {})).error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(simulator.run_task(store.remove("foreign")).error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(simulator.run_task(store.get("absent")).error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(simulator.run_task(store.list("")).error().code, ErrorCode::kUnavailable);
+  EXPECT_FALSE(objects.contains("late"));
+  EXPECT_TRUE(objects.contains("foreign"));
+  objects = cluster_store;
+  EXPECT_TRUE(simulator.run_task(store.put("late", {})));
+  EXPECT_EQ(simulator.run_task(store.get("absent")).error().code, ErrorCode::kNotFound);
+}
+
+}  // namespace
+}  // namespace pagestore::simulation
