@@ -1,1 +1,1 @@
-add_component(client LIBRARIES pagestore_protocol)
+add_component(client LIBRARIES pagestore_protocol TEST_LIBRARIES pagestore_simulation)

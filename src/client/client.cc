@@ -20,7 +20,7 @@ Task<> forward_newer_route(Future<Result<DatabaseRoute>> future,
 Task<Result<std::unique_ptr<Database>>> Client::create_database(CreateDatabaseRequest request) {
   request.request_token = runtime_.get_random();
   CO_ASSIGN_OR_RETURN(DatabaseRoute route,
-                      co_await call_controller(std::move(request), 4 * options_.retry_timeout));
+                      co_await call_controller(std::move(request), 4 * timeout_));
   co_return make_database(std::move(route));
 }
 
@@ -40,16 +40,16 @@ std::unique_ptr<Database> Client::make_database(DatabaseRoute route) {
     return fetch_route(name, known_version);
   };
   return std::make_unique<Database>(runtime_, endpoint_, std::move(route), std::move(fetcher),
-                                    options_.retry_timeout);
+                                    timeout_, &peers_);
 }
 
 // Asks every seed at once, so that a paused or outdated one does not delay a failover.
 Task<Result<DatabaseRoute>> Client::fetch_route(std::string name,
                                                 DatabaseRoute::Version known_version) {
   const Promise<Result<DatabaseRoute>> promise(runtime_);
-  const auto pending_count = std::make_shared<size_t>(options_.seed_addresses.size());
+  const auto pending_count = std::make_shared<size_t>(seeds_.addresses.size());
   TaskGroup tasks;
-  for (const Address& address : options_.seed_addresses) {
+  for (const Address& address : seeds_.addresses) {
     tasks.spawn(forward_newer_route(endpoint_.call(address, GetRouteRequest{name}, kRefreshTimeout),
                                     known_version, pending_count, promise));
   }

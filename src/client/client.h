@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "client/controller_call.h"
 #include "client/database.h"
 #include "protocol/controller_messages.h"
 
@@ -14,14 +15,18 @@ namespace pagestore {
 struct ClientOptions {
   // Controllers, optionally followed by shard servers, which give routes while those are down.
   std::vector<Address> seed_addresses;
-  // How long a call retries transient failures before it returns the last one.
+  // Every call ends within this time. It retries transient failures, and then returns their cause.
   Duration retry_timeout = 30s;
 };
 
 class Client {
  public:
   Client(Runtime& runtime, RpcEndpoint& endpoint, ClientOptions options)
-      : runtime_(runtime), endpoint_(endpoint), options_(std::move(options)) {}
+      : runtime_(runtime),
+        endpoint_(endpoint),
+        timeout_(options.retry_timeout),
+        seeds_{std::move(options.seed_addresses)},
+        peers_(runtime, endpoint) {}
 
   // request_token is set by these calls.
   Task<Result<std::unique_ptr<Database>>> create_database(CreateDatabaseRequest request);
@@ -35,39 +40,9 @@ class Client {
   template <typename Request>
   Task<Result<typename Request::Response>> call_controller(Request request,
                                                            Duration operation_timeout = {}) {
-    const TimePoint operation_deadline = runtime_.get_time() + operation_timeout;
-    TimePoint deadline = runtime_.get_time() + options_.retry_timeout;
-    Backoff backoff(runtime_, 5ms, 200ms);
-    while (true) {
-      Error error{ErrorCode::kInvalidArgument, "no controller address is configured"};
-      const size_t first_index = seed_index_;
-      bool has_other_answer = false;  // Than kUnauthenticated, from a seed that is up.
-      for (size_t attempt = 0; attempt < options_.seed_addresses.size(); ++attempt) {
-        // The last active controller first, then the others in order: controllers precede shard
-        // servers, whose routes can be outdated.
-        const size_t index = attempt == 0 ? first_index : attempt - (attempt <= first_index);
-        const RpcChannelPtr channel = endpoint_.get_channel(options_.seed_addresses[index]);
-        auto response = co_await channel->call(request, kControllerAttemptTimeout);
-        if (response && !std::is_same_v<Request, GetRouteRequest>) seed_index_ = index;
-        if (response || !is_transient(response.error().code)) co_return response;
-        const ErrorCode code = response.error().code;
-        const bool is_answer = !channel->is_closed() && code != ErrorCode::kNotLeader;
-        has_other_answer |= !channel->is_closed() || code == ErrorCode::kTimeout;
-        if (attempt == 0 || is_answer || code == ErrorCode::kUnauthenticated)
-          error = std::move(response.error());
-        if (is_answer && code == ErrorCode::kTimeout) {
-          const TimePoint extended = runtime_.get_time() + options_.retry_timeout;
-          deadline = std::max(deadline, std::min(extended, operation_deadline));
-          backoff.reset();
-          // This is the active controller, so the other seeds would only cost connections.
-          if constexpr (!std::is_same_v<Request, GetRouteRequest>) break;
-        }
-      }
-      const bool is_refused = error.code == ErrorCode::kUnauthenticated && !has_other_answer;
-      if (is_refused || !is_transient(error.code) || runtime_.get_time() >= deadline)
-        co_return Failure(error);
-      co_await backoff.sleep();
-    }
+    ControllerCall call(runtime_, endpoint_, peers_, seeds_,
+                        {timeout_, operation_timeout, std::is_same_v<Request, GetRouteRequest>});
+    co_return co_await call.run(request);
   }
 
  private:
@@ -76,8 +51,9 @@ class Client {
 
   Runtime& runtime_;
   RpcEndpoint& endpoint_;
-  ClientOptions options_;
-  size_t seed_index_ = 0;
+  const Duration timeout_;
+  ControllerCall::Seeds seeds_;
+  PeerMonitor peers_;
 };
 
 }  // namespace pagestore

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <numeric>
 
+#include "client/leader_call.h"
+#include "runtime/retry.h"
+
 namespace pagestore {
 namespace {
 
@@ -12,28 +15,17 @@ constexpr size_t kMaxConcurrentRequests = 64;
 constexpr size_t kPagesPerRequest = 16;
 constexpr Page kZeroPage{};
 
-// Decides whether and when a failed operation is tried again.
-class CallRetrier {
- public:
-  CallRetrier(Scheduler& scheduler, Duration timeout)
-      : scheduler_(scheduler),
-        deadline_(scheduler.get_time() + timeout),
-        backoff_(scheduler, 1ms, 50ms) {}
+// Leaves time for the reply, so that a refusal reaches the caller within kMaxReplayWait.
+constexpr Duration kReplayWait = kMaxReplayWait - 200ms;
+// A longer backlog of refused reads would keep a server saturated long after the overload.
+constexpr Duration kMaxOverloadWait = 3s;
 
-  [[nodiscard]] bool allows_retry(const Error& error) const {
-    return is_transient(error.code) && scheduler_.get_time() < deadline_;
-  }
-  // A read that timed out has already waited as long as it may.
-  [[nodiscard]] bool allows_read_retry(const Error& error) const {
-    return error.code != ErrorCode::kTimeout && allows_retry(error);
-  }
-  Task<> sleep() { return backoff_.sleep(); }
+bool is_wrong_shard(ErrorCode code) { return code == ErrorCode::kWrongShard; }
 
- private:
-  Scheduler& scheduler_;
-  TimePoint deadline_;
-  Backoff backoff_;
-};
+// A read that timed out has already waited as long as it may.
+bool can_retry_at_same_shard(ErrorCode code) {
+  return is_transient(code) && code != ErrorCode::kTimeout && !is_wrong_shard(code);
+}
 
 template <typename Request>
 Status check_item(const Request& /*request*/, size_t /*index*/,
@@ -69,6 +61,11 @@ Result<std::vector<Item>> unwrap_items(const Request& request,
   return items;
 }
 
+Result<std::vector<ForkId>> unwrap_items(const ListForksRequest& /*request*/,
+                                         std::vector<ForkId> fork_ids) {
+  return fork_ids;
+}
+
 PageData make_page_data(PageReply reply) {
   if (reply.page.empty()) return {.bytes = Buffer(nullptr, kZeroPage), .is_present = false};
   return {.bytes = std::move(reply.page), .is_present = true};
@@ -77,12 +74,21 @@ PageData make_page_data(PageReply reply) {
 }  // namespace
 
 Database::Database(Runtime& runtime, RpcEndpoint& endpoint, DatabaseRoute route,
-                   RouteCache::Fetcher fetch_route, Duration retry_timeout)
+                   RouteCache::Fetcher fetch_route, Duration timeout, PeerMonitor* client_peers)
     : runtime_(runtime),
       endpoint_(endpoint),
-      retry_timeout_(retry_timeout),
+      timeout_(timeout),
       routes_(runtime, endpoint, std::move(route), std::move(fetch_route)),
-      shard_caller_(runtime, endpoint, routes_) {}
+      own_peers_(client_peers == nullptr ? std::make_unique<PeerMonitor>(runtime, endpoint)
+                                         : nullptr),
+      context_{runtime, endpoint, own_peers_ ? *own_peers_ : *client_peers, routes_,
+               /*is_nested=*/client_peers == nullptr},
+      shard_caller_(context_) {}
+
+ReadDeadlines Database::make_deadlines(TimePoint deadline) const {
+  const TimePoint now = runtime_.get_time();
+  return {.call = std::min(deadline, now + timeout_), .replay = now + kReplayWait};
+}
 
 ReadTarget Database::make_target(const ShardInfo& shard, Lsn lsn, Lsn not_modified_since) const {
   return {.database_id = get_route().database_id,
@@ -116,34 +122,46 @@ Result<T> Database::unwrap_response(Result<ReadResponse<T>> response) {
   return Failure(Error{ErrorCode::kWrongShard, std::move(refusal->message)});
 }
 
-template <typename Request>
-Task<Result<Database::Items<Request>>> Database::read_from_shard(Request request) {
-  CO_ASSIGN_OR_RETURN(auto results, unwrap_response(co_await shard_caller_.call(request)));
-  Result<Items<Request>> items = unwrap_items(request, std::move(results));
-  if (items || items.error().code != ErrorCode::kCorruption) co_return items;
-  // Each replica has its own memory and disk. The first may also have repaired itself by now.
-  std::vector<Address> addresses;
-  for (const Address* address : routes_.get_replica_addresses(request.target.shard_id)) {
-    addresses.push_back(*address);
+template <typename Request, typename Output>
+Task<Result<Output>> Database::read_from_shard(Request request, ReadDeadlines& deadlines) {
+  const auto convert = [&](typename Request::Response response) -> Result<Output> {
+    ASSIGN_OR_RETURN(auto results,
+                     unwrap_response(Result<decltype(response)>(std::move(response))));
+    return unwrap_items(request, std::move(results));
+  };
+  context_.budget.count_request();
+  Retrier retrier(runtime_, {1ms, 50ms, deadlines.call, can_retry_at_same_shard});
+  TimePoint overload_deadline = deadlines.call;
+  for (size_t retry_count = 0;; ++retry_count) {
+    Result<Output> output =
+        co_await ShardCall(shard_caller_, request.target, deadlines).run(request, convert);
+    if (output && retry_count > 0) context_.budget.return_token();
+    if (output) co_return output;
+    const ErrorCode code = output.error().code;
+    if (code == ErrorCode::kOverloaded) {
+      overload_deadline = std::min(overload_deadline, runtime_.get_time() + kMaxOverloadWait);
+    }
+    // A replica that has found damage may have repaired it by now.
+    const bool may_be_repaired = code == ErrorCode::kCorruption && retry_count == 0;
+    if (!(may_be_repaired ? co_await retrier.wait_for_next_attempt()
+                          : co_await retrier.wait_for_retry(code)) ||
+        !co_await context_.budget.wait_for_token(may_be_repaired ? TimePoint()
+                                                                 : overload_deadline)) {
+      co_return output;
+    }
   }
-  for (const Address& address : addresses) {
-    auto response =
-        unwrap_response(co_await endpoint_.call(address, request, ShardCaller::kCallTimeout));
-    if (!response) continue;
-    if (auto other_items = unwrap_items(request, std::move(*response))) co_return other_items;
-  }
-  co_return items;
 }
 
 // Makes one attempt for each of the first missing keys, and removes those that succeed.
 template <typename Request>
 Task<Status> Database::read_missing_items(const Request& request, size_t max_key_count,
                                           std::vector<size_t>& missing_indexes,
-                                          Items<Request>& items) {
+                                          Items<Request>& items, ReadDeadlines& deadlines) {
   const Lsn lsn = request.target.lsn;
   CO_RETURN_IF_ERROR(check_readable(lsn));
   struct Group {
     const ShardInfo* owner;
+    ReadDeadlines deadlines;
     std::vector<size_t> indexes;
   };
   std::vector<Group> groups;
@@ -158,31 +176,37 @@ Task<Status> Database::read_missing_items(const Request& request, size_t max_key
     });
     if (group == groups.end()) {
       if (groups.size() == kMaxConcurrentRequests) break;
-      group = groups.insert(group, {.owner = owner});
+      group = groups.insert(group, {.owner = owner, .deadlines = deadlines});
     }
     group->indexes.push_back(missing_indexes.back());
     missing_indexes.pop_back();
   }
 
   std::vector<Task<Result<Items<Request>>>> tasks;
-  for (const Group& group : groups) {
+  for (Group& group : groups) {
     Request part{.target = make_target(*group.owner, lsn, request.target.not_modified_since)};
     if constexpr (requires { request.after_lsn; }) part.after_lsn = request.after_lsn;
     for (const size_t index : group.indexes) part.keys.push_back(request.keys[index]);
-    tasks.push_back(read_from_shard(std::move(part)));
+    tasks.push_back(read_from_shard<Request, Items<Request>>(std::move(part), group.deadlines));
   }
   auto results = co_await wait_for_all(runtime_, std::move(tasks));
 
   Status status;
   for (size_t group_index = 0; group_index < groups.size(); ++group_index) {
     const std::vector<size_t>& indexes = groups[group_index].indexes;
+    deadlines.replay = std::max(deadlines.replay, groups[group_index].deadlines.replay);
     if (auto& result = results[group_index]) {
       for (size_t index = 0; index < indexes.size(); ++index) {
         items[indexes[index]] = std::move((*result)[index]);
       }
     } else {
       missing_indexes.insert(missing_indexes.end(), indexes.rbegin(), indexes.rend());
-      if (status || is_transient(status.error().code)) status = Failure(std::move(result.error()));
+      // A final error precedes a transient one, and only kWrongShard lets the call continue.
+      const bool is_final = !is_transient(result.error().code);
+      if (status || is_wrong_shard(status.error().code) ||
+          (is_final && is_transient(status.error().code))) {
+        status = Failure(std::move(result.error()));
+      }
     }
   }
   co_return status;
@@ -194,14 +218,20 @@ Task<Result<Database::Items<Request>>> Database::read_keys(Request request, size
   Items<Request> items(request.keys.size());
   std::vector<size_t> missing_indexes(request.keys.size());
   std::iota(missing_indexes.rbegin(), missing_indexes.rend(), 0);
-  CallRetrier retry(runtime_, std::min(retry_timeout_, deadline - runtime_.get_time()));
+  ReadDeadlines deadlines = make_deadlines(deadline);
+  Retrier retrier(runtime_, {1ms, 50ms, deadlines.call, is_wrong_shard});
   while (!missing_indexes.empty()) {
     const uint64_t map_version = get_route().map.version;
     const Status status =
-        co_await read_missing_items(request, max_key_count, missing_indexes, items);
-    if (status) continue;
-    if (!retry.allows_read_retry(status.error())) co_return Failure(status.error());
-    if (get_route().map.version == map_version) co_await retry.sleep();
+        co_await read_missing_items(request, max_key_count, missing_indexes, items, deadlines);
+    if (status) {
+      // The remaining keys may belong to shards that have not been waited for.
+      if (!missing_indexes.empty()) deadlines = make_deadlines(deadlines.call);
+      continue;
+    }
+    const ErrorCode code = status.error().code;
+    if (is_wrong_shard(code) && get_route().map.version != map_version) continue;
+    if (!co_await retrier.wait_for_retry(code)) co_return Failure(status.error());
   }
   co_return items;
 }
@@ -238,8 +268,9 @@ Task<Result<PageData>> Database::get_page_from_shard(ShardId shard_id, PageKey k
     co_return make_error(ErrorCode::kUnavailable, "shard_id={} has no server", shard_id);
   }
   const GetPagesRequest request{make_target(*shard, lsn, not_modified_since), {key}};
-  CO_ASSIGN_OR_RETURN(auto results, unwrap_response(co_await endpoint_.call(
-                                        *addresses.front(), request, ShardCaller::kCallTimeout)));
+  const Duration timeout = std::min(timeout_, ShardCaller::kCallTimeout);
+  CO_ASSIGN_OR_RETURN(
+      auto results, unwrap_response(co_await endpoint_.call(*addresses.front(), request, timeout)));
   CO_ASSIGN_OR_RETURN(auto replies, unwrap_items(request, std::move(results)));
   co_return make_page_data(std::move(replies.front()));
 }
@@ -272,18 +303,26 @@ Task<Result<std::vector<FsmUpdateReply>>> Database::get_fsm_updates(std::vector<
 }
 
 // The owners at lsn according to one map cover the hash space, and each one confirms its part.
-Task<Result<std::vector<ForkId>>> Database::list_candidate_forks(Lsn lsn) {
+Task<Result<std::vector<ForkId>>> Database::list_candidate_forks(Lsn lsn,
+                                                                 ReadDeadlines& deadlines) {
   CO_RETURN_IF_ERROR(check_readable(lsn));
   std::vector<ListForksRequest> requests;
   for (const ShardInfo& shard : get_route().map.shards) {
     if (shard.owns_lsn(lsn)) requests.push_back({make_target(shard, lsn)});
   }
-  std::vector<Task<Result<ListForksRequest::Response>>> tasks;
+  std::vector<ReadDeadlines> request_deadlines(requests.size(), deadlines);
+  std::vector<Task<Result<std::vector<ForkId>>>> tasks;
   tasks.reserve(requests.size());
-  for (const ListForksRequest& request : requests) tasks.push_back(shard_caller_.call(request));
+  for (size_t index = 0; index < requests.size(); ++index) {
+    tasks.push_back(read_from_shard<ListForksRequest, std::vector<ForkId>>(
+        requests[index], request_deadlines[index]));
+  }
+  auto responses = co_await wait_for_all(runtime_, std::move(tasks));
+  for (const ReadDeadlines& part : request_deadlines)
+    deadlines.replay = std::max(deadlines.replay, part.replay);
   std::vector<ForkId> fork_ids;
-  for (auto& response : co_await wait_for_all(runtime_, std::move(tasks))) {
-    CO_ASSIGN_OR_RETURN(const auto part, unwrap_response(std::move(response)));
+  for (auto& response : responses) {
+    CO_ASSIGN_OR_RETURN(const auto part, std::move(response));
     fork_ids.insert(fork_ids.end(), part.begin(), part.end());
   }
   std::ranges::sort(fork_ids);
@@ -292,69 +331,41 @@ Task<Result<std::vector<ForkId>>> Database::list_candidate_forks(Lsn lsn) {
 }
 
 Task<Result<std::vector<ForkListing>>> Database::list_forks(Lsn lsn, postgres::ForkScope scope) {
-  CallRetrier retry(runtime_, retry_timeout_);
-  Result<std::vector<ForkId>> fork_ids = co_await list_candidate_forks(lsn);
-  while (!fork_ids) {
-    if (!retry.allows_read_retry(fork_ids.error())) co_return Failure(fork_ids.error());
-    co_await retry.sleep();
-    fork_ids = co_await list_candidate_forks(lsn);
-  }
-  std::erase_if(*fork_ids, [&](const ForkId& fork_id) { return !is_in_scope(fork_id, scope); });
-  CO_ASSIGN_OR_RETURN(const auto sizes, co_await get_sizes(*fork_ids, lsn));
+  ReadDeadlines deadlines = make_deadlines();
+  CO_ASSIGN_OR_RETURN(std::vector<ForkId> fork_ids,
+                      co_await retry(runtime_, {1ms, 50ms, deadlines.call, is_wrong_shard},
+                                     [&] { return list_candidate_forks(lsn, deadlines); }));
+  std::erase_if(fork_ids, [&](const ForkId& fork_id) { return !is_in_scope(fork_id, scope); });
+  CO_ASSIGN_OR_RETURN(const auto sizes, co_await get_sizes(fork_ids, lsn, {}, deadlines.call));
   std::vector<ForkListing> listings;
   for (size_t index = 0; index < sizes.size(); ++index) {
-    if (sizes[index].exists) listings.push_back({(*fork_ids)[index], sizes[index].block_count});
+    if (sizes[index].exists) listings.push_back({fork_ids[index], sizes[index].block_count});
   }
   co_return listings;
 }
 
 template <typename Request>
-Task<Result<typename Request::Response>> Database::call_leader(Request request,
-                                                               Duration first_timeout) {
-  CallRetrier retry(runtime_, retry_timeout_);
-  Duration timeout = first_timeout;
-  while (true) {
-    CO_RETURN_IF_ERROR(routes_.check_exists());
-    const Result<Address> address = routes_.get_leader_address();
-    Result<typename Request::Response> response = Failure(Error{});
-    if (address) {
-      response = co_await endpoint_.call(*address, request, timeout);
-    } else {
-      response = Failure(address.error());
-    }
-    if (response || !is_transient(response.error().code)) co_return response;
-    routes_.request_refresh();  // Also after the last attempt, for the next call.
-    if (!retry.allows_retry(response.error())) co_return response;
-    if (response.error().code == ErrorCode::kTimeout) {
-      timeout *= 2;
-      // A retry that leaves before the refresh has returned waits for a paused leader again.
-      const TimePoint deadline = runtime_.get_time() + 100ms;
-      while (routes_.get_leader_address().value_or("") == *address &&
-             runtime_.get_time() < deadline) {
-        co_await sleep_for(runtime_, 2ms);
-      }
-    }
-    co_await retry.sleep();
-  }
+Task<Result<typename Request::Response>> Database::call_leader(Request request) {
+  co_return co_await LeaderCall(context_, runtime_.get_time() + timeout_).run(request);
 }
 
 Task<Result<std::unique_ptr<Writer>>> Database::open_writer() {
   CO_ASSIGN_OR_RETURN(auto opened,
-                      co_await call_leader(OpenWriterRequest{get_route().database_id}, 2s));
+                      co_await call_leader(OpenWriterRequest{get_route().database_id}));
   routes_.update_map(std::move(opened.map));
   co_return std::make_unique<Writer>(runtime_, endpoint_, routes_, opened.writer_epoch,
-                                     opened.cursor, retry_timeout_);
+                                     opened.cursor, timeout_);
 }
 
 Task<Result<LogStatus>> Database::get_log_status() {
   CO_ASSIGN_OR_RETURN(LogStatus status,
-                      co_await call_leader(GetLogStatusRequest{get_route().database_id}, 1s));
+                      co_await call_leader(GetLogStatusRequest{get_route().database_id}));
   routes_.update_map(status.map);
   co_return status;
 }
 
 Task<Result<std::vector<LogEntry>>> Database::read_log(uint64_t first_index, size_t max_bytes) {
-  return call_leader(ReadLogRequest{get_route().database_id, first_index, max_bytes}, 10s);
+  return call_leader(ReadLogRequest{get_route().database_id, first_index, max_bytes});
 }
 
 }  // namespace pagestore

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "client/route_cache.h"
-#include "client/shard_caller.h"
+#include "client/shard_call.h"
 #include "client/writer.h"
 #include "postgres/state/state_keys.h"
 #include "protocol/log_messages.h"
@@ -28,8 +28,10 @@ struct ForkListing {
 // page cannot be verified. Results are in the order of the keys.
 class Database {
  public:
+  // Every call ends within timeout. The databases of a Client share its client_peers. A server
+  // passes none: its reads are nested, and so are never hedged.
   Database(Runtime& runtime, RpcEndpoint& endpoint, DatabaseRoute route,
-           RouteCache::Fetcher fetch_route, Duration retry_timeout);
+           RouteCache::Fetcher fetch_route, Duration timeout, PeerMonitor* client_peers = nullptr);
 
   // For not_modified_since, see ReadTarget. A call ends at deadline if that precedes its timeout; a
   // nested read passes the deadline of the request that causes it.
@@ -82,12 +84,14 @@ class Database {
                                          TimePoint deadline = kNoDeadline);
   template <typename Request>
   Task<Status> read_missing_items(const Request& request, size_t max_key_count,
-                                  std::vector<size_t>& missing_indexes, Items<Request>& items);
+                                  std::vector<size_t>& missing_indexes, Items<Request>& items,
+                                  ReadDeadlines& deadlines);
+  template <typename Request, typename Output>
+  Task<Result<Output>> read_from_shard(Request request, ReadDeadlines& deadlines);
+  Task<Result<std::vector<ForkId>>> list_candidate_forks(Lsn lsn, ReadDeadlines& deadlines);
+  [[nodiscard]] ReadDeadlines make_deadlines(TimePoint deadline = kNoDeadline) const;
   template <typename Request>
-  Task<Result<Items<Request>>> read_from_shard(Request request);
-  Task<Result<std::vector<ForkId>>> list_candidate_forks(Lsn lsn);
-  template <typename Request>
-  Task<Result<typename Request::Response>> call_leader(Request request, Duration first_timeout);
+  Task<Result<typename Request::Response>> call_leader(Request request);
   template <typename T>
   Result<T> unwrap_response(Result<ReadResponse<T>> response);
   [[nodiscard]] ReadTarget make_target(const ShardInfo& shard, Lsn lsn,
@@ -96,8 +100,10 @@ class Database {
 
   Runtime& runtime_;
   RpcEndpoint& endpoint_;
-  const Duration retry_timeout_;
+  const Duration timeout_;
   RouteCache routes_;
+  std::unique_ptr<PeerMonitor> own_peers_;
+  CallContext context_;
   ShardCaller shard_caller_;
   uint64_t refusal_count_ = 0;
   bool skips_range_check_ = false;

@@ -1,5 +1,7 @@
 #include "client/route_cache.h"
 
+#include <algorithm>
+
 namespace pagestore {
 namespace {
 
@@ -24,6 +26,11 @@ void RouteCache::update_map(ShardMap map) {
   if (map.version <= route_.map.version) return;
   route_.map = std::move(map);
   connect_to_staged_shards();
+  if (std::ranges::any_of(route_.map.shards, [&](const ShardInfo& shard) {
+        return shard.state == ShardState::kActive && route_.find_placement(shard.id) == nullptr;
+      })) {
+    request_refresh();
+  }
 }
 
 void RouteCache::connect_to_staged_shards() {
@@ -57,11 +64,22 @@ Task<> RouteCache::refresh() {
 
 RouteCache::AddressList RouteCache::get_replica_addresses(ShardId shard_id) const {
   AddressList addresses;
-  if (const ShardPlacement* placement = route_.find_placement(shard_id)) {
+  const ShardPlacement* placement = route_.find_placement(shard_id);
+  const ShardInfo* unplaced_shard =
+      placement == nullptr ? route_.map.find_shard(shard_id) : nullptr;
+  // A split's children start on the replicas of their parent.
+  for (const ShardInfo* shard = unplaced_shard; shard != nullptr && placement == nullptr;
+       shard = route_.map.find_shard(shard->parent_id)) {
+    placement = route_.find_placement(shard->parent_id);
+  }
+  if (placement != nullptr) {
     for (const WorkerLocation& replica : placement->replicas) addresses.push_back(&replica.address);
-  } else if (const ShardInfo* shard = route_.map.find_shard(shard_id);
-             shard != nullptr && !shard->initial_address.empty()) {
-    addresses.push_back(&shard->initial_address);
+  }
+  if (unplaced_shard != nullptr && !unplaced_shard->initial_address.empty() &&
+      std::ranges::none_of(addresses, [&](const Address* address) {
+        return *address == unplaced_shard->initial_address;
+      })) {
+    addresses.push_back(&unplaced_shard->initial_address);
   }
   return addresses;
 }

@@ -34,7 +34,8 @@ class RouteCache {
   // Fetches the route in the background, at a bounded rate.
   void request_refresh();
 
-  // Returns the replicas of a shard, the primary first. May be empty.
+  // Returns the replicas of a shard, the primary first. For a shard that the route does not place
+  // yet, returns those of its nearest placed ancestor and its initial address. May be empty.
   [[nodiscard]] AddressList get_replica_addresses(ShardId shard_id) const;
   Result<Address> get_leader_address() const;
 

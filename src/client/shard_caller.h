@@ -1,118 +1,83 @@
 #pragma once
 
-#include <algorithm>
-#include <vector>
+#include <absl/container/node_hash_map.h>
 
-#include "client/route_cache.h"
+#include <list>
+
+#include "client/call_context.h"
 #include "protocol/shard_messages.h"
 
 namespace pagestore {
 
-// Sends one read to the replicas of one shard: to the first that is not suspected, then also to
-// the next if there is no answer in time. Replay is deterministic, so the first answer is used.
-// For a shard with a hot stripe, the order starts at a random replica.
+class ShardCall;
+
+// What the reads of one database have learned about the replicas of its shards.
 class ShardCaller {
  public:
-  // Covers the wait for replay, and nested reads that wait again.
+  // For a single request that has no other deadline. Covers two waits for replay.
   static constexpr Duration kCallTimeout = 2 * kMaxReplayWait + 1s;
 
-  ShardCaller(Runtime& runtime, RpcEndpoint& endpoint, RouteCache& routes)
-      : runtime_(runtime), endpoint_(endpoint), routes_(routes) {}
-
-  // Returns the last error when every known replica has failed, and kWrongShard if the map changes
-  // while no replica answers. request must outlive the call.
-  template <typename Request, typename Response = typename Request::Response>
-  Task<Result<Response>> call(const Request& request) {
-    Race<Response> race{.signal = Signal(runtime_)};
-    Duration delay =
-        std::is_same_v<Request, GetFsmUpdatesRequest> ? kFsmUpdateHedgeDelay : kHedgeDelay;
-    count_call();
-    while (true) {
-      if (const Address* address = find_next_replica(request.target.shard_id, race.addresses)) {
-        race.addresses.push_back(*address);
-        race.tasks.spawn(
-            receive_response(race, *address, endpoint_.call(*address, request, kCallTimeout)));
-      } else if (race.tasks.get_task_count() == 0) {
-        routes_.request_refresh();
-        co_return race.error ? Failure(std::move(*race.error))
-                             : make_unplaced_error(request.target);
-      }
-      const bool is_signaled = race.response || race.tasks.get_task_count() == 0 ||
-                               co_await race.signal.wait_until(runtime_.get_time() + delay);
-      if (race.response) co_return std::move(*race.response);
-      if (is_signaled) continue;
-      for (const Address& address : std::exchange(race.unavailable_addresses, {})) {
-        race.addresses.erase(std::ranges::find(race.addresses, address));
-      }
-      if (delay > kHedgeDelay) routes_.request_refresh();
-      if (!race.overdue_token) race.overdue_token = overdue_token_;
-      delay = std::min(4 * delay, get_max_poll_delay());
-      if (is_shard_superseded(request.target)) {
-        co_return make_error(ErrorCode::kWrongShard, "shard_id={} was split during the read",
-                             request.target.shard_id);
-      }
+  struct Replica {
+    [[nodiscard]] bool is_lagging(TimePoint now) const { return now < lagging_end_time; }
+    [[nodiscard]] bool declines_hedge(Lsn lsn, TimePoint now) const {
+      return now < hedge_resume_time && lsn >= declined_lsn;
     }
+    void record_refusal(Error error, TimePoint now);
+    void record_trial(TimePoint now);
+    void record_declined_hedge(Lsn lowest_lsn, TimePoint now);
+    // Another replica has answered first, although it was asked later.
+    void record_lost_race(TimePoint now);
+    // Another replica had the LSN for which this one waited in vain.
+    void record_missed_lsn(TimePoint now);
+
+    Address address;
+    // Set while the server is up but does not serve the shard. One read at a time then tries it.
+    std::optional<Error> refusal;
+    TimePoint next_trial_time;
+    Duration trial_interval{};
+    // Until then, no read at or above declined_lsn is hedged to it.
+    TimePoint hedge_resume_time = TimePoint::min();
+    Lsn declined_lsn;
+    // Until then, reads start at another replica.
+    TimePoint lagging_end_time = TimePoint::min();
+    Duration lagging_duration{};
+    size_t lost_race_count = 0;  // Consecutive ones.
+  };
+
+  // The reads that no replica can take. Only the first looks for one, and wakes the next when it
+  // leaves.
+  using BlockedCalls = std::list<ShardCall*>;
+
+  explicit ShardCaller(CallContext& context) : context_(context) {}
+
+  [[nodiscard]] CallContext& get_context() const { return context_; }
+  // Returns nullptr if nothing is recorded. Both results are valid until the next get_replica.
+  [[nodiscard]] Replica* find_replica(ShardId shard_id, const Address& address);
+  [[nodiscard]] Replica& get_replica(ShardId shard_id, const Address& address);
+  // Shared, because a suspended call may be destroyed after its database.
+  [[nodiscard]] std::shared_ptr<BlockedCalls> get_blocked_calls(ShardId shard_id) {
+    return shards_[shard_id].blocked_calls;
   }
+  // Returns true for one of every few blocked calls that resume, which then lets the loop poll.
+  [[nodiscard]] bool count_resumed_call();
+  // Refreshes the route of a busy database periodically, because no error announces a new replica.
+  void count_call(TimePoint now);
+  // Does so more often, while reads avoid a replica.
+  void count_diverted_call(TimePoint now);
 
  private:
-  static constexpr Duration kHedgeDelay = 10ms;
-  // A secondary's FSM index is nearly empty, so it would replay each of the request's heap pages.
-  static constexpr Duration kFsmUpdateHedgeDelay = 1s;
-
-  using AddressSet = absl::InlinedVector<Address, 2>;
-
-  template <typename Response>
-  struct Race {
-    Signal signal;
-    AddressSet addresses;              // In the order in which they were asked.
-    AddressSet unavailable_addresses;  // Asked again while another replica is silent.
-    std::optional<Response> response;
-    std::optional<Error> error;
-    std::shared_ptr<char> overdue_token;
-    TaskGroup tasks;
+  struct Shard {
+    std::vector<Replica> replicas;
+    std::shared_ptr<BlockedCalls> blocked_calls = std::make_shared<BlockedCalls>();
   };
 
-  template <typename Response>
-  Task<> receive_response(Race<Response>& race, Address address, Future<Result<Response>> future) {
-    Result<Response> response = co_await future;
-    if (!response) {
-      suspect(address);
-      if (response.error().code == ErrorCode::kUnavailable)
-        race.unavailable_addresses.push_back(address);
-      // An answer about the read itself says more than an unreachable replica.
-      if (!race.error || race.error->code == ErrorCode::kUnavailable) race.error = response.error();
-    } else if (!race.response) {
-      // The first replica stays preferred, since it has the warm caches, until the route changes.
-      if (address != race.addresses.front()) routes_.request_refresh();
-      race.response = std::move(*response);
-    }
-    race.signal.notify_all();
-  }
+  void refresh_route(TimePoint now, Duration min_interval);
 
-  // Bounds the rate at which all overdue calls together look for another replica.
-  [[nodiscard]] Duration get_max_poll_delay() const {
-    return std::max<Duration>(50ms, overdue_token_.use_count() * 20us);
-  }
-  // Refreshes the route of a busy database periodically, because no error announces a new replica.
-  void count_call();
-  [[nodiscard]] const Address* find_next_replica(ShardId shard_id, const AddressSet& excluded);
-  [[nodiscard]] bool is_shard_superseded(const ReadTarget& target) const;
-  [[nodiscard]] static Failure make_unplaced_error(const ReadTarget& target);
-  void suspect(const Address& address);
-
-  struct Suspicion {
-    Address address;
-    TimePoint end_time;
-  };
-
-  Runtime& runtime_;
-  RpcEndpoint& endpoint_;
-  RouteCache& routes_;
-  std::vector<Suspicion> suspicions_;
+  CallContext& context_;
+  absl::node_hash_map<ShardId, Shard> shards_;
   uint64_t call_count_ = 0;
-  TimePoint next_refresh_time_ = TimePoint::min();
-  // Each call that has outlasted kHedgeDelay holds one reference.
-  std::shared_ptr<char> overdue_token_ = std::make_shared<char>();
+  uint64_t resumed_call_count_ = 0;
+  TimePoint last_refresh_time_ = TimePoint::min();
 };
 
 }  // namespace pagestore
