@@ -11,7 +11,7 @@ from pathlib import Path
 from unittest import mock
 
 from pagestore import Client, Fork, ForkId, PageKey, PagestoreError, Relation, cut_wal_chunks
-from pagestore.frames import PROTOCOL_VERSION, Frame, encode_frame, read_frame
+from pagestore.frames import PROBE_REQUEST_ID, PROTOCOL_VERSION, Frame, encode_frame, read_frame
 
 from tests.support.cluster import Cluster
 from tests.support.postgres import PostgresServer, create_scratch_directory
@@ -30,7 +30,8 @@ def run_session(cluster: Cluster, client: Client, segment: bytes) -> None:
     writer = database.open_writer()
     writer.append(next(chunks))
     cluster.run("shard", "split", "db", "--shard=1")
-    lsn = writer.append(next(chunks))
+    with mock.patch("pagestore.writer._MAX_WHOLE_CHUNK_BYTES", 0):
+        lsn = writer.append(next(chunks))
     idle_database.get_pages([PageKey(relation, Fork.MAIN, block) for block in (0, 300)], lsn)
     database.get_block_counts([ForkId(relation, fork) for fork in Fork], lsn)
     database.get_log_status()
@@ -50,7 +51,10 @@ def record_frames(program: Path) -> list[bytearray]:
             return content
 
         frames.append(bytearray())
-        return read_frame(record_bytes)
+        frame = read_frame(record_bytes)
+        if frame.request_id == PROBE_REQUEST_ID:
+            frames.pop()
+        return frame
 
     with create_scratch_directory() as directory:
         server = PostgresServer.initialize(directory / "data", {})

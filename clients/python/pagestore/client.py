@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from .connection import ConnectionPool, Credentials, parse_address
 from .database import Database
 from .messages import DatabaseSummary, GetRoute, ListDatabases, ReplyT, Request
-from .retry import call_first_available, call_with_retries
+from .retry import AttemptLimits, call_with_retries
 from .route_cache import RouteCache
 
 
@@ -14,7 +14,8 @@ class Client:
 
     seed_addresses are the HOST:PORT of the controllers, optionally followed by shard servers; a
     string may separate them by commas. Without credentials, connections are plaintext and limited
-    to loopback. Each call retries transient failures for retry_seconds, and then raises the last.
+    to loopback. Each call ends within retry_seconds. It retries transient failures, and then raises
+    their cause.
     """
 
     def __init__(
@@ -27,6 +28,8 @@ class Client:
             seed_addresses = seed_addresses.split(",")
         if not seed_addresses:
             raise ValueError("seed_addresses is empty")
+        if not retry_seconds > 0:
+            raise ValueError(f"retry_seconds={retry_seconds} is not positive")
         for address in seed_addresses:
             parse_address(address)
         self._seed_addresses = list(seed_addresses)
@@ -54,10 +57,10 @@ class Client:
         return Database(RouteCache(self._pool, self._seed_addresses, self._retry_seconds, route))
 
     def _call_controller(self, request: Request[ReplyT]) -> ReplyT:
-        def attempt(timeout_seconds: float) -> ReplyT:
-            return call_first_available(
+        def attempt(limits: AttemptLimits) -> ReplyT:
+            return self._pool.call_first_available(
                 self._seed_addresses,
-                lambda address: self._pool.send_request(address, request, timeout_seconds),
+                lambda address: self._pool.send_request(address, request, limits),
             )
 
         return call_with_retries(attempt, self._retry_seconds)

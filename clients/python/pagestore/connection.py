@@ -4,14 +4,36 @@ import ipaddress
 import os
 import socket
 import ssl
+import time
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import cast
+from typing import TypeVar, cast
 
 from .codec import decode_payload, encode_payload
-from .errors import ErrorCode, PagestoreError
-from .frames import ERROR_TYPE, REPLY_TYPE, TOKEN_TYPE, Frame, encode_frame, read_frame
+from .errors import TRANSIENT_CODES, ErrorCode, PagestoreError
+from .frames import (
+    ERROR_TYPE,
+    PROBE_REQUEST_ID,
+    PROBE_TYPE,
+    REPLY_TYPE,
+    TOKEN_TYPE,
+    Frame,
+    encode_frame,
+    encode_header,
+    read_frame,
+)
 from .messages import Error, ReplyT, Request
+from .retry import AttemptLimits
+
+T = TypeVar("T")
+
+_PROBE_FRAME = encode_header(PROBE_TYPE, 0, PROBE_REQUEST_ID, 0)
+_PROBE_DELAY_SECONDS = 0.05
+_MAX_TIMEOUT_SECONDS = 86400
+_SEND_SLICE_BYTES = 256 << 10
+# A server that was silent or behind is asked last for this long.
+_AVOIDANCE_SECONDS = 5.0
 
 
 @dataclass(frozen=True)
@@ -38,20 +60,56 @@ def _is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
-def _exchange_frames(connection: socket.socket, request: Frame) -> bytes:
+class UnansweredError(PagestoreError):
+    """The request got no answer: the connection failed or was silent, or the deadline passed."""
+
+
+def _get_timeout(limits: AttemptLimits, max_seconds: float) -> float:
+    if (remaining_seconds := limits.get_remaining_seconds()) <= 0:
+        raise TimeoutError
+    return min(max_seconds, remaining_seconds)
+
+
+def _send_bytes(connection: socket.socket, content: bytes, limits: AttemptLimits) -> None:
+    view = memoryview(content)
+    while view:
+        connection.settimeout(_get_timeout(limits, limits.silence_seconds))
+        view = view[connection.send(view[:_SEND_SLICE_BYTES]) :]
+
+
+def _receive_part(
+    connection: socket.socket, max_bytes: int, limits: AttemptLimits, can_probe: bool
+) -> bytes:
+    """The reply to a probe shows that a server is only slow. Raises TimeoutError otherwise."""
+    silence_seconds = limits.silence_seconds
+    if can_probe:
+        connection.settimeout(_get_timeout(limits, _PROBE_DELAY_SECONDS))
+        try:
+            return connection.recv(max_bytes)
+        except TimeoutError:
+            _send_bytes(connection, _PROBE_FRAME, limits)
+            silence_seconds -= _PROBE_DELAY_SECONDS
+    connection.settimeout(_get_timeout(limits, silence_seconds))
+    return connection.recv(max_bytes)
+
+
+def _exchange_frames(connection: socket.socket, request: Frame, limits: AttemptLimits) -> bytes:
     """Returns the payload of the reply, and raises an error frame."""
 
     def read_bytes(byte_count: int) -> bytes:
         content = bytearray()
         while len(content) < byte_count:
-            if not (part := connection.recv(min(byte_count - len(content), 1 << 20))):
+            max_bytes = min(byte_count - len(content), 1 << 20)
+            part = _receive_part(connection, max_bytes, limits, request.type != TOKEN_TYPE)
+            if not part:
                 raise ConnectionResetError("the node has closed the connection")
             content += part
         return bytes(content)
 
-    connection.sendall(encode_frame(request))
+    _send_bytes(connection, encode_frame(request), limits)
     try:
-        reply = read_frame(read_bytes)
+        while (reply := read_frame(read_bytes)).request_id == PROBE_REQUEST_ID:
+            pass
     except PagestoreError as error:
         raise ConnectionError(error.message) from error
     if reply.type == ERROR_TYPE:
@@ -64,11 +122,19 @@ def _exchange_frames(connection: socket.socket, request: Frame) -> bytes:
     return reply.payload
 
 
+def _rank_error(error: PagestoreError) -> int:
+    """Returns a lower number for an error that says more about the request."""
+    if isinstance(error, UnansweredError) or error.code == ErrorCode.NOT_LEADER:
+        return 2
+    return 1 if error.code == ErrorCode.UNAVAILABLE else 0
+
+
 class ConnectionPool:
-    """Keeps one connection for each address."""
+    """Keeps one connection for each address, and knows which servers to ask last."""
 
     def __init__(self, credentials: Credentials | None) -> None:
         self._connections: dict[str, socket.socket] = {}
+        self._failure_times: dict[str, float] = {}
         self._request_count = 0
         self._tls_context = None
         if credentials:
@@ -80,42 +146,86 @@ class ConnectionPool:
         while self._connections:
             self._connections.popitem()[1].close()
 
-    def send_request(
-        self, address: str, request: Request[ReplyT], timeout_seconds: float
-    ) -> ReplyT:
-        """Raises UNAVAILABLE if the connection fails or is silent for timeout_seconds."""
+    def get_failure_age(self, address: str) -> float:
+        """Returns the seconds since address was last silent or behind, up to a few."""
+        failure_time = self._failure_times.get(address)
+        if failure_time is None:
+            return _AVOIDANCE_SECONDS
+        return min(time.monotonic() - failure_time, _AVOIDANCE_SECONDS)
+
+    def is_avoided(self, address: str) -> bool:
+        return self.get_failure_age(address) < _AVOIDANCE_SECONDS
+
+    def call_first_available(self, addresses: Iterable[str], attempt: Callable[[str], T]) -> T:
+        """Returns the first result of attempt(address), or raises the most specific error."""
+        errors: dict[str, PagestoreError] = {}
+        for address in sorted(addresses, key=self.get_failure_age, reverse=True):
+            try:
+                result = attempt(address)
+            except PagestoreError as error:
+                # Another replica has its own copy of a page that fails verification.
+                can_differ = error.code in TRANSIENT_CODES or error.code == ErrorCode.CORRUPTION
+                # The retry waits, so that a refusal does not multiply the load.
+                if not can_differ or error.code == ErrorCode.OVERLOADED:
+                    raise
+                errors[address] = error
+                continue
+            for failed_address, failure in errors.items():
+                if failure.code == ErrorCode.TIMEOUT:
+                    self._failure_times[failed_address] = time.monotonic()
+            return result
+        no_server = PagestoreError(ErrorCode.UNAVAILABLE, "the route names no server")
+        raise min(errors.values(), key=_rank_error, default=no_server)
+
+    def send_request(self, address: str, request: Request[ReplyT], limits: AttemptLimits) -> ReplyT:
+        """Raises UNAVAILABLE if the connection fails or is silent, and TIMEOUT at the deadline."""
         self._request_count += 1
         payload = encode_payload(type(request), request)
-        frame = Frame(
-            request.frame_type, self._request_count, payload, round(timeout_seconds * 1e6)
-        )
         connection = self._connections.pop(address, None)
         try:
-            connection = connection or self._open_connection(address, timeout_seconds)
-            connection.settimeout(timeout_seconds)
-            reply_payload = _exchange_frames(connection, frame)
+            connection = connection or self._open_connection(address, limits)
+            timeout_us = max(
+                1, int(min(limits.get_remaining_seconds(), _MAX_TIMEOUT_SECONDS) * 1e6)
+            )
+            frame = Frame(request.frame_type, self._request_count, payload, timeout_us)
+            try:
+                reply_payload = _exchange_frames(connection, frame, limits)
+            except PagestoreError:
+                # A refusal leaves the connection usable, and a new one would cost a handshake.
+                self._connections[address], connection = connection, None
+                raise
             self._connections[address], connection = connection, None
         except ssl.SSLCertVerificationError as error:
             raise PagestoreError(ErrorCode.UNAUTHENTICATED, f"{address}: {error}") from error
+        except TimeoutError as error:
+            if limits.get_remaining_seconds() <= 0:
+                message = f"{address}: no reply before the deadline"
+                raise UnansweredError(ErrorCode.TIMEOUT, message) from error
+            self._failure_times[address] = time.monotonic()
+            message = f"{address}: silent for {limits.silence_seconds:.2f} s"
+            raise UnansweredError(ErrorCode.UNAVAILABLE, message) from error
         except OSError as error:
             hint = "" if self._tls_context else " (plaintext, because there are no credentials)"
-            raise PagestoreError(ErrorCode.UNAVAILABLE, f"{address}{hint}: {error}") from error
+            raise UnansweredError(ErrorCode.UNAVAILABLE, f"{address}{hint}: {error}") from error
         finally:
             if connection:
                 connection.close()
         return cast(ReplyT, decode_payload(request.reply_type, reply_payload))
 
-    def _open_connection(self, address: str, timeout_seconds: float) -> socket.socket:
+    def _open_connection(self, address: str, limits: AttemptLimits) -> socket.socket:
         host, port = parse_address(address)
         if not self._tls_context and not _is_loopback(host):
             message = f"{address} is not a loopback address, so credentials are required"
             raise PagestoreError(ErrorCode.INVALID_ARGUMENT, message)
-        connection = socket.create_connection((host, port), timeout_seconds)
+        connection = socket.create_connection(
+            (host, port), _get_timeout(limits, limits.silence_seconds)
+        )
         try:
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             if self._tls_context:
+                connection.settimeout(_get_timeout(limits, limits.silence_seconds))
                 connection = self._tls_context.wrap_socket(connection, server_hostname=host)
-                _exchange_frames(connection, Frame(TOKEN_TYPE, 0, self._token))
+                _exchange_frames(connection, Frame(TOKEN_TYPE, 0, self._token), limits)
         except BaseException:
             connection.close()
             raise

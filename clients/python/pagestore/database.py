@@ -1,10 +1,13 @@
 """Reads of one database, routed to the shards that own the keys."""
 
+import contextlib
 import struct
-from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass, replace
 from typing import TypeVar
 
+from .connection import UnansweredError
 from .crc32c import compute_crc32c
 from .errors import TRANSIENT_CODES, ErrorCode, PagestoreError
 from .keys import PAGE_SIZE, SIZE_BLOCK, ForkId, PageKey, format_lsn
@@ -21,7 +24,7 @@ from .messages import (
     Refusal,
     Request,
 )
-from .retry import call_first_available
+from .retry import AttemptLimits
 from .route import DatabaseRoute, ShardInfo
 from .route_cache import RouteCache
 from .writer import Writer
@@ -35,6 +38,8 @@ _ItemConverter = Callable[[ReadTarget, PageKey, ItemT], ResultT]
 _KEYS_PER_REQUEST = 32
 # A read that the shard answers with TIMEOUT has already waited for its LSN as long as it may.
 _RETRIED_READ_CODES = TRANSIENT_CODES - {ErrorCode.TIMEOUT}
+# The wait of all replicas together. Leaves time for a silent one, within the promised 5 s.
+_REPLAY_WAIT_SECONDS = 4.5
 
 
 @dataclass(frozen=True)
@@ -66,6 +71,30 @@ def verify_page(target: ReadTarget, key: PageKey, reply: PageReply) -> Page:
 
 def _convert_size(_target: ReadTarget, _key: PageKey, size: ForkSize) -> int | None:
     return size.block_count if size.exists else None
+
+
+class _ReplayWait:
+    """The time for which replicas may still wait for the LSN of one read."""
+
+    def __init__(self) -> None:
+        self.reset()
+
+    def reset(self) -> None:
+        self._remaining_seconds = _REPLAY_WAIT_SECONDS
+
+    @contextlib.contextmanager
+    def measure_attempt(self, limits: AttemptLimits) -> Iterator[int]:
+        """Yields max_replay_wait_ms, which ends early enough for the refusal to arrive."""
+        start_time = time.monotonic()
+        call_seconds = limits.get_remaining_seconds()
+        call_seconds -= min(call_seconds / 4, 0.05)
+        try:
+            yield max(0, int(1000 * min(self._remaining_seconds, call_seconds)))
+        except UnansweredError:
+            start_time += limits.silence_seconds  # A silent replica does not wait.
+            raise
+        finally:
+            self._remaining_seconds -= max(0, time.monotonic() - start_time)
 
 
 class Database:
@@ -118,28 +147,33 @@ class Database:
         convert_item: _ItemConverter[ItemT, ResultT],
     ) -> list[ResultT]:
         results: dict[PageKey, ResultT] = {}
+        replay_wait = _ReplayWait()
 
-        def read_missing_keys(timeout_seconds: float) -> None:
+        def read_missing_keys(limits: AttemptLimits) -> None:
+            self._routes.refresh_if_avoided(limits)
             missing_keys = [key for key in dict.fromkeys(keys) if key not in results]
             for shard, batch in self._group_keys(missing_keys, lsn):
                 route = self.get_route()
                 target = ReadTarget(
                     route.database_id, shard.id, shard.range, route.map.version, lsn
                 )
-                read_batch(shard, target, batch, timeout_seconds)
+                read_batch(shard, target, batch, limits)
 
         def read_batch(
-            shard: ShardInfo, target: ReadTarget, batch: list[PageKey], timeout_seconds: float
+            shard: ShardInfo, target: ReadTarget, batch: list[PageKey], limits: AttemptLimits
         ) -> None:
             def read_from_replica(address: str) -> None:
-                request = make_request(target, batch)
-                reply = self._routes.pool.send_request(address, request, timeout_seconds)
+                with replay_wait.measure_attempt(limits) as wait_ms:
+                    request = make_request(replace(target, max_replay_wait_ms=wait_ms), batch)
+                    reply = self._routes.pool.send_request(address, request, limits)
                 for key, item in zip(batch, self._unwrap_reply(reply, len(batch)), strict=True):
                     if isinstance(item, Error):
                         raise PagestoreError(item.code, item.message)
                     results[key] = convert_item(target, key, item)
 
-            call_first_available(self.get_route().list_replica_addresses(shard), read_from_replica)
+            addresses = self.get_route().list_replica_addresses(shard)
+            self._routes.pool.call_first_available(addresses, read_from_replica)
+            replay_wait.reset()
 
         self._routes.call_with_refresh(read_missing_keys, _RETRIED_READ_CODES)
         return [results[key] for key in keys]

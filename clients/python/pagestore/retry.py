@@ -2,53 +2,54 @@
 
 import random
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
+from dataclasses import dataclass
 from typing import TypeVar
 
 from .errors import TRANSIENT_CODES, ErrorCode, PagestoreError
 
 T = TypeVar("T")
 
-# Short, so that a paused node is noticed. A slow node gets more time in later attempts.
-_FIRST_TIMEOUT_SECONDS = 2.0
-# Exceeds the longest wait of a node for replay or for a commit.
-_MAX_TIMEOUT_SECONDS = 12.0
+# Short, so that a paused node is noticed. A distant node gets more time in later attempts.
+_FIRST_SILENCE_SECONDS = 0.25
+_MAX_SILENCE_SECONDS = 2.0
 _MAX_DELAY_SECONDS = 0.2
 
 
+@dataclass(frozen=True)
+class AttemptLimits:
+    deadline: float  # Of the whole call, as a value of time.monotonic.
+    # A server that sends nothing for this long, not even the reply to a probe, is given up.
+    silence_seconds: float = _FIRST_SILENCE_SECONDS
+
+    def get_remaining_seconds(self) -> float:
+        return self.deadline - time.monotonic()
+
+
 def call_with_retries(
-    attempt: Callable[[float], T],
-    retry_seconds: float,
+    attempt: Callable[[AttemptLimits], T],
+    timeout_seconds: float,
     retried_codes: frozenset[ErrorCode] = TRANSIENT_CODES,
-    before_retry: Callable[[], None] = lambda: None,
+    before_retry: Callable[[AttemptLimits], None] = lambda _limits: None,
 ) -> T:
-    """Calls attempt(timeout_seconds) until it succeeds or retry_seconds have passed."""
-    deadline = time.monotonic() + retry_seconds
-    timeout_seconds, delay_seconds = _FIRST_TIMEOUT_SECONDS, 0.002
+    """Calls attempt until it succeeds, or raises the cause within timeout_seconds."""
+    limits = AttemptLimits(time.monotonic() + timeout_seconds)
+    delay_seconds = 0.002
+    cause: PagestoreError | None = None
     while True:
         start_time = time.monotonic()
         try:
-            return attempt(timeout_seconds)
+            return attempt(limits)
         except PagestoreError as error:
-            if error.code not in retried_codes or time.monotonic() >= deadline:
+            # The expiry of the last attempt says less than the error that caused it.
+            if cause and error.code == ErrorCode.TIMEOUT and limits.get_remaining_seconds() <= 0:
+                raise cause from error
+            if error.code not in retried_codes or limits.get_remaining_seconds() <= delay_seconds:
                 raise
-        if time.monotonic() - start_time >= timeout_seconds:
-            timeout_seconds = min(3 * timeout_seconds, _MAX_TIMEOUT_SECONDS)
+            cause = error
+        if time.monotonic() - start_time >= limits.silence_seconds:
+            silence_seconds = min(1.5 * limits.silence_seconds, _MAX_SILENCE_SECONDS)
+            limits = AttemptLimits(limits.deadline, silence_seconds)
         time.sleep(random.uniform(0.5, 1) * delay_seconds)
         delay_seconds = min(2 * delay_seconds, _MAX_DELAY_SECONDS)
-        before_retry()
-
-
-def call_first_available(addresses: Iterable[str], attempt: Callable[[str], T]) -> T:
-    """Returns the first result of attempt(address), or raises the most specific error."""
-    errors: list[PagestoreError] = []
-    for address in addresses:
-        try:
-            return attempt(address)
-        except PagestoreError as error:
-            # Another replica has its own copy of a page that fails verification.
-            if error.code not in TRANSIENT_CODES and error.code != ErrorCode.CORRUPTION:
-                raise
-            errors.append(error)
-    errors.append(PagestoreError(ErrorCode.UNAVAILABLE, "the route names no server"))
-    raise min(errors, key=lambda error: error.code == ErrorCode.UNAVAILABLE)
+        before_retry(limits)
