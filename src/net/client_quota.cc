@@ -1,5 +1,7 @@
 #include "net/client_quota.h"
 
+#include <algorithm>
+
 namespace pagestore {
 
 Result<std::unique_ptr<ClientQuota>> ClientQuota::acquire(std::shared_ptr<WorkerUsage> usage,
@@ -35,12 +37,21 @@ ClientQuota::~ClientQuota() {
   }
 }
 
-Status ClientQuota::reserve_bytes(size_t byte_count) {
-  if (byte_count != 0 && !can_append_) {
+Status ClientQuota::reserve_large_frame(uint16_t frame_type, size_t byte_count) {
+  if (std::ranges::count(kAppendFrameTypes, frame_type) == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "request is too large: type={} byte_count={} limit={}", frame_type,
+                      byte_count, kMaxSmallFrameBytes);
+  }
+  if (!can_append_) {
     return make_error(ErrorCode::kInvalidArgument,
                       "frame is too large without scope write: byte_count={} limit={}", byte_count,
                       kMaxSmallFrameBytes);
   }
+  return reserve_bytes(byte_count);
+}
+
+Status ClientQuota::reserve_bytes(size_t byte_count) {
   size_t& database_bytes = usage_->by_database_id[database_id_].partial_frame_bytes;
   size_t& total_bytes = usage_->total.partial_frame_bytes;
   const size_t new_database_bytes = database_bytes - reserved_bytes_ + byte_count;

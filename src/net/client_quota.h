@@ -3,6 +3,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
+
 #include "runtime/network.h"
 #include "security/identity.h"
 
@@ -12,6 +14,8 @@ constexpr size_t kMaxClientConnectionCount = 16384;
 constexpr size_t kMaxDatabaseConnectionCount = 1024;
 // The largest frame, except for an append. It equals a connection's receive buffer.
 constexpr size_t kMaxSmallFrameBytes = 256 * kKiB;
+// The types of AppendRequest and AppendPartRequest.
+constexpr std::array<uint16_t, 2> kAppendFrameTypes{101, 106};
 // The sum of the larger frames that have been announced but have not arrived completely.
 constexpr size_t kMaxClientPartialFrameBytes = kGiB;
 constexpr size_t kMaxDatabasePartialFrameBytes = 384 * kMiB;
@@ -34,15 +38,17 @@ class ClientQuota {
   ~ClientQuota();
 
   // Call before the allocation for an incomplete frame, and with 0 while there is none.
-  Status set_partial_frame_bytes(size_t frame_bytes) {
+  Status set_partial_frame(uint16_t frame_type, size_t frame_bytes) {
     if (frame_bytes <= kMaxSmallFrameBytes && reserved_bytes_ == 0) [[likely]]
       return {};
-    return reserve_bytes(frame_bytes <= kMaxSmallFrameBytes ? 0 : frame_bytes);
+    return frame_bytes <= kMaxSmallFrameBytes ? reserve_bytes(0)
+                                              : reserve_large_frame(frame_type, frame_bytes);
   }
 
  private:
   ClientQuota(std::shared_ptr<WorkerUsage> usage, const Identity& identity);
 
+  Status reserve_large_frame(uint16_t frame_type, size_t byte_count);
   Status reserve_bytes(size_t byte_count);
 
   const std::shared_ptr<WorkerUsage> usage_;

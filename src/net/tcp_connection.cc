@@ -211,7 +211,8 @@ Result<std::optional<Frame>> TcpConnection::take_frame() {
     Result<std::optional<Frame>> frame = parser_.take_frame();
     if (!frame || *frame) return frame;
     if (quota_ != nullptr) {
-      RETURN_IF_ERROR(quota_->set_partial_frame_bytes(parser_.get_incomplete_frame_bytes()));
+      RETURN_IF_ERROR(quota_->set_partial_frame(parser_.get_incomplete_frame_type(),
+                                                parser_.get_incomplete_frame_bytes()));
     }
     if (tls_ == nullptr || !tls_->can_decrypt()) return frame;
     ASSIGN_OR_RETURN(const size_t byte_count, tls_->decrypt(parser_.prepare_read()));

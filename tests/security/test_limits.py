@@ -57,6 +57,13 @@ def test_oversized_frames_are_refused_by_their_header(capped):
                 connection.receive_reply()
 
 
+def test_oversized_read_is_refused_by_its_header_also_with_scope_write(capped):
+    connection = capped.connect("shard-server", capped.create_token("read,write", "a"))
+    connection.socket.sendall(wire.make_header(GET_PAGES, 300 * MIB))
+    with pytest.raises(wire.RemoteError, match="request is too large: type=300"):
+        connection.receive_reply()
+
+
 def test_announced_frames_of_one_database_share_a_budget(capped):
     token = capped.create_token("write", "a")
     connections = [capped.connect("log-server", token) for _ in range(20)]
