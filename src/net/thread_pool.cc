@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstdlib>
 #include <thread>
 #include <utility>
 
@@ -21,6 +22,7 @@ namespace {
 constexpr size_t kMaxIoThreadCount = 64;
 constexpr size_t kMaxHandshakeThreadCount = 4;
 constexpr Duration kForegroundPollDuration = 3ms;
+constexpr Duration kMaxDrainDuration = 5s;
 constexpr time_t kIdleSeconds = 1;
 constexpr unsigned kMinPollingCpuCount = 8;
 
@@ -39,6 +41,24 @@ void start_service_thread(const char* name, ThreadRole role, Callback body) {
   pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
 }
 
+template <ThreadPool& (*GetPool)()>
+ThreadPool* ThreadPool::drain_at_exit(ThreadPool* pool) {
+  std::atexit([] { GetPool().wait_until_idle(); });
+  return pool;
+}
+
+// The wait is bounded, because a forked child has the state of the pool but not its threads.
+void ThreadPool::wait_until_idle() {
+  const auto deadline = std::chrono::steady_clock::now() + kMaxDrainDuration;
+  while (std::chrono::steady_clock::now() < deadline) {
+    if (const std::unique_lock lock(mutex_, std::try_to_lock);
+        lock.owns_lock() && idle_workers_.size() == thread_count_) {
+      return;
+    }
+    std::this_thread::sleep_for(100us);
+  }
+}
+
 ThreadPool& ThreadPool::get_io_pool() {
   static auto* const pool =
       new ThreadPool("blocking-io", ThreadRole::kBlockingIo, kMaxIoThreadCount);
@@ -46,14 +66,14 @@ ThreadPool& ThreadPool::get_io_pool() {
 }
 
 ThreadPool& ThreadPool::get_foreground_pool() {
-  static auto* const pool = new ThreadPool("foreground", ThreadRole::kForeground,
-                                           std::max(2U, std::thread::hardware_concurrency()));
+  static auto* const pool = drain_at_exit<get_foreground_pool>(new ThreadPool(
+      "foreground", ThreadRole::kForeground, std::max(2U, std::thread::hardware_concurrency())));
   return *pool;
 }
 
 ThreadPool& ThreadPool::get_handshake_pool() {
-  static auto* const pool =
-      new ThreadPool("handshake", ThreadRole::kBlockingIo, kMaxHandshakeThreadCount);
+  static auto* const pool = drain_at_exit<get_handshake_pool>(
+      new ThreadPool("handshake", ThreadRole::kBlockingIo, kMaxHandshakeThreadCount));
   return *pool;
 }
 

@@ -35,6 +35,11 @@ class ThreadPool {
   ThreadPool(const char* name, ThreadRole role, size_t max_thread_count)
       : name_(name), role_(role), max_thread_count_(max_thread_count) {}
 
+  // OpenSSL's exit handler frees what a running job uses. Call once, after OpenSSL's
+  // initialization, so that this handler runs first.
+  template <ThreadPool& (*GetPool)()>
+  static ThreadPool* drain_at_exit(ThreadPool* pool);
+  void wait_until_idle();
   [[noreturn]] void run_jobs();
   void add_spare_thread();
 
