@@ -20,7 +20,7 @@ struct LaterPages {
 Task<Result<LaterPages>> find_later_pages(ClientContext& context, Database& database, Lsn lsn,
                                           std::span<const PageKey> keys, Timestamp time) {
   constexpr size_t kKeysPerStep = 8 * kMaxPagesPerRead;
-  SnapshotReader reader(context, database, lsn);
+  SnapshotReader reader(context, database, lsn, SnapshotReader::Lease::kHeldByCaller);
   LaterPages later;
   while (!keys.empty()) {
     const auto step_keys = keys.first(std::min(keys.size(), kKeysPerStep));
@@ -49,6 +49,8 @@ Task<Result<std::vector<PageKey>>> list_status_keys(Database& database, Lsn lsn)
 
 Task<Result<Lsn>> find_lsn_of_time(ClientContext& context, Database& database, Timestamp time,
                                    Lsn first_lsn, Lsn last_lsn) {
+  // One lease covers every LSN of the search.
+  const SnapshotReader lease_holder(context, database, first_lsn);
   CO_ASSIGN_OR_RETURN(const std::vector<PageKey> keys,
                       co_await list_status_keys(database, last_lsn));
   CO_ASSIGN_OR_RETURN(LaterPages later,

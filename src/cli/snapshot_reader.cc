@@ -2,26 +2,22 @@
 
 #include "base/log.h"
 #include "postgres/wal_files.h"
+#include "runtime/retry.h"
 
 namespace pagestore {
 namespace {
 
 constexpr size_t kPagesPerBatch = kMaxPagesPerRead;
 constexpr size_t kConcurrentBatchCount = 16;
-// Each attempt waits kMaxReplayWait.
-constexpr int kMaxAttemptCount = 12;
+constexpr Duration kMaxRetryDuration = 1min;
+// Reads do not depend on the controller: without a lease they fail only if retention passes them.
+constexpr Duration kMaxLeaseWait = 1s;
 constexpr Duration kLeaseRenewalInterval = 5s;
 constexpr uint64_t kLeaseSeconds = 20;
 
-template <typename StartAttempt, typename ResultTask = std::invoke_result_t<StartAttempt>>
-ResultTask retry_on_timeout(StartAttempt start_attempt) {
-  for (int attempt_count = 1;; ++attempt_count) {
-    auto result = co_await start_attempt();
-    if (result || result.error().code != ErrorCode::kTimeout || attempt_count == kMaxAttemptCount) {
-      co_return result;
-    }
-    log_info("read_retried", {{"error", result.error()}});
-  }
+// The shards are still replaying, or busy.
+bool can_read_later(ErrorCode code) {
+  return code == ErrorCode::kTimeout || code == ErrorCode::kOverloaded;
 }
 
 }  // namespace
@@ -61,17 +57,31 @@ struct SnapshotReader::Scan {
   ProgressReporter& progress;
 };
 
-SnapshotReader::SnapshotReader(ClientContext& context, Database& database, Lsn lsn)
-    : context_(context), database_(database), lsn_(lsn) {
+SnapshotReader::SnapshotReader(ClientContext& context, Database& database, Lsn lsn, Lease lease)
+    : context_(context), database_(database), lsn_(lsn), lease_signal_(context.runtime) {
+  if (lease == Lease::kHeldByCaller) return;
+  lease_deadline_ = context_.runtime.get_time() + kMaxLeaseWait;
   lease_task_.spawn(renew_lease());
 }
 
-// Reads do not depend on the controller: without a lease they fail only if retention passes lsn_.
 Task<> SnapshotReader::renew_lease() {
   while (true) {
-    co_await sleep_for(context_.runtime, kLeaseRenewalInterval);
     std::ignore = co_await request_lease();
+    lease_deadline_ = {};
+    lease_signal_.notify_all();
+    co_await sleep_for(context_.runtime, kLeaseRenewalInterval);
   }
+}
+
+template <typename Read, typename ResultTask>
+ResultTask SnapshotReader::read_under_lease(Read read) {
+  co_await lease_signal_.wait_until(lease_deadline_);
+  const TimePoint deadline = context_.runtime.get_time() + kMaxRetryDuration;
+  co_return co_await retry(context_.runtime, {10ms, 1s, deadline, can_read_later}, std::move(read),
+                           [](const Error& error) {
+                             if (can_read_later(error.code))
+                               log_info("read_retried", {{"error", error}});
+                           });
 }
 
 Task<Status> SnapshotReader::request_lease() {
@@ -81,11 +91,11 @@ Task<Status> SnapshotReader::request_lease() {
 }
 
 Task<Result<std::vector<ForkListing>>> SnapshotReader::list_forks(postgres::ForkScope scope) {
-  return retry_on_timeout([this, scope] { return database_.list_forks(lsn_, scope); });
+  return read_under_lease([this, scope] { return database_.list_forks(lsn_, scope); });
 }
 
 Task<Result<std::vector<PageData>>> SnapshotReader::get_pages(std::span<const PageKey> keys) {
-  return retry_on_timeout(
+  return read_under_lease(
       [this, keys] { return database_.get_pages({keys.begin(), keys.end()}, lsn_); });
 }
 

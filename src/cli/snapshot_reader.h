@@ -12,17 +12,19 @@ namespace pagestore {
 // kInvalidArgument if lsn is beyond the end of that log.
 Result<Lsn> resolve_read_lsn(const LogStatus& status, Lsn lsn);
 
-// Waits for shards that are still replaying up to the LSN, and holds a lease on it.
+// Waits for shards that are still replaying up to the LSN, and holds a lease on it from before
+// the first read.
 class SnapshotReader {
  public:
   // Is called on the thread pool, concurrently and in any order. keys are ascending.
   using BatchConsumer =
       std::function<Status(std::span<const PageKey> keys, std::span<const PageData> pages)>;
 
-  SnapshotReader(ClientContext& context, Database& database, Lsn lsn);
+  enum class Lease : uint8_t { kOwn, kHeldByCaller };  // The caller's is at or below the LSN.
 
-  // Takes the lease now, which otherwise happens after a few seconds. Returns kLsnTooOld if
-  // retention has passed the LSN.
+  SnapshotReader(ClientContext& context, Database& database, Lsn lsn, Lease lease = Lease::kOwn);
+
+  // Returns kLsnTooOld if retention has passed the LSN.
   Task<Status> request_lease();
 
   Task<Result<std::vector<ForkListing>>> list_forks(
@@ -38,11 +40,16 @@ class SnapshotReader {
   struct Scan;
 
   Task<> renew_lease();
+  template <typename Read, typename ResultTask = std::invoke_result_t<Read>>
+  ResultTask read_under_lease(Read read);
   Task<Status> read_batches(Scan& scan);
 
   ClientContext& context_;
   Database& database_;
   Lsn lsn_;
+  // Reads wait until then for the answer to the first request for the lease.
+  TimePoint lease_deadline_;
+  Signal lease_signal_;
   TaskGroup lease_task_;
 };
 
