@@ -39,7 +39,8 @@ Result<Call::Step> LeaderCall::plan_step(TimePoint now) {
   channel_ = context_.endpoint.get_channel(address_);
   epoch_ = epoch;
   send_time_ = now;
-  return Step{std::min(deadline_, now + kPollInterval), channel_.get(), ++attempt_index_, deadline_ - now};
+  return Step{std::min(deadline_, now + kPollInterval), channel_.get(), ++attempt_index_,
+              deadline_ - now};
 }
 
 void LeaderCall::handle_failure(size_t attempt_index, Error error) {

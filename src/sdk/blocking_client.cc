@@ -40,13 +40,19 @@ struct Session {
   std::unique_ptr<Database> database;
 
   Status open(const sdk::Options& options, const std::string& name) {
+    if (options.retry_timeout <= 0ms) {
+      return make_error(ErrorCode::kInvalidArgument, "retry_timeout={} ms is not positive",
+                        options.retry_timeout.count());
+    }
+    // A longer one would overflow a deadline.
+    const Duration timeout = std::min<std::chrono::milliseconds>(options.retry_timeout, 24h * 365);
     ASSIGN_OR_RETURN(CredentialsPtr credentials,
                      Credentials::load_client(find_client_credentials(
                          options.seed_addresses, {options.ca_file, options.token_file})));
     ASSIGN_OR_RETURN(runtime, SystemRuntime::create(std::move(credentials)));
     endpoint = RpcEndpoint::create(*runtime);
     client = std::make_unique<Client>(*runtime, *endpoint,
-                                      ClientOptions{options.seed_addresses, options.retry_timeout});
+                                      ClientOptions{options.seed_addresses, timeout});
     ASSIGN_OR_RETURN(database, runtime->run_task(client->open_database(name)));
     return {};
   }

@@ -87,7 +87,8 @@ struct Options {
   // If empty, taken from the environment or a local cluster; see docs/security.md.
   std::string ca_file;
   std::string token_file;
-  // How long a call retries transient failures.
+  // Every call ends within this time, and retries transient failures until then. An append ends
+  // after this long without progress.
   std::chrono::milliseconds retry_timeout = std::chrono::seconds(30);
 };
 

@@ -1,0 +1,1 @@
+add_component(client_programs LIBRARIES pagestore_sdk)
