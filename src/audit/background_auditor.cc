@@ -3,12 +3,15 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/test_hook.h"
+#include "postgres/abridged_chunk.h"
 
 namespace pagestore::audit {
 namespace {
 
 // Lets the window grow, and the followers learn that it is committed.
 constexpr Duration kCommitDelay = 500ms;
+// Bounds the memory of a sample. `pagestore audit` has no such limit.
+constexpr size_t kMaxDecodedBytes = 32 * kMiB;
 
 struct Metrics {
   static Counter& get_key_counter(const std::string& type) {
@@ -46,6 +49,14 @@ Task<Status> BackgroundAuditor::audit_sample(Database& database, uint64_t first_
   WindowAuditor auditor(runtime_, endpoint_, database);
   CO_ASSIGN_OR_RETURN(std::vector<LogEntry> entries,
                       co_await auditor.read_window(first_index, options_.window_bytes, false));
+  size_t decoded_bytes = 0;
+  for (const LogEntry& entry : entries) {
+    if (const auto* wal = entry.find_content<WalChunk>())
+      decoded_bytes += postgres::get_decoded_size(wal->bytes);
+  }
+  if (decoded_bytes > kMaxDecodedBytes + options_.window_bytes) {
+    co_return make_error(ErrorCode::kOverloaded, "the window has decoded_bytes={}", decoded_bytes);
+  }
   const SampleOptions sample{runtime_.get_random(),
                              runtime_.get_random() % options_.windows_per_fsm_audit == 0};
   CO_ASSIGN_OR_RETURN(const AuditReport report,

@@ -45,7 +45,7 @@ Result<Bytes> expand_abridged_chunk(ByteSpan chunk) {
 
 ChunkAbridger::ChunkAbridger(const WalCursor& cursor)
     : header_{.start_lsn = cursor.end_lsn}, output_(sizeof(AbridgedChunkHeader)) {
-  reader_.skip_state_effects();
+  reader_.skip_large_state_effects();
   reader_.start_stream(cursor);
 }
 

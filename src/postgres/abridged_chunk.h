@@ -41,8 +41,8 @@ static_assert(sizeof(AbridgedChunkHeader) == 40);
 // kCorruption if it is malformed or fails its CRC.
 Result<Bytes> expand_abridged_chunk(ByteSpan chunk);
 
-// Is fed a raw chunk in parts of any size, and validates it as WalDecoder does, except for state
-// effects. Is unusable after an error. Not thread-safe.
+// Is fed a raw chunk in parts of any size, and validates it as WalDecoder does.
+// Is unusable after an error. Not thread-safe.
 class ChunkAbridger {
  public:
   explicit ChunkAbridger(const WalCursor& cursor);

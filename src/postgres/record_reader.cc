@@ -231,7 +231,11 @@ RecordReader::Outcome RecordReader::finish_record(ByteSpan bytes) {
   record.end_lsn = position_;
   const char* defect = parse_record(bytes, blocks_, record, record_size - bytes.size());
   if (defect == nullptr) defect = derive_effects(*version_, record, decoded_.effects);
-  if (defect == nullptr && can_change_state(record.resource_manager) && derives_state_effects_) {
+  // derive_effects has checked all that can be wrong with so large a transaction record.
+  const bool skips_state_effects = bytes.size() >= kMinLargeRecordSize &&
+                                   skips_large_state_effects_ &&
+                                   record.resource_manager == kTransactionId;
+  if (defect == nullptr && can_change_state(record.resource_manager) && !skips_state_effects) {
     defect = collect_state_effects(cursor_, record, decoded_.effects.state);
   }
   if (defect != nullptr) [[unlikely]] {

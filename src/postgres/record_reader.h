@@ -53,8 +53,8 @@ class RecordReader {
     input_lsn_ = position_;
   }
 
-  // Leaves RecordEffects::state empty and unchecked.
-  void skip_state_effects() { derives_state_effects_ = false; }
+  // As in WalDecoder.
+  void skip_large_state_effects() { skips_large_state_effects_ = true; }
 
   [[nodiscard]] Outcome read_record();
   // Reads the result of get_record_location and get_record_bytes of another reader. The cursor
@@ -119,7 +119,7 @@ class RecordReader {
   [[gnu::cold]] Outcome report(Outcome outcome, Lsn lsn, std::string_view cause);
 
   WalDecoder::CrcCheck crc_check_;
-  bool derives_state_effects_ = true;
+  bool skips_large_state_effects_ = false;
   WalCursor cursor_;
   const WalVersion* version_ = nullptr;  // nullptr until start_reading succeeds.
   ByteSpan input_;

@@ -61,6 +61,8 @@ WalDecoder::WalDecoder(CrcCheck crc_check) : state_(std::make_unique<State>(crc_
 
 WalDecoder::~WalDecoder() = default;
 
+void WalDecoder::skip_large_state_effects() { state_->reader.skip_large_state_effects(); }
+
 void WalDecoder::start_chunk(const WalCursor& cursor, ByteSpan chunk) {
   state_->error.reset();
   state_->abridged_reader = ByteReader(ByteSpan());

@@ -30,6 +30,10 @@ class WalDecoder {
   explicit WalDecoder(CrcCheck crc_check = CrcCheck::kVerify);
   ~WalDecoder();
 
+  // Leaves RecordEffects::state of a large transaction record empty, which saves as much memory as
+  // the record has. The same records are valid.
+  void skip_large_state_effects();
+
   // Starts a chunk, which must stay valid until the next call of start_chunk.
   void start_chunk(const WalCursor& cursor, ByteSpan chunk);
 

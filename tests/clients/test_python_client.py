@@ -23,7 +23,7 @@ from pagestore import (
     parse_lsn,
 )
 from pagestore.crc32c import compute_crc32c
-from pagestore.messages import GetPages, PageReply, WalChunk
+from pagestore.messages import AppendPart, GetPages, PageReply, WalChunk
 
 from tests.support import postgres
 from tests.support.cluster import REPOSITORY_DIRECTORY
@@ -186,6 +186,27 @@ def test_stream_may_start_within_a_record_and_a_record_may_span_segments(
     cluster.run("database", "create", "other", "--shards=1")
     summary = cluster.run_json("wal", "append", "other", f"--wal-directory={tmp_path}")
     assert parse_lsn(summary["end_lsn"]) == lsn > FIRST_LSN + SEGMENT_SIZE
+
+
+def test_large_record_is_sent_again_to_a_new_leader(cluster, connect, monkeypatch):
+    script = "SELECT pg_logical_emit_message(true, '', repeat('m', 40000000));"
+    wal = record_wal(f"SELECT pg_switch_wal(); {script}")
+    database = connect().open_database("db")
+    writer = database.open_writer()
+    offsets = []
+
+    def create_part(*fields):
+        request = AppendPart(*fields)
+        offsets.append(request.offset)
+        if len(offsets) == 20:
+            cluster.kill_node(database.get_route().log.leader_name)
+        return request
+
+    monkeypatch.setattr("pagestore.writer.AppendPart", create_part)
+    lsn = [writer.append(chunk) for chunk in cut_wal_chunks(wal, FIRST_LSN)][-1]
+    assert offsets.count(0) == 2
+    assert parse_lsn(cluster.show_database("db")["commit_lsn"]) == lsn > FIRST_LSN + 40_000_000
+    cluster.verify_database("db")
 
 
 def test_tokens_and_certificates_are_checked(cluster, connect, tmp_path):

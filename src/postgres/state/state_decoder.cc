@@ -83,12 +83,17 @@ class StateDecoder {
 };
 
 void StateDecoder::write_file(const RelationId& relation, ByteSpan content) {
-  const Bytes stored = encode_state_file(content);
-  for (size_t offset = 0; offset < stored.size(); offset += kPageSize) {
-    const PageKey key{relation, Fork::kMain, static_cast<BlockNumber>(offset / kPageSize)};
+  effects_.operands.reserve(effects_.operands.size() + content.size() / 256 * 257 + kKiB);
+  const auto write_page = [&](BlockNumber block, ByteSpan bytes) {
+    const PageKey key{relation, Fork::kMain, block};
     select_page(key, StateOperation::kWrite, true);
-    write_bytes(key, 0,
-                ByteSpan(stored).subspan(offset, std::min(kPageSize, stored.size() - offset)));
+    write_bytes(key, 0, bytes);
+  };
+  // Only the first page is copied, because a prepared transaction can have 1 GB.
+  size_t offset = std::min(content.size(), kPageSize - sizeof(uint64_t));
+  write_page(0, encode_state_file_start(content.first(offset), content.size()));
+  for (BlockNumber block = 1; offset < content.size(); ++block, offset += kPageSize) {
+    write_page(block, content.subspan(offset, std::min(kPageSize, content.size() - offset)));
   }
 }
 
@@ -149,6 +154,7 @@ void StateDecoder::end_transaction() {
   TransactionEnd end;
   if (!parse_transaction_end(record_, end)) return reader_.set_failed();
   absl::InlinedVector<uint32_t, 16> ids{end.transaction_id};
+  ids.reserve(1 + end.subtransaction_ids.size() / sizeof(uint32_t));
   for (ByteReader reader(end.subtransaction_ids); !reader.is_at_end();) {
     ids.push_back(reader.read_fixed<uint32_t>());
   }

@@ -5,12 +5,17 @@
 
 namespace pagestore::postgres {
 
+// Returns the stored form up to the end of prefix, the first bytes of a file of file_size bytes.
+[[nodiscard]] inline Bytes encode_state_file_start(ByteSpan prefix, uint64_t file_size) {
+  Bytes stored;
+  append_fixed(stored, file_size);
+  stored.append(prefix);
+  return stored;
+}
+
 // The result is not padded to whole pages.
 [[nodiscard]] inline Bytes encode_state_file(ByteSpan content) {
-  Bytes stored;
-  append_fixed<uint64_t>(stored, content.size());
-  stored.append(content);
-  return stored;
+  return encode_state_file_start(content, content.size());
 }
 
 // pages are all pages of the relation. Returns kCorruption if they are too few.
