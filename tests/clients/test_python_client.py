@@ -209,6 +209,22 @@ def test_large_record_is_sent_again_to_a_new_leader(cluster, connect, monkeypatc
     cluster.verify_database("db")
 
 
+def test_record_that_was_overwritten_after_a_crash_is_passed(connect):
+    with postgres.create_scratch_directory() as directory:
+        with postgres.PostgresServer.initialize(directory / "data", {}) as server:
+            server.start()
+            message = "SELECT pg_logical_emit_message(true, '', repeat('m', 40000000))"
+            server.run_sql(f"SELECT pg_switch_wal(); CHECKPOINT; {message}")
+            server.crash()
+            max(server.wal_directory.glob("0*")).unlink()
+            server.start()
+            end_lsn = server.mark_lsn()
+        wal = b"".join(path.read_bytes() for path in sorted(server.wal_directory.glob("0*"))[1:])
+    assert wal[2 * SEGMENT_SIZE + 2] & 8, "the third segment starts with the overwrite flag"
+    writer = connect().open_database("db").open_writer()
+    assert [writer.append(chunk) for chunk in cut_wal_chunks(wal, FIRST_LSN)][-1] > end_lsn
+
+
 def test_tokens_and_certificates_are_checked(cluster, connect, tmp_path):
     cluster.run("database", "create", "other", "--shards=3")
     client = connect()

@@ -9,13 +9,17 @@ from .messages import WalChunk
 
 _PAGE_HEADER = struct.Struct("<HHIQI")  # Magic, flags, timeline, LSN, remaining record bytes.
 _SHORT_HEADER_BYTES, _LONG_HEADER_BYTES = 24, 40
-_CONTINUATION_FLAG = 1
+_CONTINUATION_FLAG, _OVERWRITE_FLAG = 1, 8
 _RECORD_HEADER = struct.Struct("<I12xBB6x")  # Total length, info, resource manager.
 _SWITCH_RECORD = (0, 0x40)  # Resource manager and the high bits of info.
 
 
 class _EndOfWalError(Exception):
     pass
+
+
+class _OverwrittenRecordError(Exception):
+    """PostgreSQL crashed within the record, and resumed with a new one on the current page."""
 
 
 class _WalReader:
@@ -41,14 +45,19 @@ class _WalReader:
             raise _EndOfWalError
         return flags, remaining_bytes
 
+    def _read_continuation_header(self) -> None:
+        page_lsn = self.lsn
+        flags, _ = self._read_page_header()
+        if flags & _OVERWRITE_FLAG:
+            raise _OverwrittenRecordError
+        if not flags & _CONTINUATION_FLAG:
+            message = f"torn record: the page at lsn={format_lsn(page_lsn)} does not continue it"
+            raise PagestoreError(ErrorCode.INVALID_WAL, message)
+
     def _read_fragments(self, byte_count: int) -> Iterator[bytes]:
         while byte_count > 0:
-            if self.lsn % PAGE_SIZE == 0 and not self._read_page_header()[0] & _CONTINUATION_FLAG:
-                message = (
-                    f"the record that continues at lsn={format_lsn(self.lsn)} was overwritten "
-                    "after a crash of PostgreSQL; use `pagestore wal append` to pass it"
-                )
-                raise PagestoreError(ErrorCode.INVALID_WAL, message)
+            if self.lsn % PAGE_SIZE == 0:
+                self._read_continuation_header()
             available_bytes = PAGE_SIZE - self.lsn % PAGE_SIZE
             yield self._take_bytes(min(byte_count, available_bytes))
             byte_count -= available_bytes
@@ -92,6 +101,8 @@ def cut_wal_chunks(
     while True:
         try:
             is_switch = reader.skip_record()
+        except _OverwrittenRecordError:
+            continue
         except _EndOfWalError:
             break
         end_lsn = reader.lsn
