@@ -75,6 +75,7 @@ Status check_routed_size(const WalChunk& chunk, size_t change_bytes) {
 Status apply_content(LogTail& tail, const WalChunk& chunk) {
   RETURN_IF_ERROR(check_chunk_start(tail, chunk));
   thread_local postgres::WalDecoder decoder;
+  decoder.skip_large_state_effects();
   decoder.start_chunk(tail.cursor, chunk.bytes);
   DigestChecker digests(chunk.digests);
   uint32_t record_count = 0;

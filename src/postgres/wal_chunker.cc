@@ -86,6 +86,7 @@ WalChunker::WalChunker(const WalCursor& cursor, const Options& options)
     : state_(std::make_unique<State>()) {
   state_->options = options;
   state_->cursor = cursor;
+  state_->reader.skip_large_state_effects();
   state_->reader.start_stream(cursor);
 }
 
