@@ -432,5 +432,5 @@ def test_import_refuses_damaged_transaction_status_file(start_server, create_dat
     with pytest.raises(RuntimeError, match="checksum mismatch: .*pg_xact/0000"):
         create_database(recording, shard_count=1, stripe_size=8, name="damaged")
     path.unlink()
-    with pytest.raises(RuntimeError, match="pg_xact/0000 is in backup_manifest but not in"):
+    with pytest.raises(RuntimeError, match="pg_xact/0000 is in backup_manifest, but is missing"):
         create_database(recording, shard_count=1, stripe_size=8, name="missing")
