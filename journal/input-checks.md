@@ -95,7 +95,7 @@ changes. Stock recovery does the same, but a restore usually runs beside its sou
 | | Inconsistent page under `wal_consistency_checking` | The page is quarantined |
 | | Insufficient parameter settings | Concerns hot standby; the restore writes the logged values |
 | `xlogreader.c` | Magic, flags, address, identity, length, link, CRC, continuation, timeline order, block headers | The log ends before the record |
-| `xlogutils.c` | WAL references an invalid page | A read of the page fails, and so does `verify`. A restore does not read a page beyond the end of its fork; that needs a truncated file, no manifest and `full_page_writes=off` |
+| `xlogutils.c` | WAL references an invalid page | A read of the page fails. With a base backup, every reference extends its fork, so that a restore reads the page |
 | `bufmgr.c`, `bufpage.c` | Invalid page: checksum, header, or nonzero without a header | Import or read fails |
 | `md.c` | A segment is missing or short before a later one | Import fails, unless the backup's WAL explains it or, without that WAL, the manifest agrees |
 | `slru.c`, `clog.c`, `multixact.c`, `commit_ts.c` | A segment is missing or short | See above |

@@ -231,6 +231,11 @@ RecordReader::Outcome RecordReader::finish_record(ByteSpan bytes) {
   record.end_lsn = position_;
   const char* defect = parse_record(bytes, blocks_, record, record_size - bytes.size());
   if (defect == nullptr) defect = derive_effects(*version_, record, decoded_.effects);
+  // Stock recovery stops at a reference beyond the end of a fork. Extending the fork makes a
+  // restore read that page, and fail. Without a base backup, absent pages are normal.
+  if (cursor_.consistent_lsn != Lsn{}) {
+    for (BlockEffect& effect : decoded_.effects.blocks) effect.extends_fork = true;
+  }
   // derive_effects has checked all that can be wrong with so large a transaction record.
   const bool skips_state_effects = bytes.size() >= kMinLargeRecordSize &&
                                    skips_large_state_effects_ &&

@@ -60,6 +60,46 @@ def test_reads_below_the_consistency_point_are_refused(
     assert any(database.get_page(PG_CLASS, "main", 0, consistent_lsn))
 
 
+def test_consistency_point_is_known_without_the_log(start_server, create_database, cluster):
+    server = start_server()
+    recording = Recording.start(server)
+    database = create_database(recording, 2, 4)
+    server.mark_lsn()
+    database.append()
+    database.run_command("audit")  # Waits for replay, and does not look the point up.
+    cluster.kill_node(*(node.name for node in cluster.list_nodes("log-server")))
+    lsn = recording.get_consistent_lsn()
+    with pytest.raises(RuntimeError, match="consistency point"):
+        database.get_page(PG_CLASS, "main", 0, lsn - 8)
+    assert any(database.get_page(PG_CLASS, "main", 0, lsn))
+    cluster.start()
+
+
+@pytest.mark.parametrize("keeps_first_page", [True, False])
+def test_restore_fails_if_the_wal_changes_a_page_that_the_backup_lacks(
+    start_server, start_cluster, scratch_directory, keeps_first_page
+):
+    server = start_server({"full_page_writes": "off"})
+    server.run_sql("CREATE TABLE items AS SELECT generate_series(1, 1000) AS id")
+    path = server.run_sql("SELECT pg_relation_filepath('items')")
+    recording = Recording.start(server, "--no-manifest")
+    if keeps_first_page:
+        os.truncate(recording.backup_directory / path, PAGE_SIZE)
+    else:
+        (recording.backup_directory / path).unlink()
+    server.run_sql("DELETE FROM items WHERE id = 1000")
+    lsn = server.mark_lsn()
+    with pytest.raises(RuntimeError, match="references to invalid pages"):
+        postgres.recover_to_lsn(
+            recording.backup_directory, server.wal_directory, lsn, scratch_directory / "expected"
+        )
+    database = OracleDatabase(start_cluster("--workers=2", "--memory-mib=1024"), "short", recording)
+    database.create(2, 4, keeps_history=True)
+    database.append()
+    with pytest.raises(RuntimeError, match=f"corruption: .*{path.removeprefix('base')}:main:4"):
+        restore_to_lsn(database, lsn, scratch_directory / "restored")
+
+
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
 def test_interrupted_import_is_deleted_or_refused(
     start_server, cluster, scratch_directory, signal_number
