@@ -30,6 +30,7 @@ class BarrierSet {
   void add(const Barrier& barrier);
 
   // Replaces newest by the last barrier in (after_lsn, lsn] that covers key, if that one is newer.
+  // Takes logarithmic time, however many truncations of its fork do not cover key.
   void find_newest(const PageKey& key, Lsn after_lsn, Lsn lsn,
                    std::optional<Barrier>& newest) const;
 
@@ -40,11 +41,25 @@ class BarrierSet {
  private:
   using Indexes = absl::InlinedVector<uint32_t, 2>;
 
-  void search_indexes(const Indexes& indexes, const PageKey& key, Lsn after_lsn, Lsn lsn,
-                      std::optional<Barrier>& newest) const;
+  static constexpr uint32_t kNoIndex = UINT32_MAX;
+  // A truncation's path is the earlier truncations of its fork to ever lower blocks. Only those can
+  // be the last one to cover a key that it does not cover.
+  struct PathLinks {
+    uint32_t parent = kNoIndex;
+    uint32_t jump = kNoIndex;  // A farther ancestor, at the distances of a skew-binary list.
+    uint32_t depth = 0;
+  };
+
+  // Returns the last of indexes up to lsn, or kNoIndex.
+  [[nodiscard]] uint32_t find_last_index(const Indexes& indexes, Lsn lsn) const;
+  // Returns the first truncation to at most `block` on the path from index, or kNoIndex.
+  [[nodiscard]] uint32_t find_covering_index(uint32_t index, BlockNumber block) const;
+  [[nodiscard]] PathLinks make_links(const Indexes& earlier_indexes, BlockNumber block) const;
 
   std::vector<Barrier> barriers_;
   std::vector<Barrier> copies_;
+  std::vector<PathLinks> links_;  // One for each of barriers_.
+  absl::flat_hash_map<ForkId, Indexes> truncations_;
   absl::flat_hash_map<RelationId, Indexes> by_relation_;
   absl::flat_hash_map<DirectoryId, Indexes> by_directory_;
 };
