@@ -14,6 +14,7 @@ constexpr size_t kKeysPerStep = 256;
 // The smallest request of a read that has one in flight, and a background read's pause after it.
 constexpr size_t kMinPacedKeyCount = 8;
 constexpr Duration kPausePerReplay = 500us;
+constexpr size_t kMaxLeavesPerRead = 64;
 
 struct SlotUpdate {
   BlockNumber heap_block = 0;
@@ -187,10 +188,21 @@ Task<Status> apply_fsm_pieces(FsmReplayContext context, PageKey key, std::span<c
 
 Task<Result<ForkSize>> resolve_fork_size(Database& database, ForkId fork_id, ForkSize size,
                                          BlockNumber candidate_block_count, Lsn lsn) {
-  for (BlockNumber count = candidate_block_count; count > size.block_count; --count) {
-    CO_ASSIGN_OR_RETURN(const PageData page,
-                        co_await database.get_page(make_page_key(fork_id, count - 1), lsn));
-    if (page.is_present) co_return ForkSize{.exists = true, .block_count = count};
+  // Only a leaf can extend the fork: an upper page is either logged, or is written by a truncation
+  // that finds a leaf behind it. The last leaf is usually present.
+  BlockNumber end_block = candidate_block_count;
+  for (size_t leaf_count = 1; end_block > size.block_count;
+       leaf_count = std::min(4 * leaf_count, kMaxLeavesPerRead)) {
+    std::vector<PageKey> keys;
+    for (; end_block > size.block_count && keys.size() < leaf_count; --end_block) {
+      if (postgres::is_fsm_leaf_block(end_block - 1)) {
+        keys.push_back(make_page_key(fork_id, end_block - 1));
+      }
+    }
+    CO_ASSIGN_OR_RETURN(const std::vector<PageData> pages, co_await database.get_pages(keys, lsn));
+    for (size_t index = 0; index < keys.size(); ++index) {
+      if (pages[index].is_present) co_return ForkSize{true, keys[index].block + 1};
+    }
   }
   co_return size;
 }

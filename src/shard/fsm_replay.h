@@ -1,7 +1,7 @@
 // Replay of the free space map (FSM), whose values depend on pages that other shards own.
 //
 // Each function reads other keys through database. The dependencies are acyclic: an upper page
-// reads the page below it and an earlier size, a size reads pages, and a leaf reads heap pages.
+// reads the page below it and an earlier size, a size reads leaves, and a leaf reads heap pages.
 #pragma once
 
 #include <span>
