@@ -83,11 +83,11 @@ class ScriptGenerator:
         tables = [self._make_creation(f"table_{index}") for index in range(TABLE_COUNT)]
         return SETUP_SCRIPT + ";\n".join(tables)
 
-    def make_session_script(self, step_count: int) -> str:
+    def make_session_script(self, step_count: int, has_row_histories: bool) -> str:
         weights: dict[Callable[[str], str], int] = {
             self._make_dml: 50,
             self._make_transaction: 14,
-            self._make_row_history: 10,
+            self._make_row_history: 10 if has_row_histories else 0,
             self._make_maintenance: 20,
             self._make_index_change: 6,
             self._make_table_change: 5,
@@ -275,11 +275,18 @@ class ScriptGenerator:
         )
 
 
-def run_sessions(server: PostgresServer, seed: str, session_count: int, step_count: int) -> None:
+def run_sessions(
+    server: PostgresServer,
+    seed: str,
+    session_count: int,
+    step_count: int,
+    has_row_histories: bool = True,
+) -> None:
     """Runs about step_count steps in all, and raises if a script is malformed."""
 
     def run_session(index: int) -> str:
-        script = ScriptGenerator(f"{seed}/{index}").make_session_script(step_count // session_count)
+        generator = ScriptGenerator(f"{seed}/{index}")
+        script = generator.make_session_script(step_count // session_count, has_row_histories)
         arguments = [*server.get_psql_arguments(), "--set=VERBOSITY=sqlstate"]
         return postgres.run_program("psql", *arguments, input_text=script)[1]
 

@@ -112,7 +112,9 @@ def test_verification_images_match_redo(start_server, create_database):
     server = start_server({"wal_consistency_checking": "all", "wal_compression": "lz4"})
     recording = Recording.start(server)
     server.run_sql(random_workload.ScriptGenerator("images").make_setup_script())
-    random_workload.run_sessions(server, "images", 1, 40)
+    # Stock recovery stops at the image of a locked frozen row with a combo command ID, which its
+    # mask lacks. test_evidence.py checks such images.
+    random_workload.run_sessions(server, "images", 1, 40, has_row_histories=False)
     lsn = server.mark_lsn()
     database = create_database(recording, 8, 7)
     database.ingest_and_compare([lsn])
