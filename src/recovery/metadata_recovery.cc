@@ -7,6 +7,8 @@
 #include "base/parse_number.h"
 #include "metadata/store_identity.h"
 #include "recovery/inventory.h"
+#include "recovery/quarantine_recovery.h"
+#include "runtime/concurrency.h"
 #include "runtime/synchronization.h"
 
 namespace pagestore::recovery {
@@ -215,6 +217,12 @@ Task<Result<RecoveryReport>> finish_recovery(Runtime& runtime, MetadataStore& st
   CO_ASSIGN_OR_RETURN(auto plans, plan_databases(inventory, base, options));
   for (DatabasePlan& plan : plans)
     renew_short_leases(plan.record.retention, runtime.get_unix_time_ms());
+  const DatabaseBackup empty_backup;
+  CO_RETURN_IF_ERROR(
+      co_await run_concurrently(runtime, plans.size(), kConcurrentLoadCount, [&](size_t index) {
+        const auto& saved = inventory.databases.at(plans[index].record.id).backup;
+        return recover_quarantine(object_store, saved ? *saved : empty_backup, plans[index]);
+      }));
 
   // Rewriting the marker fences an earlier run of the command.
   CO_ASSIGN_OR_RETURN(const auto marker, co_await store.get(kRecoveryKey));

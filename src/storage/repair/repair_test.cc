@@ -166,6 +166,27 @@ TEST_F(RepairTest, ReadRebuildsLostManifestFromTheLog) {
   expect_repair("manifest:log");
 }
 
+TEST_F(RepairTest, ManifestOfLaterReleaseIsNeitherRepairedNorCollected) {
+  cluster.first_log_index = 1;
+  const std::string layer_name = write_layer();
+  const std::string name = get_pointer().object_name;
+  const Buffer later =
+      encode_versioned({kManifestFormat.magic, kManifestFormat.version + 1}, get_manifest());
+  get_objects()[name] = later;
+  cluster.shards[ShardId{1}].pointer.crc = compute_crc32c(later);
+  restart(primary);
+  const Result<ValuePtr> value = try_read(primary, make_key(0), get_last_lsn());
+  ASSERT_FALSE(value);
+  EXPECT_EQ(value.error().code, ErrorCode::kUnsupportedFormat);
+  write_pages(1, 1);
+  scrub(primary);
+  run_for(60s);
+  EXPECT_FALSE(cluster.simulator.run_task(cluster.collect()));
+  EXPECT_EQ(get_pointer().object_name, name);
+  EXPECT_EQ(get_objects().at(name), later);
+  EXPECT_TRUE(get_objects().contains(layer_name));
+}
+
 TEST_F(RepairTest, PromotedSecondaryRepairsManifestThatItCannotAdopt) {
   cluster.first_log_index = 1;
   TestReplica& secondary = cluster.add_replica();

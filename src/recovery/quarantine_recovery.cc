@@ -1,0 +1,95 @@
+#include "recovery/quarantine_recovery.h"
+
+#include "storage/format/manifest.h"
+
+namespace pagestore::recovery {
+namespace {
+
+using storage::Manifest;
+
+// Returns nothing if the object is missing or damaged.
+Task<Result<std::optional<Manifest>>> read_manifest(ObjectStore& object_store, std::string name) {
+  const Result<Buffer> bytes = co_await object_store.get(name);
+  Result<Manifest> manifest = bytes ? storage::decode_manifest(*bytes) : Failure(bytes.error());
+  if (manifest) co_return std::move(*manifest);
+  const Error& error = manifest.error();
+  if (error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorruption) {
+    co_return std::nullopt;
+  }
+  co_return make_error(error.code, "object={}: {}", name, error.message);
+}
+
+// Returns true if the shard, or an ancestor of it, has written the object after origin.
+bool is_written_after(const storage::ObjectId& id, const DatabaseBackup::Shard* origin,
+                      const ShardMap& map, ShardId shard_id) {
+  for (const ShardInfo* info = map.find_shard(shard_id); info != nullptr;
+       info = map.find_shard(info->parent_id)) {
+    if (origin == nullptr || info->id != origin->shard_id) {
+      if (info->id == id.shard_id) return true;
+      continue;
+    }
+    return info->id == id.shard_id &&
+           std::tie(id.writer_term, id.sequence) >=
+               std::tie(origin->pointer.writer_term, origin->pointer.first_pending_sequence);
+  }
+  return false;
+}
+
+Task<Status> extend_quarantine(ObjectStore& object_store, DatabaseId database_id,
+                               std::vector<std::string> newer_names, PointerRecord& record) {
+  storage::Quarantine newer;
+  for (const std::string& name : newer_names) {
+    CO_ASSIGN_OR_RETURN(const auto manifest, co_await read_manifest(object_store, name));
+    if (!manifest) continue;
+    for (storage::FailedKey failure : manifest->quarantine.failed_keys) {
+      // The shard may not have ingested the failed version again when a rebuild would start.
+      failure.is_rebuild_attempted = true;
+      newer.add_failure(failure);
+    }
+  }
+  if (newer.is_empty()) co_return {};
+  ManifestPointer& pointer = record.pointer;
+  std::optional<Manifest> manifest = Manifest{};
+  if (!pointer.object_name.empty()) {
+    CO_ASSIGN_OR_RETURN(manifest, co_await read_manifest(object_store, pointer.object_name));
+  }
+  if (!manifest) {
+    co_return make_error(ErrorCode::kCorruption,
+                         "object={} is missing or damaged, and must take over quarantined keys; "
+                         "restore it, or give up database_id={} with --abandon",
+                         pointer.object_name, database_id);
+  }
+  for (const auto& failure : newer.failed_keys) manifest->quarantine.add_failure(failure);
+  const Buffer content = encode_versioned(storage::kManifestFormat, *manifest);
+  // No server writes in this term, because each claim takes the next one.
+  pointer.object_name =
+      storage::make_object_name(database_id, {record.shard_id, pointer.writer_term, 0}, "manifest");
+  pointer.crc = compute_crc32c(content);
+  co_return co_await object_store.put(pointer.object_name, content);
+}
+
+}  // namespace
+
+Task<Status> recover_quarantine(ObjectStore& object_store, const DatabaseBackup& backup,
+                                DatabasePlan& plan) {
+  if (plan.pointers.empty()) co_return {};
+  const ShardMap& map = plan.record.map;
+  CO_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects,
+                      co_await object_store.list(storage::make_object_prefix(plan.record.id)));
+  for (PointerRecord& record : plan.pointers) {
+    const DatabaseBackup::Shard* origin = backup.find_origin(map, record.shard_id);
+    std::vector<std::string> newer_names;
+    for (const ObjectInfo& object : objects) {
+      if (!object.name.ends_with(".manifest")) continue;
+      const std::optional<storage::ObjectId> id = storage::parse_object_name(object.name);
+      if (id && is_written_after(*id, origin, map, record.shard_id)) {
+        newer_names.push_back(object.name);
+      }
+    }
+    CO_RETURN_IF_ERROR(
+        co_await extend_quarantine(object_store, plan.record.id, std::move(newer_names), record));
+  }
+  co_return {};
+}
+
+}  // namespace pagestore::recovery
