@@ -59,18 +59,19 @@ Task<Result<uint64_t>> Term::commit(Transaction transaction) {
   ++record_.transaction_count;
   const TermRecord proposed = record_;
   if (!is_test_hook_active("defect.controller.write_without_term")) {
-    transaction.conditions.push_back({kTermKey, revision_});
+    transaction.conditions.push_back({.key = kTermKey, .value = committed_value_});
   }
   transaction.writes.push_back({kTermKey, encode_record(proposed)});
   Backoff backoff(context_.runtime, 10ms, 200ms);
   while (true) {
-    // All attempts compare the same revision, so at most one of them takes effect.
+    // All attempts compare the same value, so at most one of them takes effect.
     Result<uint64_t> revision = co_await context_.metadata_store.commit(transaction);
     if (!revision && revision.error().code == ErrorCode::kConflict) {
       revision = co_await resolve_conflict(proposed);
     }
     if (revision) {
       revision_ = *revision;
+      committed_value_ = encode_record(proposed);
       committed_database_id_ = proposed.last_database_id;
       committed_position_ = get_history_position(proposed);
       commit_time_ = context_.runtime.get_time();

@@ -43,6 +43,8 @@ class Term {
   WorkerContext& context_;
   TermRecord record_;
   uint64_t revision_;
+  // Unlike a revision, it occurs in no other history of etcd, because it has the term's random ID.
+  std::string committed_value_ = encode_record(record_);
   uint64_t committed_database_id_ = record_.last_database_id;
   HistoryPosition committed_position_ = get_history_position(record_);
   TimePoint commit_time_;

@@ -64,10 +64,15 @@ std::string encode_list(const std::string& prefix, const std::string& first_key,
 std::string encode_transaction(const Transaction& transaction) {
   json request{{"compare", json::array()}, {"success", json::array()}};
   for (const Transaction::Condition& condition : transaction.conditions) {
-    request["compare"].push_back({{"key", absl::Base64Escape(condition.key)},
-                                  {"target", "MOD"},
-                                  {"result", "EQUAL"},
-                                  {"mod_revision", std::to_string(condition.revision)}});
+    json comparison{{"key", absl::Base64Escape(condition.key)},
+                    {"target", condition.value ? "VALUE" : "MOD"},
+                    {"result", "EQUAL"}};
+    if (condition.value) {
+      comparison["value"] = absl::Base64Escape(*condition.value);
+    } else {
+      comparison["mod_revision"] = std::to_string(condition.revision);
+    }
+    request["compare"].push_back(std::move(comparison));
   }
   for (const Transaction::Write& write : transaction.writes) {
     json operation{{"key", absl::Base64Escape(write.key)}};

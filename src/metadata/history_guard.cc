@@ -36,6 +36,9 @@ Task<Result<Snapshot>> HistoryGuard::list(std::string prefix) {
 
 Task<Result<uint64_t>> HistoryGuard::commit(Transaction transaction) {
   CO_RETURN_IF_ERROR(stop_status_);
+  // Another cluster's etcd can have the revisions that the other conditions expect.
+  transaction.conditions.push_back(
+      {.key = kClusterKey, .value = encode_record(ClusterRecord{options_.node.cluster_uuid})});
   co_return co_await store_.commit(std::move(transaction));
 }
 

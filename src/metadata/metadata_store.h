@@ -26,6 +26,9 @@ struct Transaction {
   struct Condition {
     std::string key;
     uint64_t revision = 0;  // Of the key's last modification; 0 requires that it does not exist.
+    // If present, it is compared in place of the revision, which another etcd, or a restored one,
+    // can reach with another value.
+    std::optional<std::string> value;
   };
   struct Write {
     std::string key;

@@ -58,6 +58,16 @@ TEST_F(EtcdStoreTest, TransactionsCompareRevisionsAndKeepBinaryValues) {
   EXPECT_EQ(commit({.writes = {{"a", "1"}, {"a", "2"}}}).error().code, ErrorCode::kInvalidArgument);
 }
 
+TEST_F(EtcdStoreTest, ValueConditionRequiresAnExistingKeyWithThatValue) {
+  const auto replace_value = [&](const std::string& expected_value) {
+    return commit({{{.key = "a", .value = expected_value}}, {{"a", "new"}}}).has_value();
+  };
+  EXPECT_FALSE(replace_value("old"));
+  ASSERT_TRUE(commit({.writes = {{"a", "old"}}}));
+  EXPECT_FALSE(replace_value("other"));
+  EXPECT_TRUE(replace_value("old"));
+}
+
 TEST_F(EtcdStoreTest, PagedListingIsAtOneRevision) {
   std::vector<std::string> keys;
   for (int batch = 0; batch < 40; ++batch) {

@@ -175,7 +175,8 @@ Result<uint64_t> apply_transaction(const Transaction& transaction, MetadataStore
   for (const Transaction::Condition& condition : transaction.conditions) {
     const auto entry = state.entries.find(condition.key);
     const uint64_t revision = entry == state.entries.end() ? 0 : entry->second.revision;
-    if (revision != condition.revision) {
+    if (condition.value ? revision == 0 || entry->second.value != *condition.value
+                        : revision != condition.revision) {
       return make_error(ErrorCode::kConflict,
                         "transaction condition failed: key={} revision={} expected_revision={}",
                         condition.key, revision, condition.revision);

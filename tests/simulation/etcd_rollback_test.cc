@@ -110,7 +110,25 @@ TEST_F(HistoryGuardTest, WorkerThatHasSeenNoControllerRefusesForeignEtcd) {
   EXPECT_THAT(stop_cause.value_or(Error{}).message, HasSubstr("cluster_uuid=\"other\""));
 }
 
+TEST_F(HistoryGuardTest, TransactionChangesNoForeignEtcd) {
+  etcd.entries.at(kClusterKey).value = encode_record(ClusterRecord{"other"});
+  EXPECT_FALSE(simulator.run_task(guard->commit({.writes = {{"pagestore/key", "value"}}})));
+  EXPECT_FALSE(etcd.entries.contains("pagestore/key"));
+}
+
 using EtcdRollbackTest = SmallClusterFixture;
+
+// The controller's term record would make every node accept that history.
+TEST_F(EtcdRollbackTest, ControllerDoesNotRenewItsTermInAnotherHistoryOfTheSameRevision) {
+  start_cluster();
+  simulator.run_for(5s);
+  const std::string other_term = encode_record(TermRecord{.term = 1, .term_id = 2});
+  KeyValue& entry = simulator.get_metadata_store_state().entries.at(kTermKey);
+  entry.value = other_term;
+  simulator.run_for(5s);
+  EXPECT_EQ(entry.value, other_term);
+  for (const SimulatedServer& server : servers) EXPECT_TRUE(server.get_stop_cause());
+}
 
 // Otherwise a controller on the rolled-back etcd could give the same epoch to a second leader.
 TEST_F(EtcdRollbackTest, EpochCommitsNothingUntilItsVotersWouldRefuseAnEtcdWithoutIt) {
