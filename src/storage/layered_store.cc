@@ -55,7 +55,7 @@ Status LayeredStore::check_piece(const Piece& piece, Lsn previous_lsn) const {
 
 Status LayeredStore::parse_pieces(const Buffer& pieces) {
   parsed_pieces_.clear();
-  Lsn previous_lsn = state_.position.lsn + 1;
+  Lsn previous_lsn = state_.get_position().lsn + 1;
   for (PieceReader reader(pieces); !reader.is_at_end();) {
     auto& [piece, key_hash] = parsed_pieces_.emplace_back();
     RETURN_IF_ERROR(reader.read(piece));
@@ -76,7 +76,7 @@ void LayeredStore::sample_load(const PageKey& key, uint32_t weight) {
 void LayeredStore::insert_parsed_pieces(MemoryLayer& layer) {
   // A secondary's images are never stored. They only bound its first reads after a failover, and
   // each needs a base that it may have to fetch.
-  const uint32_t interval_factor = state_.is_primary ? 1 : kSecondaryImageFactor;
+  const uint32_t interval_factor = state_.versions.is_primary() ? 1 : kSecondaryImageFactor;
   const auto image_delta_count =
       static_cast<uint32_t>(state_.context.options.image_delta_count) * interval_factor;
   const std::span<const ParsedPiece> parsed = parsed_pieces_;
@@ -96,7 +96,8 @@ void LayeredStore::insert_parsed_pieces(MemoryLayer& layer) {
     const uint32_t delta_count = layer.add_piece(piece, key_hash);
     sample_load(piece.key, 1);
     // The most frequently changed keys are verified by their images.
-    if (state_.is_primary && delta_count < image_delta_count) verifier_.sample_piece(piece);
+    if (state_.versions.is_primary() && delta_count < image_delta_count)
+      verifier_.sample_piece(piece);
     if (is_dependent(piece.key)) {
       image_builder_.count_dependent_piece(piece, interval_factor);
     } else if (delta_count >= image_delta_count && delta_count % image_delta_count == 0) {
@@ -106,17 +107,17 @@ void LayeredStore::insert_parsed_pieces(MemoryLayer& layer) {
 }
 
 Status LayeredStore::ingest(const LogPosition& to, const Buffer& pieces) {
-  const LogPosition& position = state_.position;
+  const LogPosition& position = state_.get_position();
   if (to.index < position.index || to.lsn < position.lsn ||
       (to.index == position.index && !pieces.empty())) {
     return make_error(ErrorCode::kCorruption, "batch does not follow the position: to={} from={}",
                       to_string(to), to_string(position));
   }
   RETURN_IF_ERROR(parse_pieces(pieces));
-  if (!pieces.empty()) insert_parsed_pieces(state_.get_active_layer());
+  if (!pieces.empty()) insert_parsed_pieces(state_.versions.get_active_layer());
   state_.context.fsm_tracker.add_batch(state_.get_store_id(), position, to, pieces,
                                        state_.retention_lsn);
-  state_.position = to;
+  state_.versions.advance_position(to, !pieces.empty());
   if (!pieces.empty()) {
     ingested_bytes_ += pieces.size();
     state_.context.metrics.ingested_bytes.Increment(pieces.size());
@@ -143,7 +144,8 @@ Task<Result<std::vector<VersionDescription>>> LayeredStore::explain(PageKey key,
 Task<Result<std::vector<ForkId>>> LayeredStore::list_forks(Lsn lsn) {
   co_return co_await state_.read_layers<std::vector<ForkId>>(
       [this, lsn](const LayerSet& layers) -> Task<Result<std::vector<ForkId>>> {
-        if (lsn > state_.position.lsn) return state_.refuse_future_lsn<std::vector<ForkId>>(lsn);
+        if (lsn > state_.get_position().lsn)
+          return state_.refuse_future_lsn<std::vector<ForkId>>(lsn);
         return storage::list_forks(state_.context, layers, state_.identity.range, lsn);
       });
 }
@@ -151,7 +153,7 @@ Task<Result<std::vector<ForkId>>> LayeredStore::list_forks(Lsn lsn) {
 Task<Status> LayeredStore::scrub(ScrubPacer& pacer) { return scrub_store(state_, pacer); }
 
 Task<Result<Buffer>> LayeredStore::read_cached_copy(ObjectPart part) {
-  if (part.name != state_.pointer.object_name) {
+  if (part.name != state_.get_pointer().object_name) {
     co_return co_await state_.context.disk_cache.read_cached_part(std::move(part));
   }
   LayerSet layers = *state_.get_layers();
@@ -160,8 +162,9 @@ Task<Result<Buffer>> LayeredStore::read_cached_copy(ObjectPart part) {
 }
 
 void LayeredStore::set_primary(bool is_primary) {
-  state_.promotion_count += is_primary;
-  if (std::exchange(state_.is_primary, is_primary) != is_primary) state_.notify_change();
+  const bool was_primary = state_.versions.is_primary();
+  state_.versions.set_primary(is_primary);
+  if (was_primary != is_primary) state_.notify_change();
 }
 
 void LayeredStore::set_retention(Lsn retention_lsn, Lsn target_lsn) {
@@ -180,9 +183,9 @@ Task<Status> LayeredStore::prefetch_layers() {
 }
 
 bool LayeredStore::is_quiescent() const {
-  return state_.is_primary && !maintenance_.has_tasks() && !verifier_.has_tasks() &&
+  return state_.versions.is_primary() && !maintenance_.has_tasks() && !verifier_.has_tasks() &&
          !state_.has_damage && !state_.get_layers()->quarantine &&
-         state_.layers_version == state_.published_version;
+         !state_.versions.has_unpublished_edits();
 }
 
 std::vector<QuarantineEntry> LayeredStore::list_quarantine() const {
@@ -203,8 +206,8 @@ std::vector<QuarantineEntry> LayeredStore::list_quarantine() const {
 }
 
 void LayeredStore::fill_status(ShardStatus& status) const {
-  status.position = state_.position;
-  status.manifest = state_.pointer;
+  status.position = state_.get_position();
+  status.manifest = state_.get_pointer();
   status.stored_bytes = state_.get_stored_bytes();
   status.ingested_bytes = ingested_bytes_;
   status.piece_counts.assign(piece_counts_.begin(), piece_counts_.end());

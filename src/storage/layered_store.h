@@ -21,8 +21,8 @@ class LayeredStore final : public ShardStore {
                const ShardIdentity& identity, ManifestPointer pointer, ShardStoreHost& host,
                uint64_t store_id);
 
-  [[nodiscard]] const LogPosition& get_position() const override { return state_.position; }
-  [[nodiscard]] const ManifestPointer& get_pointer() const override { return state_.pointer; }
+  [[nodiscard]] const LogPosition& get_position() const override { return state_.get_position(); }
+  [[nodiscard]] const ManifestPointer& get_pointer() const override { return state_.get_pointer(); }
   Status ingest(const LogPosition& to, const Buffer& pieces) override;
   Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn) override;
   Task<Result<FsmUpdateReply>> find_fsm_update(PageKey key, Lsn after_lsn, Lsn lsn) override {

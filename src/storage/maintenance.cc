@@ -63,8 +63,8 @@ void Maintenance::start_tasks() {
     is_running_[index] = true;
     tasks_.spawn(run_activity(index));
   }
-  if (state_.is_primary && !is_age_timer_running_) start_age_timer();
-  if (!state_.is_primary && reported_space_) report_space(nullptr);
+  if (state_.versions.is_primary() && !is_age_timer_running_) start_age_timer();
+  if (!state_.versions.is_primary() && reported_space_) report_space(nullptr);
 }
 
 void Maintenance::report_space(std::unique_ptr<SpaceUsage> usage) {
@@ -114,75 +114,78 @@ bool Maintenance::has_lost_file() const {
 }
 
 void Maintenance::start_age_timer() {
-  const uint64_t index = std::max(state_.pointer.position.index, publisher_.get_requested_index());
+  const uint64_t index =
+      std::max(state_.get_pointer().position.index, publisher_.get_requested_index());
   // Control entries alone, such as a new log leader's, do not make every idle shard publish.
-  const bool has_advanced =
-      state_.position.index > index && state_.position.lsn > state_.pointer.position.lsn;
-  if (!has_advanced && state_.find_active_layer() == nullptr) return;
+  const bool has_advanced = state_.get_position().index > index &&
+                            state_.get_position().lsn > state_.get_pointer().position.lsn;
+  if (!has_advanced && state_.versions.find_active_layer() == nullptr) return;
   is_age_timer_running_ = true;
   age_timer_.start(state_.context.options.max_flush_age, [this] {
     is_age_timer_running_ = false;
-    if (!state_.is_primary) return;
+    if (!state_.versions.is_primary()) return;
     // A shard that is flushed by size has no old data, and restarts the timer.
-    if (state_.pointer.position.index < aged_index_ || state_.position.index == aged_index_) {
+    if (state_.get_pointer().position.index < aged_index_ ||
+        state_.get_position().index == aged_index_) {
       request_flush();
     }
     start_tasks();
   });
-  aged_index_ = state_.position.index;
+  aged_index_ = state_.get_position().index;
 }
 
 void Maintenance::limit_unflushed_log() {
   // The shard's hashes spread the flushes of one database's shards over time.
   const uint64_t half_bytes = state_.context.options.max_unflushed_log_bytes / 2;
   const uint64_t max_bytes = half_bytes + mix_bits(state_.identity.range.last) % half_bytes;
-  const Lsn flushed_lsn = std::max(state_.pointer.position.lsn, flush_request_lsn_);
-  if (state_.is_primary && state_.position.lsn > flushed_lsn + max_bytes) request_flush();
+  const Lsn flushed_lsn = std::max(state_.get_pointer().position.lsn, flush_request_lsn_);
+  if (state_.versions.is_primary() && state_.get_position().lsn > flushed_lsn + max_bytes)
+    request_flush();
 }
 
 void Maintenance::request_flush() {
-  flush_request_lsn_ = state_.position.lsn;
-  state_.freeze_active_layer();
+  flush_request_lsn_ = state_.get_position().lsn;
+  state_.versions.freeze_active_layer();
   publisher_.request_publication();
 }
 
 Task<Result<ManifestPointer>> Maintenance::flush() {
   const ScopedIncrement waiter(flush_waiter_count_);
-  const uint64_t index = state_.position.index;
+  const uint64_t index = state_.get_position().index;
   const TimePoint deadline =
       state_.context.runtime.get_time() + state_.context.options.flush_timeout;
-  if (state_.is_primary) request_flush();
+  if (state_.versions.is_primary()) request_flush();
   start_tasks();
-  while (!has_term() || state_.pointer.position.index < index) {
-    if (!state_.is_primary) {
+  while (!has_term() || state_.get_pointer().position.index < index) {
+    if (!state_.versions.is_primary()) {
       co_return make_error(ErrorCode::kNotLeader, "cannot flush a secondary: shard_id={}",
                            static_cast<uint64_t>(state_.identity.shard_id));
     }
     if (!co_await state_.changed.wait_until(deadline)) {
       co_return make_error(ErrorCode::kTimeout,
                            "flush timed out: index={} published_index={} last_failure=\"{}\"",
-                           index, state_.pointer.position.index, last_failure_);
+                           index, state_.get_pointer().position.index, last_failure_);
     }
   }
-  co_return state_.pointer;
+  co_return state_.get_pointer();
 }
 
 bool Maintenance::needs_publisher() const {
-  if (!state_.is_primary) return false;
-  if (state_.writer_term != 0) return publisher_.needs_publication();
+  if (!state_.versions.is_primary()) return false;
+  if (state_.versions.get_writer_term() != 0) return publisher_.needs_publication();
   // A claim ahead of the flush lets that proceed while etcd is down. A nearly empty store may close
   // without ever flushing.
   const auto& memory_layers = state_.get_layers()->memory_layers;
   const bool expects_flush =
       !memory_layers.empty() &&
       (memory_layers.front().layer->is_frozen() || state_.get_buffered_bytes() >= kEarlyClaimBytes);
-  return expects_flush || state_.has_orphan_layer() || flush_waiter_count_ > 0 ||
+  return expects_flush || state_.versions.has_orphan_layer() || flush_waiter_count_ > 0 ||
          publisher_.needs_publication() || has_reached_target() || needs_compaction_check_ ||
          has_repair_work();
 }
 
 Task<Status> Maintenance::claim_or_publish() {
-  if (state_.writer_term == 0) {
+  if (state_.versions.get_writer_term() == 0) {
     CO_RETURN_IF_ERROR(co_await publisher_.claim_term());
     // Flushes need the manifest, and go on if the object store fails later.
     if (state_.get_buffered_bytes() > 0) co_return co_await state_.load_layers();
@@ -195,52 +198,50 @@ Task<Status> Maintenance::claim_or_publish() {
 
 bool Maintenance::needs_flush() const {
   const auto& memory_layers = state_.get_layers()->memory_layers;
-  return has_term() && (state_.has_orphan_layer() ||
+  return has_term() && (state_.versions.has_orphan_layer() ||
                         (!memory_layers.empty() && memory_layers.front().layer->is_frozen()));
 }
 
 Task<Status> Maintenance::flush_oldest_layer() {
   StorageContext& context = state_.context;
-  const uint64_t term = state_.writer_term;
-  if (state_.layers_version != state_.published_version &&
+  const uint64_t term = state_.versions.get_writer_term();
+  if (state_.versions.has_unpublished_edits() &&
       context.disk_cache.get_pinned_bytes() >= context.options.max_unpublished_bytes) {
     co_await sleep_for(context.runtime, kUnpublishedBytesPollInterval);
     co_return {};
   }
   CO_RETURN_IF_ERROR(co_await state_.load_layers());
   const Semaphore::Permit permit = co_await context.flush_permits.acquire();
-  if (!state_.is_writer(term)) co_return {};
+  if (!state_.versions.is_writer(term)) co_return {};
 
   const Publisher::Reservation reservation(publisher_);
   MergeJob job{.writer_term = term,
                .allocate_name = std::bind_front(&Publisher::allocate_name, &publisher_)};
   std::ranges::copy_if(state_.get_layers()->layers, std::back_inserter(job.stored_inputs),
                        &StoredLayerEntry::is_orphan);
-  const std::vector<StoredLayerEntry> orphans = job.stored_inputs;
-  if (orphans.empty()) job.memory_input = state_.get_layers()->memory_layers.front();
-  const Result<LayerPtr> layer = co_await build_layer(state_, std::move(job));
-  if (state_.writer_term != term) {
-    if (layer) discard_layer(context, *layer);
-    co_return {};
+  VersionEdit edit{.replaced_layers = job.stored_inputs};
+  if (job.stored_inputs.empty()) {
+    job.memory_input = state_.get_layers()->memory_layers.front();
+    edit.flushed_layer = job.memory_input->layer;
   }
+  Result<LayerPtr> layer = co_await build_layer(state_, std::move(job));
   if (!layer) {
-    if (layer.error().code == ErrorCode::kCorruption) state_.rewind_to_pointer();
+    if (layer.error().code == ErrorCode::kCorruption && state_.versions.is_writer(term)) {
+      state_.rewind_to_pointer();
+    }
     co_return Failure(layer.error());
   }
-  LayerSet layers = *state_.get_layers();
-  if (orphans.empty()) layers.memory_layers.erase(layers.memory_layers.begin());
-  CHECK(replace_layers(layers, orphans, *layer));
-  state_.set_layers(std::move(layers));
-  ++state_.layers_version;
-  co_return {};
+  edit.output = std::move(*layer);
+  co_return state_.apply_edit(term, edit);
 }
 
 bool Maintenance::has_reached_target() const {
-  return state_.target_lsn > state_.prepared_lsn && state_.position.lsn >= state_.target_lsn;
+  return state_.target_lsn > state_.versions.get_prepared_lsn() &&
+         state_.get_position().lsn >= state_.target_lsn;
 }
 
 bool Maintenance::needs_preparation() const {
-  return has_term() && has_reached_target() && !state_.has_orphan_layer();
+  return has_term() && has_reached_target() && !state_.versions.has_orphan_layer();
 }
 
 Task<Status> Maintenance::prepare_target() {
@@ -249,8 +250,8 @@ Task<Status> Maintenance::prepare_target() {
   // A key that is skipped stays unreadable, so its repair gets time first.
   const bool skips_corrupt_keys =
       now - state_.context.options.repair_timeout >= preparation_failure_time_;
-  const Status status =
-      co_await prepare_retention(state_, state_.writer_term, state_.target_lsn, skips_corrupt_keys);
+  const Status status = co_await prepare_retention(state_, state_.versions.get_writer_term(),
+                                                   state_.target_lsn, skips_corrupt_keys);
   if (status) {
     preparation_failure_time_ = TimePoint::max();
   } else if (status.error().code == ErrorCode::kCorruption) {
@@ -265,7 +266,7 @@ bool Maintenance::needs_compaction_check() const {
 
 Lsn Maintenance::get_cutoff_lsn() const {
   return compute_cutoff_lsn(*state_.get_layers(),
-                            std::min(state_.retention_lsn, state_.pointer.prepared_lsn));
+                            std::min(state_.retention_lsn, state_.get_pointer().prepared_lsn));
 }
 
 Task<Status> Maintenance::start_compactions() {
@@ -285,10 +286,10 @@ Task<Status> Maintenance::start_compactions() {
   while (has_term() && compaction_count_ < kMaxCompactionCount) {
     for (size_t index = 0; index < summaries.size(); ++index) {
       const Layer* const layer = layers->layers[index].layer.get();
-      summaries[index].is_available = layer->info.end_index <= state_.pointer.position.index &&
-                                      std::ranges::all_of(layer->files, &LayerFile::is_uploaded) &&
-                                      !layer->is_damaged() &&
-                                      std::ranges::count(compaction_inputs_, layer) == 0;
+      summaries[index].is_available =
+          layer->info.end_index <= state_.get_pointer().position.index &&
+          std::ranges::all_of(layer->files, &LayerFile::is_uploaded) && !layer->is_damaged() &&
+          std::ranges::count(compaction_inputs_, layer) == 0;
     }
     const std::optional<MergeWindow> window = choose_merge_window(summaries, options);
     if (!window) break;
@@ -332,7 +333,7 @@ absl::AnyInvocable<Duration(uint64_t)> Maintenance::make_merge_pacer(const Layer
 
 Task<> Maintenance::run_compaction(std::vector<StoredLayerEntry> inputs, double byte_count) {
   StorageContext& context = state_.context;
-  const uint64_t term = state_.writer_term;
+  const uint64_t term = state_.versions.get_writer_term();
   ++compaction_count_;
   ++state_.running_job_count;
   for (const StoredLayerEntry& entry : inputs) compaction_inputs_.push_back(entry.layer.get());
@@ -342,7 +343,7 @@ Task<> Maintenance::run_compaction(std::vector<StoredLayerEntry> inputs, double 
     std::optional<ScopedIncrement<size_t>> waiter(std::in_place, context.waiting_merge_count);
     const Semaphore::Permit permit = co_await get_merge_permits(byte_count).acquire();
     waiter.reset();
-    if (state_.is_writer(term)) status = co_await compact_layers(inputs, term, byte_count);
+    if (state_.versions.is_writer(term)) status = co_await compact_layers(inputs, term, byte_count);
   }
   if (!status) {
     report_failure("compaction", status.error());
@@ -369,17 +370,9 @@ Task<Status> Maintenance::compact_layers(std::vector<StoredLayerEntry> inputs, u
                .allocate_name = std::bind_front(&Publisher::allocate_name, &publisher_),
                .get_pause = make_merge_pacer(*inputs.front().layer, byte_count)};
   CO_ASSIGN_OR_RETURN(const LayerPtr layer, co_await build_layer(state_, std::move(job)));
-  LayerSet layers = *state_.get_layers();
+  const VersionEdit edit{.replaced_layers = inputs, .output = layer, .oldest_lsn = cutoff_lsn};
   // A repair can have replaced an input.
-  if (state_.writer_term != term || !replace_layers(layers, inputs, layer)) {
-    discard_layer(state_.context, layer);
-    co_return {};
-  }
-  layers.oldest_lsn = std::max(layers.oldest_lsn, cutoff_lsn);
-  std::erase_if(layers.materialized_copies,
-                [&](const MaterializedCopy& copy) { return copy.copy_lsn < layers.oldest_lsn; });
-  state_.set_layers(std::move(layers));
-  ++state_.layers_version;
+  if (!state_.apply_edit(term, edit)) co_return {};
   for (const StoredLayerEntry& input : inputs) {
     // Another shard of the worker can still use a layer from before a split.
     if (input.layer->info.range != state_.identity.range) continue;
@@ -400,8 +393,9 @@ Task<Status> Maintenance::run_repairs() {
 }
 
 bool Maintenance::needs_polling() const {
-  return !state_.is_primary && (state_.get_buffered_bytes() > 0 || state_.has_orphan_layer() ||
-                                state_.layers_version != state_.published_version);
+  return !state_.versions.is_primary() &&
+         (state_.get_buffered_bytes() > 0 || state_.versions.has_orphan_layer() ||
+          state_.versions.has_unpublished_edits());
 }
 
 Task<Status> Maintenance::poll_pointer() {

@@ -21,7 +21,7 @@ class Maintenance {
   // Starts the tasks that the state calls for. They do their work from the event loop.
   void start_tasks();
   void request_compaction_check() {
-    needs_compaction_check_ = !state_.is_settled && !state_.pointer.object_name.empty();
+    needs_compaction_check_ = !state_.is_settled && !state_.get_pointer().object_name.empty();
   }
   // Requests a flush if the position is far beyond the published one.
   void limit_unflushed_log();
@@ -50,7 +50,9 @@ class Maintenance {
   void report_space(std::unique_ptr<SpaceUsage> usage);
   void start_age_timer();
   void request_flush();
-  [[nodiscard]] bool has_term() const { return state_.is_writer(state_.writer_term); }
+  [[nodiscard]] bool has_term() const {
+    return state_.versions.is_writer(state_.versions.get_writer_term());
+  }
   [[nodiscard]] bool has_lost_file() const;
 
   [[nodiscard]] bool needs_publisher() const;

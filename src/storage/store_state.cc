@@ -45,13 +45,10 @@ StoreState::StoreState(StorageContext& context, const ShardIdentity& identity,
     : context(context),
       identity(identity),
       host(host),
+      versions(std::move(pointer), std::bind_front(&StoreState::on_layers_replaced, this)),
       reader(context, host, identity.database_id, identity.stripe_size_pages, store_id),
       changed(context.runtime),
-      position(pointer.position),
-      pointer(std::move(pointer)),
-      prepared_lsn(this->pointer.prepared_lsn),
       store_id_(store_id),
-      layers_(std::make_shared<LayerSet>(LayerSet{.is_loaded = this->pointer.object_name.empty()})),
       load_mutex_(context.runtime, 1),
       idle_timer_(context.runtime) {
   context.open_store_ids.insert(store_id);
@@ -60,8 +57,8 @@ StoreState::StoreState(StorageContext& context, const ShardIdentity& identity,
 StoreState::~StoreState() {
   context.fsm_tracker.remove_store(store_id_);
   context.open_store_ids.erase(store_id_);
-  reported_failures = {};
-  set_layers({});
+  release_layers(*get_layers(), {}, {});
+  set_buffered_bytes(0);
 }
 
 void StoreState::notify_change() {
@@ -71,26 +68,23 @@ void StoreState::notify_change() {
 
 void StoreState::quarantine_key(FailedKey failure) {
   failure.last_lsn = std::max(failure.first_lsn, failure.last_lsn);
-  const QuarantinePtr quarantine = layers_->quarantine;
+  const QuarantinePtr quarantine = get_layers()->quarantine;
   if (quarantine && quarantine->includes(failure)) return;
   context.findings.report_damage(FindingTarget::kPage, identity.database_id, to_string(failure.key),
                                  failure.cause);
   if (quarantine && quarantine->failed_keys.size() >= kMaxFailedKeyCount) return;
-  reported_failures.add_failure(failure);
-  set_layers(*layers_);
+  versions.add_failure(failure);
   notify_change();
 }
 
-void StoreState::add_reported_failures(LayerSet& layers) const {
-  const auto is_included = [&](const FailedKey& failure) {
-    return layers.quarantine && layers.quarantine->includes(failure);
-  };
-  if (std::ranges::all_of(reported_failures.failed_keys, is_included)) return;
-  Quarantine quarantine = copy_quarantine(layers.quarantine);
-  for (const FailedKey& failure : reported_failures.failed_keys) {
-    if (!is_included(failure)) quarantine.add_failure(failure);
+Status StoreState::apply_edit(uint64_t term, const VersionEdit& edit) {
+  const Status status = versions.apply_edit(term, edit);
+  if (status) {
+    notify_change();
+  } else {
+    discard_layer(context, edit.output);
   }
-  layers.quarantine = share_quarantine(std::move(quarantine));
+  return status;
 }
 
 void StoreState::report_repairs(const Layer& replaced, const LayerSet& layers,
@@ -108,14 +102,14 @@ void StoreState::report_repairs(const Layer& replaced, const LayerSet& layers,
 
 void StoreState::check_damage() {
   if (has_damage ||
-      std::ranges::none_of(layers_->layers, &Layer::is_damaged, &StoredLayerEntry::layer))
+      std::ranges::none_of(get_layers()->layers, &Layer::is_damaged, &StoredLayerEntry::layer))
     return;
   has_damage = true;
   notify_change();
 }
 
 void StoreState::report_manifest_damage() {
-  if (!is_primary || std::exchange(is_manifest_damaged, true)) return;
+  if (!versions.is_primary() || std::exchange(is_manifest_damaged, true)) return;
   has_damage = true;
   notify_change();
 }
@@ -127,48 +121,48 @@ Task<Result<bool>> StoreState::prepare_retry(LayerSetPtr layers, Error error,
   if (is_damage(error)) check_damage();
   // After kLsnTooOld, a newer manifest can have the images that replace another key's history.
   if (error.code == ErrorCode::kNotFound || error.code == ErrorCode::kLsnTooOld ||
-      (error.code == ErrorCode::kCorruption && has_damage && !is_primary)) {
+      (error.code == ErrorCode::kCorruption && has_damage && !versions.is_primary())) {
     CO_RETURN_IF_ERROR(co_await refresh_pointer());
   } else if (is_loaded && error.code != ErrorCode::kCorruption) {
     co_return false;
   }
-  if (error.code == ErrorCode::kLsnTooOld) co_return layers != layers_;
+  if (error.code == ErrorCode::kLsnTooOld) co_return layers != get_layers();
   const auto is_unchanged = [&] {
-    return is_loaded == layers_->is_loaded &&
-           std::ranges::equal(layers->layers, layers_->layers, {}, &StoredLayerEntry::layer,
+    return is_loaded == get_layers()->is_loaded &&
+           std::ranges::equal(layers->layers, get_layers()->layers, {}, &StoredLayerEntry::layer,
                               &StoredLayerEntry::layer);
   };
   const bool has_damaged_layer =
       std::ranges::any_of(layers->layers, &Layer::is_damaged, &StoredLayerEntry::layer);
   if (error.code == ErrorCode::kCorruption && is_loaded && !has_damaged_layer) co_return false;
   const auto is_repaired = [&] {
-    return layers_->is_loaded &&
+    return get_layers()->is_loaded &&
            std::ranges::none_of(layers->layers, [&](const StoredLayerEntry& entry) {
-             return entry.layer->is_damaged() && contains_layer(layers_->layers, entry);
+             return entry.layer->is_damaged() && contains_layer(get_layers()->layers, entry);
            });
   };
-  while (is_primary && has_damage && !is_repair_failing && !is_repaired()) {
+  while (versions.is_primary() && has_damage && !is_repair_failing && !is_repaired()) {
     if (!co_await changed.wait_until(repair_deadline)) break;
   }
   co_return !is_unchanged();
 }
 
-void StoreState::set_layers(LayerSet layers, const std::string& repair_source) {
-  add_reported_failures(layers);
-  if (layers_->quarantine && layers.quarantine != layers_->quarantine) {
+void StoreState::release_layers(const LayerSet& previous, const LayerSet& layers,
+                                const std::string& repair_source) {
+  if (previous.quarantine && layers.quarantine != previous.quarantine) {
     // The quarantine of a key may have ended with its rebuild.
-    for (const FailedKey& failure : layers_->quarantine->failed_keys) {
+    for (const FailedKey& failure : previous.quarantine->failed_keys) {
       if (!layers.quarantine || !layers.quarantine->includes(failure)) {
         reader.erase_cached_value(failure.key);
       }
     }
   }
   context.metrics.quarantine_entries.Increment(count_quarantine_entries(layers) -
-                                               count_quarantine_entries(*layers_));
-  for (const MemoryLayerEntry& entry : layers_->memory_layers) {
+                                               count_quarantine_entries(previous));
+  for (const MemoryLayerEntry& entry : previous.memory_layers) {
     if (!contains_layer(layers.memory_layers, entry)) context.retire(entry.layer);
   }
-  for (const StoredLayerEntry& entry : layers_->layers) {
+  for (const StoredLayerEntry& entry : previous.layers) {
     if (contains_layer(layers.layers, entry)) continue;
     context.retire(entry.layer->barriers);
     if (layers.is_loaded) report_repairs(*entry.layer, layers, repair_source);
@@ -176,73 +170,61 @@ void StoreState::set_layers(LayerSet layers, const std::string& repair_source) {
       context.disk_cache.release_file(*file, layers.is_loaded);
   }
   context.metrics.layers.Increment(static_cast<double>(layers.layers.size()) -
-                                   static_cast<double>(layers_->layers.size()));
-  layers_ = std::make_shared<const LayerSet>(std::move(layers));
-  if (layers_->is_loaded) stored_bytes_ = estimate_stored_bytes(*layers_, identity.range);
+                                   static_cast<double>(previous.layers.size()));
+}
+
+void StoreState::on_layers_replaced(const LayerSet& previous, const std::string& repair_source) {
+  const LayerSet& layers = *get_layers();
+  release_layers(previous, layers, repair_source);
+  if (layers.is_loaded) stored_bytes_ = estimate_stored_bytes(layers, identity.range);
   is_settled = false;
   update_buffered_bytes();
-  if (!layers_->layers.empty()) start_idle_timer();
+  if (!layers.layers.empty()) start_idle_timer();
 }
 
 Task<Status> StoreState::load_layers() {
   const Semaphore::Permit permit = co_await load_mutex_.acquire();
   is_recently_used = true;
-  for (int attempt = 0; attempt < kLoadAttemptCount && !layers_->is_loaded; ++attempt) {
-    const std::string name = pointer.object_name;
-    Result<LayerSet> layers = co_await load_layer_set(context, pointer, layers_);
-    if (layers_->is_loaded || name != pointer.object_name) continue;
+  for (int attempt = 0; attempt < kLoadAttemptCount && !get_layers()->is_loaded; ++attempt) {
+    const std::string name = get_pointer().object_name;
+    Result<LayerSet> layers = co_await load_layer_set(context, get_pointer(), get_layers());
+    if (get_layers()->is_loaded || name != get_pointer().object_name) continue;
     if (layers) {
-      layers->memory_layers = layers_->memory_layers;
-      set_layers(std::move(*layers));
+      versions.install_manifest(std::move(*layers));
     } else if (layers.error().code == ErrorCode::kNotFound) {
       CO_RETURN_IF_ERROR(co_await refresh_pointer());
-      if (name == pointer.object_name && !layers_->is_loaded) break;
+      if (name == get_pointer().object_name && !get_layers()->is_loaded) break;
     } else {
       if (is_damage(layers.error())) report_manifest_damage();
       co_return Failure(layers.error());
     }
   }
-  if (layers_->is_loaded) co_return {};
+  if (get_layers()->is_loaded) co_return {};
   report_manifest_damage();
   co_return make_error(ErrorCode::kUnavailable, "manifest or barrier file is missing: manifest={}",
-                       pointer.object_name);
+                       get_pointer().object_name);
 }
 
 Task<Result<ValuePtr>> StoreState::read_value(PageKey key, Lsn lsn) {
   is_recently_used = true;
-  if (layers_->is_loaded && lsn <= position.lsn) {
-    if (ValuePtr value = reader.find_current_value(*layers_, key, lsn)) {
+  if (get_layers()->is_loaded && lsn <= get_position().lsn) {
+    if (ValuePtr value = reader.find_current_value(*get_layers(), key, lsn)) {
       return return_value(std::move(value));
     }
   }
   return read_layers<ValuePtr>([this, key, lsn](const LayerSet& layers) {
-    if (lsn > position.lsn) return refuse_future_lsn<ValuePtr>(lsn);
-    return reader.read_value(layers, key, lsn, lsn == position.lsn);
+    if (lsn > get_position().lsn) return refuse_future_lsn<ValuePtr>(lsn);
+    return reader.read_value(layers, key, lsn, lsn == get_position().lsn);
   });
-}
-
-MemoryLayer* StoreState::find_active_layer() const {
-  if (layers_->memory_layers.empty()) return nullptr;
-  MemoryLayer* const layer = layers_->memory_layers.back().layer.get();
-  return layer->is_frozen() ? nullptr : layer;
-}
-
-MemoryLayer& StoreState::get_active_layer() {
-  if (find_active_layer() == nullptr) {
-    LayerSet layers = *layers_;
-    layers.memory_layers.push_back({std::make_shared<MemoryLayer>(position)});
-    set_layers(std::move(layers));
-  }
-  return *find_active_layer();
-}
-
-void StoreState::freeze_active_layer() {
-  if (MemoryLayer* const layer = find_active_layer()) layer->freeze();
 }
 
 void StoreState::update_buffered_bytes() {
   size_t byte_count = 0;
-  for (const auto& entry : layers_->memory_layers) byte_count += entry.layer->get_byte_count();
+  for (const auto& entry : get_layers()->memory_layers) byte_count += entry.layer->get_byte_count();
+  set_buffered_bytes(byte_count);
+}
+
+void StoreState::set_buffered_bytes(size_t byte_count) {
   if (byte_count == buffered_bytes_) return;
   if (buffered_bytes_ == 0) context.buffering_shards.emplace(store_id_, this);
   if (byte_count == 0) context.buffering_shards.erase(store_id_);
@@ -254,10 +236,9 @@ void StoreState::update_buffered_bytes() {
 
 void StoreState::finish_insertion() {
   is_recently_used = true;
-  find_active_layer()->set_end_index(position.index);
   update_buffered_bytes();
-  if (find_active_layer()->get_byte_count() >= context.options.flush_threshold_bytes) {
-    freeze_active_layer();
+  if (versions.find_active_layer()->get_byte_count() >= context.options.flush_threshold_bytes) {
+    versions.freeze_active_layer();
     notify_change();
   }
   if (is_above_pressure_threshold(context)) relieve_memory_pressure();
@@ -270,7 +251,7 @@ void StoreState::relieve_memory_pressure() {
   std::vector<std::pair<size_t, StoreState*>> active_sizes;
   size_t active_bytes = 0;
   for (const auto& [store_id, shard] : context.buffering_shards) {
-    if (const MemoryLayer* const layer = shard->find_active_layer()) {
+    if (const MemoryLayer* const layer = shard->versions.find_active_layer()) {
       active_sizes.emplace_back(layer->get_byte_count(), shard);
       active_bytes += layer->get_byte_count();
     }
@@ -281,7 +262,7 @@ void StoreState::relieve_memory_pressure() {
   std::sort(active_sizes.begin(), active_sizes.end(),
             [](const auto& left, const auto& right) { return left.first > right.first; });
   for (const auto& [byte_count, shard] : active_sizes) {
-    shard->freeze_active_layer();
+    shard->versions.freeze_active_layer();
     shard->notify_change();
     active_bytes -= byte_count;
     if (active_bytes <= max_active_bytes) return;
@@ -297,9 +278,10 @@ bool StoreState::is_short_of_memory() const {
 
 void StoreState::add_image(const PageKey& key, Lsn lsn, ValuePtr value) {
   // Below prepared_lsn, a merge may drop a barrier that hides the image.
-  if (lsn < prepared_lsn || lsn > position.lsn) return;
-  if (!layers_->check_value(key, lsn, *value)) return;
-  get_active_layer().add_image(key, lsn, std::move(value));
+  if (lsn < versions.get_prepared_lsn() || lsn > get_position().lsn) return;
+  if (!get_layers()->check_value(key, lsn, *value)) return;
+  versions.get_active_layer().add_image(key, lsn, std::move(value));
+  versions.advance_position(get_position(), /*has_pieces=*/true);
   finish_insertion();
   on_change();
 }
@@ -319,43 +301,32 @@ Task<Status> StoreState::refresh_pointer() {
 Task<Status> StoreState::try_refresh_pointer() {
   Result<ManifestPointer> loaded = co_await host.load_pointer();
   if (!loaded && loaded.error().code != ErrorCode::kNotFound) co_return Failure(loaded.error());
-  if (loaded && loaded->revision > pointer.revision) {
-    if (writer_term == 0 || loaded->writer_term != writer_term) {
-      co_return co_await adopt_pointer(std::move(*loaded));
-    }
-    pointer = std::move(*loaded);  // A publication whose outcome was unknown.
+  if (!loaded || loaded->revision <= get_pointer().revision) {
+    versions.drop_covered_layer();  // A layer of nothing but images.
+  } else if (versions.is_own_pointer(*loaded)) {
+    versions.confirm_pointer(std::move(*loaded));
     notify_change();
-  } else if (writer_term == 0 && !layers_->memory_layers.empty() &&
-             layers_->memory_layers.front().layer->get_end_index() <= pointer.position.index) {
-    LayerSet layers = *layers_;  // A layer of nothing but images.
-    layers.memory_layers.erase(layers.memory_layers.begin());
-    set_layers(std::move(layers));
+  } else {
+    co_return co_await adopt_pointer(std::move(*loaded));
   }
   co_return {};
 }
 
 Task<Status> StoreState::adopt_pointer(ManifestPointer newer) {
-  LayerSet layers{.is_loaded = newer.object_name.empty()};
-  if (layers_->is_loaded && newer.object_name == pointer.object_name && writer_term == 0) {
-    layers = *layers_;
-    layers.memory_layers.clear();
-    std::erase_if(layers.layers, [](const StoredLayerEntry& entry) { return entry.is_orphan; });
-  } else if (layers_->is_loaded) {
-    Result<LayerSet> loaded = co_await load_layer_set(context, newer, layers_);
-    if (!loaded && is_primary && is_damage(loaded.error())) {
+  std::optional<LayerSet> layers;
+  if (versions.needs_manifest(newer)) {
+    Result<LayerSet> loaded = co_await load_layer_set(context, newer, get_layers());
+    if (!loaded && versions.is_primary() && is_damage(loaded.error())) {
       co_return co_await adopt_damaged_pointer(std::move(newer), loaded.error());
     }
     CO_ASSIGN_OR_RETURN(layers, std::move(loaded));
-    if (newer.revision <= pointer.revision) co_return {};
+    if (newer.revision <= get_pointer().revision) co_return {};
   }
-  pointer = std::move(newer);
-  prepared_lsn = pointer.prepared_lsn;
-  if (pointer.position.index > position.index) position = pointer.position;
-  writer_term = 0;
-  published_version = layers_version;
-  append_uncovered_layers(layers);
-  set_layers(std::move(layers));
-  notify_change();
+  if (versions.adopt_pointer(std::move(newer), std::move(layers))) {
+    finish_rewind("the published position has decreased");
+  } else {
+    notify_change();
+  }
   co_return {};
 }
 
@@ -363,36 +334,22 @@ Task<Status> StoreState::adopt_pointer(ManifestPointer newer) {
 Task<Status> StoreState::adopt_damaged_pointer(ManifestPointer newer, Error error) {
   CO_ASSIGN_OR_RETURN(const ManifestPointer current, co_await host.load_pointer());
   if (current.revision != newer.revision) co_return Failure(std::move(error));
-  if (newer.revision <= pointer.revision) co_return {};
-  pointer = std::move(newer);
-  rewind_to_pointer();
+  if (newer.revision <= get_pointer().revision) co_return {};
+  versions.rewind(std::move(newer));
+  finish_rewind("the published manifest is damaged");
   report_manifest_damage();
   co_return {};
 }
 
-void StoreState::append_uncovered_layers(LayerSet& layers) {
-  const LogPosition& covered = pointer.position;
-  for (const StoredLayerEntry& entry : layers_->layers) {
-    if (entry.layer->info.end_index > covered.index) {
-      layers.layers.push_back({entry.layer, covered.lsn, true});
-    }
-  }
-  freeze_active_layer();
-  for (const MemoryLayerEntry& entry : layers_->memory_layers) {
-    if (entry.layer->get_end_index() > covered.index) {
-      layers.memory_layers.push_back({entry.layer, covered.lsn});
-    }
-  }
+void StoreState::rewind_to_pointer() {
+  versions.rewind(get_pointer());
+  finish_rewind("unpublished data is damaged");
 }
 
-void StoreState::rewind_to_pointer() {
-  log_error("unpublished_data_damaged", {{"shard_id", static_cast<uint64_t>(identity.shard_id)},
-                                         {"position", to_string(pointer.position)}});
-  position = pointer.position;
-  prepared_lsn = pointer.prepared_lsn;
-  writer_term = 0;
-  published_version = layers_version;
-  set_layers({.is_loaded = pointer.object_name.empty()});
+void StoreState::finish_rewind(std::string_view cause) {
+  log_error("shard_rewound", {{"shard_id", static_cast<uint64_t>(identity.shard_id)},
+                              {"position", to_string(get_position())},
+                              {"cause", std::string(cause)}});
   notify_change();
   host.on_rewind();
 }
@@ -404,20 +361,21 @@ void StoreState::start_idle_timer() {
 
 void StoreState::unload_if_idle() {
   is_idle_timer_running_ = false;
-  if (layers_->layers.empty()) return;
+  if (get_layers()->layers.empty()) return;
   if (std::exchange(is_recently_used, false) || running_job_count > 0 || buffered_bytes_ > 0 ||
-      (has_damage && is_primary) || has_orphan_layer() || layers_version != published_version) {
+      (has_damage && versions.is_primary()) || versions.has_orphan_layer() ||
+      versions.has_unpublished_edits()) {
     start_idle_timer();
     return;
   }
-  const Lsn expired_lsn = std::min(retention_lsn, pointer.prepared_lsn);
-  const Lsn folded_lsn = layers_->layers.front().layer->info.folded_lsn;
+  const Lsn expired_lsn = std::min(retention_lsn, get_pointer().prepared_lsn);
+  const Lsn folded_lsn = get_layers()->layers.front().layer->info.folded_lsn;
   const bool is_all_expired =
-      std::ranges::all_of(layers_->layers, [&](const StoredLayerEntry& entry) {
+      std::ranges::all_of(get_layers()->layers, [&](const StoredLayerEntry& entry) {
         const LayerInfo& info = entry.layer->info;
         return info.max_lsn <= expired_lsn && (!info.barrier_file || info.max_lsn <= folded_lsn);
       });
-  set_layers({});
+  versions.unload_manifest();
   is_settled = is_all_expired;
   on_unload();
 }

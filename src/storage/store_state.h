@@ -1,8 +1,9 @@
-// The state of one store, which its reads and its background tasks share: the position, the layers
-// and their relation to the published pointer.
+// What the reads and the background tasks of one store share. Performs the I/O that its
+// ShardVersionSet needs, and releases the resources of the layers that it drops.
 #pragma once
 
 #include "storage/read/version_reader.h"
+#include "storage/version/version_set.h"
 
 namespace pagestore::storage {
 
@@ -14,10 +15,11 @@ class StoreState {
   ~StoreState();
 
   [[nodiscard]] uint64_t get_store_id() const { return store_id_; }
-  [[nodiscard]] const LayerSetPtr& get_layers() const { return layers_; }
-  // Replaces the layers. Those that are omitted are released.
-  // repair_source is reported for the damaged files among them.
-  void set_layers(LayerSet layers, const std::string& repair_source = "compaction");
+  [[nodiscard]] const LayerSetPtr& get_layers() const { return versions.get_layers(); }
+  [[nodiscard]] const LogPosition& get_position() const { return versions.get_position(); }
+  [[nodiscard]] const ManifestPointer& get_pointer() const { return versions.get_pointer(); }
+  // As ShardVersionSet::apply_edit. Discards the output of a refused edit.
+  Status apply_edit(uint64_t term, const VersionEdit& edit);
   // Loads the manifest unless that has been done.
   Task<Status> load_layers();
   // Runs `read` on the loaded layers. If an object has been collected, runs it again on those of
@@ -28,23 +30,16 @@ class StoreState {
   template <typename T>
   Task<Result<T>> refuse_future_lsn(Lsn lsn) const {
     co_return make_error(ErrorCode::kUnavailable, "LSN is not ingested: lsn={} position={}", lsn,
-                         to_string(position));
+                         get_position());
   }
   // Estimates the bytes of the shard's range in the layers that were loaded last.
   [[nodiscard]] uint64_t get_stored_bytes() const { return stored_bytes_; }
 
-  // Returns the in-memory layer that receives pieces, creating it if necessary.
-  [[nodiscard]] MemoryLayer& get_active_layer();
-  [[nodiscard]] MemoryLayer* find_active_layer() const;
-  void freeze_active_layer();
   // Accounts for the growth of the active layer, and freezes layers as the budgets require.
   void finish_insertion();
   // value is the sealed state of key at lsn. Has no effect outside [prepared_lsn, position.lsn].
   void add_image(const PageKey& key, Lsn lsn, ValuePtr value);
   [[nodiscard]] size_t get_buffered_bytes() const { return buffered_bytes_; }
-  [[nodiscard]] bool has_orphan_layer() const {
-    return !layers_->layers.empty() && layers_->layers.back().is_orphan;
-  }
   [[nodiscard]] bool is_short_of_memory() const;
 
   // As ShardStore::quarantine_key.
@@ -54,65 +49,53 @@ class StoreState {
   // The pointer's manifest or one of its barrier files is corrupt or missing.
   void report_manifest_damage();
 
-  // Loads the pointer from etcd. If another writer has published it, gives up writer_term and
+  // Loads the pointer from etcd. If another writer has published it, gives up the writer term and
   // adopts its manifest.
   Task<Status> refresh_pointer();
   // Drops everything that is not published, and returns to the position of the pointer.
   void rewind_to_pointer();
-  // Returns true if a background task that started in `term` may go on.
-  [[nodiscard]] bool is_writer(uint64_t term) const {
-    return is_primary && term != 0 && term == writer_term;
-  }
   // Wakes the waiters of `changed` and lets the store start background tasks.
   void notify_change();
 
   StorageContext& context;
   const ShardIdentity identity;
   ShardStoreHost& host;
+  ShardVersionSet versions;
   VersionReader reader;
   Signal changed;
   Callback on_change;
   Callback on_unload;
 
-  LogPosition position;
-  ManifestPointer pointer;  // The newest that is known.
-  Lsn prepared_lsn;         // To be published with the layers.
   Lsn retention_lsn;
   Lsn target_lsn;
-  bool is_primary = false;
-  uint32_t promotion_count = 0;
-  uint64_t writer_term = 0;  // Nonzero from a successful claim until another writer is seen.
-  // These differ while the stored layers differ from those of the pointer's manifest.
-  uint64_t layers_version = 0;
-  uint64_t published_version = 0;
   // The manifest is not loaded, and has nothing that retention could still image or drop.
   bool is_settled = false;
   bool is_recently_used = false;
   bool has_damage = false;
   bool is_manifest_damaged = false;
-  bool is_repair_failing =
-      false;                     // The last attempt has failed, so reads do not wait for the next.
+  // The last attempt at a repair has failed, so reads do not wait for the next.
+  bool is_repair_failing = false;
   size_t running_job_count = 0;  // Of tasks that need the manifest to stay loaded.
-  // Reported to this store and not yet published by it. Every set of layers includes them.
-  Quarantine reported_failures;
 
  private:
   // Returns true if a read of `layers` that has failed with error should run again.
   Task<Result<bool>> prepare_retry(LayerSetPtr layers, Error error, TimePoint repair_deadline);
-  void add_reported_failures(LayerSet& layers) const;
+  void on_layers_replaced(const LayerSet& previous, const std::string& repair_source);
+  // Releases the layers of `previous` that `layers` omits.
+  void release_layers(const LayerSet& previous, const LayerSet& layers,
+                      const std::string& repair_source);
+  void finish_rewind(std::string_view cause);
   Task<Status> try_refresh_pointer();
   Task<Status> adopt_pointer(ManifestPointer newer);
   Task<Status> adopt_damaged_pointer(ManifestPointer newer, Error error);
   void report_repairs(const Layer& replaced, const LayerSet& layers, const std::string& source);
-  // Appends to `layers` the unpublished layers that extend beyond the pointer.
-  void append_uncovered_layers(LayerSet& layers);
   void update_buffered_bytes();
+  void set_buffered_bytes(size_t byte_count);
   void relieve_memory_pressure();
   void start_idle_timer();
   void unload_if_idle();
 
   uint64_t store_id_;
-  LayerSetPtr layers_;
   size_t buffered_bytes_ = 0;
   uint64_t stored_bytes_ = 0;
   bool is_idle_timer_running_ = false;
@@ -127,8 +110,8 @@ Task<Result<T>> StoreState::read_layers(Read read) {
   std::optional<TimePoint> repair_deadline;
   for (int attempt = 1;; ++attempt) {
     Status status;
-    if (!layers_->is_loaded) status = co_await load_layers();
-    const LayerSetPtr layers = layers_;
+    if (!get_layers()->is_loaded) status = co_await load_layers();
+    const LayerSetPtr layers = get_layers();
     Result<T> result = Failure(Error{});
     if (status) {
       result = co_await read(*layers);

@@ -52,10 +52,10 @@ Task<> ImageBuilder::run_rounds() {
 Task<> ImageBuilder::prepare_job(PageKey key, std::vector<Lsn> lsns) {
   const bool is_loaded = state_.get_layers()->is_loaded || co_await state_.load_layers();
   const LayerSetPtr layers = state_.get_layers();
-  const MemoryLayer* const layer = state_.find_active_layer();
+  const MemoryLayer* const layer = state_.versions.find_active_layer();
   // The flush of a frozen layer adds its own images.
   std::erase_if(lsns, [&](Lsn lsn) {
-    return layer == nullptr || lsn <= layer->get_start().lsn || lsn > state_.position.lsn;
+    return layer == nullptr || lsn <= layer->get_start().lsn || lsn > state_.get_position().lsn;
   });
   if (is_loaded && !lsns.empty()) {
     Lsn base_lsn = std::max({layer->get_start().lsn, layer->find_image_lsn(key, lsns.front()),
@@ -94,7 +94,7 @@ void ImageBuilder::replay_job(Job& job) {
 void ImageBuilder::add_images(const Job& job) {
   StorageMetrics& metrics = state_.context.metrics;
   for (const CachedValue& image : job.images) {
-    const MemoryLayer* const layer = state_.find_active_layer();
+    const MemoryLayer* const layer = state_.versions.find_active_layer();
     if (layer == nullptr || image.last_lsn <= layer->get_start().lsn) continue;
     state_.add_image(job.key, image.last_lsn, image.value);
     metrics.ingest_images.Increment();
@@ -129,10 +129,10 @@ Task<> ImageBuilder::build_dependent_images() {
   while (!dependent_keys_.empty()) {
     co_await sleep_for(state_.context.runtime, state_.context.options.dependent_image_interval);
     const PageKey key = dependent_keys_.front();
-    const Lsn lsn = state_.position.lsn;
+    const Lsn lsn = state_.get_position().lsn;
     dependent_piece_counts_.erase(key);
     Result<ValuePtr> value = co_await state_.read_layers<ValuePtr>([&](const LayerSet& layers) {
-      if (lsn > state_.position.lsn) return state_.refuse_future_lsn<ValuePtr>(lsn);
+      if (lsn > state_.get_position().lsn) return state_.refuse_future_lsn<ValuePtr>(lsn);
       return state_.reader.read_value(layers, key, lsn, true, ReadPriority::kBackground);
     });
     if (value && lsn != Lsn{}) {

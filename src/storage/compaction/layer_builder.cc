@@ -128,11 +128,7 @@ class LayerBuilder {
     return rules;
   }
 
-  Status check_role() const {
-    if (state_.is_writer(job_.writer_term)) return {};
-    return make_error(ErrorCode::kNotLeader, "writer term has ended: writer_term={}",
-                      job_.writer_term);
-  }
+  Status check_role() const { return state_.versions.check_writer(job_.writer_term); }
 
   Task<Result<std::vector<FileChunk>>> run_step() {
     CO_RETURN_IF_ERROR(check_role());

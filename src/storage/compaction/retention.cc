@@ -57,7 +57,7 @@ class Preparation {
     if (!memory_layers.empty() && memory_layers.front().layer->get_start().lsn < target_lsn_) {
       CO_RETURN_IF_ERROR(co_await flush_memory_layers());
     }
-    CO_RETURN_IF_ERROR(co_await image_dependent_keys(state_.prepared_lsn));
+    CO_RETURN_IF_ERROR(co_await image_dependent_keys(state_.versions.get_prepared_lsn()));
     std::vector<Barrier> copies = state_.get_layers()->get_copies(target_lsn_);
     std::set<Lsn> copy_lsns;
     for (const Barrier& copy : copies) {
@@ -71,25 +71,24 @@ class Preparation {
       CO_RETURN_IF_ERROR(co_await image_copied_keys(copies));
     }
     if (needs_flush_) CO_RETURN_IF_ERROR(co_await flush_memory_layers());
-    CO_RETURN_IF_ERROR(check_role());
-    record_materialized_copies(copy_lsns);
-    state_.prepared_lsn = target_lsn_;
-    co_return {};
+    VersionEdit edit{.prepared_lsn = target_lsn_};
+    for (const Lsn copy_lsn : copy_lsns) {
+      if (failed_copy_lsns_.contains(copy_lsn)) continue;
+      edit.materialized_copies.push_back({copy_lsn, target_lsn_});
+    }
+    co_return state_.apply_edit(writer_term_, edit);
   }
 
  private:
-  Status check_role() const {
-    if (state_.is_writer(writer_term_)) return {};
-    return make_error(ErrorCode::kNotLeader, "writer term has ended: writer_term={}", writer_term_);
-  }
+  Status check_role() const { return state_.versions.check_writer(writer_term_); }
 
   Task<Status> flush_memory_layers() {
     CO_RETURN_IF_ERROR(check_role());
     if (state_.get_layers()->memory_layers.empty()) co_return {};
     const auto last_layer = state_.get_layers()->memory_layers.back().layer;
-    state_.freeze_active_layer();
+    state_.versions.freeze_active_layer();
     state_.notify_change();
-    while (state_.is_writer(writer_term_) &&
+    while (state_.versions.is_writer(writer_term_) &&
            std::ranges::count(state_.get_layers()->memory_layers, last_layer,
                               &MemoryLayerEntry::layer) > 0) {
       co_await state_.changed.wait();
@@ -147,7 +146,8 @@ class Preparation {
   Task<Status> image_keys(std::span<const PageKey> keys) {
     Runtime& runtime = state_.context.runtime;
     while (!keys.empty()) {
-      while (state_.is_writer(writer_term_) && state_.get_layers()->memory_layers.size() > 2) {
+      while (state_.versions.is_writer(writer_term_) &&
+             state_.get_layers()->memory_layers.size() > 2) {
         co_await state_.changed.wait();
       }
       CO_RETURN_IF_ERROR(check_role());
@@ -205,17 +205,6 @@ class Preparation {
     co_return {};
   }
 
-  void record_materialized_copies(const std::set<Lsn>& copy_lsns) {
-    if (copy_lsns.empty()) return;
-    LayerSet layers = *state_.get_layers();
-    for (const Lsn copy_lsn : copy_lsns) {
-      if (failed_copy_lsns_.contains(copy_lsn)) continue;
-      layers.materialized_copies.push_back({copy_lsn, target_lsn_});
-    }
-    state_.set_layers(std::move(layers));
-    ++state_.layers_version;
-  }
-
   StoreState& state_;
   uint64_t writer_term_;
   Lsn target_lsn_;
@@ -228,17 +217,14 @@ class Preparation {
 
 Task<Status> prepare_retention(StoreState& state, uint64_t writer_term, Lsn target_lsn,
                                bool skips_corrupt_keys) {
-  if (state.is_settled) {
-    state.prepared_lsn = target_lsn;
-    co_return {};
-  }
+  if (state.is_settled) co_return state.apply_edit(writer_term, {.prepared_lsn = target_lsn});
   Preparation preparation(state, writer_term, target_lsn, skips_corrupt_keys);
   co_return co_await preparation.run();
 }
 
 Task<Status> restore_dependent_images(StoreState& state, uint64_t writer_term) {
-  if (state.prepared_lsn == Lsn{}) co_return {};
-  Preparation preparation(state, writer_term, state.prepared_lsn, true);
+  if (state.versions.get_prepared_lsn() == Lsn{}) co_return {};
+  Preparation preparation(state, writer_term, state.versions.get_prepared_lsn(), true);
   co_return co_await preparation.restore_images();
 }
 

@@ -22,11 +22,11 @@ Task<Result<std::optional<FsmUpdate>>> replay_update(StoreState& state, PageKey 
 
 // If a batch arrives during the first read, the second starts from the cached page.
 Task<> track_page(StoreState& state, PageKey key) {
-  for (int attempt = 0; attempt < 2 && state.position.lsn != Lsn{}; ++attempt) {
-    const LogPosition position = state.position;
+  for (int attempt = 0; attempt < 2 && state.get_position().lsn != Lsn{}; ++attempt) {
+    const LogPosition position = state.get_position();
     Result<ValuePtr> value = co_await state.read_value(key, position.lsn);
     if (!value || !(*value)->page) co_return;
-    if (state.position != position) continue;
+    if (state.get_position() != position) continue;
     state.context.fsm_tracker.add_page(state.get_store_id(), position, key, std::move(*value));
     co_return;
   }

@@ -26,7 +26,7 @@ class Publisher {
   // The shard has a writer term.
   [[nodiscard]] std::string allocate_name(std::string_view extension);
   // Asks for the publication of the present position, once the in-memory layers are flushed.
-  void request_publication() { requested_index_ = state_.position.index; }
+  void request_publication() { requested_index_ = state_.get_position().index; }
   [[nodiscard]] uint64_t get_requested_index() const { return requested_index_; }
 
   [[nodiscard]] bool needs_publication() const;
@@ -35,8 +35,6 @@ class Publisher {
   Task<Status> publish_layers();
 
  private:
-  // Returns the position up to which the stored layers hold every piece.
-  [[nodiscard]] LogPosition get_flushed_position() const;
   Task<Status> upload_manifest(const LayerSet& layers, ManifestPointer& pointer);
   Task<Result<ManifestPointer>> publish_pointer(ManifestPointer pointer);
 

@@ -44,7 +44,7 @@ class LayerRebuilder {
   StoreState& state_;
   Publisher& publisher_;
   const Publisher::Reservation reservation_;
-  const uint64_t writer_term_ = state_.writer_term;
+  const uint64_t writer_term_ = state_.versions.get_writer_term();
   bool uploads_replayed_layers_ = false;
   LogPosition replay_position_;
   std::shared_ptr<MemoryLayer> memory_layer_;

@@ -10,10 +10,6 @@ namespace {
 
 constexpr Duration kFirstRetryDelay = 100ms;
 
-Failure make_ended_term_error(uint64_t term) {
-  return make_error(ErrorCode::kNotLeader, "writer term has ended: writer_term={}", term);
-}
-
 }  // namespace
 
 void Repairer::wait_before_next_attempt(Duration delay) {
@@ -26,7 +22,7 @@ void Repairer::wait_before_next_attempt(Duration delay) {
 
 Task<Status> Repairer::run_repairs() {
   const Publisher::Reservation job(publisher_);  // Also keeps the manifest loaded.
-  const uint64_t term = state_.writer_term;
+  const uint64_t term = state_.versions.get_writer_term();
   const bool has_damage = state_.has_damage;
   const Status status = has_damage ? co_await repair_damage(term) : co_await rebuild_keys(term);
   state_.is_repair_failing = has_damage && !status;
@@ -59,9 +55,9 @@ Task<Status> Repairer::repair_layer(LayerPtr layer, uint64_t term) {
   StorageContext& context = state_.context;
   const DatabaseId database_id = state_.identity.database_id;
   const Semaphore::Permit permit = co_await context.repair_permits.acquire();
-  if (!state_.is_writer(term)) co_return make_ended_term_error(term);
+  CO_RETURN_IF_ERROR(state_.versions.check_writer(term));
   // As for a compaction: the output could not be rewritten if it became an orphan.
-  if (layer->info.end_index > state_.pointer.position.index) {
+  if (layer->info.end_index > state_.get_pointer().position.index) {
     co_return make_error(ErrorCode::kUnavailable, "layer={} is not published",
                          layer->info.get_name());
   }
@@ -83,24 +79,15 @@ Task<Status> Repairer::repair_layer(LayerPtr layer, uint64_t term) {
 }
 
 Status Repairer::install_layer(const LayerPtr& layer, const RebuiltLayer& rebuilt, uint64_t term) {
-  LayerSet layers = *state_.get_layers();
-  if (state_.writer_term != term || !replace_layers(layers, {{layer}}, rebuilt.layer)) {
-    discard_layer(state_.context, rebuilt.layer);
-    return make_error(ErrorCode::kNotLeader, "layer={} was replaced during its repair",
-                      layer->info.get_name());
-  }
-  Quarantine quarantine = copy_quarantine(layers.quarantine);
-  std::ranges::copy(rebuilt.lost_ranges, std::back_inserter(quarantine.lost_ranges));
-  layers.quarantine = share_quarantine(std::move(quarantine));
-  state_.set_layers(std::move(layers), rebuilt.source);
-  ++state_.layers_version;
-  state_.notify_change();
-  return {};
+  return state_.apply_edit(term, {.replaced_layers = {{layer}},
+                                  .output = rebuilt.layer,
+                                  .lost_ranges = rebuilt.lost_ranges,
+                                  .repair_source = rebuilt.source});
 }
 
 Task<Status> Repairer::repair_manifest(uint64_t term) {
   StorageContext& context = state_.context;
-  const ManifestPointer pointer = state_.pointer;
+  const ManifestPointer pointer = state_.get_pointer();
   const Status status = co_await state_.load_layers();
   if (!state_.is_manifest_damaged) co_return status;
   std::string source = "memory";
@@ -119,7 +106,7 @@ Task<Status> Repairer::repair_manifest(uint64_t term) {
           co_await state_.host.read_peer_copy({.name = pointer.object_name, .crc = pointer.crc});
       if (copy) manifest = decode_manifest(*copy);
     }
-    if (!state_.is_writer(term)) co_return make_ended_term_error(term);
+    CO_RETURN_IF_ERROR(state_.versions.check_writer(term));
     LayerSet layers{.is_loaded = true};
     if (manifest) {
       CO_ASSIGN_OR_RETURN(layers, co_await recover_listed_layers(std::move(*manifest)));
@@ -127,14 +114,11 @@ Task<Status> Repairer::repair_manifest(uint64_t term) {
       source = "log";
       CO_ASSIGN_OR_RETURN(layers, co_await rebuild_layers(rebuilder, pointer.position.index));
     }
-    if (!state_.is_writer(term)) co_return make_ended_term_error(term);
-    layers.memory_layers = state_.get_layers()->memory_layers;
-    if (!state_.get_layers()->is_loaded) state_.set_layers(std::move(layers));
+    CO_RETURN_IF_ERROR(state_.versions.check_writer(term));
+    if (!state_.get_layers()->is_loaded) state_.versions.install_manifest(std::move(layers));
   }
-  if (!state_.is_writer(term)) co_return make_ended_term_error(term);
+  CO_RETURN_IF_ERROR(state_.apply_edit(term, {.rewrites_manifest = true}));
   state_.is_manifest_damaged = false;
-  ++state_.layers_version;
-  state_.notify_change();
   context.findings.report_repair(FindingTarget::kManifest, state_.identity.database_id,
                                  pointer.object_name, source);
   if (source == "log") co_return co_await restore_dependent_images(state_, term);

@@ -45,7 +45,6 @@ class Repairer {
   // Returns the encoded value of the key at last_lsn, regardless of its quarantine, or nothing if
   // its replay fails.
   Task<Result<std::optional<std::string>>> replay_failed_key(FailedKey failure);
-  void finish_rebuild(const FailedKey& failure, bool is_repaired);
 
   StoreState& state_;
   Publisher& publisher_;

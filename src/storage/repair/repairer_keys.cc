@@ -55,9 +55,12 @@ Task<Status> Repairer::rebuild_keys(uint64_t term) {
   if (!status && status.error().code != ErrorCode::kLsnTooOld) co_return status;
   for (size_t index = 0; index < failures.size(); ++index) {
     CO_ASSIGN_OR_RETURN(const auto value, co_await replay_failed_key(failures[index]));
-    if (!state_.is_writer(term)) co_return {};
     // An equal value would fail the same check again.
-    finish_rebuild(failures[index], status && value && value != previous_values[index]);
+    const bool is_repaired = status && value && value != previous_values[index];
+    if (!state_.apply_edit(term, {.key_rebuild = {{failures[index], is_repaired}}})) co_return {};
+    if (!is_repaired) continue;
+    state_.context.findings.report_repair(FindingTarget::kPage, state_.identity.database_id,
+                                          to_string(failures[index].key), "log");
   }
   next_key_rebuild_time_ = runtime.get_time() + state_.context.options.key_rebuild_interval;
   co_return co_await restore_dependent_images(state_, term);
@@ -71,9 +74,9 @@ Task<Status> Repairer::replace_keys(std::vector<FailedKey> failures, uint64_t te
     keys.push_back(failure.key);
     first_lsn = std::min(first_lsn, failure.first_lsn);
   }
-  const uint64_t end_index = state_.pointer.position.index;
+  const uint64_t end_index = state_.get_pointer().position.index;
   std::vector<LayerPtr> rebuilt_layers;
-  while (state_.is_writer(term)) {
+  while (state_.versions.is_writer(term)) {
     const std::vector<StoredLayerEntry>& entries = state_.get_layers()->layers;
     const auto entry = std::ranges::find_if(entries, [&](const StoredLayerEntry& candidate) {
       const LayerInfo& info = candidate.layer->info;
@@ -90,7 +93,7 @@ Task<Status> Repairer::replace_keys(std::vector<FailedKey> failures, uint64_t te
                         co_await rebuilder.replace_keys(extended_layer, keys));
     if (install_layer(layer, rebuilt, term)) rebuilt_layers.push_back(rebuilt.layer);
   }
-  co_return make_error(ErrorCode::kNotLeader, "writer term has ended: writer_term={}", term);
+  co_return state_.versions.check_writer(term);
 }
 
 Task<Result<std::optional<std::string>>> Repairer::replay_failed_key(FailedKey failure) {
@@ -98,7 +101,8 @@ Task<Result<std::optional<std::string>>> Repairer::replay_failed_key(FailedKey f
   Quarantine quarantine = copy_quarantine(layers.quarantine);
   quarantine.failed_keys.clear();
   layers.quarantine = share_quarantine(std::move(quarantine));
-  const Lsn lsn = std::min(std::max(failure.last_lsn, layers.oldest_lsn), state_.position.lsn);
+  const Lsn lsn =
+      std::min(std::max(failure.last_lsn, layers.oldest_lsn), state_.get_position().lsn);
   state_.reader.erase_cached_value(failure.key);
   const Result<ValuePtr> value = co_await state_.reader.read_value(layers, failure.key, lsn, false);
   state_.reader.erase_cached_value(failure.key);
@@ -110,25 +114,6 @@ Task<Result<std::optional<std::string>>> Repairer::replay_failed_key(FailedKey f
   Bytes image;
   append_image(image, **value);
   co_return std::optional<std::string>(to_text(image));
-}
-
-void Repairer::finish_rebuild(const FailedKey& failure, bool is_repaired) {
-  LayerSet layers = *state_.get_layers();
-  Quarantine quarantine = copy_quarantine(layers.quarantine);
-  // An entry that has been extended towards lower LSNs needs another rebuild.
-  const auto is_rebuilt = [&](const FailedKey& entry) {
-    return entry.key == failure.key && entry.first_lsn == failure.first_lsn;
-  };
-  for (Quarantine* copy : {&quarantine, &state_.reported_failures}) {
-    if (is_repaired) std::erase_if(copy->failed_keys, is_rebuilt);
-    for (FailedKey& entry : copy->failed_keys) entry.is_rebuild_attempted |= is_rebuilt(entry);
-  }
-  layers.quarantine = share_quarantine(std::move(quarantine));
-  state_.set_layers(std::move(layers));
-  ++state_.layers_version;
-  if (!is_repaired) return;
-  state_.context.findings.report_repair(FindingTarget::kPage, state_.identity.database_id,
-                                        to_string(failure.key), "log");
 }
 
 }  // namespace pagestore::storage

@@ -74,12 +74,12 @@ Task<Status> scrub_layer(StoreState& state, LayerPtr layer, ScrubPacer& pacer) {
     LayerFile& file = *layer->files[index];
     if (!has_layer(state, layer)) break;
     // The stored objects are the primary's concern.
-    if (!file.is_uploaded() || (!state.is_primary && !file.has_local_bytes())) continue;
+    if (!file.is_uploaded() || (!state.versions.is_primary() && !file.has_local_bytes())) continue;
     const Status status = co_await scrub_file(state.context, file, infos[index], pacer);
     if (status) continue;
     if (!is_damage(status.error())) co_return status;
     state.context.disk_cache.mark_damaged(file, status.error());
-    if (state.is_primary && has_layer(state, layer)) {
+    if (state.versions.is_primary() && has_layer(state, layer)) {
       state.context.findings.report_damage(FindingTarget::kStoredLayer, state.identity.database_id,
                                            file.get_name(), status.error().message);
     }
@@ -90,13 +90,13 @@ Task<Status> scrub_layer(StoreState& state, LayerPtr layer, ScrubPacer& pacer) {
 
 Task<Status> scrub_manifest(StoreState& state, ScrubPacer& pacer) {
   StorageContext& context = state.context;
-  const ManifestPointer pointer = state.pointer;
-  if (!state.is_primary || pointer.object_name.empty()) co_return {};
+  const ManifestPointer pointer = state.get_pointer();
+  if (!state.versions.is_primary() || pointer.object_name.empty()) co_return {};
   co_await pacer.wait_for_budget(0);
   const auto manifest = co_await load_manifest(context.runtime, context.object_store, pointer);
   if (manifest) co_return {};
   if (!is_damage(manifest.error())) co_return Failure(manifest.error());
-  if (pointer.object_name == state.pointer.object_name) {
+  if (pointer.object_name == state.get_pointer().object_name) {
     context.findings.report_damage(FindingTarget::kManifest, state.identity.database_id,
                                    pointer.object_name, manifest.error().message);
     state.report_manifest_damage();
@@ -108,11 +108,11 @@ Task<Status> scrub_manifest(StoreState& state, ScrubPacer& pacer) {
 Task<> wait_for_repairs(StoreState& state) {
   if (!state.has_damage) co_return;
   const TimePoint deadline = state.context.runtime.get_time() + state.context.options.flush_timeout;
-  while (state.is_primary && state.has_damage && !state.is_repair_failing) {
+  while (state.versions.is_primary() && state.has_damage && !state.is_repair_failing) {
     if (!co_await state.changed.wait_until(deadline)) co_return;
   }
-  for (const uint64_t version = state.layers_version;
-       state.is_primary && state.published_version < version;) {
+  for (const uint64_t edit_count = state.versions.get_edit_count();
+       state.versions.is_primary() && !state.versions.is_published(edit_count);) {
     if (!co_await state.changed.wait_until(deadline)) co_return;
   }
 }
@@ -151,7 +151,7 @@ Task<Status> scrub_store(StoreState& state, ScrubPacer& pacer) {
     }
   }
   co_await wait_for_repairs(state);
-  if (state.is_primary) report_quarantine(state);
+  if (state.versions.is_primary()) report_quarantine(state);
   co_return {};
 }
 

@@ -87,7 +87,7 @@ Task<Result<Chain>> Verifier::load_stored_chain(const LayerSet& layers, PageKey 
 }
 
 Task<Result<Verifier::Job>> Verifier::prepare_job(const LayerSet& layers, PageKey key, Lsn lsn) {
-  if (lsn > state_.position.lsn) co_return co_await state_.refuse_future_lsn<Job>(lsn);
+  if (lsn > state_.get_position().lsn) co_return co_await state_.refuse_future_lsn<Job>(lsn);
   // This is not kLsnTooOld, for which read_layers would consult etcd.
   if (lsn <= layers.oldest_lsn) {
     co_return make_error(ErrorCode::kUnavailable, "version has expired: key={} lsn={}", key, lsn);

@@ -94,19 +94,6 @@ Task<Result<LayerSet>> open_layer_set(StorageContext& context, Manifest manifest
   co_return set;
 }
 
-bool replace_layers(LayerSet& layers, const std::vector<StoredLayerEntry>& inputs,
-                    const LayerPtr& output) {
-  auto cursor = layers.layers.end();
-  if (!inputs.empty()) {
-    const auto match = std::ranges::search(layers.layers, inputs, {}, &StoredLayerEntry::layer,
-                                           &StoredLayerEntry::layer);
-    if (match.empty()) return false;
-    cursor = layers.layers.erase(match.begin(), match.end());
-  }
-  if (output) layers.layers.insert(cursor, {output});
-  return true;
-}
-
 void discard_layer(StorageContext& context, const LayerPtr& layer) {
   if (!layer) return;
   for (const LayerFilePtr& file : layer->files) context.disk_cache.release_file(*file, true);

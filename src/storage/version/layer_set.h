@@ -88,10 +88,6 @@ Task<Result<LayerSet>> open_layer_set(StorageContext& context, Manifest manifest
 [[nodiscard]] std::shared_ptr<Layer> make_unopened_layer(StorageContext& context, LayerInfo info);
 Result<std::shared_ptr<const BarrierSet>> decode_barriers(const Buffer& bytes);
 
-// Replaces the adjacent layers `inputs` by output, which may be null. Without inputs, appends it.
-// Returns false, having changed nothing, if layers no longer has the inputs.
-bool replace_layers(LayerSet& layers, const std::vector<StoredLayerEntry>& inputs,
-                    const LayerPtr& output);
 // Releases the local files of a layer, which may be null, that will not be installed.
 void discard_layer(StorageContext& context, const LayerPtr& layer);
 

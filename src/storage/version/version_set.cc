@@ -1,0 +1,318 @@
+#include "storage/version/version_set.h"
+
+namespace pagestore::storage {
+namespace {
+
+// The log entries (start_index, end_index] of a layer.
+struct EntryRange {
+  uint64_t start_index = 0;
+  uint64_t end_index = 0;
+};
+
+template <typename Visitor>
+void visit_entry_ranges(const LayerSet& layers, Visitor visit) {
+  for (const StoredLayerEntry& entry : layers.layers) {
+    visit(EntryRange{entry.layer->info.start_index, entry.layer->info.end_index});
+  }
+  for (const MemoryLayerEntry& entry : layers.memory_layers) {
+    visit(EntryRange{entry.layer->get_start().index, entry.layer->get_end_index()});
+  }
+}
+
+LayerSet make_unloaded_layers(const ManifestPointer& pointer) {
+  return {.is_loaded = pointer.object_name.empty()};
+}
+
+bool changes_manifest(const VersionEdit& edit) {
+  return edit.flushed_layer || !edit.replaced_layers.empty() || !edit.materialized_copies.empty() ||
+         !edit.lost_ranges.empty() || edit.key_rebuild || edit.rewrites_manifest;
+}
+
+// Returns false, having changed nothing, if `layers` no longer has the inputs of edit.
+bool replace_inputs(LayerSet& layers, const VersionEdit& edit) {
+  auto cursor = layers.layers.end();
+  if (edit.flushed_layer) {
+    std::vector<MemoryLayerEntry>& entries = layers.memory_layers;
+    if (entries.empty() || entries.front().layer != edit.flushed_layer) return false;
+    entries.erase(entries.begin());
+  } else if (!edit.replaced_layers.empty()) {
+    const auto match = std::ranges::search(layers.layers, edit.replaced_layers, {},
+                                           &StoredLayerEntry::layer, &StoredLayerEntry::layer);
+    if (match.empty()) return false;
+    cursor = layers.layers.erase(match.begin(), match.end());
+  }
+  if (edit.output) layers.layers.insert(cursor, {edit.output});
+  return true;
+}
+
+}  // namespace
+
+ShardVersionSet::ShardVersionSet(ManifestPointer pointer, Listener listener)
+    : listener_(std::move(listener)),
+      position_(pointer.position),
+      pointer_(std::move(pointer)),
+      layers_(std::make_shared<LayerSet>(make_unloaded_layers(pointer_))),
+      prepared_lsn_(pointer_.prepared_lsn) {}
+
+LogPosition ShardVersionSet::get_flushed_position() const {
+  const std::vector<MemoryLayerEntry>& entries = layers_->memory_layers;
+  const LogPosition& position = entries.empty() ? position_ : entries.front().layer->get_start();
+  return position.index > pointer_.position.index ? position : pointer_.position;
+}
+
+MemoryLayer* ShardVersionSet::find_active_layer() const {
+  if (layers_->memory_layers.empty()) return nullptr;
+  MemoryLayer* const layer = layers_->memory_layers.back().layer.get();
+  return layer->is_frozen() ? nullptr : layer;
+}
+
+MemoryLayer& ShardVersionSet::get_active_layer() {
+  if (find_active_layer() == nullptr) {
+    LayerSet layers = *layers_;
+    layers.memory_layers.push_back({std::make_shared<MemoryLayer>(position_)});
+    set_layers(std::move(layers));
+  }
+  return *find_active_layer();
+}
+
+void ShardVersionSet::freeze_active_layer() {
+  if (MemoryLayer* const layer = find_active_layer()) layer->freeze();
+}
+
+void ShardVersionSet::advance_position(const LogPosition& to, bool has_pieces) {
+  CHECK(to.index >= position_.index && to.lsn >= position_.lsn, "to={} position={}", to, position_);
+  position_ = to;
+  if (!has_pieces) return;
+  MemoryLayer* const layer = find_active_layer();
+  CHECK(layer != nullptr);
+  layer->set_end_index(to.index);
+}
+
+void ShardVersionSet::set_primary(bool is_primary) {
+  promotion_count_ += is_primary;
+  is_primary_ = is_primary;
+}
+
+Status ShardVersionSet::check_writer(uint64_t term) const {
+  if (is_writer(term)) return {};
+  return make_error(ErrorCode::kNotLeader, "writer term has ended: writer_term={}", term);
+}
+
+void ShardVersionSet::begin_term(ManifestPointer claim) {
+  if (claim.revision < pointer_.revision) return;
+  writer_term_ = claim.writer_term;
+  set_pointer(std::move(claim));
+  check_invariants();
+}
+
+Status ShardVersionSet::apply_edit(uint64_t term, const VersionEdit& edit) {
+  RETURN_IF_ERROR(check_writer(term));
+  if (changes_manifest(edit)) {
+    CHECK(layers_->is_loaded);
+    LayerSet layers = *layers_;
+    if (!replace_inputs(layers, edit)) {
+      return make_error(ErrorCode::kNotLeader, "an input layer has been replaced: writer_term={}",
+                        term);
+    }
+    // Inputs without an output held nothing that a read needs.
+    if (edit.output) check_coverage(layers);
+    layers.oldest_lsn = std::max(layers.oldest_lsn, edit.oldest_lsn);
+    std::erase_if(layers.materialized_copies,
+                  [&](const MaterializedCopy& copy) { return copy.copy_lsn < layers.oldest_lsn; });
+    std::ranges::copy(edit.materialized_copies, std::back_inserter(layers.materialized_copies));
+    if (edit.key_rebuild || !edit.lost_ranges.empty()) {
+      Quarantine quarantine = copy_quarantine(layers.quarantine);
+      std::ranges::copy(edit.lost_ranges, std::back_inserter(quarantine.lost_ranges));
+      if (edit.key_rebuild) apply_key_rebuild(*edit.key_rebuild, quarantine);
+      layers.quarantine = share_quarantine(std::move(quarantine));
+    }
+    ++edit_count_;
+    set_layers(std::move(layers), edit.repair_source);
+  }
+  prepared_lsn_ = std::max(prepared_lsn_, edit.prepared_lsn);
+  return {};
+}
+
+void ShardVersionSet::apply_key_rebuild(const VersionEdit::KeyRebuild& rebuild,
+                                        Quarantine& quarantine) {
+  // An entry that has been extended towards lower LSNs needs another rebuild.
+  const auto is_rebuilt = [&](const FailedKey& entry) {
+    return entry.key == rebuild.failure.key && entry.first_lsn == rebuild.failure.first_lsn;
+  };
+  for (Quarantine* copy : {&quarantine, &reported_failures_}) {
+    if (rebuild.is_repaired) std::erase_if(copy->failed_keys, is_rebuilt);
+    for (FailedKey& entry : copy->failed_keys) entry.is_rebuild_attempted |= is_rebuilt(entry);
+  }
+}
+
+void ShardVersionSet::add_failure(const FailedKey& failure) {
+  reported_failures_.add_failure(failure);
+  set_layers(*layers_);
+}
+
+void ShardVersionSet::add_reported_failures(LayerSet& layers) const {
+  const auto is_included = [&](const FailedKey& failure) {
+    return layers.quarantine && layers.quarantine->includes(failure);
+  };
+  if (std::ranges::all_of(reported_failures_.failed_keys, is_included)) return;
+  Quarantine quarantine = copy_quarantine(layers.quarantine);
+  for (const FailedKey& failure : reported_failures_.failed_keys) {
+    if (!is_included(failure)) quarantine.add_failure(failure);
+  }
+  layers.quarantine = share_quarantine(std::move(quarantine));
+}
+
+Publication ShardVersionSet::prepare_publication() {
+  CHECK(writer_term_ != 0 && !has_orphan_layer());
+  if (has_unpublished_failures() && layers_->is_loaded) ++edit_count_;
+  Publication publication{writer_term_, edit_count_, has_unpublished_edits(), *layers_, pointer_};
+  publication.layers.memory_layers.clear();
+  publication.pointer.position = get_flushed_position();
+  publication.pointer.prepared_lsn = prepared_lsn_;
+  return publication;
+}
+
+bool ShardVersionSet::complete_publication(const Publication& publication,
+                                           ManifestPointer published) {
+  if (writer_term_ != publication.writer_term) return false;
+  if (published.revision > pointer_.revision) set_pointer(std::move(published));
+  published_edit_count_ = publication.edit_count;
+  const QuarantinePtr& quarantine = publication.layers.quarantine;
+  if (publication.has_new_manifest && quarantine) {
+    std::erase_if(reported_failures_.failed_keys,
+                  [&](const FailedKey& failure) { return quarantine->includes(failure); });
+  }
+  check_invariants();
+  return true;
+}
+
+void ShardVersionSet::install_manifest(LayerSet manifest_layers) {
+  CHECK(!layers_->is_loaded && manifest_layers.is_loaded);
+  manifest_layers.memory_layers = layers_->memory_layers;
+  check_coverage(manifest_layers);
+  set_layers(std::move(manifest_layers));
+}
+
+void ShardVersionSet::unload_manifest() {
+  CHECK(!has_unpublished_edits());
+  check_coverage({});
+  set_layers({});
+}
+
+void ShardVersionSet::confirm_pointer(ManifestPointer newer) {
+  CHECK(is_own_pointer(newer));
+  set_pointer(std::move(newer));
+  check_invariants();
+}
+
+bool ShardVersionSet::needs_manifest(const ManifestPointer& newer) const {
+  return layers_->is_loaded && (newer.object_name != pointer_.object_name || writer_term_ != 0);
+}
+
+bool ShardVersionSet::adopt_pointer(ManifestPointer newer,
+                                    std::optional<LayerSet> manifest_layers) {
+  CHECK(newer.revision > pointer_.revision);
+  // The layers of the entries between the two pointers may have been released.
+  if (newer.position.index < pointer_.position.index) {
+    rewind(std::move(newer));
+    return true;
+  }
+  LayerSet layers = make_unloaded_layers(newer);
+  if (manifest_layers) {
+    layers = std::move(*manifest_layers);
+  } else if (layers_->is_loaded) {
+    CHECK(!needs_manifest(newer));
+    layers = *layers_;
+    layers.memory_layers.clear();
+    std::erase_if(layers.layers, [](const StoredLayerEntry& entry) { return entry.is_orphan; });
+  }
+  const LogPosition covered = newer.position;
+  for (const StoredLayerEntry& entry : layers_->layers) {
+    if (entry.layer->info.end_index > covered.index) {
+      layers.layers.push_back({entry.layer, covered.lsn, true});
+    }
+  }
+  freeze_active_layer();
+  for (const MemoryLayerEntry& entry : layers_->memory_layers) {
+    if (entry.layer->get_end_index() > covered.index) {
+      layers.memory_layers.push_back({entry.layer, covered.lsn});
+    }
+  }
+  set_pointer(std::move(newer));
+  prepared_lsn_ = pointer_.prepared_lsn;
+  if (covered.index > position_.index) position_ = covered;
+  writer_term_ = 0;
+  published_edit_count_ = edit_count_;
+  check_coverage(layers);
+  set_layers(std::move(layers));
+  return false;
+}
+
+void ShardVersionSet::drop_covered_layer() {
+  const std::vector<MemoryLayerEntry>& entries = layers_->memory_layers;
+  if (writer_term_ != 0 || entries.empty() ||
+      entries.front().layer->get_end_index() > pointer_.position.index) {
+    return;
+  }
+  LayerSet layers = *layers_;
+  layers.memory_layers.erase(layers.memory_layers.begin());
+  set_layers(std::move(layers));
+}
+
+void ShardVersionSet::rewind(ManifestPointer pointer) {
+  pointer_ = std::move(pointer);
+  position_ = pointer_.position;
+  prepared_lsn_ = pointer_.prepared_lsn;
+  writer_term_ = 0;
+  published_edit_count_ = edit_count_;
+  set_layers(make_unloaded_layers(pointer_));
+}
+
+void ShardVersionSet::set_pointer(ManifestPointer pointer) {
+  CHECK(pointer.position.index >= pointer_.position.index,
+        "the pointer regresses from position={} to position={}", pointer_.position,
+        pointer.position);
+  pointer_ = std::move(pointer);
+}
+
+void ShardVersionSet::set_layers(LayerSet layers, const std::string& repair_source) {
+  add_reported_failures(layers);
+  const LayerSetPtr previous =
+      std::exchange(layers_, std::make_shared<const LayerSet>(std::move(layers)));
+  check_invariants();
+  listener_(*previous, repair_source);
+}
+
+void ShardVersionSet::check_coverage(const LayerSet& next) const {
+  visit_entry_ranges(*layers_, [&](EntryRange required) {
+    required.start_index = std::max(required.start_index, pointer_.position.index);
+    bool is_covered = required.end_index <= required.start_index;
+    if (is_covered) return;
+    visit_entry_ranges(next, [&](const EntryRange& range) {
+      is_covered |=
+          range.start_index <= required.start_index && range.end_index >= required.end_index;
+    });
+    CHECK(is_covered, "no layer would hold the unpublished entries ({}, {}]", required.start_index,
+          required.end_index);
+  });
+}
+
+void ShardVersionSet::check_invariants() const {
+  CHECK(position_.index >= pointer_.position.index, "position={} pointer_position={}", position_,
+        pointer_.position);
+  CHECK(writer_term_ == 0 || writer_term_ == pointer_.writer_term, "writer_term={} pointer_term={}",
+        writer_term_, pointer_.writer_term);
+  CHECK(published_edit_count_ <= edit_count_);
+  CHECK(std::ranges::is_partitioned(layers_->layers, std::logical_not(),
+                                    &StoredLayerEntry::is_orphan));
+  uint64_t end_index = 0;
+  for (const MemoryLayerEntry& entry : layers_->memory_layers) {
+    CHECK(entry.layer->get_start().index >= end_index, "in-memory layers overlap at index={}",
+          end_index);
+    CHECK(entry.layer->is_frozen() || &entry == &layers_->memory_layers.back());
+    end_index = entry.layer->get_end_index();
+  }
+  CHECK(end_index <= position_.index, "end_index={} position={}", end_index, position_);
+}
+
+}  // namespace pagestore::storage

@@ -1,0 +1,146 @@
+// The only owner of a shard's versions: its layers, log position, manifest pointer and writer term.
+#pragma once
+
+#include <optional>
+
+#include "storage/version/layer_set.h"
+
+namespace pagestore::storage {
+
+// The result of a flush, compaction, repair or retention job. Unset fields change nothing.
+struct VersionEdit {
+  struct KeyRebuild {
+    FailedKey failure;
+    bool is_repaired = false;  // Otherwise the key stays quarantined, and is not rebuilt again.
+  };
+
+  // `output` replaces either the oldest in-memory layer or adjacent stored layers. It is null if
+  // nothing remains of them.
+  std::shared_ptr<const MemoryLayer> flushed_layer;
+  std::vector<StoredLayerEntry> replaced_layers;
+  LayerPtr output;
+  Lsn oldest_lsn;
+  Lsn prepared_lsn;
+  std::vector<MaterializedCopy> materialized_copies;
+  std::vector<LostRange> lost_ranges;
+  std::optional<KeyRebuild> key_rebuild;
+  bool rewrites_manifest = false;  // Even if its content is unchanged.
+  // Reported for the damaged files among replaced_layers.
+  std::string repair_source = "compaction";
+};
+
+// A consistent snapshot to publish. The publisher names the manifest and sets its CRC.
+struct Publication {
+  uint64_t writer_term = 0;
+  uint64_t edit_count = 0;
+  bool has_new_manifest = false;
+  LayerSet layers;  // Without in-memory layers.
+  ManifestPointer pointer;
+};
+
+// Performs no I/O and never suspends. Every transition asserts, in all builds, that the manifest
+// and the unpublished layers cover the log up to the position, and that neither the position nor
+// the pointer regresses without a rewind.
+class ShardVersionSet {
+ public:
+  // Is called after each replacement of the layers, and must not change the version set.
+  using Listener = absl::AnyInvocable<void(const LayerSet& previous, const std::string& source)>;
+
+  // Starts as a secondary at pointer.position. The manifest is not loaded.
+  ShardVersionSet(ManifestPointer pointer, Listener listener);
+
+  [[nodiscard]] const LayerSetPtr& get_layers() const { return layers_; }
+  [[nodiscard]] const LogPosition& get_position() const { return position_; }
+  // Returns the newest pointer that is known.
+  [[nodiscard]] const ManifestPointer& get_pointer() const { return pointer_; }
+  // Returns the value that the next publication gets.
+  [[nodiscard]] Lsn get_prepared_lsn() const { return prepared_lsn_; }
+  // Returns the position up to which the stored layers hold every piece.
+  [[nodiscard]] LogPosition get_flushed_position() const;
+  [[nodiscard]] bool has_orphan_layer() const {
+    return !layers_->layers.empty() && layers_->layers.back().is_orphan;
+  }
+
+  // Returns the in-memory layer that receives pieces, creating it if necessary.
+  [[nodiscard]] MemoryLayer& get_active_layer();
+  [[nodiscard]] MemoryLayer* find_active_layer() const;
+  void freeze_active_layer();
+  // has_pieces tells whether the entries up to `to` have added pieces to the active layer.
+  void advance_position(const LogPosition& to, bool has_pieces);
+
+  [[nodiscard]] bool is_primary() const { return is_primary_; }
+  [[nodiscard]] uint32_t get_promotion_count() const { return promotion_count_; }
+  void set_primary(bool is_primary);
+  // Nonzero from a successful claim until another writer is seen.
+  [[nodiscard]] uint64_t get_writer_term() const { return writer_term_; }
+  // Returns true if a job that started in `term` may go on.
+  [[nodiscard]] bool is_writer(uint64_t term) const {
+    return is_primary_ && term != 0 && term == writer_term_;
+  }
+  // Returns kNotLeader unless is_writer(term).
+  Status check_writer(uint64_t term) const;
+  // claim has been published with a new term. Has no effect if a newer pointer is known.
+  void begin_term(ManifestPointer claim);
+
+  // Returns kNotLeader, having changed nothing, if `term` has ended or an input has been replaced.
+  Status apply_edit(uint64_t term, const VersionEdit& edit);
+  // Every later set of layers quarantines failure, until this store has published it.
+  void add_failure(const FailedKey& failure);
+  [[nodiscard]] bool has_unpublished_failures() const { return !reported_failures_.is_empty(); }
+  // Counts the edits that have changed the manifest's content.
+  [[nodiscard]] uint64_t get_edit_count() const { return edit_count_; }
+  [[nodiscard]] bool is_published(uint64_t edit_count) const {
+    return published_edit_count_ >= edit_count;
+  }
+  [[nodiscard]] bool has_unpublished_edits() const { return !is_published(edit_count_); }
+
+  // The store is the writer, and has no orphan layer.
+  [[nodiscard]] Publication prepare_publication();
+  // Returns false, having changed nothing, if the publication's term has ended.
+  bool complete_publication(const Publication& publication, ManifestPointer published);
+
+  // manifest_layers are those of the pointer's manifest, which is not loaded.
+  void install_manifest(LayerSet manifest_layers);
+  // The store has no unpublished layer or edit.
+  void unload_manifest();
+  // Returns true if `newer` has the store's writer term, and so is the store's own publication.
+  [[nodiscard]] bool is_own_pointer(const ManifestPointer& newer) const {
+    return writer_term_ != 0 && newer.writer_term == writer_term_;
+  }
+  // Records the outcome of a publication that had seemed to fail. is_own_pointer(newer) holds.
+  void confirm_pointer(ManifestPointer newer);
+  // Returns true if adopt_pointer needs the layers of the manifest that `newer` names.
+  [[nodiscard]] bool needs_manifest(const ManifestPointer& newer) const;
+  // Gives up the writer term, and replaces the published layers by those of another writer's
+  // pointer, which has a higher revision. Keeps the unpublished layers that extend beyond it.
+  // Returns true if it has had to rewind instead, because `newer` is behind the present pointer.
+  [[nodiscard]] bool adopt_pointer(ManifestPointer newer, std::optional<LayerSet> manifest_layers);
+  // Drops the oldest in-memory layer if the pointer covers it and the store cannot flush it.
+  void drop_covered_layer();
+  // Drops everything that is not published, gives up the writer term, and returns to the position
+  // of `pointer`. The caller ingests the log from there again.
+  void rewind(ManifestPointer pointer);
+
+ private:
+  void set_pointer(ManifestPointer pointer);
+  void set_layers(LayerSet layers, const std::string& repair_source = "compaction");
+  void add_reported_failures(LayerSet& layers) const;
+  void apply_key_rebuild(const VersionEdit::KeyRebuild& rebuild, Quarantine& quarantine);
+  // Asserts that `next` holds the unpublished log entries of every layer that it omits.
+  void check_coverage(const LayerSet& next) const;
+  void check_invariants() const;
+
+  Listener listener_;
+  LogPosition position_;
+  ManifestPointer pointer_;
+  LayerSetPtr layers_;
+  Lsn prepared_lsn_;
+  bool is_primary_ = false;
+  uint32_t promotion_count_ = 0;
+  uint64_t writer_term_ = 0;
+  uint64_t edit_count_ = 0;
+  uint64_t published_edit_count_ = 0;
+  Quarantine reported_failures_;
+};
+
+}  // namespace pagestore::storage
