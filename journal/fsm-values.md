@@ -1,5 +1,7 @@
 # Pulled against pushed FSM values
 
+[fsm-entries.md](fsm-entries.md) has replaced this design.
+
 ## Problem
 
 The value of a free space map (FSM) slot is the free space of a heap page after redo. The owner of an FSM

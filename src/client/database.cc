@@ -185,7 +185,7 @@ Task<Status> Database::read_missing_items(const Request& request, size_t max_key
   std::vector<Task<Result<Items<Request>>>> tasks;
   for (Group& group : groups) {
     Request part{.target = make_target(*group.owner, lsn, request.target.not_modified_since)};
-    if constexpr (requires { request.after_lsn; }) part.after_lsn = request.after_lsn;
+    if constexpr (requires { request.filter; }) part.filter = request.filter;
     for (const size_t index : group.indexes) part.keys.push_back(request.keys[index]);
     tasks.push_back(read_from_shard<Request, Items<Request>>(std::move(part), group.deadlines));
   }
@@ -295,11 +295,10 @@ Task<Result<std::vector<VersionDescription>>> Database::explain(PageKey key, Lsn
   co_return std::move(histories.front());
 }
 
-Task<Result<std::vector<FsmUpdateReply>>> Database::get_fsm_updates(std::vector<PageKey> keys,
-                                                                    Lsn after_lsn, Lsn lsn,
-                                                                    TimePoint deadline) {
-  return read_keys(GetFsmUpdatesRequest{{.lsn = lsn}, std::move(keys), after_lsn}, kMaxPagesPerRead,
-                   deadline);
+Task<Result<std::vector<GetFsmUpdatesRequest::Item>>> Database::get_fsm_updates(
+    std::vector<PageKey> keys, FsmUpdateFilter filter, Lsn lsn, TimePoint deadline) {
+  return read_keys(GetFsmUpdatesRequest{{.lsn = lsn}, std::move(keys), std::move(filter)},
+                   kMaxPagesPerRead, deadline);
 }
 
 // The owners at lsn according to one map cover the hash space, and each one confirms its part.

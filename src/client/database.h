@@ -55,9 +55,8 @@ class Database {
 
   // See ExplainRequest and GetFsmUpdatesRequest.
   Task<Result<std::vector<VersionDescription>>> explain(PageKey key, Lsn lsn);
-  Task<Result<std::vector<FsmUpdateReply>>> get_fsm_updates(std::vector<PageKey> keys,
-                                                            Lsn after_lsn, Lsn lsn,
-                                                            TimePoint deadline = kNoDeadline);
+  Task<Result<std::vector<GetFsmUpdatesRequest::Item>>> get_fsm_updates(
+      std::vector<PageKey> keys, FsmUpdateFilter filter, Lsn lsn, TimePoint deadline = kNoDeadline);
 
   // Sets ReadTarget::skips_range_check in all later reads.
   void skip_range_check() { skips_range_check_ = true; }

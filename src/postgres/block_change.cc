@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "postgres/redo/resource_manager.h"
+#include "postgres/wal_version.h"
 
 namespace pagestore::postgres {
 namespace {
@@ -86,12 +87,16 @@ void read_other_tags(ByteReader& reader, BlockChange& change) {
   }
 }
 
+uint16_t read_major_version(ByteReader& reader, uint8_t flags) {
+  return (flags & kHasMajorVersion) != 0 ? read_bounded_varint<uint16_t>(reader)
+                                         : kImplicitMajorVersion;
+}
+
 void read_change(ByteReader& reader, BlockChange& change) {
   const auto flags = reader.read_fixed<uint8_t>();
   const auto type = reader.read_fixed<uint16_t>();
   change.has_hint_logging = (flags & kHasHintLogging) != 0;
-  change.major_version = (flags & kHasMajorVersion) != 0 ? read_bounded_varint<uint16_t>(reader)
-                                                         : kImplicitMajorVersion;
+  change.major_version = read_major_version(reader, flags);
   change.info = type >> kInfoShift & 0xF0;
   change.resource_manager = type >> kResourceManagerShift & kSixBitMask;
   change.transaction_id = read_bounded_varint<uint32_t>(reader);
@@ -169,6 +174,18 @@ ByteSpan append_block_change(Bytes& output, const WalCursor& cursor, const WalRe
   address = put_bytes(address, data);
   output.resize(address - output.data());
   return {start, address};
+}
+
+bool can_update_fsm(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  const auto flags = reader.read_fixed<uint8_t>();
+  const auto type = reader.read_fixed<uint16_t>();
+  const WalVersion* const version = find_wal_version(read_major_version(reader, flags));
+  if (version == nullptr || reader.has_failed()) return false;
+  const ResourceManager* const manager =
+      version->find_manager(type >> kResourceManagerShift & kSixBitMask);
+  return manager != nullptr && manager->can_update_fsm != nullptr &&
+         manager->can_update_fsm(type >> kInfoShift & kRecordTypeMask, type & kSixBitMask);
 }
 
 Result<BlockChange> decode_block_change(ByteSpan bytes, const PageKey& key, Lsn end_lsn) {

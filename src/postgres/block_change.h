@@ -61,6 +61,9 @@ constexpr uint8_t kHasImage = 0x04;
 // Inverts append_block_change. Returns kCorruption for malformed bytes.
 Result<BlockChange> decode_block_change(ByteSpan bytes, const PageKey& key, Lsn end_lsn);
 
+// Returns true if redo of the stored form of a change can have an fsm_value, on some page.
+[[nodiscard]] bool can_update_fsm(ByteSpan bytes);
+
 struct RedoResult {
   // The value that stock recovery writes to this heap page's free space map slot, if any.
   std::optional<uint8_t> fsm_value;

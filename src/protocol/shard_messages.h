@@ -94,20 +94,31 @@ struct FsmUpdate {
   uint8_t value = 0;
 };
 
-struct FsmUpdateReply {
-  std::optional<FsmUpdate> update;
-  bool is_replayed = false;  // The shard had to read the page, which costs about 100 times as much.
+struct FsmSlotUpdate {
+  Lsn lsn;
+  BlockNumber heap_block = 0;
+  uint8_t value = 0;
 };
 
-// Returns each heap page's last update in (after_lsn, target.lsn].
+struct FsmUpdateFilter {
+  Lsn after_lsn;
+  std::vector<uint16_t> slots;  // Of one FSM leaf.
+  // Otherwise only the last update of each slot is returned.
+  bool includes_overwritten = false;
+  // Heap pages that have to be replayed share the server's background rate.
+  bool is_background = false;
+};
+
+// Each key is a heap page, and stands for the pages that share its stripe and its FSM leaf. Returns
+// their updates in (filter.after_lsn, target.lsn], in no particular order.
 struct GetFsmUpdatesRequest {
   static constexpr uint16_t kType = 302;
-  using Item = FsmUpdateReply;
+  using Item = std::vector<FsmSlotUpdate>;
   using Response = ReadResponse<std::vector<KeyResult<Item>>>;
 
   ReadTarget target;
   std::vector<PageKey> keys;
-  Lsn after_lsn;
+  FsmUpdateFilter filter;
 };
 
 struct VersionDescription {

@@ -1,7 +1,8 @@
 // Replay of the free space map (FSM), whose values depend on pages that other shards own.
 //
 // Each function reads other keys through database. The dependencies are acyclic: an upper page
-// reads the page below it and an earlier size, a size reads leaves, and a leaf reads heap pages.
+// reads the page below it and an earlier size, a size reads leaves, and a leaf reads the FSM
+// entries of its heap pages. The store keeps the result of each truncation as an image.
 #pragma once
 
 #include <span>
@@ -12,7 +13,6 @@
 namespace pagestore {
 
 struct FsmReplayContext {
-  Scheduler& scheduler;
   Database& database;
   ReadPriority priority;
 };

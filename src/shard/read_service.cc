@@ -2,7 +2,6 @@
 
 #include "base/metrics.h"
 #include "base/test_hook.h"
-#include "postgres/free_space_map.h"
 #include "postgres/page_verification.h"
 #include "shard/fsm_replay.h"
 
@@ -104,7 +103,7 @@ Task<Result<ForkSize>> read_item(const ReadSource& source, const GetSizesRequest
 }
 
 auto read_item(const ReadSource& source, const GetFsmUpdatesRequest& request, PageKey key) {
-  return source.store->find_fsm_update(key, request.after_lsn, source.lsn);
+  return source.store->find_fsm_updates(key, request.filter, source.lsn);
 }
 
 auto read_item(const ReadSource& source, const ExplainRequest& /*request*/, PageKey key) {
@@ -112,28 +111,10 @@ auto read_item(const ReadSource& source, const ExplainRequest& /*request*/, Page
 }
 
 template <typename Item>
-Task<Result<Item>> run_with_permit(ReadLimiter& limiter, ReadLimiter::Flow flow,
-                                   Task<Result<Item>> read) {
-  CO_ASSIGN_OR_RETURN(const ReadLimiter::Permit permit, co_await limiter.acquire_permit(flow));
-  co_return co_await read;
-}
-
-template <typename Item>
 KeyResult<Item> make_key_result(Result<Item> result) {
   if (result) return KeyResult<Item>(std::in_place_index<0>, std::move(*result));
   get_metrics().failed_keys.Increment();
   return std::move(result.error());
-}
-
-template <typename Request>
-Task<Result<typename Request::Item>> read_key(const ReadSource& source, const Request& request,
-                                              const PageKey& key) {
-  auto task = read_item(source, request, key);
-  const bool is_fsm_leaf = std::is_same_v<Request, GetPagesRequest> && key.fork == Fork::kFsm &&
-                           postgres::is_fsm_leaf_block(key.block);
-  if (!is_fsm_leaf) return task;
-  return run_with_permit(source.replica.get_fsm_read_limiter(), {&source.channel, key},
-                         std::move(task));
 }
 
 template <typename T>
@@ -177,34 +158,9 @@ Task<Result<std::vector<KeyResult<Item>>>> read_each_key(Runtime& runtime, ReadS
         source.store->prefetch_value(keys[index + distance], distance);
     }
     futures.push_back(start_task(
-        runtime, tasks, run_in_slot(std::move(slot), read_key(source, request, keys[index]))));
+        runtime, tasks, run_in_slot(std::move(slot), read_item(source, request, keys[index]))));
   }
   co_return results;
-}
-
-// Searches the FSM index for all keys at once, and schedules only the rest as reads.
-Task<Result<std::vector<KeyResult<FsmUpdateReply>>>> read_many_keys(
-    Runtime& runtime, ReadScheduler& scheduler, const ReadSource& source,
-    const GetFsmUpdatesRequest& request) {
-  const auto replies =
-      co_await source.store->find_indexed_fsm_updates(request.keys, request.after_lsn, source.lsn);
-  GetFsmUpdatesRequest rest{request.target, {}, request.after_lsn};
-  for (size_t index = 0; index < replies.size(); ++index) {
-    if (!replies[index]) rest.keys.push_back(request.keys[index]);
-  }
-  CO_ASSIGN_OR_RETURN(auto replayed, co_await read_each_key(runtime, scheduler, source, rest));
-  std::vector<KeyResult<FsmUpdateReply>> results;
-  results.reserve(replies.size());
-  for (auto next = replayed.begin(); const std::optional<FsmUpdateReply>& reply : replies) {
-    results.push_back(reply ? make_key_result<FsmUpdateReply>(*reply) : std::move(*next++));
-  }
-  co_return results;
-}
-
-template <typename Request>
-auto read_many_keys(Runtime& runtime, ReadScheduler& scheduler, const ReadSource& source,
-                    const Request& request) {
-  return read_each_key(runtime, scheduler, source, request);
 }
 
 static_assert(ReadScheduler::kPrefetchDistance == ShardStore::kPrefetchDistance);
@@ -323,7 +279,7 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
       reservation = co_await reply_limiter_.reserve_bytes(channel, request.keys.size() * kPageSize);
     }
     CO_ASSIGN_OR_RETURN(auto results,
-                        co_await read_many_keys(context_.runtime, scheduler_, source, request));
+                        co_await read_each_key(context_.runtime, scheduler_, source, request));
     co_return Response(std::move(results));
   }
   const PageKey& key = request.keys.front();
@@ -336,7 +292,7 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
     slot.emplace(co_await scheduler_.wait_for_turn(flow_id));
   }
   std::vector<KeyResult<typename Request::Item>> results;
-  results.push_back(make_key_result(co_await read_key(source, request, key)));
+  results.push_back(make_key_result(co_await read_item(source, request, key)));
   co_return Response(std::move(results));
 }
 

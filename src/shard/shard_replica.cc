@@ -34,8 +34,7 @@ ShardReplica::ShardReplica(const ReplicaContext& context, std::shared_ptr<Hosted
       skips_replay_wait_(is_test_hook_active("defect.shard.skip_replay_wait")),
       waiters_(context.worker.runtime),
       map_confirmer_(context.worker.runtime, database_->get_client()),
-      stream_signal_(context.worker.runtime),
-      fsm_read_limiter_(context.worker.runtime, {.wait = kMaxReplayWait}) {
+      stream_signal_(context.worker.runtime) {
   open_store(std::move(pointer));
   stream_task_.spawn(follow_log());
 }
@@ -365,8 +364,7 @@ ShardStatus ShardReplica::get_status() const {
 
 Task<Status> ShardReplica::apply_dependent_pieces(PageKey key, std::span<const Piece> pieces,
                                                   Lsn lsn, ReadPriority priority, Value& value) {
-  return apply_fsm_pieces({context_.worker.runtime, database_->get_client(), priority}, key, pieces,
-                          lsn, value);
+  return apply_fsm_pieces({database_->get_client(), priority}, key, pieces, lsn, value);
 }
 
 Task<Status> ShardReplica::replay_log(uint64_t first_index, uint64_t last_index,

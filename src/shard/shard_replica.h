@@ -8,7 +8,6 @@
 #include "shard/lsn_waiters.h"
 #include "shard/map_confirmer.h"
 #include "shard/progress_reporter.h"
-#include "shard/read_limiter.h"
 #include "shard/stream_channels.h"
 #include "storage/shard_store.h"
 
@@ -58,10 +57,6 @@ class ShardReplica : private ShardStoreHost {
     return !is_primary_ && !has_been_live_ && !has_reached_end();
   }
   [[nodiscard]] ShardStatus get_status() const;
-
-  // For FSM leaves, each of which can read thousands of heap pages. They depend on no other read
-  // that needs a permit.
-  [[nodiscard]] ReadLimiter& get_fsm_read_limiter() { return fsm_read_limiter_; }
 
   // Returns the time since the first call that saw the last mark_used and the present position.
   Duration measure_idle_duration();
@@ -140,7 +135,6 @@ class ShardReplica : private ShardStoreHost {
   MapConfirmer map_confirmer_;
   ProgressReporter reporter_;
   Signal stream_signal_;
-  ReadLimiter fsm_read_limiter_;
   std::shared_ptr<ShardStore> store_;
   TaskGroup stream_task_;
   TaskGroup warm_task_;

@@ -25,15 +25,23 @@ LayeredStore::LayeredStore(StorageContext& context, std::vector<ParsedPiece>& pa
       image_builder_(state_),
       verifier_(state_),
       maintenance_(state_) {
-  state_.on_change = [this] { maintenance_.start_tasks(); };
+  state_.on_change = [this] {
+    maintenance_.start_tasks();
+    fsm_backlog_.check_layers();
+  };
   state_.on_unload = [this] {
-    state_.context.fsm_tracker.remove_store(state_.get_store_id());
-    image_builder_.release_memory();
+    state_.context.fsm_resolver.remove_store(state_.get_store_id());
+    fsm_image_builder_.release_memory();
     load_sample_ = {};
   };
   state_.reader.on_suspect_version = std::bind_front(&Verifier::add_suspect, &verifier_);
   state_.reader.on_long_dependent_chain = [this](const PageKey& key) {
-    image_builder_.request_dependent_image(key);
+    fsm_image_builder_.request_image(key, state_.get_position().lsn);
+  };
+  state_.reader.on_resolved_truncation = std::bind_front(&StoreState::add_image, &state_);
+  state_.reader.find_current_layers = [this](Lsn lsn) {
+    const LayerSetPtr& layers = state_.get_layers();
+    return layers->is_loaded && lsn <= state_.get_position().lsn ? layers : nullptr;
   };
 }
 
@@ -73,7 +81,7 @@ void LayeredStore::sample_load(const PageKey& key, uint32_t weight) {
   load_sample_.add_hash(compute_stripe_hash(key, state_.identity.stripe_size_pages));
 }
 
-void LayeredStore::insert_parsed_pieces(MemoryLayer& layer) {
+void LayeredStore::insert_parsed_pieces(MemoryLayer& layer, FsmResolver::Batch& batch) {
   // A secondary's images are never stored. They only bound its first reads after a failover, and
   // each needs a base that it may have to fetch.
   const uint32_t interval_factor = state_.versions.is_primary() ? 1 : kSecondaryImageFactor;
@@ -94,12 +102,16 @@ void LayeredStore::insert_parsed_pieces(MemoryLayer& layer) {
       continue;
     }
     const uint32_t delta_count = layer.add_piece(piece, key_hash);
+    if (has_fsm_entry(piece)) {
+      if (batch.cells.empty()) batch.cells.reserve(parsed.size() - index);
+      batch.cells.push_back(&layer.add_fsm_entry(piece, batch.stripe_size_pages));
+    }
     sample_load(piece.key, 1);
     // The most frequently changed keys are verified by their images.
     if (state_.versions.is_primary() && delta_count < image_delta_count)
       verifier_.sample_piece(piece);
     if (is_dependent(piece.key)) {
-      image_builder_.count_dependent_piece(piece, interval_factor);
+      fsm_image_builder_.count_piece(piece, batch.to.lsn);
     } else if (delta_count >= image_delta_count && delta_count % image_delta_count == 0) {
       image_builder_.request_image(piece.key, piece.lsn);
     }
@@ -114,9 +126,13 @@ Status LayeredStore::ingest(const LogPosition& to, const Buffer& pieces) {
                       to_string(to), to_string(position));
   }
   RETURN_IF_ERROR(parse_pieces(pieces));
-  if (!pieces.empty()) insert_parsed_pieces(state_.versions.get_active_layer());
-  state_.context.fsm_tracker.add_batch(state_.get_store_id(), position, to, pieces,
-                                       state_.retention_lsn);
+  FsmResolver::Batch batch{.from = position,
+                           .to = to,
+                           .pieces = pieces,
+                           .stripe_size_pages = state_.identity.stripe_size_pages};
+  if (!pieces.empty()) insert_parsed_pieces(state_.versions.get_active_layer(), batch);
+  if (!batch.cells.empty()) batch.cell_owner = state_.get_layers()->memory_layers.back().layer;
+  state_.context.fsm_resolver.add_batch(state_.get_store_id(), std::move(batch));
   state_.versions.advance_position(to, !pieces.empty());
   if (!pieces.empty()) {
     ingested_bytes_ += pieces.size();

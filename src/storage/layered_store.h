@@ -2,6 +2,8 @@
 #pragma once
 
 #include "storage/compaction/image_builder.h"
+#include "storage/fsm/fsm_backlog.h"
+#include "storage/fsm/fsm_image_builder.h"
 #include "storage/fsm/fsm_update_finder.h"
 #include "storage/load_sample.h"
 #include "storage/maintenance.h"
@@ -25,12 +27,10 @@ class LayeredStore final : public ShardStore {
   [[nodiscard]] const ManifestPointer& get_pointer() const override { return state_.get_pointer(); }
   Status ingest(const LogPosition& to, const Buffer& pieces) override;
   Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn) override;
-  Task<Result<FsmUpdateReply>> find_fsm_update(PageKey key, Lsn after_lsn, Lsn lsn) override {
-    return storage::find_fsm_update(state_, key, after_lsn, lsn);
-  }
-  Task<std::vector<std::optional<FsmUpdateReply>>> find_indexed_fsm_updates(
-      std::span<const PageKey> keys, Lsn after_lsn, Lsn lsn) override {
-    return storage::find_indexed_fsm_updates(state_, keys, after_lsn, lsn);
+  Task<Result<std::vector<FsmSlotUpdate>>> find_fsm_updates(PageKey heap_key,
+                                                            FsmUpdateFilter filter,
+                                                            Lsn lsn) override {
+    return storage::find_fsm_updates(state_, heap_key, std::move(filter), lsn);
   }
   Task<std::shared_ptr<void>> read_ahead(std::span<const PageKey> keys, Lsn lsn) override {
     return state_.reader.read_ahead(state_.get_layers(), keys, lsn);
@@ -63,7 +63,8 @@ class LayeredStore final : public ShardStore {
   // Fills parsed_pieces_.
   Status parse_pieces(const Buffer& pieces);
   Status check_piece(const Piece& piece, Lsn previous_lsn) const;
-  void insert_parsed_pieces(MemoryLayer& layer);
+  // Adds the cells of the pieces' FSM entries to batch.
+  void insert_parsed_pieces(MemoryLayer& layer, FsmResolver::Batch& batch);
   // Adds key to the load sample once the weights have reached its interval.
   void sample_load(const PageKey& key, uint32_t weight);
 
@@ -74,6 +75,8 @@ class LayeredStore final : public ShardStore {
   LoadSample load_sample_;
   StoreState state_;
   ImageBuilder image_builder_;
+  FsmImageBuilder fsm_image_builder_{state_};
+  FsmBacklog fsm_backlog_{state_};
   Verifier verifier_;
   Maintenance maintenance_;
 };

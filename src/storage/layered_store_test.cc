@@ -374,7 +374,7 @@ TEST_F(LayeredStoreTest, IdleStoreHasNoTimerOrManifest) {
   run_for(1h);
   EXPECT_EQ(cluster.simulator.get_event_count(), event_count);
   expect_values(replica, 4);
-  EXPECT_LE(sizeof(LayeredStore), 1280);
+  EXPECT_LE(sizeof(LayeredStore), 1536);
 }
 
 TEST_F(LayeredStoreTest, HandlesManyDroppedRelations) {

@@ -15,12 +15,8 @@
 
 namespace pagestore {
 
-// How a read requests the other keys that it needs.
-enum class ReadPriority : uint8_t {
-  kForeground,  // All at once.
-  kRetention,   // One request at a time.
-  kBackground,  // One request at a time, with a pause after an expensive one.
-};
+// A background read limits the rate at which other shards replay heap pages for it.
+enum class ReadPriority : uint8_t { kForeground, kBackground };
 
 // What a ShardStore needs from the shard that owns it.
 class ShardStoreHost {
@@ -89,10 +85,9 @@ class ShardStore {
   // higher lsn.
   virtual Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn) = 0;
   // Returns what GetFsmUpdatesRequest returns for one key.
-  virtual Task<Result<FsmUpdateReply>> find_fsm_update(PageKey key, Lsn after_lsn, Lsn lsn) = 0;
-  // The same for many keys, with nothing for those that need a replay. It yields by itself.
-  virtual Task<std::vector<std::optional<FsmUpdateReply>>> find_indexed_fsm_updates(
-      std::span<const PageKey> keys, Lsn after_lsn, Lsn lsn) = 0;
+  virtual Task<Result<std::vector<FsmSlotUpdate>>> find_fsm_updates(PageKey heap_key,
+                                                                    FsmUpdateFilter filter,
+                                                                    Lsn lsn) = 0;
   // Reads the adjacent blocks of keys at lsn together. While the result exists, read_value of those
   // keys needs no further I/O for them. Destroy it before the engine.
   virtual Task<std::shared_ptr<void>> read_ahead(std::span<const PageKey> keys, Lsn lsn) = 0;

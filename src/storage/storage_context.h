@@ -5,7 +5,8 @@
 #include "integrity/finding_log.h"
 #include "storage/cache/cache.h"
 #include "storage/cache/disk_cache.h"
-#include "storage/fsm/fsm_tracker.h"
+#include "storage/fsm/fsm_resolver.h"
+#include "storage/read/mutex_table.h"
 #include "storage/read/recent_reads.h"
 #include "storage/value.h"
 
@@ -65,7 +66,7 @@ class StorageContext {
   DiskCache disk_cache;
   Cache<IndexCacheKey, IndexBlockPtr> index_cache;
   Cache<PageCacheKey, CachedValue> page_cache;
-  FsmTracker fsm_tracker{runtime, options.fsm_index_bytes};
+  FsmResolver fsm_resolver{runtime, options.fsm_index_bytes};
   // Of the cached value that is probably read after the next one. It is only ever prefetched.
   const char* next_value_address = nullptr;
   ReadAheadExtents read_ahead_extents;
@@ -75,8 +76,14 @@ class StorageContext {
   Semaphore large_merge_permits;
   size_t waiting_merge_count = 0;  // For either. Merges do not pause while any waits.
   Semaphore prefetch_permits;
-  // Of the keys whose long chains are being read.
-  std::vector<std::pair<PageCacheKey, std::weak_ptr<Semaphore>>> replay_mutexes;
+  // By store ID: of the keys whose long chains or truncations are being replayed, and of the slot
+  // groups whose heap pages are.
+  using StoreKeyMutexes = MutexTable<std::pair<uint64_t, PageKey>>;
+  StoreKeyMutexes replay_mutexes{runtime};
+  StoreKeyMutexes slot_group_mutexes{runtime};
+  // Each is held for one batch of heap pages. A background batch holds both.
+  Semaphore fsm_replay_permits{runtime, 4};
+  Semaphore background_replay_permits{runtime, 1};
   RecentReads recent_reads;
   Semaphore repair_permits{runtime, 2};
   TimeSlicer background_slicer{runtime, 15us};

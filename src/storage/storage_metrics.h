@@ -15,8 +15,12 @@ struct StorageMetrics {
       get_counter("storage_block_reads_total", "Reads of data blocks for single keys.");
   Counter& index_reads = get_counter("storage_index_reads_total", "Misses of the index cache.");
   Counter& replayed_pieces = get_counter("storage_replayed_pieces_total", "Applied by reads.");
-  Counter& tracked_fsm_lookups = get_fsm_lookup_counter("index");
+  Counter& listed_fsm_lookups = get_fsm_lookup_counter("entries");
   Counter& replayed_fsm_lookups = get_fsm_lookup_counter("replay");
+  Counter& fsm_entries_read =
+      get_counter("storage_fsm_entries_read_total", "FSM entries that lookups have visited.");
+  Counter& resolved_truncations = get_counter("storage_fsm_truncations_resolved_total",
+                                              "Truncations replayed on FSM pages and sizes.");
   Counter& ingested_bytes = get_counter("storage_ingested_bytes_total", "Bytes of pieces.");
   Counter& flushed_bytes = get_write_counter("flush");
   Counter& compacted_bytes = get_write_counter("compaction");
@@ -55,7 +59,7 @@ struct StorageMetrics {
                        {{"cache", outcome}});
   }
   static Counter& get_fsm_lookup_counter(const std::string& source) {
-    return get_counter("storage_fsm_lookups_total", "Lookups of a heap page's last FSM update.",
+    return get_counter("storage_fsm_lookups_total", "Lookups of FSM updates.",
                        {{"source", source}});
   }
   static Counter& get_write_counter(const std::string& cause) {

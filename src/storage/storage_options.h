@@ -12,7 +12,7 @@ struct StorageOptions {
   std::string cache_directory;
   size_t page_cache_bytes = 256 * kMiB;
   size_t block_cache_bytes = 128 * kMiB;  // Index blocks with their filters.
-  size_t fsm_index_bytes = 64 * kMiB;     // Outlines and FSM updates of heap pages.
+  size_t fsm_index_bytes = 64 * kMiB;     // Outlines of heap pages.
   size_t write_buffer_bytes = 256 * kMiB;
   uint64_t disk_cache_bytes = 32 * kGiB;
   size_t flush_threshold_bytes = 128 * kMiB;  // Of one shard's in-memory layer.
@@ -53,9 +53,10 @@ struct StorageOptions {
 
   // A key gets an image after this many deltas. See journal/storage-images.md.
   size_t image_delta_count = 256;
-  size_t dependent_image_piece_count = 8192;
-  size_t dependent_step_piece_count = 128;   // That a read gathers without yielding. At least 1.
-  Duration dependent_image_interval = 10ms;  // Between two such images of one shard.
+  // The same for an FSM page or size. See journal/fsm-entries.md.
+  size_t dependent_image_piece_count = 1024;
+  size_t chain_step_piece_count = 512;       // That a long read gathers in one step. At least 1.
+  Duration dependent_image_interval = 40ms;  // Between two rounds of such images in one shard.
 
   // The rate of the background verifier; at least 1. See journal/replay-verification.md.
   uint32_t verified_versions_per_second = 256;

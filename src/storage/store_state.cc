@@ -55,7 +55,7 @@ StoreState::StoreState(StorageContext& context, const ShardIdentity& identity,
 }
 
 StoreState::~StoreState() {
-  context.fsm_tracker.remove_store(store_id_);
+  context.fsm_resolver.remove_store(store_id_);
   context.open_store_ids.erase(store_id_);
   release_layers(*get_layers(), {}, {});
   set_buffered_bytes(0);
@@ -74,7 +74,17 @@ void StoreState::quarantine_key(FailedKey failure) {
                                  failure.cause);
   if (quarantine && quarantine->failed_keys.size() >= kMaxFailedKeyCount) return;
   versions.add_failure(failure);
+  reset_fsm_entries(failure.key, *get_layers());
   notify_change();
+}
+
+void StoreState::reset_fsm_entries(const PageKey& key, const LayerSet& layers) {
+  if (key.fork != Fork::kMain || key.is_size_key()) return;
+  context.fsm_resolver.remove_page(store_id_, key);
+  const PageKey group = get_slot_group(key, identity.stripe_size_pages);
+  for (const MemoryLayerEntry& entry : layers.memory_layers) {
+    entry.layer->get_fsm_updates().reset_page(group, key.block);
+  }
 }
 
 Status StoreState::apply_edit(uint64_t term, const VersionEdit& edit) {
@@ -154,6 +164,7 @@ void StoreState::release_layers(const LayerSet& previous, const LayerSet& layers
     for (const FailedKey& failure : previous.quarantine->failed_keys) {
       if (!layers.quarantine || !layers.quarantine->includes(failure)) {
         reader.erase_cached_value(failure.key);
+        reset_fsm_entries(failure.key, layers);
       }
     }
   }
@@ -191,6 +202,7 @@ Task<Status> StoreState::load_layers() {
     if (get_layers()->is_loaded || name != get_pointer().object_name) continue;
     if (layers) {
       versions.install_manifest(std::move(*layers));
+      on_change();
     } else if (layers.error().code == ErrorCode::kNotFound) {
       CO_RETURN_IF_ERROR(co_await refresh_pointer());
       if (name == get_pointer().object_name && !get_layers()->is_loaded) break;

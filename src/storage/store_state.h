@@ -84,6 +84,8 @@ class StoreState {
   // Releases the layers of `previous` that `layers` omits.
   void release_layers(const LayerSet& previous, const LayerSet& layers,
                       const std::string& repair_source);
+  // Forgets what the outline of a page that has failed a check has resolved in memory.
+  void reset_fsm_entries(const PageKey& key, const LayerSet& layers);
   void finish_rewind(std::string_view cause);
   Task<Status> try_refresh_pointer();
   Task<Status> adopt_pointer(ManifestPointer newer);

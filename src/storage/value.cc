@@ -169,7 +169,8 @@ Status redo_piece(const Piece& piece, Value& value) {
                     piece.lsn, piece.kind, status.error().message);
 }
 
-Status apply_pieces(std::span<const Piece> pieces, Value& value) {
+Status apply_pieces(std::span<const Piece> pieces, Value& value,
+                    std::vector<FsmUpdate>* fsm_updates) {
   bool is_linked = false;  // To the previous piece.
   for (size_t index = 0; index < pieces.size(); ++index) {
     const Piece& piece = pieces[index];
@@ -178,6 +179,10 @@ Status apply_pieces(std::span<const Piece> pieces, Value& value) {
       RETURN_IF_ERROR(storage::check_before_evidence(piece, value));
     }
     RETURN_IF_ERROR(redo_piece(piece, value));
+    if (fsm_updates != nullptr && value.fsm_update &&
+        (fsm_updates->empty() || fsm_updates->back().lsn != value.fsm_update->lsn)) {
+      fsm_updates->push_back(*value.fsm_update);
+    }
     const bool is_last = index + 1 == pieces.size();
     is_linked = !is_last && storage::are_digests_linked(piece, pieces[index + 1]);
     if (is_last || (piece.digests && !is_linked && !is_base(pieces[index + 1].kind))) {

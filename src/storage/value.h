@@ -40,10 +40,19 @@ using ValuePtr = std::shared_ptr<const Value>;
 // Returns true if replay of key can need other keys, which apply_pieces cannot provide.
 [[nodiscard]] constexpr bool is_dependent(const PageKey& key) { return key.fork == Fork::kFsm; }
 
+// Returns true for the pieces of a truncation record on the keys of an FSM fork. No kFsmCandidate
+// extends over one, so its key can be cached and imaged at its LSN.
+[[nodiscard]] constexpr bool is_truncation(PieceKind kind) {
+  return kind == PieceKind::kFsmLeafTail || kind == PieceKind::kFsmUpperTail ||
+         kind == PieceKind::kSizeTruncation;
+}
+
 // Applies one key's pieces in ascending order of LSN, and checks that their digests are linked and
 // that the result matches the evidence of the last piece. Returns kCorruption, with the key and
 // LSN, if that fails, or if a piece is malformed or impossible. Thread-safe.
-Status apply_pieces(std::span<const Piece> pieces, Value& value);
+// If fsm_updates is not null, it receives each new Value::fsm_update.
+Status apply_pieces(std::span<const Piece> pieces, Value& value,
+                    std::vector<FsmUpdate>* fsm_updates = nullptr);
 
 // Applies one piece and checks no evidence.
 Status redo_piece(const Piece& piece, Value& value);

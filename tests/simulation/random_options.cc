@@ -43,7 +43,7 @@ StorageOptions draw_storage_options(RandomSource& random) {
   options.merge_step_bytes = draw_scaled(random, 4 * kKiB, 64 * kKiB);
   options.image_delta_count = draw_scaled(random, 8, 128);
   options.dependent_image_piece_count = draw_scaled(random, 16, 256);
-  options.dependent_step_piece_count = options.dependent_image_piece_count / 8;
+  options.chain_step_piece_count = options.dependent_image_piece_count / 2;
   options.fsm_index_bytes = options.page_cache_bytes / 16;
   options.compaction_fanout = random.draw_between(2, 5);
   options.max_layer_count = random.draw_between(6, 12);

@@ -191,20 +191,28 @@ std::optional<uint8_t> find_insertion_fsm_value(PageView& page, bool has_run_red
   return to_fsm_value(free_space);
 }
 
-std::optional<uint8_t> find_heap_fsm_value(const BlockChange& change, PageView& page,
+bool can_heap_update_fsm(uint8_t info, uint8_t block_id) {
+  const uint8_t type = info & kTypeMask;
+  return type == kInsert || (type == kUpdate && block_id == kNewPageId);
+}
+
+std::optional<uint8_t> find_heap_fsm_value(const BlockChange& /*change*/, PageView& page,
                                            bool has_run_redo) {
-  const uint8_t type = change.info & kTypeMask;
-  if (type != kInsert && (type != kUpdate || change.block.id != kNewPageId)) return std::nullopt;
   return find_insertion_fsm_value(page, has_run_redo);
+}
+
+bool can_heap2_update_fsm(uint8_t info, uint8_t block_id) {
+  const uint8_t type = info & kTypeMask;
+  return type == kPrune || type == kVacuum || type == kMultiInsert ||
+         (type == kVisible && block_id == kVisibleHeapPageId);
 }
 
 std::optional<uint8_t> find_heap2_fsm_value(const BlockChange& change, PageView& page,
                                             bool has_run_redo) {
   const uint8_t type = change.info & kTypeMask;
-  if (type == kPrune || type == kVacuum) return to_fsm_value(get_heap_free_space(page));
   if (type == kMultiInsert) return find_insertion_fsm_value(page, has_run_redo);
-  if (type == kVisible && change.block.id == kVisibleHeapPageId &&
-      change.main_data.size() >= sizeof(VisibleData) &&
+  if (type != kVisible) return to_fsm_value(get_heap_free_space(page));
+  if (change.main_data.size() >= sizeof(VisibleData) &&
       load<VisibleData>(change.main_data.data()).vm_bits != 0) {
     return to_fsm_value(get_free_space(page));
   }
@@ -219,6 +227,7 @@ const ResourceManager kHeapManager{.name = "Heap",
                                    .find_record_defect = heap::find_heap_defect,
                                    .redo = heap::redo_heap,
                                    .collect_effects = heap::collect_heap_effects,
+                                   .can_update_fsm = heap::can_heap_update_fsm,
                                    .find_fsm_value = heap::find_heap_fsm_value};
 const ResourceManager kHeap2Manager{.name = "Heap2",
                                     .get_type_name = look_up_type_name<heap::kHeap2Names>,
@@ -226,6 +235,7 @@ const ResourceManager kHeap2Manager{.name = "Heap2",
                                     .classify_reference = heap::classify_heap2_reference,
                                     .redo = heap::redo_heap2,
                                     .collect_effects = heap::collect_heap2_effects,
+                                    .can_update_fsm = heap::can_heap2_update_fsm,
                                     .find_fsm_value = heap::find_heap2_fsm_value};
 
 }  // namespace pagestore::postgres

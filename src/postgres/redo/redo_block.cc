@@ -50,7 +50,7 @@ Result<RedoResult> redo_block(const BlockChange& change, Page& page) {
     if (runs_redo) manager->redo(change, view);
   }
   RedoResult result;
-  if (manager->find_fsm_value != nullptr) {
+  if (manager->can_update_fsm != nullptr && manager->can_update_fsm(change.info, change.block.id)) {
     result.fsm_value = manager->find_fsm_value(change, view, runs_redo);
   }
   if (view.has_failed()) [[unlikely]] {

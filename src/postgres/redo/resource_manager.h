@@ -79,8 +79,11 @@ struct ResourceManager {
   // Returns the cause if main_data is malformed, or nullptr. Optional.
   const char* (*collect_effects)(const WalRecord& record, RecordEffects& effects) = nullptr;
 
-  // Returns RedoResult::fsm_value for the page after the change. has_run_redo is false if an image
-  // was restored or the page was newer. Optional.
+  // Returns true if a record of this type can set the FSM slot of its reference block_id. Optional.
+  bool (*can_update_fsm)(uint8_t info, uint8_t block_id) = nullptr;
+
+  // Returns RedoResult::fsm_value for the page after a change that can_update_fsm. has_run_redo is
+  // false if an image was restored or the page was newer.
   std::optional<uint8_t> (*find_fsm_value)(const BlockChange& change, PageView& page,
                                            bool has_run_redo) = nullptr;
 };

@@ -9,7 +9,6 @@ constexpr size_t kMaxRequestedKeyCount = 512;
 // The hottest page needs about 1,000 images a second, also while the thread pool is late.
 constexpr size_t kMaxRequestedLsnCount = 1024;
 constexpr size_t kMaxConcurrentKeyCount = 256;
-constexpr size_t kMaxDependentKeyCount = 256;
 // Waking a thread costs as much as preparing many jobs, so each round has one offloaded call.
 constexpr Duration kRoundInterval = 2ms;
 
@@ -106,41 +105,6 @@ void ImageBuilder::add_images(const Job& job) {
     state_.reader.on_suspect_version(job.key, job.lsns[job.images.size()]);
   }
   keys_in_progress_.erase(job.key);
-}
-
-void ImageBuilder::count_dependent_piece(const Piece& piece, uint32_t interval_factor) {
-  uint32_t& count = dependent_piece_counts_[piece.key];
-  count = is_base(piece.kind) ? 0 : count + 1;
-  if (count < interval_factor * state_.context.options.dependent_image_piece_count) return;
-  count = 0;
-  request_dependent_image(piece.key);
-}
-
-void ImageBuilder::request_dependent_image(const PageKey& key) {
-  if (dependent_keys_.size() >= kMaxDependentKeyCount ||
-      std::ranges::count(dependent_keys_, key) > 0) {
-    return;
-  }
-  dependent_keys_.push_back(key);
-  if (dependent_keys_.size() == 1) tasks_.spawn(build_dependent_images());
-}
-
-Task<> ImageBuilder::build_dependent_images() {
-  while (!dependent_keys_.empty()) {
-    co_await sleep_for(state_.context.runtime, state_.context.options.dependent_image_interval);
-    const PageKey key = dependent_keys_.front();
-    const Lsn lsn = state_.get_position().lsn;
-    dependent_piece_counts_.erase(key);
-    Result<ValuePtr> value = co_await state_.read_layers<ValuePtr>([&](const LayerSet& layers) {
-      if (lsn > state_.get_position().lsn) return state_.refuse_future_lsn<ValuePtr>(lsn);
-      return state_.reader.read_value(layers, key, lsn, true, ReadPriority::kBackground);
-    });
-    if (value && lsn != Lsn{}) {
-      state_.add_image(key, lsn, std::move(*value));
-      state_.context.metrics.dependent_images.Increment();
-    }
-    dependent_keys_.erase(dependent_keys_.begin());
-  }
 }
 
 }  // namespace pagestore::storage

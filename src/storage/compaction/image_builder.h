@@ -16,12 +16,6 @@ class ImageBuilder {
 
   // key is not dependent, and has a delta at lsn in the active layer.
   void request_image(const PageKey& key, Lsn lsn);
-  // Requests an image after interval_factor times dependent_image_piece_count pieces of one key.
-  void count_dependent_piece(const Piece& piece, uint32_t interval_factor);
-  // Requests an image at the shard's position.
-  void request_dependent_image(const PageKey& key);
-  // Forgets the counts of dependent pieces.
-  void release_memory() { dependent_piece_counts_ = {}; }
 
  private:
   // The base is the key's value at base_lsn. The later pieces are visited on the thread pool.
@@ -40,13 +34,10 @@ class ImageBuilder {
   Task<> run_rounds();
   Task<> prepare_job(PageKey key, std::vector<Lsn> lsns);
   void add_images(const Job& job);
-  Task<> build_dependent_images();
 
   StoreState& state_;
   absl::btree_map<PageKey, std::vector<Lsn>> requested_lsns_;
   absl::btree_set<PageKey> keys_in_progress_;
-  absl::flat_hash_map<PageKey, uint32_t> dependent_piece_counts_;
-  std::vector<PageKey> dependent_keys_;  // In the order of their requests.
   std::vector<Job> prepared_jobs_;
   bool has_round_task_ = false;
   TaskGroup tasks_;

@@ -58,6 +58,11 @@ class LayerBuilder {
   }
 
   Task<Result<LayerPtr>> run() {
+    // The last pieces would otherwise be stored with unresolved FSM entries.
+    if (job_.memory_input) {
+      co_await context_.fsm_resolver.wait_until_applied(state_.get_store_id(),
+                                                        job_.memory_input->layer->get_max_lsn());
+    }
     TaskGroup write_group;
     Future<Status> previous_write = make_ready_future(Status());
     do {
@@ -90,6 +95,7 @@ class LayerBuilder {
     for (const StoredLayerEntry& entry : job_.stored_inputs) {
       info.start_index = std::min(info.start_index, entry.layer->info.start_index);
       info.end_index = std::max(info.end_index, entry.layer->info.end_index);
+      info.unlisted_fsm_lsn = std::max(info.unlisted_fsm_lsn, entry.layer->info.unlisted_fsm_lsn);
     }
   }
 
@@ -245,6 +251,7 @@ class LayerBuilder {
     layer_.info.max_lsn = statistics.max_lsn;
     layer_.info.live_bytes = statistics.live_bytes;
     layer_.info.history_bytes = statistics.history_bytes;
+    layer_.info.unresolved_fsm_entry_count = statistics.unresolved_fsm_entry_count;
     layer_.barriers = merger_->get_barriers();
     return std::make_shared<const Layer>(std::move(layer_));
   }

@@ -6,7 +6,20 @@ namespace {
 bool precedes(const KeyedPiece& left, const KeyedPiece& right) {
   if (const auto order = left.key <=> right.key; order != 0) return order < 0;
   if (left.piece.lsn != right.piece.lsn) return left.piece.lsn < right.piece.lsn;
+  if (left.key.get_class() == KeyClass::kFsmEntry) {
+    return left.piece.payload.size() > right.piece.payload.size();
+  }
   return left.piece.kind == PieceKind::kImage && right.piece.kind != PieceKind::kImage;
+}
+
+// The entries of a page are omitted with it, because their outcomes derive from its pieces.
+bool is_omitted(const KeyedPiece& item, std::span<const PageKey> omitted_keys) {
+  if (omitted_keys.empty()) return false;
+  PageKey key = item.piece.key;
+  if (item.key.get_class() == KeyClass::kFsmEntry) {
+    if (const Result<FsmEntry> entry = parse_fsm_entry(item.piece)) key.block = entry->heap_block;
+  }
+  return std::ranges::binary_search(omitted_keys, key);
 }
 
 }  // namespace
@@ -50,7 +63,7 @@ MergeInput::ReadResult MergeInput::read(KeyedPiece& item) {
       while (!source.has_head && read_from_source(source)) {
         source.has_head = source.head.piece.lsn > source.covered_lsn &&
                           selection_.contains(source.head.key) &&
-                          !std::ranges::binary_search(source.omitted_keys, source.head.piece.key);
+                          !is_omitted(source.head, source.omitted_keys);
       }
       if (!source.has_head && !source.has_all_blocks) return ReadResult::kNeedsBlocks;
       if (source.has_head && (first == nullptr || precedes(source.head, first->head))) {

@@ -32,7 +32,11 @@ Result<std::vector<BaseRequest>> Merger::plan_step() {
       if (is_finished_) break;
       start_key(item);
     }
-    if (item.piece.lsn >= first_visible_lsn_) add_piece(item.piece);
+    if (key_.get_class() == KeyClass::kFsmEntry) {
+      add_fsm_entry(item.piece);
+    } else if (item.piece.lsn >= first_visible_lsn_) {
+      add_piece(item.piece);
+    }
     statistics_.input_bytes += item.piece.payload.size() + kPieceOverheadBytes;
   }
   RETURN_IF_ERROR(input_.get_status());
@@ -73,6 +77,15 @@ void Merger::add_piece(const Piece& piece) {
   pieces_.push_back(piece);
   const size_t length_factor = is_expired ? kExpiredSegmentLengthFactor : kSegmentLengthFactor;
   if (get_open_pieces().size() >= length_factor * image_delta_count_) close_segment(true);
+}
+
+// The FSM leaves have images at the cutoff, which include every entry up to there.
+void Merger::add_fsm_entry(const Piece& piece) {
+  if (piece.lsn <= rules_.cutoff_lsn) return;
+  const Result<FsmEntry> entry = parse_fsm_entry(piece);
+  if (!entry || !entry->is_resolved()) ++statistics_.unresolved_fsm_entry_count;
+  pieces_.push_back(piece);
+  if (get_open_pieces().size() >= image_delta_count_) close_segment(false);
 }
 
 bool Merger::can_fold_open_pieces() const {

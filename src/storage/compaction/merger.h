@@ -38,6 +38,7 @@ struct MergeStatistics {
   uint64_t history_bytes = 0;
   uint64_t image_count = 0;
   uint64_t image_failure_count = 0;
+  uint64_t unresolved_fsm_entry_count = 0;
   // Versions whose image failed, or whose digests are not linked to those of the previous piece.
   std::vector<std::pair<PageKey, Lsn>> suspect_versions;
 };
@@ -82,6 +83,7 @@ class Merger {
   [[nodiscard]] std::optional<Barrier> find_barrier(const PageKey& key, Lsn lsn) const;
   void start_key(const KeyedPiece& item);
   void add_piece(const Piece& piece);
+  void add_fsm_entry(const Piece& piece);
   void add_suspect_version(const PageKey& key, Lsn lsn);
   [[nodiscard]] bool can_fold_open_pieces() const;
   void close_segment(bool needs_image);

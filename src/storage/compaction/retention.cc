@@ -118,13 +118,14 @@ class Preparation {
   Task<Status> image_copied_keys(std::span<const Barrier> copies) {
     const Destinations destinations = find_destinations(copies);
     if (const QuarantinePtr& quarantine = state_.get_layers()->quarantine;
-        quarantine && !quarantine->check_scan({state_.identity.range}, copies.back().lsn)) {
+        quarantine &&
+        !quarantine->check_scan({state_.identity.range, KeyClass::kPage}, copies.back().lsn)) {
       for (const Barrier& copy : copies) failed_copy_lsns_.insert(copy.lsn);
       co_return {};
     }
     absl::btree_set<PageKey> visited_keys;  // Spares most of the repeated lookups of a small copy.
-    PieceScanner scanner(state_.context, *state_.get_layers(), {state_.identity.range}, {},
-                         copies.back().lsn);
+    PieceScanner scanner(state_.context, *state_.get_layers(),
+                         {state_.identity.range, KeyClass::kPage}, {}, copies.back().lsn);
     while (true) {
       CO_ASSIGN_OR_RETURN(const std::vector<Piece> pieces, co_await scanner.read_next_pieces());
       if (pieces.empty()) co_return {};
@@ -185,8 +186,7 @@ class Preparation {
                           !layers->is_materialized(*chain.barrier, target_lsn_);
     if (!inherits && !(is_dependent(key) && has_pieces)) co_return {};
 
-    Result<ValuePtr> value = co_await state_.reader.read_value(*layers, key, target_lsn_, true,
-                                                               ReadPriority::kRetention);
+    Result<ValuePtr> value = co_await state_.reader.read_value(*layers, key, target_lsn_, true);
     CO_RETURN_IF_ERROR(check_role());
     if (!value) {
       const ErrorCode code = value.error().code;

@@ -6,8 +6,9 @@
 
 namespace pagestore::storage {
 
-// The first two classes are small, so they can be enumerated without reading the third.
-enum class KeyClass : uint8_t { kSize = 0, kFsmPage = 1, kPage = 2 };
+// The other classes are small, so they can be enumerated without reading kPage. A key of kFsmEntry
+// is not a page: see fsm/fsm_entry.h.
+enum class KeyClass : uint8_t { kSize = 0, kFsmPage = 1, kPage = 2, kFsmEntry = 3 };
 
 [[nodiscard]] constexpr KeyClass get_key_class(const PageKey& key) {
   if (key.is_size_key()) return KeyClass::kSize;
@@ -29,6 +30,7 @@ struct LayerKey {
   [[nodiscard]] constexpr StripeHash get_stripe_hash() const {
     return static_cast<StripeHash>(prefix >> 8);
   }
+  [[nodiscard]] constexpr KeyClass get_class() const { return static_cast<KeyClass>(prefix >> 40); }
 
   friend constexpr auto operator<=>(const LayerKey&, const LayerKey&) = default;
 };
@@ -53,19 +55,21 @@ struct LayerKey {
 
 constexpr LayerKey kMaxLayerKey{UINT64_MAX, UINT64_MAX, UINT64_MAX};
 
-// The keys of the classes up to last_class whose stripe hash is in range.
+// The keys of the classes from first_class to last_class whose stripe hash is in range.
 struct KeySelection {
   HashRange range;
-  KeyClass last_class = KeyClass::kPage;
+  KeyClass last_class = KeyClass::kFsmEntry;
+  KeyClass first_class = KeyClass::kSize;
 
   [[nodiscard]] constexpr bool contains(const LayerKey& key) const {
-    return range.contains(key.get_stripe_hash()) &&
-           key.prefix >> 40 <= static_cast<uint64_t>(last_class);
+    return range.contains(key.get_stripe_hash()) && key.get_class() >= first_class &&
+           key.get_class() <= last_class;
   }
   // Returns true if a selected key can lie between first and last, both inclusive.
   [[nodiscard]] constexpr bool intersects(const LayerKey& first, const LayerKey& last) const {
-    for (const KeyClass key_class : {KeyClass::kSize, KeyClass::kFsmPage, KeyClass::kPage}) {
-      if (key_class <= last_class && last.prefix >= make_key_prefix(key_class, range.first) &&
+    for (auto number = uint8_t(first_class); number <= uint8_t(last_class); ++number) {
+      const KeyClass key_class{number};
+      if (last.prefix >= make_key_prefix(key_class, range.first) &&
           first.prefix <= (make_key_prefix(key_class, range.last) | 0xFF)) {
         return true;
       }

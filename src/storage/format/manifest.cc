@@ -26,12 +26,61 @@ std::optional<uint64_t> take_number(std::string_view& text, char separator) {
   return number;
 }
 
+// Versions 1 and 2, which differ only in the layer files that they can name.
+struct LayerInfoV2 {
+  std::vector<FileInfo> files;
+  std::optional<FileInfo> barrier_file;
+  HashRange range;
+  Lsn start_lsn;
+  uint64_t start_index = 0;
+  uint64_t end_index = 0;
+  Lsn min_lsn;
+  Lsn max_lsn;
+  Lsn folded_lsn;
+  uint64_t live_bytes = 0;
+  uint64_t history_bytes = 0;
+  uint64_t creation_time_ms = 0;
+};
+
+struct ManifestV2 {
+  std::vector<LayerInfoV2> layers;
+  Lsn oldest_lsn;
+  std::vector<MaterializedCopy> materialized_copies;
+  std::vector<FailedKey> failed_keys;
+  std::vector<LostRange> lost_ranges;
+};
+
+Manifest upgrade_manifest(ManifestV2 old) {
+  Manifest manifest{.oldest_lsn = old.oldest_lsn,
+                    .materialized_copies = std::move(old.materialized_copies),
+                    .quarantine = {.failed_keys = std::move(old.failed_keys),
+                                   .lost_ranges = std::move(old.lost_ranges)}};
+  for (LayerInfoV2& layer : old.layers) {
+    manifest.layers.push_back({.files = std::move(layer.files),
+                               .barrier_file = std::move(layer.barrier_file),
+                               .range = layer.range,
+                               .start_lsn = layer.start_lsn,
+                               .start_index = layer.start_index,
+                               .end_index = layer.end_index,
+                               .min_lsn = layer.min_lsn,
+                               .max_lsn = layer.max_lsn,
+                               .folded_lsn = layer.folded_lsn,
+                               .live_bytes = layer.live_bytes,
+                               .history_bytes = layer.history_bytes,
+                               .creation_time_ms = layer.creation_time_ms,
+                               .unlisted_fsm_lsn = layer.max_lsn});
+  }
+  return manifest;
+}
+
 }  // namespace
 
 Result<Manifest> decode_manifest(const Buffer& bytes) {
-  // Version 2 has the same fields. It keeps programs that cannot read its layers from opening them.
-  Result<Manifest> manifest = decode_versioned<Manifest>({kManifestFormat.magic, 1}, bytes);
-  return manifest ? std::move(manifest) : decode_versioned<Manifest>(kManifestFormat, bytes);
+  for (const uint32_t version : {1, 2}) {
+    Result<ManifestV2> old = decode_versioned<ManifestV2>({kManifestFormat.magic, version}, bytes);
+    if (old) return upgrade_manifest(std::move(*old));
+  }
+  return decode_versioned<Manifest>(kManifestFormat, bytes);
 }
 
 Task<Result<Manifest>> load_manifest(Scheduler& scheduler, ObjectStore& object_store,

@@ -40,6 +40,10 @@ struct LayerInfo {
   uint64_t live_bytes = 0;
   uint64_t history_bytes = 0;
   uint64_t creation_time_ms = 0;
+  // Its heap pieces up to here can lack their FSM entries, which version 2 did not have.
+  Lsn unlisted_fsm_lsn;
+  // A later layer can have their resolutions.
+  uint64_t unresolved_fsm_entry_count = 0;
 
   // Calls visit(const FileInfo&) for files, then for barrier_file.
   template <typename Visitor>
@@ -67,8 +71,8 @@ struct Manifest {
   Quarantine quarantine;
 };
 
-constexpr Format kManifestFormat{"PSMF", 2};
-constexpr Format kLayerFileFormat{"PSLY", 2};
+constexpr Format kManifestFormat{"PSMF", 3};
+constexpr Format kLayerFileFormat{"PSLY", 3};
 
 // Accepts every version.
 Result<Manifest> decode_manifest(const Buffer& bytes);

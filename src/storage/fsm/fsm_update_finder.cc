@@ -1,73 +1,209 @@
 #include "storage/fsm/fsm_update_finder.h"
 
 #include <algorithm>
+#include <bitset>
+
+#include "storage/fsm/fsm_entry_reader.h"
+#include "storage/fsm/heap_page_replay.h"
 
 namespace pagestore::storage {
 namespace {
 
-using Coverage = FsmUpdateIndex::Coverage;
+constexpr size_t kPagesPerReplay = 64;
+// Limits a worker's background replay to about 10,000 pages a second.
+constexpr Duration kPausePerBackgroundPage = 50us;
 
-Task<Result<std::optional<FsmUpdate>>> replay_update(StoreState& state, PageKey key, Lsn after_lsn,
-                                                     Lsn lsn) {
-  while (lsn > after_lsn) {
-    CO_ASSIGN_OR_RETURN(const ValuePtr value, co_await state.read_value(key, lsn));
-    if (value->fsm_update) {
-      if (value->fsm_update->lsn <= after_lsn) break;
-      co_return value->fsm_update;
+using SlotSet = std::bitset<postgres::kSlotsPerFsmPage>;
+
+size_t get_slot(BlockNumber heap_block) { return heap_block % postgres::kSlotsPerFsmPage; }
+
+// Visits the entries of a range from the newest to the oldest.
+class GroupSearch {
+ public:
+  enum class Goal : uint8_t { kLastUpdates, kAllUpdates, kResolution };
+
+  GroupSearch(StoreState& state, const GroupRange& range, const SlotSet& slots, Goal goal,
+              bool is_background)
+      : state_(state), range_(range), slots_(slots), goal_(goal), is_background_(is_background) {}
+
+  Task<Result<std::vector<FsmSlotUpdate>>> run() {
+    while (range_.lsn > range_.after_lsn && slots_.any()) {
+      CO_ASSIGN_OR_RETURN(EntryWindow window, co_await read_entry_window(state_, range_));
+      if (!window.is_listed) {
+        if (goal_ != Goal::kResolution) CO_RETURN_IF_ERROR(co_await replay_unlisted_range());
+        break;
+      }
+      state_.context.metrics.fsm_entries_read.Increment(static_cast<double>(window.entries.size()));
+      if (!find_unresolved_versions(window).empty()) {
+        CO_RETURN_IF_ERROR(co_await resolve_window(window));
+      }
+      for (const FsmEntry& entry : window.entries) {
+        if (entry.is_update()) add_update(entry.heap_block, entry.lsn, uint8_t(entry.outcome));
+      }
+      range_.lsn = window.range.after_lsn;
+      if (range_.lsn > range_.after_lsn) co_await yield_to_io(state_.context.runtime);
     }
-    lsn = std::min(value->history_start_lsn, lsn - 1);
+    co_return std::move(updates_);
   }
-  co_return std::optional<FsmUpdate>();
-}
 
-// If a batch arrives during the first read, the second starts from the cached page.
-Task<> track_page(StoreState& state, PageKey key) {
-  for (int attempt = 0; attempt < 2 && state.get_position().lsn != Lsn{}; ++attempt) {
-    const LogPosition position = state.get_position();
-    Result<ValuePtr> value = co_await state.read_value(key, position.lsn);
-    if (!value || !(*value)->page) co_return;
-    if (state.get_position() != position) continue;
-    state.context.fsm_tracker.add_page(state.get_store_id(), position, key, std::move(*value));
-    co_return;
-  }
-}
+ private:
+  // One search at a time replays a group's pages, so that the others find its results.
+  struct ReplayTurn {
+    std::optional<Semaphore::Permit> background_permit;
+    std::optional<StorageContext::StoreKeyMutexes::Lock> lock;
+  };
 
-Task<std::vector<FsmUpdateIndex::Lookup>> search_index(StoreState& state,
-                                                       std::span<const PageKey> keys, Lsn after_lsn,
-                                                       Lsn lsn) {
-  // Replay refuses the versions that have failed a check.
-  if (state.get_layers()->quarantine) {
-    co_return std::vector<FsmUpdateIndex::Lookup>(keys.size(), {Coverage::kHistoryMissing});
+  Task<> begin_turn(ReplayTurn& turn) {
+    if (is_background_) {
+      turn.background_permit.emplace(co_await state_.context.background_replay_permits.acquire());
+    }
+    turn.lock.emplace(co_await state_.context.slot_group_mutexes.acquire_lock(
+        {state_.get_store_id(), range_.group}));
   }
-  auto lookups =
-      co_await state.context.fsm_tracker.find_updates(state.get_store_id(), keys, after_lsn, lsn);
-  state.context.metrics.tracked_fsm_lookups.Increment(
-      std::ranges::count(lookups, Coverage::kCovered, &FsmUpdateIndex::Lookup::coverage));
-  co_return lookups;
-}
+
+  Task<> end_turn(ReplayTurn& turn, size_t page_count) {
+    turn.lock.reset();
+    if (is_background_ && page_count > 0) {
+      co_await sleep_for(state_.context.runtime, page_count * kPausePerBackgroundPage);
+    }
+  }
+
+  void add_update(BlockNumber heap_block, Lsn lsn, uint8_t value) {
+    if (goal_ == Goal::kResolution || !slots_[get_slot(heap_block)]) return;
+    updates_.push_back({lsn, heap_block, value});
+    if (goal_ == Goal::kLastUpdates) slots_.reset(get_slot(heap_block));
+  }
+
+  // Returns the newest unresolved entry that the goal needs, for up to kPagesPerReplay pages.
+  [[nodiscard]] std::vector<PageVersion> find_unresolved_versions(const EntryWindow& window) const {
+    std::vector<PageVersion> versions;
+    SlotSet slots = slots_;
+    for (const FsmEntry& entry : window.entries) {
+      const size_t slot = get_slot(entry.heap_block);
+      if (!slots[slot]) continue;
+      if (entry.is_resolved()) {
+        slots[slot] = goal_ != Goal::kLastUpdates || !entry.is_update();
+        continue;
+      }
+      slots.reset(slot);
+      versions.push_back({{range_.group.relation, Fork::kMain, entry.heap_block}, entry.lsn});
+      if (versions.size() == kPagesPerReplay) break;
+    }
+    return versions;
+  }
+
+  Task<Status> resolve_window(EntryWindow& window) {
+    co_await state_.context.fsm_resolver.wait_until_applied(state_.get_store_id(),
+                                                            window.range.lsn);
+    CO_RETURN_IF_ERROR(co_await refresh_entry_window(state_, window));
+    while (!find_unresolved_versions(window).empty()) {
+      ReplayTurn turn;
+      co_await begin_turn(turn);
+      CO_RETURN_IF_ERROR(co_await refresh_entry_window(state_, window));
+      const std::vector<PageVersion> versions = find_unresolved_versions(window);
+      if (versions.empty()) break;
+      const auto results = co_await replay_heap_pages(state_, versions);
+      CO_RETURN_IF_ERROR(store_outcomes(versions, results, window));
+      co_await end_turn(turn, versions.size());
+    }
+    co_return {};
+  }
+
+  Status store_outcomes(std::span<const PageVersion> versions,
+                        std::span<const Result<ReplayedUpdates>> results, EntryWindow& window) {
+    Status status;
+    absl::flat_hash_map<BlockNumber, size_t> indexes;
+    for (size_t index = 0; index < versions.size(); ++index) {
+      if (results[index]) {
+        indexes.emplace(versions[index].key.block, index);
+      } else if (goal_ == Goal::kResolution && !is_transient(results[index].error().code)) {
+        slots_.reset(get_slot(versions[index].key.block));
+      } else {
+        status = Failure(results[index].error());
+      }
+    }
+    std::vector<FsmEntry> resolved_entries;
+    for (FsmEntry& entry : window.entries) {
+      const auto found = entry.is_resolved() ? indexes.end() : indexes.find(entry.heap_block);
+      if (found == indexes.end() || entry.lsn > versions[found->second].lsn) continue;
+      entry.outcome = results[found->second]->find_outcome(entry.lsn);
+      if (entry.is_resolved()) resolved_entries.push_back(entry);
+    }
+    store_resolved_entries(state_, range_.group, resolved_entries);
+    return status;
+  }
+
+  // Without entries, each selected page is replayed from range_.lsn downwards.
+  Task<Status> replay_unlisted_range() {
+    std::vector<PageVersion> pending_versions;
+    const uint32_t stripe_size_pages = state_.identity.stripe_size_pages;
+    for (PageKey key = range_.group;
+         !key.is_size_key() && get_slot_group(key, stripe_size_pages) == range_.group;
+         ++key.block) {
+      if (slots_[get_slot(key.block)]) pending_versions.push_back({key, range_.lsn});
+    }
+    while (!pending_versions.empty()) {
+      const size_t count = std::min(pending_versions.size(), kPagesPerReplay);
+      const std::vector<PageVersion> versions(pending_versions.end() - count,
+                                              pending_versions.end());
+      pending_versions.resize(pending_versions.size() - count);
+      ReplayTurn turn;
+      co_await begin_turn(turn);
+      auto results = co_await replay_heap_pages(state_, versions);
+      for (size_t index = 0; index < count; ++index) {
+        const PageKey& key = versions[index].key;
+        CO_ASSIGN_OR_RETURN(const ReplayedUpdates replayed, std::move(results[index]));
+        for (auto update = replayed.updates.rbegin();
+             update != replayed.updates.rend() && update->lsn > range_.after_lsn; ++update) {
+          add_update(key.block, update->lsn, update->value);
+        }
+        if (slots_[get_slot(key.block)] && replayed.after_lsn > range_.after_lsn) {
+          pending_versions.push_back({key, replayed.after_lsn});
+        }
+      }
+      co_await end_turn(turn, count);
+    }
+    co_return {};
+  }
+
+  StoreState& state_;
+  GroupRange range_;  // That remains to be searched.
+  SlotSet slots_;     // The same.
+  Goal goal_;
+  bool is_background_;
+  std::vector<FsmSlotUpdate> updates_;
+};
 
 }  // namespace
 
-Task<std::vector<std::optional<FsmUpdateReply>>> find_indexed_fsm_updates(
-    StoreState& state, std::span<const PageKey> keys, Lsn after_lsn, Lsn lsn) {
-  const auto lookups = co_await search_index(state, keys, after_lsn, lsn);
-  std::vector<std::optional<FsmUpdateReply>> replies(keys.size());
-  for (size_t index = 0; index < keys.size(); ++index) {
-    if (lookups[index].coverage == Coverage::kCovered)
-      replies[index] = FsmUpdateReply{lookups[index].update};
+Task<Result<std::vector<FsmSlotUpdate>>> find_fsm_updates(StoreState& state, PageKey heap_key,
+                                                          FsmUpdateFilter filter, Lsn lsn) {
+  if (heap_key.fork != Fork::kMain) {
+    co_return make_error(ErrorCode::kInvalidArgument, "key={} is not a heap page", heap_key);
   }
-  co_return replies;
+  SlotSet slots;
+  for (const uint16_t slot : filter.slots) {
+    if (slot >= slots.size()) {
+      co_return make_error(ErrorCode::kInvalidArgument, "slot={} is beyond an FSM leaf", slot);
+    }
+    slots.set(slot);
+  }
+  state.context.metrics.listed_fsm_lookups.Increment();
+  const PageKey group = get_slot_group(heap_key, state.identity.stripe_size_pages);
+  GroupSearch search(state, {group, filter.after_lsn, lsn}, slots,
+                     filter.includes_overwritten ? GroupSearch::Goal::kAllUpdates
+                                                 : GroupSearch::Goal::kLastUpdates,
+                     filter.is_background);
+  co_return co_await search.run();
 }
 
-Task<Result<FsmUpdateReply>> find_fsm_update(StoreState& state, PageKey key, Lsn after_lsn,
-                                             Lsn lsn) {
-  const FsmUpdateIndex::Lookup lookup =
-      (co_await search_index(state, {&key, 1}, after_lsn, lsn)).front();
-  if (lookup.coverage == Coverage::kCovered) co_return FsmUpdateReply{lookup.update};
-  state.context.metrics.replayed_fsm_lookups.Increment();
-  CO_ASSIGN_OR_RETURN(const auto update, co_await replay_update(state, key, after_lsn, lsn));
-  if (lookup.coverage == Coverage::kPageMissing) co_await track_page(state, key);
-  co_return FsmUpdateReply{.update = update, .is_replayed = true};
+Task<Status> resolve_fsm_entries(StoreState& state, GroupRange range) {
+  range.lsn = std::min(range.lsn, state.get_position().lsn);
+  range.after_lsn = std::max(range.after_lsn, state.retention_lsn);
+  GroupSearch search(state, range, SlotSet().set(), GroupSearch::Goal::kResolution, true);
+  const auto result = co_await search.run();
+  if (result || !is_transient(result.error().code)) co_return {};
+  co_return Failure(result.error());
 }
 
 }  // namespace pagestore::storage

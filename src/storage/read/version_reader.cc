@@ -250,22 +250,19 @@ Task<Status> VersionReader::complete_chain_in_steps(const LayerSet& layers, Page
                                                     Chain& chain) {
   std::vector<Chain> parts;  // Newest first.
   size_t piece_count = 0;
-  const bool is_fsm = is_dependent(key);
   do {
     if (!parts.empty()) {
       lsn = parts.back().after_lsn;
-      co_await (is_fsm ? context_.background_slicer.wait_for_turn()
-                       : yield_to_io(context_.runtime));
+      co_await yield_to_io(context_.runtime);
     }
     Chain& part = parts.emplace_back(chain);
-    part.max_piece_count = context_.options.dependent_step_piece_count * (is_fsm ? 1 : 4);
+    part.max_piece_count = context_.options.chain_step_piece_count;
     CO_RETURN_IF_ERROR(co_await complete_chain(layers, key, lsn, part, nullptr));
     piece_count += part.pieces.size();
   } while (parts.back().is_partial);
   chain = std::move(parts.back());
   chain.pieces.reserve(piece_count);
   for (parts.pop_back(); !parts.empty(); parts.pop_back()) {
-    if (is_fsm) co_await context_.background_slicer.wait_for_turn();
     chain.pieces.insert(chain.pieces.end(), parts.back().pieces.begin(), parts.back().pieces.end());
     std::ranges::move(parts.back().buffers, std::back_inserter(chain.buffers));
   }
@@ -327,7 +324,26 @@ Task<Result<ValuePtr>> VersionReader::replay_dependent_chain(PageKey key, Lsn ls
     CO_RETURN_IF_ERROR(apply_pieces(pieces.first(1), *value));
     pieces = pieces.subspan(1);
   }
-  if (pieces.size() >= context_.options.dependent_image_piece_count) on_long_dependent_chain(key);
+  // The background continues if this read is cancelled.
+  if (pieces.size() >= 2 * context_.options.dependent_image_piece_count ||
+      std::ranges::count_if(pieces, is_truncation, &Piece::kind) > 1) {
+    on_long_dependent_chain(key);
+  }
+  // A truncation reads other keys at its LSN. Their images then end those reads.
+  for (auto truncation = std::ranges::find_if(pieces, is_truncation, &Piece::kind);
+       truncation != pieces.end();
+       truncation = std::ranges::find_if(pieces, is_truncation, &Piece::kind)) {
+    const std::span<const Piece> prefix(pieces.begin(), truncation + 1);
+    const Lsn truncation_lsn = truncation->lsn;
+    CO_RETURN_IF_ERROR(co_await host_.apply_dependent_pieces(key, prefix, truncation_lsn,
+                                                             ReadPriority::kForeground, *value));
+    seal_value(*value);
+    const ValuePtr image = std::make_shared<const Value>(*value);
+    cache_value(key, {image, truncation_lsn, truncation_lsn});
+    on_resolved_truncation(key, truncation_lsn, image);
+    context_.metrics.resolved_truncations.Increment();
+    pieces = pieces.subspan(prefix.size());
+  }
   if (!pieces.empty()) {
     CO_RETURN_IF_ERROR(co_await host_.apply_dependent_pieces(key, pieces, lsn, priority, *value));
   }
@@ -340,20 +356,10 @@ Chain VersionReader::start_chain(const LayerSet& layers, const PageKey& key, Lsn
   const CachedValue* const entry =
       find_cached_base(layers, make_cache_key(key, compute_key_hash(key)), lsn);
   cached = entry != nullptr ? *entry : CachedValue{};
-  Chain chain{.max_piece_count = kStepPieceCount};
+  // A dependent piece is small, and its key is imaged only at the end of a batch.
+  Chain chain{.max_piece_count = kStepPieceCount * (is_dependent(key) ? 4 : 1)};
   if (cached.value) chain.set_base_value(cached.value, std::min(cached.last_lsn, lsn));
   return chain;
-}
-
-std::shared_ptr<Semaphore> VersionReader::get_replay_mutex(const PageKey& key) {
-  const PageCacheKey cache_key = make_cache_key(key, compute_key_hash(key));
-  std::erase_if(context_.replay_mutexes, [](const auto& entry) { return entry.second.expired(); });
-  for (const auto& [mutex_key, mutex] : context_.replay_mutexes) {
-    if (mutex_key == cache_key) return mutex.lock();
-  }
-  auto mutex = std::make_shared<Semaphore>(context_.runtime, 1);
-  context_.replay_mutexes.emplace_back(cache_key, mutex);
-  return mutex;
 }
 
 Task<Result<ValuePtr>> VersionReader::replay_long_chain(const LayerSet& layers, PageKey key,
@@ -380,19 +386,23 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
   CO_RETURN_IF_ERROR(check_history(layers, key, lsn));
   CachedValue cached;
   Chain chain = start_chain(layers, key, lsn, cached);
-  if (!is_dependent(key))
-    CO_RETURN_IF_ERROR(co_await complete_chain(layers, key, lsn, chain, nullptr));
-  std::shared_ptr<Semaphore> mutex;
-  std::optional<Semaphore::Permit> permit;
-  if (chain.is_partial) [[unlikely]] {
+  CO_RETURN_IF_ERROR(co_await complete_chain(layers, key, lsn, chain, nullptr));
+  std::optional<StorageContext::StoreKeyMutexes::Lock> lock;
+  LayerSetPtr current_layers;
+  if (chain.is_partial || (is_dependent(key) && std::ranges::any_of(chain.pieces, is_truncation,
+                                                                    &Piece::kind))) [[unlikely]] {
     // Concurrent readers of one page would each replay it, and delay the images that they lack.
     chain = {};
-    mutex = get_replay_mutex(key);
-    permit.emplace(co_await mutex->acquire());
-    chain = start_chain(layers, key, lsn, cached);
+    lock.emplace(co_await context_.replay_mutexes.acquire_lock({store_id_, key}));
+    // The images that the previous holder has added can be in a new layer.
+    if (is_dependent(key)) current_layers = find_current_layers(lsn);
+    const LayerSet& chain_layers = current_layers ? *current_layers : layers;
+    CO_RETURN_IF_ERROR(check_history(chain_layers, key, lsn));
+    chain = start_chain(chain_layers, key, lsn, cached);
+    CO_RETURN_IF_ERROR(co_await complete_chain_in_steps(chain_layers, key, lsn, chain));
+    // The source can in turn be a copy of an earlier version of this key.
+    if (chain.barrier && chain.barrier->is_copy()) lock.reset();
   }
-  if (permit || is_dependent(key))
-    CO_RETURN_IF_ERROR(co_await complete_chain_in_steps(layers, key, lsn, chain));
   const bool has_cached_base = cached.value && chain.base_value == cached.value;
   if (has_cached_base && chain.pieces.empty() && is_intact(*cached.value)) {
     context_.metrics.cache_hits.Increment();
@@ -417,7 +427,7 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
   } else {
     value = replay_chain(key, chain);
   }
-  permit.reset();
+  lock.reset();
   if (!value && base_value && !is_intact(*base_value)) [[unlikely]] {
     evict_corrupt_value(key);
     if (has_cached_base) co_return co_await read_value(layers, key, lsn, is_entry_end, priority);

@@ -42,6 +42,10 @@ class VersionReader {
 
   // Called when a read replays at least dependent_image_piece_count pieces of a dependent key.
   absl::AnyInvocable<void(const PageKey&)> on_long_dependent_chain;
+  // Called with the sealed value of a dependent key at a truncation that a read has resolved.
+  absl::AnyInvocable<void(const PageKey&, Lsn, ValuePtr)> on_resolved_truncation;
+  // Returns the store's present layers if they are loaded and reach the LSN, and null otherwise.
+  absl::AnyInvocable<LayerSetPtr(Lsn)> find_current_layers;
   // Called with a version that has failed a check, here or in a background task of the store.
   absl::AnyInvocable<void(const PageKey&, Lsn)> on_suspect_version;
   // Returns true once after a read has found that an image in an in-memory layer fails its CRC.
@@ -71,7 +75,6 @@ class VersionReader {
   // Returns the chain with which read_value starts, and sets cached to its base, if any.
   [[nodiscard]] Chain start_chain(const LayerSet& layers, const PageKey& key, Lsn lsn,
                                   CachedValue& cached);
-  [[nodiscard]] std::shared_ptr<Semaphore> get_replay_mutex(const PageKey& key);
   Task<Result<ValuePtr>> replay_long_chain(const LayerSet& layers, PageKey key, Chain chain);
 
   StorageContext& context_;

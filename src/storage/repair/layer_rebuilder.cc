@@ -7,7 +7,8 @@
 namespace pagestore::storage {
 namespace {
 
-Status insert_pieces(MemoryLayer& layer, ByteSpan pieces, Lsn start_lsn) {
+Status insert_pieces(MemoryLayer& layer, ByteSpan pieces, Lsn start_lsn,
+                     uint32_t stripe_size_pages) {
   Piece piece;
   for (PieceReader reader(pieces); !reader.is_at_end();) {
     RETURN_IF_ERROR(reader.read(piece));
@@ -17,6 +18,7 @@ Status insert_pieces(MemoryLayer& layer, ByteSpan pieces, Lsn start_lsn) {
       layer.add_barrier(barrier);
     } else {
       layer.add_piece(piece, compute_key_hash(piece.key));
+      if (has_fsm_entry(piece)) layer.add_fsm_entry(piece, stripe_size_pages);
     }
   }
   return {};
@@ -56,9 +58,9 @@ Task<Status> LayerRebuilder::add_pieces(Lsn start_lsn, LogPosition position, Buf
   if (!memory_layer_) memory_layer_ = std::make_shared<MemoryLayer>(replay_position_);
   replay_position_ = position;
   memory_layer_->set_end_index(position.index);
-  CO_RETURN_IF_ERROR(
-      co_await run_offloaded(state_.context.runtime, [layer = memory_layer_, pieces, start_lsn] {
-        return insert_pieces(*layer, pieces, start_lsn);
+  CO_RETURN_IF_ERROR(co_await run_offloaded(
+      state_.context.runtime, [layer = memory_layer_, pieces, start_lsn, shard = state_.identity] {
+        return insert_pieces(*layer, pieces, start_lsn, shard.stripe_size_pages);
       }));
   if (memory_layer_->get_byte_count() < state_.context.options.flush_threshold_bytes) co_return {};
   co_return co_await flush_pieces();

@@ -51,6 +51,13 @@ class LogModel {
     for (OwnedPiece& piece : pieces) piece.lsn = lsn;
     add_entry(std::move(pieces), is_last ? lsn : Lsn{});
   }
+  // The pieces keep their LSNs.
+  void add_entry(std::vector<OwnedPiece> pieces, Lsn end_lsn) {
+    for (const OwnedPiece& piece : pieces) {
+      (is_barrier(piece.kind) ? barriers_ : histories_[piece.key]).push_back(piece);
+    }
+    entries_.push_back({{1, entries_.size() + 1, end_lsn}, std::move(pieces)});
+  }
 
   [[nodiscard]] LogPosition get_position() const {
     return entries_.empty() ? LogPosition{} : entries_.back().position;
@@ -84,13 +91,6 @@ class LogModel {
   }
 
  private:
-  void add_entry(std::vector<OwnedPiece> pieces, Lsn end_lsn) {
-    for (const OwnedPiece& piece : pieces) {
-      (is_barrier(piece.kind) ? barriers_ : histories_[piece.key]).push_back(piece);
-    }
-    entries_.push_back({{1, entries_.size() + 1, end_lsn}, std::move(pieces)});
-  }
-
   [[nodiscard]] const OwnedPiece* find_barrier(const PageKey& key, Lsn lsn) const {
     for (auto barrier = barriers_.rbegin(); barrier != barriers_.rend(); ++barrier) {
       const PageKey& target = barrier->key;

@@ -33,7 +33,7 @@ inline StorageOptions make_tiny_options() {
           .merge_step_bytes = 4 * kKiB,
           .image_delta_count = 8,
           .dependent_image_piece_count = 16,
-          .dependent_step_piece_count = 3,
+          .chain_step_piece_count = 12,
           .compaction_fanout = 3,
           .max_layer_count = 6,
           .barrier_reclaim_interval = 1s,

@@ -197,6 +197,32 @@ MemoryLayer::Cursor::Cursor(const MemoryLayer& layer, uint32_t stripe_size_pages
   }
   std::sort(slots_.begin(), slots_.end(),
             [](const auto& left, const auto& right) { return left.first < right.first; });
+  for (const PageKey& group : layer.fsm_updates_.list_groups()) {
+    remaining_groups_.push_back(make_group_layer_key(group, stripe_size_pages));
+  }
+  std::ranges::sort(remaining_groups_, std::greater());
+}
+
+bool MemoryLayer::Cursor::read_fsm_entry(KeyedPiece& output) {
+  while (group_entries_.empty()) {
+    if (remaining_groups_.empty()) return false;
+    group_key_ = remaining_groups_.back();
+    remaining_groups_.pop_back();
+    layer_.fsm_updates_.collect_entries({group_key_.get_page_key(), Lsn{}, kMaxLsn}, SIZE_MAX,
+                                        group_entries_);
+    entry_payloads_.emplace_back().reserve(group_entries_.size() * kMaxEntryPayloadBytes +
+                                           kMaxVarintBytes);
+  }
+  const FsmEntry entry = group_entries_.back();
+  group_entries_.pop_back();
+  Bytes& payloads = entry_payloads_.back();
+  const size_t offset = payloads.size();
+  const PageKey group = group_key_.get_page_key();
+  append_entry_payload(payloads, group, entry);
+  output = {group_key_,
+            {PieceKind::kFsmCandidate, group, entry.lsn, std::nullopt,
+             ByteSpan(payloads).subspan(offset)}};
+  return true;
 }
 
 void MemoryLayer::Cursor::load_next_key() {
@@ -254,7 +280,7 @@ const MemoryLayer::Entry* MemoryLayer::Cursor::peek_entry() {
 
 bool MemoryLayer::Cursor::read(KeyedPiece& output, std::vector<Buffer>& buffers) {
   if (remaining_entry_count_ == 0 && images_.empty()) {
-    if (next_slot_index_ == slots_.size()) return false;
+    if (next_slot_index_ == slots_.size()) return read_fsm_entry(output);
     load_next_key();
   }
   const LayerKey& key = slots_[next_slot_index_ - 1].first;

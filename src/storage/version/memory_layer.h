@@ -6,12 +6,14 @@
 
 #include "protocol/log_entry.h"
 #include "storage/format/layer_key.h"
+#include "storage/fsm/fsm_update_log.h"
 #include "storage/read/chain.h"
 
 namespace pagestore::storage {
 
 // The pieces of a range of log positions, and images at any LSN. Payloads never move or change, so
-// other threads may read those of a Chain. Once frozen, the whole layer is immutable.
+// other threads may read those of a Chain. Once frozen, the layer is immutable, except for the
+// outcomes of its FSM entries.
 class MemoryLayer {
  public:
   class Cursor;
@@ -28,6 +30,16 @@ class MemoryLayer {
   // The LSNs of one key do not decrease. Returns the number of the key's deltas since its last base
   // piece in this layer.
   uint32_t add_piece(const Piece& piece, uint64_t key_hash);
+  // Adds the unresolved entry of a piece that has_fsm_entry, and returns the cell of its outcome.
+  OutcomeCell& add_fsm_entry(const Piece& piece, uint32_t stripe_size_pages) {
+    return fsm_updates_.add_entry(get_slot_group(piece.key, stripe_size_pages), piece.key.block,
+                                  piece.lsn);
+  }
+  // entry resolves one of a stored layer.
+  void add_late_fsm_entry(const PageKey& group, const FsmEntry& entry) {
+    fsm_updates_.add_late_entry(group, entry);
+    include_lsn(entry.lsn);
+  }
   void add_barrier(const Barrier& barrier);
   // value is the sealed state of key at lsn.
   void add_image(const PageKey& key, Lsn lsn, ValuePtr value);
@@ -54,7 +66,10 @@ class MemoryLayer {
   [[nodiscard]] Lsn get_min_lsn() const { return min_lsn_; }
   [[nodiscard]] Lsn get_max_lsn() const { return max_lsn_; }
   [[nodiscard]] bool is_frozen() const { return is_frozen_; }
-  [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
+  [[nodiscard]] size_t get_byte_count() const {
+    return byte_count_ + fsm_updates_.get_byte_count();
+  }
+  [[nodiscard]] const FsmUpdateLog& get_fsm_updates() const { return fsm_updates_; }
   [[nodiscard]] const BarrierSet& get_barriers() const { return barriers_; }
   [[nodiscard]] const std::vector<PageKey>& get_size_keys() const { return size_keys_; }
 
@@ -142,6 +157,7 @@ class MemoryLayer {
   std::vector<History> histories_;
   std::vector<PageKey> size_keys_;
   BarrierSet barriers_;
+  FsmUpdateLog fsm_updates_;
   std::array<Table, kTableCount> tables_;
 };
 
@@ -171,6 +187,7 @@ class MemoryLayer::Cursor {
   [[nodiscard]] bool has_corrupt_image() const { return has_corrupt_image_; }
 
  private:
+  bool read_fsm_entry(KeyedPiece& output);
   void load_next_key();
   // Replaces entries_ by the next ones, which can belong to several keys.
   void load_entries();
@@ -193,6 +210,11 @@ class MemoryLayer::Cursor {
   size_t loaded_segment_index_ = 0;
   std::span<const Image> images_;
   bool has_corrupt_image_ = false;
+  // These two descend, and are consumed from the back.
+  std::vector<LayerKey> remaining_groups_;
+  std::vector<FsmEntry> group_entries_;
+  LayerKey group_key_;
+  std::vector<Bytes> entry_payloads_;  // Each is filled only up to its first capacity.
 };
 
 }  // namespace pagestore::storage

@@ -250,7 +250,8 @@ bool ShardVersionSet::adopt_pointer(ManifestPointer newer,
 
 void ShardVersionSet::drop_covered_layer() {
   const std::vector<MemoryLayerEntry>& entries = layers_->memory_layers;
-  if (writer_term_ != 0 || entries.empty() ||
+  // A primary flushes it after its claim, which keeps what it has resolved.
+  if (is_primary_ || writer_term_ != 0 || entries.empty() ||
       entries.front().layer->get_end_index() > pointer_.position.index) {
     return;
   }

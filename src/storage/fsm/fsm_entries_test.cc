@@ -1,0 +1,305 @@
+// Compares the FSM updates that stores return with those of a replay of whole pages, and counts the
+// heap pages that they replay for it.
+#include <gtest/gtest.h>
+
+#include "router/router.h"
+#include "storage/format/manifest.h"
+#include "storage/fsm/fsm_entry.h"
+#include "storage/testing/store_fixture.h"
+#include "tools/generator/compute.h"
+
+namespace pagestore::storage::testing {
+namespace {
+
+using Updates = std::vector<std::tuple<Lsn, BlockNumber, int>>;
+
+StorageOptions make_options(size_t outline_bytes) {
+  StorageOptions options = make_tiny_options();
+  options.fsm_index_bytes = outline_bytes;
+  options.flush_threshold_bytes = 256 * kKiB;
+  options.image_delta_count = 64;
+  options.target_block_bytes = 512;
+  options.max_block_bytes = 2048;
+  options.dependent_image_piece_count = 4;  // Lookups then need several windows.
+  options.idle_timeout = 1h;
+  return options;
+}
+
+class FsmEntriesTest : public StoreFixture {
+ protected:
+  explicit FsmEntriesTest(size_t outline_bytes = kMiB) : StoreFixture(make_options(outline_bytes)) {
+    router_.set_targets(std::array{HashRange{}});
+  }
+
+  // Appends the pieces of the main forks, and lets no time pass.
+  Lsn append_wal(size_t entry_count) {
+    for (; entry_count > 0; --entry_count) {
+      const postgres::WalCursor cursor = compute_.get_cursor();
+      const generator::Append append = compute_.generate_nonempty_append(4 * kKiB);
+      CHECK(router_.add_entry(
+          {.start_cursor = cursor, .body = AppendEntry{.content = append.chunk}}));
+      std::vector<OwnedPiece> pieces;
+      Piece piece;
+      const Buffer batch = router_.take_batches().front().pieces;
+      for (PieceReader reader(batch); !reader.is_at_end();) {
+        CHECK(reader.read(piece));
+        if (piece.key.fork != Fork::kMain) continue;
+        record_update(piece);
+        pieces.push_back(
+            {piece.kind, piece.key, Buffer::copy_from(piece.payload), piece.lsn, piece.digests});
+      }
+      cluster.log.add_entry(std::move(pieces), append.end_lsn);
+    }
+    for (const auto& replica : cluster.replicas) {
+      if (replica->store) CHECK(replica->ingest_log());
+    }
+    return get_last_lsn();
+  }
+  void append_wal_gradually(size_t entry_count) {
+    for (; entry_count > 0; --entry_count) {
+      append_wal(1);
+      run_for(5ms);
+    }
+  }
+
+  static FsmUpdateFilter make_filter(const PageKey& group, Lsn after_lsn,
+                                     bool includes_overwritten) {
+    FsmUpdateFilter filter{.after_lsn = after_lsn, .includes_overwritten = includes_overwritten};
+    for (BlockNumber offset = 0; offset < kStripeSizePages; ++offset) {
+      filter.slots.push_back(group.block + offset);
+    }
+    return filter;
+  }
+
+  Task<Status> check_lookup(TestReplica& replica, GroupRange range, bool includes_overwritten) {
+    CO_ASSIGN_OR_RETURN(
+        const auto updates,
+        co_await replica.store->find_fsm_updates(
+            range.group, make_filter(range.group, range.after_lsn, includes_overwritten),
+            range.lsn));
+    Updates actual;
+    for (const auto& [lsn, block, value] : updates) actual.emplace_back(lsn, block, value);
+    std::ranges::sort(actual, std::greater());
+    Updates expected;
+    std::set<BlockNumber> seen_blocks;
+    const Updates& history = histories[range.group];
+    for (auto update = history.rbegin(); update != history.rend(); ++update) {
+      const auto& [lsn, block, value] = *update;
+      if (lsn <= range.after_lsn || lsn > range.lsn) continue;
+      if (seen_blocks.insert(block).second || includes_overwritten) expected.push_back(*update);
+    }
+    if (actual == expected) co_return {};
+    co_return make_error(ErrorCode::kConflict,
+                         "group={} after_lsn={} lsn={}: update_count={} expected_count={}",
+                         range.group, range.after_lsn, range.lsn, actual.size(), expected.size());
+  }
+
+  // Looks up each of the replica's groups concurrently: all of its retained updates, and the last
+  // ones of random ranges. Returns the number of heap pages that were replayed meanwhile.
+  double check_all_groups(TestReplica& replica) {
+    const CounterIncrease replays(metrics.replayed_fsm_lookups);
+    RandomSource& random = cluster.simulator.get_random_source();
+    const Lsn first_lsn = std::max(cluster.retention_lsn, postgres::make_initial_cursor().end_lsn);
+    std::vector<Task<Status>> tasks;
+    for (const auto& [group, history] : histories) {
+      if (!replica.identity.range.contains(compute_stripe_hash(group, kStripeSizePages))) continue;
+      tasks.push_back(check_lookup(replica, {group, first_lsn, get_last_lsn()}, true));
+      for (int count = 0; count < 8; ++count) {
+        const Lsn lsn = first_lsn + random.draw_between(0, get_last_lsn() - first_lsn);
+        const Lsn after_lsn = first_lsn + random.draw_between(0, lsn - first_lsn);
+        tasks.push_back(check_lookup(replica, {group, after_lsn, lsn}, false));
+      }
+    }
+    EXPECT_FALSE(tasks.empty());
+    for (const Status& status :
+         cluster.simulator.run_task(wait_for_all(replica.node.get_runtime(), std::move(tasks)))) {
+      EXPECT_TRUE(status) << to_string(status.error());
+    }
+    return replays.get_value();
+  }
+
+  Manifest load_published_manifest() {
+    return decode_manifest(get_objects().at(get_pointer().object_name)).value();
+  }
+  uint64_t count_unresolved_entries() {
+    uint64_t count = 0;
+    for (const LayerInfo& layer : load_published_manifest().layers) {
+      count += layer.unresolved_fsm_entry_count;
+    }
+    return count;
+  }
+
+  std::map<PageKey, Updates> histories;  // By slot group.
+  size_t entry_count = 0;
+
+ private:
+  void record_update(const Piece& piece) {
+    if (piece.kind > PieceKind::kBlockBase) return;
+    Value& value = values_[piece.key];
+    CHECK(apply_pieces({&piece, 1}, value));
+    entry_count += has_fsm_entry(piece);
+    if (!value.fsm_update || value.fsm_update->lsn != piece.lsn) return;
+    histories[get_slot_group(piece.key, kStripeSizePages)].emplace_back(piece.lsn, piece.key.block,
+                                                                        value.fsm_update->value);
+  }
+
+  generator::Compute compute_{{.page_count = 40, .checkpoint_interval_bytes = kMiB}};
+  Router router_{kStripeSizePages};
+  std::map<PageKey, Value> values_;
+};
+
+TEST_F(FsmEntriesTest, OutlinesResolveEveryEntryWithoutReplay) {
+  TestReplica& primary = cluster.add_primary();
+  TestReplica& secondary = cluster.add_replica();
+  const CounterIncrease replays(metrics.replayed_fsm_lookups);
+  append_wal_gradually(400);
+  append_wal(1);
+  check_all_groups(primary);
+  check_all_groups(secondary);
+  flush(primary);
+  EXPECT_GT(entry_count, 1000);
+  EXPECT_EQ(count_unresolved_entries(), 0);
+  EXPECT_EQ(replays.get_value(), 0);
+}
+
+TEST_F(FsmEntriesTest, RestartedStoreAndSplitChildrenInheritEntries) {
+  TestReplica& primary = cluster.add_primary();
+  append_wal_gradually(400);
+  flush(primary);
+  restart(primary);
+  EXPECT_EQ(check_all_groups(primary), 0);
+  EXPECT_EQ(check_all_groups(cluster.add_child(ShardId{1}, 2, kLeftRange)), 0);
+  EXPECT_EQ(check_all_groups(cluster.add_child(ShardId{1}, 3, kRightRange)), 0);
+}
+
+TEST_F(FsmEntriesTest, BackgroundLoadsOutlinesAfterRestart) {
+  TestReplica& primary = cluster.add_primary();
+  append_wal_gradually(100);
+  flush(primary);
+  restart(primary);
+  const CounterIncrease replays(metrics.replayed_fsm_lookups);
+  const size_t previous_entry_count = entry_count;
+  for (int round = 0; round < 3; ++round) {
+    append_wal(30);
+    run_for(1s);
+  }
+  EXPECT_GT(replays.get_value(), 0);
+  EXPECT_LT(replays.get_value(), (entry_count - previous_entry_count) / 4);
+  EXPECT_EQ(check_all_groups(primary), 0);
+}
+
+TEST_F(FsmEntriesTest, RetentionDropsEntriesAndKeepsLaterOnes) {
+  TestReplica& primary = cluster.add_primary();
+  append_wal_gradually(300);
+  const Lsn retention_lsn = get_last_lsn();
+  append_wal_gradually(50);
+  flush(primary);
+  advance_retention(retention_lsn);
+  ASSERT_EQ(load_published_manifest().oldest_lsn, retention_lsn);
+  EXPECT_EQ(check_all_groups(primary), 0);
+  // A leaf that has lost its image asks from further back, and gets the pages' last updates.
+  const auto& [group, history] = *std::ranges::max_element(
+      histories, {}, [](const auto& entry) { return entry.second.size(); });
+  const Status status =
+      cluster.simulator.run_task(check_lookup(primary, {group, Lsn{1}, get_last_lsn()}, false));
+  EXPECT_TRUE(status) << to_string(status.error());
+}
+
+TEST_F(FsmEntriesTest, LayersWithoutEntriesAreReplayed) {
+  TestReplica& primary = cluster.add_primary();
+  append_wal_gradually(200);
+  flush(primary);
+  run_for(5s);
+  Manifest manifest = load_published_manifest();
+  for (LayerInfo& layer : manifest.layers) layer.unlisted_fsm_lsn = layer.max_lsn;
+  ManifestPointer& pointer = cluster.shards[ShardId{1}].pointer;
+  const Buffer& bytes = get_objects()[pointer.object_name] =
+      encode_versioned(kManifestFormat, manifest);
+  pointer.crc = compute_crc32c(bytes);
+  restart(primary);
+  const Lsn unlisted_lsn = manifest.layers.back().max_lsn;
+  append_wal_gradually(600);
+  flush(primary);
+  run_for(5s);
+  EXPECT_GT(check_all_groups(primary), 0);
+  // Merges keep the mark.
+  EXPECT_EQ(std::ranges::max(load_published_manifest().layers, {}, &LayerInfo::unlisted_fsm_lsn)
+                .unlisted_fsm_lsn,
+            unlisted_lsn);
+}
+
+TEST_F(FsmEntriesTest, QuarantineRefusesOnlyTheUpdatesOfFailedVersions) {
+  TestReplica& primary = cluster.add_primary();
+  append_wal_gradually(700);
+  const auto& [group, history] = *std::ranges::max_element(
+      histories, {}, [](const auto& entry) { return entry.second.size(); });
+  const auto [update_lsn, block, value] = history[history.size() / 8];
+  const auto look_up = [&](Lsn lsn) {
+    return cluster.simulator.run_task(check_lookup(primary, {group, Lsn{1}, lsn}, false));
+  };
+  primary.store->quarantine_key({group.relation, Fork::kMain, block}, update_lsn, update_lsn,
+                                "test");
+  EXPECT_TRUE(look_up(update_lsn - 1));
+  const Status refusal = look_up(update_lsn);
+  ASSERT_FALSE(refusal);
+  EXPECT_EQ(refusal.error().code, ErrorCode::kCorruption);
+  EXPECT_TRUE(look_up(get_last_lsn()));
+}
+
+TEST_F(FsmEntriesTest, LookupRefusesKeysAndSlotsThatNoLeafHas) {
+  TestReplica& primary = cluster.add_primary();
+  const Lsn lsn = append_wal(1);
+  const auto get_error_code = [&](const PageKey& key, uint16_t slot) {
+    return cluster.simulator.run_task(primary.store->find_fsm_updates(key, {.slots = {slot}}, lsn))
+        .error()
+        .code;
+  };
+  EXPECT_EQ(get_error_code({kForkId.relation, Fork::kVm, 0}, 0), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(get_error_code(make_key(0), postgres::kSlotsPerFsmPage), ErrorCode::kInvalidArgument);
+}
+
+class FsmEntriesWithoutOutlinesTest : public FsmEntriesTest {
+ protected:
+  FsmEntriesWithoutOutlinesTest() : FsmEntriesTest(0) {}
+};
+
+TEST_F(FsmEntriesWithoutOutlinesTest, ConcurrentLookupsShareTheirReplays) {
+  TestReplica& replica = cluster.add_replica();
+  append_wal(200);
+  const double replay_count = check_all_groups(replica);
+  EXPECT_GT(replay_count, 0);
+  EXPECT_LT(replay_count, entry_count / 4);
+  EXPECT_EQ(check_all_groups(replica), 0);
+}
+
+TEST_F(FsmEntriesWithoutOutlinesTest, FlushDoesNotWaitAndNextPrimaryResolvesItsLayers) {
+  TestReplica& primary = cluster.add_primary();
+  append_wal_gradually(100);
+  flush(primary);
+  restart(primary);
+  append_wal(50);
+  flush(primary);
+  ASSERT_GT(count_unresolved_entries(), 0);
+  restart(primary);
+  ASSERT_TRUE(cluster.simulator.run_task(primary.store->prefetch_layers()));
+  run_for(20s);
+  restart(primary);
+  EXPECT_EQ(check_all_groups(primary), 0);
+}
+
+TEST_F(FsmEntriesWithoutOutlinesTest, LookupsMatchReplayAcrossRandomRoleChanges) {
+  RandomSource& random = cluster.simulator.get_random_source();
+  const std::array replicas{&cluster.add_primary(), &cluster.add_replica()};
+  append_wal(50);
+  for (int round = 0; round < 60; ++round) {
+    append_wal(random.draw_between(1, 20));
+    run_for(random.draw_duration(0ms, random.draw_boolean(0.2) ? 3s : 30ms));
+    TestReplica& replica = *replicas[random.draw_below(2)];
+    if (random.draw_boolean(0.2)) restart(replica, random.draw_boolean(0.5));
+    if (random.draw_boolean(0.2)) cluster.promote(replica);
+    if (random.draw_boolean(0.3)) check_all_groups(*replicas[random.draw_below(2)]);
+  }
+}
+
+}  // namespace
+}  // namespace pagestore::storage::testing

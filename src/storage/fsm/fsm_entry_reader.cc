@@ -1,0 +1,159 @@
+#include "storage/fsm/fsm_entry_reader.h"
+
+#include <algorithm>
+
+namespace pagestore::storage {
+namespace {
+
+// Times dependent_image_piece_count, the most entries that a window takes from one layer. A lookup
+// that starts at an image of the leaf then needs one window, of at most about 100 microseconds.
+constexpr size_t kWindowSizeFactor = 4;
+
+// Returns the LSN above which layers have every entry of the group.
+Lsn get_unlisted_lsn(const LayerSet& layers, const LayerKey& group_key) {
+  Lsn lsn = layers.oldest_lsn;
+  for (const StoredLayerEntry& entry : layers.layers) {
+    lsn = std::max(lsn, entry.layer->info.unlisted_fsm_lsn);
+  }
+  if (!layers.quarantine) return lsn;
+  for (const LostRange& range : layers.quarantine->lost_ranges) {
+    if (range.first_key <= group_key && group_key <= range.last_key) {
+      lsn = std::max(lsn, range.last_lsn);
+    }
+  }
+  return lsn;
+}
+
+// One layer has appended the entries from first_index onwards. If they are too many, that layer can
+// have further ones, so the window must start above those.
+void limit_window(EntryWindow& window, size_t first_index, size_t max_count) {
+  if (window.entries.size() - first_index <= max_count) return;
+  window.range.after_lsn =
+      std::max(window.range.after_lsn, window.entries[first_index + max_count].lsn);
+}
+
+void collect_from_memory(const LayerSet& layers, size_t max_count, EntryWindow& window) {
+  for (auto entry = layers.memory_layers.rbegin(); entry != layers.memory_layers.rend(); ++entry) {
+    GroupRange range = window.range;
+    range.after_lsn = std::max(range.after_lsn, entry->covered_lsn);
+    const size_t first_index = window.entries.size();
+    entry->layer->get_fsm_updates().collect_entries(range, max_count + 1, window.entries);
+    limit_window(window, first_index, max_count);
+  }
+}
+
+Task<Status> collect_from_files(StorageContext& context, const LayerSet& layers, KeyQuery query,
+                                EntryWindow& window) {
+  std::vector<Task<Result<LayerVersions>>> reads;
+  for (auto entry = layers.layers.rbegin(); entry != layers.layers.rend(); ++entry) {
+    if (!entry->overlaps(window.range.after_lsn, query.lsn)) continue;
+    context.metrics.layer_probes.Increment();
+    if (probe_layer(context, *entry->layer, query).result == ProbeResult::kAbsent) continue;
+    query.after_lsn = std::max(window.range.after_lsn, entry->covered_lsn);
+    reads.push_back(read_layer(context, *entry->layer, query));
+  }
+  if (reads.empty()) co_return {};
+  for (Result<LayerVersions>& result : co_await wait_for_all(context.runtime, std::move(reads))) {
+    CO_ASSIGN_OR_RETURN(const LayerVersions versions, std::move(result));
+    const size_t first_index = window.entries.size();
+    for (const Piece& piece : versions.pieces) {
+      CO_ASSIGN_OR_RETURN(window.entries.emplace_back(), parse_fsm_entry(piece));
+    }
+    limit_window(window, first_index, query.max_piece_count);
+  }
+  co_return {};
+}
+
+void finish_window(const LayerSet& layers, EntryWindow& window) {
+  std::vector<FsmEntry>& entries = window.entries;
+  std::erase_if(entries,
+                [&](const FsmEntry& entry) { return entry.lsn <= window.range.after_lsn; });
+  // Of two entries at one LSN, the resolved one is first.
+  const auto precedes = [](const FsmEntry& left, const FsmEntry& right) {
+    return std::tie(right.lsn, left.outcome) < std::tie(left.lsn, right.outcome);
+  };
+  if (!std::ranges::is_sorted(entries, precedes)) std::ranges::sort(entries, precedes);
+  entries.erase(std::ranges::unique(entries, {}, &FsmEntry::lsn).begin(), entries.end());
+  if (!layers.quarantine) return;
+  for (FsmEntry& entry : entries) {
+    const PageKey key{window.range.group.relation, Fork::kMain, entry.heap_block};
+    if (has_failed_by(layers, key, entry.lsn)) entry.outcome = FsmOutcome::kUnresolved;
+  }
+}
+
+Task<Result<EntryWindow>> collect_window(StoreState& state, const LayerSet& layers,
+                                         GroupRange range) {
+  const KeyQuery query{
+      .key = make_group_layer_key(range.group, state.identity.stripe_size_pages),
+      .key_hash = compute_key_hash(range.group),
+      .lsn = range.lsn,
+      .max_piece_count = kWindowSizeFactor * state.context.options.dependent_image_piece_count,
+      .database_id = state.identity.database_id};
+  const Lsn unlisted_lsn = get_unlisted_lsn(layers, query.key);
+  EntryWindow window{.range = range, .is_listed = range.lsn > unlisted_lsn};
+  if (!window.is_listed) co_return window;
+  window.range.after_lsn = std::max(range.after_lsn, unlisted_lsn);
+  collect_from_memory(layers, query.max_piece_count, window);
+  CO_RETURN_IF_ERROR(co_await collect_from_files(state.context, layers, query, window));
+  finish_window(layers, window);
+  co_return window;
+}
+
+}  // namespace
+
+Task<Result<EntryWindow>> read_entry_window(StoreState& state, GroupRange range) {
+  return state.read_layers<EntryWindow>([&state, range](const LayerSet& layers) {
+    if (range.lsn > state.get_position().lsn) {
+      return state.refuse_future_lsn<EntryWindow>(range.lsn);
+    }
+    return collect_window(state, layers, range);
+  });
+}
+
+Task<Status> refresh_entry_window(StoreState& state, EntryWindow& window) {
+  // A merge can have joined entries that are too many for one window.
+  GroupRange range = window.range;
+  for (auto entry = window.entries.begin(); range.lsn > range.after_lsn;) {
+    CO_ASSIGN_OR_RETURN(const EntryWindow current, co_await read_entry_window(state, range));
+    for (const FsmEntry& current_entry : current.entries) {
+      while (entry != window.entries.end() && entry->lsn > current_entry.lsn) ++entry;
+      if (entry != window.entries.end() && entry->lsn == current_entry.lsn &&
+          !entry->is_resolved()) {
+        entry->outcome = current_entry.outcome;
+      }
+    }
+    range.lsn = current.range.after_lsn;
+  }
+  co_return {};
+}
+
+bool has_failed_by(const LayerSet& layers, const PageKey& key, Lsn lsn) {
+  static const Value value_without_base;
+  return !layers.check_value(key, lsn, value_without_base);
+}
+
+bool resolve_in_memory(const LayerSet& layers, const PageKey& group, const FsmEntry& entry) {
+  return std::ranges::any_of(layers.memory_layers, [&](const MemoryLayerEntry& memory) {
+    return entry.lsn > memory.covered_lsn &&
+           memory.layer->get_fsm_updates().resolve_entry(group, entry);
+  });
+}
+
+void store_resolved_entries(StoreState& state, const PageKey& group,
+                            std::span<const FsmEntry> entries) {
+  const LayerSetPtr layers = state.get_layers();
+  bool has_late_entry = false;
+  for (const FsmEntry& entry : entries) {
+    if (entry.lsn <= layers->oldest_lsn || entry.lsn > state.get_position().lsn ||
+        resolve_in_memory(*layers, group, entry)) {
+      continue;
+    }
+    state.versions.get_active_layer().add_late_fsm_entry(group, entry);
+    has_late_entry = true;
+  }
+  if (!has_late_entry) return;
+  state.finish_insertion();
+  state.on_change();
+}
+
+}  // namespace pagestore::storage

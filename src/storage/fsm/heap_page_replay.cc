@@ -1,0 +1,163 @@
+#include "storage/fsm/heap_page_replay.h"
+
+#include <algorithm>
+
+#include "runtime/concurrency.h"
+#include "storage/fsm/fsm_entry_reader.h"
+
+namespace pagestore::storage {
+namespace {
+
+constexpr size_t kConcurrentLoadCount = 16;
+
+// Owns everything that it uses, so it runs on the thread pool.
+struct ReplayJob {
+  PageVersion version;
+  Chain chain;
+  std::vector<MemoryLayerEntry> payload_owners;
+  QuarantinePtr quarantine;
+  std::optional<FsmResolver::ReplayedPage> continuation;
+  bool is_loaded = false;
+  std::optional<ReplayedUpdates> result;
+  postgres::HeapOutline outline;
+  std::vector<FsmEntry> entries;  // Of the chain and of the continuation.
+};
+
+// value is the state at lsn. updates start with the last one of the base, which is at base_lsn.
+ReplayedUpdates make_result(std::vector<FsmUpdate> updates, Lsn base_lsn, const Value& value,
+                            Lsn lsn) {
+  const bool has_base_update = !updates.empty() && updates.front().lsn <= base_lsn;
+  const Lsn after_lsn = has_base_update ? updates.front().lsn - 1 : value.history_start_lsn;
+  return {std::min(after_lsn, lsn - 1), std::move(updates)};
+}
+
+// Redo on the outline resolves the page's later entries too, so that it is loaded only once.
+void resolve_later_entries(ReplayJob& job, OutlineTable& table) {
+  constexpr uint64_t kStoreId = 0;
+  if (!job.continuation || !table.add_page(kStoreId, job.version.key, job.outline)) return;
+  for (const Piece& piece : job.continuation->copy_later_pieces()) {
+    const FsmOutcome outcome = table.apply_piece(kStoreId, piece);
+    if (outcome != FsmOutcome::kUnresolved && has_fsm_entry(piece)) {
+      job.entries.push_back({piece.lsn, piece.key.block, outcome});
+    }
+  }
+  table.remove_page(kStoreId, job.version.key);
+}
+
+Status run_job(ReplayJob& job, OutlineTable& table) {
+  const auto& [key, lsn] = job.version;
+  const Chain chain = std::move(job.chain);
+  ASSIGN_OR_RETURN(const std::shared_ptr<Value> value, make_initial_value(key, chain));
+  std::vector<FsmUpdate> updates;
+  if (value->fsm_update) updates.push_back(*value->fsm_update);
+  RETURN_IF_ERROR(apply_pieces(chain.pieces, *value, &updates));
+  if (job.quarantine) RETURN_IF_ERROR(job.quarantine->check_value(key, lsn, *value));
+  job.result = make_result(std::move(updates), chain.after_lsn, *value, lsn);
+  for (const Piece& piece : chain.pieces) {
+    if (!has_fsm_entry(piece)) continue;
+    job.entries.push_back({piece.lsn, key.block, job.result->find_outcome(piece.lsn)});
+  }
+  if (value->page) job.outline.assign(*value->page);
+  resolve_later_entries(job, table);
+  return {};
+}
+
+// Returns the page without its outline, if the in-memory layers have all of its later pieces.
+std::optional<FsmResolver::ReplayedPage> find_continuation(const StoreState& state,
+                                                           const PageVersion& version) {
+  const LayerSet& layers = *state.get_layers();
+  const auto& [key, lsn] = version;
+  const auto has_later_pieces = [&](const StoredLayerEntry& entry) {
+    return entry.layer->info.max_lsn > lsn;
+  };
+  if (!layers.is_loaded || lsn > state.get_position().lsn || lsn < layers.oldest_lsn ||
+      std::ranges::any_of(layers.layers, has_later_pieces) ||
+      layers.find_barrier(key, lsn, kMaxLsn)) {
+    return std::nullopt;
+  }
+  FsmResolver::ReplayedPage page{key, lsn};
+  for (const MemoryLayerEntry& entry : layers.memory_layers) {
+    page.piece_lists.emplace_back(entry.layer, entry.layer->get_pieces(key, kMaxLsn));
+  }
+  return page;
+}
+
+Task<Status> load_job(StoreState& state, ReplayJob& job) {
+  co_await state.context.background_slicer.wait_for_turn();
+  const LayerSetPtr layers = state.get_layers();
+  const auto& [key, lsn] = job.version;
+  if (!layers->is_loaded || lsn > state.get_position().lsn) co_return {};
+  Result<Chain> chain = co_await state.reader.load_chain(*layers, key, lsn);
+  if (!chain) co_return {};
+  job.chain = std::move(*chain);
+  job.payload_owners = layers->memory_layers;
+  job.quarantine = layers->quarantine;
+  job.continuation = find_continuation(state, job.version);
+  job.is_loaded = true;
+  co_return {};
+}
+
+void keep_results(StoreState& state, ReplayJob& job) {
+  const LayerSet& layers = *state.get_layers();
+  if (has_failed_by(layers, job.version.key, kMaxLsn)) return;
+  const PageKey group = get_slot_group(job.version.key, state.identity.stripe_size_pages);
+  for (const FsmEntry& entry : job.entries) resolve_in_memory(layers, group, entry);
+  if (auto page = find_continuation(state, job.version); page && !job.outline.is_empty()) {
+    page->outline = std::move(job.outline);
+    state.context.fsm_resolver.add_page(state.get_store_id(), state.get_position(),
+                                        std::move(*page));
+  }
+}
+
+// An ordinary read retries, repairs and reports what has made a job fail.
+Task<Result<ReplayedUpdates>> read_last_update(StoreState& state, PageVersion version) {
+  CO_ASSIGN_OR_RETURN(const ValuePtr value, co_await state.read_value(version.key, version.lsn));
+  std::vector<FsmUpdate> updates;
+  if (value->fsm_update) updates.push_back(*value->fsm_update);
+  co_return make_result(std::move(updates), version.lsn, *value, version.lsn);
+}
+
+}  // namespace
+
+FsmOutcome ReplayedUpdates::find_outcome(Lsn lsn) const {
+  if (lsn <= after_lsn) return FsmOutcome::kUnresolved;
+  const auto update = std::ranges::lower_bound(updates, lsn, {}, &FsmUpdate::lsn);
+  return update != updates.end() && update->lsn == lsn ? FsmOutcome{update->value}
+                                                       : FsmOutcome::kNoUpdate;
+}
+
+Task<std::vector<Result<ReplayedUpdates>>> replay_heap_pages(
+    StoreState& state, std::span<const PageVersion> versions) {
+  StorageContext& context = state.context;
+  context.metrics.replayed_fsm_lookups.Increment(static_cast<double>(versions.size()));
+  std::vector<ReplayJob> jobs;
+  for (const PageVersion& version : versions) jobs.push_back({version});
+  {
+    const Semaphore::Permit permit = co_await context.fsm_replay_permits.acquire();
+    (void)co_await run_concurrently(context.runtime, jobs.size(), kConcurrentLoadCount,
+                                    [&](size_t index) { return load_job(state, jobs[index]); });
+    jobs = co_await run_offloaded(context.runtime, [jobs = std::move(jobs)]() mutable {
+      OutlineTable table(SIZE_MAX);
+      for (ReplayJob& job : jobs) {
+        if (job.is_loaded) (void)run_job(job, table);
+      }
+      return std::move(jobs);
+    });
+  }
+  std::vector<Result<ReplayedUpdates>> results;
+  std::optional<Error> outage;  // Every further read would wait for it too.
+  for (ReplayJob& job : jobs) {
+    if (job.result) {
+      keep_results(state, job);
+      results.emplace_back(std::move(*job.result));
+    } else if (outage) {
+      results.emplace_back(Failure(*outage));
+    } else {
+      const auto& result = results.emplace_back(co_await read_last_update(state, job.version));
+      if (!result && is_transient(result.error().code)) outage = result.error();
+    }
+  }
+  co_return results;
+}
+
+}  // namespace pagestore::storage
