@@ -68,3 +68,14 @@ recovering server. It now keeps the base backup's setting.
 
 My first rule for `pg_surgery` compacted both pages whenever the image had unreferenced storage. Three tests of the
 verifier failed, because their pages have content outside any tuple. The rule now applies only if `pd_upper` differs too.
+
+## Entries that 0.1.0 has stored
+
+Dropping them when the manifest is read would serve the pages that really are wrong. Each new primary instead checks the
+entries whose evidence was an image again, with all evidence of all their pieces. That also covers any later mask.
+
+## More than 4,096 failed keys
+
+0.1.0 only reported further keys, and served them. Failing the whole shard would be simplest, but would make 4,097 wrong
+pages as bad as losing all. Further keys now become ranges without a cause, and the closest ranges merge beyond 4,096.
+A range never spans forks or includes a size, because those keys may never get the image that ends a quarantine.

@@ -35,6 +35,7 @@ LayeredStore::LayeredStore(StorageContext& context, std::vector<ParsedPiece>& pa
     load_sample_ = {};
   };
   state_.reader.on_suspect_version = std::bind_front(&Verifier::add_suspect, &verifier_);
+  state_.reader.on_failed_version = std::bind_front(&Verifier::add_failure, &verifier_);
   state_.reader.on_long_dependent_chain = [this](const PageKey& key) {
     fsm_image_builder_.request_image(key, state_.get_position().lsn);
   };
@@ -211,6 +212,10 @@ std::vector<QuarantineEntry> LayeredStore::list_quarantine() const {
   std::vector<QuarantineEntry> entries;
   for (const FailedKey& failure : quarantine->failed_keys) {
     entries.push_back({shard.shard_id, to_string(failure.key), failure.first_lsn, failure.cause});
+  }
+  for (const FailedRange& range : quarantine->failed_ranges) {
+    entries.push_back({shard.shard_id, fmt::format("{} to {}", range.first_key, range.last_key),
+                       range.first_lsn, std::string(kFailedRangeCause)});
   }
   for (const LostRange& range : quarantine->lost_ranges) {
     entries.push_back(

@@ -3,13 +3,13 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "storage/verification/recheck.h"
 
 namespace pagestore::storage {
 namespace {
 
 constexpr Duration kPressureCheckInterval = 5ms;
 constexpr int kLoadAttemptCount = 4;
-constexpr size_t kMaxFailedKeyCount = 4096;
 
 bool is_above_pressure_threshold(const StorageContext& context) {
   return context.buffered_bytes > context.options.write_buffer_bytes / 4 * 3;
@@ -31,9 +31,7 @@ uint64_t estimate_stored_bytes(const LayerSet& layers, HashRange range) {
 }
 
 double count_quarantine_entries(const LayerSet& layers) {
-  if (!layers.quarantine) return 0;
-  return static_cast<double>(layers.quarantine->failed_keys.size() +
-                             layers.quarantine->lost_ranges.size());
+  return layers.quarantine ? static_cast<double>(layers.quarantine->get_entry_count()) : 0;
 }
 
 Task<Result<ValuePtr>> return_value(ValuePtr value) { co_return value; }
@@ -72,7 +70,6 @@ void StoreState::quarantine_key(FailedKey failure) {
   if (quarantine && quarantine->includes(failure)) return;
   context.findings.report_damage(FindingTarget::kPage, identity.database_id, to_string(failure.key),
                                  failure.cause);
-  if (quarantine && quarantine->failed_keys.size() >= kMaxFailedKeyCount) return;
   versions.add_failure(failure);
   reset_fsm_entries(failure.key, *get_layers());
   notify_change();
@@ -129,6 +126,13 @@ Task<Result<bool>> StoreState::prepare_retry(LayerSetPtr layers, Error error,
   const bool is_loaded = layers->is_loaded;
   if (reader.take_corrupt_image_flag()) rewind_to_pointer();
   if (is_damage(error)) check_damage();
+  if (error.code == ErrorCode::kCorruption && layers->quarantine) {
+    // The read that has loaded the manifest also starts the recheck.
+    if (needs_quarantine_recheck(*this)) notify_change();
+    while (needs_quarantine_recheck(*this) && co_await changed.wait_until(repair_deadline)) {
+    }
+    if (layers->quarantine != get_layers()->quarantine) co_return true;
+  }
   // After kLsnTooOld, a newer manifest can have the images that replace another key's history.
   if (error.code == ErrorCode::kNotFound || error.code == ErrorCode::kLsnTooOld ||
       (error.code == ErrorCode::kCorruption && has_damage && !versions.is_primary())) {
@@ -161,11 +165,11 @@ void StoreState::release_layers(const LayerSet& previous, const LayerSet& layers
                                 const std::string& repair_source) {
   if (previous.quarantine && layers.quarantine != previous.quarantine) {
     // The quarantine of a key may have ended with its rebuild.
-    for (const FailedKey& failure : previous.quarantine->failed_keys) {
-      if (!layers.quarantine || !layers.quarantine->includes(failure)) {
-        reader.erase_cached_value(failure.key);
-        reset_fsm_entries(failure.key, layers);
-      }
+    const Quarantine empty_quarantine;
+    const Quarantine& next = layers.quarantine ? *layers.quarantine : empty_quarantine;
+    for (const PageKey& key : previous.quarantine->list_released_keys(next)) {
+      reader.erase_cached_value(key);
+      reset_fsm_entries(key, layers);
     }
   }
   context.metrics.quarantine_entries.Increment(count_quarantine_entries(layers) -

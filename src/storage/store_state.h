@@ -75,6 +75,7 @@ class StoreState {
   bool is_manifest_damaged = false;
   // The last attempt at a repair has failed, so reads do not wait for the next.
   bool is_repair_failing = false;
+  bool is_quarantine_rechecked = false;
   size_t running_job_count = 0;  // Of tasks that need the manifest to stay loaded.
 
  private:

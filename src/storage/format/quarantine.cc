@@ -3,13 +3,103 @@
 #include <algorithm>
 
 namespace pagestore::storage {
+namespace {
 
-bool Quarantine::includes(const FailedKey& failure) const {
-  return std::ranges::any_of(
-      std::ranges::equal_range(failed_keys, failure.key, {}, &FailedKey::key),
-      [&](const FailedKey& entry) {
-        return entry.first_lsn <= failure.first_lsn && failure.last_lsn <= entry.last_lsn;
-      });
+// A range of pages then includes neither a size nor a page of another fork, few of which ever get
+// the full-page image that ends a quarantine.
+auto get_sort_key(const PageKey& key) {
+  return std::tuple(key.is_size_key(), key.fork, key.relation, key.block);
+}
+
+FailedRange make_range(const FailedKey& failure) {
+  return {failure.key, failure.key, failure.first_lsn, failure.last_lsn};
+}
+
+// Returns the first range that does not end before key.
+template <typename Ranges>
+auto find_next_range(Ranges& ranges, const PageKey& key) {
+  return std::ranges::lower_bound(ranges, get_sort_key(key), {}, [](const FailedRange& range) {
+    return get_sort_key(range.last_key);
+  });
+}
+
+const FailedRange* find_range(const std::vector<FailedRange>& ranges, const PageKey& key) {
+  const auto range = find_next_range(ranges, key);
+  if (range == ranges.end() || get_sort_key(key) < get_sort_key(range->first_key)) return nullptr;
+  return &*range;
+}
+
+void widen_range(FailedRange& range, const FailedRange& other) {
+  range = {std::ranges::min(range.first_key, other.first_key, {}, get_sort_key),
+           std::ranges::max(range.last_key, other.last_key, {}, get_sort_key),
+           std::min(range.first_lsn, other.first_lsn), std::max(range.last_lsn, other.last_lsn)};
+}
+
+// Returns a measure of the healthy keys that a merge of left and right would include. It is highest
+// between different kinds of key, of which there are fewer than kMaxFailedRangeCount.
+auto measure_gap(const FailedRange& left, const FailedRange& right) {
+  const PageKey& from = left.last_key;
+  const PageKey& to = right.first_key;
+  return std::tuple(from.is_size_key() != to.is_size_key() || from.fork != to.fork,
+                    from.relation.directory != to.relation.directory,
+                    to.relation.relation_number - from.relation.relation_number,
+                    to.block - from.block);
+}
+
+void merge_closest_ranges(std::vector<FailedRange>& ranges) {
+  auto closest = ranges.begin();
+  for (auto left = ranges.begin(); left + 1 != ranges.end(); ++left) {
+    if (measure_gap(left[0], left[1]) < measure_gap(closest[0], closest[1])) closest = left;
+  }
+  widen_range(closest[0], closest[1]);
+  ranges.erase(closest + 1);
+}
+
+void add_range(std::vector<FailedRange>& ranges, FailedRange range) {
+  const auto first = find_next_range(ranges, range.first_key);
+  auto end = first;
+  for (; end != ranges.end() && get_sort_key(end->first_key) <= get_sort_key(range.last_key);
+       ++end) {
+    widen_range(range, *end);
+  }
+  ranges.insert(ranges.erase(first, end), range);
+  if (ranges.size() > kMaxFailedRangeCount) merge_closest_ranges(ranges);
+}
+
+// Entry is FailedKey or FailedRange.
+template <typename Entry>
+Status check_entry(const Entry& entry, std::string_view cause, const PageKey& key, Lsn lsn,
+                   const Value& value) {
+  if (lsn < entry.first_lsn || value.history_start_lsn >= entry.last_lsn) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "key={} is quarantined at lsn={}: it failed verification between "
+                    "first_lsn={} and last_lsn={}: {}",
+                    key, lsn, entry.first_lsn, entry.last_lsn, cause);
+}
+
+}  // namespace
+
+bool Quarantine::includes(const FailedKey& failure) const { return includes(make_range(failure)); }
+
+bool Quarantine::includes(const FailedRange& range) const {
+  const auto includes_lsns = [&](const auto& entry) {
+    return entry.first_lsn <= range.first_lsn && range.last_lsn <= entry.last_lsn;
+  };
+  const FailedRange* const entry = find_range(failed_ranges, range.first_key);
+  if (entry != nullptr && get_sort_key(range.last_key) <= get_sort_key(entry->last_key) &&
+      includes_lsns(*entry)) {
+    return true;
+  }
+  return range.first_key == range.last_key &&
+         std::ranges::any_of(
+             std::ranges::equal_range(failed_keys, range.first_key, {}, &FailedKey::key),
+             includes_lsns);
+}
+
+bool Quarantine::includes_failures(const Quarantine& other) const {
+  const auto is_included = [&](const auto& entry) { return includes(entry); };
+  return std::ranges::all_of(other.failed_keys, is_included) &&
+         std::ranges::all_of(other.failed_ranges, is_included);
 }
 
 void Quarantine::add_failure(const FailedKey& failure) {
@@ -20,18 +110,65 @@ void Quarantine::add_failure(const FailedKey& failure) {
     entry.last_lsn = std::max(entry.last_lsn, failure.last_lsn);
     return;
   }
-  failed_keys.insert(entries.end(), failure);
+  if (failed_keys.size() < kMaxFailedKeyCount) {
+    failed_keys.insert(entries.end(), failure);
+  } else {
+    add_range(failed_ranges, make_range(failure));
+  }
+}
+
+void Quarantine::add_failures(const Quarantine& other) {
+  for (const FailedKey& failure : other.failed_keys) {
+    if (!includes(failure)) add_failure(failure);
+  }
+  for (const FailedRange& range : other.failed_ranges) {
+    if (!includes(range)) add_range(failed_ranges, range);
+  }
+}
+
+void Quarantine::remove_failures(const Quarantine& other) {
+  const auto is_included = [&](const auto& entry) { return other.includes(entry); };
+  std::erase_if(failed_keys, is_included);
+  std::erase_if(failed_ranges, is_included);
+}
+
+void Quarantine::finish_rebuild(const FailedKey& failure, bool is_repaired) {
+  // An entry that has been extended towards lower LSNs needs another rebuild.
+  const auto is_rebuilt = [&](const FailedKey& entry) {
+    return entry.key == failure.key && entry.first_lsn == failure.first_lsn;
+  };
+  if (!is_repaired) {
+    for (FailedKey& entry : failed_keys) entry.is_rebuild_attempted |= is_rebuilt(entry);
+    return;
+  }
+  if (std::erase_if(failed_keys, is_rebuilt) == 0) return;
+  const auto range = std::ranges::find_if(
+      failed_ranges, [](const FailedRange& entry) { return entry.first_key == entry.last_key; });
+  if (range == failed_ranges.end()) return;
+  const FailedKey next{range->first_key, range->first_lsn, range->last_lsn,
+                       std::string(kFailedRangeCause)};
+  failed_ranges.erase(range);
+  add_failure(next);
+}
+
+std::vector<PageKey> Quarantine::list_released_keys(const Quarantine& next) const {
+  std::vector<PageKey> keys;
+  for (const FailedKey& failure : failed_keys) {
+    if (!next.includes(failure)) keys.push_back(failure.key);
+  }
+  // A range of several keys is never removed.
+  for (const FailedRange& range : failed_ranges) {
+    if (range.first_key == range.last_key && !next.includes(range)) keys.push_back(range.first_key);
+  }
+  return keys;
 }
 
 Status Quarantine::check_value(const PageKey& key, Lsn lsn, const Value& value) const {
   for (const FailedKey& entry : std::ranges::equal_range(failed_keys, key, {}, &FailedKey::key)) {
-    if (lsn < entry.first_lsn || value.history_start_lsn >= entry.last_lsn) continue;
-    return make_error(ErrorCode::kCorruption,
-                      "key={} is quarantined at lsn={}: it failed verification between "
-                      "first_lsn={} and last_lsn={}: {}",
-                      key, lsn, entry.first_lsn, entry.last_lsn, entry.cause);
+    RETURN_IF_ERROR(check_entry(entry, entry.cause, key, lsn, value));
   }
-  return {};
+  const FailedRange* const range = find_range(failed_ranges, key);
+  return range != nullptr ? check_entry(*range, kFailedRangeCause, key, lsn, value) : Status();
 }
 
 Status Quarantine::check_pieces(const LayerKey& key, Lsn base_lsn, Lsn lsn) const {

@@ -21,6 +21,19 @@ struct FailedKey {
   bool is_rebuild_attempted = false;
 };
 
+// Stands for a FailedKey of each key from first_key to last_key that has their fork and is a size
+// key if they are. It includes the healthy keys between the failed ones.
+struct FailedRange {
+  PageKey first_key;
+  PageKey last_key;
+  Lsn first_lsn;
+  Lsn last_lsn;
+};
+
+constexpr size_t kMaxFailedKeyCount = 4096;
+constexpr size_t kMaxFailedRangeCount = 4096;
+constexpr std::string_view kFailedRangeCause = "more than 4096 keys of the shard have failed";
+
 // Keys whose pieces from first_lsn to last_lsn were in blocks that have no intact copy. They are
 // quarantined from first_lsn up to their first base at or above last_lsn.
 struct LostRange {
@@ -31,15 +44,34 @@ struct LostRange {
   std::string object_name;  // Of the damaged file, which the collector spares.
 };
 
+// Holds any number of failures in a bounded size: those beyond kMaxFailedKeyCount become ranges,
+// and beyond kMaxFailedRangeCount the closest ranges merge.
 struct Quarantine {
   std::vector<FailedKey> failed_keys;  // In ascending order of key.
   std::vector<LostRange> lost_ranges;
+  // Disjoint, in ascending order of (is_size_key, fork, relation, block).
+  std::vector<FailedRange> failed_ranges;
 
-  [[nodiscard]] bool is_empty() const { return failed_keys.empty() && lost_ranges.empty(); }
+  [[nodiscard]] size_t get_entry_count() const {
+    return failed_keys.size() + lost_ranges.size() + failed_ranges.size();
+  }
+  [[nodiscard]] bool is_empty() const { return get_entry_count() == 0; }
   // Returns true if an entry includes the key and LSN range of failure.
   [[nodiscard]] bool includes(const FailedKey& failure) const;
+  [[nodiscard]] bool includes(const FailedRange& range) const;
+  // Returns true if this includes every failed key and failed range of other.
+  [[nodiscard]] bool includes_failures(const Quarantine& other) const;
   // Extends an entry that overlaps failure, or adds one.
   void add_failure(const FailedKey& failure);
+  // Adds the failed keys and failed ranges of other.
+  void add_failures(const Quarantine& other);
+  // Removes the failed keys and failed ranges that other includes.
+  void remove_failures(const Quarantine& other);
+  // Removes the entry of failure if is_repaired, and otherwise marks it. A range of one key takes
+  // the free slot, so that it is rebuilt too.
+  void finish_rebuild(const FailedKey& failure, bool is_repaired);
+  // Returns the keys whose entries `next` lacks. Their cached values can be wrong.
+  [[nodiscard]] std::vector<PageKey> list_released_keys(const Quarantine& next) const;
   // Returns kCorruption if value, the state of key at lsn, derives from a failed version.
   Status check_value(const PageKey& key, Lsn lsn, const Value& value) const;
   // Returns kCorruption if pieces of key in (base_lsn, lsn] may be lost.

@@ -285,7 +285,8 @@ Status VersionReader::check_next_piece(const LayerSet& layers, const PageKey& ke
   const std::optional<Piece> piece = find_next_piece(layers, key, lsn);
   if (!piece) return {};
   Status status = check_before_evidence(*piece, value);
-  if (!status) on_suspect_version(key, piece->lsn);
+  if (!status)
+    on_failed_version({key, value.history_start_lsn + 1, piece->lsn - 1, status.error().message});
   return status;
 }
 

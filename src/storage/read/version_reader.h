@@ -48,6 +48,9 @@ class VersionReader {
   absl::AnyInvocable<LayerSetPtr(Lsn)> find_current_layers;
   // Called with a version that has failed a check, here or in a background task of the store.
   absl::AnyInvocable<void(const PageKey&, Lsn)> on_suspect_version;
+  // A value contradicts the piece just after last_lsn, which a read sees only while it is in
+  // memory.
+  absl::AnyInvocable<void(FailedKey)> on_failed_version;
   // Returns true once after a read has found that an image in an in-memory layer fails its CRC.
   [[nodiscard]] bool take_corrupt_image_flag() { return std::exchange(has_corrupt_image_, false); }
 

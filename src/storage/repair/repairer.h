@@ -2,6 +2,7 @@
 #pragma once
 
 #include "storage/repair/layer_rebuilder.h"
+#include "storage/verification/recheck.h"
 
 namespace pagestore::storage {
 
@@ -17,8 +18,8 @@ class Repairer {
         key_rebuild_timer_(state.context.runtime) {}
 
   [[nodiscard]] bool needs_repair() const {
-    return !is_waiting_ &&
-           (state_.has_damage || (!is_key_rebuild_deferred_ && has_key_to_rebuild()));
+    return !is_waiting_ && (state_.has_damage || needs_quarantine_recheck(state_) ||
+                            (!is_key_rebuild_deferred_ && has_key_to_rebuild()));
   }
   // A compaction would mix rebuilt layers with others.
   [[nodiscard]] bool is_rebuilding_keys() const { return is_rebuilding_keys_; }

@@ -31,6 +31,7 @@ bool Repairer::has_key_to_rebuild() const {
 }
 
 Task<Status> Repairer::rebuild_keys(uint64_t term) {
+  if (needs_quarantine_recheck(state_)) co_return co_await recheck_quarantine(state_, term);
   Runtime& runtime = state_.context.runtime;
   if (runtime.get_time() < next_key_rebuild_time_) {
     is_key_rebuild_deferred_ = true;
@@ -100,6 +101,7 @@ Task<Result<std::optional<std::string>>> Repairer::replay_failed_key(FailedKey f
   LayerSet layers = *state_.get_layers();
   Quarantine quarantine = copy_quarantine(layers.quarantine);
   quarantine.failed_keys.clear();
+  quarantine.failed_ranges.clear();
   layers.quarantine = share_quarantine(std::move(quarantine));
   const Lsn lsn =
       std::min(std::max(failure.last_lsn, layers.oldest_lsn), state_.get_position().lsn);
@@ -112,7 +114,10 @@ Task<Result<std::optional<std::string>>> Repairer::replay_failed_key(FailedKey f
     co_return std::optional<std::string>();
   }
   Bytes image;
-  append_image(image, **value);
+  // Replay from a stored image gives only an upper bound of visible_lsn.
+  const auto comparable_value = std::make_unique<Value>(**value);
+  comparable_value->visible_lsn = {};
+  append_image(image, *comparable_value);
   co_return std::optional<std::string>(to_text(image));
 }
 

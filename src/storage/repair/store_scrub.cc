@@ -125,6 +125,11 @@ void report_quarantine(StoreState& state) {
     state.context.findings.report_damage(FindingTarget::kPage, database_id, to_string(failure.key),
                                          failure.cause);
   }
+  for (const FailedRange& range : quarantine.failed_ranges) {
+    state.context.findings.report_damage(
+        FindingTarget::kPage, database_id, to_string(range.first_key),
+        fmt::format("{}; the range ends at last_key={}", kFailedRangeCause, range.last_key));
+  }
   for (const LostRange& range : quarantine.lost_ranges) {
     state.context.findings.report_damage(
         FindingTarget::kStoredLayer, database_id, range.object_name,

@@ -149,4 +149,14 @@ std::optional<VerificationFailure> verify_chain(const PageKey& key, const Chain&
   return locate_failure(key, chain, next_piece);
 }
 
+bool matches_all_evidence(const PageKey& key, const Chain& chain, const Piece* next_piece) {
+  return replay_chain(key, chain) && !locate_failure(key, chain, next_piece);
+}
+
+bool is_image_failure(std::string_view cause) {
+  return std::ranges::any_of(
+      std::array{Evidence::kPreviousLsn, Evidence::kHintImage, Evidence::kVerificationImage},
+      [&](Evidence evidence) { return cause.starts_with("evidence=" + to_string(evidence)); });
+}
+
 }  // namespace pagestore::storage

@@ -53,4 +53,12 @@ struct VerificationFailure {
                                                               const Chain& chain,
                                                               const Piece* next_piece);
 
+// As verify_chain, but checks all evidence of every piece. Returns true if replay succeeds and
+// contradicts none.
+[[nodiscard]] bool matches_all_evidence(const PageKey& key, const Chain& chain,
+                                        const Piece* next_piece);
+
+// Returns true if cause, from a VerificationFailure, names an image as the evidence.
+[[nodiscard]] bool is_image_failure(std::string_view cause);
+
 }  // namespace pagestore::storage

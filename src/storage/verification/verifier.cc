@@ -28,6 +28,14 @@ void Verifier::add_suspect(const PageKey& key, Lsn lsn) {
   start_task();
 }
 
+void Verifier::add_failure(FailedKey failure) {
+  if (suspects_.size() < kMaxSuspectCount) {
+    add_suspect(failure.key, failure.last_lsn + 1);
+  } else {
+    state_.quarantine_key(std::move(failure));
+  }
+}
+
 void Verifier::start_task() {
   if (!std::exchange(has_task_, true)) tasks_.spawn(run_rounds());
 }

@@ -5,6 +5,7 @@
 #include "postgres/redo/resource_manager.h"
 #include "postgres/visibility_map.h"
 #include "postgres/wal_format.h"
+#include "storage/format/quarantine.h"
 #include "storage/testing/store_fixture.h"
 
 namespace pagestore::storage::testing {
@@ -181,6 +182,63 @@ TEST_F(VerifierTest, FlushFindsAGapInTheDigests) {
   flush(replica);
   run_for(1s);
   EXPECT_THAT(get_read_error(kVmKey, gap_lsn), HasSubstr("quarantined"));
+}
+
+TEST_F(VerifierTest, NewPrimaryEndsOnlyTheQuarantinesThatTheEvidenceNoLongerSupports) {
+  const Lsn lsn =
+      append({make_base(make_key(0), 1), make_base(make_key(1), 1), make_base(make_key(2), 1)});
+  std::vector<Lsn> image_lsns;
+  for (const auto& [block, content] : {std::pair(0, 1), std::pair(1, 2), std::pair(2, 1)}) {
+    image_lsns.push_back(append({make_image(make_key(block), content)}, 0));
+  }
+  run_for(1s);
+  // Block 1 has really failed. The others are stored as by a release with other masks.
+  replica.store->quarantine_key(make_key(0), lsn, image_lsns[0] - 1, "evidence=hint_image: false");
+  replica.store->quarantine_key(make_key(2), lsn, image_lsns[2] - 1, "evidence=audit: true");
+  flush(replica);
+  run_for(120s);
+  ASSERT_THAT(get_read_error(make_key(0), lsn), HasSubstr("quarantined"));
+  restart(replica);
+  EXPECT_EQ(get_read_error(make_key(0), lsn), "");
+  EXPECT_THAT(get_read_error(make_key(1), lsn), HasSubstr("quarantined"));
+  EXPECT_THAT(get_read_error(make_key(2), lsn), HasSubstr("quarantined"));
+  run_for(5s);
+  EXPECT_EQ(replica.store->list_quarantine().size(), 2);
+}
+
+TEST_F(VerifierTest, ServesNoFailedKeyBeyondTheLimitOfEntries) {
+  constexpr BlockNumber kPageCount = kMaxFailedKeyCount + 50;
+  write_pages(kPageCount + 1, 1);
+  const Lsn lsn = get_last_lsn();
+  for (BlockNumber block = 0; block < kPageCount; ++block) {
+    replica.store->quarantine_key(make_key(block), lsn, lsn, "planted");
+  }
+  const PageKey last_key = make_key(kPageCount - 1);
+  EXPECT_THAT(get_read_error(last_key, lsn), HasSubstr("quarantined"));
+  flush(replica);
+  restart(replica);
+  EXPECT_THAT(get_read_error(last_key, lsn), HasSubstr("quarantined"));
+  EXPECT_EQ(get_read_error(make_key(kPageCount), lsn), "");
+  EXPECT_EQ(replica.store->list_quarantine().size(), kPageCount);
+  EXPECT_EQ(get_read_error(last_key, append({make_base(last_key, 1)})), "");
+}
+
+TEST_F(VerifierTest, KeyThatAReadHasFailedIsQuarantinedAlthoughTheQueueIsFull) {
+  constexpr BlockNumber kPageCount = 1500;
+  replica.store->set_primary(false);
+  std::vector<OwnedPiece> bases;
+  std::vector<OwnedPiece> images;
+  for (BlockNumber block = 0; block < kPageCount; ++block) {
+    bases.push_back(make_base(make_key(block), 1));
+    images.push_back(make_image(make_key(block), 2));
+  }
+  const Lsn lsn = append(std::move(bases));
+  append(std::move(images));
+  for (BlockNumber block = 0; block < kPageCount; ++block) {
+    ASSERT_NE(get_read_error(make_key(block), lsn), "");
+  }
+  run_for(60s);
+  EXPECT_EQ(replica.store->list_quarantine().size(), kPageCount);
 }
 
 TEST_F(VerifierTest, KeepsToItsRate) {

@@ -123,7 +123,10 @@ Status ShardVersionSet::apply_edit(uint64_t term, const VersionEdit& edit) {
     if (edit.key_rebuild || !edit.lost_ranges.empty()) {
       Quarantine quarantine = copy_quarantine(layers.quarantine);
       std::ranges::copy(edit.lost_ranges, std::back_inserter(quarantine.lost_ranges));
-      if (edit.key_rebuild) apply_key_rebuild(*edit.key_rebuild, quarantine);
+      if (const auto& rebuild = edit.key_rebuild) {
+        quarantine.finish_rebuild(rebuild->failure, rebuild->is_repaired);
+        reported_failures_.finish_rebuild(rebuild->failure, rebuild->is_repaired);
+      }
       layers.quarantine = share_quarantine(std::move(quarantine));
     }
     ++edit_count_;
@@ -133,32 +136,18 @@ Status ShardVersionSet::apply_edit(uint64_t term, const VersionEdit& edit) {
   return {};
 }
 
-void ShardVersionSet::apply_key_rebuild(const VersionEdit::KeyRebuild& rebuild,
-                                        Quarantine& quarantine) {
-  // An entry that has been extended towards lower LSNs needs another rebuild.
-  const auto is_rebuilt = [&](const FailedKey& entry) {
-    return entry.key == rebuild.failure.key && entry.first_lsn == rebuild.failure.first_lsn;
-  };
-  for (Quarantine* copy : {&quarantine, &reported_failures_}) {
-    if (rebuild.is_repaired) std::erase_if(copy->failed_keys, is_rebuilt);
-    for (FailedKey& entry : copy->failed_keys) entry.is_rebuild_attempted |= is_rebuilt(entry);
-  }
-}
-
 void ShardVersionSet::add_failure(const FailedKey& failure) {
   reported_failures_.add_failure(failure);
   set_layers(*layers_);
 }
 
 void ShardVersionSet::add_reported_failures(LayerSet& layers) const {
-  const auto is_included = [&](const FailedKey& failure) {
-    return layers.quarantine && layers.quarantine->includes(failure);
-  };
-  if (std::ranges::all_of(reported_failures_.failed_keys, is_included)) return;
-  Quarantine quarantine = copy_quarantine(layers.quarantine);
-  for (const FailedKey& failure : reported_failures_.failed_keys) {
-    if (!is_included(failure)) quarantine.add_failure(failure);
+  if (reported_failures_.is_empty() ||
+      (layers.quarantine && layers.quarantine->includes_failures(reported_failures_))) {
+    return;
   }
+  Quarantine quarantine = copy_quarantine(layers.quarantine);
+  quarantine.add_failures(reported_failures_);
   layers.quarantine = share_quarantine(std::move(quarantine));
 }
 
@@ -178,10 +167,7 @@ bool ShardVersionSet::complete_publication(const Publication& publication,
   if (published.revision > pointer_.revision) set_pointer(std::move(published));
   published_edit_count_ = publication.edit_count;
   const QuarantinePtr& quarantine = publication.layers.quarantine;
-  if (publication.has_new_manifest && quarantine) {
-    std::erase_if(reported_failures_.failed_keys,
-                  [&](const FailedKey& failure) { return quarantine->includes(failure); });
-  }
+  if (publication.has_new_manifest && quarantine) reported_failures_.remove_failures(*quarantine);
   check_invariants();
   return true;
 }

@@ -125,7 +125,6 @@ class ShardVersionSet {
   void set_pointer(ManifestPointer pointer);
   void set_layers(LayerSet layers, const std::string& repair_source = "compaction");
   void add_reported_failures(LayerSet& layers) const;
-  void apply_key_rebuild(const VersionEdit::KeyRebuild& rebuild, Quarantine& quarantine);
   // Asserts that `next` holds the unpublished log entries of every layer that it omits.
   void check_coverage(const LayerSet& next) const;
   void check_invariants() const;
