@@ -46,6 +46,7 @@ Task<Status> extend_quarantine(ObjectStore& object_store, DatabaseId database_id
       failure.is_rebuild_attempted = true;
       newer.add_failure(failure);
     }
+    newer.add_failures({.failed_ranges = manifest->quarantine.failed_ranges});
   }
   if (newer.is_empty()) co_return {};
   ManifestPointer& pointer = record.pointer;
@@ -59,7 +60,7 @@ Task<Status> extend_quarantine(ObjectStore& object_store, DatabaseId database_id
                          "restore it, or give up database_id={} with --abandon",
                          pointer.object_name, database_id);
   }
-  for (const auto& failure : newer.failed_keys) manifest->quarantine.add_failure(failure);
+  manifest->quarantine.add_failures(newer);
   const Buffer content = encode_versioned(storage::kManifestFormat, *manifest);
   // No server writes in this term, because each claim takes the next one.
   pointer.object_name =
