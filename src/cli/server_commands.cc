@@ -32,7 +32,7 @@ void declare_controller_arguments(ArgumentList& arguments, ControllerOptions& op
                        "Bytes of pieces per second that saturate one worker of a shard server");
   arguments.require_minimum(1);
   arguments.add_duration("--hot-shard-delay", options.hot_shard_delay,
-                         "How long a shard is hot, or a worker overloaded, before an operation");
+                         "How long a shard is hot before it is split");
   arguments.add_option("--max-shard-bytes", "N", options.max_shard_bytes,
                        "Stored size above which a shard is split");
   arguments.require_minimum(1);
@@ -43,7 +43,7 @@ void declare_controller_arguments(ArgumentList& arguments, ControllerOptions& op
   arguments.add_option("--rebalance-moves", "N", options.max_rebalance_move_count,
                        "Concurrent moves of replicas and leaderships in a rebalancing; 0 for none");
   arguments.add_duration("--catch-up-timeout", options.catch_up_timeout,
-                         "Time after which a split or migration is abandoned");
+                         "Time after which a migration is abandoned");
   arguments.require_minimum(kMinIntervalSeconds);
   arguments.add_duration("--collection-interval", options.collection_interval,
                          "Period of retention and object collection in a changing database");

@@ -120,8 +120,10 @@ void ActiveController::on_database_change(const DatabaseRecord* previous,
     publisher_.publish_route(*previous);
     report_failovers(*previous, current);
   } else {
-    warm_replicas_.adopt_database(current);
     hot_stripes_.adopt_database(current);
+  }
+  if (previous == nullptr || previous->map.version != current.map.version) {
+    warm_replicas_.adopt_database(current);
   }
   if (!current.is_deleted) reconciler_.schedule_database(current.id);
   lifecycle_.on_database_change(previous, current);

@@ -34,8 +34,8 @@ struct ControllerOptions {
   // A load of 1 is either of these rates, each of which saturates one worker of a shard server.
   uint64_t worker_reads_per_second = 60'000;
   uint64_t worker_ingest_bytes_per_second = 200'000'000;
-  // How long a shard is hot, or a worker overloaded, before the controller acts (load_balancer.h).
-  Duration hot_shard_delay = 15s;
+  // How long a shard is hot before the controller splits it (load_balancer.h).
+  Duration hot_shard_delay = 3s;
   uint64_t max_shard_bytes = uint64_t{256} << 30;
   size_t max_load_operation_count = 4;  // Concurrent splits and migrations; 0 disables them.
 
@@ -43,7 +43,7 @@ struct ControllerOptions {
   Duration rebalance_delay = 2min;
   size_t max_rebalance_move_count = 16;  // Concurrent, of each kind; 0 disables rebalancing.
 
-  // A split or migration whose new replicas have not caught up in this time is abandoned.
+  // A migration whose new replicas have not caught up in this time is abandoned.
   Duration catch_up_timeout = 10min;
   // Replicas that have caught up take over after this time, even if they are not warm.
   Duration warm_up_timeout = 20s;
@@ -57,6 +57,9 @@ struct ControllerOptions {
   // A deleted database's objects are listed again after this time, to catch uploads in flight.
   Duration deletion_grace_period = 60s;
 
+  // A migration costs more than a split, and an import should end without either.
+  [[nodiscard]] Duration get_overloaded_worker_delay() const { return 5 * hot_shard_delay; }
+  [[nodiscard]] Duration get_bulk_load_delay() const { return 40 * hot_shard_delay; }
   [[nodiscard]] double compute_load(uint64_t reads_per_second, uint64_t bytes_per_second) const {
     const auto divide = [](uint64_t rate, uint64_t capacity) {
       return static_cast<double>(rate) / static_cast<double>(std::max<uint64_t>(capacity, 1));

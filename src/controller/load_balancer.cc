@@ -197,7 +197,10 @@ Task<Status> LoadBalancer::run_split(const Operation& operation) {
   const SplitShardRequest request{context_.runtime.get_random(),
                                   context_.catalog.find_database(database_id)->name, shard_id,
                                   operation.cut_hash};
-  CO_RETURN_IF_ERROR(co_await splits_.start_split(database_id, request, operation.target));
+  // A secondary takes the right child sooner than any other worker could.
+  const bool has_secondary = find_stable_shard(operation.key)->replicas.size() > 1;
+  CO_RETURN_IF_ERROR(co_await splits_.start_split(
+      database_id, request, has_secondary ? std::nullopt : std::optional(operation.target)));
   for (const DatabaseRecord* database = context_.catalog.find_database(database_id);
        database != nullptr && database->split;
        database = context_.catalog.find_database(database_id)) {

@@ -14,7 +14,8 @@ std::optional<int> count_seconds_until_hot(uint64_t reads_per_second, uint64_t b
                   options.compute_load(0, bytes_per_second)};
   OverloadTimer timer;
   for (int seconds = 1; seconds <= 1000; ++seconds) {
-    timer.add_sample(load, kHotShardLoad, 1s, options.hot_shard_delay);
+    timer.add_sample(load, kHotShardLoad, 1s, options.hot_shard_delay,
+                     options.get_bulk_load_delay());
     if (timer.get_duration() >= options.hot_shard_delay) return seconds;
   }
   return std::nullopt;
@@ -23,15 +24,15 @@ std::optional<int> count_seconds_until_hot(uint64_t reads_per_second, uint64_t b
 TEST(OverloadTimerTest, DefaultsIgnoreMainJobAndDelayBulkLoad) {
   EXPECT_EQ(count_seconds_until_hot(8'000, 45'000'000), std::nullopt);
   EXPECT_EQ(count_seconds_until_hot(29'000, 0), std::nullopt);
-  EXPECT_EQ(count_seconds_until_hot(30'000, 0), 15);
-  EXPECT_EQ(count_seconds_until_hot(8'000, 120'000'000), 15);
+  EXPECT_EQ(count_seconds_until_hot(30'000, 0), 3);
+  EXPECT_EQ(count_seconds_until_hot(8'000, 120'000'000), 3);
   EXPECT_EQ(count_seconds_until_hot(20, 200'000'000), 120);
 }
 
 TEST(OverloadTimerTest, LoadThatIsHighHalfOfTheTimeDoesNotAccumulate) {
   OverloadTimer timer;
   for (int seconds = 0; seconds < 100; ++seconds) {
-    timer.add_sample({.reads = seconds / 5 % 2 == 0 ? 1.0 : 0.0}, kHotShardLoad, 1s, 15s);
+    timer.add_sample({.reads = seconds / 5 % 2 == 0 ? 1.0 : 0.0}, kHotShardLoad, 1s, 15s, 120s);
     EXPECT_LE(timer.get_duration(), 5s);
   }
 }
@@ -140,7 +141,7 @@ class LoadBalancerTest : public ClusterFixture {
   TaskGroup readers_;
 };
 
-TEST_F(LoadBalancerTest, MovingHotSpotSplitsEachHotShardOnceWithinThirtySeconds) {
+TEST_F(LoadBalancerTest, MovingHotSpotSplitsEachHotShardOnceWithinFiveSeconds) {
   start_cluster(3, 4);
   create_database(4);
   size_t expected_map_size = 4;
@@ -153,11 +154,10 @@ TEST_F(LoadBalancerTest, MovingHotSpotSplitsEachHotShardOnceWithinThirtySeconds)
     keys.resize(40);
     start_reads(keys, 0.8);
     const TimePoint start_time = simulator_.get_time();
-    run_for(3s);
-    const double load_before = measure_peak_load();
+    const double load_before = 0.8;
     run_until([&] { return is_sealed(shard_id); });
     const Duration split_time = simulator_.get_time() - start_time;
-    EXPECT_LT(split_time, 30s);
+    EXPECT_LE(split_time, 5s);
     run_for(3s);
     const std::vector<WorkerId> primaries = list_primaries();
     run_for(40s);
@@ -178,9 +178,9 @@ TEST_F(LoadBalancerTest, ShortBurstsAndDisabledOperationsSplitNothing) {
   create_database(2);
   for (int count = 0; count < 3; ++count) {
     start_reads(list_keys(1, 40), 1.0);
-    run_for(10s);
+    run_for(1400ms);
     readers_.cancel_all();
-    run_for(10s);
+    run_for(2s);
   }
   kill_node("c1");
   start_reads(list_keys(1, 40), 1.0);

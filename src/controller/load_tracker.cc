@@ -4,19 +4,18 @@ namespace pagestore {
 namespace {
 
 constexpr double kMaxBulkReadLoad = 0.01;
-constexpr int kBulkDelayFactor = 8;
 
 }  // namespace
 
 void OverloadTimer::add_sample(const Load& load, double threshold, Duration interval,
-                               Duration max_duration) {
+                               Duration max_duration, Duration bulk_duration) {
   if (load.get_total() < threshold) {
     duration_ = std::max(duration_ - 2 * interval, Duration());
     return;
   }
   const bool is_bulk_load = load.reads < kMaxBulkReadLoad;
-  duration_ = std::min(duration_ + (is_bulk_load ? interval / kBulkDelayFactor : interval),
-                       std::max(max_duration, interval));
+  const int64_t divisor = is_bulk_load && max_duration > 0s ? bulk_duration / max_duration : 1;
+  duration_ = std::min(duration_ + interval / divisor, std::max(max_duration, interval));
 }
 
 void LoadTracker::update_loads(Duration interval) {
@@ -30,7 +29,8 @@ void LoadTracker::update_loads(Duration interval) {
     }
   }
   for (auto& [key, shard] : shards_) {
-    shard.timer.add_sample(shard.load, kHotShardLoad, interval, context_.options.hot_shard_delay);
+    shard.timer.add_sample(shard.load, kHotShardLoad, interval, context_.options.hot_shard_delay,
+                           context_.options.get_bulk_load_delay());
   }
   absl::erase_if(shards_, [](const auto& entry) {
     return entry.second.load.get_total() == 0 && entry.second.timer.get_duration() == 0s;
@@ -57,7 +57,8 @@ void LoadTracker::sample_worker(const WorkerId& worker, Duration interval) {
   }
   if (worker_load.get_total() < kOverloadedWorkerLoad && !worker_timers_.contains(worker)) return;
   OverloadTimer& timer = worker_timers_[worker];
-  timer.add_sample(worker_load, kOverloadedWorkerLoad, interval, options.hot_shard_delay);
+  timer.add_sample(worker_load, kOverloadedWorkerLoad, interval,
+                   options.get_overloaded_worker_delay(), options.get_bulk_load_delay());
   if (timer.get_duration() == 0s) worker_timers_.erase(worker);
 }
 
@@ -69,7 +70,7 @@ ShardLoad LoadTracker::get_shard_load(ShardKey key) const {
 std::vector<WorkerId> LoadTracker::list_overloaded_workers() const {
   std::vector<WorkerId> workers;
   for (const auto& [worker, timer] : worker_timers_) {
-    if (has_expired(timer)) workers.push_back(worker);
+    if (timer.has_lasted(context_.options.get_overloaded_worker_delay())) workers.push_back(worker);
   }
   return workers;
 }

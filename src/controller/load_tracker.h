@@ -17,12 +17,16 @@ struct Load {
 
 // Measures how long a load has been above a threshold. Time below it counts twice against that, so
 // one low sample does not restart the measurement. A load without reads is a bulk load, which
-// delays no reader and usually ends by itself: its time counts an eighth.
+// delays no reader and usually ends by itself, so its time counts less.
 class OverloadTimer {
  public:
-  // The measured duration is capped at max_duration.
-  void add_sample(const Load& load, double threshold, Duration interval, Duration max_duration);
+  // The measured duration is capped at max_duration, which a bulk load reaches after bulk_duration.
+  void add_sample(const Load& load, double threshold, Duration interval, Duration max_duration,
+                  Duration bulk_duration);
   [[nodiscard]] Duration get_duration() const { return duration_; }
+  [[nodiscard]] bool has_lasted(Duration delay) const {
+    return duration_ > 0s && duration_ >= delay;
+  }
 
  private:
   Duration duration_{};
@@ -53,8 +57,10 @@ class LoadTracker {
   [[nodiscard]] const absl::btree_map<ShardKey, ShardLoad>& get_shards() const { return shards_; }
   // Returns a load of zero for an idle shard.
   [[nodiscard]] ShardLoad get_shard_load(ShardKey key) const;
-  // Both require that the load has lasted for hot_shard_delay.
-  [[nodiscard]] bool is_hot(const ShardLoad& shard) const { return has_expired(shard.timer); }
+  // Both require that the load has lasted for its delay in ControllerOptions.
+  [[nodiscard]] bool is_hot(const ShardLoad& shard) const {
+    return shard.timer.has_lasted(context_.options.hot_shard_delay);
+  }
   [[nodiscard]] std::vector<WorkerId> list_overloaded_workers() const;
 
   // Starts the worker's measurement again, after an operation has changed its load.
@@ -62,9 +68,6 @@ class LoadTracker {
 
  private:
   void sample_worker(const WorkerId& worker, Duration interval);
-  [[nodiscard]] bool has_expired(const OverloadTimer& timer) const {
-    return timer.get_duration() > 0s && timer.get_duration() >= context_.options.hot_shard_delay;
-  }
 
   const TermContext& context_;
   absl::btree_map<ShardKey, ShardLoad> shards_;

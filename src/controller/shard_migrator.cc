@@ -32,6 +32,14 @@ bool has_left_source(const Catalog& catalog, const ShardRecord& shard,
 
 }  // namespace
 
+void begin_migration(ShardRecord& shard, std::string source_name, std::optional<WorkerId> target) {
+  if (target && *target != shard.replicas.front()) {
+    remove_replica(shard, target->node_name);
+    shard.replicas.insert(shard.replicas.begin() + 1, *target);
+  }
+  shard.leaving_node_name = std::move(source_name);
+}
+
 Result<const ShardRecord*> ShardMigrator::find_shard(DatabaseId database_id,
                                                      ShardId shard_id) const {
   const DatabaseRecord* database = context_.catalog.find_database(database_id);
@@ -104,11 +112,7 @@ Status ShardMigrator::record_migration(DatabaseRecord& database,
     const WorkerId* existing = shard->find_replica(target_name);
     target = existing ? *existing : context_.placer.choose_shard_worker_on(database, *server);
   }
-  if (target && *target != shard->replicas.front()) {
-    remove_replica(*shard, target->node_name);
-    shard->replicas.insert(shard->replicas.begin() + 1, *target);
-  }
-  shard->leaving_node_name = source_name;
+  begin_migration(*shard, source_name, std::move(target));
   return {};
 }
 
@@ -145,18 +149,25 @@ Task<> ShardMigrator::drive_migration(DatabaseId database_id, ShardId shard_id) 
   running_migrations_.erase({database_id, shard_id});
 }
 
-Task<Status> ShardMigrator::replace_replica(DatabaseId database_id, ShardId shard_id,
-                                            std::string source_name) {
-  CO_RETURN_IF_ERROR(co_await context_.wait_until_replicas_ready(
-      database_id, [shard_id, source_name](const DatabaseRecord& database) {
+Task<Status> ShardMigrator::wait_for_successors(DatabaseId database_id, ShardId shard_id,
+                                                std::string source_name, size_t max_count) const {
+  return context_.wait_until_replicas_ready(
+      database_id, [=, source_name = std::move(source_name)](const DatabaseRecord& database) {
         std::vector<TermContext::ShardReplica> successors;
         if (const ShardRecord* shard = database.find_shard(shard_id)) {
           for (const WorkerId& replica : shard->replicas) {
-            if (replica.node_name != source_name) successors.push_back({shard_id, replica});
+            if (replica.node_name == source_name || successors.size() == max_count) continue;
+            successors.push_back({shard_id, replica});
           }
         }
         return successors;
-      }));
+      });
+}
+
+// The source stays as a secondary until the replica that replaces a promoted one is ready too.
+Task<Status> ShardMigrator::replace_replica(DatabaseId database_id, ShardId shard_id,
+                                            std::string source_name) {
+  CO_RETURN_IF_ERROR(co_await wait_for_successors(database_id, shard_id, source_name, 1));
   co_await context_.hold_at_hook("hold.migration.ready");
   CO_RETURN_IF_ERROR(co_await update_shard(database_id, shard_id, [source_name](auto& shard) {
     if (shard.leaving_node_name != source_name) return;
@@ -165,6 +176,7 @@ Task<Status> ShardMigrator::replace_replica(DatabaseId database_id, ShardId shar
   }));
   co_await context_.hold_at_hook("hold.migration.promoted");
   co_await sleep_for(context_.runtime, context_.options.replica_removal_delay);
+  CO_RETURN_IF_ERROR(co_await wait_for_successors(database_id, shard_id, source_name, SIZE_MAX));
   co_return co_await update_shard(database_id, shard_id, [source_name](ShardRecord& shard) {
     // If a failover has made the source the primary again, the migration starts over.
     if (shard.leaving_node_name != source_name || shard.replicas.front().node_name == source_name) {

@@ -7,6 +7,10 @@
 
 namespace pagestore {
 
+// Records the migration of the replica on source_name. target becomes the first secondary, unless
+// it is absent or the primary.
+void begin_migration(ShardRecord& shard, std::string source_name, std::optional<WorkerId> target);
+
 // Moves shard replicas without interrupting reads: it adds the new replica, waits until that has
 // caught up and is warm, promotes it, and removes the old one after a delay. A migration is
 // recorded as ShardRecord::leaving_node_name, so any controller completes it.
@@ -28,6 +32,9 @@ class ShardMigrator {
   Status record_migration(DatabaseRecord& database, const MigrateShardRequest& request) const;
   Task<> drive_migration(DatabaseId database_id, ShardId shard_id);
   Task<Status> replace_replica(DatabaseId database_id, ShardId shard_id, std::string source_name);
+  // Waits for the first max_count replicas that are not on source_name.
+  Task<Status> wait_for_successors(DatabaseId database_id, ShardId shard_id,
+                                   std::string source_name, size_t max_count) const;
   Future<Status> update_shard(DatabaseId database_id, ShardId shard_id,
                               absl::AnyInvocable<void(ShardRecord&)> editor) const;
   Task<> drain_server(std::string node_name);

@@ -1,10 +1,12 @@
 #include "controller/split_coordinator.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/test_hook.h"
+#include "controller/shard_migrator.h"
 
 namespace pagestore {
 namespace {
@@ -13,17 +15,9 @@ const CounterFamily kSplits("controller_splits_total", "Finished splits",
                             {{"outcome", {"committed", "aborted"}}});
 
 constexpr size_t kFinishedSplitCount = 8;
-constexpr Duration kFlushTimeout = 15s;
-// Above this load of ingest, a worker cannot also let a child catch up. See journal/large-split.md.
-constexpr double kMaxSharedIngestLoad = 0.25;
-
-double get_ingest_load(const TermContext& context, const WorkerId& worker) {
-  uint64_t bytes_per_second = 0;
-  for (const ShardActivity& activity : context.monitor.get_activity(worker)) {
-    bytes_per_second += activity.ingested_bytes_per_second;
-  }
-  return context.options.compute_load(0, bytes_per_second);
-}
+// A child that attaches later still inherits its parent's versions, but reads that reach it before
+// then are retried, and it reads the entries since the cutover with a cursor of its own.
+constexpr Duration kAttachTimeout = 200ms;
 
 const FinishedSplit* find_finished_split(const DatabaseRecord& database, uint64_t request_token) {
   const auto split =
@@ -44,9 +38,23 @@ Result<const ShardRecord*> find_active_shard(const DatabaseRecord& database, Sha
   return database.find_shard(shard_id);
 }
 
+// Starts the migration that takes one child off the server of its parent's primary.
+void move_right_child(DatabaseRecord& database, const SplitRecord& split, const Placer& placer) {
+  ShardRecord* child = database.find_shard(get_right_child_id(split.stage.split_id));
+  if (child == nullptr || !placer.accepts_replicas(split.right_worker.node_name)) return;
+  const std::string source_name = child->replicas.front().node_name;
+  const std::string& leaving_name = child->leaving_node_name;
+  if (source_name != split.left_worker.node_name || source_name == split.right_worker.node_name ||
+      (!leaving_name.empty() && leaving_name != source_name)) {
+    return;
+  }
+  const WorkerId* replica = child->find_replica(split.right_worker.node_name);
+  begin_migration(*child, source_name, replica != nullptr ? *replica : split.right_worker);
+}
+
 // Copies the log's decision to the record. Aborted children lose their placements and pointers.
 Status finish_split(CatalogWriter::DatabaseEdit& edit, const SplitRecord& split,
-                    const ShardMap& map) {
+                    const ShardMap& map, const Placer& placer) {
   DatabaseRecord& database = edit.record;
   // A recovery of the metadata would take a shard that has no placement for a retired one.
   for (const ShardInfo& shard : map.shards) {
@@ -66,6 +74,7 @@ Status finish_split(CatalogWriter::DatabaseEdit& edit, const SplitRecord& split,
     edit.extra_writes.push_back({make_pointer_key(database.id, shard.shard_id)});
     return true;
   });
+  move_right_child(database, split, placer);
   return {};
 }
 
@@ -115,24 +124,32 @@ Task<Result<StripeHash>> SplitCoordinator::choose_cut_hash(const DatabaseRecord&
   co_return get_middle_cut(range);
 }
 
+// A secondary has the child's versions already, so its promotion is the cheapest move.
+WorkerId SplitCoordinator::choose_right_worker(const DatabaseRecord& database,
+                                               const ShardRecord& parent) const {
+  // The left child completes a running migration to the first secondary.
+  const size_t first_index = parent.leaving_node_name == parent.replicas.front().node_name ? 2 : 1;
+  for (const WorkerId& replica : parent.replicas | std::views::drop(first_index)) {
+    if (replica.node_name != parent.leaving_node_name &&
+        context_.placer.accepts_replicas(replica.node_name)) {
+      return replica;
+    }
+  }
+  return context_.placer.choose_shard_worker(database, parent.replicas)
+      .value_or(parent.replicas.front());
+}
+
 Status SplitCoordinator::record_split(DatabaseRecord& database, const SplitShardRequest& request,
                                       std::optional<WorkerId> right) const {
   if (database.split || find_finished_split(database, request.request_token) != nullptr) return {};
   ASSIGN_OR_RETURN(const ShardRecord* parent, find_active_shard(database, request.shard_id));
-  const Placer& placer = context_.placer;
-  std::optional<WorkerId> left = parent->replicas.front();
-  if (!placer.accepts_replicas(left->node_name)) left = placer.choose_shard_worker(database, {});
-  if (!left) return make_error(ErrorCode::kUnavailable, "no shard server is up and not draining");
-  if (!right) right = placer.choose_shard_worker(database, {*left});
-  if (!right) right = placer.choose_shard_worker(database, {});
-  // The left child shares the parent's caches unless that worker is too busy.
-  if (get_ingest_load(context_, *left) > kMaxSharedIngestLoad) {
-    left = placer.choose_shard_worker(database, {*right}).value_or(*left);
-  }
+  const WorkerId& primary = parent->replicas.front();
+  if (!right) right = choose_right_worker(database, *parent);
+  const Address address = context_.catalog.get_address(primary);
   const StageSplit stage{database.map.get_next_shard_id(), request.shard_id, *request.cut_hash,
-                         context_.catalog.get_address(*left), context_.catalog.get_address(*right)};
+                         address, address};
   RETURN_IF_ERROR(apply_map_change(database.map, stage, Lsn{}));
-  database.split = {request.request_token, stage, *left, *right};
+  database.split = {request.request_token, stage, primary, *right};
   return {};
 }
 
@@ -140,11 +157,10 @@ Result<SplitShardRequest::Response> SplitCoordinator::report_split(const Databas
                                                                    ShardId split_id) const {
   const ShardInfo& left = *database.map.find_shard(split_id);
   if (left.state == ShardState::kAborted) {
-    return make_error(
-        ErrorCode::kConflict,
-        "the split of shard_id={} was aborted, because its children did not catch up; "
-        "the shard is unchanged",
-        left.parent_id);
+    return make_error(ErrorCode::kConflict,
+                      "the split of shard_id={} was aborted by a controller of release 0.1; the "
+                      "shard is unchanged",
+                      left.parent_id);
   }
   ASSIGN_OR_RETURN(DatabaseRoute route, context_.catalog.get_route(database.id));
   return SplitShardRequest::Response{left.start_lsn, split_id, get_right_child_id(split_id),
@@ -200,7 +216,8 @@ Task<Result<ShardInfo>> SplitCoordinator::run_split_steps(DatabaseId database_id
   CO_ASSIGN_OR_RETURN(const ShardMap map, co_await decide_split(database_id, split));
   co_await context_.hold_at_hook("hold.split.decided");
   CO_RETURN_IF_ERROR(co_await context_.writer.update_database(
-      database_id, [split, map](auto& edit) { return finish_split(edit, split, map); }));
+      database_id,
+      [this, split, map](auto& edit) { return finish_split(edit, split, map, context_.placer); }));
   co_return *map.find_shard(split.stage.split_id);
 }
 
@@ -209,8 +226,7 @@ Task<Result<ShardMap>> SplitCoordinator::decide_split(DatabaseId database_id,
                                                       const SplitRecord& split) {
   const ShardId split_id = split.stage.split_id;
   co_await context_.hold_at_hook("hold.split.recorded");
-  // Even a split that will be aborted is staged first, so that a delayed StageSplit of an earlier
-  // controller has no effect. For a resumed split, this returns the log's present state.
+  // For a resumed split, this returns the log's present state.
   CO_ASSIGN_OR_RETURN(ShardMap map, co_await change_map(database_id, split.stage));
   if (is_test_hook_active("defect.controller.decide_split_outside_log")) {
     map = context_.catalog.get_databases().at(database_id).record.map;
@@ -219,57 +235,60 @@ Task<Result<ShardMap>> SplitCoordinator::decide_split(DatabaseId database_id,
   }
   if (map.find_shard(split_id)->state != ShardState::kStaged) co_return map;
   co_await context_.hold_at_hook("hold.split.staged");
-  CO_RETURN_IF_ERROR(co_await prepare_children(database_id, split, map));
+  CO_RETURN_IF_ERROR(co_await place_children(database_id, split, map));
   co_await context_.hold_at_hook("hold.split.placed");
-  const Status readiness =
-      co_await context_.wait_until_replicas_ready(database_id, [split_id](const auto& database) {
-        std::vector<TermContext::ShardReplica> children;
-        for (const ShardId id : {split_id, get_right_child_id(split_id)}) {
-          children.push_back({id, database.find_shard(id)->replicas.front()});
-        }
-        return children;
-      });
+  co_await wait_until_children_attached(database_id, split_id);
   co_await context_.hold_at_hook("hold.split.ready");
-  const MapChange decision =
-      readiness ? MapChange(CommitSplit{split_id}) : MapChange(AbortSplit{split_id});
-
-  // kConflict means that another controller has decided otherwise; the repetition finds that out.
-  co_return co_await change_map(database_id, decision);
+  if (is_test_hook_active("fault.controller.abort_split")) {
+    co_return co_await change_map(database_id, AbortSplit{split_id});
+  }
+  co_return co_await change_map(database_id, CommitSplit{split_id});
 }
 
-Task<Status> SplitCoordinator::prepare_children(DatabaseId database_id, const SplitRecord& split,
-                                                ShardMap map) {
+Task<> SplitCoordinator::wait_until_children_attached(DatabaseId database_id, ShardId split_id) {
   const DatabaseRecord* database = context_.catalog.find_database(database_id);
-  if (database == nullptr) co_return make_missing_database_error(database_id);
-  if (database->find_shard(split.stage.split_id) != nullptr) co_return {};
-  const ShardId parent_id = split.stage.parent_id;
-  // Without the flush the children only have more log to replay.
-  const auto flushed =
-      co_await context_.call_worker(database->find_shard(parent_id)->replicas.front(),
-                                    FlushShardRequest{database_id, parent_id}, kFlushTimeout);
-  if (!flushed) {
-    log_warning(
-        "split_flush_skipped",
-        {{"database_id", database_id}, {"shard_id", parent_id}, {"error", flushed.error()}});
+  if (database == nullptr) co_return;
+  std::vector<Task<Status>> waits;
+  for (const ShardId child_id : {split_id, get_right_child_id(split_id)}) {
+    for (const WorkerId& worker : database->find_shard(child_id)->replicas) {
+      waits.push_back(wait_until_attached(worker, {database_id, child_id}));
+    }
   }
-  co_await context_.hold_at_hook("hold.split.flushed");
-  co_return co_await place_children(database_id, split, std::move(map));
+  co_await wait_for_all(context_.runtime, std::move(waits));
+}
+
+Task<Status> SplitCoordinator::wait_until_attached(WorkerId worker, ShardKey key) const {
+  Runtime& runtime = context_.runtime;
+  const TimePoint deadline = runtime.get_time() + kAttachTimeout;
+  for (Backoff backoff(runtime, 1ms, 4ms);; co_await backoff.sleep()) {
+    const Duration timeout = deadline - runtime.get_time();
+    if (timeout <= 0s || !context_.monitor.is_up(worker.node_name)) {
+      co_return make_error(ErrorCode::kTimeout, "shard_id={} is not attached", key.second);
+    }
+    const GetShardStatusRequest request{key.first, key.second};
+    if (co_await context_.call_worker(worker, request, timeout)) co_return {};
+  }
 }
 
 Task<Status> SplitCoordinator::place_children(DatabaseId database_id, const SplitRecord& split,
                                               ShardMap map) {
-  const std::string parent_key = make_pointer_key(database_id, split.stage.parent_id);
+  const ShardId parent_id = split.stage.parent_id;
+  const ShardId left_id = split.stage.split_id;
+  const std::string parent_key = make_pointer_key(database_id, parent_id);
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto parent,
                         co_await load_record<PointerRecord>(context_.metadata_store, parent_key));
-    auto add_children = [split, map, pointer = parent.record.pointer](auto& edit) -> Status {
-      const ShardId left_id = split.stage.split_id;
-      edit.record.map = map;
-      for (const ShardRecord& child : {ShardRecord{left_id, {split.left_worker}},
-                                       {get_right_child_id(left_id), {split.right_worker}}}) {
-        edit.record.shards.push_back(child);
-        edit.extra_writes.push_back({make_pointer_key(edit.record.id, child.shard_id),
-                                     encode_record(PointerRecord{child.shard_id, pointer})});
+    auto add_children = [parent_id, left_id, map,
+                         pointer = parent.record.pointer](auto& edit) -> Status {
+      DatabaseRecord& database = edit.record;
+      if (database.find_shard(left_id) != nullptr) return {};
+      database.map = map;
+      const ShardRecord placement = *database.find_shard(parent_id);
+      for (const ShardId child_id : {left_id, get_right_child_id(left_id)}) {
+        database.shards.push_back({child_id, placement.replicas, placement.needs_warm_replica,
+                                   placement.leaving_node_name});
+        edit.extra_writes.push_back({make_pointer_key(database.id, child_id),
+                                     encode_record(PointerRecord{child_id, pointer})});
       }
       return {};
     };

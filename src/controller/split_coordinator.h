@@ -18,7 +18,8 @@ class SplitCoordinator {
 
   Task<Result<SplitShardRequest::Response>> split_shard(SplitShardRequest request);
 
-  // Returns when the split is recorded. request.cut_hash must be set.
+  // Returns when the split is recorded. request.cut_hash must be set. The right child migrates to
+  // right_worker after the cutover.
   Future<Status> start_split(DatabaseId database_id, SplitShardRequest request,
                              std::optional<WorkerId> right_worker = {}) const;
 
@@ -26,6 +27,8 @@ class SplitCoordinator {
 
  private:
   Task<Result<StripeHash>> choose_cut_hash(const DatabaseRecord& database, ShardId shard_id) const;
+  [[nodiscard]] WorkerId choose_right_worker(const DatabaseRecord& database,
+                                             const ShardRecord& parent) const;
   Status record_split(DatabaseRecord& database, const SplitShardRequest& request,
                       std::optional<WorkerId> right) const;
   Result<SplitShardRequest::Response> report_split(const DatabaseRecord& database,
@@ -36,8 +39,10 @@ class SplitCoordinator {
   // Makes one attempt. Returns the left child.
   Task<Result<ShardInfo>> run_split_steps(DatabaseId database_id, const SplitRecord& split);
   Task<Result<ShardMap>> decide_split(DatabaseId database_id, const SplitRecord& split);
-  Task<Status> prepare_children(DatabaseId database_id, const SplitRecord& split, ShardMap map);
   Task<Status> place_children(DatabaseId database_id, const SplitRecord& split, ShardMap map);
+  // Returns after kAttachTimeout at the latest.
+  Task<> wait_until_children_attached(DatabaseId database_id, ShardId split_id);
+  Task<Status> wait_until_attached(WorkerId worker, ShardKey key) const;
   Task<Result<ShardMap>> change_map(DatabaseId database_id, MapChange change) const;
 
   const TermContext& context_;

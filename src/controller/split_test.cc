@@ -1,3 +1,4 @@
+#include "base/metrics.h"
 #include "controller/testing/cluster_fixture.h"
 #include "tests/hooks/hooks.h"
 
@@ -27,13 +28,19 @@ class SplitTest : public ClusterFixture {
     return read_database().map.find_shard(ShardId{shard_id})->state;
   }
 
-  // Pauses c1 at step, lets c2 finish the split, and resumes c1.
-  void split_with_paused_controller(const std::string& step) {
+  // Pauses c1 at step, lets c2 finish the split, and resumes c1. If is_aborted, the log gets an
+  // abort in between, as from a controller of release 0.1.
+  void split_with_paused_controller(const std::string& step, bool is_aborted) {
     std::optional<ScopedTestHook> hold("hold.split." + step);
     auto split = start_split(1);
     simulator_.run_for(1s);
     ASSERT_TRUE(read_database().split);
     append_log();
+    if (is_aborted) {
+      const StageSplit stage = read_database().split->stage;
+      EXPECT_SUCCESS(change_log_map(stage));
+      EXPECT_EQ(change_log_map(AbortSplit{stage.split_id}).has_value(), step != "decided");
+    }
     get_server("c1").get_node().pause();
     hold.reset();
     wait_until([&] { return !read_database().split; });
@@ -45,20 +52,43 @@ class SplitTest : public ClusterFixture {
   }
 
   // Appends change to the log without the controller.
-  void change_log_map(MapChange change) {
+  Result<ShardMap> change_log_map(MapChange change) {
     const auto route = call_controller(GetRouteRequest{kName});
-    EXPECT_SUCCESS(simulator_.run_task(
+    return simulator_.run_task(
         endpoint_->call(route->find_log_leader()->location.address,
-                        ChangeMapRequest{get_database_id(), std::move(change)}, 1s)));
+                        ChangeMapRequest{get_database_id(), std::move(change)}, 1s));
   }
 
-  void make_standby_abort_splits() {
-    standby_options_ = options_;
-    standby_options_->controller.catch_up_timeout = 0s;
+  // Reads until shard 1 has a warm replica that has caught up.
+  void add_warm_replica() {
+    wait_until([&] {
+      verify_pages();
+      return list_replica_names(1).size() == 2;
+    });
+    simulator_.run_for(2s);
+    verify_pages();
+  }
+
+  ManifestPointer read_pointer(uint32_t shard_id) {
+    return read_record<PointerRecord>(make_pointer_key(get_database_id(), ShardId{shard_id}))
+        .record.pointer;
+  }
+
+  static double count_inherited_starts() {
+    return get_counter("shard_child_starts_total", "", {{"source", "parent"}}).Value();
+  }
+  static double count_catch_up_bytes() {
+    return get_counter("stream_catch_up_bytes_total", "").Value();
+  }
+
+  Task<> append_continuously() {
+    while (true) {
+      EXPECT_SUCCESS(co_await writer_->append(compute_.generate_nonempty_append(kKiB).chunk));
+    }
   }
 };
 
-TEST_F(SplitTest, ChildrenStartOnParentWorkerAndAnotherServerAndSplitAgainAtOnce) {
+TEST_F(SplitTest, RightChildMovesToAnotherServerAndChildrenSplitAgainAtOnce) {
   start_cluster();
   create_database(1);
   const WorkerId parent = read_database().shards.front().replicas.front();
@@ -66,8 +96,6 @@ TEST_F(SplitTest, ChildrenStartOnParentWorkerAndAnotherServerAndSplitAgainAtOnce
   const auto split = simulator_.run_task(start_split(1));
   ASSERT_TRUE(split) << to_string(split.error());
   EXPECT_EQ(split->cutover_lsn, end_lsn);
-  EXPECT_EQ(read_database().find_shard(split->left_id)->replicas.front(), parent);
-  EXPECT_NE(list_replica_names(3).front(), parent.node_name);
   auto left = start_split(2);
   auto right = start_split(3);
   EXPECT_SUCCESS(simulator_.run_task(std::move(left)));
@@ -75,6 +103,108 @@ TEST_F(SplitTest, ChildrenStartOnParentWorkerAndAnotherServerAndSplitAgainAtOnce
   EXPECT_EQ(std::ranges::count(read_database().map.shards, ShardState::kActive, &ShardInfo::state),
             4);
   EXPECT_TRUE(is_catalog_consistent());
+  verify_pages();
+  simulator_.run_for(5s);
+  const DatabaseRecord database = read_database();
+  EXPECT_THAT(database.find_shard(ShardId{2})->replicas, testing::ElementsAre(parent));
+  for (const ShardInfo& shard : database.map.shards) {
+    EXPECT_EQ(list_replica_names(static_cast<uint32_t>(shard.id)).size(), 1);
+    EXPECT_EQ(database.find_shard(shard.id)->replicas.front() == parent, shard.range.first == 0);
+  }
+  verify_pages();
+}
+
+// The object store is down, so nothing can have been flushed or fetched.
+TEST_F(SplitTest, BothReplicasSplitInPlaceTwiceWithoutCatchUpOrObjectStore) {
+  options_.controller.warm_replica_reads_per_second = 5;
+  start_cluster(3, 2);
+  create_database(1);
+  add_warm_replica();
+  simulator_.get_object_store_state().faults.is_unavailable = true;
+  const double start_count = count_inherited_starts();
+  const double catch_up_bytes = count_catch_up_bytes();
+  TaskGroup appends;
+  appends.spawn(append_continuously());
+  for (const uint32_t shard_id : {1, 2}) {
+    const TimePoint start_time = simulator_.get_time();
+    EXPECT_SUCCESS(simulator_.run_task(start_split(shard_id)));
+    EXPECT_LE(simulator_.get_time() - start_time, 50ms);
+  }
+  simulator_.run_for(10ms);
+  EXPECT_EQ(count_inherited_starts() - start_count, 8);
+  EXPECT_EQ(count_catch_up_bytes(), catch_up_bytes);
+  appends.cancel_all();
+  simulator_.run_for(100ms);
+  verify_pages();
+  EXPECT_EQ(read_pointer(4).object_name, read_pointer(1).object_name);
+}
+
+TEST_F(SplitTest, WarmReplicaBecomesPrimaryOfRightChild) {
+  options_.controller.warm_replica_reads_per_second = 5;
+  start_cluster(3, 4);
+  create_database(1);
+  add_warm_replica();
+  const std::vector<std::string> names = list_replica_names(1);
+  EXPECT_SUCCESS(simulator_.run_task(start_split(1)));
+  EXPECT_LE(wait_until([&] { return list_replica_names(3).front() == names[1]; }), 500ms);
+  EXPECT_EQ(list_replica_names(2).front(), names[0]);
+  wait_until([&] { return read_database().find_shard(ShardId{3})->leaving_node_name.empty(); });
+  EXPECT_THAT(list_replica_names(3), testing::ElementsAre(names[1], testing::Ne(names[0])));
+  verify_pages();
+}
+
+TEST_F(SplitTest, ChildrenAndGrandchildrenSurviveCrashBeforeFirstFlush) {
+  start_cluster();
+  create_database(1, /*retention_seconds=*/1);
+  simulator_.run_for(5s);
+  append_log();
+  std::optional<ScopedTestHook> hold("hold.storage.flush");
+  for (const uint32_t shard_id : {1, 3}) {
+    EXPECT_SUCCESS(simulator_.run_task(start_split(shard_id)));
+    verify_pages();
+  }
+  simulator_.run_for(5s);  // For the collector and the release of the log.
+  ASSERT_NE(read_pointer(1).object_name, "");
+  ASSERT_EQ(read_pointer(5).object_name, read_pointer(1).object_name);
+  for (auto& [name, server] : servers_) server.crash(CrashKind::kPowerLoss);
+  hold.reset();
+  for (auto& [name, server] : servers_) server.start();
+  verify_pages();
+  wait_until([&] { return append_log(), list_replica_names(3).empty(); });
+  verify_pages();
+}
+
+TEST_F(SplitTest, ChildrenInheritFromParentThatHasPublishedSinceTheirPlacement) {
+  options_.shard.storage.compaction_fanout = 2;
+  start_cluster(3, 1);
+  create_database(1);
+  std::optional<ScopedTestHook> hold("hold.split.placed");
+  auto split = start_split(1);
+  for (int round = 0; round < 10; ++round) {
+    append_log();
+    simulator_.run_for(2s);
+  }
+  ASSERT_GT(read_pointer(1).position.index, read_pointer(2).position.index);
+  const double start_count = count_inherited_starts();
+  const double catch_up_bytes = count_catch_up_bytes();
+  hold.reset();
+  EXPECT_SUCCESS(simulator_.run_task(std::move(split)));
+  verify_pages();
+  simulator_.run_for(5s);
+  EXPECT_EQ(count_inherited_starts() - start_count, 2);
+  EXPECT_EQ(count_catch_up_bytes(), catch_up_bytes);
+  kill_node("s1");
+  get_server("s1").start();
+  verify_pages();
+}
+
+TEST_F(SplitTest, ClosedParentSplits) {
+  options_.shard.idle_timeout = 1s;
+  start_cluster();
+  create_database(1);
+  simulator_.run_for(20s);
+  ASSERT_EQ(get_gauge("shard_open_replicas", "").Value(), 0);
+  EXPECT_SUCCESS(call_controller(SplitShardRequest{1, kName, ShardId{1}, 0x80000000}));
   verify_pages();
 }
 
@@ -130,7 +260,7 @@ TEST_F(SplitTest, StripeSizeSurvivesRestartOfAllNodesAndSplitBehindOldMap) {
 TEST_F(SplitTest, DeletionDuringSplitLeavesNoRecord) {
   start_cluster();
   create_database(1);
-  std::optional<ScopedTestHook> hold("hold.split.flushed");
+  std::optional<ScopedTestHook> hold("hold.split.staged");
   auto split = start_split(1);
   simulator_.run_for(1s);
   EXPECT_SUCCESS(call_controller(DeleteDatabaseRequest{get_database_id()}));
@@ -149,9 +279,9 @@ TEST_F(SplitTest, ShardsThatEtcdLacksFailSplitWithCauseAndBlockNoOtherDatabase) 
   std::optional<ScopedTestHook> hold("hold.split.recorded");
   auto split = start_split(1);
   simulator_.run_for(1s);
-  change_log_map(read_database().split->stage);
-  change_log_map(CommitSplit{ShardId{2}});
-  change_log_map(StageSplit{ShardId{4}, ShardId{2}, 0x10});
+  EXPECT_SUCCESS(change_log_map(read_database().split->stage));
+  EXPECT_SUCCESS(change_log_map(CommitSplit{ShardId{2}}));
+  EXPECT_SUCCESS(change_log_map(StageSplit{ShardId{4}, ShardId{2}, 0x10}));
   hold.reset();
   const auto result = simulator_.run_task(std::move(split), 30s);
   ASSERT_EQ(get_error_code(result), ErrorCode::kConflict);
@@ -176,25 +306,24 @@ TEST_F(SplitTest, DecisionOutsideLogIsDetected) {
   EXPECT_FALSE(is_catalog_consistent());
 }
 
-const auto kSteps = testing::Values("recorded", "staged", "flushed", "placed", "ready", "decided");
+const auto kSteps = testing::Values("recorded", "staged", "placed", "ready", "decided");
 
 class SplitStepTest : public SplitTest, public testing::WithParamInterface<const char*> {};
 
 TEST_P(SplitStepTest, SuccessorCommitsBehindPausedController) {
   start_cluster();
   create_database(2);
-  split_with_paused_controller(GetParam());
+  split_with_paused_controller(GetParam(), /*is_aborted=*/false);
   EXPECT_EQ(read_state(1), ShardState::kSealed);
   EXPECT_TRUE(is_catalog_consistent());
   verify_pages();
 }
 
 // The paused controller intends to commit. Exactly one decision must remain.
-TEST_P(SplitStepTest, SuccessorAbortsUnlessLogHasCommitted) {
-  make_standby_abort_splits();
+TEST_P(SplitStepTest, AbortInLogIsFinalUnlessLogHasCommitted) {
   start_cluster();
   create_database(2);
-  split_with_paused_controller(GetParam());
+  split_with_paused_controller(GetParam(), /*is_aborted=*/true);
   const bool was_committed = GetParam() == std::string_view("decided");
   EXPECT_EQ(read_state(3), was_committed ? ShardState::kActive : ShardState::kAborted);
   EXPECT_TRUE(is_catalog_consistent());

@@ -32,7 +32,7 @@ void WarmReplicaPolicy::record_activity(const DatabaseRecord& database,
 void WarmReplicaPolicy::adopt_database(const DatabaseRecord& database) {
   const TimePoint now = context_.runtime.get_time();
   for (const ShardRecord& shard : database.shards) {
-    if (shard.needs_warm_replica) shards_[{database.id, shard.shard_id}] = {now, now, now};
+    if (shard.needs_warm_replica) shards_.insert({{database.id, shard.shard_id}, {now, now, now}});
   }
 }
 

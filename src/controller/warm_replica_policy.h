@@ -11,7 +11,7 @@ class WarmReplicaPolicy {
   explicit WarmReplicaPolicy(const TermContext& context);
 
   void record_activity(const DatabaseRecord& database, const ShardActivity& activity);
-  // Takes over the warm replicas of an earlier controller.
+  // Takes over the warm replicas of an earlier controller, and those that children have inherited.
   void adopt_database(const DatabaseRecord& database);
 
  private:

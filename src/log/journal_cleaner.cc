@@ -111,7 +111,7 @@ Task<> JournalCleaner::run() {
       continue;
     }
     std::optional<Journal::ClosedSegment> segment = journal.find_oldest_closed_segment();
-    if (!segment || is_needed_by_split(*segment)) {
+    if (!segment) {
       co_await backoff.sleep();
       continue;
     }
@@ -151,24 +151,6 @@ bool JournalCleaner::exceeds_target_size() const {
   return live_bytes > 2 * options.segment_bytes &&
          (is_under_pressure() ||
           live_bytes > options.retained_journal_bytes + kInverseCopyFraction * live_copied_bytes);
-}
-
-// Staged children catch up from the leader's journal faster than from the archive. A journal that
-// grows delays commits, so a segment stays only until they have read past it.
-bool JournalCleaner::is_needed_by_split(const Journal::ClosedSegment& segment) {
-  if (is_under_pressure() || environment_.journal.has_retired_segment()) return false;
-  return std::ranges::any_of(segment.keys, [&](uint64_t key) {
-    const ReplicaPtr replica = find_replica_(DatabaseId{key});
-    const ShardMap* map = replica ? replica->get_committed_state().map.get() : nullptr;
-    if (map == nullptr || replica->find_route() == nullptr ||
-        !replica->find_route()->log.is_leader(environment_.self.location) ||
-        std::ranges::count(map->shards, ShardState::kStaged, &ShardInfo::state) == 0) {
-      return false;
-    }
-    const Replica::CommittedRead& read = replica->get_last_read();
-    return read.map_version != map->version ||
-           read.first_index <= replica->find_last_index_in_segment(segment.sequence);
-  });
 }
 
 Task<Status> JournalCleaner::clean_segment(Journal::ClosedSegment segment) {

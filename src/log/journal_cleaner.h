@@ -25,7 +25,6 @@ class JournalCleaner {
  private:
   [[nodiscard]] bool is_under_pressure() const;
   [[nodiscard]] bool exceeds_target_size() const;
-  [[nodiscard]] bool is_needed_by_split(const Journal::ClosedSegment& segment);
   Task<Status> clean_segment(Journal::ClosedSegment segment);
   Task<Status> evacuate_replica(ReplicaPtr replica, uint64_t sequence);
   Task<Status> copy_entries(ReplicaPtr replica, uint64_t sequence);

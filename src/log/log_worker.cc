@@ -52,7 +52,6 @@ class LogWorkerImpl final : public LogWorker {
   Task<Result<std::vector<LogEntryPtr>>> read_entries(DatabaseId database_id, uint64_t first_index,
                                                       size_t max_bytes) override {
     CO_ASSIGN_OR_RETURN(const ReplicaPtr replica, get_replica(database_id));
-    replica->record_read(first_index);
     co_return co_await read_committed_entries(replica, first_index, max_bytes);
   }
 

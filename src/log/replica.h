@@ -130,17 +130,6 @@ class Replica : public std::enable_shared_from_this<Replica> {
   // For the leader on this worker.
   void set_listeners(Listeners listeners) { listeners_ = std::move(listeners); }
 
-  // The latest read of committed entries by a stream that is catching up.
-  struct CommittedRead {
-    uint64_t first_index = 0;
-    uint64_t map_version = 0;
-  };
-  [[nodiscard]] const CommittedRead& get_last_read() const { return last_read_; }
-  void record_read(uint64_t first_index) {
-    const auto& map = get_committed_state().map;
-    last_read_ = {first_index, map ? map->version : 0};
-  }
-
   // Serializes archiving.
   [[nodiscard]] Semaphore& get_archive_mutex() { return archive_mutex_; }
 
@@ -172,7 +161,6 @@ class Replica : public std::enable_shared_from_this<Replica> {
   uint64_t durable_index_;
   Journal::Ticket last_ticket_ = 0;
   uint64_t checkpoint_segment_;
-  CommittedRead last_read_;
   TimePoint archive_time_ = TimePoint::min();
 
   // A cache of find_status, and the state that it was made from.

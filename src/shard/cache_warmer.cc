@@ -7,7 +7,7 @@ constexpr Duration kHotKeysTimeout = 1s;
 constexpr Duration kMaxWarmDuration = 2s;
 // Hides the object store's latency. More readers would delay the other shards of the worker.
 constexpr size_t kReaderCount = 4;
-// Leaves most of the event loop's time to the reads of other shards, such as the parent.
+// Leaves most of the event loop's time to the reads of other shards.
 constexpr Duration kReadInterval = 2ms;
 
 // Reads from the front of keys, which it shares with concurrent calls.
@@ -24,12 +24,13 @@ Task<Status> read_keys(Runtime& runtime, ShardStore& store, std::span<const Page
 
 }  // namespace
 
-Task<> load_hot_pages(const WorkerContext& context, HostedDatabase& database, ShardId source_id,
-                      HashRange range, ShardStore& store) {
-  const ShardPlacement* source = database.get_route().find_placement(source_id);
+Task<> load_hot_pages(const WorkerContext& context, HostedDatabase& database, ShardId shard_id,
+                      ShardStore& store) {
+  const ShardPlacement* source = database.get_route().find_placement(shard_id);
   if (source == nullptr || source->replicas.empty()) co_return;
+  const HashRange range = database.get_map().find_shard(shard_id)->range;
   const auto keys = co_await context.endpoint.call(
-      source->replicas.front().address, GetHotKeysRequest{database.get_id(), source_id, range},
+      source->replicas.front().address, GetHotKeysRequest{database.get_id(), shard_id, range},
       kHotKeysTimeout);
   if (!keys) co_return;
   const TimePoint deadline = context.runtime.get_time() + kMaxWarmDuration;

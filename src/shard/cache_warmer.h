@@ -5,9 +5,9 @@
 
 namespace pagestore {
 
-// Reads into store's caches the pages of range that the primary of source_id has cached. The number
+// Reads into store's caches the pages that the primary of shard_id has cached. The number
 // of pages and the duration are bounded. Ignores failures.
-Task<> load_hot_pages(const WorkerContext& context, HostedDatabase& database, ShardId source_id,
-                      HashRange range, ShardStore& store);
+Task<> load_hot_pages(const WorkerContext& context, HostedDatabase& database, ShardId shard_id,
+                      ShardStore& store);
 
 }  // namespace pagestore

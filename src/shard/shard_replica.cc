@@ -22,6 +22,9 @@ constexpr size_t kLeaderAttemptCount = 4;
 
 Counter& rejected_frame_counter = get_counter(
     "shard_rejected_frames_total", "Stream frames with a wrong position, range or checksum");
+const CounterFamily kChildStarts("shard_child_starts_total",
+                                 "Split children that have waited for their parent's replica",
+                                 {{"source", {"parent", "manifest"}}});
 
 }  // namespace
 
@@ -35,6 +38,7 @@ ShardReplica::ShardReplica(const ReplicaContext& context, std::shared_ptr<Hosted
       waiters_(context.worker.runtime),
       map_confirmer_(context.worker.runtime, database_->get_client()),
       stream_signal_(context.worker.runtime) {
+  awaits_parent_ = context.find_open_replica(database_->get_id(), get_info().parent_id) != nullptr;
   open_store(std::move(pointer));
   stream_task_.spawn(follow_log());
 }
@@ -56,7 +60,7 @@ bool ShardReplica::is_primary_in_route() const {
 void ShardReplica::configure_store() {
   const DatabaseRoute& route = database_->get_route();
   is_primary_ = is_primary_in_route();
-  store_->set_primary(is_primary_);
+  store_->set_primary(is_primary_ && !awaits_parent_);
   store_->set_retention(route.retention_lsn, route.retention_target_lsn);
 }
 
@@ -146,6 +150,7 @@ Task<> ShardReplica::follow_log() {
   Runtime& runtime = context_.worker.runtime;
   Backoff backoff(runtime, 5ms, 200ms);
   size_t attempt_index = 0;
+  if (awaits_parent_) co_await wait_for_parent();
   while (is_test_hook_active(fmt::format("hold.shard.replay.{}", shard_id_))) {
     co_await sleep_for(runtime, kPollInterval);
   }
@@ -177,8 +182,55 @@ Task<> ShardReplica::follow_log() {
       co_await backoff.sleep();
     }
   }
-  close_stream(/*is_temporary=*/false);
+  finish_shard(/*is_stream_continued=*/false);
   wake_readers();
+}
+
+ShardReplica* ShardReplica::find_local_parent() const {
+  ShardReplica* parent = context_.find_open_replica(database_->get_id(), get_info().parent_id);
+  const bool is_usable = parent != nullptr && get_info().state != ShardState::kAborted &&
+                         parent->store_->get_position().index >= store_->get_position().index;
+  return is_usable ? parent : nullptr;
+}
+
+// Normally the parent's finish_shard ends the wait. The poll notices a parent that has left.
+Task<> ShardReplica::wait_for_parent() {
+  const ShardReplica* parent = find_local_parent();
+  for (; parent != nullptr && !parent->has_reached_end(); parent = find_local_parent()) {
+    co_await sleep_for(context_.worker.runtime, kPollInterval);
+  }
+  start_from_parent(parent);
+}
+
+void ShardReplica::start_from_parent(const ShardReplica* parent) {
+  awaits_parent_ = false;
+  const bool has_inherited = parent != nullptr && store_->inherit_versions(*parent->store_);
+  kChildStarts.get_counter({{"source", has_inherited ? "parent" : "manifest"}}).Increment();
+  if (has_inherited) {
+    has_asked_primary_ = true;
+    has_been_live_ = parent->has_been_live_;
+    is_warm_ = parent->is_warm_;
+  }
+  configure_store();
+  wake_readers();
+}
+
+void ShardReplica::finish_shard(bool is_stream_continued) {
+  if (const ShardInfo* left = database_->get_map().find_left_child(shard_id_)) {
+    for (const ShardId child_id : {left->id, get_right_child_id(left->id)}) {
+      ShardReplica* child = context_.find_open_replica(database_->get_id(), child_id);
+      if (child == nullptr || !child->awaits_parent_) continue;
+      child->start_from_parent(child->find_local_parent());
+      child->continues_parent_stream_ = is_stream_continued;
+      child->restart_stream();
+      // A subscription that has not been sent yet can miss a frame.
+      child->continues_parent_stream_ = false;
+      child->is_live_ = is_stream_continued && is_live_ && child->channel_ == channel_ &&
+                        child->store_->get_position() == store_->get_position();
+    }
+  }
+  store_->seal();
+  close_stream(/*is_temporary=*/false);
 }
 
 // A manifest at the primary's position saves the log server a pass over the unflushed log.
@@ -213,8 +265,9 @@ Task<Status> ShardReplica::subscribe(size_t attempt_index) {
   if (channel != channel_) close_stream(/*is_temporary=*/false);
   channel_ = channel;
   stream_state_ = StreamState::kRequested;
-  const SubscribeRequest request{route.database_id, shard_id_, get_info().range,
-                                 route.map.stripe_size_pages, store_->get_position()};
+  const SubscribeRequest request{route.database_id,      shard_id_,
+                                 get_info().range,       route.map.stripe_size_pages,
+                                 store_->get_position(), continues_parent_stream_};
   Result<SubscribeRequest::Response> response = co_await channel->call(request, kSubscribeTimeout);
   if (!response) {
     close_stream(/*is_temporary=*/false);
@@ -242,14 +295,14 @@ void ShardReplica::close_stream(bool is_temporary) {
 }
 
 void ShardReplica::on_stream_end(const RpcChannel& channel, const Error& cause) {
-  if (&channel != channel_.get()) return;
+  if (!is_subscribed_on(channel)) return;
   is_log_released_ |= cause.code == ErrorCode::kLsnTooOld;
   close_stream(/*is_temporary=*/false);
 }
 
 void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
                             const StreamFrame::Batch* batch) {
-  if (&channel != channel_.get() || stream_state_ == StreamState::kNone) return;
+  if (!is_subscribed_on(channel) || stream_state_ == StreamState::kNone) return;
   if (const Status status = ingest(frame, batch); !status) {
     rejected_frame_counter.Increment();
     // A wrong position is normal after a resubscription, or after adopting a newer manifest.
@@ -265,7 +318,9 @@ void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
   has_been_live_ |= is_live_;
   wake_readers();
   if (has_reached_end()) {
-    close_stream(/*is_temporary=*/false);
+    // The map of an old entry can lack this shard.
+    const ShardInfo* info = frame.map ? frame.map->find_shard(shard_id_) : nullptr;
+    finish_shard(info != nullptr && info->state == ShardState::kSealed);
   } else if (batch != nullptr && must_pause_stream()) {
     close_stream(/*is_temporary=*/true);
   }
@@ -331,12 +386,8 @@ Task<> ShardReplica::warm_caches() {
   // Warm caches only reduce latency, so a failure is not retried.
   while (!is_caught_up()) co_await sleep_for(context_.worker.runtime, kPollInterval);
   const std::shared_ptr<ShardStore> store = store_;
-  const ShardInfo info = get_info();
-  const bool is_child = info.state == ShardState::kStaged;
-  // A child fetches blocks on demand, so that the duration of a split is independent of its size.
-  if (!is_child) std::ignore = co_await store->prefetch_layers();
-  co_await load_hot_pages(context_.worker, *database_, is_child ? info.parent_id : shard_id_,
-                          info.range, *store);
+  std::ignore = co_await store->prefetch_layers();
+  co_await load_hot_pages(context_.worker, *database_, shard_id_, *store);
   is_warm_ = true;
 }
 
@@ -401,8 +452,10 @@ Task<Result<ManifestPointer>> ShardReplica::publish_pointer(ManifestPointer poin
 bool must_stay_open(const DatabaseRoute& route, ShardId shard_id, const ManifestPointer& pointer) {
   const ShardInfo& shard = *route.map.find_shard(shard_id);
   const Lsn target_lsn = route.retention_target_lsn;
+  const bool is_splitting =
+      shard.state == ShardState::kActive && route.map.find_left_child(shard_id) != nullptr;
   return (shard.state != ShardState::kActive && shard.state != ShardState::kSealed) ||
-         route.find_placement(shard_id)->replicas.size() > 1 ||
+         is_splitting || route.find_placement(shard_id)->replicas.size() > 1 ||
          (pointer.prepared_lsn < target_lsn && target_lsn <= shard.end_lsn);
 }
 

@@ -13,15 +13,22 @@
 
 namespace pagestore {
 
+class ShardReplica;
+
 // The parts of a worker that its replicas use. They outlive the replicas.
 struct ReplicaContext {
   const WorkerContext& worker;
   StorageEngine& engine;
   StreamChannels& channels;
+  // Returns nullptr unless the worker has an open replica of the shard.
+  absl::AnyInvocable<ShardReplica*(DatabaseId, ShardId) const> find_open_replica;
 };
 
 // One replica of one shard: follows the log into a ShardStore, and knows which LSNs it may serve.
 // Reads hold a reference, so it can outlive its placement; stop() ends its own activity.
+//
+// A split child whose parent is open on the same worker has no stream until that has reached its
+// end. It then inherits the parent's versions and goes on from there.
 class ShardReplica : private ShardStoreHost {
  public:
   ShardReplica(const ReplicaContext& context, std::shared_ptr<HostedDatabase> database,
@@ -34,6 +41,9 @@ class ShardReplica : private ShardStoreHost {
   void start_warm_up();
   void stop();
 
+  [[nodiscard]] bool is_subscribed_on(const RpcChannel& channel) const {
+    return &channel == channel_.get();
+  }
   // Stream events. batch is null if the frame has no pieces for this shard.
   void on_frame(const RpcChannel& channel, const StreamFrame& frame,
                 const StreamFrame::Batch* batch);
@@ -54,7 +64,7 @@ class ShardReplica : private ShardStoreHost {
   [[nodiscard]] std::shared_ptr<ShardStore> get_store() const { return store_; }
   [[nodiscard]] bool is_primary() const { return is_primary_; }
   [[nodiscard]] bool is_starting_secondary() const {
-    return !is_primary_ && !has_been_live_ && !has_reached_end();
+    return !is_primary_ && !has_been_live_ && !awaits_parent_ && !has_reached_end();
   }
   [[nodiscard]] ShardStatus get_status() const;
 
@@ -102,6 +112,13 @@ class ShardReplica : private ShardStoreHost {
   void restart_stream();
   void wake_readers();
   Task<> follow_log();
+  // Returns the parent's replica on this worker, unless it is behind this replica.
+  [[nodiscard]] ShardReplica* find_local_parent() const;
+  Task<> wait_for_parent();
+  // parent has reached its end. It is null if this replica starts from its own pointer.
+  void start_from_parent(const ShardReplica* parent);
+  // Starts the waiting children. is_stream_continued tells that the log server has started theirs.
+  void finish_shard(bool is_stream_continued);
   Task<> skip_to_primary();
   void skip_to_pointer(ManifestPointer pointer);
   Task<Status> subscribe(size_t attempt_index);
@@ -121,6 +138,8 @@ class ShardReplica : private ShardStoreHost {
   bool is_warm_ = false;
   bool is_used_ = true;
   bool has_asked_primary_ = false;
+  bool awaits_parent_ = false;
+  bool continues_parent_stream_ = false;  // For the next SubscribeRequest.
   bool is_log_released_ = false;  // The log no longer has the entry after the store's position.
   StreamState stream_state_ = StreamState::kNone;
   uint64_t stream_epoch_ = 0;  // Of the route when the stream was requested.

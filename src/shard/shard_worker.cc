@@ -28,7 +28,8 @@ class DefaultShardWorker : public ShardWorker {
                                       std::move(options.storage))),
         channels_(context.runtime, context.endpoint,
                   std::bind_front(&DefaultShardWorker::on_channel_closed, this)),
-        replica_context_{context, *engine_, channels_},
+        replica_context_{context, *engine_, channels_,
+                         std::bind_front(&ShardReplicaTable::find_open_replica, &replicas_)},
         replicas_(replica_context_),
         idle_shards_(replica_context_, replicas_, options.idle_timeout),
         reads_(context, replicas_, options.is_short_of_memory),
@@ -208,7 +209,8 @@ class DefaultShardWorker : public ShardWorker {
       database->update_map(*frame.map);
     }
     const auto deliver = [&](ShardId shard_id, const StreamFrame::Batch* batch) {
-      if (ShardReplica* replica = replicas_.find_open_replica(frame.database_id, shard_id)) {
+      ShardReplica* replica = replicas_.find_open_replica(frame.database_id, shard_id);
+      if (replica != nullptr && replica->is_subscribed_on(*channel)) {
         replica->on_frame(*channel, frame, batch);
       } else {
         // The log server starts the streams of split children without a request.

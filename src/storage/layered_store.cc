@@ -145,6 +145,12 @@ Status LayeredStore::ingest(const LogPosition& to, const Buffer& pieces) {
   return {};
 }
 
+bool LayeredStore::inherit_versions(ShardStore& parent) {
+  auto& parent_store = static_cast<LayeredStore&>(parent);
+  load_sample_ = parent_store.load_sample_.select_range(state_.identity.range);
+  return state_.inherit_versions(parent_store.state_);
+}
+
 Task<Result<ValuePtr>> LayeredStore::read_value(PageKey key, Lsn lsn) {
   sample_load(key, kReadWeight);
   state_.reader.record_read(key);
@@ -163,7 +169,7 @@ Task<Result<std::vector<ForkId>>> LayeredStore::list_forks(Lsn lsn) {
       [this, lsn](const LayerSet& layers) -> Task<Result<std::vector<ForkId>>> {
         if (lsn > state_.get_position().lsn)
           return state_.refuse_future_lsn<std::vector<ForkId>>(lsn);
-        return storage::list_forks(state_.context, layers, state_.identity.range, lsn);
+        return storage::list_forks(state_.context, layers, state_.identity, lsn);
       });
 }
 

@@ -26,6 +26,8 @@ class LayeredStore final : public ShardStore {
   [[nodiscard]] const LogPosition& get_position() const override { return state_.get_position(); }
   [[nodiscard]] const ManifestPointer& get_pointer() const override { return state_.get_pointer(); }
   Status ingest(const LogPosition& to, const Buffer& pieces) override;
+  bool inherit_versions(ShardStore& parent) override;
+  void seal() override { maintenance_.seal(); }
   Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn) override;
   Task<Result<std::vector<FsmSlotUpdate>>> find_fsm_updates(PageKey heap_key,
                                                             FsmUpdateFilter filter,

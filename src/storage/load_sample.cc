@@ -17,6 +17,14 @@ void LoadSample::add_hash(StripeHash hash) {
   }
 }
 
+LoadSample LoadSample::select_range(HashRange range) const {
+  LoadSample sample;
+  for (const StripeHash hash : hashes_) {
+    if (range.contains(hash)) sample.add_hash(hash);
+  }
+  return sample;
+}
+
 std::optional<StripeHash> LoadSample::compute_median() const {
   std::vector<StripeHash> hashes = hashes_;
   std::sort(hashes.begin(), hashes.end());

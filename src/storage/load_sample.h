@@ -11,6 +11,7 @@ namespace pagestore::storage {
 class LoadSample {
  public:
   void add_hash(StripeHash hash);
+  [[nodiscard]] LoadSample select_range(HashRange range) const;
   // Returns the lowest hash of the upper part of the most even division, if there is one.
   [[nodiscard]] std::optional<StripeHash> compute_median() const;
   // Returns the hash that makes up more than two thirds of the sample, if there is one.

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/log.h"
+#include "base/test_hook.h"
 #include "storage/compaction/layer_builder.h"
 #include "storage/compaction/retention.h"
 
@@ -84,7 +85,7 @@ Task<> Maintenance::run_activity(size_t index) {
   co_await yield_to_io(state_.context.runtime);
   while ((this->*activity.is_needed)()) {
     const Status status = co_await (this->*activity.step)();
-    if (!status && has_lost_file()) state_.rewind_to_pointer();
+    if (!status && state_.has_lost_layer()) state_.rewind_to_pointer();
     if (!status) state_.check_damage();
     state_.notify_change();
     if (status) {
@@ -105,12 +106,6 @@ void Maintenance::report_failure(const char* activity_name, const Error& error) 
               {{"database_id", static_cast<uint64_t>(state_.identity.database_id)},
                {"shard_id", static_cast<uint64_t>(state_.identity.shard_id)},
                {"error", last_failure_}});
-}
-
-bool Maintenance::has_lost_file() const {
-  return std::ranges::any_of(state_.get_layers()->layers, [](const StoredLayerEntry& entry) {
-    return std::ranges::any_of(entry.layer->files, &LayerFile::is_lost);
-  });
 }
 
 void Maintenance::start_age_timer() {
@@ -147,6 +142,13 @@ void Maintenance::request_flush() {
   flush_request_lsn_ = state_.get_position().lsn;
   state_.versions.freeze_active_layer();
   publisher_.request_publication();
+}
+
+void Maintenance::seal() {
+  if (std::exchange(state_.is_sealed, true)) return;
+  // A frozen layer makes a primary flush, also one that is promoted later.
+  state_.versions.freeze_active_layer();
+  start_tasks();
 }
 
 Task<Result<ManifestPointer>> Maintenance::flush() {
@@ -210,6 +212,8 @@ Task<Status> Maintenance::flush_oldest_layer() {
     co_await sleep_for(context.runtime, kUnpublishedBytesPollInterval);
     co_return {};
   }
+  while (is_test_hook_active("hold.storage.flush"))
+    co_await sleep_for(context.runtime, kFirstRetryDelay);
   CO_RETURN_IF_ERROR(co_await state_.load_layers());
   const Semaphore::Permit permit = co_await context.flush_permits.acquire();
   if (!state_.versions.is_writer(term)) co_return {};
@@ -283,7 +287,7 @@ Task<Status> Maintenance::start_compactions() {
     usage.expired_bytes += std::round(summary.expired_bytes);
   }
   report_space(std::make_unique<SpaceUsage>(usage));
-  while (has_term() && compaction_count_ < kMaxCompactionCount) {
+  while (has_term() && !state_.defers_compaction() && compaction_count_ < kMaxCompactionCount) {
     for (size_t index = 0; index < summaries.size(); ++index) {
       const Layer* const layer = layers->layers[index].layer.get();
       summaries[index].is_available =
@@ -366,6 +370,7 @@ Task<Status> Maintenance::compact_layers(std::vector<StoredLayerEntry> inputs, u
   MergeJob job{.stored_inputs = inputs,
                .cutoff_lsn = cutoff_lsn,
                .is_compaction = true,
+               .is_deferrable = true,
                .writer_term = term,
                .allocate_name = std::bind_front(&Publisher::allocate_name, &publisher_),
                .get_pause = make_merge_pacer(*inputs.front().layer, byte_count)};

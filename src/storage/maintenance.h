@@ -26,7 +26,8 @@ class Maintenance {
   // Requests a flush if the position is far beyond the published one.
   void limit_unflushed_log();
   [[nodiscard]] bool has_tasks() const { return tasks_.get_task_count() > 0; }
-  // As ShardStore::flush.
+  // As in ShardStore.
+  void seal();
   Task<Result<ManifestPointer>> flush();
 
  private:
@@ -53,7 +54,6 @@ class Maintenance {
   [[nodiscard]] bool has_term() const {
     return state_.versions.is_writer(state_.versions.get_writer_term());
   }
-  [[nodiscard]] bool has_lost_file() const;
 
   [[nodiscard]] bool needs_publisher() const;
   Task<Status> claim_or_publish();

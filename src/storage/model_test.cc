@@ -256,10 +256,28 @@ class RandomRun {
     if (cluster_.shards.size() >= kMaxShardCount) return;
     const ShardIdentity parent = choose_replica().identity;
     const StripeHash cut = parent.range.first + (parent.range.last - parent.range.first) / 2;
+    const bool is_in_place = random_.draw_boolean(0.7);
+    std::vector<std::pair<TestReplica*, TestReplica*>> parents_and_children;
     for (const HashRange range :
          {HashRange{parent.range.first, cut}, {cut + 1, parent.range.last}}) {
-      cluster_.add_child(parent.shard_id, ++last_shard_number_, range, choose_node());
-      cluster_.add_replica(last_shard_number_, range);
+      if (!is_in_place) {
+        cluster_.add_child(parent.shard_id, ++last_shard_number_, range, choose_node());
+        cluster_.add_replica(last_shard_number_, range);
+        continue;
+      }
+      cluster_.copy_pointer(parent.shard_id, ++last_shard_number_);
+      for (size_t index = 0; index < cluster_.replicas.size(); ++index) {
+        TestReplica* const source = cluster_.replicas[index].get();
+        if (source->identity.shard_id != parent.shard_id) continue;
+        parents_and_children.emplace_back(
+            source, &cluster_.add_replica(last_shard_number_, range, &source->node));
+      }
+    }
+    // The parent can publish between the copy of its pointer and the cutover.
+    if (random_.draw_boolean(0.5)) cluster_.simulator.run_for(random_.draw_duration(0s, 3s));
+    for (const auto& [source, child] : parents_and_children) {
+      child->store->inherit_versions(*source->store);
+      if (cluster_.shards[parent.shard_id].primary == source) cluster_.promote(*child);
     }
     for (const auto& replica : cluster_.replicas) {
       if (replica->identity.shard_id != parent.shard_id) continue;

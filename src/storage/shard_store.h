@@ -80,6 +80,15 @@ class ShardStore {
   // kCorruption, having changed nothing, if they are malformed or a key is outside the range.
   virtual Status ingest(const LogPosition& to, const Buffer& pieces) = 0;
 
+  // Splits in place, without I/O: this store, a secondary that has ingested nothing, shares the
+  // layers and takes over the cached pages of parent, and moves to its position. parent has the
+  // same engine and a wider range, and ingests no more. Returns false if this store stays where it
+  // is, because parent is not ahead, or its layers cannot extend this store's manifest.
+  virtual bool inherit_versions(ShardStore& parent) = 0;
+  // Tells that the shard has reached its end. A primary flushes, and leaves compaction to the
+  // shard's children until all of its history has expired.
+  virtual void seal() = 0;
+
   // Returns the sealed value of key at lsn <= get_position().lsn. The caller checks ownership and
   // the retention LSN. Returns kLsnTooOld if the history has been dropped, and kUnavailable for a
   // higher lsn.

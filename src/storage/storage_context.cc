@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/version/memory_layer.h"
+
 namespace pagestore::storage {
 namespace {
 
@@ -29,6 +31,19 @@ void StorageContext::retire(std::shared_ptr<const void> object) {
   if (std::ranges::count(retired_objects_, object) == 0)
     retired_objects_.push_back(std::move(object));
   schedule_cleanup();
+}
+
+void StorageContext::add_buffered_bytes(int64_t increase) {
+  buffered_bytes += increase;
+  metrics.write_buffer_bytes.Increment(static_cast<double>(increase));
+}
+
+void StorageContext::add_layer_holder(const MemoryLayer& layer) {
+  add_buffered_bytes(-repeated_bytes_.emplace(&layer, layer.get_byte_count())->second);
+}
+
+void StorageContext::remove_layer_holder(const MemoryLayer& layer) {
+  if (const auto entry = repeated_bytes_.extract(&layer)) add_buffered_bytes(entry.mapped());
 }
 
 void StorageContext::schedule_cleanup() {

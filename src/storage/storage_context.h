@@ -24,7 +24,7 @@ struct IndexCacheKey {
 // pages, so the two compete for the same memory.
 struct PageCacheKey {
   uint64_t hash = 0;  // Of the other fields.
-  uint64_t store_id = 0;
+  uint64_t cache_id = 0;
   PageKey key;
   uint64_t file_id = 0;
   BlockExtent blocks;  // Empty for a key of a store.
@@ -46,6 +46,7 @@ using ReadAheadExtents = std::multimap<std::pair<uint64_t, uint32_t>, Buffer>;
 
 using IndexBlockPtr = std::shared_ptr<const IndexBlock>;
 
+class MemoryLayer;
 class StoreState;
 
 // What the shards of one worker share.
@@ -57,6 +58,13 @@ class StorageContext {
   void retire(std::shared_ptr<const void> object);
   // Soon releases the retired objects and the local files that have no reference.
   void schedule_cleanup();
+
+  void add_buffered_bytes(int64_t increase);
+  // Each store counts all of its in-memory layers in buffered_bytes. These two subtract the
+  // repeated counts of a frozen layer. The first is not called for the store that has created the
+  // layer.
+  void add_layer_holder(const MemoryLayer& layer);
+  void remove_layer_holder(const MemoryLayer& layer);
 
   Runtime& runtime;
   ObjectStore& object_store;
@@ -87,7 +95,9 @@ class StorageContext {
   RecentReads recent_reads;
   Semaphore repair_permits{runtime, 2};
   TimeSlicer background_slicer{runtime, 15us};
-  absl::flat_hash_set<uint64_t> open_store_ids;
+  // The IDs under which stores cache pages. Split children share one, as their keys are disjoint.
+  std::multiset<uint64_t> used_cache_ids;
+  uint64_t last_cache_id = 0;
   // The shards that have in-memory layers, by store ID, and the total size of those.
   std::map<uint64_t, StoreState*> buffering_shards;
   size_t buffered_bytes = 0;
@@ -100,6 +110,8 @@ class StorageContext {
   void run_cleanup();
 
   std::vector<std::shared_ptr<const void>> retired_objects_;
+  // The bytes that each further holder of a layer counts again.
+  std::multimap<const MemoryLayer*, int64_t> repeated_bytes_;
   bool is_cleanup_scheduled_ = false;
   Timer cleanup_timer_;
 };

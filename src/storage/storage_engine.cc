@@ -24,7 +24,7 @@ class LayeredEngine final : public StorageEngine {
   Task<> evict_closed_stores() override {
     constexpr size_t kBucketsPerStep = 256;
     const auto is_closed = [this](const storage::PageCacheKey& key) {
-      return key.blocks.byte_count == 0 && !context_.open_store_ids.contains(key.store_id);
+      return key.blocks.byte_count == 0 && !context_.used_cache_ids.contains(key.cache_id);
     };
     for (size_t index = 0; context_.page_cache.erase_if(index, kBucketsPerStep, is_closed);
          index += kBucketsPerStep) {

@@ -44,17 +44,14 @@ StoreState::StoreState(StorageContext& context, const ShardIdentity& identity,
       identity(identity),
       host(host),
       versions(std::move(pointer), std::bind_front(&StoreState::on_layers_replaced, this)),
-      reader(context, host, identity.database_id, identity.stripe_size_pages, store_id),
+      reader(context, host, identity.database_id, identity.stripe_size_pages),
       changed(context.runtime),
       store_id_(store_id),
       load_mutex_(context.runtime, 1),
-      idle_timer_(context.runtime) {
-  context.open_store_ids.insert(store_id);
-}
+      idle_timer_(context.runtime) {}
 
 StoreState::~StoreState() {
   context.fsm_resolver.remove_store(store_id_);
-  context.open_store_ids.erase(store_id_);
   release_layers(*get_layers(), {}, {});
   set_buffered_bytes(0);
 }
@@ -94,6 +91,33 @@ Status StoreState::apply_edit(uint64_t term, const VersionEdit& edit) {
   return status;
 }
 
+bool StoreState::inherit_versions(StoreState& parent) {
+  for (const FailedKey& failure : copy_quarantine(parent.get_layers()->quarantine).failed_keys) {
+    if (identity.range.contains(compute_stripe_hash(failure.key, identity.stripe_size_pages))) {
+      versions.add_failure(failure);
+    }
+  }
+  if (parent.has_lost_layer() || !versions.can_inherit(parent.versions)) return false;
+  parent.versions.freeze_active_layer();
+  versions.inherit(parent.versions);
+  for (const MemoryLayerEntry& entry : get_layers()->memory_layers) {
+    context.add_layer_holder(*entry.layer);
+  }
+  reader.inherit_cache(parent.reader);
+  is_recently_used = true;
+  parent.notify_change();
+  notify_change();
+  return true;
+}
+
+// An inherited orphan can have been published, replaced and collected by the parent.
+bool StoreState::has_lost_layer() const {
+  return std::ranges::any_of(get_layers()->layers, [](const StoredLayerEntry& entry) {
+    return (entry.is_orphan && entry.layer->is_damaged()) ||
+           std::ranges::any_of(entry.layer->files, &LayerFile::is_lost);
+  });
+}
+
 void StoreState::report_repairs(const Layer& replaced, const LayerSet& layers,
                                 const std::string& source) {
   for (const LayerFilePtr& file : replaced.files) {
@@ -124,7 +148,7 @@ void StoreState::report_manifest_damage() {
 Task<Result<bool>> StoreState::prepare_retry(LayerSetPtr layers, Error error,
                                              TimePoint repair_deadline) {
   const bool is_loaded = layers->is_loaded;
-  if (reader.take_corrupt_image_flag()) rewind_to_pointer();
+  if (reader.take_corrupt_image_flag() || has_lost_layer()) rewind_to_pointer();
   if (is_damage(error)) check_damage();
   if (error.code == ErrorCode::kCorruption && layers->quarantine) {
     // The read that has loaded the manifest also starts the recheck.
@@ -175,7 +199,9 @@ void StoreState::release_layers(const LayerSet& previous, const LayerSet& layers
   context.metrics.quarantine_entries.Increment(count_quarantine_entries(layers) -
                                                count_quarantine_entries(previous));
   for (const MemoryLayerEntry& entry : previous.memory_layers) {
-    if (!contains_layer(layers.memory_layers, entry)) context.retire(entry.layer);
+    if (contains_layer(layers.memory_layers, entry)) continue;
+    context.remove_layer_holder(*entry.layer);
+    context.retire(entry.layer);
   }
   for (const StoredLayerEntry& entry : previous.layers) {
     if (contains_layer(layers.layers, entry)) continue;
@@ -244,9 +270,7 @@ void StoreState::set_buffered_bytes(size_t byte_count) {
   if (byte_count == buffered_bytes_) return;
   if (buffered_bytes_ == 0) context.buffering_shards.emplace(store_id_, this);
   if (byte_count == 0) context.buffering_shards.erase(store_id_);
-  const auto increase = static_cast<int64_t>(byte_count - buffered_bytes_);
-  context.buffered_bytes += increase;
-  context.metrics.write_buffer_bytes.Increment(increase);
+  context.add_buffered_bytes(static_cast<int64_t>(byte_count - buffered_bytes_));
   buffered_bytes_ = byte_count;
 }
 
@@ -317,7 +341,7 @@ Task<Status> StoreState::refresh_pointer() {
 Task<Status> StoreState::try_refresh_pointer() {
   Result<ManifestPointer> loaded = co_await host.load_pointer();
   if (!loaded && loaded.error().code != ErrorCode::kNotFound) co_return Failure(loaded.error());
-  if (!loaded || loaded->revision <= get_pointer().revision) {
+  if (!loaded || !versions.is_outdated_by(*loaded)) {
     versions.drop_covered_layer();  // A layer of nothing but images.
   } else if (versions.is_own_pointer(*loaded)) {
     versions.confirm_pointer(std::move(*loaded));
@@ -336,7 +360,7 @@ Task<Status> StoreState::adopt_pointer(ManifestPointer newer) {
       co_return co_await adopt_damaged_pointer(std::move(newer), loaded.error());
     }
     CO_ASSIGN_OR_RETURN(layers, std::move(loaded));
-    if (newer.revision <= get_pointer().revision) co_return {};
+    if (!versions.is_outdated_by(newer)) co_return {};
   }
   if (versions.adopt_pointer(std::move(newer), std::move(layers))) {
     finish_rewind("the published position has decreased");
@@ -350,7 +374,7 @@ Task<Status> StoreState::adopt_pointer(ManifestPointer newer) {
 Task<Status> StoreState::adopt_damaged_pointer(ManifestPointer newer, Error error) {
   CO_ASSIGN_OR_RETURN(const ManifestPointer current, co_await host.load_pointer());
   if (current.revision != newer.revision) co_return Failure(std::move(error));
-  if (newer.revision <= get_pointer().revision) co_return {};
+  if (!versions.is_outdated_by(newer)) co_return {};
   versions.rewind(std::move(newer));
   finish_rewind("the published manifest is damaged");
   report_manifest_damage();

@@ -20,6 +20,8 @@ class StoreState {
   [[nodiscard]] const ManifestPointer& get_pointer() const { return versions.get_pointer(); }
   // As ShardVersionSet::apply_edit. Discards the output of a refused edit.
   Status apply_edit(uint64_t term, const VersionEdit& edit);
+  // As ShardStore::inherit_versions.
+  bool inherit_versions(StoreState& parent);
   // Loads the manifest unless that has been done.
   Task<Status> load_layers();
   // Runs `read` on the loaded layers. If an object has been collected, runs it again on those of
@@ -40,6 +42,9 @@ class StoreState {
   // value is the sealed state of key at lsn. Has no effect outside [prepared_lsn, position.lsn].
   void add_image(const PageKey& key, Lsn lsn, ValuePtr value);
   [[nodiscard]] size_t get_buffered_bytes() const { return buffered_bytes_; }
+  [[nodiscard]] bool defers_compaction() const {
+    return is_sealed && retention_lsn < get_position().lsn;
+  }
   [[nodiscard]] bool is_short_of_memory() const;
 
   // As ShardStore::quarantine_key.
@@ -52,6 +57,8 @@ class StoreState {
   // Loads the pointer from etcd. If another writer has published it, gives up the writer term and
   // adopts its manifest.
   Task<Status> refresh_pointer();
+  // Returns true if a layer that the pointer does not name has no intact copy.
+  [[nodiscard]] bool has_lost_layer() const;
   // Drops everything that is not published, and returns to the position of the pointer.
   void rewind_to_pointer();
   // Wakes the waiters of `changed` and lets the store start background tasks.
@@ -70,6 +77,7 @@ class StoreState {
   Lsn target_lsn;
   // The manifest is not loaded, and has nothing that retention could still image or drop.
   bool is_settled = false;
+  bool is_sealed = false;  // See ShardStore::seal.
   bool is_recently_used = false;
   bool has_damage = false;
   bool is_manifest_damaged = false;

@@ -71,7 +71,10 @@ def test_parent_answers_at_cutover_and_one_child_above(cluster, wal_directory):
     split = cluster.run_json("shard", "split", "db", "--shard=1", "--cut-hash=80000000")
     cutover_lsn = split["cutover_lsn"]
     assert cutover_lsn == cluster.show_database("db")["commit_lsn"]
-    assert len({child["server"] for child in split["children"]}) == 2
+    wait_until(
+        lambda: len({shard["server"] for shard in cluster.show_database("db")["shards"][1:]}) == 2,
+        "the right child has moved",
+    )
     cluster.run(*append)
     database = cluster.show_database("db")
     assert [
@@ -123,7 +126,7 @@ def test_delete_returns_the_space_and_frees_the_name(cluster, load_database):
     def has_objects():
         return any(path.is_file() for path in cluster.directory.glob("objects/databases/**/*"))
 
-    assert has_objects()
+    wait_until(has_objects, "the parent has flushed")
     cluster.run("database", "delete", "db")
     wait_until(lambda: not has_objects(), "the objects are deleted", timeout_seconds=120)
     assert cluster.run_json("database", "create", "db", "--shards=1")["commit_lsn"] == "0/0"

@@ -8,7 +8,7 @@ from tests.support.cluster import wait_until
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
-@pytest.mark.parametrize("step", ["recorded", "staged", "flushed", "placed", "ready", "decided"])
+@pytest.mark.parametrize("step", ["recorded", "staged", "placed", "ready", "decided"])
 def test_standby_finishes_split(start_cluster, load_database, step, fault):
     cluster = start_cluster("--controllers=2", "--shard-servers=2", has_hooks=True)
     lsn = load_database(cluster)

@@ -1,6 +1,6 @@
 """Writes a stored cluster: the directory of a small cluster, with the checksums of its pages.
 
-Usage: python3 -m tests.compatibility.stored_cluster PROGRAM OUTPUT_FILE.tar.zst
+Usage: python3 -m tests.compatibility.stored_cluster PROGRAM OUTPUT_FILE.tar.zst [--splitting]
 """
 
 import argparse
@@ -10,11 +10,13 @@ import shutil
 import subprocess
 import tempfile
 from pathlib import Path
+from typing import Any
 
 from tests.support.cluster import Cluster, wait_until
 from tests.support.postgres import PostgresServer, create_scratch_directory, format_lsn
 
 DATABASE_NAME = "stored"
+SPLITTING_SHARD_ID = 5
 
 SCHEMA = """
 CREATE TABLE items (id serial PRIMARY KEY, tags int[], note text);
@@ -89,7 +91,7 @@ def fill_cluster(cluster: Cluster, backup: Path, wal_directory: Path, lsns: list
     append_wal(cluster, wal_directory, lsns[0])
     cluster.run("shard", "split", DATABASE_NAME, "--shard=1")
     append_wal(cluster, wal_directory, lsns[1])
-    # A split flushes its parent.
+    # The parent of a split is flushed.
     cluster.run("shard", "split", DATABASE_NAME, "--shard=3")
     for pattern in ("log/*/*", "shards/*.layer"):
         wait_for_object(cluster, pattern)
@@ -102,7 +104,34 @@ def wait_for_object(cluster: Cluster, pattern: str) -> None:
     wait_until(lambda: any(directory.glob(f"*/{pattern}")), f"an object {pattern} exists", 180)
 
 
-def write_stored_cluster(program: Path, output_file: Path) -> None:
+def wait_for_split(cluster: Cluster) -> Any:
+    """Returns the shards once the interrupted split has finished."""
+
+    def list_shards() -> Any:
+        return cluster.show_database(DATABASE_NAME)["shards"]
+
+    wait_until(lambda: list_shards()[SPLITTING_SHARD_ID - 1]["state"] == "sealed", "the split ends")
+    return list_shards()
+
+
+def interrupt_split(cluster: Cluster, shard_id: int) -> None:
+    """Kills a cluster of release 0.1 while the staged right child is on a paused server."""
+
+    def find_shard(key: str, value: object) -> Any:
+        shards = cluster.show_database(DATABASE_NAME)["shards"]
+        return next((shard for shard in shards if shard[key] == value), None)
+
+    parent_server = find_shard("id", shard_id)["server"]
+    cluster.pause_node(*({"shard-1", "shard-2"} - {parent_server}))
+    split = cluster.start_command("shard", "split", DATABASE_NAME, f"--shard={shard_id}")
+    wait_until(lambda: find_shard("state", "staged"), "the children are placed")
+    cluster.kill_all_nodes()
+    assert split.poll() is None
+    split.kill()
+    split.communicate()
+
+
+def write_stored_cluster(program: Path, output_file: Path, is_splitting: bool) -> None:
     with create_scratch_directory() as directory:
         wal_directory = directory / "wal"
         lsns = record_workload(directory, wal_directory)
@@ -111,14 +140,23 @@ def write_stored_cluster(program: Path, output_file: Path) -> None:
             fill_cluster(cluster, directory / "backup", wal_directory, lsns)
             checksums = {lsn: compute_page_checksums(cluster, lsn) for lsn in lsns[:-1]}
             shards = cluster.show_database(DATABASE_NAME)["shards"]
+            if is_splitting:
+                interrupt_split(cluster, SPLITTING_SHARD_ID)
             cluster.kill_all_nodes()
             # `cluster up` issues new credentials, so no private key is stored.
             ignored = shutil.ignore_patterns("credentials", "logs", "pids", "*.socket:0")
             shutil.copytree(cluster.directory, directory / "cluster", ignore=ignored)
             cluster.start()
+            if is_splitting:
+                shards = wait_for_split(cluster)
             append_wal(cluster, wal_directory, lsns[-1])
             checksums[lsns[-1]] = compute_page_checksums(cluster, lsns[-1])
-        expected = {"lsns": lsns, "shards": shards, "checksums": checksums}
+        expected = {
+            "lsns": lsns,
+            "shards": shards,
+            "checksums": checksums,
+            "is_splitting": is_splitting,
+        }
         (directory / "expected.json").write_text(json.dumps(expected))
         options = ["--sparse", "--owner=0", "--group=0", "--use-compress-program=zstd -19 --long"]
         command = ["tar", "--create", f"--file={output_file}", f"--directory={directory}", *options]
@@ -129,5 +167,8 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", type=Path)
     parser.add_argument("output_file", type=Path)
+    parser.add_argument("--splitting", action="store_true", help="store a split in progress")
     arguments = parser.parse_args()
-    write_stored_cluster(arguments.program.resolve(), arguments.output_file.resolve())
+    write_stored_cluster(
+        arguments.program.resolve(), arguments.output_file.resolve(), arguments.splitting
+    )

@@ -7,7 +7,12 @@ from pathlib import Path
 
 import pytest
 
-from tests.compatibility.stored_cluster import DATABASE_NAME, append_wal, compute_page_checksums
+from tests.compatibility.stored_cluster import (
+    DATABASE_NAME,
+    append_wal,
+    compute_page_checksums,
+    wait_for_split,
+)
 from tests.support.cluster import Cluster
 
 ARCHIVES = sorted(Path(__file__).parent.glob("fixtures/*.tar.zst"))
@@ -38,6 +43,8 @@ def test_stored_cluster_serves_appends_and_splits(stored_directory, keeps_caches
         shutil.rmtree(path)
     with Cluster(stored_directory / "cluster") as cluster:
         cluster.start()
+        if expected.get("is_splitting"):
+            wait_for_split(cluster)
         database = cluster.show_database(DATABASE_NAME)
         assert database["commit_lsn"] == stored_lsns[-1]
         assert list_ranges(database["shards"]) == list_ranges(expected["shards"])

@@ -25,19 +25,17 @@ def wait_for_publication(checker, shard_id):
 
 
 def test_split_is_not_both_aborted_and_committed(start_small_cluster, start_checker):
-    cluster = start_small_cluster("--controller-options=catch-up-timeout=10")
+    cluster = start_small_cluster()
     checker = start_checker(cluster, shards=1)
     with cluster.hold_at_hook("hold.split.ready"):
         split = actions.start_split(checker, actions.list_shards(checker, "active")[0])
         cluster.wait_for_hook("hold.split.ready")
-        right_child = actions.list_shards(checker, "staged")[1]
         first_controller = cluster.find_active_controller()
         cluster.pause_node("controller-1", "controller-2")  # The first is about to commit.
-        cluster.activate_hook("hold.shard.replay.3")
-        cluster.restart_node(right_child["server"])
-    # The successor sees a child that does not catch up.
-    cluster.resume_node(*({"controller-1", "controller-2"} - {first_controller}))
-    assert "aborted" in split.communicate(timeout=120)[1]
+    # The successor aborts, as a controller of release 0.1 did when a child did not catch up.
+    with cluster.hold_at_hook("fault.controller.abort_split"):
+        cluster.resume_node(*({"controller-1", "controller-2"} - {first_controller}))
+        assert "aborted" in split.communicate(timeout=120)[1]
     cluster.resume_node(first_controller)
     checker.wait_for_increase(200, "acknowledged_count")
     assert [shard["state"] for shard in checker.show_database()["shards"]] == ["active"]

@@ -12,7 +12,7 @@ import pytest
 
 from tests.faults.minio import CREDENTIALS, MinioServer
 from tests.security import wire
-from tests.support.cluster import REPOSITORY_DIRECTORY, Cluster, fetch_url
+from tests.support.cluster import REPOSITORY_DIRECTORY, Cluster, fetch_url, wait_until
 
 SMALL = ["--controllers=1", "--shard-servers=1", "--workers=1", "--memory-mib=256"]
 
@@ -152,7 +152,7 @@ def test_secrets_stay_out_of_logs_arguments_and_metrics(tmp_path):
         cluster.run("database", "create", "a", "--shards=1")
         cluster.run("wal", "append", "a", f"--wal-directory={tmp_path}/wal")
         cluster.run("shard", "split", "a", "--shard=1")
-        assert any(minio.bucket_directory.rglob("*.layer"))
+        wait_until(lambda: any(minio.bucket_directory.rglob("*.layer")), "the parent has flushed")
 
         source = f"host={tmp_path} password=test-secret"
         follower = cluster.start_command("wal", "follow", "a", "--source", source)

@@ -18,7 +18,8 @@ foreach(defect
     log.acknowledge_before_sync log.ignore_writer_fencing log.skip_previous_entry_check
     log.vote_while_recovering router.drop_fsm_candidates router.drop_vm_clears
     shard.serve_above_cutover shard.skip_position_check shard.skip_replay_wait
-    storage.collect_unpublished_upload storage.ignore_barriers storage.publish_unflushed_position)
+    storage.collect_unpublished_upload storage.ignore_barriers storage.publish_unflushed_position
+    storage.inherit_without_memory_layers storage.publish_inherited_objects)
   add_test(NAME simulated_defect.${defect}
            COMMAND simulate_cluster --defect defect.${defect} --seed-count 5000 --jobs 1
                    --max-failures 1)

@@ -32,7 +32,9 @@ TEST(SimulationRunTest, RunsExerciseEveryBackgroundMechanism) {
         R"(storage_written_bytes_total\{cause="compaction"\})",
         R"(storage_images_total\{cause="retention"\})",
         R"(storage_corruptions_total\{location="disk_cache"\})", "storage_collected_objects_total",
-        "controller_leader_appointments_total", "controller_primary_changes_total",
+        R"(shard_child_starts_total\{source="parent"\})",
+        R"(shard_child_starts_total\{source="manifest"\})", "controller_leader_appointments_total",
+        "controller_primary_changes_total",
         R"(controller_automatic_operations_total\{kind="split",reason="load"\})"}) {
     EXPECT_THAT(metrics, testing::ContainsRegex(fmt::format("\npagestore_{} [1-9]", name)));
   }

@@ -20,7 +20,7 @@ void read_mib(TableReader& reader, std::string_view key, double units_per_mib, u
   }
 }
 
-void read_cluster(TableReader reader, LocalClusterOptions& options) {
+void read_cluster(TableReader reader, bool has_scripted_split, LocalClusterOptions& options) {
   reader.read_number("controllers", options.controller_count, 1, 9);
   reader.read_number("log_servers", options.log_server_count, 1, 1000);
   reader.read_number("log_workers", options.log_worker_count, 1, 256);
@@ -35,6 +35,10 @@ void read_cluster(TableReader reader, LocalClusterOptions& options) {
   }
   if (!reader.find_boolean("warm_replicas").value_or(true)) {
     options.arguments_by_role["controller"].emplace_back("--warm-replica-reads=0");
+  }
+  // A scripted split names a shard, which an automatic one could have sealed by then.
+  if (!reader.find_boolean("automatic_splits").value_or(!has_scripted_split)) {
+    options.arguments_by_role["controller"].emplace_back("--load-operations=0");
   }
   if (reader.find_boolean("direct_io").value_or(false)) {
     options.arguments_by_role["shard-server"].emplace_back("--direct-io");
@@ -192,7 +196,6 @@ void read_workload(TableReader reader, Workload& workload) {
   reader.read_number("generators", workload.generator_count, 1, kMaxGeneratorCount);
   reader.read_number("read_timeout_seconds", workload.read_timeout_seconds, 0.001, 3600);
   workload.busy_polls = reader.find_boolean("busy_poll");
-  read_cluster(reader.open_table("cluster"), workload.cluster);
   reader.read_tables("databases", [&](TableReader& element) {
     read_group(element, workload.groups.emplace_back());
   });
@@ -213,6 +216,9 @@ void read_workload(TableReader reader, Workload& workload) {
   if (workload.timeline.size() > kMaxTimelineEvents) {
     reader.report_error("timeline", fmt::format("has more than {} events", kMaxTimelineEvents));
   }
+  const bool has_scripted_split =
+      std::ranges::count(workload.timeline, Action::kSplit, &TimelineEvent::action) > 0;
+  read_cluster(reader.open_table("cluster"), has_scripted_split, workload.cluster);
 }
 
 Result<Workload> convert_document(const toml::table& document, const std::string& source_name) {

@@ -134,7 +134,12 @@ class LayerBuilder {
     return rules;
   }
 
-  Status check_role() const { return state_.versions.check_writer(job_.writer_term); }
+  Status check_role() const {
+    if (job_.is_deferrable && state_.defers_compaction()) {
+      return make_error(ErrorCode::kNotLeader, "shard_id={} is sealed", state_.identity.shard_id);
+    }
+    return state_.versions.check_writer(job_.writer_term);
+  }
 
   Task<Result<std::vector<FileChunk>>> run_step() {
     CO_RETURN_IF_ERROR(check_role());

@@ -14,6 +14,7 @@ struct MergeJob {
   Lsn cutoff_lsn;  // History below it is dropped.
   // Uploads each file as soon as it is complete, and unpins it.
   bool is_compaction = false;
+  bool is_deferrable = false;  // The job fails with kNotLeader once StoreState::defers_compaction.
   // The job fails with kNotLeader once the shard is no longer the writer of this term.
   uint64_t writer_term = 0;
   // Returns a new object name with the given extension.

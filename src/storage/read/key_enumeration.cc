@@ -25,13 +25,17 @@ void add_copied_forks(ForkVersions& forks, const Barrier& copy) {
   for (const ForkId& fork_id : copied_forks) add_fork(forks, fork_id, copy.lsn);
 }
 
-Task<> add_memory_forks(Scheduler& scheduler, const MemoryLayer& layer, Lsn lsn,
-                        ForkVersions& forks) {
+// An inherited layer also has the keys of the shard's sibling.
+Task<> add_memory_forks(Scheduler& scheduler, const MemoryLayer& layer, const ShardIdentity& shard,
+                        Lsn lsn, ForkVersions& forks) {
   // The vector can grow during a yield.
   for (size_t index = 0; index < layer.get_size_keys().size(); ++index) {
     const PageKey key = layer.get_size_keys()[index];
     const Lsn last_lsn = layer.find_last_lsn(key, lsn);
-    if (last_lsn != Lsn{}) add_fork(forks, key.get_fork_id(), last_lsn);
+    if (last_lsn != Lsn{} &&
+        shard.range.contains(compute_stripe_hash(key, shard.stripe_size_pages))) {
+      add_fork(forks, key.get_fork_id(), last_lsn);
+    }
     if ((index + 1) % kKeysBetweenYields == 0) co_await yield_to_io(scheduler);
   }
 }
@@ -82,7 +86,8 @@ Task<Result<std::vector<Piece>>> PieceScanner::read_next_pieces() {
 }
 
 Task<Result<std::vector<ForkId>>> list_forks(StorageContext& context, const LayerSet& layers,
-                                             HashRange range, Lsn lsn) {
+                                             const ShardIdentity& shard, Lsn lsn) {
+  const HashRange range = shard.range;
   if (lsn < layers.oldest_lsn) {
     co_return make_error(ErrorCode::kLsnTooOld, "history has been dropped: lsn={} oldest_lsn={}",
                          lsn, layers.oldest_lsn);
@@ -98,7 +103,7 @@ Task<Result<std::vector<ForkId>>> list_forks(StorageContext& context, const Laye
     for (const Piece& piece : pieces) add_fork(forks, piece.key.get_fork_id(), piece.lsn);
   }
   for (const MemoryLayerEntry& entry : layers.memory_layers) {
-    co_await add_memory_forks(context.runtime, *entry.layer, lsn, forks);
+    co_await add_memory_forks(context.runtime, *entry.layer, shard, lsn, forks);
   }
   for (const Barrier& copy : layers.get_copies(lsn)) add_copied_forks(forks, copy);
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "storage/read/layer_reader.h"
+#include "storage/shard_store.h"
 
 namespace pagestore::storage {
 
@@ -26,6 +27,6 @@ class PieceScanner {
 // Returns, in ascending order, a superset of the forks that exist at lsn and whose size key is in
 // range.
 Task<Result<std::vector<ForkId>>> list_forks(StorageContext& context, const LayerSet& layers,
-                                             HashRange range, Lsn lsn);
+                                             const ShardIdentity& shard, Lsn lsn);
 
 }  // namespace pagestore::storage

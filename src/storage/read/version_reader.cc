@@ -75,15 +75,31 @@ ValuePtr inject_page_fault(Scheduler& scheduler, ValuePtr value) {
 }  // namespace
 
 VersionReader::VersionReader(StorageContext& context, ShardStoreHost& host, DatabaseId database_id,
-                             uint32_t stripe_size_pages, uint64_t store_id)
+                             uint32_t stripe_size_pages)
     : context_(context),
       host_(host),
       database_id_(database_id),
       stripe_size_pages_(stripe_size_pages),
       corrupts_cached_pages_(is_test_hook_active("fault.storage.corrupt_cached_pages")),
-      ignores_barriers_(is_test_hook_active("defect.storage.ignore_barriers")),
-      store_id_(store_id),
-      store_hash_(mix_bits(store_id)) {}
+      ignores_barriers_(is_test_hook_active("defect.storage.ignore_barriers")) {
+  set_cache_id(++context.last_cache_id);
+}
+
+VersionReader::~VersionReader() { context_.used_cache_ids.extract(cache_id_); }
+
+void VersionReader::set_cache_id(uint64_t cache_id) {
+  context_.used_cache_ids.extract(std::exchange(cache_id_, cache_id));
+  context_.used_cache_ids.insert(cache_id);
+  cache_hash_ = mix_bits(cache_id);
+}
+
+void VersionReader::inherit_cache(VersionReader& parent) {
+  if (parent.child_cache_id_ == 0) {
+    parent.child_cache_id_ = parent.cache_id_;
+    parent.set_cache_id(++context_.last_cache_id);
+  }
+  set_cache_id(parent.child_cache_id_);
+}
 
 CachedValue* VersionReader::find_cached_base(const LayerSet& layers, const PageCacheKey& cache_key,
                                              Lsn lsn) {
@@ -170,7 +186,7 @@ void VersionReader::cache_value(const PageKey& key, CachedValue entry) {
 }
 
 std::vector<PageKey> VersionReader::list_read_keys(HashRange range, size_t max_count) const {
-  return context_.recent_reads.list_keys(store_id_, max_count, [&](const PageKey& key) {
+  return context_.recent_reads.list_keys(cache_id_, max_count, [&](const PageKey& key) {
     return range.contains(compute_stripe_hash(key, stripe_size_pages_));
   });
 }

@@ -11,7 +11,13 @@ namespace pagestore::storage {
 class VersionReader {
  public:
   VersionReader(StorageContext& context, ShardStoreHost& host, DatabaseId database_id,
-                uint32_t stripe_size_pages, uint64_t store_id);
+                uint32_t stripe_size_pages);
+  VersionReader(const VersionReader&) = delete;
+  ~VersionReader();
+
+  // Takes over the pages that parent had cached before its first call of this. parent starts with
+  // an empty cache, so that each cached page has one store, which knows its quarantine.
+  void inherit_cache(VersionReader& parent);
 
   // As ShardStore::prefetch_value.
   void prefetch_value(const LayerSet& layers, const PageKey& key, size_t distance);
@@ -37,7 +43,7 @@ class VersionReader {
   void erase_cached_value(const PageKey& key) {
     context_.page_cache.erase(make_cache_key(key, compute_key_hash(key)));
   }
-  void record_read(const PageKey& key) { context_.recent_reads.add_read(store_id_, key); }
+  void record_read(const PageKey& key) { context_.recent_reads.add_read(cache_id_, key); }
   [[nodiscard]] std::vector<PageKey> list_read_keys(HashRange range, size_t max_count) const;
 
   // Called when a read replays at least dependent_image_piece_count pieces of a dependent key.
@@ -56,8 +62,9 @@ class VersionReader {
 
  private:
   [[nodiscard]] PageCacheKey make_cache_key(const PageKey& key, uint64_t key_hash) const {
-    return {key_hash ^ store_hash_, store_id_, key};
+    return {key_hash ^ cache_hash_, cache_id_, key};
   }
+  void set_cache_id(uint64_t cache_id);
   [[nodiscard]] KeyQuery make_query(const PageKey& key, Lsn lsn) const;
   // Returns the cache's entry if it can be the base of a read at lsn.
   CachedValue* find_cached_base(const LayerSet& layers, const PageCacheKey& cache_key, Lsn lsn);
@@ -87,8 +94,9 @@ class VersionReader {
   bool corrupts_cached_pages_;
   bool has_corrupt_image_ = false;
   bool ignores_barriers_;
-  uint64_t store_id_;
-  uint64_t store_hash_;
+  uint64_t cache_id_ = 0;
+  uint64_t cache_hash_ = 0;
+  uint64_t child_cache_id_ = 0;  // 0 until a child inherits the cache.
 };
 
 }  // namespace pagestore::storage

@@ -109,11 +109,14 @@ class TestCluster {
     promote(add_replica(shard_number, range, node));
     return *replicas.back();
   }
+  void copy_pointer(ShardId parent_id, uint32_t shard_number) {
+    ManifestPointer& pointer = shards[ShardId{shard_number}].pointer = shards[parent_id].pointer;
+    pointer.revision = ++revision;
+  }
   // Returns the primary of a new shard that starts from the pointer of parent.
   TestReplica& add_child(ShardId parent_id, uint32_t shard_number, HashRange range,
                          SimulatedNode* node = nullptr) {
-    ManifestPointer& pointer = shards[ShardId{shard_number}].pointer = shards[parent_id].pointer;
-    pointer.revision = ++revision;
+    copy_pointer(parent_id, shard_number);
     return add_primary(shard_number, range, node);
   }
 

@@ -1,5 +1,7 @@
 #include "storage/version/version_set.h"
 
+#include "base/test_hook.h"
+
 namespace pagestore::storage {
 namespace {
 
@@ -21,6 +23,20 @@ void visit_entry_ranges(const LayerSet& layers, Visitor visit) {
 
 LayerSet make_unloaded_layers(const ManifestPointer& pointer) {
   return {.is_loaded = pointer.object_name.empty()};
+}
+
+// Appends to `layers`, which cover the log up to `covered`, the later layers of source.
+void append_uncovered_layers(LayerSet& layers, const LayerSet& source, const LogPosition& covered) {
+  for (const StoredLayerEntry& entry : source.layers) {
+    if (entry.layer->info.end_index > covered.index) {
+      layers.layers.push_back({entry.layer, covered.lsn, true});
+    }
+  }
+  for (const MemoryLayerEntry& entry : source.memory_layers) {
+    if (entry.layer->get_end_index() > covered.index) {
+      layers.memory_layers.push_back({entry.layer, covered.lsn});
+    }
+  }
 }
 
 bool changes_manifest(const VersionEdit& edit) {
@@ -99,7 +115,7 @@ Status ShardVersionSet::check_writer(uint64_t term) const {
 }
 
 void ShardVersionSet::begin_term(ManifestPointer claim) {
-  if (claim.revision < pointer_.revision) return;
+  if (claim.revision < pointer_.revision || has_parent_manifest_) return;
   writer_term_ = claim.writer_term;
   set_pointer(std::move(claim));
   check_invariants();
@@ -192,12 +208,13 @@ void ShardVersionSet::confirm_pointer(ManifestPointer newer) {
 }
 
 bool ShardVersionSet::needs_manifest(const ManifestPointer& newer) const {
-  return layers_->is_loaded && (newer.object_name != pointer_.object_name || writer_term_ != 0);
+  return layers_->is_loaded &&
+         (newer.object_name != pointer_.object_name || writer_term_ != 0 || has_parent_manifest_);
 }
 
 bool ShardVersionSet::adopt_pointer(ManifestPointer newer,
                                     std::optional<LayerSet> manifest_layers) {
-  CHECK(newer.revision > pointer_.revision);
+  CHECK(is_outdated_by(newer));
   // The layers of the entries between the two pointers may have been released.
   if (newer.position.index < pointer_.position.index) {
     rewind(std::move(newer));
@@ -213,17 +230,9 @@ bool ShardVersionSet::adopt_pointer(ManifestPointer newer,
     std::erase_if(layers.layers, [](const StoredLayerEntry& entry) { return entry.is_orphan; });
   }
   const LogPosition covered = newer.position;
-  for (const StoredLayerEntry& entry : layers_->layers) {
-    if (entry.layer->info.end_index > covered.index) {
-      layers.layers.push_back({entry.layer, covered.lsn, true});
-    }
-  }
   freeze_active_layer();
-  for (const MemoryLayerEntry& entry : layers_->memory_layers) {
-    if (entry.layer->get_end_index() > covered.index) {
-      layers.memory_layers.push_back({entry.layer, covered.lsn});
-    }
-  }
+  append_uncovered_layers(layers, *layers_, covered);
+  has_parent_manifest_ = false;
   set_pointer(std::move(newer));
   prepared_lsn_ = pointer_.prepared_lsn;
   if (covered.index > position_.index) position_ = covered;
@@ -234,10 +243,45 @@ bool ShardVersionSet::adopt_pointer(ManifestPointer newer,
   return false;
 }
 
+bool ShardVersionSet::can_inherit(const ShardVersionSet& parent) const {
+  const LayerSet& layers = *parent.layers_;
+  if (is_primary_ || position_ != pointer_.position || parent.position_.index <= position_.index ||
+      std::ranges::any_of(layers.layers, &Layer::is_damaged, &StoredLayerEntry::layer)) {
+    return false;
+  }
+  // A repair can have left holes in the layers that would become orphans.
+  if (layers.quarantine && !layers.quarantine->lost_ranges.empty()) return false;
+  const uint64_t parent_index = parent.pointer_.position.index;
+  if (!layers.is_loaded) return parent_index <= position_.index;
+  // If the parent has published since this pointer was copied, its stored layers supply the entries
+  // in between. They must have all of that history, and no other layer may repeat it.
+  const auto has_covered_lsn = [&](const auto& entry) { return entry.covered_lsn > position_.lsn; };
+  return layers.oldest_lsn <= prepared_lsn_ &&
+         std::ranges::none_of(layers.layers, has_covered_lsn) &&
+         std::ranges::none_of(layers.memory_layers, has_covered_lsn);
+}
+
+void ShardVersionSet::inherit(const ShardVersionSet& parent) {
+  CHECK(can_inherit(parent) && parent.find_active_layer() == nullptr);
+  LayerSet layers = *parent.layers_;
+  has_parent_manifest_ = layers.is_loaded;
+  if (has_parent_manifest_) {
+    ++edit_count_;
+  } else {
+    layers = make_unloaded_layers(pointer_);
+    append_uncovered_layers(layers, *parent.layers_, position_);
+  }
+  if (is_test_hook_active("defect.storage.publish_inherited_objects")) has_parent_manifest_ = false;
+  if (is_test_hook_active("defect.storage.inherit_without_memory_layers"))
+    layers.memory_layers.clear();
+  position_ = parent.position_;
+  set_layers(std::move(layers));
+}
+
 void ShardVersionSet::drop_covered_layer() {
   const std::vector<MemoryLayerEntry>& entries = layers_->memory_layers;
   // A primary flushes it after its claim, which keeps what it has resolved.
-  if (is_primary_ || writer_term_ != 0 || entries.empty() ||
+  if (is_primary_ || writer_term_ != 0 || has_parent_manifest_ || entries.empty() ||
       entries.front().layer->get_end_index() > pointer_.position.index) {
     return;
   }
@@ -249,6 +293,7 @@ void ShardVersionSet::drop_covered_layer() {
 void ShardVersionSet::rewind(ManifestPointer pointer) {
   pointer_ = std::move(pointer);
   position_ = pointer_.position;
+  has_parent_manifest_ = false;
   prepared_lsn_ = pointer_.prepared_lsn;
   writer_term_ = 0;
   published_edit_count_ = edit_count_;

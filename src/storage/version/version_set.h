@@ -109,12 +109,22 @@ class ShardVersionSet {
   }
   // Records the outcome of a publication that had seemed to fail. is_own_pointer(newer) holds.
   void confirm_pointer(ManifestPointer newer);
+  // Returns true if `loaded`, the shard's pointer in etcd, has to be confirmed or adopted.
+  [[nodiscard]] bool is_outdated_by(const ManifestPointer& loaded) const {
+    return loaded.revision > pointer_.revision ||
+           (has_parent_manifest_ && loaded.revision == pointer_.revision);
+  }
   // Returns true if adopt_pointer needs the layers of the manifest that `newer` names.
   [[nodiscard]] bool needs_manifest(const ManifestPointer& newer) const;
   // Gives up the writer term, and replaces the published layers by those of another writer's
-  // pointer, which has a higher revision. Keeps the unpublished layers that extend beyond it.
+  // pointer, for which is_outdated_by holds. Keeps the unpublished layers that extend beyond it.
   // Returns true if it has had to rewind instead, because `newer` is behind the present pointer.
   [[nodiscard]] bool adopt_pointer(ManifestPointer newer, std::optional<LayerSet> manifest_layers);
+  // Moves to the position of `parent`, which has no active layer, and shares its layers. The
+  // pointer stays. The collector spares only the objects that it names, so no term begins until
+  // adopt_pointer has replaced the parent's stored layers, or made them orphans.
+  [[nodiscard]] bool can_inherit(const ShardVersionSet& parent) const;
+  void inherit(const ShardVersionSet& parent);
   // Drops the oldest in-memory layer if the pointer covers it and the store cannot flush it.
   void drop_covered_layer();
   // Drops everything that is not published, gives up the writer term, and returns to the position
@@ -135,6 +145,7 @@ class ShardVersionSet {
   LayerSetPtr layers_;
   Lsn prepared_lsn_;
   bool is_primary_ = false;
+  bool has_parent_manifest_ = false;  // The stored layers do not derive from pointer_.
   uint32_t promotion_count_ = 0;
   uint64_t writer_term_ = 0;
   uint64_t edit_count_ = 0;
