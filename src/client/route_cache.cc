@@ -17,7 +17,9 @@ Status RouteCache::check_exists() const {
 
 void RouteCache::update_route(DatabaseRoute route) {
   if (route.get_version() <= route_.get_version()) return update_map(std::move(route.map));
-  if (route.map.version < route_.map.version) route.map = std::move(route_.map);
+  const uint64_t map_version = route_.map.version;
+  if (route.map.version < map_version) route.map = std::move(route_.map);
+  if (route.map.version > map_version) map_change_time_ = runtime_.get_time();
   route_ = std::move(route);
   connect_to_staged_shards();
 }
@@ -25,6 +27,7 @@ void RouteCache::update_route(DatabaseRoute route) {
 void RouteCache::update_map(ShardMap map) {
   if (map.version <= route_.map.version) return;
   route_.map = std::move(map);
+  map_change_time_ = runtime_.get_time();
   connect_to_staged_shards();
   if (std::ranges::any_of(route_.map.shards, [&](const ShardInfo& shard) {
         return shard.state == ShardState::kActive && route_.find_placement(shard.id) == nullptr;

@@ -28,6 +28,8 @@ class RouteCache {
   // Returns kNotFound once a refresh has shown that the database is deleted.
   [[nodiscard]] Status check_exists() const;
 
+  // Returns when the map last got a higher version, or TimePoint::min().
+  [[nodiscard]] TimePoint get_map_change_time() const { return map_change_time_; }
   // Both keep whatever is newer, and connect to the servers of staged shards.
   void update_route(DatabaseRoute route);
   void update_map(ShardMap map);
@@ -48,6 +50,7 @@ class RouteCache {
   DatabaseRoute route_;
   Fetcher fetch_route_;
   bool is_deleted_ = false;
+  TimePoint map_change_time_ = TimePoint::min();
   TimePoint next_refresh_time_ = TimePoint::min();
   TaskGroup refresh_tasks_;
 };

@@ -9,6 +9,8 @@ namespace {
 constexpr uint64_t kCallsPerRefresh = 512;
 constexpr Duration kRefreshInterval = 2s;
 constexpr Duration kDivertedRefreshInterval = 100ms;
+// A split's right child usually gets another primary within this time, and no reply announces that.
+constexpr Duration kChildMoveDuration = 5s;
 constexpr uint64_t kResumedCallsPerYield = 32;
 
 constexpr Duration kMinTrialInterval = 1ms;
@@ -78,7 +80,9 @@ bool ShardCaller::count_resumed_call() {
 }
 
 void ShardCaller::count_call(TimePoint now) {
-  if (++call_count_ % kCallsPerRefresh == 0) refresh_route(now, kRefreshInterval);
+  if (++call_count_ % kCallsPerRefresh != 0) return;
+  const bool expects_move = now < context_.routes.get_map_change_time() + kChildMoveDuration;
+  refresh_route(now, expects_move ? kDivertedRefreshInterval : kRefreshInterval);
 }
 
 void ShardCaller::count_diverted_call(TimePoint now) {
