@@ -1,5 +1,7 @@
 # Splitting a shard of 268 million pages
 
+This describes the staged split of release 0.1, which [split-in-place.md](split-in-place.md) replaces.
+
 ## Problem
 
 A split must finish within 30 s for a shard of 2 TB, under 120 MB/s of log. The main job's shard of

@@ -26,7 +26,7 @@ From a survey of their source, design documents and bug reports; none was run.
    stream that first delivers the commit entry. Commit and abort are entries of one log, so the first
    one wins however many controllers there are.
 
-The design differs from the Raft systems in staging. Their children are created by the split entry,
+Release 0.1 differed from the Raft systems in staging, which [split-in-place.md](split-in-place.md) has replaced. Their children are created by the split entry,
 on the parent's servers. Here a first entry creates children that ingest in parallel with the parent,
 on their final servers, and the second entry only changes who answers. The cost is double ingest of
 the parent's range for the length of the stage.

@@ -153,6 +153,32 @@ TEST_F(SplitTest, WarmReplicaBecomesPrimaryOfRightChild) {
   verify_pages();
 }
 
+TEST_F(SplitTest, BusyClientLearnsOfPromotionWithinHalfSecond) {
+  options_.controller.warm_replica_reads_per_second = 5;
+  start_cluster();
+  create_database(1);
+  add_warm_replica();
+  const std::string target_name = list_replica_names(1).back();
+  const auto read_until = [&](absl::FunctionRef<bool()> condition) {
+    const TimePoint start_time = simulator_.get_time();
+    const Lsn lsn = append_log();
+    const PageKey key = make_page_key(compute_.list_forks().front(), 0);
+    while (!condition()) EXPECT_SUCCESS(simulator_.run_task(database_->get_page(key, lsn)));
+    return simulator_.get_time() - start_time;
+  };
+  std::optional<ScopedTestHook> hold("hold.migration.ready");
+  EXPECT_SUCCESS(simulator_.run_task(start_split(1)));
+  // The first periodic refresh precedes the promotion.
+  int read_count = 0;
+  read_until([&] { return ++read_count > 600; });
+  hold.reset();
+  EXPECT_LE(read_until([&] {
+              const ShardPlacement* placement = database_->get_route().find_placement(ShardId{3});
+              return placement != nullptr && placement->replicas.front().node_name == target_name;
+            }),
+            500ms);
+}
+
 TEST_F(SplitTest, ChildrenAndGrandchildrenSurviveCrashBeforeFirstFlush) {
   start_cluster();
   create_database(1, /*retention_seconds=*/1);

@@ -110,7 +110,10 @@ def wait_for_split(cluster: Cluster) -> Any:
     def list_shards() -> Any:
         return cluster.show_database(DATABASE_NAME)["shards"]
 
-    wait_until(lambda: list_shards()[SPLITTING_SHARD_ID - 1]["state"] == "sealed", "the split ends")
+    def is_sealed() -> bool:
+        return bool(list_shards()[SPLITTING_SHARD_ID - 1]["state"] == "sealed")
+
+    wait_until(is_sealed, "the split ends")
     return list_shards()
 
 
@@ -124,7 +127,7 @@ def interrupt_split(cluster: Cluster, shard_id: int) -> None:
     parent_server = find_shard("id", shard_id)["server"]
     cluster.pause_node(*({"shard-1", "shard-2"} - {parent_server}))
     split = cluster.start_command("shard", "split", DATABASE_NAME, f"--shard={shard_id}")
-    wait_until(lambda: find_shard("state", "staged"), "the children are placed")
+    wait_until(lambda: find_shard("state", "staged") is not None, "the children are placed")
     cluster.kill_all_nodes()
     assert split.poll() is None
     split.kill()
