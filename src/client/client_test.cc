@@ -288,6 +288,16 @@ TEST_F(ClientTest, RefusalsOfOverloadedServersDoNotMultiplyRequests) {
   EXPECT_LE(count_requests(), 20'000 + get_token_count());
 }
 
+TEST_F(ClientTest, MostReadsOfAnOverloadedShardAreRefusedInTheClient) {
+  primary_.refusal_code = secondary_.refusal_code = ErrorCode::kOverloaded;
+  run_reads(20'000, 100us);
+  EXPECT_LT(count_requests(), 4000);
+  primary_.refusal_code = secondary_.refusal_code = std::nullopt;
+  errors_.clear();
+  run_reads(20'000, 100us);
+  EXPECT_EQ(errors_.size(), 0);
+}
+
 TEST_F(ClientTest, BriefOverloadFailsNoRead) {
   primary_.refusal_code = secondary_.refusal_code = ErrorCode::kOverloaded;
   start_reads(1000, 100us);

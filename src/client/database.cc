@@ -132,9 +132,21 @@ Task<Result<Output>> Database::read_from_shard(Request request, ReadDeadlines& d
   context_.budget.count_request();
   Retrier retrier(runtime_, {1ms, 50ms, deadlines.call, can_retry_at_same_shard});
   TimePoint overload_deadline = deadlines.call;
+  Result<Output> output;
   for (size_t retry_count = 0;; ++retry_count) {
-    Result<Output> output =
-        co_await ShardCall(shard_caller_, request.target, deadlines).run(request, convert);
+    const ShardId shard_id = request.target.shard_id;
+    if (throttle_.take_credit(shard_id, retry_count > 0, runtime_)) {
+      output = co_await ShardCall(shard_caller_, request.target, deadlines).run(request, convert);
+      // Requests can also queue in a socket, where the server cannot refuse them in time.
+      if (!output && (output.error().code == ErrorCode::kOverloaded ||
+                      runtime_.get_time() >= deadlines.call)) {
+        throttle_.record_refusal(shard_id, runtime_.get_time());
+      } else {
+        throttle_.record_answer(shard_id);
+      }
+    } else if (output || output.error().code != ErrorCode::kOverloaded) {
+      output = make_error(ErrorCode::kOverloaded, "shard_id={} is refusing reads", shard_id);
+    }
     if (output && retry_count > 0) context_.budget.return_token();
     if (output) co_return output;
     const ErrorCode code = output.error().code;

@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "client/route_cache.h"
+#include "client/overload_throttle.h"
 #include "client/shard_call.h"
 #include "client/writer.h"
 #include "postgres/state/state_keys.h"
@@ -104,6 +104,7 @@ class Database {
   std::unique_ptr<PeerMonitor> own_peers_;
   CallContext context_;
   ShardCaller shard_caller_;
+  OverloadThrottle throttle_;
   uint64_t refusal_count_ = 0;
   bool skips_range_check_ = false;
 };

@@ -10,6 +10,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <condition_variable>
+#include <deque>
 #include <random>
 
 #include "base/log.h"
@@ -24,10 +25,12 @@ namespace pagestore {
 namespace {
 
 // Pending I/O is handled before due timers, but delays them by about this much at most, or by twice
-// the duration of the previous batch of timers, so that a backlog of timers cannot starve I/O.
+// the duration of the previous batch of timers and deferred callbacks, which so cannot starve I/O.
 constexpr Duration kMaxIoDurationBeforeTimers = 200us;
 // Further due timers wait for the next poll, so that background steps do not add up before a read.
-constexpr Duration kMaxTimerBatchDuration = 50us;
+// After more I/O and deferred callbacks, timers get a fraction of the time of those.
+constexpr Duration kMinTimerBatchDuration = 50us;
+constexpr int kTimerShareDivisor = 3;
 constexpr Duration kWakeupLatency = 60us;
 constexpr Duration kMaxTimerDelay = 24h * 365 * 10;
 
@@ -60,8 +63,9 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
     // The destructors of callbacks may use every part of the runtime.
     std::exchange(job_completions_, {});
     inbox_.take_callbacks([](Callback /*callback*/) {});
-    while (!posted_callbacks_.empty() || !timers_.is_empty()) {
+    while (!posted_callbacks_.empty() || !deferred_callbacks_.empty() || !timers_.is_empty()) {
       std::exchange(posted_callbacks_, {});
+      std::exchange(deferred_callbacks_, {});
       while (!timers_.is_empty()) timers_.take_first();
     }
     context_.shutdown();
@@ -102,6 +106,14 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
   Disk& get_disk() override { return *disk_; }
 
   void post(Callback callback) override { posted_callbacks_.push_back(std::move(callback)); }
+
+  void post_after_poll(Callback callback) override {
+    deferred_callbacks_.push_back(std::move(callback));
+  }
+
+  Duration get_backlog_duration() override {
+    return backlog_start_time_ ? get_time() - *backlog_start_time_ : 0s;
+  }
 
   TimerId start_timer(Duration delay, Callback callback) override {
     return timers_.add(get_time() + std::clamp<Duration>(delay, 0s, kMaxTimerDelay),
@@ -144,19 +156,13 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
   void run_iteration() {
     const TimePoint now = get_time();
     const bool should_poll = poller_.should_poll(now, std::exchange(has_handled_event_, false));
-    if (timers_.get_first_deadline() <= now) {
-      while (context_.poll_one() != 0) {
-        run_ready_work();
-        if (get_time() - now > std::max(kMaxIoDurationBeforeTimers, 2 * timer_batch_duration_))
-          break;
-      }
-      const TimePoint batch_start_time = get_time();
-      run_timers_due_by(now, batch_start_time + kMaxTimerBatchDuration);
-      timer_batch_duration_ = get_time() - batch_start_time;
+    if (!backlog_start_time_) backlog_start_time_ = now;
+    if (timers_.get_first_deadline() <= now || !deferred_callbacks_.empty()) {
+      run_shared_iteration(now);
       has_handled_event_ = true;
-    } else if (should_poll || now >= get_wakeup_deadline() || has_refused_submission_) {
-      has_handled_event_ = context_.poll_one() != 0;
-    } else {
+    } else if (handle_one_event()) {
+      has_handled_event_ = true;
+    } else if (!should_poll && now < get_wakeup_deadline() && !has_refused_submission_) {
       arm_wakeup_timer();
       is_sleeping_ = true;
       has_handled_event_ = inbox_.is_empty() && context_.run_one() != 0;
@@ -165,6 +171,32 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
     has_handled_event_ |=
         inbox_.take_callbacks([this](Callback callback) { post(std::move(callback)); });
     run_ready_work();
+  }
+
+  // Returns false if no I/O is pending.
+  bool handle_one_event() {
+    if (context_.poll_one() != 0) return true;
+    if (deferred_callbacks_.empty()) backlog_start_time_.reset();
+    return false;
+  }
+
+  // Gives I/O, deferred callbacks and timers their shares of the loop.
+  void run_shared_iteration(TimePoint start_time) {
+    size_t deferred_count = deferred_callbacks_.size();
+    while (handle_one_event()) {
+      run_ready_work();
+      if (get_time() - start_time > std::max(kMaxIoDurationBeforeTimers, 2 * batch_duration_))
+        break;
+    }
+    const TimePoint batch_start_time = get_time();
+    for (; deferred_count > 0; --deferred_count, deferred_callbacks_.pop_front()) {
+      deferred_callbacks_.front()();
+      run_ready_work();
+    }
+    const TimePoint now = get_time();
+    run_timers_due_by(start_time, now + std::max(kMinTimerBatchDuration,
+                                                 (now - start_time) / kTimerShareDivisor));
+    batch_duration_ = get_time() - batch_start_time;
   }
 
   void run_timers_due_by(TimePoint time, TimePoint end_time) {
@@ -223,7 +255,9 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
                                });
   }
 
-  Duration timer_batch_duration_{};
+  Duration batch_duration_{};  // Of the last deferred callbacks and timers.
+  std::optional<TimePoint> backlog_start_time_;
+  std::deque<Callback> deferred_callbacks_;
   std::vector<Callback> posted_callbacks_;
   std::vector<Callback> running_callbacks_;
   TimerQueue timers_;

@@ -79,16 +79,20 @@ struct ProbeStreamRequest {
   using Response = EmptyResponse;
 };
 
-// From a replica that serves reads, while it ingests at a high rate or its write buffer is full.
-// The leader delays appends according to recent reports only.
+// From a replica that serves reads, while it ingests at a high rate or has write pressure. The
+// leader delays appends according to recent reports only.
 struct StreamProgress {
   static constexpr uint16_t kType = 205;
+  // How long a report of saturation limits the writer. The replica reports frequently meanwhile.
+  static constexpr Duration kSaturationLimitDuration = 500ms;
 
   DatabaseId database_id = DatabaseId::kNone;
   ShardId shard_id = ShardId::kNone;
   Lsn lsn;  // Of the replica's position.
-  // Present if the write buffer is full: the bytes that may be appended until the next report.
-  std::optional<uint64_t> granted_bytes;
+  // The debt of flushes and merges. At 1000 the replica can ingest nothing more.
+  uint32_t write_pressure_permille = 0;
+  // The replica's event loop has a backlog, and this log takes more than its share of the loop.
+  bool is_saturated = false;
 };
 
 // The tail of a shard is the committed log after its manifest pointer.

@@ -12,8 +12,9 @@ struct AppendedEnd {
   uint64_t byte_count = 0;  // Counted from an arbitrary origin. Imports advance only this.
 };
 
-// How far the progress reports of one serving shard let the writer go. See
-// journal/backpressure.md.
+// How far the progress reports of one serving shard let the writer go. There are three limits: a
+// rate while the shard's event loop is saturated, a rate under write pressure, and a bound on the
+// lag for all other causes. See journal/backpressure.md.
 class WriterLimit {
  public:
   // A shard may lag by the log that it ingests in about this time.
@@ -26,21 +27,55 @@ class WriterLimit {
   void apply_report(const StreamProgress& report, const AppendedEnd& end, TimePoint now,
                     uint64_t min_lag_bytes);
 
-  [[nodiscard]] bool is_exceeded(const AppendedEnd& end, TimePoint now) const {
-    return is_current(now) && (end.lsn > reported_lsn_ + allowed_lag_bytes_ ||
-                               (max_byte_count_ && end.byte_count >= *max_byte_count_));
-  }
+  [[nodiscard]] bool is_exceeded(const AppendedEnd& end, TimePoint now) const;
 
  private:
+  // Bytes per second, with exponentially decreasing weights for older samples.
+  class RateMeter {
+   public:
+    explicit RateMeter(Duration time_constant) : time_constant_(time_constant) {}
+
+    void add_sample(uint64_t byte_count, Duration duration);
+    [[nodiscard]] double get_rate() const { return seconds_ > 0 ? bytes_ / seconds_ : 0; }
+
+   private:
+    Duration time_constant_;
+    double bytes_ = 0;
+    double seconds_ = 0;
+  };
+
+  // A token bucket for a position in the log. The excess of a large append is a debt.
+  struct RateLimit {
+    double bytes_per_second = 0;
+    double allowed_position = 0;
+    TimePoint time;  // Of allowed_position.
+
+    [[nodiscard]] double get_allowed_position(TimePoint now) const;
+  };
+
   [[nodiscard]] bool is_current(TimePoint now) const {
     return report_time_ && now - *report_time_ < kReportLifetime;
   }
+  static void set_rate(std::optional<RateLimit>& limit, double bytes_per_second, uint64_t position,
+                       TimePoint now);
+  void update_saturation_limit(bool is_saturated, Lsn end_lsn, TimePoint now);
+  void update_pressure_limit(double pressure, uint64_t byte_count, TimePoint now);
 
   std::optional<TimePoint> report_time_;
+  TimePoint first_report_time_;  // Of those that followed each other within their lifetime.
   Lsn reported_lsn_;
+  uint64_t reported_byte_count_ = 0;  // Of the end of the log at the last report.
   double recent_bytes_ = 0;  // Ingested log, decayed with the time constant kMaxLagDuration.
   uint64_t allowed_lag_bytes_ = 0;
-  std::optional<uint64_t> max_byte_count_;
+
+  RateMeter ingest_rate_{50ms};
+  std::optional<TimePoint> saturation_start_time_;
+  TimePoint saturation_end_time_;
+  std::optional<RateLimit> saturation_limit_;  // Of the LSN.
+
+  RateMeter writer_rate_{200ms};
+  double unpressured_rate_ = 0;
+  std::optional<RateLimit> pressure_limit_;  // Of the byte count.
 };
 
 }  // namespace pagestore

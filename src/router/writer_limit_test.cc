@@ -56,15 +56,57 @@ TEST_F(WriterLimitTest, ReturningShardLeavesWriterMostOfItsRate) {
   EXPECT_LT((end.lsn - shard_lsn) / 50'000, 700);
 }
 
-TEST_F(WriterLimitTest, ExcessOverGrantIsDeductedFromNextGrants) {
-  limit.apply_report({.granted_bytes = 100}, end, now, kMinLagBytes);
-  EXPECT_FALSE(limit.is_exceeded(end, now));
-  end.byte_count += 250;
-  limit.apply_report({.granted_bytes = 100}, end, now, kMinLagBytes);
-  EXPECT_TRUE(limit.is_exceeded(end, now));
+// Returns the bytes per millisecond that a writer without a rate of its own achieves.
+uint64_t run_with_pressure(WriterLimit& limit, AppendedEnd& end, TimePoint& now,
+                           uint32_t permille) {
+  constexpr uint64_t kAppendBytes = 1000;
+  constexpr int kMaxAppendsPerMillisecond = 100;
+  const uint64_t start_byte_count = end.byte_count;
+  for (const TimePoint end_time = now + 1s; now < end_time; now += 1ms) {
+    if (now.time_since_epoch() % 10ms == 0ms) {
+      limit.apply_report({.write_pressure_permille = permille}, end, now, kMinLagBytes);
+    }
+    for (int count = 0; count < kMaxAppendsPerMillisecond && !limit.is_exceeded(end, now);
+         ++count) {
+      end.byte_count += kAppendBytes;
+    }
+  }
+  return (end.byte_count - start_byte_count) / 1000;
+}
+
+TEST_F(WriterLimitTest, RateFallsGraduallyWithWritePressure) {
+  EXPECT_EQ(run_with_pressure(limit, end, now, 0), 100'000);
+  EXPECT_EQ(run_with_pressure(limit, end, now, 100), 100'000);
+  EXPECT_NEAR(run_with_pressure(limit, end, now, 500), 37'500, 1000);
+  EXPECT_NEAR(run_with_pressure(limit, end, now, 900), 1500, 100);
+  EXPECT_EQ(run_with_pressure(limit, end, now, 1000), 0);
   EXPECT_FALSE(limit.is_exceeded(end, now + WriterLimit::kReportLifetime));
-  limit.apply_report({.granted_bytes = 100}, end, now, kMinLagBytes);
-  EXPECT_FALSE(limit.is_exceeded(end, now));
+  EXPECT_EQ(run_with_pressure(limit, end, now, 0), 100'000);
+}
+
+TEST_F(WriterLimitTest, ExcessOfLargeAppendIsDeductedFromLaterAllowance) {
+  run_with_pressure(limit, end, now, 0);
+  run_with_pressure(limit, end, now, 500);
+  end.byte_count += 1000 * 30'000;
+  EXPECT_LT(run_with_pressure(limit, end, now, 500), 25'000);
+}
+
+TEST_F(WriterLimitTest, SaturatedShardIsKeptBusyWithLagOfMilliseconds) {
+  constexpr uint64_t kShardRate = 100'000;
+  uint64_t max_lag_ms = 0;
+  TimePoint idle_time = now;
+  for (const TimePoint end_time = now + 10s; now < end_time; now += 1ms) {
+    if (!limit.is_exceeded(end, now)) end.lsn = end.lsn + 5 * kShardRate;
+    shard_lsn = std::min(end.lsn, shard_lsn + kShardRate);
+    if (shard_lsn == end.lsn) idle_time = now;
+    if (now.time_since_epoch() > 2s)
+      max_lag_ms = std::max(max_lag_ms, (end.lsn - shard_lsn) / kShardRate);
+    if (now.time_since_epoch() % 10ms != 0ms) continue;
+    limit.apply_report({.lsn = shard_lsn, .is_saturated = now - idle_time >= 10ms}, end, now,
+                       24 * kMiB);
+  }
+  EXPECT_GT(shard_lsn.value, 10'000 * kShardRate * 9 / 10);
+  EXPECT_LT(max_lag_ms, 20);
 }
 
 }  // namespace

@@ -32,6 +32,11 @@ class Scheduler {
   virtual void post(Callback callback) = 0;
   // Runs callback after delay, and never before the loop has polled for I/O once.
   virtual TimerId start_timer(Duration delay, Callback callback) = 0;
+  // Runs callback after the next poll for I/O, however many timers are due. For foreground work
+  // that yields.
+  virtual void post_after_poll(Callback callback) { start_timer(0s, std::move(callback)); }
+  // Returns the time since the loop last had neither pending I/O nor such a callback.
+  [[nodiscard]] virtual Duration get_backlog_duration() { return 0s; }
   // Has no effect if the timer has fired or id is kNone.
   virtual void cancel_timer(TimerId id) = 0;
   // Runs work on a thread pool, then completion on this loop. work owns everything that it uses,

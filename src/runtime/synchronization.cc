@@ -55,9 +55,14 @@ void Semaphore::release() {
 
 Task<> TimeSlicer::wait_for_turn() {
   const Semaphore::Permit permit = co_await mutex_.acquire();
-  if (scheduler_.get_time() < slice_end_) co_return;
+  const TimePoint yield_time = scheduler_.get_time();
+  if (yield_time < slice_end_) co_return;
   co_await yield_to_io(scheduler_);
-  slice_end_ = scheduler_.get_time() + slice_duration_;
+  constexpr int kShareDivisor = 4;
+  constexpr Duration kMaxShareDuration = 500us;
+  const TimePoint now = scheduler_.get_time();
+  slice_end_ = now + std::max(slice_duration_,
+                              std::min((now - yield_time) / kShareDivisor, kMaxShareDuration));
 }
 
 Duration Backoff::take_delay() {

@@ -82,7 +82,8 @@ class Semaphore {
   std::list<Promise<Permit>> waiters_;
 };
 
-// Lets any number of tasks together hold the loop for about slice_duration between two polls.
+// Lets any number of tasks together hold the loop for about slice_duration between two polls. On a
+// busy loop, a slice grows with the wait for it, so that they keep a share of the loop.
 class TimeSlicer {
  public:
   TimeSlicer(Scheduler& scheduler, Duration slice_duration)

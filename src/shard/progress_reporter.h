@@ -2,60 +2,55 @@
 
 #include <optional>
 
-#include "base/lsn.h"
-#include "runtime/scheduler.h"
+#include "protocol/stream_messages.h"
 
 namespace pagestore {
 
-// Decides when a serving replica sends a StreamProgress, and what it grants. Performs no I/O.
+// Sends the StreamProgress reports of one replica, by which the log's leader slows the writer.
 class ProgressReporter {
  public:
-  // Between the reports of a replica whose write buffer is full.
-  static constexpr Duration kGrantInterval = 20ms;
-  // A replica whose flushes free no memory for this long stops reporting, like a dead one.
+  // Between the reports of a replica that slows the writer.
+  static constexpr Duration kShortInterval = 10ms;
+  // A replica whose write pressure does not fall for this long stops reporting, like a dead one.
   static constexpr Duration kMaxFlushStall = 10s;
+  // A new replica that is still catching up does not slow the writer for this long.
+  static constexpr Duration kCatchUpGracePeriod = 5s;
 
-  // Returns true if a replica at lsn should report now, and assumes that it does. The intervals are
-  // aligned, so that the replicas of one channel report in one write.
-  bool take_due_report(Lsn lsn, TimePoint now) {
-    if (lsn.value / kByteInterval == reported_lsn_.value / kByteInterval &&
-        (lsn < reported_lsn_ + kMinReportedBytes ||
-         now.time_since_epoch() / kTimeInterval ==
-             report_time_.time_since_epoch() / kTimeInterval)) {
-      return false;
-    }
-    reported_lsn_ = lsn;
-    report_time_ = now;
-    return true;
-  }
+  struct ReplicaState {
+    bool is_serving = false;  // A primary whose stream has not ended.
+    bool has_been_live = false;
+    bool is_paused = false;  // For lack of write buffer.
+    Lsn lsn;
+    uint64_t ingested_bytes = 0;
+    double write_pressure = 0;
+    // Of the event loop, if the database's ingest exceeds its share of that; otherwise 0.
+    Duration backlog_duration{};
+  };
+  using StateGetter = absl::AnyInvocable<ReplicaState()>;
+  // Sets the report's database_id and shard_id.
+  using Sender = absl::AnyInvocable<void(StreamProgress)>;
 
-  // Returns true if the replica has reported recently.
-  [[nodiscard]] bool is_busy(TimePoint now) const { return now - report_time_ < kBusyDuration; }
+  ProgressReporter(Scheduler& scheduler, StateGetter get_state, Sender send_report)
+      : scheduler_(scheduler),
+        get_state_(std::move(get_state)),
+        send_report_(std::move(send_report)),
+        creation_time_(scheduler.get_time()) {}
 
-  // Call these when the write buffer becomes full, and when it no longer is.
-  void start_grants(TimePoint now) { release_time_ = now; }
-  void end_grants(TimePoint now) { report_time_ = now; }
-
-  // Returns the log bytes to grant for one kGrantInterval, or nullopt after kMaxFlushStall. A fixed
-  // fraction of reserve_bytes slows the writer until it matches the rate of the flushes.
-  std::optional<uint64_t> compute_grant(size_t reserve_bytes, TimePoint now) {
-    if (reserve_bytes > previous_reserve_bytes_) release_time_ = now;
-    previous_reserve_bytes_ = reserve_bytes;
-    if (now - release_time_ >= kMaxFlushStall) return std::nullopt;
-    return reserve_bytes / kGrantDivisor;
-  }
+  // Call it after each frame.
+  void report_if_due();
+  void stop() { frequent_task_.cancel_all(); }
 
  private:
-  static constexpr uint64_t kByteInterval = 8 << 20;
-  static constexpr Duration kTimeInterval = 100ms;
-  static constexpr Duration kBusyDuration = 300ms;
-  static constexpr uint64_t kMinReportedBytes = 256 << 10;
-  static constexpr size_t kGrantDivisor = 32;
+  [[nodiscard]] bool take_due_report(const ReplicaState& state, TimePoint now);
+  Task<> report_frequently();
 
-  Lsn reported_lsn_;
+  Scheduler& scheduler_;
+  StateGetter get_state_;
+  Sender send_report_;
+  const TimePoint creation_time_;
+  uint64_t reported_byte_count_ = 0;
   TimePoint report_time_;
-  TimePoint release_time_;
-  size_t previous_reserve_bytes_ = 0;
+  TaskGroup frequent_task_;
 };
 
 }  // namespace pagestore

@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kMaxDebt = 1ms;
 // A flow without a queue earns this fraction of the passing time.
 constexpr int kSparseShareDivisor = 2;
+// The backlog gets at least this fraction of the time that the loop spends on everything else.
+constexpr int kBacklogShareDivisor = 2;
 constexpr size_t kMinSweepFlowCount = 64;
 
 }  // namespace
@@ -19,6 +21,7 @@ struct ReadScheduler::Flow {
   };
 
   boost::intrusive::list<Turn, boost::intrusive::constant_time_size<false>> waiters;
+  AdmissionQueue admission_queue;
   State state = State::kIdle;
   bool is_batch = false;
   bool is_in_blocked_list = false;
@@ -46,7 +49,15 @@ ReadScheduler::Slot::~Slot() {
   if (flow_->state == Flow::State::kBlocked) scheduler_->activate_flow(flow_);
 }
 
+Result<AdmissionQueue::Entry> ReadScheduler::admit_request(FlowId flow_id, TimePoint deadline) {
+  return select_flow(flow_id)->admission_queue.admit_request(scheduler_, deadline);
+}
+
 ReadScheduler::Turn ReadScheduler::wait_for_turn(FlowId flow_id, Prefetcher prefetch) {
+  return {*this, select_flow(flow_id), std::move(prefetch)};
+}
+
+const ReadScheduler::FlowPtr& ReadScheduler::select_flow(FlowId flow_id) {
   if (last_flow_ == nullptr || flow_id != last_flow_id_) {
     const TimePoint now = scheduler_.get_time();
     if (last_flow_ != nullptr) {
@@ -56,12 +67,14 @@ ReadScheduler::Turn ReadScheduler::wait_for_turn(FlowId flow_id, Prefetcher pref
     last_flow_ = find_or_add_flow(flow_id);
     last_flow_id_ = flow_id;
   }
-  return {*this, last_flow_, std::move(prefetch)};
+  return last_flow_;
 }
 
 ReadScheduler::FlowPtr ReadScheduler::find_or_add_flow(FlowId flow_id) {
   if (flows_.size() >= std::max(sweep_flow_count_, kMinSweepFlowCount)) {
-    absl::erase_if(flows_, [](const auto& entry) { return entry.second.use_count() == 1; });
+    absl::erase_if(flows_, [](const auto& entry) {
+      return entry.second.use_count() == 1 && entry.second->admission_queue.is_empty();
+    });
     sweep_flow_count_ = 2 * flows_.size();
   }
   FlowPtr& flow = flows_[{flow_id.database_id, flow_id.is_batch}];
@@ -76,7 +89,9 @@ ReadScheduler::FlowPtr ReadScheduler::find_or_add_flow(FlowId flow_id) {
 void ReadScheduler::enqueue(Turn& turn) {
   Flow& flow = *turn.flow_;
   flow.waiters.insert(&flow == running_flow_ ? flow.waiters.begin() : flow.waiters.end(), turn);
-  if (flow.state == Flow::State::kIdle) activate_flow(turn.flow_);
+  if (flow.state != Flow::State::kIdle) return;
+  activate_flow(turn.flow_);
+  idle_flow_arrival_time_ = time_;
 }
 
 void ReadScheduler::activate_flow(const FlowPtr& flow) {
@@ -89,28 +104,47 @@ void ReadScheduler::activate_flow(const FlowPtr& flow) {
   sparse_flows_.push_back(flow);
   if (sparse_flows_.size() > 1) return;
   // By then the requests that arrived together are all queued, so their prefetches can overlap.
-  scheduler_.post([weak_self = std::weak_ptr(self_)] {
-    if (const auto self = weak_self.lock()) (*self)->run_sparse_flows();
-  });
+  scheduler_.post(bind_weakly(&ReadScheduler::run_sparse_flows));
+}
+
+Callback ReadScheduler::bind_weakly(void (ReadScheduler::*method)()) {
+  return [weak_self = std::weak_ptr(self_), method] {
+    if (const auto self = weak_self.lock()) ((*self)->*method)();
+  };
 }
 
 void ReadScheduler::add_to_backlog(FlowPtr flow) {
   backlogged_flows_.push_back(std::move(flow));
-  if (backlogged_flows_.size() == 1) timer_.start(0s, [this] { run_next_backlogged_flow(); });
+  if (backlogged_flows_.size() == 1) schedule_backlog();
+}
+
+void ReadScheduler::schedule_backlog() {
+  backlog_yield_time_ = time_;
+  scheduler_.post_after_poll(bind_weakly(&ReadScheduler::run_backlogged_flows));
 }
 
 void ReadScheduler::run_sparse_flows() {
   for (; !sparse_flows_.empty(); sparse_flows_.pop_front()) run_flow(sparse_flows_.front());
 }
 
-void ReadScheduler::run_next_backlogged_flow() {
-  const FlowPtr flow = std::move(backlogged_flows_.front());
-  backlogged_flows_.pop_front();
-  if (!backlogged_flows_.empty()) timer_.start(0s, [this] { run_next_backlogged_flow(); });
-  flow->balance = !flow->is_batch && !must_yield(*flow)
-                      ? options_.burst_duration
-                      : std::min<Duration>(flow->balance, 0s) + get_limits(*flow).quantum;
-  run_flow(flow);
+// The running flow stays in the queue, so that add_to_backlog does not schedule a second run.
+void ReadScheduler::run_backlogged_flows() {
+  time_ = scheduler_.get_time();
+  const TimePoint end_time = time_ + std::min((time_ - backlog_yield_time_) / kBacklogShareDivisor,
+                                              options_.burst_duration);
+  do {
+    const FlowPtr flow = backlogged_flows_.front();
+    // Short turns protect only the flows without a backlog.
+    const Duration quantum = idle_flow_arrival_time_ > time_ - options_.sharing_duration
+                                 ? get_limits(*flow).quantum
+                                 : options_.exclusive_limits.quantum;
+    flow->balance = !flow->is_batch && !must_yield(*flow)
+                        ? options_.burst_duration
+                        : std::min<Duration>(flow->balance, 0s) + quantum;
+    run_flow(flow);
+    backlogged_flows_.pop_front();
+  } while (!backlogged_flows_.empty() && time_ < end_time);
+  if (!backlogged_flows_.empty()) schedule_backlog();
 }
 
 bool ReadScheduler::must_yield(const Flow& flow) const {

@@ -3,6 +3,7 @@
 // It is deficit round robin with priority for sparse flows. A flow may hold the loop for one
 // quantum between two polls for I/O. A flow that uses little time is served as soon as its request
 // has been parsed, so it waits for one quantum at most, however long the queues of the others are.
+// The backlog of all flows is a run queue with a guaranteed share of the loop.
 // journal/fairness.md has the measurements.
 #pragma once
 
@@ -15,6 +16,7 @@
 
 #include "protocol/route.h"
 #include "runtime/synchronization.h"
+#include "shard/admission_queue.h"
 
 namespace pagestore {
 
@@ -29,9 +31,9 @@ class ReadScheduler {
     // Large batches amortize system calls, so these apply unless a flow has to yield: to another
     // database or, for a batch flow, to single reads, within the last sharing_duration.
     Limits exclusive_limits{200us, 128};
-    // Single reads that need not yield may use this much whenever they arrive. A backlogged flow
-    // queues behind the loop's background work, which can take most of its time during a split.
-    Duration burst_duration = 2ms;
+    // Single reads that need not yield may use this much whenever they arrive. It also bounds a
+    // turn that is longer than the quantum because the loop's other work was long.
+    Duration burst_duration = 500us;
     Limits shared_limits{12us, 8};
     Duration sharing_duration = 1s;
     // What each read is charged for its share of writing the reply, besides its measured time.
@@ -58,7 +60,11 @@ class ReadScheduler {
   class Turn;
 
   ReadScheduler(Scheduler& scheduler, Options options)
-      : scheduler_(scheduler), options_(options), timer_(scheduler), expiry_timer_(scheduler) {}
+      : scheduler_(scheduler), options_(options), expiry_timer_(scheduler) {}
+
+  // Returns kOverloaded if the flow's queue is too long. Keep the entry until the request's first
+  // turn has begun.
+  Result<AdmissionQueue::Entry> admit_request(FlowId flow_id, TimePoint deadline);
 
   // Await the result before each read. The flow is charged until the caller next suspends. A caller
   // that asks again during its turn keeps the front of the queue.
@@ -68,12 +74,15 @@ class ReadScheduler {
   struct Flow;
   using FlowPtr = std::shared_ptr<Flow>;
 
+  const FlowPtr& select_flow(FlowId flow_id);
   FlowPtr find_or_add_flow(FlowId flow_id);
   void enqueue(Turn& turn);
   void activate_flow(const FlowPtr& flow);
   void add_to_backlog(FlowPtr flow);
+  Callback bind_weakly(void (ReadScheduler::*method)());
+  void schedule_backlog();
   void run_sparse_flows();
-  void run_next_backlogged_flow();
+  void run_backlogged_flows();
   void run_flow(const FlowPtr& flow);
   void block_flow(const FlowPtr& flow);
   [[nodiscard]] bool must_yield(const Flow& flow) const;
@@ -90,10 +99,11 @@ class ReadScheduler {
   TimePoint time_;  // The last reading of the clock.
   TimePoint database_switch_time_ = TimePoint::min();
   TimePoint single_read_time_ = TimePoint::min();
+  TimePoint idle_flow_arrival_time_ = TimePoint::min();
   std::deque<FlowPtr> sparse_flows_;
   std::deque<FlowPtr> backlogged_flows_;
   std::vector<FlowPtr> blocked_flows_;
-  Timer timer_;
+  TimePoint backlog_yield_time_;
   Timer expiry_timer_;
   std::shared_ptr<ReadScheduler*> self_ = std::make_shared<ReadScheduler*>(this);
 };

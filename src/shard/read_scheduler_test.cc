@@ -129,6 +129,20 @@ TEST_F(ReadSchedulerTest, BackloggedFlowsShareTimeRegardlessOfDepthAndCost) {
   EXPECT_NEAR(get_charge_ms(busy), get_charge_ms(other), 2);
 }
 
+TEST_F(ReadSchedulerTest, BacklogKeepsItsShareBesideLongStepsOfOtherWork) {
+  const auto ingest_repeatedly = [&]() -> Task<> {
+    for (; true; loop.use_cpu(600us)) co_await yield_to_io(loop);
+  };
+  start_load(other, 1000);
+  start_load(busy, 1000);
+  loop.run_for(10ms);
+  tasks.spawn(ingest_repeatedly());
+  const size_t initial_read_count = busy.read_count + other.read_count;
+  loop.run_for(900ms);
+  EXPECT_GT((busy.read_count + other.read_count - initial_read_count) * busy.cpu_time, 250ms);
+  tasks.cancel_all();
+}
+
 TEST_F(ReadSchedulerTest, DeviceQueueIsShortOnlyWhileAnotherFlowReads) {
   busy.device_time = 500us;
   start_load(busy, 1000);

@@ -23,6 +23,9 @@ struct Metrics {
   Counter& keys = get_counter("shard_read_keys_total", "Keys read");
   Counter& failed_keys = get_counter("shard_failed_keys_total", "Keys whose read failed");
   Counter& refusals = get_counter("shard_refusals_total", "Reads of keys that are owned elsewhere");
+  Counter& abandoned =
+      get_counter("shard_abandoned_reads_total",
+                  "Queued reads dropped after their deadline or their connection's end");
   Counter& waits = get_counter("shard_replay_waits_total", "Reads that waited for their LSN");
 };
 
@@ -71,10 +74,19 @@ struct ReadSource {
   ShardReplica& replica;
   std::shared_ptr<ShardStore> store;
   RpcChannel& channel;
+  TimePoint deadline;
   // Below the request's LSN if its hint allows that. The store never learns of the higher LSN, so a
   // wrong hint cannot reach its cache.
   Lsn lsn;
 };
+
+// Call it after each wait in a queue, so that no work is spent on an answer that nobody receives.
+Status check_caller_waits(const ReadSource& source, TimePoint now) {
+  if (now < source.deadline && !source.channel.is_closed()) [[likely]]
+    return {};
+  get_metrics().abandoned.Increment();
+  return make_error(ErrorCode::kOverloaded, "the read was still queued at its deadline");
+}
 
 Task<Result<PageReply>> read_item(const ReadSource& source, const GetPagesRequest& request,
                                   PageKey key) {
@@ -117,6 +129,11 @@ KeyResult<Item> make_key_result(Result<Item> result) {
   return std::move(result.error());
 }
 
+template <typename Request>
+ReadScheduler::FlowId get_flow_id(const Request& request) {
+  return {request.target.database_id, request.keys.size() > kMaxPointKeyCount};
+}
+
 template <typename T>
 Task<T> run_in_slot(ReadScheduler::Slot slot, Task<T> task) {
   const ReadScheduler::Slot held_slot = std::move(slot);
@@ -128,9 +145,7 @@ Task<Result<std::vector<KeyResult<Item>>>> read_each_key(Runtime& runtime, ReadS
                                                          const ReadSource& source,
                                                          const Request& request) {
   const std::span<const PageKey> keys = request.keys;
-  const ReadScheduler::FlowId flow_id{request.target.database_id, keys.size() > kMaxPointKeyCount};
-  // The caller has given up by then, and its retries would pile up behind this request.
-  const TimePoint deadline = runtime.get_time() + ShardCaller::kCallTimeout;
+  const ReadScheduler::FlowId flow_id = get_flow_id(request);
   std::shared_ptr<void> read_ahead;
   std::vector<KeyResult<Item>> results;
   results.reserve(keys.size());
@@ -149,10 +164,7 @@ Task<Result<std::vector<KeyResult<Item>>>> read_each_key(Runtime& runtime, ReadS
       read_ahead = co_await source.store->read_ahead(next_keys, source.lsn);
     }
     ReadScheduler::Slot slot = co_await scheduler.wait_for_turn(flow_id);
-    if (runtime.get_time() > deadline) {
-      co_return make_error(ErrorCode::kOverloaded, "only {} of {} keys were read in time",
-                           results.size(), keys.size());
-    }
+    CO_RETURN_IF_ERROR(check_caller_waits(source, runtime.get_time()));
     for (size_t distance = 1; distance <= ShardStore::kPrefetchDistance; ++distance) {
       if (index + distance < keys.size())
         source.store->prefetch_value(keys[index + distance], distance);
@@ -261,38 +273,50 @@ Task<Result<ReadService::Admission>> ReadService::admit(const ReadTarget& target
 
 template <typename Request>
 Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
-                                                                RpcChannelPtr channel) {
+                                                                RpcChannelPtr channel,
+                                                                TimePoint deadline) {
   using Response = typename Request::Response;
   const DurationObserver observer(read_durations, context_.runtime);
   CO_RETURN_IF_ERROR(check_keys(request));
   CO_ASSIGN_OR_RETURN(Admission admission, co_await admit(request.target, request.keys));
   if (auto* refusal = std::get_if<Refusal>(&admission)) co_return Response(std::move(*refusal));
   ShardReplica& replica = *std::get<ShardReplicaTable::ReplicaPtr>(admission);
-  ReadSource source{replica, replica.get_store(), *channel};
+  ReadSource source{replica, replica.get_store(), *channel, deadline};
   source.lsn = std::min(request.target.lsn, source.store->get_position().lsn);
   replica.count_reads(request.keys.size());
   get_metrics().keys.Increment(static_cast<double>(request.keys.size()));
   constexpr bool kReadsPages = std::is_same_v<Request, GetPagesRequest>;
+  const bool is_single = request.keys.size() == 1;
   ReplyLimiter::Reservation reservation;
-  if (request.keys.size() != 1) {
-    if (kReadsPages) {
-      reservation = co_await reply_limiter_.reserve_bytes(channel, request.keys.size() * kPageSize);
-    }
-    CO_ASSIGN_OR_RETURN(auto results,
-                        co_await read_each_key(context_.runtime, scheduler_, source, request));
+  if (kReadsPages && !is_single) {
+    CO_ASSIGN_OR_RETURN(reservation, co_await reply_limiter_.reserve_bytes(
+                                         channel, request.keys.size() * kPageSize, deadline));
+  }
+  const ReadScheduler::FlowId flow_id = get_flow_id(request);
+  CO_ASSIGN_OR_RETURN(AdmissionQueue::Entry entry, scheduler_.admit_request(flow_id, deadline));
+  std::optional slot =
+      co_await scheduler_.wait_for_turn(flow_id, [&source, &request](size_t distance) {
+        if (request.keys.size() == 1) source.store->prefetch_value(request.keys.front(), distance);
+      });
+  entry.reset();
+  if (kReadsPages && is_single && reply_limiter_.is_queue_full(*channel)) [[unlikely]] {
+    slot.reset();
+    CO_ASSIGN_OR_RETURN(reservation,
+                        co_await reply_limiter_.reserve_bytes(channel, kPageSize, deadline));
+    slot.emplace(co_await scheduler_.wait_for_turn(flow_id));
+  }
+  CO_RETURN_IF_ERROR(check_caller_waits(source, context_.runtime.get_time()));
+  if (!is_single) {
+    slot.reset();
+    CO_ASSIGN_OR_RETURN(
+        auto results, co_await canceller_.run_until(
+                          deadline, read_each_key(context_.runtime, scheduler_, source, request)));
     co_return Response(std::move(results));
   }
   const PageKey& key = request.keys.front();
-  const ReadScheduler::FlowId flow_id{request.target.database_id};
-  std::optional slot = co_await scheduler_.wait_for_turn(
-      flow_id, [&source, &key](size_t distance) { source.store->prefetch_value(key, distance); });
-  if (kReadsPages && reply_limiter_.is_queue_full(*channel)) [[unlikely]] {
-    slot.reset();
-    reservation = co_await reply_limiter_.reserve_bytes(channel, kPageSize);
-    slot.emplace(co_await scheduler_.wait_for_turn(flow_id));
-  }
   std::vector<KeyResult<typename Request::Item>> results;
-  results.push_back(make_key_result(co_await read_item(source, request, key)));
+  results.push_back(
+      make_key_result(co_await canceller_.run_until(deadline, read_item(source, request, key))));
   co_return Response(std::move(results));
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "net/rpc_handlers.h"
+#include "shard/read_canceller.h"
 #include "shard/read_scheduler.h"
 #include "shard/replica_table.h"
 #include "shard/reply_limiter.h"
@@ -23,7 +24,8 @@ class ReadService {
                                                        const ReadTarget& target,
                                                        std::span<const PageKey> keys) const;
   template <typename Request>
-  Task<Result<typename Request::Response>> read_keys(Request request, RpcChannelPtr channel);
+  Task<Result<typename Request::Response>> read_keys(Request request, RpcChannelPtr channel,
+                                                     TimePoint deadline);
   Task<Result<ListForksRequest::Response>> list_forks(ListForksRequest request,
                                                       RpcChannelPtr channel);
 
@@ -32,6 +34,7 @@ class ReadService {
   ReadScheduler scheduler_;
   const bool serves_above_cutover_;
   ReplyLimiter reply_limiter_;
+  ReadCanceller canceller_{context_.runtime};
   bool (*is_short_of_memory_)();
   RpcHandlers handlers_{context_.endpoint};
   TaskGroup tasks_;

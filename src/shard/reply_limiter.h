@@ -4,6 +4,7 @@
 
 #include "net/rpc.h"
 #include "runtime/synchronization.h"
+#include "shard/admission_queue.h"
 
 namespace pagestore {
 
@@ -23,8 +24,12 @@ class ReplyLimiter {
   }
 
   // Waits in order of arrival. A reply above max_bytes waits until it is the only one.
-  Task<Reservation> reserve_bytes(RpcChannelPtr channel, size_t byte_count) {
+  // Returns kOverloaded at once if too many of the connection's requests wait.
+  Task<Result<Reservation>> reserve_bytes(RpcChannelPtr channel, size_t byte_count,
+                                          TimePoint deadline) {
     const std::shared_ptr<Account> account = get_account(channel->get_id());
+    CO_ASSIGN_OR_RETURN(const AdmissionQueue::Entry entry,
+                        account->admission_queue.admit_request(scheduler_, deadline));
     const Semaphore::Permit permit = co_await account->waiter_mutex.acquire();
     while (true) {
       const size_t used_bytes = account->reserved_bytes + channel->get_queued_bytes();
@@ -43,6 +48,7 @@ class ReplyLimiter {
   struct Account {
     explicit Account(Scheduler& scheduler) : waiter_mutex(scheduler, 1), released(scheduler) {}
 
+    AdmissionQueue admission_queue;
     Semaphore waiter_mutex;
     Signal released;
     size_t reserved_bytes = 0;

@@ -93,7 +93,7 @@ void ShardReplica::stop() {
   is_stopped_ = true;
   stream_task_.cancel_all();
   warm_task_.cancel_all();
-  grant_task_.cancel_all();
+  reporter_.stop();
   close_stream(/*is_temporary=*/false);
   is_primary_ = false;
   store_->set_primary(false);
@@ -324,45 +324,30 @@ void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
   } else if (batch != nullptr && must_pause_stream()) {
     close_stream(/*is_temporary=*/true);
   }
-  report_progress();
+  reporter_.report_if_due();
 }
 
 // A serving replica stays on its stream while it slows the writer, so that it can answer reads.
 bool ShardReplica::must_pause_stream() const {
-  return context_.engine.is_write_buffer_full(*store_) &&
-         (!is_serving() || context_.engine.get_write_buffer_reserve() == 0);
+  const double pressure = context_.engine.get_write_pressure(*store_);
+  return is_serving() && has_been_live_ ? pressure >= 1 : pressure > 0;
 }
 
-// Replicas with little traffic neither report nor slow their writers until they have to pause.
-void ShardReplica::report_progress() {
-  if (grant_task_.get_task_count() > 0) return;
-  const Lsn lsn = store_->get_position().lsn;
-  const TimePoint now = context_.worker.runtime.get_time();
-  const bool is_due = reporter_.take_due_report(lsn, now);
-  const bool is_importing = lsn == Lsn{} && ingested_bytes_ > 0;
-  if (!(reporter_.is_busy(now) || is_importing || must_pause_stream()) || !is_serving()) return;
-  if (context_.engine.is_write_buffer_full(*store_)) return grant_task_.spawn(send_grants());
-  if (is_due) send_progress(std::nullopt);
+ProgressReporter::ReplicaState ShardReplica::get_progress_state() const {
+  const bool exceeds_share = context_.ingest_meter.exceeds_share(database_->get_id());
+  return {.is_serving = is_serving() && !has_reached_end(),
+          .has_been_live = has_been_live_,
+          .is_paused = must_pause_stream(),
+          .lsn = store_->get_position().lsn,
+          .ingested_bytes = ingested_bytes_,
+          .write_pressure = context_.engine.get_write_pressure(*store_),
+          .backlog_duration = exceeds_share ? context_.worker.runtime.get_backlog_duration() : 0s};
 }
 
-void ShardReplica::send_progress(std::optional<uint64_t> granted_bytes) {
-  if (!channel_) return;
-  channel_->notify(
-      StreamProgress{database_->get_id(), shard_id_, store_->get_position().lsn, granted_bytes});
-}
-
-Task<> ShardReplica::send_grants() {
-  Runtime& runtime = context_.worker.runtime;
-  reporter_.start_grants(runtime.get_time());
-  while (is_serving() && !has_reached_end() && context_.engine.is_write_buffer_full(*store_)) {
-    const size_t reserve_bytes = context_.engine.get_write_buffer_reserve();
-    if (const auto grant = reporter_.compute_grant(reserve_bytes, runtime.get_time())) {
-      send_progress(grant);
-    }
-    co_await sleep_for(runtime, ProgressReporter::kGrantInterval);
-  }
-  send_progress(std::nullopt);
-  reporter_.end_grants(runtime.get_time());
+void ShardReplica::send_progress(StreamProgress report) {
+  report.database_id = database_->get_id();
+  report.shard_id = shard_id_;
+  if (channel_) channel_->notify(report);
 }
 
 Status ShardReplica::ingest(const StreamFrame& frame, const StreamFrame::Batch* batch) {
@@ -372,6 +357,7 @@ Status ShardReplica::ingest(const StreamFrame& frame, const StreamFrame::Batch* 
                       store_->get_position());
   }
   if (batch == nullptr) return frame.to == frame.from ? Status() : store_->ingest(frame.to, {});
+  const TimePoint start_time = context_.worker.runtime.get_time();
   if (const uint32_t crc = compute_crc32c(batch->pieces);
       crc != batch->crc || batch->range != get_info().range) {
     return make_error(ErrorCode::kCorruption,
@@ -379,7 +365,12 @@ Status ShardReplica::ingest(const StreamFrame& frame, const StreamFrame::Batch* 
                       batch->range, crc, get_info().range, batch->crc);
   }
   ingested_bytes_ += batch->pieces.size();
-  return store_->ingest(frame.to, batch->pieces);
+  Status status = store_->ingest(frame.to, batch->pieces);
+  if (has_been_live_) {
+    const TimePoint now = context_.worker.runtime.get_time();
+    context_.ingest_meter.add_duration(database_->get_id(), now - start_time, now);
+  }
+  return status;
 }
 
 Task<> ShardReplica::warm_caches() {

@@ -5,6 +5,7 @@
 #include "metadata/worker_catalog.h"
 #include "protocol/stream_messages.h"
 #include "shard/hosted_database.h"
+#include "shard/ingest_meter.h"
 #include "shard/lsn_waiters.h"
 #include "shard/map_confirmer.h"
 #include "shard/progress_reporter.h"
@@ -22,6 +23,7 @@ struct ReplicaContext {
   StreamChannels& channels;
   // Returns nullptr unless the worker has an open replica of the shard.
   absl::AnyInvocable<ShardReplica*(DatabaseId, ShardId) const> find_open_replica;
+  IngestMeter& ingest_meter;
 };
 
 // One replica of one shard: follows the log into a ShardStore, and knows which LSNs it may serve.
@@ -106,9 +108,8 @@ class ShardReplica : private ShardStoreHost {
     return is_primary_ && get_info().state != ShardState::kStaged;
   }
   [[nodiscard]] bool must_pause_stream() const;
-  void report_progress();
-  void send_progress(std::optional<uint64_t> granted_bytes);
-  Task<> send_grants();
+  [[nodiscard]] ProgressReporter::ReplicaState get_progress_state() const;
+  void send_progress(StreamProgress report);
   void restart_stream();
   void wake_readers();
   Task<> follow_log();
@@ -152,12 +153,12 @@ class ShardReplica : private ShardStoreHost {
   uint64_t announced_map_version_ = 0;
   LsnWaiters waiters_;
   MapConfirmer map_confirmer_;
-  ProgressReporter reporter_;
   Signal stream_signal_;
   std::shared_ptr<ShardStore> store_;
   TaskGroup stream_task_;
   TaskGroup warm_task_;
-  TaskGroup grant_task_;
+  ProgressReporter reporter_{context_.worker.runtime, [this] { return get_progress_state(); },
+                             [this](StreamProgress report) { send_progress(report); }};
 };
 
 // Returns true if the shard has work or a role that needs an open replica even while it is idle.

@@ -29,7 +29,8 @@ class DefaultShardWorker : public ShardWorker {
         channels_(context.runtime, context.endpoint,
                   std::bind_front(&DefaultShardWorker::on_channel_closed, this)),
         replica_context_{context, *engine_, channels_,
-                         std::bind_front(&ShardReplicaTable::find_open_replica, &replicas_)},
+                         std::bind_front(&ShardReplicaTable::find_open_replica, &replicas_),
+                         ingest_meter_},
         replicas_(replica_context_),
         idle_shards_(replica_context_, replicas_, options.idle_timeout),
         reads_(context, replicas_, options.is_short_of_memory),
@@ -256,6 +257,7 @@ class DefaultShardWorker : public ShardWorker {
   const std::unique_ptr<StorageEngine> engine_;
   FrameAssembler frame_assembler_;
   StreamChannels channels_;
+  IngestMeter ingest_meter_;
   const ReplicaContext replica_context_;
   ShardReplicaTable replicas_;
   IdleShardManager idle_shards_;

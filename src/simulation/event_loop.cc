@@ -24,10 +24,29 @@ bool EventLoop::run_next_event(TimePoint deadline) {
     const ScheduledTimer timer = timers_.top();
     timers_.pop();
     time_ = std::max(time_, timer.time);
-    if (timer.queue->fire_timer(timer.id)) return true;
+    if (timer.id == TimerId::kNone ? timer.queue->fire_waiting_timer()
+                                   : timer.queue->fire_or_queue_timer(timer.id)) {
+      return true;
+    }
   }
   time_ = std::max(time_, deadline);
   return false;
+}
+
+TimePoint EventQueue::get_time() const {
+  if (callback_start_cost_) return busy_end_time_ + (cost_model_() - *callback_start_cost_);
+  return std::max(loop_.time_, busy_end_time_);
+}
+
+Duration EventQueue::get_backlog_duration() const {
+  return callback_start_cost_ ? get_time() - busy_start_time_ : 0s;
+}
+
+void EventQueue::run_without_cost(Callback& work) {
+  if (!callback_start_cost_) return work();
+  const Duration start_cost = cost_model_();
+  work();
+  *callback_start_cost_ += cost_model_() - start_cost;
 }
 
 void EventQueue::post(Callback callback) {
@@ -38,7 +57,7 @@ void EventQueue::post(Callback callback) {
 TimerId EventQueue::start_timer(Duration delay, Callback callback) {
   const TimerId id{++loop_.last_timer_id_};
   timer_callbacks_.emplace(id, std::move(callback));
-  loop_.timers_.push({loop_.time_ + std::clamp(delay, kMinTimerDelay, kMaxTimerDelay), id, this});
+  loop_.timers_.push({get_time() + std::clamp(delay, kMinTimerDelay, kMaxTimerDelay), id, this});
   return id;
 }
 
@@ -79,6 +98,26 @@ void EventQueue::run_posted_callbacks() {
   is_ready_ = false;
 }
 
+bool EventQueue::fire_or_queue_timer(TimerId id) {
+  if (waiting_timers_.empty()) {
+    if (busy_end_time_ <= loop_.time_) return fire_timer(id);
+    loop_.timers_.push({busy_end_time_, TimerId::kNone, this});
+  }
+  waiting_timers_.push_back(id);
+  return false;
+}
+
+bool EventQueue::fire_waiting_timer() {
+  bool has_fired = false;
+  if (busy_end_time_ <= loop_.time_) {
+    const TimerId id = waiting_timers_.front();
+    waiting_timers_.pop_front();
+    has_fired = fire_timer(id);
+  }
+  if (!waiting_timers_.empty()) loop_.timers_.push({get_time(), TimerId::kNone, this});
+  return has_fired;
+}
+
 bool EventQueue::fire_timer(TimerId id) {
   const auto entry = timer_callbacks_.find(id);
   if (entry == timer_callbacks_.end()) return false;
@@ -96,7 +135,15 @@ bool EventQueue::fire_timer(TimerId id) {
 void EventQueue::run_callback(Callback callback) {
   ++loop_.event_count_;
   loop_.running_queue_name_ = name_;
+  if (cost_model_) {
+    // A task that yields continues after kMinTimerDelay.
+    if (loop_.time_ > busy_end_time_ + kMinTimerDelay) busy_start_time_ = loop_.time_;
+    busy_end_time_ = get_time();
+    callback_start_cost_ = cost_model_();
+  }
   callback();
+  if (callback_start_cost_) busy_end_time_ = get_time();
+  callback_start_cost_.reset();
   loop_.running_queue_name_ = {};
 }
 

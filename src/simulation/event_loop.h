@@ -4,6 +4,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <functional>
+#include <optional>
 #include <queue>
 #include <string>
 #include <vector>
@@ -14,6 +16,10 @@
 namespace pagestore {
 
 class EventQueue;
+
+// Returns the CPU time of all work so far, in any queue. Its increase during a callback is the
+// duration of that callback.
+using CostModel = std::function<Duration()>;
 
 // Runs the callbacks of its EventQueues in an order that depends only on the seed.
 class EventLoop {
@@ -65,6 +71,14 @@ class EventQueue {
 
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
 
+  // From now on, callbacks take time, and the timers that become due meanwhile wait in order.
+  void set_cost_model(CostModel cost_model) { cost_model_ = std::move(cost_model); }
+  // Runs work as if on another core.
+  void run_without_cost(Callback& work);
+  // Is ahead of the loop's time by the work that this queue has done in advance.
+  [[nodiscard]] TimePoint get_time() const;
+  [[nodiscard]] Duration get_backlog_duration() const;
+
   void post(Callback callback);
   TimerId start_timer(Duration delay, Callback callback);
   void cancel_timer(TimerId id);
@@ -83,12 +97,20 @@ class EventQueue {
   void run_posted_callbacks();
   // Returns false if the timer was cancelled or has been deferred by a pause.
   bool fire_timer(TimerId id);
+  // These also return false while the queue is busy.
+  bool fire_or_queue_timer(TimerId id);
+  bool fire_waiting_timer();
 
   EventLoop& loop_;
   const std::string name_;
   std::deque<Callback> posted_callbacks_;
   absl::flat_hash_map<TimerId, Callback> timer_callbacks_;
   std::vector<TimerId> deferred_timers_;
+  CostModel cost_model_;
+  std::optional<Duration> callback_start_cost_;  // Set during a callback with a cost.
+  TimePoint busy_start_time_;
+  TimePoint busy_end_time_;
+  std::deque<TimerId> waiting_timers_;  // While not empty, a timer with the ID kNone is pending.
   bool is_ready_ = false;
   bool is_paused_ = false;
 };

@@ -12,6 +12,8 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kRetransmissionInterval = 200ms;
+// A busy process handles this much from one socket before it polls the others.
+constexpr size_t kReceiveBufferBytes = 16 * kKiB;
 // Only a prefix of each payload enters the trace, which keeps large transfers cheap.
 constexpr size_t kTracedPayloadBytes = 256;
 
@@ -142,8 +144,12 @@ void SimulatedSocket::schedule_delivery(Duration delay) {
     self->is_delivery_scheduled_ = false;
     self->deliver_packet();
   };
-  if (delay <= 0s) return events_.post(std::move(callback));
-  events_.start_timer(delay, std::move(callback));
+  const Duration busy_duration = events_.get_time() - events_.get_loop().get_time();
+  if (delay <= 0s && (busy_duration == 0s || delivered_bytes_ < kReceiveBufferBytes)) {
+    return events_.post(std::move(callback));
+  }
+  delivered_bytes_ = 0;
+  events_.start_timer(delay - busy_duration, std::move(callback));
 }
 
 void SimulatedSocket::deliver_packet() {
@@ -160,6 +166,7 @@ void SimulatedSocket::deliver_packet() {
   incoming_packets_.pop_front();
   if (!frame) return report_closure("connection closed by the peer");
   incoming_bytes_ -= get_wire_size(*frame);
+  delivered_bytes_ += get_wire_size(*frame);
   if (const auto peer = peer_.lock(); peer != nullptr && peer->queued_bytes_ != 0) {
     peer->schedule_flush();
   }

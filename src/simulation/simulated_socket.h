@@ -64,6 +64,7 @@ class SimulatedSocket final : public Connection,
   size_t queued_bytes_ = 0;
   std::deque<Packet> incoming_packets_;
   size_t incoming_bytes_ = 0;
+  size_t delivered_bytes_ = 0;  // Since the last poll.
   std::optional<std::string> failure_reason_;
   bool is_established_ = false;
   bool is_closed_ = false;

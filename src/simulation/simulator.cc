@@ -29,7 +29,7 @@ void SimulatedNode::crash(CrashKind kind, Callback destroy_workers) {
   resume();
 }
 
-TimePoint SimulatedNode::get_time() { return events_.get_loop().get_time(); }
+TimePoint SimulatedNode::get_time() { return events_.get_time(); }
 
 uint64_t SimulatedNode::get_unix_time_ms() {
   return (kInitialUnixTime + get_time().time_since_epoch() + clock_offset_) / 1ms;
@@ -48,11 +48,12 @@ void SimulatedNode::cancel_timer(TimerId id) { events_.cancel_timer(id); }
 void SimulatedNode::offload(Callback work, Callback completion) {
   const Duration duration =
       events_.get_loop().get_random_source().draw_duration(0s, kMaxOffloadDuration);
-  start_timer(duration, [work = std::move(work), completion = std::move(completion)]() mutable {
-    work();
-    work = nullptr;
-    completion();
-  });
+  start_timer(duration,
+              [this, work = std::move(work), completion = std::move(completion)]() mutable {
+                events_.run_without_cost(work);
+                work = nullptr;
+                completion();
+              });
 }
 
 Result<std::unique_ptr<Listener>> SimulatedNode::listen(const Address& address,

@@ -42,6 +42,8 @@ class SimulatedNode final : private Runtime, private Network {
   void pause() { events_.set_paused(true); }
   void resume() { events_.set_paused(false); }
   [[nodiscard]] bool is_paused() const { return events_.is_paused(); }
+  // Makes the work on the node's event loop take time. Offloaded work stays free.
+  void set_cost_model(CostModel cost_model) { events_.set_cost_model(std::move(cost_model)); }
   // Shifts the node's wall clock.
   void set_clock_offset(Duration offset) { clock_offset_ = offset; }
 
@@ -49,6 +51,7 @@ class SimulatedNode final : private Runtime, private Network {
   TimePoint get_time() override;
   uint64_t get_unix_time_ms() override;
   uint64_t get_random() override;
+  Duration get_backlog_duration() override { return events_.get_backlog_duration(); }
   void post(Callback callback) override;
   TimerId start_timer(Duration delay, Callback callback) override;
   void cancel_timer(TimerId id) override;

@@ -171,9 +171,9 @@ class StorageEngine {
   // What `pagestore scrub` reports for this worker.
   [[nodiscard]] virtual FindingLog& get_findings() = 0;
 
-  // Returns the bytes by which the in-memory layers may still grow while the writers slow down. The
-  // limit is a quarter above their budget.
-  [[nodiscard]] virtual size_t get_write_buffer_reserve() const = 0;
+  // Returns 0 if the store's flushes keep up, and up to 1, at which it must be given no more
+  // pieces. The writer's rate falls with it.
+  [[nodiscard]] virtual double get_write_pressure(const ShardStore& store) const = 0;
 };
 
 // Deletes the layers and manifests of a database that no published manifest references and that

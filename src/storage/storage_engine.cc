@@ -34,9 +34,11 @@ class LayeredEngine final : public StorageEngine {
 
   [[nodiscard]] FindingLog& get_findings() override { return context_.findings; }
 
-  [[nodiscard]] size_t get_write_buffer_reserve() const override {
-    const size_t limit_bytes = context_.options.write_buffer_bytes / 4 * 5;
-    return limit_bytes - std::min(limit_bytes, context_.buffered_bytes);
+  // The in-memory layers may exceed their budget by a quarter while the writers slow down.
+  [[nodiscard]] double get_write_pressure(const ShardStore& store) const override {
+    if (!is_write_buffer_full(store)) return 0;
+    const auto budget_bytes = static_cast<double>(context_.options.write_buffer_bytes);
+    return std::min(1.0, 4 * (static_cast<double>(context_.buffered_bytes) / budget_bytes - 1));
   }
 
  private:

@@ -148,6 +148,23 @@ TEST_F(BackpressureTest, ShardServerKilledWhileThrottlingReleasesWriter) {
   EXPECT_GT(count_committed_bytes(1s), unthrottled_bytes * 9 / 10);
 }
 
+TEST_F(BackpressureTest, ReplicaThatCatchesUpSlowlyDoesNotStopCommits) {
+  start_writer();
+  const uint64_t unthrottled_bytes = count_committed_bytes(1s);
+  servers.back().crash(CrashKind::kProcessKill);
+  simulator.run_for(2s);
+  set_disk_latency(servers.back(), 100ms);
+  const double initial_catch_up_bytes = read_counter("stream_catch_up_bytes_total");
+  servers.back().start();
+  ASSERT_TRUE(simulator.run_until(
+      [&] { return read_counter("stream_catch_up_bytes_total") > initial_catch_up_bytes; }, 10s));
+  EXPECT_GT(count_committed_bytes(3s), 3 * unthrottled_bytes * 9 / 10);
+
+  set_disk_latency(servers.back(), 100us);
+  simulator.run_for(10s);
+  EXPECT_LT(read_repeatedly(1s), 1s);
+}
+
 TEST_F(BackpressureTest, ShardThatCannotFlushStopsThrottling) {
   start_writer();
   const uint64_t unthrottled_bytes = count_committed_bytes(1s);

@@ -5,6 +5,7 @@
 
 #include "metadata/records.h"
 #include "tests/simulation/administrator.h"
+#include "tests/simulation/cost_model.h"
 #include "tests/simulation/fault_injector.h"
 #include "tests/simulation/metadata_loss.h"
 #include "tests/simulation/random_options.h"
@@ -16,6 +17,7 @@ namespace {
 constexpr Duration kRecoveryTimeout = 60s;
 // A log whose other replicas have restarted cannot elect until a missing one is declared lost.
 constexpr Duration kOperatorDelay = 20s;
+constexpr Duration kOverloadRecoveryTimeout = 5s;
 constexpr size_t kClientCount = 2;
 
 // Redirects spdlog while it exists.
@@ -104,6 +106,7 @@ class SimulationRun {
     add_servers("shard", NodeRole::kShardServer, random_.draw_between(2, 3),
                 random_.draw_between(1, 2));
     set_healthy_conditions();
+    if (random_.draw_boolean(0.25)) set_shard_slowdown(1 << random_.draw_below(6));
     add_workloads();
   }
 
@@ -117,6 +120,7 @@ class SimulationRun {
     }
     if (status) status = run_round(random_.draw_boolean(0.25));
     if (status) status = restart_corrupted_log_server();
+    if (status && random_.draw_boolean(0.05)) status = run_overload();
     if (status) status = run_final_phase();
     for (const auto& workload : workloads_) {
       std::ranges::move(check_history(workload->get_history()),
@@ -151,6 +155,13 @@ class SimulationRun {
     for (SimulatedServer* server : servers_) {
       server->get_node().get_disk().get_faults() = disk_faults;
       server->get_node().set_clock_offset(random_.draw_duration(0s, max_clock_skew_));
+    }
+  }
+
+  void set_shard_slowdown(double slowdown) {
+    for (SimulatedServer* server : servers_) {
+      if (server->get_role() != NodeRole::kShardServer) continue;
+      server->get_node().set_cost_model(make_shard_cost_model(slowdown));
     }
   }
 
@@ -256,6 +267,23 @@ class SimulationRun {
       RETURN_IF_ERROR(simulator_.run_task(workload->verify_recovery(deadline)));
     }
     return {};
+  }
+
+  // The shard servers answer about 1,000 of the 2,000 extra reads of a second. With the smallest
+  // budgets, that slowdown leaves no spare capacity at the normal load, so it ends with the reads.
+  Status run_overload() {
+    spdlog::info("fault: overload");
+    set_shard_slowdown(100);
+    for (const auto& workload : workloads_) workload->start_load();
+    simulator_.run_task(workloads_.front()->send_extra_reads(500us, random_.draw_duration(1s, 3s)));
+    set_shard_slowdown(16);
+    simulator_.run_for(kOverloadRecoveryTimeout);
+    for (const auto& workload : workloads_) {
+      RETURN_IF_ERROR(
+          simulator_.run_task(workload->verify_all_keys_readable(kOverloadRecoveryTimeout)));
+    }
+    for (const auto& workload : workloads_) workload->stop_load();
+    return verify_recovery();
   }
 
   Status run_final_phase() {

@@ -41,6 +41,12 @@ class Workload {
   // Returns the last failure unless the cluster has recovered completely by deadline.
   Task<Status> verify_recovery(TimePoint deadline);
 
+  // After start_load. Adds reads at read_interval for duration, and does not wait for them.
+  Task<> send_extra_reads(Duration read_interval, Duration duration);
+  // For a cluster without faults, after start_load. One attempt to read every key beside the load
+  // must succeed within max_duration.
+  Task<Status> verify_all_keys_readable(Duration max_duration);
+
   // After verify_recovery. Succeeds if a shard refuses an LSN beyond the log's end within max_wait.
   Task<Status> verify_replay_wait(Duration max_wait);
 

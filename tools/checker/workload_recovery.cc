@@ -41,6 +41,23 @@ Task<Status> Workload::verify_recovery(TimePoint deadline) {
   co_return Status();
 }
 
+Task<> Workload::send_extra_reads(Duration read_interval, Duration duration) {
+  for (const TimePoint end_time = runtime_.get_time() + duration; runtime_.get_time() < end_time;) {
+    co_await sleep_randomly(read_interval);
+    tasks_.spawn(read_through_client(choose_client()));
+  }
+}
+
+Task<Status> Workload::verify_all_keys_readable(Duration max_duration) {
+  const TimePoint start_time = runtime_.get_time();
+  const Status status = ignore_expiry(co_await read_all_pages(last_acknowledged_lsn_));
+  const Duration duration = runtime_.get_time() - start_time;
+  if (status && duration <= max_duration) co_return Status();
+  co_return make_error(
+      ErrorCode::kTimeout, "reading every key of database {}: duration_ms={} result={}",
+      options_.database.name, duration / 1ms, status ? "ok" : to_string(status.error()));
+}
+
 Task<Status> Workload::commit_last_append() {
   CO_ASSIGN_OR_RETURN(const SessionPtr session, co_await open_session(choose_client()));
   co_return co_await append_once(*session);

@@ -36,7 +36,7 @@ class Reader {
 
  private:
   Task<> send_on_schedule() {
-    bench::ArrivalSchedule schedule(options_.reads_per_second, 0,
+    bench::ArrivalSchedule schedule({{{0, options_.reads_per_second}}}, 0,
                                     bench::to_seconds(options_.end_time - options_.start_time),
                                     generator::Random(random_.draw_bits(), 0));
     while (const std::optional<double> seconds = schedule.take_next_time()) {
