@@ -92,11 +92,11 @@ Status StoreState::apply_edit(uint64_t term, const VersionEdit& edit) {
 }
 
 bool StoreState::inherit_versions(StoreState& parent) {
-  for (const FailedKey& failure : copy_quarantine(parent.get_layers()->quarantine).failed_keys) {
-    if (identity.range.contains(compute_stripe_hash(failure.key, identity.stripe_size_pages))) {
-      versions.add_failure(failure);
-    }
-  }
+  Quarantine failures = copy_quarantine(parent.get_layers()->quarantine);
+  std::erase_if(failures.failed_keys, [&](const FailedKey& failure) {
+    return !identity.range.contains(compute_stripe_hash(failure.key, identity.stripe_size_pages));
+  });
+  if (!failures.is_empty()) versions.add_failures(failures);
   if (parent.has_lost_layer() || !versions.can_inherit(parent.versions)) return false;
   parent.versions.freeze_active_layer();
   versions.inherit(parent.versions);
@@ -104,6 +104,8 @@ bool StoreState::inherit_versions(StoreState& parent) {
     context.add_layer_holder(*entry.layer);
   }
   reader.inherit_cache(parent.reader);
+  context.fsm_resolver.add_child(parent.store_id_, store_id_, identity.range,
+                                 identity.stripe_size_pages);
   is_recently_used = true;
   parent.notify_change();
   notify_change();

@@ -157,6 +157,11 @@ void ShardVersionSet::add_failure(const FailedKey& failure) {
   set_layers(*layers_);
 }
 
+void ShardVersionSet::add_failures(const Quarantine& failures) {
+  reported_failures_.add_failures(failures);
+  set_layers(*layers_);
+}
+
 void ShardVersionSet::add_reported_failures(LayerSet& layers) const {
   if (reported_failures_.is_empty() ||
       (layers.quarantine && layers.quarantine->includes_failures(reported_failures_))) {

@@ -86,6 +86,8 @@ class ShardVersionSet {
   Status apply_edit(uint64_t term, const VersionEdit& edit);
   // Every later set of layers quarantines failure, until this store has published it.
   void add_failure(const FailedKey& failure);
+  // The same for the failed keys and failed ranges of `failures`.
+  void add_failures(const Quarantine& failures);
   [[nodiscard]] bool has_unpublished_failures() const { return !reported_failures_.is_empty(); }
   // Counts the edits that have changed the manifest's content.
   [[nodiscard]] uint64_t get_edit_count() const { return edit_count_; }
