@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "metadata/history_guard.h"
+#include "runtime/concurrency.h"
 
 namespace pagestore {
 namespace {
@@ -32,15 +33,12 @@ Task<Result<DatabaseBackup>> make_backup(const TermContext& context, DatabaseRec
   // A backup is stored only after the log has started, which the record may not show yet.
   database.log.is_created = true;
   DatabaseBackup backup{encode_record(database)};
-  for (size_t index = 0; index < pointers.size();) {
-    std::vector<Task<Result<DatabaseBackup::Shard>>> reads;
-    for (; index < pointers.size() && reads.size() < kConcurrentReadCount; ++index) {
-      reads.push_back(load_shard(context.object_store, pointers[index]));
-    }
-    for (auto& shard : co_await wait_for_all(context.runtime, std::move(reads))) {
-      CO_ASSIGN_OR_RETURN(backup.shards.emplace_back(), std::move(shard));
-    }
-  }
+  backup.shards.resize(pointers.size());
+  CO_RETURN_IF_ERROR(co_await run_concurrently(
+      context.runtime, pointers.size(), kConcurrentReadCount, [&](size_t index) {
+        return store_result(load_shard(context.object_store, pointers[index]),
+                            backup.shards[index]);
+      }));
   co_return backup;
 }
 

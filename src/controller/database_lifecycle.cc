@@ -4,6 +4,8 @@
 
 #include "base/log.h"
 #include "controller/placement_repair.h"
+#include "runtime/concurrency.h"
+#include "runtime/retry.h"
 
 namespace pagestore {
 namespace {
@@ -16,16 +18,9 @@ Task<Status> delete_objects(const TermContext& context, DatabaseId database_id) 
   CO_ASSIGN_OR_RETURN(
       const std::vector<ObjectInfo> objects,
       co_await context.object_store.list(fmt::format("databases/{}/", database_id)));
-  for (size_t index = 0; index < objects.size();) {
-    std::vector<Task<Status>> removals;
-    for (; index < objects.size() && removals.size() < kConcurrentRemovalCount; ++index) {
-      removals.push_back(context.object_store.remove(objects[index].name));
-    }
-    for (const Status& status : co_await wait_for_all(context.runtime, std::move(removals))) {
-      CO_RETURN_IF_ERROR(status);
-    }
-  }
-  co_return {};
+  co_return co_await run_concurrently(
+      context.runtime, objects.size(), kConcurrentRemovalCount,
+      [&](size_t index) { return context.object_store.remove(objects[index].name); });
 }
 
 Task<Status> delete_pointers(const TermContext& context, DatabaseId database_id) {
@@ -122,13 +117,8 @@ Task<Status> DatabaseLifecycle::wait_until_serving(DatabaseId database_id,
                            database_id);
     }
   }
-  Backoff backoff(context_.runtime, 2ms, 200ms);
-  while (true) {
-    Status status = co_await check_shards_attached(database_id);
-    if (status || !is_transient(status.error().code)) co_return status;
-    if (context_.runtime.get_time() >= deadline) co_return status;
-    co_await backoff.sleep();
-  }
+  co_return co_await retry(context_.runtime, {2ms, 200ms, deadline},
+                           [&] { return check_shards_attached(database_id); });
 }
 
 Task<Status> DatabaseLifecycle::check_shards_attached(DatabaseId database_id) const {
@@ -206,12 +196,11 @@ Task<> DatabaseLifecycle::purge_database(DatabaseId database_id) {
   // The first pass waits until the workers have normally received the deletion.
   for (const Duration delay : {Duration(500ms), context_.options.deletion_grace_period}) {
     co_await sleep_for(context_.runtime, delay);
-    for (Backoff backoff(context_.runtime, 1s, 60s);; co_await backoff.sleep()) {
-      const Status status = co_await delete_stored_data(database_id);
-      if (status) break;
-      log_warning("database_cleanup_failed",
-                  {{"database_id", database_id}, {"error", status.error()}});
-    }
+    co_await retry_until_success(
+        context_.runtime, 1s, 60s, [&] { return delete_stored_data(database_id); },
+        [&](const Error& error) {
+          log_warning("database_cleanup_failed", {{"database_id", database_id}, {"error", error}});
+        });
   }
   const auto erase_record = [](CatalogWriter::DatabaseEdit& edit) -> Status {
     edit.erases_record = true;

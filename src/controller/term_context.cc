@@ -18,8 +18,8 @@ Result<WorkerId> TermContext::find_log_leader(DatabaseId database_id) const {
 Task<Status> TermContext::wait_until_replicas_ready(DatabaseId database_id,
                                                     ReplicaSelector select) const {
   const TimePoint start_time = runtime.get_time();
-  Backoff backoff(runtime, 4ms, 50ms);
-  while (runtime.get_time() - start_time < options.catch_up_timeout) {
+  Retrier retrier(runtime, {4ms, 50ms, start_time + options.catch_up_timeout});
+  do {
     const DatabaseRecord* database = catalog.find_database(database_id);
     if (database == nullptr) co_return make_missing_database_error(database_id);
     std::vector<Future<Result<ShardStatus>>> replies;
@@ -36,8 +36,7 @@ Task<Status> TermContext::wait_until_replicas_ready(DatabaseId database_id,
       are_all_ready &= status && status->is_caught_up && (status->is_warm || !requires_warmth);
     }
     if (are_all_ready) co_return {};
-    co_await backoff.sleep();
-  }
+  } while (co_await retrier.wait_for_next_attempt());
   co_return make_error(ErrorCode::kTimeout, "the new replicas have not caught up in {} s",
                        options.catch_up_timeout / 1s);
 }

@@ -6,6 +6,7 @@
 #include "protocol/controller_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/shard_messages.h"
+#include "runtime/retry.h"
 
 namespace pagestore {
 
@@ -37,7 +38,7 @@ struct TermContext {
   template <typename Request>
   Task<Result<typename Request::Response>> call_log_leader(Request request,
                                                            TimePoint deadline) const {
-    Backoff backoff(runtime, 2ms, 200ms);
+    Retrier retrier(runtime, {2ms, 200ms, deadline});
     while (true) {
       CO_ASSIGN_OR_RETURN(const WorkerId leader, find_log_leader(request.database_id));
       auto response = co_await call_worker(leader, request, 1s);
@@ -45,9 +46,7 @@ struct TermContext {
       if (!response && response.error().code == ErrorCode::kNotFound) {
         response.error().code = ErrorCode::kUnavailable;
       }
-      if (response || !is_transient(response.error().code)) co_return response;
-      if (runtime.get_time() >= deadline) co_return response;
-      co_await backoff.sleep();
+      if (response || !co_await retrier.wait_for_retry(response.error().code)) co_return response;
     }
   }
 

@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "base/metrics.h"
+#include "runtime/concurrency.h"
 #include "runtime/synchronization.h"
 
 namespace pagestore {
@@ -258,16 +259,9 @@ Task<Status> Archive::verify_object(DatabaseId database_id, ObjectRange range, S
 }
 
 Task<Status> Archive::remove_objects(std::vector<ObjectRange> objects) {
-  for (size_t next = 0; next < objects.size();) {
-    std::vector<Task<Status>> removals;
-    while (next < objects.size() && removals.size() < kMaxConcurrentRemovals) {
-      removals.push_back(store_.remove(objects[next++].name));
-    }
-    for (const Status& status : co_await wait_for_all(scheduler_, std::move(removals))) {
-      CO_RETURN_IF_ERROR(status);
-    }
-  }
-  co_return {};
+  co_return co_await run_concurrently(
+      scheduler_, objects.size(), kMaxConcurrentRemovals,
+      [&](size_t index) { return store_.remove(objects[index].name); });
 }
 
 }  // namespace pagestore

@@ -54,7 +54,7 @@ void Journal::flush() {
 
 Future<bool> Journal::wait_until_durable(Ticket ticket) {
   if (ticket <= durable_ticket_) return make_ready_future(true);
-  return waiters_.emplace(ticket, runtime_)->second.get_future();
+  return waiters_.wait(ticket);
 }
 
 std::optional<Journal::ClosedSegment> Journal::find_oldest_closed_segment() const {
@@ -229,9 +229,7 @@ void Journal::complete_frame(const PendingFrame& frame) {
     add_key(pending.record);
     if (pending.on_durable) pending.on_durable(durable_ticket_, std::move(pending.record.location));
   }
-  while (!waiters_.empty() && waiters_.begin()->first <= durable_ticket_) {
-    waiters_.extract(waiters_.begin()).mapped().set_value(true);
-  }
+  waiters_.notify_through(durable_ticket_);
   while (!released_segments_.empty() &&
          released_segments_.begin()->first < frame.first_live_sequence) {
     Segment segment = std::move(released_segments_.extract(released_segments_.begin()).mapped());

@@ -8,6 +8,7 @@
 #include "integrity/scrub_pacer.h"
 #include "log/journal_format.h"
 #include "log/segment_pool.h"
+#include "runtime/position_waiters.h"
 
 namespace pagestore {
 
@@ -75,7 +76,7 @@ class Journal {
 
   [[nodiscard]] size_t get_live_bytes() const { return segments_.size() * options_.segment_bytes; }
   [[nodiscard]] size_t get_unsynced_bytes() const { return unsynced_bytes_; }
-  [[nodiscard]] size_t get_waiter_count() const { return waiters_.size(); }
+  [[nodiscard]] size_t get_waiter_count() const { return waiters_.get_waiter_count(); }
   [[nodiscard]] Ticket get_last_ticket() const { return durable_ticket_ + pending_.size(); }
   // False from a failed or stalled write until the next successful one.
   [[nodiscard]] bool is_healthy() const;
@@ -148,7 +149,7 @@ class Journal {
   std::deque<PendingFrame> frames_;
   size_t unsynced_bytes_ = 0;
   Ticket durable_ticket_ = 0;
-  std::multimap<Ticket, Promise<bool>> waiters_;
+  PositionWaiters<Ticket> waiters_{runtime_};
 
   Signal append_signal_;
   Signal completion_signal_;

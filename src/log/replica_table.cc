@@ -5,6 +5,7 @@
 #include "log/journal_replay.h"
 #include "metadata/history_guard.h"
 #include "metadata/worker_catalog.h"
+#include "runtime/retry.h"
 
 namespace pagestore {
 namespace {
@@ -39,15 +40,13 @@ Task<> ReplicaTable::load() {
 }
 
 Task<> ReplicaTable::recover_journal() {
-  Backoff backoff(environment_.runtime, 100ms, 5s);
   JournalReplay replay;
-  while (true) {
-    const Status status = co_await environment_.journal.open(replay);
-    if (status) break;
-    log_error("journal_recovery_failed", {{"error", status.error()}});
-    replay = {};
-    co_await backoff.sleep();
-  }
+  co_await retry_until_success(
+      environment_.runtime, 100ms, 5s, [&] { return environment_.journal.open(replay); },
+      [&](const Error& error) {
+        log_error("journal_recovery_failed", {{"error", error}});
+        replay = {};
+      });
   has_journal_damage_ = replay.has_damage();
   while (auto recovered = replay.take_log()) {
     auto& [database_id, log] = *recovered;
@@ -76,14 +75,11 @@ std::vector<StoredLog> ReplicaTable::list_stored_logs() const {
 }
 
 Task<> ReplicaTable::load_routes() {
-  Backoff backoff(environment_.runtime, 20ms, 500ms);
-  Result<std::vector<DatabaseRoute>> routes;
-  while (!(routes = co_await load_worker_routes(environment_.context))) {
-    log_warning("routes_load_failed", {{"error", routes.error()}});
-    co_await backoff.sleep();
-  }
+  std::vector<DatabaseRoute> routes = co_await retry_until_success(
+      environment_.runtime, 20ms, 500ms, [&] { return load_worker_routes(environment_.context); },
+      [](const Error& error) { log_warning("routes_load_failed", {{"error", error}}); });
   size_t route_count = 0;
-  for (DatabaseRoute& route : *routes) {
+  for (DatabaseRoute& route : routes) {
     apply_route(std::move(route), RouteOrigin::kStart);
     if (++route_count % kLogsPerYield == 0) co_await yield_to_io(environment_.runtime);
   }
@@ -256,12 +252,12 @@ void ReplicaTable::apply_inventory(const RouteInventory& inventory) {
 // A journal is dropped on the word of etcd, whose history this worker checks.
 Task<> ReplicaTable::refresh_route(DatabaseId database_id) {
   const Semaphore::Permit permit = co_await join_permits_.acquire();
-  for (Backoff backoff(environment_.runtime, 100ms, 5s);; co_await backoff.sleep()) {
-    Result<DatabaseRoute> route =
-        co_await load_route(environment_.context.metadata_store, database_id);
-    if (route) co_return update_route(std::move(*route));
-    if (route.error().code == ErrorCode::kNotFound) co_return delete_database(database_id);
-  }
+  const auto is_retryable = [](ErrorCode code) { return code != ErrorCode::kNotFound; };
+  Result<DatabaseRoute> route =
+      co_await retry(environment_.runtime, {100ms, 5s, kNoDeadline, is_retryable},
+                     [&] { return load_route(environment_.context.metadata_store, database_id); });
+  if (!route) co_return delete_database(database_id);
+  update_route(std::move(*route));
 }
 
 ReplicaPtr ReplicaTable::find_stored_replica(DatabaseId database_id) const {

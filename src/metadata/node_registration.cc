@@ -8,6 +8,7 @@
 #include "metadata/record_file.h"
 #include "metadata/recovery_records.h"
 #include "metadata/store_identity.h"
+#include "runtime/retry.h"
 
 namespace pagestore {
 namespace {
@@ -185,24 +186,22 @@ Task<Result<NodeIdentity>> register_node(Runtime& runtime, MetadataStore& store,
   if (!registration.zone.empty()) {
     CO_RETURN_IF_ERROR(validate_identifier("zone", registration.zone));
   }
-  Backoff backoff(runtime, 10ms, 200ms);
+  const auto is_retryable = [](ErrorCode code) {
+    return code == ErrorCode::kConflict || is_transient(code);
+  };
   TimePoint warning_time = runtime.get_time() + 1s;
-  while (true) {
-    Result<NodeIdentity> identity = co_await try_register_node(runtime, store, registration);
-    if (identity) {
-      // A log server's workers take part in a recovery.
-      if (registration.role != NodeRole::kLogServer) co_await wait_until_recovered(runtime, store);
-      co_return identity;
-    }
-    const ErrorCode code = identity.error().code;
-    if (code != ErrorCode::kConflict && !is_transient(code)) co_return identity;
-    if (runtime.get_time() >= warning_time) {
-      log_warning("registration_failed",
-                  {{"name", registration.name}, {"error", identity.error()}});
-      warning_time = runtime.get_time() + 10s;
-    }
-    co_await backoff.sleep();
-  }
+  const auto warn = [&](const Error& error) {
+    if (runtime.get_time() < warning_time) return;
+    log_warning("registration_failed", {{"name", registration.name}, {"error", error}});
+    warning_time = runtime.get_time() + 10s;
+  };
+  Result<NodeIdentity> identity = co_await retry(
+      runtime, {10ms, 200ms, kNoDeadline, is_retryable},
+      [&] { return try_register_node(runtime, store, registration); }, warn);
+  // A log server's workers take part in a recovery.
+  if (identity && registration.role != NodeRole::kLogServer)
+    co_await wait_until_recovered(runtime, store);
+  co_return identity;
 }
 
 }  // namespace pagestore

@@ -1,6 +1,7 @@
 #include "metadata/recovery_records.h"
 
 #include "base/log.h"
+#include "runtime/retry.h"
 #include "runtime/synchronization.h"
 
 namespace pagestore {
@@ -9,11 +10,10 @@ namespace {
 constexpr size_t kMaxInventoryPartBytes = 256 * kKiB;
 
 Task<bool> is_recovery_running(Runtime& runtime, MetadataStore& store) {
-  for (Backoff backoff(runtime, 20ms, 500ms);; co_await backoff.sleep()) {
-    const auto marker = co_await store.get(kRecoveryKey);
-    if (marker) co_return marker->has_value();
-    log_debug("recovery_check_failed", {{"error", marker.error()}});
-  }
+  const auto marker = co_await retry_until_success(
+      runtime, 20ms, 500ms, [&] { return store.get(kRecoveryKey); },
+      [](const Error& error) { log_debug("recovery_check_failed", {{"error", error}}); });
+  co_return marker.has_value();
 }
 
 std::vector<InventoryRecord> divide_inventory(const WorkerContext& context,
@@ -53,11 +53,9 @@ Task<> report_logs_during_recovery(const WorkerContext& context,
                                    absl::AnyInvocable<std::vector<StoredLog>()> list_logs) {
   if (!co_await is_recovery_running(context.runtime, context.metadata_store)) co_return;
   const std::vector<InventoryRecord> parts = divide_inventory(context, list_logs());
-  for (Backoff backoff(context.runtime, 100ms, 2s);; co_await backoff.sleep()) {
-    const Status status = co_await store_inventory(context, parts);
-    if (status) break;
-    log_warning("inventory_report_failed", {{"error", status.error()}});
-  }
+  co_await retry_until_success(
+      context.runtime, 100ms, 2s, [&] { return store_inventory(context, parts); },
+      [](const Error& error) { log_warning("inventory_report_failed", {{"error", error}}); });
   co_await wait_until_recovered(context.runtime, context.metadata_store);
 }
 

@@ -13,6 +13,7 @@
 #include "node/node_probe.h"
 #include "node/port_allocator.h"
 #include "protocol/admin_messages.h"
+#include "runtime/retry.h"
 
 namespace pagestore {
 namespace {
@@ -49,13 +50,13 @@ class ClusterStarter {
   }
 
   Task<Status> run() {
-    const TimePoint deadline = runtime_.get_time() + kStartTimeout;
-    for (Backoff backoff(runtime_, 10ms, 40ms);; co_await backoff.sleep()) {
+    Retrier retrier(runtime_, {10ms, 40ms, runtime_.get_time() + kStartTimeout});
+    while (true) {
       // Repeated, because a node that has just been killed appears to run until it has exited.
       CO_RETURN_IF_ERROR(start_missing_nodes());
       const Status readiness = co_await check_readiness();
       if (readiness) co_return {};
-      if (runtime_.get_time() >= deadline) {
+      if (!co_await retrier.wait_for_next_attempt()) {
         co_return make_error(ErrorCode::kTimeout, "not ready after {} s: {}; see {}/logs",
                              kStartTimeout / 1s, readiness.error().message, layout_.directory);
       }
@@ -68,8 +69,8 @@ class ClusterStarter {
     const TimePoint deadline = runtime_.get_time() + kStartTimeout;
     for (const LocalNode* node : nodes_) {
       if (!new_etcd_names_.contains(node->name)) continue;
-      for (Backoff backoff(runtime_, 10ms, 40ms); is_running(*node); co_await backoff.sleep()) {
-        if (co_await probe_local_node(*node) || runtime_.get_time() >= deadline) break;
+      for (Retrier retrier(runtime_, {10ms, 40ms, deadline}); is_running(*node);) {
+        if (co_await probe_local_node(*node) || !co_await retrier.wait_for_next_attempt()) break;
       }
     }
     co_return {};

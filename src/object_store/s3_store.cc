@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <pugixml.hpp>
 
+#include "runtime/retry.h"
 #include "runtime/synchronization.h"
 
 namespace pagestore {
@@ -203,17 +204,14 @@ class S3Store final : public ObjectStore {
       co_return make_error(ErrorCode::kTimeout, "{} {}: too many concurrent requests",
                            request.method, request.url);
     }
-    Backoff backoff(runtime_, 20ms, 1s);
+    Retrier retrier(runtime_, {20ms, 1s, deadline});
     while (true) {
       Result<HttpResponse> response = co_await client_->send(request);
       if (response && response->status_code >= kMultipleChoices &&
           response->status_code != kRangeNotSatisfiable) {
         response = make_response_error(request, *response);
       }
-      if (response || !is_transient(response.error().code)) co_return response;
-      const Duration delay = backoff.take_delay();
-      if (runtime_.get_time() + delay > deadline) co_return response;
-      co_await sleep_for(runtime_, delay);
+      if (response || !co_await retrier.wait_for_retry(response.error().code)) co_return response;
     }
   }
 

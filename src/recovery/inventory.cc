@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/log.h"
+#include "runtime/retry.h"
 #include "runtime/synchronization.h"
 
 namespace pagestore::recovery {
@@ -95,20 +96,19 @@ Task<Result<ClusterInventory>> collect_inventory(Runtime& runtime, MetadataStore
                                                  RecoveryOptions options) {
   const TimePoint deadline = runtime.get_time() + options.timeout;
   TimePoint progress_time = runtime.get_time() + 1s;
-  for (Backoff backoff(runtime, 50ms, 1s);; co_await backoff.sleep()) {
-    auto inventory = co_await load_inventory(store, known_servers, options.lost_node_names);
-    if (inventory || !is_transient(inventory.error().code)) co_return inventory;
-    if (runtime.get_time() >= deadline) {
-      co_return make_error(ErrorCode::kTimeout,
-                           "{} for {} s; start them, or name those whose disks are gone with "
-                           "--lost, and run the command again",
-                           inventory.error().message, options.timeout / 1s);
-    }
-    if (runtime.get_time() >= progress_time) {
-      log_info("recovery_progress", {{"state", inventory.error().message}});
-      progress_time = runtime.get_time() + kProgressInterval;
-    }
-  }
+  auto inventory = co_await retry(
+      runtime, {50ms, 1s, deadline},
+      [&] { return load_inventory(store, known_servers, options.lost_node_names); },
+      [&](const Error& error) {
+        if (runtime.get_time() < progress_time) return;
+        log_info("recovery_progress", {{"state", error.message}});
+        progress_time = runtime.get_time() + kProgressInterval;
+      });
+  if (inventory || !is_transient(inventory.error().code)) co_return inventory;
+  co_return make_error(ErrorCode::kTimeout,
+                       "{} for {} s; start them, or name those whose disks are gone with "
+                       "--lost, and run the command again",
+                       inventory.error().message, options.timeout / 1s);
 }
 
 }  // namespace pagestore::recovery

@@ -44,4 +44,11 @@ Task<Status> run_concurrently(Scheduler& scheduler, size_t task_count, size_t ma
   co_return std::move(progress.status);
 }
 
+// Adapts a task that returns a value to run_concurrently.
+template <typename T>
+Task<Status> store_result(Task<Result<T>> task, T& output) {
+  CO_ASSIGN_OR_RETURN(output, co_await task);
+  co_return {};
+}
+
 }  // namespace pagestore

@@ -9,6 +9,7 @@
 
 #include "base/metrics.h"
 #include "base/test_hook.h"
+#include "runtime/concurrency.h"
 #include "runtime/synchronization.h"
 #include "storage/format/manifest.h"
 #include "storage/shard_store.h"
@@ -46,6 +47,12 @@ Task<Result<absl::flat_hash_set<std::string>>> load_referenced_names(Scheduler& 
   co_return names;
 }
 
+Task<Status> remove_object(ObjectStore& object_store, const std::string& name) {
+  CO_RETURN_IF_ERROR(co_await object_store.remove(name));
+  collected_count.Increment();
+  co_return {};
+}
+
 }  // namespace
 
 Task<Result<size_t>> collect_objects(
@@ -63,16 +70,9 @@ Task<Result<size_t>> collect_objects(
     return !id || referenced_names.contains(object.name) ||
            (can_be_published(*id, roots) && !ignores_pending);
   });
-  for (size_t index = 0; index < objects.size();) {
-    std::vector<Task<Status>> removals;
-    for (; index < objects.size() && removals.size() < kConcurrentRemovalCount; ++index) {
-      removals.push_back(object_store.remove(objects[index].name));
-    }
-    for (const Status& status : co_await wait_for_all(scheduler, std::move(removals))) {
-      if (!status) co_return Failure(status.error());
-      collected_count.Increment();
-    }
-  }
+  CO_RETURN_IF_ERROR(co_await run_concurrently(
+      scheduler, objects.size(), kConcurrentRemovalCount,
+      [&](size_t index) { return remove_object(object_store, objects[index].name); }));
   co_return objects.size();
 }
 
