@@ -410,7 +410,7 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
                                                                     &Piece::kind))) [[unlikely]] {
     // Concurrent readers of one page would each replay it, and delay the images that they lack.
     chain = {};
-    lock.emplace(co_await context_.replay_mutexes.acquire_lock({store_id_, key}));
+    lock.emplace(co_await context_.replay_mutexes.acquire_lock({cache_id_, key}));
     // The images that the previous holder has added can be in a new layer.
     if (is_dependent(key)) current_layers = find_current_layers(lsn);
     const LayerSet& chain_layers = current_layers ? *current_layers : layers;
