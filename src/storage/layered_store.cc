@@ -22,7 +22,6 @@ LayeredStore::LayeredStore(StorageContext& context, std::vector<ParsedPiece>& pa
                            ShardStoreHost& host, uint64_t store_id)
     : parsed_pieces_(parsed_pieces),
       state_(context, identity, std::move(pointer), host, store_id),
-      image_builder_(state_),
       verifier_(state_),
       maintenance_(state_) {
   state_.on_change = [this] {
@@ -114,7 +113,8 @@ void LayeredStore::insert_parsed_pieces(MemoryLayer& layer, FsmResolver::Batch& 
     if (is_dependent(piece.key)) {
       fsm_image_builder_.count_piece(piece, batch.to.lsn);
     } else if (delta_count >= image_delta_count && delta_count % image_delta_count == 0) {
-      image_builder_.request_image(piece.key, piece.lsn);
+      if (!image_builder_) image_builder_ = std::make_unique<ImageBuilder>(state_);
+      image_builder_->request_image(piece.key, piece.lsn);
     }
   }
 }

@@ -76,7 +76,7 @@ class LayeredStore final : public ShardStore {
   uint32_t unsampled_weight_ = 0;
   LoadSample load_sample_;
   StoreState state_;
-  ImageBuilder image_builder_;
+  std::unique_ptr<ImageBuilder> image_builder_;  // Null until a key needs an image.
   FsmImageBuilder fsm_image_builder_{state_};
   FsmBacklog fsm_backlog_{state_};
   Verifier verifier_;
