@@ -13,6 +13,8 @@ struct StorageMetrics {
       get_counter("storage_layer_probes_total", "Lookups of a key in the filter of a layer.");
   Counter& block_reads =
       get_counter("storage_block_reads_total", "Reads of data blocks for single keys.");
+  Counter& miss_blocks = get_awaited_block_counter("miss");
+  Counter& update_blocks = get_awaited_block_counter("update");
   Counter& index_reads = get_counter("storage_index_reads_total", "Misses of the index cache.");
   Counter& replayed_pieces = get_counter("storage_replayed_pieces_total", "Applied by reads.");
   Counter& listed_fsm_lookups = get_fsm_lookup_counter("entries");
@@ -56,6 +58,11 @@ struct StorageMetrics {
  private:
   static Counter& get_read_counter(const std::string& outcome) {
     return get_counter("storage_reads_total", "Reads of a value, by page cache outcome.",
+                       {{"cache", outcome}});
+  }
+  static Counter& get_awaited_block_counter(const std::string& outcome) {
+    return get_counter("storage_awaited_blocks_total",
+                       "Reads of data blocks for reads of a value, by page cache outcome.",
                        {{"cache", outcome}});
   }
   static Counter& get_fsm_lookup_counter(const std::string& source) {

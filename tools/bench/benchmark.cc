@@ -92,6 +92,7 @@ class Coordinator {
     result_.memory_by_server = monitor_.get_memory_by_server();
     result_.steal_seconds_by_second = monitor_.get_steal_seconds();
     result_.objects_by_second = object_monitor_.get_samples();
+    result_.storage_counters = storage_monitor_.get_increases();
     return std::move(result_);
   }
 
@@ -180,6 +181,9 @@ class Coordinator {
           status.object_store_location.starts_with('/')) {
         object_monitor_.add_sample(status.object_store_location);
       }
+      if (sample_count_ == 0 || seconds == workload_.duration_seconds) {
+        storage_monitor_.sample_nodes(status.nodes);
+      }
       ++sample_count_;
     }
   }
@@ -224,6 +228,7 @@ class Coordinator {
   MeasurementWindow window_;
   ResourceMonitor monitor_;
   ObjectMonitor object_monitor_;
+  StorageMonitor storage_monitor_;
   size_t sample_count_ = 0;
   uint64_t printed_log_bytes_ = 0;
   uint64_t printed_read_count_ = 0;

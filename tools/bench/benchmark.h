@@ -5,6 +5,7 @@
 #include "tools/bench/local_floors.h"
 #include "tools/bench/object_monitor.h"
 #include "tools/bench/resource_monitor.h"
+#include "tools/bench/storage_monitor.h"
 #include "tools/bench/timeline.h"
 
 namespace pagestore::bench {
@@ -35,6 +36,7 @@ struct BenchmarkResult {
   std::vector<EventOutcome> events;
   std::map<std::string, RoleUsage> usage_by_role;
   std::vector<ObjectSample> objects_by_second;  // Empty unless a local directory was monitored.
+  StorageCounters storage_counters;             // Empty unless the cluster is local.
 };
 
 // Prints progress on standard error. SIGINT, SIGTERM and SIGHUP make it clean up and fail. The

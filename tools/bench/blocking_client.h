@@ -9,18 +9,10 @@
 
 namespace pagestore::bench {
 
-// Runs make_task(Client&), which returns a Task of a Result, on a temporary event loop. Returns
-// kUnavailable as soon as stop_token is set.
-template <typename Function>
-auto call_with_client(const ClusterAccess& cluster, const std::stop_token& stop_token,
-                      Function make_task)
-    -> decltype(make_task(std::declval<Client&>()).await_resume()) {
-  ASSIGN_OR_RETURN(CredentialsPtr credentials,
-                   Credentials::load_client(cluster.credential_sources));
-  ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(std::move(credentials)));
-  const std::unique_ptr<RpcEndpoint> endpoint = RpcEndpoint::create(*runtime);
-  Client client(*runtime, *endpoint, {.seed_addresses = cluster.seed_addresses});
-  using TaskResult = decltype(make_task(client).await_resume());
+// Runs the event loop until task has finished. Returns kUnavailable as soon as stop_token is set.
+template <typename TaskResult>
+TaskResult run_task(SystemRuntime& runtime, const std::stop_token& stop_token,
+                    Task<TaskResult> task) {
   struct Runner {
     static Task<> store_result(SystemRuntime& runtime, Task<TaskResult> task,
                                std::optional<TaskResult>& result) {
@@ -31,12 +23,25 @@ auto call_with_client(const ClusterAccess& cluster, const std::stop_token& stop_
   };
   std::optional<TaskResult> result;
   TaskGroup group;
-  group.spawn(Runner::store_result(*runtime, make_task(client), result));
-  const std::stop_callback on_stop(
-      stop_token, [&] { runtime->post_from_any_thread([&] { runtime->stop(); }); });
-  while (!result && !stop_token.stop_requested()) runtime->run();
+  group.spawn(Runner::store_result(runtime, std::move(task), result));
+  const std::stop_callback on_stop(stop_token,
+                                   [&] { runtime.post_from_any_thread([&] { runtime.stop(); }); });
+  while (!result && !stop_token.stop_requested()) runtime.run();
   if (!result) return make_error(ErrorCode::kUnavailable, "cancelled at the end of the run");
   return std::move(*result);
+}
+
+// Runs make_task(Client&), which returns a Task of a Result, on a temporary event loop.
+template <typename Function>
+auto call_with_client(const ClusterAccess& cluster, const std::stop_token& stop_token,
+                      Function make_task)
+    -> decltype(make_task(std::declval<Client&>()).await_resume()) {
+  ASSIGN_OR_RETURN(CredentialsPtr credentials,
+                   Credentials::load_client(cluster.credential_sources));
+  ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(std::move(credentials)));
+  const std::unique_ptr<RpcEndpoint> endpoint = RpcEndpoint::create(*runtime);
+  Client client(*runtime, *endpoint, {.seed_addresses = cluster.seed_addresses});
+  return run_task(*runtime, stop_token, make_task(client));
 }
 
 inline Result<DatabaseRoute> fetch_route(const ClusterAccess& cluster,

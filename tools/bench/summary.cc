@@ -78,6 +78,12 @@ std::string format_roles(const Json& report) {
     text += fmt::format("Peak memory of {}: {} MiB of a budget of {} MiB\n", name,
                         get_text(memory, "peak_memory_mib"), get_text(memory, "memory_budget_mib"));
   }
+  if (const auto storage = report.find("storage"); storage != report.end()) {
+    text +=
+        fmt::format("Page cache misses per read: {}; data blocks per miss: {}, per read: {}\n",
+                    get_text(*storage, "misses_per_read"), get_text(*storage, "blocks_per_miss"),
+                    get_text(*storage, "blocks_per_read"));
+  }
   const Json objects = report.value("objects", Json::object());
   for (const auto& [kind, usage] : objects.items()) {
     text += fmt::format("Amplification of {}: write {}, space at most {}\n", kind,

@@ -26,6 +26,7 @@ struct Chain {
   // to after_lsn remain to be gathered.
   size_t max_piece_count = SIZE_MAX;
   bool is_partial = false;
+  uint32_t block_read_count = 0;  // Reads of layer files that have gathered it.
 
   void set_base_value(ValuePtr value, Lsn lsn) {
     reset_base(lsn);

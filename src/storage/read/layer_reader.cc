@@ -146,6 +146,7 @@ Task<Result<LayerVersions>> read_layer(StorageContext& context, const Layer& lay
     if (stored.empty() && caches_blocks) stored = find_cached_blocks(context, file, blocks);
     if (stored.empty()) {
       context.metrics.block_reads.Increment();
+      ++versions.block_read_count;
       CO_ASSIGN_OR_RETURN(
           stored, co_await context.disk_cache.read_blocks(file, blocks, ReadPattern::kPoint));
       if (caches_blocks) cache_blocks(context, file, blocks, stored, query.database_id);

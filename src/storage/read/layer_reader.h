@@ -40,6 +40,7 @@ struct LayerProbe {
 struct LayerVersions {
   std::vector<Piece> pieces;  // Newest first.
   std::vector<Buffer> buffers;
+  uint32_t block_read_count = 0;
 };
 
 // Returns the key's pieces in (after_lsn, lsn] from the last base piece among them onwards.

@@ -252,6 +252,7 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
         co_return make_error(results[index].error().code, "cannot read key={} at lsn={}: {}", key,
                              lsn, results[index].error().message);
       }
+      chain.block_read_count += results[index]->block_read_count;
       for (const Piece& piece : results[index]->pieces) chain.add_piece(piece);
       for (Buffer& buffer : results[index]->buffers) chain.buffers.push_back(std::move(buffer));
       if (buffer_layers != nullptr) buffer_layers->resize(chain.buffers.size(), read_layers[index]);
@@ -280,6 +281,7 @@ Task<Status> VersionReader::complete_chain_in_steps(const LayerSet& layers, Page
   chain.pieces.reserve(piece_count);
   for (parts.pop_back(); !parts.empty(); parts.pop_back()) {
     chain.pieces.insert(chain.pieces.end(), parts.back().pieces.begin(), parts.back().pieces.end());
+    chain.block_read_count += parts.back().block_read_count;
     std::ranges::move(parts.back().buffers, std::back_inserter(chain.buffers));
   }
   co_return {};
@@ -427,6 +429,8 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
     co_return cached.value;
   }
   (has_cached_base ? context_.metrics.cache_updates : context_.metrics.cache_misses).Increment();
+  (has_cached_base ? context_.metrics.update_blocks : context_.metrics.miss_blocks)
+      .Increment(chain.block_read_count);
   context_.metrics.replayed_pieces.Increment(chain.pieces.size());
   // A dependent piece can take effect at any later LSN of its log entry.
   const bool has_dependent_pieces =
