@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "log/entry_reader.h"
+#include "runtime/concurrency.h"
 
 namespace pagestore {
 namespace {
@@ -155,19 +156,15 @@ bool JournalCleaner::exceeds_target_size() const {
 
 Task<Status> JournalCleaner::clean_segment(Journal::ClosedSegment segment) {
   Journal& journal = environment_.journal;
-  for (size_t next = 0; next < segment.keys.size();) {
-    std::vector<Task<Status>> evacuations;
-    while (next < segment.keys.size() && evacuations.size() < kMaxConcurrentEvacuations) {
-      if (ReplicaPtr replica = find_replica_(DatabaseId{segment.keys[next++]})) {
-        evacuations.push_back(evacuate_replica(std::move(replica), segment.sequence));
-      }
-    }
-    for (const Status& status :
-         co_await wait_for_all(environment_.runtime, std::move(evacuations))) {
-      CO_RETURN_IF_ERROR(status);
-    }
+  const auto evacuate_key = [&](size_t index) -> Task<Status> {
+    ReplicaPtr replica = find_replica_(DatabaseId{segment.keys[index]});
+    if (!replica) co_return {};
+    const Status status = co_await evacuate_replica(std::move(replica), segment.sequence);
     co_await yield_to_io(environment_.runtime);
-  }
+    co_return status;
+  };
+  CO_RETURN_IF_ERROR(co_await run_concurrently(environment_.runtime, segment.keys.size(),
+                                               kMaxConcurrentEvacuations, evacuate_key));
   co_await journal.wait_until_durable(journal.get_last_ticket());
   journal.release_oldest_segment();
   environment_.findings.report_repair(FindingTarget::kJournal, DatabaseId::kNone,

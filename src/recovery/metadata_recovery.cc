@@ -74,17 +74,18 @@ Task<Result<bool>> check_target(MetadataStore& store, const ClusterBackup& backu
                        position->term, position->transaction_count);
 }
 
-struct LoadedBackup {
-  DatabaseId database_id = DatabaseId::kNone;
-  Result<DatabaseBackup> backup;
-};
-
-// Keeps no manifest in memory.
-Task<LoadedBackup> load_backup(ObjectStore& object_store, DatabaseId database_id) {
-  LoadedBackup loaded{database_id, co_await load_database_backup(object_store, database_id)};
-  if (!loaded.backup) co_return loaded;
-  for (DatabaseBackup::Shard& shard : loaded.backup->shards) shard.manifest = {};
-  co_return loaded;
+// Keeps no manifest in memory, and skips a damaged backup.
+Task<Status> add_backup(ObjectStore& object_store, DatabaseId database_id,
+                        ClusterInventory& inventory) {
+  Result<DatabaseBackup> backup = co_await load_database_backup(object_store, database_id);
+  if (!backup) {
+    if (backup.error().code != ErrorCode::kCorruption) co_return Failure(backup.error());
+    log_warning("backup_damaged", {{"database_id", database_id}, {"error", backup.error()}});
+    co_return {};
+  }
+  for (DatabaseBackup::Shard& shard : backup->shards) shard.manifest = {};
+  inventory.databases[database_id].backup = std::move(*backup);
+  co_return {};
 }
 
 Task<Result<std::set<DatabaseId>>> list_backed_up_ids(ObjectStore& object_store) {
@@ -102,22 +103,10 @@ Task<Result<std::set<DatabaseId>>> list_backed_up_ids(ObjectStore& object_store)
 
 Task<Status> add_backups(Runtime& runtime, ObjectStore& object_store, ClusterInventory& inventory) {
   CO_ASSIGN_OR_RETURN(const std::set<DatabaseId> ids, co_await list_backed_up_ids(object_store));
-  for (auto id = ids.begin(); id != ids.end();) {
-    std::vector<Task<LoadedBackup>> loads;
-    for (; id != ids.end() && loads.size() < kConcurrentLoadCount; ++id) {
-      loads.push_back(load_backup(object_store, *id));
-    }
-    for (auto& [database_id, backup] : co_await wait_for_all(runtime, std::move(loads))) {
-      if (backup) {
-        inventory.databases[database_id].backup = std::move(*backup);
-      } else if (backup.error().code == ErrorCode::kCorruption) {
-        log_warning("backup_damaged", {{"database_id", database_id}, {"error", backup.error()}});
-      } else {
-        co_return Failure(backup.error());
-      }
-    }
-  }
-  co_return {};
+  const std::vector<DatabaseId> database_ids(ids.begin(), ids.end());
+  co_return co_await run_concurrently(runtime, ids.size(), kConcurrentLoadCount, [&](size_t index) {
+    return add_backup(object_store, database_ids[index], inventory);
+  });
 }
 
 // A name is given again only after a deletion, which the older database's backup then lacks.

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/database.h"
-#include "shard/lsn_waiters.h"
+#include "runtime/position_waiters.h"
 
 namespace pagestore {
 
@@ -41,7 +41,7 @@ class MapConfirmer {
   Scheduler& scheduler_;
   Database& database_;
   Lsn confirmed_lsn_;
-  LsnWaiters waiters_;
+  PositionWaiters<Lsn> waiters_;
   TaskGroup task_;
 };
 

@@ -4,9 +4,9 @@
 
 #include "metadata/worker_catalog.h"
 #include "protocol/stream_messages.h"
+#include "runtime/position_waiters.h"
 #include "shard/hosted_database.h"
 #include "shard/ingest_meter.h"
-#include "shard/lsn_waiters.h"
 #include "shard/map_confirmer.h"
 #include "shard/progress_reporter.h"
 #include "shard/stream_channels.h"
@@ -151,7 +151,7 @@ class ShardReplica : private ShardStoreHost {
   uint64_t idle_index_ = 0;  // The position at idle_start_time_.
   TimePoint idle_start_time_;
   uint64_t announced_map_version_ = 0;
-  LsnWaiters waiters_;
+  PositionWaiters<Lsn> waiters_;
   MapConfirmer map_confirmer_;
   Signal stream_signal_;
   std::shared_ptr<ShardStore> store_;

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/log.h"
+#include "runtime/concurrency.h"
 #include "storage/read/key_enumeration.h"
 
 namespace pagestore::storage {
@@ -146,21 +147,17 @@ class Preparation {
 
   Task<Status> image_keys(std::span<const PageKey> keys) {
     Runtime& runtime = state_.context.runtime;
-    while (!keys.empty()) {
+    const auto image_next_key = [&](size_t index) -> Task<Status> {
       while (state_.versions.is_writer(writer_term_) &&
              state_.get_layers()->memory_layers.size() > 2) {
         co_await state_.changed.wait();
       }
-      CO_RETURN_IF_ERROR(check_role());
-      std::vector<Task<Status>> tasks;
-      for (; !keys.empty() && tasks.size() < kConcurrentImageCount; keys = keys.subspan(1)) {
-        tasks.push_back(image_key(keys.front()));
-      }
-      for (const Status& status : co_await wait_for_all(runtime, std::move(tasks))) {
-        if (!status) co_return status;
-      }
+      const Status status = co_await image_key(keys[index]);
       co_await yield_to_io(runtime);
-    }
+      co_return status;
+    };
+    CO_RETURN_IF_ERROR(
+        co_await run_concurrently(runtime, keys.size(), kConcurrentImageCount, image_next_key));
     co_return check_role();
   }
 

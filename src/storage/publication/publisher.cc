@@ -1,6 +1,7 @@
 #include "storage/publication/publisher.h"
 
 #include "base/test_hook.h"
+#include "runtime/concurrency.h"
 
 namespace pagestore::storage {
 namespace {
@@ -62,20 +63,15 @@ Task<Status> Publisher::claim_term() {
 
 Task<Status> Publisher::upload_manifest(const LayerSet& layers, ManifestPointer& pointer) {
   StorageContext& context = state_.context;
-  std::vector<Task<Status>> uploads;
+  std::vector<LayerFile*> files;
   for (const StoredLayerEntry& entry : layers.layers) {
     for (const LayerFilePtr& file : entry.layer->files) {
-      if (!file->is_uploaded() && uploads.size() < kMaxConcurrentUploadCount) {
-        uploads.push_back(context.disk_cache.upload_file(*file));
-      }
+      if (!file->is_uploaded()) files.push_back(file.get());
     }
   }
-  if (!uploads.empty()) {
-    for (const Status& status : co_await wait_for_all(context.runtime, std::move(uploads))) {
-      if (!status) co_return status;
-    }
-    co_return co_await upload_manifest(layers, pointer);
-  }
+  CO_RETURN_IF_ERROR(co_await run_concurrently(
+      context.runtime, files.size(), kMaxConcurrentUploadCount,
+      [&](size_t index) { return context.disk_cache.upload_file(*files[index]); }));
   const Buffer bytes = co_await run_offloaded(context.runtime, [manifest = make_manifest(layers)] {
     return encode_versioned(kManifestFormat, manifest);
   });
