@@ -1,8 +1,17 @@
 #include "base/codec.h"
 
-#include <bit>
-
 namespace pagestore {
+namespace {
+
+// Release 0.1.0 has stored versions 1 and 2 with a CRC of the content alone. They differ in two
+// bits, so one flipped bit in any version gives version 0 or a CRC mismatch.
+constexpr uint32_t kFirstChecksummedVersion = 3;
+
+uint32_t compute_envelope_crc(uint32_t version, ByteSpan content) {
+  return compute_crc32c(content) ^ (version >= kFirstChecksummedVersion ? version : 0);
+}
+
+}  // namespace
 
 SplitBuffer SplitEncoder::take_parts() {
   Buffer copied_bytes(std::exchange(static_cast<Bytes&>(*this), {}));
@@ -24,7 +33,7 @@ SplitBuffer SplitEncoder::take_parts() {
 Buffer add_envelope(Format format, ByteSpan content) {
   Bytes output(to_bytes(format.magic));
   append_fixed(output, format.version);
-  append_fixed(output, compute_crc32c(content));
+  append_fixed(output, compute_envelope_crc(format.version, content));
   output.append(content);
   return output;
 }
@@ -46,18 +55,12 @@ Result<Buffer> remove_envelope(Format format, const Buffer& bytes) {
                       bytes.size());
   }
   const ByteSpan content = reader.get_remaining();
-  if (const uint32_t crc = compute_crc32c(content); crc != stored_crc) {
+  if (const uint32_t crc = compute_envelope_crc(version, content); crc != stored_crc) {
     return make_error(ErrorCode::kCorruption,
                       "checksum mismatch: magic={} stored_crc={:08x} computed_crc={:08x}", magic,
                       stored_crc, crc);
   }
-  // The CRC does not cover the version. No release uses a version that differs from an earlier one
-  // in a single high bit, so most flipped bits are still recognized as damage.
-  constexpr uint32_t kLowestHighBit = 16;
-  if (const uint32_t difference = version ^ format.version;
-      difference < kLowestHighBit || !std::has_single_bit(difference)) {
-    RETURN_IF_ERROR(check_format_version(format, version));
-  }
+  RETURN_IF_ERROR(check_format_version(format, version));
   if (version != format.version) {
     return make_error(ErrorCode::kCorruption, "magic={} has version={}, expected_version={}", magic,
                       version, format.version);

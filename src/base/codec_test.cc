@@ -94,10 +94,19 @@ TEST(CodecTest, LaterVersionIsUnsupportedOnlyIfItsChecksumMatches) {
   Bytes damaged(later);
   damaged[damaged.size() - 1] ^= 1;
   EXPECT_EQ(remove_envelope({"TEST", 3}, std::move(damaged)).error().code, ErrorCode::kCorruption);
-  EXPECT_EQ(remove_envelope({"TEST", 3}, add_envelope({"TEST", 3 + 256}, {})).error().code,
-            ErrorCode::kCorruption);
-  EXPECT_EQ(remove_envelope({"TEST", 1}, add_envelope({"TEST", 0}, {})).error().code,
-            ErrorCode::kCorruption);
+}
+
+TEST(CodecTest, FlippedBitOfAnyVersionIsCorruption) {
+  constexpr size_t kVersionOffset = 4;
+  for (uint32_t version = 1; version <= 8; ++version) {
+    const Format format{"TEST", version};
+    for (size_t bit_index = 0; bit_index < 32; ++bit_index) {
+      Bytes damaged(encode_versioned(format, make_sample()));
+      damaged[kVersionOffset + bit_index / 8] ^= 1 << bit_index % 8;
+      EXPECT_EQ(remove_envelope(format, std::move(damaged)).error().code, ErrorCode::kCorruption)
+          << "version=" << version << " bit_index=" << bit_index;
+    }
+  }
 }
 
 }  // namespace

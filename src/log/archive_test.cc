@@ -8,12 +8,11 @@ namespace pagestore {
 namespace {
 
 constexpr DatabaseId kDatabaseId{1};
-constexpr size_t kVersionOffset = 8;
 
 class ArchiveTest : public testing::TestWithParam<Compression> {
  protected:
   // Returns the number of entries whose read fails. The others must be intact.
-  size_t count_corrupt_entries(ErrorCode expected_code = ErrorCode::kCorruption) {
+  size_t count_corrupt_entries() {
     Archive archive(node_.get_runtime(), node_.get_object_store(), options_);
     size_t corrupt_count = 0;
     for (size_t index = 1; index <= payloads_.size(); ++index) {
@@ -21,7 +20,7 @@ class ArchiveTest : public testing::TestWithParam<Compression> {
       if (result) {
         EXPECT_EQ(result->front(), payloads_[index - 1]);
       } else {
-        EXPECT_EQ(result.error().code, expected_code);
+        EXPECT_EQ(result.error().code, ErrorCode::kCorruption);
         ++corrupt_count;
       }
     }
@@ -46,11 +45,7 @@ TEST_P(ArchiveTest, FlipOfAnySingleByteIsDetected) {
     Bytes bytes(intact_content);
     bytes[offset] ^= 1;
     content = std::move(bytes);
-    // No checksum covers the version, so a higher one is taken for that of a later release.
-    const bool is_later = offset == kVersionOffset && intact_content.data()[offset] % 2 == 0;
-    EXPECT_GT(
-        count_corrupt_entries(is_later ? ErrorCode::kUnsupportedFormat : ErrorCode::kCorruption), 0)
-        << "offset=" << offset;
+    EXPECT_GT(count_corrupt_entries(), 0) << "offset=" << offset;
   }
 }
 

@@ -9,22 +9,15 @@
 
 namespace pagestore {
 
-template <typename Record>
-Result<Record> decode_current_version(const Buffer& bytes) {
-  return decode_versioned<Record>(Record::kFormat, bytes);
-}
-
 // Returns nothing if the file does not exist.
 template <typename Record>
-Task<Result<std::optional<Record>>> load_record_file(
-    Disk& disk, std::string path,
-    Result<Record> (*decode_file)(const Buffer&) = decode_current_version<Record>) {
+Task<Result<std::optional<Record>>> load_record_file(Disk& disk, std::string path) {
   constexpr size_t kMaxFileBytes = 4 * kKiB;
   const Result<std::shared_ptr<File>> file = co_await disk.open(path, {});
   if (!file && file.error().code == ErrorCode::kNotFound) co_return std::nullopt;
   if (!file) co_return Failure(file.error());
   CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await (*file)->read(0, kMaxFileBytes));
-  Result<Record> record = decode_file(bytes);
+  Result<Record> record = decode_versioned<Record>(Record::kFormat, bytes);
   if (!record) co_return make_error(record.error().code, "{}: {}", path, record.error().message);
   co_return std::move(*record);
 }

@@ -9,12 +9,12 @@ namespace pagestore::simulation {
 namespace {
 
 constexpr size_t kVersionOffset = 4;
-constexpr uint8_t kLaterVersion = 99;
+constexpr size_t kContentOffset = 12;
+constexpr uint32_t kLaterVersion = 99;
 
 Buffer raise_version(ByteSpan envelope) {
-  Bytes bytes(envelope);
-  bytes[kVersionOffset] = kLaterVersion;
-  return bytes;
+  return add_envelope({to_text(envelope.first(kVersionOffset)), kLaterVersion},
+                      envelope.subspan(kContentOffset));
 }
 
 class LaterFormatTest : public SmallClusterFixture {
@@ -66,7 +66,7 @@ TEST_F(LaterFormatTest, NoEtcdRecordIsReplaced) {
     simulator.run_for(5s);
     for (SimulatedServer& server : servers) server.crash(CrashKind::kProcessKill);
     EXPECT_EQ(etcd.entries.at(key).value, later_value) << key;
-    etcd.entries.at(key).value[kVersionOffset] = entry.value[kVersionOffset];
+    etcd.entries.at(key).value = entry.value;
   }
 }
 
@@ -82,11 +82,14 @@ TEST_F(LaterFormatTest, PositionFileStopsTheNodeUnlessOnlyItsVersionIsDamaged) {
   const std::string path = directory + "/etcd-position";
   SimulatedDisk& disk = get_log_server().get_node().get_disk();
   const HistoryPosition position = **simulator.run_task(load_position_file(disk, directory));
-  for (const Buffer& readable :
-       {raise_version(*disk.read_file(path)), encode_versioned({"PSHP", 1}, position)}) {
-    disk.replace_content(path, readable);
-    EXPECT_EQ(simulator.run_task(load_position_file(disk, directory)).value(), position);
-  }
+  EXPECT_EQ(disk.read_file(path).value(), encode_versioned({"PSHP", 1}, position));
+  Bytes damaged(*disk.read_file(path));
+  damaged[kVersionOffset] ^= 2;
+  disk.replace_content(path, Buffer(std::move(damaged)));
+  run_cluster();
+  EXPECT_FALSE(get_log_server().get_stop_cause());
+  EXPECT_TRUE(simulator.run_task(load_position_file(disk, directory)));
+  get_log_server().crash(CrashKind::kProcessKill);
   const Buffer later = encode_versioned({"PSHP", 3}, position);
   disk.replace_content(path, later);
   run_cluster();

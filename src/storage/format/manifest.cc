@@ -42,6 +42,9 @@ struct LayerInfoV2 {
   uint64_t creation_time_ms = 0;
 };
 
+// Reads do not fetch a file's header, so the manifest's version must stand for those of its files.
+static_assert(kLayerFileFormat.version <= kManifestFormat.version);
+
 struct ManifestV2 {
   std::vector<LayerInfoV2> layers;
   Lsn oldest_lsn;

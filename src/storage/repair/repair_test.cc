@@ -187,6 +187,24 @@ TEST_F(RepairTest, ManifestOfLaterReleaseIsNeitherRepairedNorCollected) {
   EXPECT_TRUE(get_objects().contains(layer_name));
 }
 
+TEST_F(RepairTest, ScrubRefusesIntactLayerOfLaterVersionWithoutRepairingIt) {
+  cluster.first_log_index = 1;
+  const std::string name = write_layer();
+  flip_bit(name, kLayerFileFormat.magic.size() + 1);
+  Manifest manifest = get_manifest();
+  manifest.layers.at(0).files.at(0).crc = compute_crc32c(get_objects().at(name));
+  const Buffer bytes = encode_versioned(kManifestFormat, manifest);
+  get_objects()[get_pointer().object_name] = bytes;
+  cluster.shards[ShardId{1}].pointer.crc = compute_crc32c(bytes);
+  restart(primary);
+  ScrubPacer pacer(primary.node.get_runtime(), kGiB);
+  const Status status = cluster.simulator.run_task(primary.store->scrub(pacer));
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().code, ErrorCode::kUnsupportedFormat);
+  run_for(60s);
+  EXPECT_EQ(get_manifest().layers.at(0).files.at(0).name, name);
+}
+
 TEST_F(RepairTest, PromotedSecondaryRepairsManifestThatItCannotAdopt) {
   cluster.first_log_index = 1;
   TestReplica& secondary = cluster.add_replica();

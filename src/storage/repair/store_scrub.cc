@@ -30,19 +30,28 @@ RangeCheck check_range(const Buffer& stored, const std::vector<CachedChunk>& chu
   return check;
 }
 
-// Returns kCorruption or kNotFound if the stored object is damaged.
+Status check_file_version(ByteSpan file_start) {
+  ByteReader reader(file_start);
+  std::ignore = reader.read_bytes(kLayerFileFormat.magic.size());
+  return check_format_version(kLayerFileFormat, reader.read_fixed<uint32_t>());
+}
+
+// Returns kCorruption or kNotFound if the stored object is damaged, and kUnsupportedFormat if it is
+// intact and has a later version.
 Task<Status> scrub_file(StorageContext& context, LayerFile& file, FileInfo info,
                         ScrubPacer& pacer) {
   const size_t chunk_bytes = context.options.fetch_chunk_bytes;
   const size_t step_bytes = std::max<size_t>(1, ScrubPacer::kStepBytes / chunk_bytes) * chunk_bytes;
   context.object_store.close_object(info.name);
   uint32_t crc = 0;
+  Status version_status;
   std::vector<uint64_t> unequal_offsets;
   for (uint64_t offset = 0; offset < info.byte_count; offset += step_bytes) {
     const size_t byte_count = std::min<uint64_t>(step_bytes, info.byte_count - offset);
     co_await pacer.wait_for_budget(byte_count);
     CO_ASSIGN_OR_RETURN(Buffer stored,
                         co_await context.object_store.get_range(info.name, offset, byte_count));
+    if (offset == 0) version_status = check_file_version(stored);
     auto chunks = co_await context.disk_cache.read_cached_chunks(file, offset, byte_count);
     const RangeCheck check = co_await run_offloaded(
         context.runtime, [stored = std::move(stored), chunks = std::move(chunks), offset, crc] {
@@ -57,6 +66,7 @@ Task<Status> scrub_file(StorageContext& context, LayerFile& file, FileInfo info,
                          "stored layer file fails its CRC: name={} crc={:08x} expected_crc={:08x}",
                          info.name, crc, info.crc);
   }
+  CO_RETURN_IF_ERROR(version_status);
   for (const uint64_t offset : unequal_offsets) {
     CO_RETURN_IF_ERROR(co_await context.disk_cache.refetch_range(file, offset, step_bytes));
   }
