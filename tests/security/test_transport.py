@@ -178,7 +178,6 @@ def test_secrets_stay_out_of_logs_arguments_and_metrics(tmp_path):
 
         del cluster.environment["AWS_CA_BUNDLE"]
         cluster.erase_disk("shard-1")
-        cluster.start_node("shard-1")
-        result = cluster.run("page", "get", "a", "--relation=1/1/1", "--block=0", check=False)
-        log_text = Path(cluster.get_node("shard-1").log_file).read_text()
-        assert "SSL certificate" in log_text + result.stderr.decode()
+        result = cluster.run("cluster", "start-node", "shard-1", check=False)
+        assert result.returncode != 0
+        assert "SSL certificate" in result.stderr.decode()

@@ -1,5 +1,6 @@
 """A minimal client of the wire protocol that can also send what no real client would."""
 
+import contextlib
 import socket
 import ssl
 import struct
@@ -77,5 +78,7 @@ class Connection:
         return payload
 
     def call(self, frame_type: int, payload: bytes, request_id: int = 1) -> bytes:
-        self.socket.sendall(make_frame(frame_type, payload, request_id))
+        # A node refuses an oversized frame at its header, replies, and closes the connection.
+        with contextlib.suppress(ssl.SSLEOFError, ConnectionError):
+            self.socket.sendall(make_frame(frame_type, payload, request_id))
         return self.receive_reply()
