@@ -79,3 +79,23 @@ entries whose evidence was an image again, with all evidence of all their pieces
 0.1.0 only reported further keys, and served them. Failing the whole shard would be simplest, but would make 4,097 wrong
 pages as bad as losing all. Further keys now become ranges without a cause, and the closest ranges merge beyond 4,096.
 A range never spans forks or includes a size, because those keys may never get the image that ends a quarantine.
+
+## The FSM leaf of a quarantined page
+
+A slot's value comes from the last record that updates it, and an image rarely does. The leaf, the FSM's size and so every
+restore kept failing after the heap page was readable again. The options were weighed by reasoning.
+
+| Option | Outcome |
+|---|---|
+| Use the free space of the image that ended the quarantine | Differs from stock recovery even after a false alarm, and from leaves that were imaged before the failure was found. A truncation has no image |
+| Write 0, or omit the update | The same differences |
+| Refuse only at LSNs inside the quarantine | A truncation reads the leaf just below its own LSN, and retention images it at any LSN, so a refusal there is permanent too |
+| **Once the page is readable again, use what redo computes without evidence** | Chosen. It is exact unless the error changed the page's free space, and is the same before and after the failure is found |
+
+A sealed shard never sees the next image, and retention cannot wait for it, so both count as the end.
+
+## A failure that a read finds
+
+A read sees the next record's evidence only while that is in memory. It used to leave the quarantine to the verifier, and a
+flush in between let the page be served. Quarantining the page's whole history at once would lose the verifier's narrower
+range. The read now quarantines the one version that it knows to be wrong, and the verifier extends the entry downwards.

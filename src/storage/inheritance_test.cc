@@ -1,4 +1,5 @@
 // Splits in place: ShardStore::inherit_versions and ShardStore::seal.
+#include "storage/format/quarantine.h"
 #include "storage/testing/store_fixture.h"
 #include "tests/hooks/hooks.h"
 
@@ -120,6 +121,27 @@ TEST_F(InheritanceTest, ChildKeepsUnpublishedQuarantineAfterAdoptingItsPointer) 
   flush(child);
   restart(child);
   EXPECT_EQ(try_read(child, key, get_last_lsn()).error().code, ErrorCode::kCorruption);
+}
+
+TEST_F(InheritanceTest, ChildKeepsUnpublishedFailedRanges) {
+  copy_pointers();
+  write_pages(kPageCount, 1);
+  const Lsn lsn = get_last_lsn();
+  for (BlockNumber index = 0; index < kMaxFailedKeyCount; ++index) {
+    parent_.store->quarantine_key(make_key(kPageCount + index), lsn, lsn, "test");
+  }
+  const PageKey key = make_key(0);
+  parent_.store->quarantine_key(key, lsn, lsn, "test");
+  TestReplica& child =
+      *split_parent()[compute_stripe_hash(key, kStripeSizePages) > kLeftRange.last];
+  EXPECT_FALSE(try_read(child, key, lsn));
+  cluster.promote(child);
+  flush(child);
+  restart(child);
+  const Result<ValuePtr> value = try_read(child, key, lsn);
+  ASSERT_FALSE(value);
+  EXPECT_TRUE(value.error().message.ends_with(kFailedRangeCause)) << value.error().message;
+  read(child, make_key(1), lsn);
 }
 
 TEST_F(InheritanceTest, SealedStoreFlushesAndDoesNotCompact) {

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "client/client.h"
+#include "metadata/records.h"
 #include "postgres/wal_test_support.h"
 #include "tests/hooks/hooks.h"
 #include "tests/simulation/small_cluster_fixture.h"
@@ -102,6 +103,39 @@ TEST_F(ReadHintTest, IsIgnoredForMapPages) {
   for (const Fork fork : {Fork::kVm, Fork::kFsm}) {
     EXPECT_EQ(get_read_error({kRelation, fork, 0}, end_lsn, replayed_lsn), ErrorCode::kTimeout);
   }
+}
+
+TEST_F(ReadHintTest, RewindAfterAdmissionServesNoOlderPage) {
+  SimulatedServer& shard = servers.back();
+  const DatabaseId database_id = database->get_route().database_id;
+  const std::string pointer_key = make_pointer_key(database_id, ShardId{1});
+  const KeyValue older_pointer = simulator.get_metadata_store_state().entries.at(pointer_key);
+  replay_hold.reset();
+  const Buffer new_page = read_page(kChangedKey, end_lsn).value().bytes;
+  const ManifestPointer newer_pointer = wait_for(
+      endpoint->call(shard.get_address(), FlushShardRequest{database_id, ShardId{1}}, 10s));
+  replay_hold.emplace("hold.shard.replay.1");
+  shard.crash(CrashKind::kProcessKill);
+  shard.start();
+  simulator.run_for(5s);
+  // The read is admitted at the newer pointer's position, and its missing manifest rewinds the
+  // store.
+  simulator.get_object_store_state().objects.erase(newer_pointer.object_name);
+  ASSERT_TRUE(simulator.run_task(
+      shard.get_node().get_metadata_store().commit({{}, {{pointer_key, older_pointer.value}}})));
+
+  const GetPagesRequest request{{.database_id = database_id,
+                                 .shard_id = ShardId{1},
+                                 .lsn = end_lsn,
+                                 .skips_range_check = true},
+                                std::vector(kMaxPagesPerRead, kChangedKey)};
+  const auto response = wait_for(endpoint->call(shard.get_address(), request, 3s));
+  for (const auto& result : std::get<std::vector<KeyResult<PageReply>>>(response)) {
+    ASSERT_TRUE(std::holds_alternative<Error>(result));
+    EXPECT_TRUE(std::get<Error>(result).message.starts_with("LSN is not ingested"));
+  }
+  replay_hold.reset();
+  EXPECT_EQ(read_page(kChangedKey, end_lsn).value().bytes, new_page);
 }
 
 TEST_F(ReadHintTest, HintAboveTheLsnIsInvalid) {

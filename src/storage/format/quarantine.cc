@@ -106,6 +106,7 @@ void Quarantine::add_failure(const FailedKey& failure) {
   const auto entries = std::ranges::equal_range(failed_keys, failure.key, {}, &FailedKey::key);
   for (FailedKey& entry : entries) {
     if (failure.first_lsn > entry.last_lsn || entry.first_lsn > failure.last_lsn) continue;
+    entry.is_rebuild_attempted &= failure.first_lsn >= entry.first_lsn;
     entry.first_lsn = std::min(entry.first_lsn, failure.first_lsn);
     entry.last_lsn = std::max(entry.last_lsn, failure.last_lsn);
     return;

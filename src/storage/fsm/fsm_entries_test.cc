@@ -228,22 +228,65 @@ TEST_F(FsmEntriesTest, LayersWithoutEntriesAreReplayed) {
             unlisted_lsn);
 }
 
-TEST_F(FsmEntriesTest, QuarantineRefusesOnlyTheUpdatesOfFailedVersions) {
+// The last FSM update of failed_key is at update_lsn, from which the page is quarantined.
+class FsmQuarantineTest : public FsmEntriesTest {
+ protected:
+  void SetUp() override {
+    append_wal_gradually(700);
+    const auto& [largest_group, history] = *std::ranges::max_element(
+        histories, {}, [](const auto& entry) { return entry.second.size(); });
+    group = failed_key = largest_group;
+    for (auto update = history.rbegin(); update != history.rend(); ++update) {
+      std::tie(update_lsn, failed_key.block, std::ignore) = *update;
+      if (try_read(primary, failed_key, get_last_lsn()).value()->fsm_update) break;
+    }
+    primary.store->quarantine_key(failed_key, update_lsn, update_lsn, "test");
+    ASSERT_FALSE(try_read(primary, failed_key, get_last_lsn()));
+  }
+
+  Status look_up_updates(Lsn lsn, Lsn after_lsn = Lsn{1}) {
+    return cluster.simulator.run_task(check_lookup(primary, {group, after_lsn, lsn}, false));
+  }
+
   TestReplica& primary = cluster.add_primary();
-  append_wal_gradually(700);
-  const auto& [group, history] = *std::ranges::max_element(
-      histories, {}, [](const auto& entry) { return entry.second.size(); });
-  const auto [update_lsn, block, value] = history[history.size() / 8];
-  const auto look_up = [&](Lsn lsn) {
-    return cluster.simulator.run_task(check_lookup(primary, {group, Lsn{1}, lsn}, false));
-  };
-  primary.store->quarantine_key({group.relation, Fork::kMain, block}, update_lsn, update_lsn,
-                                "test");
-  EXPECT_TRUE(look_up(update_lsn - 1));
-  const Status refusal = look_up(update_lsn);
-  ASSERT_FALSE(refusal);
-  EXPECT_EQ(refusal.error().code, ErrorCode::kCorruption);
-  EXPECT_TRUE(look_up(get_last_lsn()));
+  PageKey group;
+  PageKey failed_key;
+  Lsn update_lsn;
+};
+
+TEST_F(FsmQuarantineTest, RefusesOnlyTheUpdatesOfFailedVersions) {
+  EXPECT_TRUE(look_up_updates(update_lsn - 1));
+  for (const Lsn lsn : {update_lsn, get_last_lsn()}) {
+    const Status refusal = look_up_updates(lsn);
+    ASSERT_FALSE(refusal);
+    EXPECT_EQ(refusal.error().code, ErrorCode::kCorruption);
+  }
+  EXPECT_TRUE(look_up_updates(get_last_lsn(), update_lsn));
+}
+
+TEST_F(FsmQuarantineTest, ImageThatUpdatesNoSlotEndsTheRefusal) {
+  const Lsn lsn = append({make_base(failed_key, 1)});
+  EXPECT_TRUE(look_up_updates(lsn));
+  flush(primary);
+  restart(primary);
+  check_all_groups(primary);
+  EXPECT_FALSE(try_read(primary, failed_key, update_lsn));
+}
+
+TEST_F(FsmQuarantineTest, TruncationEndsTheRefusalAlsoJustBeforeIt) {
+  const Lsn lsn = append({{PieceKind::kTruncateFork, failed_key}}, 0);
+  EXPECT_TRUE(look_up_updates(lsn - 1));
+}
+
+TEST_F(FsmQuarantineTest, SealedShardAnswersForItsChildren) {
+  primary.store->seal();
+  EXPECT_TRUE(look_up_updates(get_last_lsn()));
+}
+
+TEST_F(FsmQuarantineTest, RetentionCanImageTheLeaf) {
+  primary.store->set_retention({}, update_lsn);
+  EXPECT_TRUE(look_up_updates(update_lsn));
+  EXPECT_FALSE(look_up_updates(append({make_extension(1)})));
 }
 
 TEST_F(FsmEntriesTest, LookupRefusesKeysAndSlotsThatNoLeafHas) {

@@ -68,6 +68,17 @@ class GroupSearch {
     }
   }
 
+  Task<std::vector<Result<ReplayedUpdates>>> replay_versions(
+      std::span<const PageVersion> versions) {
+    auto results = co_await replay_heap_pages(state_, versions);
+    for (size_t index = 0; index < results.size() && goal_ != Goal::kResolution; ++index) {
+      if (results[index] || results[index].error().code != ErrorCode::kCorruption) continue;
+      if (!co_await has_quarantine_ended(state_, versions[index], lookup_lsn_)) break;
+      results[index] = co_await replay_quarantined_version(state_, versions[index]);
+    }
+    co_return results;
+  }
+
   void add_update(BlockNumber heap_block, Lsn lsn, uint8_t value) {
     if (goal_ == Goal::kResolution || !slots_[get_slot(heap_block)]) return;
     updates_.push_back({lsn, heap_block, value});
@@ -102,7 +113,7 @@ class GroupSearch {
       CO_RETURN_IF_ERROR(co_await refresh_entry_window(state_, window));
       const std::vector<PageVersion> versions = find_unresolved_versions(window);
       if (versions.empty()) break;
-      const auto results = co_await replay_heap_pages(state_, versions);
+      const auto results = co_await replay_versions(versions);
       CO_RETURN_IF_ERROR(store_outcomes(versions, results, window));
       co_await end_turn(turn, versions.size());
     }
@@ -149,7 +160,7 @@ class GroupSearch {
       pending_versions.resize(pending_versions.size() - count);
       ReplayTurn turn;
       co_await begin_turn(turn);
-      auto results = co_await replay_heap_pages(state_, versions);
+      auto results = co_await replay_versions(versions);
       for (size_t index = 0; index < count; ++index) {
         const PageKey& key = versions[index].key;
         CO_ASSIGN_OR_RETURN(const ReplayedUpdates replayed, std::move(results[index]));
@@ -169,6 +180,7 @@ class GroupSearch {
   StoreState& state_;
   GroupRange range_;  // That remains to be searched.
   SlotSet slots_;     // The same.
+  Lsn lookup_lsn_ = range_.lsn;
   Goal goal_;
   bool is_background_;
   std::vector<FsmSlotUpdate> updates_;

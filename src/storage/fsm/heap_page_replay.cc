@@ -117,6 +117,44 @@ Task<Result<ReplayedUpdates>> read_last_update(StoreState& state, PageVersion ve
   co_return make_result(std::move(updates), version.lsn, *value, version.lsn);
 }
 
+bool has_lost_pieces(const StoreState& state, const LayerSet& layers, const PageVersion& version,
+                     Lsn base_lsn) {
+  const LayerKey key = make_layer_key(version.key, state.identity.stripe_size_pages);
+  return layers.quarantine && !layers.quarantine->check_pieces(key, base_lsn, version.lsn);
+}
+
+Result<ReplayedUpdates> redo_without_evidence(const PageVersion& version, const Chain& chain) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<Value> value, make_initial_value(version.key, chain));
+  std::vector<FsmUpdate> updates;
+  if (value->fsm_update) updates.push_back(*value->fsm_update);
+  for (const Piece& piece : chain.pieces) {
+    value->fsm_update.reset();
+    if (!redo_piece(piece, *value)) break;
+    if (value->fsm_update) updates.push_back(*value->fsm_update);
+  }
+  ReplayedUpdates result = make_result(std::move(updates), chain.after_lsn, *value, version.lsn);
+  result.is_quarantined = true;
+  return result;
+}
+
+Task<Result<ReplayedUpdates>> replay_from_layers(StoreState& state, const LayerSet& layers,
+                                                 PageVersion version) {
+  LayerSet unchecked_layers = layers;
+  unchecked_layers.quarantine = nullptr;
+  CO_ASSIGN_OR_RETURN(
+      Chain chain, co_await state.reader.gather_chain(unchecked_layers, version.key, version.lsn));
+  // The source of a copy can be quarantined too.
+  if (has_lost_pieces(state, layers, version, chain.after_lsn) ||
+      (chain.barrier && chain.barrier->is_copy())) {
+    co_return ReplayedUpdates{.after_lsn = std::min(chain.after_lsn, version.lsn - 1),
+                              .is_quarantined = true};
+  }
+  co_return co_await run_offloaded(state.context.runtime, [version, chain = std::move(chain),
+                                                           payload_owners = layers.memory_layers] {
+    return redo_without_evidence(version, chain);
+  });
+}
+
 }  // namespace
 
 FsmOutcome ReplayedUpdates::find_outcome(Lsn lsn) const {
@@ -158,6 +196,30 @@ Task<std::vector<Result<ReplayedUpdates>>> replay_heap_pages(
     }
   }
   co_return results;
+}
+
+Task<bool> has_quarantine_ended(StoreState& state, PageVersion version, Lsn lookup_lsn) {
+  if (const LayerSet& layers = *state.get_layers();
+      !has_failed_by(layers, version.key, version.lsn) &&
+      !has_lost_pieces(state, layers, version, {})) {
+    co_return false;
+  }
+  // A sealed shard never sees the page's next image, and retention is about to drop the history
+  // that a later lookup would need.
+  if (state.is_sealed || lookup_lsn <= state.target_lsn) co_return true;
+  for (const Lsn lsn : {lookup_lsn, state.get_position().lsn}) {
+    if (co_await state.read_value(version.key, lsn)) co_return true;
+  }
+  co_return false;
+}
+
+Task<Result<ReplayedUpdates>> replay_quarantined_version(StoreState& state, PageVersion version) {
+  return state.read_layers<ReplayedUpdates>([&state, version](const LayerSet& layers) {
+    if (version.lsn > state.get_position().lsn) {
+      return state.refuse_future_lsn<ReplayedUpdates>(version.lsn);
+    }
+    return replay_from_layers(state, layers, version);
+  });
 }
 
 }  // namespace pagestore::storage

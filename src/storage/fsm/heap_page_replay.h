@@ -15,6 +15,7 @@ struct PageVersion {
 struct ReplayedUpdates {
   Lsn after_lsn;
   std::vector<FsmUpdate> updates;
+  bool is_quarantined = false;  // Such updates are not stored, because a repair can change them.
 
   [[nodiscard]] FsmOutcome find_outcome(Lsn lsn) const;
 };
@@ -24,5 +25,14 @@ struct ReplayedUpdates {
 // unchanged.
 Task<std::vector<Result<ReplayedUpdates>>> replay_heap_pages(StoreState& state,
                                                              std::span<const PageVersion> versions);
+
+// Returns true if a lookup at lookup_lsn uses replay_quarantined_version for version, whose read
+// has failed with kCorruption. A slot's last update can precede any number of images of its page,
+// so a refusal that outlasted the page's quarantine would be permanent.
+Task<bool> has_quarantine_ended(StoreState& state, PageVersion version, Lsn lookup_lsn);
+
+// Returns the updates that redo computes without any check of evidence. A record that cannot be
+// redone, or whose page is lost, updates nothing.
+Task<Result<ReplayedUpdates>> replay_quarantined_version(StoreState& state, PageVersion version);
 
 }  // namespace pagestore::storage

@@ -297,14 +297,17 @@ Task<Result<Chain>> VersionReader::gather_chain(const LayerSet& layers, PageKey 
   co_return chain;
 }
 
-Status VersionReader::check_next_piece(const LayerSet& layers, const PageKey& key, Lsn lsn,
-                                       const Value& value) {
+Status VersionReader::check_next_piece(const LayerSet& layers, const PageKey& key, Lsn version_lsn,
+                                       Lsn lsn, const Value& value) {
   if (!kVerifiesReplay || !value.page) return {};
   const std::optional<Piece> piece = find_next_piece(layers, key, lsn);
   if (!piece) return {};
   Status status = check_before_evidence(*piece, value);
-  if (!status)
-    on_failed_version({key, value.history_start_lsn + 1, piece->lsn - 1, status.error().message});
+  if (status) return {};
+  // A base, or a version that has matched its own digest, is right at its LSN.
+  const bool was_right = piece->digests || version_lsn == value.history_start_lsn + 1;
+  on_failed_version({key, value.history_start_lsn + 1, piece->lsn - 1, status.error().message},
+                    was_right ? version_lsn + 1 : version_lsn);
   return status;
 }
 
@@ -460,7 +463,7 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
     co_return value;
   }
   CO_RETURN_IF_ERROR(layers.check_value(key, lsn, **value));
-  CO_RETURN_IF_ERROR(check_next_piece(layers, key, lsn, **value));
+  CO_RETURN_IF_ERROR(check_next_piece(layers, key, first_lsn, lsn, **value));
   if (is_entry_end || !has_dependent_pieces) cache_value(key, {*value, first_lsn, lsn});
   co_return value;
 }

@@ -55,8 +55,8 @@ class VersionReader {
   // Called with a version that has failed a check, here or in a background task of the store.
   absl::AnyInvocable<void(const PageKey&, Lsn)> on_suspect_version;
   // A value contradicts the piece just after last_lsn, which a read sees only while it is in
-  // memory.
-  absl::AnyInvocable<void(FailedKey)> on_failed_version;
+  // memory. The key has that value from first_wrong_lsn on.
+  absl::AnyInvocable<void(FailedKey, Lsn first_wrong_lsn)> on_failed_version;
   // Returns true once after a read has found that an image in an in-memory layer fails its CRC.
   [[nodiscard]] bool take_corrupt_image_flag() { return std::exchange(has_corrupt_image_, false); }
 
@@ -76,8 +76,10 @@ class VersionReader {
                               std::vector<const Layer*>* buffer_layers);
   // The same in short steps, for a chain of any length.
   Task<Status> complete_chain_in_steps(const LayerSet& layers, PageKey key, Lsn lsn, Chain& chain);
-  // Checks value, the state of key at lsn, against the key's next piece if that is in memory.
-  Status check_next_piece(const LayerSet& layers, const PageKey& key, Lsn lsn, const Value& value);
+  // Checks value, which key has from version_lsn to lsn, against its next piece if that is in
+  // memory.
+  Status check_next_piece(const LayerSet& layers, const PageKey& key, Lsn version_lsn, Lsn lsn,
+                          const Value& value);
   // Replaces a copy barrier by the value that the key inherits.
   Task<Status> resolve_copy(const LayerSet& layers, PageKey key, Lsn lsn, Chain& chain);
   Task<Result<ValuePtr>> replay_dependent_chain(PageKey key, Lsn lsn, const Chain& chain,

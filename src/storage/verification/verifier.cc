@@ -28,12 +28,12 @@ void Verifier::add_suspect(const PageKey& key, Lsn lsn) {
   start_task();
 }
 
-void Verifier::add_failure(FailedKey failure) {
+void Verifier::add_failure(FailedKey failure, Lsn first_wrong_lsn) {
   if (suspects_.size() < kMaxSuspectCount) {
     add_suspect(failure.key, failure.last_lsn + 1);
-  } else {
-    state_.quarantine_key(std::move(failure));
+    failure.first_lsn = std::min(first_wrong_lsn, failure.last_lsn);
   }
+  state_.quarantine_key(std::move(failure));
 }
 
 void Verifier::start_task() {

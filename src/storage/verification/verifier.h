@@ -30,9 +30,9 @@ class Verifier {
   }
   // A read or a merge has found a reason to doubt this version. Has priority over the samples.
   void add_suspect(const PageKey& key, Lsn lsn);
-  // A read has found that the piece after failure.last_lsn contradicts the key. Queues that piece
-  // to narrow the failure's range, or quarantines the whole range if the queue is full.
-  void add_failure(FailedKey failure);
+  // As VersionReader::on_failed_version. Quarantines the key from first_wrong_lsn, and queues a
+  // search for its earlier wrong versions. If the queue is full, quarantines all of failure.
+  void add_failure(FailedKey failure, Lsn first_wrong_lsn);
   [[nodiscard]] bool has_tasks() const { return has_task_; }
 
  private:

@@ -74,6 +74,8 @@ OwnedPiece make_vm_clear(BlockNumber heap_block, Page& page) {
 
 class VerifierTest : public StoreFixture {
  protected:
+  using StoreFixture::StoreFixture;
+
   std::string get_read_error(const PageKey& key, Lsn lsn) {
     const Result<ValuePtr> value = try_read(replica, key, lsn);
     return value ? "" : value.error().message;
@@ -239,6 +241,32 @@ TEST_F(VerifierTest, KeyThatAReadHasFailedIsQuarantinedAlthoughTheQueueIsFull) {
   }
   run_for(60s);
   EXPECT_EQ(replica.store->list_quarantine().size(), kPageCount);
+}
+
+class SlowVerifierTest : public VerifierTest {
+ protected:
+  SlowVerifierTest() : VerifierTest(make_options()) {}
+
+  static StorageOptions make_options() {
+    StorageOptions options = make_tiny_options();
+    options.verified_versions_per_second = 1;
+    return options;
+  }
+};
+
+TEST_F(SlowVerifierTest, VersionThatAReadHasFailedIsNotServedAfterAFlush) {
+  const Lsn base_lsn = append({make_base(kKey, 1)}, 0);
+  const Lsn first_delta_lsn = append({make_delta(kKey, 0xABCDEF)}, 0);
+  const Lsn last_delta_lsn = append({make_delta(kKey, 0x123456)}, 0);
+  append({make_image(kKey, 1)});
+  ASSERT_THAT(get_read_error(kKey, last_delta_lsn + 1), HasSubstr("evidence=hint_image"));
+  const CounterIncrease verified_versions(metrics.verified_versions);
+  flush(replica);
+  EXPECT_THAT(get_read_error(kKey, last_delta_lsn), HasSubstr("quarantined"));
+  ASSERT_EQ(verified_versions.get_value(), 0);
+  run_for(10s);
+  EXPECT_THAT(get_read_error(kKey, first_delta_lsn), HasSubstr("quarantined"));
+  EXPECT_EQ(get_read_error(kKey, base_lsn), "");
 }
 
 TEST_F(VerifierTest, KeepsToItsRate) {
