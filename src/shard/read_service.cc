@@ -283,7 +283,8 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   ShardReplica& replica = *std::get<ShardReplicaTable::ReplicaPtr>(admission);
   ReadSource source{replica, replica.get_store(), *channel, deadline};
   source.lsn = std::min(request.target.lsn, source.store->get_position().lsn);
-  replica.count_reads(request.keys.size());
+  // The controller splits and replicates for the counted reads, which omit those of replay.
+  if (!request.target.skips_range_check) replica.count_reads(request.keys.size());
   get_metrics().keys.Increment(static_cast<double>(request.keys.size()));
   constexpr bool kReadsPages = std::is_same_v<Request, GetPagesRequest>;
   const bool is_single = request.keys.size() == 1;

@@ -11,9 +11,6 @@ namespace {
 
 constexpr size_t kInsertPrefetchDistance = 12;
 constexpr uint32_t kSecondaryImageFactor = 16;
-// A read costs about as much as this many pieces.
-constexpr uint32_t kReadWeight = 16;
-constexpr uint32_t kSamplingInterval = 127;
 
 }  // namespace
 
@@ -75,10 +72,9 @@ Status LayeredStore::parse_pieces(const Buffer& pieces) {
 }
 
 void LayeredStore::sample_load(const PageKey& key, uint32_t weight) {
-  unsampled_weight_ += weight;
-  if (unsampled_weight_ < kSamplingInterval) return;
-  unsampled_weight_ -= kSamplingInterval;
-  load_sample_.add_hash(compute_stripe_hash(key, state_.identity.stripe_size_pages));
+  if (!load_sample_.add_weight(weight)) return;
+  load_sample_.add_hash(compute_stripe_hash(key, state_.identity.stripe_size_pages),
+                        state_.context.runtime.get_time());
 }
 
 void LayeredStore::insert_parsed_pieces(MemoryLayer& layer, FsmResolver::Batch& batch) {
@@ -152,7 +148,7 @@ bool LayeredStore::inherit_versions(ShardStore& parent) {
 }
 
 Task<Result<ValuePtr>> LayeredStore::read_value(PageKey key, Lsn lsn) {
-  sample_load(key, kReadWeight);
+  sample_load(key, LoadSample::kReadWeight);
   state_.reader.record_read(key);
   return state_.read_value(key, lsn);
 }

@@ -73,7 +73,6 @@ class LayeredStore final : public ShardStore {
   std::vector<ParsedPiece>& parsed_pieces_;
   uint64_t ingested_bytes_ = 0;
   std::array<uint64_t, kPieceKindCount> piece_counts_{};
-  uint32_t unsampled_weight_ = 0;
   LoadSample load_sample_;
   StoreState state_;
   std::unique_ptr<ImageBuilder> image_builder_;  // Null until a key needs an image.
