@@ -50,6 +50,7 @@ class ScriptedServer {
   Duration read_duration{};
   bool is_cold = false;
   std::optional<ErrorCode> refusal_code;
+  size_t max_running_count = SIZE_MAX;  // Further reads are refused with kOverloaded.
   size_t request_count = 0;
   size_t executed_count = 0;
 
@@ -67,12 +68,16 @@ class ScriptedServer {
       co_await sleep_for(node.get_runtime(), target.max_replay_wait_ms * 1ms);
       co_return make_error(ErrorCode::kTimeout, "did not reach lsn={}", target.lsn);
     }
+    if (running_count_ >= max_running_count) co_return make_error(ErrorCode::kOverloaded, "full");
     ++executed_count;
+    ++running_count_;
     co_await sleep_for(node.get_runtime(), read_duration);
+    --running_count_;
     co_return std::vector<KeyResult<ForkSize>>{ForkSize{true, 1}};
   }
 
   const DatabaseRoute& route_;
+  size_t running_count_ = 0;
   std::unique_ptr<RpcEndpoint> endpoint_;
   TaskGroup tasks_;
 };
@@ -304,6 +309,36 @@ TEST_F(ClientTest, BriefOverloadFailsNoRead) {
   primary_.refusal_code = secondary_.refusal_code = std::nullopt;
   finish_reads();
   EXPECT_EQ(errors_.size(), 0);
+}
+
+TEST_F(ClientTest, BacklogOfAnOutageIsDrainedWithoutFailure) {
+  primary_.read_duration = 10ms;
+  primary_.max_running_count = 20;  // 2,000 reads/s, so the backlog takes 12 s.
+  primary_.kill();
+  secondary_.kill();
+  start_reads(12'000, 1ms);
+  primary_.start();
+  run_reads(15'000, 1ms);
+  EXPECT_EQ(errors_.size(), 0);
+  EXPECT_LT(durations_.back(), 20ms);
+}
+
+TEST_F(ClientTest, SustainedOverloadKeepsGoodputAndLeavesShortBacklog) {
+  primary_.read_duration = 100ms;
+  primary_.max_running_count = 50;
+  secondary_.kill();
+  start_reads(50'000, 400us);  // 20 s at five times the capacity of 500 reads/s.
+  EXPECT_GT(primary_.executed_count, 9000);
+  simulator_.run_for(5s);
+  EXPECT_EQ(durations_.size(), 50'000);
+  EXPECT_THAT(errors_, testing::Each(testing::Field(&Error::code, ErrorCode::kOverloaded)));
+}
+
+TEST_F(ClientTest, ExpiredDeadlineOfOneReadDelaysNoOtherRead) {
+  simulator_.run_task(read_size(kReplayedLsn, simulator_.get_time() + 1us));
+  ASSERT_EQ(errors_.size(), 1);
+  run_reads(100, 100us);
+  EXPECT_EQ(count_reads_above(2ms), 0);
 }
 
 TEST_F(ClientTest, HedgesOfSlowReadsStayWithinBudget) {

@@ -17,8 +17,6 @@ constexpr Page kZeroPage{};
 
 // Leaves time for the reply, so that a refusal reaches the caller within kMaxReplayWait.
 constexpr Duration kReplayWait = kMaxReplayWait - 200ms;
-// A longer backlog of refused reads would keep a server saturated long after the overload.
-constexpr Duration kMaxOverloadWait = 3s;
 
 bool is_wrong_shard(ErrorCode code) { return code == ErrorCode::kWrongShard; }
 
@@ -131,36 +129,36 @@ Task<Result<Output>> Database::read_from_shard(Request request, ReadDeadlines& d
   };
   context_.budget.count_request();
   Retrier retrier(runtime_, {1ms, 50ms, deadlines.call, can_retry_at_same_shard});
-  TimePoint overload_deadline = deadlines.call;
-  Result<Output> output;
-  for (size_t retry_count = 0;; ++retry_count) {
-    const ShardId shard_id = request.target.shard_id;
-    if (throttle_.take_credit(shard_id, retry_count > 0, runtime_)) {
-      output = co_await ShardCall(shard_caller_, request.target, deadlines).run(request, convert);
-      // Requests can also queue in a socket, where the server cannot refuse them in time.
-      if (!output && (output.error().code == ErrorCode::kOverloaded ||
-                      runtime_.get_time() >= deadlines.call)) {
-        throttle_.record_refusal(shard_id, runtime_.get_time());
-      } else {
-        throttle_.record_answer(shard_id);
-      }
-    } else if (output || output.error().code != ErrorCode::kOverloaded) {
-      output = make_error(ErrorCode::kOverloaded, "shard_id={} is refusing reads", shard_id);
+  const ShardId shard_id = request.target.shard_id;
+  if (!throttle_.take_credit(shard_id) &&
+      !co_await throttle_.wait_for_credit(shard_id, deadlines.call)) [[unlikely]] {
+    co_return make_error(ErrorCode::kOverloaded, "shard_id={} is refusing reads", shard_id);
+  }
+  for (size_t retry_count = 0;;) {
+    Result<Output> output =
+        co_await ShardCall(shard_caller_, request.target, deadlines).run(request, convert);
+    if (output) [[likely]] {
+      throttle_.record_answer(shard_id);
+      if (retry_count > 0) context_.budget.return_token();
+      co_return output;
     }
-    if (output && retry_count > 0) context_.budget.return_token();
-    if (output) co_return output;
     const ErrorCode code = output.error().code;
-    if (code == ErrorCode::kOverloaded) {
-      overload_deadline = std::min(overload_deadline, runtime_.get_time() + kMaxOverloadWait);
+    // Requests can also queue in a socket, where the server cannot refuse them in time.
+    if (code == ErrorCode::kOverloaded || runtime_.get_time() >= deadlines.call) {
+      // Credits bound these retries, in place of the budget.
+      throttle_.record_refusal(shard_id);
+      if (co_await throttle_.wait_for_credit(shard_id, deadlines.call)) continue;
+      co_return output;
     }
+    if (retry_count == 0) throttle_.record_answer(shard_id);
     // A replica that has found damage may have repaired it by now.
     const bool may_be_repaired = code == ErrorCode::kCorruption && retry_count == 0;
     if (!(may_be_repaired ? co_await retrier.wait_for_next_attempt()
                           : co_await retrier.wait_for_retry(code)) ||
-        !co_await context_.budget.wait_for_token(may_be_repaired ? TimePoint()
-                                                                 : overload_deadline)) {
+        !co_await context_.budget.wait_for_token(may_be_repaired ? TimePoint() : deadlines.call)) {
       co_return output;
     }
+    ++retry_count;
   }
 }
 

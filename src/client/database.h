@@ -104,7 +104,7 @@ class Database {
   std::unique_ptr<PeerMonitor> own_peers_;
   CallContext context_;
   ShardCaller shard_caller_;
-  OverloadThrottle throttle_;
+  OverloadThrottle throttle_{runtime_};
   uint64_t refusal_count_ = 0;
   bool skips_range_check_ = false;
 };

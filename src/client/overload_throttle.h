@@ -2,66 +2,52 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "runtime/scheduler.h"
+#include "runtime/synchronization.h"
 #include "sharding/shard_map.h"
 
 namespace pagestore {
 
-// Refuses reads of an overloaded shard in the client, because a refusal costs the server a fifth
+// Queues the reads of an overloaded shard in the client, because a refusal costs the server a fifth
 // of an answer. After a server's refusal each read needs a credit, and each answer earns slightly
 // more than one. So the reads in flight grow until the server refuses a few. See
 // journal/overload.md.
+//
+// A finite backlog, such as that of an outage, is drained in the order of its deadlines. Reads fail
+// before their deadlines only once the backlog has grown for kSustainedDuration.
 class OverloadThrottle {
  public:
-  // Returns false if the read must not be sent. A retry gets only credit that new reads have left,
-  // because a read at an older LSN costs more and is less likely to be of use.
-  [[nodiscard]] bool take_credit(ShardId shard_id, bool is_retry, Scheduler& scheduler) {
-    if (accounts_.empty()) [[likely]]
-      return true;
-    const auto entry = accounts_.find(shard_id);
-    if (entry == accounts_.end()) return true;
-    Account& account = entry->second;
-    const TimePoint now = scheduler.get_time();
-    if (now >= account.end_time) {
-      accounts_.erase(entry);
-      return true;
-    }
-    account.add_credit((now - std::exchange(account.refill_time, now)) / kRefillInterval);
-    if (account.credit < (is_retry ? kMinRetryCredit : 1)) return false;
-    --account.credit;
-    return true;
+  static constexpr Duration kSustainedDuration = 10s;
+  // Under sustained overload. A longer backlog would keep the server saturated long after it.
+  static constexpr Duration kMaxWaitDuration = 2s;
+
+  explicit OverloadThrottle(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  // Call once for each read. Returns false if it has to wait_for_credit. A new read precedes the
+  // queued ones, because a read at an older LSN costs more.
+  [[nodiscard]] bool take_credit(ShardId shard_id) {
+    return accounts_.empty() || take_credit_from_account(shard_id);
   }
+  // Returns false if the read must fail.
+  Task<bool> wait_for_credit(ShardId shard_id, TimePoint deadline);
 
   void record_answer(ShardId shard_id) {
-    if (accounts_.empty()) [[likely]]
-      return;
-    if (const auto entry = accounts_.find(shard_id); entry != accounts_.end()) {
-      entry->second.add_credit(kCreditPerAnswer);
-    }
+    if (!accounts_.empty()) [[unlikely]]
+      credit_answer(shard_id);
   }
-
-  void record_refusal(ShardId shard_id, TimePoint now) {
-    accounts_.try_emplace(shard_id, Account{.refill_time = now}).first->second.end_time =
-        now + kThrottleDuration;
-  }
+  void record_refusal(ShardId shard_id);
 
  private:
-  static constexpr double kCreditPerAnswer = 1.0625;
-  static constexpr double kMinRetryCredit = 64;
-  static constexpr double kMaxCredit = 1024;
-  // For one credit, so that a client without answers still tries.
-  static constexpr std::chrono::duration<double> kRefillInterval = 5ms;
-  static constexpr Duration kThrottleDuration = 500ms;  // After the last refusal.
+  struct Account;
 
-  struct Account {
-    double credit = 0;
-    TimePoint refill_time;
-    TimePoint end_time;
+  [[nodiscard]] bool take_credit_from_account(ShardId shard_id);
+  void credit_answer(ShardId shard_id);
+  // Refills the shard's account, and removes it when the overload has ended.
+  Task<> maintain_account(ShardId shard_id, std::shared_ptr<Account> account);
 
-    void add_credit(double amount) { credit = std::min(credit + amount, kMaxCredit); }
-  };
-
-  absl::flat_hash_map<ShardId, Account> accounts_;
+  Scheduler& scheduler_;
+  // Shared, because a suspended call may be destroyed after its database.
+  absl::flat_hash_map<ShardId, std::shared_ptr<Account>> accounts_;
+  TaskGroup tasks_;
 };
 
 }  // namespace pagestore

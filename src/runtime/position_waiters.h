@@ -34,10 +34,10 @@ class PositionWaiters {
 
   // Resumes the waiters at or below position, in the order of their positions and then of arrival.
   void notify_through(Position position) {
-    while (!waiters_.empty() && waiters_.begin()->first.first <= position) {
-      waiters_.extract(waiters_.begin()).mapped().set_value(true);
-    }
+    while (!waiters_.empty() && waiters_.begin()->first.first <= position) notify_first();
   }
+  // Resumes the first waiter in that order, which must exist.
+  void notify_first() { waiters_.extract(waiters_.begin()).mapped().set_value(true); }
 
   void fail_all() {
     for (const auto& [key, promise] : std::exchange(waiters_, {})) promise.set_value(false);

@@ -1,0 +1,93 @@
+#include "client/overload_throttle.h"
+
+#include "runtime/position_waiters.h"
+
+namespace pagestore {
+namespace {
+
+constexpr double kCreditPerAnswer = 1.0625;
+// Queued reads leave this much to new ones. An account starts with it, so that a single refusal or
+// timeout delays no other read.
+constexpr double kReservedCredit = 32;
+constexpr double kMaxCredit = 1024;
+constexpr Duration kGrantInterval = 5ms;
+constexpr double kCreditPerInterval = 0.25;    // So that a client without answers still tries.
+constexpr Duration kThrottleDuration = 500ms;  // After the last refusal.
+// A queued read is not sent in the last quarter of its wait, or in this time before its deadline.
+constexpr Duration kMaxDeadlineMargin = 250ms;
+
+}  // namespace
+
+struct OverloadThrottle::Account {
+  explicit Account(Scheduler& scheduler) : waiters(scheduler) {}
+
+  void add_credit(double amount) { credit = std::min(credit + amount, kMaxCredit); }
+  void grant_unused_credit() {
+    for (; unused_credit >= kReservedCredit + 1 && !waiters.is_empty(); --unused_credit, --credit) {
+      waiters.notify_first();
+    }
+    unused_credit = credit;
+  }
+
+  double credit = kReservedCredit;
+  // The minimum of credit since the last grant. Answers arrive in batches, so credit has peaks.
+  double unused_credit = 0;
+  PositionWaiters<TimePoint> waiters;  // By deadline.
+  TimePoint refusal_time;
+  int64_t backlog_growth = 0;  // New reads minus answers, in this period of kSustainedDuration.
+  bool is_sustained = false;
+};
+
+bool OverloadThrottle::take_credit_from_account(ShardId shard_id) {
+  const auto entry = accounts_.find(shard_id);
+  if (entry == accounts_.end()) return true;
+  Account& account = *entry->second;
+  ++account.backlog_growth;
+  if (account.credit < 1) return false;
+  account.unused_credit = std::min(account.unused_credit, --account.credit);
+  return true;
+}
+
+Task<bool> OverloadThrottle::wait_for_credit(ShardId shard_id, TimePoint deadline) {
+  const auto entry = accounts_.find(shard_id);
+  if (entry == accounts_.end()) co_return true;
+  const std::shared_ptr<Account> account = entry->second;
+  TimePoint now = scheduler_.get_time();
+  const TimePoint end_time = deadline - std::min((deadline - now) / 4, kMaxDeadlineMargin);
+  for (; now < end_time; now = scheduler_.get_time()) {
+    if (co_await account->waiters.wait_until(deadline, std::min(end_time, now + kMaxWaitDuration)))
+      co_return true;
+    if (account->is_sustained) break;
+  }
+  co_return false;
+}
+
+void OverloadThrottle::credit_answer(ShardId shard_id) {
+  const auto entry = accounts_.find(shard_id);
+  if (entry == accounts_.end()) return;
+  --entry->second->backlog_growth;
+  entry->second->add_credit(kCreditPerAnswer);
+}
+
+void OverloadThrottle::record_refusal(ShardId shard_id) {
+  const auto [entry, is_new] = accounts_.try_emplace(shard_id);
+  if (is_new) entry->second = std::make_shared<Account>(scheduler_);
+  entry->second->refusal_time = scheduler_.get_time();
+  if (is_new) tasks_.spawn(maintain_account(shard_id, entry->second));
+}
+
+Task<> OverloadThrottle::maintain_account(ShardId shard_id, std::shared_ptr<Account> account) {
+  TimePoint period_end_time = scheduler_.get_time() + kSustainedDuration;
+  while (!account->waiters.is_empty() ||
+         scheduler_.get_time() < account->refusal_time + kThrottleDuration) {
+    co_await sleep_for(scheduler_, kGrantInterval);
+    account->add_credit(kCreditPerInterval);
+    account->grant_unused_credit();
+    if (scheduler_.get_time() < period_end_time) continue;
+    period_end_time += kSustainedDuration;
+    account->is_sustained |= std::exchange(account->backlog_growth, 0) > 0;
+  }
+  accounts_.erase(shard_id);
+}
+
+}  // namespace pagestore
