@@ -28,7 +28,7 @@ WORKLOAD_TEMPLATE = """
 duration_seconds = {duration_seconds}
 floor_seconds = 0
 busy_poll = false
-read_timeout_seconds = 1
+read_timeout_seconds = {read_timeout_seconds}
 generators = {database_count}
 
 [[databases]]
@@ -86,6 +86,7 @@ def run_workload(arguments: argparse.Namespace, steps: list[Step]) -> Any:
     read_share = {"reads": 1, "appends": 0, "both": 0.5}[arguments.kind]
     workload = WORKLOAD_TEMPLATE.format(
         duration_seconds=steps[-1].end_second,
+        read_timeout_seconds=arguments.read_timeout_seconds,
         database_count=DATABASE_COUNT,
         log_curve=make_curve(steps, arguments.log_capacity, 1 - read_share),
         read_curve=make_curve(steps, arguments.read_capacity, read_share),
@@ -125,6 +126,7 @@ def main() -> None:
     parser.add_argument("--kind", choices=("reads", "appends", "both"), required=True)
     parser.add_argument("--factors", default="0.5,0.75,1,1.5,2,3,5", help="of the capacities")
     parser.add_argument("--step-seconds", type=int, default=5)
+    parser.add_argument("--read-timeout-seconds", type=float, default=1)
     parser.add_argument("--read-capacity", type=float, default=30_000, help="reads per second")
     parser.add_argument("--log-capacity", type=float, default=100, help="MB per second")
     arguments = parser.parse_args()

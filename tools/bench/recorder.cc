@@ -50,6 +50,7 @@ void Recorder::record_read(ReadClass read_class, RequestTimes times, size_t page
   const uint64_t latency_us = times.get_latency_us();
   statistics_.reads_by_class[static_cast<size_t>(read_class)].add_value(latency_us);
   record_latency(&TrafficStatistics::reads, times);
+  if (read_class == ReadClass::kFsmPage) record_latency(&TrafficStatistics::fsm_reads, times);
   if (page_count == 0) record_latency(&TrafficStatistics::failed_reads, times);
   if (page_count > 0 && times.completed < window_.end_time + kCompletionGracePeriod) {
     ++statistics_.timely_read_count;

@@ -20,6 +20,7 @@ Json describe_traffic(Json element, const TrafficStatistics& traffic, double sec
   element["commits"] = describe_latencies(traffic.commits);
   element["append_to_read"] = describe_latencies(traffic.appends_to_reads);
   element["read_failures"] = describe_latencies(traffic.failed_reads);
+  if (traffic.fsm_reads.count > 0) element["fsm_reads"] = describe_latencies(traffic.fsm_reads);
   return element;
 }
 

@@ -29,6 +29,7 @@ void add_traffic(TrafficStatistics& total, const TrafficStatistics& other) {
   total.commits.add_histogram(other.commits);
   total.appends_to_reads.add_histogram(other.appends_to_reads);
   total.failed_reads.add_histogram(other.failed_reads);
+  total.fsm_reads.add_histogram(other.fsm_reads);
   total.answered_read_count += other.answered_read_count;
   total.refusal_count += other.refusal_count;
   total.log_bytes += other.log_bytes;

@@ -16,6 +16,7 @@ struct TrafficStatistics {
   Histogram commits;
   Histogram appends_to_reads;  // From an append's scheduled time to the answer of its first read.
   Histogram failed_reads;      // A subset of reads.
+  Histogram fsm_reads;         // Those of the class fsm_page.
   uint64_t answered_read_count = 0;  // Only by second, by the time of the answer.
   uint64_t refusal_count = 0;        // Likewise.
   uint64_t log_bytes = 0;            // By the time of the acknowledgement, like the next two.
