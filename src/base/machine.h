@@ -2,9 +2,11 @@
 #pragma once
 
 #include <sched.h>
-#include <unistd.h>
 
 #include <cstdint>
+#include <filesystem>
+
+#include "base/result.h"
 
 namespace pagestore {
 
@@ -13,8 +15,11 @@ namespace pagestore {
   return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
-[[nodiscard]] inline uint64_t get_memory_bytes() {
-  return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * sysconf(_SC_PAGESIZE);
-}
+// Returns the least of the physical memory and the limits of the process's cgroup (version 1 or 2)
+// and its ancestors. /proc and /sys are read below root_directory.
+[[nodiscard]] uint64_t get_memory_bytes(const std::filesystem::path& root_directory = "/");
+
+// Returns the free space of the file system of `directory`, plus that which its files occupy.
+[[nodiscard]] Result<uint64_t> measure_usable_disk_bytes(const std::filesystem::path& directory);
 
 }  // namespace pagestore

@@ -84,6 +84,9 @@ class ServerCommand final : public Command {
     arguments.require_range(1, kMaxWorkerCount);
     arguments.add_option("--busy-poll-us", "N", options_.busy_poll_us,
                          "How long a busy worker polls without sleeping after an event");
+    arguments.add_option("--memory-mib", "N", options_.memory_mib,
+                         "Memory budget (default half of the machine's or the cgroup's)");
+    arguments.require_range(kMinWorkerMemoryMib, kMaxBudgetMib);
     RoleOptions& roles = options_.role_options;
     ScrubOptions& scrub = kRole == NodeRole::kLogServer ? roles.log.scrub : roles.shard.scrub;
     arguments.add_duration("--scrub-interval", scrub.interval, "Time between two scrub passes");
@@ -96,9 +99,6 @@ class ServerCommand final : public Command {
                            "none, lz4 or zstd (default)");
     }
     if (kRole == NodeRole::kShardServer) {
-      arguments.add_option("--memory-mib", "N", options_.memory_mib,
-                           "Memory budget (default half of the machine's)");
-      arguments.require_range(kMinWorkerMemoryMib, kMaxBudgetMib);
       arguments.add_duration("--idle-timeout", roles.shard.idle_timeout,
                              "Time without a read or log entry after which a small shard closes");
       arguments.add_check([&timeout = roles.shard.idle_timeout]() -> Status {
@@ -106,7 +106,7 @@ class ServerCommand final : public Command {
         return make_error(ErrorCode::kInvalidArgument, "the minimum is 0.1 seconds");
       });
       arguments.add_option("--disk-cache-mib", "N", options_.disk_cache_mib,
-                           "Budget for cached layers in the data directory");
+                           "Budget for cached layers (default 3/4 of the usable disk space)");
       arguments.require_range(0, kMaxBudgetMib);
       arguments.add_option("--layer-compression", "CODEC", roles.shard.storage.layer_compression,
                            "none, lz4 (default) or zstd");

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/bytes.h"
 #include "base/result.h"
 #include "net/thread_pool.h"
 
@@ -16,19 +17,35 @@
 namespace pagestore {
 namespace {
 
-constexpr Duration kMinCheckInterval = 20ms;
+constexpr Duration kMinCheckInterval = 5ms;
 constexpr Duration kMaxCheckInterval = 1s;
 constexpr double kMaxGrowthBytesPerSecond = 2e9;
+// Purges start this far below the budget, or an eighth of it if that is less.
+constexpr size_t kMaxMarginBytes = 256 * kMiB;
+
+struct ResidentMemory {
+  size_t total_bytes = 0;
+  size_t shared_bytes = 0;  // Mostly the code of the program and its libraries.
+};
+
+ResidentMemory read_resident_memory() {
+  size_t virtual_pages = 0;
+  size_t resident_pages = 0;
+  size_t shared_pages = 0;
+  std::ifstream("/proc/self/statm") >> virtual_pages >> resident_pages >> shared_pages;
+  const size_t page_bytes = ::sysconf(_SC_PAGESIZE);
+  return {resident_pages * page_bytes, shared_pages * page_bytes};
+}
 
 std::atomic<bool> is_above_limit = false;
 
 void limit_heap(size_t max_resident_bytes) {
   const std::string purge_command = fmt::format("arena.{}.purge", MALLCTL_ARENAS_ALL);
   while (true) {
-    const size_t resident_bytes = std::min(read_private_resident_bytes(), max_resident_bytes);
+    const size_t resident_bytes = std::min(read_resident_memory().total_bytes, max_resident_bytes);
     const bool needs_purge = resident_bytes == max_resident_bytes;
     if (needs_purge) mallctl(purge_command.c_str(), nullptr, nullptr, nullptr, 0);
-    is_above_limit = needs_purge && read_private_resident_bytes() > max_resident_bytes;
+    is_above_limit = needs_purge && read_resident_memory().total_bytes > max_resident_bytes;
     const std::chrono::duration<double> growth_time((max_resident_bytes - resident_bytes) /
                                                     kMaxGrowthBytesPerSecond);
     std::this_thread::sleep_for(std::clamp<std::chrono::duration<double>>(
@@ -41,15 +58,13 @@ void limit_heap(size_t max_resident_bytes) {
 bool is_heap_above_limit() { return is_above_limit; }
 
 size_t read_private_resident_bytes() {
-  size_t virtual_pages = 0;
-  size_t resident_pages = 0;
-  size_t shared_pages = 0;
-  std::ifstream("/proc/self/statm") >> virtual_pages >> resident_pages >> shared_pages;
-  return (resident_pages - shared_pages) * ::sysconf(_SC_PAGESIZE);
+  const ResidentMemory memory = read_resident_memory();
+  return memory.total_bytes - memory.shared_bytes;
 }
 
-void start_heap_limiting(size_t max_resident_bytes) {
+void start_heap_limiting(size_t budget_bytes) {
   if (&mallctl == nullptr) return;
+  const size_t max_resident_bytes = budget_bytes - std::min(budget_bytes / 8, kMaxMarginBytes);
   start_service_thread("heap-limit", ThreadRole::kBlockingIo,
                        [max_resident_bytes] { limit_heap(max_resident_bytes); });
 }

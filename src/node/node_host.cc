@@ -20,7 +20,7 @@
 namespace pagestore {
 namespace {
 
-constexpr size_t kMinReserveBytes = 128 * kMiB;
+constexpr uint64_t kMinDefaultWorkerMemoryMib = 512;
 
 struct ListenPlan {
   std::string host;
@@ -52,6 +52,10 @@ Result<ListenPlan> plan_listeners(const NodeOptions& options, uint32_t worker_co
   return plan;
 }
 
+uint64_t get_memory_mib(const NodeOptions& options) {
+  return options.memory_mib.value_or(std::max(get_memory_bytes() / kMiB / 2, kMinWorkerMemoryMib));
+}
+
 Result<uint32_t> choose_worker_count(SystemRuntime& runtime, const NodeOptions& options) {
   const size_t core_count = get_core_count();
   if (options.role == NodeRole::kController) return 1;
@@ -59,37 +63,28 @@ Result<uint32_t> choose_worker_count(SystemRuntime& runtime, const NodeOptions& 
                    runtime.run_task(load_worker_count(runtime.get_disk(), options.data_directory)));
   // The other cores are left to the thread pool and the kernel.
   const uint32_t divisor = options.role == NodeRole::kLogServer ? 4 : 2;
-  const uint32_t default_count = std::clamp<uint32_t>(core_count / divisor, 1, 32);
+  const uint32_t default_count = std::clamp<uint64_t>(
+      std::min(core_count / divisor, get_memory_mib(options) / kMinDefaultWorkerMemoryMib), 1, 32);
   return options.worker_count.value_or(stored_count.value_or(default_count));
 }
 
-uint64_t get_memory_mib(const NodeOptions& options) {
-  return options.memory_mib.value_or(get_memory_bytes() / kMiB / 2);
-}
-
-Status divide_storage_budgets(NodeOptions& options, uint32_t worker_count) {
+Status divide_budgets(NodeOptions& options, uint32_t worker_count) {
+  const uint64_t min_mib = kMinWorkerMemoryMib * worker_count;
   const uint64_t memory_mib = get_memory_mib(options);
-  if (memory_mib < kMinWorkerMemoryMib * worker_count || memory_mib > kMaxBudgetMib) {
+  if (memory_mib < min_mib || memory_mib > kMaxBudgetMib) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--memory-mib {} is not between {} (for {} workers) and {}", memory_mib,
-                      kMinWorkerMemoryMib * worker_count, worker_count, kMaxBudgetMib);
+                      min_mib, worker_count, kMaxBudgetMib);
   }
-  const size_t worker_bytes = memory_mib * kMiB / worker_count;
-  // For flushes, merges, reads in progress, network buffers and the allocator.
-  const size_t reserve_bytes = std::clamp(kMinReserveBytes, worker_bytes / 5, worker_bytes / 2);
-  const size_t share_bytes = (worker_bytes - reserve_bytes) / 16;
-  options.role_options.shard.is_short_of_memory = is_heap_above_limit;
-  StorageOptions& storage = options.role_options.shard.storage;
-  storage.fsm_index_bytes = share_bytes / 4 * 3;
-  storage.page_cache_bytes = 8 * share_bytes - storage.fsm_index_bytes;
-  storage.block_cache_bytes = 3 * share_bytes;
-  storage.write_buffer_bytes = 5 * share_bytes;
-  storage.flush_threshold_bytes =
-      std::min(storage.flush_threshold_bytes, storage.write_buffer_bytes / 4);
-  storage.max_fetch_count =
-      std::min(storage.max_fetch_count, reserve_bytes / 2 / storage.fetch_chunk_bytes);
+  ASSIGN_OR_RETURN(const uint64_t disk_bytes, measure_usable_disk_bytes(options.data_directory));
+  log_info("budgets_chosen", {{"memory_mib", memory_mib}, {"usable_disk_mib", disk_bytes / kMiB}});
+  WorkerResources resources{memory_mib * kMiB / worker_count, disk_bytes / worker_count};
   if (options.disk_cache_mib)
-    storage.disk_cache_bytes = *options.disk_cache_mib * kMiB / worker_count;
+    resources.disk_cache_bytes = *options.disk_cache_mib * kMiB / worker_count;
+  RoleOptions& roles = options.role_options;
+  roles.shard.is_short_of_memory = is_heap_above_limit;
+  set_shard_budgets(resources, roles.shard);
+  set_log_budgets(resources, roles.log, roles.streams);
   return {};
 }
 
@@ -117,8 +112,8 @@ class NodeHost {
   Status run() {
     ASSIGN_OR_RETURN(const uint32_t worker_count, choose_worker_count(runtime_, options_));
     ASSIGN_OR_RETURN(const ListenPlan plan, plan_listeners(options_, worker_count));
-    if (options_.role == NodeRole::kShardServer) {
-      RETURN_IF_ERROR(divide_storage_budgets(options_, worker_count));
+    if (options_.role != NodeRole::kController) {
+      RETURN_IF_ERROR(divide_budgets(options_, worker_count));
     }
     NodeRegistration registration{options_.name, options_.role, options_.zone,
                                   options_.data_directory};
@@ -196,10 +191,10 @@ Status run_node(NodeOptions options) {
   partition_cpus();
   exit_on_termination_signals();
   raise_descriptor_limit();
-  if (options.role == NodeRole::kLogServer) start_heap_prefaulting();
-  if (options.role == NodeRole::kShardServer) {
-    start_heap_prefaulting(get_memory_mib(options) * kMiB / 32);
-    start_heap_limiting(get_memory_mib(options) * kMiB);
+  if (options.role != NodeRole::kController) {
+    const size_t memory_bytes = get_memory_mib(options) * kMiB;
+    start_heap_prefaulting(memory_bytes / 32);
+    start_heap_limiting(memory_bytes);
   }
   // A predecessor that has just been killed may still be exiting.
   ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::acquire(options.data_directory, 2s));

@@ -2,13 +2,10 @@
 #pragma once
 
 #include "base/log.h"
-#include "node/role_worker.h"
+#include "node/resource_budget.h"
 #include "security/credentials.h"
 
 namespace pagestore {
-
-constexpr uint64_t kMinWorkerMemoryMib = 32;
-constexpr uint64_t kMaxBudgetMib = uint64_t{1} << 30;
 
 struct ListenAddress {
   std::string host;
@@ -32,8 +29,8 @@ struct NodeOptions {
   CredentialsPtr credentials;  // nullptr limits the node to plaintext on loopback.
   // Default: the count in an existing data directory, and otherwise scaled to the machine.
   std::optional<uint32_t> worker_count;
-  // Budgets of a shard server, divided among its workers.
-  std::optional<uint64_t> memory_mib;  // Default: half of the machine's.
+  // Budgets, which are divided among the workers.
+  std::optional<uint64_t> memory_mib;  // Default: half of get_memory_bytes.
   std::optional<uint64_t> disk_cache_mib;
   uint32_t busy_poll_us = 2000;
   LogFormat log_format = LogFormat::kJson;

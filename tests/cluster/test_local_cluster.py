@@ -106,7 +106,7 @@ def test_failed_up_names_the_cause_and_leaves_no_process(tmp_path):
     with Cluster(tmp_path / "cluster") as cluster:
         result = cluster.run("cluster", "up", "--memory-mib=1", check=False)
         assert result.returncode == 1
-        assert b"--memory-mib: 1 is below the minimum of 32" in result.stderr
+        assert b"--memory-mib: 1 is below the minimum of 128" in result.stderr
         assert set(get_pids(cluster).values()) == {None}
         cluster.start("--memory-mib=256")
 

@@ -10,6 +10,9 @@ namespace {
 constexpr size_t kMaxPendingStoreCount = 256;
 constexpr int kFetchAttemptCount = 2;
 constexpr size_t kVerificationReadBytes = 2 * kMiB;
+constexpr Duration kCapacityReductionDuration = 1min;
+// Writes that fail this soon after a reduction may have preceded the removal of its files.
+constexpr Duration kMinReductionInterval = 100ms;
 
 // Like get_slice, but cut short at the end of bytes.
 Buffer get_available_slice(const Buffer& bytes, size_t offset, size_t byte_count) {
@@ -306,7 +309,10 @@ Task<Status> DiskCache::write_local(LayerFile& file, uint64_t offset, Buffer byt
   const auto handle = co_await open_file(file);
   const Status status =
       handle ? co_await (*handle)->write(offset, {std::move(bytes)}) : Failure(handle.error());
-  if (!status) metrics_.disk_errors.Increment();
+  if (!status) {
+    metrics_.disk_errors.Increment();
+    reduce_capacity();
+  }
   if (file.eviction_count_ != eviction_count) {
     if (file.local_bytes_ == 0) evict_file(file);
     co_return status;
@@ -371,9 +377,20 @@ void DiskCache::set_local_bytes(LayerFile& file, uint64_t byte_count) {
   if (byte_count > 0) file.recency_entry_ = local_files_.insert(local_files_.end(), &file);
 }
 
+void DiskCache::reduce_capacity() {
+  const TimePoint end_time = runtime_.get_time() + kCapacityReductionDuration;
+  if (end_time < reduction_end_time_ + kMinReductionInterval) return;
+  reduction_end_time_ = end_time;
+  reduced_capacity_bytes_ = std::min(used_bytes_ / 4 * 3, options_.disk_cache_bytes);
+  make_space(0);
+}
+
 bool DiskCache::make_space(uint64_t byte_count) {
+  const uint64_t capacity_bytes = runtime_.get_time() < reduction_end_time_
+                                      ? reduced_capacity_bytes_
+                                      : options_.disk_cache_bytes;
   auto cursor = local_files_.begin();
-  while (used_bytes_ + byte_count > options_.disk_cache_bytes) {
+  while (used_bytes_ + byte_count > capacity_bytes) {
     if (cursor == local_files_.end()) return false;
     LayerFile& file = **cursor++;
     if (!file.is_pinned_) evict_file(file);
@@ -408,7 +425,7 @@ bool DiskCache::remove_unused_files() {
     if (entry == files_.end()) continue;
     LayerFile& file = *entry->second;
     if (entry->second.use_count() > 1) {
-      if (file.is_obsolete_) released_paths_.insert(path);
+      if (file.is_obsolete_ || file.is_pinned_) released_paths_.insert(path);
     } else if (file.is_obsolete_ || file.is_pinned_) {
       evict_file(file);
       file.is_obsolete_ = file.is_pinned_ = false;

@@ -168,6 +168,8 @@ class DiskCache {
   // Evicts the least recently used files until byte_count more bytes fit. Returns false if they
   // do not.
   bool make_space(uint64_t byte_count);
+  // Lowers the capacity for a while after a failed write, which may have met a full file system.
+  void reduce_capacity();
   void evict_file(LayerFile& file);
   Task<> remove_local_file(LayerFilePtr file);
   [[nodiscard]] LayerFilePtr get_reference(const LayerFile& file) const;
@@ -184,6 +186,8 @@ class DiskCache {
   uint64_t last_file_id_ = 0;
   uint64_t used_bytes_ = 0;
   uint64_t pinned_bytes_ = 0;
+  uint64_t reduced_capacity_bytes_ = 0;  // Replaces disk_cache_bytes until reduction_end_time_.
+  TimePoint reduction_end_time_;
   size_t pending_store_count_ = 0;
   size_t fetch_count_ = 0;
   bool reads_in_place_ = false;

@@ -29,6 +29,17 @@ TEST_F(LayerFetchTest, ChildFetchesOnlyItsRangeAndRewritesNothing) {
   expect_values(child, 3000);
 }
 
+TEST_F(LayerFetchTest, CacheEvictsOnDiskThatIsSmallerThanItsBudget) {
+  TestReplica& replica = cluster.add_primary();
+  const uint64_t capacity_bytes = cluster.options.disk_cache_bytes / 32;
+  replica.node.get_disk().get_faults().capacity_bytes = capacity_bytes;
+  while (replica.store->get_stored_bytes() < 3 * capacity_bytes) {
+    write_pages(100, 4);
+    ASSERT_TRUE(cluster.simulator.run_task(replica.store->flush()));
+  }
+  expect_values(replica, 100);
+}
+
 TEST_F(LayerFetchTest, ConcurrentColdReadsFetchEachChunkOnce) {
   constexpr BlockNumber kPageCount = 1000;
   TestReplica& replica = cluster.add_primary();
