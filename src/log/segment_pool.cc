@@ -8,10 +8,10 @@ namespace pagestore {
 namespace {
 
 constexpr std::string_view kFilePrefix = "segment-";
-// Small enough not to delay a concurrent journal write by much.
 constexpr size_t kZeroWriteBytes = 256 * kKiB;
-// A file system that discards freed blocks stalls the journal if many files are removed at once.
-constexpr Duration kRemovalInterval = 100ms;
+// Discarding freed blocks takes device time from the journal, and a busy journal may grow again.
+constexpr Duration kIdleRemovalInterval = 100ms;
+const Duration kBusyRemovalInterval = getenv("X_NO_RECLAIM") ? 100ms : 2000ms;
 
 }  // namespace
 
@@ -59,7 +59,8 @@ Task<> SegmentPool::remove_surplus_files() {
   while (spare_files_.size() > options_.max_spare_segment_count) {
     remove_file(std::move(spare_files_.back()));
     spare_files_.pop_back();
-    co_await sleep_for(runtime_, kRemovalInterval);
+    co_await sleep_for(runtime_,
+                       count_recent_takes() > 0 ? kBusyRemovalInterval : kIdleRemovalInterval);
   }
 }
 
@@ -71,8 +72,9 @@ void SegmentPool::remove_file(SegmentFile segment) {
 Task<Result<SegmentFile>> SegmentPool::create_file() {
   Disk& disk = runtime_.get_disk();
   SegmentFile segment{fmt::format("{}/{}{:08}", directory_, kFilePrefix, next_file_number_++)};
-  CO_ASSIGN_OR_RETURN(segment.file,
-                      co_await disk.open(segment.path, {.creates_file = true, .is_direct = true}));
+  CO_ASSIGN_OR_RETURN(segment.file, co_await disk.open(segment.path, {.creates_file = true,
+                                                                      .is_direct = true,
+                                                                      .paces_writes = true}));
   if (const Status status = co_await disk.sync_directory(directory_); !status) {
     remove_file(segment);
     co_return Failure(status.error());
@@ -105,14 +107,17 @@ Task<> SegmentPool::prepare_spare_files() {
   }
 }
 
-size_t SegmentPool::get_target_spare_count() {
+size_t SegmentPool::count_recent_takes() {
   const TimePoint oldest_time = runtime_.get_time() - 1s;
   while (!recent_take_times_.empty() && recent_take_times_.front() < oldest_time) {
     recent_take_times_.pop_front();
   }
+  return recent_take_times_.size();
+}
+
+size_t SegmentPool::get_target_spare_count() {
   // Half of the limit is left for recycled files.
-  return std::min(std::max<size_t>(recent_take_times_.size(), 1),
-                  options_.max_spare_segment_count / 2);
+  return std::min(std::max<size_t>(count_recent_takes(), 1), options_.max_spare_segment_count / 2);
 }
 
 }  // namespace pagestore

@@ -35,6 +35,7 @@ class SegmentPool {
   Task<Status> write_zeros(std::shared_ptr<File> file);
   Task<> prepare_spare_files();
   Task<> remove_surplus_files();
+  [[nodiscard]] size_t count_recent_takes();
   [[nodiscard]] size_t get_target_spare_count();
 
   Runtime& runtime_;

@@ -8,7 +8,9 @@
 #include <algorithm>
 #include <climits>
 #include <filesystem>
+#include <thread>
 
+#include "net/space_reclaimer.h"
 #include "net/thread_pool.h"
 
 namespace pagestore {
@@ -47,11 +49,14 @@ Result<std::shared_ptr<FileHandle>> FileHandle::open(std::string path, OpenOptio
     descriptor = ::open(path.c_str(), flags | O_RDONLY);
   }
   if (descriptor < 0) return make_io_error("open", path, errno);
-  return std::make_shared<FileHandle>(descriptor, std::move(path), options);
+  struct stat attributes{};
+  ::fstat(descriptor, &attributes);
+  return std::make_shared<FileHandle>(descriptor, std::move(path), options,
+                                      DeviceBudget::get_for_device(attributes.st_dev));
 }
 
 FileHandle::~FileHandle() {
-  ThreadPool::get_io_pool().submit([descriptor = descriptor_] { ::close(descriptor); });
+  ThreadPool::get_io_pool().submit([descriptor = descriptor_] { close_and_reclaim(descriptor); });
 }
 
 Result<Buffer> FileHandle::read(uint64_t offset, size_t byte_count) const {
@@ -98,6 +103,24 @@ Status FileHandle::write(uint64_t offset, std::vector<Buffer> buffers) const {
   if (writes_through_ && ::sync_file_range(descriptor_, start_offset, offset - start_offset,
                                            SYNC_FILE_RANGE_WRITE_AND_WAIT) != 0) {
     return make_io_error("sync_file_range", path_, errno);
+  }
+  return {};
+}
+
+Status FileHandle::write_paced(uint64_t offset, std::vector<Buffer> buffers) const {
+  if (!paces_writes_ || !budget_.is_journal_active(std::chrono::steady_clock::now())) {
+    return write(offset, std::move(buffers));
+  }
+  const Buffer bytes =
+      buffers.size() == 1
+          ? buffers.front()
+          : IoBuffer::concatenate_aligned(buffers).get_prefix(get_total_size(buffers));
+  for (size_t start = 0; start < bytes.size(); start += DeviceBudget::kStepBytes) {
+    const size_t byte_count = std::min(DeviceBudget::kStepBytes, bytes.size() - start);
+    const TimePoint start_time = budget_.reserve_step(byte_count, std::chrono::steady_clock::now());
+    // A small write is only charged. Hundreds can be pending, and must not occupy the I/O pool.
+    if (bytes.size() > DeviceBudget::kStepBytes) std::this_thread::sleep_until(start_time);
+    RETURN_IF_ERROR(write(offset + start, {bytes.get_slice(start, byte_count)}));
   }
   return {};
 }
@@ -162,8 +185,12 @@ Status rename_blocking(const std::string& old_path, const std::string& new_path)
 }
 
 Status remove_blocking(const std::string& path) {
-  if (std::remove(path.c_str()) == 0 || errno == ENOENT) return {};
-  return make_io_error("remove", path, errno);
+  // The open descriptor keeps the blocks allocated.
+  const int descriptor = ::open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK);
+  const int error_number = std::remove(path.c_str()) == 0 ? 0 : errno;
+  if (descriptor >= 0) close_and_reclaim(descriptor);
+  if (error_number == 0 || error_number == ENOENT) return {};
+  return make_io_error("remove", path, error_number);
 }
 
 }  // namespace pagestore

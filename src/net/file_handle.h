@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "net/device_budget.h"
 #include "runtime/disk.h"
 
 namespace pagestore {
@@ -31,11 +32,13 @@ struct IoBuffer {
 class FileHandle {
  public:
   static Result<std::shared_ptr<FileHandle>> open(std::string path, OpenOptions options);
-  FileHandle(int descriptor, std::string path, OpenOptions options)
+  FileHandle(int descriptor, std::string path, OpenOptions options, DeviceBudget& budget)
       : descriptor_(descriptor),
         path_(std::move(path)),
         is_direct_(options.is_direct),
-        writes_through_(options.writes_through && !options.is_direct) {}
+        writes_through_(options.writes_through && !options.is_direct),
+        paces_writes_(!getenv("X_NO_PACE") && (options.paces_writes || options.writes_through)),
+        budget_(budget) {}
   FileHandle(const FileHandle&) = delete;
   // Does not block: the last close of a removed file frees its blocks, so the pool closes it.
   ~FileHandle();
@@ -43,10 +46,13 @@ class FileHandle {
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
   [[nodiscard]] const std::string& get_path() const { return path_; }
   [[nodiscard]] bool is_direct() const { return is_direct_; }
-  [[nodiscard]] bool writes_through() const { return writes_through_; }
+  [[nodiscard]] bool paces_writes() const { return paces_writes_ || writes_through_; }
+  [[nodiscard]] DeviceBudget& get_budget() const { return budget_; }
 
   Result<Buffer> read(uint64_t offset, size_t byte_count) const;
   Status write(uint64_t offset, std::vector<Buffer> buffers) const;
+  // Like write, in steps of the device's budget while a journal is active on it.
+  Status write_paced(uint64_t offset, std::vector<Buffer> buffers) const;
   Status sync() const;
   Status resize(uint64_t byte_count) const;
   Result<uint64_t> get_size() const;
@@ -56,6 +62,8 @@ class FileHandle {
   const std::string path_;
   const bool is_direct_;
   const bool writes_through_;
+  const bool paces_writes_;
+  DeviceBudget& budget_;
 };
 
 // These have the contracts of Disk.

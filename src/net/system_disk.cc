@@ -45,10 +45,15 @@ class SystemFile final : public File {
   }
 
   Future<Status> write(uint64_t offset, std::vector<Buffer> buffers) override {
-    return start_write(OperationKind::kWrite, offset, std::move(buffers));
+    if (!file_->paces_writes())
+      return start_write(OperationKind::kWrite, offset, std::move(buffers));
+    return runner_.run_blocking([file = file_, offset, buffers = std::move(buffers)]() mutable {
+      return file->write_paced(offset, std::move(buffers));
+    });
   }
 
   Future<Status> write_durably(uint64_t offset, std::vector<Buffer> buffers) override {
+    file_->get_budget().record_journal_write(std::chrono::steady_clock::now());
     return start_write(OperationKind::kWriteDurably, offset, std::move(buffers));
   }
 
@@ -98,8 +103,7 @@ class SystemFile final : public File {
 
   Future<Status> start_write(OperationKind kind, uint64_t offset, std::vector<Buffer> buffers) {
     const size_t byte_count = get_total_size(buffers);
-    if (ring_ == nullptr || byte_count > kMaxInlineBytes || buffers.size() > IOV_MAX ||
-        file_->writes_through()) {
+    if (ring_ == nullptr || byte_count > kMaxInlineBytes || buffers.size() > IOV_MAX) {
       return runner_.run_blocking(make_blocking_write(file_, kind, offset, std::move(buffers)));
     }
     if (file_->is_direct())

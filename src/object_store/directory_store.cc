@@ -17,8 +17,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Uploads are written one such chunk at a time and past the kernel's cache, so that they queue
-// little data ahead of other users of the disk, and evict nothing.
+// Uploads are written one such chunk at a time, and past the kernel's cache so that they evict
+// nothing.
 constexpr size_t kCopyChunkBytes = 512 * kKiB;
 constexpr size_t kMaxOpenFileCount = 64;
 constexpr Duration kOpenFileLifetime = 1s;
@@ -206,8 +206,9 @@ class DirectoryStore final : public ObjectStore {
   }
 
   Task<Status> write_file(std::string path, Buffer content, std::shared_ptr<File> source) {
-    CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
-                        co_await disk_.open(path, {.creates_file = true, .is_direct = true}));
+    CO_ASSIGN_OR_RETURN(
+        const std::shared_ptr<File> file,
+        co_await disk_.open(path, {.creates_file = true, .is_direct = true, .paces_writes = true}));
     uint64_t byte_count = content.size();
     if (source != nullptr) {
       CO_ASSIGN_OR_RETURN(byte_count, co_await source->get_size());

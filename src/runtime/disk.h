@@ -40,6 +40,9 @@ struct OpenOptions {
   // A write stays in the kernel's cache, but completes only when the device has received it. It
   // leaves no dirty pages, whose writeback comes in bursts, and is still not durable.
   bool writes_through = false;
+  // File::write shares the device's budget for background I/O while any process makes durable
+  // writes to that device. Implied by writes_through.
+  bool paces_writes = false;
 };
 
 class Disk {
@@ -54,7 +57,7 @@ class Disk {
   virtual Future<Status> sync_directory(std::string directory) = 0;
   // Replaces new_path atomically.
   virtual Future<Status> rename(std::string old_path, std::string new_path) = 0;
-  // Succeeds if path does not exist.
+  // Succeeds if path does not exist. The file's space may become free some seconds later.
   virtual Future<Status> remove(std::string path) = 0;
   // Starts the queued operations now, not before the loop polls. For use before a long computation.
   virtual void submit_queued() {}
