@@ -4,15 +4,12 @@
 #include <charconv>
 
 #include "base/codec.h"
-#include "base/metrics.h"
+#include "log/traffic_counters.h"
 #include "runtime/concurrency.h"
 #include "runtime/synchronization.h"
 
 namespace pagestore {
 namespace {
-
-Counter& archived_bytes =
-    get_counter("log_archived_bytes_total", "Bytes of log written to the object store.");
 
 constexpr Format kUnframedIndexFormat{"PSLA", 1};
 constexpr Format kIndexFormat{"PSLA", 2};

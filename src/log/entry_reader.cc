@@ -138,6 +138,19 @@ Task<Result<std::vector<Buffer>>> read_committed_payloads(ReplicaPtr replica, ui
                                                                       first_index, max_bytes);
 }
 
+// Stops after kMaxReadBytes, which compressed payloads can exceed.
+Result<std::vector<LogEntryPtr>> decode_entries(const std::vector<Buffer>& payloads) {
+  std::vector<LogEntryPtr> entries;
+  for (size_t byte_count = 0; entries.size() < payloads.size() && byte_count < kMaxReadBytes;) {
+    ASSIGN_OR_RETURN(LogEntryPtr entry, decode_entry(payloads[entries.size()]));
+    if (const auto* append = std::get_if<AppendEntry>(&entry->body)) {
+      byte_count += count_content_bytes(append->content);
+    }
+    entries.push_back(std::move(entry));
+  }
+  return entries;
+}
+
 Status check_not_released(const Replica& replica, uint64_t index) {
   const uint64_t first_index = replica.get_committed_state().tail.first_index;
   if (index >= first_index) return {};
@@ -201,10 +214,9 @@ Task<Result<std::vector<LogEntryPtr>>> read_committed_entries(ReplicaPtr replica
                                                               uint64_t first_index,
                                                               size_t max_bytes) {
   CO_RETURN_IF_ERROR(check_not_released(*replica, first_index));
-  std::vector<LogEntryPtr> entries;
   const uint64_t commit_index = replica->get_commit_index();
-  if (first_index > commit_index) co_return entries;
-  const auto payloads =
+  if (first_index > commit_index) co_return std::vector<LogEntryPtr>();
+  auto payloads =
       co_await read_committed_payloads(replica, first_index, std::min(max_bytes, kMaxReadBytes));
   if (!payloads) {
     CO_RETURN_IF_ERROR(check_not_released(*replica, first_index));
@@ -212,12 +224,16 @@ Task<Result<std::vector<LogEntryPtr>>> read_committed_entries(ReplicaPtr replica
     // This replica may not know of a release yet.
     co_return make_error(ErrorCode::kUnavailable, "{}", payloads.error().message);
   }
+  payloads->resize(
+      std::min({payloads->size(), commit_index + 1 - first_index, kMaxReadEntryCount}));
+  size_t compressed_bytes = 0;
   for (const Buffer& payload : *payloads) {
-    if (first_index + entries.size() > commit_index || entries.size() == kMaxReadEntryCount) break;
-    CO_ASSIGN_OR_RETURN(LogEntryPtr entry, decode_entry(payload));
-    entries.push_back(std::move(entry));
+    if (is_compressed_payload(payload)) compressed_bytes += payload.size();
   }
-  co_return entries;
+  LogEnvironment& environment = replica->get_environment();
+  if (compressed_bytes <= environment.options.max_inline_bytes) co_return decode_entries(*payloads);
+  co_return co_await run_offloaded(
+      environment.runtime, [payloads = std::move(*payloads)] { return decode_entries(payloads); });
 }
 
 Task<Result<Buffer>> read_payload_for_peer(ReplicaPtr replica, LogPosition position) {

@@ -1,5 +1,6 @@
 #include "log/follower.h"
 
+#include "log/backlog_archiver.h"
 #include "log/entry_reader.h"
 
 namespace pagestore {
@@ -41,14 +42,30 @@ struct ItemResult {
   uint64_t last_index = 0;
 };
 
-ItemResult store_item(Replica* replica, ReplicateRequest::Item& item) {
+ItemResult store_item(Replica* replica, const ReplicateRequest::Item& item) {
   const ItemResult result{check_sender(replica, item), item.previous.index + item.entries.size()};
   if (result.outcome != ReplicaOutcome::kAccepted) return result;
   if (item.snapshot) replica->install_snapshot(*item.snapshot);
-  if (!store_entries(*replica, item.previous, std::move(item.entries))) {
+  if (!store_entries(*replica, item.previous, item.entries)) {
     return {ReplicaOutcome::kMismatch};
   }
   return result;
+}
+
+// Runs while the item's entries are being written.
+void apply_leader_state(const ReplicaPtr& replica, const ReplicateRequest::Item& item,
+                        uint64_t last_index) {
+  const std::string& node_name = replica->get_environment().context.node.name;
+  replica->set_delegation(item.delegation);
+  replica->advance_commit_index(std::min(item.commit_index, last_index));
+  replica->advance_archived_index(item.archived_index);
+  if (item.delegation.secondary_source == node_name) start_archiving_backlog(replica);
+  if (item.delegation.primary_source != node_name) return;
+  for (const StoredEntry& entry : item.entries) {
+    if (entry.summary.get_position().index > replica->get_commit_index()) {
+      replica->announce_entry(entry.payload);
+    }
+  }
 }
 
 // Called when the item's entries are durable. The replica may have changed meanwhile.
@@ -66,6 +83,7 @@ ReplicateRequest::Reply make_reply(Replica* replica, const ReplicateRequest::Ite
   }
   reply.instance_id = replica->get_instance_id();
   reply.is_recovering = replica->is_recovering();
+  reply.archived_index = replica->get_archived_index();
   return reply;
 }
 
@@ -98,6 +116,7 @@ Task<Result<ReplicateRequest::Response>> accept_items(LogEnvironment& environmen
                                                       std::vector<ReplicaPtr> replicas,
                                                       std::vector<ReplicateRequest::Item> items) {
   CO_RETURN_IF_ERROR(check_capacity(environment, items));
+  const TimePoint arrival_time = environment.runtime.get_time();
   std::vector<ItemResult> results;
   Journal::Ticket ticket = 0;
   for (size_t index = 0; index < items.size(); ++index) {
@@ -111,10 +130,9 @@ Task<Result<ReplicateRequest::Response>> accept_items(LogEnvironment& environmen
         check_sender(replicas[index].get(), items[index]) != ReplicaOutcome::kAccepted) {
       continue;
     }
-    replicas[index]->advance_commit_index(
-        std::min(items[index].commit_index, results[index].last_index));
-    replicas[index]->advance_archived_index(items[index].archived_index);
+    apply_leader_state(replicas[index], items[index], results[index].last_index);
   }
+  for (ReplicateRequest::Item& item : items) item.entries.clear();
   if (!environment.defects.acknowledges_before_sync) {
     co_await environment.journal.wait_until_durable(ticket);
   }
@@ -131,6 +149,8 @@ Task<Result<ReplicateRequest::Response>> accept_items(LogEnvironment& environmen
   if (!environment.defects.acknowledges_before_sync) {
     co_await environment.journal.wait_until_durable(ticket);
   }
+  const Duration handling_duration = environment.runtime.get_time() - arrival_time;
+  for (ReplicateRequest::Reply& reply : replies) reply.handling_us = handling_duration / 1us;
   co_return replies;
 }
 

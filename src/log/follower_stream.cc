@@ -117,7 +117,8 @@ ReplicateRequest::Item FollowerStream::make_item(std::vector<StoredEntry> entrie
           .commit_index = sent_commit_index_,
           .archived_index = sent_archived_index_,
           .previous = previous,
-          .entries = std::move(entries)};
+          .entries = std::move(entries),
+          .delegation = replica_->get_delegation()};
 }
 
 void FollowerStream::handle_reply(const ReplicateRequest::Reply& reply, uint64_t last_index,
@@ -133,6 +134,7 @@ void FollowerStream::handle_reply(const ReplicateRequest::Reply& reply, uint64_t
   match_index_ = std::max(match_index_, last_index);
   is_recovering_ = is_recovering_ && reply.is_recovering;
   if (!is_recovering_) confirmed_round_ = std::max(confirmed_round_, round);
+  replica_->advance_archived_index(reply.archived_index);
   owner_.on_follower_progress();
 }
 

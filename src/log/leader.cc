@@ -3,9 +3,6 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "base/log.h"
-#include "log/journal_cleaner.h"
-
 namespace pagestore {
 namespace {
 
@@ -38,6 +35,8 @@ void Leader::start() {
   replica_->set_listeners({.on_durable = [this] { advance_commit_index(); },
                            .on_archived = [this] { schedule_streams(); },
                            .on_deposed = [this] { stop(); }});
+  // The previous leader's link was the limit, so this one's probably is.
+  if (replica_->get_delegation() != LogDelegation{}) environment_.mark_link_limited();
   election_ = std::make_unique<Election>(replica_, links_, epoch_);
   environment_.tasks.spawn(take_office(shared_from_this()));
 }
@@ -96,14 +95,15 @@ LogEntry Leader::make_entry(const LogState& state, EntryBody body) const {
   return {state.tail.position, replica_->get_last_state().tail.cursor, std::move(body)};
 }
 
-Leader::EncodedEntry Leader::encode_entry(const LogEntry& entry) {
-  Buffer payload = encode(entry);
+Leader::EncodedEntry Leader::encode_entry(const LogEntry& entry, bool compresses) {
+  Buffer uncompressed_payload = encode(entry);
+  Buffer payload = compresses ? compress_payload(uncompressed_payload) : uncompressed_payload;
   const uint32_t crc = compute_crc32c(payload);
-  return {std::move(payload), crc};
+  return {std::move(payload), crc, std::move(uncompressed_payload)};
 }
 
 uint64_t Leader::propose(const LogState& state, EntryBody body) {
-  return replicate_entry(state, encode_entry(make_entry(state, std::move(body))));
+  return replicate_entry(state, encode_entry(make_entry(state, std::move(body)), false));
 }
 
 // The appends of one socket read share their sends and their write. Under overload a read returns
@@ -114,7 +114,7 @@ uint64_t Leader::replicate_entry(const LogState& state, const EncodedEntry& enco
       if (const auto self = weak_self.lock()) self->send_entries();
     });
   }
-  unsent_payloads_.push_back(encoded.payload);
+  unsent_payloads_.push_back(encoded.uncompressed_payload);
   const LogState& previous = replica_->get_last_state();
   replica_->store_entry(
       {{make_state_change(state, previous), previous.tail.position.epoch, encoded.crc},
@@ -135,12 +135,7 @@ void Leader::send_entries() {
     stream->get_link().send_now();
   }
   environment_.journal.flush();
-  if (environment_.observer == nullptr) return;
-  for (const Buffer& payload : payloads) {
-    if (const Result<LogEntryPtr> entry = decode_entry(payload)) {
-      environment_.observer->on_append(replica_->get_database_id(), *entry);
-    }
-  }
+  for (const Buffer& payload : payloads) replica_->announce_entry(payload);
 }
 
 // As in Raft, a membership takes effect when it is appended.
@@ -280,13 +275,12 @@ void Leader::advance_commit_index() {
   const uint64_t index = find_quorum_value(
       own_index, [](const FollowerStream& stream) { return stream.get_counted_index(); });
   if (index >= first_own_index_ && index > replica_->get_commit_index()) {
+    update_delegation();
     replica_->advance_commit_index(index);
     schedule_streams();
+    send_commit_index_to_primary_source();
     mark_active();
-    if (!is_archiving_ && replica_->count_bytes(replica_->get_archived_index(), index) >=
-                              environment_.options.archive_object_bytes) {
-      environment_.tasks.spawn(archive_backlog(shared_from_this()));
-    }
+    archive_unless_delegated();
     if (is_stopped_) return;
   }
   const auto release_waiters = [](Waiters& waiters, uint64_t reached_value) {
@@ -302,21 +296,6 @@ void Leader::advance_commit_index() {
                     }));
   }
   reconcile_membership();
-}
-
-Task<> Leader::archive_backlog([[maybe_unused]] std::shared_ptr<Leader> self) {
-  const size_t object_bytes = environment_.options.archive_object_bytes;
-  is_archiving_ = true;
-  Backoff backoff(environment_.runtime, 50ms, 2s);
-  while (!is_stopped_ && replica_->count_bytes(replica_->get_archived_index(),
-                                               replica_->get_commit_index()) >= object_bytes) {
-    const Status status = co_await archive_entries(replica_, object_bytes - 1);
-    if (status) continue;
-    log_warning("archive_failed",
-                {{"database_id", replica_->get_database_id()}, {"error", status.error()}});
-    co_await backoff.sleep();
-  }
-  is_archiving_ = false;
 }
 
 Future<Status> Leader::wait_for_commit(uint64_t index) {

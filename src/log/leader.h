@@ -50,13 +50,14 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   struct EncodedEntry {
     Buffer payload;
     uint32_t crc = 0;
+    Buffer uncompressed_payload;
   };
 
   // leader.cc
   Task<> take_office(std::shared_ptr<Leader> self);
   [[nodiscard]] LogState make_next_state() const;
   [[nodiscard]] LogEntry make_entry(const LogState& state, EntryBody body) const;
-  [[nodiscard]] static EncodedEntry encode_entry(const LogEntry& entry);
+  [[nodiscard]] static EncodedEntry encode_entry(const LogEntry& entry, bool compresses);
   uint64_t propose(const LogState& state, EntryBody body);
   uint64_t replicate_entry(const LogState& state, const EncodedEntry& encoded);
   void schedule_streams();
@@ -70,7 +71,6 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   template <typename Getter>
   [[nodiscard]] uint64_t find_quorum_value(uint64_t own_value, Getter get_value) const;
   void advance_commit_index();
-  Task<> archive_backlog(std::shared_ptr<Leader> self);
   void on_follower_progress() override;
   void on_newer_epoch() override { stop(); }
   [[nodiscard]] uint64_t get_confirmation_round() const override { return confirmation_round_; }
@@ -83,6 +83,11 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   [[nodiscard]] bool needs_new_leader() const;
   [[nodiscard]] Status check_leading() const;
   [[nodiscard]] const Voters& get_voters() const { return *voters_; }
+
+  // leader_delegation.cc
+  void update_delegation();
+  void send_commit_index_to_primary_source();
+  void archive_unless_delegated();
 
   // leader_requests.cc
   Task<Status> wait_until_ready();
@@ -128,7 +133,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   Waiters confirmation_waiters_;
   Timer expiry_timer_;
   bool is_expiry_timer_running_ = false;
-  bool is_archiving_ = false;
+  TimePoint redelegation_time_ = TimePoint::min();  // No follower becomes a delegate before this.
   // Archive objects below this index have been removed by this leader; 0 before the first release.
   uint64_t swept_index_ = 0;
 

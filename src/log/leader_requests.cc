@@ -174,11 +174,12 @@ Task<Result<uint64_t>> Leader::propose_append(AppendEntry entry, size_t byte_cou
 Task<Result<uint64_t>> Leader::validate_and_replicate(AppendEntry entry, bool runs_inline) {
   LogState state = make_next_state();
   state.tail.sequence = entry.sequence;
-  auto prepare = [tail = state.tail, log_entry = make_entry(state, std::move(entry))]() mutable
+  auto prepare = [tail = state.tail, compresses = environment_.is_link_limited(),
+                  log_entry = make_entry(state, std::move(entry))]() mutable
       -> Result<std::pair<LogTail, EncodedEntry>> {
     ASSIGN_OR_RETURN(tail, validate_append(tail, std::get<AppendEntry>(log_entry.body).content));
     log_entry.position = tail.position;
-    return std::pair(tail, encode_entry(log_entry));
+    return std::pair(tail, encode_entry(log_entry, compresses));
   };
   Result<std::pair<LogTail, EncodedEntry>> prepared;
   if (runs_inline) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "base/test_hook.h"
 #include "integrity/finding_log.h"
@@ -10,6 +11,8 @@
 #include "metadata/worker_context.h"
 
 namespace pagestore {
+
+class Replica;
 
 // Keeps the most recently inserted payloads alive. Their users hold weak references.
 class PayloadCache {
@@ -60,6 +63,12 @@ struct LogEnvironment {
     return options.peer_timeout + kTimePerByte * static_cast<int64_t>(byte_count);
   }
 
+  // While this holds, the worker's leaders compress entries and delegate to followers.
+  [[nodiscard]] bool is_link_limited() const { return runtime.get_time() < link_relief_end_time; }
+  void mark_link_limited() {
+    link_relief_end_time = runtime.get_time() + options.link_limit.relief_duration;
+  }
+
   static constexpr size_t kMaxConcurrentUploads = 8;
 
   WorkerContext& context;
@@ -77,6 +86,8 @@ struct LogEnvironment {
   Semaphore upload_permits;
   size_t entry_count = 0;  // In the journal, over all logs.
   size_t waiting_append_bytes = 0;
+  TimePoint link_relief_end_time = TimePoint::min();
+  std::set<const Replica*> archiving_replicas;  // See start_archiving_backlog.
   std::weak_ptr<const DatabaseId> bulk_permit;  // Held by at most one staged chunk.
   // Every task of the replicas. Each holds shared references to the objects that it uses.
   TaskGroup tasks;

@@ -20,9 +20,10 @@ struct RunResult {
   uint64_t trace_hash = 0;
 };
 
-LogOptions draw_options(uint64_t seed) {
+LogOptions draw_options(uint64_t seed, const LinkLimitOptions& link_limit) {
   RandomSource random(seed);
   LogOptions options = make_tiny_log_options();
+  options.link_limit = link_limit;
   options.segment_bytes = 16 * kKiB << random.draw_below(4);
   options.retained_journal_bytes = 32 * kKiB << random.draw_below(7);
   options.max_concurrent_writes = random.draw_between(1, 4);
@@ -36,8 +37,8 @@ LogOptions draw_options(uint64_t seed) {
 // all faults, and checks that every log becomes available and has everything on every member.
 class FaultRun {
  public:
-  explicit FaultRun(uint64_t seed)
-      : cluster_(seed, 3 + seed % 3, draw_options(seed)),
+  explicit FaultRun(uint64_t seed, const LinkLimitOptions& link_limit = {})
+      : cluster_(seed, 3 + seed % 3, draw_options(seed, link_limit)),
         simulator_(cluster_.simulator),
         random_(simulator_.get_random_source()),
         appointer_(cluster_) {}
@@ -230,12 +231,12 @@ uint64_t get_environment_number(const char* name, uint64_t default_value) {
   return text != nullptr ? std::stoull(text) : default_value;
 }
 
-TEST(LogFaultTest, AcknowledgedEntriesSurviveAndReplicasAgree) {
+void check_seeds(uint64_t default_seed_count, const LinkLimitOptions& link_limit) {
   const uint64_t first_seed = get_environment_number("PAGESTORE_FIRST_SEED", 1);
-  const uint64_t seed_count = get_environment_number("PAGESTORE_SEED_COUNT", 100);
+  const uint64_t seed_count = get_environment_number("PAGESTORE_SEED_COUNT", default_seed_count);
   RunResult total;
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    const RunResult result = FaultRun(seed).run();
+    const RunResult result = FaultRun(seed, link_limit).run();
     EXPECT_EQ(result.violation, "") << "seed=" << seed;
     EXPECT_TRUE(result.has_healed) << "seed=" << seed;
     total.acknowledged_count += result.acknowledged_count;
@@ -244,6 +245,15 @@ TEST(LogFaultTest, AcknowledgedEntriesSurviveAndReplicasAgree) {
   fmt::print("seed_count={} acknowledged_count={} replacement_count={}\n", seed_count,
              total.acknowledged_count, total.replacement_count);
   EXPECT_GT(total.acknowledged_count, seed_count);
+}
+
+TEST(LogFaultTest, AcknowledgedEntriesSurviveAndReplicasAgree) { check_seeds(100, {}); }
+
+TEST(LogFaultTest, EntriesSurviveWhileCompressionAndDelegationStartAndEnd) {
+  check_seeds(30, {.window_duration = 20ms,
+                   .min_busy_fraction = 0.01,
+                   .min_bytes_per_second = 0,
+                   .relief_duration = 300ms});
 }
 
 TEST(LogFaultTest, SeedReproducesRun) {

@@ -6,6 +6,16 @@
 
 namespace pagestore {
 
+// When the network counts as the limit of replication; see link_meter.h.
+struct LinkLimitOptions {
+  Duration window_duration = 150ms;
+  double min_busy_fraction = 0.5;
+  // Below this rate, a busy link only shows jitter.
+  double min_bytes_per_second = 4e6;
+  // How long after the last limited window leaders compress and delegate.
+  Duration relief_duration = 30s;
+};
+
 // Sizes and timeouts of one log worker. The defaults suit production.
 struct LogOptions {
   // Size of one journal segment; a multiple of 4 KiB.
@@ -49,6 +59,7 @@ struct LogOptions {
   // A disk that completes no write for this long counts as failing.
   Duration disk_stall_timeout = 10s;
 
+  LinkLimitOptions link_limit;
   ScrubOptions scrub;
 };
 

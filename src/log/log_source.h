@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "protocol/log_delegation.h"
 #include "protocol/log_messages.h"
 
 namespace pagestore {
@@ -14,6 +15,9 @@ class LogSource {
   // Returns the state after the last entry that this replica knows to be committed, or nullptr if
   // the worker has no such replica yet. Valid until the caller returns to the event loop.
   [[nodiscard]] virtual const LogStatus* find_status(DatabaseId database_id) = 0;
+
+  // Returns what the leader has last told this replica.
+  [[nodiscard]] virtual LogDelegation get_delegation(DatabaseId /*database_id*/) { return {}; }
 
   // Returns the bytes of the committed entries above after_index that the journal holds.
   [[nodiscard]] virtual uint64_t count_journal_bytes(DatabaseId database_id,
@@ -31,8 +35,8 @@ class LogObserver {
  public:
   virtual ~LogObserver() = default;
 
-  // The leader has started to write and replicate entry, which may never be committed. Work done
-  // here overlaps with the wait for the disks.
+  // The leader, or the follower that streams to primaries, has started to write entry, which may
+  // never be committed. Work done here overlaps with the wait for the disks.
   virtual void on_append(DatabaseId database_id, const LogEntryPtr& entry) = 0;
 
   // The commit position of a replica has advanced, and find_status reflects it. entries are the

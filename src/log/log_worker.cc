@@ -7,6 +7,7 @@
 #include "log/journal_cleaner.h"
 #include "log/log_scrub.h"
 #include "log/replica_table.h"
+#include "log/traffic_counters.h"
 
 namespace pagestore {
 namespace {
@@ -28,7 +29,7 @@ class LogWorkerImpl final : public LogWorker {
     register_handlers<UpdateRoutesRequest, PingRequest, OpenWriterRequest, AppendRequest,
                       AppendPartRequest, ChangeMapRequest, GetLogStatusRequest, ReadLogRequest,
                       ReleaseLogRequest, FenceRequest, ReplicateRequest, RequestHandshakeRequest,
-                      FetchLogRequest, FetchPayloadRequest>();
+                      FetchLogRequest, FetchPayloadRequest, GetLogTrafficRequest>();
     environment_.tasks.spawn(run());
   }
 
@@ -39,6 +40,11 @@ class LogWorkerImpl final : public LogWorker {
   const LogStatus* find_status(DatabaseId database_id) override {
     const ReplicaPtr replica = table_.find_member_replica(database_id);
     return replica ? replica->find_status() : nullptr;
+  }
+
+  LogDelegation get_delegation(DatabaseId database_id) override {
+    const ReplicaPtr replica = table_.find_member_replica(database_id);
+    return replica ? replica->get_delegation() : LogDelegation{};
   }
 
   uint64_t count_journal_bytes(DatabaseId database_id, uint64_t after_index) override {
@@ -211,6 +217,10 @@ class LogWorkerImpl final : public LogWorker {
   Task<Result<Buffer>> handle(FetchPayloadRequest request) {
     CO_ASSIGN_OR_RETURN(const ReplicaPtr replica, get_replica(request.database_id));
     co_return co_await read_payload_for_peer(replica, request.position);
+  }
+
+  static Task<Result<GetLogTrafficRequest::Response>> handle(GetLogTrafficRequest /*request*/) {
+    co_return get_log_traffic();
   }
 
   LogEnvironment environment_;

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "log/follower_stream.h"
+#include "log/traffic_counters.h"
 
 namespace pagestore {
 namespace {
@@ -157,6 +158,8 @@ Task<> PeerLink::exchange_batch([[maybe_unused]] std::shared_ptr<PeerLink> self,
   unanswered_bytes_ += batch.byte_count;
   ++unanswered_request_count_;
   batch.request.recipient = peer_;
+  replicated_bytes.Increment(static_cast<double>(batch.byte_count));
+  const TimePoint send_time = environment_.runtime.get_time();
   auto future = channel->call(std::exchange(batch.request, {}),
                               environment_.get_peer_timeout(unanswered_bytes_));
   const Result<ReplicateRequest::Response> replies = co_await future;
@@ -169,6 +172,8 @@ Task<> PeerLink::exchange_batch([[maybe_unused]] std::shared_ptr<PeerLink> self,
     has_failed_ = false;
     retry_time_ = {};
     backoff_.reset();
+    measure_link({batch.byte_count, send_time, environment_.runtime.get_time(),
+                  std::chrono::microseconds(replies->front().handling_us)});
   } else {
     handle_failure(status.error());
   }
@@ -183,6 +188,15 @@ Task<> PeerLink::exchange_batch([[maybe_unused]] std::shared_ptr<PeerLink> self,
     }
   }
   if (was_blocked) send_soon();
+}
+
+void PeerLink::measure_link(const LinkMeter::Exchange& exchange) {
+  if (getenv("X_LIMITED")) environment_.mark_link_limited();
+  if (getenv("X_UNLIMITED")) return;
+  // Delay on loopback is a lack of CPU, which compression would make worse.
+  if (peer_.location.address.starts_with("127.")) return;
+  if (meter_.add_exchange(exchange, environment_.is_link_limited()))
+    environment_.mark_link_limited();
 }
 
 void PeerLink::handle_failure(const Error& error) {

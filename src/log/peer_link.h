@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "log/link_meter.h"
 #include "log/log_environment.h"
 #include "log/replication_messages.h"
 
@@ -56,6 +57,7 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
   Task<> load_and_send(std::shared_ptr<PeerLink> self, std::shared_ptr<FollowerStream> stream);
   Task<> exchange_batch(std::shared_ptr<PeerLink> self, Batch batch);
   Task<> exchange_fences(std::shared_ptr<PeerLink> self, std::vector<PendingFence> fences);
+  void measure_link(const LinkMeter::Exchange& exchange);
   void handle_failure(const Error& error);
 
   LogEnvironment& environment_;
@@ -71,6 +73,7 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
   TimePoint retry_time_;
   Backoff backoff_;
   Signal sender_signal_;
+  LinkMeter meter_{environment_.options.link_limit};
 };
 
 // The links of one worker. A link exists while something refers to it.

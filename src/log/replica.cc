@@ -20,11 +20,6 @@ InstanceId make_instance_id(Scheduler& scheduler) { return InstanceId{scheduler.
 
 }  // namespace
 
-Result<LogEntryPtr> decode_entry(const Buffer& payload) {
-  ASSIGN_OR_RETURN(LogEntry entry, decode<LogEntry>(payload));
-  return std::make_shared<const LogEntry>(std::move(entry));
-}
-
 Replica::Replica(LogEnvironment& environment, DatabaseId database_id, RecoveredLog recovered)
     : environment_(environment),
       database_id_(database_id),
@@ -215,6 +210,14 @@ void Replica::store_entry(const StoredEntry& entry) {
   write_entry(push_slot(entry.summary, entry.payload.size()), entry.summary, entry.payload, false);
 }
 
+void Replica::announce_entry(const Buffer& payload) {
+  if (environment_.observer == nullptr) return;
+  const LogEntryPtr entry = decode_entry(payload).value_or(nullptr);
+  if (!entry || find_slot(entry->position) == nullptr) return;
+  if (entry->position.index > commit_index_) announced_entries_[entry->position.index] = entry;
+  environment_.observer->on_append(database_id_, entry);
+}
+
 void Replica::rewrite_entry(const LogPosition& position, Buffer payload) {
   if (find_slot(position) == nullptr) return;
   Slot& slot = slots_[position.index - get_base_index() - 1];
@@ -251,6 +254,7 @@ void Replica::mark_durable(uint64_t index, Journal::Ticket ticket, JournalLocati
 void Replica::truncate(uint64_t last_index) {
   for (; get_last_index() > last_index; slots_.pop_back()) --environment_.entry_count;
   durable_index_ = std::min(durable_index_, last_index);
+  announced_entries_.erase(announced_entries_.upper_bound(last_index), announced_entries_.end());
 }
 
 void Replica::reset(LogState base) {
@@ -284,10 +288,14 @@ void Replica::advance_commit_index(uint64_t index) {
   for (; index > previous_index && entries.size() < kMaxNotifiedEntryCount; --index) {
     const Buffer payload = get_cached_payload(index);
     if (payload.empty()) break;
-    Result<LogEntryPtr> entry = decode_entry(payload);
+    const auto announced = announced_entries_.find(index);
+    Result<LogEntryPtr> entry =
+        announced != announced_entries_.end() ? announced->second : decode_entry(payload);
     if (!entry) break;
     entries.push_back(std::move(*entry));
   }
+  announced_entries_.erase(announced_entries_.begin(),
+                           announced_entries_.upper_bound(commit_index_));
   std::ranges::reverse(entries);
   environment_.observer->on_commit(database_id_, entries);
 }
@@ -360,6 +368,7 @@ void Replica::leave_log() {
   reset({});
   status_ = nullptr;
   status_state_ = {};
+  delegation_ = {};
   start_incomplete_instance();
   if (was_member && environment_.observer != nullptr)
     environment_.observer->on_remove(database_id_);

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "log/log_environment.h"
+#include "log/payload_format.h"
 #include "log/replication_messages.h"
 
 namespace pagestore {
@@ -54,6 +56,9 @@ class Replica : public std::enable_shared_from_this<Replica> {
   // Returns false if a higher epoch has been promised.
   bool promise_epoch(uint64_t epoch);
 
+  [[nodiscard]] const LogDelegation& get_delegation() const { return delegation_; }
+  void set_delegation(LogDelegation delegation) { delegation_ = std::move(delegation); }
+
   [[nodiscard]] InstanceId get_instance_id() const { return instance_id_; }
   // The replica may have lost entries that it acknowledged, and counts in no majority.
   [[nodiscard]] bool is_recovering() const { return is_recovering_; }
@@ -84,6 +89,9 @@ class Replica : public std::enable_shared_from_this<Replica> {
   [[nodiscard]] const Slot* find_slot(const LogPosition& position) const;
   // Returns the payload bytes of the entries in (after_index, last_index].
   [[nodiscard]] uint64_t count_bytes(uint64_t after_index, uint64_t last_index) const;
+  [[nodiscard]] uint64_t count_unarchived_bytes() const {
+    return count_bytes(archived_index_, commit_index_);
+  }
   // Returns the index at which the entries from first_index reach max_bytes, at most last_index.
   [[nodiscard]] uint64_t find_batch_end(uint64_t first_index, uint64_t last_index,
                                         size_t max_bytes) const;
@@ -100,6 +108,8 @@ class Replica : public std::enable_shared_from_this<Replica> {
 
   // entry's predecessor is in the log. Replaces a conflicting suffix; skips an entry that it has.
   void store_entry(const StoredEntry& entry);
+  // Passes a stored entry to LogObserver::on_append. payload may be its uncompressed form.
+  void announce_entry(const Buffer& payload);
   // Replaces the log, unless it contains the snapshot's position, which is committed and archived.
   void install_snapshot(const StateChange& snapshot);
   // Both ignore a lower value. The first notifies the observer.
@@ -163,6 +173,10 @@ class Replica : public std::enable_shared_from_this<Replica> {
   uint64_t checkpoint_segment_;
   TimePoint archive_time_ = TimePoint::min();
 
+  LogDelegation delegation_;
+  // Uncommitted entries by index, so that their commit need not decompress them again.
+  std::map<uint64_t, LogEntryPtr> announced_entries_;
+
   // A cache of find_status, and the state that it was made from.
   std::unique_ptr<LogStatus> status_;
   LogState status_state_;
@@ -171,8 +185,5 @@ class Replica : public std::enable_shared_from_this<Replica> {
 };
 
 using ReplicaPtr = std::shared_ptr<Replica>;
-
-// Decodes a payload whose checksum has been verified.
-[[nodiscard]] Result<LogEntryPtr> decode_entry(const Buffer& payload);
 
 }  // namespace pagestore

@@ -5,6 +5,7 @@
 
 #include "log/log_state.h"
 #include "net/rpc.h"
+#include "protocol/log_delegation.h"
 
 namespace pagestore {
 
@@ -57,12 +58,15 @@ struct ReplicateRequest {
     // The state at previous, if the leader's journal starts there.
     std::optional<StateChange> snapshot;
     std::vector<StoredEntry> entries;
+    LogDelegation delegation;
   };
   struct Reply {
     ReplicaOutcome outcome = ReplicaOutcome::kNoReplica;
     InstanceId instance_id = InstanceId::kNone;
     bool is_recovering = true;
     LogOutline outline;  // Only with kMismatch.
+    uint64_t archived_index = 0;
+    uint64_t handling_us = 0;  // From the request's arrival to this reply.
   };
   using Response = std::vector<Reply>;
 

@@ -14,6 +14,7 @@
 #include "protocol/shard_messages.h"
 #include "protocol/status_messages.h"
 #include "protocol/stream_messages.h"
+#include "protocol/traffic_messages.h"
 
 namespace pagestore {
 namespace {
@@ -89,8 +90,8 @@ AccessRules create_rules() {
   add_rules<OpenWriterRequest, AppendRequest, AppendPartRequest>(rules, {kWrite});
   add_rules<SplitShardRequest, DeleteDatabaseRequest, FlushShardRequest, ReportAuditFindingRequest>(
       rules, {kAdmin});
-  add_rules<GetControllerStatusRequest, ListDatabasesRequest, ListServersRequest>(rules,
-                                                                                  {kMonitor});
+  add_rules<GetControllerStatusRequest, ListDatabasesRequest, ListServersRequest,
+            GetLogTrafficRequest>(rules, {kMonitor});
   add_rules<CreateDatabaseRequest, ChangeServerRequest, MigrateShardRequest, ScrubRequest>(
       rules, {kClusterAdmin});
   add_rules<UpdateRoutesRequest, PingRequest, GetWorkerRoutesRequest, ChangeMapRequest,

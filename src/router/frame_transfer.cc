@@ -1,12 +1,9 @@
 #include "router/frame_transfer.h"
 
-#include "base/metrics.h"
+#include "log/traffic_counters.h"
 
 namespace pagestore {
 namespace {
-
-Counter& sent_bytes =
-    get_counter("stream_sent_bytes_total", "Encoded bytes of the frames sent to shards");
 
 constexpr size_t kMaxWholeFrameBytes = 16 * kMiB;
 constexpr size_t kPartBytes = kMiB;
@@ -36,7 +33,7 @@ void send_frame(RpcChannel& channel, const StreamFrame& frame) {
   } else {
     send_parts(channel, frame);
   }
-  sent_bytes.Increment(
+  streamed_bytes.Increment(
       static_cast<double>(std::max(channel.get_queued_bytes(), queued_bytes) - queued_bytes));
 }
 

@@ -121,6 +121,15 @@ Duration NetworkFabric::draw_latency() {
   return latency + random.draw_duration(0s, faults_.max_delay_spike);
 }
 
+Duration NetworkFabric::reserve_bandwidth(const std::string& host, size_t byte_count) {
+  if (faults_.host_bytes_per_second == 0) return {};
+  const TimePoint now = loop_.get_time();
+  TimePoint& end_time = send_end_times_[host];
+  end_time = std::max(end_time, now) + std::chrono::duration_cast<Duration>(
+                                           1.0s * byte_count / faults_.host_bytes_per_second);
+  return end_time - now;
+}
+
 std::shared_ptr<SimulatedSocket> NetworkFabric::create_socket(const std::string& host,
                                                               EventQueue& events) {
   if (sockets_.size() == sockets_.capacity()) {

@@ -28,6 +28,7 @@ struct NetworkFaults {
   // That a batch and all later ones of its connection are lost without notice until the timeout.
   double silent_loss_probability = 0;
   size_t socket_buffer_bytes = kMiB;  // Sent but undelivered bytes beyond this stay queued.
+  double host_bytes_per_second = 0;   // What one host can send in total; 0 for no limit.
   // With this probability, corrupt_bytes changes the wire encoding of a frame, which then passes
   // through the production parser.
   double corruption_probability = 0;
@@ -68,6 +69,8 @@ class NetworkFabric {
                                                     const Address& address);
 
   [[nodiscard]] Duration draw_latency();
+  // Returns the time until host has sent byte_count further bytes.
+  [[nodiscard]] Duration reserve_bandwidth(const std::string& host, size_t byte_count);
 
  private:
   struct Binding;
@@ -84,6 +87,7 @@ class NetworkFabric {
   std::multiset<std::string> isolated_hosts_;
   std::map<Address, std::shared_ptr<Binding>> bindings_;
   std::vector<std::weak_ptr<SimulatedSocket>> sockets_;
+  std::map<std::string, TimePoint> send_end_times_;  // By host.
   uint32_t last_port_ = 30000;
 };
 

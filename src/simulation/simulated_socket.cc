@@ -85,9 +85,11 @@ void SimulatedSocket::flush() {
   const Duration latency = fabric_.draw_latency();
   while (!queued_frames_.empty() &&
          peer->incoming_bytes_ < fabric_.get_faults().socket_buffer_bytes) {
-    queued_bytes_ -= get_wire_size(queued_frames_.front());
+    const size_t byte_count = get_wire_size(queued_frames_.front());
+    queued_bytes_ -= byte_count;
     if (!corrupt_frame(queued_frames_.front())) return reset();
-    peer->receive_packet(latency, std::move(queued_frames_.front()));
+    peer->receive_packet(latency + fabric_.reserve_bandwidth(host_, byte_count),
+                         std::move(queued_frames_.front()));
     queued_frames_.pop_front();
   }
 }

@@ -1,0 +1,100 @@
+// Compression and delegation on networks with limited bandwidth.
+#include "log/payload_format.h"
+#include "log/testing/log_scenario.h"
+#include "log/traffic_counters.h"
+
+namespace pagestore::log_testing {
+namespace {
+
+constexpr size_t kAppendBytes = 20'000;
+constexpr Duration kAppendInterval = 4ms;  // 5 MB/s.
+constexpr double kLimitedBytesPerSecond = 8e6;
+
+LogOptions make_options() {
+  return {.archive_object_bytes = 128 * kKiB, .link_limit = {.relief_duration = 1s}};
+}
+
+class LogDelegationTest : public testing::Test {
+ protected:
+  // Returns the replicated bytes for each appended byte.
+  double append_for(Duration duration) {
+    const double earlier_bytes = replicated_bytes.Value();
+    const size_t append_count = duration / kAppendInterval;
+    for (size_t index = 1; index < append_count; ++index) {
+      std::ignore = log_.call_leader(log_.make_append(kAppendBytes));
+      log_.simulator.run_for(kAppendInterval);
+    }
+    log_.append(1, kAppendBytes);
+    return (replicated_bytes.Value() - earlier_bytes) /
+           static_cast<double>(append_count * kAppendBytes);
+  }
+  NetworkFaults& get_network_faults() { return log_.simulator.get_network().get_faults(); }
+  LogDelegation get_delegation() { return log_.servers[0].worker->get_delegation(kDatabaseId); }
+  LogDelegation limit_links() {
+    get_network_faults().host_bytes_per_second = kLimitedBytesPerSecond;
+    append_for(1s);
+    return get_delegation();
+  }
+
+  LogScenario log_{make_options()};
+};
+
+TEST_F(LogDelegationTest, LimitedLinkCausesCompressionAndDelegationUntilItIsFast) {
+  const LogDelegation delegation = limit_links();
+  EXPECT_EQ(std::set({delegation.primary_source, delegation.secondary_source}),
+            std::set<std::string>({"log1", "log2"}));
+  EXPECT_EQ(log_.servers[2].worker->get_delegation(kDatabaseId), delegation);
+  EXPECT_LT(append_for(500ms), 1);
+
+  get_network_faults().host_bytes_per_second = 0;
+  append_for(1500ms);
+  EXPECT_EQ(get_delegation(), LogDelegation{});
+  EXPECT_GT(append_for(100ms), 2);
+  log_.restart(1);
+  log_.expect_complete_log(1);
+}
+
+TEST_F(LogDelegationTest, LongRoundTripsAndSlowDisksAreNoLinkLimit) {
+  get_network_faults().min_latency = get_network_faults().max_latency = 10ms;
+  for (LogServer& server : log_.servers) server.node.get_disk().get_faults().max_latency = 20ms;
+  log_.appoint(1);  // Its links have not seen the short round trips.
+  EXPECT_GT(append_for(1s), 2);
+  EXPECT_EQ(get_delegation(), LogDelegation{});
+}
+
+TEST_F(LogDelegationTest, FollowerArchivesAndLeaderTakesOverWhenItStalls) {
+  const std::string archiver_name = limit_links().secondary_source;
+  NetworkFabric& network = log_.simulator.get_network();
+  for (const auto& [blocked_name, duration] :
+       {std::pair<std::string, Duration>("log0", 1s), {archiver_name, 4s}}) {
+    network.heal();
+    network.partition(blocked_name, kObjectStoreHost);
+    append_for(200ms);
+    const double settled_bytes = archived_bytes.Value();
+    append_for(duration);
+    EXPECT_GT(archived_bytes.Value(), settled_bytes) << blocked_name;
+  }
+}
+
+TEST_F(LogDelegationTest, UnreachableDelegateIsReplacedByLeader) {
+  LogDelegation expected = limit_links();
+  log_.simulator.get_network().isolate(std::exchange(expected.primary_source, ""));
+  append_for(1500ms);
+  EXPECT_EQ(get_delegation(), expected);
+}
+
+TEST(PayloadFormatTest, CompressedEntryDecodesAndExpandsByBoundedFactor) {
+  postgres::WalWriter writer = make_wal_writer({});
+  const Buffer encoded = encode(
+      LogEntry{{.epoch = 1, .index = 1}, {}, AppendEntry{1, 1, make_chunk(writer, 100'000)}});
+  const Buffer payload = compress_payload(encoded);
+  ASSERT_TRUE(is_compressed_payload(payload));
+  EXPECT_FALSE(is_compressed_payload(encoded));
+  EXPECT_LT(payload.size(), encoded.size() / 2);
+  EXPECT_GE(payload.size() * kMaxPayloadExpansion, encoded.size());
+  EXPECT_EQ(encode(*decode_entry(payload).value()), encoded);
+  EXPECT_EQ(get_error_code(decode_entry(payload.get_slice(0, 100))), ErrorCode::kCorruption);
+}
+
+}  // namespace
+}  // namespace pagestore::log_testing
