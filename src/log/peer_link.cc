@@ -191,8 +191,6 @@ Task<> PeerLink::exchange_batch([[maybe_unused]] std::shared_ptr<PeerLink> self,
 }
 
 void PeerLink::measure_link(const LinkMeter::Exchange& exchange) {
-  if (getenv("X_LIMITED")) environment_.mark_link_limited();
-  if (getenv("X_UNLIMITED")) return;
   // Delay on loopback is a lack of CPU, which compression would make worse.
   if (peer_.location.address.starts_with("127.")) return;
   if (meter_.add_exchange(exchange, environment_.is_link_limited()))

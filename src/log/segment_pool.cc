@@ -11,7 +11,7 @@ constexpr std::string_view kFilePrefix = "segment-";
 constexpr size_t kZeroWriteBytes = 256 * kKiB;
 // Discarding freed blocks takes device time from the journal, and a busy journal may grow again.
 constexpr Duration kIdleRemovalInterval = 100ms;
-const Duration kBusyRemovalInterval = getenv("X_NO_RECLAIM") ? 100ms : 2000ms;
+constexpr Duration kBusyRemovalInterval = 2s;
 
 }  // namespace
 

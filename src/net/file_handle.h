@@ -37,7 +37,7 @@ class FileHandle {
         path_(std::move(path)),
         is_direct_(options.is_direct),
         writes_through_(options.writes_through && !options.is_direct),
-        paces_writes_(!getenv("X_NO_PACE") && (options.paces_writes || options.writes_through)),
+        paces_writes_(options.paces_writes || options.writes_through),
         budget_(budget) {}
   FileHandle(const FileHandle&) = delete;
   // Does not block: the last close of a removed file frees its blocks, so the pool closes it.
@@ -46,7 +46,7 @@ class FileHandle {
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
   [[nodiscard]] const std::string& get_path() const { return path_; }
   [[nodiscard]] bool is_direct() const { return is_direct_; }
-  [[nodiscard]] bool paces_writes() const { return paces_writes_ || writes_through_; }
+  [[nodiscard]] bool paces_writes() const { return paces_writes_; }
   [[nodiscard]] DeviceBudget& get_budget() const { return budget_; }
 
   Result<Buffer> read(uint64_t offset, size_t byte_count) const;

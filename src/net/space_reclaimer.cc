@@ -17,7 +17,7 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-const uint64_t kShrinkStepBytes = getenv("X_SHRINK") ? atoi(getenv("X_SHRINK")) * kKiB : kMiB;
+constexpr uint64_t kShrinkStepBytes = kMiB;
 // The rate is the backlog divided by this, so it follows the average rate of removals.
 constexpr Duration kDrainDuration = 5s;
 constexpr Duration kMaxShrinkInterval = 20ms;
@@ -107,7 +107,6 @@ class SpaceReclaimer {
 
 bool queue_removed_file(int descriptor) {
   struct stat attributes{};
-  if (getenv("X_NO_RECLAIM")) return false;
   if (::fstat(descriptor, &attributes) != 0 || attributes.st_nlink != 0) return false;
   const SpaceReclaimer::RemovedFile file{
       .descriptor = descriptor,
