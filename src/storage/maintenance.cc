@@ -16,6 +16,9 @@ constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kCompactionRetryDelay = 5s;
 constexpr Duration kUnpublishedBytesPollInterval = 50ms;
 constexpr uint32_t kMaxCompactionCount = 3;
+constexpr uint8_t kMaxDeferredFlushCount = 60;
+// The cost of replaying a log entry, apart from its records.
+constexpr uint64_t kEntryOverheadBytes = 1 * kKiB;
 constexpr size_t kEarlyClaimBytes = 256 * kKiB;
 
 // Counts one waiter or task for the lifetime of a coroutine frame.
@@ -122,14 +125,32 @@ void Maintenance::start_age_timer() {
     // A shard that is flushed by size has no old data, and restarts the timer.
     if (state_.get_pointer().position.index < aged_index_ ||
         state_.get_position().index == aged_index_) {
-      request_flush();
+      if (is_aged_flush_worthwhile() || ++deferred_flush_count_ >= kMaxDeferredFlushCount) {
+        request_flush();
+      }
     }
     start_tasks();
   });
   aged_index_ = state_.get_position().index;
 }
 
+// The intervals are the same for all shards of a database, so that one backup and one collection
+// follow their flushes, and differ between databases.
+bool Maintenance::is_aged_flush_worthwhile() const {
+  const uint64_t interval_bytes = state_.context.options.log_bytes_per_aged_flush;
+  if (state_.get_buffered_bytes() >= interval_bytes) return true;
+  const uint64_t offset =
+      mix_bits(static_cast<uint64_t>(state_.identity.database_id)) % interval_bytes;
+  const auto get_interval_number = [&](const LogPosition& position) {
+    const Lsn lsn = position.lsn != Lsn{} ? position.lsn : first_lsn_;
+    return (offset + lsn.value + position.index * kEntryOverheadBytes) / interval_bytes;
+  };
+  return get_interval_number(state_.get_position()) !=
+         get_interval_number(state_.get_pointer().position);
+}
+
 void Maintenance::limit_unflushed_log() {
+  if (first_lsn_ == Lsn{}) first_lsn_ = state_.get_position().lsn;
   // The shard's hashes spread the flushes of one database's shards over time.
   const uint64_t half_bytes = state_.context.options.max_unflushed_log_bytes / 2;
   const uint64_t max_bytes = half_bytes + mix_bits(state_.identity.range.last) % half_bytes;
@@ -139,6 +160,7 @@ void Maintenance::limit_unflushed_log() {
 }
 
 void Maintenance::request_flush() {
+  deferred_flush_count_ = 0;
   flush_request_lsn_ = state_.get_position().lsn;
   state_.versions.freeze_active_layer();
   publisher_.request_publication();

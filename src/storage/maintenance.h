@@ -50,6 +50,7 @@ class Maintenance {
   void report_failure(const char* activity_name, const Error& error);
   void report_space(std::unique_ptr<SpaceUsage> usage);
   void start_age_timer();
+  [[nodiscard]] bool is_aged_flush_worthwhile() const;
   void request_flush();
   [[nodiscard]] bool has_term() const {
     return state_.versions.is_writer(state_.versions.get_writer_term());
@@ -84,7 +85,9 @@ class Maintenance {
   std::array<bool, kActivityCount> is_running_{};
   bool needs_compaction_check_ = false;
   bool is_age_timer_running_ = false;
-  uint64_t aged_index_ = 0;  // The position when the age timer started.
+  uint8_t deferred_flush_count_ = 0;  // Expirations of the age timer since the last flush.
+  Lsn first_lsn_;                     // Stands for the LSN of a pointer that has none.
+  uint64_t aged_index_ = 0;           // The position when the age timer started.
   // Of the first attempt at preparation that met corruption, since the last that succeeded.
   TimePoint preparation_failure_time_ = TimePoint::max();
   Lsn flush_request_lsn_;

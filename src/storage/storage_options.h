@@ -17,6 +17,10 @@ struct StorageOptions {
   uint64_t disk_cache_bytes = 32 * kGiB;
   size_t flush_threshold_bytes = 128 * kMiB;  // Of one shard's in-memory layer.
   Duration max_flush_age = 60s;
+  // A flush costs the same requests at any size, so the shards of a slow log flush by age only once
+  // for this much log, or after 60 times max_flush_age. 0 disables that
+  // (journal/slow-databases.md).
+  uint64_t log_bytes_per_aged_flush = 6 * kMiB;
   // A shard also flushes after half to all of this much of its database's log, all of which a
   // replica that replaces it has to read.
   uint64_t max_unflushed_log_bytes = 1 * kGiB;

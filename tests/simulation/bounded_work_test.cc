@@ -48,6 +48,7 @@ class BoundedWorkTest : public SmallClusterFixture {
     storage.page_cache_bytes = 0;
     storage.flush_threshold_bytes = 512 * kKiB;
     storage.max_flush_age = 2s;
+    storage.log_bytes_per_aged_flush = 0;
     storage.image_delta_count = kImageInterval;
     storage.dependent_image_piece_count = kImageInterval;
     storage.compaction_fanout = 4;

@@ -30,6 +30,7 @@ StorageOptions draw_storage_options(RandomSource& random) {
   options.disk_cache_bytes = draw_scaled(random, 128 * kKiB, 16 * kMiB);
   options.flush_threshold_bytes = draw_scaled(random, 8 * kKiB, 128 * kKiB);
   options.max_flush_age = draw_scaled<Duration>(random, 500ms, 8s);
+  options.log_bytes_per_aged_flush = 0;
   options.max_unpublished_bytes = draw_scaled(random, 128 * kKiB, 4 * kMiB);
   options.max_open_file_count = draw_scaled(random, 4, 64);
   options.uses_direct_io = random.draw_boolean(0.3);

@@ -39,6 +39,7 @@ class ClusterFixture : public testing::Test {
     options_.controller.collection_interval = 1s;
     options_.controller.deletion_grace_period = 2s;
     options_.shard.storage.max_flush_age = 2s;
+    options_.shard.storage.log_bytes_per_aged_flush = 0;
   }
 
   Server& add_server(const std::string& name, NodeRole role,

@@ -21,6 +21,7 @@ inline StorageOptions make_tiny_options() {
           .disk_cache_bytes = 8 * kMiB,
           .flush_threshold_bytes = 48 * kKiB,
           .max_flush_age = 2s,
+          .log_bytes_per_aged_flush = 0,
           .max_unpublished_bytes = 1 * kMiB,
           .max_open_file_count = 8,
           .fetch_chunk_bytes = 4 * kKiB,
