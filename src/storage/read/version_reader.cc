@@ -12,6 +12,16 @@ namespace {
 constexpr size_t kStepPieceCount = 1024;
 // Longer chains are replayed on the thread pool.
 constexpr size_t kMaxInlinePieceCount = 4096;
+// A shorter replay is not worth a second entry in the page cache.
+constexpr size_t kMinOlderVersionPieceCount = 16;
+
+// Reads that have waited in a queue are below a hot page's newest version. Each starts from the
+// result of the previous one, so that they cost no more than current reads.
+PageCacheKey make_older_version_key(PageCacheKey cache_key) {
+  cache_key.hash = mix_bits(cache_key.hash);
+  cache_key.file_id = 1;
+  return cache_key;
+}
 
 Status check_history(const LayerSet& layers, const PageKey& key, Lsn lsn) {
   if (lsn >= layers.oldest_lsn) return {};
@@ -103,7 +113,10 @@ void VersionReader::inherit_cache(VersionReader& parent) {
 
 CachedValue* VersionReader::find_cached_base(const LayerSet& layers, const PageCacheKey& cache_key,
                                              Lsn lsn) {
-  CachedValue* const cached = context_.page_cache.peek(cache_key);
+  CachedValue* cached = context_.page_cache.peek(cache_key);
+  if (cached != nullptr && cached->first_lsn > lsn) {
+    cached = context_.page_cache.find(make_older_version_key(cache_key));
+  }
   if (cached == nullptr || cached->first_lsn > lsn) return nullptr;
   if (!layers.check_value(cache_key.key, lsn, *cached->value)) return nullptr;
   // Barriers below oldest_lsn may have been dropped.
@@ -178,11 +191,36 @@ void VersionReader::cache_value(const PageKey& key, CachedValue entry) {
   const PageCacheKey cache_key = make_cache_key(key, compute_key_hash(key));
   CachedValue* const cached = context_.page_cache.peek(cache_key);
   if (cached == nullptr) {
-    context_.page_cache.insert(cache_key, std::move(entry), sizeof(Value),
-                               {static_cast<uint64_t>(database_id_), context_.runtime.get_time()});
+    insert_cached_value(cache_key, std::move(entry));
   } else if (entry.last_lsn > cached->last_lsn) {
     *cached = std::move(entry);
   }
+}
+
+void VersionReader::cache_replayed_value(const PageKey& key, CachedValue entry,
+                                         size_t piece_count) {
+  const PageCacheKey cache_key = make_cache_key(key, compute_key_hash(key));
+  const CachedValue* const newest = context_.page_cache.peek(cache_key);
+  if (newest == nullptr || newest->first_lsn <= entry.last_lsn) {
+    return cache_value(key, std::move(entry));
+  }
+  const PageCacheKey older_key = make_older_version_key(cache_key);
+  if (CachedValue* const older = context_.page_cache.peek(older_key)) {
+    *older = std::move(entry);
+  } else if (piece_count >= kMinOlderVersionPieceCount) {
+    insert_cached_value(older_key, std::move(entry));
+  }
+}
+
+void VersionReader::insert_cached_value(const PageCacheKey& cache_key, CachedValue entry) {
+  context_.page_cache.insert(cache_key, std::move(entry), sizeof(Value),
+                             {static_cast<uint64_t>(database_id_), context_.runtime.get_time()});
+}
+
+void VersionReader::erase_cached_value(const PageKey& key) {
+  const PageCacheKey cache_key = make_cache_key(key, compute_key_hash(key));
+  context_.page_cache.erase(cache_key);
+  context_.page_cache.erase(make_older_version_key(cache_key));
 }
 
 std::vector<PageKey> VersionReader::list_read_keys(HashRange range, size_t max_count) const {
@@ -434,7 +472,8 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
   (has_cached_base ? context_.metrics.cache_updates : context_.metrics.cache_misses).Increment();
   (has_cached_base ? context_.metrics.update_blocks : context_.metrics.miss_blocks)
       .Increment(chain.block_read_count);
-  context_.metrics.replayed_pieces.Increment(chain.pieces.size());
+  const size_t piece_count = chain.pieces.size();
+  context_.metrics.replayed_pieces.Increment(piece_count);
   // A dependent piece can take effect at any later LSN of its log entry.
   const bool has_dependent_pieces =
       is_dependent(key) && !chain.pieces.empty() && chain.pieces.back().kind != PieceKind::kImage;
@@ -464,7 +503,9 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
   }
   CO_RETURN_IF_ERROR(layers.check_value(key, lsn, **value));
   CO_RETURN_IF_ERROR(check_next_piece(layers, key, first_lsn, lsn, **value));
-  if (is_entry_end || !has_dependent_pieces) cache_value(key, {*value, first_lsn, lsn});
+  if (is_entry_end || !has_dependent_pieces) {
+    cache_replayed_value(key, {*value, first_lsn, lsn}, piece_count);
+  }
   co_return value;
 }
 

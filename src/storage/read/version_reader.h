@@ -40,9 +40,7 @@ class VersionReader {
 
   // Has no effect if the key is cached at a higher LSN.
   void cache_value(const PageKey& key, CachedValue entry);
-  void erase_cached_value(const PageKey& key) {
-    context_.page_cache.erase(make_cache_key(key, compute_key_hash(key)));
-  }
+  void erase_cached_value(const PageKey& key);
   void record_read(const PageKey& key) { context_.recent_reads.add_read(cache_id_, key); }
   [[nodiscard]] std::vector<PageKey> list_read_keys(HashRange range, size_t max_count) const;
 
@@ -69,6 +67,10 @@ class VersionReader {
   // Returns the cache's entry if it can be the base of a read at lsn.
   CachedValue* find_cached_base(const LayerSet& layers, const PageCacheKey& cache_key, Lsn lsn);
   void evict_corrupt_value(const PageKey& key);
+  // As cache_value, for the result of a read that has replayed piece_count pieces. Below the cached
+  // version, it becomes the key's older version.
+  void cache_replayed_value(const PageKey& key, CachedValue entry, size_t piece_count);
+  void insert_cached_value(const PageCacheKey& cache_key, CachedValue entry);
   void collect_from_memory(const LayerSet& layers, const PageKey& key, uint64_t key_hash, Lsn lsn,
                            Chain& chain) const;
   // Adds every version above chain.after_lsn, and finishes the chain.

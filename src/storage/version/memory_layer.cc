@@ -9,6 +9,7 @@ constexpr size_t kMinChunkBytes = 1 * kKiB;
 constexpr size_t kMaxChunkBytes = 120 * kKiB;
 constexpr size_t kPrefetchBytes = 1 * kKiB;  // Ahead of the next entry.
 constexpr size_t kBarrierBytes = 128;        // With its share of the index.
+constexpr size_t kPrefetchedSegmentCount = 16;
 
 }  // namespace
 
@@ -95,7 +96,10 @@ uint32_t MemoryLayer::add_piece(const Piece& piece, uint64_t key_hash) {
                                           piece.kind,
                                           piece.digests.has_value()};
   std::ranges::copy(piece.payload, address + sizeof(Entry));
-  if (++slot.entry_count == 0) get_history(slot).checkpoints.push_back(slot.newest_entry);
+  if (++slot.entry_count == 0) {
+    get_history(slot).checkpoints.push_back({piece.lsn, slot.newest_entry});
+    byte_count_ += sizeof(Checkpoint);
+  }
   include_lsn(piece.lsn);
   slot.delta_count = is_base(piece.kind) ? 0 : slot.delta_count + 1;
   return slot.delta_count;
@@ -133,8 +137,11 @@ MemoryLayer::Versions MemoryLayer::find_versions(const PageKey& key, uint64_t ke
     const History& history = histories_[slot.history_number - 1];
     const auto image = std::ranges::upper_bound(history.images, lsn, {}, &Image::lsn);
     if (image != history.images.begin()) versions.image = &*(image - 1);
-    if (!history.checkpoints.empty() && history.checkpoints.back()->lsn > lsn) {
-      versions.entry = *std::ranges::upper_bound(history.checkpoints, lsn, {}, &Entry::lsn);
+    versions.checkpoints = history.checkpoints;
+    if (!history.checkpoints.empty() && history.checkpoints.back().lsn > lsn) {
+      const auto next = std::ranges::upper_bound(history.checkpoints, lsn, {}, &Checkpoint::lsn);
+      versions.entry = next->entry;
+      versions.checkpoints = {history.checkpoints.begin(), next};
     }
   }
   while (versions.entry != nullptr && versions.entry->lsn > lsn) {
@@ -170,19 +177,46 @@ Lsn MemoryLayer::find_image_lsn(const PageKey& key, Lsn lsn) const {
 }
 
 Lsn MemoryLayer::find_last_lsn(const PageKey& key, Lsn lsn) const {
-  const auto [entry, image, next_entry] = find_versions(key, compute_key_hash(key), lsn);
+  const auto [entry, image, next_entry, checkpoints] =
+      find_versions(key, compute_key_hash(key), lsn);
   return std::max(entry != nullptr ? entry->lsn : Lsn{}, image != nullptr ? image->lsn : Lsn{});
+}
+
+// Each step along a list is a cache miss, so the segments advance together.
+void MemoryLayer::prefetch_segments(std::span<const Checkpoint> checkpoints) {
+  absl::InlinedVector<const Entry*, kPrefetchedSegmentCount> entries;
+  for (const Checkpoint& checkpoint : checkpoints) entries.push_back(checkpoint.entry);
+  for (size_t step = 1; step < kCheckpointInterval; ++step) {
+    for (const Entry*& entry : entries) {
+      entry = entry->previous;
+      __builtin_prefetch(entry);
+    }
+  }
 }
 
 void MemoryLayer::collect_versions(const PageKey& key, uint64_t key_hash, Lsn covered_lsn, Lsn lsn,
                                    Chain& chain) const {
   if (max_lsn_ <= chain.after_lsn || min_lsn_ > lsn) return;
-  auto [entry, image, next_entry] = find_versions(key, key_hash, lsn);
+  auto [entry, image, next_entry, checkpoints] = find_versions(key, key_hash, lsn);
   if (image != nullptr && image->lsn > std::max(chain.after_lsn, covered_lsn)) {
     chain.set_base_value(image->value, image->lsn);
   }
-  for (; entry != nullptr && entry->lsn > std::max(chain.after_lsn, covered_lsn);
-       entry = entry->previous) {
+  const auto is_needed = [&](Lsn version_lsn) {
+    return version_lsn > std::max(chain.after_lsn, covered_lsn);
+  };
+  for (; entry != nullptr && is_needed(entry->lsn); entry = entry->previous) {
+    if (!checkpoints.empty() && checkpoints.back().entry == entry) {
+      size_t count = 1;
+      while (count < std::min(checkpoints.size(), kPrefetchedSegmentCount) &&
+             is_needed(checkpoints[checkpoints.size() - 1 - count].lsn)) {
+        ++count;
+      }
+      if (count > 1) prefetch_segments(checkpoints.last(count));
+      checkpoints = checkpoints.first(checkpoints.size() - count);
+    }
+    // Redo reads the payload.
+    __builtin_prefetch(reinterpret_cast<const uint8_t*>(entry) + 64);
+    __builtin_prefetch(reinterpret_cast<const uint8_t*>(entry + 1) + entry->payload_bytes - 1);
     chain.add_piece(entry->get_piece(key));
   }
 }
@@ -246,10 +280,11 @@ void MemoryLayer::Cursor::load_entries() {
     __builtin_prefetch(
         slots_[std::min(loaded_slot_index_ + kMaxWalkCount, slots_.size() - 1)].second);
     const Slot& slot = *slots_[loaded_slot_index_].second;
-    const std::span<const Entry* const> checkpoints = layer_.get_checkpoints(slot);
+    const std::span<const Checkpoint> checkpoints = layer_.get_checkpoints(slot);
     const bool is_last = loaded_segment_index_ == checkpoints.size();
     const size_t count = is_last ? slot.entry_count : kCheckpointInterval;
-    const Entry* const entry = is_last ? slot.newest_entry : checkpoints[loaded_segment_index_];
+    const Entry* const entry =
+        is_last ? slot.newest_entry : checkpoints[loaded_segment_index_].entry;
     __builtin_prefetch(entry);
     if (count > 0) walks.push_back({entry, entry_count, entry_count + count});
     entry_count += count;

@@ -75,7 +75,7 @@ class MemoryLayer {
 
  private:
   static constexpr size_t kTableCount = 256;
-  static constexpr size_t kCheckpointInterval = 64;  // The range of Slot::entry_count.
+  static constexpr size_t kCheckpointInterval = 16;  // The range of Slot::entry_count.
 
   // Followed by the payload.
   struct Entry {
@@ -92,9 +92,13 @@ class MemoryLayer {
     Lsn lsn;
     ValuePtr value;
   };
+  struct Checkpoint {
+    Lsn lsn;
+    const Entry* entry;
+  };
   // Exists for the keys with an image or a long list of entries. Both vectors ascend in LSN.
   struct History {
-    std::vector<const Entry*> checkpoints;  // Every 64th entry.
+    std::vector<Checkpoint> checkpoints;  // Every 16th entry.
     std::vector<Image> images;
   };
   // Two fit in a cache line.
@@ -105,7 +109,7 @@ class MemoryLayer {
     uint32_t delta_count = 0;
     uint32_t history_number : 24 = 0;  // Index into histories_ plus one.
     uint32_t fork : 2 = 0;
-    uint32_t entry_count : 6 = 0;  // Wraps to 0 at each checkpoint.
+    uint32_t entry_count : 4 = 0;  // Wraps to 0 at each checkpoint.
 
     [[nodiscard]] bool is_used() const { return newest_entry != nullptr || history_number != 0; }
     [[nodiscard]] PageKey get_key() const { return LayerKey{fork, directory, page}.get_page_key(); }
@@ -129,13 +133,16 @@ class MemoryLayer {
     const Entry* entry = nullptr;
     const Image* image = nullptr;
     const Entry* next_entry = nullptr;
+    std::span<const Checkpoint> checkpoints;  // Up to entry.
   };
+  // Loads the entries that lead up to each of checkpoints into the CPU's cache.
+  static void prefetch_segments(std::span<const Checkpoint> checkpoints);
   // Returns the last entry and the last image of key up to lsn, and the entry that follows.
   [[nodiscard]] Versions find_versions(const PageKey& key, uint64_t key_hash, Lsn lsn) const;
   Slot& find_or_add_slot(const PageKey& key, uint64_t key_hash);
   void grow_table(Table& table);
   History& get_history(Slot& slot);
-  [[nodiscard]] std::span<const Entry* const> get_checkpoints(const Slot& slot) const {
+  [[nodiscard]] std::span<const Checkpoint> get_checkpoints(const Slot& slot) const {
     if (slot.history_number == 0) return {};
     return histories_[slot.history_number - 1].checkpoints;
   }
