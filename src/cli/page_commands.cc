@@ -113,7 +113,11 @@ class ExplainCommand final : public PageCommand {
            {"quarantine", version.quarantine.empty() ? Json() : Json(version.quarantine)}});
     }
     const DatabaseRoute& route = database.get_route();
-    const Json owner = describe_shard(route, *route.map.find_owner(key_, lsn));
+    const ShardInfo* shard = route.map.find_owner(key_, lsn);
+    if (shard == nullptr) {
+      co_return make_error(ErrorCode::kLsnTooOld, "lsn={} has expired during the call", lsn);
+    }
+    const Json owner = describe_shard(route, *shard);
     const std::string hash =
         fmt::format("{:08x}", compute_stripe_hash(key_, route.map.stripe_size_pages));
     options.print_result(

@@ -179,7 +179,8 @@ Task<Status> Database::read_missing_items(const Request& request, size_t max_key
     const PageKey& key = request.keys[missing_indexes.back()];
     const ShardInfo* owner = get_route().map.find_owner(key, lsn);
     if (owner == nullptr) {
-      co_return make_error(ErrorCode::kCorruption, "no shard owns key={} at lsn={}", key, lsn);
+      co_return make_error(ErrorCode::kLsnTooOld, "the owner of key={} at lsn={} has been retired",
+                           key, lsn);
     }
     auto group = std::ranges::find_if(groups, [&](const Group& candidate) {
       return candidate.owner == owner && candidate.indexes.size() < max_key_count;
@@ -315,6 +316,9 @@ Task<Result<std::vector<GetFsmUpdatesRequest::Item>>> Database::get_fsm_updates(
 Task<Result<std::vector<ForkId>>> Database::list_candidate_forks(Lsn lsn,
                                                                  ReadDeadlines& deadlines) {
   CO_RETURN_IF_ERROR(check_readable(lsn));
+  if (!get_route().map.covers_lsn(lsn)) {
+    co_return make_error(ErrorCode::kLsnTooOld, "an owner of lsn={} has been retired", lsn);
+  }
   std::vector<ListForksRequest> requests;
   for (const ShardInfo& shard : get_route().map.shards) {
     if (shard.owns_lsn(lsn)) requests.push_back({make_target(shard, lsn)});

@@ -55,6 +55,8 @@ const DatabaseBackup::Shard* DatabaseBackup::find_origin(const ShardMap& map,
        info = map.find_shard(info->parent_id)) {
     const auto shard = std::ranges::find(shards, info->id, &Shard::shard_id);
     if (shard != shards.end()) return &*shard;
+    // One parent's layers lack the other's keys.
+    if (map.is_merged(*info)) break;
   }
   return nullptr;
 }

@@ -3,6 +3,19 @@
 #include <algorithm>
 
 namespace pagestore {
+namespace {
+
+// Version 1 of Record lacks its last fields, which then get the values of added_fields.
+template <typename Record>
+Result<Record> decode_extended_value(const Buffer& value, const auto&... added_fields) {
+  const Result<Buffer> first_version = remove_envelope({Record::kFormat.magic, 1}, value);
+  if (!first_version) return decode_versioned<Record>(Record::kFormat, value);
+  Bytes content(*first_version);
+  (append_encoded(content, added_fields), ...);
+  return decode<Record>(std::move(content));
+}
+
+}  // namespace
 
 std::string to_string(NodeRole role) {
   switch (role) {
@@ -45,11 +58,14 @@ std::vector<WorkerId> DatabaseRecord::list_workers() const {
 
 template <>
 Result<TermRecord> decode_value(const Buffer& value) {
-  const Result<Buffer> first_version = remove_envelope({TermRecord::kFormat.magic, 1}, value);
-  if (!first_version) return decode_versioned<TermRecord>(TermRecord::kFormat, value);
-  Bytes content(*first_version);
-  append_encoded(content, TermRecord{}.term_id);
-  return decode<TermRecord>(std::move(content));
+  return decode_extended_value<TermRecord>(value, TermRecord{}.term_id);
+}
+
+template <>
+Result<DatabaseRecord> decode_value(const Buffer& value) {
+  const DatabaseRecord defaults;
+  return decode_extended_value<DatabaseRecord>(value, defaults.merge, defaults.finished_merges,
+                                               defaults.load_cut_hashes);
 }
 
 std::string make_ended_term_key(uint64_t term) {

@@ -118,6 +118,19 @@ struct FinishedSplit {
   ShardId split_id = ShardId::kNone;
 };
 
+// Stored before the merge is staged. A database has a split or a merge, never both.
+struct MergeRecord {
+  uint64_t request_token = 0;
+  StageMerge stage;
+  bool is_cancelled = false;  // It is aborted, unless the log has committed it.
+};
+
+struct FinishedMerge {
+  uint64_t request_token = 0;
+  ShardId merge_id = ShardId::kNone;
+  std::string abort_cause;  // Empty if it was committed.
+};
+
 struct TimedLsn {
   uint64_t unix_time_ms = 0;
   Lsn lsn;
@@ -132,7 +145,7 @@ struct RetentionRecord {
 };
 
 struct DatabaseRecord {
-  static constexpr Format kFormat{"PSDB", 1};
+  static constexpr Format kFormat{"PSDB", 2};
 
   DatabaseId id = DatabaseId::kNone;
   std::string name;
@@ -145,6 +158,10 @@ struct DatabaseRecord {
   std::optional<SplitRecord> split;
   std::vector<FinishedSplit> finished_splits;  // The last few, to answer repeated requests.
   RetentionRecord retention;
+  // Version 1 lacks the following fields.
+  std::optional<MergeRecord> merge;
+  std::vector<FinishedMerge> finished_merges;
+  std::vector<StripeHash> load_cut_hashes;  // Of automatic splits for load, until they are merged.
 
   // Return nullptr if the shard has no placement.
   [[nodiscard]] const ShardRecord* find_shard(ShardId shard_id) const;
@@ -197,6 +214,8 @@ Result<Record> decode_value(const Buffer& value) {
 }
 template <>
 Result<TermRecord> decode_value(const Buffer& value);
+template <>
+Result<DatabaseRecord> decode_value(const Buffer& value);
 
 template <typename Record>
 Result<Stored<Record>> decode_record(const KeyValue& entry) {

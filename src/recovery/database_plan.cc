@@ -81,18 +81,6 @@ LogRecord place_log(std::vector<LogMemberRecord> candidates, const std::vector<L
   return log;
 }
 
-// Takes the decision of the map's last split back.
-void reopen_last_split(ShardMap& map) {
-  ShardInfo& parent = map.shards[static_cast<size_t>(map.shards.back().parent_id) - 1];
-  parent.state = ShardState::kActive;
-  parent.end_lsn = kMaxLsn;
-  for (ShardInfo& child : std::span(map.shards).last(2)) {
-    child.state = ShardState::kStaged;
-    child.start_lsn = {};
-  }
-  --map.version;
-}
-
 // A route's map has to be committed. A map change is proposed only after the previous one is
 // committed, so only the last is in doubt. A staging is repeated unchanged if it was lost, and the
 // controller asks the log for a decision.
@@ -101,10 +89,7 @@ ShardMap choose_map(const ShardMap& backup_map, const std::vector<LogCopy>& copi
   ShardMap map = copies.front().log.map;
   const bool is_committed = std::ranges::any_of(
       copies, [&](const LogCopy& copy) { return copy.log.committed_map_version >= map.version; });
-  const ShardInfo& last = map.shards.back();
-  if (!is_committed && last.parent_id != ShardId::kNone && last.state != ShardState::kStaged) {
-    reopen_last_split(map);
-  }
+  if (!is_committed) reopen_last_decision(map);
   return map;
 }
 
@@ -114,14 +99,23 @@ void place_shards(DatabaseRecord& record, const DatabaseRecord& backup,
   record.shards.clear();
   for (const ShardInfo& info : record.map.shards) {
     const ShardRecord* origin = backup.find_shard(info.id);
-    const bool is_retired = origin == nullptr && backup.map.find_shard(info.id) != nullptr;
+    const bool is_retired = origin == nullptr && info.id < backup.map.get_next_shard_id();
     if (is_retired || info.state == ShardState::kAborted) continue;
     if (origin == nullptr) origin = record.find_shard(info.parent_id);
     record.shards.push_back(
         {info.id, {origin != nullptr ? origin->replicas.front() : default_worker}});
   }
   record.split.reset();
+  record.merge.reset();
   if (record.map.shards.back().state != ShardState::kStaged) return;
+  if (const ShardInfo& last = record.map.shards.back(); record.map.is_merged(last)) {
+    // If the log has committed the merge, the backup has the merged shard's pointer.
+    record.merge = {.request_token = backup.merge ? backup.merge->request_token : 0,
+                    .stage = {last.id, last.parent_id, record.map.find_right_parent(last)->id,
+                              last.initial_address},
+                    .is_cancelled = true};
+    return;
+  }
   const ShardInfo& left = *(record.map.shards.end() - 2);
   const ShardInfo& right = record.map.shards.back();
   record.split = {.request_token = backup.split ? backup.split->request_token : 0,

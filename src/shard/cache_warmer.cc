@@ -28,7 +28,7 @@ Task<> load_hot_pages(const WorkerContext& context, HostedDatabase& database, Sh
                       ShardStore& store) {
   const ShardPlacement* source = database.get_route().find_placement(shard_id);
   if (source == nullptr || source->replicas.empty()) co_return;
-  const HashRange range = database.get_map().find_shard(shard_id)->range;
+  const HashRange range = database.get_map().get_shard(shard_id).range;
   const auto keys = co_await context.endpoint.call(
       source->replicas.front().address, GetHotKeysRequest{database.get_id(), shard_id, range},
       kHotKeysTimeout);

@@ -83,7 +83,7 @@ WatchLogsRequest IdleShardManager::take_request(const Address& address) {
     const Address* leader_address = find_leader_address(key.first);
     if (pointer == nullptr || leader_address == nullptr) continue;
     const WatchLogsRequest::Item item{key.first, key.second, pointer->position};
-    const ShardInfo& shard = *replicas_.find_database(key.first)->get_map().find_shard(key.second);
+    const ShardInfo& shard = replicas_.find_database(key.first)->get_map().get_shard(key.second);
     if (pointer->position.lsn >= shard.end_lsn) {
       apply_tail_length(item, TailLength::kShort);  // A sealed shard needs no later entry.
     } else if (*leader_address != address) {

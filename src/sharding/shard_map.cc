@@ -1,19 +1,64 @@
 #include "sharding/shard_map.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace pagestore {
 namespace {
 
 ShardInfo& get_shard(ShardMap& map, ShardId id) {
-  return map.shards[static_cast<uint32_t>(id) - 1];
+  return const_cast<ShardInfo&>(*map.find_shard(id));
+}
+
+// Returns the shard if it can take part in a new split or merge.
+Result<const ShardInfo*> find_stable_shard(const ShardMap& map, ShardId id, const char* verb) {
+  const ShardInfo* shard = map.find_shard(id);
+  if (shard == nullptr) {
+    return make_error(ErrorCode::kInvalidArgument, "shard_id={} does not exist", id);
+  }
+  if (shard->state != ShardState::kActive) {
+    return make_error(ErrorCode::kConflict, "shard_id={} is {}; only an active shard can {}", id,
+                      shard->state, verb);
+  }
+  for (const ShardInfo& other : map.shards) {
+    if (other.state != ShardState::kStaged || !other.range.contains(shard->range.first)) continue;
+    return make_error(ErrorCode::kConflict, "shard_id={} is already {}", id,
+                      map.is_merged(other) ? "merging" : "splitting");
+  }
+  return shard;
+}
+
+// The shards before and after one split or merge.
+struct Family {
+  std::vector<ShardId> parent_ids;
+  std::vector<ShardId> child_ids;
+};
+
+// child is a merged shard or a left child, whose parents have not been retired.
+Family get_family(const ShardMap& map, const ShardInfo& child) {
+  if (map.is_merged(child))
+    return {{child.parent_id, map.find_right_parent(child)->id}, {child.id}};
+  return {{child.parent_id}, {child.id, get_right_child_id(child.id)}};
+}
+
+void set_child_state(ShardMap& map, const Family& family, ShardState state, Lsn cutover_lsn) {
+  const bool is_commit = state == ShardState::kActive;
+  for (const ShardId id : family.child_ids) {
+    get_shard(map, id).state = state;
+    get_shard(map, id).start_lsn = is_commit ? cutover_lsn : Lsn{};
+  }
+  for (const ShardId id : family.parent_ids) {
+    get_shard(map, id).state = is_commit ? ShardState::kSealed : ShardState::kActive;
+    get_shard(map, id).end_lsn = is_commit ? cutover_lsn : kMaxLsn;
+  }
 }
 
 // Returns the left child if split_id names a split.
 const ShardInfo* find_split(const ShardMap& map, ShardId split_id) {
   const ShardInfo* left = map.find_shard(split_id);
-  if (left == nullptr || left->parent_id == ShardId::kNone) return nullptr;
-  return left->range.first == map.find_shard(left->parent_id)->range.first ? left : nullptr;
+  const ShardInfo* parent = left != nullptr ? map.find_shard(left->parent_id) : nullptr;
+  if (parent == nullptr || map.is_merged(*left)) return nullptr;
+  return left->range.first == parent->range.first ? left : nullptr;
 }
 
 Status apply_step(ShardMap& map, const StageSplit& stage, Lsn /*end_lsn*/) {
@@ -22,22 +67,12 @@ Status apply_step(ShardMap& map, const StageSplit& stage, Lsn /*end_lsn*/) {
       left->range.last + 1 == stage.cut_hash) {
     return {};
   }
-  const ShardInfo* parent = map.find_shard(stage.parent_id);
-  if (parent == nullptr) {
-    return make_error(ErrorCode::kInvalidArgument, "shard_id={} does not exist", stage.parent_id);
-  }
+  ASSIGN_OR_RETURN(const ShardInfo* parent, find_stable_shard(map, stage.parent_id, "split"));
   const HashRange range = parent->range;
   if (stage.cut_hash <= range.first || stage.cut_hash > range.last) {
     return make_error(ErrorCode::kInvalidArgument,
                       "cut_hash={:08x} does not divide shard_id={} with range={}", stage.cut_hash,
                       parent->id, range);
-  }
-  if (parent->state != ShardState::kActive) {
-    return make_error(ErrorCode::kConflict, "shard_id={} is {}; only an active shard can split",
-                      parent->id, parent->state);
-  }
-  if (map.find_left_child(parent->id) != nullptr) {
-    return make_error(ErrorCode::kConflict, "shard_id={} is already splitting", parent->id);
   }
   if (stage.split_id != map.get_next_shard_id()) {
     return make_error(ErrorCode::kConflict, "split_id={} is not next_shard_id={}", stage.split_id,
@@ -56,28 +91,25 @@ Status apply_step(ShardMap& map, const StageSplit& stage, Lsn /*end_lsn*/) {
   return {};
 }
 
+Status apply_decision(ShardMap& map, const ShardInfo& child, bool is_commit, Lsn end_lsn) {
+  if (child.state != ShardState::kStaged) {
+    if ((child.state != ShardState::kAborted) == is_commit) return {};
+    return make_error(ErrorCode::kConflict, "{}_id={} has already been {}",
+                      map.is_merged(child) ? "merge" : "split", child.id,
+                      is_commit ? "aborted" : "committed");
+  }
+  set_child_state(map, get_family(map, child),
+                  is_commit ? ShardState::kActive : ShardState::kAborted, end_lsn);
+  ++map.version;
+  return {};
+}
+
 Status decide_split(ShardMap& map, ShardId split_id, bool is_commit, Lsn end_lsn) {
   const ShardInfo* left = find_split(map, split_id);
   if (left == nullptr) {
     return make_error(ErrorCode::kConflict, "split_id={} has not been staged", split_id);
   }
-  if (left->state != ShardState::kStaged) {
-    if ((left->state != ShardState::kAborted) == is_commit) return {};
-    return make_error(ErrorCode::kConflict, "split_id={} has already been {}", split_id,
-                      is_commit ? "aborted" : "committed");
-  }
-  for (const ShardId child_id : {split_id, get_right_child_id(split_id)}) {
-    ShardInfo& child = get_shard(map, child_id);
-    child.state = is_commit ? ShardState::kActive : ShardState::kAborted;
-    if (is_commit) child.start_lsn = end_lsn;
-  }
-  if (is_commit) {
-    ShardInfo& parent = get_shard(map, left->parent_id);
-    parent.state = ShardState::kSealed;
-    parent.end_lsn = end_lsn;
-  }
-  ++map.version;
-  return {};
+  return apply_decision(map, *left, is_commit, end_lsn);
 }
 
 Status apply_step(ShardMap& map, const CommitSplit& commit, Lsn end_lsn) {
@@ -86,6 +118,54 @@ Status apply_step(ShardMap& map, const CommitSplit& commit, Lsn end_lsn) {
 
 Status apply_step(ShardMap& map, const AbortSplit& abort, Lsn end_lsn) {
   return decide_split(map, abort.split_id, /*is_commit=*/false, end_lsn);
+}
+
+Status apply_step(ShardMap& map, const StageMerge& stage, Lsn /*end_lsn*/) {
+  if (const ShardInfo* merged = map.find_shard(stage.merge_id);
+      merged != nullptr && merged->parent_id == stage.left_id && map.is_merged(*merged) &&
+      map.find_right_parent(*merged) == map.find_shard(stage.right_id)) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const ShardInfo* left, find_stable_shard(map, stage.left_id, "merge"));
+  ASSIGN_OR_RETURN(const ShardInfo* right, find_stable_shard(map, stage.right_id, "merge"));
+  if (uint64_t{left->range.last} + 1 != right->range.first) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "shard_id={} with range={} is not adjacent to shard_id={} with range={}",
+                      left->id, left->range, right->id, right->range);
+  }
+  if (stage.merge_id != map.get_next_shard_id()) {
+    return make_error(ErrorCode::kConflict, "merge_id={} is not next_shard_id={}", stage.merge_id,
+                      map.get_next_shard_id());
+  }
+  map.shards.push_back({.id = stage.merge_id,
+                        .parent_id = stage.left_id,
+                        .range = {left->range.first, right->range.last},
+                        .state = ShardState::kStaged,
+                        .initial_address = stage.address});
+  ++map.version;
+  return {};
+}
+
+Status apply_step(ShardMap& map, const DecideMerge& decision, Lsn end_lsn) {
+  const ShardInfo* merged = map.find_shard(decision.merge_id);
+  if (merged == nullptr || !map.is_merged(*merged)) {
+    return make_error(ErrorCode::kConflict, "merge_id={} has not been staged", decision.merge_id);
+  }
+  return apply_decision(map, *merged, decision.is_commit, end_lsn);
+}
+
+Status apply_step(ShardMap& map, const RetireShards& retirement, Lsn /*end_lsn*/) {
+  for (const ShardId id : retirement.shard_ids) {
+    const ShardInfo* shard = map.find_shard(id);
+    if (shard == nullptr) continue;
+    if (!map.can_retire(*shard)) {
+      return make_error(ErrorCode::kConflict,
+                        "cannot retire shard_id={}: state={} next_shard_id={}", id, shard->state,
+                        map.get_next_shard_id());
+    }
+    map.shards.erase(map.shards.begin() + (shard - map.shards.data()));
+  }
+  return {};
 }
 
 }  // namespace
@@ -105,13 +185,48 @@ std::string to_string(ShardState state) {
 }
 
 const ShardInfo* ShardMap::find_shard(ShardId id) const {
-  const size_t index = static_cast<size_t>(id) - 1;
-  return index < shards.size() ? &shards[index] : nullptr;
+  const auto shard = std::ranges::lower_bound(shards, id, {}, &ShardInfo::id);
+  return shard != shards.end() && shard->id == id ? &*shard : nullptr;
+}
+
+const ShardInfo& ShardMap::get_shard(ShardId id) const {
+  if (const ShardInfo* shard = find_shard(id)) return *shard;
+  static const auto* const retired_shard =
+      new ShardInfo{.state = ShardState::kAborted, .end_lsn = {}};
+  return *retired_shard;
+}
+
+bool ShardMap::is_merged(const ShardInfo& shard) const {
+  const ShardInfo* parent = find_shard(shard.parent_id);
+  return parent != nullptr && parent->range.last < shard.range.last;
+}
+
+const ShardInfo* ShardMap::find_right_parent(const ShardInfo& shard) const {
+  for (const ShardInfo& other : shards | std::views::reverse) {
+    if (other.id < shard.id && other.state != ShardState::kAborted &&
+        other.range.last == shard.range.last) {
+      return &other;
+    }
+  }
+  return nullptr;
+}
+
+bool ShardMap::covers_lsn(Lsn lsn) const {
+  uint64_t hash_count = 0;
+  for (const ShardInfo& shard : shards) {
+    if (shard.owns_lsn(lsn)) hash_count += uint64_t{shard.range.last} - shard.range.first + 1;
+  }
+  return hash_count == uint64_t{1} << 32;
+}
+
+bool ShardMap::can_retire(const ShardInfo& shard) const {
+  return (shard.state == ShardState::kSealed || shard.state == ShardState::kAborted) &&
+         shards.size() > 2 && shard.id < shards[shards.size() - 2].id;
 }
 
 const ShardInfo* ShardMap::find_left_child(ShardId parent_id) const {
   const auto child = std::ranges::find_if(shards, [&](const ShardInfo& shard) {
-    return shard.parent_id == parent_id && shard.state != ShardState::kAborted;
+    return shard.parent_id == parent_id && shard.state != ShardState::kAborted && !is_merged(shard);
   });
   return child != shards.end() ? &*child : nullptr;
 }
@@ -147,6 +262,14 @@ Result<ShardMap> apply_map_change(ShardMap map, const MapChange& change, Lsn end
   RETURN_IF_ERROR(
       std::visit([&](const auto& step) { return apply_step(map, step, end_lsn); }, change));
   return map;
+}
+
+void reopen_last_decision(ShardMap& map) {
+  const ShardInfo& last = map.shards.back();
+  if (last.parent_id == ShardId::kNone || last.state == ShardState::kStaged) return;
+  const ShardInfo& child = map.is_merged(last) ? last : map.shards[map.shards.size() - 2];
+  set_child_state(map, get_family(map, child), ShardState::kStaged, {});
+  --map.version;
 }
 
 }  // namespace pagestore

@@ -1,4 +1,5 @@
-// The append-only history of a database's shards. The database's log decides every change.
+// The history of a database's shards, without the retired ones. The database's log decides every
+// change.
 #pragma once
 
 #include <string>
@@ -24,12 +25,12 @@ enum class ShardState : uint8_t { kStaged, kActive, kSealed, kAborted };
 
 struct ShardInfo {
   ShardId id = ShardId::kNone;
-  ShardId parent_id = ShardId::kNone;
+  ShardId parent_id = ShardId::kNone;  // Of a merged shard, the left one.
   HashRange range;
   ShardState state = ShardState::kActive;
   Lsn start_lsn;          // Exclusive, except in a shard without a parent.
   Lsn end_lsn = kMaxLsn;  // Inclusive.
-  // Where a split child was first placed, so that clients reach it without the controller.
+  // Where a shard with a parent was first placed, so that clients reach it without the controller.
   std::string initial_address;
 
   [[nodiscard]] bool owns_lsn(Lsn lsn) const {
@@ -53,26 +54,52 @@ struct CommitSplit {
 struct AbortSplit {
   ShardId split_id = ShardId::kNone;
 };
-using MapChange = std::variant<StageSplit, CommitSplit, AbortSplit>;
+// A merge is identified by the merged shard's ID.
+struct StageMerge {
+  ShardId merge_id = ShardId::kNone;  // Must be ShardMap::get_next_shard_id().
+  ShardId left_id = ShardId::kNone;
+  ShardId right_id = ShardId::kNone;  // Its range follows that of left_id.
+  std::string address;
+};
+struct DecideMerge {
+  ShardId merge_id = ShardId::kNone;
+  bool is_commit = false;
+};
+// Removes sealed or aborted shards, after which no shard owns their LSNs. The last two shards of
+// the map cannot be removed, so that it shows its last change and the next ID.
+struct RetireShards {
+  std::vector<ShardId> shard_ids;
+};
+using MapChange =
+    std::variant<StageSplit, CommitSplit, AbortSplit, StageMerge, DecideMerge, RetireShards>;
 
 [[nodiscard]] constexpr ShardId get_right_child_id(ShardId split_id) {
   return ShardId{static_cast<uint32_t>(split_id) + 1};
 }
 
 struct ShardMap {
-  uint64_t version = 0;  // 1 at creation, plus one for each change.
+  uint64_t version = 0;  // 1 at creation, plus one for each change except RetireShards.
   uint32_t stripe_size_pages = kDefaultStripeSizePages;
-  std::vector<ShardInfo> shards;  // shards[i].id is i + 1.
+  std::vector<ShardInfo> shards;  // In ascending order of ID.
 
-  // Returns nullptr for an unknown id.
+  // Returns nullptr for an unknown or retired id.
   [[nodiscard]] const ShardInfo* find_shard(ShardId id) const;
-  // Returns the one shard that owns key at lsn, or nullptr if the map is malformed. An old map
+  // For an id that has been in the map. A retired shard is described as aborted: it owns nothing.
+  [[nodiscard]] const ShardInfo& get_shard(ShardId id) const;
+  // Returns the one shard that owns key at lsn, or nullptr if that has been retired. An old map
   // returns a shard that refuses the key and replies with a newer map.
   [[nodiscard]] const ShardInfo* find_owner(const PageKey& key, Lsn lsn) const;
   // Returns the left child of the split of parent_id that has not been aborted, or nullptr.
   [[nodiscard]] const ShardInfo* find_left_child(ShardId parent_id) const;
+  // Returns true if shard results from a merge whose left parent has not been retired.
+  [[nodiscard]] bool is_merged(const ShardInfo& shard) const;
+  // shard is_merged. Returns nullptr if its right parent has been retired.
+  [[nodiscard]] const ShardInfo* find_right_parent(const ShardInfo& shard) const;
+  // Returns true if every key has an owner at lsn.
+  [[nodiscard]] bool covers_lsn(Lsn lsn) const;
+  [[nodiscard]] bool can_retire(const ShardInfo& shard) const;
   [[nodiscard]] ShardId get_next_shard_id() const {
-    return ShardId{static_cast<uint32_t>(shards.size() + 1)};
+    return ShardId{shards.empty() ? 1 : static_cast<uint32_t>(shards.back().id) + 1};
   }
   friend bool operator==(const ShardMap&, const ShardMap&) = default;
 };
@@ -84,6 +111,9 @@ Result<ShardMap> make_initial_map(uint32_t shard_count, uint32_t stripe_size_pag
 // Repeating an earlier change returns map unchanged. Returns kConflict if change contradicts the
 // map, for example a commit after an abort, and kInvalidArgument if it can never apply.
 Result<ShardMap> apply_map_change(ShardMap map, const MapChange& change, Lsn end_lsn);
+
+// Takes back the decision of the map's last split or merge, if it has one.
+void reopen_last_decision(ShardMap& map);
 
 }  // namespace pagestore
 

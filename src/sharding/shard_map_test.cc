@@ -41,6 +41,40 @@ TEST(ShardMapTest, InitialMapRefusesZeroAndExcessiveParameters) {
   EXPECT_FALSE(make_initial_map(8, 0));
 }
 
+TEST(ShardMapTest, MergedShardOwnsBothRangesOnlyAboveCutoverLsn) {
+  const StageMerge stage{ShardId{4}, ShardId{2}, ShardId{3}};
+  const ShardMap initial_map = make_initial_map(3, 8).value();
+  EXPECT_FALSE(apply_map_change(initial_map, StageMerge{ShardId{4}, ShardId{1}, ShardId{3}}, {}));
+  const ShardMap staged_map = apply_map_change(initial_map, stage, Lsn{100}).value();
+  EXPECT_FALSE(apply_map_change(staged_map, StageSplit{ShardId{5}, ShardId{3}, 0xF0000000}, {}));
+  EXPECT_FALSE(apply_map_change(staged_map, CommitSplit{stage.merge_id}, {}));
+  ShardMap map =
+      apply_map_change(staged_map, DecideMerge{stage.merge_id, true}, kCutoverLsn).value();
+  for (const ShardId parent_id : {stage.left_id, stage.right_id}) {
+    const PageKey key = find_key_in_range(map.find_shard(parent_id)->range);
+    EXPECT_EQ(staged_map.find_owner(key, kMaxLsn)->id, parent_id);
+    EXPECT_EQ(map.find_owner(key, kCutoverLsn)->id, parent_id);
+    EXPECT_EQ(map.find_owner(key, kCutoverLsn + 1)->id, stage.merge_id);
+    EXPECT_EQ(map.find_left_child(parent_id), nullptr);
+  }
+  EXPECT_EQ(apply_map_change(map, stage, kMaxLsn).value(), map);
+  EXPECT_FALSE(apply_map_change(map, DecideMerge{stage.merge_id, false}, kMaxLsn));
+  reopen_last_decision(map);
+  EXPECT_EQ(map, staged_map);
+}
+
+TEST(ShardMapTest, RetiredShardLeavesMapAndOwnsNothing) {
+  const ShardMap split_map =
+      apply_map_change(make_staged_map(), CommitSplit{kSplitId}, kCutoverLsn).value();
+  EXPECT_FALSE(apply_map_change(split_map, RetireShards{{ShardId{2}}}, kMaxLsn));
+  const ShardMap map = apply_map_change(split_map, RetireShards{{kParentId}}, kMaxLsn).value();
+  EXPECT_EQ(map.find_shard(kParentId), nullptr);
+  EXPECT_FALSE(map.get_shard(kParentId).owns_lsn(kCutoverLsn));
+  EXPECT_FALSE(map.covers_lsn(kCutoverLsn));
+  EXPECT_TRUE(map.covers_lsn(kCutoverLsn + 1));
+  EXPECT_EQ(map.get_next_shard_id(), split_map.get_next_shard_id());
+}
+
 TEST(ShardMapTest, FindOwnerReturnsChildOnlyAboveCutoverLsn) {
   const ShardMap staged_map = make_staged_map();
   const PageKey key = find_key_in_range(staged_map.find_shard(kSplitId)->range);

@@ -47,8 +47,8 @@ class ShardMap:
         for shard in self.shards:
             if shard.range.first <= stripe_hash <= shard.range.last and shard.owns_lsn(lsn):
                 return shard
-        message = f"no shard of map_version={self.version} owns key={key} at lsn={lsn}"
-        raise PagestoreError(ErrorCode.CORRUPTION, message)
+        message = f"the owner of key={key} at lsn={lsn} has been retired"
+        raise PagestoreError(ErrorCode.LSN_TOO_OLD, message)
 
 
 @dataclass(frozen=True)

@@ -36,7 +36,10 @@ class LayerBuilder {
     MergeInput input(state.identity.range, state.identity.stripe_size_pages);
     for (const StoredLayerEntry& entry : job_.stored_inputs) {
       input.add_stored_source(entry.covered_lsn, job_.omitted_keys);
-      scanners_.emplace_back(context_, entry.layer, KeySelection{state.identity.range});
+      const HashRange range =
+          job_.input_ranges.empty() ? state.identity.range : job_.input_ranges[scanners_.size()];
+      input.limit_last_source(range, job_.last_lsn);
+      scanners_.emplace_back(context_, entry.layer, KeySelection{range});
     }
     for (const LayerPtr& layer : job_.replayed_layers.value_or(std::vector<LayerPtr>())) {
       input.add_stored_source({}, {});

@@ -23,6 +23,11 @@ struct MergeJob {
   // If set, returns the time for which to pause after this many bytes of pieces in all.
   absl::AnyInvocable<Duration(uint64_t)> get_pause;
 
+  // For the merge of two shards: the part of each stored input that is read, and the last LSN of
+  // all.
+  std::vector<HashRange> input_ranges;
+  Lsn last_lsn = kMaxLsn;
+
   // For the repair of the only stored input. Reads its blocks in place of a scanner.
   LayerSalvager* salvager = nullptr;
   std::vector<PageKey> omitted_keys;  // Of that input; sorted.

@@ -20,6 +20,11 @@ class MergeInput {
     sources_.emplace_back().covered_lsn = covered_lsn;
     sources_.back().omitted_keys = std::move(omitted_keys);
   }
+  // Also skips the last source's pieces that are outside range or above last_lsn.
+  void limit_last_source(HashRange range, Lsn last_lsn) {
+    sources_.back().range = range;
+    sources_.back().last_lsn = last_lsn;
+  }
   void add_memory_source(const MemoryLayerEntry& entry);
 
   // The sources together queue about twice target_bytes.
@@ -41,6 +46,8 @@ class MergeInput {
  private:
   struct Source {
     Lsn covered_lsn;
+    Lsn last_lsn = kMaxLsn;
+    HashRange range{0, UINT32_MAX};
     std::vector<PageKey> omitted_keys;
     KeyedPiece head;
     bool has_head = false;
