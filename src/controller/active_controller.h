@@ -50,6 +50,9 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   void on_database_change(const DatabaseRecord* previous, const DatabaseRecord& current) override;
   void on_server_change(const ServerRecord* previous, const ServerRecord& current) override;
   void on_health_change(const std::string& node_name, ServerHealth health) override;
+  void on_log_connectivity_change(const std::string& node_name) override {
+    reconciler_.schedule_server(node_name);
+  }
   void on_ping_response(const WorkerId& worker, const PingRequest::Response& response) override;
 
   Term term_;

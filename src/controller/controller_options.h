@@ -22,6 +22,9 @@ struct ControllerOptions {
   Duration suspicion_timeout = 300ms;
   // Downtime after which a server's shards move to other servers. Doubled while it is restarting.
   Duration shard_failover_delay = 2s;
+  // The shards of a log with this rate start to move at the suspicion. A restart would have to
+  // replay as much log as a new replica, and the backlog grows with each second.
+  uint64_t busy_log_bytes_per_second = 4'000'000;
   // Downtime after which a server's log replicas are rebuilt on other servers.
   Duration log_replacement_delay = 5min;
 

@@ -86,11 +86,13 @@ bool repair_leader(const TermContext& context, LogRecord& log) {
   return true;
 }
 
-ServerHealth get_replica_health(const TermContext& context, const WorkerId& replica) {
+ServerHealth get_replica_health(const TermContext& context, const LogRecord& log,
+                                const WorkerId& replica) {
   // A server that returns with a new disk can have fewer workers.
   if (get_server(context, replica).is_lost || context.catalog.get_address(replica).empty()) {
     return ServerHealth::kLost;
   }
+  if (context.monitor.is_cut_off(replica, log)) return ServerHealth::kFailed;
   return context.monitor.get_health(replica.node_name);
 }
 
@@ -102,11 +104,11 @@ bool is_starting(const TermContext& context, DatabaseId database_id, ShardId sha
   });
 }
 
-bool fail_over_shard(const TermContext& context, const DatabaseRecord& database,
-                     ShardRecord& shard) {
+bool fail_over_shard(const TermContext& context, const DatabaseRecord& database, ShardRecord& shard,
+                     bool is_log_busy) {
   std::vector<WorkerId>& replicas = shard.replicas;
   const auto get_health = [&](const WorkerId& replica) {
-    return get_replica_health(context, replica);
+    return get_replica_health(context, database.log, replica);
   };
   const auto has_failed = [&](const WorkerId& replica) {
     return get_health(replica) >= ServerHealth::kFailed;
@@ -124,6 +126,13 @@ bool fail_over_shard(const TermContext& context, const DatabaseRecord& database,
     const std::optional<WorkerId> worker = context.placer.choose_shard_worker(database, {});
     if (!worker) return false;
     replicas = {*worker};
+  } else if (is_log_busy && replicas.size() == 1 &&
+             get_health(replicas.front()) == ServerHealth::kSuspected) {
+    // As a migration, so that a server that was only slow answers until its successor is ready.
+    const std::optional<WorkerId> worker = context.placer.choose_shard_worker(database, replicas);
+    if (!worker) return false;
+    shard.leaving_node_name = replicas.front().node_name;
+    replicas.insert(replicas.begin(), *worker);
   }
   return true;
 }
@@ -188,10 +197,10 @@ void rotate_log_leader(const TermContext& context, DatabaseRecord& database) {
   appoint_leader(context, log, candidates[next_index]);
 }
 
-bool repair_shards(const TermContext& context, DatabaseRecord& database) {
+bool repair_shards(const TermContext& context, DatabaseRecord& database, bool is_log_busy) {
   bool is_complete = true;
   for (ShardRecord& shard : database.shards) {
-    is_complete &= fail_over_shard(context, database, shard);
+    is_complete &= fail_over_shard(context, database, shard, is_log_busy);
     is_complete &= adjust_replica_count(context, database, shard);
   }
   return is_complete;

@@ -19,8 +19,10 @@ void move_member(const TermContext& context, LogRecord& log, size_t member_index
 // Appoints the next member that is up, if a majority is up.
 void rotate_log_leader(const TermContext& context, DatabaseRecord& database);
 
-// Promotes and replaces the replicas of servers that are down, and adjusts the number of replicas.
+// Promotes and replaces the replicas of servers that are down or cut off from the log, and adjusts
+// the number of replicas. For is_log_busy see ControllerOptions::busy_log_bytes_per_second.
 // Returns false if a repair has to wait for a server.
-[[nodiscard]] bool repair_shards(const TermContext& context, DatabaseRecord& database);
+[[nodiscard]] bool repair_shards(const TermContext& context, DatabaseRecord& database,
+                                 bool is_log_busy);
 
 }  // namespace pagestore

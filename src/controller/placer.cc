@@ -66,12 +66,12 @@ std::vector<const CatalogServer*> Placer::sample_candidates(
   return candidates;
 }
 
-std::optional<WorkerId> Placer::choose_worker(NodeRole role,
+std::optional<WorkerId> Placer::choose_worker(const std::vector<const CatalogServer*>& candidates,
                                               const std::vector<WorkerId>& other_replicas,
                                               const CostFunction& get_cost) const {
   const CatalogServer* best_server = nullptr;
   std::pair<size_t, double> best_rank;
-  for (const CatalogServer* server : sample_candidates(role, other_replicas)) {
+  for (const CatalogServer* server : candidates) {
     double cost = 0;
     for (uint32_t index = 0; index < get_worker_count(*server); ++index) {
       cost += get_cost(*server, index);
@@ -130,7 +130,8 @@ Placer::CostFunction Placer::make_shard_cost(const DatabaseRecord& database) con
 
 std::optional<WorkerId> Placer::choose_log_worker(
     const std::vector<WorkerId>& other_replicas) const {
-  return choose_worker(NodeRole::kLogServer, other_replicas, make_log_cost());
+  return choose_worker(sample_candidates(NodeRole::kLogServer, other_replicas), other_replicas,
+                       make_log_cost());
 }
 
 WorkerId Placer::choose_log_worker_on(const CatalogServer& server) {
@@ -139,7 +140,15 @@ WorkerId Placer::choose_log_worker_on(const CatalogServer& server) {
 
 std::optional<WorkerId> Placer::choose_shard_worker(
     const DatabaseRecord& database, const std::vector<WorkerId>& other_replicas) const {
-  return choose_worker(NodeRole::kShardServer, other_replicas, make_shard_cost(database));
+  std::vector<const CatalogServer*> candidates =
+      sample_candidates(NodeRole::kShardServer, other_replicas);
+  std::erase_if(candidates, [&](const CatalogServer* server) {
+    for (uint32_t index = 0; index < get_worker_count(*server); ++index) {
+      if (monitor_.is_cut_off({server->record.node.name, index}, database.log)) return true;
+    }
+    return false;
+  });
+  return choose_worker(candidates, other_replicas, make_shard_cost(database));
 }
 
 WorkerId Placer::choose_shard_worker_on(const DatabaseRecord& database,

@@ -28,7 +28,8 @@ class Placer {
   // Each returns a worker on another server than those of other_replicas, if there is one.
   [[nodiscard]] std::optional<WorkerId> choose_log_worker(
       const std::vector<WorkerId>& other_replicas) const;
-  // Also spreads the shards of database over servers and workers.
+  // Also spreads the shards of database over servers and workers, and omits the servers that are
+  // cut off from its log.
   [[nodiscard]] std::optional<WorkerId> choose_shard_worker(
       const DatabaseRecord& database, const std::vector<WorkerId>& other_replicas) const;
   [[nodiscard]] static WorkerId choose_log_worker_on(const CatalogServer& server);
@@ -49,9 +50,9 @@ class Placer {
   [[nodiscard]] CostFunction make_shard_cost(const DatabaseRecord& database) const;
   [[nodiscard]] std::vector<const CatalogServer*> sample_candidates(
       NodeRole role, const std::vector<WorkerId>& other_replicas) const;
-  [[nodiscard]] std::optional<WorkerId> choose_worker(NodeRole role,
-                                                      const std::vector<WorkerId>& other_replicas,
-                                                      const CostFunction& get_cost) const;
+  [[nodiscard]] std::optional<WorkerId> choose_worker(
+      const std::vector<const CatalogServer*>& candidates,
+      const std::vector<WorkerId>& other_replicas, const CostFunction& get_cost) const;
   [[nodiscard]] static WorkerId choose_worker_on(const CatalogServer& server,
                                                  const CostFunction& get_cost);
 

@@ -10,6 +10,9 @@ constexpr size_t kMaxQueuedRepairCount = 180;
 constexpr Duration kActivityLifetime = 30s;
 // Gives each appointed leader time for its election before the next one is tried.
 constexpr Duration kMinReportInterval = 500ms;
+constexpr Duration kLogSampleInterval = 1s;
+// An idle log is not reported, so its last sample expires.
+constexpr Duration kLogSampleLifetime = 5s;
 
 }  // namespace
 
@@ -35,7 +38,25 @@ void Reconciler::record_activity(DatabaseId database_id) {
   if (idle_ids_.erase(database_id) != 0) urgent_ids_.insert(database_id);
 }
 
+void Reconciler::sample_log_rate(const LogActivity& activity) {
+  const TimePoint now = context_.runtime.get_time();
+  LogSample& sample =
+      log_samples_.try_emplace(activity.database_id, LogSample{now, activity.commit_lsn})
+          .first->second;
+  if (now - sample.time < kLogSampleInterval) return;
+  const uint64_t min_bytes =
+      context_.options.busy_log_bytes_per_second * ((now - sample.time) / 1ms) / 1000;
+  sample = {now, activity.commit_lsn, activity.commit_lsn >= sample.commit_lsn + min_bytes};
+}
+
+bool Reconciler::is_log_busy(DatabaseId database_id) const {
+  const auto sample = log_samples_.find(database_id);
+  return sample != log_samples_.end() && sample->second.is_busy &&
+         context_.runtime.get_time() - sample->second.time < kLogSampleLifetime;
+}
+
 void Reconciler::handle_log_report(const DatabaseRecord& database, const LogActivity& activity) {
+  if (activity.commit_lsn != Lsn{}) sample_log_rate(activity);
   const bool has_left = activity.has_desired_members && !database.log.leaving_members.empty();
   if (activity.epoch != database.log.epoch || (!activity.needs_new_leader && !has_left)) return;
   const TimePoint now = context_.runtime.get_time();
@@ -58,7 +79,9 @@ Status Reconciler::repair_database(CatalogWriter::DatabaseEdit& edit) {
   }
   const bool is_log_complete = repair_log(context_, database);
   if (is_reported(&LogActivity::needs_new_leader)) rotate_log_leader(context_, database);
-  if (!repair_shards(context_, database) || !is_log_complete) blocked_ids_.insert(database.id);
+  if (!repair_shards(context_, database, is_log_busy(database.id)) || !is_log_complete) {
+    blocked_ids_.insert(database.id);
+  }
   return {};
 }
 
@@ -86,6 +109,8 @@ Task<> Reconciler::expire_activity() {
   while (true) {
     co_await sleep_for(context_.runtime, kActivityLifetime);
     const TimePoint oldest_time = context_.runtime.get_time() - kActivityLifetime;
+    absl::erase_if(log_samples_,
+                   [&](const auto& entry) { return entry.second.time < oldest_time; });
     for (auto* times : {&activity_times_, &report_times_}) {
       absl::erase_if(*times, [&](const auto& entry) { return entry.second < oldest_time; });
     }

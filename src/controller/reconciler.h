@@ -26,6 +26,14 @@ class Reconciler {
   void handle_log_report(const DatabaseRecord& database, const LogActivity& activity);
 
  private:
+  struct LogSample {
+    TimePoint time;
+    Lsn commit_lsn;
+    bool is_busy = false;  // Between the previous sample and this one.
+  };
+
+  void sample_log_rate(const LogActivity& activity);
+  [[nodiscard]] bool is_log_busy(DatabaseId database_id) const;
   Task<> run_repairs();
   Task<> expire_activity();
   Status repair_database(CatalogWriter::DatabaseEdit& edit);
@@ -37,6 +45,7 @@ class Reconciler {
   absl::flat_hash_map<DatabaseId, TimePoint> activity_times_;
   absl::flat_hash_map<DatabaseId, TimePoint> report_times_;  // Of the last report acted on.
   absl::btree_map<DatabaseId, LogActivity> reports_;         // For the next repair.
+  absl::flat_hash_map<DatabaseId, LogSample> log_samples_;
   Signal signal_{context_.runtime};
   TaskGroup tasks_;
 };

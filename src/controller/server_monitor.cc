@@ -51,6 +51,9 @@ void ServerMonitor::watch_server(const NodeRecord& node) {
     server.time_in_state = {};
   }
   for (uint32_t index = 0; index < server.workers.size(); ++index) {
+    if (node.role == NodeRole::kLogServer) {
+      log_workers_by_address_[node.worker_addresses[index]] = {node.name, index};
+    }
     server.pings.spawn(run_pings(server, index));
   }
 }
@@ -125,7 +128,32 @@ Task<> ServerMonitor::ping_worker(ServerState& server, uint32_t worker_index) {
     }
     omit_repeated_activity(worker, response->shards);
     observer_.on_ping_response({server.node.name, worker_index}, *response);
+    const std::vector<WorkerId> log_workers = select_responsive_log_workers(
+        response->unreachable_log_addresses, worker.unreachable_log_workers);
+    if (std::exchange(worker.unreachable_log_workers, log_workers) != log_workers) {
+      observer_.on_log_connectivity_change(server.node.name);
+    }
   }
+}
+
+// A log server that was silent for everybody says nothing about the shard server that reports it.
+// known_workers have passed this check before.
+std::vector<WorkerId> ServerMonitor::select_responsive_log_workers(
+    const std::vector<Address>& addresses, const std::vector<WorkerId>& known_workers) const {
+  std::vector<WorkerId> workers;
+  for (const Address& address : addresses) {
+    const auto entry = log_workers_by_address_.find(address);
+    if (entry == log_workers_by_address_.end()) continue;
+    const WorkerId& worker = entry->second;
+    const ServerState& server = servers_.at(worker.node_name);
+    if (std::ranges::count(server.node.worker_addresses, address) != 0 &&
+        (server.responsive_duration >= PingRequest::kMinOutageDuration ||
+         std::ranges::binary_search(known_workers, worker))) {
+      workers.push_back(worker);
+    }
+  }
+  std::ranges::sort(workers);
+  return workers;
 }
 
 // Consecutive pings return the same sample. Only the timing of a busy shard's reports matters.
@@ -160,6 +188,9 @@ void ServerMonitor::advance_time(Duration elapsed) {
     for (WorkerState& worker : server.workers) worker.silence += elapsed / get_slowdown(server);
     const Duration silence = server.get_silence();
     if (silence < kIsolationTimeout) is_isolated_ = false;
+    const bool is_responsive =
+        server.health == ServerHealth::kUp && silence <= options_.suspicion_timeout;
+    server.responsive_duration = is_responsive ? server.responsive_duration + elapsed : Duration();
     if (server.health > ServerHealth::kUnknown) continue;
     ++answering_count;
     if (silence > 2 * options_.ping_interval) ++late_count;
@@ -223,6 +254,18 @@ bool ServerMonitor::is_reachable(const WorkerId& worker) const {
   const WorkerState* state = find_worker(worker);
   return state != nullptr &&
          (state->outcome == PingOutcome::kHealthy || state->outcome == PingOutcome::kUnhealthy);
+}
+
+bool ServerMonitor::is_cut_off(const WorkerId& worker, const LogRecord& log) const {
+  const WorkerState* state = find_worker(worker);
+  if (state == nullptr || state->unreachable_log_workers.empty()) return false;
+  bool has_unreachable_member = false;
+  for (const LogMemberRecord& member : log.members) {
+    if (member.is_disk_lost || !is_up(member.worker.node_name)) continue;
+    if (!std::ranges::binary_search(state->unreachable_log_workers, member.worker)) return false;
+    has_unreachable_member = true;
+  }
+  return has_unreachable_member;
 }
 
 std::span<const ShardActivity> ServerMonitor::get_activity(const WorkerId& worker) const {

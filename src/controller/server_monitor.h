@@ -24,6 +24,8 @@ class MonitorObserver {
   virtual ~MonitorObserver() = default;
 
   virtual void on_health_change(const std::string& node_name, ServerHealth health) = 0;
+  // The result of ServerMonitor::is_cut_off may have changed for a worker of the shard server.
+  virtual void on_log_connectivity_change(const std::string& node_name) = 0;
   virtual void on_ping_response(const WorkerId& worker, const PingRequest::Response& response) = 0;
 };
 
@@ -50,6 +52,8 @@ class ServerMonitor {
   [[nodiscard]] Duration get_uptime(const std::string& node_name) const;
   // Returns true if the expected incarnation answered the last ping, healthy or not.
   [[nodiscard]] bool is_reachable(const WorkerId& worker) const;
+  // Returns true if the shard worker reaches no member of log, although the controller does.
+  [[nodiscard]] bool is_cut_off(const WorkerId& worker, const LogRecord& log) const;
   // Returns the worker's last report, or nothing if its server is down. Valid until a suspension.
   [[nodiscard]] std::span<const ShardActivity> get_activity(const WorkerId& worker) const;
   // Returns the worker's recent traffic; 1 saturates it.
@@ -65,13 +69,15 @@ class ServerMonitor {
     Duration silence{};
     double load = 0;
     std::vector<ShardActivity> shards;
+    std::vector<WorkerId> unreachable_log_workers;  // Those that answer the controller; sorted.
     TimePoint next_full_report_time = TimePoint::min();
   };
 
   struct ServerState {
     NodeRecord node;
     ServerHealth health = ServerHealth::kUnknown;
-    Duration time_in_state{};  // Uptime if the server is up, and otherwise downtime.
+    Duration time_in_state{};        // Uptime if the server is up, and otherwise downtime.
+    Duration responsive_duration{};  // Since it was last down or late.
     bool is_restarting = false;
     Duration slow_period_remainder{};  // Positive after the server was suspected while only slow.
     TimePoint stop_deadline = TimePoint::min();  // See expect_stop.
@@ -88,6 +94,8 @@ class ServerMonitor {
   Task<> run_pings(ServerState& server, uint32_t worker_index);
   Task<> ping_worker(ServerState& server, uint32_t worker_index);
   void omit_repeated_activity(WorkerState& worker, std::vector<ShardActivity>& shards) const;
+  [[nodiscard]] std::vector<WorkerId> select_responsive_log_workers(
+      const std::vector<Address>& addresses, const std::vector<WorkerId>& known_workers) const;
   void advance_time(Duration elapsed);
   [[nodiscard]] ServerHealth compute_health(const ServerState& server) const;
   void update_health(ServerState& server);
@@ -101,6 +109,7 @@ class ServerMonitor {
   Duration common_delay_remainder_{};
   bool is_isolated_ = false;
   std::map<std::string, ServerState> servers_;
+  std::map<Address, WorkerId> log_workers_by_address_;
   TaskGroup tasks_;
 };
 

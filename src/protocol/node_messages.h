@@ -50,6 +50,7 @@ struct ShardActivity {
 // Answered once the worker has loaded its routes. Idle logs and shards are not listed.
 struct PingRequest {
   static constexpr uint16_t kType = 2;
+  static constexpr Duration kMinOutageDuration = 600ms;
   struct Response {
     std::string node_name;
     uint64_t incarnation = 0;
@@ -59,6 +60,8 @@ struct PingRequest {
     std::vector<LogActivity> logs;
     std::vector<ShardActivity> shards;
     uint64_t recovering_log_count = 0;  // Replicas that count in no quorum yet.
+    // The log workers that this shard worker has not reached for kMinOutageDuration.
+    std::vector<Address> unreachable_log_addresses;
   };
 
   bool counts_recovering_logs = false;

@@ -8,6 +8,8 @@
 
 namespace pagestore {
 
+// Any log replica serves streams, through the commit index that it has learned from a leader.
+//
 // Starts or restarts the shard's stream on this channel. The stream ends with the channel, with a
 // StreamEnd, or with the entry that seals or aborts the shard. After a seal, the streams of both
 // children start on the same channel without a request; the receiver confirms or ends each.
@@ -15,6 +17,7 @@ struct SubscribeRequest {
   static constexpr uint16_t kType = 200;
   struct Response {
     ShardMap map;  // At least as new as position, so the shard has missed no change of the map.
+    bool is_referred = false;  // No stream has started; the shard catches up at a follower first.
   };
 
   DatabaseId database_id = DatabaseId::kNone;
@@ -25,6 +28,8 @@ struct SubscribeRequest {
   // position ends the parent's last frame, and the shard has received every later frame of this
   // channel. The stream that has started there goes on, if it still exists.
   bool continues_parent = false;
+  // The recipient is the leader, and the shard could use a follower for a long catch-up.
+  bool accepts_referral = false;
 };
 
 struct Unsubscribe {
@@ -73,14 +78,18 @@ struct StreamEnd {
   Error cause;
 };
 
-// Detects a silently broken channel, which would otherwise look like an idle log.
+// Returns the commit index that this log replica knows, or 0 if the worker has no replica. A
+// subscriber compares those of all replicas to tell a stalled one from an idle log.
 struct ProbeStreamRequest {
   static constexpr uint16_t kType = 204;
-  using Response = EmptyResponse;
+  using Response = uint64_t;
+
+  DatabaseId database_id = DatabaseId::kNone;
 };
 
-// From a replica that serves reads, while it ingests at a high rate or has write pressure. The
-// leader delays appends according to recent reports only.
+// From a replica that serves reads, while it ingests at a high rate or has write pressure. It goes
+// to the leader, wherever the stream is. The leader delays appends according to recent reports
+// only.
 struct StreamProgress {
   static constexpr uint16_t kType = 205;
   // How long a report of saturation limits the writer. The replica reports frequently meanwhile.

@@ -5,11 +5,6 @@ namespace {
 
 constexpr Duration kCursorIdleInterval = 30s;
 
-Task<Result<EmptyResponse>> answer_probe(ProbeStreamRequest /*request*/,
-                                         RpcChannelPtr /*channel*/) {
-  co_return EmptyResponse{};
-}
-
 Status check_subscription(const SubscribeRequest& request, const LogStatus* status) {
   const ShardInfo* shard = status != nullptr ? status->map.find_shard(request.shard_id) : nullptr;
   if (shard == nullptr || request.position.index > status->commit_position.index) {
@@ -37,18 +32,19 @@ StreamServer::StreamServer(Scheduler& scheduler, RpcEndpoint& endpoint, LogSourc
                                              std::bind_front(&StreamServer::subscribe, this));
   handlers_.handle_request<WatchLogsRequest>(tasks_,
                                              std::bind_front(&StreamServer::watch_logs, this));
-  handlers_.handle_request<ProbeStreamRequest>(tasks_, answer_probe);
+  handlers_.handle_request<ProbeStreamRequest>(
+      tasks_, std::bind_front(&StreamServer::get_commit_index, this));
   handlers_.handle_notification<Unsubscribe>(
       [this](const Unsubscribe& request, const RpcChannelPtr& channel) {
         if (DatabaseStreams* streams = find_streams(request.database_id)) {
           streams->unsubscribe(*channel, request.shard_id, request.is_temporary);
-          if (!streams->has_subscribers()) databases_.erase(request.database_id);
+          if (streams->is_unused()) databases_.erase(request.database_id);
         }
       });
   handlers_.handle_notification<StreamProgress>(
       [this](const StreamProgress& report, const RpcChannelPtr& channel) {
-        if (DatabaseStreams* streams = find_streams(report.database_id)) {
-          streams->apply_progress(*channel, report);
+        if (const LogStatus* status = source_.find_status(report.database_id)) {
+          attach_channel(report.database_id, status->map, channel).apply_progress(*channel, report);
         }
       });
 }
@@ -67,18 +63,32 @@ Task<Result<SubscribeRequest::Response>> StreamServer::subscribe(SubscribeReques
   if (shard.state == ShardState::kAborted || request.position.lsn >= shard.end_lsn) {
     co_return response;
   }
-  std::unique_ptr<DatabaseStreams>& streams = databases_[request.database_id];
-  if (!streams) {
-    streams =
-        std::make_unique<DatabaseStreams>(scheduler_, source_, request.database_id,
-                                          request.stripe_size_pages, options_, large_step_mutex_);
-  }
+  response.is_referred =
+      request.accepts_referral &&
+      status->commit_position.lsn > request.position.lsn + options_.max_leader_catch_up_bytes;
+  if (response.is_referred) co_return response;
   channel->allow_parallel_writes();
-  streams->subscribe(request, channel);
-  const auto [entry, is_new_channel] = database_ids_by_channel_.try_emplace(channel->get_id());
-  entry->second.insert(request.database_id);
-  if (is_new_channel) tasks_.spawn(remove_channel_on_close(channel));
+  attach_channel(request.database_id, response.map, channel).subscribe(request, channel);
   co_return response;
+}
+
+DatabaseStreams& StreamServer::attach_channel(DatabaseId database_id, const ShardMap& map,
+                                              const RpcChannelPtr& channel) {
+  const auto [entry, is_new_channel] = database_ids_by_channel_.try_emplace(channel->get_id());
+  entry->second.insert(database_id);
+  if (is_new_channel) tasks_.spawn(remove_channel_on_close(channel));
+  std::unique_ptr<DatabaseStreams>& streams = databases_[database_id];
+  if (!streams) {
+    streams = std::make_unique<DatabaseStreams>(StreamContext{
+        scheduler_, source_, options_, large_step_mutex_, database_id, map.stripe_size_pages});
+  }
+  return *streams;
+}
+
+Task<Result<uint64_t>> StreamServer::get_commit_index(ProbeStreamRequest request,
+                                                      RpcChannelPtr /*channel*/) {
+  const LogStatus* status = source_.find_status(request.database_id);
+  co_return status != nullptr ? status->commit_position.index : 0;
 }
 
 Task<Result<WatchLogsRequest::Response>> StreamServer::watch_logs(WatchLogsRequest request,

@@ -28,6 +28,10 @@ class StreamServer : public LogObserver {
                                                      RpcChannelPtr channel);
   Task<Result<WatchLogsRequest::Response>> watch_logs(WatchLogsRequest request,
                                                       RpcChannelPtr channel);
+  Task<Result<uint64_t>> get_commit_index(ProbeStreamRequest request, RpcChannelPtr channel);
+  // Returns the streams of the database, which forget channel when it closes.
+  DatabaseStreams& attach_channel(DatabaseId database_id, const ShardMap& map,
+                                  const RpcChannelPtr& channel);
   Task<> remove_channel_on_close(RpcChannelPtr channel);
   Task<> release_idle_cursors();
   [[nodiscard]] DatabaseStreams* find_streams(DatabaseId database_id);

@@ -147,7 +147,12 @@ class StreamServerTest : public testing::Test {
       RpcEndpoint::create(simulator.add_node("shard").get_runtime());
   RpcChannelPtr channel = shard_endpoint->get_channel(kLogAddress);
   MemoryLog log;
-  StreamServer server{log_runtime, *log_endpoint, log, {.min_lag_limit_bytes = 20 * kKiB}};
+  StreamServer server{log_runtime,
+                      *log_endpoint,
+                      log,
+                      {.max_queued_bytes = 2 * kMiB,
+                       .min_lag_limit_bytes = 20 * kKiB,
+                       .catch_up_step_bytes = 16 * kKiB}};
   postgres::WalWriter writer;
   std::map<ShardId, Stream> streams;
   size_t frame_count = 0;
@@ -163,6 +168,45 @@ TEST_F(StreamServerTest, SubscribersAtDifferentPositionsEachGetTheirOwnSuffix) {
   expect_stream(1, 30, 230);
   expect_stream(2, 3, 230);
   expect_stream(3, 17, 230);
+}
+
+TEST_F(StreamServerTest, LaggingSubscribersShareOnePass) {
+  commit_wal(200);
+  std::ignore = subscribe(1, 120);
+  std::ignore = subscribe(2, 0);
+  std::ignore = subscribe(3, 50);
+  expect_stream(1, 120, 200);
+  expect_stream(2, 0, 200);
+  expect_stream(3, 50, 200);
+  EXPECT_EQ(log.read_count, 200);
+}
+
+TEST_F(StreamServerTest, ShortCatchUpDoesNotWaitForLongOne) {
+  commit_wal(200);
+  std::ignore = subscribe(1, 0);
+  std::ignore = subscribe(2, 180);
+  ASSERT_TRUE(simulator.run_until([&] { return streams[ShardId{2}].position.index == 200; }));
+  EXPECT_LT(streams[ShardId{1}].position.index, 100);
+}
+
+TEST_F(StreamServerTest, CongestedChannelDelaysSharedCursorOnlyForWaitBudget) {
+  commit_wal(400);
+  simulator.get_network().get_faults().socket_buffer_bytes = kKiB;
+  SimulatedNode& paused_node = simulator.add_node("paused");
+  const auto paused_endpoint = RpcEndpoint::create(paused_node.get_runtime());
+  ASSERT_TRUE(simulator.run_task(paused_endpoint->call(kLogAddress, ProbeRequest{}, 1s)));
+  for (const ShardInfo& shard : log.status.map.shards) {
+    std::ignore = paused_endpoint->call(
+        kLogAddress,
+        SubscribeRequest{kDatabaseId, shard.id, shard.range, kStripeSizePages, get_position(0)},
+        1s);
+  }
+  std::ignore = subscribe(1, 0);
+  ASSERT_TRUE(simulator.run_until([&] { return log.read_count > 0; }));
+  simulator.get_network().block_link("log", "paused");
+  simulator.run_for(CatchUpCursors::kInitialWaitBudget);
+  EXPECT_LT(streams[ShardId{1}].position.index, 400);
+  expect_stream(1, 0, 400);
 }
 
 TEST_F(StreamServerTest, LiveShardsOfOneChannelShareOneFrame) {
@@ -255,6 +299,14 @@ TEST_F(StreamServerTest, LaggingShardThrottlesWriterUntilItSeemsDead) {
   EXPECT_TRUE(server.should_throttle(kDatabaseId));
   simulator.run_for(WriterLimit::kReportLifetime);
   EXPECT_FALSE(server.should_throttle(kDatabaseId));
+}
+
+TEST_F(StreamServerTest, ShardThatSubscribesElsewhereThrottlesWriter) {
+  commit_wal(1, 1s);
+  channel->notify(StreamProgress{kDatabaseId, ShardId{1}, get_position(1).lsn});
+  simulator.run_for(10ms);
+  commit_wal(22);
+  EXPECT_TRUE(server.should_throttle(kDatabaseId));
 }
 
 TEST_F(StreamServerTest, LiveSubscriberGetsCommitWhoseEntriesAreNotInMemory) {

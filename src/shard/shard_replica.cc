@@ -1,5 +1,6 @@
 #include "shard/shard_replica.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "base/log.h"
@@ -15,10 +16,6 @@ namespace {
 constexpr Duration kSubscribeTimeout = 2s;
 constexpr Duration kPrimaryFlushTimeout = 3s;
 constexpr Duration kPollInterval = 5ms;
-// How long a stream stays at a follower, which learns of commits later than the leader.
-constexpr Duration kFollowerStreamDuration = 2s;
-// The first attempts go to the leader; the later ones alternate with the other members.
-constexpr size_t kLeaderAttemptCount = 4;
 
 Counter& rejected_frame_counter = get_counter(
     "shard_rejected_frames_total", "Stream frames with a wrong position, range or checksum");
@@ -133,6 +130,9 @@ Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoi
     if (is_stopped_) {
       co_return make_error(ErrorCode::kUnavailable, "shard_id={} has left this server", shard_id_);
     }
+    ++waiting_read_count_;
+    const absl::Cleanup end_wait = [this] { --waiting_read_count_; };
+    sources_.record_waiting_read();
     const bool is_notified =
         co_await (has_replayed(replay_lsn) ? map_confirmer_.wait_until(lsn, deadline)
                                            : waiters_.wait_until(replay_lsn, deadline));
@@ -149,7 +149,6 @@ Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoi
 Task<> ShardReplica::follow_log() {
   Runtime& runtime = context_.worker.runtime;
   Backoff backoff(runtime, 5ms, 200ms);
-  size_t attempt_index = 0;
   if (awaits_parent_) co_await wait_for_parent();
   while (is_test_hook_active(fmt::format("hold.shard.replay.{}", shard_id_))) {
     co_await sleep_for(runtime, kPollInterval);
@@ -169,16 +168,10 @@ Task<> ShardReplica::follow_log() {
       }
     }
     const uint64_t first_index = store_->get_position().index;
-    if (const Status status = co_await subscribe(attempt_index); !status) {
-      log_debug("subscription_failed", {{"database_id", database_->get_id()},
-                                        {"shard_id", shard_id_},
-                                        {"error", status.error()}});
-    }
+    co_await subscribe();
     if (store_->get_position().index > first_index) {
-      attempt_index = 0;
       backoff.reset();
     } else {
-      ++attempt_index;
       co_await backoff.sleep();
     }
   }
@@ -210,6 +203,7 @@ void ShardReplica::start_from_parent(const ShardReplica* parent) {
     has_asked_primary_ = true;
     has_been_live_ = parent->has_been_live_;
     is_warm_ = parent->is_warm_;
+    sources_.inherit_state(parent->sources_);
   }
   configure_store();
   wake_readers();
@@ -251,39 +245,41 @@ void ShardReplica::skip_to_pointer(ManifestPointer pointer) {
 }
 
 // Returns when the stream has ended.
-Task<Status> ShardReplica::subscribe(size_t attempt_index) {
-  const DatabaseRoute& route = database_->get_route();
-  const bool asks_leader =
-      attempt_index < kLeaderAttemptCount || attempt_index % 2 == 1 || route.log.members.empty();
-  const LogMember* member = asks_leader
-                                ? route.find_log_leader()
-                                : &route.log.members[attempt_index / 2 % route.log.members.size()];
-  if (member == nullptr) co_return make_error(ErrorCode::kUnavailable, "the log has no leader");
-  const bool is_leader = route.log.is_leader(member->location);
-
-  const RpcChannelPtr channel = context_.channels.get_channel(member->location.address);
+Task<> ShardReplica::subscribe() {
+  const LogMember* source = sources_.choose_source();
+  if (source == nullptr) co_return;
+  const RpcChannelPtr channel = context_.channels.get_channel(source->location.address);
   if (channel != channel_) close_stream(/*is_temporary=*/false);
   channel_ = channel;
+  source_address_ = source->location.address;
   stream_state_ = StreamState::kRequested;
-  const SubscribeRequest request{route.database_id,      shard_id_,
-                                 get_info().range,       route.map.stripe_size_pages,
-                                 store_->get_position(), continues_parent_stream_};
-  Result<SubscribeRequest::Response> response = co_await channel->call(request, kSubscribeTimeout);
+  TaskGroup tasks;
+  tasks.spawn(request_stream({database_->get_id(), shard_id_, get_info().range,
+                              database_->get_map().stripe_size_pages, store_->get_position(),
+                              continues_parent_stream_, sources_.accepts_referral(*source)}));
+  tasks.spawn(leave_outranked_source());
+  while (stream_state_ != StreamState::kNone) co_await stream_signal_.wait();
+}
+
+Task<> ShardReplica::request_stream(SubscribeRequest request) {
+  Result<SubscribeRequest::Response> response = co_await channel_->call(request, kSubscribeTimeout);
   if (!response) {
-    close_stream(/*is_temporary=*/false);
-    co_return Failure(std::move(response.error()));
+    log_debug("subscription_failed", {{"database_id", database_->get_id()},
+                                      {"shard_id", shard_id_},
+                                      {"error", response.error()}});
+    sources_.record_failure(source_address_);
+    co_return close_stream(/*is_temporary=*/false);
   }
   database_->update_map(std::move(response->map));
   wake_readers();
+  if (response->is_referred) sources_.record_referral();
+  if (response->is_referred || has_reached_end()) co_return close_stream(/*is_temporary=*/false);
   if (stream_state_ == StreamState::kRequested) stream_state_ = StreamState::kOpen;
-  if (stream_state_ != StreamState::kOpen || has_reached_end()) co_return {};
-  if (is_leader) {
-    co_await stream_signal_.wait();
-  } else {
-    co_await stream_signal_.wait_until(context_.worker.runtime.get_time() +
-                                       kFollowerStreamDuration);
-  }
-  co_return {};
+}
+
+Task<> ShardReplica::leave_outranked_source() {
+  co_await sources_.wait_for_better_source(source_address_);
+  close_stream(/*is_temporary=*/false);
 }
 
 void ShardReplica::close_stream(bool is_temporary) {
@@ -296,6 +292,7 @@ void ShardReplica::close_stream(bool is_temporary) {
 
 void ShardReplica::on_stream_end(const RpcChannel& channel, const Error& cause) {
   if (!is_subscribed_on(channel)) return;
+  sources_.record_failure(source_address_);
   is_log_released_ |= cause.code == ErrorCode::kLsnTooOld;
   close_stream(/*is_temporary=*/false);
 }
@@ -314,6 +311,7 @@ void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
     if (is_expected && stream_state_ == StreamState::kRequested) return;
     return close_stream(/*is_temporary=*/true);
   }
+  if (frame.is_live && !is_live_) sources_.record_live_stream();
   is_live_ = frame.is_live;
   has_been_live_ |= is_live_;
   wake_readers();
@@ -347,7 +345,8 @@ ProgressReporter::ReplicaState ShardReplica::get_progress_state() const {
 void ShardReplica::send_progress(StreamProgress report) {
   report.database_id = database_->get_id();
   report.shard_id = shard_id_;
-  if (channel_) channel_->notify(report);
+  const LogMember* leader = database_->get_route().find_log_leader();
+  if (leader != nullptr) context_.channels.get_channel(leader->location.address)->notify(report);
 }
 
 Status ShardReplica::ingest(const StreamFrame& frame, const StreamFrame::Batch* batch) {

@@ -9,7 +9,7 @@
 #include "shard/ingest_meter.h"
 #include "shard/map_confirmer.h"
 #include "shard/progress_reporter.h"
-#include "shard/stream_channels.h"
+#include "shard/source_selector.h"
 #include "storage/shard_store.h"
 
 namespace pagestore {
@@ -122,7 +122,9 @@ class ShardReplica : private ShardStoreHost {
   void finish_shard(bool is_stream_continued);
   Task<> skip_to_primary();
   void skip_to_pointer(ManifestPointer pointer);
-  Task<Status> subscribe(size_t attempt_index);
+  Task<> subscribe();
+  Task<> request_stream(SubscribeRequest request);
+  Task<> leave_outranked_source();
   void close_stream(bool is_temporary);
   Status ingest(const StreamFrame& frame, const StreamFrame::Batch* batch);
   Task<> warm_caches();
@@ -144,7 +146,9 @@ class ShardReplica : private ShardStoreHost {
   bool is_log_released_ = false;  // The log no longer has the entry after the store's position.
   StreamState stream_state_ = StreamState::kNone;
   uint64_t stream_epoch_ = 0;  // Of the route when the stream was requested.
-  RpcChannelPtr channel_;
+  Address source_address_;
+  RpcChannelPtr channel_;  // To source_address_.
+  size_t waiting_read_count_ = 0;
   uint64_t read_count_ = 0;
   uint64_t ingested_bytes_ = 0;
   uint64_t publication_count_ = 0;
@@ -153,6 +157,10 @@ class ShardReplica : private ShardStoreHost {
   uint64_t announced_map_version_ = 0;
   PositionWaiters<Lsn> waiters_;
   MapConfirmer map_confirmer_;
+  SourceSelector sources_{context_.worker.runtime, context_.channels, *database_, [this] {
+                            return SourceSelector::StreamState{store_->get_position().index,
+                                                               is_live_, waiting_read_count_ > 0};
+                          }};
   Signal stream_signal_;
   std::shared_ptr<ShardStore> store_;
   TaskGroup stream_task_;

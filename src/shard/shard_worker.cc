@@ -99,7 +99,9 @@ class DefaultShardWorker : public ShardWorker {
     co_return PingRequest::Response{
         .node_name = context_.node.name,
         .incarnation = context_.node.incarnation,
-        .shards = activity_meter_.get_activity(replicas_, context_.runtime.get_time())};
+        .shards = activity_meter_.get_activity(replicas_, context_.runtime.get_time()),
+        .unreachable_log_addresses =
+            channels_.list_unreachable_addresses(PingRequest::kMinOutageDuration)};
   }
 
   Task<Result<DatabaseRoute>> get_route(GetRouteRequest request) {

@@ -1,39 +1,58 @@
 #include "shard/stream_channels.h"
 
-#include "protocol/stream_messages.h"
-
 namespace pagestore {
 namespace {
 
 constexpr Duration kProbeInterval = 500ms;
-constexpr Duration kProbeTimeout = 1500ms;
+// An unused address is reported for this long, so that the controller does not move shards back.
+constexpr Duration kReportDuration = 5min;
 
 }  // namespace
 
 RpcChannelPtr StreamChannels::get_channel(const Address& address) {
   RpcChannelPtr channel = endpoint_.get_channel(address);
   if (std::exchange(channels_[address], channel) != channel) {
+    close_times_.erase(address);
     tasks_.spawn(monitor_channel(address, channel));
   }
   return channel;
 }
 
+bool StreamChannels::is_unreachable(const Address& address, Duration min_duration) {
+  const PeerMonitor::Outage* outage = monitor_.find_outage(address);
+  return outage != nullptr && runtime_.get_time() - outage->start_time >= min_duration;
+}
+
+std::vector<Address> StreamChannels::list_unreachable_addresses(Duration min_duration) {
+  const TimePoint oldest_time = runtime_.get_time() - kReportDuration;
+  absl::erase_if(close_times_, [&](const auto& entry) { return entry.second < oldest_time; });
+  std::vector<Address> addresses;
+  if (!monitor_.has_outage()) return addresses;
+  for (const auto& [address, channel] : channels_) addresses.push_back(address);
+  for (const auto& [address, close_time] : close_times_) addresses.push_back(address);
+  std::erase_if(addresses,
+                [&](const Address& address) { return !is_unreachable(address, min_duration); });
+  return addresses;
+}
+
 Task<> StreamChannels::monitor_channel(Address address, RpcChannelPtr channel) {
   TaskGroup probe_task;
-  probe_task.spawn(send_probes(channel));
+  probe_task.spawn(send_probes(address));
   co_await channel->wait_until_closed();
   if (const auto entry = channels_.find(address);
       entry != channels_.end() && entry->second == channel) {
     channels_.erase(entry);
+    close_times_[address] = runtime_.get_time();
   }
+  monitor_.report_failure(address, *channel, {ErrorCode::kUnavailable, "the channel is closed"});
   on_close_(address, *channel);
 }
 
-Task<> StreamChannels::send_probes(RpcChannelPtr channel) {
+Task<> StreamChannels::send_probes(Address address) {
   while (true) {
-    co_await sleep_for(scheduler_, kProbeInterval);
-    // The endpoint closes the channel if the call times out with nothing received.
-    std::ignore = co_await channel->call(ProbeStreamRequest{}, kProbeTimeout);
+    co_await sleep_for(runtime_, kProbeInterval);
+    // The endpoint closes the channel if the probe times out with nothing received.
+    monitor_.check_silence(address);
   }
 }
 

@@ -2,28 +2,40 @@
 
 #include <absl/container/btree_map.h>
 
-#include "net/rpc.h"
+#include "client/peer_monitor.h"
 
 namespace pagestore {
 
-// One worker's channels to log servers. Probes each, so that a broken one is closed.
+// One worker's channels to log servers. Probes each, so that a broken one is closed, and knows
+// which log servers the worker cannot reach.
 class StreamChannels {
  public:
   using CloseHandler = absl::AnyInvocable<void(const Address&, const RpcChannel&)>;
 
-  StreamChannels(Scheduler& scheduler, RpcEndpoint& endpoint, CloseHandler on_close)
-      : scheduler_(scheduler), endpoint_(endpoint), on_close_(std::move(on_close)) {}
+  StreamChannels(Runtime& runtime, RpcEndpoint& endpoint, CloseHandler on_close)
+      : runtime_(runtime),
+        endpoint_(endpoint),
+        on_close_(std::move(on_close)),
+        monitor_(runtime, endpoint) {}
 
   [[nodiscard]] RpcChannelPtr get_channel(const Address& address);
+  // Probes address now instead of at the next interval.
+  void check_silence(const Address& address) { monitor_.check_silence(address); }
+  // Returns true if address has been silent or has refused connections for min_duration or longer.
+  [[nodiscard]] bool is_unreachable(const Address& address, Duration min_duration);
+  // Returns the recently used addresses for which is_unreachable holds.
+  [[nodiscard]] std::vector<Address> list_unreachable_addresses(Duration min_duration);
 
  private:
   Task<> monitor_channel(Address address, RpcChannelPtr channel);
-  Task<> send_probes(RpcChannelPtr channel);
+  Task<> send_probes(Address address);
 
-  Scheduler& scheduler_;
+  Runtime& runtime_;
   RpcEndpoint& endpoint_;
   CloseHandler on_close_;
   absl::btree_map<Address, RpcChannelPtr> channels_;
+  absl::btree_map<Address, TimePoint> close_times_;  // Of the addresses without a channel.
+  PeerMonitor monitor_;
   TaskGroup tasks_;
 };
 

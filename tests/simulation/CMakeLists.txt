@@ -17,6 +17,7 @@ foreach(defect
     metadata.accept_any_history
     log.acknowledge_before_sync log.ignore_writer_fencing log.skip_previous_entry_check
     log.vote_while_recovering router.drop_fsm_candidates router.drop_vm_clears
+    router.keep_stale_targets
     shard.serve_above_cutover shard.skip_position_check shard.skip_replay_wait
     storage.collect_unpublished_upload storage.ignore_barriers storage.publish_unflushed_position
     storage.inherit_without_memory_layers storage.publish_inherited_objects)

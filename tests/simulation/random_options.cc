@@ -56,6 +56,7 @@ StorageOptions draw_storage_options(RandomSource& random) {
 ControllerOptions draw_controller_options(RandomSource& random) {
   ControllerOptions options;
   options.shard_failover_delay = draw_scaled<Duration>(random, 500ms, 2s);
+  options.busy_log_bytes_per_second = draw_scaled(random, 8 * kKiB, kMiB);
   options.log_replacement_delay = draw_scaled<Duration>(random, 500ms, 8s);
   options.warm_replica_reads_per_second = random.draw_boolean(0.5) ? 5 : 0;
   options.warm_replica_delay = 500ms;
@@ -94,6 +95,7 @@ ServerOptions draw_server_options(RandomSource& random) {
           .stream = {.max_queued_bytes = draw_scaled(random, 4 * kKiB, 256 * kKiB),
                      .min_lag_limit_bytes = draw_scaled(random, 64 * kKiB, 4 * kMiB),
                      .catch_up_step_bytes = draw_scaled(random, 2 * kKiB, 64 * kKiB),
+                     .max_leader_catch_up_bytes = draw_scaled(random, 4 * kKiB, 256 * kKiB),
                      .tail_limits = {.max_entry_count = draw_scaled<uint64_t>(random, 1, 256)}},
           .shard = {.storage = draw_storage_options(random),
                     .idle_timeout = draw_scaled<Duration>(random, 20ms, 2560ms)},

@@ -1,0 +1,317 @@
+#include "router/catch_up_cursors.h"
+
+#include <algorithm>
+
+#include "base/metrics.h"
+#include "base/test_hook.h"
+#include "router/live_cursor.h"
+
+namespace pagestore {
+namespace {
+
+Counter& routed_bytes =
+    get_counter("stream_catch_up_bytes_total", "Log bytes routed by catch-up cursors");
+Counter& distinct_bytes = get_counter("stream_catch_up_distinct_bytes_total",
+                                      "Log bytes routed by catch-up cursors, without repetitions");
+
+// The catch-up cursors of a worker route such entries one at a time, which bounds their memory.
+constexpr size_t kMinLargeEntryBytes = 2 * kMiB;
+constexpr Duration kPollInterval = 1ms;
+// The subscriber of a channel that stays congested for longer has probably stopped.
+constexpr Duration kMaxAwaitedCongestion = 100ms;
+constexpr size_t kMaxRoutedRangeCount = 16;
+
+// Removes the entries after the first that is large, changes the map or has last_index, or after
+// about LiveCursor::kMaxEntryBytes of records, which compressed entries can exceed.
+void truncate_step(std::vector<LogEntryPtr>& entries, uint64_t last_index) {
+  size_t total_bytes = 0;
+  const auto last = std::ranges::find_if(entries, [&](const LogEntryPtr& entry) {
+    const size_t byte_count = count_decoded_wal_bytes(*entry);
+    total_bytes += byte_count;
+    return byte_count >= kMinLargeEntryBytes || total_bytes >= LiveCursor::kMaxEntryBytes ||
+           std::holds_alternative<MapEntry>(entry->body) || entry->position.index >= last_index;
+  });
+  if (last != entries.end()) entries.erase(last + 1, entries.end());
+}
+
+Result<std::vector<RoutedBatch>> route_entries(Router& router,
+                                               const std::vector<LogEntryPtr>& entries) {
+  for (const LogEntryPtr& entry : entries) RETURN_IF_ERROR(router.add_entry(*entry));
+  return router.take_batches();
+}
+
+}  // namespace
+
+void CatchUpCursors::Cursor::remove_ended_subscribers() {
+  std::erase_if(subscribers, [](const SubscriberPtr& subscriber) {
+    return subscriber->mode == Subscriber::Mode::kEnded;
+  });
+}
+
+CatchUpCursors::CatchUpCursors(const StreamContext& context, CatchUpObserver& observer)
+    : context_(context),
+      observer_(observer),
+      keeps_stale_targets_(is_test_hook_active("defect.router.keep_stale_targets")) {}
+
+void CatchUpCursors::add_subscriber(SubscriberPtr subscriber) {
+  const auto cursor = std::ranges::find_if(cursors_, [&](const Cursor& other) {
+    return other.can_merge() && other.position == subscriber->position;
+  });
+  if (cursor != cursors_.end()) return cursor->subscribers.push_back(std::move(subscriber));
+  start_cursor({std::move(subscriber)});
+}
+
+CatchUpCursors::Cursor& CatchUpCursors::start_cursor(std::vector<SubscriberPtr> subscribers) {
+  const auto cursor = cursors_.emplace(cursors_.end());
+  cursor->position = subscribers.front()->position;
+  cursor->subscribers = std::move(subscribers);
+  tasks_.spawn(run_cursor(cursor));
+  return *cursor;
+}
+
+Task<> CatchUpCursors::run_cursor(CursorIterator cursor) {
+  // on_commit may be running, in which case the live position is not yet the commit position.
+  co_await yield_to_io(context_.scheduler);
+  cursor->congestion_time.reset();
+  for (cursor->remove_ended_subscribers(); !cursor->subscribers.empty();
+       cursor->remove_ended_subscribers()) {
+    const Status status = co_await advance_cursor(*cursor);
+    if (status) continue;
+    cursor->remove_ended_subscribers();
+    for (const SubscriberPtr& subscriber : cursor->subscribers) {
+      observer_.end_stream(*subscriber, status.error());
+    }
+  }
+  cursors_.erase(cursor);
+}
+
+Task<Status> CatchUpCursors::advance_cursor(Cursor& cursor) {
+  const LogStatus* log_status = context_.source.find_status(context_.database_id);
+  if (log_status == nullptr) {
+    co_return make_error(ErrorCode::kUnavailable, "the log replica has stopped");
+  }
+  if (cursor.position == log_status->commit_position) {
+    for (const SubscriberPtr& subscriber : std::exchange(cursor.subscribers, {})) {
+      observer_.make_live(*subscriber);
+    }
+    co_return {};
+  }
+  const RpcChannelPtr channel = cursor.subscribers.front()->channel;
+  const bool has_congestion =
+      std::ranges::any_of(cursor.subscribers, std::bind_front(&CatchUpCursors::is_congested, this));
+  if (has_congestion && std::ranges::count(cursor.subscribers, channel, &Subscriber::channel) ==
+                            std::ssize(cursor.subscribers)) {
+    co_await wait_until_drained(cursor);
+    co_return {};
+  }
+  const TimePoint start_time = context_.scheduler.get_time();
+  if (cursor.wait_budget > 0s &&
+      (has_congestion || has_cursor_to_await(cursor, log_status->commit_position.lsn))) {
+    co_await sleep_for(context_.scheduler, kPollInterval);
+    cursor.wait_budget -= context_.scheduler.get_time() - start_time;
+    co_return {};
+  }
+  if (has_congestion) {
+    detach_congested_channel(cursor);
+    co_return {};
+  }
+  absorb_equal_cursors(cursor);
+  cursor.is_routing = true;
+  const Status status = co_await route_step(cursor);
+  cursor.is_routing = false;
+  if (cursor.wait_budget > 0s) cursor.wait_budget += context_.scheduler.get_time() - start_time;
+  co_return status;
+}
+
+Task<> CatchUpCursors::wait_until_drained(Cursor& cursor) {
+  cursor.congestion_time = context_.scheduler.get_time();
+  co_await cursor.subscribers.front()->channel->wait_until_drained();
+  cursor.congestion_time.reset();
+}
+
+void CatchUpCursors::absorb_equal_cursors(Cursor& cursor) {
+  if (!cursor.can_merge()) return;
+  for (Cursor& other : cursors_) {
+    if (&other == &cursor || !other.can_merge() || other.position != cursor.position) continue;
+    std::ranges::move(std::exchange(other.subscribers, {}), std::back_inserter(cursor.subscribers));
+  }
+}
+
+bool CatchUpCursors::has_cursor_to_await(const Cursor& cursor, Lsn commit_lsn) const {
+  const uint64_t lag_bytes = commit_lsn - cursor.position.lsn;
+  if (!cursor.can_merge() || lag_bytes <= context_.options.catch_up_step_bytes) return false;
+  const TimePoint now = context_.scheduler.get_time();
+  return std::ranges::any_of(cursors_, [&](const Cursor& other) {
+    return other.position.index < cursor.position.index && !other.is_exclusive() &&
+           !other.subscribers.empty() &&
+           now - other.congestion_time.value_or(now) < kMaxAwaitedCongestion &&
+           commit_lsn - other.position.lsn < kMaxLagRatio * lag_bytes;
+  });
+}
+
+uint64_t CatchUpCursors::find_merge_index(const Cursor& cursor) const {
+  uint64_t merge_index = std::numeric_limits<uint64_t>::max();
+  for (const Cursor& other : cursors_) {
+    if (other.can_merge() && other.position.index > cursor.position.index) {
+      merge_index = std::min(merge_index, other.position.index);
+    }
+  }
+  return merge_index;
+}
+
+bool CatchUpCursors::is_congested(const SubscriberPtr& subscriber) const {
+  return subscriber->channel->get_queued_bytes() > context_.options.max_queued_bytes / 8;
+}
+
+void CatchUpCursors::detach_congested_channel(Cursor& cursor) {
+  const RpcChannelPtr channel =
+      (*std::ranges::find_if(cursor.subscribers,
+                             std::bind_front(&CatchUpCursors::is_congested, this)))
+          ->channel;
+  std::vector<SubscriberPtr> detached;
+  for (SubscriberPtr& subscriber : std::exchange(cursor.subscribers, {})) {
+    (subscriber->channel == channel ? detached : cursor.subscribers)
+        .push_back(std::move(subscriber));
+  }
+  // congestion_time keeps cursor from absorbing them again.
+  start_cursor(std::move(detached)).congestion_time = context_.scheduler.get_time();
+}
+
+void CatchUpCursors::make_exclusive(Cursor& cursor, uint64_t end_index) {
+  cursor.exclusive_end_index = end_index;
+  cursor.next_entries.reset();
+  for (; cursor.subscribers.size() > 1; cursor.subscribers.pop_back()) {
+    start_cursor({cursor.subscribers.back()}).exclusive_end_index = end_index;
+  }
+}
+
+Future<Result<std::vector<LogEntryPtr>>> CatchUpCursors::start_read(Cursor& cursor,
+                                                                    const LogPosition& from) {
+  // Large steps amortize the hand-offs between threads; small ones keep frames short near the end.
+  const LogStatus* status = context_.source.find_status(context_.database_id);
+  const uint64_t lag_bytes = status != nullptr ? status->commit_position.lsn - from.lsn : 0;
+  const size_t min_bytes = context_.options.catch_up_step_bytes;
+  const size_t step_bytes = std::clamp(lag_bytes / 64, min_bytes, 16 * min_bytes);
+  return start_task(context_.scheduler, cursor.read_task,
+                    context_.source.read_entries(context_.database_id, from.index + 1, step_bytes));
+}
+
+Task<Result<std::vector<LogEntryPtr>>> CatchUpCursors::read_step_entries(Cursor& cursor) {
+  if (!cursor.next_entries) cursor.next_entries = start_read(cursor, cursor.position);
+  CO_ASSIGN_OR_RETURN(auto entries, co_await *std::exchange(cursor.next_entries, std::nullopt));
+  if (entries.empty() || entries.front()->start_cursor.end_lsn != cursor.position.lsn) {
+    co_return make_error(ErrorCode::kUnavailable, "position={} is not in this log",
+                         cursor.position);
+  }
+  truncate_step(entries, find_merge_index(cursor));
+  co_return entries;
+}
+
+// Returns without progress if the step has to be repeated with other subscribers, or later.
+Task<Status> CatchUpCursors::route_step(Cursor& cursor) {
+  CO_ASSIGN_OR_RETURN(auto entries, co_await read_step_entries(cursor));
+  const LogEntryPtr last_entry = entries.back();
+  const LogPosition& to = last_entry->position;
+  const size_t last_entry_bytes = count_decoded_wal_bytes(*last_entry);
+  if (last_entry_bytes > LiveCursor::kMaxEntryBytes) make_exclusive(cursor, to.index);
+  std::optional<Semaphore::Permit> permit;
+  if (last_entry_bytes >= kMinLargeEntryBytes) permit.emplace(co_await wait_for_large_step(cursor));
+  cursor.remove_ended_subscribers();
+  if (cursor.subscribers.empty()) co_return {};
+
+  // The last step runs on the event loop, so that no commit can come between it and going live.
+  const LogStatus* status = context_.source.find_status(context_.database_id);
+  const bool is_last_step = status != nullptr && to == status->commit_position &&
+                            last_entry_bytes <= LiveCursor::kMaxEntryBytes;
+  // Near the end, a read ahead would miss the commits during this step, and so would every next
+  // one.
+  if (status != nullptr && !is_last_step &&
+      (to.lsn == Lsn{} ||
+       status->commit_position.lsn - to.lsn > context_.options.catch_up_step_bytes)) {
+    cursor.next_entries = start_read(cursor, to);
+  }
+  const SubscriberGroup group(cursor.subscribers);
+  auto route = [router = prepare_router(cursor, group), entries = std::move(entries)] {
+    return route_entries(*router, entries);
+  };
+  const Result<std::vector<RoutedBatch>> batches =
+      is_last_step ? route() : co_await run_offloaded(context_.scheduler, std::move(route));
+  if (batches) {
+    finish_step(cursor, group, *last_entry, *batches);
+    co_return {};
+  }
+  cursor.router = nullptr;
+  if (batches.error().code != ErrorCode::kOverloaded || group.get_ranges().size() == 1) {
+    co_return Failure(batches.error());
+  }
+  make_exclusive(cursor, to.index);
+  co_return {};
+}
+
+// The frames of the earlier holders may have filled the channel of an exclusive cursor, which is
+// drained without the mutex.
+Task<Semaphore::Permit> CatchUpCursors::wait_for_large_step(Cursor& cursor) {
+  while (true) {
+    {
+      Semaphore::Permit permit = co_await context_.large_step_mutex.acquire();
+      cursor.remove_ended_subscribers();
+      if (cursor.subscribers.size() != 1 || !is_congested(cursor.subscribers.front())) {
+        co_return permit;
+      }
+    }
+    co_await wait_until_drained(cursor);
+  }
+}
+
+std::shared_ptr<Router> CatchUpCursors::prepare_router(Cursor& cursor,
+                                                       const SubscriberGroup& group) const {
+  if (!cursor.router) {
+    cursor.router = std::make_shared<Router>(context_.stripe_size_pages);
+    cursor.router_ranges.clear();
+  }
+  if (cursor.router_ranges == group.get_ranges()) return cursor.router;
+  std::vector<HashRange> targets = group.get_ranges();
+  if (keeps_stale_targets_ && !cursor.router_ranges.empty()) {
+    std::ranges::replace_if(
+        targets, [&](HashRange range) { return !std::ranges::count(cursor.router_ranges, range); },
+        HashRange{0, 0});
+  }
+  cursor.router->set_targets(targets);
+  cursor.router_ranges = group.get_ranges();
+  return cursor.router;
+}
+
+void CatchUpCursors::finish_step(Cursor& cursor, const SubscriberGroup& group,
+                                 const LogEntry& last_entry,
+                                 const std::vector<RoutedBatch>& batches) {
+  StreamFrame frame{
+      .database_id = context_.database_id, .from = cursor.position, .to = last_entry.position};
+  if (const auto* map_entry = std::get_if<MapEntry>(&last_entry.body)) frame.map = map_entry->map;
+  group.send_frames(frame, batches);
+  count_routed_range(frame.from.lsn, frame.to.lsn);
+  cursor.position = frame.to;
+  cursor.is_routing = false;  // The children of a sealed subscriber join this cursor.
+  for (const SubscriberPtr& subscriber : group.get_subscribers()) {
+    if (subscriber->mode == Subscriber::Mode::kEnded) continue;
+    subscriber->position = frame.to;
+    if (frame.map && subscriber->is_ended_by(*frame.map)) {
+      observer_.finish_stream(*subscriber, *frame.map);
+    }
+  }
+}
+
+void CatchUpCursors::count_routed_range(Lsn from, Lsn to) {
+  routed_bytes.Increment(static_cast<double>(to - from));
+  uint64_t known_bytes = 0;
+  for (auto range = routed_ranges_.lower_bound(from);
+       range != routed_ranges_.end() && range->second <= to; range = routed_ranges_.erase(range)) {
+    known_bytes += range->first - range->second;
+    from = std::min(from, range->second);
+    to = std::max(to, range->first);
+  }
+  distinct_bytes.Increment(static_cast<double>(to - from - known_bytes));
+  routed_ranges_.emplace(to, from);
+  if (routed_ranges_.size() > kMaxRoutedRangeCount) routed_ranges_.erase(routed_ranges_.begin());
+}
+
+}  // namespace pagestore

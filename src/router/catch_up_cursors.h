@@ -1,0 +1,110 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <list>
+
+#include "log/log_source.h"
+#include "router/router.h"
+#include "router/stream_options.h"
+#include "router/subscriber.h"
+
+namespace pagestore {
+
+// What the cursors of one log replica share.
+struct StreamContext {
+  Scheduler& scheduler;
+  LogSource& source;
+  const StreamOptions& options;
+  Semaphore& large_step_mutex;  // Shared by the logs of a worker.
+  DatabaseId database_id = DatabaseId::kNone;
+  uint32_t stripe_size_pages = 0;
+};
+
+// Each call ends the catch-up of its subscriber, and must change the subscriber's mode.
+class CatchUpObserver {
+ public:
+  virtual ~CatchUpObserver() = default;
+
+  // subscriber is at the commit position.
+  virtual void make_live(Subscriber& subscriber) = 0;
+  // The last frame of subscriber has ended with map, which seals or aborts its shard.
+  virtual void finish_stream(Subscriber& subscriber, const ShardMap& map) = 0;
+  virtual void end_stream(Subscriber& subscriber, const Error& cause) = 0;
+};
+
+// Routes the stored log for the subscribers of one log replica that are behind its commit position.
+//
+// Subscribers at one position share a cursor. A cursor waits for one behind it, which then absorbs
+// it, so the shards of a failed server cost one pass. It does not wait if its own pass is short in
+// comparison, or if it has used up its wait budget. See journal/new-replicas.md.
+class CatchUpCursors {
+ public:
+  // A cursor does not wait for one with this many times its lag. Such cursors together add at most
+  // 1 / (kMaxLagRatio - 1) passes.
+  static constexpr uint64_t kMaxLagRatio = 6;
+  // A cursor waits for other cursors and for congested channels for this long, plus the time for
+  // which it has routed.
+  static constexpr Duration kInitialWaitBudget = 1s;
+
+  // Both arguments outlive the object.
+  CatchUpCursors(const StreamContext& context, CatchUpObserver& observer);
+
+  // The catch-up lasts while the mode of subscriber is kCatchingUp.
+  void add_subscriber(SubscriberPtr subscriber);
+
+ private:
+  struct Cursor {
+    LogPosition position;
+    std::vector<SubscriberPtr> subscribers;
+    Duration wait_budget = kInitialWaitBudget;
+    // Below this index the cursor has one subscriber, because an entry is too large for several.
+    uint64_t exclusive_end_index = 0;
+    bool is_routing = false;
+    std::optional<TimePoint> congestion_time;  // Since when it waits for its only channel.
+    std::shared_ptr<Router> router;
+    std::vector<HashRange> router_ranges;
+    // Read while the previous entries are routed.
+    std::optional<Future<Result<std::vector<LogEntryPtr>>>> next_entries;
+    TaskGroup read_task;
+
+    [[nodiscard]] bool is_exclusive() const { return position.index < exclusive_end_index; }
+    [[nodiscard]] bool can_merge() const {
+      return !is_exclusive() && !is_routing && !congestion_time;
+    }
+    void remove_ended_subscribers();
+  };
+  using CursorIterator = std::list<Cursor>::iterator;
+
+  Cursor& start_cursor(std::vector<SubscriberPtr> subscribers);
+  Task<> run_cursor(CursorIterator cursor);
+  // Routes one step, waits briefly, or ends the catch-up of the cursor's subscribers.
+  Task<Status> advance_cursor(Cursor& cursor);
+  Task<> wait_until_drained(Cursor& cursor);
+  void absorb_equal_cursors(Cursor& cursor);
+  [[nodiscard]] bool has_cursor_to_await(const Cursor& cursor, Lsn commit_lsn) const;
+  // Returns the index of the nearest cursor ahead that cursor could absorb, or the maximum.
+  [[nodiscard]] uint64_t find_merge_index(const Cursor& cursor) const;
+  [[nodiscard]] bool is_congested(const SubscriberPtr& subscriber) const;
+  void detach_congested_channel(Cursor& cursor);
+  // Gives each subscriber but one a cursor of its own up to end_index.
+  void make_exclusive(Cursor& cursor, uint64_t end_index);
+  Future<Result<std::vector<LogEntryPtr>>> start_read(Cursor& cursor, const LogPosition& from);
+  Task<Result<std::vector<LogEntryPtr>>> read_step_entries(Cursor& cursor);
+  Task<Status> route_step(Cursor& cursor);
+  Task<Semaphore::Permit> wait_for_large_step(Cursor& cursor);
+  [[nodiscard]] std::shared_ptr<Router> prepare_router(Cursor& cursor,
+                                                       const SubscriberGroup& group) const;
+  void finish_step(Cursor& cursor, const SubscriberGroup& group, const LogEntry& last_entry,
+                   const std::vector<RoutedBatch>& batches);
+  void count_routed_range(Lsn from, Lsn to);
+
+  const StreamContext& context_;
+  CatchUpObserver& observer_;
+  const bool keeps_stale_targets_;
+  std::list<Cursor> cursors_;
+  absl::btree_map<Lsn, Lsn> routed_ranges_;  // The start of each by its end; disjoint.
+  TaskGroup tasks_;
+};
+
+}  // namespace pagestore

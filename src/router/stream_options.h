@@ -1,0 +1,26 @@
+#pragma once
+
+#include "router/log_watches.h"
+
+namespace pagestore {
+
+struct StreamOptions {
+  // A live subscriber whose channel has queued more than this moves to a catch-up cursor.
+  size_t max_queued_bytes = 64 * kMiB;
+  // A serving shard may lag by this much, or by WriterLimit::kMaxLagDuration if that is more.
+  // Below the 8 MiB between two reports of a shard, a throttled writer waits for the last to
+  // expire.
+  uint64_t min_lag_limit_bytes = 24 * kMiB;
+  // Log bytes that a catch-up cursor routes, on the thread pool, for one frame; up to 16 times
+  // as many while it is far behind.
+  size_t catch_up_step_bytes = 512 * kKiB;
+  // The leader refers a subscriber to a follower if it lags by more than this. The default is half
+  // of LogOptions::cache_bytes, so a catch-up does not read the leader's disk.
+  uint64_t max_leader_catch_up_bytes = 32 * kMiB;
+  // The live cursor routes an entry of this size on another thread. A smaller one does
+  // not repay the wakeup.
+  size_t min_parallel_entry_bytes = 16 * kKiB;
+  TailLimits tail_limits;
+};
+
+}  // namespace pagestore

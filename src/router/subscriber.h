@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "protocol/stream_messages.h"
+#include "router/batch_builder.h"
+
+namespace pagestore {
+
+// The stream of one shard on one channel.
+struct Subscriber {
+  enum class Mode : uint8_t { kCatchingUp, kLive, kEnded };
+
+  ShardId shard_id = ShardId::kNone;
+  HashRange range;
+  RpcChannelPtr channel;
+  Mode mode = Mode::kCatchingUp;
+  LogPosition position;  // Of the last frame sent; not maintained while live.
+  // Where the stream of a child has started, until the child confirms or ends it.
+  std::optional<LogPosition> unconfirmed_position;
+
+  // Returns true if map seals or aborts the shard.
+  [[nodiscard]] bool is_ended_by(const ShardMap& map) const;
+};
+using SubscriberPtr = std::shared_ptr<Subscriber>;
+
+// The subscribers of one cursor. Replicas of one shard share a batch, and the shards of one channel
+// share a frame.
+class SubscriberGroup {
+ public:
+  SubscriberGroup() = default;
+  explicit SubscriberGroup(std::vector<SubscriberPtr> subscribers);
+
+  [[nodiscard]] const std::vector<SubscriberPtr>& get_subscribers() const { return subscribers_; }
+  // Returns the targets of the cursor's Router.
+  [[nodiscard]] const std::vector<HashRange>& get_ranges() const { return ranges_; }
+
+  // Completes frame for each channel and sends it. batches has one element for each range. Omits
+  // the subscribers that have ended.
+  void send_frames(StreamFrame frame, const std::vector<RoutedBatch>& batches) const;
+
+ private:
+  std::vector<SubscriberPtr> subscribers_;  // Grouped by channel.
+  std::vector<size_t> range_indexes_;       // Of each subscriber.
+  std::vector<HashRange> ranges_;
+};
+
+}  // namespace pagestore

@@ -1,0 +1,176 @@
+#include "shard/source_selector.h"
+
+#include <algorithm>
+
+#include "base/metrics.h"
+#include "base/test_hook.h"
+
+namespace pagestore {
+namespace {
+
+// Between two checks while reads wait, or while another member is ahead of the stream. A member is
+// stalled if it lacks a commit that another one had at the previous check.
+constexpr Duration kCheckInterval = 50ms;
+// Between other checks; the second is for a live stream without new entries.
+constexpr Duration kBusyCheckInterval = 200ms;
+constexpr Duration kIdleCheckInterval = 2s;
+// Below kMinSilenceDuration, so that its expiry closes no channel.
+constexpr Duration kCommitIndexTimeout = 100ms;
+constexpr Duration kMinSilenceTimeout = 200ms;
+constexpr Duration kMaxSilenceTimeout = 16 * kMinSilenceTimeout;
+constexpr Duration kFailureAvoidanceDuration = 200ms;
+constexpr Duration kStallAvoidanceDuration = 2 * kIdleCheckInterval + 1s;
+
+Counter& move_counter =
+    get_counter("shard_stream_moves_total", "Open streams that moved to another log replica");
+
+}  // namespace
+
+SourceSelector::SourceSelector(Scheduler& scheduler, StreamChannels& channels,
+                               const HostedDatabase& database, StateGetter get_state)
+    : scheduler_(scheduler),
+      channels_(channels),
+      database_(database),
+      get_state_(std::move(get_state)),
+      stays_at_stalled_source_(is_test_hook_active("defect.shard.stay_at_stalled_source")),
+      silence_timeout_(kMinSilenceTimeout),
+      check_signal_(scheduler) {}
+
+void SourceSelector::inherit_state(const SourceSelector& parent) {
+  phase_ = parent.phase_;
+  avoidance_end_times_ = parent.avoidance_end_times_;
+}
+
+std::vector<const LogMember*> SourceSelector::list_members() const {
+  const LogPlacement& log = database_.get_route().log;
+  std::vector<const LogMember*> members;
+  for (const LogMember& member : log.members) {
+    if (!member.is_disk_lost) members.push_back(&member);
+  }
+  for (const LogMember& member : log.leaving_members) {
+    if (log.is_leader(member.location)) members.push_back(&member);
+  }
+  return members;
+}
+
+SourceSelector::Rank SourceSelector::rank_member(const LogMember& member, TimePoint now) {
+  const Address& address = member.location.address;
+  const auto avoidance = avoidance_end_times_.find(address);
+  const bool prefers_follower = phase_ == Phase::kCatchingUp;
+  return {.is_unreachable = channels_.is_unreachable(address, silence_timeout_),
+          .avoidance_end_time =
+              avoidance != avoidance_end_times_.end() ? std::max(now, avoidance->second) : now,
+          .is_second_choice = is_leader(address) == prefers_follower};
+}
+
+bool SourceSelector::is_usable(const LogMember& member) {
+  const TimePoint now = scheduler_.get_time();
+  const Rank rank = rank_member(member, now);
+  return !rank.is_unreachable && rank.avoidance_end_time == now;
+}
+
+bool SourceSelector::is_leader(const Address& address) const {
+  const LogMember* leader = database_.get_route().find_log_leader();
+  return leader != nullptr && leader->location.address == address;
+}
+
+// Equal ranks keep the order of the route, so all lagging shards of a database choose one follower.
+const LogMember* SourceSelector::choose_source() {
+  const std::vector<const LogMember*> members = list_members();
+  if (members.empty()) return nullptr;
+  const TimePoint now = scheduler_.get_time();
+  return std::ranges::min(members, {},
+                          [&](const LogMember* member) { return rank_member(*member, now); });
+}
+
+bool SourceSelector::accepts_referral(const LogMember& source) {
+  return phase_ == Phase::kNormal && is_leader(source.location.address) &&
+         std::ranges::any_of(list_members(), [&](const LogMember* member) {
+           return member != &source && is_usable(*member);
+         });
+}
+
+void SourceSelector::record_failure(const Address& address) {
+  avoid_address(address, kFailureAvoidanceDuration);
+}
+
+void SourceSelector::record_live_stream() {
+  phase_ = phase_ == Phase::kCatchingUp ? Phase::kReturning : Phase::kNormal;
+  check_signal_.notify_all();
+}
+
+void SourceSelector::avoid_address(const Address& address, Duration duration) {
+  const TimePoint now = scheduler_.get_time();
+  absl::erase_if(avoidance_end_times_, [&](const auto& entry) { return entry.second <= now; });
+  TimePoint& end_time = avoidance_end_times_.try_emplace(address, now).first->second;
+  end_time = std::max(end_time, now + duration);
+}
+
+// A catch-up stays at a usable source, where it may share a cursor.
+bool SourceSelector::should_leave(const Address& address, bool is_live) {
+  const LogMember* best = choose_source();
+  if (best == nullptr || best->location.address == address || !is_usable(*best) ||
+      channels_.is_unreachable(best->location.address, 0s)) {
+    return false;
+  }
+  const TimePoint now = scheduler_.get_time();
+  return std::ranges::none_of(list_members(), [&](const LogMember* member) {
+    return member->location.address == address && is_usable(*member) &&
+           (!is_live || rank_member(*member, now) == rank_member(*best, now));
+  });
+}
+
+Task<uint64_t> SourceSelector::avoid_stalled_members(uint64_t min_commit_index,
+                                                     Address exempt_address) {
+  std::vector<std::pair<Address, Future<Result<uint64_t>>>> calls;
+  for (const LogMember* member : list_members()) {
+    const Address& address = member->location.address;
+    calls.emplace_back(address, channels_.get_channel(address)->call(
+                                    ProbeStreamRequest{database_.get_id()}, kCommitIndexTimeout));
+    channels_.check_silence(address);
+  }
+  uint64_t max_commit_index = 0;
+  for (auto& [address, call] : calls) {
+    const Result<uint64_t> commit_index = co_await call;
+    if (!commit_index) continue;
+    max_commit_index = std::max(max_commit_index, *commit_index);
+    if (*commit_index < min_commit_index && address != exempt_address &&
+        !stays_at_stalled_source_) {
+      avoid_address(address, kStallAvoidanceDuration);
+    }
+  }
+  co_return max_commit_index;
+}
+
+// A live stream at the leader costs no timer and no request until a read waits for it in vain.
+Task<> SourceSelector::wait_for_better_source(Address address) {
+  uint64_t commit_index = 0;
+  StreamState state = get_state_();
+  while (true) {
+    const uint64_t previous_index = state.index;
+    co_await sleep_for(scheduler_, kCheckInterval);
+    state = get_state_();
+    const bool has_advanced = state.index != previous_index;
+    if (!is_leader(address) || (!has_advanced && (state.has_waiting_reads || !state.is_live))) {
+      commit_index =
+          co_await avoid_stalled_members(commit_index, state.is_live ? Address() : address);
+      state = get_state_();
+    }
+    if (should_leave(address, state.is_live)) break;
+    if (state.has_waiting_reads || (!has_advanced && state.index < commit_index)) continue;
+    if (state.is_live && is_leader(address)) {
+      co_await check_signal_.wait();
+      state = get_state_();
+    } else {
+      const bool is_idle = state.is_live && !has_advanced;
+      co_await check_signal_.wait_until(scheduler_.get_time() +
+                                        (is_idle ? kIdleCheckInterval : kBusyCheckInterval));
+    }
+  }
+  move_counter.Increment();
+  silence_timeout_ = std::exchange(last_move_index_, state.index) == state.index && !state.is_live
+                         ? std::min(2 * silence_timeout_, kMaxSilenceTimeout)
+                         : kMinSilenceTimeout;
+}
+
+}  // namespace pagestore

@@ -1,0 +1,199 @@
+// Lost shard servers and cut links, under a constant load of appends and checked reads.
+#include <gtest/gtest.h>
+
+#include "base/metrics.h"
+#include "postgres/page_mask.h"
+#include "tests/hooks/hooks.h"
+#include "tests/simulation/small_cluster_fixture.h"
+#include "tools/generator/compute.h"
+
+namespace pagestore::simulation {
+namespace {
+
+constexpr Duration kRequestInterval = 10ms;
+constexpr size_t kAppendBytes = 4 * kKiB;
+constexpr uint32_t kShardCount = 6;
+constexpr ShardId kFirstShardId{1};
+
+// Measures the increase of a counter since its construction.
+class CounterIncrease {
+ public:
+  explicit CounterIncrease(const std::string& name) : counter_(get_counter(name, "")) {}
+
+  [[nodiscard]] double get_value() const { return counter_.Value() - initial_value_; }
+
+ private:
+  const Counter& counter_;
+  const double initial_value_ = counter_.Value();
+};
+
+class FailoverTest : public SmallClusterFixture {
+ protected:
+  FailoverTest() {
+    options.controller.warm_replica_reads_per_second = 0;
+    options.controller.warm_replica_delay = 500ms;
+    options.controller.busy_log_bytes_per_second = 100 * kKiB;
+    options.stream.catch_up_step_bytes = 16 * kKiB;
+    options.stream.max_leader_catch_up_bytes = 64 * kKiB;
+    options.shard.storage.max_unflushed_log_bytes = kMiB;
+    options.log.cache_bytes = 128 * kKiB;
+  }
+
+  void start_load() {
+    add_server("shard2", NodeRole::kShardServer);
+    add_server("shard3", NodeRole::kShardServer);
+    start_cluster("shard1");
+    simulator.run_for(1s);
+    database = simulator
+                   .run_task(client->create_database(
+                       {.name = "a", .shard_count = kShardCount, .stripe_size_pages = 1}))
+                   .value();
+    writer = simulator.run_task(database->open_writer()).value();
+    while (!compute.is_preloaded()) simulator.run_task(append_and_read());
+    tasks.spawn(send_requests());
+    simulator.run_for(4s);
+    max_read_duration = max_commit_duration = {};
+  }
+
+  Task<> send_requests() {
+    while (true) {
+      co_await sleep_for(runtime, kRequestInterval);
+      tasks.spawn(append_and_read());
+    }
+  }
+
+  Task<> append_and_read() {
+    generator::Append append = compute.generate_nonempty_append(kAppendBytes, {.by_kind = {0, 3}});
+    const TimePoint start_time = runtime.get_time();
+    const Result<Lsn> lsn = co_await writer->append(std::move(append.chunk));
+    CHECK(lsn, "{}", lsn.error());
+    max_commit_duration = std::max(max_commit_duration, runtime.get_time() - start_time);
+    for (const generator::Probe& probe :
+         append.probes.by_kind[static_cast<size_t>(generator::ProbeKind::kSkewedPage)]) {
+      tasks.spawn(read_page(probe, append.end_lsn));
+    }
+  }
+
+  Task<> read_page(generator::Probe probe, Lsn lsn) {
+    const TimePoint start_time = runtime.get_time();
+    const Result<PageData> page = co_await database->get_page(probe.key, lsn);
+    max_read_duration = std::max(max_read_duration, runtime.get_time() - start_time);
+    if (!page) {
+      ++failed_read_count;
+      co_return;
+    }
+    EXPECT_EQ(postgres::compute_page_digest(probe.key.fork, load<Page>(page->bytes.data())),
+              probe.expected_value);
+  }
+
+  DatabaseRoute fetch_route() {
+    return simulator.run_task(client->call_controller(GetRouteRequest{.name = "a"})).value();
+  }
+  std::string get_primary_name() {
+    return fetch_route().find_placement(kFirstShardId)->replicas.front().node_name;
+  }
+  SimulatedServer& get_server(const std::string& name) {
+    return *std::ranges::find(servers, name, &SimulatedServer::get_name);
+  }
+  // Returns the follower that subscribers choose first.
+  std::string get_first_follower_name() {
+    const LogPlacement log = fetch_route().log;
+    return log.members[log.is_leader(log.members[0].location) ? 1 : 0].location.node_name;
+  }
+  void cut_off_from_log(const std::string& name) {
+    for (const char* log_name : {"log1", "log2", "log3"}) network.partition(name, log_name);
+  }
+  // Moves the first shard's stream to a follower, and then cuts that off from the leader.
+  void stall_source_follower() {
+    const std::string leader_name = fetch_route().log.leader_name;
+    network.partition(get_primary_name(), leader_name);
+    simulator.run_for(1s);
+    max_read_duration = {};
+    network.partition(get_first_follower_name(), leader_name);
+    simulator.run_for(kMaxReplayWait + 1s);
+  }
+
+  NetworkFabric& network = simulator.get_network();
+  generator::Compute compute{{.page_count = 100, .stripe_size_pages = 1}};
+  std::unique_ptr<Database> database;
+  std::unique_ptr<Writer> writer;
+  Duration max_read_duration{};
+  Duration max_commit_duration{};
+  size_t failed_read_count = 0;
+  TaskGroup tasks;
+};
+
+TEST_F(FailoverTest, ServerCutOffFromLeaderUsesFollowerUntilLinkReturns) {
+  start_load();
+  const std::string primary_name = get_primary_name();
+  const CounterIncrease moves("shard_stream_moves_total");
+  network.partition(primary_name, fetch_route().log.leader_name);
+  simulator.run_for(12s);
+  const double departure_count = moves.get_value();
+  EXPECT_EQ(departure_count, kShardCount / 3);
+  network.heal();
+  simulator.run_for(3s);
+  EXPECT_EQ(moves.get_value(), 2 * departure_count);
+  EXPECT_EQ(get_primary_name(), primary_name);
+  EXPECT_EQ(failed_read_count, 0);
+  EXPECT_LT(max_read_duration, 600ms);
+}
+
+TEST_F(FailoverTest, SubscriberLeavesStalledFollower) {
+  start_load();
+  stall_source_follower();
+  EXPECT_EQ(failed_read_count, 0);
+  EXPECT_LT(max_read_duration, 600ms);
+}
+
+TEST_F(FailoverTest, DetectsPlantedStayAtStalledFollower) {
+  const ScopedTestHook hook("defect.shard.stay_at_stalled_source");
+  start_load();
+  stall_source_follower();
+  EXPECT_GT(failed_read_count, 0);
+}
+
+TEST_F(FailoverTest, ServerCutOffFromAllLogServersLosesItsShards) {
+  start_load();
+  const std::string name = get_primary_name();
+  cut_off_from_log(name);
+  simulator.run_for(12s);
+  for (const ShardPlacement& shard : fetch_route().shards) {
+    EXPECT_EQ(std::ranges::count(shard.replicas, name, &WorkerLocation::node_name), 0);
+  }
+  EXPECT_EQ(failed_read_count, 0);
+  EXPECT_LT(max_read_duration, 2s);
+}
+
+TEST_F(FailoverTest, PauseOfAllLogServersMovesNoShard) {
+  start_load();
+  const CounterIncrease primary_changes("controller_primary_changes_total");
+  for (const Duration duration : {Duration(1300ms), Duration(4s)}) {
+    for (const char* name : {"log1", "log2", "log3"}) get_server(name).get_node().pause();
+    simulator.run_for(duration);
+    for (const char* name : {"log1", "log2", "log3"}) get_server(name).get_node().resume();
+    simulator.run_for(2s);
+  }
+  EXPECT_EQ(primary_changes.get_value(), 0);
+}
+
+TEST_F(FailoverTest, ShardsOfKilledServerShareOnePassAndDelayNoCommit) {
+  start_load();
+  simulator.run_for(1s);
+  const Duration normal_commit_duration = max_commit_duration;
+  const CounterIncrease routed_bytes("stream_catch_up_bytes_total");
+  const CounterIncrease distinct_bytes("stream_catch_up_distinct_bytes_total");
+  const CounterIncrease moves("shard_stream_moves_total");
+  for (const char* name : {"shard1", "shard2"}) get_server(name).crash(CrashKind::kPowerLoss);
+  simulator.run_for(4s);
+  EXPECT_GT(distinct_bytes.get_value(), 256 * kKiB);
+  EXPECT_LE(routed_bytes.get_value(), 1.2 * distinct_bytes.get_value());
+  // Each stream has caught up at a follower, and has then moved to the leader.
+  EXPECT_EQ(moves.get_value(), 2 * kShardCount / 3);
+  EXPECT_EQ(failed_read_count, 0);
+  EXPECT_LT(max_read_duration, options.controller.shard_failover_delay / 2);
+  EXPECT_LT(max_commit_duration, 2 * normal_commit_duration);
+}
+
+}  // namespace
+}  // namespace pagestore::simulation
