@@ -6,6 +6,8 @@
 namespace pagestore {
 
 constexpr const char* kEtcdRole = "etcd";
+// A second loopback host in the certificate of a local cluster, for a relay in front of its nodes.
+constexpr const char* kLocalRelayHost = "127.0.0.2";
 
 struct LocalNode {
   std::string name;

@@ -20,7 +20,8 @@ Status create_local_credentials(const ClusterLayout& layout) {
 
 Status renew_local_credentials(const std::string& authority_directory) {
   return Authority(authority_directory)
-      .issue_node_credentials("local", {"127.0.0.1", "localhost"}, kAuthorityLifetime,
+      .issue_node_credentials("local", {"127.0.0.1", "localhost", kLocalRelayHost},
+                              kAuthorityLifetime,
                               authority_directory + "/" + kLocalNodeDirectoryName);
 }
 

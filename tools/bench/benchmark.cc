@@ -63,7 +63,7 @@ class TemporaryCluster {
 class Coordinator {
  public:
   Coordinator(const Workload& workload, const std::vector<DatabaseSpec>& databases,
-              const GeneratorFleet& fleet, const BenchmarkTarget& target)
+              const GeneratorFleet& fleet, const BenchmarkTarget& target, LogRelay* log_relay)
       : workload_(workload),
         databases_(databases),
         fleet_(fleet),
@@ -74,6 +74,7 @@ class Coordinator {
         busy_polls_(
             workload.busy_polls.value_or(get_core_count() >= 8 * workload.generator_count)) {
     if (!target.cluster_directory.empty()) cluster_.local_cluster.emplace(target.cluster_directory);
+    cluster_.log_relay = log_relay;
   }
 
   Result<BenchmarkResult> run_phases() {
@@ -93,6 +94,7 @@ class Coordinator {
     result_.steal_seconds_by_second = monitor_.get_steal_seconds();
     result_.objects_by_second = object_monitor_.get_samples();
     result_.storage_counters = storage_monitor_.get_increases();
+    result_.stream_counters = stream_monitor_.get_increases();
     return std::move(result_);
   }
 
@@ -183,6 +185,7 @@ class Coordinator {
       }
       if (sample_count_ == 0 || seconds == workload_.duration_seconds) {
         storage_monitor_.sample_nodes(status.nodes);
+        stream_monitor_.sample_nodes(status.nodes);
       }
       ++sample_count_;
     }
@@ -229,6 +232,7 @@ class Coordinator {
   ResourceMonitor monitor_;
   ObjectMonitor object_monitor_;
   StorageMonitor storage_monitor_;
+  StorageMonitor stream_monitor_{"log-server", "pagestore_stream_"};
   size_t sample_count_ = 0;
   uint64_t printed_log_bytes_ = 0;
   uint64_t printed_read_count_ = 0;
@@ -257,13 +261,17 @@ Result<BenchmarkResult> run_benchmark(const Workload& workload, const BenchmarkT
   for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
     std::signal(signal_number, [](int) { is_interrupted = true; });
   }
+  std::unique_ptr<LogRelay> log_relay;
   TemporaryCluster temporary_cluster;
   ASSIGN_OR_RETURN(const auto fleet, GeneratorFleet::start(workload, databases));
   BenchmarkTarget actual_target = target;
   if (target.seed_addresses.empty()) {
     ASSIGN_OR_RETURN(actual_target, temporary_cluster.start_cluster(workload.cluster));
+    if (std::ranges::count(workload.timeline, Action::kCut, &TimelineEvent::action) > 0) {
+      ASSIGN_OR_RETURN(log_relay, LogRelay::start(actual_target.cluster_directory));
+    }
   }
-  return Coordinator(workload, databases, *fleet, actual_target).run_phases();
+  return Coordinator(workload, databases, *fleet, actual_target, log_relay.get()).run_phases();
 }
 
 Result<MachineResources> measure_machine(const std::string& cluster_directory) {

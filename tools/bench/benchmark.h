@@ -37,6 +37,7 @@ struct BenchmarkResult {
   std::map<std::string, RoleUsage> usage_by_role;
   std::vector<ObjectSample> objects_by_second;  // Empty unless a local directory was monitored.
   StorageCounters storage_counters;             // Empty unless the cluster is local.
+  StorageCounters stream_counters;              // Likewise, of the log servers.
 };
 
 // Prints progress on standard error. SIGINT, SIGTERM and SIGHUP make it clean up and fail. The

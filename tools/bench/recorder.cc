@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kSplitWindowAfterCutover = 2s;
 constexpr Duration kFixedSplitWindow = 10s;
+constexpr Duration kEventWindow = 5s;
 // Keeps the reads that are in flight at the end from lowering the achieved rate.
 constexpr Duration kCompletionGracePeriod = 50ms;
 
@@ -39,7 +40,7 @@ Recorder::Recorder(const Workload& workload, const DatabaseSpec& database,
 
 void Recorder::record_read(ReadClass read_class, RequestTimes times, size_t page_count,
                            const PageKey& key, Lsn lsn, const ShardMap& map) {
-  record_stall(times, &EventStatistics::max_read_us);
+  record_stall(times, &EventStatistics::max_read_us, &EventStatistics::reads_after_event);
   const bool is_late =
       workload_.read_timeout_seconds &&
       times.completed - times.scheduled > to_duration(*workload_.read_timeout_seconds);
@@ -68,7 +69,7 @@ void Recorder::record_read(ReadClass read_class, RequestTimes times, size_t page
 
 void Recorder::record_commit(RequestTimes times, size_t byte_count, size_t record_count,
                              const ShardMap& map) {
-  record_stall(times, &EventStatistics::max_commit_us);
+  record_stall(times, &EventStatistics::max_commit_us, &EventStatistics::commits_after_event);
   TrafficStatistics& group = statistics_.traffic_by_group[database_.group_index];
   record_latency(&TrafficStatistics::commits, times);
   if (window_.contains(times.completed)) {
@@ -107,14 +108,20 @@ TrafficStatistics& Recorder::get_second(TimePoint time) {
   return statistics_.traffic_by_second[(time - window_.start_time) / 1s];
 }
 
-void Recorder::record_stall(RequestTimes times, uint64_t EventStatistics::* max_latency_us) {
+void Recorder::record_stall(RequestTimes times, uint64_t EventStatistics::* max_latency_us,
+                            Histogram EventStatistics::* histogram) {
   const std::vector<TimelineEvent>& timeline = workload_.timeline;
   TimePoint end_time = TimePoint::max();
-  for (size_t index = timeline.size(); index-- > 0 && times.scheduled < end_time;) {
+  for (size_t index = timeline.size(); index-- > 0;) {
     const TimePoint start_time = window_.get_time_at(timeline[index].at_seconds);
+    const bool is_in_window = times.scheduled < start_time + kEventWindow;
+    if (times.scheduled >= end_time && !is_in_window) break;
     if (times.completed >= start_time) {
-      uint64_t& value = statistics_.events[index].*max_latency_us;
-      value = std::max(value, times.get_latency_us());
+      EventStatistics& event = statistics_.events[index];
+      if (is_in_window) (event.*histogram).add_value(times.get_latency_us());
+      if (times.scheduled < end_time) {
+        event.*max_latency_us = std::max(event.*max_latency_us, times.get_latency_us());
+      }
     }
     // Simultaneous events share one interval.
     if (index > 0 && timeline[index - 1].at_seconds < timeline[index].at_seconds) {

@@ -51,7 +51,8 @@ class Recorder {
   TrafficStatistics& get_second(TimePoint time);
   // Adds the latency to the database's group and to the second of times.scheduled.
   void record_latency(Histogram TrafficStatistics::* histogram, RequestTimes times);
-  void record_stall(RequestTimes times, uint64_t EventStatistics::* max_latency_us);
+  void record_stall(RequestTimes times, uint64_t EventStatistics::* max_latency_us,
+                    Histogram EventStatistics::* histogram);
   void record_split_read(size_t event_index, RequestTimes times, const PageKey& key,
                          const ShardMap& map);
 

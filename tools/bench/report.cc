@@ -79,7 +79,9 @@ Json describe_event(const TimelineEvent& event, const EventOutcome& outcome,
                {"elapsed_seconds", round_figure(outcome.elapsed_seconds)},
                {"error", outcome.status ? Json() : Json(to_string(outcome.status.error()))},
                {"max_read_stall_us", statistics.max_read_us},
-               {"max_commit_stall_us", statistics.max_commit_us}};
+               {"max_commit_stall_us", statistics.max_commit_us},
+               {"reads_5s_from_event", describe_latencies(statistics.reads_after_event)},
+               {"commits_5s_from_event", describe_latencies(statistics.commits_after_event)}};
   if (event.action != Action::kSplit) {
     element["node"] = outcome.node_name;
     return element;
@@ -160,6 +162,14 @@ Json describe_storage(StorageCounters counters, double log_bytes) {
           {"index_blocks_per_read", describe_ratio(counters["index_reads_total"], read_count)},
           {"flush_amplification", describe_ratio(flushed_bytes, log_bytes)},
           {"write_amplification", describe_ratio(flushed_bytes + compacted_bytes, log_bytes)}};
+}
+
+Json describe_catch_up(StorageCounters counters) {
+  const double routed_bytes = counters["catch_up_bytes_total"];
+  const double distinct_bytes = counters["catch_up_distinct_bytes_total"];
+  return {
+      {"routed_mb", round_figure(routed_bytes / 1e6)},
+      {"passes", distinct_bytes > 0 ? Json(round_figure(routed_bytes / distinct_bytes)) : Json()}};
 }
 
 Json describe_headline(const Workload& workload, const BenchmarkResult& result,
@@ -287,6 +297,7 @@ Json make_report(const Workload& workload, const BenchmarkResult& result) {
   }
   if (!result.storage_counters.empty()) {
     report["storage"] = describe_storage(result.storage_counters, total.log_bytes);
+    report["catch_up"] = describe_catch_up(result.stream_counters);
   }
   return report;
 }

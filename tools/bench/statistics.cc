@@ -6,6 +6,8 @@ namespace pagestore::bench {
 namespace {
 
 void add_event(EventStatistics& total, const EventStatistics& other) {
+  total.reads_after_event.add_histogram(other.reads_after_event);
+  total.commits_after_event.add_histogram(other.commits_after_event);
   total.max_read_us = std::max(total.max_read_us, other.max_read_us);
   total.max_commit_us = std::max(total.max_commit_us, other.max_commit_us);
   total.reads_before_split.add_histogram(other.reads_before_split);

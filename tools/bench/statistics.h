@@ -40,6 +40,9 @@ struct EventStatistics {
   // Of the requests that were outstanding between this event and the next.
   uint64_t max_read_us = 0;
   uint64_t max_commit_us = 0;
+  // Of the requests that were outstanding in the five seconds from this event.
+  Histogram reads_after_event;
+  Histogram commits_after_event;
   // Just-acknowledged reads of a splitting shard's keys, before the split, from its start to two
   // seconds after its cutover, and from its start for ten seconds.
   Histogram reads_before_split;

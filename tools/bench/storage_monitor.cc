@@ -8,8 +8,6 @@
 namespace pagestore::bench {
 namespace {
 
-constexpr std::string_view kPrefix = "pagestore_storage_";
-
 Task<Result<HttpResponse>> fetch_url(HttpClient& client, std::string url) {
   co_return co_await client.send({.url = std::move(url), .timeout = 500ms});
 }
@@ -26,7 +24,7 @@ Result<std::string> fetch_metrics(const std::string& url) {
 void StorageMonitor::sample_nodes(const std::vector<LocalNodeStatus>& nodes) {
   std::map<pid_t, std::string> texts;
   for (const LocalNodeStatus& node : nodes) {
-    if (node.role != "shard-server" || node.pid == 0) continue;
+    if (node.role != role_ || node.pid == 0) continue;
     texts[node.pid] = fetch_metrics(node.metrics_url).value_or("");
   }
   add_sample(texts);
@@ -40,8 +38,8 @@ void StorageMonitor::add_sample(const std::map<pid_t, std::string>& texts) {
     for (std::string line; std::getline(lines, line);) {
       std::string name;
       double value = 0;
-      if (!line.starts_with(kPrefix)) continue;
-      if (!(std::istringstream(line.substr(kPrefix.size())) >> name >> value)) continue;
+      if (!line.starts_with(prefix_)) continue;
+      if (!(std::istringstream(line.substr(prefix_.size())) >> name >> value)) continue;
       const double previous_value = std::exchange(entry->second[name], value);
       if (has_start_values) increases_[name] += value - previous_value;
     }

@@ -34,6 +34,11 @@ Status wait_for_exit(const LocalCluster& cluster, const LocalNodeStatus& node) {
 Status check_timeline(const Workload& workload, const ClusterAccess& cluster) {
   for (const TimelineEvent& event : workload.timeline) {
     if (event.action == Action::kSplit) continue;
+    if (event.action == Action::kCut && cluster.log_relay == nullptr) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the cut at {} s needs a temporary cluster, not --cluster or --controller",
+                        event.at_seconds);
+    }
     if (!cluster.local_cluster) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the fault at {} s needs a local cluster, not --controller",
@@ -107,6 +112,7 @@ Status TimelineRunner::inject_fault(const std::stop_token& stop_token, const Tim
                                     EventOutcome& outcome) const {
   ASSIGN_OR_RETURN(const LocalNodeStatus node, find_node(stop_token, event));
   outcome.node_name = node.name;
+  if (event.action == Action::kCut) return cut_links(stop_token, event, node.pid);
   const bool is_pause = event.action == Action::kPause;
   if (kill(node.pid, is_pause ? SIGSTOP : SIGKILL) != 0) return make_system_error("kill");
   if (event.action == Action::kKill && !event.duration_seconds) return {};
@@ -114,6 +120,19 @@ Status TimelineRunner::inject_fault(const std::stop_token& stop_token, const Tim
   if (is_pause) return kill(node.pid, SIGCONT) == 0 ? Status() : make_system_error("kill");
   RETURN_IF_ERROR(wait_for_exit(*cluster_.local_cluster, node));
   return cluster_.local_cluster->start_node(node.name);
+}
+
+Status TimelineRunner::cut_links(const std::stop_token& stop_token, const TimelineEvent& event,
+                                 pid_t process_id) const {
+  ASSIGN_OR_RETURN(const DatabaseRoute route,
+                   fetch_route(cluster_, stop_token, event.database_name + cluster_.name_suffix));
+  std::vector<LogRelay::Cut> cuts;
+  for (const LogMember& member : route.log.members) {
+    if (!event.cuts_all_log_servers && !route.log.is_leader(member.location)) continue;
+    cuts.push_back(cluster_.log_relay->cut_link(process_id, member.location.node_name));
+  }
+  sleep_until(stop_token, get_current_time() + to_duration(event.duration_seconds.value_or(0)));
+  return {};
 }
 
 Result<LocalNodeStatus> TimelineRunner::find_node(const std::stop_token& stop_token,

@@ -4,6 +4,7 @@
 
 #include "protocol/controller_messages.h"
 #include "security/credentials.h"
+#include "tools/bench/log_relay.h"
 #include "tools/bench/recorder.h"
 
 namespace pagestore::bench {
@@ -12,7 +13,8 @@ struct ClusterAccess {
   std::vector<Address> seed_addresses;
   ClientCredentialSources credential_sources;
   std::optional<LocalCluster> local_cluster;
-  std::string name_suffix;  // Follows each database name of the workload.
+  std::string name_suffix;        // Follows each database name of the workload.
+  LogRelay* log_relay = nullptr;  // Of a temporary cluster whose timeline has a cut.
 };
 
 struct EventOutcome {
@@ -43,6 +45,8 @@ class TimelineRunner {
                      EventOutcome& outcome) const;
   Status inject_fault(const std::stop_token& stop_token, const TimelineEvent& event,
                       EventOutcome& outcome) const;
+  Status cut_links(const std::stop_token& stop_token, const TimelineEvent& event,
+                   pid_t process_id) const;
   Result<LocalNodeStatus> find_node(const std::stop_token& stop_token,
                                     const TimelineEvent& event) const;
 

@@ -77,8 +77,8 @@ struct DatabaseGroup {
   double activity_exponent = 0;
 };
 
-enum class Action : uint8_t { kSplit, kKill, kPause, kRestart };
-constexpr std::array<std::string_view, 4> kActionNames{"split", "kill", "pause", "restart"};
+enum class Action : uint8_t { kSplit, kKill, kPause, kRestart, kCut };
+constexpr std::array<std::string_view, 5> kActionNames{"split", "kill", "pause", "restart", "cut"};
 
 struct TimelineEvent {
   double at_seconds = 0;
@@ -89,6 +89,7 @@ struct TimelineEvent {
   std::string node_name;
   std::string role;
   std::optional<double> duration_seconds;
+  bool cuts_all_log_servers = false;  // Otherwise a cut concerns the link to the log's leader.
 };
 
 constexpr size_t kMaxTimelineEvents = 256;

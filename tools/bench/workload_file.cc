@@ -185,7 +185,11 @@ void read_event(TableReader& reader, const Workload& workload,
   }
   if (event.action == Action::kRestart) return;
   reader.read_number("duration_seconds", event.duration_seconds, 0, kMaxSeconds);
-  if (event.action == Action::kPause) reader.require_key("duration_seconds");
+  if (event.action != Action::kKill) reader.require_key("duration_seconds");
+  if (event.action != Action::kCut) return;
+  constexpr std::array<std::string_view, 2> kCutTargets{"log-leader", "log-servers"};
+  event.cuts_all_log_servers = reader.find_choice("from", kCutTargets) == 1;
+  reader.require_key("from");
 }
 
 void read_workload(TableReader reader, Workload& workload) {
