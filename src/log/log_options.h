@@ -25,8 +25,9 @@ struct LogOptions {
   size_t max_concurrent_writes = 4;
   // Up to half of these are written ahead of need; the others are recycled segments.
   size_t max_spare_segment_count = 8;
-  // The journal keeps at least this much recent history before it recycles segments.
-  size_t retained_journal_bytes = 256 * kMiB;
+  // The journal keeps at least this much recent history before it recycles segments. It covers
+  // StorageOptions::max_unflushed_log_bytes, so a new replica does not read the archive.
+  size_t retained_journal_bytes = 1536 * kMiB;
   // Appends wait while the journal is larger than this, or indexes more entries than this.
   size_t max_journal_bytes = 4 * kGiB;
   size_t max_entry_count = 4'000'000;
