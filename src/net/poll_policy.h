@@ -4,58 +4,58 @@
 
 namespace pagestore {
 
-// Decides whether a thread polls or sleeps. Waking a sleeping thread costs both sides tens of
-// microseconds, so it polls, but only while it is busy and no other thread needs its core.
+enum class PollCondition : uint8_t {
+  kHighLoad,        // For servers, whose cores cost money.
+  kFrequentEvents,  // For load generators, whose wakeups would count as the server's latency.
+};
+
+// Decides whether a thread polls or sleeps. A wakeup adds tens of microseconds to a request, and
+// polling costs a whole core. So a thread polls only while it is busy and no other needs its core.
 class PollPolicy {
  public:
-  void set_poll_duration(Duration duration) { poll_duration_ = duration; }
+  // Returns the CPU time of the thread.
+  using CpuClock = absl::AnyInvocable<Duration()>;
+
+  explicit PollPolicy(CpuClock cpu_clock) : cpu_clock_(std::move(cpu_clock)) {}
+
+  void set_poll_duration(Duration duration, PollCondition condition);
   [[nodiscard]] Duration get_poll_duration() const { return poll_duration_; }
 
   // Call at the start of each iteration. has_handled_event describes the previous one.
-  [[nodiscard]] bool should_poll(TimePoint now, bool has_handled_event) {
-    if (has_handled_event) {
-      const Duration gap = std::min(now - event_time_, 4 * poll_duration_);
-      mean_gap_ += (gap - mean_gap_) / kAveragedEventCount;
-      event_time_ = now;
-    } else if (is_polling_ && now - iteration_time_ > kPreemptionDuration) {
-      count_preemption(now);
-    }
-    iteration_time_ = now;
-    is_polling_ =
-        mean_gap_ < poll_duration_ / 2 && now - event_time_ < poll_duration_ && !is_paused(now);
-    return is_polling_;
+  [[nodiscard]] bool should_poll(TimePoint now, bool has_handled_event);
+  // Returns true if the mean time between events is below half of the poll duration.
+  [[nodiscard]] bool has_frequent_events() const { return mean_gap_ < poll_duration_ / 2; }
+  [[nodiscard]] bool is_load_sufficient() const {
+    return is_load_high_ || condition_ == PollCondition::kFrequentEvents;
   }
 
   // Stops polling for a while, because the thread has no core of its own.
-  void pause(TimePoint now) {
-    resume_time_ = now + kContentionPause;
-    is_polling_ = false;
-  }
+  void pause(TimePoint now);
   [[nodiscard]] bool is_paused(TimePoint now) const { return now < resume_time_; }
 
  private:
-  static constexpr int kAveragedEventCount = 32;
-  // An empty poll that takes this long has been preempted.
-  static constexpr Duration kPreemptionDuration = 1ms;
-  // Fewer preemptions within kContentionPause are the kernel's or the hypervisor's own work.
-  static constexpr int kMinContendedCount = 3;
-  static constexpr Duration kContentionPause = 200ms;
+  struct LoadWindow {
+    TimePoint start_time;
+    Duration start_cpu_time{};
+    Duration empty_poll_time{};
+    Duration short_gap_time{};
+  };
 
-  void count_preemption(TimePoint now) {
-    if (now - first_preemption_time_ > kContentionPause) {
-      first_preemption_time_ = now;
-      preemption_count_ = 0;
-    }
-    if (++preemption_count_ == kMinContendedCount) pause(now);
-  }
+  void count_preemption(TimePoint now);
+  void finish_window(TimePoint now);
 
+  CpuClock cpu_clock_;
   Duration poll_duration_{};
+  PollCondition condition_ = PollCondition::kHighLoad;
   Duration mean_gap_{};
+  LoadWindow window_;
+  double mean_load_ = 0;
   TimePoint event_time_;
   TimePoint iteration_time_;
   TimePoint resume_time_;
   TimePoint first_preemption_time_;
   int preemption_count_ = 0;
+  bool is_load_high_ = false;
   bool is_polling_ = false;
 };
 

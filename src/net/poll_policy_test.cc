@@ -7,19 +7,43 @@ namespace {
 
 class PollPolicyTest : public testing::Test {
  protected:
-  PollPolicyTest() { policy.set_poll_duration(2ms); }
-
-  bool handle_events(int count, Duration gap) {
-    bool should_poll = false;
-    for (int index = 0; index < count; ++index) should_poll = policy.should_poll(now += gap, true);
-    return should_poll;
+  // Each event takes work_time, and the thread polls or sleeps for the rest of the gap.
+  bool handle_events(int count, Duration gap, Duration work_time = 1us) {
+    for (int index = 0; index < count; ++index) {
+      now += gap - work_time;
+      if (is_polling) {
+        cpu_time += gap - work_time;
+        is_polling = policy.should_poll(now, false);
+      }
+      cpu_time += work_time;
+      is_polling = policy.should_poll(now += work_time, true);
+    }
+    return is_polling;
   }
 
-  PollPolicy policy;
+  Duration cpu_time{};
+  PollPolicy policy{[this] { return cpu_time; }};
   TimePoint now{1h};
+  bool is_polling = false;
 };
 
-TEST_F(PollPolicyTest, PollsOnlyWhileEventsAreFrequent) {
+TEST_F(PollPolicyTest, ServerPollsOnlyAtHighLoad) {
+  policy.set_poll_duration(2ms, PollCondition::kHighLoad);
+  EXPECT_FALSE(handle_events(1000, 400us, 40us));
+  EXPECT_FALSE(handle_events(1000, 400us, 150us));
+  EXPECT_TRUE(handle_events(1000, 400us, 250us));
+  EXPECT_TRUE(handle_events(1000, 400us, 150us));
+  EXPECT_FALSE(handle_events(1000, 400us, 40us));
+}
+
+TEST_F(PollPolicyTest, ServerPollsForClientThatWaitsForEachReply) {
+  policy.set_poll_duration(2ms, PollCondition::kHighLoad);
+  EXPECT_TRUE(handle_events(300, 100us, 5us));
+  EXPECT_FALSE(handle_events(100, 400us, 5us));
+}
+
+TEST_F(PollPolicyTest, GeneratorPollsOnlyWhileEventsAreFrequent) {
+  policy.set_poll_duration(2ms, PollCondition::kFrequentEvents);
   EXPECT_FALSE(handle_events(100, 50ms));
   EXPECT_FALSE(handle_events(5, 10us));
   EXPECT_TRUE(handle_events(200, 300us));
@@ -28,6 +52,7 @@ TEST_F(PollPolicyTest, PollsOnlyWhileEventsAreFrequent) {
 }
 
 TEST_F(PollPolicyTest, SleepsForSomeTimeAfterRepeatedPreemption) {
+  policy.set_poll_duration(2ms, PollCondition::kFrequentEvents);
   ASSERT_TRUE(handle_events(200, 300us));
   for (int index = 0; index < 2; ++index) {
     EXPECT_TRUE(policy.should_poll(now += 1500us, false));

@@ -1,5 +1,6 @@
 #include "net/poller.h"
 
+#include <ctime>
 #include <utility>
 
 namespace pagestore {
@@ -9,25 +10,34 @@ namespace {
 constexpr Duration kReservationDelay = 20ms;
 constexpr Duration kReleaseDelay = 200ms;
 
+Duration get_thread_cpu_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
 }  // namespace
 
+Poller::Poller() : policy_(get_thread_cpu_time) {}
+
 bool Poller::should_poll(TimePoint now, bool has_handled_event) {
-  if (!policy_.should_poll(now, has_handled_event)) {
-    if (policy_.is_paused(now) || now - poll_time_ > kReleaseDelay) release_cpu();
+  const bool polls = policy_.should_poll(now, has_handled_event);
+  if (!polls) {
+    if (policy_.is_paused(now) || now - active_time_ > kReleaseDelay) release_cpu();
     return false;
   }
-  if (find_shared_cpus() == nullptr) return true;
-  if (now - std::exchange(poll_time_, now) > kReservationDelay) first_poll_time_ = now;
+  if (find_shared_cpus() == nullptr) return polls;
+  if (now - std::exchange(active_time_, now) > kReservationDelay) first_active_time_ = now;
   if (reservation_) {
     // Kernel threads that are bound to this CPU, such as the one that completes a durable write,
     // would otherwise wait for the end of the time slice.
-    if (!has_handled_event) ::sched_yield();
-  } else if (now - first_poll_time_ > kReservationDelay) {
+    if (polls && !has_handled_event) ::sched_yield();
+  } else if (now - first_active_time_ > kReservationDelay) {
     reservation_ = CpuReservation::try_reserve();
     if (!reservation_) policy_.pause(now);
-    return reservation_.has_value();
+    return polls && reservation_.has_value();
   }
-  return true;
+  return polls;
 }
 
 }  // namespace pagestore

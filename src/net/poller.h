@@ -9,8 +9,15 @@ namespace pagestore {
 // on a reserved one, which also bounds the number of polling threads on the machine.
 class Poller {
  public:
-  void set_poll_duration(Duration duration) { policy_.set_poll_duration(duration); }
-  [[nodiscard]] Duration get_poll_duration() const { return policy_.get_poll_duration(); }
+  Poller();
+
+  void set_poll_duration(Duration duration, PollCondition condition) {
+    policy_.set_poll_duration(duration, condition);
+  }
+  // Returns 0 while the thread's load is too low for polling.
+  [[nodiscard]] Duration get_poll_duration() const {
+    return policy_.is_load_sufficient() ? policy_.get_poll_duration() : 0s;
+  }
 
   // As in PollPolicy.
   [[nodiscard]] bool should_poll(TimePoint now, bool has_handled_event);
@@ -20,8 +27,8 @@ class Poller {
  private:
   PollPolicy policy_;
   std::optional<CpuReservation> reservation_;
-  TimePoint poll_time_;
-  TimePoint first_poll_time_;
+  TimePoint active_time_;
+  TimePoint first_active_time_;
 };
 
 }  // namespace pagestore

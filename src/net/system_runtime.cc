@@ -95,7 +95,12 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
     if (is_sleeping_) boost::asio::post(context_, [] {});
   }
 
-  void set_busy_poll_duration(Duration duration) override { poller_.set_poll_duration(duration); }
+  void set_busy_poll_duration(Duration duration) override {
+    poller_.set_poll_duration(duration, PollCondition::kFrequentEvents);
+  }
+  void set_high_load_poll_duration(Duration duration) override {
+    poller_.set_poll_duration(duration, PollCondition::kHighLoad);
+  }
 
   TimePoint get_time() override { return std::chrono::steady_clock::now(); }
   uint64_t get_unix_time_ms() override {

@@ -24,10 +24,12 @@ class SystemRuntime : public Runtime {
   virtual void stop() = 0;
   // Thread-safe.
   virtual void post_from_any_thread(Callback callback) = 0;
-  // Sets how long the loop polls without sleeping after its last event; see PollPolicy. A positive
-  // duration also makes timers exact to a few microseconds, instead of late by the wakeup latency
-  // of the CPU.
+  // Sets how long the loop polls without sleeping after its last event, if events are frequent. A
+  // positive duration also makes timers exact to a few microseconds, instead of late by the wakeup
+  // latency of the CPU.
   virtual void set_busy_poll_duration(Duration duration) = 0;
+  // The same, but only while the loop's load is high; see PollPolicy.
+  virtual void set_high_load_poll_duration(Duration duration) = 0;
 
   // Runs the loop until task has returned.
   template <typename T>

@@ -90,7 +90,7 @@ class ThreadPool::Worker {
     // On a small machine, event loops need the cores more.
     if (role == ThreadRole::kForeground &&
         std::thread::hardware_concurrency() >= kMinPollingCpuCount) {
-      poller_.set_poll_duration(kForegroundPollDuration);
+      poller_.set_poll_duration(kForegroundPollDuration, PollCondition::kHighLoad);
     }
   }
 

@@ -51,7 +51,7 @@ Status WorkerThread::run(const Address& listen_address) {
   pthread_setname_np(pthread_self(), fmt::format("worker-{}", worker_index_).c_str());
   ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(options_.credentials));
   if (options_.role != NodeRole::kController) {
-    runtime->set_busy_poll_duration(std::chrono::microseconds(options_.busy_poll_us));
+    runtime->set_high_load_poll_duration(std::chrono::microseconds(options_.busy_poll_us));
   }
   ASSIGN_OR_RETURN(const auto metadata_store, open_etcd_store(*runtime, options_.etcd_endpoints));
   ASSIGN_OR_RETURN(const auto object_store,
