@@ -8,8 +8,8 @@ constexpr int kAveragedEventCount = 32;
 constexpr Duration kWindowDuration = 10ms;
 constexpr Duration kLoadAveragingDuration = 50ms;
 // Fractions of a core. They differ because the load of a sleeping thread includes its wakeups.
-const double kMinLoadToStart = getenv("X_LOW") ? 0.25 : 0.45;
-const double kMinLoadToContinue = getenv("X_LOW") ? 0.15 : 0.3;
+constexpr double kMinLoadToStart = 0.45;
+constexpr double kMinLoadToContinue = 0.3;
 // A client that waits for each reply causes little load, but pays a wakeup for each call. The load
 // also counts as high if nearly all of the time passes in gaps up to kShortGap between events.
 constexpr Duration kShortGap = 200us;
@@ -29,7 +29,7 @@ double divide_durations(Duration dividend, Duration divisor) {
 
 void PollPolicy::set_poll_duration(Duration duration, PollCondition condition) {
   poll_duration_ = duration;
-  condition_ = getenv("X_OLD") ? PollCondition::kFrequentEvents : condition;
+  condition_ = condition;
 }
 
 bool PollPolicy::should_poll(TimePoint now, bool has_handled_event) {

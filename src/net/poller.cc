@@ -22,9 +22,8 @@ Poller::Poller() : policy_(get_thread_cpu_time) {}
 
 bool Poller::should_poll(TimePoint now, bool has_handled_event) {
   const bool polls = policy_.should_poll(now, has_handled_event);
-  static const bool pin = getenv("X_PIN");
-  if (!polls &&
-      !(pin && has_handled_event && policy_.has_frequent_events() && !policy_.is_paused(now))) {
+  // A thread that sleeps between frequent events also needs its own CPU, or it wakes behind others.
+  if (!polls && !(has_handled_event && policy_.has_frequent_events() && !policy_.is_paused(now))) {
     if (policy_.is_paused(now) || now - active_time_ > kReleaseDelay) release_cpu();
     return false;
   }

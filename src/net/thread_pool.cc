@@ -23,7 +23,6 @@ constexpr size_t kMaxIoThreadCount = 64;
 constexpr size_t kMaxHandshakeThreadCount = 4;
 constexpr Duration kForegroundPollDuration = 3ms;
 constexpr Duration kMaxDrainDuration = 5s;
-TimePoint job_start_time;
 constexpr time_t kIdleSeconds = 1;
 constexpr unsigned kMinPollingCpuCount = 8;
 
@@ -86,8 +85,7 @@ ThreadPool& ThreadPool::get_background_pool() {
 
 class ThreadPool::Worker {
  public:
-  bool is_background_;
-  explicit Worker(ThreadRole role) : is_background_(role == ThreadRole::kBackground) {
+  explicit Worker(ThreadRole role) {
     ::sem_init(&semaphore_, 0, 0);
     // On a small machine, event loops need the cores more.
     if (role == ThreadRole::kForeground &&
@@ -103,13 +101,6 @@ class ThreadPool::Worker {
 
   Callback wait_for_job() {
     bool has_run_job = true;
-    static const bool nap = getenv("X_NAP");
-    if (nap && is_background_) {
-      int value = 0;
-      for (int index = 0; index < 24 && ::sem_getvalue(&semaphore_, &value) == 0 && value == 0;
-           ++index)
-        std::this_thread::sleep_for(index < 2 ? 100us : 450us);
-    }
     while (::sem_trywait(&semaphore_) != 0) {
       if (poller_.should_poll(std::chrono::steady_clock::now(), std::exchange(has_run_job, false)))
         continue;
@@ -141,15 +132,6 @@ class ThreadPool::Worker {
 
 void ThreadPool::submit(Callback job) {
   std::unique_lock lock(mutex_);
-  static const bool one = getenv("X_ONE");
-  if (one && role_ == ThreadRole::kForeground && !idle_workers_.empty()) {
-    const auto now = std::chrono::steady_clock::now();
-    jobs_.push_back(std::move(job));
-    if (idle_workers_.size() < thread_count_ && now - job_start_time < 200us) return;
-    job = std::move(jobs_.front());
-    jobs_.pop_front();
-    job_start_time = now;
-  }
   if (!idle_workers_.empty()) {
     Worker* const worker = idle_workers_.back();
     idle_workers_.pop_back();
