@@ -172,6 +172,24 @@ TEST_F(FsmEntriesTest, RestartedStoreAndSplitChildrenInheritEntries) {
   EXPECT_EQ(check_all_groups(cluster.add_child(ShardId{1}, 3, kRightRange)), 0);
 }
 
+TEST_F(FsmEntriesTest, ChildrenOfSplitInPlaceInheritOutlines) {
+  TestReplica& parent = cluster.add_primary();
+  append_wal_gradually(100);
+  flush(parent);
+  for (const uint32_t shard_number : {2, 3}) cluster.copy_pointer(ShardId{1}, shard_number);
+  const CounterIncrease replays(metrics.replayed_fsm_lookups);
+  append_wal(20);  // The resolver has not applied these at the split.
+  const std::array children{&cluster.add_replica(2, kLeftRange, &parent.node),
+                            &cluster.add_replica(3, kRightRange, &parent.node)};
+  for (TestReplica* child : children) ASSERT_TRUE(child->store->inherit_versions(*parent.store));
+  parent.store.reset();
+  for (TestReplica* child : children) check_all_groups(*child);
+  append_wal_gradually(100);
+  run_for(1s);
+  for (TestReplica* child : children) check_all_groups(*child);
+  EXPECT_EQ(replays.get_value(), 0);
+}
+
 TEST_F(FsmEntriesTest, BackgroundLoadsOutlinesAfterRestart) {
   TestReplica& primary = cluster.add_primary();
   append_wal_gradually(100);
