@@ -8,6 +8,8 @@
 #include <csignal>
 #include <fstream>
 
+#include "base/metrics.h"
+#include "http/http_server.h"
 #include "net/system_runtime.h"
 #include "net/temporary_directory.h"
 #include "object_store/s3_store.h"
@@ -273,6 +275,26 @@ TEST_P(S3StoreTest, SilentServerTimesOut) {
           .value();
   const auto store = open_s3("http://" + listener->get_address() + "/pages", 1s);
   EXPECT_EQ(run(store->get_range("a", 0, 1)).error().code, ErrorCode::kTimeout);
+}
+
+TEST(ThrottledStoreTest, ThrottlingCodesAreRetriedAndCounted) {
+  const std::array<HttpServerResponse, 3> responses{
+      {{503, "application/xml", "<Error><Code>SlowDown</Code></Error>"},
+       {400, "application/xml", "<Error><Code>ThrottlingException</Code></Error>"},
+       {200, "application/octet-stream", "content"}}};
+  size_t request_count = 0;
+  const auto server = HttpServer::start("127.0.0.1", 0, nullptr, [&](auto, auto respond) {
+                        respond(responses.at(request_count++));
+                      }).value();
+  const auto runtime = SystemRuntime::create().value();
+  const std::string url = fmt::format("http://127.0.0.1:{}/pages", server->get_port());
+  const auto store = open_s3_store(*runtime, {url, kSigning, 60s}).value();
+  const Counter& counter = get_counter("object_store_throttled_requests_total", "");
+  const double first_count = counter.Value();
+  const TimePoint start_time = runtime->get_time();
+  EXPECT_EQ(to_text(runtime->run_task(store->get("a")).value()), "content");
+  EXPECT_EQ(counter.Value() - first_count, 2);
+  EXPECT_GE(runtime->get_time() - start_time, 400ms);  // Two intervals at the lowest rate.
 }
 
 uint64_t count_read_bytes() {

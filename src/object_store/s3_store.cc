@@ -6,12 +6,18 @@
 #include <algorithm>
 #include <pugixml.hpp>
 
+#include "base/metrics.h"
+#include "object_store/request_pacer.h"
 #include "runtime/retry.h"
 #include "runtime/synchronization.h"
 
 namespace pagestore {
 
 namespace {
+
+Counter& throttled_count =
+    get_counter("object_store_throttled_requests_total",
+                "Requests that the S3 server refused because of their rate.");
 
 // Ranged reads have their own limit, so that a backlog of them cannot stop publication.
 constexpr size_t kMaxConcurrentRangeCount = 64;
@@ -46,6 +52,12 @@ std::string encode_path(std::string_view path) {
          encode_path(path.substr(slash_index + 1));
 }
 
+// Some of these come with status 400. MinIO has SlowDownRead and SlowDownWrite.
+bool is_throttling_code(std::string_view s3_code) {
+  return s3_code.starts_with("SlowDown") || s3_code.find("Throttl") != std::string_view::npos ||
+         s3_code == "RequestLimitExceeded" || s3_code == "BandwidthLimitExceeded";
+}
+
 Failure make_response_error(const HttpRequest& request, const HttpResponse& response) {
   pugi::xml_document document;
   document.load_buffer(response.body.data(), response.body.size());
@@ -54,10 +66,12 @@ Failure make_response_error(const HttpRequest& request, const HttpResponse& resp
   ErrorCode code = ErrorCode::kInvalidArgument;
   if (status == kNotFound && s3_code == "NoSuchKey") {
     code = ErrorCode::kNotFound;
+  } else if (status == kTooManyRequests || is_throttling_code(s3_code)) {
+    code = ErrorCode::kOverloaded;
   } else if (status >= kInternalServerError || status == kRequestTimeout || status == kConflict ||
-             status == kTooManyRequests || s3_code == "RequestTimeout" ||
-             s3_code == "IncompleteBody" || s3_code == "TemporaryRedirect" ||
-             s3_code == "BadDigest" || s3_code == "XAmzContentChecksumMismatch") {
+             s3_code == "RequestTimeout" || s3_code == "IncompleteBody" ||
+             s3_code == "TemporaryRedirect" || s3_code == "BadDigest" ||
+             s3_code == "XAmzContentChecksumMismatch") {
     code = ErrorCode::kUnavailable;
   }
   return make_error(code, "{} {}: status_code={} {}: {}", request.method, request.url, status,
@@ -200,19 +214,28 @@ class S3Store final : public ObjectStore {
     const TimePoint deadline = runtime_.get_time() + options_.retry_duration;
     const Semaphore::Permit permit =
         co_await (is_ranged ? range_permits_ : request_permits_).acquire();
-    if (runtime_.get_time() > deadline) {
-      co_return make_error(ErrorCode::kTimeout, "{} {}: too many concurrent requests",
-                           request.method, request.url);
-    }
+    // S3 limits reads and writes separately.
+    RequestPacer& pacer = request.method == "GET" ? read_pacer_ : write_pacer_;
     Retrier retrier(runtime_, {20ms, 1s, deadline});
-    while (true) {
-      Result<HttpResponse> response = co_await client_->send(request);
+    Result<HttpResponse> response = make_error(
+        ErrorCode::kTimeout, "{} {}: too many concurrent requests", request.method, request.url);
+    while (co_await pacer.wait_for_slot(deadline)) {
+      const TimePoint send_time = runtime_.get_time();
+      response = co_await client_->send(request);
       if (response && response->status_code >= kMultipleChoices &&
           response->status_code != kRangeNotSatisfiable) {
         response = make_response_error(request, *response);
       }
-      if (response || !co_await retrier.wait_for_retry(response.error().code)) co_return response;
+      if (response) {
+        pacer.record_success();
+      } else if (response.error().code == ErrorCode::kOverloaded) {
+        throttled_count.Increment();
+        pacer.record_throttling(send_time);
+        response.error().code = ErrorCode::kUnavailable;
+      }
+      if (response || !co_await retrier.wait_for_retry(response.error().code)) break;
     }
+    co_return response;
   }
 
   Runtime& runtime_;
@@ -222,6 +245,8 @@ class S3Store final : public ObjectStore {
   const std::string key_prefix_;  // Empty, or ends in '/'.
   Semaphore range_permits_;
   Semaphore request_permits_;
+  RequestPacer read_pacer_{runtime_};
+  RequestPacer write_pacer_{runtime_};
 };
 
 }  // namespace

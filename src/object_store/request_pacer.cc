@@ -1,0 +1,44 @@
+#include "object_store/request_pacer.h"
+
+#include <cmath>
+
+namespace pagestore {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+constexpr double kMinRate = 5;
+constexpr double kReductionFactor = 0.7;
+// For each success, so a rate that is in full use grows by this fraction in a second.
+constexpr double kRateIncrement = 0.15;
+constexpr double kMaxLimitedRate = 10'000;
+
+}  // namespace
+
+double RequestPacer::measure_rate() const {
+  return recent_count_ * std::exp(-Seconds(scheduler_.get_time() - send_time_).count());
+}
+
+Task<bool> RequestPacer::wait_for_slot(TimePoint deadline) {
+  const Semaphore::Permit permit = co_await mutex_.acquire();
+  const TimePoint slot_time = send_time_ + duration_cast<Duration>(Seconds(1 / max_rate_));
+  if (std::max(slot_time, scheduler_.get_time()) > deadline) co_return false;
+  if (const Duration delay = slot_time - scheduler_.get_time(); delay > 0s) {
+    co_await sleep_for(scheduler_, delay);
+  }
+  recent_count_ = measure_rate() + 1;
+  send_time_ = scheduler_.get_time();
+  co_return true;
+}
+
+void RequestPacer::record_success() {
+  max_rate_ = max_rate_ < kMaxLimitedRate ? max_rate_ + kRateIncrement : kUnlimitedRate;
+}
+
+void RequestPacer::record_throttling(TimePoint send_time) {
+  if (send_time <= reduction_time_) return;
+  reduction_time_ = scheduler_.get_time();
+  max_rate_ = std::max(kMinRate, kReductionFactor * std::min(max_rate_, measure_rate()));
+}
+
+}  // namespace pagestore

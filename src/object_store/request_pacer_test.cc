@@ -1,0 +1,60 @@
+#include "object_store/request_pacer.h"
+
+#include <gtest/gtest.h>
+
+#include "simulation/simulator.h"
+
+namespace pagestore {
+namespace {
+
+// 32 callers and a server with a token bucket of a tenth of a second.
+class RequestPacerTest : public testing::Test {
+ protected:
+  RequestPacerTest() {
+    for (int index = 0; index < 32; ++index) callers.spawn(send_requests());
+  }
+
+  Task<> send_requests() {
+    while (co_await pacer.wait_for_slot(kNoDeadline)) {
+      const TimePoint now = runtime.get_time();
+      const std::chrono::duration<double> elapsed = now - std::exchange(refill_time, now);
+      token_count = std::min(server_rate / 10, token_count + elapsed.count() * server_rate);
+      const bool is_accepted = token_count >= 1;
+      if (is_accepted) --token_count;
+      co_await sleep_for(runtime, 20ms);
+      ++(is_accepted ? accepted_count : refused_count);
+      is_accepted ? pacer.record_success() : pacer.record_throttling(now);
+    }
+  }
+
+  void run_phase(double rate, Duration duration) {
+    server_rate = rate;
+    accepted_count = refused_count = 0;
+    simulator.run_for(duration);
+  }
+
+  Simulator simulator;
+  Runtime& runtime = simulator.add_node("client").get_runtime();
+  RequestPacer pacer{runtime};
+  double server_rate = 1e6;
+  double token_count = 1e5;
+  TimePoint refill_time = runtime.get_time();
+  int accepted_count = 0;
+  int refused_count = 0;
+  TaskGroup callers;
+};
+
+TEST_F(RequestPacerTest, RateFollowsTheLimitOfTheServer) {
+  run_phase(1e6, 1s);
+  EXPECT_GT(accepted_count, 1500);
+  run_phase(100, 2s);
+  run_phase(100, 60s);
+  EXPECT_GT(accepted_count, 0.8 * 100 * 60);
+  EXPECT_LT(refused_count, accepted_count / 50);
+  run_phase(1e6, 30s);
+  run_phase(1e6, 1s);
+  EXPECT_GT(accepted_count, 1500);
+}
+
+}  // namespace
+}  // namespace pagestore
