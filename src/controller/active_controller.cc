@@ -181,7 +181,7 @@ void ActiveController::on_ping_response(const WorkerId& worker,
       publisher_.publish_route_to(worker, database->id);
     }
     reconciler_.handle_log_report(*database, activity);
-    if (activity.commit_lsn != Lsn{}) retention_.record_activity(*database);
+    if (activity.commit_lsn != Lsn{}) retention_.record_activity(*database, activity.commit_lsn);
   }
   for (const ShardActivity& activity : response.shards) {
     const DatabaseRecord* database = find_reported_database(worker, activity.database_id);

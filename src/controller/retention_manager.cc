@@ -14,6 +14,10 @@ Counter& collected_objects_counter =
 constexpr uint64_t kMaxLeaseSeconds = 30ULL * 24 * 3600;
 // Spreads the first rounds after a takeover: 100 databases a second.
 constexpr Duration kTakeoverRoundSpacing = 10ms;
+// A round costs the same requests however little has changed. A database whose log has grown by
+// less than this since its last round waits for that many intervals.
+constexpr uint64_t kMinBusyLogBytes = 4 * kMiB;
+constexpr int kSlowIntervalFactor = 10;
 
 // The roots are those of the backup, which therefore keeps its objects.
 Task<Result<CollectionRoots>> load_roots(const TermContext& context, BackupWriter& backups,
@@ -57,13 +61,23 @@ Task<Result<EmptyResponse>> RetentionManager::lease_lsn(LeaseLsnRequest request)
   co_return EmptyResponse{};
 }
 
-Duration RetentionManager::get_round_interval(const DatabaseRecord& database) const {
-  return std::min(context_.options.collection_interval, get_sample_interval(database.retention));
+Duration RetentionManager::get_round_interval(const DatabaseRecord& database, int factor) const {
+  return std::min(factor * context_.options.collection_interval,
+                  get_sample_interval(database.retention));
 }
 
-void RetentionManager::record_activity(const DatabaseRecord& database) {
-  if (std::exchange(states_[database.id].needs_round, true)) return;
-  schedule_round(database.id, context_.runtime.get_time() + get_round_interval(database));
+void RetentionManager::record_activity(const DatabaseRecord& database, Lsn commit_lsn) {
+  Lsn& round_lsn = states_[database.id].commit_lsn;
+  if (round_lsn == Lsn{}) round_lsn = commit_lsn;
+  const bool is_busy = commit_lsn >= round_lsn + kMinBusyLogBytes;
+  request_round(database, get_round_interval(database, is_busy ? 1 : kSlowIntervalFactor));
+}
+
+void RetentionManager::request_round(const DatabaseRecord& database, Duration delay) {
+  Duration& requested_delay = states_[database.id].requested_delay;
+  if (delay >= requested_delay) return;
+  requested_delay = delay;
+  schedule_round(database.id, context_.runtime.get_time() + delay);
 }
 
 void RetentionManager::on_database_change(const DatabaseRecord* previous,
@@ -72,7 +86,7 @@ void RetentionManager::on_database_change(const DatabaseRecord* previous,
   if (previous != nullptr) {
     if (previous->map.version != current.map.version ||
         previous->retention.lsn != current.retention.lsn) {
-      record_activity(current);
+      request_round(current, get_round_interval(current));
     }
   } else if (current.log.is_created) {
     // The previous controller may have missed the last changes.
@@ -106,7 +120,7 @@ Task<> RetentionManager::run_round(DatabaseId database_id, Semaphore::Permit /*p
   DatabaseState& state = states_.at(database_id);
   state.due_time = TimePoint::max();
   state.is_running = true;
-  state.needs_round = false;
+  state.requested_delay = Duration::max();
   const Status status = co_await maintain_database(database_id, state);
   state.is_running = false;
   if (!status && context_.catalog.find_database(database_id) != nullptr) {
@@ -125,7 +139,10 @@ void RetentionManager::schedule_next_round(DatabaseId database_id, DatabaseState
   const RetentionRecord& retention = database->retention;
   const TimePoint now = context_.runtime.get_time();
   Duration delay = get_round_interval(*database);
-  if (!has_failed && !state.needs_round && retention.lsn == retention.target_lsn) {
+  const bool is_settled = !has_failed && retention.lsn == retention.target_lsn;
+  if (is_settled && state.requested_delay != Duration::max()) {
+    delay = state.requested_delay;
+  } else if (is_settled) {
     if (retention.samples.empty()) {
       states_.erase(database_id);
       return;
@@ -190,7 +207,8 @@ Task<Status> RetentionManager::collect_garbage(DatabaseId database_id, DatabaseS
   if (version == state.collected_version) co_return {};
   const TimePoint now = context_.runtime.get_time();
   if (state.collection_time > now - context_.options.collection_interval) {
-    state.needs_round = true;
+    const DatabaseRecord* database = context_.catalog.find_database(database_id);
+    if (database != nullptr) request_round(*database, get_round_interval(*database));
     co_return {};
   }
   CO_ASSIGN_OR_RETURN(const size_t deleted_count,

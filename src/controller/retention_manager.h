@@ -14,8 +14,9 @@ class RetentionManager {
 
   Task<Result<EmptyResponse>> lease_lsn(LeaseLsnRequest request);
 
-  // Notes that the database's log has grown, or that one of its shards has published.
-  void record_activity(const DatabaseRecord& database);
+  // Notes that the database's log has grown to commit_lsn or, without one, that a shard has
+  // published.
+  void record_activity(const DatabaseRecord& database, Lsn commit_lsn = {});
   void on_database_change(const DatabaseRecord* previous, const DatabaseRecord& current);
 
  private:
@@ -23,14 +24,16 @@ class RetentionManager {
     TimePoint due_time = TimePoint::max();
     TimePoint collection_time = TimePoint::min();
     bool is_running = false;
-    bool needs_round = false;  // Something has changed since the last round started.
-    Lsn commit_lsn;
+    // The longest delay of the next round, if something has changed since the last one started.
+    Duration requested_delay = Duration::max();
+    Lsn commit_lsn;  // At the last round, or at the first activity.
     // The highest pointer revision and the placed shard count at the last collection.
     std::pair<uint64_t, size_t> collected_version;
     std::pair<uint64_t, Lsn> released_bound;  // The last ReleaseLogRequest.
   };
 
-  [[nodiscard]] Duration get_round_interval(const DatabaseRecord& database) const;
+  [[nodiscard]] Duration get_round_interval(const DatabaseRecord& database, int factor = 1) const;
+  void request_round(const DatabaseRecord& database, Duration delay);
   void schedule_round(DatabaseId database_id, TimePoint due_time);
   void schedule_next_round(DatabaseId database_id, DatabaseState& state, bool has_failed);
   Task<> dispatch_rounds();

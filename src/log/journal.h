@@ -60,7 +60,14 @@ class Journal {
 
   // Returns the oldest segment, unless it is still in use for writing.
   [[nodiscard]] std::optional<ClosedSegment> find_oldest_closed_segment() const;
-  // Gives that segment up. Whatever replaces its records must be durable.
+  // Returns the keys of the records that start in a segment; none if it is not live.
+  [[nodiscard]] std::vector<uint64_t> list_segment_keys(uint64_t sequence) const {
+    const auto segment = segments_.find(sequence);
+    if (segment == segments_.end()) return {};
+    return {segment->second.keys.begin(), segment->second.keys.end()};
+  }
+  [[nodiscard]] uint64_t get_last_sequence() const { return sequence_; }
+  // Gives the oldest segment up. Whatever replaces its records must be durable.
   void release_oldest_segment();
   // Becomes ready when the journal starts another segment.
   Future<bool> wait_for_growth() { return growth_signal_.wait(); }

@@ -103,7 +103,13 @@ Task<Status> archive_entries(ReplicaPtr replica, size_t max_remaining_bytes) {
   }
 }
 
+bool is_route_leader(const Replica& replica) {
+  const DatabaseRoute* route = replica.find_route();
+  return route != nullptr && route->log.is_leader(replica.get_environment().self.location);
+}
+
 Task<> JournalCleaner::run() {
+  environment_.tasks.spawn(archive_before_release());
   Journal& journal = environment_.journal;
   Backoff backoff(environment_.runtime, 20ms, 1s);
   while (true) {
@@ -143,15 +149,65 @@ bool JournalCleaner::is_under_pressure() const {
          environment_.entry_count > environment_.options.max_entry_count / 2;
 }
 
+uint64_t JournalCleaner::count_live_copied_bytes() const {
+  return copied_bytes_history_.empty() ? 0 : copied_bytes_ - copied_bytes_history_.front();
+}
+
+uint64_t JournalCleaner::compute_target_bytes() const {
+  return environment_.options.retained_journal_bytes +
+         kInverseCopyFraction * count_live_copied_bytes();
+}
+
 bool JournalCleaner::exceeds_target_size() const {
-  const LogOptions& options = environment_.options;
-  const uint64_t live_copied_bytes =
-      copied_bytes_history_.empty() ? 0 : copied_bytes_ - copied_bytes_history_.front();
   // Each release writes at least one frame, so a journal of two segments would clean itself.
   const size_t live_bytes = environment_.journal.get_live_bytes();
-  return live_bytes > 2 * options.segment_bytes &&
-         (is_under_pressure() ||
-          live_bytes > options.retained_journal_bytes + kInverseCopyFraction * live_copied_bytes);
+  return live_bytes > 2 * environment_.options.segment_bytes &&
+         (is_under_pressure() || live_bytes > compute_target_bytes());
+}
+
+size_t JournalCleaner::compute_tail_limit_bytes() const {
+  if (is_under_pressure()) return 0;
+  const LogOptions& options = environment_.options;
+  // Copies may enlarge the journal by a quarter of its limit. The first half of that is free.
+  const double used_share = 4.0 * kInverseCopyFraction * count_live_copied_bytes() /
+                            static_cast<double>(options.max_journal_bytes);
+  const double factor = std::clamp(2 * (1 - used_share), 0.0, 1.0);
+  return std::max(std::min(options.min_copied_tail_bytes, options.max_copied_tail_bytes),
+                  static_cast<size_t>(factor * factor * options.max_copied_tail_bytes));
+}
+
+// Replicas whose journals advance in step would each upload the same entries. So the leader does
+// that a little before its own release needs it, and the others find the entries archived.
+Task<> JournalCleaner::archive_before_release() {
+  Journal& journal = environment_.journal;
+  const LogOptions& options = environment_.options;
+  for (uint64_t sequence = journal.get_last_sequence();; ++sequence) {
+    while ((journal.get_last_sequence() + 1 - sequence) * options.segment_bytes <=
+           std::max<uint64_t>(compute_target_bytes() - options.retained_journal_bytes / 4,
+                              options.segment_bytes)) {
+      co_await journal.wait_for_growth();
+    }
+    const std::vector<uint64_t> keys = journal.list_segment_keys(sequence);
+    // The release repeats a failed upload, and reports it.
+    std::ignore = co_await run_concurrently(
+        environment_.runtime, keys.size(), LogEnvironment::kMaxConcurrentUploads / 2,
+        [&](size_t index) { return archive_led_log(DatabaseId{keys[index]}, sequence); });
+  }
+}
+
+Task<Status> JournalCleaner::archive_led_log(DatabaseId database_id, uint64_t sequence) {
+  const ReplicaPtr replica = find_replica_(database_id);
+  if (!replica || !is_route_leader(*replica)) co_return {};
+  const uint64_t archived_index = replica->get_archived_index();
+  const uint64_t tail_bytes = replica->count_bytes(archived_index, replica->get_commit_index());
+  // Below the followers' limit, which the tail could otherwise reach before their release.
+  const size_t limit_bytes = compute_tail_limit_bytes() / 4 * 3;
+  // A whole object is already being uploaded.
+  if (tail_bytes <= limit_bytes || tail_bytes >= environment_.options.archive_object_bytes ||
+      replica->find_last_index_in_segment(sequence) <= archived_index) {
+    co_return {};
+  }
+  co_return co_await archive_entries(replica, limit_bytes);
 }
 
 Task<Status> JournalCleaner::clean_segment(Journal::ClosedSegment segment) {
@@ -179,9 +235,7 @@ Task<Status> JournalCleaner::evacuate_replica(ReplicaPtr replica, uint64_t seque
     co_return {};
   }
   if (last_index > replica->get_archived_index()) {
-    const size_t max_tail_bytes =
-        is_under_pressure() ? 0 : environment_.options.max_copied_tail_bytes;
-    CO_RETURN_IF_ERROR(co_await archive_entries(replica, max_tail_bytes));
+    CO_RETURN_IF_ERROR(co_await archive_entries(replica, compute_tail_limit_bytes()));
   }
   replica->trim(std::min(last_index, replica->get_archived_index()));
   const size_t unsynced_bytes = environment_.journal.get_unsynced_bytes();

@@ -10,6 +10,9 @@ namespace pagestore {
 // Archives committed entries until at most max_remaining_bytes are left, or an upload fails.
 Task<Status> archive_entries(ReplicaPtr replica, size_t max_remaining_bytes);
 
+// Returns true if the replica's route names this worker as the leader.
+[[nodiscard]] bool is_route_leader(const Replica& replica);
+
 // Releases the oldest segments whenever the journal exceeds its target size.
 class JournalCleaner {
  public:
@@ -25,6 +28,12 @@ class JournalCleaner {
  private:
   [[nodiscard]] bool is_under_pressure() const;
   [[nodiscard]] bool exceeds_target_size() const;
+  [[nodiscard]] uint64_t count_live_copied_bytes() const;
+  [[nodiscard]] uint64_t compute_target_bytes() const;
+  // Returns the size up to which a committed tail stays in the journal.
+  [[nodiscard]] size_t compute_tail_limit_bytes() const;
+  Task<> archive_before_release();
+  Task<Status> archive_led_log(DatabaseId database_id, uint64_t sequence);
   Task<Status> clean_segment(Journal::ClosedSegment segment);
   Task<Status> evacuate_replica(ReplicaPtr replica, uint64_t sequence);
   Task<Status> copy_entries(ReplicaPtr replica, uint64_t sequence);

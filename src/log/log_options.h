@@ -47,8 +47,12 @@ struct LogOptions {
   Compression archive_compression = Compression::kZstd;  // See journal/layer-compression.md.
   // An archive directory holds this many consecutive entries. Part of the stored format.
   uint64_t archive_directory_entry_count = 65536;
-  // A committed tail of up to this size is copied forward in the journal instead of archived.
-  size_t max_copied_tail_bytes = 16 * kKiB;
+  // A committed tail is copied forward in the journal instead of archived while it is below a
+  // limit, which falls from the first size to the second as such copies fill the journal.
+  size_t max_copied_tail_bytes = kMiB;
+  size_t min_copied_tail_bytes = 16 * kKiB;
+  // A committed record is archived within this time, however slow its log is.
+  Duration max_archive_delay = 5min;
 
   // Target size of one replication request, and the limit of unanswered bytes to one peer.
   size_t max_batch_bytes = kMiB;

@@ -7,6 +7,7 @@
 #include "log/journal_cleaner.h"
 #include "log/log_scrub.h"
 #include "log/replica_table.h"
+#include "log/tail_archiver.h"
 #include "log/traffic_counters.h"
 
 namespace pagestore {
@@ -86,6 +87,7 @@ class LogWorkerImpl final : public LogWorker {
     co_await table_.load();
     is_loaded_ = true;
     load_signal_.notify_all();
+    environment_.tasks.spawn(tail_archiver_.run());
     co_await cleaner_.run();
   }
 
@@ -226,6 +228,7 @@ class LogWorkerImpl final : public LogWorker {
   LogEnvironment environment_;
   ReplicaTable table_;
   JournalCleaner cleaner_;
+  TailArchiver tail_archiver_{environment_, table_};
   bool is_loaded_ = false;
   Signal load_signal_;
   Scrubber scrubber_;

@@ -214,7 +214,7 @@ TEST(LogWorkerTest, IdleLogsCauseNoEventsAndAreNotReported) {
     log.publish(log.make_first_route(DatabaseId{number}, number % 3));
   }
   log.append(1);
-  log.simulator.run_for(30s);
+  log.simulator.run_for(LogOptions().max_archive_delay);
   const uint64_t event_count = log.simulator.get_event_count();
   log.simulator.run_for(1h);
   EXPECT_EQ(log.simulator.get_event_count(), event_count);

@@ -87,6 +87,7 @@ class SimulatedObjectStore final : public ObjectStore {
   Task<Status> put(std::string name, Buffer content) override {
     CO_RETURN_IF_ERROR(validate_object_name(name));
     co_return co_await call([state = &state_, name, content] {
+      ++state->write_or_list_count;
       state->objects[name] = content;
       return Status();
     });
@@ -115,6 +116,7 @@ class SimulatedObjectStore final : public ObjectStore {
   Task<Result<std::vector<ObjectInfo>>> list(std::string prefix) override {
     CO_RETURN_IF_ERROR(validate_object_prefix(prefix));
     co_return co_await call([state = &state_, prefix]() -> Result<std::vector<ObjectInfo>> {
+      ++state->write_or_list_count;
       std::vector<ObjectInfo> objects;
       for (auto object = state->objects.lower_bound(prefix);
            object != state->objects.end() && object->first.starts_with(prefix); ++object) {

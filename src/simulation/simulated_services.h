@@ -26,7 +26,8 @@ struct ObjectStoreState {
   ServiceFaults faults;
   std::map<std::string, Buffer> objects;
   uint64_t call_count = 0;
-  bool shares_file_system = false;  // With every node.
+  uint64_t write_or_list_count = 0;  // The calls that S3 prices highest.
+  bool shares_file_system = false;   // With every node.
 };
 
 struct MetadataStoreState {

@@ -1,0 +1,90 @@
+#include "log/tail_archiver.h"
+
+#include "base/log.h"
+#include "base/metrics.h"
+#include "log/journal_cleaner.h"
+
+namespace pagestore {
+namespace {
+
+constexpr int kSweepsPerDelay = 60;
+constexpr size_t kLogsPerYield = 512;
+// Leaves half of the worker's uploads to busy logs.
+constexpr size_t kMaxUploadCount = LogEnvironment::kMaxConcurrentUploads / 2;
+
+// Control entries do not count, or each election would cost every idle log an object.
+bool has_unarchived_records(const Replica& replica) {
+  return replica.get_state(replica.get_archived_index()).tail.position.lsn !=
+         replica.get_committed_state().tail.position.lsn;
+}
+
+}  // namespace
+
+Task<> TailArchiver::run() {
+  Runtime& runtime = environment_.runtime;
+  Journal& journal = environment_.journal;
+  Gauge& lag_gauge =
+      get_gauge("log_archive_lag_seconds", "Age of the oldest record that is not archived.",
+                {{"worker", std::to_string(environment_.context.worker_index)}});
+  for (TimePoint sweep_time = runtime.get_time();;) {
+    co_await sleep_for(runtime, environment_.options.max_archive_delay / kSweepsPerDelay);
+    const Journal::Ticket ticket = journal.get_last_ticket();
+    const TimePoint oldest_time =
+        co_await sweep_logs(std::exchange(sweep_time, runtime.get_time()));
+    lag_gauge.Set(std::chrono::duration<double>(sweep_time - oldest_time).count());
+    while (!due_indexes_.empty() && upload_tasks_.get_task_count() < kMaxUploadCount) {
+      upload_tasks_.spawn(archive_due_logs());
+    }
+    if (tails_.empty() && !has_uncommitted_entries_ && journal.get_last_ticket() == ticket) {
+      co_await journal.wait_until_durable(ticket + 1);
+      sweep_time = runtime.get_time();
+    }
+  }
+}
+
+Task<TimePoint> TailArchiver::sweep_logs(TimePoint previous_sweep_time) {
+  const TimePoint now = environment_.runtime.get_time();
+  const auto previous_tails = std::exchange(tails_, {});
+  TimePoint oldest_time = now;
+  has_uncommitted_entries_ = false;
+  for (size_t log_count = 0; const DatabaseId id : table_.get_database_ids()) {
+    if (++log_count % kLogsPerYield == 0) co_await yield_to_io(environment_.runtime);
+    const ReplicaPtr replica = table_.find_member_replica(id);
+    if (!replica) continue;
+    has_uncommitted_entries_ |= replica->get_commit_index() < replica->get_last_index();
+    if (!has_unarchived_records(*replica)) continue;
+    Tail tail{previous_sweep_time, replica->get_commit_index()};
+    if (const auto previous = previous_tails.find(id);
+        previous != previous_tails.end() &&
+        replica->get_archived_index() < previous->second.commit_index) {
+      tail.start_time = previous->second.start_time;
+    }
+    tails_[id] = tail;
+    oldest_time = std::min(oldest_time, tail.start_time);
+    if (now - tail.start_time >= get_max_tail_age(*replica)) due_indexes_[id] = tail.commit_index;
+  }
+  co_return oldest_time;
+}
+
+// The leaders' limits differ, so that logs which began together do not stay in step.
+Duration TailArchiver::get_max_tail_age(const Replica& replica) const {
+  const auto number = static_cast<uint64_t>(replica.get_database_id());
+  const auto percentage = static_cast<int>(is_route_leader(replica) ? 70 + number % 20 : 95);
+  return environment_.options.max_archive_delay * percentage / 100;
+}
+
+// The next sweep repeats a failed upload.
+Task<> TailArchiver::archive_due_logs() {
+  while (!due_indexes_.empty()) {
+    const auto [id, index] = *due_indexes_.begin();
+    due_indexes_.erase(id);
+    const ReplicaPtr replica = table_.find_member_replica(id);
+    if (!replica || replica->get_archived_index() >= index) continue;
+    if (const Status status = co_await archive_entries(replica, 0); !status) {
+      log_warning("archive_failed", {{"database_id", id}, {"error", status.error()}});
+      co_await sleep_for(environment_.runtime, 1s);
+    }
+  }
+}
+
+}  // namespace pagestore

@@ -1,0 +1,136 @@
+// What a database with little traffic costs, and how far its archive lags.
+#include <gtest/gtest.h>
+
+#include "base/metrics.h"
+#include "postgres/wal_test_support.h"
+#include "tests/simulation/small_cluster_fixture.h"
+
+namespace pagestore::simulation {
+namespace {
+
+class SlowDatabaseTest : public SmallClusterFixture {
+ protected:
+  struct Source {
+    std::shared_ptr<Database> database;
+    std::unique_ptr<Writer> writer;
+    postgres::WalWriter wal{postgres::make_initial_cursor()};
+    BlockNumber block_count = 0;
+  };
+
+  // Hours of simulated time are otherwise mostly pings.
+  SlowDatabaseTest() {
+    options.controller.ping_interval = 800ms;
+    options.controller.suspicion_timeout = 3s;
+  }
+
+  Source& create_source(const std::string& name, uint32_t shard_count) {
+    Source& source = sources.emplace_back();
+    const CreateDatabaseRequest request{
+        .name = name, .shard_count = shard_count, .stripe_size_pages = 1};
+    source.database = simulator.run_task(client->create_database(request)).value();
+    source.writer = simulator.run_task(source.database->open_writer()).value();
+    EXPECT_TRUE(simulator.run_task(source.writer->append(ImportEnd{source.wal.get_cursor()})));
+    return source;
+  }
+
+  // Appends one entry with a row of 1 KB on each of row_count new pages.
+  void append_rows(Source& source, int row_count) {
+    const Lsn start_lsn = source.wal.get_cursor().end_lsn;
+    for (int index = 0; index < row_count; ++index) {
+      append_record(source.wal, postgres::test_support::make_insert(source.block_count++, 1,
+                                                                    std::string(950, 'r')));
+    }
+    ASSERT_TRUE(
+        simulator.run_task(source.writer->append(WalChunk{start_lsn, source.wal.take_chunk()})));
+  }
+
+  std::vector<std::string> list_archive(const Source& source) {
+    const std::string prefix =
+        fmt::format("databases/{}/log/", source.database->get_route().database_id);
+    std::vector<std::string> names;
+    for (const auto& [name, content] : object_store.objects) {
+      if (name.starts_with(prefix)) names.push_back(name);
+    }
+    return names;
+  }
+
+  bool is_fully_archived(const Source& source) {
+    const std::string suffix = fmt::format("-{:016x}", source.wal.get_cursor().end_lsn.value);
+    return std::ranges::any_of(list_archive(source),
+                               [&](const std::string& name) { return name.ends_with(suffix); });
+  }
+
+  static double get_lag_seconds() {
+    return get_gauge("log_archive_lag_seconds", "", {{"worker", "0"}}).Value();
+  }
+
+  ObjectStoreState& object_store = simulator.get_object_store_state();
+  std::list<Source> sources;
+};
+
+TEST_F(SlowDatabaseTest, HourAtThreeKilobytesPerSecondCostsFewRequests) {
+  start_cluster();
+  Source& source = create_source("slow", 8);
+  const uint64_t first_call_count = object_store.call_count;
+  for (int second = 0; second < 3600; ++second) {
+    append_rows(source, 3);
+    simulator.run_for(1s);
+  }
+  fmt::print("call_count={} write_or_list_count={}\n", object_store.call_count - first_call_count,
+             object_store.write_or_list_count);
+  EXPECT_LT(object_store.call_count - first_call_count, 250);
+  EXPECT_LT(object_store.write_or_list_count, 100);
+}
+
+TEST_F(SlowDatabaseTest, RecordIsArchivedWithinTheDelayAndAnOutageShowsAsLag) {
+  start_cluster();
+  Source& source = create_source("slow", 1);
+  append_rows(source, 1);
+  simulator.run_for(2min);
+  EXPECT_NEAR(get_lag_seconds(), 120, 10);
+  simulator.run_for(3min);
+  EXPECT_TRUE(is_fully_archived(source));
+  EXPECT_EQ(get_lag_seconds(), 0);
+
+  object_store.faults.is_unavailable = true;
+  append_rows(source, 1);
+  simulator.run_for(400s);
+  EXPECT_NEAR(get_lag_seconds(), 400, 10);
+  object_store.faults.is_unavailable = false;
+  simulator.run_for(15s);
+  EXPECT_TRUE(is_fully_archived(source));
+  EXPECT_EQ(get_lag_seconds(), 0);
+}
+
+TEST_F(SlowDatabaseTest, FollowersArchiveWithoutLeaderAndController) {
+  start_cluster();
+  Source& source = create_source("slow", 1);
+  append_rows(source, 1);
+  simulator.run_for(1s);
+  for (SimulatedServer& server : servers) {
+    const std::string& name = server.get_node().get_name();
+    if (name == "controller" || name == source.database->get_route().log.leader_name) {
+      server.crash(CrashKind::kProcessKill);
+    }
+  }
+  simulator.run_for(299s);
+  EXPECT_TRUE(is_fully_archived(source));
+}
+
+TEST_F(SlowDatabaseTest, BusyLogInTheSameJournalDoesNotForceSmallArchiveObjects) {
+  options.log.segment_bytes = 256 * kKiB;
+  options.log.retained_journal_bytes = kMiB;
+  start_cluster();
+  Source& slow = create_source("slow", 1);
+  Source& busy = create_source("busy", 1);
+  for (int step = 0; step < 100; ++step) {
+    append_rows(slow, 3);
+    append_rows(busy, 100);
+    simulator.run_for(100ms);
+  }
+  EXPECT_GE(list_archive(busy).size(), 4);
+  EXPECT_EQ(list_archive(slow).size(), 0);
+}
+
+}  // namespace
+}  // namespace pagestore::simulation
