@@ -205,6 +205,21 @@ TEST_F(RepairTest, ScrubRefusesIntactLayerOfLaterVersionWithoutRepairingIt) {
   EXPECT_EQ(get_manifest().layers.at(0).files.at(0).name, name);
 }
 
+TEST_F(RepairTest, IdlePrimaryScrubsTheManifestThatItsPredecessorPublishedLate) {
+  cluster.first_log_index = 1;
+  write_layer();
+  restart(primary);
+  run_for(1s);
+  ManifestPointer& pointer = cluster.shards[ShardId{1}].pointer;
+  pointer.object_name += "-missing";
+  pointer.revision = ++cluster.revision;
+  scrub(primary);
+  run_for(5s);
+  EXPECT_TRUE(get_objects().contains(get_pointer().object_name));
+  restart(primary);
+  expect_values(primary, kPageCount);
+}
+
 TEST_F(RepairTest, PromotedSecondaryRepairsManifestThatItCannotAdopt) {
   cluster.first_log_index = 1;
   TestReplica& secondary = cluster.add_replica();

@@ -100,6 +100,11 @@ Task<Status> scrub_layer(StoreState& state, LayerPtr layer, ScrubPacer& pacer) {
 
 Task<Status> scrub_manifest(StoreState& state, ScrubPacer& pacer) {
   StorageContext& context = state.context;
+  // A primary without work, such as that of a sealed shard, claims no term. Only this then finds
+  // what its predecessor has published since the store was opened.
+  if (state.versions.is_primary() && state.versions.get_writer_term() == 0) {
+    CO_RETURN_IF_ERROR(co_await state.refresh_pointer());
+  }
   const ManifestPointer pointer = state.get_pointer();
   if (!state.versions.is_primary() || pointer.object_name.empty()) co_return {};
   co_await pacer.wait_for_budget(0);
