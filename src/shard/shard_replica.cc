@@ -169,6 +169,7 @@ Task<> ShardReplica::follow_log() {
     }
     const uint64_t first_index = store_->get_position().index;
     co_await subscribe();
+    if (large_batch_) co_await ingest_large_batch();
     if (store_->get_position().index > first_index) {
       backoff.reset();
     } else {
@@ -301,6 +302,10 @@ void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
                             const StreamFrame::Batch* batch) {
   if (!is_subscribed_on(channel) || stream_state_ == StreamState::kNone) return;
   if (const Status status = ingest(frame, batch); !status) {
+    if (status.error().code == ErrorCode::kOverloaded) {
+      large_batch_ = std::make_unique<LargeBatch>(frame.from, frame.to, batch->pieces);
+      return close_stream(/*is_temporary=*/true);
+    }
     rejected_frame_counter.Increment();
     // A wrong position is normal after a resubscription, or after adopting a newer manifest.
     const bool is_expected = status.error().code == ErrorCode::kConflict;
@@ -370,6 +375,19 @@ Status ShardReplica::ingest(const StreamFrame& frame, const StreamFrame::Batch* 
     context_.ingest_meter.add_duration(database_->get_id(), now - start_time, now);
   }
   return status;
+}
+
+Task<> ShardReplica::ingest_large_batch() {
+  const std::unique_ptr<LargeBatch> batch = std::move(large_batch_);
+  const std::shared_ptr<ShardStore> store = store_;
+  const Status status = co_await store->ingest_large_batch(batch->from, batch->to, batch->pieces);
+  if (!status && status.error().code != ErrorCode::kConflict) {
+    rejected_frame_counter.Increment();
+    log_error(
+        "large_batch_rejected",
+        {{"database_id", database_->get_id()}, {"shard_id", shard_id_}, {"error", status.error()}});
+  }
+  wake_readers();
 }
 
 Task<> ShardReplica::warm_caches() {

@@ -87,6 +87,11 @@ class ShardReplica : private ShardStoreHost {
   [[nodiscard]] uint64_t get_publication_count() const { return publication_count_; }
 
  private:
+  struct LargeBatch {
+    LogPosition from;
+    LogPosition to;
+    Buffer pieces;
+  };
   enum class StreamState : uint8_t { kNone, kRequested, kOpen };
 
   Task<Status> apply_dependent_pieces(PageKey key, std::span<const Piece> pieces, Lsn lsn,
@@ -127,6 +132,7 @@ class ShardReplica : private ShardStoreHost {
   Task<> leave_outranked_source();
   void close_stream(bool is_temporary);
   Status ingest(const StreamFrame& frame, const StreamFrame::Batch* batch);
+  Task<> ingest_large_batch();
   Task<> warm_caches();
 
   const ReplicaContext& context_;
@@ -163,6 +169,7 @@ class ShardReplica : private ShardStoreHost {
                           }};
   Signal stream_signal_;
   std::shared_ptr<ShardStore> store_;
+  std::unique_ptr<LargeBatch> large_batch_;  // follow_log ingests it while the stream is closed.
   TaskGroup stream_task_;
   TaskGroup warm_task_;
   ProgressReporter reporter_{context_.worker.runtime, [this] { return get_progress_state(); },

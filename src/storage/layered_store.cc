@@ -42,35 +42,6 @@ LayeredStore::LayeredStore(StorageContext& context, std::vector<ParsedPiece>& pa
   };
 }
 
-Status LayeredStore::check_piece(const Piece& piece, Lsn previous_lsn) const {
-  const ShardIdentity& identity = state_.identity;
-  if (piece.lsn < previous_lsn || piece.kind == PieceKind::kImage) [[unlikely]] {
-    return make_error(ErrorCode::kCorruption,
-                      "piece is out of order or an image: kind={} key={} lsn={} min_lsn={}",
-                      piece.kind, piece.key, piece.lsn, previous_lsn);
-  }
-  if (is_barrier(piece.kind)) return parse_barrier(piece).map([](const Barrier&) {});
-  const StripeHash hash = compute_stripe_hash(piece.key, identity.stripe_size_pages);
-  if (identity.range.contains(hash)) [[likely]]
-    return {};
-  return make_error(ErrorCode::kCorruption,
-                    "piece is outside the shard's range: key={} lsn={} hash={:08x} range={}",
-                    piece.key, piece.lsn, hash, identity.range);
-}
-
-Status LayeredStore::parse_pieces(const Buffer& pieces) {
-  parsed_pieces_.clear();
-  Lsn previous_lsn = state_.get_position().lsn + 1;
-  for (PieceReader reader(pieces); !reader.is_at_end();) {
-    auto& [piece, key_hash] = parsed_pieces_.emplace_back();
-    RETURN_IF_ERROR(reader.read(piece));
-    RETURN_IF_ERROR(check_piece(piece, previous_lsn));
-    previous_lsn = piece.lsn;
-    key_hash = compute_key_hash(piece.key);
-  }
-  return {};
-}
-
 void LayeredStore::sample_load(const PageKey& key, uint32_t weight) {
   if (!load_sample_.add_weight(weight)) return;
   load_sample_.add_hash(compute_stripe_hash(key, state_.identity.stripe_size_pages),
@@ -122,23 +93,52 @@ Status LayeredStore::ingest(const LogPosition& to, const Buffer& pieces) {
     return make_error(ErrorCode::kCorruption, "batch does not follow the position: to={} from={}",
                       to_string(to), to_string(position));
   }
-  RETURN_IF_ERROR(parse_pieces(pieces));
+  RETURN_IF_ERROR(parse_batch(state_.identity, position, pieces, parsed_pieces_));
   FsmResolver::Batch batch{.from = position,
                            .to = to,
                            .pieces = pieces,
                            .stripe_size_pages = state_.identity.stripe_size_pages};
   if (!pieces.empty()) insert_parsed_pieces(state_.versions.get_active_layer(), batch);
+  finish_batch(std::move(batch));
+  return {};
+}
+
+Task<Status> LayeredStore::ingest_large_batch(LogPosition from, LogPosition to, Buffer pieces) {
+  CO_ASSIGN_OR_RETURN(
+      BatchLayer built,
+      co_await run_offloaded(state_.context.runtime,
+                             std::bind_front(build_batch_layer, state_.identity, from, pieces)));
+  if (from != state_.get_position()) {
+    state_.context.retire(std::move(built.layer));
+    co_return make_error(ErrorCode::kConflict, "from={} is no longer position={}", from,
+                         state_.get_position());
+  }
+  state_.versions.add_active_layer(std::move(built.layer));
+  std::ranges::transform(piece_counts_, built.piece_counts, piece_counts_.begin(), std::plus());
+  if (state_.versions.is_primary()) {
+    for (const Piece& piece : built.evidence_pieces) verifier_.sample_piece(piece);
+  }
+  finish_batch({.from = from,
+                .to = to,
+                .pieces = std::move(pieces),
+                .cells = std::move(built.fsm_cells),
+                .stripe_size_pages = state_.identity.stripe_size_pages});
+  co_return {};
+}
+
+void LayeredStore::finish_batch(FsmResolver::Batch batch) {
+  const LogPosition to = batch.to;
+  const size_t byte_count = batch.pieces.size();
   if (!batch.cells.empty()) batch.cell_owner = state_.get_layers()->memory_layers.back().layer;
   state_.context.fsm_resolver.add_batch(state_.get_store_id(), std::move(batch));
-  state_.versions.advance_position(to, !pieces.empty());
-  if (!pieces.empty()) {
-    ingested_bytes_ += pieces.size();
-    state_.context.metrics.ingested_bytes.Increment(pieces.size());
+  state_.versions.advance_position(to, byte_count > 0);
+  if (byte_count > 0) {
+    ingested_bytes_ += byte_count;
+    state_.context.metrics.ingested_bytes.Increment(byte_count);
     state_.finish_insertion();
   }
   maintenance_.limit_unflushed_log();
   maintenance_.start_tasks();
-  return {};
 }
 
 bool LayeredStore::inherit_versions(ShardStore& parent) {
@@ -156,6 +156,8 @@ Task<Result<ValuePtr>> LayeredStore::read_value(PageKey key, Lsn lsn) {
 Task<Result<std::vector<VersionDescription>>> LayeredStore::explain(PageKey key, Lsn lsn) {
   return state_.read_layers<std::vector<VersionDescription>>(
       [this, key, lsn](const LayerSet& layers) {
+        if (lsn > state_.get_position().lsn)
+          return state_.refuse_future_lsn<std::vector<VersionDescription>>(lsn);
         return describe_versions(state_.reader, layers, key, lsn);
       });
 }

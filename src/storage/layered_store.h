@@ -1,6 +1,7 @@
 // The implementation of ShardStore.
 #pragma once
 
+#include "storage/batch_parser.h"
 #include "storage/compaction/image_builder.h"
 #include "storage/fsm/fsm_backlog.h"
 #include "storage/fsm/fsm_image_builder.h"
@@ -10,11 +11,6 @@
 #include "storage/verification/verifier.h"
 
 namespace pagestore::storage {
-
-struct ParsedPiece {
-  Piece piece;
-  uint64_t key_hash = 0;
-};
 
 class LayeredStore final : public ShardStore {
  public:
@@ -26,6 +22,7 @@ class LayeredStore final : public ShardStore {
   [[nodiscard]] const LogPosition& get_position() const override { return state_.get_position(); }
   [[nodiscard]] const ManifestPointer& get_pointer() const override { return state_.get_pointer(); }
   Status ingest(const LogPosition& to, const Buffer& pieces) override;
+  Task<Status> ingest_large_batch(LogPosition from, LogPosition to, Buffer pieces) override;
   bool inherit_versions(ShardStore& parent) override;
   void seal() override { maintenance_.seal(); }
   Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn) override;
@@ -62,9 +59,8 @@ class LayeredStore final : public ShardStore {
   [[nodiscard]] size_t get_buffered_bytes() const { return state_.get_buffered_bytes(); }
 
  private:
-  // Fills parsed_pieces_.
-  Status parse_pieces(const Buffer& pieces);
-  Status check_piece(const Piece& piece, Lsn previous_lsn) const;
+  // The active layer has received the pieces of batch.
+  void finish_batch(FsmResolver::Batch batch);
   // Adds the cells of the pieces' FSM entries to batch.
   void insert_parsed_pieces(MemoryLayer& layer, FsmResolver::Batch& batch);
   // Adds key to the load sample once the weights have reached its interval.

@@ -78,7 +78,10 @@ class ShardStore {
 
   // Adds the pieces of the entries after get_position() up to `to`; they may be empty. Returns
   // kCorruption, having changed nothing, if they are malformed or a key is outside the range.
+  // Returns kOverloaded, having changed nothing, if the batch needs ingest_large_batch.
   virtual Status ingest(const LogPosition& to, const Buffer& pieces) = 0;
+  // The same on the thread pool. Returns kConflict unless the position is `from` at the end.
+  virtual Task<Status> ingest_large_batch(LogPosition from, LogPosition to, Buffer pieces) = 0;
 
   // Splits in place, without I/O: this store, a secondary that has ingested nothing, shares the
   // layers and takes over the cached pages of parent, and moves to its position. parent has the

@@ -128,6 +128,16 @@ TEST_F(LargeRecordTest, DropsThatOverflowTheLiveCursorReachEveryShard) {
   EXPECT_TRUE(has_page(test, kRowKey));
 }
 
+TEST_F(LargeRecordTest, DropsThatAreIngestedOnTheThreadPoolDoNotEndTheStream) {
+  TestDatabase& test = create_database();
+  const Lsn previous_lsn = test.wal.get_cursor().end_lsn;
+  ASSERT_TRUE(append(test, make_large_commit({.relations = 140'000})));
+  EXPECT_FALSE(has_page(test, kRowKey));
+  ASSERT_TRUE(append(test, make_insert(0, 1, "row")));
+  EXPECT_TRUE(has_page(test, kRowKey));
+  EXPECT_TRUE(simulator.run_task(test.database->get_page(kRowKey, previous_lsn))->is_present);
+}
+
 TEST(LargeRecordRouterTest, BarriersForManyTargetsAreBounded) {
   TestDatabase test;
   const LogEntry entry{

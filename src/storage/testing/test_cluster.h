@@ -57,6 +57,7 @@ class TestReplica final : public ShardStoreHost {
   void crash(CrashKind kind = CrashKind::kPowerLoss);
   // Ingests the model's entries up to last_index, or to the end.
   Status ingest_log(uint64_t last_index = UINT64_MAX);
+  [[nodiscard]] Buffer route_entry(uint64_t index) const;
 
   Task<Status> apply_dependent_pieces(PageKey key, std::span<const Piece> pieces, Lsn lsn,
                                       ReadPriority priority, Value& value) override;
@@ -73,8 +74,6 @@ class TestReplica final : public ShardStoreHost {
   size_t dependent_piece_count = 0;  // Passed to apply_dependent_pieces.
 
  private:
-  [[nodiscard]] Buffer route_entry(uint64_t index) const;
-
   TestCluster& cluster_;
 };
 

@@ -83,12 +83,16 @@ MemoryLayer* ShardVersionSet::find_active_layer() const {
 }
 
 MemoryLayer& ShardVersionSet::get_active_layer() {
-  if (find_active_layer() == nullptr) {
-    LayerSet layers = *layers_;
-    layers.memory_layers.push_back({std::make_shared<MemoryLayer>(position_)});
-    set_layers(std::move(layers));
-  }
+  if (find_active_layer() == nullptr) add_active_layer(std::make_shared<MemoryLayer>(position_));
   return *find_active_layer();
+}
+
+void ShardVersionSet::add_active_layer(std::shared_ptr<MemoryLayer> layer) {
+  CHECK(layer->get_start() == position_, "start={} position={}", layer->get_start(), position_);
+  freeze_active_layer();
+  LayerSet layers = *layers_;
+  layers.memory_layers.push_back({std::move(layer)});
+  set_layers(std::move(layers));
 }
 
 void ShardVersionSet::freeze_active_layer() {

@@ -64,6 +64,8 @@ class ShardVersionSet {
   // Returns the in-memory layer that receives pieces, creating it if necessary.
   [[nodiscard]] MemoryLayer& get_active_layer();
   [[nodiscard]] MemoryLayer* find_active_layer() const;
+  // layer starts at the position. Freezes the previous active layer.
+  void add_active_layer(std::shared_ptr<MemoryLayer> layer);
   void freeze_active_layer();
   // has_pieces tells whether the entries up to `to` have added pieces to the active layer.
   void advance_position(const LogPosition& to, bool has_pieces);
