@@ -82,6 +82,11 @@ Four changes separate the first version from the kept one. They were measured to
 
 Memory is constant for the first kind, and proportional to the effects for the second: a shard ingests one entry atomically.
 
-That ingest also holds the shard's event loop. A commit that dropped 1 million relations was readable after 0.8 s with
+That ingest also held the shard's event loop. A commit that dropped 1 million relations was readable after 0.8 s with
 548 MiB on the shard server, and one of 3 million after 2.9 s with 1,518 MiB. With 8.3 million the stall exceeded the
-failover delay, the shard moved between the two servers repeatedly, and no read succeeded in 60 s. Ingest in slices would fix that.
+failover delay, the shard moved between the two servers repeatedly, and no read succeeded in 60 s.
+
+Slices on the event loop would expose a partial entry to flushes and splits, and one rehash of millions of barriers cannot be
+sliced. A batch above 131,072 barriers or 128 MiB instead becomes a new in-memory layer on the thread pool, which the store
+appends in one step if its position has not moved. In one run on a busy machine, 8.3 million drops were then readable 10 s after
+the append, and no server was suspected. The shard servers peaked at 3,983 MiB, so memory is still proportional.
