@@ -26,7 +26,7 @@ Status wait_for_exit(const LocalCluster& cluster, const LocalNodeStatus& node) {
     ASSIGN_OR_RETURN(const LocalClusterStatus status, cluster.get_status());
     if (std::ranges::count(status.nodes, node.pid, &LocalNodeStatus::pid) == 0) return {};
   }
-  return make_error(ErrorCode::kTimeout, "node {} has not exited after SIGKILL", node.name);
+  return make_error(ErrorCode::kTimeout, "node {} has not exited 30 s after the signal", node.name);
 }
 
 }  // namespace
@@ -114,7 +114,8 @@ Status TimelineRunner::inject_fault(const std::stop_token& stop_token, const Tim
   outcome.node_name = node.name;
   if (event.action == Action::kCut) return cut_links(stop_token, event, node.pid);
   const bool is_pause = event.action == Action::kPause;
-  if (kill(node.pid, is_pause ? SIGSTOP : SIGKILL) != 0) return make_system_error("kill");
+  const int stop_signal = event.action == Action::kGracefulRestart ? SIGTERM : SIGKILL;
+  if (kill(node.pid, is_pause ? SIGSTOP : stop_signal) != 0) return make_system_error("kill");
   if (event.action == Action::kKill && !event.duration_seconds) return {};
   sleep_until(stop_token, get_current_time() + to_duration(event.duration_seconds.value_or(0)));
   if (is_pause) return kill(node.pid, SIGCONT) == 0 ? Status() : make_system_error("kill");

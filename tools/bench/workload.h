@@ -77,8 +77,9 @@ struct DatabaseGroup {
   double activity_exponent = 0;
 };
 
-enum class Action : uint8_t { kSplit, kKill, kPause, kRestart, kCut };
-constexpr std::array<std::string_view, 5> kActionNames{"split", "kill", "pause", "restart", "cut"};
+enum class Action : uint8_t { kSplit, kKill, kPause, kRestart, kCut, kGracefulRestart };
+constexpr std::array<std::string_view, 6> kActionNames{"split",   "kill", "pause",
+                                                       "restart", "cut",  "graceful_restart"};
 
 struct TimelineEvent {
   double at_seconds = 0;

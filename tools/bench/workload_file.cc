@@ -183,7 +183,7 @@ void read_event(TableReader& reader, const Workload& workload,
   if (event.node_name.empty() == event.role.empty()) {
     reader.report_error("action", "needs either a node or a role");
   }
-  if (event.action == Action::kRestart) return;
+  if (event.action == Action::kRestart || event.action == Action::kGracefulRestart) return;
   reader.read_number("duration_seconds", event.duration_seconds, 0, kMaxSeconds);
   if (event.action != Action::kKill) reader.require_key("duration_seconds");
   if (event.action != Action::kCut) return;
