@@ -154,8 +154,9 @@ uint64_t JournalCleaner::count_live_copied_bytes() const {
 }
 
 uint64_t JournalCleaner::compute_target_bytes() const {
-  return environment_.options.retained_journal_bytes +
-         kInverseCopyFraction * count_live_copied_bytes();
+  const uint64_t retained_bytes = environment_.options.retained_journal_bytes;
+  return std::max(retained_bytes,
+                  retained_bytes / 4 + kInverseCopyFraction * count_live_copied_bytes());
 }
 
 bool JournalCleaner::exceeds_target_size() const {
