@@ -38,6 +38,9 @@ those. Eight damaged backups, each against stock recovery:
 | The current segment of `pg_xact`, offsets or members is missing or short (3) | Recovery fails | The import fails |
 | The current segment of commit timestamps is missing | Recreates it as zeros | The import fails |
 
+The first version of that check skipped the first three IDs of every page, because a wraparound skips three transaction IDs.
+So it accepted a missing offsets segment of any cluster with fewer than three multixacts, on which stock recovery fails.
+
 **Who knows the consistency point.**
 
 | Option | Why not |

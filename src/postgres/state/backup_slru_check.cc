@@ -20,9 +20,9 @@ Status check_page(const fs::path& directory, const Slru& slru, BlockNumber page_
                     required_size);
 }
 
-// A page is created with its first ID. After a wraparound, that can be up to 3.
+// A page is created with its first ID.
 Status check_page_of_next_id(const fs::path& directory, const Slru& slru, uint32_t next_id) {
-  if (next_id % slru.ids_per_page <= kFirstNormalTransactionId) return {};
+  if (next_id % slru.ids_per_page == 0) return {};
   return check_page(directory, slru, slru.get_page_number(next_id));
 }
 
@@ -30,7 +30,8 @@ Status check_page_of_next_id(const fs::path& directory, const Slru& slru, uint32
 
 Status check_current_slru_pages(const fs::path& directory, const Checkpoint& checkpoint,
                                 bool tracks_commit_timestamps) {
-  const auto next_id = static_cast<uint32_t>(checkpoint.next_transaction_id);
+  auto next_id = static_cast<uint32_t>(checkpoint.next_transaction_id);
+  if (next_id <= kFirstNormalTransactionId) next_id = 0;  // A wraparound skips the special IDs.
   const uint32_t active_id = checkpoint.oldest_active_transaction_id;
   if (active_id != 0 && static_cast<int32_t>(next_id - active_id) > 0) {
     constexpr const Slru& kSlru = kTransactionSlru;
