@@ -11,8 +11,10 @@ class LargeBatchTest : public StoreFixture {
   LargeBatchTest() {
     write_pages(2, 2);
     from = cluster.log.get_position();
+    constexpr uint32_t kDropCount = 140'000;
     std::vector<OwnedPiece> entry;
-    for (uint32_t index = 0; index < 140'000; ++index) {
+    entry.reserve(kDropCount + 1);
+    for (uint32_t index = 0; index < kDropCount; ++index) {
       entry.push_back(
           {PieceKind::kDropRelation, {{kDirectory, kForkId.relation.relation_number + index}}});
     }
