@@ -82,7 +82,7 @@ Status divide_budgets(NodeOptions& options, uint32_t worker_count) {
   if (options.disk_cache_mib)
     resources.disk_cache_bytes = *options.disk_cache_mib * kMiB / worker_count;
   RoleOptions& roles = options.role_options;
-  roles.shard.is_short_of_memory = is_heap_above_limit;
+  roles.shard.storage.is_short_of_memory = is_heap_above_limit;
   set_shard_budgets(resources, roles.shard);
   set_log_budgets(resources, roles.log, roles.streams);
   return {};

@@ -51,4 +51,16 @@ Task<Status> store_result(Task<Result<T>> task, T& output) {
   co_return {};
 }
 
+// Runs task for a caller that waits for `finished`, and that may cancel it instead.
+template <typename T>
+Task<> store_result(Task<T> task, std::optional<T>& result, Signal& finished) {
+  result.emplace(co_await task);
+  finished.notify_all();
+}
+
+// object has no other reference.
+inline void destroy_on_thread_pool(Scheduler& scheduler, std::shared_ptr<const void> object) {
+  scheduler.offload([object = std::move(object)]() mutable { object.reset(); }, [] {});
+}
+
 }  // namespace pagestore

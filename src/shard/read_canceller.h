@@ -3,7 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/result.h"
-#include "runtime/synchronization.h"
+#include "runtime/concurrency.h"
 
 namespace pagestore {
 
@@ -34,12 +34,6 @@ class ReadCanceller {
   }
 
  private:
-  template <typename T>
-  static Task<> store_result(Task<T> task, std::optional<T>& result, Signal& finished) {
-    result.emplace(co_await task);
-    finished.notify_all();
-  }
-
   Scheduler& scheduler_;
   size_t overdue_count_ = 0;
 };

@@ -16,6 +16,10 @@ namespace {
 constexpr Duration kSubscribeTimeout = 2s;
 constexpr Duration kPrimaryFlushTimeout = 3s;
 constexpr Duration kPollInterval = 5ms;
+// A replica that needs more than this to become live again is behind because of a fault. Its
+// pressure is then limited, which leaves the writer about 3/4 of its rate.
+constexpr uint64_t kMaxShortCatchUpBytes = 32 * kMiB;
+constexpr double kMaxCatchUpPressure = 0.3;
 
 Counter& rejected_frame_counter = get_counter(
     "shard_rejected_frames_total", "Stream frames with a wrong position, range or checksum");
@@ -86,6 +90,12 @@ void ShardReplica::restart_stream() {
   stream_task_.spawn(follow_log());
 }
 
+void ShardReplica::on_rewind() {
+  has_been_live_ = false;
+  restart_stream();
+  waiters_.notify_through(kMaxLsn);
+}
+
 void ShardReplica::stop() {
   is_stopped_ = true;
   stream_task_.cancel_all();
@@ -129,6 +139,11 @@ Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoi
   while (!can_decide(lsn, replay_lsn)) {
     if (is_stopped_) {
       co_return make_error(ErrorCode::kUnavailable, "shard_id={} has left this server", shard_id_);
+    }
+    if (store_->is_tail_dropped()) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "this secondary of shard_id={} has dropped its tail for lack of memory",
+                           shard_id_);
     }
     ++waiting_read_count_;
     const absl::Cleanup end_wait = [this] { --waiting_read_count_; };
@@ -319,6 +334,7 @@ void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
   if (frame.is_live && !is_live_) sources_.record_live_stream();
   is_live_ = frame.is_live;
   has_been_live_ |= is_live_;
+  if (is_live_) last_live_bytes_ = ingested_bytes_;
   wake_readers();
   if (has_reached_end()) {
     // The map of an old entry can lack this shard.
@@ -336,6 +352,15 @@ bool ShardReplica::must_pause_stream() const {
   return is_serving() && has_been_live_ ? pressure >= 1 : pressure > 0;
 }
 
+// A catch-up fills the write buffer at any rate of the writer.
+double ShardReplica::get_reported_pressure() const {
+  const double pressure = std::max(context_.engine.get_write_pressure(*store_),
+                                   context_.engine.get_compaction_pressure(*store_));
+  const bool is_recovering =
+      !has_been_live_ || ingested_bytes_ > last_live_bytes_ + kMaxShortCatchUpBytes;
+  return is_recovering ? std::min(pressure, kMaxCatchUpPressure) : pressure;
+}
+
 ProgressReporter::ReplicaState ShardReplica::get_progress_state() const {
   const bool exceeds_share = context_.ingest_meter.exceeds_share(database_->get_id());
   return {.is_serving = is_serving() && !has_reached_end(),
@@ -343,7 +368,7 @@ ProgressReporter::ReplicaState ShardReplica::get_progress_state() const {
           .is_paused = must_pause_stream(),
           .lsn = store_->get_position().lsn,
           .ingested_bytes = ingested_bytes_,
-          .write_pressure = context_.engine.get_write_pressure(*store_),
+          .write_pressure = get_reported_pressure(),
           .backlog_duration = exceeds_share ? context_.worker.runtime.get_backlog_duration() : 0s};
 }
 
@@ -416,7 +441,7 @@ ShardStatus ShardReplica::get_status() const {
   ShardStatus status;
   store_->fill_status(status);
   status.is_caught_up = is_caught_up();
-  status.is_warm = is_warm_;
+  status.is_warm = is_warm_ && !store_->is_tail_dropped();
   status.read_count = read_count_;
   return status;
 }

@@ -98,7 +98,7 @@ class ShardReplica : private ShardStoreHost {
                                       ReadPriority priority, Value& value) override;
   Task<Result<ManifestPointer>> load_pointer() override;
   Task<Result<ManifestPointer>> publish_pointer(ManifestPointer pointer) override;
-  void on_rewind() override { restart_stream(); }
+  void on_rewind() override;
   Task<Status> replay_log(uint64_t first_index, uint64_t last_index,
                           PieceConsumer consume) override;
   Task<Result<Buffer>> read_peer_copy(ObjectPart part) override;
@@ -113,6 +113,7 @@ class ShardReplica : private ShardStoreHost {
     return is_primary_ && get_info().state != ShardState::kStaged;
   }
   [[nodiscard]] bool must_pause_stream() const;
+  [[nodiscard]] double get_reported_pressure() const;
   [[nodiscard]] ProgressReporter::ReplicaState get_progress_state() const;
   void send_progress(StreamProgress report);
   void restart_stream();
@@ -157,6 +158,7 @@ class ShardReplica : private ShardStoreHost {
   size_t waiting_read_count_ = 0;
   uint64_t read_count_ = 0;
   uint64_t ingested_bytes_ = 0;
+  uint64_t last_live_bytes_ = 0;  // ingested_bytes_ after the last live frame.
   uint64_t publication_count_ = 0;
   uint64_t idle_index_ = 0;  // The position at idle_start_time_.
   TimePoint idle_start_time_;

@@ -24,8 +24,7 @@ class DefaultShardWorker : public ShardWorker {
  public:
   DefaultShardWorker(const WorkerContext& context, ShardWorkerOptions options)
       : context_(context),
-        engine_(StorageEngine::create(context.runtime, context.object_store,
-                                      std::move(options.storage))),
+        engine_(StorageEngine::create(context.runtime, context.object_store, options.storage)),
         channels_(context.runtime, context.endpoint,
                   std::bind_front(&DefaultShardWorker::on_channel_closed, this)),
         replica_context_{context, *engine_, channels_,
@@ -33,7 +32,7 @@ class DefaultShardWorker : public ShardWorker {
                          ingest_meter_},
         replicas_(replica_context_),
         idle_shards_(replica_context_, replicas_, options.idle_timeout),
-        reads_(context, replicas_, options.is_short_of_memory),
+        reads_(context, replicas_, options.storage.is_short_of_memory),
         auditor_(context.runtime, context.endpoint, options.auditor),
         scrubber_(context.runtime, context.endpoint, context.node.incarnation,
                   engine_->get_findings(), options.scrub,

@@ -14,8 +14,6 @@ struct ShardWorkerOptions {
   audit::AuditorOptions auditor;
   ScrubOptions scrub;
   Duration idle_timeout = 30s;  // See IdleShardManager.
-  // Returns true while the process exceeds its memory budget.
-  bool (*is_short_of_memory)() = [] { return false; };
 };
 
 // One worker of a shard server. Loads its routes from etcd, then follows the controller's updates.

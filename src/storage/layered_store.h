@@ -45,6 +45,7 @@ class LayeredStore final : public ShardStore {
   Task<Status> scrub(ScrubPacer& pacer) override;
   Task<Result<Buffer>> read_cached_copy(ObjectPart part) override;
   void set_primary(bool is_primary) override;
+  [[nodiscard]] bool is_tail_dropped() const override { return state_.is_tail_dropped(); }
   void set_retention(Lsn retention_lsn, Lsn target_lsn) override;
   Task<Result<ManifestPointer>> flush() override { return maintenance_.flush(); }
   Task<Status> prefetch_layers() override;
@@ -56,7 +57,7 @@ class LayeredStore final : public ShardStore {
   void fill_status(ShardStatus& status) const override;
   [[nodiscard]] std::vector<QuarantineEntry> list_quarantine() const override;
 
-  [[nodiscard]] size_t get_buffered_bytes() const { return state_.get_buffered_bytes(); }
+  [[nodiscard]] const StoreState& get_state() const { return state_; }
 
  private:
   // The active layer has received the pieces of batch.

@@ -290,7 +290,7 @@ TEST_F(LayeredStoreTest, SecondaryReleasesMemoryAndTakesOver) {
   write_pages(20, 50);
   const uint64_t first_term = flush(primary).writer_term;
   run_for(5s);
-  EXPECT_EQ(static_cast<LayeredStore&>(*secondary.store).get_buffered_bytes(), 0);
+  EXPECT_EQ(static_cast<LayeredStore&>(*secondary.store).get_state().get_buffered_bytes(), 0);
   EXPECT_EQ(cluster.simulator.run_task(secondary.store->flush()).error().code,
             ErrorCode::kNotLeader);
 

@@ -14,7 +14,6 @@ namespace {
 constexpr Duration kFirstRetryDelay = 20ms;
 constexpr Duration kMaxRetryDelay = 2s;
 constexpr Duration kCompactionRetryDelay = 5s;
-constexpr Duration kUnpublishedBytesPollInterval = 50ms;
 constexpr uint32_t kMaxCompactionCount = 3;
 constexpr uint8_t kMaxDeferredFlushCount = 60;
 // The cost of replaying a log entry, apart from its records.
@@ -55,6 +54,7 @@ Task<> erase_cached_index(StorageContext& context, LayerPtr layer) {
 const std::array<Maintenance::Activity, Maintenance::kActivityCount> Maintenance::kActivities{{
     {"publication", &Maintenance::needs_publisher, &Maintenance::claim_or_publish},
     {"flush", &Maintenance::needs_flush, &Maintenance::flush_oldest_layer},
+    {"local merge", &Maintenance::needs_local_merge, &Maintenance::merge_unpublished_layers},
     {"retention", &Maintenance::needs_preparation, &Maintenance::prepare_target},
     {"compaction", &Maintenance::needs_compaction_check, &Maintenance::start_compactions},
     {"repair", &Maintenance::needs_repair, &Maintenance::run_repairs},
@@ -194,71 +194,34 @@ Task<Result<ManifestPointer>> Maintenance::flush() {
   co_return state_.get_pointer();
 }
 
+// A nearly empty store may close without ever flushing.
+bool Maintenance::expects_flush() const {
+  const auto& memory_layers = state_.get_layers()->memory_layers;
+  return !memory_layers.empty() && (memory_layers.front().layer->is_frozen() ||
+                                    state_.get_buffered_bytes() >= kEarlyClaimBytes);
+}
+
 bool Maintenance::needs_publisher() const {
   if (!state_.versions.is_primary()) return false;
-  if (state_.versions.get_writer_term() != 0) return publisher_.needs_publication();
-  // A claim ahead of the flush lets that proceed while etcd is down. A nearly empty store may close
-  // without ever flushing.
-  const auto& memory_layers = state_.get_layers()->memory_layers;
-  const bool expects_flush =
-      !memory_layers.empty() &&
-      (memory_layers.front().layer->is_frozen() || state_.get_buffered_bytes() >= kEarlyClaimBytes);
-  return expects_flush || state_.versions.has_orphan_layer() || flush_waiter_count_ > 0 ||
+  if (has_term()) return publisher_.needs_publication() || needs_manifest();
+  // A claim ahead of the flush avoids orphans in a later outage of etcd.
+  return expects_flush() || state_.versions.has_orphan_layer() || flush_waiter_count_ > 0 ||
          publisher_.needs_publication() || has_reached_target() || needs_compaction_check_ ||
          has_repair_work();
 }
 
 Task<Status> Maintenance::claim_or_publish() {
-  if (state_.versions.get_writer_term() == 0) {
-    CO_RETURN_IF_ERROR(co_await publisher_.claim_term());
-    // Flushes need the manifest, and go on if the object store fails later.
-    if (state_.get_buffered_bytes() > 0) co_return co_await state_.load_layers();
-    co_return {};
-  }
+  if (!has_term()) co_return co_await publisher_.claim_term();
+  if (needs_manifest()) co_return co_await state_.load_layers();
   CO_RETURN_IF_ERROR(co_await publisher_.publish_layers());
   needs_compaction_check_ |= !state_.get_layers()->layers.empty();
   co_return {};
 }
 
-bool Maintenance::needs_flush() const {
-  const auto& memory_layers = state_.get_layers()->memory_layers;
-  return has_term() && (state_.versions.has_orphan_layer() ||
-                        (!memory_layers.empty() && memory_layers.front().layer->is_frozen()));
-}
-
-Task<Status> Maintenance::flush_oldest_layer() {
-  StorageContext& context = state_.context;
-  const uint64_t term = state_.versions.get_writer_term();
-  if (state_.versions.has_unpublished_edits() &&
-      context.disk_cache.get_pinned_bytes() >= context.options.max_unpublished_bytes) {
-    co_await sleep_for(context.runtime, kUnpublishedBytesPollInterval);
-    co_return {};
-  }
-  while (is_test_hook_active("hold.storage.flush"))
-    co_await sleep_for(context.runtime, kFirstRetryDelay);
-  CO_RETURN_IF_ERROR(co_await state_.load_layers());
-  const Semaphore::Permit permit = co_await context.flush_permits.acquire();
-  if (!state_.versions.is_writer(term)) co_return {};
-
-  const Publisher::Reservation reservation(publisher_);
-  MergeJob job{.writer_term = term,
-               .allocate_name = std::bind_front(&Publisher::allocate_name, &publisher_)};
-  std::ranges::copy_if(state_.get_layers()->layers, std::back_inserter(job.stored_inputs),
-                       &StoredLayerEntry::is_orphan);
-  VersionEdit edit{.replaced_layers = job.stored_inputs};
-  if (job.stored_inputs.empty()) {
-    job.memory_input = state_.get_layers()->memory_layers.front();
-    edit.flushed_layer = job.memory_input->layer;
-  }
-  Result<LayerPtr> layer = co_await build_layer(state_, std::move(job));
-  if (!layer) {
-    if (layer.error().code == ErrorCode::kCorruption && state_.versions.is_writer(term)) {
-      state_.rewind_to_pointer();
-    }
-    co_return Failure(layer.error());
-  }
-  edit.output = std::move(*layer);
-  co_return state_.apply_edit(term, edit);
+// It is loaded ahead of the first flush, so that a later outage of the object store causes no
+// orphans.
+bool Maintenance::needs_manifest() const {
+  return !state_.get_layers()->is_loaded && (expects_flush() || state_.versions.has_orphan_layer());
 }
 
 bool Maintenance::has_reached_target() const {
@@ -364,6 +327,8 @@ Task<> Maintenance::run_compaction(std::vector<StoredLayerEntry> inputs, double 
   ++state_.running_job_count;
   for (const StoredLayerEntry& entry : inputs) compaction_inputs_.push_back(entry.layer.get());
   co_await yield_to_io(context.runtime);
+  while (is_test_hook_active("hold.storage.compaction"))
+    co_await sleep_for(context.runtime, kFirstRetryDelay);
   Status status;
   {
     std::optional<ScopedIncrement<size_t>> waiter(std::in_place, context.waiting_merge_count);
@@ -421,8 +386,8 @@ Task<Status> Maintenance::run_repairs() {
 
 bool Maintenance::needs_polling() const {
   return !state_.versions.is_primary() &&
-         (state_.get_buffered_bytes() > 0 || state_.versions.has_orphan_layer() ||
-          state_.versions.has_unpublished_edits());
+         (state_.get_buffered_bytes() > 0 || state_.is_tail_dropped() ||
+          state_.versions.has_orphan_layer() || state_.versions.has_unpublished_edits());
 }
 
 Task<Status> Maintenance::poll_pointer() {

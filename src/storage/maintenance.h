@@ -3,7 +3,7 @@
 #pragma once
 
 #include "storage/compaction/compaction_policy.h"
-#include "storage/publication/publisher.h"
+#include "storage/flusher.h"
 #include "storage/repair/repairer.h"
 
 namespace pagestore::storage {
@@ -43,7 +43,7 @@ class Maintenance {
     double retained_bytes = 0;
     double expired_bytes = 0;
   };
-  static constexpr size_t kActivityCount = 6;
+  static constexpr size_t kActivityCount = 7;
   static const std::array<Activity, kActivityCount> kActivities;
 
   Task<> run_activity(size_t index);
@@ -52,14 +52,16 @@ class Maintenance {
   void start_age_timer();
   [[nodiscard]] bool is_aged_flush_worthwhile() const;
   void request_flush();
-  [[nodiscard]] bool has_term() const {
-    return state_.versions.is_writer(state_.versions.get_writer_term());
-  }
+  [[nodiscard]] bool has_term() const { return state_.versions.has_term(); }
 
+  [[nodiscard]] bool expects_flush() const;
   [[nodiscard]] bool needs_publisher() const;
   Task<Status> claim_or_publish();
-  [[nodiscard]] bool needs_flush() const;
-  Task<Status> flush_oldest_layer();
+  [[nodiscard]] bool needs_manifest() const;
+  [[nodiscard]] bool needs_flush() const { return flusher_.needs_flush(); }
+  Task<Status> flush_oldest_layer() { return flusher_.flush_oldest_layer(); }
+  [[nodiscard]] bool needs_local_merge() const { return flusher_.needs_merge(); }
+  Task<Status> merge_unpublished_layers() { return flusher_.merge_unpublished_layers(); }
   [[nodiscard]] bool has_reached_target() const;
   [[nodiscard]] bool needs_preparation() const;
   Task<Status> prepare_target();
@@ -81,6 +83,7 @@ class Maintenance {
 
   StoreState& state_;
   Publisher publisher_;
+  Flusher flusher_{state_, publisher_};
   std::unique_ptr<Repairer> repairer_;  // Null until the first repair.
   std::array<bool, kActivityCount> is_running_{};
   bool needs_compaction_check_ = false;

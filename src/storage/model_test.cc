@@ -35,7 +35,11 @@ std::vector<PageKey> make_all_keys() {
   return keys;
 }
 
-StorageOptions make_random_options(uint64_t seed) {
+// With kOutages, the write buffer is small and the services are often down, so primaries write
+// orphans and secondaries drop their tails.
+enum class FaultLevel : uint8_t { kNone, kFaults, kOutages };
+
+StorageOptions make_random_options(uint64_t seed, FaultLevel level) {
   RandomSource random(~seed);
   StorageOptions options = make_tiny_options();
   options.page_cache_bytes = random.draw_between(0, 3) * 200 * kKiB;
@@ -50,15 +54,18 @@ StorageOptions make_random_options(uint64_t seed) {
   options.idle_timeout = random.draw_duration(50ms, 1s);
   options.layer_compression = static_cast<Compression>(random.draw_below(3));
   options.min_merge_bytes_per_second = random.draw_between(1, 100) * 256 * kKiB;
+  if (level == FaultLevel::kOutages)
+    options.write_buffer_bytes = random.draw_between(20, 100) * kKiB;
   return options;
 }
 
 class RandomRun {
  public:
-  RandomRun(uint64_t seed, bool has_faults)
-      : cluster_(seed, make_random_options(seed)),
+  RandomRun(uint64_t seed, FaultLevel level)
+      : cluster_(seed, make_random_options(seed, level)),
         random_(cluster_.simulator.get_random_source()),
-        has_faults_(has_faults) {
+        has_faults_(level != FaultLevel::kNone),
+        outage_probability_(level == FaultLevel::kOutages ? 0.5 : 0.1) {
     cluster_.simulator.get_object_store_state().shares_file_system = seed % 3 == 0;
   }
 
@@ -319,7 +326,7 @@ class RandomRun {
     for (ServiceFaults* faults :
          {&cluster_.pointer_faults, &cluster_.simulator.get_object_store_state().faults}) {
       *faults = {.max_latency = random_.draw_duration(1ms, 20ms),
-                 .is_unavailable = is_enabled && random_.draw_boolean(0.1),
+                 .is_unavailable = is_enabled && random_.draw_boolean(outage_probability_),
                  .failure_probability = draw_probability(),
                  .ambiguous_failure_probability = 2 * draw_probability(),
                  .failure_delay = 50ms,
@@ -409,6 +416,7 @@ class RandomRun {
   TestCluster cluster_;
   RandomSource& random_;
   bool has_faults_;
+  double outage_probability_;
   const std::vector<PageKey> keys_ = make_all_keys();
   uint32_t last_shard_number_ = 1;
   Status background_status_;
@@ -421,22 +429,24 @@ uint64_t get_setting(const char* name, uint64_t default_value) {
   return text == nullptr ? default_value : std::strtoull(text, nullptr, 10);
 }
 
-void run_seeds(bool has_faults) {
+void run_seeds(FaultLevel level) {
   const uint64_t first_seed = get_setting("PAGESTORE_FIRST_SEED", 1);
   for (uint64_t index = 0; index < get_setting("PAGESTORE_SEED_COUNT", kDefaultSeedCount);
        ++index) {
-    const Status status = RandomRun(first_seed + index, has_faults).run();
+    const Status status = RandomRun(first_seed + index, level).run();
     EXPECT_TRUE(status) << "seed=" << first_seed + index << ": " << to_string(status.error());
   }
 }
 
-TEST(StorageModelTest, MatchesModelWithoutFaults) { run_seeds(false); }
+TEST(StorageModelTest, MatchesModelWithoutFaults) { run_seeds(FaultLevel::kNone); }
 
-TEST(StorageModelTest, MatchesModelWithFaults) { run_seeds(true); }
+TEST(StorageModelTest, MatchesModelWithFaults) { run_seeds(FaultLevel::kFaults); }
+
+TEST(StorageModelTest, MatchesModelWithOutages) { run_seeds(FaultLevel::kOutages); }
 
 TEST(StorageModelTest, SeedReproducesRun) {
-  RandomRun first(3, true);
-  RandomRun second(3, true);
+  RandomRun first(3, FaultLevel::kFaults);
+  RandomRun second(3, FaultLevel::kFaults);
   ASSERT_TRUE(first.run());
   ASSERT_TRUE(second.run());
   EXPECT_EQ(first.get_trace_hash(), second.get_trace_hash());
@@ -447,7 +457,7 @@ class StorageDefectTest : public ::testing::TestWithParam<const char*> {};
 TEST_P(StorageDefectTest, ModelDetectsDefect) {
   const ScopedTestHook hook(fmt::format("defect.storage.{}", GetParam()));
   uint64_t seed = 1;
-  while (seed <= 20 && RandomRun(seed, false).run()) ++seed;
+  while (seed <= 20 && RandomRun(seed, FaultLevel::kNone).run()) ++seed;
   EXPECT_LE(seed, 20);
 }
 

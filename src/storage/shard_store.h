@@ -31,7 +31,8 @@ class ShardStoreHost {
   virtual Task<Result<ManifestPointer>> load_pointer() = 0;
   // As publish_manifest_pointer. Also sets map_version.
   virtual Task<Result<ManifestPointer>> publish_pointer(ManifestPointer pointer) = 0;
-  // The store has lost unpublished data, and its position has returned to that of its pointer.
+  // The store has lost or dropped unpublished data, and its position has returned to that of its
+  // pointer.
   virtual void on_rewind() {}
 
   // Receives the shard's pieces of the entries up to a position.
@@ -128,6 +129,9 @@ class ShardStore {
   // has such work. kFenced from publish_pointer demotes it. A secondary, the initial role, follows
   // the published manifests to release its in-memory layers.
   virtual void set_primary(bool is_primary) = 0;
+  // Returns true after a secondary has rewound because a primary needed its memory. It should get
+  // no pieces until it has adopted a newer manifest while the write buffer has room.
+  [[nodiscard]] virtual bool is_tail_dropped() const = 0;
   // A primary prepares target_lsn (ManifestPointer::prepared_lsn) once it has reached it, and
   // drops the history below retention_lsn. Neither value decreases. retention_lsn should be an LSN
   // that every shard has prepared exactly: reads between two prepared LSNs can need other keys'
@@ -177,6 +181,9 @@ class StorageEngine {
   // Returns 0 if the store's flushes keep up, and up to 1, at which it must be given no more
   // pieces. The writer's rate falls with it.
   [[nodiscard]] virtual double get_write_pressure(const ShardStore& store) const = 0;
+  // The same for compactions, by the number of the store's layers. It stays below 1, and is no
+  // reason to withhold pieces.
+  [[nodiscard]] virtual double get_compaction_pressure(const ShardStore& store) const = 0;
 };
 
 // Deletes the layers and manifests of a database that no published manifest references and that

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "storage/version/memory_layer.h"
-
 namespace pagestore::storage {
 namespace {
 
@@ -28,22 +26,24 @@ StorageContext::StorageContext(Runtime& runtime, ObjectStore& object_store, Stor
       cleanup_timer_(runtime) {}
 
 void StorageContext::retire(std::shared_ptr<const void> object) {
-  if (std::ranges::count(retired_objects_, object) == 0)
+  if (object.use_count() == 1) {
+    destroy_on_thread_pool(runtime, std::move(object));
+  } else if (std::ranges::count(retired_objects_, object) == 0) {
     retired_objects_.push_back(std::move(object));
+  }
   schedule_cleanup();
 }
 
-void StorageContext::add_buffered_bytes(int64_t increase) {
-  buffered_bytes += increase;
-  metrics.write_buffer_bytes.Increment(static_cast<double>(increase));
-}
-
-void StorageContext::add_layer_holder(const MemoryLayer& layer) {
-  add_buffered_bytes(-repeated_bytes_.emplace(&layer, layer.get_byte_count())->second);
-}
-
-void StorageContext::remove_layer_holder(const MemoryLayer& layer) {
-  if (const auto entry = repeated_bytes_.extract(&layer)) add_buffered_bytes(entry.mapped());
+void StorageContext::trim_caches() {
+  const bool is_short = options.is_short_of_memory();
+  if (!is_short && cache_trimmer_.get_fraction() == 1) return;
+  const TimePoint now = runtime.get_time();
+  if (!cache_trimmer_.update_fraction(is_short, now)) return;
+  const double fraction = cache_trimmer_.get_fraction();
+  page_cache.set_capacity(static_cast<size_t>(fraction * options.page_cache_bytes), now);
+  // Every uncached read needs index blocks.
+  index_cache.set_capacity(static_cast<size_t>(std::max(fraction, 0.5) * options.block_cache_bytes),
+                           now);
 }
 
 void StorageContext::schedule_cleanup() {
@@ -54,8 +54,7 @@ void StorageContext::schedule_cleanup() {
 void StorageContext::run_cleanup() {
   is_cleanup_scheduled_ = false;
   for (std::shared_ptr<const void>& object : retired_objects_) {
-    if (object.use_count() > 1) continue;
-    runtime.offload([object = std::move(object)]() mutable { object.reset(); }, [] {});
+    if (object.use_count() == 1) destroy_on_thread_pool(runtime, std::move(object));
   }
   std::erase(retired_objects_, nullptr);
   if (disk_cache.remove_unused_files() || !retired_objects_.empty()) schedule_cleanup();

@@ -4,11 +4,13 @@
 
 #include "integrity/finding_log.h"
 #include "storage/cache/cache.h"
+#include "storage/cache/cache_trimmer.h"
 #include "storage/cache/disk_cache.h"
 #include "storage/fsm/fsm_resolver.h"
 #include "storage/read/mutex_table.h"
 #include "storage/read/recent_reads.h"
 #include "storage/value.h"
+#include "storage/write_buffer.h"
 
 namespace pagestore::storage {
 
@@ -46,9 +48,6 @@ using ReadAheadExtents = std::multimap<std::pair<uint64_t, uint32_t>, Buffer>;
 
 using IndexBlockPtr = std::shared_ptr<const IndexBlock>;
 
-class MemoryLayer;
-class StoreState;
-
 // What the shards of one worker share.
 class StorageContext {
  public:
@@ -58,13 +57,8 @@ class StorageContext {
   void retire(std::shared_ptr<const void> object);
   // Soon releases the retired objects and the local files that have no reference.
   void schedule_cleanup();
-
-  void add_buffered_bytes(int64_t increase);
-  // Each store counts all of its in-memory layers in buffered_bytes. These two subtract the
-  // repeated counts of a frozen layer. The first is not called for the store that has created the
-  // layer.
-  void add_layer_holder(const MemoryLayer& layer);
-  void remove_layer_holder(const MemoryLayer& layer);
+  // Applies CacheTrimmer. Call it before work that allocates memory.
+  void trim_caches();
 
   Runtime& runtime;
   ObjectStore& object_store;
@@ -83,6 +77,9 @@ class StorageContext {
   Semaphore small_merge_permits;
   Semaphore large_merge_permits;
   size_t waiting_merge_count = 0;  // For either. Merges do not pause while any waits.
+  // For unpublished layers. In an outage, compactions hold their permits while they wait to upload.
+  Semaphore local_merge_permits{runtime, 2};
+  Semaphore orphan_rewrite_permits{runtime, 2};
   Semaphore prefetch_permits;
   // By store ID: of the keys whose long chains or truncations are being replayed, and of the slot
   // groups whose heap pages are.
@@ -98,10 +95,10 @@ class StorageContext {
   // The IDs under which stores cache pages. Split children share one, as their keys are disjoint.
   std::multiset<uint64_t> used_cache_ids;
   uint64_t last_cache_id = 0;
-  // The shards that have in-memory layers, by store ID, and the total size of those.
-  std::map<uint64_t, StoreState*> buffering_shards;
-  size_t buffered_bytes = 0;
-  TimePoint next_pressure_check_time;
+  SnapshotTracker snapshots{runtime, options.write_buffer_bytes / 2};
+  WriteBuffer write_buffer{runtime, options, metrics, snapshots};
+  // Until then, flushes hardly wait for the bases of images, because such a wait has timed out.
+  TimePoint slow_bases_end_time;
   // Of all Verifiers.
   size_t queued_verification_count = 0;
   TimePoint next_verification_time;
@@ -110,8 +107,7 @@ class StorageContext {
   void run_cleanup();
 
   std::vector<std::shared_ptr<const void>> retired_objects_;
-  // The bytes that each further holder of a layer counts again.
-  std::multimap<const MemoryLayer*, int64_t> repeated_bytes_;
+  CacheTrimmer cache_trimmer_{options.page_cache_bytes + options.block_cache_bytes};
   bool is_cleanup_scheduled_ = false;
   Timer cleanup_timer_;
 };

@@ -3,6 +3,16 @@
 namespace pagestore {
 namespace {
 
+// Compaction pressure rises from 0 to kMaxCompactionPressure between these multiples of
+// StorageOptions::max_layer_count.
+constexpr double kMinDebtFactor = 2;
+constexpr double kMaxDebtFactor = 4;
+constexpr double kMaxCompactionPressure = 0.75;
+
+const storage::StoreState& get_state(const ShardStore& store) {
+  return static_cast<const storage::LayeredStore&>(store).get_state();
+}
+
 class LayeredEngine final : public StorageEngine {
  public:
   LayeredEngine(Runtime& runtime, ObjectStore& object_store, StorageOptions options)
@@ -15,10 +25,9 @@ class LayeredEngine final : public StorageEngine {
   }
 
   [[nodiscard]] bool is_write_buffer_full(const ShardStore& store) const override {
-    if (context_.buffered_bytes <= context_.options.write_buffer_bytes) return false;
-    // At least half of the mean share.
-    const size_t byte_count = static_cast<const storage::LayeredStore&>(store).get_buffered_bytes();
-    return 2 * byte_count * context_.buffering_shards.size() >= context_.buffered_bytes;
+    const storage::WriteBuffer& buffer = context_.write_buffer;
+    return store.is_tail_dropped() ||
+           (buffer.is_full() && buffer.has_large_share(get_state(store)));
   }
 
   Task<> evict_closed_stores() override {
@@ -34,11 +43,16 @@ class LayeredEngine final : public StorageEngine {
 
   [[nodiscard]] FindingLog& get_findings() override { return context_.findings; }
 
-  // The in-memory layers may exceed their budget by a quarter while the writers slow down.
   [[nodiscard]] double get_write_pressure(const ShardStore& store) const override {
     if (!is_write_buffer_full(store)) return 0;
-    const auto budget_bytes = static_cast<double>(context_.options.write_buffer_bytes);
-    return std::min(1.0, 4 * (static_cast<double>(context_.buffered_bytes) / budget_bytes - 1));
+    return store.is_tail_dropped() ? 1 : context_.write_buffer.get_pressure();
+  }
+
+  [[nodiscard]] double get_compaction_pressure(const ShardStore& store) const override {
+    const double factor = static_cast<double>(get_state(store).get_layers()->layers.size()) /
+                          context_.options.max_layer_count;
+    return kMaxCompactionPressure *
+           std::clamp((factor - kMinDebtFactor) / (kMaxDebtFactor - kMinDebtFactor), 0.0, 1.0);
   }
 
  private:

@@ -43,6 +43,8 @@ struct StorageMetrics {
   Counter& object_corruptions = get_corruption_counter("object_store");
   Counter& disk_errors = get_counter("storage_disk_errors_total", "Failures of the cache disk.");
   Counter& publications = get_counter("storage_publications_total", "Published pointers.");
+  Counter& dropped_tails = get_counter("storage_dropped_tails_total",
+                                       "Rewinds of secondaries whose memory a primary needed.");
   Counter& background_failures =
       get_counter("storage_background_failures_total", "Failed flushes, merges and publications.");
   Gauge& quarantine_entries = get_gauge("storage_quarantine_entries",

@@ -7,6 +7,9 @@
 
 namespace pagestore {
 
+// In-memory layers may exceed write_buffer_bytes by this fraction while the writers slow down.
+constexpr double kMaxWriteBufferExcess = 0.25;
+
 // The settings of one worker. Its shards share the budgets.
 struct StorageOptions {
   std::string cache_directory;
@@ -14,6 +17,8 @@ struct StorageOptions {
   size_t block_cache_bytes = 128 * kMiB;  // Index blocks with their filters.
   size_t fsm_index_bytes = 64 * kMiB;     // Outlines of heap pages.
   size_t write_buffer_bytes = 256 * kMiB;
+  // Returns true while the process is about to exceed its memory budget.
+  bool (*is_short_of_memory)() = [] { return false; };
   uint64_t disk_cache_bytes = 32 * kGiB;
   size_t flush_threshold_bytes = 128 * kMiB;  // Of one shard's in-memory layer.
   Duration max_flush_age = 60s;

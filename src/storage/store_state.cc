@@ -8,12 +8,8 @@
 namespace pagestore::storage {
 namespace {
 
-constexpr Duration kPressureCheckInterval = 5ms;
+constexpr Duration kMaxDroppedTailDuration = 30s;
 constexpr int kLoadAttemptCount = 4;
-
-bool is_above_pressure_threshold(const StorageContext& context) {
-  return context.buffered_bytes > context.options.write_buffer_bytes / 4 * 3;
-}
 
 template <typename Entry>
 bool contains_layer(const std::vector<Entry>& entries, const Entry& entry) {
@@ -82,7 +78,14 @@ void StoreState::reset_fsm_entries(const PageKey& key, const LayerSet& layers) {
 }
 
 Status StoreState::apply_edit(uint64_t term, const VersionEdit& edit) {
-  const Status status = versions.apply_edit(term, edit);
+  return finish_edit(versions.apply_edit(term, edit), edit);
+}
+
+Status StoreState::apply_orphan_edit(uint32_t generation, const VersionEdit& edit) {
+  return finish_edit(versions.apply_orphan_edit(generation, edit), edit);
+}
+
+Status StoreState::finish_edit(Status status, const VersionEdit& edit) {
   if (status) {
     notify_change();
   } else {
@@ -101,7 +104,7 @@ bool StoreState::inherit_versions(StoreState& parent) {
   parent.versions.freeze_active_layer();
   versions.inherit(parent.versions);
   for (const MemoryLayerEntry& entry : get_layers()->memory_layers) {
-    context.add_layer_holder(*entry.layer);
+    context.write_buffer.add_layer_holder(*entry.layer);
   }
   reader.inherit_cache(parent.reader);
   context.fsm_resolver.add_child(parent.store_id_, store_id_, identity.range,
@@ -202,8 +205,7 @@ void StoreState::release_layers(const LayerSet& previous, const LayerSet& layers
                                                count_quarantine_entries(previous));
   for (const MemoryLayerEntry& entry : previous.memory_layers) {
     if (contains_layer(layers.memory_layers, entry)) continue;
-    context.remove_layer_holder(*entry.layer);
-    context.retire(entry.layer);
+    context.write_buffer.remove_layer_holder(entry.layer);
   }
   for (const StoredLayerEntry& entry : previous.layers) {
     if (contains_layer(layers.layers, entry)) continue;
@@ -270,10 +272,7 @@ void StoreState::update_buffered_bytes() {
 
 void StoreState::set_buffered_bytes(size_t byte_count) {
   if (byte_count == buffered_bytes_) return;
-  if (buffered_bytes_ == 0) context.buffering_shards.emplace(store_id_, this);
-  if (byte_count == 0) context.buffering_shards.erase(store_id_);
-  context.add_buffered_bytes(static_cast<int64_t>(byte_count - buffered_bytes_));
-  buffered_bytes_ = byte_count;
+  context.write_buffer.update_store(*this, std::exchange(buffered_bytes_, byte_count));
 }
 
 void StoreState::finish_insertion() {
@@ -283,39 +282,14 @@ void StoreState::finish_insertion() {
     versions.freeze_active_layer();
     notify_change();
   }
-  if (is_above_pressure_threshold(context)) relieve_memory_pressure();
-}
-
-void StoreState::relieve_memory_pressure() {
-  const TimePoint now = context.runtime.get_time();
-  if (now < context.next_pressure_check_time && context.buffering_shards.size() > 16) return;
-  context.next_pressure_check_time = now + kPressureCheckInterval;
-  std::vector<std::pair<size_t, StoreState*>> active_sizes;
-  size_t active_bytes = 0;
-  for (const auto& [store_id, shard] : context.buffering_shards) {
-    if (const MemoryLayer* const layer = shard->versions.find_active_layer()) {
-      active_sizes.emplace_back(layer->get_byte_count(), shard);
-      active_bytes += layer->get_byte_count();
-    }
-  }
-  // Frozen layers are about to be released anyway.
-  const size_t max_active_bytes = context.options.write_buffer_bytes / 2;
-  if (active_bytes <= max_active_bytes) return;
-  std::sort(active_sizes.begin(), active_sizes.end(),
-            [](const auto& left, const auto& right) { return left.first > right.first; });
-  for (const auto& [byte_count, shard] : active_sizes) {
-    shard->versions.freeze_active_layer();
-    shard->notify_change();
-    active_bytes -= byte_count;
-    if (active_bytes <= max_active_bytes) return;
-  }
+  context.write_buffer.relieve_pressure(*this);
+  context.trim_caches();
 }
 
 bool StoreState::is_short_of_memory() const {
-  const size_t threshold_bytes = context.options.flush_threshold_bytes;
-  return buffered_bytes_ >= threshold_bytes / 2 ||
-         (is_above_pressure_threshold(context) &&
-          buffered_bytes_ * context.buffering_shards.size() >= context.buffered_bytes);
+  const WriteBuffer& buffer = context.write_buffer;
+  return buffered_bytes_ >= context.options.flush_threshold_bytes / 2 || is_tail_dropped() ||
+         (buffer.is_nearly_full() && buffer.has_large_share(*this));
 }
 
 void StoreState::add_image(const PageKey& key, Lsn lsn, ValuePtr value) {
@@ -364,6 +338,9 @@ Task<Status> StoreState::adopt_pointer(ManifestPointer newer) {
     CO_ASSIGN_OR_RETURN(layers, std::move(loaded));
     if (!versions.is_outdated_by(newer)) co_return {};
   }
+  if (newer.position.index > get_position().index && !context.write_buffer.is_nearly_full()) {
+    resume_time_ = {};
+  }
   if (versions.adopt_pointer(std::move(newer), std::move(layers))) {
     finish_rewind("the published position has decreased");
   } else {
@@ -386,6 +363,17 @@ Task<Status> StoreState::adopt_damaged_pointer(ManifestPointer newer, Error erro
 void StoreState::rewind_to_pointer() {
   versions.rewind(get_pointer());
   finish_rewind("unpublished data is damaged");
+}
+
+void StoreState::drop_tail() {
+  log_info("secondary_tail_dropped", {{"database_id", static_cast<uint64_t>(identity.database_id)},
+                                      {"shard_id", static_cast<uint64_t>(identity.shard_id)},
+                                      {"byte_count", buffered_bytes_}});
+  context.metrics.dropped_tails.Increment();
+  resume_time_ = context.runtime.get_time() + kMaxDroppedTailDuration;
+  versions.drop_tail();
+  notify_change();
+  host.on_rewind();
 }
 
 void StoreState::finish_rewind(std::string_view cause) {

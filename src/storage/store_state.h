@@ -18,14 +18,15 @@ class StoreState {
   [[nodiscard]] const LayerSetPtr& get_layers() const { return versions.get_layers(); }
   [[nodiscard]] const LogPosition& get_position() const { return versions.get_position(); }
   [[nodiscard]] const ManifestPointer& get_pointer() const { return versions.get_pointer(); }
-  // As ShardVersionSet::apply_edit. Discards the output of a refused edit.
+  // As in ShardVersionSet. They discard the output of a refused edit.
   Status apply_edit(uint64_t term, const VersionEdit& edit);
+  Status apply_orphan_edit(uint32_t generation, const VersionEdit& edit);
   // As ShardStore::inherit_versions.
   bool inherit_versions(StoreState& parent);
   // Loads the manifest unless that has been done.
   Task<Status> load_layers();
   // Runs `read` on the loaded layers. If an object has been collected, runs it again on those of
-  // the current manifest.
+  // the current manifest. A slow read also starts again if SnapshotTracker cancels it.
   template <typename T, typename Read>
   Task<Result<T>> read_layers(Read read);
   Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn);
@@ -61,6 +62,13 @@ class StoreState {
   [[nodiscard]] bool has_lost_layer() const;
   // Drops everything that is not published, and returns to the position of the pointer.
   void rewind_to_pointer();
+  // The same for a secondary whose memory a primary needs.
+  void drop_tail();
+  // As in ShardStore.
+  [[nodiscard]] bool is_tail_dropped() const {
+    return resume_time_ != TimePoint() && !versions.is_primary() &&
+           context.runtime.get_time() < resume_time_;
+  }
   // Wakes the waiters of `changed` and lets the store start background tasks.
   void notify_change();
 
@@ -89,6 +97,7 @@ class StoreState {
  private:
   // Returns true if a read of `layers` that has failed with error should run again.
   Task<Result<bool>> prepare_retry(LayerSetPtr layers, Error error, TimePoint repair_deadline);
+  Status finish_edit(Status status, const VersionEdit& edit);
   void on_layers_replaced(const LayerSet& previous, const std::string& repair_source);
   // Releases the layers of `previous` that `layers` omits.
   void release_layers(const LayerSet& previous, const LayerSet& layers,
@@ -102,13 +111,13 @@ class StoreState {
   void report_repairs(const Layer& replaced, const LayerSet& layers, const std::string& source);
   void update_buffered_bytes();
   void set_buffered_bytes(size_t byte_count);
-  void relieve_memory_pressure();
   void start_idle_timer();
   void unload_if_idle();
 
   uint64_t store_id_;
   size_t buffered_bytes_ = 0;
   uint64_t stored_bytes_ = 0;
+  TimePoint resume_time_;  // Ends the effect of drop_tail, unless a new manifest does so earlier.
   bool is_idle_timer_running_ = false;
   Semaphore load_mutex_;
   Timer idle_timer_;
@@ -118,20 +127,25 @@ template <typename T, typename Read>
 Task<Result<T>> StoreState::read_layers(Read read) {
   constexpr int kAttemptCount = 4;
   is_recently_used = true;
+  context.trim_caches();
   std::optional<TimePoint> repair_deadline;
-  for (int attempt = 1;; ++attempt) {
+  const TimePoint start_time = context.runtime.get_time();
+  for (int failure_count = 0;;) {
     Status status;
     if (!get_layers()->is_loaded) status = co_await load_layers();
     const LayerSetPtr layers = get_layers();
     Result<T> result = Failure(Error{});
     if (status) {
-      result = co_await read(*layers);
+      std::optional<Result<T>> outcome =
+          co_await context.snapshots.run_read(*layers, start_time, read(*layers));
+      if (!outcome) continue;
+      result = std::move(*outcome);
       if (result) co_return result;
     }
     const Error& error = status ? result.error() : status.error();
     if (!repair_deadline)
       repair_deadline = context.runtime.get_time() + context.options.repair_wait;
-    if (attempt < kAttemptCount) {
+    if (++failure_count < kAttemptCount) {
       CO_ASSIGN_OR_RETURN(const bool retries,
                           co_await prepare_retry(layers, error, *repair_deadline));
       if (retries) continue;

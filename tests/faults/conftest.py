@@ -12,12 +12,14 @@ def start_small_cluster(tmp_path_factory):
     with contextlib.ExitStack() as stack:
 
         def start(*options, shard_server_count=2, hook_names=(), environment=None):
-            cluster = Cluster(tmp_path_factory.mktemp("cluster"), has_hooks=True)
+            cluster = Cluster(tmp_path_factory.mktemp("cluster"), has_hooks=True, caps_memory=True)
             stack.enter_context(cluster).environment |= environment or {}
             for hook_name in hook_names:
                 cluster.activate_hook(hook_name)
             sizes = [f"--shard-servers={shard_server_count}", "--workers=1", "--memory-mib=256"]
-            cluster.start("--controllers=2", *sizes, *options)
+            cluster.start(
+                "--controllers=2", "--log-server-options=memory-mib=256", *sizes, *options
+            )
             return cluster
 
         yield start

@@ -1,10 +1,8 @@
-"""The resident memory of an overloaded shard server."""
+"""The resident memory of overloaded servers."""
 
 import json
-import re
-from pathlib import Path
 
-BUDGET_MIB = 256
+from tests.support.cluster import read_peak_memory_ratio
 
 # The log is twice the budget. The scans that arrive during the pause ask for three times it.
 WORKLOAD = """
@@ -28,12 +26,7 @@ duration_seconds = 3
 """
 
 
-def read_status_mib(pid, field):
-    status = Path(f"/proc/{pid}/status").read_text()
-    return int(re.search(rf"{field}:\s+(\d+) kB", status)[1]) / 1024
-
-
-def test_overloaded_shard_server_stays_within_its_memory_budget(start_small_cluster, tmp_path):
+def test_overloaded_servers_stay_within_their_memory_budgets(start_small_cluster, tmp_path):
     cluster = start_small_cluster(shard_server_count=1)
     workload_path = tmp_path / "workload.toml"
     workload_path.write_text(WORKLOAD)
@@ -42,7 +35,7 @@ def test_overloaded_shard_server_stays_within_its_memory_budget(start_small_clus
     report = json.loads(result.stdout)
     assert report["wrong_reads"] == 0
     assert report["checked_reads"] > 50_000
-    pid = cluster.get_node("shard-1").pid
-    peak_mib = read_status_mib(pid, "VmHWM") - read_status_mib(pid, "RssFile")
-    # The allocator returns memory only once the budget is reached.
-    assert BUDGET_MIB / 2 < peak_mib < 1.25 * BUDGET_MIB
+    ratios = {node.name: read_peak_memory_ratio(node.pid) for node in cluster.list_nodes()}
+    assert ratios["shard-1"] > 0.5
+    assert ratios["log-1"] > 0
+    assert max(ratios.values()) < 1, ratios

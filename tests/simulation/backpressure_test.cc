@@ -4,6 +4,7 @@
 #include "base/metrics.h"
 #include "client/client.h"
 #include "postgres/wal_test_support.h"
+#include "tests/hooks/hooks.h"
 #include "tests/simulation/small_cluster_fixture.h"
 
 namespace pagestore::simulation {
@@ -163,6 +164,35 @@ TEST_F(BackpressureTest, ReplicaThatCatchesUpSlowlyDoesNotStopCommits) {
   set_disk_latency(servers.back(), 100us);
   simulator.run_for(10s);
   EXPECT_LT(read_repeatedly(1s), 1s);
+}
+
+TEST_F(BackpressureTest, CatchUpThatOutlastsGracePeriodDoesNotStopCommits) {
+  start_writer();
+  const uint64_t unthrottled_bytes = count_committed_bytes(1s);
+  servers.back().crash(CrashKind::kProcessKill);
+  simulator.run_for(8s);
+  set_disk_latency(servers.back(), 40ms);
+  servers.back().start();
+  simulator.run_for(7s);
+  const double initial_seconds = read_counter("shard_write_pressure_seconds_total");
+  for (int second = 0; second < 4; ++second) {
+    EXPECT_GT(count_committed_bytes(1s), unthrottled_bytes / 3) << "second=" << second;
+  }
+  EXPECT_GT(read_counter("shard_write_pressure_seconds_total"), initial_seconds + 1);
+}
+
+TEST_F(BackpressureTest, CompactionDebtSlowsWriterWithoutStoppingIt) {
+  start_writer();
+  const uint64_t unthrottled_bytes = count_committed_bytes(1s);
+  {
+    const ScopedTestHook hook("hold.storage.compaction");
+    simulator.run_for(12s);
+    const uint64_t throttled_bytes = count_committed_bytes(1s);
+    EXPECT_LT(throttled_bytes, unthrottled_bytes / 2);
+    EXPECT_GT(throttled_bytes, unthrottled_bytes / 20);
+  }
+  simulator.run_for(3s);
+  EXPECT_GT(count_committed_bytes(1s), unthrottled_bytes * 9 / 10);
 }
 
 TEST_F(BackpressureTest, ShardThatCannotFlushStopsThrottling) {

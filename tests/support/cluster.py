@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import select
 import shutil
 import signal
@@ -20,6 +21,7 @@ T = TypeVar("T")
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = REPOSITORY_DIRECTORY / os.environ.get("PAGESTORE_BUILD_DIRECTORY", "build")
 COMMAND_TIMEOUT_SECONDS = 300.0
+MEMORY_CAP_FACTOR = 1.2
 
 
 def wait_until(condition: Callable[[], T], description: str, timeout_seconds: float = 60) -> T:
@@ -44,6 +46,16 @@ def fetch_url(url: str, ca_file: Path | None = None, token: str = "") -> str:
         return str(response.read().decode())
 
 
+def read_peak_memory_ratio(pid: int) -> float:
+    """Returns the process's peak resident memory over its --memory-mib, or 0 without either."""
+    try:
+        budget = re.search(r"--memory-mib=(\d+)", Path(f"/proc/{pid}/cmdline").read_text())
+        peak = re.search(r"VmHWM:\s+(\d+) kB", Path(f"/proc/{pid}/status").read_text())
+    except (FileNotFoundError, ProcessLookupError):
+        return 0
+    return int(peak[1]) / 1024 / int(budget[1]) if budget and peak else 0
+
+
 @dataclass(frozen=True)
 class Node:
     """One entry of `cluster status`. pid is None if the node is not running."""
@@ -60,10 +72,13 @@ class Node:
 class Cluster:
     """As a context manager it stops the nodes and removes the directory on exit.
 
-    With has_hooks the nodes run `pagestore_testing`, and the hook methods work.
+    With has_hooks the nodes run `pagestore_testing`, and the hook methods work. With
+    caps_memory, a server must never have exceeded MEMORY_CAP_FACTOR times its budget by the time
+    that it is signalled or the context ends.
     """
 
-    def __init__(self, directory: Path, has_hooks: bool = False) -> None:
+    def __init__(self, directory: Path, has_hooks: bool = False, caps_memory: bool = False) -> None:
+        self._caps_memory = caps_memory
         self.directory = directory
         self.program = BUILD_DIRECTORY / ("pagestore_testing" if has_hooks else "pagestore")
         self.hook_directory = directory / "hooks"
@@ -80,13 +95,25 @@ class Cluster:
         for process in self._processes:
             with process:
                 process.kill()
+        excess_ratios = {}
         if (self.directory / "cluster.json").exists():
+            excess_ratios = self._find_memory_excess()
             self.stop()
         # pytest shows this output if the test has failed.
         for log_file in sorted(self.directory.glob("logs/*.log")):
             last_lines = log_file.read_text(errors="replace").splitlines()[-30:]
             print(f"--- {log_file.name}", *last_lines, sep="\n")
         shutil.rmtree(self.directory, ignore_errors=True)
+        assert not excess_ratios, f"peak memory over budget: {excess_ratios}"
+
+    def _find_memory_excess(self, nodes: list[Node] | None = None) -> dict[str, float]:
+        if not self._caps_memory:
+            return {}
+        ratios = {
+            n.name: read_peak_memory_ratio(n.pid) for n in nodes or self.list_nodes() if n.pid
+        }
+        print(f"peak memory over budget: {ratios}")
+        return {name: ratio for name, ratio in ratios.items() if ratio > MEMORY_CAP_FACTOR}
 
     def start(self, *options: object) -> None:
         """Runs `cluster up` with options."""
@@ -134,7 +161,9 @@ class Cluster:
 
     def signal_nodes(self, signal_number: int, *names: str) -> None:
         """Signals those of the nodes that are running. After SIGKILL it waits for their exit."""
-        pids = {node.name: node.pid for node in self.list_nodes()}
+        nodes = self.list_nodes()
+        assert not self._find_memory_excess(nodes), "a server has exceeded its memory cap"
+        pids = {node.name: node.pid for node in nodes}
         with contextlib.ExitStack() as stack:
             descriptors = [os.pidfd_open(pid) for name in names if (pid := pids[name])]
             for descriptor in descriptors:

@@ -110,6 +110,12 @@ class Cache {
     return end_index < buckets_.size();
   }
 
+  // The hash table keeps the size for the constructor's capacity.
+  void set_capacity(size_t capacity_bytes, TimePoint now) {
+    capacity_bytes_ = capacity_bytes;
+    while (byte_count_ > capacity_bytes_) advance_eviction(choose_victim({.time = now}));
+  }
+
   [[nodiscard]] size_t get_byte_count() const { return byte_count_; }
 
  private:

@@ -30,28 +30,6 @@ std::optional<MergeWindow> choose_retention_window(std::span<const LayerSummary>
   return window;
 }
 
-// Returns the newest, and then longest, window of at least `fanout` layers of similar size.
-std::optional<MergeWindow> choose_tier_window(std::span<const LayerSummary> layers,
-                                              const StorageOptions& options) {
-  const double min_growth = kMinGrowthShare * options.compaction_fanout;
-  const double min_bytes = kSmallLayerShare * options.flush_threshold_bytes;
-  std::optional<MergeWindow> window;
-  for (size_t end_index = layers.size(); end_index > 0 && !window; --end_index) {
-    double total_bytes = 0;
-    double max_bytes = 0;
-    for (size_t length = 1; length <= std::min(end_index, kMaxWindowLength); ++length) {
-      const LayerSummary& layer = layers[end_index - length];
-      if (!layer.is_available) break;
-      total_bytes += std::max(layer.get_byte_count(), min_bytes);
-      max_bytes = std::max({max_bytes, layer.get_byte_count(), min_bytes});
-      if (length >= options.compaction_fanout && total_bytes >= min_growth * max_bytes) {
-        window = {end_index - length, end_index};
-      }
-    }
-  }
-  return window;
-}
-
 // Returns the window of `length` layers with the fewest bytes.
 std::optional<MergeWindow> choose_smallest_window(std::span<const LayerSummary> layers,
                                                   size_t length) {
@@ -113,6 +91,27 @@ double choose_merge_rate(double byte_count, Duration oldest_input_age,
       std::chrono::duration<double>(std::max<Duration>(oldest_input_age, 1ms)).count();
   return std::max<double>(options.min_merge_bytes_per_second,
                           byte_count / (kMergeTimeShare * seconds));
+}
+
+std::optional<MergeWindow> choose_tier_window(std::span<const LayerSummary> layers,
+                                              const StorageOptions& options) {
+  const double min_growth = kMinGrowthShare * options.compaction_fanout;
+  const double min_bytes = kSmallLayerShare * options.flush_threshold_bytes;
+  std::optional<MergeWindow> window;
+  for (size_t end_index = layers.size(); end_index > 0 && !window; --end_index) {
+    double total_bytes = 0;
+    double max_bytes = 0;
+    for (size_t length = 1; length <= std::min(end_index, kMaxWindowLength); ++length) {
+      const LayerSummary& layer = layers[end_index - length];
+      if (!layer.is_available) break;
+      total_bytes += std::max(layer.get_byte_count(), min_bytes);
+      max_bytes = std::max({max_bytes, layer.get_byte_count(), min_bytes});
+      if (length >= options.compaction_fanout && total_bytes >= min_growth * max_bytes) {
+        window = {end_index - length, end_index};
+      }
+    }
+  }
+  return window;
 }
 
 std::optional<MergeWindow> choose_merge_window(std::span<const LayerSummary> layers,

@@ -41,6 +41,10 @@ struct MergeWindow {
 [[nodiscard]] double choose_merge_rate(double byte_count, Duration oldest_input_age,
                                        const StorageOptions& options);
 
+// Returns the newest, and then longest, window of at least `fanout` layers of similar size.
+[[nodiscard]] std::optional<MergeWindow> choose_tier_window(std::span<const LayerSummary> layers,
+                                                            const StorageOptions& options);
+
 // layers are oldest first.
 [[nodiscard]] std::optional<MergeWindow> choose_merge_window(std::span<const LayerSummary> layers,
                                                              const StorageOptions& options);

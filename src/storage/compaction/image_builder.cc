@@ -65,9 +65,12 @@ Task<> ImageBuilder::prepare_job(PageKey key, std::vector<Lsn> lsns) {
       base_lsn = barrier->lsn;
     std::erase_if(lsns, [&](Lsn lsn) { return lsn < base_lsn; });
     const MemoryLayer::PieceList pieces = layer->get_pieces(key, lsns.back());
-    if (Result<Chain> base = co_await state_.reader.load_chain(*layers, key, base_lsn)) {
+    std::optional<Result<Chain>> base = co_await state_.context.snapshots.run_read(
+        *layers, state_.context.runtime.get_time(),
+        state_.reader.load_chain(*layers, key, base_lsn));
+    if (base && *base) {
       prepared_jobs_.push_back(
-          {key, std::move(lsns), base_lsn, std::move(*base), pieces, layers->memory_layers});
+          {key, std::move(lsns), base_lsn, std::move(**base), pieces, layers->memory_layers});
       co_return;
     }
   }

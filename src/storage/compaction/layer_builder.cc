@@ -11,6 +11,11 @@ namespace {
 constexpr size_t kConcurrentBaseCount = 8;
 // Images are optional, so a flush goes on without them while the object store is unavailable.
 constexpr Duration kMaxBaseWait = 2s;
+// A flush waits only this long for the next base while the write buffer is nearly full,
+constexpr Duration kMaxPressuredBaseWait = 200ms;
+// and this long for kSlowBasesDuration after a timeout in any flush of the worker.
+constexpr Duration kMaxRepeatedBaseWait = 10ms;
+constexpr Duration kSlowBasesDuration = 5s;
 
 using Bases = std::vector<std::optional<Chain>>;
 
@@ -133,6 +138,7 @@ class LayerBuilder {
         rules.input_barriers.push_back(layer->barriers);
       }
     }
+    rules.includes_oldest_layer &= layers_.is_loaded;
     if (rules.includes_oldest_layer) rules.start_lsn = {};
     return rules;
   }
@@ -141,6 +147,7 @@ class LayerBuilder {
     if (job_.is_deferrable && state_.defers_compaction()) {
       return make_error(ErrorCode::kNotLeader, "shard_id={} is sealed", state_.identity.shard_id);
     }
+    if (!job_.needs_term && state_.versions.is_primary()) return {};
     return state_.versions.check_writer(job_.writer_term);
   }
 
@@ -191,6 +198,19 @@ class LayerBuilder {
     }
   }
 
+  // Returns false if a flush should go on without the remaining bases.
+  Task<bool> wait_for_base(BaseLoad& load, TimePoint deadline) {
+    const TimePoint now = context_.runtime.get_time();
+    if (now < context_.slow_bases_end_time) {
+      co_return co_await load.progress.wait_until(std::min(deadline, now + kMaxRepeatedBaseWait));
+    }
+    const TimePoint check_time = std::min(deadline, now + kMaxPressuredBaseWait);
+    if (co_await load.progress.wait_until(check_time)) co_return true;
+    if (check_time < deadline && !context_.write_buffer.is_nearly_full()) co_return true;
+    context_.slow_bases_end_time = check_time + kSlowBasesDuration;
+    co_return false;
+  }
+
   Task<Bases> load_bases(std::span<const BaseRequest> requests) {
     BaseLoad load{requests, Bases(requests.size()), Signal(context_.runtime),
                   Semaphore(context_.runtime, 1)};
@@ -203,7 +223,7 @@ class LayerBuilder {
       if (job_.is_compaction) {
         co_await load.progress.wait();
       } else {
-        skips_bases_ = !co_await load.progress.wait_until(deadline);
+        skips_bases_ = !co_await wait_for_base(load, deadline);
       }
     }
     loaders.cancel_all();

@@ -17,6 +17,7 @@ struct MergeJob {
   bool is_deferrable = false;  // The job fails with kNotLeader once StoreState::defers_compaction.
   // The job fails with kNotLeader once the shard is no longer the writer of this term.
   uint64_t writer_term = 0;
+  bool needs_term = true;  // Otherwise it goes on while the shard is a primary.
   // Returns a new object name with the given extension.
   absl::AnyInvocable<std::string(std::string_view)> allocate_name;
   bool creates_images = true;
@@ -36,7 +37,7 @@ struct MergeJob {
 };
 
 // Writes the merged layer to the disk cache, and returns it, or null if it is empty. The shard's
-// layers are loaded, and are not changed.
+// layers are loaded if job.creates_images, and are not changed.
 Task<Result<LayerPtr>> build_layer(StoreState& state, MergeJob job);
 
 }  // namespace pagestore::storage

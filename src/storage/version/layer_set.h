@@ -36,8 +36,9 @@ struct MemoryLayerEntry {
 struct StoredLayerEntry {
   LayerPtr layer;
   Lsn covered_lsn;
-  // Written in a writer term that ended before its publication. Its objects may be collected, so
-  // it must be rewritten from the local files before it can be published.
+  // Written outside a writer term, or in one that ended before its publication. Its objects are
+  // absent or may be collected, so it must be rewritten from the local files before it can be
+  // published.
   bool is_orphan = false;
 
   // Returns true if the layer can hold a piece in (after_lsn, lsn].

@@ -39,13 +39,20 @@ void append_uncovered_layers(LayerSet& layers, const LayerSet& source, const Log
   }
 }
 
+// No stored layer of `layers` has been written in the present writer term.
+LayerSet copy_published_layers(LayerSet layers) {
+  layers.memory_layers.clear();
+  std::erase_if(layers.layers, [](const StoredLayerEntry& entry) { return entry.is_orphan; });
+  return layers;
+}
+
 bool changes_manifest(const VersionEdit& edit) {
   return edit.flushed_layer || !edit.replaced_layers.empty() || !edit.materialized_copies.empty() ||
          !edit.lost_ranges.empty() || edit.key_rebuild || edit.rewrites_manifest;
 }
 
 // Returns false, having changed nothing, if `layers` no longer has the inputs of edit.
-bool replace_inputs(LayerSet& layers, const VersionEdit& edit) {
+bool replace_inputs(LayerSet& layers, const VersionEdit& edit, bool is_orphan = false) {
   auto cursor = layers.layers.end();
   if (edit.flushed_layer) {
     std::vector<MemoryLayerEntry>& entries = layers.memory_layers;
@@ -57,7 +64,7 @@ bool replace_inputs(LayerSet& layers, const VersionEdit& edit) {
     if (match.empty()) return false;
     cursor = layers.layers.erase(match.begin(), match.end());
   }
-  if (edit.output) layers.layers.insert(cursor, {edit.output});
+  if (edit.output) layers.layers.insert(cursor, {.layer = edit.output, .is_orphan = is_orphan});
   return true;
 }
 
@@ -156,6 +163,17 @@ Status ShardVersionSet::apply_edit(uint64_t term, const VersionEdit& edit) {
   return {};
 }
 
+Status ShardVersionSet::apply_orphan_edit(uint32_t generation, const VersionEdit& edit) {
+  LayerSet layers = *layers_;
+  if (generation != generation_ || !replace_inputs(layers, edit, /*is_orphan=*/true)) {
+    return make_error(ErrorCode::kNotLeader, "an input layer has been replaced: generation={}",
+                      generation);
+  }
+  if (edit.output) check_coverage(layers);
+  set_layers(std::move(layers));
+  return {};
+}
+
 void ShardVersionSet::add_failure(const FailedKey& failure) {
   reported_failures_.add_failure(failure);
   set_layers(*layers_);
@@ -199,6 +217,7 @@ bool ShardVersionSet::complete_publication(const Publication& publication,
 
 void ShardVersionSet::install_manifest(LayerSet manifest_layers) {
   CHECK(!layers_->is_loaded && manifest_layers.is_loaded);
+  std::ranges::copy(layers_->layers, std::back_inserter(manifest_layers.layers));
   manifest_layers.memory_layers = layers_->memory_layers;
   check_coverage(manifest_layers);
   set_layers(std::move(manifest_layers));
@@ -234,13 +253,12 @@ bool ShardVersionSet::adopt_pointer(ManifestPointer newer,
     layers = std::move(*manifest_layers);
   } else if (layers_->is_loaded) {
     CHECK(!needs_manifest(newer));
-    layers = *layers_;
-    layers.memory_layers.clear();
-    std::erase_if(layers.layers, [](const StoredLayerEntry& entry) { return entry.is_orphan; });
+    layers = copy_published_layers(*layers_);
   }
   const LogPosition covered = newer.position;
   freeze_active_layer();
   append_uncovered_layers(layers, *layers_, covered);
+  ++generation_;
   has_parent_manifest_ = false;
   set_pointer(std::move(newer));
   prepared_lsn_ = pointer_.prepared_lsn;
@@ -300,6 +318,7 @@ void ShardVersionSet::drop_covered_layer() {
 }
 
 void ShardVersionSet::rewind(ManifestPointer pointer) {
+  ++generation_;
   pointer_ = std::move(pointer);
   position_ = pointer_.position;
   has_parent_manifest_ = false;
@@ -307,6 +326,14 @@ void ShardVersionSet::rewind(ManifestPointer pointer) {
   writer_term_ = 0;
   published_edit_count_ = edit_count_;
   set_layers(make_unloaded_layers(pointer_));
+}
+
+void ShardVersionSet::drop_tail() {
+  CHECK(!is_primary_);
+  if (writer_term_ != 0 || has_unpublished_edits()) return rewind(pointer_);
+  ++generation_;
+  position_ = pointer_.position;
+  set_layers(copy_published_layers(*layers_));
 }
 
 void ShardVersionSet::set_pointer(ManifestPointer pointer) {

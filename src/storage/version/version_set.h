@@ -79,6 +79,7 @@ class ShardVersionSet {
   [[nodiscard]] bool is_writer(uint64_t term) const {
     return is_primary_ && term != 0 && term == writer_term_;
   }
+  [[nodiscard]] bool has_term() const { return is_writer(writer_term_); }
   // Returns kNotLeader unless is_writer(term).
   Status check_writer(uint64_t term) const;
   // claim has been published with a new term. Has no effect if a newer pointer is known.
@@ -86,6 +87,12 @@ class ShardVersionSet {
 
   // Returns kNotLeader, having changed nothing, if `term` has ended or an input has been replaced.
   Status apply_edit(uint64_t term, const VersionEdit& edit);
+  // Changes whenever the unpublished layers get another manifest below them.
+  [[nodiscard]] uint32_t get_generation() const { return generation_; }
+  // Replaces the oldest in-memory layer or adjacent orphans by an orphan, which needs neither a
+  // term nor the manifest. Returns kNotLeader if `generation` has ended or an input has been
+  // replaced.
+  Status apply_orphan_edit(uint32_t generation, const VersionEdit& edit);
   // Every later set of layers quarantines failure, until this store has published it.
   void add_failure(const FailedKey& failure);
   // The same for the failed keys and failed ranges of `failures`.
@@ -134,6 +141,8 @@ class ShardVersionSet {
   // Drops everything that is not published, gives up the writer term, and returns to the position
   // of `pointer`. The caller ingests the log from there again.
   void rewind(ManifestPointer pointer);
+  // Rewinds a secondary to its pointer. The manifest stays loaded if the store has not edited it.
+  void drop_tail();
 
  private:
   void set_pointer(ManifestPointer pointer);
@@ -151,6 +160,7 @@ class ShardVersionSet {
   bool is_primary_ = false;
   bool has_parent_manifest_ = false;  // The stored layers do not derive from pointer_.
   uint32_t promotion_count_ = 0;
+  uint32_t generation_ = 0;
   uint64_t writer_term_ = 0;
   uint64_t edit_count_ = 0;
   uint64_t published_edit_count_ = 0;

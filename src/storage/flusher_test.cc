@@ -1,0 +1,126 @@
+// Ingest and reads while etcd or the object store is down, and the publication afterwards.
+#include <gtest/gtest.h>
+
+#include "storage/layered_store.h"
+#include "storage/testing/store_fixture.h"
+
+namespace pagestore::storage::testing {
+namespace {
+
+constexpr BlockNumber kPageCount = 50;
+
+StorageOptions make_outage_options() {
+  StorageOptions options = make_tiny_options();
+  options.write_buffer_bytes = 4 * options.flush_threshold_bytes;
+  options.max_unpublished_bytes = 64 * kMiB;
+  options.image_delta_count = 2048;
+  return options;
+}
+
+class FlusherTest : public StoreFixture {
+ protected:
+  FlusherTest() : StoreFixture(make_outage_options()) {}
+
+  // Writes about 20 times the write buffer.
+  void write_for_two_minutes(std::initializer_list<const TestReplica*> primaries) {
+    for (int round = 0; round < 1200; ++round) {
+      write_pages(kPageCount, 1);
+      run_for(100ms);
+      for (const TestReplica* replica : primaries) {
+        ASSERT_LT(replica->engine->get_write_pressure(*replica->store), 1) << "round=" << round;
+        const StoreState& state = static_cast<LayeredStore&>(*replica->store).get_state();
+        ASSERT_LE(state.get_layers()->layers.size(), 3 * cluster.options.max_layer_count);
+      }
+    }
+  }
+
+  void expect_publication_after_outage(TestReplica& replica) {
+    cluster.pointer_faults = get_object_faults() = {};
+    EXPECT_EQ(flush(replica).position, cluster.log.get_position());
+    collect();
+    restart(replica);
+    expect_values(replica, kPageCount);
+  }
+
+  TestReplica& add_restarted_primary() {
+    TestReplica& replica = cluster.add_primary();
+    write_pages(kPageCount, 2);
+    flush(replica);
+    restart(replica);
+    return replica;
+  }
+
+  ServiceFaults& get_object_faults() { return cluster.simulator.get_object_store_state().faults; }
+};
+
+TEST_F(FlusherTest, PrimaryWithoutWriterTermIngestsWhileEtcdIsDown) {
+  TestReplica& replica = add_restarted_primary();
+  cluster.pointer_faults.is_unavailable = true;
+  write_for_two_minutes({&replica});
+  expect_values(replica, kPageCount);
+  expect_publication_after_outage(replica);
+}
+
+TEST_F(FlusherTest, PrimaryWithoutManifestIngestsWhileObjectStoreIsDown) {
+  TestReplica& replica = add_restarted_primary();
+  get_object_faults().is_unavailable = true;
+  write_for_two_minutes({&replica});
+  expect_publication_after_outage(replica);
+}
+
+TEST_F(FlusherTest, WriterMergesItsUnpublishedLayers) {
+  TestReplica& replica = cluster.add_primary();
+  write_pages(kPageCount, 2);
+  flush(replica);
+  get_object_faults().is_unavailable = true;
+  write_for_two_minutes({&replica});
+  expect_values(replica, kPageCount);
+  expect_publication_after_outage(replica);
+}
+
+TEST_F(FlusherTest, SplitChildrenIngestWhileEtcdAndObjectStoreAreDown) {
+  TestReplica& parent = cluster.add_primary();
+  write_pages(kPageCount, 2);
+  flush(parent);
+  cluster.copy_pointer(ShardId{1}, 2);
+  cluster.copy_pointer(ShardId{1}, 3);
+  cluster.pointer_faults.is_unavailable = get_object_faults().is_unavailable = true;
+  write_pages(kPageCount, 30);
+  run_for(100ms);
+  TestReplica& left = cluster.add_replica(2, kLeftRange, &parent.node);
+  TestReplica& right = cluster.add_replica(3, kRightRange, &parent.node);
+  for (TestReplica* child : {&left, &right}) {
+    ASSERT_TRUE(child->store->inherit_versions(*parent.store));
+    cluster.promote(*child);
+  }
+  parent.store.reset();
+  write_for_two_minutes({&left, &right});
+  for (TestReplica* child : {&left, &right}) expect_values(*child, kPageCount);
+  for (TestReplica* child : {&left, &right}) {
+    expect_publication_after_outage(*child);
+    TestReplica& sibling = child == &left ? right : left;
+    sibling.start();
+    cluster.promote(sibling);
+    ASSERT_TRUE(sibling.ingest_log());
+  }
+}
+
+TEST_F(FlusherTest, OrphansThatFillTheDiskAreIngestedAgain) {
+  TestReplica& replica = add_restarted_primary();
+  cluster.pointer_faults.is_unavailable = true;
+  write_for_two_minutes({&replica});
+  run_for(1s);
+  SimulatedDisk& disk = replica.node.get_disk();
+  disk.get_faults().capacity_bytes = disk.get_used_bytes() / 4 * 5;
+  cluster.pointer_faults = {};
+  run_for(10s);
+  ASSERT_LT(replica.store->get_position().index, 10);
+  for (uint64_t index = 0; index <= cluster.log.get_position().index; ++index) {
+    ASSERT_TRUE(replica.ingest_log(index));
+    run_for(20ms);
+  }
+  expect_publication_after_outage(replica);
+}
+
+}  // namespace
+}  // namespace pagestore::storage::testing

@@ -1,0 +1,147 @@
+#include <gtest/gtest.h>
+
+#include "storage/testing/store_fixture.h"
+#include "tests/hooks/hooks.h"
+
+namespace pagestore::storage::testing {
+namespace {
+
+constexpr BlockNumber kPageCount = 200;
+
+StorageOptions make_small_buffer_options() {
+  StorageOptions options = make_tiny_options();
+  options.write_buffer_bytes = 8 * options.flush_threshold_bytes;
+  options.max_unpublished_bytes = 64 * kMiB;
+  options.image_delta_count = 2048;
+  return options;
+}
+
+class WriteBufferTest : public StoreFixture {
+ protected:
+  WriteBufferTest() : StoreFixture(make_small_buffer_options()) {}
+
+  // Like a replica, a store ingests only while its write pressure allows that.
+  void append_without_waiting(size_t entry_count) {
+    for (; entry_count > 0; --entry_count) {
+      std::vector<OwnedPiece> pieces(kPageCount);
+      for (BlockNumber block = 0; block < kPageCount; ++block) {
+        pieces[block] = make_delta(make_key(block), draw_content());
+      }
+      cluster.log.append_entry(std::move(pieces), 1);
+      for (const auto& replica : cluster.replicas) {
+        if (!replica->store || replica->engine->is_write_buffer_full(*replica->store)) continue;
+        ASSERT_TRUE(replica->ingest_log(replica->store->get_position().index + 4));
+      }
+      run_for(50ms);
+    }
+  }
+
+  const CounterIncrease dropped_tails{metrics.dropped_tails};
+};
+
+TEST_F(WriteBufferTest, SecondaryDropsItsTailBeforePrimaryIsSlowedAndThenFollowsManifest) {
+  TestReplica& primary = cluster.add_primary(1, kLeftRange);
+  cluster.add_primary(2, kRightRange);
+  TestReplica& secondary = cluster.add_replica(2, kRightRange, &primary.node);
+  write_pages(kPageCount, 1);
+  append_without_waiting(200);
+  EXPECT_EQ(dropped_tails.get_value(), 0);
+  expect_values(secondary, kPageCount);
+
+  cluster.pointer_faults.is_unavailable = true;
+  for (int round = 0; round < 200; ++round) {
+    append_without_waiting(1);
+    ASSERT_EQ(primary.engine->get_write_pressure(*primary.store), 0) << "round=" << round;
+  }
+  EXPECT_EQ(dropped_tails.get_value(), 1);
+  EXPECT_TRUE(secondary.store->is_tail_dropped());
+  const LogPosition position = secondary.store->get_position();
+  EXPECT_EQ(position, secondary.store->get_pointer().position);
+  for (BlockNumber block = 0; block < kPageCount; ++block) {
+    if (!kRightRange.contains(compute_stripe_hash(make_key(block), kStripeSizePages))) continue;
+    read(secondary, make_key(block), position.lsn);
+    EXPECT_EQ(try_read(secondary, make_key(block), position.lsn + 1).error().code,
+              ErrorCode::kUnavailable);
+  }
+
+  cluster.pointer_faults = {};
+  append_without_waiting(200);
+  EXPECT_FALSE(secondary.store->is_tail_dropped());
+  expect_values(secondary, kPageCount);
+}
+
+TEST_F(WriteBufferTest, PromotedSecondaryIngestsItsDroppedTailAgain) {
+  const TestReplica& primary = cluster.add_primary(1, kLeftRange);
+  TestReplica& secondary = cluster.add_replica(2, kRightRange, &primary.node);
+  write_pages(kPageCount, 1);
+  append_without_waiting(100);
+  ASSERT_TRUE(secondary.store->is_tail_dropped());
+  cluster.promote(secondary);
+  append_without_waiting(100);
+  expect_values(secondary, kPageCount);
+}
+
+TEST_F(WriteBufferTest, SecondaryKeepsLayersThatItSharesWithPrimary) {
+  TestReplica& parent = cluster.add_replica();
+  write_pages(kPageCount, 1);
+  while (!parent.engine->is_write_buffer_full(*parent.store)) append_without_waiting(1);
+  TestReplica& left = cluster.add_replica(2, kLeftRange, &parent.node);
+  TestReplica& right = cluster.add_replica(3, kRightRange, &parent.node);
+  for (TestReplica* child : {&left, &right})
+    ASSERT_TRUE(child->store->inherit_versions(*parent.store));
+  parent.store.reset();
+  cluster.promote(left);
+  write_pages(8, 1);
+  EXPECT_EQ(dropped_tails.get_value(), 0);
+  EXPECT_EQ(right.store->get_position(), cluster.log.get_position());
+
+  // After the primary's flushes, the secondary alone holds those layers.
+  append_without_waiting(50);
+  EXPECT_EQ(dropped_tails.get_value(), 1);
+  expect_values(left, kPageCount);
+}
+
+TEST_F(WriteBufferTest, ReadsThatWaitForObjectStoreNeitherHoldFlushedLayersNorSlowWriter) {
+  TestReplica& replica = cluster.add_primary();
+  write_pages(kPageCount, 1);
+  flush(replica);
+  restart(replica);
+  append_without_waiting(10);
+  ServiceFaults& faults = cluster.simulator.get_object_store_state().faults;
+  faults = {.min_latency = 15s, .max_latency = 15s};
+  const CounterIncrease restarts(get_counter("storage_restarted_reads_total", ""));
+  const auto expect_value = [&](BlockNumber block) -> Task<> {
+    EXPECT_TRUE(co_await cluster.check_value(replica, make_key(block), get_last_lsn()));
+  };
+  TaskGroup tasks;
+  for (BlockNumber block = 0; block < kPageCount; ++block) {
+    append_without_waiting(1);
+    ASSERT_EQ(replica.engine->get_write_pressure(*replica.store), 0) << "block=" << block;
+    tasks.spawn(expect_value(block));
+  }
+  EXPECT_GT(restarts.get_value(), kPageCount / 2);
+  faults = {};
+  ASSERT_TRUE(cluster.simulator.run_until([&] { return tasks.get_task_count() == 0; }));
+}
+
+TEST_F(WriteBufferTest, CompactionPressureRisesWithLayerCountAndEndsAfterCompactions) {
+  TestReplica& replica = cluster.add_primary();
+  std::optional<ScopedTestHook> hook(std::in_place, "hold.storage.compaction");
+  std::vector<double> pressures;
+  for (size_t count = 0; count < 5 * cluster.options.max_layer_count; ++count) {
+    write_pages(4, 1);
+    flush(replica);
+    pressures.push_back(replica.engine->get_compaction_pressure(*replica.store));
+  }
+  EXPECT_TRUE(std::ranges::is_sorted(pressures));
+  EXPECT_EQ(pressures[cluster.options.max_layer_count], 0);
+  EXPECT_NEAR(pressures[3 * cluster.options.max_layer_count], pressures.back() / 2, 0.1);
+  EXPECT_GT(pressures.back(), 0.5);
+  EXPECT_LT(pressures.back(), 1);
+  hook.reset();
+  run_for(10s);
+  EXPECT_EQ(replica.engine->get_compaction_pressure(*replica.store), 0);
+}
+
+}  // namespace
+}  // namespace pagestore::storage::testing
