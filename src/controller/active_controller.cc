@@ -110,14 +110,32 @@ Task<Status> ActiveController::load_catalog() {
   co_return {};
 }
 
+// Each request with a moved shard makes its worker read etcd. After the loss of many servers,
+// those reads would delay the transactions that place the remaining shards.
+bool ActiveController::can_defer_route(const DatabaseRecord& previous,
+                                       const DatabaseRecord& current) const {
+  const auto has_failed = [this](const ShardRecord& shard) {
+    return monitor_.get_health(shard.replicas.front().node_name) >= ServerHealth::kFailed;
+  };
+  return reconciler_.has_backlog() && !reconciler_.is_active(current.id) && !current.is_deleted &&
+         std::ranges::any_of(previous.shards, has_failed);
+}
+
+void ActiveController::record_activity(const DatabaseRecord& database) {
+  if (!reconciler_.is_active(database.id)) publisher_.publish_if_deferred(database);
+  reconciler_.record_activity(database.id);
+}
+
 void ActiveController::on_database_change(const DatabaseRecord* previous,
                                           const DatabaseRecord& current) {
-  if (is_loaded_) {
+  if (previous != nullptr && can_defer_route(*previous, current)) {
+    publisher_.defer_route(*previous, current);
+  } else if (is_loaded_) {
     publisher_.publish_route(current);
-    backups_.schedule_cluster_backup();
+    if (previous != nullptr) publisher_.publish_route(*previous);
   }
+  if (is_loaded_) backups_.schedule_cluster_backup();
   if (previous != nullptr) {
-    publisher_.publish_route(*previous);
     report_failovers(*previous, current);
   } else {
     hot_stripes_.adopt_database(current);
@@ -163,7 +181,7 @@ const DatabaseRecord* ActiveController::find_reported_database(const WorkerId& w
                                                                DatabaseId database_id) {
   const DatabaseRecord* database = catalog_.find_database(database_id);
   if (database != nullptr) {
-    reconciler_.record_activity(database_id);
+    record_activity(*database);
   } else if (term_.has_allocated(database_id)) {
     // A superseded controller does not know newer databases, and must not report them as deleted.
     publisher_.publish_route_to(worker, database_id);
@@ -181,7 +199,9 @@ void ActiveController::on_ping_response(const WorkerId& worker,
       publisher_.publish_route_to(worker, database->id);
     }
     reconciler_.handle_log_report(*database, activity);
-    if (activity.commit_lsn != Lsn{}) retention_.record_activity(*database, activity.commit_lsn);
+    if (activity.commit_lsn == Lsn{}) continue;
+    retention_.record_activity(*database, activity.commit_lsn);
+    log_balancer_.record_commit_lsn(database->id, activity.commit_lsn);
   }
   for (const ShardActivity& activity : response.shards) {
     const DatabaseRecord* database = find_reported_database(worker, activity.database_id);
@@ -207,7 +227,7 @@ Task<Result<DatabaseRoute>> ActiveController::handle_request(GetRouteRequest req
     co_return make_missing_database_error(request.name);
   }
   // A client that waits for a failover asks for the route, which moves its repair to the front.
-  reconciler_.record_activity(database->id);
+  record_activity(*database);
   co_return catalog_.get_route(database->id);
 }
 

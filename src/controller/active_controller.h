@@ -2,6 +2,7 @@
 
 #include "controller/database_lifecycle.h"
 #include "controller/load_balancer.h"
+#include "controller/log_balancer.h"
 #include "controller/rebalancer.h"
 #include "controller/reconciler.h"
 #include "controller/retention_manager.h"
@@ -44,6 +45,9 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
  private:
   Task<> load_and_poll();
   Task<Status> load_catalog();
+  [[nodiscard]] bool can_defer_route(const DatabaseRecord& previous,
+                                     const DatabaseRecord& current) const;
+  void record_activity(const DatabaseRecord& database);
   // Returns the database, or nullptr after correcting a worker that should not have it.
   const DatabaseRecord* find_reported_database(const WorkerId& worker, DatabaseId database_id);
 
@@ -74,6 +78,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   LoadTracker loads_{context_};
   HotStripePolicy hot_stripes_{context_, loads_};
   LoadBalancer load_balancer_{context_, loads_, hot_stripes_, splits_, migrator_};
+  LogBalancer log_balancer_{context_};
   Rebalancer rebalancer_{context_, loads_, reconciler_, migrator_};
   RetentionManager retention_{context_, backups_};
   StatusReporter reporter_{context_};

@@ -12,9 +12,8 @@ WorkerUsage CatalogServer::get_total_usage() const {
 }
 
 const DatabaseRecord* Catalog::find_database(DatabaseId database_id) const {
-  const auto entry = databases_.find(database_id);
-  if (entry == databases_.end() || entry->second.record.is_deleted) return nullptr;
-  return &entry->second.record;
+  const auto entry = live_databases_by_id_.find(database_id);
+  return entry != live_databases_by_id_.end() ? entry->second : nullptr;
 }
 
 const DatabaseRecord* Catalog::find_database(const std::string& name) const {
@@ -23,8 +22,8 @@ const DatabaseRecord* Catalog::find_database(const std::string& name) const {
 }
 
 const CatalogServer* Catalog::find_server(const std::string& node_name) const {
-  const auto entry = servers_.find(node_name);
-  return entry != servers_.end() ? &entry->second : nullptr;
+  const auto entry = servers_by_name_.find(node_name);
+  return entry != servers_by_name_.end() ? entry->second : nullptr;
 }
 
 Address Catalog::get_address(const WorkerId& worker) const {
@@ -63,6 +62,7 @@ std::optional<ServerRecord> Catalog::put_server(Stored<ServerRecord> server) {
   std::optional<ServerRecord> previous;
   if (is_new) {
     (node.role == NodeRole::kLogServer ? log_servers_ : shard_servers_).push_back(&current);
+    servers_by_name_[node.name] = &current;
   } else {
     previous = std::move(current.record);
   }
@@ -88,11 +88,13 @@ void Catalog::update_indexes(const DatabaseRecord& database, bool is_present) {
   if (database.is_deleted) return;
   if (is_present) {
     name_index_[database.name] = database.id;
+    live_databases_by_id_[database.id] = &database;
   } else {
     name_index_.erase(database.name);
+    live_databases_by_id_.erase(database.id);
   }
   for (const WorkerId& worker : database.list_workers()) {
-    absl::btree_set<DatabaseId>& database_ids = servers_.at(worker.node_name).database_ids;
+    absl::btree_set<DatabaseId>& database_ids = servers_by_name_.at(worker.node_name)->database_ids;
     if (is_present) {
       database_ids.insert(database.id);
     } else {
@@ -104,7 +106,7 @@ void Catalog::update_indexes(const DatabaseRecord& database, bool is_present) {
 void Catalog::add_usage(const DatabaseRecord& database, int sign) {
   if (database.is_deleted) return;
   const auto add_replica = [&](const WorkerId& worker, bool is_leader) {
-    std::vector<WorkerUsage>& usage = servers_.at(worker.node_name).usage;
+    std::vector<WorkerUsage>& usage = servers_by_name_.at(worker.node_name)->usage;
     usage.resize(std::max<size_t>(usage.size(), worker.worker_index + 1));
     usage[worker.worker_index].replica_count += sign;
     if (is_leader) usage[worker.worker_index].leader_count += sign;

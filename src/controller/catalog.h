@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <map>
 
@@ -72,6 +73,9 @@ class Catalog {
   Databases databases_;
   NameIndex name_index_;
   Servers servers_;
+  // Lookups in the ordered maps would take most of the time of a ping and of a failover.
+  absl::flat_hash_map<DatabaseId, const DatabaseRecord*> live_databases_by_id_;
+  absl::flat_hash_map<std::string, CatalogServer*> servers_by_name_;
   std::vector<const CatalogServer*> log_servers_;
   std::vector<const CatalogServer*> shard_servers_;
 };

@@ -42,6 +42,9 @@ struct ControllerOptions {
   uint64_t max_shard_bytes = uint64_t{256} << 30;
   size_t max_load_operation_count = 4;  // Concurrent splits and migrations; 0 disables them.
 
+  // A log worker that leads less than this keeps its logs: a quarter of what saturates it.
+  uint64_t min_balanced_log_bytes_per_second = 60'000'000;
+
   // A rebalancing starts this long after a server has joined, returned or left.
   Duration rebalance_delay = 2min;
   size_t max_rebalance_move_count = 16;  // Concurrent, of each kind; 0 disables rebalancing.

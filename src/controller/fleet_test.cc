@@ -16,6 +16,11 @@ class MockServer {
 
   [[nodiscard]] SimulatedNode& get_node() { return node_; }
   [[nodiscard]] size_t get_route_count() const { return revisions_.size(); }
+  [[nodiscard]] size_t get_update_count() const { return update_count_; }
+  [[nodiscard]] uint64_t get_revision(DatabaseId id) { return revisions_[id]; }
+
+  // Returns the logs of a ping response.
+  std::function<std::vector<LogActivity>()> list_logs = [] { return std::vector<LogActivity>(); };
 
  private:
   template <typename Response>
@@ -27,8 +32,9 @@ class MockServer {
     const NodeIdentity identity =
         *co_await register_node(node_.get_runtime(), node_.get_metadata_store(), registration);
     CHECK(endpoint_->listen(registration.worker_addresses.front()));
-    endpoint_->handle_request<PingRequest>(tasks_, [identity](auto, const auto&) {
-      return reply_with(PingRequest::Response{identity.name, identity.incarnation});
+    endpoint_->handle_request<PingRequest>(tasks_, [this, identity](auto, const auto&) {
+      return reply_with(PingRequest::Response{
+          .node_name = identity.name, .incarnation = identity.incarnation, .logs = list_logs()});
     });
     endpoint_->handle_request<GetLogStatusRequest>(
         tasks_, [](auto, const auto&) { return reply_with(LogStatus{}); });
@@ -36,6 +42,7 @@ class MockServer {
         tasks_, [](auto, const auto&) { return reply_with(ShardStatus{}); });
     endpoint_->handle_request<UpdateRoutesRequest>(
         tasks_, [this](const auto& request, const auto&) {
+          ++update_count_;
           for (const DatabaseRoute& route : request.routes)
             revisions_[route.database_id] = route.revision;
           return reply_with(EmptyResponse{});
@@ -45,6 +52,7 @@ class MockServer {
   SimulatedNode& node_;
   std::unique_ptr<RpcEndpoint> endpoint_ = RpcEndpoint::create(node_.get_runtime());
   std::map<DatabaseId, uint64_t> revisions_;
+  size_t update_count_ = 0;
   TaskGroup tasks_;
 };
 
@@ -141,6 +149,68 @@ class FleetTest : public ClusterFixture {
 };
 
 TEST_F(FleetTest, WorkIsBatchedAndBalancedAndIdleDatabasesCauseNone) { run_fleet(2000, 9, 50); }
+
+TEST_F(FleetTest, RoutesOfIdleDatabasesAreSentInBatchesAfterTheLossOfAZone) {
+  constexpr int kDatabaseCount = 3000;
+  start_fleet(3, 60);
+  create_databases(kDatabaseCount);
+  simulator_.get_metadata_store_state().faults = {.min_latency = 20ms, .max_latency = 20ms};
+  std::map<std::string, MockServer*> survivors;
+  for (int index = 0; MockServer & mock : mocks_) {
+    if (index++ % kZoneCount == 0 && index > 3) {
+      mock.get_node().pause();
+    } else {
+      survivors[mock.get_node().get_name()] = &mock;
+    }
+  }
+  const auto is_delivered = [&](const DatabaseRoute& route) {
+    return std::ranges::all_of(route.shards, [&](const ShardPlacement& shard) {
+      const auto mock = survivors.find(shard.replicas.front().node_name);
+      return mock != survivors.end() &&
+             mock->second->get_revision(route.database_id) == route.revision;
+    });
+  };
+  const size_t first_update_count = mocks_.back().get_update_count();
+  wait_until([&] { return read_summary("s3").replica_count < 300; });
+  // A client's request for a route ends its deferral.
+  const DatabaseRoute requested_route = *call_controller(GetRouteRequest{"d0"});
+  EXPECT_LT(wait_until([&] { return is_delivered(requested_route); }), 50ms);
+  simulator_.run_for(3s);
+  // Without batches, each of the 32 transactions causes one request.
+  EXPECT_LT(mocks_.back().get_update_count() - first_update_count, 16);
+  const auto routes = *call_controller(GetWorkerRoutesRequest{mocks_.back().get_node().get_name()});
+  EXPECT_GT(routes.size(), 400);
+  EXPECT_TRUE(std::ranges::all_of(routes, is_delivered));
+}
+
+TEST_F(FleetTest, BusyLogsOfOneLeaderAreSpreadAndThenStay) {
+  start_fleet(3, 3);
+  create_databases(9);
+  const auto load_log = [&](DatabaseId id) {
+    return read_record<DatabaseRecord>(make_database_key(id)).record.log;
+  };
+  std::vector<DatabaseId> busy_ids;
+  for (uint64_t number = 1; number <= 9; ++number) {
+    if (load_log(DatabaseId{number}).leader_name == "l0") busy_ids.push_back(DatabaseId{number});
+  }
+  ASSERT_EQ(busy_ids.size(), 3);
+  mocks_.front().list_logs = [&, start_time = simulator_.get_time()] {
+    const Lsn lsn{static_cast<uint64_t>(1 + 50 * ((simulator_.get_time() - start_time) / 1us))};
+    std::vector<LogActivity> logs;
+    logs.reserve(busy_ids.size());
+    for (const DatabaseId id : busy_ids) logs.push_back({id, load_log(id).epoch, lsn});
+    return logs;
+  };
+  simulator_.run_for(5min);
+  std::set<std::string> leader_names;
+  uint64_t election_count = 0;
+  for (const DatabaseId id : busy_ids) {
+    leader_names.insert(load_log(id).leader_name);
+    election_count += load_log(id).epoch - 1;
+  }
+  EXPECT_EQ(leader_names.size(), 3);
+  EXPECT_EQ(election_count, 2);
+}
 
 }  // namespace
 }  // namespace pagestore

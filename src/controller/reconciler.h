@@ -22,10 +22,14 @@ class Reconciler {
   [[nodiscard]] bool is_active(DatabaseId database_id) const {
     return activity_times_.contains(database_id);
   }
+  // Returns true while the repairs of idle databases fill several transactions.
+  [[nodiscard]] bool has_backlog() const { return idle_ids_.size() > kMinBacklogCount; }
   // Acts on the report of a log's appointed leader.
   void handle_log_report(const DatabaseRecord& database, const LogActivity& activity);
 
  private:
+  static constexpr size_t kMinBacklogCount = 512;
+
   struct LogSample {
     TimePoint time;
     Lsn commit_lsn;

@@ -81,6 +81,10 @@ Task<> ServerMonitor::run_pings(ServerState& server, uint32_t worker_index) {
     update_health(server);
     if (server.workers[worker_index].outcome != PingOutcome::kHealthy) {
       co_await backoff.sleep();
+      // Connecting to a lost zone is otherwise a third of the work. A restart resumes the pings.
+      if (server.health >= ServerHealth::kFailed && get_slowdown(server) > 1) {
+        co_await sleep_for(runtime_, get_period() * get_slowdown(server));
+      }
       continue;
     }
     backoff.reset();

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "controller/term_context.h"
+
+namespace pagestore {
+
+// Evens out the append rates that log workers lead, by appointing other members of their logs.
+class LogBalancer {
+ public:
+  explicit LogBalancer(const TermContext& context);
+
+  void record_commit_lsn(DatabaseId database_id, Lsn commit_lsn);
+
+ private:
+  struct LogRate {
+    Lsn sampled_lsn;
+    Lsn commit_lsn;
+    uint64_t last_bytes_per_second = 0;
+    uint64_t bytes_per_second = 0;  // The lower one of the last two samples.
+    TimePoint next_move_time = TimePoint::min();
+  };
+  struct WorkerRate {
+    uint64_t bytes_per_second = 0;
+    std::vector<DatabaseId> led_ids;
+  };
+  using WorkerRates = std::map<WorkerId, WorkerRate>;
+  struct Move {
+    DatabaseId database_id = DatabaseId::kNone;
+    uint64_t epoch = 0;
+    WorkerId target;
+  };
+
+  Task<> run_rounds();
+  WorkerRates sample_rates();
+  // Returns the move that leaves the lowest rate on the busier one of source and its target.
+  [[nodiscard]] std::optional<Move> find_move(const WorkerRate& source,
+                                              const WorkerRates& workers) const;
+  [[nodiscard]] bool can_lead(const LogRecord& log, const LogMemberRecord& member) const;
+  Future<Status> start_move(const Move& move);
+
+  const TermContext& context_;
+  absl::btree_map<DatabaseId, LogRate> rates_;
+  TaskGroup tasks_;
+};
+
+}  // namespace pagestore
