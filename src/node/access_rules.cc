@@ -98,7 +98,8 @@ AccessRules create_rules() {
             ReleaseLogRequest, FenceRequest, ReplicateRequest, RequestHandshakeRequest,
             FetchLogRequest, FetchPayloadRequest, SubscribeRequest, Unsubscribe, StreamFrame,
             StreamFramePart, StreamEnd, ProbeStreamRequest, StreamProgress, GetHotKeysRequest,
-            ReadCachedObjectRequest, WatchLogsRequest, LongTailNotice>(rules, {kNode});
+            ReadCachedObjectRequest, ReadCachedRangeRequest, WatchLogsRequest, LongTailNotice>(
+      rules, {kNode});
   add_rules<GetClusterActivityRequest, ListDatabaseActivityRequest, ListQuarantineRequest>(rules,
                                                                                            {kNode});
   return rules;

@@ -184,14 +184,18 @@ struct FlushShardRequest {
   ShardId shard_id = ShardId::kNone;
 };
 
-// Returns cached keys within range, most valuable first, for a child or replica to load.
+// Returns the distinct keys of a replica's last reads, newest first, for another replica to load.
 struct GetHotKeysRequest {
   static constexpr uint16_t kType = 312;
-  using Response = std::vector<PageKey>;
+  struct Response {
+    std::vector<PageKey> keys;
+    uint64_t read_count = 0;  // As in ShardStatus.
+  };
 
   DatabaseId database_id = DatabaseId::kNone;
   ShardId shard_id = ShardId::kNone;
-  HashRange range;
+  uint64_t known_read_count = 0;  // Of the previous response, whose reads are omitted.
+  uint64_t max_read_count = 0;
 };
 
 // A block of a layer file, or a whole manifest.
@@ -210,6 +214,19 @@ struct ReadCachedObjectRequest {
   DatabaseId database_id = DatabaseId::kNone;
   ShardId shard_id = ShardId::kNone;
   ObjectPart part;
+};
+
+// Returns the bytes of a layer file that the worker's disk cache has from offset on, unverified, or
+// kNotFound if those are fewer than min_bytes.
+struct ReadCachedRangeRequest {
+  static constexpr uint16_t kType = 341;
+  static constexpr uint64_t kMaxReplyBytes = 16 * kMiB;
+  using Response = Buffer;
+
+  std::string name;
+  uint64_t offset = 0;
+  uint64_t min_bytes = 0;
+  uint64_t max_bytes = 0;
 };
 
 }  // namespace pagestore

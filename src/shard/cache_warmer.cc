@@ -1,45 +1,115 @@
 #include "shard/cache_warmer.h"
 
+#include "base/metrics.h"
+#include "base/test_hook.h"
+#include "storage/format/layer_key.h"
+
 namespace pagestore {
 namespace {
 
+constexpr Duration kPollInterval = 5ms;
 constexpr Duration kHotKeysTimeout = 1s;
-constexpr Duration kMaxWarmDuration = 2s;
-// Hides the object store's latency. More readers would delay the other shards of the worker.
-constexpr size_t kReaderCount = 4;
-// Leaves most of the event loop's time to the reads of other shards.
-constexpr Duration kReadInterval = 2ms;
+constexpr uint64_t kWarmUpReadCount = 4096;
+constexpr Duration kMaxWarmUpDuration = 2s;
+// Following takes at most kMaxRoundDuration of the event loop for each pause of kRoundInterval.
+constexpr uint64_t kRoundReadCount = 1024;
+constexpr Duration kMaxRoundDuration = 15ms;
+constexpr Duration kRoundInterval = 50ms;
+constexpr Duration kIdleRoundInterval = 1s;
+// A key is hot if it recurs within about this many others.
+constexpr size_t kKeyHistorySize = 16384;
 
-// Reads from the front of keys, which it shares with concurrent calls.
-Task<Status> read_keys(Runtime& runtime, ShardStore& store, std::span<const PageKey>& keys,
-                       TimePoint deadline) {
-  while (!keys.empty() && runtime.get_time() < deadline) {
-    const PageKey key = std::exchange(keys, keys.subspan(1)).front();
-    if (is_dependent(key)) continue;
-    std::ignore = co_await store.read_value(key, store.get_position().lsn);
-    co_await sleep_for(runtime, kReadInterval);
-  }
-  co_return {};
+Counter& loaded_pages =
+    get_counter("shard_warmed_pages_total", "Pages loaded because a primary had read them");
+
+Task<> prefetch_layers(std::shared_ptr<ShardStore> store) {
+  std::ignore = co_await store->prefetch_layers();
+}
+
+// The lookup can need another shard, which may fail together with the primary.
+Task<> look_up_readable_range(ReadableRange& range, Lsn lsn) {
+  if (!range.is_known_readable(lsn)) std::ignore = co_await range.check_lsn(lsn, lsn);
 }
 
 }  // namespace
 
-Task<> load_hot_pages(const WorkerContext& context, HostedDatabase& database, ShardId shard_id,
-                      ShardStore& store) {
-  const ShardPlacement* source = database.get_route().find_placement(shard_id);
-  if (source == nullptr || source->replicas.empty()) co_return;
-  const HashRange range = database.get_map().get_shard(shard_id).range;
-  const auto keys = co_await context.endpoint.call(
-      source->replicas.front().address, GetHotKeysRequest{database.get_id(), shard_id, range},
-      kHotKeysTimeout);
-  if (!keys) co_return;
-  const TimePoint deadline = context.runtime.get_time() + kMaxWarmDuration;
-  std::span<const PageKey> remaining_keys = *keys;
-  std::vector<Task<Status>> readers;
-  while (readers.size() < kReaderCount) {
-    readers.push_back(read_keys(context.runtime, store, remaining_keys, deadline));
+void CacheWarmer::start() {
+  if (task_.get_task_count() == 0) task_.spawn(run());
+}
+
+void CacheWarmer::stop() {
+  task_.cancel_all();
+  is_warm_ = false;
+  known_read_count_ = 0;
+}
+
+Task<> CacheWarmer::run() {
+  while (!is_warm_ && !get_state_().is_caught_up) {
+    co_await sleep_for(context_.runtime, kPollInterval);
   }
-  co_await wait_for_all(context.runtime, std::move(readers));
+  if (!is_warm_) {
+    co_await prefetch_layers(get_state_().store);
+    co_await load_pages(co_await fetch_read_keys(kWarmUpReadCount), kMaxWarmUpDuration);
+    is_warm_ = true;
+  }
+  if (get_state_().is_standby && !is_test_hook_active("defect.shard.ignore_hot_keys")) {
+    co_await follow_primary();
+  }
+}
+
+// Keys that are read once would only double the device reads of a shard that exceeds the memory.
+Task<> CacheWarmer::follow_primary() {
+  std::vector<uint32_t> key_history(kKeyHistorySize);
+  const auto is_first_read = [&](const PageKey& key) {
+    const uint64_t hash = storage::compute_key_hash(key);
+    const auto tag = static_cast<uint32_t>(hash >> 32);
+    return std::exchange(key_history[hash % kKeyHistorySize], tag) != tag;
+  };
+  std::string manifest_name;
+  TaskGroup prefetch_task;
+  TaskGroup range_task;
+  range_task.spawn(look_up_readable_range(database_.get_readable_range(),
+                                          get_state_().store->get_position().lsn));
+  while (get_state_().is_standby) {
+    std::vector<PageKey> keys;
+    if (get_state_().is_caught_up) {
+      const std::string name = get_state_().store->get_pointer().object_name;
+      if (prefetch_task.get_task_count() == 0 && std::exchange(manifest_name, name) != name) {
+        prefetch_task.spawn(prefetch_layers(get_state_().store));
+      }
+      keys = co_await fetch_read_keys(kRoundReadCount);
+    }
+    const Duration interval = keys.empty() ? kIdleRoundInterval : kRoundInterval;
+    std::erase_if(keys, is_first_read);
+    if (get_state_().is_standby) co_await load_pages(std::move(keys), kMaxRoundDuration);
+    co_await sleep_for(context_.runtime, interval);
+  }
+}
+
+Task<std::vector<PageKey>> CacheWarmer::fetch_read_keys(uint64_t max_read_count) {
+  const ShardPlacement* placement = database_.get_route().find_placement(shard_id_);
+  if (placement == nullptr || placement->replicas.empty() ||
+      context_.is_at(placement->replicas.front())) {
+    co_return {};
+  }
+  auto response = co_await context_.endpoint.call(
+      placement->replicas.front().address,
+      GetHotKeysRequest{database_.get_id(), shard_id_, known_read_count_, max_read_count},
+      kHotKeysTimeout);
+  if (!response) co_return {};
+  known_read_count_ = response->read_count;
+  co_return std::move(response->keys);
+}
+
+Task<> CacheWarmer::load_pages(std::vector<PageKey> keys, Duration max_duration) {
+  const std::shared_ptr<ShardStore> store = get_state_().store;
+  const TimePoint deadline = context_.runtime.get_time() + max_duration;
+  for (const PageKey& key : keys) {
+    if (is_dependent(key)) continue;
+    if (context_.runtime.get_time() >= deadline) break;
+    if (co_await store->read_value(key, store->get_position().lsn)) loaded_pages.Increment();
+    co_await yield_to_io(context_.runtime);
+  }
 }
 
 }  // namespace pagestore

@@ -6,7 +6,6 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/test_hook.h"
-#include "shard/cache_warmer.h"
 #include "shard/fsm_replay.h"
 #include "shard/repair_sources.h"
 
@@ -66,15 +65,14 @@ void ShardReplica::configure_store() {
 }
 
 void ShardReplica::start_warm_up() {
-  if (!is_warm_ && !is_stopped_ && warm_task_.get_task_count() == 0)
-    warm_task_.spawn(warm_caches());
+  if (!is_stopped_) warmer_.start();
 }
 
 void ShardReplica::apply_route() {
   const bool was_primary = is_primary_;
   configure_store();
   const bool is_promoted = is_primary_ && !was_primary;
-  if (is_promoted) start_warm_up();
+  if (is_primary_ != was_primary) start_warm_up();
   // A promoted replica no longer waits for the former primary.
   if ((database_->get_route().log.epoch != stream_epoch_ || (is_promoted && !channel_)) &&
       stream_task_.get_task_count() > 0) {
@@ -99,7 +97,7 @@ void ShardReplica::on_rewind() {
 void ShardReplica::stop() {
   is_stopped_ = true;
   stream_task_.cancel_all();
-  warm_task_.cancel_all();
+  warmer_.stop();
   reporter_.stop();
   close_stream(/*is_temporary=*/false);
   is_primary_ = false;
@@ -218,10 +216,11 @@ void ShardReplica::start_from_parent(const ShardReplica* parent) {
   if (has_inherited) {
     has_asked_primary_ = true;
     has_been_live_ = parent->has_been_live_;
-    is_warm_ = parent->is_warm_;
+    warmer_.inherit_state(parent->warmer_);
     sources_.inherit_state(parent->sources_);
   }
   configure_store();
+  if (!is_primary_ || (has_inherited && parent->warmer_.is_warming_up())) start_warm_up();
   wake_readers();
 }
 
@@ -331,8 +330,10 @@ void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
     if (is_expected && stream_state_ == StreamState::kRequested) return;
     return close_stream(/*is_temporary=*/true);
   }
-  if (frame.is_live && !is_live_) sources_.record_live_stream();
-  is_live_ = frame.is_live;
+  if (!std::exchange(is_live_, frame.is_live) && is_live_) {
+    sources_.record_live_stream();
+    if (!is_primary_) start_warm_up();
+  }
   has_been_live_ |= is_live_;
   if (is_live_) last_live_bytes_ = ingested_bytes_;
   wake_readers();
@@ -415,13 +416,8 @@ Task<> ShardReplica::ingest_large_batch() {
   wake_readers();
 }
 
-Task<> ShardReplica::warm_caches() {
-  // Warm caches only reduce latency, so a failure is not retried.
-  while (!is_caught_up()) co_await sleep_for(context_.worker.runtime, kPollInterval);
-  const std::shared_ptr<ShardStore> store = store_;
-  std::ignore = co_await store->prefetch_layers();
-  co_await load_hot_pages(context_.worker, *database_, shard_id_, *store);
-  is_warm_ = true;
+CacheWarmer::ReplicaState ShardReplica::get_warmer_state() const {
+  return {store_, is_caught_up(), !is_primary_ && !awaits_parent_ && !has_reached_end()};
 }
 
 Duration ShardReplica::measure_idle_duration() {
@@ -433,7 +429,7 @@ Duration ShardReplica::measure_idle_duration() {
 }
 
 bool ShardReplica::can_close() const {
-  return is_caught_up() && warm_task_.get_task_count() == 0 && store_->is_quiescent() &&
+  return is_caught_up() && !warmer_.is_warming_up() && store_->is_quiescent() &&
          !must_stay_open(database_->get_route(), shard_id_, store_->get_pointer());
 }
 
@@ -441,7 +437,7 @@ ShardStatus ShardReplica::get_status() const {
   ShardStatus status;
   store_->fill_status(status);
   status.is_caught_up = is_caught_up();
-  status.is_warm = is_warm_ && !store_->is_tail_dropped();
+  status.is_warm = warmer_.is_warm() && !store_->is_tail_dropped();
   status.read_count = read_count_;
   return status;
 }

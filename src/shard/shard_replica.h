@@ -5,7 +5,7 @@
 #include "metadata/worker_catalog.h"
 #include "protocol/stream_messages.h"
 #include "runtime/position_waiters.h"
-#include "shard/hosted_database.h"
+#include "shard/cache_warmer.h"
 #include "shard/ingest_meter.h"
 #include "shard/map_confirmer.h"
 #include "shard/progress_reporter.h"
@@ -38,8 +38,8 @@ class ShardReplica : private ShardStoreHost {
 
   // Applies the database's current route: the role, the retention LSNs and the log's leader.
   void apply_route();
-  // Copies the shard's layers to the local disk and loads its hot pages, once. A replica that never
-  // does so fills its caches on demand.
+  // See CacheWarmer. A secondary does this by itself; a primary otherwise fills its caches on
+  // demand.
   void start_warm_up();
   void stop();
 
@@ -77,9 +77,7 @@ class ShardReplica : private ShardStoreHost {
   [[nodiscard]] bool can_close() const;
   [[nodiscard]] bool is_caught_up() const { return is_live_ || has_reached_end(); }
   // See ReadTarget::is_hedge.
-  [[nodiscard]] bool accepts_hedges() const {
-    return is_caught_up() && warm_task_.get_task_count() == 0;
-  }
+  [[nodiscard]] bool accepts_hedges() const { return is_caught_up() && !warmer_.is_warming_up(); }
 
   void count_reads(size_t count) { read_count_ += count; }
   [[nodiscard]] uint64_t get_read_count() const { return read_count_; }
@@ -134,7 +132,7 @@ class ShardReplica : private ShardStoreHost {
   void close_stream(bool is_temporary);
   Status ingest(const StreamFrame& frame, const StreamFrame::Batch* batch);
   Task<> ingest_large_batch();
-  Task<> warm_caches();
+  [[nodiscard]] CacheWarmer::ReplicaState get_warmer_state() const;
 
   const ReplicaContext& context_;
   const std::shared_ptr<HostedDatabase> database_;
@@ -145,7 +143,6 @@ class ShardReplica : private ShardStoreHost {
   bool is_stopped_ = false;
   bool is_live_ = false;
   bool has_been_live_ = false;
-  bool is_warm_ = false;
   bool is_used_ = true;
   bool has_asked_primary_ = false;
   bool awaits_parent_ = false;
@@ -173,7 +170,8 @@ class ShardReplica : private ShardStoreHost {
   std::shared_ptr<ShardStore> store_;
   std::unique_ptr<LargeBatch> large_batch_;  // follow_log ingests it while the stream is closed.
   TaskGroup stream_task_;
-  TaskGroup warm_task_;
+  CacheWarmer warmer_{context_.worker, *database_, shard_id_,
+                      [this] { return get_warmer_state(); }};
   ProgressReporter reporter_{context_.worker.runtime, [this] { return get_progress_state(); },
                              [this](StreamProgress report) { send_progress(report); }};
 };

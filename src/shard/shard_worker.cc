@@ -9,6 +9,7 @@
 #include "shard/activity_meter.h"
 #include "shard/idle_shard_manager.h"
 #include "shard/read_service.h"
+#include "shard/replica_peers.h"
 #include "storage/verification/evidence.h"
 
 namespace pagestore {
@@ -17,7 +18,6 @@ namespace {
 Counter& findings_counter =
     get_counter("audit_findings_total", "Keys that an audit has reported to this server.");
 
-constexpr size_t kMaxHotKeyCount = 3072;
 constexpr Duration kMaxOpeningWait = 1s;
 
 class DefaultShardWorker : public ShardWorker {
@@ -37,6 +37,9 @@ class DefaultShardWorker : public ShardWorker {
         scrubber_(context.runtime, context.endpoint, context.node.incarnation,
                   engine_->get_findings(), options.scrub,
                   std::bind_front(&DefaultShardWorker::scrub_replicas, this)) {
+    engine_->set_peer_source(peers_);
+    handlers_.handle_request<ReadCachedRangeRequest>(
+        tasks_, std::bind_front(&DefaultShardWorker::read_cached_range, this));
     handle_request<UpdateRoutesRequest>(&DefaultShardWorker::update_routes);
     handle_request<PingRequest>(&DefaultShardWorker::answer_ping);
     handle_request<GetRouteRequest>(&DefaultShardWorker::get_route);
@@ -67,6 +70,11 @@ class DefaultShardWorker : public ShardWorker {
     handlers_.handle_notification<Notification>(std::bind_front(method, this));
   }
 
+  void apply_route(DatabaseRoute route) {
+    peers_.apply_route(route);
+    replicas_.apply_route(std::move(route));
+  }
+
   Task<> load_routes() {
     Backoff backoff(context_.runtime, 20ms, 1s);
     Result<std::vector<DatabaseRoute>> routes = co_await load_worker_routes(context_);
@@ -75,7 +83,7 @@ class DefaultShardWorker : public ShardWorker {
       co_await backoff.sleep();
       routes = co_await load_worker_routes(context_);
     }
-    for (DatabaseRoute& route : *routes) replicas_.apply_route(std::move(route));
+    for (DatabaseRoute& route : *routes) apply_route(std::move(route));
     has_loaded_routes_ = true;
   }
 
@@ -87,7 +95,7 @@ class DefaultShardWorker : public ShardWorker {
 
   Task<Result<EmptyResponse>> update_routes(UpdateRoutesRequest request) {
     CO_RETURN_IF_ERROR(check_routes_loaded());
-    for (DatabaseRoute& route : request.routes) replicas_.apply_route(std::move(route));
+    for (DatabaseRoute& route : request.routes) apply_route(std::move(route));
     for (const DatabaseId id : request.deleted_database_ids) replicas_.remove_database(id);
     if (request.inventory) replicas_.apply_inventory(*request.inventory);
     co_return EmptyResponse{};
@@ -142,10 +150,15 @@ class DefaultShardWorker : public ShardWorker {
     co_return co_await store->flush();
   }
 
-  Task<Result<std::vector<PageKey>>> get_hot_keys(GetHotKeysRequest request) {
+  Task<Result<GetHotKeysRequest::Response>> get_hot_keys(GetHotKeysRequest request) {
     CO_ASSIGN_OR_RETURN(const auto replica,
                         replicas_.get_replica(request.database_id, request.shard_id));
-    co_return replica->get_store()->get_hot_keys(request.range, kMaxHotKeyCount);
+    // The difference wraps around if the known count is that of another primary.
+    const uint64_t read_count = replica->get_read_count();
+    const uint64_t new_count =
+        std::min(read_count - request.known_read_count, request.max_read_count);
+    co_return GetHotKeysRequest::Response{
+        replica->get_store()->get_hot_keys(replica->get_info().range, new_count), read_count};
   }
 
   Task<Result<EmptyResponse>> quarantine_finding(ReportAuditFindingRequest request) {
@@ -183,6 +196,12 @@ class DefaultShardWorker : public ShardWorker {
                         replicas_.get_replica(request.database_id, request.shard_id));
     const std::shared_ptr<ShardStore> store = replica->get_store();
     co_return co_await store->read_cached_copy(std::move(request.part));
+  }
+
+  Task<Result<Buffer>> read_cached_range(ReadCachedRangeRequest request,
+                                         const RpcChannelPtr& channel) {
+    channel->allow_parallel_writes();
+    return engine_->read_cached_range(std::move(request));
   }
 
   Task<Status> scrub_replicas(DatabaseId database_id, ScrubPacer& pacer) {
@@ -255,6 +274,7 @@ class DefaultShardWorker : public ShardWorker {
   }
 
   const WorkerContext& context_;
+  ReplicaPeers peers_{context_};
   const std::unique_ptr<StorageEngine> engine_;
   FrameAssembler frame_assembler_;
   StreamChannels channels_;

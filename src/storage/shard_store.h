@@ -10,6 +10,7 @@
 #include "object_store/object_store.h"
 #include "protocol/shard_messages.h"
 #include "protocol/status_messages.h"
+#include "storage/cache/peer_source.h"
 #include "storage/storage_options.h"
 #include "storage/value.h"
 
@@ -174,6 +175,10 @@ class StorageEngine {
 
   // Frees the cached pages of the stores that have been destroyed, in short steps.
   virtual Task<> evict_closed_stores() = 0;
+
+  // peers is asked for each missing block before the object store, and outlives the engine.
+  virtual void set_peer_source(PeerSource& peers) = 0;
+  virtual Task<Result<Buffer>> read_cached_range(ReadCachedRangeRequest request) = 0;
 
   // What `pagestore scrub` reports for this worker.
   [[nodiscard]] virtual FindingLog& get_findings() = 0;

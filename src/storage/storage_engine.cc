@@ -41,6 +41,12 @@ class LayeredEngine final : public StorageEngine {
     }
   }
 
+  void set_peer_source(PeerSource& peers) override { context_.disk_cache.set_peer_source(peers); }
+
+  Task<Result<Buffer>> read_cached_range(ReadCachedRangeRequest request) override {
+    return context_.disk_cache.read_cached_range(std::move(request));
+  }
+
   [[nodiscard]] FindingLog& get_findings() override { return context_.findings; }
 
   [[nodiscard]] double get_write_pressure(const ShardStore& store) const override {

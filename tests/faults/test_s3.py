@@ -8,9 +8,9 @@ from urllib.parse import urlsplit
 import pytest
 
 from tests.faults import actions
+from tests.faults.http_proxies import DamagingUploadProxy, DelayingProxy
 from tests.faults.minio import CREDENTIALS, MinioServer
-from tests.faults.upload_proxy import DamagingUploadProxy
-from tests.support.cluster import wait_until
+from tests.support.cluster import REPOSITORY_DIRECTORY, wait_until
 
 
 @pytest.fixture
@@ -76,3 +76,23 @@ def test_nodes_restart_and_serve_during_an_outage(minio, start_small_cluster, st
     checker.wait_for_appends()
     minio.end_outage("pause")
     checker.assert_promises_kept()
+
+
+def test_moved_child_reads_no_layer_from_slow_object_store(minio, start_small_cluster):
+    with contextlib.closing(DelayingProxy(urlsplit(minio.bucket_url).netloc, 0.03)) as proxy:
+        cluster = start_small_cluster(
+            f"--object-store=http://{proxy.address}/pages",
+            "--controller-options=warm-replica-reads=0",
+            "--shard-server-options=direct-io",
+            environment=CREDENTIALS,
+        )
+        workload = REPOSITORY_DIRECTORY / "bench/workloads/whole_log_moved_child.toml"
+        report = cluster.run_json("bench", f"--workload={workload}", "--scale=0.01", "--duration=6")
+        assert (report["completed_splits"], report["failed_reads"]) == (1, 0)
+
+        def list_child_servers():
+            return {shard["server"] for shard in cluster.show_database("whole")["shards"][-2:]}
+
+        wait_until(lambda: len(list_child_servers()) == 2, "the right child has moved")
+        assert actions.sum_metric(cluster, "storage_peer_fetched_bytes_total") > 0
+        assert [path for path in proxy.read_paths if path.endswith(".layer")] == []

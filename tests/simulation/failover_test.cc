@@ -18,7 +18,8 @@ constexpr ShardId kFirstShardId{1};
 // Measures the increase of a counter since its construction.
 class CounterIncrease {
  public:
-  explicit CounterIncrease(const std::string& name) : counter_(get_counter(name, "")) {}
+  explicit CounterIncrease(const std::string& name, const MetricLabels& labels = {})
+      : counter_(get_counter(name, "", labels)) {}
 
   [[nodiscard]] double get_value() const { return counter_.Value() - initial_value_; }
 
@@ -113,6 +114,42 @@ class FailoverTest : public SmallClusterFixture {
     simulator.run_for(kMaxReplayWait + 1s);
   }
 
+  // Returns the bytes that the new replica has fetched from an object store with a latency of 30
+  // ms.
+  double migrate_first_shard() {
+    ServiceFaults& faults = simulator.get_object_store_state().faults;
+    faults.min_latency = faults.max_latency = 30ms;
+    const CounterIncrease fetched_bytes("storage_fetched_bytes_total");
+    const MigrateShardRequest request{database->get_route().database_id, kFirstShardId,
+                                      get_primary_name()};
+    EXPECT_TRUE(simulator.run_task(client->call_controller(request, kMaxShardOperationTime)));
+    simulator.run_for(2s);
+    return fetched_bytes.get_value();
+  }
+  // Returns the page cache misses of the first reads of hot pages after a pause of the first
+  // shard's primary.
+  double pause_primary_with_warm_replica() {
+    options.controller.warm_replica_reads_per_second = 1;
+    options.controller.warm_replica_delay = 100ms;
+    start_load();
+    // These pages become hot after the warm-up.
+    std::vector<PageKey> keys;
+    for (BlockNumber block = 0; block < 600; ++block)
+      keys.push_back(make_page_key(compute.list_forks().front(), 1000 + block));
+    const Lsn lsn = compute.get_cursor().end_lsn;
+    for (int round = 0; round < 5; ++round) {
+      EXPECT_TRUE(simulator.run_task(database->get_pages(keys, lsn)));
+      simulator.run_for(200ms);
+    }
+    database->get_route_cache().update_route(fetch_route());
+    for (const ShardPlacement& shard : database->get_route().shards)
+      EXPECT_EQ(shard.replicas.size(), 2);
+    get_server(get_primary_name()).get_node().pause();
+    const CounterIncrease misses("storage_reads_total", {{"cache", "miss"}});
+    EXPECT_TRUE(simulator.run_task(database->get_pages(keys, lsn)));
+    return misses.get_value();
+  }
+
   NetworkFabric& network = simulator.get_network();
   generator::Compute compute{{.page_count = 100, .stripe_size_pages = 1}};
   std::unique_ptr<Database> database;
@@ -193,6 +230,28 @@ TEST_F(FailoverTest, ShardsOfKilledServerShareOnePassAndDelayNoCommit) {
   EXPECT_EQ(failed_read_count, 0);
   EXPECT_LT(max_read_duration, options.controller.shard_failover_delay / 2);
   EXPECT_LT(max_commit_duration, 2 * normal_commit_duration);
+}
+
+TEST_F(FailoverTest, MigratedShardFetchesItsBlocksFromPeer) {
+  options.shard.storage.flush_threshold_bytes = 64 * kKiB;
+  start_load();
+  const CounterIncrease peer_bytes("storage_peer_fetched_bytes_total");
+  EXPECT_EQ(migrate_first_shard(), 0);
+  EXPECT_GT(peer_bytes.get_value(), 64 * kKiB);
+  EXPECT_EQ(failed_read_count, 0);
+  EXPECT_LT(max_read_duration, 30ms);
+}
+
+TEST_F(FailoverTest, WarmReplicaHasHotPagesOfPausedPrimary) {
+  EXPECT_LT(pause_primary_with_warm_replica(), 10);
+  simulator.run_for(3s);
+  EXPECT_EQ(failed_read_count, 0);
+  EXPECT_LT(max_read_duration, 50ms);
+}
+
+TEST_F(FailoverTest, DetectsPlantedNeglectOfHotKeys) {
+  const ScopedTestHook hook("defect.shard.ignore_hot_keys");
+  EXPECT_GT(pause_primary_with_warm_replica(), 50);
 }
 
 }  // namespace

@@ -160,6 +160,8 @@ Json describe_storage(StorageCounters counters, double log_bytes) {
           {"background_blocks_per_read",
            describe_ratio(counters["block_reads_total"] - block_count, read_count)},
           {"index_blocks_per_read", describe_ratio(counters["index_reads_total"], read_count)},
+          {"object_store_mb", round_figure(counters["fetched_bytes_total"] / 1e6)},
+          {"peer_mb", round_figure(counters["peer_fetched_bytes_total"] / 1e6)},
           {"flush_amplification", describe_ratio(flushed_bytes, log_bytes)},
           {"write_amplification", describe_ratio(flushed_bytes + compacted_bytes, log_bytes)}};
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/test_hook.h"
 
 namespace pagestore::storage {
 namespace {
@@ -230,8 +231,9 @@ bool DiskCache::report_mismatch(const LayerFile& file, std::span<const IndexEntr
 // Concurrent reads of one chunk share a request. One FSM read can ask for thousands of neighboring
 // heap pages, and a request for each of them overloads the object store.
 std::shared_ptr<RangeFetch> DiskCache::find_or_start_fetch(LayerFile& file, Extent extent,
-                                                           ReadPattern pattern) {
+                                                           ReadPattern pattern, bool asks_peer) {
   for (const std::shared_ptr<RangeFetch>& fetch : file.fetches_) {
+    if (fetch->is_from_peer && !asks_peer) continue;
     if (fetch->offset <= extent.offset && extent.end <= fetch->end) return fetch;
   }
   if (pattern == ReadPattern::kPoint && fetch_count_ >= options_.max_fetch_count) return nullptr;
@@ -241,18 +243,23 @@ std::shared_ptr<RangeFetch> DiskCache::find_or_start_fetch(LayerFile& file, Exte
          !has_extent(file, {fetched.end, fetched.end + 1})) {
     fetched.end += options_.fetch_chunk_bytes;
   }
-  auto fetch = std::make_shared<RangeFetch>(fetched.offset, fetched.end, Signal(runtime_));
+  auto fetch =
+      std::make_shared<RangeFetch>(fetched.offset, fetched.end, Signal(runtime_), asks_peer);
   file.fetches_.push_back(fetch);
   ++fetch_count_;
-  tasks_.spawn(run_fetch(get_reference(file), fetch, pattern));
+  tasks_.spawn(run_fetch(get_reference(file), fetch, extent.end, pattern));
   return fetch;
 }
 
 Task<> DiskCache::run_fetch(LayerFilePtr file, std::shared_ptr<RangeFetch> fetch,
-                            ReadPattern pattern) {
-  Result<Buffer> chunks =
-      co_await object_store_.get_range(file->name_, fetch->offset, fetch->end - fetch->offset);
-  if (chunks) metrics_.fetched_bytes.Increment(chunks->size());
+                            uint64_t required_end, ReadPattern pattern) {
+  Result<Buffer> chunks;
+  if (fetch->is_from_peer) chunks = co_await fetch_from_peer(*file, *fetch, required_end, pattern);
+  if (!fetch->is_from_peer) {
+    chunks =
+        co_await object_store_.get_range(file->name_, fetch->offset, fetch->end - fetch->offset);
+    if (chunks) metrics_.fetched_bytes.Increment(chunks->size());
+  }
   // A scan waits for the disk, which limits the bytes that are on their way to it.
   if (chunks && pattern == ReadPattern::kScan) {
     co_await store_fetched_bytes(file, fetch->offset, *chunks);
@@ -269,8 +276,9 @@ Task<> DiskCache::run_fetch(LayerFilePtr file, std::shared_ptr<RangeFetch> fetch
 Task<Result<Buffer>> DiskCache::fetch_blocks(LayerFile& file, std::span<const IndexEntry> blocks,
                                              ReadPattern pattern) {
   const Extent extent = get_extent(blocks);
-  for (int attempt = 0; attempt < kFetchAttemptCount; ++attempt) {
-    const std::shared_ptr<RangeFetch> fetch = find_or_start_fetch(file, extent, pattern);
+  bool asks_peer = peers_ != nullptr && !reads_in_place_ && !file.is_pinned_;
+  for (int attempt = 0; attempt < kFetchAttemptCount;) {
+    const std::shared_ptr<RangeFetch> fetch = find_or_start_fetch(file, extent, pattern, asks_peer);
     if (!fetch) {
       co_return make_error(ErrorCode::kOverloaded, "fetch_count={} ranges are being fetched",
                            fetch_count_);
@@ -284,6 +292,12 @@ Task<Result<Buffer>> DiskCache::fetch_blocks(LayerFile& file, std::span<const In
       co_return pattern == ReadPattern::kPoint ? Buffer::copy_from(bytes) : bytes;
     }
     std::erase(file.fetches_, fetch);
+    // A damaged copy of a peer says nothing about the stored object.
+    if (!fetch->is_from_peer || is_test_hook_active("defect.storage.trust_peer_copy")) {
+      ++attempt;
+    } else {
+      asks_peer = false;
+    }
   }
   metrics_.object_corruptions.Increment();
   co_return make_error(ErrorCode::kCorruption,

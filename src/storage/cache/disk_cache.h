@@ -1,5 +1,5 @@
 // Local copies of layer files. They are sparse and never synced: every block is checked against
-// its CRC when it is read, and fetched from the object store if it fails.
+// its CRC when it is read, and fetched from a peer or the object store if it fails.
 //
 // Objects on the cache's own file system are read in place instead. A new file is then local only
 // until it is unpinned, and its upload is a hard link.
@@ -13,6 +13,7 @@
 #include "object_store/object_store.h"
 #include "protocol/shard_messages.h"
 #include "runtime/synchronization.h"
+#include "storage/cache/peer_source.h"
 #include "storage/format/layer_format.h"
 #include "storage/storage_metrics.h"
 #include "storage/storage_options.h"
@@ -24,6 +25,7 @@ struct RangeFetch {
   uint64_t offset = 0;
   uint64_t end = 0;
   Signal finished;
+  bool is_from_peer = false;  // Until the fetch turns to the object store.
   std::optional<Result<Buffer>> chunks;
 };
 
@@ -105,6 +107,10 @@ class DiskCache {
   // Returns true if the blocks are read in place, or have been stored locally by this process.
   [[nodiscard]] bool has_blocks(const LayerFile& file, std::span<const IndexEntry> blocks) const;
 
+  // As in StorageEngine; in disk_cache_peers.cc.
+  void set_peer_source(PeerSource& peers) { peers_ = &peers; }
+  Task<Result<Buffer>> read_cached_range(ReadCachedRangeRequest request);
+
   // For scrub and repair; in disk_cache_repair.cc.
   void mark_damaged(LayerFile& file, const Error& cause);
   // Returns the local chunks in a range that starts at a chunk.
@@ -155,8 +161,12 @@ class DiskCache {
                                     ReadPattern pattern);
   // Returns null if a point read needs another fetch, and max_fetch_count are in progress.
   std::shared_ptr<RangeFetch> find_or_start_fetch(LayerFile& file, Extent extent,
-                                                  ReadPattern pattern);
-  Task<> run_fetch(LayerFilePtr file, std::shared_ptr<RangeFetch> fetch, ReadPattern pattern);
+                                                  ReadPattern pattern, bool asks_peer);
+  // Fetches at least required_end - fetch.offset bytes.
+  Task<Result<Buffer>> fetch_from_peer(const LayerFile& file, RangeFetch& fetch,
+                                       uint64_t required_end, ReadPattern pattern);
+  Task<> run_fetch(LayerFilePtr file, std::shared_ptr<RangeFetch> fetch, uint64_t required_end,
+                   ReadPattern pattern);
   Task<> store_fetched_bytes(LayerFilePtr file, uint64_t offset, Buffer bytes);
   Task<Status> write_local(LayerFile& file, uint64_t offset, Buffer bytes);
   Task<Status> verify_local_file(LayerFile& file);
@@ -179,6 +189,7 @@ class DiskCache {
   const StorageOptions& options_;
   StorageMetrics& metrics_;
   FindingLog& findings_;
+  PeerSource* peers_ = nullptr;
   std::map<std::string, LayerFilePtr> files_;  // By path.
   std::set<std::string> released_paths_;       // The candidates of remove_unused_files.
   std::list<LayerFile*> local_files_;          // Least recently used first.

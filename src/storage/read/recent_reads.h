@@ -17,16 +17,18 @@ class RecentReads {
     reads_[read_count_++ % kCapacity] = {store_id, key};
   }
 
-  // Returns distinct keys, newest first, which puts the frequent ones early.
+  // Returns the distinct keys of the last max_count included reads, newest first, which puts the
+  // frequent ones early.
   [[nodiscard]] std::vector<PageKey> list_keys(
       uint64_t store_id, size_t max_count,
       absl::FunctionRef<bool(const PageKey&)> is_included) const {
     std::vector<PageKey> keys;
     absl::flat_hash_set<PageKey> listed_keys;
-    for (size_t age = 1; age <= reads_.size() && keys.size() < max_count; ++age) {
+    for (size_t age = 1; age <= reads_.size() && max_count > 0; ++age) {
       const Read& read = reads_[(read_count_ - age) % kCapacity];
-      if (read.store_id == store_id && is_included(read.key) && listed_keys.insert(read.key).second)
-        keys.push_back(read.key);
+      if (read.store_id != store_id || !is_included(read.key)) continue;
+      --max_count;
+      if (listed_keys.insert(read.key).second) keys.push_back(read.key);
     }
     return keys;
   }

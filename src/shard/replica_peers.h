@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "client/peer_monitor.h"
+#include "metadata/worker_context.h"
+#include "storage/cache/peer_source.h"
+
+namespace pagestore {
+
+// Reads layer files from the workers that have, or recently had, a replica of one of this worker's
+// shards. A former replica's files stay in its disk cache, so it can serve the rest of a migration.
+class ReplicaPeers final : public PeerSource {
+ public:
+  explicit ReplicaPeers(const WorkerContext& context)
+      : context_(context), monitor_(context.runtime, context.endpoint) {}
+
+  void apply_route(const DatabaseRoute& route);
+  Task<Result<Buffer>> read_range(ReadCachedRangeRequest request, bool is_urgent) override;
+
+ private:
+  struct Peer {
+    Address address;
+    std::vector<ShardId> writer_ids;  // The shards that overlap the common one.
+    TimePoint expiry_time = TimePoint::max();
+  };
+
+  // Returns the present peers first, and among those the primaries.
+  [[nodiscard]] std::vector<Address> list_holders(const std::string& object_name) const;
+  Task<Result<Buffer>> call_peer(Address address, const ReadCachedRangeRequest& request,
+                                 Duration max_outage_duration);
+  Task<> fail_on_outage(Address address, Duration max_outage_duration,
+                        Promise<Result<Buffer>> promise);
+  void remove_expired_peers();
+
+  const WorkerContext& context_;
+  PeerMonitor monitor_;
+  absl::btree_map<DatabaseId, std::vector<Peer>> peers_;
+  TimePoint next_removal_time_;
+};
+
+}  // namespace pagestore
