@@ -334,6 +334,18 @@ TEST_F(ClientTest, SustainedOverloadKeepsGoodputAndLeavesShortBacklog) {
   EXPECT_THAT(errors_, testing::Each(testing::Field(&Error::code, ErrorCode::kOverloaded)));
 }
 
+TEST_F(ClientTest, OutageAfterARefusalIsNoSustainedOverload) {
+  primary_.refusal_code = secondary_.refusal_code = ErrorCode::kOverloaded;
+  start_reads(10, 1ms);
+  primary_.kill();
+  secondary_.kill();
+  start_reads(3000, 5ms);
+  primary_.refusal_code.reset();
+  primary_.start();
+  finish_reads();
+  EXPECT_EQ(errors_.size(), 0);
+}
+
 TEST_F(ClientTest, ExpiredDeadlineOfOneReadDelaysNoOtherRead) {
   simulator_.run_task(read_size(kReplayedLsn, simulator_.get_time() + 1us));
   ASSERT_EQ(errors_.size(), 1);

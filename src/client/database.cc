@@ -143,8 +143,11 @@ Task<Result<Output>> Database::read_from_shard(Request request, ReadDeadlines& d
       co_return output;
     }
     const ErrorCode code = output.error().code;
-    // Requests can also queue in a socket, where the server cannot refuse them in time.
-    if (code == ErrorCode::kOverloaded || runtime_.get_time() >= deadlines.call) {
+    // Requests can also queue in a socket, where the server cannot refuse them in time. The
+    // deadline of a nested read is that of one client, which must not slow the others.
+    const bool has_expired = code == ErrorCode::kTimeout && runtime_.get_time() >= deadlines.call;
+    if (code == ErrorCode::kOverloaded ||
+        (has_expired && !context_.is_nested && !context_.peers.has_outage())) {
       // Credits bound these retries, in place of the budget.
       throttle_.record_refusal(shard_id);
       if (co_await throttle_.wait_for_credit(shard_id, deadlines.call)) continue;

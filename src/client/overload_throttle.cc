@@ -13,6 +13,8 @@ constexpr double kMaxCredit = 1024;
 constexpr Duration kGrantInterval = 5ms;
 constexpr double kCreditPerInterval = 0.25;    // So that a client without answers still tries.
 constexpr Duration kThrottleDuration = 500ms;  // After the last refusal.
+// Without any reply for this long, the shard has an outage, in which reads wait for a probe.
+constexpr Duration kMaxSilenceDuration = 1s;
 // A queued read is not sent in the last quarter of its wait, or in this time before its deadline.
 constexpr Duration kMaxDeadlineMargin = 250ms;
 
@@ -34,6 +36,7 @@ struct OverloadThrottle::Account {
   double unused_credit = 0;
   PositionWaiters<TimePoint> waiters;  // By deadline.
   TimePoint refusal_time;
+  bool has_new_reply = false;  // An answer or a refusal, since the last grant.
   int64_t backlog_growth = 0;  // New reads minus answers, in this period of kSustainedDuration.
   bool is_sustained = false;
 };
@@ -66,6 +69,7 @@ void OverloadThrottle::credit_answer(ShardId shard_id) {
   const auto entry = accounts_.find(shard_id);
   if (entry == accounts_.end()) return;
   --entry->second->backlog_growth;
+  entry->second->has_new_reply = true;
   entry->second->add_credit(kCreditPerAnswer);
 }
 
@@ -73,20 +77,26 @@ void OverloadThrottle::record_refusal(ShardId shard_id) {
   const auto [entry, is_new] = accounts_.try_emplace(shard_id);
   if (is_new) entry->second = std::make_shared<Account>(scheduler_);
   entry->second->refusal_time = scheduler_.get_time();
+  entry->second->has_new_reply = true;
   if (is_new) tasks_.spawn(maintain_account(shard_id, entry->second));
 }
 
 Task<> OverloadThrottle::maintain_account(ShardId shard_id, std::shared_ptr<Account> account) {
-  TimePoint period_end_time = scheduler_.get_time() + kSustainedDuration;
-  while (!account->waiters.is_empty() ||
-         scheduler_.get_time() < account->refusal_time + kThrottleDuration) {
+  TimePoint now = scheduler_.get_time();
+  TimePoint reply_time = now;
+  TimePoint period_end_time = now + kSustainedDuration;
+  while (now < (account->waiters.is_empty() ? account->refusal_time + kThrottleDuration
+                                            : reply_time + kMaxSilenceDuration)) {
     co_await sleep_for(scheduler_, kGrantInterval);
+    now = scheduler_.get_time();
+    if (std::exchange(account->has_new_reply, false)) reply_time = now;
     account->add_credit(kCreditPerInterval);
     account->grant_unused_credit();
-    if (scheduler_.get_time() < period_end_time) continue;
+    if (now < period_end_time) continue;
     period_end_time += kSustainedDuration;
     account->is_sustained |= std::exchange(account->backlog_growth, 0) > 0;
   }
+  account->waiters.notify_through(kNoDeadline);
   accounts_.erase(shard_id);
 }
 
