@@ -47,9 +47,10 @@ Task<Status> apply_updates(FsmReplayContext context, CandidateRun run, Lsn after
   FsmUpdateFilter filter{.after_lsn = after_lsn,
                          .slots = std::move(run.slots),
                          .includes_overwritten = needs_order,
-                         .is_background = context.priority == ReadPriority::kBackground};
+                         .is_background = context.options.is_background};
   CO_ASSIGN_OR_RETURN(const auto replies, co_await context.database.get_fsm_updates(
-                                              std::move(run.slot_groups), std::move(filter), lsn));
+                                              std::move(run.slot_groups), std::move(filter), lsn,
+                                              context.options.deadline));
   std::vector<FsmSlotUpdate> updates;
   for (const auto& reply : replies) updates.insert(updates.end(), reply.begin(), reply.end());
   if (needs_order) std::ranges::sort(updates, {}, &FsmSlotUpdate::lsn);
@@ -60,33 +61,35 @@ Task<Status> apply_updates(FsmReplayContext context, CandidateRun run, Lsn after
   co_return {};
 }
 
-Task<Status> apply_upper_tail(Database& database, const Piece& piece, Value& value) {
+Task<Status> apply_upper_tail(FsmReplayContext context, const Piece& piece, Value& value) {
   CO_ASSIGN_OR_RETURN(const BlockNumber heap_block_count, read_block_payload(piece));
   const ForkId fork_id = piece.key.get_fork_id();
   const BlockNumber leaf_block = postgres::get_fsm_leaf_block(heap_block_count);
-  CO_ASSIGN_OR_RETURN(const ForkSize previous_size,
-                      co_await database.get_size(fork_id, piece.lsn - 1));
+  CO_ASSIGN_OR_RETURN(
+      const ForkSize previous_size,
+      co_await context.database.get_size(fork_id, piece.lsn - 1, {}, context.options.deadline));
   if (previous_size.block_count <= leaf_block) co_return {};
 
   const BlockNumber child_block = piece.key.block == postgres::kFsmRootBlock
                                       ? postgres::get_fsm_middle_block(heap_block_count)
                                       : leaf_block;
   CO_ASSIGN_OR_RETURN(const PageData child,
-                      co_await database.get_page(make_page_key(fork_id, child_block), piece.lsn));
+                      co_await context.database.get_page(make_page_key(fork_id, child_block),
+                                                         piece.lsn, {}, context.options.deadline));
   const uint8_t child_value = postgres::get_fsm_root_value(load<Page>(child.bytes.data()));
   if (!value.page) value.page.emplace();
   postgres::truncate_fsm_upper_page(*value.page, piece.key.block, heap_block_count, child_value);
   co_return {};
 }
 
-Task<Status> apply_other_piece(Database& database, const Piece& piece, Value& value) {
+Task<Status> apply_other_piece(FsmReplayContext context, const Piece& piece, Value& value) {
   if (piece.kind == PieceKind::kFsmUpperTail) {
-    co_return co_await apply_upper_tail(database, piece, value);
+    co_return co_await apply_upper_tail(context, piece, value);
   }
   // Truncation hides the pages that show how long the fork was, so its size is resolved first.
   if (piece.kind == PieceKind::kSizeTruncation) {
     CO_ASSIGN_OR_RETURN(value.size,
-                        co_await resolve_fork_size(database, piece.key.get_fork_id(), value.size,
+                        co_await resolve_fork_size(context, piece.key.get_fork_id(), value.size,
                                                    value.candidate_block_count, piece.lsn - 1));
   }
   co_return apply_pieces({&piece, 1}, value);
@@ -103,7 +106,7 @@ Task<Status> apply_fsm_pieces(FsmReplayContext context, PageKey key, std::span<c
     const size_t piece_count = run.piece_count;
     Status status;
     if (piece_count == 0) {
-      status = co_await apply_other_piece(context.database, pieces.front(), value);
+      status = co_await apply_other_piece(context, pieces.front(), value);
     } else {
       const Lsn end_lsn = piece_count < pieces.size() ? pieces[piece_count].lsn - 1 : lsn;
       status =
@@ -120,7 +123,7 @@ Task<Status> apply_fsm_pieces(FsmReplayContext context, PageKey key, std::span<c
   co_return {};
 }
 
-Task<Result<ForkSize>> resolve_fork_size(Database& database, ForkId fork_id, ForkSize size,
+Task<Result<ForkSize>> resolve_fork_size(FsmReplayContext context, ForkId fork_id, ForkSize size,
                                          BlockNumber candidate_block_count, Lsn lsn) {
   // Only a leaf can extend the fork: an upper page is either logged, or is written by a truncation
   // that finds a leaf behind it. The last leaf is usually present.
@@ -133,7 +136,9 @@ Task<Result<ForkSize>> resolve_fork_size(Database& database, ForkId fork_id, For
         keys.push_back(make_page_key(fork_id, end_block - 1));
       }
     }
-    CO_ASSIGN_OR_RETURN(const std::vector<PageData> pages, co_await database.get_pages(keys, lsn));
+    CO_ASSIGN_OR_RETURN(
+        const std::vector<PageData> pages,
+        co_await context.database.get_pages(keys, lsn, {}, context.options.deadline));
     for (size_t index = 0; index < keys.size(); ++index) {
       if (pages[index].is_present) co_return ForkSize{true, keys[index].block + 1};
     }

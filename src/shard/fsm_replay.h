@@ -14,7 +14,7 @@ namespace pagestore {
 
 struct FsmReplayContext {
   Database& database;
-  ReadPriority priority;
+  ReadOptions options;
 };
 
 // Implements ShardStoreHost::apply_dependent_pieces.
@@ -22,7 +22,7 @@ Task<Status> apply_fsm_pieces(FsmReplayContext context, PageKey key, std::span<c
                               Lsn lsn, Value& value);
 
 // Returns the size of a fork at lsn, given the value of its size key there.
-Task<Result<ForkSize>> resolve_fork_size(Database& database, ForkId fork_id, ForkSize size,
+Task<Result<ForkSize>> resolve_fork_size(FsmReplayContext context, ForkId fork_id, ForkSize size,
                                          BlockNumber candidate_block_count, Lsn lsn);
 
 }  // namespace pagestore

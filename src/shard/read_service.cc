@@ -91,7 +91,8 @@ Status check_caller_waits(const ReadSource& source, TimePoint now) {
 Task<Result<PageReply>> read_item(const ReadSource& source, const GetPagesRequest& request,
                                   PageKey key) {
   const Lsn lsn = request.target.lsn;
-  CO_ASSIGN_OR_RETURN(const ValuePtr value, co_await source.store->read_value(key, source.lsn));
+  CO_ASSIGN_OR_RETURN(const ValuePtr value,
+                      co_await source.store->read_value(key, source.lsn, source.deadline));
   if (value->orphan_delta_lsn != Lsn{}) {
     co_return make_error(ErrorCode::kCorruption,
                          "key={} at lsn={} has a delta at lsn={} but no page to apply it to", key,
@@ -108,10 +109,11 @@ Task<Result<PageReply>> read_item(const ReadSource& source, const GetPagesReques
 
 Task<Result<ForkSize>> read_item(const ReadSource& source, const GetSizesRequest& /*request*/,
                                  PageKey key) {
-  CO_ASSIGN_OR_RETURN(const ValuePtr value, co_await source.store->read_value(key, source.lsn));
-  co_return co_await resolve_fork_size(source.replica.get_database().get_client(),
-                                       key.get_fork_id(), value->size, value->candidate_block_count,
-                                       source.lsn);
+  CO_ASSIGN_OR_RETURN(const ValuePtr value,
+                      co_await source.store->read_value(key, source.lsn, source.deadline));
+  co_return co_await resolve_fork_size(
+      {source.replica.get_database().get_client(), {source.deadline}}, key.get_fork_id(),
+      value->size, value->candidate_block_count, source.lsn);
 }
 
 auto read_item(const ReadSource& source, const GetFsmUpdatesRequest& request, PageKey key) {

@@ -443,8 +443,8 @@ ShardStatus ShardReplica::get_status() const {
 }
 
 Task<Status> ShardReplica::apply_dependent_pieces(PageKey key, std::span<const Piece> pieces,
-                                                  Lsn lsn, ReadPriority priority, Value& value) {
-  return apply_fsm_pieces({database_->get_client(), priority}, key, pieces, lsn, value);
+                                                  Lsn lsn, ReadOptions options, Value& value) {
+  return apply_fsm_pieces({database_->get_client(), options}, key, pieces, lsn, value);
 }
 
 Task<Status> ShardReplica::replay_log(uint64_t first_index, uint64_t last_index,

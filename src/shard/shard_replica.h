@@ -93,7 +93,7 @@ class ShardReplica : private ShardStoreHost {
   enum class StreamState : uint8_t { kNone, kRequested, kOpen };
 
   Task<Status> apply_dependent_pieces(PageKey key, std::span<const Piece> pieces, Lsn lsn,
-                                      ReadPriority priority, Value& value) override;
+                                      ReadOptions options, Value& value) override;
   Task<Result<ManifestPointer>> load_pointer() override;
   Task<Result<ManifestPointer>> publish_pointer(ManifestPointer pointer) override;
   void on_rewind() override;

@@ -147,10 +147,10 @@ bool LayeredStore::inherit_versions(ShardStore& parent) {
   return state_.inherit_versions(parent_store.state_);
 }
 
-Task<Result<ValuePtr>> LayeredStore::read_value(PageKey key, Lsn lsn) {
+Task<Result<ValuePtr>> LayeredStore::read_value(PageKey key, Lsn lsn, TimePoint deadline) {
   sample_load(key, LoadSample::kReadWeight);
   state_.reader.record_read(key);
-  return state_.read_value(key, lsn);
+  return state_.read_value(key, lsn, deadline);
 }
 
 Task<Result<std::vector<VersionDescription>>> LayeredStore::explain(PageKey key, Lsn lsn) {

@@ -25,7 +25,7 @@ class LayeredStore final : public ShardStore {
   Task<Status> ingest_large_batch(LogPosition from, LogPosition to, Buffer pieces) override;
   bool inherit_versions(ShardStore& parent) override;
   void seal() override { maintenance_.seal(); }
-  Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn) override;
+  Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn, TimePoint deadline) override;
   Task<Result<std::vector<FsmSlotUpdate>>> find_fsm_updates(PageKey heap_key,
                                                             FsmUpdateFilter filter,
                                                             Lsn lsn) override {

@@ -16,8 +16,11 @@
 
 namespace pagestore {
 
-// A background read limits the rate at which other shards replay heap pages for it.
-enum class ReadPriority : uint8_t { kForeground, kBackground };
+// What the read of a dependent key passes on to its requests to other shards.
+struct ReadOptions {
+  TimePoint deadline = kNoDeadline;
+  bool is_background = false;  // Limits the rate at which they replay heap pages.
+};
 
 // What a ShardStore needs from the shard that owns it.
 class ShardStoreHost {
@@ -27,7 +30,7 @@ class ShardStoreHost {
   // Replaces apply_pieces for a key that is_dependent. value is the key's state before pieces, and
   // becomes its state at lsn. pieces stay valid during the call.
   virtual Task<Status> apply_dependent_pieces(PageKey key, std::span<const Piece> pieces, Lsn lsn,
-                                              ReadPriority priority, Value& value) = 0;
+                                              ReadOptions options, Value& value) = 0;
   // Returns the shard's current pointer in etcd.
   virtual Task<Result<ManifestPointer>> load_pointer() = 0;
   // As publish_manifest_pointer. Also sets map_version.
@@ -97,7 +100,10 @@ class ShardStore {
   // Returns the sealed value of key at lsn <= get_position().lsn. The caller checks ownership and
   // the retention LSN. Returns kLsnTooOld if the history has been dropped, and kUnavailable for a
   // higher lsn.
-  virtual Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn) = 0;
+  virtual Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn, TimePoint deadline) = 0;
+  Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn) {
+    return read_value(key, lsn, kNoDeadline);
+  }
   // Returns what GetFsmUpdatesRequest returns for one key.
   virtual Task<Result<std::vector<FsmSlotUpdate>>> find_fsm_updates(PageKey heap_key,
                                                                     FsmUpdateFilter filter,

@@ -251,16 +251,16 @@ Task<Status> StoreState::load_layers() {
                        get_pointer().object_name);
 }
 
-Task<Result<ValuePtr>> StoreState::read_value(PageKey key, Lsn lsn) {
+Task<Result<ValuePtr>> StoreState::read_value(PageKey key, Lsn lsn, TimePoint deadline) {
   is_recently_used = true;
   if (get_layers()->is_loaded && lsn <= get_position().lsn) {
     if (ValuePtr value = reader.find_current_value(*get_layers(), key, lsn)) {
       return return_value(std::move(value));
     }
   }
-  return read_layers<ValuePtr>([this, key, lsn](const LayerSet& layers) {
+  return read_layers<ValuePtr>([this, key, lsn, deadline](const LayerSet& layers) {
     if (lsn > get_position().lsn) return refuse_future_lsn<ValuePtr>(lsn);
-    return reader.read_value(layers, key, lsn, lsn == get_position().lsn);
+    return reader.read_value(layers, key, lsn, lsn == get_position().lsn, {deadline});
   });
 }
 

@@ -29,7 +29,7 @@ class StoreState {
   // the current manifest. A slow read also starts again if SnapshotTracker cancels it.
   template <typename T, typename Read>
   Task<Result<T>> read_layers(Read read);
-  Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn);
+  Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn, TimePoint deadline = kNoDeadline);
   template <typename T>
   Task<Result<T>> refuse_future_lsn(Lsn lsn) const {
     co_return make_error(ErrorCode::kUnavailable, "LSN is not ingested: lsn={} position={}", lsn,

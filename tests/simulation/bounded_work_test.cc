@@ -6,6 +6,7 @@
 #include "postgres/reference_replayer.h"
 #include "postgres/wal_test_support.h"
 #include "storage/storage_metrics.h"
+#include "tests/hooks/hooks.h"
 #include "tests/simulation/small_cluster_fixture.h"
 #include "tools/generator/compute.h"
 
@@ -186,6 +187,26 @@ TEST_F(BoundedWorkTest, ConcurrentReadsResolveEachTruncationOnce) {
   }
   measure_all_keys(0);
   EXPECT_LE(Work::get_increase(start).key_count, 12 * kTruncationCount);
+}
+
+TEST_F(BoundedWorkTest, NestedRequestsEndByTheDeadlineOfTheirRead) {
+  const PageKey leaf{kRelation, Fork::kFsm, postgres::get_fsm_leaf_block(0)};
+  const auto find_owner_id = [&](const PageKey& key) {
+    return database->get_route().map.find_owner(key, cursor.end_lsn)->id;
+  };
+  PageKey heap_key{kRelation, Fork::kMain, 0};
+  while (find_owner_id(heap_key) == find_owner_id(leaf)) heap_key.block += kStripeSizePages;
+  shard_server->crash(CrashKind::kProcessKill);
+  append_record(wal_writer, make_insert(heap_key.block, 1, std::string(4000, 'x')));
+  append_record(wal_writer, make_visible(heap_key.block, 1));
+  append_chunk({cursor.end_lsn, wal_writer.take_chunk()});
+  const ScopedTestHook hold(fmt::format("hold.shard.replay.{}", find_owner_id(heap_key)));
+  shard_server->start();
+  simulator.run_for(5s);
+  const Result<PageData> page = simulator.run_task(
+      database->get_page(leaf, cursor.end_lsn, {}, simulator.get_time() + 500ms));
+  ASSERT_FALSE(page);
+  EXPECT_NE(page.error().message.find("did not reach"), std::string::npos) << page.error().message;
 }
 
 TEST_F(BoundedWorkTest, EveryKeyHasTheSameBoundAfterShortAndLongRandomHistories) {

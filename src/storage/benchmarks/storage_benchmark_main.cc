@@ -174,7 +174,7 @@ class Benchmark final : ShardStoreHost {
   }
 
  private:
-  Task<Status> apply_dependent_pieces(PageKey key, std::span<const Piece>, Lsn, ReadPriority,
+  Task<Status> apply_dependent_pieces(PageKey key, std::span<const Piece>, Lsn, ReadOptions,
                                       Value&) override {
     co_return make_error(ErrorCode::kInvalidArgument, "unexpected dependent key={}", key);
   }

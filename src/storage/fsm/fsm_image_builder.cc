@@ -76,7 +76,7 @@ Task<Status> FsmImageBuilder::build_image(PageKey key, Lsn lsn) {
         if (lsn > state_.get_position().lsn) {
           return state_.refuse_future_lsn<ValuePtr>(lsn);
         }
-        return state_.reader.read_value(layers, key, lsn, true, ReadPriority::kBackground);
+        return state_.reader.read_value(layers, key, lsn, true, {.is_background = true});
       }));
   state_.add_image(key, lsn, std::move(value));
   state_.context.metrics.dependent_images.Increment();

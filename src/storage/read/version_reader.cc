@@ -377,7 +377,7 @@ Task<Result<Chain>> VersionReader::load_chain(const LayerSet& layers, PageKey ke
 
 Task<Result<ValuePtr>> VersionReader::replay_dependent_chain(PageKey key, Lsn lsn,
                                                              const Chain& chain,
-                                                             ReadPriority priority) {
+                                                             ReadOptions options) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<Value> value, make_initial_value(key, chain));
   std::span<const Piece> pieces = chain.pieces;
   if (!pieces.empty() && pieces.front().kind == PieceKind::kImage) {
@@ -396,7 +396,7 @@ Task<Result<ValuePtr>> VersionReader::replay_dependent_chain(PageKey key, Lsn ls
     const std::span<const Piece> prefix(pieces.begin(), truncation + 1);
     const Lsn truncation_lsn = truncation->lsn;
     CO_RETURN_IF_ERROR(co_await host_.apply_dependent_pieces(key, prefix, truncation_lsn,
-                                                             ReadPriority::kForeground, *value));
+                                                             {options.deadline}, *value));
     seal_value(*value);
     const ValuePtr image = std::make_shared<const Value>(*value);
     cache_value(key, {image, truncation_lsn, truncation_lsn});
@@ -405,7 +405,7 @@ Task<Result<ValuePtr>> VersionReader::replay_dependent_chain(PageKey key, Lsn ls
     pieces = pieces.subspan(prefix.size());
   }
   if (!pieces.empty()) {
-    CO_RETURN_IF_ERROR(co_await host_.apply_dependent_pieces(key, pieces, lsn, priority, *value));
+    CO_RETURN_IF_ERROR(co_await host_.apply_dependent_pieces(key, pieces, lsn, options, *value));
   }
   seal_value(*value);
   co_return value;
@@ -442,7 +442,7 @@ Task<Result<ValuePtr>> VersionReader::replay_long_chain(const LayerSet& layers, 
 }
 
 Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey key, Lsn lsn,
-                                                 bool is_entry_end, ReadPriority priority) {
+                                                 bool is_entry_end, ReadOptions options) {
   CO_RETURN_IF_ERROR(check_history(layers, key, lsn));
   CachedValue cached;
   Chain chain = start_chain(layers, key, lsn, cached);
@@ -484,7 +484,7 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
   const ValuePtr base_value = chain.base_value;
   Result<ValuePtr> value;
   if (is_dependent(key)) {
-    value = co_await replay_dependent_chain(key, lsn, chain, priority);
+    value = co_await replay_dependent_chain(key, lsn, chain, options);
   } else if (chain.pieces.size() > kStepPieceCount) {
     value = co_await replay_long_chain(layers, key, std::move(chain));
   } else {
@@ -493,7 +493,7 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
   lock.reset();
   if (!value && base_value && !is_intact(*base_value)) [[unlikely]] {
     evict_corrupt_value(key);
-    if (has_cached_base) co_return co_await read_value(layers, key, lsn, is_entry_end, priority);
+    if (has_cached_base) co_return co_await read_value(layers, key, lsn, is_entry_end, options);
     has_corrupt_image_ = true;
     co_return make_error(ErrorCode::kUnavailable, "{}", value.error().message);
   }

@@ -25,7 +25,7 @@ class VersionReader {
   [[nodiscard]] ValuePtr find_current_value(const LayerSet& layers, const PageKey& key, Lsn lsn);
   // is_entry_end tells that lsn ends a log entry, so that a dependent key's value may be cached.
   Task<Result<ValuePtr>> read_value(const LayerSet& layers, PageKey key, Lsn lsn, bool is_entry_end,
-                                    ReadPriority priority = ReadPriority::kForeground);
+                                    ReadOptions options = {});
   // As ShardStore::read_ahead.
   Task<std::shared_ptr<void>> read_ahead(LayerSetPtr layers, std::span<const PageKey> keys,
                                          Lsn lsn);
@@ -85,7 +85,7 @@ class VersionReader {
   // Replaces a copy barrier by the value that the key inherits.
   Task<Status> resolve_copy(const LayerSet& layers, PageKey key, Lsn lsn, Chain& chain);
   Task<Result<ValuePtr>> replay_dependent_chain(PageKey key, Lsn lsn, const Chain& chain,
-                                                ReadPriority priority);
+                                                ReadOptions options);
   // Returns the chain with which read_value starts, and sets cached to its base, if any.
   [[nodiscard]] Chain start_chain(const LayerSet& layers, const PageKey& key, Lsn lsn,
                                   CachedValue& cached);

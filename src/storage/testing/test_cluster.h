@@ -60,7 +60,7 @@ class TestReplica final : public ShardStoreHost {
   [[nodiscard]] Buffer route_entry(uint64_t index) const;
 
   Task<Status> apply_dependent_pieces(PageKey key, std::span<const Piece> pieces, Lsn lsn,
-                                      ReadPriority priority, Value& value) override;
+                                      ReadOptions options, Value& value) override;
   Task<Result<ManifestPointer>> load_pointer() override;
   Task<Result<ManifestPointer>> publish_pointer(ManifestPointer pointer) override;
   Task<Status> replay_log(uint64_t first_index, uint64_t last_index,
@@ -256,7 +256,7 @@ inline Task<Result<Buffer>> TestReplica::read_peer_copy(ObjectPart part) {
 }
 
 inline Task<Status> TestReplica::apply_dependent_pieces(PageKey key, std::span<const Piece> pieces,
-                                                        Lsn lsn, ReadPriority /*priority*/,
+                                                        Lsn lsn, ReadOptions /*options*/,
                                                         Value& value) {
   CHECK(is_dependent(key) && !pieces.empty());
   dependent_piece_count += pieces.size();
