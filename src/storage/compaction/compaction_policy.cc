@@ -66,6 +66,12 @@ Lsn compute_cutoff_lsn(const LayerSet& layers, Lsn retention_lsn) {
   return cutoff_lsn;
 }
 
+// The entries of lost pieces would be missing, which would mean "no update".
+bool needs_fsm_entries(const LayerSet& layers, const LayerInfo& layer, Lsn cutoff_lsn) {
+  return layer.unlisted_fsm_lsn > cutoff_lsn &&
+         (!layers.quarantine || layers.quarantine->lost_ranges.empty());
+}
+
 std::vector<LayerSummary> summarize_layers(const LayerSet& layers, HashRange range, Lsn cutoff_lsn,
                                            uint64_t unix_time_ms, const StorageOptions& options) {
   std::vector<LayerSummary> summaries;
@@ -78,6 +84,8 @@ std::vector<LayerSummary> summarize_layers(const LayerSet& layers, HashRange ran
     summary.expired_bytes = summary.history_bytes * estimate_expired_share(layer.info, cutoff_lsn);
     const std::vector<Barrier>& barriers = layer.barriers->get_barriers();
     const auto barrier = std::ranges::upper_bound(barriers, oldest.folded_lsn, {}, &Barrier::lsn);
+    summary.needs_fsm_entries =
+        layer.info.history_bytes > 0 && needs_fsm_entries(layers, layer.info, cutoff_lsn);
     summary.has_overdue_barrier =
         barrier != barriers.end() && barrier->lsn <= cutoff_lsn &&
         unix_time_ms >= oldest.creation_time_ms + options.barrier_reclaim_interval / 1ms;
@@ -118,6 +126,10 @@ std::optional<MergeWindow> choose_merge_window(std::span<const LayerSummary> lay
                                                const StorageOptions& options) {
   if (const auto window = choose_retention_window(layers)) return window;
   if (const auto window = choose_tier_window(layers, options)) return window;
+  for (size_t end_index = layers.size(); end_index > 0; --end_index) {
+    const LayerSummary& layer = layers[end_index - 1];
+    if (layer.is_available && layer.needs_fsm_entries) return MergeWindow{end_index - 1, end_index};
+  }
   const size_t available_count = std::ranges::count_if(layers, &LayerSummary::is_available);
   if (available_count <= options.max_layer_count) return std::nullopt;
   return choose_smallest_window(layers, std::max<size_t>(2, options.compaction_fanout / 2));

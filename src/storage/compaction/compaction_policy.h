@@ -15,6 +15,7 @@ struct LayerSummary {
   double history_bytes = 0;
   double expired_bytes = 0;  // The estimated part of history_bytes below the cutoff LSN.
   bool has_overdue_barrier = false;
+  bool needs_fsm_entries = false;
 
   [[nodiscard]] double get_byte_count() const { return live_bytes + history_bytes; }
 };
@@ -44,6 +45,10 @@ struct MergeWindow {
 // Returns the newest, and then longest, window of at least `fanout` layers of similar size.
 [[nodiscard]] std::optional<MergeWindow> choose_tier_window(std::span<const LayerSummary> layers,
                                                             const StorageOptions& options);
+
+// Returns true if a merge with cutoff_lsn derives the FSM entries that layer lacks.
+[[nodiscard]] bool needs_fsm_entries(const LayerSet& layers, const LayerInfo& layer,
+                                     Lsn cutoff_lsn);
 
 // layers are oldest first.
 [[nodiscard]] std::optional<MergeWindow> choose_merge_window(std::span<const LayerSummary> layers,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/compaction/compaction_policy.h"
 #include "storage/compaction/merger.h"
 #include "storage/repair/layer_salvager.h"
 
@@ -50,6 +51,12 @@ class LayerBuilder {
       input.add_stored_source({}, {});
       scanners_.emplace_back(context_, layer, KeySelection{state.identity.range});
     }
+    for (const StoredLayerEntry& entry : job_.stored_inputs) {
+      if (!derives_fsm_entries(*entry.layer)) continue;
+      input.add_fsm_entry_source(entry.covered_lsn);
+      scanners_.emplace_back(context_, entry.layer,
+                             KeySelection{state.identity.range, KeyClass::kPage, KeyClass::kPage});
+    }
     // Later in-memory layers are irrelevant to the bases, and must not be kept alive.
     layers_.memory_layers.clear();
     if (job_.memory_input) {
@@ -86,6 +93,12 @@ class LayerBuilder {
   }
 
  private:
+  // A repair and a merge of shards read only parts of their inputs.
+  [[nodiscard]] bool derives_fsm_entries(const Layer& input) const {
+    return job_.salvager == nullptr && !job_.replayed_layers && job_.omitted_keys.empty() &&
+           job_.input_ranges.empty() && needs_fsm_entries(layers_, input.info, job_.cutoff_lsn);
+  }
+
   void describe_layer() {
     LayerInfo& info = layer_.info;
     info.range = state_.identity.range;
@@ -103,6 +116,7 @@ class LayerBuilder {
     for (const StoredLayerEntry& entry : job_.stored_inputs) {
       info.start_index = std::min(info.start_index, entry.layer->info.start_index);
       info.end_index = std::max(info.end_index, entry.layer->info.end_index);
+      if (derives_fsm_entries(*entry.layer)) continue;
       info.unlisted_fsm_lsn = std::max(info.unlisted_fsm_lsn, entry.layer->info.unlisted_fsm_lsn);
     }
   }

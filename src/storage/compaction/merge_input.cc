@@ -43,7 +43,26 @@ bool MergeInput::read_from_source(Source& source) {
     if (!source.cursor) source.cursor.emplace(*source.memory_layer, stripe_size_pages_);
     return source.cursor->read(source.head, consumed_buffers_);
   }
-  while (!source.reader.read(source.head)) {
+  return source.entry_lister ? read_listed_entry(source) : read_stored_piece(source, source.head);
+}
+
+bool MergeInput::read_listed_entry(Source& source) {
+  FsmEntryLister& lister = *source.entry_lister;
+  while (!lister.read(source.head, consumed_buffers_)) {
+    if (source.is_malformed) return false;
+    if (!read_stored_piece(source, source.listed_piece)) {
+      if (!source.has_all_blocks) return false;
+      lister.finish_group();
+      return lister.read(source.head, consumed_buffers_);
+    }
+    if (source.listed_piece.key.get_class() != KeyClass::kPage) continue;
+    source.is_malformed = !lister.add_piece(source.listed_piece.piece);
+  }
+  return true;
+}
+
+bool MergeInput::read_stored_piece(Source& source, KeyedPiece& item) {
+  while (!source.reader.read(item)) {
     if (source.queued_blocks.empty() || source.reader.has_failed()) return false;
     Result<Buffer> content = decompress_blocks(source.queued_blocks.front());
     source.is_malformed = !content;

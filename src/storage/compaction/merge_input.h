@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "storage/fsm/fsm_entry_lister.h"
 #include "storage/version/layer_set.h"
 
 namespace pagestore::storage {
@@ -24,6 +25,11 @@ class MergeInput {
   void limit_last_source(HashRange range, Lsn last_lsn) {
     sources_.back().range = range;
     sources_.back().last_lsn = last_lsn;
+  }
+  // Adds a source that receives the blocks of a layer's pages, and yields their FSM entries.
+  void add_fsm_entry_source(Lsn covered_lsn) {
+    add_stored_source(covered_lsn, {});
+    sources_.back().entry_lister.emplace(stripe_size_pages_);
   }
   void add_memory_source(const MemoryLayerEntry& entry);
 
@@ -57,11 +63,15 @@ class MergeInput {
     size_t queued_bytes = 0;
     Buffer current_blocks;
     DataBlockReader reader;
+    std::optional<FsmEntryLister> entry_lister;
+    KeyedPiece listed_piece;  // The reader decodes each piece relative to the previous one.
     std::shared_ptr<const MemoryLayer> memory_layer;
     std::optional<MemoryLayer::Cursor> cursor;
   };
 
   bool read_from_source(Source& source);
+  bool read_stored_piece(Source& source, KeyedPiece& item);
+  bool read_listed_entry(Source& source);
 
   KeySelection selection_;
   uint32_t stripe_size_pages_;

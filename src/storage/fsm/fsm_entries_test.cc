@@ -3,8 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "router/router.h"
-#include "storage/format/manifest.h"
+#include "storage/format/layer_encoder.h"
 #include "storage/fsm/fsm_entry.h"
+#include "storage/read/layer_reader.h"
 #include "storage/testing/store_fixture.h"
 #include "tools/generator/compute.h"
 
@@ -129,6 +130,48 @@ class FsmEntriesTest : public StoreFixture {
     return count;
   }
 
+  // Rewrites the published layers as release 0.1.0 wrote them. replica has no store.
+  void remove_stored_entries(TestReplica& replica) {
+    StorageOptions options = make_options(0);
+    options.cache_directory = "/rewrite";
+    StorageContext context(replica.node.get_runtime(), replica.node.get_object_store(), options);
+    ManifestPointer& pointer = cluster.shards[ShardId{1}].pointer;
+    const LayerSet layers =
+        cluster.simulator.run_task(load_layer_set(context, pointer, std::make_shared<LayerSet>()))
+            .value();
+    Manifest manifest = load_published_manifest();
+    for (size_t index = 0; index < manifest.layers.size(); ++index) {
+      LayerEncoder encoder(options);
+      LayerScanner scanner(context, layers.layers[index].layer, {.last_class = KeyClass::kPage});
+      while (true) {
+        const Buffer blocks = cluster.simulator.run_task(scanner.read_next_blocks()).value();
+        if (blocks.empty()) break;
+        const Buffer content = decompress_blocks(blocks).value();
+        DataBlockReader reader(content);
+        for (KeyedPiece item; reader.read(item);) {
+          if (item.key.get_class() != KeyClass::kFsmEntry) encoder.add_piece(item);
+        }
+      }
+      encoder.finish({});
+      replace_files(manifest.layers[index], encoder.take_chunks());
+    }
+    pointer.crc = compute_crc32c(get_objects()[pointer.object_name] =
+                                     encode_versioned(kManifestFormat, manifest));
+  }
+  void replace_files(LayerInfo& layer, const std::vector<FileChunk>& chunks) {
+    const std::vector<FileInfo> old_files = std::exchange(layer.files, {});
+    layer.unlisted_fsm_lsn = layer.max_lsn;
+    Bytes bytes;
+    for (const FileChunk& chunk : chunks) {
+      bytes.append(chunk.bytes);
+      if (!chunk.completed_file) continue;
+      FileInfo& file = layer.files.emplace_back(*chunk.completed_file);
+      file.name = old_files.at(layer.files.size() - 1).name;
+      file.crc = chunk.file_crc;
+      get_objects()[file.name] = std::exchange(bytes, {});
+    }
+  }
+
   std::map<PageKey, Updates> histories;  // By slot group.
   size_t entry_count = 0;
 
@@ -223,27 +266,26 @@ TEST_F(FsmEntriesTest, RetentionDropsEntriesAndKeepsLaterOnes) {
   EXPECT_TRUE(status) << to_string(status.error());
 }
 
-TEST_F(FsmEntriesTest, LayersWithoutEntriesAreReplayed) {
-  TestReplica& primary = cluster.add_primary();
-  append_wal_gradually(200);
-  flush(primary);
+TEST_F(FsmEntriesTest, LayersWithoutEntriesAreReplayedUntilAPrimaryHasRewrittenThem) {
+  TestReplica& writer = cluster.add_primary();
+  append_wal_gradually(400);
+  flush(writer);
   run_for(5s);
-  Manifest manifest = load_published_manifest();
-  for (LayerInfo& layer : manifest.layers) layer.unlisted_fsm_lsn = layer.max_lsn;
-  ManifestPointer& pointer = cluster.shards[ShardId{1}].pointer;
-  const Buffer& bytes = get_objects()[pointer.object_name] =
-      encode_versioned(kManifestFormat, manifest);
-  pointer.crc = compute_crc32c(bytes);
-  restart(primary);
-  const Lsn unlisted_lsn = manifest.layers.back().max_lsn;
-  append_wal_gradually(600);
-  flush(primary);
-  run_for(5s);
-  EXPECT_GT(check_all_groups(primary), 0);
-  // Merges keep the mark.
-  EXPECT_EQ(std::ranges::max(load_published_manifest().layers, {}, &LayerInfo::unlisted_fsm_lsn)
-                .unlisted_fsm_lsn,
-            unlisted_lsn);
+  writer.store.reset();
+  remove_stored_entries(writer);
+  TestReplica& replica = cluster.add_replica();
+  append_wal_gradually(100);
+  EXPECT_GT(check_all_groups(replica), 0);
+  EXPECT_GT(check_all_groups(replica), 0);
+
+  cluster.promote(replica);
+  run_for(20s);
+  flush(replica);
+  for (const LayerInfo& layer : load_published_manifest().layers) {
+    EXPECT_EQ(layer.unlisted_fsm_lsn, Lsn{});
+  }
+  restart(replica);
+  EXPECT_EQ(check_all_groups(replica), 0);
 }
 
 // The last FSM update of failed_key is at update_lsn, from which the page is quarantined.
