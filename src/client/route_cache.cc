@@ -6,6 +6,10 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kMinRefreshInterval = 25ms;
+// While refreshes bring nothing new, their interval is an eighth of the time for which that has
+// been so. Thousands of databases wait for one server, which needs the controller to start.
+constexpr int kRefreshIntervalDivisor = 8;
+constexpr Duration kMaxRefreshInterval = 250ms;
 constexpr size_t kMaxRefreshCount = 32;
 
 }  // namespace
@@ -21,6 +25,7 @@ void RouteCache::update_route(DatabaseRoute route) {
   if (route.map.version < map_version) route.map = std::move(route_.map);
   if (route.map.version > map_version) map_change_time_ = runtime_.get_time();
   route_ = std::move(route);
+  refresh_series_time_ = runtime_.get_time();
   connect_to_staged_shards();
 }
 
@@ -49,7 +54,9 @@ void RouteCache::request_refresh() {
   // Refreshes overlap, so that one that waits for a paused node does not delay the next.
   const TimePoint now = runtime_.get_time();
   if (now < next_refresh_time_ || refresh_tasks_.get_task_count() >= kMaxRefreshCount) return;
-  next_refresh_time_ = now + kMinRefreshInterval;
+  if (now > next_refresh_time_ + 2 * kMinRefreshInterval) refresh_series_time_ = now;
+  next_refresh_time_ = now + std::clamp((now - refresh_series_time_) / kRefreshIntervalDivisor,
+                                        kMinRefreshInterval, kMaxRefreshInterval);
   refresh_tasks_.spawn(refresh());
 }
 

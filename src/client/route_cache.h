@@ -52,6 +52,7 @@ class RouteCache {
   bool is_deleted_ = false;
   TimePoint map_change_time_ = TimePoint::min();
   TimePoint next_refresh_time_ = TimePoint::min();
+  TimePoint refresh_series_time_;  // Since then, refreshes have been requested without a pause.
   TaskGroup refresh_tasks_;
 };
 

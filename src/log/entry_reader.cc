@@ -123,6 +123,14 @@ Task<Result<Buffer>> repair_entry(Replica& replica, EntrySummary summary) {
 
 Task<Result<std::vector<Buffer>>> read_committed_payloads(ReplicaPtr replica, uint64_t first_index,
                                                           size_t max_bytes) {
+  std::optional<Semaphore::Permit> permit;
+  if (first_index > replica->get_base_index() &&
+      replica->get_slot(first_index).cached_payload.expired()) {
+    permit.emplace(co_await replica->get_environment().catch_up_permits.acquire());
+    if (first_index > replica->get_commit_index()) {
+      co_return make_error(ErrorCode::kUnavailable, "the replica has left the log");
+    }
+  }
   if (first_index > replica->get_base_index()) {
     const uint64_t last_index =
         replica->find_batch_end(first_index, replica->get_commit_index(), max_bytes);
@@ -134,6 +142,7 @@ Task<Result<std::vector<Buffer>>> read_committed_payloads(ReplicaPtr replica, ui
     }
     if (first_index > replica->get_base_index()) co_return Failure(std::move(entries.error()));
   }
+  permit.reset();
   co_return co_await replica->get_environment().archive.read_payloads(replica->get_database_id(),
                                                                       first_index, max_bytes);
 }

@@ -70,6 +70,7 @@ struct LogEnvironment {
   }
 
   static constexpr size_t kMaxConcurrentUploads = 8;
+  static constexpr size_t kMaxConcurrentCatchUpReads = 4;
 
   WorkerContext& context;
   Runtime& runtime;
@@ -84,6 +85,9 @@ struct LogEnvironment {
   Archive archive;
   PayloadCache cache;
   Semaphore upload_permits;
+  // After the restart of a shard server, thousands of cursors would otherwise queue their disk
+  // reads and their routing ahead of the appends.
+  Semaphore catch_up_permits{runtime, kMaxConcurrentCatchUpReads};
   size_t entry_count = 0;  // In the journal, over all logs.
   size_t waiting_append_bytes = 0;
   TimePoint link_relief_end_time = TimePoint::min();

@@ -152,10 +152,16 @@ class NodeHost {
  private:
   void hand_over_on_termination(MetadataStore& store) {
     set_termination_handler([this, &store] {
-      runtime_.post_from_any_thread([this, &store] {
-        tasks_.spawn(hand_over_and_exit(runtime_, *endpoint_, store, options_.name));
-      });
+      runtime_.post_from_any_thread([this, &store] { tasks_.spawn(stop_gracefully(store)); });
     });
+  }
+
+  Task<> stop_gracefully(MetadataStore& store) {
+    for (const auto& worker : workers_) worker->start_stop_preparation();
+    while (std::ranges::any_of(workers_, &WorkerThread::is_preparing_stop)) {
+      co_await sleep_for(runtime_, 5ms);
+    }
+    co_await hand_over_and_exit(runtime_, *endpoint_, store, options_.name);
   }
 
   Status check_liveness() const {

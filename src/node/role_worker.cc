@@ -7,14 +7,26 @@
 namespace pagestore {
 namespace {
 
-template <typename Component>
-class SingleComponentWorker final : public RoleWorker {
+class ControllerWorker final : public RoleWorker {
  public:
-  explicit SingleComponentWorker(std::unique_ptr<Component> component)
-      : component_(std::move(component)) {}
+  ControllerWorker(WorkerContext& context, const RoleOptions& options)
+      : controller_(Controller::create(context, options.controller)) {}
 
  private:
-  std::unique_ptr<Component> component_;
+  std::unique_ptr<Controller> controller_;
+};
+
+class ShardServerWorker final : public RoleWorker {
+ public:
+  ShardServerWorker(WorkerContext& context, const RoleOptions& options)
+      : shards_(ShardWorker::create(context, options.shard)) {}
+
+  Task<> prepare_for_stop(TimePoint deadline) override {
+    return shards_->flush_long_tails(deadline);
+  }
+
+ private:
+  std::unique_ptr<ShardWorker> shards_;
 };
 
 class LogServerWorker final : public RoleWorker {
@@ -34,13 +46,9 @@ class LogServerWorker final : public RoleWorker {
 
 std::unique_ptr<RoleWorker> create_role_worker(NodeRole role, WorkerContext& context,
                                                const RoleOptions& options) {
-  if (role == NodeRole::kController) {
-    return std::make_unique<SingleComponentWorker<Controller>>(
-        Controller::create(context, options.controller));
-  }
+  if (role == NodeRole::kController) return std::make_unique<ControllerWorker>(context, options);
   if (role == NodeRole::kLogServer) return std::make_unique<LogServerWorker>(context, options);
-  return std::make_unique<SingleComponentWorker<ShardWorker>>(
-      ShardWorker::create(context, options.shard));
+  return std::make_unique<ShardServerWorker>(context, options);
 }
 
 }  // namespace pagestore

@@ -21,6 +21,9 @@ struct RoleOptions {
 class RoleWorker {
  public:
   virtual ~RoleWorker() = default;
+
+  // Shortens the next start, while the worker keeps serving. Returns by deadline.
+  virtual Task<> prepare_for_stop(TimePoint /*deadline*/) { co_return; }
 };
 
 // context.node is the result of register_node, and context must outlive the worker.

@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kHeartbeatInterval = 5s;
 constexpr Duration kMaxHeartbeatAge = 30s;
+// Leaves the rest of the 5 s after SIGTERM to the hand-over.
+constexpr Duration kMaxStopPreparation = 3s;
 
 [[noreturn]] void exit_with_error(const Error& error) {
   log_error("etcd_refused", {{"error", error.message}});
@@ -46,6 +48,17 @@ Task<> WorkerThread::record_heartbeats(Runtime& runtime) {
     heartbeat_time_ = std::chrono::steady_clock::now();
 }
 
+void WorkerThread::start_stop_preparation() {
+  if (!is_serving_) return;
+  is_preparing_stop_ = true;
+  post_stop_preparation_();
+}
+
+Task<> WorkerThread::prepare_for_stop(Runtime& runtime, RoleWorker& worker) {
+  co_await worker.prepare_for_stop(runtime.get_time() + kMaxStopPreparation);
+  is_preparing_stop_ = false;
+}
+
 // Fails only before it has reported the bound address.
 Status WorkerThread::run(const Address& listen_address) {
   pthread_setname_np(pthread_self(), fmt::format("worker-{}", worker_index_).c_str());
@@ -76,6 +89,10 @@ Status WorkerThread::run(const Address& listen_address) {
   const auto worker = create_role_worker(options_.role, context, options_.role_options);
   TaskGroup tasks;
   tasks.spawn(record_heartbeats(*runtime));
+  post_stop_preparation_ = [&] {
+    runtime->post_from_any_thread([&] { tasks.spawn(prepare_for_stop(*runtime, *worker)); });
+  };
+  is_serving_ = true;
   while (true) runtime->run();
 }
 

@@ -22,9 +22,13 @@ class WorkerThread {
   void start_serving(NodeIdentity identity) { identity_.set_value(std::move(identity)); }
   // Thread-safe. Fails if the event loop has started, and has not run a timer for 30 s.
   Status check_liveness() const;
+  // Thread-safe. Runs RoleWorker::prepare_for_stop, if the worker is serving.
+  void start_stop_preparation();
+  [[nodiscard]] bool is_preparing_stop() const { return is_preparing_stop_; }
 
  private:
   Status run(const Address& listen_address);
+  Task<> prepare_for_stop(Runtime& runtime, RoleWorker& worker);
   Task<> record_heartbeats(Runtime& runtime);
 
   const NodeOptions& options_;
@@ -32,6 +36,9 @@ class WorkerThread {
   std::promise<Result<Address>> bound_address_;
   std::promise<std::optional<NodeIdentity>> identity_;
   std::atomic<std::chrono::steady_clock::time_point> heartbeat_time_{};  // Zero before the first.
+  Callback post_stop_preparation_;                                       // Set before is_serving_.
+  std::atomic<bool> is_serving_ = false;
+  std::atomic<bool> is_preparing_stop_ = false;
   std::thread thread_;
 };
 

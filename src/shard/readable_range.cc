@@ -63,8 +63,9 @@ Task<Status> ReadableRange::check_lsn(Lsn lsn, Lsn replayed_lsn) {
   // The message of a refusal names the consistency point if the log has reached it meanwhile.
   if (!is_decided() || first_lsn_ == kMaxLsn) {
     Status status = co_await lookup_.request_execution();
-    // Retention has passed the LSN of the lookup, which says nothing about lsn.
-    if (!status && status.error().code == ErrorCode::kLsnTooOld) {
+    // A lookup that is slow, or whose LSN retention has passed, says nothing about lsn.
+    if (!status && (status.error().code == ErrorCode::kLsnTooOld ||
+                    status.error().code == ErrorCode::kTimeout)) {
       status.error().code = ErrorCode::kUnavailable;
     }
     CO_RETURN_IF_ERROR(status);

@@ -150,8 +150,11 @@ Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoi
         co_await (has_replayed(replay_lsn) ? map_confirmer_.wait_until(lsn, deadline)
                                            : waiters_.wait_until(replay_lsn, deadline));
     if (!is_notified && !can_decide(lsn, replay_lsn)) {
+      // A replica that is still starting cannot tell whether the log has lsn, so the client
+      // retries.
+      const bool is_starting = !has_been_live_ && (channel_ != nullptr || ingested_bytes_ > 0);
       co_return make_error(
-          ErrorCode::kTimeout,
+          is_starting ? ErrorCode::kUnavailable : ErrorCode::kTimeout,
           "shard_id={} has replayed up to lsn={}, and did not reach lsn={} in time", shard_id_,
           store_->get_position().lsn, lsn);
     }

@@ -10,6 +10,7 @@
 #include "shard/idle_shard_manager.h"
 #include "shard/read_service.h"
 #include "shard/replica_peers.h"
+#include "shard/stop_flush.h"
 #include "storage/verification/evidence.h"
 
 namespace pagestore {
@@ -54,6 +55,10 @@ class DefaultShardWorker : public ShardWorker {
     handle_notification<StreamEnd>(&DefaultShardWorker::on_stream_end);
     handle_notification<LongTailNotice>(&DefaultShardWorker::on_long_tail);
     tasks_.spawn(load_routes());
+  }
+
+  Task<> flush_long_tails(TimePoint deadline) override {
+    return flush_before_stop(context_.runtime, replicas_, deadline);
   }
 
  private:

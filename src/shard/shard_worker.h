@@ -22,6 +22,9 @@ class ShardWorker {
   [[nodiscard]] static std::unique_ptr<ShardWorker> create(const WorkerContext& context,
                                                            ShardWorkerOptions options);
   virtual ~ShardWorker() = default;
+
+  // Flushes the shards that would replay the most log after a restart, until deadline.
+  virtual Task<> flush_long_tails(TimePoint deadline) = 0;
 };
 
 }  // namespace pagestore

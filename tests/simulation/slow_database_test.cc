@@ -132,5 +132,31 @@ TEST_F(SlowDatabaseTest, BusyLogInTheSameJournalDoesNotForceSmallArchiveObjects)
   EXPECT_EQ(list_archive(slow).size(), 0);
 }
 
+// Each log is scattered over the journal, whose disk needs many seconds for all of them.
+TEST_F(SlowDatabaseTest, RestartOfShardServerFailsNoReadAlthoughItsCatchUpIsQueued) {
+  options.log.cache_bytes = 64 * kKiB;
+  SimulatedServer& shard_server = start_cluster();
+  for (int index = 0; index < 40; ++index) create_source(fmt::format("slow{}", index), 1);
+  for (int round = 0; round < 40; ++round) {
+    for (Source& source : sources) append_rows(source, 1);
+  }
+  for (SimulatedServer& server : servers) {
+    if (server.get_role() == NodeRole::kLogServer) {
+      server.get_node().get_disk().get_faults() = {.min_latency = 900ms, .max_latency = 900ms};
+    }
+  }
+  shard_server.crash(CrashKind::kProcessKill);
+  shard_server.start();
+  simulator.run_for(1s);
+
+  const TimePoint start_time = simulator.get_time();
+  Source& source = sources.back();
+  const auto size = simulator.run_task(source.database->get_size(
+      {postgres::test_support::kRelation, Fork::kMain}, source.wal.get_cursor().end_lsn));
+  ASSERT_TRUE(size) << to_string(size.error());
+  EXPECT_EQ(size->block_count, source.block_count);
+  EXPECT_GT(simulator.get_time() - start_time, 6s);
+}
+
 }  // namespace
 }  // namespace pagestore::simulation
