@@ -88,23 +88,27 @@ Status check_caller_waits(const ReadSource& source, TimePoint now) {
   return make_error(ErrorCode::kOverloaded, "the read was still queued at its deadline");
 }
 
-Task<Result<PageReply>> read_item(const ReadSource& source, const GetPagesRequest& request,
-                                  PageKey key) {
+Result<PageReply> make_page_reply(const GetPagesRequest& request, const PageKey& key,
+                                  const ValuePtr& value) {
   const Lsn lsn = request.target.lsn;
-  CO_ASSIGN_OR_RETURN(const ValuePtr value,
-                      co_await source.store->read_value(key, source.lsn, source.deadline));
   if (value->orphan_delta_lsn != Lsn{}) {
-    co_return make_error(ErrorCode::kCorruption,
-                         "key={} at lsn={} has a delta at lsn={} but no page to apply it to", key,
-                         lsn, value->orphan_delta_lsn);
+    return make_error(ErrorCode::kCorruption,
+                      "key={} at lsn={} has a delta at lsn={} but no page to apply it to", key, lsn,
+                      value->orphan_delta_lsn);
   }
   if (value->page && postgres::is_invalid_page_marker(*value->page) &&
       !request.target.skips_range_check) [[unlikely]] {
-    co_return postgres::make_invalid_page_error(key, lsn);
+    return postgres::make_invalid_page_error(key, lsn);
   }
-  co_return PageReply{
-      .page = value->page ? Buffer(value, *value->page) : Buffer(),
-      .crc = compute_reply_crc(value->page_crc, request.target.database_id, key, lsn)};
+  return PageReply{.page = value->page ? Buffer(value, *value->page) : Buffer(),
+                   .crc = compute_reply_crc(value->page_crc, request.target.database_id, key, lsn)};
+}
+
+Task<Result<PageReply>> read_item(const ReadSource& source, const GetPagesRequest& request,
+                                  PageKey key) {
+  CO_ASSIGN_OR_RETURN(const ValuePtr value,
+                      co_await source.store->read_value(key, source.lsn, source.deadline));
+  co_return make_page_reply(request, key, value);
 }
 
 Task<Result<ForkSize>> read_item(const ReadSource& source, const GetSizesRequest& /*request*/,
@@ -142,28 +146,40 @@ Task<T> run_in_slot(ReadScheduler::Slot slot, Task<T> task) {
   co_return co_await task;
 }
 
+// Returns true if at least half of keys follow their predecessor within two blocks.
+bool is_scan(std::span<const PageKey> keys) {
+  size_t adjacent_count = 0;
+  for (size_t index = 1; index < keys.size(); ++index) {
+    adjacent_count += keys[index].block - keys[index - 1].block <= 2;
+  }
+  return 2 * adjacent_count >= keys.size();
+}
+
+// Reads the keys of one request, each in its own turn.
 template <typename Request, typename Item = typename Request::Item>
 Task<Result<std::vector<KeyResult<Item>>>> read_each_key(Runtime& runtime, ReadScheduler& scheduler,
                                                          const ReadSource& source,
                                                          const Request& request) {
   const std::span<const PageKey> keys = request.keys;
   const ReadScheduler::FlowId flow_id = get_flow_id(request);
-  std::shared_ptr<void> read_ahead;
-  std::vector<KeyResult<Item>> results;
-  results.reserve(keys.size());
-  std::vector<Future<Result<Item>>> futures;
+  std::unique_ptr<ValueBatch> batch;
+  std::vector<KeyResult<Item>> results(keys.size());
+  std::deque<std::pair<size_t, Future<Result<Item>>>> pending_reads;
   TaskGroup tasks;
-  while (results.size() < keys.size()) {
-    const size_t index = futures.size();
-    if (index == keys.size() || index - results.size() == kMaxConcurrentKeyCount) {
-      results.push_back(make_key_result(co_await futures[results.size()]));
+  for (size_t index = 0; index < keys.size() || !pending_reads.empty();) {
+    if (index == keys.size() || pending_reads.size() == kMaxConcurrentKeyCount) {
+      results[pending_reads.front().first] = make_key_result(co_await pending_reads.front().second);
+      pending_reads.pop_front();
       continue;
     }
     if (std::is_same_v<Request, GetPagesRequest> && index % kReadAheadKeyCount == 0) {
       const auto next_keys = keys.subspan(index, std::min(kReadAheadKeyCount, keys.size() - index));
-      ReadScheduler::Slot slot = co_await scheduler.wait_for_turn(flow_id);
-      slot.set_weight(next_keys.size() / kReadAheadKeysPerSlot + 1);
-      read_ahead = co_await source.store->read_ahead(next_keys, source.lsn);
+      batch.reset();
+      if (is_scan(next_keys)) {
+        ReadScheduler::Slot slot = co_await scheduler.wait_for_turn(flow_id);
+        slot.set_weight(next_keys.size() / kReadAheadKeysPerSlot + 1);
+        batch = co_await source.store->read_ahead(next_keys, source.lsn);
+      }
     }
     ReadScheduler::Slot slot = co_await scheduler.wait_for_turn(flow_id);
     CO_RETURN_IF_ERROR(check_caller_waits(source, runtime.get_time()));
@@ -171,8 +187,15 @@ Task<Result<std::vector<KeyResult<Item>>>> read_each_key(Runtime& runtime, ReadS
       if (index + distance < keys.size())
         source.store->prefetch_value(keys[index + distance], distance);
     }
-    futures.push_back(start_task(
-        runtime, tasks, run_in_slot(std::move(slot), read_item(source, request, keys[index]))));
+    const ValuePtr value = batch ? batch->try_read_value(index % kReadAheadKeyCount) : nullptr;
+    if (!value) {
+      pending_reads.emplace_back(
+          index, start_task(runtime, tasks,
+                            run_in_slot(std::move(slot), read_item(source, request, keys[index]))));
+    } else if constexpr (std::is_same_v<Request, GetPagesRequest>) {
+      results[index] = make_key_result(make_page_reply(request, keys[index], value));
+    }
+    ++index;
   }
   co_return results;
 }

@@ -36,6 +36,10 @@ LayeredStore::LayeredStore(StorageContext& context, std::vector<ParsedPiece>& pa
     fsm_image_builder_.request_image(key, state_.get_position().lsn);
   };
   state_.reader.on_resolved_truncation = std::bind_front(&StoreState::add_image, &state_);
+  state_.reader.on_merge_savings = [this] {
+    maintenance_.request_compaction_check();
+    maintenance_.start_tasks();
+  };
   state_.reader.find_current_layers = [this](Lsn lsn) {
     const LayerSetPtr& layers = state_.get_layers();
     return layers->is_loaded && lsn <= state_.get_position().lsn ? layers : nullptr;
@@ -147,9 +151,40 @@ bool LayeredStore::inherit_versions(ShardStore& parent) {
   return state_.inherit_versions(parent_store.state_);
 }
 
-Task<Result<ValuePtr>> LayeredStore::read_value(PageKey key, Lsn lsn, TimePoint deadline) {
+void LayeredStore::record_read(const PageKey& key) {
   sample_load(key, LoadSample::kReadWeight);
   state_.reader.record_read(key);
+}
+
+class LayeredStore::Batch final : public ValueBatch {
+ public:
+  Batch(LayeredStore& store, std::span<const PageKey> keys, Lsn lsn)
+      : runs(store.state_.reader.plan_read_ahead(store.state_.get_layers(), keys, lsn)),
+        is_readable(runs.get_layers().is_loaded && lsn <= store.get_position().lsn),
+        store_(store) {}
+
+  ValuePtr try_read_value(size_t key_index) override {
+    ValuePtr value = is_readable ? store_.state_.reader.try_read_value(runs, key_index) : nullptr;
+    if (value) store_.record_read(runs.get_query(key_index).key.get_page_key());
+    return value;
+  }
+
+  BlockRuns runs;
+  const bool is_readable;
+
+ private:
+  LayeredStore& store_;
+};
+
+Task<std::unique_ptr<ValueBatch>> LayeredStore::read_ahead(std::span<const PageKey> keys, Lsn lsn) {
+  state_.is_recently_used = true;
+  auto batch = std::make_unique<Batch>(*this, keys, lsn);
+  if (batch->is_readable) co_await batch->runs.load_blocks();
+  co_return batch;
+}
+
+Task<Result<ValuePtr>> LayeredStore::read_value(PageKey key, Lsn lsn, TimePoint deadline) {
+  record_read(key);
   return state_.read_value(key, lsn, deadline);
 }
 

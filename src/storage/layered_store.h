@@ -31,9 +31,7 @@ class LayeredStore final : public ShardStore {
                                                             Lsn lsn) override {
     return storage::find_fsm_updates(state_, heap_key, std::move(filter), lsn);
   }
-  Task<std::shared_ptr<void>> read_ahead(std::span<const PageKey> keys, Lsn lsn) override {
-    return state_.reader.read_ahead(state_.get_layers(), keys, lsn);
-  }
+  Task<std::unique_ptr<ValueBatch>> read_ahead(std::span<const PageKey> keys, Lsn lsn) override;
   void prefetch_value(const PageKey& key, size_t distance) override {
     state_.reader.prefetch_value(*state_.get_layers(), key, distance);
   }
@@ -60,6 +58,9 @@ class LayeredStore final : public ShardStore {
   [[nodiscard]] const StoreState& get_state() const { return state_; }
 
  private:
+  class Batch;
+
+  void record_read(const PageKey& key);
   // The active layer has received the pieces of batch.
   void finish_batch(FsmResolver::Batch batch);
   // Adds the cells of the pieces' FSM entries to batch.

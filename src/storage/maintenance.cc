@@ -280,7 +280,7 @@ Task<Status> Maintenance::start_compactions() {
           std::ranges::all_of(layer->files, &LayerFile::is_uploaded) && !layer->is_damaged() &&
           std::ranges::count(compaction_inputs_, layer) == 0;
     }
-    const std::optional<MergeWindow> window = choose_merge_window(summaries, options);
+    const std::optional<MergeWindow> window = merge_planner_.take_window(summaries, options);
     if (!window) break;
     std::vector<StoredLayerEntry> inputs;
     double byte_count = 0;

@@ -2,7 +2,7 @@
 // publishes. A secondary follows the published pointer.
 #pragma once
 
-#include "storage/compaction/compaction_policy.h"
+#include "storage/compaction/merge_planner.h"
 #include "storage/flusher.h"
 #include "storage/repair/repairer.h"
 
@@ -84,6 +84,7 @@ class Maintenance {
   StoreState& state_;
   Publisher publisher_;
   Flusher flusher_{state_, publisher_};
+  MergePlanner merge_planner_;
   std::unique_ptr<Repairer> repairer_;  // Null until the first repair.
   std::array<bool, kActivityCount> is_running_{};
   bool needs_compaction_check_ = false;

@@ -68,6 +68,16 @@ struct ShardIdentity {
   uint32_t stripe_size_pages = 0;
 };
 
+// The keys of one ShardStore::read_ahead, with their blocks.
+class ValueBatch {
+ public:
+  virtual ~ValueBatch() = default;
+
+  // Returns what read_value would for the key at key_index, without I/O, or null if that has to be
+  // called. A page enters the page cache only if it has been missed recently.
+  [[nodiscard]] virtual ValuePtr try_read_value(size_t key_index) = 0;
+};
+
 // Holds no memory, descriptor or timer beyond about a kilobyte while it is idle, and loads its
 // manifest on first use. A split child inherits its parent's layers, and can read its range of
 // them at any retained LSN. The caller cancels its calls before it destroys the store.
@@ -108,9 +118,8 @@ class ShardStore {
   virtual Task<Result<std::vector<FsmSlotUpdate>>> find_fsm_updates(PageKey heap_key,
                                                                     FsmUpdateFilter filter,
                                                                     Lsn lsn) = 0;
-  // Reads the adjacent blocks of keys at lsn together. While the result exists, read_value of those
-  // keys needs no further I/O for them. Destroy it before the engine.
-  virtual Task<std::shared_ptr<void>> read_ahead(std::span<const PageKey> keys, Lsn lsn) = 0;
+  // Reads the adjacent blocks of keys at lsn together. Destroy the result before the store.
+  virtual Task<std::unique_ptr<ValueBatch>> read_ahead(std::span<const PageKey> keys, Lsn lsn) = 0;
   // Loads what a cached read of key needs into the CPU's cache, one dependent access for each call.
   // distance counts down from kPrefetchDistance to 1, with other work between the calls.
   static constexpr size_t kPrefetchDistance = 3;

@@ -7,6 +7,7 @@
 #include "storage/cache/cache_trimmer.h"
 #include "storage/cache/disk_cache.h"
 #include "storage/fsm/fsm_resolver.h"
+#include "storage/read/device_read_budget.h"
 #include "storage/read/mutex_table.h"
 #include "storage/read/recent_reads.h"
 #include "storage/value.h"
@@ -43,9 +44,6 @@ struct CachedValue {
   std::shared_ptr<const Bytes> blocks;  // Instead of the other fields, as they are stored.
 };
 
-// Verified blocks by file ID and offset.
-using ReadAheadExtents = std::multimap<std::pair<uint64_t, uint32_t>, Buffer>;
-
 using IndexBlockPtr = std::shared_ptr<const IndexBlock>;
 
 // What the shards of one worker share.
@@ -71,7 +69,6 @@ class StorageContext {
   FsmResolver fsm_resolver{runtime, options.fsm_index_bytes};
   // Of the cached value that is probably read after the next one. It is only ever prefetched.
   const char* next_value_address = nullptr;
-  ReadAheadExtents read_ahead_extents;
   Semaphore flush_permits;
   // Separate, so that merges of many gigabytes never delay those of new layers.
   Semaphore small_merge_permits;
@@ -89,6 +86,7 @@ class StorageContext {
   // Each is held for one batch of heap pages. A background batch holds both.
   Semaphore fsm_replay_permits{runtime, 4};
   Semaphore background_replay_permits{runtime, 1};
+  DeviceReadBudget fsm_replay_budget;
   RecentReads recent_reads;
   Semaphore repair_permits{runtime, 2};
   TimeSlicer background_slicer{runtime, 15us};

@@ -143,29 +143,6 @@ Json describe_objects(const std::vector<ObjectSample>& samples, ObjectUsage Obje
           {"written_mib_by_second", written_by_second}};
 }
 
-Json describe_storage(StorageCounters counters, double log_bytes) {
-  const auto describe_ratio = [](double dividend, double divisor) {
-    return divisor > 0 ? Json(round_figure(dividend / divisor)) : Json();
-  };
-  const double miss_count = counters[R"(reads_total{cache="miss"})"];
-  const double read_count = miss_count + counters[R"(reads_total{cache="hit"})"] +
-                            counters[R"(reads_total{cache="update"})"];
-  const double miss_block_count = counters[R"(awaited_blocks_total{cache="miss"})"];
-  const double block_count = miss_block_count + counters[R"(awaited_blocks_total{cache="update"})"];
-  const double flushed_bytes = counters[R"(written_bytes_total{cause="flush"})"];
-  const double compacted_bytes = counters[R"(written_bytes_total{cause="compaction"})"];
-  return {{"misses_per_read", describe_ratio(miss_count, read_count)},
-          {"blocks_per_miss", describe_ratio(miss_block_count, miss_count)},
-          {"blocks_per_read", describe_ratio(block_count, read_count)},
-          {"background_blocks_per_read",
-           describe_ratio(counters["block_reads_total"] - block_count, read_count)},
-          {"index_blocks_per_read", describe_ratio(counters["index_reads_total"], read_count)},
-          {"object_store_mb", round_figure(counters["fetched_bytes_total"] / 1e6)},
-          {"peer_mb", round_figure(counters["peer_fetched_bytes_total"] / 1e6)},
-          {"flush_amplification", describe_ratio(flushed_bytes, log_bytes)},
-          {"write_amplification", describe_ratio(flushed_bytes + compacted_bytes, log_bytes)}};
-}
-
 Json describe_catch_up(StorageCounters counters) {
   const double routed_bytes = counters["catch_up_bytes_total"];
   const double distinct_bytes = counters["catch_up_distinct_bytes_total"];
@@ -256,6 +233,29 @@ Json describe_latencies(const Histogram& histogram) {
           {"p99_us", describe_quantile(histogram, 0.99)},
           {"p999_us", describe_quantile(histogram, 0.999)},
           {"max_us", describe_quantile(histogram, 1)}};
+}
+
+Json describe_storage(StorageCounters counters, double log_bytes) {
+  const auto describe_ratio = [](double dividend, double divisor) {
+    return divisor > 0 ? Json(round_figure(dividend / divisor)) : Json();
+  };
+  const double miss_count = counters[R"(reads_total{cache="miss"})"];
+  const double read_count = miss_count + counters[R"(reads_total{cache="hit"})"] +
+                            counters[R"(reads_total{cache="update"})"];
+  const double miss_block_count = counters[R"(awaited_blocks_total{cache="miss"})"];
+  const double block_count = miss_block_count + counters[R"(awaited_blocks_total{cache="update"})"];
+  const double flushed_bytes = counters[R"(written_bytes_total{cause="flush"})"];
+  const double compacted_bytes = counters[R"(written_bytes_total{cause="compaction"})"];
+  return {{"misses_per_read", describe_ratio(miss_count, read_count)},
+          {"blocks_per_miss", describe_ratio(miss_block_count, miss_count)},
+          {"blocks_per_read", describe_ratio(block_count, read_count)},
+          {"background_blocks_per_read",
+           describe_ratio(counters["block_reads_total"] - block_count, read_count)},
+          {"index_blocks_per_read", describe_ratio(counters["index_reads_total"], read_count)},
+          {"object_store_mb", round_figure(counters["fetched_bytes_total"] / 1e6)},
+          {"peer_mb", round_figure(counters["peer_fetched_bytes_total"] / 1e6)},
+          {"flush_amplification", describe_ratio(flushed_bytes, log_bytes)},
+          {"write_amplification", describe_ratio(flushed_bytes + compacted_bytes, log_bytes)}};
 }
 
 Json make_report(const Workload& workload, const BenchmarkResult& result) {

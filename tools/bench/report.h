@@ -15,5 +15,6 @@ using Json = nlohmann::ordered_json;
 [[nodiscard]] std::string format_summary(const Json& report);
 
 [[nodiscard]] Json describe_latencies(const Histogram& histogram);
+[[nodiscard]] Json describe_storage(StorageCounters counters, double log_bytes);
 
 }  // namespace pagestore::bench

@@ -71,6 +71,14 @@ class Cache {
     }
   }
 
+  // For an absent key that is unlikely to be used again. Returns true if the cache has
+  // free space, or if key has been refused or evicted recently.
+  [[nodiscard]] bool should_admit(const Key& key) {
+    const uint32_t fingerprint = get_fingerprint(key);
+    return byte_count_ < capacity_bytes_ - capacity_bytes_ / kSmallQueueDivisor ||
+           std::exchange(evicted_fingerprints_[get_index(key)], fingerprint) == fingerprint;
+  }
+
   // Has no effect if key is present.
   void insert(const Key& key, Item item, size_t byte_count, CacheOwner owner = {}) {
     Node** const link = find_link(key);

@@ -82,6 +82,8 @@ std::vector<LayerSummary> summarize_layers(const LayerSet& layers, HashRange ran
     summary.live_bytes = layer.get_share(range) * layer.info.live_bytes;
     summary.history_bytes = layer.get_share(range) * layer.info.history_bytes;
     summary.expired_bytes = summary.history_bytes * estimate_expired_share(layer.info, cutoff_lsn);
+    summary.merge_savings_bytes = layer.get_share(range) * layer.merge_savings_bytes;
+    summary.end_index = layer.info.end_index;
     const std::vector<Barrier>& barriers = layer.barriers->get_barriers();
     const auto barrier = std::ranges::upper_bound(barriers, oldest.folded_lsn, {}, &Barrier::lsn);
     summary.needs_fsm_entries =

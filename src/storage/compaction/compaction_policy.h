@@ -16,6 +16,8 @@ struct LayerSummary {
   double expired_bytes = 0;  // The estimated part of history_bytes below the cutoff LSN.
   bool has_overdue_barrier = false;
   bool needs_fsm_entries = false;
+  double merge_savings_bytes = 0;  // See Layer.
+  uint64_t end_index = 0;
 
   [[nodiscard]] double get_byte_count() const { return live_bytes + history_bytes; }
 };

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "storage/compaction/merge_planner.h"
+
 namespace pagestore::storage {
 namespace {
 
@@ -58,6 +60,44 @@ TEST(CompactionPolicyTest, MergeTakesAQuarterOfTheAgeOfItsInputsUnlessThatIsTooS
   EXPECT_EQ(choose_merge_rate(1e9, 20s, kOptions), 2e8);
   EXPECT_EQ(choose_merge_rate(1e9, 1h, kOptions), kOptions.min_merge_bytes_per_second);
   EXPECT_GT(choose_merge_rate(1e9, -5s, kOptions), 1e12);  // The clock has gone backwards.
+}
+
+TEST(MergePlannerTest, MergesTheLongestWindowThatReadsHavePaidFor) {
+  std::vector<LayerSummary> layers{
+      {.history_bytes = 1e10, .merge_savings_bytes = 1e9, .end_index = 1},
+      {.history_bytes = 4e8, .merge_savings_bytes = 1e8, .end_index = 2},
+      {.history_bytes = 1e8, .merge_savings_bytes = 1e8, .end_index = 3},
+      {.history_bytes = 1e8, .end_index = 4},
+      {.is_available = false, .history_bytes = 1e8, .end_index = 5}};
+  EXPECT_EQ(MergePlanner().take_window(layers, {}), std::nullopt);
+  layers[2].merge_savings_bytes = 3e8;
+  EXPECT_EQ(MergePlanner().take_window(layers, {}), (MergeWindow{2, 4}));
+  layers[1].merge_savings_bytes = 4e8;
+  EXPECT_EQ(MergePlanner().take_window(layers, {}), (MergeWindow{1, 4}));
+}
+
+TEST(MergePlannerTest, UnlimitedReadsCauseLimitedRewrites) {
+  constexpr uint64_t kFlushCount = 1000;
+  const StorageOptions options;
+  MergePlanner planner;
+  std::vector<LayerSummary> layers;
+  double merged_bytes = 0;
+  for (uint64_t index = 1; index <= kFlushCount; ++index) {
+    for (LayerSummary& layer : layers) layer.merge_savings_bytes = 1e15;
+    layers.push_back({.history_bytes = kFlushBytes, .end_index = index});
+    while (const std::optional<MergeWindow> window = planner.take_window(layers, options)) {
+      LayerSummary output{.end_index = layers[window->end_index - 1].end_index};
+      for (size_t input = window->begin_index; input < window->end_index; ++input) {
+        output.history_bytes += layers[input].history_bytes;
+      }
+      layers.erase(layers.begin() + window->begin_index + 1, layers.begin() + window->end_index);
+      layers[window->begin_index] = output;
+      merged_bytes += output.history_bytes;
+    }
+    EXPECT_LE(layers.size(), options.max_layer_count);
+  }
+  EXPECT_GE(merged_bytes, (MergePlanner::kMaxRewriteCount - 1) * kFlushCount * kFlushBytes);
+  EXPECT_LE(merged_bytes, (MergePlanner::kMaxRewriteCount + 1) * kFlushCount * kFlushBytes);
 }
 
 }  // namespace

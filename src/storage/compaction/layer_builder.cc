@@ -256,6 +256,11 @@ class LayerBuilder {
           .Increment(chunk.bytes.size());
       CO_RETURN_IF_ERROR(
           co_await disk_cache.append_to_file(*open_file_, std::move(chunk.bytes), chunk.file_crc));
+      // The first reads would otherwise wait for the root, a leaf and a data block in turn.
+      for (auto& [block, index] : chunk.indexes) {
+        context_.index_cache.insert({open_file_->get_id(), block.offset}, std::move(index),
+                                    block.byte_count);
+      }
       if (!chunk.completed_file) continue;
       const LayerFilePtr file = layer_.files.emplace_back(std::move(open_file_));
       FileInfo& info = chunk.is_barrier_file ? layer_.info.barrier_file.emplace()

@@ -66,6 +66,15 @@ BlockReference LayerEncoder::make_reference(uint32_t offset) const {
   return {offset, static_cast<uint32_t>(bytes.size()), compute_crc32c(bytes)};
 }
 
+BlockReference LayerEncoder::append_index(std::span<const IndexEntry> entries,
+                                          std::span<const FilterItem> filter_items) {
+  const uint32_t offset = get_offset();
+  IndexBlock::append_encoding(output_, entries, filter_items);
+  IndexBlock index = IndexBlock::decode(ByteSpan(output_).subspan(offset - emitted_bytes_)).value();
+  indexes_.emplace_back(make_reference(offset), std::make_shared<IndexBlock>(std::move(index)));
+  return indexes_.back().first;
+}
+
 void LayerEncoder::start_file() {
   output_.append(to_bytes(kLayerFileFormat.magic));
   append_fixed(output_, kLayerFileFormat.version);
@@ -79,19 +88,15 @@ void LayerEncoder::finish_block() {
 }
 
 void LayerEncoder::finish_leaf() {
-  const uint32_t offset = get_offset();
-  IndexBlock::append_encoding(output_, leaf_entries_, filter_items_);
   root_entries_.push_back(leaf_entries_.front());
-  root_entries_.back().block = make_reference(offset);
+  root_entries_.back().block = append_index(leaf_entries_, filter_items_);
   leaf_entries_.clear();
   filter_items_.clear();
 }
 
 void LayerEncoder::finish_file() {
   if (!leaf_entries_.empty()) finish_leaf();
-  const uint32_t offset = get_offset();
-  IndexBlock::append_encoding(output_, root_entries_, {});
-  emit_file({.root = make_reference(offset),
+  emit_file({.root = append_index(root_entries_, {}),
              .first_key = root_entries_.front().first_key,
              .first_lsn = root_entries_.front().first_lsn,
              .last_key = previous_key_});
@@ -114,7 +119,7 @@ FileChunk& LayerEncoder::emit_chunk(size_t byte_count) {
   output_.resize(byte_count);
   file_crc_ = compute_crc32c(output_, file_crc_);
   emitted_bytes_ += byte_count;
-  return chunks_.emplace_back(FileChunk{std::exchange(output_, std::move(remainder)), file_crc_});
+  return chunks_.emplace_back(FileChunk{.bytes = std::exchange(output_, std::move(remainder)), .file_crc = file_crc_, .indexes = std::exchange(indexes_, {})});
 }
 
 }  // namespace pagestore::storage

@@ -6,6 +6,8 @@
 
 namespace pagestore::storage {
 
+using EncodedIndexes = std::vector<std::pair<BlockReference, std::shared_ptr<const IndexBlock>>>;
+
 // The next bytes of a layer file, a multiple of kDirectIoAlignment in length.
 struct FileChunk {
   Buffer bytes;
@@ -13,6 +15,8 @@ struct FileChunk {
   // Present in the last chunk of a file, without the name.
   std::optional<FileInfo> completed_file;
   bool is_barrier_file = false;
+  // The leaves and the root of this file that were completed since the previous chunk.
+  EncodedIndexes indexes;
 };
 
 // Turns pieces in the order of key and LSN into layer files. Performs no I/O.
@@ -35,6 +39,8 @@ class LayerEncoder {
   [[nodiscard]] uint32_t get_offset() const { return emitted_bytes_ + output_.size(); }
   // Returns the reference to the bytes from offset to the end of the output.
   [[nodiscard]] BlockReference make_reference(uint32_t offset) const;
+  BlockReference append_index(std::span<const IndexEntry> entries,
+                              std::span<const FilterItem> filter_items);
   void start_file();
   void finish_block();
   void finish_leaf();
@@ -60,6 +66,7 @@ class LayerEncoder {
   std::vector<IndexEntry> leaf_entries_;
   std::vector<FilterItem> filter_items_;
   std::vector<IndexEntry> root_entries_;
+  EncodedIndexes indexes_;
 };
 
 }  // namespace pagestore::storage

@@ -48,7 +48,7 @@ Task<Status> collect_from_files(StorageContext& context, const LayerSet& layers,
   for (auto entry = layers.layers.rbegin(); entry != layers.layers.rend(); ++entry) {
     if (!entry->overlaps(window.range.after_lsn, query.lsn)) continue;
     context.metrics.layer_probes.Increment();
-    if (probe_layer(context, *entry->layer, query).result == ProbeResult::kAbsent) continue;
+    if (!find_cached_leaf(context, *entry->layer, query).may_have_key(query)) continue;
     query.after_lsn = std::max(window.range.after_lsn, entry->covered_lsn);
     reads.push_back(read_layer(context, *entry->layer, query));
   }

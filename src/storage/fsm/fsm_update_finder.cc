@@ -64,7 +64,9 @@ class GroupSearch {
   Task<> end_turn(ReplayTurn& turn, size_t page_count) {
     turn.lock.reset();
     if (is_background_ && page_count > 0) {
-      co_await sleep_for(state_.context.runtime, page_count * kPausePerBackgroundPage);
+      Runtime& runtime = state_.context.runtime;
+      co_await sleep_for(runtime, page_count * kPausePerBackgroundPage +
+                                      state_.context.fsm_replay_budget.get_delay(runtime.get_time()));
     }
   }
 

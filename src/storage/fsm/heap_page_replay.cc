@@ -89,6 +89,8 @@ Task<Status> load_job(StoreState& state, ReplayJob& job) {
   if (!layers->is_loaded || lsn > state.get_position().lsn) co_return {};
   Result<Chain> chain = co_await state.reader.load_chain(*layers, key, lsn);
   if (!chain) co_return {};
+  state.context.fsm_replay_budget.add_reads(state.context.runtime.get_time(),
+                                            chain->device_read_count);
   job.chain = std::move(*chain);
   job.payload_owners = layers->memory_layers;
   job.quarantine = layers->quarantine;

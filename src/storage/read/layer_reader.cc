@@ -2,12 +2,16 @@
 
 #include <algorithm>
 
-#include "storage/read/read_ahead.h"
-
 namespace pagestore::storage {
 namespace {
 
 constexpr size_t kMaxBlocksPerRead = 8;
+// A read of blocks that takes less has come from the kernel's cache.
+constexpr Duration kMinDeviceReadDuration = 40us;
+// Decoding a cached block costs about this fraction of reading it from the device.
+constexpr size_t kCachedBlockCostDivisor = 4;
+static double K(const char* n, double d){return getenv(n)?atof(getenv(n)):d;} // TEMP
+static const double kAdmit=K("ADMIT",1); // TEMP
 constexpr double kMaxPrefetchedDiskShare = 0.9;
 
 // Returns the index of the file that would hold the key's last piece at or below query.lsn.
@@ -24,20 +28,6 @@ std::optional<size_t> find_file(const Layer& layer, const KeyQuery& query) {
 const IndexBlockPtr* find_cached_index(StorageContext& context, const LayerFile& file,
                                        const BlockReference& block) {
   return context.index_cache.find({file.get_id(), block.offset});
-}
-
-Task<Result<IndexBlockPtr>> load_index(StorageContext& context, LayerFile& file,
-                                       BlockReference block,
-                                       ReadPattern pattern = ReadPattern::kPoint) {
-  const IndexCacheKey cache_key{file.get_id(), block.offset};
-  if (const IndexBlockPtr* cached = context.index_cache.peek(cache_key)) co_return *cached;
-  context.metrics.index_reads.Increment();
-  CO_ASSIGN_OR_RETURN(const Buffer bytes,
-                      co_await context.disk_cache.read_block(file, block, pattern));
-  CO_ASSIGN_OR_RETURN(IndexBlock decoded, IndexBlock::decode(bytes));
-  const auto index = std::make_shared<const IndexBlock>(std::move(decoded));
-  context.index_cache.insert(cache_key, index, bytes.size());
-  co_return index;
 }
 
 PageCacheKey make_block_cache_key(const LayerFile& file, std::span<const IndexEntry> blocks) {
@@ -61,30 +51,13 @@ Buffer find_cached_blocks(StorageContext& context, const LayerFile& file,
 
 void cache_blocks(StorageContext& context, const LayerFile& file,
                   std::span<const IndexEntry> blocks, ByteSpan bytes, DatabaseId database_id) {
-  context.page_cache.insert(make_block_cache_key(file, blocks),
+  const PageCacheKey cache_key = make_block_cache_key(file, blocks);
+  if (kAdmit == 0) return; // TEMP
+  if (kAdmit == 1) // TEMP
+  if (!context.page_cache.should_admit(cache_key)) return;
+  context.page_cache.insert(cache_key,
                             {.blocks = std::make_shared<const Bytes>(bytes)}, bytes.size(),
                             {static_cast<uint64_t>(database_id), context.runtime.get_time()});
-}
-
-// Returns true if pieces that query needs can precede the block of entry.
-bool continues_chain(const IndexEntry& entry, const KeyQuery& query) {
-  return entry.is_continuation != 0 && entry.first_key == query.key &&
-         entry.first_lsn - 1 > query.after_lsn;
-}
-
-// Appends, newest first, the pieces that read_layer returns. bytes are consecutive blocks.
-Status extract_pieces(ByteSpan bytes, const KeyQuery& query, std::vector<Piece>& pieces) {
-  const size_t previous_count = pieces.size();
-  DataBlockReader reader(bytes);
-  for (KeyedPiece item; reader.read(item) && item.key <= query.key;) {
-    if (item.key != query.key || item.piece.lsn <= query.after_lsn) continue;
-    if (item.piece.lsn > query.lsn) break;
-    if (is_base(item.piece.kind)) pieces.resize(previous_count);
-    pieces.push_back(item.piece);
-  }
-  if (reader.has_failed()) return make_malformed_block_error();
-  std::reverse(pieces.begin() + previous_count, pieces.end());
-  return {};
 }
 
 // Removes the leading entries whose blocks hold no selected key. No key exceeds last_key.
@@ -110,19 +83,46 @@ std::span<const IndexEntry> find_blocks(const IndexBlock& leaf, const KeyQuery& 
   return {first, last + 1};
 }
 
-LayerProbe probe_layer(StorageContext& context, const Layer& layer, const KeyQuery& query) {
+Task<Result<IndexBlockPtr>> load_index(StorageContext& context, LayerFile& file,
+                                       BlockReference block,
+                                       ReadPattern pattern) {
+  const IndexCacheKey cache_key{file.get_id(), block.offset};
+  if (const IndexBlockPtr* cached = context.index_cache.peek(cache_key)) co_return *cached;
+  context.metrics.index_reads.Increment();
+  CO_ASSIGN_OR_RETURN(const Buffer bytes,
+                      co_await context.disk_cache.read_block(file, block, pattern));
+  CO_ASSIGN_OR_RETURN(IndexBlock decoded, IndexBlock::decode(bytes));
+  const auto index = std::make_shared<const IndexBlock>(std::move(decoded));
+  context.index_cache.insert(cache_key, index, bytes.size());
+  co_return index;
+}
+
+LeafLookup find_cached_leaf(StorageContext& context, const Layer& layer, const KeyQuery& query) {
   const std::optional<size_t> file_index = find_file(layer, query);
-  if (!file_index) return {ProbeResult::kAbsent};
+  if (!file_index) return {};
   LayerFile& file = *layer.files[*file_index];
-  const auto* root = find_cached_index(context, file, layer.info.files[*file_index].root);
-  if (root == nullptr) return {ProbeResult::kDeltas};
-  const auto* leaf =
-      find_cached_index(context, file, (*root)->find_entry(query.key, query.lsn).block);
-  if (leaf == nullptr) return {ProbeResult::kDeltas};
-  (*leaf)->prefetch_lookup(query.key_hash);
-  if (!(*leaf)->may_have_key(query.key_hash)) return {ProbeResult::kAbsent};
-  return {(*leaf)->may_have_base(query.key_hash) ? ProbeResult::kHasBase : ProbeResult::kDeltas,
-          &file, leaf};
+  const BlockReference& root_block = layer.info.files[*file_index].root;
+  const auto* root = find_cached_index(context, file, root_block);
+  if (root == nullptr) return {&file, nullptr, root_block};
+  const BlockReference& leaf_block = (*root)->find_entry(query.key, query.lsn).block;
+  return {&file, find_cached_index(context, file, leaf_block), leaf_block};
+}
+
+Status PieceCursor::extract_pieces(const KeyQuery& query, std::vector<Piece>& pieces) {
+  if (query.key <= std::exchange(previous_key_, query.key)) {
+    reader_ = DataBlockReader(content_);
+    has_item_ = reader_.read(item_);
+  }
+  const size_t previous_count = pieces.size();
+  for (; has_item_ && item_.key <= query.key; has_item_ = reader_.read(item_)) {
+    if (item_.key != query.key || item_.piece.lsn <= query.after_lsn) continue;
+    if (item_.piece.lsn > query.lsn) break;
+    if (is_base(item_.piece.kind)) pieces.resize(previous_count);
+    pieces.push_back(item_.piece);
+  }
+  if (reader_.has_failed()) return make_malformed_block_error();
+  std::reverse(pieces.begin() + previous_count, pieces.end());
+  return {};
 }
 
 Task<Result<LayerVersions>> read_layer(StorageContext& context, const Layer& layer, KeyQuery query,
@@ -142,18 +142,27 @@ Task<Result<LayerVersions>> read_layer(StorageContext& context, const Layer& lay
     // The kernel's cache does the same for buffered files.
     const bool caches_blocks =
         context.options.uses_direct_io && !leaf->may_have_base(query.key_hash);
-    Buffer stored = find_read_ahead_blocks(context, file, blocks);
-    if (stored.empty() && caches_blocks) stored = find_cached_blocks(context, file, blocks);
+    Buffer stored = caches_blocks ? find_cached_blocks(context, file, blocks) : Buffer();
     if (stored.empty()) {
       context.metrics.block_reads.Increment();
       ++versions.block_read_count;
+      const bool is_direct = context.options.uses_direct_io;
+      const TimePoint start_time = is_direct ? TimePoint() : context.runtime.get_time();
       CO_ASSIGN_OR_RETURN(
           stored, co_await context.disk_cache.read_blocks(file, blocks, ReadPattern::kPoint));
+      if (is_direct || context.runtime.get_time() - start_time >= kMinDeviceReadDuration) {
+        ++versions.device_read_count;
+        if (static const bool kImages = K("IMAGE", 0); kImages) ++experiment_block_counts[query.key.get_page_key()]; // TEMP
+        versions.cost_bytes = kDeviceReadCostBytes;
+      }
       if (caches_blocks) cache_blocks(context, file, blocks, stored, query.database_id);
+    } else if (versions.cost_bytes == 0) {
+      versions.cost_bytes = kDeviceReadCostBytes / kCachedBlockCostDivisor;
     }
-    CO_ASSIGN_OR_RETURN(Buffer bytes, decompress_blocks(stored));
-    CO_RETURN_IF_ERROR(extract_pieces(bytes, query, versions.pieces));
-    versions.buffers.push_back(std::move(bytes));
+    CO_ASSIGN_OR_RETURN(Buffer content, decompress_blocks(stored));
+    PieceCursor cursor(std::move(content));
+    CO_RETURN_IF_ERROR(cursor.extract_pieces(query, versions.pieces));
+    versions.buffers.push_back(cursor.take_content());
     if (!continues_chain(blocks.front(), query) ||
         (!versions.pieces.empty() && is_base(versions.pieces.back().kind))) {
       break;

@@ -5,6 +5,11 @@
 
 namespace pagestore::storage {
 
+// One read of a block occupies the device for as long as a merge of this many bytes does. See
+// journal/cold-reads.md.
+inline const uint32_t kDeviceReadCostBytes = getenv("PRICE") ? atoi(getenv("PRICE")) : 6144; // TEMP
+
+inline std::map<PageKey, int> experiment_block_counts; // TEMP
 struct KeyQuery {
   LayerKey key;
   uint64_t key_hash = 0;
@@ -15,36 +20,63 @@ struct KeyQuery {
   DatabaseId database_id = DatabaseId::kNone;  // Whose share of the cache holds the blocks.
 };
 
-enum class ProbeResult : uint8_t {
-  kAbsent,
-  kDeltas,   // The layer probably has deltas and no base, or its index is not cached.
-  kHasBase,  // The layer probably has a base piece.
-};
-
 // Valid until the index cache next changes.
-struct LayerProbe {
-  ProbeResult result = ProbeResult::kAbsent;
-  // Null if the key is absent, or its index leaf is not cached.
-  LayerFile* file = nullptr;
-  const IndexBlockPtr* leaf = nullptr;
+struct LeafLookup {
+  LayerFile* file = nullptr;            // Null if no file of the layer can have the key.
+  const IndexBlockPtr* leaf = nullptr;  // Null also if missing_index is not cached.
+  BlockReference missing_index;
+
+  [[nodiscard]] bool may_have_key(const KeyQuery& query) const {
+    return file != nullptr && (leaf == nullptr || (*leaf)->may_have_key(query.key_hash));
+  }
 };
 
-// Consults the cached index only.
-[[nodiscard]] LayerProbe probe_layer(StorageContext& context, const Layer& layer,
-                                     const KeyQuery& query);
+[[nodiscard]] LeafLookup find_cached_leaf(StorageContext& context, const Layer& layer,
+                                          const KeyQuery& query);
+// Returns a root or a leaf, and caches it.
+Task<Result<IndexBlockPtr>> load_index(StorageContext& context, LayerFile& file,
+                                       BlockReference block,
+                                       ReadPattern pattern = ReadPattern::kPoint);
+
+// Returns true if pieces that query needs can precede the block of entry.
+[[nodiscard]] inline bool continues_chain(const IndexEntry& entry, const KeyQuery& query) {
+  return entry.is_continuation != 0 && entry.first_key == query.key &&
+         entry.first_lsn - 1 > query.after_lsn;
+}
 
 // Returns the block with the query's newest piece, and those before it that continue the chain.
 [[nodiscard]] std::span<const IndexEntry> find_blocks(const IndexBlock& leaf,
                                                       const KeyQuery& query);
 
+// Finds keys in a result of decompress_blocks. A search for a higher key than the previous one
+// continues where that ended.
+class PieceCursor {
+ public:
+  PieceCursor() = default;
+  explicit PieceCursor(Buffer content) : content_(std::move(content)) {}
+
+  // Appends, newest first, the pieces that read_layer returns.
+  Status extract_pieces(const KeyQuery& query, std::vector<Piece>& pieces);
+  [[nodiscard]] Buffer take_content() { return std::move(content_); }
+
+ private:
+  Buffer content_;
+  DataBlockReader reader_;
+  LayerKey previous_key_ = kMaxLayerKey;
+  KeyedPiece item_;
+  bool has_item_ = false;
+};
+
 struct LayerVersions {
   std::vector<Piece> pieces;  // Newest first.
   std::vector<Buffer> buffers;
   uint32_t block_read_count = 0;
+  uint32_t device_read_count = 0;  // Those of them that the kernel's cache has not answered.
+  uint32_t cost_bytes = 0;         // In the unit of Layer::merge_savings_bytes.
 };
 
 // Returns the key's pieces in (after_lsn, lsn] from the last base piece among them onwards.
-// first_leaf is that of probe_layer, or null.
+// first_leaf is that of find_cached_leaf, or null.
 Task<Result<LayerVersions>> read_layer(StorageContext& context, const Layer& layer, KeyQuery query,
                                        IndexBlockPtr first_leaf = nullptr);
 

@@ -1,108 +1,135 @@
 #include "storage/read/read_ahead.h"
 
 #include <algorithm>
+#include <numeric>
+
+#include "runtime/concurrency.h"
 
 namespace pagestore::storage {
 namespace {
 
 // Reading this many unneeded bytes costs less than a second device read.
 constexpr size_t kMaxGapBytes = 8 * kKiB;
-constexpr size_t kMaxExtentBytes = 192 * kKiB;
+constexpr size_t kMaxExtentBytes = 240 * kKiB;
+constexpr size_t kMaxConcurrentReadCount = 64;
+constexpr int kIndexDepth = 2;
 
-// Consecutive blocks of one index leaf.
-struct BlockRun {
-  LayerFile* file = nullptr;
-  IndexBlockPtr leaf;
-  std::span<const IndexEntry> blocks;
-  size_t key_count = 0;
-
-  // Returns false if next_blocks, which follow those of the run, are too far away.
-  bool try_extend(const IndexBlockPtr& next_leaf, std::span<const IndexEntry> next_blocks) {
-    if (next_leaf != leaf) return false;
-    const BlockExtent extent = get_block_extent(blocks);
-    const BlockExtent addition = get_block_extent(next_blocks);
-    if (addition.offset < extent.offset || addition.offset > extent.get_end() + kMaxGapBytes ||
-        addition.get_end() - extent.offset > kMaxExtentBytes) {
-      return false;
-    }
-    blocks = {blocks.data(), std::max(&blocks.back(), &next_blocks.back()) + 1};
-    ++key_count;
-    return true;
+Task<Status> cache_index(StorageContext& context, LayerFile& file, BlockReference block) {
+  const IndexEntry entry{.block = block};
+  if (context.disk_cache.has_blocks(file, {&entry, 1})) {
+    CO_RETURN_IF_ERROR(co_await load_index(context, file, block));
   }
-};
-
-std::vector<BlockRun> plan_runs(StorageContext& context, const LayerSet& layers,
-                                std::vector<KeyQuery> queries) {
-  std::ranges::sort(queries, {}, &KeyQuery::key);
-  std::vector<BlockRun> runs;
-  for (auto entry = layers.layers.rbegin(); entry != layers.layers.rend(); ++entry) {
-    // A key that has a base in this layer needs no older one.
-    std::erase_if(queries, [&](const KeyQuery& query) {
-      if (!entry->overlaps(query.after_lsn, query.lsn)) return false;
-      const LayerProbe probe = probe_layer(context, *entry->layer, query);
-      if (probe.leaf == nullptr) return false;
-      const std::span<const IndexEntry> blocks = find_blocks(**probe.leaf, query);
-      if (runs.empty() || !runs.back().try_extend(*probe.leaf, blocks)) {
-        runs.push_back({probe.file, *probe.leaf, blocks, 1});
-      }
-      return probe.result == ProbeResult::kHasBase;
-    });
-  }
-  std::erase_if(runs, [&](const BlockRun& run) {
-    return run.key_count == 1 || !context.disk_cache.has_blocks(*run.file, run.blocks);
-  });
-  return runs;
+  co_return {};
 }
-
-// Removes its extents from the context on destruction.
-struct ExtentRegistration {
-  explicit ExtentRegistration(ReadAheadExtents& all_extents) : extents(all_extents) {}
-  ExtentRegistration(const ExtentRegistration&) = delete;
-  ~ExtentRegistration() {
-    for (const auto entry : entries) extents.erase(entry);
-  }
-
-  ReadAheadExtents& extents;
-  std::vector<ReadAheadExtents::iterator> entries;
-};
 
 }  // namespace
 
-Task<std::shared_ptr<void>> read_blocks_ahead(StorageContext& context, LayerSetPtr layers,
-                                              std::vector<KeyQuery> queries) {
-  const std::vector<BlockRun> runs = plan_runs(context, *layers, std::move(queries));
-  if (runs.empty()) co_return nullptr;
-  context.metrics.block_reads.Increment(runs.size());
-  std::vector<Task<Result<Buffer>>> reads;
-  reads.reserve(runs.size());
-  for (const BlockRun& run : runs) {
-    reads.push_back(context.disk_cache.read_blocks(*run.file, run.blocks, ReadPattern::kPoint));
+bool BlockRuns::Run::try_extend(std::span<const IndexEntry> next_blocks) {
+  const BlockExtent extent = get_block_extent(blocks);
+  const BlockExtent addition = get_block_extent(next_blocks);
+  if (addition.offset < extent.offset || addition.offset > extent.get_end() + kMaxGapBytes ||
+      addition.get_end() - extent.offset > kMaxExtentBytes) {
+    return false;
   }
-  auto results = co_await wait_for_all(context.runtime, std::move(reads));
-  const auto registration = std::make_shared<ExtentRegistration>(context.read_ahead_extents);
-  for (size_t index = 0; index < runs.size(); ++index) {
-    if (!results[index]) continue;
-    const std::pair start(runs[index].file->get_id(), runs[index].blocks.front().block.offset);
-    registration->entries.push_back(
-        context.read_ahead_extents.emplace(start, std::move(*results[index])));
-  }
-  co_return registration;
+  blocks = {blocks.data(), std::max(&blocks.back(), &next_blocks.back()) + 1};
+  return true;
 }
 
-Buffer find_read_ahead_blocks(const StorageContext& context, const LayerFile& file,
-                              std::span<const IndexEntry> blocks) {
-  // Neighbouring requests can share their first and last blocks.
-  constexpr int kMaxCandidateCount = 3;
-  const BlockExtent extent = get_block_extent(blocks);
-  const ReadAheadExtents& extents = context.read_ahead_extents;
-  auto entry = extents.upper_bound({file.get_id(), extent.offset});
-  for (int count = 0; count < kMaxCandidateCount && entry != extents.begin(); ++count) {
-    const auto& [start, bytes] = *--entry;
-    if (start.first == file.get_id() && extent.get_end() <= start.second + bytes.size()) {
-      return bytes.get_slice(extent.offset - start.second, extent.byte_count);
+void BlockRuns::plan_layer(const StoredLayerEntry& entry, std::span<const size_t> sorted_indexes,
+                           MissingIndexes& missing_indexes) {
+  const Lsn max_lsn = entry.layer->info.max_lsn;
+  LeafLookup lookup;
+  for (const size_t index : sorted_indexes) {
+    const KeyQuery& query = queries_[index];
+    KeyPlan& plan = plans_[index];
+    if (!entry.overlaps(query.after_lsn, query.lsn)) continue;
+    if (plan.has_base) {
+      plan.after_lsn = std::max(plan.after_lsn, max_lsn);
+      continue;
+    }
+    if (lookup.leaf == nullptr || query.key >= (*lookup.leaf)->get_entries().back().first_key) {
+      lookup = find_cached_leaf(context_, *entry.layer, query);
+    }
+    if (lookup.file == nullptr) continue;
+    if (lookup.leaf == nullptr) {
+      plan.after_lsn = std::max(plan.after_lsn, max_lsn);
+      if (missing_indexes.empty() || missing_indexes.back().first != lookup.file ||
+          missing_indexes.back().second.offset != lookup.missing_index.offset) {
+        missing_indexes.emplace_back(lookup.file, lookup.missing_index);
+      }
+      continue;
+    }
+    const IndexBlockPtr& leaf = *lookup.leaf;
+    if (!leaf->may_have_key(query.key_hash)) continue;
+    const std::span<const IndexEntry> blocks = find_blocks(*leaf, query);
+    if (runs_.empty() || runs_.back().leaf != leaf || !runs_.back().try_extend(blocks)) {
+      runs_.push_back({&entry, lookup.file, leaf, blocks});
+    }
+    plan.parts.push_back({runs_.size() - 1, blocks});
+    plan.has_base = leaf->may_have_base(query.key_hash);
+    if (continues_chain(blocks.front(), query)) {
+      plan.after_lsn = std::max(plan.after_lsn, blocks.front().first_lsn - 1);
     }
   }
-  return {};
+}
+
+Task<> BlockRuns::plan_runs() {
+  std::vector<size_t> sorted_indexes(queries_.size());
+  std::iota(sorted_indexes.begin(), sorted_indexes.end(), 0);
+  std::ranges::sort(sorted_indexes, {}, [&](size_t index) { return queries_[index].key; });
+  for (int depth = 0;; ++depth) {
+    runs_.clear();
+    plans_.clear();
+    plans_.reserve(queries_.size());
+    for (const KeyQuery& query : queries_) plans_.push_back({.after_lsn = query.after_lsn});
+    MissingIndexes missing_indexes;
+    for (size_t index = layers_->layers.size(); index-- > 0;) {
+      plan_layer(layers_->layers[index], sorted_indexes, missing_indexes);
+    }
+    if (missing_indexes.empty() || depth == kIndexDepth) co_return;
+    (void)co_await run_concurrently(
+        context_.runtime, missing_indexes.size(), kMaxConcurrentReadCount, [&](size_t index) {
+          return cache_index(context_, *missing_indexes[index].first, missing_indexes[index].second);
+        });
+  }
+}
+
+Task<Status> BlockRuns::read_run(Run& run) {
+  if (!context_.disk_cache.has_blocks(*run.file, run.blocks)) co_return {};
+  context_.metrics.block_reads.Increment();
+  CO_ASSIGN_OR_RETURN(run.stored, co_await context_.disk_cache.read_blocks(*run.file, run.blocks,
+                                                                           ReadPattern::kPoint));
+  co_return {};
+}
+
+Task<> BlockRuns::load_blocks() {
+  co_await plan_runs();
+  if (runs_.empty()) co_return;
+  (void)co_await run_concurrently(context_.runtime, runs_.size(), kMaxConcurrentReadCount,
+                                  [this](size_t index) { return read_run(runs_[index]); });
+}
+
+bool BlockRuns::collect_versions(size_t query_index, Chain& chain) {
+  KeyQuery query = queries_[query_index];
+  for (const auto& [run_index, blocks] : plans_[query_index].parts) {
+    Run& run = runs_[run_index];
+    if (!run.entry->overlaps(chain.after_lsn, query.lsn)) continue;
+    if (run.stored.empty()) return false;
+    if (run.decoded_block != blocks.data() || run.decoded_block_count != blocks.size()) {
+      const BlockExtent extent = get_block_extent(blocks);
+      Result<Buffer> content = decompress_blocks(
+          run.stored.get_slice(extent.offset - run.blocks.front().block.offset, extent.byte_count));
+      if (!content) return false;
+      run.cursor = PieceCursor(std::move(*content));
+      run.decoded_block = blocks.data();
+      run.decoded_block_count = blocks.size();
+    }
+    query.after_lsn = std::max(chain.after_lsn, run.entry->covered_lsn);
+    pieces_.clear();
+    if (!run.cursor.extract_pieces(query, pieces_)) return false;
+    for (const Piece& piece : pieces_) chain.add_piece(piece);
+  }
+  return chain.after_lsn >= plans_[query_index].after_lsn && !chain.is_partial;
 }
 
 }  // namespace pagestore::storage

@@ -1,18 +1,65 @@
-// One device read for the adjacent blocks of many keys.
+// The stored versions of many keys, with one device read for each run of adjacent blocks.
 #pragma once
 
 #include "storage/read/layer_reader.h"
 
 namespace pagestore::storage {
 
-// Reads the blocks that read_layer would read for queries, where at least two are adjacent, and
-// keeps them in context.read_ahead_extents until the result is destroyed. It uses cached indexes
-// only and ignores failures, so read_layer still reads whatever is missing.
-Task<std::shared_ptr<void>> read_blocks_ahead(StorageContext& context, LayerSetPtr layers,
-                                              std::vector<KeyQuery> queries);
+// Covers the common case only: local blocks, and chains that one find_blocks of each layer spans.
+// The other keys, and all failures, are left to read_layer.
+class BlockRuns {
+ public:
+  BlockRuns(StorageContext& context, LayerSetPtr layers, std::vector<KeyQuery> queries)
+      : context_(context), layers_(std::move(layers)), queries_(std::move(queries)) {}
 
-// Returns the verified bytes of blocks if a read-ahead has them, and otherwise an empty buffer.
-[[nodiscard]] Buffer find_read_ahead_blocks(const StorageContext& context, const LayerFile& file,
-                                            std::span<const IndexEntry> blocks);
+  Task<> load_blocks();
+  // Adds the stored pieces of a query to chain. Returns false if the chain can need others. The
+  // payloads are valid until the next call. A block is decoded once if the calls are in key order.
+  [[nodiscard]] bool collect_versions(size_t query_index, Chain& chain);
+
+  [[nodiscard]] const LayerSet& get_layers() const { return *layers_; }
+  [[nodiscard]] const KeyQuery& get_query(size_t query_index) const {
+    return queries_[query_index];
+  }
+
+ private:
+  // Consecutive blocks of one index leaf.
+  struct Run {
+    const StoredLayerEntry* entry = nullptr;
+    LayerFile* file = nullptr;
+    IndexBlockPtr leaf;
+    std::span<const IndexEntry> blocks;
+    Buffer stored;  // Empty unless they have been read.
+    // The blocks that were decoded last.
+    const IndexEntry* decoded_block = nullptr;
+    size_t decoded_block_count = 0;
+    PieceCursor cursor;
+
+    // Returns false if next_blocks are not close behind those of the run.
+    bool try_extend(std::span<const IndexEntry> next_blocks);
+  };
+  struct RunPart {
+    size_t run_index = 0;
+    std::span<const IndexEntry> blocks;
+  };
+  struct KeyPlan {
+    absl::InlinedVector<RunPart, 4> parts;  // Newest layer first.
+    Lsn after_lsn;                          // They have every stored piece above it.
+    bool has_base = false;                  // Probably.
+  };
+  using MissingIndexes = std::vector<std::pair<LayerFile*, BlockReference>>;
+
+  void plan_layer(const StoredLayerEntry& entry, std::span<const size_t> sorted_indexes,
+                  MissingIndexes& missing_indexes);
+  Task<> plan_runs();
+  Task<Status> read_run(Run& run);
+
+  StorageContext& context_;
+  LayerSetPtr layers_;
+  std::vector<KeyQuery> queries_;
+  std::vector<KeyPlan> plans_;  // One for each query.
+  std::vector<Run> runs_;
+  std::vector<Piece> pieces_;  // Scratch space of collect_versions.
+};
 
 }  // namespace pagestore::storage

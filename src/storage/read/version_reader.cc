@@ -1,7 +1,6 @@
 #include "storage/read/version_reader.h"
 
 #include "base/test_hook.h"
-#include "storage/read/read_ahead.h"
 #include "storage/verification/evidence.h"
 
 namespace pagestore::storage {
@@ -10,6 +9,7 @@ namespace {
 // A read gathers or replays this many pieces without yielding, in about 200 microseconds. The reads
 // of a longer chain take turns, so that each starts from the page that the previous one has cached.
 constexpr size_t kStepPieceCount = 1024;
+constexpr size_t kReadsPerMergeCheck = 256;
 // Longer chains are replayed on the thread pool.
 constexpr size_t kMaxInlinePieceCount = 4096;
 // A shorter replay is not worth a second entry in the page cache.
@@ -236,16 +236,51 @@ KeyQuery VersionReader::make_query(const PageKey& key, Lsn lsn) const {
           .database_id = database_id_};
 }
 
-Task<std::shared_ptr<void>> VersionReader::read_ahead(LayerSetPtr layers,
-                                                      std::span<const PageKey> keys, Lsn lsn) {
+BlockRuns VersionReader::plan_read_ahead(LayerSetPtr layers, std::span<const PageKey> keys, Lsn lsn) {
   std::vector<KeyQuery> queries;
   queries.reserve(keys.size());
   for (const PageKey& key : keys) {
-    if (is_dependent(key)) continue;
-    KeyQuery& query = queries.emplace_back(make_query(key, lsn));
-    query.after_lsn = find_cached_lsn(*layers, key, lsn);
+    queries.push_back(make_query(key, lsn));
+    context_.page_cache.prefetch_bucket(make_cache_key(key, queries.back().key_hash));
   }
-  return read_blocks_ahead(context_, std::move(layers), std::move(queries));
+  for (KeyQuery& query : queries) {
+    const PageKey key = query.key.get_page_key();
+    query.after_lsn = is_dependent(key) ? lsn : find_cached_lsn(*layers, key, lsn);
+  }
+  return {context_, std::move(layers), std::move(queries)};
+}
+
+ValuePtr VersionReader::try_read_value(BlockRuns& runs, size_t key_index) {
+  const LayerSet& layers = runs.get_layers();
+  const KeyQuery& query = runs.get_query(key_index);
+  const PageKey key = query.key.get_page_key();
+  const Lsn lsn = query.lsn;
+  if (is_dependent(key) || layers.quarantine || lsn < layers.oldest_lsn) return nullptr;
+  if (ValuePtr value = find_current_value(layers, key, lsn)) return value;
+  CachedValue cached;
+  Chain chain = start_chain(layers, key, lsn, cached);
+  collect_from_memory(layers, key, query.key_hash, lsn, chain);
+  if (!runs.collect_versions(key_index, chain) || (chain.barrier && chain.barrier->is_copy())) {
+    return nullptr;
+  }
+  finish_chain(chain);
+  const Lsn first_lsn = std::max(get_version_lsn(chain), layers.oldest_lsn);
+  ValuePtr value = replay_chain(key, chain).value_or(nullptr);
+  if (!value || !check_next_piece(layers, key, first_lsn, lsn, *value)) return nullptr;
+  (cached.value ? context_.metrics.cache_updates : context_.metrics.cache_misses).Increment();
+  context_.metrics.replayed_pieces.Increment(chain.pieces.size());
+  if (cached.value || context_.page_cache.should_admit(make_cache_key(key, query.key_hash))) {
+    cache_value(key, {value, first_lsn, lsn});
+  }
+  return value;
+}
+
+void VersionReader::add_merge_savings(const Layer& layer, uint32_t byte_count) {
+  layer.merge_savings_bytes += byte_count;
+  unreported_savings_bytes_ += byte_count;
+  if (unreported_savings_bytes_ <= kReadsPerMergeCheck * kDeviceReadCostBytes) return;
+  unreported_savings_bytes_ = 0;
+  on_merge_savings();
 }
 
 void VersionReader::collect_from_memory(const LayerSet& layers, const PageKey& key,
@@ -262,21 +297,22 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
                                            Chain& chain, std::vector<const Layer*>* buffer_layers) {
   const KeyQuery query = make_query(key, lsn);
   collect_from_memory(layers, key, query.key_hash, lsn, chain);
+  uint32_t newer_cost_bytes = 0;  // The highest of the layers that have been read.
   // Each round concurrently reads the layers down to the first that probably has a base.
   for (size_t remaining_count = layers.layers.size(); remaining_count > 0;) {
     std::vector<Task<Result<LayerVersions>>> reads;
     absl::InlinedVector<const Layer*, 8> read_layers;
     size_t probe_count = 0;
-    for (auto result = ProbeResult::kAbsent;
-         remaining_count > 0 && result != ProbeResult::kHasBase;) {
+    for (bool has_base = false; remaining_count > 0 && !has_base;) {
       const StoredLayerEntry& entry = layers.layers[--remaining_count];
       if (!entry.overlaps(chain.after_lsn, lsn)) continue;
       ++probe_count;
-      const LayerProbe probe = probe_layer(context_, *entry.layer, query);
-      result = probe.result;
-      if (result == ProbeResult::kAbsent) continue;
-      reads.push_back(read_layer(context_, *entry.layer, limit_query(query, entry, chain),
-                                 probe.leaf != nullptr ? *probe.leaf : nullptr));
+      const LeafLookup lookup = find_cached_leaf(context_, *entry.layer, query);
+      if (!lookup.may_have_key(query)) continue;
+      IndexBlockPtr leaf = lookup.leaf != nullptr ? *lookup.leaf : nullptr;
+      has_base = leaf && leaf->may_have_base(query.key_hash);
+      if (leaf) leaf->prefetch_lookup(query.key_hash);
+      reads.push_back(read_layer(context_, *entry.layer, limit_query(query, entry, chain), std::move(leaf)));
       read_layers.push_back(entry.layer.get());
       if (chain.max_piece_count < kStepPieceCount) break;
     }
@@ -291,6 +327,9 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
                              lsn, results[index].error().message);
       }
       chain.block_read_count += results[index]->block_read_count;
+      chain.device_read_count += results[index]->device_read_count;
+      add_merge_savings(*read_layers[index], std::min(newer_cost_bytes, results[index]->cost_bytes));
+      newer_cost_bytes = std::max(newer_cost_bytes, results[index]->cost_bytes);
       for (const Piece& piece : results[index]->pieces) chain.add_piece(piece);
       for (Buffer& buffer : results[index]->buffers) chain.buffers.push_back(std::move(buffer));
       if (buffer_layers != nullptr) buffer_layers->resize(chain.buffers.size(), read_layers[index]);

@@ -1,7 +1,7 @@
 // Reconstruction of one key at one LSN from the page cache and a set of layers.
 #pragma once
 
-#include "storage/read/layer_reader.h"
+#include "storage/read/read_ahead.h"
 #include "storage/shard_store.h"
 
 namespace pagestore::storage {
@@ -26,9 +26,10 @@ class VersionReader {
   // is_entry_end tells that lsn ends a log entry, so that a dependent key's value may be cached.
   Task<Result<ValuePtr>> read_value(const LayerSet& layers, PageKey key, Lsn lsn, bool is_entry_end,
                                     ReadOptions options = {});
-  // As ShardStore::read_ahead.
-  Task<std::shared_ptr<void>> read_ahead(LayerSetPtr layers, std::span<const PageKey> keys,
-                                         Lsn lsn);
+  // The two steps of ShardStore::read_ahead, between which the caller loads the blocks.
+  [[nodiscard]] BlockRuns plan_read_ahead(LayerSetPtr layers, std::span<const PageKey> keys,
+                                          Lsn lsn);
+  [[nodiscard]] ValuePtr try_read_value(BlockRuns& runs, size_t key_index);
   // Returns the stored versions, finished, without consulting the page cache. If buffer_layers is
   // not null, it receives the layer of each of the chain's buffers.
   Task<Result<Chain>> gather_chain(const LayerSet& layers, PageKey key, Lsn lsn,
@@ -55,6 +56,8 @@ class VersionReader {
   // A value contradicts the piece just after last_lsn, which a read sees only while it is in
   // memory. The key has that value from first_wrong_lsn on.
   absl::AnyInvocable<void(FailedKey, Lsn first_wrong_lsn)> on_failed_version;
+  // Called when Layer::merge_savings_bytes has grown by enough to plan merges again.
+  Callback on_merge_savings;
   // Returns true once after a read has found that an image in an in-memory layer fails its CRC.
   [[nodiscard]] bool take_corrupt_image_flag() { return std::exchange(has_corrupt_image_, false); }
 
@@ -76,7 +79,9 @@ class VersionReader {
   // Adds every version above chain.after_lsn, and finishes the chain.
   Task<Status> complete_chain(const LayerSet& layers, PageKey key, Lsn lsn, Chain& chain,
                               std::vector<const Layer*>* buffer_layers);
-  // The same in short steps, for a chain of any length.
+  // Adds to layer what a read would have saved if it had found all newer pieces there.
+  void add_merge_savings(const Layer& layer, uint32_t byte_count);
+  // As complete_chain in short steps, for a chain of any length.
   Task<Status> complete_chain_in_steps(const LayerSet& layers, PageKey key, Lsn lsn, Chain& chain);
   // Checks value, which key has from version_lsn to lsn, against its next piece if that is in
   // memory.
@@ -98,6 +103,7 @@ class VersionReader {
   bool corrupts_cached_pages_;
   bool has_corrupt_image_ = false;
   bool ignores_barriers_;
+  uint32_t unreported_savings_bytes_ = 0;
   uint64_t cache_id_ = 0;
   uint64_t cache_hash_ = 0;
   uint64_t child_cache_id_ = 0;  // 0 until a child inherits the cache.

@@ -13,6 +13,9 @@ struct Layer {
   LayerInfo info;
   std::vector<LayerFilePtr> files;  // In the order of info.visit_files.
   std::shared_ptr<const BarrierSet> barriers;
+  // What reads have spent because the newer layers are not merged into this one, as the bytes that
+  // a merge could have rewritten at the same cost.
+  mutable uint64_t merge_savings_bytes = 0;
 
   [[nodiscard]] bool is_damaged() const {
     return std::ranges::any_of(files,

@@ -1,0 +1,111 @@
+// The device reads that read-ahead, cached blocks and merges save.
+#include <numeric>
+
+#include "storage/read/device_read_budget.h"
+#include "storage/testing/store_fixture.h"
+
+namespace pagestore::storage::testing {
+namespace {
+
+constexpr BlockNumber kPageCount = 32;
+
+// A layer of pages, and a layer with one delta for each.
+class DeviceReadTest : public StoreFixture {
+ protected:
+  DeviceReadTest() : StoreFixture(make_options()) {
+    for (int layer_index = 0; layer_index < 2; ++layer_index) {
+      write_pages(kPageCount, 1);
+      flush(replica);
+    }
+  }
+
+  static StorageOptions make_options() {
+    return {.cache_directory = make_tiny_options().cache_directory, .page_cache_bytes = kPageCount / 2 * kPageSize, .uses_direct_io = true};
+  }
+
+  // Checks the pages that a batch returns for these blocks, and returns their count.
+  size_t read_batch(const std::vector<BlockNumber>& blocks, Lsn lsn) {
+    std::vector<PageKey> keys(blocks.size());
+    std::ranges::transform(blocks, keys.begin(), make_key);
+    const auto batch = cluster.simulator.run_task(replica.store->read_ahead(keys, lsn));
+    size_t page_count = 0;
+    for (size_t index = 0; index < keys.size(); ++index) {
+      const ValuePtr value = batch->try_read_value(index);
+      if (!value) continue;
+      const Status status = cluster.compare_with_model(keys[index], lsn, *value);
+      EXPECT_TRUE(status) << to_string(status.error());
+      ++page_count;
+    }
+    return page_count;
+  }
+  static std::vector<BlockNumber> list_blocks(BlockNumber first_block = 0) {
+    std::vector<BlockNumber> blocks(kPageCount - first_block);
+    std::iota(blocks.begin(), blocks.end(), first_block);
+    return blocks;
+  }
+
+  TestReplica& replica = cluster.add_primary();
+};
+
+TEST_F(DeviceReadTest, OneReadOfDeltasServesAllTheirPages) {
+  const CounterIncrease block_reads(metrics.block_reads);
+  expect_values(replica, kPageCount);
+  EXPECT_EQ(block_reads.get_value(), kPageCount + 1);
+}
+
+TEST_F(DeviceReadTest, NewLayersNeedNoIndexRead) {
+  const CounterIncrease index_reads(metrics.index_reads);
+  expect_values(replica, kPageCount);
+  EXPECT_EQ(index_reads.get_value(), 0);
+}
+
+TEST_F(DeviceReadTest, BatchReadsAdjacentBlocksTogether) {
+  const CounterIncrease block_reads(metrics.block_reads);
+  EXPECT_EQ(read_batch(list_blocks(), get_last_lsn()), kPageCount);
+  EXPECT_LE(block_reads.get_value(), 3);
+}
+
+TEST_F(DeviceReadTest, BatchAcceptsUnsortedRepeatedAndAbsentKeysAtAnyLsn) {
+  const Lsn stored_lsn = get_last_lsn();
+  write_pages(kPageCount, 1);
+  for (const Lsn lsn : {get_last_lsn(), stored_lsn, cluster.log.get_entry(1).position.lsn}) {
+    EXPECT_EQ(read_batch({9, 8, 8, 31, kPageCount + 5, 0, 9}, lsn), 7);
+  }
+  EXPECT_EQ(read_batch({0, 1}, get_last_lsn() + 1), 0);
+}
+
+TEST_F(DeviceReadTest, BatchDoesNotEvictCachedPages) {
+  expect_values(replica, 4);
+  read_batch(list_blocks(4), get_last_lsn());
+  const CounterIncrease hits(metrics.cache_hits);
+  expect_values(replica, 4);
+  EXPECT_EQ(hits.get_value(), 4);
+}
+
+TEST_F(DeviceReadTest, LayersAreMergedOnceReadsHaveCostAsMuch) {
+  const CounterIncrease compacted_bytes(metrics.compacted_bytes);
+  expect_values(replica, kPageCount);
+  run_for(1s);
+  EXPECT_EQ(compacted_bytes.get_value(), 0);
+  for (int round = 0; round < 200; ++round) expect_values(replica, kPageCount);
+  run_for(1s);
+  EXPECT_GT(compacted_bytes.get_value(), 0);
+  const CounterIncrease probes(metrics.layer_probes);
+  expect_values(replica, kPageCount);
+  EXPECT_LE(probes.get_value(), kPageCount);
+}
+
+TEST(DeviceReadBudgetTest, DelaysOnlyTheReadsBeyondItsBurst) {
+  const TimePoint start_time = TimePoint() + 1h;
+  DeviceReadBudget budget;
+  budget.add_reads(start_time, DeviceReadBudget::kBurstReadCount);
+  EXPECT_EQ(budget.get_delay(start_time), 0s);
+  budget.add_reads(start_time, DeviceReadBudget::kReadsPerSecond);
+  EXPECT_EQ(budget.get_delay(start_time), 1s);
+  EXPECT_EQ(budget.get_delay(start_time + 1s), 0s);
+  for (int index = 0; index < 100'000; ++index) budget.add_reads(start_time, 1);
+  EXPECT_LT(budget.get_delay(start_time), 3s);
+}
+
+}  // namespace
+}  // namespace pagestore::storage::testing

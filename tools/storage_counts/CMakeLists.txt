@@ -1,0 +1,7 @@
+find_package(CLI11 REQUIRED GLOBAL)
+add_component(storage_counts LIBRARIES pagestore_bench pagestore_cluster_simulation)
+target_link_libraries(count_storage_work PRIVATE CLI11::CLI11)
+if(NOT PAGESTORE_SANITIZERS)
+  pkg_check_modules(storage_counts_jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+  target_link_libraries(count_storage_work PRIVATE PkgConfig::storage_counts_jemalloc)
+endif()

@@ -1,0 +1,150 @@
+// Runs one shard's part of a workload in the simulator, and prints its storage counts.
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <list>
+
+#include "client/client.h"
+#include "base/metrics.h"
+#include "postgres/page_mask.h"
+#include "tests/simulation/simulated_server.h"
+#include "tools/bench/report.h"
+#include "tools/generator/compute.h"
+
+namespace pagestore::simulation {
+namespace {
+
+using generator::ProbeKind;
+
+constexpr Duration kAppendInterval = 4800us;
+constexpr double kAppendsPerSecond = 1.0s / kAppendInterval;
+
+class ShardLoad {
+ public:
+  ShardLoad(bench::DatabaseSpec spec, const ServerOptions& options)
+      : spec_(std::move(spec)), compute_(spec_.compute) {
+    simulator_.get_object_store_state().shares_file_system = true;
+    const auto add_server = [&](const char* name, NodeRole role) {
+      return servers_.emplace_back(simulator_, name, role, 1, options).get_address();
+    };
+    client_.emplace(runtime_, *endpoint_,
+                    ClientOptions{{add_server("controller", NodeRole::kController)}});
+    for (const char* name : {"log1", "log2", "log3"}) add_server(name, NodeRole::kLogServer);
+    add_server("shard", NodeRole::kShardServer);
+    const CreateDatabaseRequest request{
+        .name = spec_.name, .shard_count = 1, .retention_seconds = spec_.retention_seconds};
+    database_ = simulator_.run_task(client_->create_database(request)).value();
+    writer_ = simulator_.run_task(database_->open_writer()).value();
+    while (!compute_.is_preloaded()) run_interval(64 * kKiB, {});
+  }
+
+  // Returns the bytes of log. Aborts after a wrong or failed read.
+  double run_for(double seconds) {
+    const auto compute_count = [&](bench::ReadClass read_class, double share) {
+      const double rate = share * spec_.get_read_rates(read_class).get_max_rate();
+      return static_cast<uint32_t>(std::ceil(rate / kAppendsPerSecond));
+    };
+    generator::ProbeCounts counts;
+    for (const ProbeKind kind : {ProbeKind::kAppendedPage, ProbeKind::kSkewedPage}) {
+      counts.by_kind[size_t(kind)] = compute_count(bench::ReadClass::kJustAcknowledged, 0.5);
+    }
+    counts.by_kind[size_t(ProbeKind::kUncachedPage)] = compute_count(bench::ReadClass::kCacheMiss, 1);
+    const double append_bytes = spec_.log_bytes_per_second.get_max_rate() / kAppendsPerSecond;
+    for (int index = 0; index < seconds * kAppendsPerSecond; ++index) {
+      run_interval(std::llround(append_bytes), counts);
+    }
+    return seconds * kAppendsPerSecond * append_bytes;
+  }
+
+ private:
+  void run_interval(size_t byte_count, const generator::ProbeCounts& counts) {
+    tasks_.spawn(append_and_read(compute_.generate_nonempty_append(byte_count, counts)));
+    simulator_.run_for(kAppendInterval);
+  }
+
+  Task<> append_and_read(generator::Append append) {
+    const Result<Lsn> lsn = co_await writer_->append(std::move(append.chunk));
+    CHECK(lsn, "{}", lsn.error());
+    for (const std::vector<generator::Probe>& probes : append.probes.by_kind) {
+      for (const generator::Probe& probe : probes) tasks_.spawn(check_page(probe, append.end_lsn));
+    }
+  }
+
+  Task<> check_page(generator::Probe probe, Lsn lsn) {
+    const Result<PageData> page = co_await database_->get_page(probe.key, lsn);
+    CHECK(page, "{}", page.error());
+    const uint32_t digest = postgres::compute_page_digest(
+        probe.key.fork, *reinterpret_cast<const Page*>(page->bytes.data()));
+    CHECK(digest == probe.expected_value, "wrong read: key={} lsn={}", probe.key, lsn);
+  }
+
+  bench::DatabaseSpec spec_;
+  generator::Compute compute_;
+  Simulator simulator_;
+  std::list<SimulatedServer> servers_;
+  Runtime& runtime_ = simulator_.add_node("client").get_runtime();
+  std::unique_ptr<RpcEndpoint> endpoint_ = RpcEndpoint::create(runtime_);
+  std::optional<Client> client_;
+  std::unique_ptr<Database> database_;
+  std::unique_ptr<Writer> writer_;
+  TaskGroup tasks_;
+};
+
+void print_counts(bench::Workload workload, const ServerOptions& options, int period_count) {
+  bench::scale_workload(workload, 1.0 / workload.groups.front().mean_database.shard_count);
+  bench::DatabaseSpec spec = bench::list_databases(workload).front();
+  spec.compute.hot_fraction = 0;
+  spec.compute.partition_count = 1;
+  ShardLoad load(std::move(spec), options);
+  load.run_for(workload.warmup_seconds);
+  for (int index = 0; index < period_count; ++index) {
+    bench::StorageMonitor monitor;
+    monitor.add_sample({{0, format_metrics()}});
+    const double log_bytes = load.run_for(workload.duration_seconds);
+    monitor.add_sample({{0, format_metrics()}});
+    fmt::print("{}\n", bench::describe_storage(monitor.get_increases(), log_bytes).dump());
+    if (getenv("V")) for (auto& [n, v] : monitor.get_increases()) if (v != 0) fmt::print("{}={} ", n, v);  // TEMP
+    (void)std::fflush(stdout);
+  }
+  _exit(0);  // TEMP
+}
+
+int run_command(int argument_count, char** arguments) {
+  CLI::App app("Runs one shard's part of a workload in the simulator, and prints its counts.");
+  std::string workload_path;
+  int period_count = 1;
+  ServerOptions options;
+  options.controller.warm_replica_reads_per_second = 0;
+  options.controller.worker_reads_per_second = 0;
+  StorageOptions& storage = options.shard.storage;
+  storage.uses_direct_io = true;
+  const auto add_size = [&](const char* name, size_t& byte_count, size_t default_mib) {
+    app.add_option(name, byte_count)->transform(CLI::AsSizeValue(false));
+    byte_count = default_mib * kMiB;
+  };
+  app.add_option("--workload", workload_path)->required();
+  app.add_option("--period-count", period_count, "Repetitions of the workload's duration");
+  // The defaults are those of a worker with 128 MiB.
+  add_size("--page-cache", storage.page_cache_bytes, 29);
+  add_size("--index-cache", storage.block_cache_bytes, 12);
+  add_size("--outline-cache", storage.fsm_index_bytes, 3);
+  add_size("--write-buffer", storage.write_buffer_bytes, 20);
+  app.add_option("--image-delta-count", storage.image_delta_count);
+  CLI11_PARSE(app, argument_count, arguments);
+  storage.flush_threshold_bytes = storage.write_buffer_bytes / 4;
+  const Result<bench::Workload> workload = bench::load_workload(workload_path);
+  if (!workload) {
+    fmt::print(stderr, "{}\n", workload.error());
+    return 1;
+  }
+  spdlog::set_level(spdlog::level::warn);
+  print_counts(*workload, options, period_count);
+  return 0;
+}
+
+}  // namespace
+}  // namespace pagestore::simulation
+
+int main(int argument_count, char** arguments) {
+  return pagestore::simulation::run_command(argument_count, arguments);
+}
