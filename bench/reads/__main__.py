@@ -20,7 +20,6 @@ from bench.reads.store import Figures, Store, start_store
 
 PAGES_PER_MIB = 128
 CACHED_DEPTH = 64
-MAX_SCAN_WORKER_COUNT = 4
 MAX_COLD_P99_US = 1000
 NEIGHBOUR_READS_PER_S = 5000
 
@@ -200,10 +199,11 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--write-skew", type=float, default=1, help="Zipf exponent; 0 is uniform")
     parser.add_argument("--ingest-mb-per-s", type=float, default=10, help="for cold")
+    parser.add_argument("--worker-count", type=int, default=1, help="for scan; at most 4")
     rates = [20_000, 40_000, 50_000, 60_000, 70_000, 80_000]
     parser.add_argument("--rates", type=int, nargs="+", default=rates, help="for cold")
     arguments = parser.parse_args()
-    cpus = CpuPlan.from_affinity(MAX_SCAN_WORKER_COUNT if arguments.benchmark == "scan" else 1)
+    cpus = CpuPlan.from_affinity(arguments.worker_count if arguments.benchmark == "scan" else 1)
     os.sched_setaffinity(0, cpus.client_cpus)
     report = BENCHMARKS[arguments.benchmark](arguments, cpus)
     conditions = {"uses_tls": arguments.uses_tls, "load_average": round(os.getloadavg()[0])}

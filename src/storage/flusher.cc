@@ -149,26 +149,6 @@ Task<Status> Flusher::run_job(MergeJob job, bool writes_orphan) {
   }
   VersionEdit edit{.flushed_layer = job.memory_input ? job.memory_input->layer : nullptr,
                    .replaced_layers = job.stored_inputs};
-  // TEMP1
-  if (job.memory_input && (getenv("ROLL") || getenv("IMAGE"))) {
-    const LayerSetPtr layers = state_.get_layers();
-    const Lsn lsn = job.memory_input->layer->get_max_lsn();
-    std::map<PageKey, bool> keys;
-    MemoryLayer::Cursor cursor(*job.memory_input->layer, state_.identity.stripe_size_pages);
-    std::vector<Buffer> buffers;
-    for (KeyedPiece item; getenv("ROLL") && cursor.read(item, buffers);) keys[item.piece.key];
-    for (const auto& [key, count] : std::exchange(experiment_block_counts, {})) {
-      if (getenv("IMAGE") && count >= atoi(getenv("IMAGE"))) keys[key] = true;
-    }
-    for (const auto& [key, needs_image] : keys) {
-      if (is_dependent(key) || state_.reader.find_cached_lsn(*layers, key, lsn) == Lsn{}) continue;
-      const Chain chain = (co_await state_.reader.load_chain(*layers, key, lsn)).value();
-      const ValuePtr value = replay_chain(key, chain).value();
-      state_.reader.cache_value(key, {value, lsn, lsn});
-      if (needs_image) state_.add_image(key, lsn, value);
-    }
-  }
-  // TEMP2
   Result<LayerPtr> layer = co_await build_layer(state_, std::move(job));
   if (!layer) {
     if (layer.error().code == ErrorCode::kCorruption && state_.versions.is_primary() &&

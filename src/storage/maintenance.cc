@@ -104,11 +104,11 @@ Task<> Maintenance::run_activity(size_t index) {
 void Maintenance::report_failure(const char* activity_name, const Error& error) {
   if (error.code == ErrorCode::kNotLeader) return;
   state_.context.metrics.background_failures.Increment();
-  last_failure_ = fmt::format("{} failed: {}", activity_name, error);
+  get_active_state().last_failure = fmt::format("{} failed: {}", activity_name, error);
   log_warning("maintenance_failed",
               {{"database_id", static_cast<uint64_t>(state_.identity.database_id)},
                {"shard_id", static_cast<uint64_t>(state_.identity.shard_id)},
-               {"error", last_failure_}});
+               {"error", get_active_state().last_failure}});
 }
 
 void Maintenance::start_age_timer() {
@@ -186,9 +186,9 @@ Task<Result<ManifestPointer>> Maintenance::flush() {
                            static_cast<uint64_t>(state_.identity.shard_id));
     }
     if (!co_await state_.changed.wait_until(deadline)) {
-      co_return make_error(ErrorCode::kTimeout,
-                           "flush timed out: index={} published_index={} last_failure=\"{}\"",
-                           index, state_.get_pointer().position.index, last_failure_);
+      co_return make_error(
+          ErrorCode::kTimeout, "flush timed out: index={} published_index={} last_failure=\"{}\"",
+          index, state_.get_pointer().position.index, get_active_state().last_failure);
     }
   }
   co_return state_.get_pointer();
@@ -278,9 +278,10 @@ Task<Status> Maintenance::start_compactions() {
       summaries[index].is_available =
           layer->info.end_index <= state_.get_pointer().position.index &&
           std::ranges::all_of(layer->files, &LayerFile::is_uploaded) && !layer->is_damaged() &&
-          std::ranges::count(compaction_inputs_, layer) == 0;
+          std::ranges::count(get_active_state().compaction_inputs, layer) == 0;
     }
-    const std::optional<MergeWindow> window = merge_planner_.take_window(summaries, options);
+    const std::optional<MergeWindow> window =
+        get_active_state().merge_planner.take_window(summaries, options);
     if (!window) break;
     std::vector<StoredLayerEntry> inputs;
     double byte_count = 0;
@@ -325,7 +326,8 @@ Task<> Maintenance::run_compaction(std::vector<StoredLayerEntry> inputs, double 
   const uint64_t term = state_.versions.get_writer_term();
   ++compaction_count_;
   ++state_.running_job_count;
-  for (const StoredLayerEntry& entry : inputs) compaction_inputs_.push_back(entry.layer.get());
+  for (const StoredLayerEntry& entry : inputs)
+    get_active_state().compaction_inputs.push_back(entry.layer.get());
   co_await yield_to_io(context.runtime);
   while (is_test_hook_active("hold.storage.compaction"))
     co_await sleep_for(context.runtime, kFirstRetryDelay);
@@ -343,7 +345,8 @@ Task<> Maintenance::run_compaction(std::vector<StoredLayerEntry> inputs, double 
     // Objects of a replaced writer can be collected.
     if (status.error().code == ErrorCode::kNotFound) (void)co_await state_.refresh_pointer();
   }
-  for (const StoredLayerEntry& entry : inputs) std::erase(compaction_inputs_, entry.layer.get());
+  for (const StoredLayerEntry& entry : inputs)
+    std::erase(get_active_state().compaction_inputs, entry.layer.get());
   --compaction_count_;
   --state_.running_job_count;
   needs_compaction_check_ = true;

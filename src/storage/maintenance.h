@@ -43,9 +43,19 @@ class Maintenance {
     double retained_bytes = 0;
     double expired_bytes = 0;
   };
+  // What a store that has never run a task does not need.
+  struct ActiveState {
+    MergePlanner merge_planner;
+    std::vector<const Layer*> compaction_inputs;
+    std::string last_failure;
+  };
   static constexpr size_t kActivityCount = 7;
   static const std::array<Activity, kActivityCount> kActivities;
 
+  ActiveState& get_active_state() {
+    if (!active_state_) active_state_ = std::make_unique<ActiveState>();
+    return *active_state_;
+  }
   Task<> run_activity(size_t index);
   void report_failure(const char* activity_name, const Error& error);
   void report_space(std::unique_ptr<SpaceUsage> usage);
@@ -84,7 +94,6 @@ class Maintenance {
   StoreState& state_;
   Publisher publisher_;
   Flusher flusher_{state_, publisher_};
-  MergePlanner merge_planner_;
   std::unique_ptr<Repairer> repairer_;  // Null until the first repair.
   std::array<bool, kActivityCount> is_running_{};
   bool needs_compaction_check_ = false;
@@ -97,9 +106,8 @@ class Maintenance {
   Lsn flush_request_lsn_;
   uint32_t flush_waiter_count_ = 0;
   uint32_t compaction_count_ = 0;
-  std::vector<const Layer*> compaction_inputs_;
   std::unique_ptr<SpaceUsage> reported_space_;  // Null if all is zero.
-  std::string last_failure_;
+  std::unique_ptr<ActiveState> active_state_;
   Timer age_timer_;
   TaskGroup tasks_;
 };

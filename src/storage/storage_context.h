@@ -66,6 +66,7 @@ class StorageContext {
   DiskCache disk_cache;
   Cache<IndexCacheKey, IndexBlockPtr> index_cache;
   Cache<PageCacheKey, CachedValue> page_cache;
+  uint64_t page_use_count = 0;  // Reads that have found a version of their key in it.
   FsmResolver fsm_resolver{runtime, options.fsm_index_bytes};
   // Of the cached value that is probably read after the next one. It is only ever prefetched.
   const char* next_value_address = nullptr;
@@ -87,6 +88,7 @@ class StorageContext {
   Semaphore fsm_replay_permits{runtime, 4};
   Semaphore background_replay_permits{runtime, 1};
   DeviceReadBudget fsm_replay_budget;
+  DeviceReadBudget verification_budget;
   RecentReads recent_reads;
   Semaphore repair_permits{runtime, 2};
   TimeSlicer background_slicer{runtime, 15us};

@@ -4,8 +4,8 @@
 #include <CLI/CLI.hpp>
 #include <list>
 
-#include "client/client.h"
 #include "base/metrics.h"
+#include "client/client.h"
 #include "postgres/page_mask.h"
 #include "tests/simulation/simulated_server.h"
 #include "tools/bench/report.h"
@@ -48,7 +48,8 @@ class ShardLoad {
     for (const ProbeKind kind : {ProbeKind::kAppendedPage, ProbeKind::kSkewedPage}) {
       counts.by_kind[size_t(kind)] = compute_count(bench::ReadClass::kJustAcknowledged, 0.5);
     }
-    counts.by_kind[size_t(ProbeKind::kUncachedPage)] = compute_count(bench::ReadClass::kCacheMiss, 1);
+    counts.by_kind[size_t(ProbeKind::kUncachedPage)] =
+        compute_count(bench::ReadClass::kCacheMiss, 1);
     const double append_bytes = spec_.log_bytes_per_second.get_max_rate() / kAppendsPerSecond;
     for (int index = 0; index < seconds * kAppendsPerSecond; ++index) {
       run_interval(std::llround(append_bytes), counts);
@@ -103,10 +104,8 @@ void print_counts(bench::Workload workload, const ServerOptions& options, int pe
     const double log_bytes = load.run_for(workload.duration_seconds);
     monitor.add_sample({{0, format_metrics()}});
     fmt::print("{}\n", bench::describe_storage(monitor.get_increases(), log_bytes).dump());
-    if (getenv("V")) for (auto& [n, v] : monitor.get_increases()) if (v != 0) fmt::print("{}={} ", n, v);  // TEMP
     (void)std::fflush(stdout);
   }
-  _exit(0);  // TEMP
 }
 
 int run_command(int argument_count, char** arguments) {

@@ -17,6 +17,7 @@ constexpr Duration kMaxPressuredBaseWait = 200ms;
 // and this long for kSlowBasesDuration after a timeout in any flush of the worker.
 constexpr Duration kMaxRepeatedBaseWait = 10ms;
 constexpr Duration kSlowBasesDuration = 5s;
+constexpr Duration kMaxRollWait = 20ms;  // After the layer has been written.
 
 using Bases = std::vector<std::optional<Chain>>;
 
@@ -78,6 +79,11 @@ class LayerBuilder {
       co_await context_.fsm_resolver.wait_until_applied(state_.get_store_id(),
                                                         job_.memory_input->layer->get_max_lsn());
     }
+    Signal rolled(context_.runtime);
+    TaskGroup roll_group;
+    if (state_.reader.cache_roller && job_.memory_input &&
+        job_.memory_input->layer == get_oldest_memory_layer())
+      roll_group.spawn(roll_cached_pages(rolled));
     TaskGroup write_group;
     Future<Status> previous_write = make_ready_future(Status());
     do {
@@ -89,6 +95,9 @@ class LayerBuilder {
       if (pause > 0s) co_await sleep_for(context_.runtime, pause);
     } while (!merger_->is_finished());
     CO_RETURN_IF_ERROR(co_await previous_write);
+    if (roll_group.get_task_count() > 0) {
+      co_await rolled.wait_until(context_.runtime.get_time() + kMaxRollWait);
+    }
     co_return finish_layer();
   }
 
@@ -97,6 +106,17 @@ class LayerBuilder {
   [[nodiscard]] bool derives_fsm_entries(const Layer& input) const {
     return job_.salvager == nullptr && !job_.replayed_layers && job_.omitted_keys.empty() &&
            job_.input_ranges.empty() && needs_fsm_entries(layers_, input.info, job_.cutoff_lsn);
+  }
+
+  // Tells a flush from a repair, whose in-memory layers are not the store's.
+  [[nodiscard]] std::shared_ptr<MemoryLayer> get_oldest_memory_layer() const {
+    const std::vector<MemoryLayerEntry>& entries = state_.get_layers()->memory_layers;
+    return entries.empty() ? nullptr : entries.front().layer;
+  }
+
+  Task<> roll_cached_pages(Signal& rolled) {
+    co_await state_.reader.cache_roller->roll_pages(context_, state_.reader, layers_);
+    rolled.notify_all();
   }
 
   void describe_layer() {

@@ -6,7 +6,7 @@ namespace pagestore::storage {
 namespace {
 
 // The fixed cost of a merge, in device reads: two objects and an etcd transaction.
-const double kReadsPerPublication = getenv("PUB") ? atoi(getenv("PUB")) : 256; // TEMP
+constexpr double kReadsPerPublication = 256;
 constexpr size_t kMaxWindowLength = 32;
 
 // Returns the newest, and then longest, window whose merge costs less than reads have spent on its
@@ -16,8 +16,8 @@ std::optional<MergeWindow> choose_read_window(std::span<const LayerSummary> laye
   for (size_t index = layers.size(); index > 0 && !window;) {
     const size_t end_index = index--;
     if (!layers[index].is_available) continue;
-    double balance_bytes = -layers[index].get_byte_count() -
-                           kReadsPerPublication * kDeviceReadCostBytes;
+    double balance_bytes =
+        -layers[index].get_byte_count() - kReadsPerPublication * kDeviceReadCostBytes;
     while (index > 0 && layers[index - 1].is_available && end_index - index < kMaxWindowLength) {
       const LayerSummary& layer = layers[--index];
       balance_bytes += layer.merge_savings_bytes - layer.get_byte_count();

@@ -119,7 +119,9 @@ FileChunk& LayerEncoder::emit_chunk(size_t byte_count) {
   output_.resize(byte_count);
   file_crc_ = compute_crc32c(output_, file_crc_);
   emitted_bytes_ += byte_count;
-  return chunks_.emplace_back(FileChunk{.bytes = std::exchange(output_, std::move(remainder)), .file_crc = file_crc_, .indexes = std::exchange(indexes_, {})});
+  return chunks_.emplace_back(FileChunk{.bytes = std::exchange(output_, std::move(remainder)),
+                                        .file_crc = file_crc_,
+                                        .indexes = std::exchange(indexes_, {})});
 }
 
 }  // namespace pagestore::storage

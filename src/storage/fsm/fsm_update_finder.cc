@@ -65,8 +65,9 @@ class GroupSearch {
     turn.lock.reset();
     if (is_background_ && page_count > 0) {
       Runtime& runtime = state_.context.runtime;
-      co_await sleep_for(runtime, page_count * kPausePerBackgroundPage +
-                                      state_.context.fsm_replay_budget.get_delay(runtime.get_time()));
+      co_await sleep_for(runtime,
+                         page_count * kPausePerBackgroundPage +
+                             state_.context.fsm_replay_budget.get_delay(runtime.get_time()));
     }
   }
 

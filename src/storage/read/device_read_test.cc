@@ -20,7 +20,9 @@ class DeviceReadTest : public StoreFixture {
   }
 
   static StorageOptions make_options() {
-    return {.cache_directory = make_tiny_options().cache_directory, .page_cache_bytes = kPageCount / 2 * kPageSize, .uses_direct_io = true};
+    return {.cache_directory = make_tiny_options().cache_directory,
+            .page_cache_bytes = kPageCount / 2 * kPageSize,
+            .uses_direct_io = true};
   }
 
   // Checks the pages that a batch returns for these blocks, and returns their count.
@@ -80,6 +82,24 @@ TEST_F(DeviceReadTest, BatchDoesNotEvictCachedPages) {
   const CounterIncrease hits(metrics.cache_hits);
   expect_values(replica, 4);
   EXPECT_EQ(hits.get_value(), 4);
+}
+
+TEST_F(DeviceReadTest, FlushRollsCachedPagesForward) {
+  const auto count_block_reads = [&](BlockNumber changed_block) {
+    const CounterIncrease block_reads(metrics.update_blocks);
+    write_deltas(make_key(changed_block), 2);
+    flush(replica);
+    const Lsn lsn = get_last_lsn();
+    read(replica, make_key(0), lsn);
+    return block_reads.get_value();
+  };
+  const Lsn old_lsn = get_last_lsn();
+  read(replica, make_key(0), old_lsn);
+  EXPECT_EQ(count_block_reads(0), 1);
+  for (const BlockNumber block : {0, 1, 0, 0}) EXPECT_EQ(count_block_reads(block), 0);
+  for (uint64_t index = 2; index <= cluster.log.get_position().index; ++index) {
+    read(replica, make_key(0), cluster.log.get_entry(index).position.lsn);
+  }
 }
 
 TEST_F(DeviceReadTest, LayersAreMergedOnceReadsHaveCostAsMuch) {

@@ -10,8 +10,6 @@ constexpr size_t kMaxBlocksPerRead = 8;
 constexpr Duration kMinDeviceReadDuration = 40us;
 // Decoding a cached block costs about this fraction of reading it from the device.
 constexpr size_t kCachedBlockCostDivisor = 4;
-static double K(const char* n, double d){return getenv(n)?atof(getenv(n)):d;} // TEMP
-static const double kAdmit=K("ADMIT",1); // TEMP
 constexpr double kMaxPrefetchedDiskShare = 0.9;
 
 // Returns the index of the file that would hold the key's last piece at or below query.lsn.
@@ -49,13 +47,23 @@ Buffer find_cached_blocks(StorageContext& context, const LayerFile& file,
   return {};
 }
 
+// Most new layers are merged before any of their blocks is read a second time. The others compete
+// with pages, of which each use saves several device reads.
+bool is_worth_caching(const StorageContext& context, const Layer& layer) {
+  constexpr double kReadsSavedByPage = 3;
+  const double lookups_per_byte =
+      static_cast<double>(layer.delta_lookup_count) /
+      static_cast<double>(layer.info.live_bytes + layer.info.history_bytes);
+  const double page_uses_per_byte =
+      static_cast<double>(context.page_use_count - layer.first_page_use_count) /
+      static_cast<double>(context.options.page_cache_bytes);
+  return lookups_per_byte * static_cast<double>(context.options.target_block_bytes) >= 1 &&
+         lookups_per_byte >= kReadsSavedByPage * page_uses_per_byte;
+}
+
 void cache_blocks(StorageContext& context, const LayerFile& file,
                   std::span<const IndexEntry> blocks, ByteSpan bytes, DatabaseId database_id) {
-  const PageCacheKey cache_key = make_block_cache_key(file, blocks);
-  if (kAdmit == 0) return; // TEMP
-  if (kAdmit == 1) // TEMP
-  if (!context.page_cache.should_admit(cache_key)) return;
-  context.page_cache.insert(cache_key,
+  context.page_cache.insert(make_block_cache_key(file, blocks),
                             {.blocks = std::make_shared<const Bytes>(bytes)}, bytes.size(),
                             {static_cast<uint64_t>(database_id), context.runtime.get_time()});
 }
@@ -84,8 +92,7 @@ std::span<const IndexEntry> find_blocks(const IndexBlock& leaf, const KeyQuery& 
 }
 
 Task<Result<IndexBlockPtr>> load_index(StorageContext& context, LayerFile& file,
-                                       BlockReference block,
-                                       ReadPattern pattern) {
+                                       BlockReference block, ReadPattern pattern) {
   const IndexCacheKey cache_key{file.get_id(), block.offset};
   if (const IndexBlockPtr* cached = context.index_cache.peek(cache_key)) co_return *cached;
   context.metrics.index_reads.Increment();
@@ -142,6 +149,9 @@ Task<Result<LayerVersions>> read_layer(StorageContext& context, const Layer& lay
     // The kernel's cache does the same for buffered files.
     const bool caches_blocks =
         context.options.uses_direct_io && !leaf->may_have_base(query.key_hash);
+    if (caches_blocks && layer.delta_lookup_count++ == 0) {
+      layer.first_page_use_count = context.page_use_count;
+    }
     Buffer stored = caches_blocks ? find_cached_blocks(context, file, blocks) : Buffer();
     if (stored.empty()) {
       context.metrics.block_reads.Increment();
@@ -152,10 +162,11 @@ Task<Result<LayerVersions>> read_layer(StorageContext& context, const Layer& lay
           stored, co_await context.disk_cache.read_blocks(file, blocks, ReadPattern::kPoint));
       if (is_direct || context.runtime.get_time() - start_time >= kMinDeviceReadDuration) {
         ++versions.device_read_count;
-        if (static const bool kImages = K("IMAGE", 0); kImages) ++experiment_block_counts[query.key.get_page_key()]; // TEMP
         versions.cost_bytes = kDeviceReadCostBytes;
       }
-      if (caches_blocks) cache_blocks(context, file, blocks, stored, query.database_id);
+      if (caches_blocks && is_worth_caching(context, layer)) {
+        cache_blocks(context, file, blocks, stored, query.database_id);
+      }
     } else if (versions.cost_bytes == 0) {
       versions.cost_bytes = kDeviceReadCostBytes / kCachedBlockCostDivisor;
     }

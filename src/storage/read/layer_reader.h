@@ -7,9 +7,8 @@ namespace pagestore::storage {
 
 // One read of a block occupies the device for as long as a merge of this many bytes does. See
 // journal/cold-reads.md.
-inline const uint32_t kDeviceReadCostBytes = getenv("PRICE") ? atoi(getenv("PRICE")) : 6144; // TEMP
+constexpr uint32_t kDeviceReadCostBytes = 6 * kKiB;
 
-inline std::map<PageKey, int> experiment_block_counts; // TEMP
 struct KeyQuery {
   LayerKey key;
   uint64_t key_hash = 0;

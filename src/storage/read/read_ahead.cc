@@ -87,10 +87,11 @@ Task<> BlockRuns::plan_runs() {
       plan_layer(layers_->layers[index], sorted_indexes, missing_indexes);
     }
     if (missing_indexes.empty() || depth == kIndexDepth) co_return;
-    (void)co_await run_concurrently(
-        context_.runtime, missing_indexes.size(), kMaxConcurrentReadCount, [&](size_t index) {
-          return cache_index(context_, *missing_indexes[index].first, missing_indexes[index].second);
-        });
+    (void)co_await run_concurrently(context_.runtime, missing_indexes.size(),
+                                    kMaxConcurrentReadCount, [&](size_t index) {
+                                      return cache_index(context_, *missing_indexes[index].first,
+                                                         missing_indexes[index].second);
+                                    });
   }
 }
 

@@ -153,6 +153,7 @@ ValuePtr VersionReader::find_current_value(const LayerSet& layers, const PageKey
   const PageCacheKey cache_key = make_cache_key(key, key_hash);
   if (!layers.memory_layers.empty()) layers.memory_layers.back().layer->prefetch_key(key_hash);
   if (context_.page_cache.find(cache_key) == nullptr || lsn < layers.oldest_lsn) return nullptr;
+  ++context_.page_use_count;
   CachedValue* const cached = find_cached_base(layers, cache_key, lsn);
   if (cached == nullptr) return nullptr;
   if (!check_and_prefetch(*cached->value, std::exchange(context_.next_value_address, nullptr)))
@@ -183,6 +184,30 @@ Lsn VersionReader::find_cached_lsn(const LayerSet& layers, const PageKey& key, L
   const CachedValue* const cached =
       find_cached_base(layers, make_cache_key(key, compute_key_hash(key)), lsn);
   return cached != nullptr ? std::min(cached->last_lsn, lsn) : Lsn{};
+}
+
+std::optional<Chain> VersionReader::extend_cached_value(const LayerSet& layers, const PageKey& key,
+                                                        Lsn lsn) {
+  const uint64_t key_hash = compute_key_hash(key);
+  CachedValue* const cached = context_.page_cache.peek(make_cache_key(key, key_hash));
+  if (cached == nullptr || layers.quarantine || cached->last_lsn < layers.oldest_lsn) return {};
+  Chain chain{.max_piece_count = kStepPieceCount};
+  if (cached->last_lsn >= lsn) return chain;
+  for (const StoredLayerEntry& entry : layers.layers) {
+    if (entry.overlaps(cached->last_lsn, lsn)) return {};
+  }
+  chain.set_base_value(cached->value, cached->last_lsn);
+  collect_from_memory(layers, key, key_hash, lsn, chain);
+  if (chain.base_value != cached->value) return {};
+  finish_chain(chain);
+  if (chain.pieces.empty()) cached->last_lsn = lsn;
+  return chain;
+}
+
+bool VersionReader::is_cached(const PageKey& key, const ValuePtr& value) {
+  const CachedValue* const cached =
+      context_.page_cache.peek(make_cache_key(key, compute_key_hash(key)));
+  return cached != nullptr && cached->value == value;
 }
 
 void VersionReader::cache_value(const PageKey& key, CachedValue entry) {
@@ -236,7 +261,8 @@ KeyQuery VersionReader::make_query(const PageKey& key, Lsn lsn) const {
           .database_id = database_id_};
 }
 
-BlockRuns VersionReader::plan_read_ahead(LayerSetPtr layers, std::span<const PageKey> keys, Lsn lsn) {
+BlockRuns VersionReader::plan_read_ahead(LayerSetPtr layers, std::span<const PageKey> keys,
+                                         Lsn lsn) {
   std::vector<KeyQuery> queries;
   queries.reserve(keys.size());
   for (const PageKey& key : keys) {
@@ -312,7 +338,8 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
       IndexBlockPtr leaf = lookup.leaf != nullptr ? *lookup.leaf : nullptr;
       has_base = leaf && leaf->may_have_base(query.key_hash);
       if (leaf) leaf->prefetch_lookup(query.key_hash);
-      reads.push_back(read_layer(context_, *entry.layer, limit_query(query, entry, chain), std::move(leaf)));
+      reads.push_back(
+          read_layer(context_, *entry.layer, limit_query(query, entry, chain), std::move(leaf)));
       read_layers.push_back(entry.layer.get());
       if (chain.max_piece_count < kStepPieceCount) break;
     }
@@ -328,7 +355,8 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
       }
       chain.block_read_count += results[index]->block_read_count;
       chain.device_read_count += results[index]->device_read_count;
-      add_merge_savings(*read_layers[index], std::min(newer_cost_bytes, results[index]->cost_bytes));
+      add_merge_savings(*read_layers[index],
+                        std::min(newer_cost_bytes, results[index]->cost_bytes));
       newer_cost_bytes = std::max(newer_cost_bytes, results[index]->cost_bytes);
       for (const Piece& piece : results[index]->pieces) chain.add_piece(piece);
       for (Buffer& buffer : results[index]->buffers) chain.buffers.push_back(std::move(buffer));
@@ -503,14 +531,18 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
     if (chain.barrier && chain.barrier->is_copy()) lock.reset();
   }
   const bool has_cached_base = cached.value && chain.base_value == cached.value;
+  (has_cached_base ? context_.metrics.update_blocks : context_.metrics.miss_blocks)
+      .Increment(chain.block_read_count);
+  if (has_cached_base && chain.device_read_count > 0 && !is_dependent(key)) {
+    if (!cache_roller) cache_roller = std::make_unique<CacheRoller>();
+    cache_roller->add_key(key, context_.options);
+  }
   if (has_cached_base && chain.pieces.empty() && is_intact(*cached.value)) {
     context_.metrics.cache_hits.Increment();
     cache_value(key, {cached.value, cached.first_lsn, lsn});
     co_return cached.value;
   }
   (has_cached_base ? context_.metrics.cache_updates : context_.metrics.cache_misses).Increment();
-  (has_cached_base ? context_.metrics.update_blocks : context_.metrics.miss_blocks)
-      .Increment(chain.block_read_count);
   const size_t piece_count = chain.pieces.size();
   context_.metrics.replayed_pieces.Increment(piece_count);
   // A dependent piece can take effect at any later LSN of its log entry.

@@ -1,6 +1,7 @@
 // Reconstruction of one key at one LSN from the page cache and a set of layers.
 #pragma once
 
+#include "storage/read/cache_roller.h"
 #include "storage/read/read_ahead.h"
 #include "storage/shard_store.h"
 
@@ -39,12 +40,18 @@ class VersionReader {
   // Returns a chain for replay_chain. key is not dependent.
   Task<Result<Chain>> load_chain(const LayerSet& layers, PageKey key, Lsn lsn);
 
+  // Returns the chain from the cached value of key to lsn, if the in-memory layers have all of it.
+  // If it has no pieces, the cached value becomes valid up to lsn.
+  [[nodiscard]] std::optional<Chain> extend_cached_value(const LayerSet& layers, const PageKey& key,
+                                                         Lsn lsn);
+  [[nodiscard]] bool is_cached(const PageKey& key, const ValuePtr& value);
   // Has no effect if the key is cached at a higher LSN.
   void cache_value(const PageKey& key, CachedValue entry);
   void erase_cached_value(const PageKey& key);
   void record_read(const PageKey& key) { context_.recent_reads.add_read(cache_id_, key); }
   [[nodiscard]] std::vector<PageKey> list_read_keys(HashRange range, size_t max_count) const;
 
+  std::unique_ptr<CacheRoller> cache_roller;  // Null until it has a key.
   // Called when a read replays at least dependent_image_piece_count pieces of a dependent key.
   absl::AnyInvocable<void(const PageKey&)> on_long_dependent_chain;
   // Called with the sealed value of a dependent key at a truncation that a read has resolved.

@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include "simulation/simulator.h"
+#include "storage/format/layer_key.h"
 #include "storage/shard_store.h"
 #include "storage/testing/log_model.h"
 
@@ -159,7 +160,13 @@ class TestCluster {
                       expected ? format_value(*expected) : to_string(expected.error()));
   }
   Task<Status> check_value(TestReplica& replica, PageKey key, Lsn lsn) const {
-    CO_ASSIGN_OR_RETURN(const ValuePtr actual, co_await replica.store->read_value(key, lsn));
+    ValuePtr actual;
+    if (mix_bits(lsn.value + key.block) % 3 == 0) {
+      actual = (co_await replica.store->read_ahead({&key, 1}, lsn))->try_read_value(0);
+    }
+    if (!actual) {
+      CO_ASSIGN_OR_RETURN(actual, co_await replica.store->read_value(key, lsn));
+    }
     co_return compare_with_model(key, lsn, *actual);
   }
 

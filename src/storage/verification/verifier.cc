@@ -62,12 +62,16 @@ Task<> Verifier::run_rounds() {
     const TimePoint now = runtime.get_time();
     context.next_verification_time =
         std::max(context.next_verification_time, now) + version_interval * std::ssize(versions);
-    co_await sleep_for(runtime, context.next_verification_time - now);
+    co_await sleep_for(runtime, std::max<Duration>(context.next_verification_time - now,
+                                                   context.verification_budget.get_delay(now)));
     std::vector<Job> jobs;
     for (const auto& [key, lsn] : versions) {
       Result<Job> job = co_await state_.read_layers<Job>(
           [&](const LayerSet& layers) { return prepare_job(layers, key, lsn); });
-      if (job) jobs.push_back(std::move(*job));
+      if (job) {
+        context.verification_budget.add_reads(runtime.get_time(), job->chain.device_read_count);
+        jobs.push_back(std::move(*job));
+      }
       co_await yield_to_io(runtime);
     }
     jobs = co_await run_offloaded(runtime, [jobs = std::move(jobs)]() mutable {

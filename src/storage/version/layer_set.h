@@ -16,6 +16,9 @@ struct Layer {
   // What reads have spent because the newer layers are not merged into this one, as the bytes that
   // a merge could have rewritten at the same cost.
   mutable uint64_t merge_savings_bytes = 0;
+  // The lookups of its blocks of deltas, and StorageContext::page_use_count at the first of them.
+  mutable uint64_t delta_lookup_count = 0;
+  mutable uint64_t first_page_use_count = 0;
 
   [[nodiscard]] bool is_damaged() const {
     return std::ranges::any_of(files,
