@@ -10,7 +10,8 @@ namespace {
 
 constexpr size_t kMaxPendingStoreCount = 256;
 constexpr int kFetchAttemptCount = 2;
-constexpr size_t kVerificationReadBytes = 2 * kMiB;
+// Point reads wait behind it in the queue of the device.
+constexpr size_t kVerificationReadBytes = 256 * kKiB;
 constexpr Duration kCapacityReductionDuration = 1min;
 // Writes that fail this soon after a reduction may have preceded the removal of its files.
 constexpr Duration kMinReductionInterval = 100ms;
