@@ -37,6 +37,10 @@ struct Value {
 
 using ValuePtr = std::shared_ptr<const Value>;
 
+// What a Value occupies: jemalloc's next size class above a page.
+constexpr size_t kAllocatedValueBytes = 10 * kKiB;
+static_assert(sizeof(Value) < kAllocatedValueBytes);
+
 // Returns true if replay of key can need other keys, which apply_pieces cannot provide.
 [[nodiscard]] constexpr bool is_dependent(const PageKey& key) { return key.fork == Fork::kFsm; }
 

@@ -238,7 +238,7 @@ void VersionReader::cache_replayed_value(const PageKey& key, CachedValue entry,
 }
 
 void VersionReader::insert_cached_value(const PageCacheKey& cache_key, CachedValue entry) {
-  context_.page_cache.insert(cache_key, std::move(entry), sizeof(Value),
+  context_.page_cache.insert(cache_key, std::move(entry), kAllocatedValueBytes,
                              {static_cast<uint64_t>(database_id_), context_.runtime.get_time()});
 }
 

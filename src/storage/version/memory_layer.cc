@@ -116,7 +116,7 @@ void MemoryLayer::add_image(const PageKey& key, Lsn lsn, ValuePtr value) {
   const auto successor = std::ranges::lower_bound(images, lsn, {}, &Image::lsn);
   if (successor != images.end() && successor->lsn == lsn) return;
   images.insert(successor, {lsn, std::move(value)});
-  byte_count_ += sizeof(Value);
+  byte_count_ += kAllocatedValueBytes;
   include_lsn(lsn);
 }
 
