@@ -24,6 +24,9 @@ void set_shard_budgets(const WorkerResources& resources, ShardWorkerOptions& opt
   storage.page_cache_bytes = 8 * share_bytes - storage.fsm_index_bytes;
   storage.block_cache_bytes = 3 * share_bytes;
   storage.write_buffer_bytes = 5 * share_bytes;
+  storage.reply_buffer_bytes = reserve_bytes / 8;
+  // About 8 merges can run at once, and each holds several steps of input and output.
+  lower_limit(storage.merge_step_bytes, reserve_bytes / 256);
   lower_limit(storage.flush_threshold_bytes, storage.write_buffer_bytes / 4);
   lower_limit(storage.max_fetch_count, reserve_bytes / 8 / storage.fetch_chunk_bytes);
 

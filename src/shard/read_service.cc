@@ -205,13 +205,13 @@ static_assert(ReadScheduler::kPrefetchDistance == ShardStore::kPrefetchDistance)
 }  // namespace
 
 ReadService::ReadService(const WorkerContext& context, ShardReplicaTable& replicas,
-                         bool (*is_short_of_memory)())
+                         const StorageOptions& options)
     : context_(context),
       replicas_(replicas),
       scheduler_(context.runtime, {}),
       serves_above_cutover_(is_test_hook_active("defect.shard.serve_above_cutover")),
-      reply_limiter_(context.runtime, kMaxReplyBytesPerConnection),
-      is_short_of_memory_(is_short_of_memory) {
+      reply_limiter_(context.runtime, kMaxReplyBytesPerConnection, options.reply_buffer_bytes),
+      is_short_of_memory_(options.is_short_of_memory) {
   const auto handle_keys = [&]<typename Request>(std::type_identity<Request>) {
     handlers_.handle_request<Request>(tasks_,
                                       std::bind_front(&ReadService::read_keys<Request>, this));

@@ -13,7 +13,7 @@ namespace pagestore {
 class ReadService {
  public:
   ReadService(const WorkerContext& context, ShardReplicaTable& replicas,
-              bool (*is_short_of_memory)());
+              const StorageOptions& options);
 
  private:
   // A replica that may answer a request, or the reason why it refuses.

@@ -33,7 +33,7 @@ class DefaultShardWorker : public ShardWorker {
                          ingest_meter_},
         replicas_(replica_context_),
         idle_shards_(replica_context_, replicas_, options.idle_timeout),
-        reads_(context, replicas_, options.storage.is_short_of_memory),
+        reads_(context, replicas_, options.storage),
         auditor_(context.runtime, context.endpoint, options.auditor),
         scrubber_(context.runtime, context.endpoint, context.node.incarnation,
                   engine_->get_findings(), options.scrub,

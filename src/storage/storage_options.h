@@ -17,6 +17,7 @@ struct StorageOptions {
   size_t block_cache_bytes = 128 * kMiB;  // Index blocks with their filters.
   size_t fsm_index_bytes = 64 * kMiB;     // Outlines of heap pages.
   size_t write_buffer_bytes = 256 * kMiB;
+  size_t reply_buffer_bytes = 64 * kMiB;  // Replies of several pages that are being built or sent.
   // Returns true while the process is about to exceed its memory budget.
   bool (*is_short_of_memory)() = [] { return false; };
   uint64_t disk_cache_bytes = 32 * kGiB;

@@ -258,10 +258,12 @@ Task<Result<ValuePtr>> StoreState::read_value(PageKey key, Lsn lsn, TimePoint de
       return return_value(std::move(value));
     }
   }
-  return read_layers<ValuePtr>([this, key, lsn, deadline](const LayerSet& layers) {
-    if (lsn > get_position().lsn) return refuse_future_lsn<ValuePtr>(lsn);
-    return reader.read_value(layers, key, lsn, lsn == get_position().lsn, {deadline});
-  });
+  return read_layers<ValuePtr>(
+      [this, key, lsn, deadline](const LayerSet& layers) {
+        if (lsn > get_position().lsn) return refuse_future_lsn<ValuePtr>(lsn);
+        return reader.read_value(layers, key, lsn, lsn == get_position().lsn, {deadline});
+      },
+      /*omits_memory_layers=*/is_dependent(key));
 }
 
 void StoreState::update_buffered_bytes() {

@@ -28,7 +28,7 @@ class StoreState {
   // Runs `read` on the loaded layers. If an object has been collected, runs it again on those of
   // the current manifest. A slow read also starts again if SnapshotTracker cancels it.
   template <typename T, typename Read>
-  Task<Result<T>> read_layers(Read read);
+  Task<Result<T>> read_layers(Read read, bool omits_memory_layers = false);
   Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn, TimePoint deadline = kNoDeadline);
   template <typename T>
   Task<Result<T>> refuse_future_lsn(Lsn lsn) const {
@@ -124,7 +124,7 @@ class StoreState {
 };
 
 template <typename T, typename Read>
-Task<Result<T>> StoreState::read_layers(Read read) {
+Task<Result<T>> StoreState::read_layers(Read read, bool omits_memory_layers) {
   constexpr int kAttemptCount = 4;
   is_recently_used = true;
   context.trim_caches();
@@ -133,7 +133,9 @@ Task<Result<T>> StoreState::read_layers(Read read) {
   for (int failure_count = 0;;) {
     Status status;
     if (!get_layers()->is_loaded) status = co_await load_layers();
-    const LayerSetPtr layers = get_layers();
+    const std::weak_ptr<const LayerSet> original_layers = get_layers();
+    LayerSetPtr layers =
+        omits_memory_layers ? copy_without_memory_layers(*get_layers()) : get_layers();
     Result<T> result = Failure(Error{});
     if (status) {
       std::optional<Result<T>> outcome =
@@ -146,6 +148,7 @@ Task<Result<T>> StoreState::read_layers(Read read) {
     if (!repair_deadline)
       repair_deadline = context.runtime.get_time() + context.options.repair_wait;
     if (++failure_count < kAttemptCount) {
+      if (original_layers.lock() == get_layers()) layers = get_layers();
       CO_ASSIGN_OR_RETURN(const bool retries,
                           co_await prepare_retry(layers, error, *repair_deadline));
       if (retries) continue;

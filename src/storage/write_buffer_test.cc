@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "storage/layered_store.h"
 #include "storage/testing/store_fixture.h"
 #include "tests/hooks/hooks.h"
 
@@ -34,6 +35,11 @@ class WriteBufferTest : public StoreFixture {
       }
       run_for(50ms);
     }
+  }
+
+  Task<> expect_value(BlockNumber block) {
+    EXPECT_TRUE(
+        co_await cluster.check_value(*cluster.replicas.front(), make_key(block), get_last_lsn()));
   }
 
   const CounterIncrease dropped_tails{metrics.dropped_tails};
@@ -110,9 +116,6 @@ TEST_F(WriteBufferTest, ReadsThatWaitForObjectStoreNeitherHoldFlushedLayersNorSl
   ServiceFaults& faults = cluster.simulator.get_object_store_state().faults;
   faults = {.min_latency = 15s, .max_latency = 15s};
   const CounterIncrease restarts(get_counter("storage_restarted_reads_total", ""));
-  const auto expect_value = [&](BlockNumber block) -> Task<> {
-    EXPECT_TRUE(co_await cluster.check_value(replica, make_key(block), get_last_lsn()));
-  };
   TaskGroup tasks;
   for (BlockNumber block = 0; block < kPageCount; ++block) {
     append_without_waiting(1);
@@ -122,6 +125,19 @@ TEST_F(WriteBufferTest, ReadsThatWaitForObjectStoreNeitherHoldFlushedLayersNorSl
   EXPECT_GT(restarts.get_value(), kPageCount / 2);
   faults = {};
   ASSERT_TRUE(cluster.simulator.run_until([&] { return tasks.get_task_count() == 0; }));
+}
+
+TEST_F(WriteBufferTest, ReplayOfDependentKeyHoldsNoInMemoryLayer) {
+  TestReplica& replica = cluster.add_primary();
+  const PageKey key{kForkId.relation, Fork::kFsm, 2};
+  append({make_base(key, 1), make_candidate(key, 2, 0)});
+  const StoreState& state = static_cast<LayeredStore&>(*replica.store).get_state();
+  TaskGroup tasks;
+  const Future<Status> read = start_task(replica.node.get_runtime(), tasks,
+                                         cluster.check_value(replica, key, get_last_lsn()));
+  ASSERT_GT(replica.dependent_piece_count, 0);
+  ASSERT_FALSE(read.is_ready());
+  EXPECT_EQ(state.get_layers().use_count(), 1);
 }
 
 TEST_F(WriteBufferTest, CompactionPressureRisesWithLayerCountAndEndsAfterCompactions) {
@@ -141,6 +157,38 @@ TEST_F(WriteBufferTest, CompactionPressureRisesWithLayerCountAndEndsAfterCompact
   hook.reset();
   run_for(10s);
   EXPECT_EQ(replica.engine->get_compaction_pressure(*replica.store), 0);
+}
+
+bool is_short_of_memory = false;
+
+class CacheTrimmingTest : public StoreFixture {
+ protected:
+  CacheTrimmingTest()
+      : StoreFixture({.cache_directory = "cache",
+                      .page_cache_bytes = 4 * kMiB,
+                      .is_short_of_memory = [] { return is_short_of_memory; }}) {}
+
+  double count_cached_pages_after(Duration duration) {
+    for (const TimePoint end = cluster.simulator.get_time() + duration;
+         cluster.simulator.get_time() < end;) {
+      append({make_extension(1)});
+    }
+    expect_values(replica, kPageCount);
+    const CounterIncrease hits(metrics.cache_hits);
+    expect_values(replica, kPageCount);
+    return hits.get_value();
+  }
+
+  TestReplica& replica = cluster.add_primary();
+};
+
+TEST_F(CacheTrimmingTest, PageCacheShrinksWhileProcessIsShortOfMemory) {
+  write_pages(kPageCount, 1);
+  EXPECT_EQ(count_cached_pages_after(0s), kPageCount);
+  is_short_of_memory = true;
+  EXPECT_LT(count_cached_pages_after(100ms), kPageCount / 3);
+  is_short_of_memory = false;
+  EXPECT_EQ(count_cached_pages_after(8s), kPageCount);
 }
 
 }  // namespace

@@ -71,13 +71,15 @@ Task<Status> FsmImageBuilder::build_image(PageKey key, Lsn lsn) {
   co_await state_.context.background_slicer.wait_for_turn();
   // After a rewind, the pieces are counted again.
   if (lsn < state_.versions.get_prepared_lsn() || lsn > state_.get_position().lsn) co_return {};
-  CO_ASSIGN_OR_RETURN(
-      ValuePtr value, co_await state_.read_layers<ValuePtr>([&](const LayerSet& layers) {
-        if (lsn > state_.get_position().lsn) {
-          return state_.refuse_future_lsn<ValuePtr>(lsn);
-        }
-        return state_.reader.read_value(layers, key, lsn, true, {.is_background = true});
-      }));
+  CO_ASSIGN_OR_RETURN(ValuePtr value, co_await state_.read_layers<ValuePtr>(
+                                          [&](const LayerSet& layers) {
+                                            if (lsn > state_.get_position().lsn) {
+                                              return state_.refuse_future_lsn<ValuePtr>(lsn);
+                                            }
+                                            return state_.reader.read_value(
+                                                layers, key, lsn, true, {.is_background = true});
+                                          },
+                                          /*omits_memory_layers=*/true));
   state_.add_image(key, lsn, std::move(value));
   state_.context.metrics.dependent_images.Increment();
   co_return {};

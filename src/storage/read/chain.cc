@@ -19,6 +19,18 @@ void finish_chain(Chain& chain) {
   pieces.erase(std::unique(pieces.begin(), pieces.end(), is_out_of_order), pieces.end());
 }
 
+void detach_payloads(Chain& chain) {
+  Bytes payloads;
+  for (const Piece& piece : chain.pieces) payloads.append(piece.payload);
+  chain.buffers = {Buffer(std::move(payloads))};
+  const uint8_t* address = chain.buffers.front().data();
+  for (Piece& piece : chain.pieces) {
+    piece.payload = {address, piece.payload.size()};
+    address += piece.payload.size();
+  }
+  if (chain.base_piece) chain.base_piece = chain.pieces.front();
+}
+
 Result<std::shared_ptr<Value>> make_initial_value(const PageKey& key, const Chain& chain) {
   if (!chain.base_value) {
     auto value = std::make_shared_for_overwrite<Value>();

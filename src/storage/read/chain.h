@@ -63,6 +63,8 @@ struct Chain {
 
 // Orders chain.pieces. This is fastest if they were added in descending order of LSN.
 void finish_chain(Chain& chain);
+// Moves the payloads of a finished chain into one buffer, so that it needs no layer or block.
+void detach_payloads(Chain& chain);
 
 // Returns a copy of the value to which chain.pieces apply, or kCorruption if chain.base_value fails
 // its CRC. A copy barrier has been replaced by a base value. Thread-safe.

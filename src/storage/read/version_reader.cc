@@ -381,6 +381,8 @@ Task<Status> VersionReader::complete_chain_in_steps(const LayerSet& layers, Page
     part.max_piece_count = context_.options.chain_step_piece_count;
     CO_RETURN_IF_ERROR(co_await complete_chain(layers, key, lsn, part, nullptr));
     piece_count += part.pieces.size();
+    // The blocks of one step can be far larger than the pieces that it takes from them.
+    detach_payloads(part);
   } while (parts.back().is_partial);
   chain = std::move(parts.back());
   chain.pieces.reserve(piece_count);
@@ -489,6 +491,31 @@ Chain VersionReader::start_chain(const LayerSet& layers, const PageKey& key, Lsn
   return chain;
 }
 
+Task<Status> VersionReader::load_dependent_chain(const LayerSet& layers, PageKey key, Lsn lsn,
+                                                 bool is_long, Chain& chain, CachedValue& cached) {
+  const TimePoint start_time = context_.runtime.get_time();
+  while (true) {
+    // A long chain has waited for its lock, whose previous holder can have added images to a new
+    // layer.
+    const LayerSetPtr current_layers =
+        is_long || layers.omits_memory_layers ? find_current_layers(lsn) : nullptr;
+    const LayerSet& source = current_layers ? *current_layers : layers;
+    if (source.omits_memory_layers) {
+      co_return make_error(ErrorCode::kUnavailable, "the store has rewound: key={} lsn={}", key,
+                           lsn);
+    }
+    CO_RETURN_IF_ERROR(check_history(source, key, lsn));
+    chain = start_chain(source, key, lsn, cached);
+    Task<Status> completion = is_long ? complete_chain_in_steps(source, key, lsn, chain)
+                                      : complete_chain(source, key, lsn, chain, nullptr);
+    const std::optional<Status> status =
+        co_await context_.snapshots.run_read(source, start_time, std::move(completion));
+    if (!status) continue;
+    if (*status && !is_long && !chain.is_partial) detach_payloads(chain);
+    co_return *status;
+  }
+}
+
 Task<Result<ValuePtr>> VersionReader::replay_long_chain(const LayerSet& layers, PageKey key,
                                                         Chain chain) {
   if (chain.pieces.size() > kMaxInlinePieceCount) {
@@ -512,21 +539,27 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
                                                  bool is_entry_end, ReadOptions options) {
   CO_RETURN_IF_ERROR(check_history(layers, key, lsn));
   CachedValue cached;
-  Chain chain = start_chain(layers, key, lsn, cached);
-  CO_RETURN_IF_ERROR(co_await complete_chain(layers, key, lsn, chain, nullptr));
+  Chain chain;
+  if (is_dependent(key)) {
+    CO_RETURN_IF_ERROR(
+        co_await load_dependent_chain(layers, key, lsn, /*is_long=*/false, chain, cached));
+  } else {
+    chain = start_chain(layers, key, lsn, cached);
+    CO_RETURN_IF_ERROR(co_await complete_chain(layers, key, lsn, chain, nullptr));
+  }
   std::optional<StorageContext::StoreKeyMutexes::Lock> lock;
-  LayerSetPtr current_layers;
   if (chain.is_partial || (is_dependent(key) && std::ranges::any_of(chain.pieces, is_truncation,
                                                                     &Piece::kind))) [[unlikely]] {
     // Concurrent readers of one page would each replay it, and delay the images that they lack.
     chain = {};
     lock.emplace(co_await context_.replay_mutexes.acquire_lock({cache_id_, key}));
-    // The images that the previous holder has added can be in a new layer.
-    if (is_dependent(key)) current_layers = find_current_layers(lsn);
-    const LayerSet& chain_layers = current_layers ? *current_layers : layers;
-    CO_RETURN_IF_ERROR(check_history(chain_layers, key, lsn));
-    chain = start_chain(chain_layers, key, lsn, cached);
-    CO_RETURN_IF_ERROR(co_await complete_chain_in_steps(chain_layers, key, lsn, chain));
+    if (is_dependent(key)) {
+      CO_RETURN_IF_ERROR(
+          co_await load_dependent_chain(layers, key, lsn, /*is_long=*/true, chain, cached));
+    } else {
+      chain = start_chain(layers, key, lsn, cached);
+      CO_RETURN_IF_ERROR(co_await complete_chain_in_steps(layers, key, lsn, chain));
+    }
     // The source can in turn be a copy of an earlier version of this key.
     if (chain.barrier && chain.barrier->is_copy()) lock.reset();
   }

@@ -101,6 +101,10 @@ class VersionReader {
   // Returns the chain with which read_value starts, and sets cached to its base, if any.
   [[nodiscard]] Chain start_chain(const LayerSet& layers, const PageKey& key, Lsn lsn,
                                   CachedValue& cached);
+  // Starts and completes the chain of a dependent key. Its replay can wait long for other shards,
+  // so the chain keeps no layer alive.
+  Task<Status> load_dependent_chain(const LayerSet& layers, PageKey key, Lsn lsn, bool is_long,
+                                    Chain& chain, CachedValue& cached);
   Task<Result<ValuePtr>> replay_long_chain(const LayerSet& layers, PageKey key, Chain chain);
 
   StorageContext& context_;

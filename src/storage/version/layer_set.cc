@@ -69,6 +69,13 @@ bool LayerSet::is_materialized(const Barrier& copy, Lsn lsn) const {
              });
 }
 
+LayerSetPtr copy_without_memory_layers(const LayerSet& layers) {
+  auto copy = std::make_shared<LayerSet>(layers);
+  copy->memory_layers.clear();
+  copy->omits_memory_layers = true;
+  return copy;
+}
+
 Task<Result<LayerSet>> load_layer_set(StorageContext& context, ManifestPointer pointer,
                                       LayerSetPtr previous) {
   CO_ASSIGN_OR_RETURN(Manifest manifest,

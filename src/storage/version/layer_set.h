@@ -59,6 +59,8 @@ struct LayerSet {
   std::vector<MemoryLayerEntry> memory_layers;
   // If false, layers and the following fields lack the content of the published manifest.
   bool is_loaded = false;
+  // memory_layers has been cleared. Only VersionReader::read_value of a dependent key accepts this.
+  bool omits_memory_layers = false;
   Lsn oldest_lsn;
   std::vector<MaterializedCopy> materialized_copies;
   QuarantinePtr quarantine;
@@ -83,6 +85,8 @@ struct LayerSet {
 };
 
 using LayerSetPtr = std::shared_ptr<const LayerSet>;
+
+[[nodiscard]] LayerSetPtr copy_without_memory_layers(const LayerSet& layers);
 
 // Returns the layers of the manifest that pointer names, without in-memory layers. Those that
 // `previous` has too are shared with it.
