@@ -41,7 +41,44 @@ Above the budget, a worker therefore refuses further reads that would wait (74cc
 `tests/faults/test_memory.py` pauses a server while scans pile up, and allows 1.25 times the budget.
 The earlier code fails it with 1,876 MiB.
 
+## Second pass: what the budget did not count
+
+Two servers of one worker and 256 MiB, 8 shards, 12 s of 120 MB/s offered, 3,000 page reads and 20 FSM reads a second. Single
+runs on a busy machine (load average 40 to 115), so only the bytes count. The profile is jemalloc's largest sample of the worse server.
+
+| Code | Peak resident MiB | Largest items of the profile, MiB | Failed reads, all of FSM pages |
+|---|---|---|---|
+| 9118511 | 319 and 333 | | 4 |
+| d9585f5: purges start below the budget | 337 and 374 | In-memory layers 156, with a limit of 50 | 4 |
+| 46902b6: slow reads restart, caches shrink | 229 and 346 | Blocks and pieces of FSM chains 337; in-memory layers 24 | 41 |
+| FSM reads release their layers and blocks | 228 and 250 | In-memory layers 63; pieces of chains 35 | 11 |
+
+1. **Flushed layers stayed alive.** A read holds its snapshot, and one that waits seconds for another shard or for the object store
+   holds every in-memory layer of that time. I had expected merges and replies again. The options, of which only the third was built:
+   - Charge those layers to the write buffer. One uncached read would then stop appends in an outage.
+   - Restart slow reads with a doubling timeout. Reads that wait for a dead service would soon hold everything again.
+   - Let the oldest reads keep their snapshots up to half the write buffer, and restart the others (`storage/snapshot_tracker.h`).
+2. **That alone made FSM reads worse.** Their images are built slowly on purpose, and were probably restarted again and again.
+   Chains grew, and each kept its compressed and decompressed blocks. An FSM read now copies its pieces, and
+   releases layers and blocks before it asks other shards.
+3. **A cached page takes 10,240 bytes,** jemalloc's size class above 8,192, and was charged about 8,300. It is now charged in full, so
+   a budget holds 19% fewer pages than before. Allocating the page apart from its header would win those back.
+4. **Purges started at the budget,** and ignored the 25 MiB of code, so the peak was always above it. They now start an eighth below.
+5. **Work in progress has no exact size in advance.** Instead of a reservation for each block that a read decompresses, the caches
+   shrink while a purge does not help (`storage/cache/cache_trimmer.h`). This landed together with 1, and was not measured alone.
+
+The program takes 30 MiB when it is idle, so the least budget of a worker rose from 32 to 128 MiB.
+
+A log server's limits were constants that add up to more than 1 GiB. They are now fractions of a budget (`node/resource_budget.cc`).
+In the [outage runs](outages.md), its leader peaked at 685 MiB before, and at 115 to 120 MiB with a budget of 128.
+
+## The cap in tests
+
+The fault tests read each server's `VmHWM` before each signal and at their end, and fail above 1.2 times its budget. That needs no
+privileges, unlike a cgroup, and does not count untouched mappings, unlike `ulimit -d`. With 256 MiB, the highest of 58 tests was 0.90
+for a shard server and 0.87 for a log server.
+
 ## What remains
 
-The budget is not a hard limit. It does not count the replies of many connections together, and the
-chain of an FSM read has no bound other than the interval of its images. Log servers have no budget.
+Layers, replies and fetches are reserved; reads in progress, merges and receive buffers are only absorbed by the reserve and by the
+caches. At 128 MiB, one of eight shard servers in the outage runs reached 142 MiB.
