@@ -95,3 +95,18 @@ servers.
   It now asks the controller again, and for up to four times as long.
 - Loading a worker's routes had a timeout of 500 ms for one reply of up to 30,000 routes, and then
   scanned etcd. They now come in pages of 512.
+
+## Routes after the loss of a zone
+
+The controller now holds back the routes of idle databases until the failover ends, so that each worker reads its new pointers in a
+few full batches, and it pings failed servers less often. Sending the pointers with the routes would have needed a change of the protocol, and
+the same reads in the controller. With 250 servers and 20,000 lost shards, on a busy machine, one run each:
+
+| | etcd requests until all are placed | Duration |
+|---|---|---|
+| No deferral (a quarter of the run above) | 47,600 | |
+| Deferral while more than 512 repairs wait | 7,414 | 12.1 s |
+| Deferral to the end | 931 | 9.0 s |
+
+I had expected the last 512 databases not to matter. In the last run the controller spent 1.0 s on forming and applying its transactions,
+and etcd 4.6 s in all. Overlapping transactions would hide only the first, and each would have to be conditional on the previous one; not built.

@@ -117,7 +117,8 @@ bool ActiveController::can_defer_route(const DatabaseRecord& previous,
   const auto has_failed = [this](const ShardRecord& shard) {
     return monitor_.get_health(shard.replicas.front().node_name) >= ServerHealth::kFailed;
   };
-  return reconciler_.has_backlog() && !reconciler_.is_active(current.id) && !current.is_deleted &&
+  return (reconciler_.has_backlog() || publisher_.has_deferred_routes()) &&
+         !reconciler_.is_active(current.id) && !current.is_deleted &&
          std::ranges::any_of(previous.shards, has_failed);
 }
 

@@ -15,6 +15,7 @@ class RoutePublisher {
   // Sends the route to the workers of both records later, in one batch with other such routes.
   void defer_route(const DatabaseRecord& previous, const DatabaseRecord& current);
   void publish_if_deferred(const DatabaseRecord& database);
+  [[nodiscard]] bool has_deferred_routes() const { return !deferred_ids_by_worker_.empty(); }
   // Sends the current route, or the deletion, to one worker.
   void publish_route_to(const WorkerId& worker, DatabaseId database_id);
   // Sends every route and inventory once, at a bounded rate, because an earlier controller may have
