@@ -14,6 +14,8 @@ constexpr uint64_t kLagReductionDivisor = 4;
 constexpr double kMinReduction = 0.05;
 constexpr double kMaxReduction = 0.5;
 constexpr Duration kReductionRampDuration = 400ms;
+// The reduction outlasts the saturation while the shard is this far behind, because reads wait.
+constexpr Duration kMaxLagAfterSaturation = 100ms;
 // A limit that is too low grows by a factor of e in this time.
 constexpr Duration kRateGrowthDuration = 200ms;
 
@@ -69,21 +71,25 @@ void WriterLimit::apply_report(const StreamProgress& report, const AppendedEnd& 
   }
   allowed_lag_bytes_ =
       std::max({allowed_lag_bytes_, static_cast<uint64_t>(recent_bytes_), min_lag_bytes});
+  reported_lsn_ = std::min(report.lsn, end.lsn);
   if (now - first_report_time_ >= kMinRateMeasurement) {
     update_saturation_limit(report.is_saturated, end.lsn, now);
     update_pressure_limit(std::min(1.0, report.write_pressure_permille / 1000.0), end.byte_count,
                           now);
   }
   report_time_ = now;
-  reported_lsn_ = std::min(report.lsn, end.lsn);
   reported_byte_count_ = end.byte_count;
 }
 
 // A rate, unlike a short window, does not stop the writer when the shard pauses.
 void WriterLimit::update_saturation_limit(bool is_saturated, Lsn end_lsn, TimePoint now) {
-  if (is_saturated) {
+  if (is_saturated) saturation_end_time_ = now;
+  if (now - saturation_end_time_ > StreamProgress::kSaturationLimitDuration)
+    saturation_limit_.reset();
+  const bool is_behind = static_cast<double>(compute_distance(reported_lsn_, end_lsn)) >
+                         ingest_rate_.get_rate() * to_seconds(kMaxLagAfterSaturation);
+  if (is_saturated || (saturation_limit_ && is_behind)) {
     if (!saturation_start_time_) saturation_start_time_ = now;
-    saturation_end_time_ = now;
     const double ramp =
         to_seconds(now - *saturation_start_time_) / to_seconds(kReductionRampDuration);
     const double reduction = std::lerp(kMinReduction, kMaxReduction, std::min(ramp, 1.0));
@@ -91,8 +97,6 @@ void WriterLimit::update_saturation_limit(bool is_saturated, Lsn end_lsn, TimePo
     return set_rate(saturation_limit_, rate, end_lsn.value, now);
   }
   saturation_start_time_.reset();
-  if (now - saturation_end_time_ > StreamProgress::kSaturationLimitDuration)
-    saturation_limit_.reset();
   if (!saturation_limit_) return;
   const double growth = compute_growth(now - saturation_limit_->time);
   const double rate = std::max(saturation_limit_->bytes_per_second * growth,

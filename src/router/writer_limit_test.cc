@@ -109,5 +109,22 @@ TEST_F(WriterLimitTest, SaturatedShardIsKeptBusyWithLagOfMilliseconds) {
   EXPECT_LT(max_lag_ms, 20);
 }
 
+TEST_F(WriterLimitTest, IntermittentReportsOfSaturationStillBoundTheLag) {
+  constexpr uint64_t kShardRate = 10'000;
+  uint64_t max_lag_ms = 0;
+  for (const TimePoint end_time = now + 20s; now < end_time; now += 1ms) {
+    if (!limit.is_exceeded(end, now)) end.lsn = end.lsn + 2 * kShardRate;
+    shard_lsn = std::min(end.lsn, shard_lsn + kShardRate);
+    const Duration time = now.time_since_epoch();
+    if (time > 5s) max_lag_ms = std::max(max_lag_ms, (end.lsn - shard_lsn) / kShardRate);
+    if (time % 50ms != 0ms) continue;
+    limit.apply_report(
+        {.lsn = shard_lsn, .is_saturated = time % 150ms == 0ms && shard_lsn < end.lsn}, end, now,
+        24 * kMiB);
+  }
+  EXPECT_GT(shard_lsn.value, 20'000 * kShardRate * 9 / 10);
+  EXPECT_LT(max_lag_ms, 200);
+}
+
 }  // namespace
 }  // namespace pagestore

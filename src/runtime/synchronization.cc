@@ -59,7 +59,7 @@ Task<> TimeSlicer::wait_for_turn() {
   if (yield_time < slice_end_) co_return;
   co_await yield_to_io(scheduler_);
   constexpr int kShareDivisor = 4;
-  constexpr Duration kMaxShareDuration = 500us;
+  constexpr Duration kMaxShareDuration = 3ms;
   const TimePoint now = scheduler_.get_time();
   slice_end_ = now + std::max(slice_duration_,
                               std::min((now - yield_time) / kShareDivisor, kMaxShareDuration));

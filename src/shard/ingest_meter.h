@@ -36,7 +36,8 @@ class IngestMeter {
   }
 
  private:
-  static constexpr Duration kWindowDuration = 20ms;
+  // Many iterations of a saturated loop, each of which can read a single stream.
+  static constexpr Duration kWindowDuration = 100ms;
 
   struct Window {
     absl::flat_hash_map<DatabaseId, Duration> durations;

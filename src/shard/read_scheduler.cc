@@ -9,6 +9,7 @@ constexpr Duration kMaxDebt = 1ms;
 constexpr int kSparseShareDivisor = 2;
 // The backlog gets at least this fraction of the time that the loop spends on everything else.
 constexpr int kBacklogShareDivisor = 2;
+constexpr Duration kMaxBacklogTurnDuration = 10ms;
 constexpr size_t kMinSweepFlowCount = 64;
 
 }  // namespace
@@ -131,7 +132,7 @@ void ReadScheduler::run_sparse_flows() {
 void ReadScheduler::run_backlogged_flows() {
   time_ = scheduler_.get_time();
   const TimePoint end_time = time_ + std::min((time_ - backlog_yield_time_) / kBacklogShareDivisor,
-                                              options_.burst_duration);
+                                              kMaxBacklogTurnDuration);
   do {
     const FlowPtr flow = backlogged_flows_.front();
     // Short turns protect only the flows without a backlog.

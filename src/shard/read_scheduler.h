@@ -31,8 +31,7 @@ class ReadScheduler {
     // Large batches amortize system calls, so these apply unless a flow has to yield: to another
     // database or, for a batch flow, to single reads, within the last sharing_duration.
     Limits exclusive_limits{200us, 128};
-    // Single reads that need not yield may use this much whenever they arrive. It also bounds a
-    // turn that is longer than the quantum because the loop's other work was long.
+    // Single reads that need not yield may use this much whenever they arrive.
     Duration burst_duration = 500us;
     Limits shared_limits{12us, 8};
     Duration sharing_duration = 1s;

@@ -130,16 +130,20 @@ TEST_F(ReadSchedulerTest, BackloggedFlowsShareTimeRegardlessOfDepthAndCost) {
 }
 
 TEST_F(ReadSchedulerTest, BacklogKeepsItsShareBesideLongStepsOfOtherWork) {
+  Duration step_duration{};
   const auto ingest_repeatedly = [&]() -> Task<> {
-    for (; true; loop.use_cpu(600us)) co_await yield_to_io(loop);
+    for (; true; loop.use_cpu(step_duration)) co_await yield_to_io(loop);
   };
   start_load(other, 1000);
   start_load(busy, 1000);
   loop.run_for(10ms);
   tasks.spawn(ingest_repeatedly());
-  const size_t initial_read_count = busy.read_count + other.read_count;
-  loop.run_for(900ms);
-  EXPECT_GT((busy.read_count + other.read_count - initial_read_count) * busy.cpu_time, 250ms);
+  for (const Duration duration : {600us, 10000us}) {
+    step_duration = duration;
+    const size_t initial_read_count = busy.read_count + other.read_count;
+    loop.run_for(900ms);
+    EXPECT_GT((busy.read_count + other.read_count - initial_read_count) * busy.cpu_time, 250ms);
+  }
   tasks.cancel_all();
 }
 

@@ -32,7 +32,7 @@ Task<> ImageBuilder::run_rounds() {
         continue;
       }
       tasks_.spawn(prepare_job(key, std::move(lsns)));
-      co_await yield_to_io(runtime);
+      co_await state_.context.background_slicer.wait_for_turn();
     }
     if (prepared_jobs_.empty()) continue;
     const std::vector<Job> jobs =
