@@ -1,8 +1,8 @@
 """Measures the goodput of one shard worker against the offered load, and its recovery.
 
-Usage: python3 -m bench.goodput --kind reads --factors 0.5,1,2,5 --step-seconds 10
-Prints one JSON line for each factor, and one for the recovery. It needs 16 CPUs, and free disk for
-six times the log that is acknowledged.
+Usage: python3 -m bench.goodput --kind reads
+A sweep of short steps finds the capacity. A second cluster then runs at multiples of it, each
+followed by the normal load. Prints one JSON line for each step. It needs 16 CPUs and 60 GB of disk.
 """
 
 import argparse
@@ -18,12 +18,15 @@ from typing import Any
 
 from tests.support.cluster import Cluster
 
-SHARD_SERVER_CPU_COUNT = 2
-LOG_SERVER_CPU_COUNT = 4
+CPUS = sorted(os.sched_getaffinity(0), reverse=True)
+SHARD_SERVER_CPU_COUNT = 3
+LOG_SERVER_CPU_COUNT = 6
 DATABASE_COUNT = 6
 NORMAL_FACTOR = 0.2
 NORMAL_SECONDS = 5  # Before the first step, and again after RECOVERY_SECONDS.
 RECOVERY_SECONDS = 5
+SWEEP_FACTORS = (0.25, 0.5, 0.75, 1, 1.25, 1.5, 2, 3, 5)
+READ_SHARES = {"reads": 1, "appends": 0, "both": 0.5}
 WORKLOAD_TEMPLATE = """
 duration_seconds = {duration_seconds}
 floor_seconds = 0
@@ -52,44 +55,43 @@ class Step:
     end_second: int
 
 
-def list_steps(factors: list[float], step_seconds: int) -> list[Step]:
+def list_steps(loads: list[tuple[float | None, int]]) -> list[Step]:
+    """loads has the factor and the seconds of each step that follows the first normal one."""
     steps = [Step(None, 0, NORMAL_SECONDS)]
-    for factor in factors:
-        steps.append(Step(factor, steps[-1].end_second, steps[-1].end_second + step_seconds))
-    end_second = steps[-1].end_second
-    return [*steps, Step(None, end_second, end_second + RECOVERY_SECONDS + NORMAL_SECONDS)]
+    for factor, seconds in loads:
+        steps.append(Step(factor, steps[-1].end_second, steps[-1].end_second + seconds))
+    return steps
 
 
-def make_curve(steps: list[Step], capacity: float, share: float) -> list[list[float]]:
+def make_curve(steps: list[Step], unit_rate: float, share: float) -> list[list[float]]:
     """Returns the rates of one database. With a share of 0 they stay at the normal load."""
     points = []
     for step in steps:
         factor = step.factor * share if step.factor and share else NORMAL_FACTOR
-        rate = factor * capacity / DATABASE_COUNT
+        rate = factor * unit_rate / DATABASE_COUNT
         points += [[step.start_second, rate], [step.end_second, rate]]
     return points
 
 
 def start_cluster(cluster: Cluster) -> None:
     """Gives the shard server, the other servers and this process disjoint CPUs."""
-    cpus = sorted(os.sched_getaffinity(0), reverse=True)
     server_cpu_count = SHARD_SERVER_CPU_COUNT + LOG_SERVER_CPU_COUNT
-    os.sched_setaffinity(0, cpus[SHARD_SERVER_CPU_COUNT:server_cpu_count])
+    os.sched_setaffinity(0, CPUS[SHARD_SERVER_CPU_COUNT:server_cpu_count])
     cluster.start("--controllers=1", "--shard-servers=1", "--workers=1", "--memory-mib=4096")
-    for thread in Path(f"/proc/{cluster.get_node('shard-1').pid}/task").iterdir():
-        with contextlib.suppress(ProcessLookupError):
-            os.sched_setaffinity(int(thread.name), cpus[:SHARD_SERVER_CPU_COUNT])
-    os.sched_setaffinity(0, cpus[server_cpu_count:])
+    # A server places its threads on the CPUs that it had at its start.
+    os.sched_setaffinity(0, CPUS[:SHARD_SERVER_CPU_COUNT])
+    cluster.restart_node("shard-1")
+    os.sched_setaffinity(0, CPUS[server_cpu_count:])
 
 
 def run_workload(arguments: argparse.Namespace, steps: list[Step]) -> Any:
-    read_share = {"reads": 1, "appends": 0, "both": 0.5}[arguments.kind]
+    read_share = READ_SHARES[arguments.kind]
     workload = WORKLOAD_TEMPLATE.format(
         duration_seconds=steps[-1].end_second,
         read_timeout_seconds=arguments.read_timeout_seconds,
         database_count=DATABASE_COUNT,
-        log_curve=make_curve(steps, arguments.log_capacity, 1 - read_share),
-        read_curve=make_curve(steps, arguments.read_capacity, read_share),
+        log_curve=make_curve(steps, arguments.log_rate, 1 - read_share),
+        read_curve=make_curve(steps, arguments.read_rate, read_share),
     )
     directory = Path(tempfile.mkdtemp(prefix="pagestore-goodput-", dir=arguments.directory))
     with contextlib.redirect_stdout(sys.stderr), Cluster(directory) as cluster:
@@ -99,7 +101,10 @@ def run_workload(arguments: argparse.Namespace, steps: list[Step]) -> Any:
         output, errors = process.communicate()
     if not output:  # Refused reads also make the exit status 1.
         raise RuntimeError(f"pagestore bench exited with status {process.returncode}: {errors}")
-    return json.loads(output)
+    report = json.loads(output)
+    if report["wrong_reads"] or report["failed_writers"]:
+        raise RuntimeError(f"a read was wrong or a writer failed: {report['errors']}")
+    return report
 
 
 def summarize_seconds(seconds: list[Any]) -> dict[str, float]:
@@ -120,31 +125,56 @@ def summarize_seconds(seconds: list[Any]) -> dict[str, float]:
     }
 
 
+def describe_step(arguments: argparse.Namespace, report: Any, step: Step) -> dict[str, Any]:
+    """offered and goodput are in units of --read-rate and --log-rate."""
+    figures = summarize_seconds(report["seconds"][step.start_second : step.end_second])
+    read_share = READ_SHARES[arguments.kind]
+    goodput = (read_share > 0) * figures["reads"] / arguments.read_rate
+    goodput += (read_share < 1) * figures["log_mb"] / arguments.log_rate
+    return {"kind": arguments.kind, "offered": step.factor, "goodput": round(goodput, 3)} | figures
+
+
+def measure_capacity(arguments: argparse.Namespace) -> float:
+    steps = list_steps([(factor, arguments.sweep_seconds) for factor in SWEEP_FACTORS])
+    report = run_workload(arguments, steps)
+    descriptions = [describe_step(arguments, report, step) for step in steps[1:]]
+    print(*map(json.dumps, descriptions), sep="\n", flush=True)
+    return max(float(description["goodput"]) for description in descriptions)
+
+
+def measure_overloads(arguments: argparse.Namespace, capacity: float) -> None:
+    loads: list[tuple[float | None, int]] = []
+    for multiple in arguments.multiples:
+        loads.append((round(multiple * capacity, 3), arguments.overload_seconds))
+        loads.append((None, RECOVERY_SECONDS + NORMAL_SECONDS))
+    steps = list_steps(loads)
+    report = run_workload(arguments, steps)
+
+    def get_p99_ms(start_second: int) -> float:
+        return summarize_seconds(report["seconds"][start_second:][:NORMAL_SECONDS])["p99_ms"]
+
+    for step in steps[1::2]:
+        recovery = {
+            "p99_before_ms": get_p99_ms(0),
+            "p99_after_ms": get_p99_ms(step.end_second + RECOVERY_SECONDS),
+            "peak_memory_mib": report["servers"]["shard-1"]["peak_memory_mib"],
+            "steal_cores": report["steal_cores"],
+        }
+        print(json.dumps(describe_step(arguments, report, step) | recovery))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--directory", type=Path, default=Path(tempfile.gettempdir()))
-    parser.add_argument("--kind", choices=("reads", "appends", "both"), required=True)
-    parser.add_argument("--factors", default="0.5,0.75,1,1.5,2,3,5", help="of the capacities")
-    parser.add_argument("--step-seconds", type=int, default=5)
+    parser.add_argument("--kind", choices=READ_SHARES, required=True)
+    parser.add_argument("--read-rate", type=float, default=60_000, help="estimated capacity, 1/s")
+    parser.add_argument("--log-rate", type=float, default=140, help="estimated capacity, MB/s")
+    parser.add_argument("--sweep-seconds", type=int, default=4, help="of each step")
+    parser.add_argument("--multiples", type=float, nargs="+", default=[2, 5])
+    parser.add_argument("--overload-seconds", type=int, default=60)
     parser.add_argument("--read-timeout-seconds", type=float, default=1)
-    parser.add_argument("--read-capacity", type=float, default=30_000, help="reads per second")
-    parser.add_argument("--log-capacity", type=float, default=100, help="MB per second")
     arguments = parser.parse_args()
-
-    steps = list_steps(list(map(float, arguments.factors.split(","))), arguments.step_seconds)
-    report = run_workload(arguments, steps)
-    seconds = report["seconds"]
-    for step in steps[1:-1]:
-        figures = summarize_seconds(seconds[step.start_second : step.end_second])
-        print(json.dumps({"kind": arguments.kind, "factor": step.factor} | figures))
-    recovery = {
-        "kind": arguments.kind,
-        "p99_before_ms": summarize_seconds(seconds[:NORMAL_SECONDS])["p99_ms"],
-        "p99_after_ms": summarize_seconds(seconds[-NORMAL_SECONDS:])["p99_ms"],
-        "peak_memory_mib": report["servers"]["shard-1"]["peak_memory_mib"],
-    }
-    keys = ("wrong_reads", "failed_writers", "steal_cores")
-    print(json.dumps(recovery | {key: report[key] for key in keys}))
+    measure_overloads(arguments, measure_capacity(arguments))
 
 
 if __name__ == "__main__":

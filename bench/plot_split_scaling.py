@@ -63,19 +63,23 @@ def draw_panel(title: str, runs: list[Any]) -> list[str]:
     return elements
 
 
-def main() -> None:
-    runs = [json.loads(line) for line in sys.stdin]
-    width, height = len(PANELS) * (LEFT_MARGIN + PANEL_WIDTH) + 20, TOP_MARGIN + PANEL_HEIGHT + 70
+def print_figure(panels: list[list[str]], series_colors: dict[str, str]) -> None:
+    width, height = len(panels) * (LEFT_MARGIN + PANEL_WIDTH) + 20, TOP_MARGIN + PANEL_HEIGHT + 70
     print(f'<svg xmlns="http://www.w3.org/2000/svg" width="{width}" height="{height}"', end=" ")
     print('font-family="sans-serif" font-size="12"><rect width="100%" height="100%" fill="#fff"/>')
-    for index, title in enumerate(PANELS):
+    for index, elements in enumerate(panels):
         x = LEFT_MARGIN + index * (LEFT_MARGIN + PANEL_WIDTH)
-        print(f'<g transform="translate({x} {TOP_MARGIN})">', *draw_panel(title, runs), "</g>")
-    for index, (name, color) in enumerate(SERIES_COLORS.items()):
+        print(f'<g transform="translate({x} {TOP_MARGIN})">', *elements, "</g>")
+    for index, (name, color) in enumerate(series_colors.items()):
         print(
             format_text(LEFT_MARGIN + 170 * index, height - 10, f"&#9679; {name}", "start", color)
         )
     print("</svg>")
+
+
+def main() -> None:
+    runs = [json.loads(line) for line in sys.stdin]
+    print_figure([draw_panel(title, runs) for title in PANELS], SERIES_COLORS)
 
 
 if __name__ == "__main__":
