@@ -47,14 +47,16 @@ class OverloadTest : public SmallClusterFixture {
     options.stream.min_lag_limit_bytes = 8 * kMiB;
     options.controller.warm_replica_reads_per_second = 0;
     options.controller.worker_reads_per_second = 0;
-    start_cluster().get_node().set_cost_model(make_shard_cost_model(kSlowdown));
+    shard_server = &start_cluster();
+    shard_server->get_node().set_cost_model(make_shard_cost_model(kSlowdown));
     database = simulator.run_task(client->create_database({.name = "a", .shard_count = 1})).value();
     writer = simulator.run_task(database->open_writer()).value();
     while (!compute.is_preloaded()) simulator.run_task(append_once(kMiB));
     simulator.run_task(append_once(kKiB));
     tasks.spawn(append_repeatedly());
     tasks.spawn(read_repeatedly());
-    measure_load(kNormalLoad, 1s);
+    // Under this load the p99 of a new store rises for 15 s, from 0.8 to about 1.3 ms.
+    measure_load(kNormalLoad, 16s);
     normal = measure_load(kNormalLoad, 5s);
   }
 
@@ -91,7 +93,7 @@ class OverloadTest : public SmallClusterFixture {
   Task<> read_once(generator::Probe probe) {
     const TimePoint send_time = runtime.get_time();
     const Result<PageData> page =
-        co_await database->get_page(probe.key, acknowledged_lsn, {}, send_time + kReadTimeout);
+        co_await database->get_page(probe.key, acknowledged_lsn, {}, send_time + read_timeout);
     const Duration duration = runtime.get_time() - send_time;
     if (!page) {
       ++current.failed_read_count;
@@ -128,7 +130,9 @@ class OverloadTest : public SmallClusterFixture {
   generator::Compute compute{{.page_count = 100, .mix = generator::kTpcbMix}};
   std::unique_ptr<Database> database;
   std::unique_ptr<Writer> writer;
+  SimulatedServer* shard_server = nullptr;
   Load load = kNormalLoad;
+  Duration read_timeout = kReadTimeout;
   size_t unacknowledged_bytes = 0;
   Lsn acknowledged_lsn;
   std::vector<generator::Probe> probes;
@@ -142,11 +146,30 @@ TEST_F(OverloadTest, ExcessReadsAreRefusedAndTheRestIsAnswered) {
   const Load load{kNormalLoad.log_bytes_per_second, 5 * kReadCapacity};
   measure_load(load, 2s);
   const Measurement overload = measure_load(load, 3s);
-  EXPECT_GT(overload.completed.reads_per_second, 0.6 * kReadCapacity);
+  EXPECT_GT(overload.completed.reads_per_second, 0.9 * kReadCapacity);
   EXPECT_GT(overload.completed.log_bytes_per_second, 0.98 * kNormalLoad.log_bytes_per_second);
   EXPECT_LT(overload.get_read_quantile(0.5), kReadTimeout / 3);
   EXPECT_GT(overload.failed_read_count, 0);
   EXPECT_LE(overload.max_failure_duration, kReadTimeout + 1ms);
+  expect_recovery();
+}
+
+TEST_F(OverloadTest, LongDeadlinesDoNotProlongASustainedOverload) {
+  read_timeout = 30s;
+  const Measurement overload =
+      measure_load({kNormalLoad.log_bytes_per_second, 3 * kReadCapacity}, 14s);
+  EXPECT_GT(overload.completed.reads_per_second, 0.9 * kReadCapacity);
+  expect_recovery();
+}
+
+TEST_F(OverloadTest, ReadsThatWaitedForARestartAllSucceed) {
+  read_timeout = 30s;
+  measure_load(kNormalLoad, 100ms);  // Ends the reads with the short timeout.
+  shard_server->crash(CrashKind::kProcessKill);
+  EXPECT_EQ(measure_load(kNormalLoad, 10s).failed_read_count, 0);
+  shard_server->start();
+  // The catch-up takes 8 s, and a read at an old LSN three times as long as a current one.
+  EXPECT_EQ(measure_load(kNormalLoad, 20s).failed_read_count, 0);
   expect_recovery();
 }
 
