@@ -67,6 +67,8 @@ runs on a busy machine (load average 40 to 115), so only the bytes count. The pr
 5. **Work in progress has no exact size in advance.** Instead of a reservation for each block that a read decompresses, the caches
    shrink while a purge does not help (`storage/cache/cache_trimmer.h`). This landed together with 1, and was not measured alone.
 
+With all five, `overload_memory.toml --duration 50` peaked at 447 and 458 MiB of 512, and no read failed.
+
 The program takes 30 MiB when it is idle, so the least budget of a worker rose from 32 to 128 MiB.
 
 A log server's limits were constants that add up to more than 1 GiB. They are now fractions of a budget (`node/resource_budget.cc`).
