@@ -62,7 +62,7 @@ set(CPACK_DEBIAN_SERVER_DESCRIPTION "The command line, controller, log server an
 set(CPACK_DEBIAN_SERVER_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_SERVER_PACKAGE_DEPENDS adduser)
 # Only `cluster up` runs etcd, and its package starts a service that other machines do not need.
-set(CPACK_DEBIAN_SERVER_PACKAGE_RECOMMENDS etcd-server)
+set(CPACK_DEBIAN_SERVER_PACKAGE_RECOMMENDS "etcd-server, fuse3")
 set(CPACK_DEBIAN_SERVER_PACKAGE_SUGGESTS postgresql-15)
 file(GLOB CPACK_DEBIAN_SERVER_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/deploy/debian/*)
 

@@ -10,7 +10,7 @@ cd "$(dirname "$0")/.."
 
 packages=(
     ccache clang-19 cmake etcd-server libabsl-dev libboost1.81-dev libcli11-dev
-    libcurl4-openssl-dev libexpected-dev libfmt-dev libgmock-dev libgtest-dev
+    libcurl4-openssl-dev libexpected-dev libfmt-dev libfuse3-dev libgmock-dev libgtest-dev
     libisal-dev libjemalloc-dev liblz4-dev libpq-dev libpugixml-dev libspdlog-dev libssl-dev
     libtomlplusplus-dev liburing-dev libxxhash-dev libzstd-dev mold ninja-build
     libipsec-mb-dev nlohmann-json3-dev pkg-config prometheus-cpp-dev dpkg-dev file
@@ -20,7 +20,7 @@ if [ "$1" != build ]; then
         bzip2 ca-certificates clang-format-19 clang-tidy-19 curl gcc git libclang-rt-19-dev llvm-19
         mypy postgresql-15 procps python3-pytest python3-pytest-xdist spin
         chromium chromium-driver python3-jsonschema python3-selenium python3-yaml
-        g++ python3-pip python3-setuptools python3-wheel zstd
+        g++ python3-pip python3-setuptools python3-wheel zstd e2fsprogs fuse3
     )
 fi
 [ "$1" != bench ] || packages+=(fio)

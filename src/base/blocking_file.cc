@@ -34,26 +34,36 @@ BlockingFile::~BlockingFile() {
   if (descriptor_ >= 0) ::close(descriptor_);
 }
 
-Result<size_t> BlockingFile::read_at(uint64_t offset, MutableByteSpan bytes) const {
+ssize_t read_fully(int descriptor, uint64_t offset, MutableByteSpan bytes) {
   size_t read_size = 0;
   while (read_size < bytes.size()) {
     const ssize_t size = TEMP_FAILURE_RETRY(
-        ::pread(descriptor_, &bytes[read_size], bytes.size() - read_size, offset + read_size));
-    if (size < 0) return make_file_error("read", path_);
+        ::pread(descriptor, &bytes[read_size], bytes.size() - read_size, offset + read_size));
+    if (size < 0) return size;
     if (size == 0) break;
     read_size += size;
   }
   return read_size;
 }
 
-Status BlockingFile::write_at(uint64_t offset, ByteSpan bytes) const {
-  while (!bytes.empty()) {
-    const ssize_t size =
-        TEMP_FAILURE_RETRY(::pwrite(descriptor_, bytes.data(), bytes.size(), offset));
-    if (size < 0) return make_file_error("write", path_);
-    bytes = bytes.subspan(size);
+ssize_t write_fully(int descriptor, uint64_t offset, ByteSpan bytes) {
+  for (ByteSpan rest = bytes; !rest.empty();) {
+    const ssize_t size = TEMP_FAILURE_RETRY(::pwrite(descriptor, rest.data(), rest.size(), offset));
+    if (size < 0) return size;
+    rest = rest.subspan(size);
     offset += size;
   }
+  return bytes.size();
+}
+
+Result<size_t> BlockingFile::read_at(uint64_t offset, MutableByteSpan bytes) const {
+  const ssize_t size = read_fully(descriptor_, offset, bytes);
+  if (size < 0) return make_file_error("read", path_);
+  return size;
+}
+
+Status BlockingFile::write_at(uint64_t offset, ByteSpan bytes) const {
+  if (write_fully(descriptor_, offset, bytes) < 0) return make_file_error("write", path_);
   return {};
 }
 

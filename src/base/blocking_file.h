@@ -44,6 +44,11 @@ class BlockingFile {
   std::filesystem::path path_;
 };
 
+// Repeat pread(2) and pwrite(2) until all bytes are transferred or the file ends. Return the number
+// of bytes, or -1 with errno.
+[[nodiscard]] ssize_t read_fully(int descriptor, uint64_t offset, MutableByteSpan bytes);
+[[nodiscard]] ssize_t write_fully(int descriptor, uint64_t offset, ByteSpan bytes);
+
 Result<Bytes> read_whole_file(const std::filesystem::path& path);
 
 // Returns the names of the entries of directory in ascending order.

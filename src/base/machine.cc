@@ -1,5 +1,6 @@
 #include "base/machine.h"
 
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -59,6 +60,13 @@ Result<uint64_t> measure_usable_disk_bytes(const fs::path& directory) {
   if (!error) return byte_count;
   return make_error(ErrorCode::kIoError, "cannot measure the space of directory={}: {}",
                     directory.string(), error.message());
+}
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 }  // namespace pagestore

@@ -22,4 +22,7 @@ namespace pagestore {
 // Returns the free space of the file system of `directory`, plus that which its files occupy.
 [[nodiscard]] Result<uint64_t> measure_usable_disk_bytes(const std::filesystem::path& directory);
 
+// Raises the soft limit on open files to the hard limit.
+void raise_descriptor_limit();
+
 }  // namespace pagestore

@@ -4,6 +4,7 @@ add_component(cli
   LIBRARIES pagestore_bench
             pagestore_client
             pagestore_config
+            pagestore_mount
             pagestore_node
             pagestore_recovery
             pagestore_reference pagestore_wal_source

@@ -9,6 +9,32 @@ namespace {
 
 using postgres::DataDirectoryWriter;
 
+// Writes each run of consecutive pages with one call. Absent pages stay holes.
+Status write_batch(const DataDirectoryWriter& writer, std::optional<ChecksumOptions> checksums,
+                   std::span<const PageKey> keys, std::span<const PageData> pages) {
+  Bytes run;
+  run.reserve(keys.size() * kPageSize);
+  for (size_t first = 0, end = 0; first < keys.size(); first = std::max(end, first + 1)) {
+    run.clear();
+    for (end = first; end < keys.size() && pages[end].is_present &&
+                      keys[end].get_fork_id() == keys[first].get_fork_id();
+         ++end) {
+      run.append(pages[end].bytes);
+    }
+    if (checksums) checksums->set_checksums(keys[first], run);
+    RETURN_IF_ERROR(writer.write_pages(keys[first], run));
+  }
+  return {};
+}
+
+}  // namespace
+
+void ChecksumOptions::set_checksums(const PageKey& first_key, MutableByteSpan pages) const {
+  // Redo changes map pages without advancing their pd_lsn.
+  postgres::set_page_checksums(first_key.block, pages,
+                               is_map_fork(first_key.fork) ? Lsn{} : backup_lsn);
+}
+
 void remove_unlogged_content(std::vector<ForkListing>& forks) {
   std::set<RelationId> unlogged_relations;
   for (const ForkListing& fork : forks) {
@@ -27,30 +53,6 @@ Status create_forks(const DataDirectoryWriter& writer, std::span<const ForkListi
   }
   return {};
 }
-
-// Writes each run of consecutive pages with one call. Absent pages stay holes.
-Status write_batch(const DataDirectoryWriter& writer, std::optional<ChecksumOptions> checksums,
-                   std::span<const PageKey> keys, std::span<const PageData> pages) {
-  Bytes run;
-  run.reserve(keys.size() * kPageSize);
-  for (size_t first = 0, end = 0; first < keys.size(); first = std::max(end, first + 1)) {
-    run.clear();
-    for (end = first; end < keys.size() && pages[end].is_present &&
-                      keys[end].get_fork_id() == keys[first].get_fork_id();
-         ++end) {
-      run.append(pages[end].bytes);
-    }
-    if (checksums) {
-      // Redo changes map pages without advancing their pd_lsn.
-      postgres::set_page_checksums(keys[first].block, run,
-                                   is_map_fork(keys[first].fork) ? Lsn{} : checksums->backup_lsn);
-    }
-    RETURN_IF_ERROR(writer.write_pages(keys[first], run));
-  }
-  return {};
-}
-
-}  // namespace
 
 Task<Status> export_forks(SnapshotReader& reader, const DataDirectoryWriter& writer,
                           std::vector<ForkListing> forks,

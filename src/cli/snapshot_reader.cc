@@ -9,11 +9,11 @@ namespace {
 
 constexpr size_t kPagesPerBatch = kMaxPagesPerRead;
 constexpr size_t kConcurrentBatchCount = 16;
-constexpr Duration kMaxRetryDuration = 1min;
 // Reads do not depend on the controller: without a lease they fail only if retention passes them.
 constexpr Duration kMaxLeaseWait = 1s;
-constexpr Duration kLeaseRenewalInterval = 5s;
-constexpr uint64_t kLeaseSeconds = 20;
+constexpr int kRenewalsPerLease = 4;
+constexpr Duration kMaxLeaseRenewalInterval = 5min;
+constexpr Duration kLeaseRetryInterval = 5s;
 
 // The shards are still replaying, or busy.
 bool can_read_later(ErrorCode code) {
@@ -57,8 +57,13 @@ struct SnapshotReader::Scan {
   ProgressReporter& progress;
 };
 
-SnapshotReader::SnapshotReader(ClientContext& context, Database& database, Lsn lsn, Lease lease)
-    : context_(context), database_(database), lsn_(lsn), lease_signal_(context.runtime) {
+SnapshotReader::SnapshotReader(ClientContext& context, Database& database, Lsn lsn, Lease lease,
+                               SnapshotDurations durations)
+    : context_(context),
+      database_(database),
+      lsn_(lsn),
+      durations_(durations),
+      lease_signal_(context.runtime) {
   if (lease == Lease::kHeldByCaller) return;
   lease_deadline_ = context_.runtime.get_time() + kMaxLeaseWait;
   lease_task_.spawn(renew_lease());
@@ -66,37 +71,42 @@ SnapshotReader::SnapshotReader(ClientContext& context, Database& database, Lsn l
 
 Task<> SnapshotReader::renew_lease() {
   while (true) {
-    std::ignore = co_await request_lease();
+    const Status status = co_await request_lease();
+    if (!status) log_warning("lease_failed", {{"lsn", lsn_}, {"error", status.error()}});
     lease_deadline_ = {};
     lease_signal_.notify_all();
-    co_await sleep_for(context_.runtime, kLeaseRenewalInterval);
+    co_await sleep_for(context_.runtime,
+                       std::min(durations_.lease / kRenewalsPerLease,
+                                status ? kMaxLeaseRenewalInterval : kLeaseRetryInterval));
   }
 }
 
 template <typename Read, typename ResultTask>
 ResultTask SnapshotReader::read_under_lease(Read read) {
   co_await lease_signal_.wait_until(lease_deadline_);
-  const TimePoint deadline = context_.runtime.get_time() + kMaxRetryDuration;
-  co_return co_await retry(context_.runtime, {10ms, 1s, deadline, can_read_later}, std::move(read),
-                           [](const Error& error) {
+  const TimePoint deadline = context_.runtime.get_time() + durations_.read_timeout;
+  co_return co_await retry(context_.runtime, {10ms, 1s, deadline, can_read_later},
+                           std::bind_front(std::move(read), deadline), [](const Error& error) {
                              if (can_read_later(error.code))
                                log_info("read_retried", {{"error", error}});
                            });
 }
 
 Task<Status> SnapshotReader::request_lease() {
-  CO_RETURN_IF_ERROR(co_await context_.client.call_controller(
-      LeaseLsnRequest{database_.get_route().database_id, lsn_, kLeaseSeconds}));
+  CO_RETURN_IF_ERROR(co_await context_.client.call_controller(LeaseLsnRequest{
+      database_.get_route().database_id, lsn_, static_cast<uint64_t>(durations_.lease / 1s)}));
   co_return {};
 }
 
 Task<Result<std::vector<ForkListing>>> SnapshotReader::list_forks(postgres::ForkScope scope) {
-  return read_under_lease([this, scope] { return database_.list_forks(lsn_, scope); });
+  return read_under_lease(
+      [this, scope](TimePoint /*deadline*/) { return database_.list_forks(lsn_, scope); });
 }
 
 Task<Result<std::vector<PageData>>> SnapshotReader::get_pages(std::span<const PageKey> keys) {
-  return read_under_lease(
-      [this, keys] { return database_.get_pages({keys.begin(), keys.end()}, lsn_); });
+  return read_under_lease([this, keys](TimePoint deadline) {
+    return database_.get_pages({keys.begin(), keys.end()}, lsn_, {}, deadline);
+  });
 }
 
 Task<Status> SnapshotReader::read_pages(std::span<const ForkListing> forks,

@@ -12,6 +12,11 @@ namespace pagestore {
 // kInvalidArgument if lsn is beyond the end of that log.
 Result<Lsn> resolve_read_lsn(const LogStatus& status, Lsn lsn);
 
+struct SnapshotDurations {
+  Duration lease = 20s;
+  Duration read_timeout = 1min;  // Of a read with all its retries.
+};
+
 // Waits for shards that are still replaying up to the LSN, and holds a lease on it from before
 // the first read.
 class SnapshotReader {
@@ -22,10 +27,12 @@ class SnapshotReader {
 
   enum class Lease : uint8_t { kOwn, kHeldByCaller };  // The caller's is at or below the LSN.
 
-  SnapshotReader(ClientContext& context, Database& database, Lsn lsn, Lease lease = Lease::kOwn);
+  SnapshotReader(ClientContext& context, Database& database, Lsn lsn, Lease lease = Lease::kOwn,
+                 SnapshotDurations durations = {});
 
   // Returns kLsnTooOld if retention has passed the LSN.
   Task<Status> request_lease();
+  void stop_lease_renewal() { lease_task_.cancel_all(); }
 
   Task<Result<std::vector<ForkListing>>> list_forks(
       postgres::ForkScope scope = postgres::ForkScope::kRelations);
@@ -40,13 +47,14 @@ class SnapshotReader {
   struct Scan;
 
   Task<> renew_lease();
-  template <typename Read, typename ResultTask = std::invoke_result_t<Read>>
+  template <typename Read, typename ResultTask = std::invoke_result_t<Read, TimePoint>>
   ResultTask read_under_lease(Read read);
   Task<Status> read_batches(Scan& scan);
 
   ClientContext& context_;
   Database& database_;
   Lsn lsn_;
+  SnapshotDurations durations_;
   // Reads wait until then for the answer to the first request for the lease.
   TimePoint lease_deadline_;
   Signal lease_signal_;

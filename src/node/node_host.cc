@@ -1,7 +1,5 @@
 #include "node/node_host.h"
 
-#include <sys/resource.h>
-
 #include <charconv>
 
 #include "base/log.h"
@@ -95,13 +93,6 @@ void warn_about_plaintext(const NodeOptions& options) {
   for (const std::string& url : urls) {
     if (url.starts_with("http://")) log_warning("service_without_tls", {{"url", url}});
   }
-}
-
-void raise_descriptor_limit() {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 class NodeHost {

@@ -1,5 +1,7 @@
 #include "postgres/data_directory.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 
 #include "base/blocking_file.h"
@@ -122,6 +124,16 @@ Result<DataDirectoryWriter> DataDirectoryWriter::create(const fs::path& director
                       directory.string(), names.front());
   }
   return DataDirectoryWriter(directory);
+}
+
+Result<DataDirectoryWriter> DataDirectoryWriter::create_private(const fs::path& directory) {
+  ::umask(S_IRWXG | S_IRWXO);
+  ASSIGN_OR_RETURN(auto writer, create(directory));
+  std::error_code error;
+  fs::permissions(directory, fs::perms::owner_all, error);
+  if (!error) return writer;
+  return make_error(ErrorCode::kIoError, "cannot set mode 0700 on {}: {}", directory.string(),
+                    error.message());
 }
 
 Status DataDirectoryWriter::create_fork(const ForkId& fork_id, BlockNumber block_count) const {

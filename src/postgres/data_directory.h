@@ -53,6 +53,8 @@ class DataDirectoryWriter {
  public:
   // Creates directory if it is missing. Returns kAlreadyExists if it is not empty.
   static Result<DataDirectoryWriter> create(const std::filesystem::path& directory);
+  // Also sets mode 0700 on directory, and the umask of the process to 0077.
+  static Result<DataDirectoryWriter> create_private(const std::filesystem::path& directory);
 
   // Creates the files of the fork, filled with zeros.
   Status create_fork(const ForkId& fork_id, BlockNumber block_count) const;

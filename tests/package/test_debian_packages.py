@@ -20,7 +20,7 @@ def test_control_files_declare_dependencies_and_configuration(package_root):
     assert {"libssl3", "liburing2", "libpq5", "adduser"} <= set(
         fields["Depends"].replace(",", "").split()
     )
-    assert fields["Recommends"] == "etcd-server"
+    assert fields["Recommends"] == "etcd-server, fuse3"
     configuration_files = {f"/etc/pagestore/{p.name}" for p in package_root.glob("etc/pagestore/*")}
     assert set((package_root / "pagestore/conffiles").read_text().split()) == configuration_files
     assert b", stripped" in run_command("file", package_root / "usr/bin/pagestore")

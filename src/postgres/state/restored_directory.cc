@@ -86,17 +86,6 @@ Status write_wal(const DataDirectoryWriter& writer, const ControlFile& backup,
                                                 checkpoint.previous_timeline, restored_lsn)));
 }
 
-Status publish_control_file(const DataDirectoryWriter& writer, ByteSpan content) {
-  const std::string temporary_path = fmt::format("{}.incomplete", kControlFilePath);
-  RETURN_IF_ERROR(writer.write_file(temporary_path, content));
-  RETURN_IF_ERROR(writer.sync());
-  std::error_code error;
-  const fs::path path = writer.get_directory() / kControlFilePath;
-  fs::rename(writer.get_directory() / temporary_path, path, error);
-  if (!error) return writer.sync();
-  return make_error(ErrorCode::kIoError, "cannot create {}: {}", path.string(), error.message());
-}
-
 }  // namespace
 
 Result<ControlFile> parse_backup_control_file(const ControlState& state) {
@@ -129,8 +118,8 @@ Status write_state_relation(const DataDirectoryWriter& writer, const RelationId&
   return write_relation_map(writer, relation.directory, content);
 }
 
-Status complete_restored_directory(const DataDirectoryWriter& writer, const ControlState& state,
-                                   const RestorePoint& point) {
+Result<Bytes> write_startup_files(const DataDirectoryWriter& writer, const ControlState& state,
+                                  const RestorePoint& point) {
   ASSIGN_OR_RETURN(const ControlFile backup, parse_backup_control_file(state));
   for (const char* path : kStandardDirectories) RETURN_IF_ERROR(writer.create_directory(path));
   ASSIGN_OR_RETURN(const auto tablespace_oids, list_oids(writer.get_directory() / "pg_tblspc"));
@@ -140,8 +129,18 @@ Status complete_restored_directory(const DataDirectoryWriter& writer, const Cont
   const Lsn segment_lsn{(point.lsn.value / backup.wal_segment_size + 1) * backup.wal_segment_size};
   const Checkpoint checkpoint = make_checkpoint(state, point, segment_lsn);
   RETURN_IF_ERROR(write_wal(writer, backup, checkpoint, point.lsn));
-  return publish_control_file(
-      writer, make_shutdown_control_file(state.backup_control_file, checkpoint, state.parameters));
+  return make_shutdown_control_file(state.backup_control_file, checkpoint, state.parameters);
+}
+
+Status publish_control_file(const DataDirectoryWriter& writer, ByteSpan content) {
+  const std::string temporary_path = fmt::format("{}.incomplete", kControlFilePath);
+  RETURN_IF_ERROR(writer.write_file(temporary_path, content));
+  RETURN_IF_ERROR(writer.sync());
+  std::error_code error;
+  const fs::path path = writer.get_directory() / kControlFilePath;
+  fs::rename(writer.get_directory() / temporary_path, path, error);
+  if (!error) return writer.sync();
+  return make_error(ErrorCode::kIoError, "cannot create {}: {}", path.string(), error.message());
 }
 
 }  // namespace pagestore::postgres

@@ -23,10 +23,13 @@ struct RestorePoint {
   int64_t unix_time = 0;  // Of the restore.
 };
 
-// The last step: writes the empty standard directories, the settings, and a WAL segment with a
-// shutdown checkpoint, syncs the directory, and only then creates pg_control and syncs again.
-// PostgreSQL refuses to start without that file.
-Status complete_restored_directory(const DataDirectoryWriter& writer, const ControlState& state,
-                                   const RestorePoint& point);
+// Writes the empty standard directories, the settings, and a WAL segment with a shutdown
+// checkpoint. Returns the content of pg_control. Does not sync.
+Result<Bytes> write_startup_files(const DataDirectoryWriter& writer, const ControlState& state,
+                                  const RestorePoint& point);
+
+// The last step: syncs the directory, and only then creates pg_control and syncs again. PostgreSQL
+// refuses to start without that file.
+Status publish_control_file(const DataDirectoryWriter& writer, ByteSpan content);
 
 }  // namespace pagestore::postgres

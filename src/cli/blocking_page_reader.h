@@ -1,0 +1,37 @@
+#pragma once
+
+#include <atomic>
+
+#include "cli/fork_export.h"
+#include "net/system_runtime.h"
+
+namespace pagestore {
+
+// Lets other threads read pages through the event loop of a SnapshotReader.
+class BlockingPageReader {
+ public:
+  BlockingPageReader(SystemRuntime& runtime, SnapshotReader& reader,
+                     std::optional<ChecksumOptions> checksums)
+      : runtime_(runtime), reader_(reader), checksums_(checksums) {}
+
+  // Returns consecutive pages as a restore writes them. For any thread except the loop's.
+  Result<Bytes> read_pages(const PageKey& first_key, BlockNumber block_count);
+
+  // Fails all present and future reads. Must have returned before the destruction.
+  Task<> cancel_reads();
+
+ private:
+  // Wakes the waiting thread on destruction.
+  struct PendingRead;
+
+  Task<> serve_read(std::unique_ptr<PendingRead> read);
+
+  SystemRuntime& runtime_;
+  SnapshotReader& reader_;
+  const std::optional<ChecksumOptions> checksums_;
+  std::atomic<bool> is_cancelled_ = false;
+  std::atomic<size_t> posted_read_count_ = 0;  // Reads that the loop has not yet started.
+  TaskGroup tasks_;
+};
+
+}  // namespace pagestore

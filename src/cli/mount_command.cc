@@ -1,0 +1,160 @@
+#include <nlohmann/json.hpp>
+
+#include "base/log.h"
+#include "cli/blocking_page_reader.h"
+#include "cli/database_command.h"
+#include "cli/restore_content.h"
+#include "cli/restore_target.h"
+#include "cli/stop_signal.h"
+#include "mount/fuse_mount.h"
+
+namespace pagestore {
+namespace {
+
+using mount::OverlayDescription;
+using mount::OverlayDirectory;
+
+constexpr Duration kPollInterval = 50ms;
+
+mount::DatabaseIdentity get_identity(const Database& database, const RestoreContent& content) {
+  return {static_cast<uint64_t>(database.get_route().database_id), content.system_identifier,
+          content.state.backup_start_lsn};
+}
+
+class MountCommand : public DatabaseCommand {
+ public:
+  void declare_options(ArgumentList& arguments) override {
+    target_.declare_options(arguments);
+    arguments.add_required_option("--overlay-directory", "DIR", overlay_path_,
+                                  "Holds all writes and the fetched pages: a new or empty "
+                                  "directory, or that of an earlier mount of the same target");
+    arguments.add_required_option("--mount-point", "DIR", mount_point_, "A new or empty directory");
+    arguments.add_option("--owner", "USER", owner_name_,
+                         "The owner of the files, who runs PostgreSQL; needs root");
+    arguments.add_flag("--copy", copies_all_pages_,
+                       "Copy all pages in the background, until the overlay needs no cluster");
+    arguments.add_duration("--lease-duration", durations_.lease,
+                           "How long the cluster retains the LSN after the last renewal");
+    arguments.require_range(4, 30 * 24 * 3600);
+    arguments.add_duration("--read-timeout", durations_.read_timeout,
+                           "How long a read waits for the cluster before it fails with EIO");
+    arguments.require_range(1, 30);
+  }
+
+  Status check_usage(const GlobalOptions& options) override {
+    RETURN_IF_ERROR(target_.parse_options());
+    ASSIGN_OR_RETURN(owner_, mount::FileOwner::find(owner_name_));
+    return ClientCommand::check_usage(options);
+  }
+
+ protected:
+  Task<Status> run_with_database(ClientContext& context, Database& database) override {
+    CO_ASSIGN_OR_RETURN(const auto directory, OverlayDirectory::lock(overlay_path_));
+    CO_ASSIGN_OR_RETURN(mount_point_,
+                        mount::prepare_mount_point(mount_point_, directory.get_path()));
+    CO_ASSIGN_OR_RETURN(auto description, directory.read_description());
+    postgres::RestorePoint point;
+    if (description) {
+      CO_RETURN_IF_ERROR(check_same_target(*description));
+      point.lsn = description->lsn;
+    } else {
+      CO_ASSIGN_OR_RETURN(point, co_await target_.resolve_point(context, database));
+    }
+    SnapshotReader reader(context, database, point.lsn, SnapshotReader::Lease::kOwn, durations_);
+    CO_ASSIGN_OR_RETURN(const RestoreContent content, co_await read_restore_content(reader));
+    if (!description) {
+      description = {.database = get_identity(database, content),
+                     .target_option = target_.format_option(),
+                     .lsn = point.lsn,
+                     .timeline = point.new_timeline};
+      CO_RETURN_IF_ERROR(co_await create_overlay(reader, directory, content, point, *description));
+    } else if (description->database != get_identity(database, content)) {
+      co_return make_error(ErrorCode::kConflict,
+                           "overlay_directory={} was created from another database than '{}'",
+                           overlay_path_, get_database_name());
+    }
+    BlockingPageReader page_reader(dynamic_cast<SystemRuntime&>(context.runtime), reader,
+                                   content.checksums);
+    CO_ASSIGN_OR_RETURN(const auto overlay, open_overlay(directory, *description, page_reader));
+    install_stop_handlers();
+    CO_ASSIGN_OR_RETURN(auto fuse_mount, mount::FuseMount::start(*overlay, mount_point_, owner_));
+    if (copies_all_pages_) fuse_mount->start_background_copy();
+    print_description(context.options, *description);
+
+    co_await wait_for_stop(context, reader, *overlay, *fuse_mount);
+    co_await page_reader.cancel_reads();
+    fuse_mount = nullptr;
+    const mount::FileOwnerScope scope(owner_);
+    co_return overlay->sync_all_files();
+  }
+
+ private:
+  Status check_same_target(const OverlayDescription& description) const {
+    if (description.target_option == target_.format_option()) return {};
+    return make_error(ErrorCode::kConflict, "overlay_directory={} was created with {}, not {}",
+                      overlay_path_, description.target_option, target_.format_option());
+  }
+
+  // Restores everything except the pages of permanent relations, and sets description.forks.
+  Task<Status> create_overlay(SnapshotReader& reader, const OverlayDirectory& directory,
+                              RestoreContent content, postgres::RestorePoint point,
+                              OverlayDescription& description) const {
+    remove_unlogged_content(content.relation_forks);
+    std::vector<ForkListing> inherited_forks;
+    for (const ForkListing& fork : std::exchange(content.relation_forks, {})) {
+      (fork.fork_id.fork == Fork::kInit ? content.relation_forks : inherited_forks).push_back(fork);
+    }
+    for (const auto& [fork_id, block_count] : inherited_forks) {
+      description.forks.push_back({fork_id, block_count});
+    }
+    CO_ASSIGN_OR_RETURN(const auto writer, directory.start_creation());
+    CO_RETURN_IF_ERROR(create_forks(writer, inherited_forks));
+    CO_ASSIGN_OR_RETURN(const Bytes control_file,
+                        co_await write_restore_content(reader, writer, content, point));
+    co_return directory.finish_creation(description, control_file, owner_);
+  }
+
+  Result<std::unique_ptr<mount::Overlay>> open_overlay(const OverlayDirectory& directory,
+                                                       const OverlayDescription& description,
+                                                       BlockingPageReader& page_reader) const {
+    const mount::FileOwnerScope scope(owner_);
+    return mount::Overlay::open(directory, description,
+                                std::bind_front(&BlockingPageReader::read_pages, &page_reader));
+  }
+
+  void print_description(const GlobalOptions& options,
+                         const OverlayDescription& description) const {
+    options.print_result({{"lsn", to_string(description.lsn)},
+                          {"timeline", description.timeline},
+                          {"mount_point", mount_point_}},
+                         fmt::format("Mounted {} as of {}, on timeline {}", mount_point_,
+                                     description.lsn, description.timeline));
+  }
+
+  static Task<> wait_for_stop(ClientContext& context, SnapshotReader& reader,
+                              const mount::Overlay& overlay, const mount::FuseMount& fuse_mount) {
+    bool needs_cluster = true;
+    while (!is_stop_requested() && fuse_mount.is_serving()) {
+      if (overlay.is_complete() && std::exchange(needs_cluster, false)) {
+        reader.stop_lease_renewal();
+        log_info("copy_finished", {{"data_directory", overlay.get_local_path("")}});
+      }
+      co_await sleep_for(context.runtime, kPollInterval);
+    }
+  }
+
+  RestoreTarget target_;
+  std::string overlay_path_;
+  std::string mount_point_;
+  std::optional<std::string> owner_name_;
+  mount::FileOwner owner_;
+  bool copies_all_pages_ = false;
+  // The writes in an overlay are useless without the LSN, so the lease must outlast an outage.
+  SnapshotDurations durations_{.lease = 24h, .read_timeout = 30s};
+};
+
+const CommandRegistration<MountCommand> kRegistration(
+    "mount", "Mount a writable data directory as of an LSN or a commit time, fetched on demand");
+
+}  // namespace
+}  // namespace pagestore

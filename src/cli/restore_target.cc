@@ -1,0 +1,74 @@
+#include "cli/restore_target.h"
+
+#include "cli/restore_state.h"
+#include "cli/restore_time.h"
+
+namespace pagestore {
+
+void RestoreTarget::declare_options(ArgumentList& arguments) {
+  arguments.add_option("--lsn", "LSN", lsn_, "Include the records that end at or below LSN");
+  arguments.add_option("--time", "TIMESTAMP", time_text_,
+                       "Stop before the first commit after TIMESTAMP, as recovery_target_time "
+                       "does; for example '2027-01-06 08:19:24.5+01'");
+}
+
+Status RestoreTarget::parse_options() {
+  if (lsn_.has_value() == time_text_.has_value()) {
+    return make_error(ErrorCode::kInvalidArgument, "give exactly one of --lsn and --time");
+  }
+  if (time_text_) {
+    ASSIGN_OR_RETURN(time_, postgres::parse_timestamp(*time_text_));
+  }
+  return {};
+}
+
+std::string RestoreTarget::format_option() const {
+  return lsn_ ? fmt::format("--lsn {}", *lsn_) : fmt::format("--time '{}'", time_);
+}
+
+Task<Result<postgres::RestorePoint>> RestoreTarget::resolve_point(ClientContext& context,
+                                                                  Database& database) const {
+  CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database.get_log_status());
+  // The search reads the end of the log, which can be unreadable although the target is not.
+  CO_ASSIGN_OR_RETURN(const auto whole_log,
+                      co_await context.client.open_database(database.get_route().name));
+  whole_log->skip_range_check();
+  CO_ASSIGN_OR_RETURN(const Lsn lsn, co_await resolve_lsn(context, *whole_log, status));
+  // The log can have continued on a later timeline than the one at lsn.
+  co_return postgres::RestorePoint{
+      .lsn = lsn, .new_timeline = status.cursor.timeline + 1, .unix_time = std::time(nullptr)};
+}
+
+Task<Result<Lsn>> RestoreTarget::resolve_lsn(ClientContext& context, Database& database,
+                                             const LogStatus& status) const {
+  const Lsn end_lsn = status.cursor.end_lsn;
+  if (end_lsn == Lsn{}) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "the database is empty: it was not created from a base backup, or the "
+                         "import has not finished");
+  }
+  SnapshotReader reader(context, database, end_lsn);
+  CO_ASSIGN_OR_RETURN(const auto state, co_await read_control_state(reader));
+  if (end_lsn < state.consistent_lsn) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "the log ends at {}, before the end of the base backup; append its WAL "
+                         "with wal append or wal follow",
+                         end_lsn);
+  }
+  if (lsn_) {
+    if (*lsn_ >= state.consistent_lsn) co_return resolve_read_lsn(status, *lsn_);
+    co_return make_error(ErrorCode::kLsnTooOld,
+                         "lsn={} is below the base backup's consistent point, {}", *lsn_,
+                         state.consistent_lsn);
+  }
+  CO_ASSIGN_OR_RETURN(const auto backup, parse_backup_control_file(state));
+  if (const auto backup_time = postgres::make_timestamp(backup.checkpoint.unix_time);
+      time_ < backup_time) {
+    co_return make_error(ErrorCode::kLsnTooOld, "time='{}' precedes the base backup of '{}'", time_,
+                         backup_time);
+  }
+  const Lsn first_lsn = std::max(state.consistent_lsn, database.get_route().retention_lsn);
+  co_return co_await find_lsn_of_time(context, database, time_, first_lsn, end_lsn);
+}
+
+}  // namespace pagestore

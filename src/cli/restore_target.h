@@ -1,0 +1,31 @@
+// The options --lsn and --time of the commands that produce a data directory.
+#pragma once
+
+#include "cli/client_command.h"
+#include "postgres/state/restored_directory.h"
+#include "postgres/timestamp.h"
+
+namespace pagestore {
+
+class RestoreTarget {
+ public:
+  void declare_options(ArgumentList& arguments);
+  // Requires exactly one of the options. Must precede the other calls.
+  Status parse_options();
+
+  // Returns the given option in a canonical form, for example "--lsn 0/16B3748".
+  [[nodiscard]] std::string format_option() const;
+  // The point's LSN is at or above the base backup's consistent point.
+  Task<Result<postgres::RestorePoint>> resolve_point(ClientContext& context,
+                                                     Database& database) const;
+
+ private:
+  Task<Result<Lsn>> resolve_lsn(ClientContext& context, Database& database,
+                                const LogStatus& status) const;
+
+  std::optional<Lsn> lsn_;
+  std::optional<std::string> time_text_;
+  postgres::Timestamp time_;
+};
+
+}  // namespace pagestore

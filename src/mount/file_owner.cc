@@ -1,0 +1,60 @@
+#include "mount/file_owner.h"
+
+#include <pwd.h>
+#include <sys/fsuid.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include "base/parse_number.h"
+#include "mount/local_file.h"
+
+namespace pagestore::mount {
+namespace {
+
+// The C library's setgroups would change every thread.
+void set_thread_identity(uid_t user_id, gid_t group_id, const std::vector<gid_t>& groups) {
+  ::syscall(SYS_setgroups, groups.size(), groups.data());
+  ::setfsgid(group_id);
+  ::setfsuid(user_id);
+  // setfsuid reports no error. It returns the previous ID.
+  CHECK(static_cast<uid_t>(::setfsuid(user_id)) == user_id, "user_id={} needs CAP_SETUID", user_id);
+}
+
+}  // namespace
+
+Result<FileOwner> FileOwner::find(const std::optional<std::string>& user) {
+  if (!user) return FileOwner{::geteuid(), ::getegid()};
+  const passwd* entry = ::getpwnam(user->c_str());
+  if (const auto id = parse_number<uid_t>(*user); entry == nullptr && id) entry = ::getpwuid(*id);
+  if (entry == nullptr) return make_error(ErrorCode::kNotFound, "owner='{}' is no user", *user);
+  const FileOwner owner{entry->pw_uid, entry->pw_gid};
+  if (owner.is_process_user() || ::geteuid() == 0) return owner;
+  return make_error(ErrorCode::kPermissionDenied, "only root can mount for owner='{}'", *user);
+}
+
+bool FileOwner::is_process_user() const { return user_id == ::geteuid(); }
+
+Status FileOwner::take_ownership(const std::filesystem::path& directory) const {
+  if (is_process_user()) return {};
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator entry(directory, error), end;
+       !error && entry != end; entry.increment(error)) {
+    error = check_system_call(::lchown(entry->path().c_str(), user_id, group_id));
+    RETURN_IF_ERROR(make_status(error, "change the owner of", entry->path()));
+  }
+  if (!error) error = check_system_call(::lchown(directory.c_str(), user_id, group_id));
+  return make_status(error, "change the owner of", directory);
+}
+
+FileOwnerScope::FileOwnerScope(const FileOwner& owner) {
+  if (owner.is_process_user()) return;
+  std::vector<gid_t>& groups = previous_groups_.emplace(::getgroups(0, nullptr));
+  CHECK(::getgroups(groups.size(), groups.data()) >= 0);
+  set_thread_identity(owner.user_id, owner.group_id, {});
+}
+
+FileOwnerScope::~FileOwnerScope() {
+  if (previous_groups_) set_thread_identity(::geteuid(), ::getegid(), *previous_groups_);
+}
+
+}  // namespace pagestore::mount

@@ -1,0 +1,48 @@
+// The kernel mount of an overlay, and the threads that serve it.
+#pragma once
+
+#include <thread>
+
+#include "mount/overlay.h"
+
+struct fuse;
+
+namespace pagestore::mount {
+
+struct FuseState;
+
+// Removes a mount whose process has been killed, creates the directory if it is missing, and
+// returns its absolute path. Fails if it is not empty, if it overlaps overlay_path, or if the
+// machine lacks FUSE.
+Result<std::filesystem::path> prepare_mount_point(const std::filesystem::path& path,
+                                                  const std::filesystem::path& overlay_path);
+
+class FuseMount {
+ public:
+  // Returns when mount_point is usable. Clears the umask of the process, raises its limit on open
+  // files, and takes SIGUSR1.
+  static Result<std::unique_ptr<FuseMount>> start(Overlay& overlay,
+                                                  const std::filesystem::path& mount_point,
+                                                  const FileOwner& owner);
+  // Waits for the running requests and unmounts, also if files are open.
+  ~FuseMount();
+
+  // Starts Overlay::copy_remaining_pages, and repeats it until it succeeds.
+  void start_background_copy();
+
+  // Returns false after an unmount by another process.
+  [[nodiscard]] bool is_serving() const { return is_serving_; }
+
+ private:
+  explicit FuseMount(const FileOwner& owner);
+  void serve_requests();
+
+  const FileOwner owner_;
+  std::unique_ptr<FuseState> state_;
+  fuse* session_ = nullptr;
+  std::atomic<bool> is_serving_ = false;
+  std::jthread loop_thread_;
+  std::jthread copy_thread_;
+};
+
+}  // namespace pagestore::mount

@@ -1,0 +1,218 @@
+#include "mount/fuse_operations.h"
+
+#include <dirent.h>
+#include <unistd.h>
+
+#include <cstdio>
+
+namespace pagestore::mount {
+namespace {
+
+// Every change passes through the kernel, so its caches never become stale.
+constexpr double kCacheTimeoutSeconds = 24 * 3600;
+constexpr unsigned kMaxBackgroundRequestCount = 128;
+
+struct OpenHandle {
+  OverlayFile file;
+  std::optional<std::string> external_entry;  // Of a directory.
+  bool syncs_writes = false;
+};
+
+FuseState& get_state() { return *static_cast<FuseState*>(fuse_get_context()->private_data); }
+
+OpenHandle& get_handle(const fuse_file_info* info) { return *std::bit_cast<OpenHandle*>(info->fh); }
+
+int get_descriptor(const fuse_file_info* info) {
+  return get_handle(info).file.local_file->get_descriptor();
+}
+
+// A path of libfuse starts with a slash.
+std::string_view get_relative_path(const char* path) { return path + 1; }
+
+std::string get_local_path(const char* path) {
+  return get_state().overlay.get_local_path(get_relative_path(path));
+}
+
+int make_reply(std::error_code error) { return -error.value(); }
+int make_reply(ssize_t system_call_result) { return system_call_result < 0 ? -errno : 0; }
+
+void* initialize_connection(fuse_conn_info* connection, fuse_config* config) {
+  connection->want &= ~(FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
+                        FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_READDIRPLUS);
+  connection->want |= connection->capable & FUSE_CAP_SPLICE_WRITE;
+  if (getenv("X_WB")) connection->want |= FUSE_CAP_WRITEBACK_CACHE;
+  connection->max_background = kMaxBackgroundRequestCount;
+  config->entry_timeout = config->attr_timeout = config->negative_timeout = kCacheTimeoutSeconds;
+  config->kernel_cache = 1;
+  // PostgreSQL removes files and directories that other backends still have open.
+  config->hard_remove = 1;
+  config->nullpath_ok = 1;
+  return &get_state();
+}
+
+int get_attributes(const char* path, struct stat* attributes, fuse_file_info* info) {
+  return make_reply(info != nullptr ? ::fstat(get_descriptor(info), attributes)
+                                    : ::lstat(get_local_path(path).c_str(), attributes));
+}
+
+int set_mode(const char* path, mode_t mode, fuse_file_info* info) {
+  return make_reply(info != nullptr ? ::fchmod(get_descriptor(info), mode)
+                                    : ::chmod(get_local_path(path).c_str(), mode));
+}
+
+int set_owner(const char* path, uid_t user_id, gid_t group_id, fuse_file_info* info) {
+  return make_reply(info != nullptr ? ::fchown(get_descriptor(info), user_id, group_id)
+                                    : ::lchown(get_local_path(path).c_str(), user_id, group_id));
+}
+
+int set_times(const char* path, const timespec times[2], fuse_file_info* info) {
+  if (info != nullptr) return make_reply(::futimens(get_descriptor(info), times));
+  return make_reply(
+      ::utimensat(AT_FDCWD, get_local_path(path).c_str(), times, AT_SYMLINK_NOFOLLOW));
+}
+
+int set_size(const char* path, off_t size, fuse_file_info* info) {
+  if (info != nullptr) return make_reply(get_handle(info).file.set_size(size));
+  const auto file = get_state().overlay.open_file(get_relative_path(path), O_WRONLY);
+  return make_reply(file ? file->set_size(size) : file.error());
+}
+
+int get_file_system_statistics(const char* /*path*/, struct statvfs* statistics) {
+  return make_reply(::statvfs(get_local_path("/").c_str(), statistics));
+}
+
+int create_directory(const char* path, mode_t mode) {
+  return make_reply(::mkdir(get_local_path(path).c_str(), mode));
+}
+
+int remove_directory(const char* path) { return make_reply(::rmdir(get_local_path(path).c_str())); }
+
+int remove_file(const char* path) { return make_reply(::unlink(get_local_path(path).c_str())); }
+
+int rename_entry(const char* old_path, const char* new_path, unsigned flags) {
+  for (const char* path : {old_path, new_path}) {
+    const std::error_code error = get_state().overlay.copy_subtree(get_relative_path(path));
+    if (error) return make_reply(error);
+  }
+  return make_reply(::renameat2(AT_FDCWD, get_local_path(old_path).c_str(), AT_FDCWD,
+                                get_local_path(new_path).c_str(), flags));
+}
+
+int create_symbolic_link(const char* target, const char* path) {
+  const std::error_code error = get_state().overlay.copy_subtree(get_relative_path(path));
+  return error ? make_reply(error) : make_reply(::symlink(target, get_local_path(path).c_str()));
+}
+
+int read_symbolic_link(const char* path, char* target, size_t capacity) {
+  const ssize_t size = ::readlink(get_local_path(path).c_str(), target, capacity - 1);
+  if (size >= 0) target[size] = '\0';
+  return make_reply(size);
+}
+
+// The kernel implements the other flags: it resolves O_APPEND to an offset, and follows a buffered
+// write with O_DSYNC by a sync request.
+int open_with_mode(const char* path, mode_t mode, fuse_file_info* info) {
+  int flags = info->flags & (O_ACCMODE | O_CREAT | O_EXCL | O_DIRECTORY);
+  if (getenv("X_WB") && (flags & O_ACCMODE) == O_WRONLY) flags ^= O_WRONLY | O_RDWR;
+  auto file = get_state().overlay.open_file(get_relative_path(path), flags, mode);
+  if (!file) return make_reply(file.error());
+  const bool syncs_writes = (info->flags & O_DSYNC) != 0 && (info->flags & O_DIRECT) != 0;
+  info->fh = std::bit_cast<uint64_t>(
+      new OpenHandle{.file = std::move(*file), .syncs_writes = syncs_writes});
+  return 0;
+}
+
+int open_file(const char* path, fuse_file_info* info) { return open_with_mode(path, 0, info); }
+
+int open_directory(const char* path, fuse_file_info* info) {
+  if (const int reply = open_file(path, info); reply != 0) return reply;
+  get_handle(info).external_entry =
+      get_state().overlay.find_external_entry(get_relative_path(path));
+  return 0;
+}
+
+int close_handle(const char* /*path*/, fuse_file_info* info) {
+  delete &get_handle(info);
+  return 0;
+}
+
+// Returns the descriptor, from which libfuse splices the bytes.
+int read_file(const char* /*path*/, fuse_bufvec** buffers, size_t size, off_t offset,
+              fuse_file_info* info) {
+  const OverlayFile& file = get_handle(info).file;
+  const BlockRange range = BlockRange::cover_bytes(offset, size);
+  get_state().read_ahead.record_read(file, range);
+  if (const auto error = file.fetch_blocks(range)) return make_reply(error);
+  *buffers = static_cast<fuse_bufvec*>(std::malloc(sizeof(fuse_bufvec)));
+  if (*buffers == nullptr) return -ENOMEM;
+  const auto flags =
+      static_cast<fuse_buf_flags>(FUSE_BUF_IS_FD | FUSE_BUF_FD_SEEK | FUSE_BUF_FD_RETRY);
+  **buffers = {.count = 1,
+               .buf = {{.size = size, .flags = flags, .fd = get_descriptor(info), .pos = offset}}};
+  return 0;
+}
+
+int write_file(const char* /*path*/, const char* bytes, size_t size, off_t offset,
+               fuse_file_info* info) {
+  const OpenHandle& handle = get_handle(info);
+  std::error_code error = handle.file.write_at(offset, to_bytes({bytes, size}));
+  if (!error && handle.syncs_writes) error = handle.file.sync_data();
+  return error ? make_reply(error) : static_cast<int>(size);
+}
+
+int sync_handle(const char* /*path*/, int is_data_only, fuse_file_info* info) {
+  const OverlayFile& file = get_handle(info).file;
+  // The name of an inherited file is durable from the start.
+  if (is_data_only != 0 || file.segment) return make_reply(file.sync_data());
+  return make_reply(::fsync(get_descriptor(info)));
+}
+
+// Returns all entries at once. libfuse keeps them for the later offsets.
+int read_directory(const char* /*path*/, void* buffer, fuse_fill_dir_t add_entry, off_t /*offset*/,
+                   fuse_file_info* info, fuse_readdir_flags /*flags*/) {
+  dirent** entries = nullptr;
+  const int entry_count = ::scandirat(get_descriptor(info), ".", &entries, nullptr, nullptr);
+  if (entry_count < 0) return -errno;
+  const std::optional<std::string>& external_entry = get_handle(info).external_entry;
+  if (external_entry) add_entry(buffer, external_entry->c_str(), nullptr, 0, {});
+  for (dirent* entry : std::span(entries, entry_count)) {
+    const struct stat attributes{.st_mode = static_cast<mode_t>(DTTOIF(entry->d_type))};
+    if (external_entry != entry->d_name) add_entry(buffer, entry->d_name, &attributes, 0, {});
+    std::free(entry);
+  }
+  std::free(static_cast<void*>(entries));
+  return 0;
+}
+
+}  // namespace
+
+const fuse_operations& get_fuse_operations() {
+  static constexpr fuse_operations kOperations{
+      .getattr = get_attributes,
+      .readlink = read_symbolic_link,
+      .mkdir = create_directory,
+      .unlink = remove_file,
+      .rmdir = remove_directory,
+      .symlink = create_symbolic_link,
+      .rename = rename_entry,
+      .chmod = set_mode,
+      .chown = set_owner,
+      .truncate = set_size,
+      .open = open_file,
+      .write = write_file,
+      .statfs = get_file_system_statistics,
+      .release = close_handle,
+      .fsync = sync_handle,
+      .opendir = open_directory,
+      .readdir = read_directory,
+      .releasedir = close_handle,
+      .fsyncdir = sync_handle,
+      .init = initialize_connection,
+      .create = open_with_mode,
+      .utimens = set_times,
+      .read_buf = read_file,
+  };
+  return kOperations;
+}
+
+}  // namespace pagestore::mount

@@ -1,0 +1,53 @@
+#include "mount/local_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/blocking_file.h"
+
+namespace pagestore::mount {
+
+std::error_code check_system_call(ssize_t result) {
+  return {result < 0 ? errno : 0, std::generic_category()};
+}
+
+Status make_status(std::error_code error, std::string_view operation, const std::string& path) {
+  if (!error) return {};
+  return make_error(ErrorCode::kIoError, "cannot {} {}: {}", operation, path, error.message());
+}
+
+SystemResult<std::shared_ptr<SystemFile>> SystemFile::open(const std::string& path, int flags,
+                                                           mode_t mode) {
+  const int descriptor = ::open(path.c_str(), flags | O_CLOEXEC, mode);
+  if (const auto error = check_system_call(descriptor)) return tl::unexpected(error);
+  return std::make_shared<SystemFile>(descriptor);
+}
+
+SystemFile::~SystemFile() { ::close(descriptor_); }
+
+SystemResult<size_t> SystemFile::read_at(uint64_t offset, MutableByteSpan bytes) {
+  const ssize_t size = read_fully(descriptor_, offset, bytes);
+  if (const auto error = check_system_call(size)) return tl::unexpected(error);
+  return size;
+}
+
+std::error_code SystemFile::write_at(uint64_t offset, ByteSpan bytes) {
+  return check_system_call(write_fully(descriptor_, offset, bytes));
+}
+
+SystemResult<uint64_t> SystemFile::get_size() {
+  struct stat attributes{};
+  if (const auto error = check_system_call(::fstat(descriptor_, &attributes))) {
+    return tl::unexpected(error);
+  }
+  return attributes.st_size;
+}
+
+std::error_code SystemFile::set_size(uint64_t size) {
+  return check_system_call(::ftruncate(descriptor_, size));
+}
+
+std::error_code SystemFile::sync_data() { return check_system_call(::fdatasync(descriptor_)); }
+
+}  // namespace pagestore::mount

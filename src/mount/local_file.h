@@ -1,0 +1,58 @@
+// Files of an overlay. Failures are errno values, which a file system returns to its caller.
+#pragma once
+
+#include <sys/types.h>
+
+#include <memory>
+#include <string>
+#include <system_error>
+
+#include "base/bytes.h"
+
+namespace pagestore::mount {
+
+template <typename T>
+using SystemResult = tl::expected<T, std::error_code>;
+
+// Returns errno if result, the return value of a system call, is negative.
+[[nodiscard]] std::error_code check_system_call(ssize_t result);
+
+// Returns kIoError with the message "cannot <operation> <path>: <error>" if error is set.
+Status make_status(std::error_code error, std::string_view operation, const std::string& path);
+
+// The operations on which crash consistency depends. Thread-safe.
+class LocalFile {
+ public:
+  virtual ~LocalFile() = default;
+
+  // Returns the number of bytes read, which is below bytes.size() only at the end of the file.
+  virtual SystemResult<size_t> read_at(uint64_t offset, MutableByteSpan bytes) = 0;
+  [[nodiscard]] virtual std::error_code write_at(uint64_t offset, ByteSpan bytes) = 0;
+  virtual SystemResult<uint64_t> get_size() = 0;
+  [[nodiscard]] virtual std::error_code set_size(uint64_t size) = 0;
+  // Makes the content and the size durable.
+  [[nodiscard]] virtual std::error_code sync_data() = 0;
+};
+
+class SystemFile final : public LocalFile {
+ public:
+  // flags and mode are those of open(2).
+  static SystemResult<std::shared_ptr<SystemFile>> open(const std::string& path, int flags,
+                                                        mode_t mode = 0600);
+  explicit SystemFile(int descriptor) : descriptor_(descriptor) {}
+  SystemFile(const SystemFile&) = delete;
+  ~SystemFile() override;
+
+  SystemResult<size_t> read_at(uint64_t offset, MutableByteSpan bytes) override;
+  std::error_code write_at(uint64_t offset, ByteSpan bytes) override;
+  SystemResult<uint64_t> get_size() override;
+  std::error_code set_size(uint64_t size) override;
+  std::error_code sync_data() override;
+
+  [[nodiscard]] int get_descriptor() const { return descriptor_; }
+
+ private:
+  const int descriptor_;
+};
+
+}  // namespace pagestore::mount

@@ -1,0 +1,103 @@
+#include "mount/overlay_directory.h"
+
+#include <sys/file.h>
+#include <unistd.h>
+
+#include "base/blocking_file.h"
+#include "base/codec.h"
+
+namespace pagestore::mount {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Format kDescriptionFormat{"PSOV", 1};
+constexpr std::string_view kDescriptionName = "description";
+// Is created before anything else, and becomes the description by a rename.
+constexpr std::string_view kCreationMarkerName = "pagestore-overlay.incomplete";
+
+Status write_new_file(const fs::path& path, ByteSpan content, uint64_t size) {
+  ASSIGN_OR_RETURN(const auto file,
+                   BlockingFile::open(path, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW));
+  RETURN_IF_ERROR(file.write_at(0, content));
+  return file.set_size(size);
+}
+
+}  // namespace
+
+std::vector<SegmentOrigin> OverlayDescription::list_segments() const {
+  std::vector<SegmentOrigin> segments;
+  uint64_t bitmap_offset = 0;
+  for (const auto& [fork_id, block_count] : forks) {
+    for (uint64_t block = 0; block < block_count; block += postgres::kBlocksPerSegment) {
+      segments.push_back({make_page_key(fork_id, block),
+                          std::min<BlockNumber>(block_count - block, postgres::kBlocksPerSegment),
+                          bitmap_offset});
+      bitmap_offset += segments.back().get_bitmap_size();
+    }
+  }
+  return segments;
+}
+
+Result<OverlayDirectory> OverlayDirectory::lock(const fs::path& path) {
+  std::error_code error;
+  fs::create_directories(path, error);
+  RETURN_IF_ERROR(make_status(error, "create", path));
+  fs::path canonical_path = fs::canonical(path, error);
+  RETURN_IF_ERROR(make_status(error, "resolve", path));
+  const auto handle = SystemFile::open(canonical_path, O_RDONLY | O_DIRECTORY);
+  error = handle ? check_system_call(::flock((*handle)->get_descriptor(), LOCK_EX | LOCK_NB))
+                 : handle.error();
+  if (error == std::errc::operation_would_block) {
+    return make_error(ErrorCode::kConflict, "overlay_directory={} is mounted by another process",
+                      path.string());
+  }
+  RETURN_IF_ERROR(make_status(error, "lock", path));
+  return OverlayDirectory(std::move(canonical_path), *handle);
+}
+
+Result<std::optional<OverlayDescription>> OverlayDirectory::read_description() const {
+  const fs::path path = path_ / kDescriptionName;
+  Result<Bytes> stored = read_whole_file(path);
+  if (!stored && stored.error().code == ErrorCode::kNotFound) return std::nullopt;
+  if (!stored) return Failure(stored.error());
+  auto description = decode_versioned<OverlayDescription>(kDescriptionFormat, std::move(*stored));
+  if (description) return std::move(*description);
+  return make_error(description.error().code, "{}: {}", path.string(), description.error().message);
+}
+
+Result<postgres::DataDirectoryWriter> OverlayDirectory::start_creation() const {
+  std::error_code error;
+  if (fs::exists(path_ / kCreationMarkerName, error)) {
+    fs::remove_all(get_data_path(), error);
+    RETURN_IF_ERROR(make_status(error, "remove", get_data_path()));
+  } else {
+    RETURN_IF_ERROR(postgres::DataDirectoryWriter::create_private(path_));
+    RETURN_IF_ERROR(write_new_file(path_ / kCreationMarkerName, {}, 0));
+    RETURN_IF_ERROR(make_status(handle_->sync_data(), "sync", path_));
+  }
+  return postgres::DataDirectoryWriter::create_private(get_data_path());
+}
+
+Status OverlayDirectory::finish_creation(const OverlayDescription& description,
+                                         ByteSpan control_file, const FileOwner& owner) const {
+  uint64_t bitmap_size = 0;
+  for (const auto& segment : description.list_segments()) bitmap_size += segment.get_bitmap_size();
+  RETURN_IF_ERROR(write_new_file(get_bitmap_path(), {}, bitmap_size));
+  RETURN_IF_ERROR(write_new_file(get_control_path(), control_file, control_file.size()));
+  const Buffer stored = encode_versioned(kDescriptionFormat, description);
+  RETURN_IF_ERROR(write_new_file(path_ / kCreationMarkerName, stored, stored.size()));
+  RETURN_IF_ERROR(owner.take_ownership(path_));
+  RETURN_IF_ERROR(sync_file_system());
+  std::error_code error;
+  fs::rename(path_ / kCreationMarkerName, path_ / kDescriptionName, error);
+  if (!error) error = check_system_call(::fsync(handle_->get_descriptor()));
+  return make_status(error, "create", path_ / kDescriptionName);
+}
+
+Status OverlayDirectory::sync_file_system() const {
+  return make_status(check_system_call(::syncfs(handle_->get_descriptor())),
+                     "sync the file system of", path_);
+}
+
+}  // namespace pagestore::mount

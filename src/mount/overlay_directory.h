@@ -1,0 +1,70 @@
+// The layout, the lock and the creation of an overlay directory.
+#pragma once
+
+#include "base/lsn.h"
+#include "mount/file_owner.h"
+#include "mount/inherited_segment.h"
+#include "postgres/data_directory.h"
+
+namespace pagestore::mount {
+
+struct InheritedFork {
+  ForkId fork_id;
+  BlockNumber block_count = 0;
+};
+
+// Distinguishes databases of the same name, also in different clusters.
+struct DatabaseIdentity {
+  uint64_t database_id = 0;
+  uint64_t system_identifier = 0;
+  Lsn backup_start_lsn;
+
+  friend bool operator==(const DatabaseIdentity&, const DatabaseIdentity&) = default;
+};
+
+// What an overlay was created from. Stored once, and never changed.
+struct OverlayDescription {
+  // Returns the nonempty segments of forks, with consecutive bitmap offsets.
+  [[nodiscard]] std::vector<SegmentOrigin> list_segments() const;
+
+  DatabaseIdentity database;
+  std::string target_option;  // The option of the command that was resolved to lsn.
+  Lsn lsn;
+  uint32_t timeline = 0;
+  std::vector<InheritedFork> forks;
+};
+
+class OverlayDirectory {
+ public:
+  // Creates the directory if it is missing, and locks it while any copy of the result exists.
+  // Returns kConflict if another process has the lock.
+  static Result<OverlayDirectory> lock(const std::filesystem::path& path);
+
+  // Returns nullopt if no creation has finished.
+  Result<std::optional<OverlayDescription>> read_description() const;
+
+  // Removes the remains of an interrupted creation, and returns the writer of the data directory.
+  // Returns kAlreadyExists if the directory has any other content.
+  Result<postgres::DataDirectoryWriter> start_creation() const;
+  // The caller has written the data directory except pg_control, with holes for description.forks.
+  Status finish_creation(const OverlayDescription& description, ByteSpan control_file,
+                         const FileOwner& owner) const;
+
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  [[nodiscard]] std::filesystem::path get_data_path() const { return path_ / "data"; }
+  [[nodiscard]] std::filesystem::path get_bitmap_path() const { return path_ / "bitmap"; }
+  // pg_control stays outside of the data directory while that has holes, so that PostgreSQL does
+  // not start on it directly.
+  [[nodiscard]] std::filesystem::path get_control_path() const { return path_ / "pg_control"; }
+
+  Status sync_file_system() const;
+
+ private:
+  OverlayDirectory(std::filesystem::path path, std::shared_ptr<SystemFile> handle)
+      : path_(std::move(path)), handle_(std::move(handle)) {}
+
+  std::filesystem::path path_;
+  std::shared_ptr<SystemFile> handle_;
+};
+
+}  // namespace pagestore::mount
