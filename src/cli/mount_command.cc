@@ -117,6 +117,9 @@ class MountCommand : public DatabaseCommand {
   Result<std::unique_ptr<mount::Overlay>> open_overlay(const OverlayDirectory& directory,
                                                        const OverlayDescription& description,
                                                        BlockingPageReader& page_reader) const {
+    if (!owner_.owns_file(directory.get_path())) {
+      RETURN_IF_ERROR(owner_.take_ownership(directory.get_path()));
+    }
     const mount::FileOwnerScope scope(owner_);
     return mount::Overlay::open(directory, description,
                                 std::bind_front(&BlockingPageReader::read_pages, &page_reader));

@@ -2,6 +2,7 @@
 
 #include <pwd.h>
 #include <sys/fsuid.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -33,6 +34,11 @@ Result<FileOwner> FileOwner::find(const std::optional<std::string>& user) {
 }
 
 bool FileOwner::is_process_user() const { return user_id == ::geteuid(); }
+
+bool FileOwner::owns_file(const std::filesystem::path& path) const {
+  struct stat attributes{};
+  return ::stat(path.c_str(), &attributes) == 0 && attributes.st_uid == user_id;
+}
 
 Status FileOwner::take_ownership(const std::filesystem::path& directory) const {
   if (is_process_user()) return {};

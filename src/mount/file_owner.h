@@ -17,6 +17,7 @@ struct FileOwner {
   static Result<FileOwner> find(const std::optional<std::string>& user);
 
   [[nodiscard]] bool is_process_user() const;
+  [[nodiscard]] bool owns_file(const std::filesystem::path& path) const;
   // Changes the owner of directory and of everything in it.
   Status take_ownership(const std::filesystem::path& directory) const;
 

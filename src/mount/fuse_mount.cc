@@ -123,7 +123,7 @@ Result<std::unique_ptr<FuseMount>> FuseMount::start(Overlay& overlay, const fs::
     mount->is_serving_ = true;
     mount->loop_thread_ = std::jthread(&FuseMount::serve_requests, mount.get());
   }
-  if (!getenv("X_NOBIND")) bind_wal_directory(overlay, mount_point);
+  bind_wal_directory(overlay, mount_point);
   return mount;
 }
 

@@ -36,11 +36,11 @@ std::string get_local_path(const char* path) {
 int make_reply(std::error_code error) { return -error.value(); }
 int make_reply(ssize_t system_call_result) { return system_call_result < 0 ? -errno : 0; }
 
+// The writeback cache stays off: with it, a full disk loses writes that have already returned.
 void* initialize_connection(fuse_conn_info* connection, fuse_config* config) {
   connection->want &= ~(FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
                         FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_READDIRPLUS);
   connection->want |= connection->capable & FUSE_CAP_SPLICE_WRITE;
-  if (getenv("X_WB")) connection->want |= FUSE_CAP_WRITEBACK_CACHE;
   connection->max_background = kMaxBackgroundRequestCount;
   config->entry_timeout = config->attr_timeout = config->negative_timeout = kCacheTimeoutSeconds;
   config->kernel_cache = 1;
@@ -113,7 +113,6 @@ int read_symbolic_link(const char* path, char* target, size_t capacity) {
 // write with O_DSYNC by a sync request.
 int open_with_mode(const char* path, mode_t mode, fuse_file_info* info) {
   int flags = info->flags & (O_ACCMODE | O_CREAT | O_EXCL | O_DIRECTORY);
-  if (getenv("X_WB") && (flags & O_ACCMODE) == O_WRONLY) flags ^= O_WRONLY | O_RDWR;
   auto file = get_state().overlay.open_file(get_relative_path(path), flags, mode);
   if (!file) return make_reply(file.error());
   const bool syncs_writes = (info->flags & O_DSYNC) != 0 && (info->flags & O_DIRECT) != 0;

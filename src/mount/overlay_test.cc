@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "base/blocking_file.h"
 #include "net/temporary_directory.h"
 

@@ -14,7 +14,7 @@ from tests.mount.mounting import Mount, copy_disk_image, create_disk_image, moun
 from tests.oracle.recording import Recording
 from tests.restore.restoring import check_integrity, compare_with_recovery, restore
 from tests.restore.workload import AFTER_BACKUP, BEFORE_BACKUP
-from tests.support.postgres import PostgresServer, format_lsn, parse_lsn
+from tests.support.postgres import PostgresServer, format_lsn, grant_to_server_user, parse_lsn
 
 CREATE_TABLES = "".join(
     f"""CREATE TABLE {name} AS SELECT id, repeat('x', 100) AS text
@@ -30,6 +30,10 @@ CHANGE_TABLES = """
 """
 DIGEST_TABLES = """SELECT count(*), md5(string_agg(id || text, '' ORDER BY id, text)) FROM (
     TABLE updated UNION ALL TABLE shortened UNION ALL TABLE moved) AS all_rows"""
+
+needs_loop_devices = pytest.mark.skipif(
+    not os.access("/dev/loop-control", os.W_OK), reason="this machine lacks loop devices"
+)
 
 
 class Source:
@@ -120,6 +124,7 @@ def test_file_operations_equal_those_on_restored_directory(source, mount, scratc
         with (directory / "postgresql.conf").open("a") as settings_file:
             settings_file.write("# Appended\n")
     mount.stop()
+    subprocess.run(["chown", "-R", str(os.geteuid()), mount.overlay_directory], check=True)
     mount.start()
     check_equal_files(restored_directory, mount.mount_point)
 
@@ -142,7 +147,7 @@ def test_commits_survive_kill_of_mount(source, mount):
         check_integrity(clone)
 
 
-@pytest.mark.skipif(not os.access("/dev/loop-control", os.W_OK), reason="needs loop devices")
+@needs_loop_devices
 def test_commits_survive_power_loss(source, mount, scratch_directory):
     image_path, copy_path = scratch_directory / "disk.img", scratch_directory / "copy.img"
     disk_directory = scratch_directory / "disk"
@@ -171,6 +176,61 @@ def test_commits_survive_power_loss(source, mount, scratch_directory):
             mount.kill()
             copy_disk_image(image_path, copy_path)
         copy_path.rename(image_path)
+
+
+@needs_loop_devices
+def test_full_disk_fails_reads_and_writes_until_space_returns(source, mount, scratch_directory):
+    image_path, disk_directory = scratch_directory / "disk.img", scratch_directory / "disk"
+    mount.overlay_directory = disk_directory / "overlay"
+    restore(source.database, source.target_option, scratch_directory / "restored")
+    create_disk_image(image_path)
+    with mount_disk_image(image_path, disk_directory), mount:
+        mount.start()
+        filler_path = disk_directory / "filler"
+        assert subprocess.run(["fallocate", "--length=1G", filler_path], check=False).returncode
+        path = mount.mount_point / source.get_table_path("untouched")
+        restored_path = scratch_directory / "restored" / source.get_table_path("untouched")
+        new_page = b"n" * 8192
+        with path.open("r+b", buffering=0) as file:
+            with pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
+                file.read(8192)
+            with pytest.raises(OSError, match=os.strerror(errno.ENOSPC)):
+                file.write(new_page)
+            filler_path.unlink()
+            # The kernel can cache the bytes of a failed write. PostgreSQL repeats the write.
+            with restored_path.open("r+b") as restored_file:
+                assert file.read(8192) in (restored_file.read(8192), new_page)
+                for descriptor in (file.fileno(), restored_file.fileno()):
+                    os.pwrite(descriptor, new_page, 0)
+        check_equal_files(scratch_directory / "restored", mount.mount_point)
+
+
+def test_first_query_on_large_database_fetches_few_pages(
+    source, scratch_directory, record_property
+):
+    """The table has 20 GiB, nearly all of which are empty pages."""
+    path = source.server.data_directory / source.get_table_path("untouched")
+    source.server.stop()
+    path.with_name(path.name + "_fsm").unlink(missing_ok=True)
+    for segment_path in [path, *(path.with_suffix(f".{number}") for number in range(1, 20))]:
+        segment_path.touch()
+        os.truncate(segment_path, 2**30)
+        grant_to_server_user(segment_path)
+    source.server.start()
+    source.server.run_sql("INSERT INTO untouched VALUES (0, 'last')")
+    target_option = f"--lsn={format_lsn(source.server.mark_lsn())}"
+    source.database.append()
+
+    start_time = time.monotonic()
+    with Mount(source.database, target_option, scratch_directory) as mount:
+        mount.start()
+        with PostgresServer(mount.mount_point) as clone:
+            clone.start()
+            row = clone.run_sql("SELECT ctid, text FROM untouched WHERE id = 0")
+            record_property("summary", f"first query after {time.monotonic() - start_time:.2f} s")
+        assert row == "(2621439,1)|last"
+        paths = mount.overlay_directory.rglob("*")
+        assert sum(path.stat().st_blocks * 512 for path in paths) < 10_000_000
 
 
 def test_unreachable_cluster_gives_io_error_until_it_returns(source, mount, cluster):
