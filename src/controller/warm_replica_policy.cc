@@ -6,6 +6,9 @@ namespace {
 constexpr Duration kPolicyInterval = 500ms;
 // A longer gap between two reports above the threshold ends a run. Above the ping period.
 constexpr Duration kMaxReportGap = 1500ms;
+// A compute stalls if any of its shards does, so the threshold is lower by this factor for the
+// siblings of a busy shard.
+constexpr uint64_t kSiblingFactor = 32;
 
 }  // namespace
 
@@ -16,10 +19,14 @@ WarmReplicaPolicy::WarmReplicaPolicy(const TermContext& context) : context_(cont
 void WarmReplicaPolicy::record_activity(const DatabaseRecord& database,
                                         const ShardActivity& activity) {
   const uint32_t threshold = context_.options.warm_replica_reads_per_second;
-  if (threshold == 0 || 4 * uint64_t{activity.reads_per_second} < threshold) return;
-  const ShardKey key{database.id, activity.shard_id};
+  if (threshold == 0) return;
   const TimePoint now = context_.runtime.get_time();
-  if (activity.reads_per_second >= threshold) {
+  if (activity.reads_per_second >= threshold) busy_times_[database.id] = now;
+  const uint64_t weighted_rate =
+      activity.reads_per_second * (busy_times_.contains(database.id) ? kSiblingFactor : 1);
+  if (4 * weighted_rate < threshold) return;
+  const ShardKey key{database.id, activity.shard_id};
+  if (weighted_rate >= threshold) {
     BusyShard& shard = shards_.try_emplace(key, BusyShard{now, now, now}).first->second;
     if (now - shard.last_busy_time > kMaxReportGap) shard.busy_start_time = now;
     shard.last_busy_time = now;
@@ -41,6 +48,8 @@ Task<> WarmReplicaPolicy::run_policy() {
   while (true) {
     co_await sleep_for(context_.runtime, kPolicyInterval);
     const TimePoint now = context_.runtime.get_time();
+    std::erase_if(busy_times_,
+                  [&](const auto& entry) { return now - entry.second > kMaxReportGap; });
     std::vector<Future<Status>> edits;
     for (auto entry = shards_.begin(); entry != shards_.end();) {
       const auto& [key, state] = *entry;

@@ -26,6 +26,7 @@ class WarmReplicaPolicy {
 
   const TermContext& context_;
   absl::btree_map<ShardKey, BusyShard> shards_;
+  std::map<DatabaseId, TimePoint> busy_times_;  // When a shard last reached the threshold.
   TaskGroup tasks_;
 };
 

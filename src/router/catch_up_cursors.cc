@@ -19,6 +19,8 @@ constexpr size_t kMinLargeEntryBytes = 2 * kMiB;
 constexpr Duration kPollInterval = 1ms;
 // The subscriber of a channel that stays congested for longer has probably stopped.
 constexpr Duration kMaxAwaitedCongestion = 100ms;
+// Parts of one step, which are routed concurrently. One thread alone is slower than a disk.
+constexpr size_t kMaxPartCount = 4;
 constexpr size_t kMaxRoutedRangeCount = 16;
 
 // Removes the entries after the first that is large, changes the map or has last_index, or after
@@ -32,6 +34,19 @@ void truncate_step(std::vector<LogEntryPtr>& entries, uint64_t last_index) {
            std::holds_alternative<MapEntry>(entry->body) || entry->position.index >= last_index;
   });
   if (last != entries.end()) entries.erase(last + 1, entries.end());
+}
+
+// Returns consecutive parts with equal entry counts, and on average min_part_bytes or more.
+std::vector<std::vector<LogEntryPtr>> divide_step(const std::vector<LogEntryPtr>& entries,
+                                                  size_t min_part_bytes) {
+  size_t byte_count = 0;
+  for (const LogEntryPtr& entry : entries) byte_count += count_decoded_wal_bytes(*entry);
+  std::vector<std::vector<LogEntryPtr>> parts(
+      std::clamp<size_t>(byte_count / min_part_bytes, 1, std::min(kMaxPartCount, entries.size())));
+  for (size_t index = 0; index < entries.size(); ++index) {
+    parts[index * parts.size() / entries.size()].push_back(entries[index]);
+  }
+  return parts;
 }
 
 Result<std::vector<RoutedBatch>> route_entries(Router& router,
@@ -191,7 +206,7 @@ Future<Result<std::vector<LogEntryPtr>>> CatchUpCursors::start_read(Cursor& curs
   const LogStatus* status = context_.source.find_status(context_.database_id);
   const uint64_t lag_bytes = status != nullptr ? status->commit_position.lsn - from.lsn : 0;
   const size_t min_bytes = context_.options.catch_up_step_bytes;
-  const size_t step_bytes = std::clamp(lag_bytes / 64, min_bytes, 16 * min_bytes);
+  const size_t step_bytes = std::clamp(lag_bytes / 16, min_bytes, 16 * min_bytes);
   return start_task(context_.scheduler, cursor.read_task,
                     context_.source.read_entries(context_.database_id, from.index + 1, step_bytes));
 }
@@ -231,20 +246,28 @@ Task<Status> CatchUpCursors::route_step(Cursor& cursor) {
     cursor.next_entries = start_read(cursor, to);
   }
   const SubscriberGroup group(cursor.subscribers);
-  auto route = [router = prepare_router(cursor, group), entries = std::move(entries)] {
-    return route_entries(*router, entries);
-  };
-  const Result<std::vector<RoutedBatch>> batches =
-      is_last_step ? route() : co_await run_offloaded(context_.scheduler, std::move(route));
-  if (batches) {
-    finish_step(cursor, group, *last_entry, *batches);
-    co_return {};
+  std::vector<std::pair<LogEntryPtr, Future<Result<std::vector<RoutedBatch>>>>> parts;
+  for (const std::vector<LogEntryPtr>& part :
+       divide_step(entries, context_.options.catch_up_step_bytes)) {
+    // A router cannot skip entries, so only the first part continues with the previous one.
+    if (!parts.empty()) cursor.router = nullptr;
+    parts.emplace_back(part.back(), start_routing(cursor, group, part, is_last_step));
   }
-  cursor.router = nullptr;
-  if (batches.error().code != ErrorCode::kOverloaded || group.get_ranges().size() == 1) {
-    co_return Failure(batches.error());
+  for (auto& [part_end, routing] : parts) {
+    const Result<std::vector<RoutedBatch>> batches = co_await routing;
+    if (batches) {
+      // The children of a sealed subscriber join this cursor.
+      cursor.is_routing = part_end != last_entry;
+      finish_part(cursor, group, *part_end, *batches);
+      continue;
+    }
+    cursor.router = nullptr;
+    if (batches.error().code != ErrorCode::kOverloaded || group.get_ranges().size() == 1) {
+      co_return Failure(batches.error());
+    }
+    make_exclusive(cursor, to.index);
+    break;
   }
-  make_exclusive(cursor, to.index);
   co_return {};
 }
 
@@ -263,25 +286,32 @@ Task<Semaphore::Permit> CatchUpCursors::wait_for_large_step(Cursor& cursor) {
   }
 }
 
-std::shared_ptr<Router> CatchUpCursors::prepare_router(Cursor& cursor,
-                                                       const SubscriberGroup& group) const {
+Future<Result<std::vector<RoutedBatch>>> CatchUpCursors::start_routing(
+    Cursor& cursor, const SubscriberGroup& group, std::vector<LogEntryPtr> entries,
+    bool runs_inline) const {
   if (!cursor.router) {
     cursor.router = std::make_shared<Router>(context_.stripe_size_pages);
     cursor.router_ranges.clear();
   }
-  if (cursor.router_ranges == group.get_ranges()) return cursor.router;
-  std::vector<HashRange> targets = group.get_ranges();
-  if (keeps_stale_targets_ && !cursor.router_ranges.empty()) {
-    std::ranges::replace_if(
-        targets, [&](HashRange range) { return !std::ranges::count(cursor.router_ranges, range); },
-        HashRange{0, 0});
+  if (cursor.router_ranges != group.get_ranges()) {
+    std::vector<HashRange> targets = group.get_ranges();
+    if (keeps_stale_targets_ && !cursor.router_ranges.empty()) {
+      std::ranges::replace_if(
+          targets,
+          [&](HashRange range) { return !std::ranges::count(cursor.router_ranges, range); },
+          HashRange{0, 0});
+    }
+    cursor.router->set_targets(targets);
+    cursor.router_ranges = group.get_ranges();
   }
-  cursor.router->set_targets(targets);
-  cursor.router_ranges = group.get_ranges();
-  return cursor.router;
+  auto route = [router = cursor.router, entries = std::move(entries)] {
+    return route_entries(*router, entries);
+  };
+  return runs_inline ? make_ready_future(route())
+                     : run_offloaded(context_.scheduler, std::move(route));
 }
 
-void CatchUpCursors::finish_step(Cursor& cursor, const SubscriberGroup& group,
+void CatchUpCursors::finish_part(Cursor& cursor, const SubscriberGroup& group,
                                  const LogEntry& last_entry,
                                  const std::vector<RoutedBatch>& batches) {
   StreamFrame frame{
@@ -290,7 +320,6 @@ void CatchUpCursors::finish_step(Cursor& cursor, const SubscriberGroup& group,
   group.send_frames(frame, batches);
   count_routed_range(frame.from.lsn, frame.to.lsn);
   cursor.position = frame.to;
-  cursor.is_routing = false;  // The children of a sealed subscriber join this cursor.
   for (const SubscriberPtr& subscriber : group.get_subscribers()) {
     if (subscriber->mode == Subscriber::Mode::kEnded) continue;
     subscriber->position = frame.to;

@@ -93,9 +93,13 @@ class CatchUpCursors {
   Task<Result<std::vector<LogEntryPtr>>> read_step_entries(Cursor& cursor);
   Task<Status> route_step(Cursor& cursor);
   Task<Semaphore::Permit> wait_for_large_step(Cursor& cursor);
-  [[nodiscard]] std::shared_ptr<Router> prepare_router(Cursor& cursor,
-                                                       const SubscriberGroup& group) const;
-  void finish_step(Cursor& cursor, const SubscriberGroup& group, const LogEntry& last_entry,
+  // Starts to route entries with the cursor's router, which it creates if there is none.
+  Future<Result<std::vector<RoutedBatch>>> start_routing(Cursor& cursor,
+                                                         const SubscriberGroup& group,
+                                                         std::vector<LogEntryPtr> entries,
+                                                         bool runs_inline) const;
+  // Sends the frames of a part of a step, which ends with last_entry.
+  void finish_part(Cursor& cursor, const SubscriberGroup& group, const LogEntry& last_entry,
                    const std::vector<RoutedBatch>& batches);
   void count_routed_range(Lsn from, Lsn to);
 

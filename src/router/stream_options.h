@@ -11,7 +11,7 @@ struct StreamOptions {
   // Below the 8 MiB between two reports of a shard, a throttled writer waits for the last to
   // expire.
   uint64_t min_lag_limit_bytes = 24 * kMiB;
-  // Log bytes that a catch-up cursor routes, on the thread pool, for one frame; up to 16 times
+  // Log bytes that a catch-up cursor routes, on the thread pool, in one step; up to 16 times
   // as many while it is far behind.
   size_t catch_up_step_bytes = 512 * kKiB;
   // The leader refers a subscriber to a follower if it lags by more than this. The default is half

@@ -10,7 +10,6 @@ namespace pagestore::storage {
 namespace {
 
 constexpr size_t kInsertPrefetchDistance = 12;
-constexpr uint32_t kSecondaryImageFactor = 16;
 
 }  // namespace
 
@@ -53,11 +52,8 @@ void LayeredStore::sample_load(const PageKey& key, uint32_t weight) {
 }
 
 void LayeredStore::insert_parsed_pieces(MemoryLayer& layer, FsmResolver::Batch& batch) {
-  // A secondary's images are never stored. They only bound its first reads after a failover, and
-  // each needs a base that it may have to fetch.
-  const uint32_t interval_factor = state_.versions.is_primary() ? 1 : kSecondaryImageFactor;
-  const auto image_delta_count =
-      static_cast<uint32_t>(state_.context.options.image_delta_count) * interval_factor;
+  // A secondary's images are never stored, but the reads that waited for a failover need them.
+  const auto image_delta_count = static_cast<uint32_t>(state_.context.options.image_delta_count);
   const std::span<const ParsedPiece> parsed = parsed_pieces_;
   for (const ParsedPiece& item : parsed.first(std::min(kInsertPrefetchDistance, parsed.size()))) {
     layer.prefetch_key(item.key_hash);
