@@ -29,6 +29,11 @@ Task<> ImageBuilder::run_rounds() {
     for (auto& [key, lsns] : std::exchange(requested_lsns_, {})) {
       if (keys_in_progress_.size() >= kMaxConcurrentKeyCount ||
           !keys_in_progress_.insert(key).second) {
+        // Dropping them would leave long chains in the log that a new replica has caught up on.
+        std::vector<Lsn>& later_lsns = requested_lsns_[key];
+        if (later_lsns.size() + lsns.size() <= kMaxRequestedLsnCount) {
+          later_lsns.insert(later_lsns.begin(), lsns.begin(), lsns.end());
+        }
         continue;
       }
       tasks_.spawn(prepare_job(key, std::move(lsns)));
