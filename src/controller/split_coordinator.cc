@@ -41,15 +41,27 @@ Result<const ShardRecord*> find_active_shard(const DatabaseRecord& database, Sha
 // Starts the migration that takes one child off the server of its parent's primary.
 void move_right_child(DatabaseRecord& database, const SplitRecord& split, const Placer& placer) {
   ShardRecord* child = database.find_shard(get_right_child_id(split.stage.split_id));
-  if (child == nullptr || !placer.accepts_replicas(split.right_worker.node_name)) return;
+  const ShardRecord* left = database.find_shard(split.stage.split_id);
+  if (child == nullptr || left == nullptr) return;
   const std::string source_name = child->replicas.front().node_name;
-  const std::string& leaving_name = child->leaving_node_name;
-  if (source_name != split.left_worker.node_name || source_name == split.right_worker.node_name ||
-      (!leaving_name.empty() && leaving_name != source_name)) {
+  if (source_name != left->replicas.front().node_name ||
+      split.left_worker.node_name == split.right_worker.node_name) {
     return;
   }
-  const WorkerId* replica = child->find_replica(split.right_worker.node_name);
-  begin_migration(*child, source_name, replica != nullptr ? *replica : split.right_worker);
+  // A failover since the split was recorded can have promoted or removed the planned target.
+  std::optional<WorkerId> target = split.right_worker;
+  if (target->node_name == source_name || !placer.accepts_replicas(target->node_name)) {
+    target = placer.choose_shard_worker(database, {child->replicas.front()});
+  }
+  const std::string leaving_name = child->leaving_node_name;
+  const bool has_other_migration = !leaving_name.empty() && leaving_name != source_name;
+  if (!target || (has_other_migration && placer.accepts_replicas(leaving_name))) return;
+  if (has_other_migration) {
+    std::erase_if(child->replicas,
+                  [&](const WorkerId& replica) { return replica.node_name == leaving_name; });
+  }
+  const WorkerId* replica = child->find_replica(target->node_name);
+  begin_migration(*child, source_name, replica != nullptr ? *replica : *target);
 }
 
 // Copies the log's decision to the record. Aborted children lose their placements and pointers.
