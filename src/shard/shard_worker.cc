@@ -20,8 +20,6 @@ Counter& findings_counter =
     get_counter("audit_findings_total", "Keys that an audit has reported to this server.");
 
 constexpr Duration kMaxOpeningWait = 1s;
-constexpr Duration kMinCatchUpPause = 250us;
-constexpr Duration kMaxCatchUpPause = 5ms;
 
 class DefaultShardWorker : public ShardWorker {
  public:
@@ -245,19 +243,10 @@ class DefaultShardWorker : public ShardWorker {
         channel->notify(Unsubscribe{frame.database_id, shard_id});
       }
     };
-    const TimePoint start_time = frame.is_live ? TimePoint() : context_.runtime.get_time();
     for (const StreamFrame::Batch& batch : frame.batches) deliver(batch.shard_id, &batch);
     for (const ShardId shard_id : frame.idle_shard_ids) deliver(shard_id, nullptr);
-    if (!frame.is_live) pace_catch_up(channel, context_.runtime.get_time() - start_time);
     if (storage::kVerifiesReplay && !frame.batches.empty() && auditor_.is_ready())
       start_audit(frame);
-  }
-
-  // Leaves a third of the event loop to other shards, and to the images without which the first
-  // reads would replay the whole catch-up.
-  void pace_catch_up(const RpcChannelPtr& channel, Duration ingest_duration) {
-    const Duration pause = std::min(ingest_duration / 2, kMaxCatchUpPause);
-    if (pause >= kMinCatchUpPause && !channel->is_closed()) channels_.pause_channel(channel, pause);
   }
 
   void on_frame_part(const StreamFramePart& part, const RpcChannelPtr& channel) {

@@ -48,12 +48,6 @@ Task<> StreamChannels::monitor_channel(Address address, RpcChannelPtr channel) {
   on_close_(address, *channel);
 }
 
-Task<> StreamChannels::run_pause(RpcChannelPtr channel, Duration duration) {
-  channel->set_reading_paused(true);
-  co_await sleep_for(runtime_, duration);
-  if (!channel->is_closed()) channel->set_reading_paused(false);
-}
-
 Task<> StreamChannels::send_probes(Address address) {
   while (true) {
     co_await sleep_for(runtime_, kProbeInterval);

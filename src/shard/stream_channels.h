@@ -19,10 +19,6 @@ class StreamChannels {
         monitor_(runtime, endpoint) {}
 
   [[nodiscard]] RpcChannelPtr get_channel(const Address& address);
-  // Delivers no frame of channel for duration.
-  void pause_channel(RpcChannelPtr channel, Duration duration) {
-    tasks_.spawn(run_pause(std::move(channel), duration));
-  }
   // Probes address now instead of at the next interval.
   void check_silence(const Address& address) { monitor_.check_silence(address); }
   // Returns true if address has been silent or has refused connections for min_duration or longer.
@@ -32,7 +28,6 @@ class StreamChannels {
 
  private:
   Task<> monitor_channel(Address address, RpcChannelPtr channel);
-  Task<> run_pause(RpcChannelPtr channel, Duration duration);
   Task<> send_probes(Address address);
 
   Runtime& runtime_;
