@@ -28,6 +28,16 @@ uint64_t count_progress_bytes(const ProgressReporter::ReplicaState& state) {
 
 }  // namespace
 
+ProgressReporter::ReplicaState ProgressReporter::get_reported_state() {
+  ReplicaState state = get_state_();
+  if (state.has_been_live) return state;
+  if (const Duration age = scheduler_.get_time() - creation_time_; age < kCatchUpGracePeriod) {
+    state.is_serving &= state.has_waiting_reads && age >= kAwaitedCatchUpGracePeriod;
+    state.write_pressure = 0;
+  }
+  return state;
+}
+
 // The intervals are aligned, so that the replicas of one channel report in one write.
 bool ProgressReporter::take_due_report(const ReplicaState& state, TimePoint now) {
   const uint64_t byte_count = count_progress_bytes(state);
@@ -44,11 +54,9 @@ bool ProgressReporter::take_due_report(const ReplicaState& state, TimePoint now)
 // Replicas with little traffic neither report nor slow their writers until they have to pause.
 void ProgressReporter::report_if_due() {
   if (frequent_task_.get_task_count() > 0) return;
-  const ReplicaState state = get_state_();
+  const ReplicaState state = get_reported_state();
   const TimePoint now = scheduler_.get_time();
-  if (!state.is_serving || (!state.has_been_live && now - creation_time_ < kCatchUpGracePeriod)) {
-    return;
-  }
+  if (!state.is_serving) return;
   const bool is_due = take_due_report(state, now);
   const bool is_importing = state.lsn == Lsn{} && state.ingested_bytes > 0;
   if (now - report_time_ >= kBusyDuration && !is_importing && !state.is_paused) return;
@@ -63,7 +71,7 @@ Task<> ProgressReporter::report_frequently() {
   TimePoint relief_time = scheduler_.get_time();
   TimePoint end_time = relief_time;
   double previous_pressure = 0;
-  for (ReplicaState state = get_state_(); state.is_serving; state = get_state_()) {
+  for (ReplicaState state = get_reported_state(); state.is_serving; state = get_reported_state()) {
     const TimePoint now = scheduler_.get_time();
     const bool is_saturated = state.backlog_duration >= kSaturationDuration;
     if (is_saturated) end_time = now + StreamProgress::kSaturationLimitDuration + kShortInterval;
@@ -80,7 +88,7 @@ Task<> ProgressReporter::report_frequently() {
     }
     co_await sleep_for(scheduler_, kShortInterval - now.time_since_epoch() % kShortInterval);
   }
-  send_report_({.lsn = get_state_().lsn});
+  send_report_({.lsn = get_reported_state().lsn});
   report_time_ = scheduler_.get_time();
 }
 

@@ -15,10 +15,14 @@ class ProgressReporter {
   static constexpr Duration kMaxFlushStall = 10s;
   // A new replica that is still catching up does not slow the writer for this long.
   static constexpr Duration kCatchUpGracePeriod = 5s;
+  // If reads wait for it, it paces the writer after this time, or they would time out. Write
+  // pressure, which can stop the writer, is still not reported.
+  static constexpr Duration kAwaitedCatchUpGracePeriod = 500ms;
 
   struct ReplicaState {
     bool is_serving = false;  // A primary whose stream has not ended.
     bool has_been_live = false;
+    bool has_waiting_reads = false;
     bool is_paused = false;  // For lack of write buffer.
     Lsn lsn;
     uint64_t ingested_bytes = 0;
@@ -41,6 +45,7 @@ class ProgressReporter {
   void stop() { frequent_task_.cancel_all(); }
 
  private:
+  [[nodiscard]] ReplicaState get_reported_state();
   [[nodiscard]] bool take_due_report(const ReplicaState& state, TimePoint now);
   Task<> report_frequently();
 

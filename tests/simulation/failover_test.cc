@@ -11,7 +11,6 @@ namespace pagestore::simulation {
 namespace {
 
 constexpr Duration kRequestInterval = 10ms;
-constexpr size_t kAppendBytes = 4 * kKiB;
 constexpr uint32_t kShardCount = 6;
 constexpr ShardId kFirstShardId{1};
 
@@ -59,14 +58,16 @@ class FailoverTest : public SmallClusterFixture {
   Task<> send_requests() {
     while (true) {
       co_await sleep_for(runtime, kRequestInterval);
-      tasks.spawn(append_and_read());
+      if (unacknowledged_count < max_unacknowledged_count) tasks.spawn(append_and_read());
     }
   }
 
   Task<> append_and_read() {
-    generator::Append append = compute.generate_nonempty_append(kAppendBytes, {.by_kind = {0, 3}});
+    generator::Append append = compute.generate_nonempty_append(append_bytes, {.by_kind = {0, 3}});
     const TimePoint start_time = runtime.get_time();
+    ++unacknowledged_count;
     const Result<Lsn> lsn = co_await writer->append(std::move(append.chunk));
+    --unacknowledged_count;
     CHECK(lsn, "{}", lsn.error());
     max_commit_duration = std::max(max_commit_duration, runtime.get_time() - start_time);
     for (const generator::Probe& probe :
@@ -156,6 +157,9 @@ class FailoverTest : public SmallClusterFixture {
   std::unique_ptr<Writer> writer;
   Duration max_read_duration{};
   Duration max_commit_duration{};
+  size_t append_bytes = 4 * kKiB;
+  size_t max_unacknowledged_count = SIZE_MAX;
+  size_t unacknowledged_count = 0;
   size_t failed_read_count = 0;
   TaskGroup tasks;
 };
@@ -230,6 +234,33 @@ TEST_F(FailoverTest, ShardsOfKilledServerShareOnePassAndDelayNoCommit) {
   EXPECT_EQ(failed_read_count, 0);
   EXPECT_LT(max_read_duration, options.controller.shard_failover_delay / 2);
   EXPECT_LT(max_commit_duration, 2 * normal_commit_duration);
+}
+
+TEST_F(FailoverTest, NewPrimaryThatIsSlowerThanLogPacesWriterBeforeReadsTimeOut) {
+  start_load();
+  append_bytes = 40 * kKiB;
+  max_unacknowledged_count = 8;
+  const Counter& ingested_bytes = get_counter("storage_ingested_bytes_total", "");
+  get_server("shard3").get_node().set_cost_model(
+      [&ingested_bytes] { return 700ns * std::llround(ingested_bytes.Value()); });
+  for (const char* name : {"shard1", "shard2"}) get_server(name).crash(CrashKind::kProcessKill);
+  simulator.run_for(10s);
+  EXPECT_EQ(failed_read_count, 0);
+  EXPECT_LT(max_read_duration, 3s);
+  EXPECT_LT(max_commit_duration, 1s);
+}
+
+TEST_F(FailoverTest, SplitDuringFailoverSeparatesChildren) {
+  start_load();
+  get_server(get_primary_name()).crash(CrashKind::kProcessKill);
+  simulator.run_for(300ms);
+  const auto split =
+      simulator.run_task(client->split_shard({.name = "a", .shard_id = kFirstShardId})).value();
+  simulator.run_for(3s);
+  const DatabaseRoute route = fetch_route();
+  EXPECT_NE(route.find_placement(split.left_id)->replicas.front().node_name,
+            route.find_placement(split.right_id)->replicas.front().node_name);
+  EXPECT_EQ(failed_read_count, 0);
 }
 
 TEST_F(FailoverTest, MigratedShardFetchesItsBlocksFromPeer) {
