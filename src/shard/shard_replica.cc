@@ -186,7 +186,7 @@ Task<> ShardReplica::follow_log() {
     const uint64_t first_index = store_->get_position().index;
     co_await subscribe();
     if (large_batch_) co_await ingest_large_batch();
-    if (store_->get_position().index > first_index) {
+    if (std::exchange(is_referred_, false) || store_->get_position().index > first_index) {
       backoff.reset();
     } else {
       co_await backoff.sleep();
@@ -290,8 +290,9 @@ Task<> ShardReplica::request_stream(SubscribeRequest request) {
   }
   database_->update_map(std::move(response->map));
   wake_readers();
-  if (response->is_referred) sources_.record_referral();
-  if (response->is_referred || has_reached_end()) co_return close_stream(/*is_temporary=*/false);
+  is_referred_ = response->is_referred;
+  if (is_referred_) sources_.record_referral();
+  if (is_referred_ || has_reached_end()) co_return close_stream(/*is_temporary=*/false);
   if (stream_state_ == StreamState::kRequested) stream_state_ = StreamState::kOpen;
 }
 

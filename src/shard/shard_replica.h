@@ -146,6 +146,7 @@ class ShardReplica : private ShardStoreHost {
   bool is_used_ = true;
   bool has_asked_primary_ = false;
   bool awaits_parent_ = false;
+  bool is_referred_ = false;              // By the last subscription, so the next needs no delay.
   bool continues_parent_stream_ = false;  // For the next SubscribeRequest.
   bool is_log_released_ = false;  // The log no longer has the entry after the store's position.
   StreamState stream_state_ = StreamState::kNone;

@@ -278,3 +278,20 @@ def test_bad_workload_is_reported_with_its_line(write_workload):
     result = run_bench("--workload", write_workload(WORKLOAD + "cache_mis = 1"))
     assert result.returncode == 1
     assert re.search(r"workload.toml:\d+: databases.reads.cache_mis is unknown", result.stderr)
+
+
+def test_reads_wait_for_cut_link_and_then_use_follower(write_workload, tmp_path):
+    cut = """
+    [[timeline]]
+    at_seconds = 0.5
+    action = "cut"
+    role = "shard-server"
+    from = "log-leader"
+    duration_seconds = 2
+    """
+    result = run_bench("--workload", write_workload(WORKLOAD + cut), "--json", TMPDIR=str(tmp_path))
+    assert result.returncode == 0, result.stderr
+    report = json.loads(result.stdout)
+    assert report["events"][0]["max_read_stall_us"] >= 200_000
+    assert report["catch_up"]["routed_mb"] > 0
+    assert list_processes_that_name(tmp_path) == []
