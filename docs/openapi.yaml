@@ -176,6 +176,22 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: "#/components/schemas/Split"}}}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/databases/{database}/shards/{shard}/merge:
+    post:
+      operationId: mergeShards
+      summary: Merges a shard with an adjacent one, and returns after the cutover
+      x-scopes: [admin]
+      parameters:
+        - $ref: "#/components/parameters/database"
+        - $ref: "#/components/parameters/shard"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/MergeInput"}}}
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Merge"}}}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/databases/{database}/shards/{shard}/migrate:
     post:
       operationId: migrateShard
@@ -454,6 +470,14 @@ components:
         cutover_lsn: {$ref: "#/components/schemas/Lsn"}
         parent_id: {type: integer}
         children: {type: array, items: {$ref: "#/components/schemas/Shard"}}
+    Merge:
+      type: object
+      additionalProperties: false
+      required: [cutover_lsn, parent_ids, shard]
+      properties:
+        cutover_lsn: {$ref: "#/components/schemas/Lsn"}
+        parent_ids: {type: array, items: {type: integer}}
+        shard: {$ref: "#/components/schemas/Shard"}
     ActivityPage:
       type: object
       additionalProperties: false
@@ -562,6 +586,12 @@ components:
       additionalProperties: false
       properties:
         cut_hash: {type: string, description: "Hexadecimal; default the median of the load"}
+    MergeInput:
+      type: object
+      additionalProperties: false
+      required: [with]
+      properties:
+        with: {type: integer, description: "The ID of an adjacent active shard"}
     MigrationInput:
       type: object
       additionalProperties: false

@@ -129,6 +129,18 @@ Task<Result<Json>> handle_split_shard(ApiCall& call) {
   co_return co_await split_shard(call.session, request);
 }
 
+Task<Result<Json>> handle_merge_shards(ApiCall& call) {
+  MergeShardsRequest request{.name = call.database->get_route().name,
+                             .database_id = call.database->get_route().database_id};
+  CO_ASSIGN_OR_RETURN(request.shard_id, get_shard_id(call));
+  uint32_t adjacent_id = 0;
+  call.input.require("with");
+  call.input.read_integer("with", adjacent_id);
+  CO_RETURN_IF_ERROR(call.input.finish());
+  request.adjacent_id = ShardId{adjacent_id};
+  co_return co_await merge_shards(call.session, request);
+}
+
 Task<Result<Json>> handle_migrate_shard(ApiCall& call) {
   CO_ASSIGN_OR_RETURN(const ShardId shard_id, get_shard_id(call));
   std::string target_name;
@@ -200,6 +212,7 @@ constexpr auto kRoutes = std::to_array<ApiRoute>({
     {"GET", "/v1/databases/{database}/replicas", kAnyScope, handle_list_replicas},
     {"POST", "/v1/databases/{database}/leases", {Scope::kRead}, handle_create_lease},
     {"POST", "/v1/databases/{database}/shards/{shard}/split", kAdmin, handle_split_shard},
+    {"POST", "/v1/databases/{database}/shards/{shard}/merge", kAdmin, handle_merge_shards},
     {"POST", "/v1/databases/{database}/shards/{shard}/migrate", kClusterAdmin,
      handle_migrate_shard},
     {"GET", "/v1/activity", kAnyScope, handle_list_activity, 200, true},

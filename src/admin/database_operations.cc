@@ -144,6 +144,15 @@ Task<Result<Json>> split_shard(AdminSession session, SplitShardRequest request) 
                  {"children", children}};
 }
 
+Task<Result<Json>> merge_shards(AdminSession session, MergeShardsRequest request) {
+  request.request_token = session.runtime.get_random();
+  CO_ASSIGN_OR_RETURN(const auto merge,
+                      co_await session.client.call_controller(request, kMaxShardOperationTime));
+  co_return Json{{"cutover_lsn", to_string(merge.shard.start_lsn)},
+                 {"parent_ids", {request.shard_id, request.adjacent_id}},
+                 {"shard", describe_shard(merge.route, merge.shard)}};
+}
+
 Task<Result<Json>> migrate_shard(AdminSession session, DatabaseRoute route, ShardId shard_id,
                                  std::string target_name) {
   const ShardPlacement* placement = route.find_placement(shard_id);

@@ -3,6 +3,7 @@
 
 #include "admin/admin_session.h"
 #include "protocol/admin_messages.h"
+#include "protocol/merge_messages.h"
 
 namespace pagestore {
 
@@ -20,6 +21,7 @@ Task<Result<Json>> lease_lsn(AdminSession session, LeaseLsnRequest request);
 
 // These return when the operation has finished.
 Task<Result<Json>> split_shard(AdminSession session, SplitShardRequest request);
+Task<Result<Json>> merge_shards(AdminSession session, MergeShardsRequest request);
 // An empty target_name lets the controller choose.
 Task<Result<Json>> migrate_shard(AdminSession session, DatabaseRoute route, ShardId shard_id,
                                  std::string target_name);

@@ -33,6 +33,8 @@ void declare_controller_arguments(ArgumentList& arguments, ControllerOptions& op
   arguments.require_minimum(1);
   arguments.add_duration("--hot-shard-delay", options.hot_shard_delay,
                          "How long a shard is hot before it is split");
+  arguments.add_duration("--cold-shard-delay", options.cold_shard_delay,
+                         "How long both sides of a split for load are cold before they merge");
   arguments.add_option("--max-shard-bytes", "N", options.max_shard_bytes,
                        "Stored size above which a shard is split");
   arguments.require_minimum(1);

@@ -1,4 +1,4 @@
-// shard split, migrate and status.
+// shard split, merge, migrate and status.
 #include <nlohmann/json.hpp>
 
 #include "admin/database_operations.h"
@@ -36,6 +36,30 @@ class SplitCommand final : public ClientCommand {
   SplitShardRequest request_;
   uint32_t shard_id_ = 0;
   std::string cut_hash_;
+};
+
+class MergeCommand final : public ClientCommand {
+ public:
+  void declare_arguments(ArgumentList& arguments) override {
+    arguments.add_positional("NAME", name_, "The database");
+    arguments.add_required_option("--shard", "ID", shard_id_, "An active shard");
+    arguments.add_required_option("--with", "ID", adjacent_id_, "An adjacent active shard");
+  }
+
+ private:
+  Task<Status> run_with_client(ClientContext& context) override {
+    const MergeShardsRequest request{0, name_, ShardId{shard_id_}, ShardId{adjacent_id_}};
+    CO_ASSIGN_OR_RETURN(const Json merge, co_await merge_shards(context, request));
+    context.options.print_result(
+        merge, fmt::format("shards {} and {} merged at cutover LSN {}\n{}", shard_id_, adjacent_id_,
+                           merge["cutover_lsn"].get<std::string>(),
+                           format_shard_table(Json::array({merge["shard"]}))));
+    co_return {};
+  }
+
+  std::string name_;
+  uint32_t shard_id_ = 0;
+  uint32_t adjacent_id_ = 0;
 };
 
 class MigrateCommand final : public ClientCommand {
@@ -77,6 +101,8 @@ const CommandRegistration<StatusCommand> kStatusRegistration(
     "shard status", "Print each shard replica's positions, and its counts since it was attached");
 const CommandRegistration<SplitCommand> kSplitRegistration("shard split",
                                                            "Split a shard in two while it serves");
+const CommandRegistration<MergeCommand> kMergeRegistration(
+    "shard merge", "Merge two adjacent shards while they serve");
 const CommandRegistration<MigrateCommand> kMigrateRegistration(
     "shard migrate", "Move a shard's primary to another server while it serves");
 

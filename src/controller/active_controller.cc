@@ -147,6 +147,9 @@ void ActiveController::on_database_change(const DatabaseRecord* previous,
   if (!current.is_deleted) reconciler_.schedule_database(current.id);
   lifecycle_.on_database_change(previous, current);
   splits_.on_database_change(previous, current);
+  merges_.on_database_change(previous, current);
+  cold_shards_.on_database_change(current);
+  map_pruner_.on_database_change(current);
   migrator_.on_database_change(current);
   retention_.on_database_change(previous, current);
   reporter_.on_database_change(previous, current);
@@ -277,6 +280,12 @@ Task<Result<SplitShardRequest::Response>> ActiveController::handle_request(
     SplitShardRequest request) {
   CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
   co_return co_await splits_.split_shard(std::move(request));
+}
+
+Task<Result<MergeShardsRequest::Response>> ActiveController::handle_request(
+    MergeShardsRequest request) {
+  CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
+  co_return co_await merges_.merge_shards(std::move(request));
 }
 
 Task<Result<EmptyResponse>> ActiveController::handle_request(LeaseLsnRequest request) {

@@ -1,8 +1,10 @@
 #pragma once
 
+#include "controller/cold_shard_policy.h"
 #include "controller/database_lifecycle.h"
 #include "controller/load_balancer.h"
 #include "controller/log_balancer.h"
+#include "controller/map_pruner.h"
 #include "controller/rebalancer.h"
 #include "controller/reconciler.h"
 #include "controller/retention_manager.h"
@@ -32,6 +34,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   Task<Result<DatabaseRoute>> handle_request(CreateDatabaseRequest request);
   Task<Result<DatabaseRoute>> handle_request(GetRouteRequest request);
   Task<Result<SplitShardRequest::Response>> handle_request(SplitShardRequest request);
+  Task<Result<MergeShardsRequest::Response>> handle_request(MergeShardsRequest request);
   Task<Result<EmptyResponse>> handle_request(DeleteDatabaseRequest request);
   Task<Result<EmptyResponse>> handle_request(LeaseLsnRequest request);
   Task<Result<std::vector<DatabaseRoute>>> handle_request(GetWorkerRoutesRequest request);
@@ -81,6 +84,9 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   LogBalancer log_balancer_{context_};
   Rebalancer rebalancer_{context_, loads_, reconciler_, migrator_};
   RetentionManager retention_{context_, backups_};
+  MergeCoordinator merges_{context_, backups_};
+  ColdShardPolicy cold_shards_{context_, loads_, merges_};
+  MapPruner map_pruner_{context_, backups_};
   StatusReporter reporter_{context_};
   TaskGroup tasks_;
 };

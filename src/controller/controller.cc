@@ -32,7 +32,7 @@ class ElectedController final : public Controller {
                      DeleteDatabaseRequest, LeaseLsnRequest, GetWorkerRoutesRequest,
                      ListDatabasesRequest, ListServersRequest, ChangeServerRequest,
                      MigrateShardRequest>();
-    forward_requests<GetClusterActivityRequest, ListDatabaseActivityRequest>();
+    forward_requests<MergeShardsRequest, GetClusterActivityRequest, ListDatabaseActivityRequest>();
     handlers_.handle_request<GetControllerStatusRequest>(
         tasks_,
         [this](auto /*request*/, const RpcChannelPtr& /*channel*/) { return get_status(); });

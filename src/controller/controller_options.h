@@ -39,6 +39,9 @@ struct ControllerOptions {
   uint64_t worker_ingest_bytes_per_second = 200'000'000;
   // How long a shard is hot before the controller splits it (load_balancer.h).
   Duration hot_shard_delay = 3s;
+  // How long the shards at the cut of such a split are cold before they merge
+  // (cold_shard_policy.h).
+  Duration cold_shard_delay = 1h;
   uint64_t max_shard_bytes = uint64_t{256} << 30;
   size_t max_load_operation_count = 4;  // Concurrent splits and migrations; 0 disables them.
 

@@ -19,7 +19,7 @@ constexpr Duration kMigrationCooldown = 10min;
 constexpr Duration kSplitCooldown = 1min;
 // An operation must lower the higher load of its two workers by this much.
 constexpr double kMinLoadGain = 0.1;
-// Automatic splits stop at this size of a map, which includes sealed shards.
+// Automatic splits stop at this size of a map, which includes sealed shards until they retire.
 constexpr size_t kMaxMapShardCount = 1024;
 // A shard with a narrower range is oversized by the history of few stripes, which no cut divides.
 constexpr StripeHash kMinOversizedRangeWidth = StripeHash{1} << 22;
@@ -194,13 +194,19 @@ void LoadBalancer::relieve_worker(const WorkerId& source) {
 
 Task<Status> LoadBalancer::run_split(const Operation& operation) {
   const auto [database_id, shard_id] = operation.key;
+  const bool is_for_load = std::string_view(operation.reason) == "load";
   const SplitShardRequest request{context_.runtime.get_random(),
                                   context_.catalog.find_database(database_id)->name, shard_id,
                                   operation.cut_hash};
   // A secondary takes the right child sooner than any other worker could.
   const bool has_secondary = find_stable_shard(operation.key)->replicas.size() > 1;
-  CO_RETURN_IF_ERROR(co_await splits_.start_split(
-      database_id, request, has_secondary ? std::nullopt : std::optional(operation.target)));
+  const auto target = has_secondary ? std::nullopt : std::optional(operation.target);
+  for (bool has_merge = true; has_merge;) {
+    CO_RETURN_IF_ERROR(co_await splits_.start_split(database_id, request, target, is_for_load));
+    const DatabaseRecord* database = context_.catalog.find_database(database_id);
+    has_merge = database != nullptr && database->merge;
+    if (has_merge) co_await sleep_for(context_.runtime, 100ms);
+  }
   for (const DatabaseRecord* database = context_.catalog.find_database(database_id);
        database != nullptr && database->split;
        database = context_.catalog.find_database(database_id)) {

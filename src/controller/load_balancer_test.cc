@@ -171,6 +171,31 @@ TEST_F(LoadBalancerTest, MovingHotSpotSplitsEachHotShardOnceWithinFiveSeconds) {
   verify_pages();
 }
 
+TEST_F(LoadBalancerTest, SplitForLoadIsUndoneOnlyOnceItsChildrenAreCold) {
+  options_.controller.cold_shard_delay = 5s;
+  start_cluster(3, 4);
+  create_database(1);
+  EXPECT_SUCCESS(simulator_.run_task(client_.split_shard({.name = kName, .shard_id = ShardId{1}})));
+  const std::vector<PageKey> keys = list_keys(2, 40);
+  start_reads(keys, 0.8);
+  run_until([&] { return is_sealed(2); });
+  readers_.cancel_all();
+  start_reads(keys, 0.2);
+  run_for(15s);
+  EXPECT_FALSE(is_sealed(4));
+  readers_.cancel_all();
+  EXPECT_GE(run_until([&] { return is_sealed(4); }), 5s);
+  // Neither does this load split the merged shard, nor is the operator's split undone afterwards.
+  start_reads(keys, 0.4);
+  run_for(10s);
+  readers_.cancel_all();
+  run_for(15s);
+  const ShardMap map = read_database().map;
+  ASSERT_THAT(map.shards, SizeIs(6));
+  EXPECT_EQ(map.shards.back().range, map.find_shard(ShardId{2})->range);
+  verify_pages();
+}
+
 TEST_F(LoadBalancerTest, ShortBurstsAndDisabledOperationsSplitNothing) {
   standby_options_ = options_;
   standby_options_->controller.max_load_operation_count = 0;

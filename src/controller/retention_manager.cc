@@ -26,8 +26,9 @@ Task<Result<CollectionRoots>> load_roots(const TermContext& context, BackupWrite
   if (database == nullptr) co_return make_missing_database_error(database_id);
   // Removal is permanent, so even the catalog of a superseded controller is safe for this.
   CollectionRoots roots;
-  for (const ShardInfo& shard : database->map.shards) {
-    if (database->find_shard(shard.id) == nullptr) roots.removed_shard_ids.push_back(shard.id);
+  for (uint32_t number = 1; ShardId{number} < database->map.get_next_shard_id(); ++number) {
+    const ShardId id{number};
+    if (database->find_shard(id) == nullptr) roots.removed_shard_ids.push_back(id);
   }
   CO_ASSIGN_OR_RETURN(std::vector<ShardPointer> pointers,
                       co_await backups.save_database(database_id));

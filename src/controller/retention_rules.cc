@@ -11,9 +11,9 @@ constexpr Duration kMinSampleInterval = 500ms;
 constexpr size_t kMaxSampleCount = 4 * kSamplesPerWindow;
 constexpr size_t kMaxLeaseCount = 256;
 
-ManifestPointer find_pointer(const std::vector<ShardPointer>& pointers, ShardId shard_id) {
-  const auto entry = std::ranges::find(pointers, shard_id, &ShardPointer::shard_id);
-  return entry != pointers.end() ? entry->pointer : ManifestPointer{};
+// A merged shard will start from pointers that its parents have had since the merge was recorded.
+bool has_unplaced_merge(const DatabaseRecord& database) {
+  return database.merge && database.find_shard(database.merge->stage.merge_id) == nullptr;
 }
 
 bool ends_below(const DatabaseRecord& database, const ShardRecord& shard, Lsn lsn) {
@@ -25,6 +25,11 @@ void remove_expired_leases(RetentionRecord& retention, uint64_t now_ms) {
 }
 
 }  // namespace
+
+ManifestPointer find_pointer(const std::vector<ShardPointer>& pointers, ShardId shard_id) {
+  const auto entry = std::ranges::find(pointers, shard_id, &ShardPointer::shard_id);
+  return entry != pointers.end() ? entry->pointer : ManifestPointer{};
+}
 
 Duration get_sample_interval(const RetentionRecord& retention) {
   const Duration window = std::chrono::seconds(retention.window_seconds);
@@ -67,6 +72,7 @@ void advance_retention(DatabaseRecord& database, const std::vector<ShardPointer>
                        uint64_t now_ms) {
   RetentionRecord& retention = database.retention;
   remove_expired_leases(retention, now_ms);
+  if (has_unplaced_merge(database)) return;
   Lsn leased_lsn = kMaxLsn;
   for (const TimedLsn& lease : retention.leases) leased_lsn = std::min(leased_lsn, lease.lsn);
   const auto is_prepared = [&](const ShardRecord& shard) {
@@ -101,6 +107,7 @@ std::vector<ShardId> retire_sealed_shards(DatabaseRecord& database, size_t max_c
 
 uint64_t find_min_published_index(const DatabaseRecord& database,
                                   const std::vector<ShardPointer>& pointers) {
+  if (has_unplaced_merge(database)) return 0;
   uint64_t index = std::numeric_limits<uint64_t>::max();
   for (const ShardRecord& shard : database.shards) {
     index = std::min(index, find_pointer(pointers, shard.shard_id).position.index);

@@ -6,6 +6,10 @@
 
 namespace pagestore {
 
+// Returns the pointer of an empty shard if pointers lacks shard_id.
+[[nodiscard]] ManifestPointer find_pointer(const std::vector<ShardPointer>& pointers,
+                                           ShardId shard_id);
+
 // Returns the minimum time between two samples of the commit LSN.
 [[nodiscard]] Duration get_sample_interval(const RetentionRecord& retention);
 

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/test_hook.h"
+#include "controller/map_adoption.h"
 #include "controller/shard_migrator.h"
 
 namespace pagestore {
@@ -68,24 +69,11 @@ void move_right_child(DatabaseRecord& database, const SplitRecord& split, const 
 Status finish_split(CatalogWriter::DatabaseEdit& edit, const SplitRecord& split,
                     const ShardMap& map, const Placer& placer) {
   DatabaseRecord& database = edit.record;
-  // A recovery of the metadata would take a shard that has no placement for a retired one.
-  for (const ShardInfo& shard : map.shards) {
-    if (shard.state != ShardState::kAborted && database.map.find_shard(shard.id) == nullptr) {
-      return make_error(ErrorCode::kConflict,
-                        "the log has shard_id={}, which etcd lacks; etcd has been rolled back",
-                        shard.id);
-    }
-  }
-  database.map = map;
+  RETURN_IF_ERROR(adopt_map(edit, map));
   database.split.reset();
   std::vector<FinishedSplit>& finished = database.finished_splits;
   if (finished.size() == kFinishedSplitCount) finished.erase(finished.begin());
   finished.push_back({split.request_token, split.stage.split_id});
-  std::erase_if(database.shards, [&](const ShardRecord& shard) {
-    if (map.find_shard(shard.shard_id)->state != ShardState::kAborted) return false;
-    edit.extra_writes.push_back({make_pointer_key(database.id, shard.shard_id)});
-    return true;
-  });
   move_right_child(database, split, placer);
   return {};
 }
@@ -102,8 +90,9 @@ Task<Result<SplitShardRequest::Response>> SplitCoordinator::split_shard(SplitSha
     if (const FinishedSplit* finished = find_finished_split(*database, request.request_token)) {
       co_return report_split(*database, finished->split_id);
     }
-    if (database->split) {
-      const ShardId parent_id = database->split->stage.parent_id;
+    if (database->split || (database->merge && database->merge->is_cancelled)) {
+      const ShardId parent_id =
+          database->split ? database->split->stage.parent_id : request.shard_id;
       const DatabaseId database_id = database->id;
       if (co_await context_.writer.wait_for_change(deadline)) continue;
       co_return report_unfinished_split(database_id, parent_id);
@@ -118,10 +107,12 @@ Task<Result<SplitShardRequest::Response>> SplitCoordinator::split_shard(SplitSha
 }
 
 Future<Status> SplitCoordinator::start_split(DatabaseId database_id, SplitShardRequest request,
-                                             std::optional<WorkerId> right_worker) const {
+                                             std::optional<WorkerId> right_worker,
+                                             bool is_for_load) const {
   return context_.writer.update_database(
-      database_id, [this, request = std::move(request), right = std::move(right_worker)](
-                       auto& edit) { return record_split(edit.record, request, right); });
+      database_id,
+      [this, is_for_load, request = std::move(request), right = std::move(right_worker)](
+          auto& edit) { return record_split(edit.record, request, right, is_for_load); });
 }
 
 // database is used only before the first suspension.
@@ -152,9 +143,14 @@ WorkerId SplitCoordinator::choose_right_worker(const DatabaseRecord& database,
 }
 
 Status SplitCoordinator::record_split(DatabaseRecord& database, const SplitShardRequest& request,
-                                      std::optional<WorkerId> right) const {
+                                      std::optional<WorkerId> right, bool is_for_load) const {
   if (database.split || find_finished_split(database, request.request_token) != nullptr) return {};
   ASSIGN_OR_RETURN(const ShardRecord* parent, find_active_shard(database, request.shard_id));
+  // A merge can take minutes, and is never urgent.
+  if (database.merge) {
+    database.merge->is_cancelled = true;
+    return {};
+  }
   const WorkerId& primary = parent->replicas.front();
   if (!right) right = choose_right_worker(database, *parent);
   const Address address = context_.catalog.get_address(primary);
@@ -162,11 +158,16 @@ Status SplitCoordinator::record_split(DatabaseRecord& database, const SplitShard
                          address, address};
   RETURN_IF_ERROR(apply_map_change(database.map, stage, Lsn{}));
   database.split = {request.request_token, stage, primary, *right};
+  if (is_for_load) database.load_cut_hashes.push_back(stage.cut_hash);
   return {};
 }
 
 Result<SplitShardRequest::Response> SplitCoordinator::report_split(const DatabaseRecord& database,
                                                                    ShardId split_id) const {
+  for (const ShardId child_id : {split_id, get_right_child_id(split_id)}) {
+    if (database.map.find_shard(child_id) != nullptr) continue;
+    return make_error(ErrorCode::kConflict, "the split's shard_id={} has been retired", child_id);
+  }
   const ShardInfo& left = *database.map.find_shard(split_id);
   if (left.state == ShardState::kAborted) {
     return make_error(ErrorCode::kConflict,
@@ -239,7 +240,7 @@ Task<Result<ShardMap>> SplitCoordinator::decide_split(DatabaseId database_id,
   const ShardId split_id = split.stage.split_id;
   co_await context_.hold_at_hook("hold.split.recorded");
   // For a resumed split, this returns the log's present state.
-  CO_ASSIGN_OR_RETURN(ShardMap map, co_await change_map(database_id, split.stage));
+  CO_ASSIGN_OR_RETURN(ShardMap map, co_await context_.change_map(database_id, split.stage));
   if (is_test_hook_active("defect.controller.decide_split_outside_log")) {
     map = context_.catalog.get_databases().at(database_id).record.map;
     CO_ASSIGN_OR_RETURN(map, apply_map_change(map, split.stage, Lsn{}));
@@ -252,9 +253,9 @@ Task<Result<ShardMap>> SplitCoordinator::decide_split(DatabaseId database_id,
   co_await wait_until_children_attached(database_id, split_id);
   co_await context_.hold_at_hook("hold.split.ready");
   if (is_test_hook_active("fault.controller.abort_split")) {
-    co_return co_await change_map(database_id, AbortSplit{split_id});
+    co_return co_await context_.change_map(database_id, AbortSplit{split_id});
   }
-  co_return co_await change_map(database_id, CommitSplit{split_id});
+  co_return co_await context_.change_map(database_id, CommitSplit{split_id});
 }
 
 Task<> SplitCoordinator::wait_until_children_attached(DatabaseId database_id, ShardId split_id) {
@@ -294,7 +295,6 @@ Task<Status> SplitCoordinator::place_children(DatabaseId database_id, const Spli
                          pointer = parent.record.pointer](auto& edit) -> Status {
       DatabaseRecord& database = edit.record;
       if (database.find_shard(left_id) != nullptr) return {};
-      database.map = map;
       const ShardRecord placement = *database.find_shard(parent_id);
       for (const ShardId child_id : {left_id, get_right_child_id(left_id)}) {
         database.shards.push_back({child_id, placement.replicas, placement.needs_warm_replica,
@@ -302,19 +302,13 @@ Task<Status> SplitCoordinator::place_children(DatabaseId database_id, const Spli
         edit.extra_writes.push_back({make_pointer_key(database.id, child_id),
                                      encode_record(PointerRecord{child_id, pointer})});
       }
-      return {};
+      return adopt_map(edit, map);
     };
     // The objects of a superseded pointer may have been collected, so it must not be copied.
     const Status status = co_await context_.writer.update_database(
         database_id, std::move(add_children), {{parent_key, parent.revision}});
     if (status || status.error().code != ErrorCode::kConflict) co_return status;
   }
-}
-
-Task<Result<ShardMap>> SplitCoordinator::change_map(DatabaseId database_id,
-                                                    MapChange change) const {
-  return context_.call_log_leader(ChangeMapRequest{database_id, std::move(change)},
-                                  context_.runtime.get_time() + 10s);
 }
 
 }  // namespace pagestore

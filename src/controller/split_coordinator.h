@@ -19,9 +19,11 @@ class SplitCoordinator {
   Task<Result<SplitShardRequest::Response>> split_shard(SplitShardRequest request);
 
   // Returns when the split is recorded. request.cut_hash must be set. The right child migrates to
-  // right_worker after the cutover.
+  // right_worker after the cutover. A split for load is undone when its children are cold. While
+  // the database has a merge, this only cancels that.
   Future<Status> start_split(DatabaseId database_id, SplitShardRequest request,
-                             std::optional<WorkerId> right_worker = {}) const;
+                             std::optional<WorkerId> right_worker = {},
+                             bool is_for_load = false) const;
 
   void on_database_change(const DatabaseRecord* previous, const DatabaseRecord& current);
 
@@ -30,7 +32,7 @@ class SplitCoordinator {
   [[nodiscard]] WorkerId choose_right_worker(const DatabaseRecord& database,
                                              const ShardRecord& parent) const;
   Status record_split(DatabaseRecord& database, const SplitShardRequest& request,
-                      std::optional<WorkerId> right) const;
+                      std::optional<WorkerId> right, bool is_for_load) const;
   Result<SplitShardRequest::Response> report_split(const DatabaseRecord& database,
                                                    ShardId split_id) const;
   Failure report_unfinished_split(DatabaseId database_id, ShardId parent_id) const;
@@ -43,7 +45,6 @@ class SplitCoordinator {
   // Returns after kAttachTimeout at the latest.
   Task<> wait_until_children_attached(DatabaseId database_id, ShardId split_id);
   Task<Status> wait_until_attached(WorkerId worker, ShardKey key) const;
-  Task<Result<ShardMap>> change_map(DatabaseId database_id, MapChange change) const;
 
   const TermContext& context_;
   Semaphore permits_{context_.runtime, context_.options.max_concurrent_split_count};

@@ -51,6 +51,10 @@ struct TermContext {
   }
 
   Result<WorkerId> find_log_leader(DatabaseId database_id) const;
+  Task<Result<ShardMap>> change_map(DatabaseId database_id, MapChange change) const {
+    return call_log_leader(ChangeMapRequest{database_id, std::move(change)},
+                           runtime.get_time() + 10s);
+  }
 
   struct ShardReplica {
     ShardId shard_id = ShardId::kNone;

@@ -208,7 +208,7 @@ Task<Result<ShardMap>> Leader::change_map(MapChange change) {
     CO_RETURN_IF_ERROR(check_leading());
     LogState state = make_next_state();
     map = apply_map_change(*state.map, change, state.tail.position.lsn);
-    is_changed = map && map->version != state.map->version;
+    is_changed = map && *map != *state.map;
     if (is_changed) {
       state.map = std::make_shared<const ShardMap>(*map);
       propose(state, MapEntry{*map});

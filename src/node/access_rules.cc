@@ -9,6 +9,7 @@
 #include "protocol/audit_messages.h"
 #include "protocol/controller_messages.h"
 #include "protocol/log_messages.h"
+#include "protocol/merge_messages.h"
 #include "protocol/node_messages.h"
 #include "protocol/scrub_messages.h"
 #include "protocol/shard_messages.h"
@@ -102,6 +103,8 @@ AccessRules create_rules() {
       rules, {kNode});
   add_rules<GetClusterActivityRequest, ListDatabaseActivityRequest, ListQuarantineRequest>(rules,
                                                                                            {kNode});
+  add_rules<MergeShardsRequest>(rules, {kAdmin});
+  add_rules<BuildMergedShardRequest>(rules, {kNode});
   return rules;
 }
 

@@ -38,7 +38,8 @@ ShardReplica::ShardReplica(const ReplicaContext& context, std::shared_ptr<Hosted
       waiters_(context.worker.runtime),
       map_confirmer_(context.worker.runtime, database_->get_client()),
       stream_signal_(context.worker.runtime) {
-  awaits_parent_ = context.find_open_replica(database_->get_id(), get_info().parent_id) != nullptr;
+  awaits_parent_ = !database_->get_map().is_merged(get_info()) &&
+                   context.find_open_replica(database_->get_id(), get_info().parent_id) != nullptr;
   open_store(std::move(pointer));
   stream_task_.spawn(follow_log());
 }
@@ -483,7 +484,7 @@ Task<Result<ManifestPointer>> ShardReplica::publish_pointer(ManifestPointer poin
 }
 
 bool must_stay_open(const DatabaseRoute& route, ShardId shard_id, const ManifestPointer& pointer) {
-  const ShardInfo& shard = *route.map.find_shard(shard_id);
+  const ShardInfo& shard = route.map.get_shard(shard_id);
   const Lsn target_lsn = route.retention_target_lsn;
   const bool is_splitting =
       shard.state == ShardState::kActive && route.map.find_left_child(shard_id) != nullptr;

@@ -60,7 +60,7 @@ class ShardReplica : private ShardStoreHost {
 
   // Valid until the caller next suspends.
   [[nodiscard]] const ShardInfo& get_info() const {
-    return *database_->get_map().find_shard(shard_id_);
+    return database_->get_map().get_shard(shard_id_);
   }
   [[nodiscard]] HostedDatabase& get_database() const { return *database_; }
   [[nodiscard]] std::shared_ptr<ShardStore> get_store() const { return store_; }

@@ -8,6 +8,7 @@
 #include "router/frame_transfer.h"
 #include "shard/activity_meter.h"
 #include "shard/idle_shard_manager.h"
+#include "shard/merge_service.h"
 #include "shard/read_service.h"
 #include "shard/replica_peers.h"
 #include "shard/stop_flush.h"
@@ -288,6 +289,7 @@ class DefaultShardWorker : public ShardWorker {
   ShardReplicaTable replicas_;
   IdleShardManager idle_shards_;
   ReadService reads_;
+  MergeService merges_{context_, *engine_};
   audit::BackgroundAuditor auditor_;
   Scrubber scrubber_;
   ActivityMeter activity_meter_;

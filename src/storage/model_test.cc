@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "protocol/merge_messages.h"
 #include "storage/testing/test_cluster.h"
 #include "tests/hooks/hooks.h"
 
@@ -160,6 +161,7 @@ class RandomRun {
     const uint64_t choice = random_.draw_below(200);
     if (choice < 8) change_roles();
     if (choice == 8) split_shard();
+    if (choice == 9) merge_shards();
     if (choice >= 10 && choice < 20) advance_retention();
     if (choice >= 20 && choice < 30) tasks_.spawn(collect_objects());
     if (choice >= 30 && choice < 36 && has_faults_) corrupt_cache(choose_replica());
@@ -286,13 +288,44 @@ class RandomRun {
       child->store->inherit_versions(*source->store);
       if (cluster_.shards[parent.shard_id].primary == source) cluster_.promote(*child);
     }
+    remove_shard(parent.shard_id);
+  }
+
+  void remove_shard(ShardId shard_id) {
     for (const auto& replica : cluster_.replicas) {
-      if (replica->identity.shard_id != parent.shard_id) continue;
+      if (replica->identity.shard_id != shard_id) continue;
       reads_.erase(replica.get());
       replica->store.reset();
     }
-    cluster_.shards.erase(parent.shard_id);
-    cluster_.removed_shard_ids.push_back(parent.shard_id);
+    cluster_.shards.erase(shard_id);
+    cluster_.removed_shard_ids.push_back(shard_id);
+  }
+
+  void merge_shards() {
+    TestReplica& left = choose_replica();
+    const auto right = std::ranges::find_if(cluster_.replicas, [&](const auto& replica) {
+      return replica->store &&
+             replica->identity.range.first == uint64_t{left.identity.range.last} + 1;
+    });
+    if (right == cluster_.replicas.end()) return;
+    const std::array parents{left.identity, (*right)->identity};
+    const MergePlan plan{kDatabaseId,
+                         ShardId{++last_shard_number_},
+                         kStripeSizePages,
+                         {parents[0].range, cluster_.shards[parents[0].shard_id].pointer},
+                         {parents[1].range, cluster_.shards[parents[1].shard_id].pointer}};
+    auto pointer = cluster_.simulator.run_task(left.engine->build_merged_shard(plan));
+    if (!pointer) {
+      // The collector can delete a layer that a parent has replaced meanwhile.
+      if (pointer.error().code == ErrorCode::kNotFound) return;
+      return record_status(Failure(pointer.error()), cluster_.retention_lsn);
+    }
+    pointer->revision = ++cluster_.revision;
+    cluster_.shards[plan.shard_id].pointer = *pointer;
+    const HashRange range{parents[0].range.first, parents[1].range.last};
+    cluster_.add_primary(last_shard_number_, range, &left.node);
+    cluster_.add_replica(last_shard_number_, range);
+    for (const ShardIdentity& parent : parents) remove_shard(parent.shard_id);
   }
 
   [[nodiscard]] bool is_target_prepared() const {

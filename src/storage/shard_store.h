@@ -16,6 +16,8 @@
 
 namespace pagestore {
 
+struct MergePlan;
+
 // What the read of a dependent key passes on to its requests to other shards.
 struct ReadOptions {
   TimePoint deadline = kNoDeadline;
@@ -187,6 +189,11 @@ class StorageEngine {
   // Returns true while the store should not be given more pieces, because the in-memory layers
   // exceed their budget and this store holds a large share of them. ingest still accepts them.
   [[nodiscard]] virtual bool is_write_buffer_full(const ShardStore& store) const = 0;
+
+  // Rewrites the layers of both parents as one, up to the earlier of their positions, and stores it
+  // with a manifest. Returns the merged shard's first pointer, or kConflict if a parent has a
+  // quarantine. Neither retention nor the log's release may advance until that pointer is in etcd.
+  virtual Task<Result<ManifestPointer>> build_merged_shard(const MergePlan& plan) = 0;
 
   // Frees the cached pages of the stores that have been destroyed, in short steps.
   virtual Task<> evict_closed_stores() = 0;

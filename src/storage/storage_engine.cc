@@ -1,3 +1,4 @@
+#include "storage/compaction/merged_shard_builder.h"
 #include "storage/layered_store.h"
 
 namespace pagestore {
@@ -28,6 +29,10 @@ class LayeredEngine final : public StorageEngine {
     const storage::WriteBuffer& buffer = context_.write_buffer;
     return store.is_tail_dropped() ||
            (buffer.is_full() && buffer.has_large_share(get_state(store)));
+  }
+
+  Task<Result<ManifestPointer>> build_merged_shard(const MergePlan& plan) override {
+    return storage::build_merged_shard(context_, ++last_store_id_, plan);
   }
 
   Task<> evict_closed_stores() override {

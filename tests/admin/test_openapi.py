@@ -68,6 +68,8 @@ def check_shard_operations(api, name):
     assert moved["server"] == target
     (activity,) = api.call("GET", "/v1/activity", database=name)["databases"]
     assert [shard["state"] for shard in activity["shards"]] == ["sealed"] + ["active"] * 3
+    merge = api.call("POST", f"{path}/merge", {"with": 4}, database=name, shard=2)
+    assert merge["shard"]["hash_range"] == "00001000-ffffffff"
     assert api.call("GET", "/v1/quarantine")["entries"] == []
     api.call("POST", "/v1/scrub", {"database": name, "rate_mib": 100})
     wait_until(

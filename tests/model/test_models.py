@@ -47,8 +47,9 @@ def run_verifier(directory, model_name, definitions, optimization):
         ("election.pml", ["MAX_EPOCH=3", "MAX_RESTARTS=3"]),
         ("split.pml", []),
         ("inheritance.pml", []),
+        ("merge.pml", []),
     ],
-    ids=["election", "recovery", "split", "inheritance"],
+    ids=["election", "recovery", "split", "inheritance", "merge"],
 )
 def test_model_holds(tmp_path, model_name, definitions):
     output = run_verifier(tmp_path, model_name, definitions, "-O2")
@@ -59,7 +60,11 @@ def test_model_holds(tmp_path, model_name, definitions):
 
 @pytest.mark.parametrize(
     ("model_name", "switch"),
-    list_switches("election.pml") + list_switches("split.pml") + list_switches("inheritance.pml"),
+    [
+        switch
+        for path in sorted(SPEC_DIRECTORY.glob("*.pml"))
+        for switch in list_switches(path.name)
+    ],
 )
 def test_model_fails_without_rule(tmp_path, model_name, switch):
     # The counterexample of Raft's figure 8 needs four epochs, and no restart.

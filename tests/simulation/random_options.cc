@@ -68,6 +68,7 @@ ControllerOptions draw_controller_options(RandomSource& random) {
   if (random.draw_boolean(0.3)) {
     options.worker_reads_per_second = draw_scaled<uint64_t>(random, 20, 400);
     options.hot_shard_delay = 1s;
+    options.cold_shard_delay = 2s;
     options.rebalance_delay = draw_scaled<Duration>(random, 500ms, 4s);
   }
   options.deletion_grace_period = 6s;  // Above the delay of an ambiguous write.
@@ -115,6 +116,7 @@ checker::WorkloadOptions draw_workload_options(RandomSource& random, size_t data
   options.read_interval = database_count * draw_scaled<Duration>(random, 25ms, 100ms);
   options.takeover_interval = draw_scaled<Duration>(random, 1s, 16s);
   options.split_interval = database_count * draw_scaled<Duration>(random, 500ms, 4s);
+  options.merge_interval = database_count * draw_scaled<Duration>(random, 500ms, 8s);
   options.migration_interval = draw_scaled<Duration>(random, 1s, 16s);
   options.flush_interval = draw_scaled<Duration>(random, 500ms, 8s);
   options.max_shard_count = options.database.shard_count + 10;

@@ -62,12 +62,10 @@ void add_history_statistics(const checker::History& history, RunStatistics& stat
     statistics.expired_read_count +=
         !read.result && read.result.error().code == ErrorCode::kLsnTooOld;
   }
-  if (!history.final_map) return;
-  const std::vector<ShardInfo>& shards = history.final_map->shards;
-  statistics.committed_split_count +=
-      std::ranges::count(shards, ShardState::kSealed, &ShardInfo::state);
-  statistics.aborted_split_count +=
-      std::ranges::count(shards, ShardState::kAborted, &ShardInfo::state) / 2;
+  const checker::MapChangeCounts changes = checker::count_map_changes(history);
+  statistics.committed_split_count += changes.split_count;
+  statistics.aborted_split_count += changes.aborted_split_count;
+  statistics.committed_merge_count += changes.merge_count;
 }
 
 void log_database_records(const MetadataStoreState& metadata) {
@@ -343,6 +341,7 @@ RunStatistics& RunStatistics::operator+=(const RunStatistics& other) {
   expired_read_count += other.expired_read_count;
   committed_split_count += other.committed_split_count;
   aborted_split_count += other.aborted_split_count;
+  committed_merge_count += other.committed_merge_count;
   event_count += other.event_count;
   virtual_time_ms += other.virtual_time_ms;
   return *this;
@@ -352,11 +351,12 @@ std::string to_string(const RunStatistics& statistics) {
   return fmt::format(
       "faults={} metadata_recoveries={} writers={} acknowledged_appends={} answered_reads={} "
       "expired_reads={} "
-      "committed_splits={} aborted_splits={} events={} virtual_seconds={}",
+      "committed_splits={} aborted_splits={} merges={} events={} virtual_seconds={}",
       statistics.fault_count, statistics.metadata_recovery_count, statistics.writer_count,
       statistics.acknowledged_append_count, statistics.answered_read_count,
       statistics.expired_read_count, statistics.committed_split_count,
-      statistics.aborted_split_count, statistics.event_count, statistics.virtual_time_ms / 1000);
+      statistics.aborted_split_count, statistics.committed_merge_count, statistics.event_count,
+      statistics.virtual_time_ms / 1000);
 }
 
 RunResult run_simulation(uint64_t seed, const std::string& log_level) {

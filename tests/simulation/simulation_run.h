@@ -14,6 +14,7 @@ struct RunStatistics {
   uint64_t expired_read_count = 0;
   uint64_t committed_split_count = 0;
   uint64_t aborted_split_count = 0;
+  uint64_t committed_merge_count = 0;
   uint64_t event_count = 0;
   uint64_t virtual_time_ms = 0;
 

@@ -24,6 +24,7 @@ TEST(SimulationRunTest, RunsExerciseEveryBackgroundMechanism) {
   EXPECT_GT(total.answered_read_count, 10000);
   EXPECT_GT(total.expired_read_count, 0);
   EXPECT_GT(total.committed_split_count, 60);
+  EXPECT_GT(total.committed_merge_count, 15);
   const std::string metrics = format_metrics();
   for (const char* name :
        {"log_archived_bytes_total", "log_repaired_entries_total", "log_journal_failures_total",

@@ -104,10 +104,10 @@ int check_cluster(const WorkloadOptions& workload_options, const RunOptions& opt
     violations.push_back(violation.promise + ": " + violation.description);
   }
   nlohmann::json summary = counter.count_events(history);
-  const std::vector<ShardInfo> shards = history.final_map.value_or(ShardMap{}).shards;
-  summary["split_count"] = std::ranges::count(shards, ShardState::kSealed, &ShardInfo::state);
-  summary["aborted_split_count"] =
-      std::ranges::count(shards, ShardState::kAborted, &ShardInfo::state) / 2;
+  const MapChangeCounts changes = count_map_changes(history);
+  summary["split_count"] = changes.split_count;
+  summary["aborted_split_count"] = changes.aborted_split_count;
+  summary["merge_count"] = changes.merge_count;
   summary["violations"] = violations;
   print_line(summary);
   return violations.empty() ? 0 : 1;
@@ -140,6 +140,7 @@ void add_workload_options(CLI::App& application, WorkloadOptions& options) {
   add_interval_option(application, "read", options.read_interval);
   add_interval_option(application, "takeover", options.takeover_interval);
   add_interval_option(application, "split", options.split_interval);
+  add_interval_option(application, "merge", options.merge_interval);
   add_interval_option(application, "migration", options.migration_interval);
   add_interval_option(application, "flush", options.flush_interval);
 }

@@ -176,10 +176,15 @@ class HistoryChecker {
 
   void check_maps() {
     if (!history_.final_map) return;
-    const ShardMap& final_map = *history_.final_map;
+    const ShardMap final_map = make_complete_map(history_);
+    if (!final_map.covers_lsn(kMaxLsn)) report("P3", "the final map leaves a key without an owner");
+    const auto is_retired = [&](ShardId id) {
+      return id < final_map.get_next_shard_id() && final_map.find_shard(id) == nullptr;
+    };
     for (const ShardMap& map : history_.maps) {
       for (const ShardInfo& shard : map.shards) {
-        if (is_earlier_state(shard, final_map.find_shard(shard.id))) continue;
+        if (is_retired(shard.id) || is_earlier_state(shard, final_map.find_shard(shard.id)))
+          continue;
         report("P3", "shard_id={} was {} in map version {}, which the final map contradicts",
                shard.id, to_string(shard.state), map.version);
       }
@@ -187,7 +192,7 @@ class HistoryChecker {
     for (const ReadEvent& read : history_.reads) {
       if (!read.result || read.shard_id == ShardId::kNone) continue;
       const ShardInfo* owner = final_map.find_owner(read.key, read.lsn);
-      if (owner != nullptr && owner->id == read.shard_id) continue;
+      if (owner != nullptr ? owner->id == read.shard_id : is_retired(read.shard_id)) continue;
       report("P3", "shard_id={} answered key={} at lsn={}, whose owner is shard_id={}",
              read.shard_id, read.key, read.lsn, owner != nullptr ? owner->id : ShardId::kNone);
     }
@@ -244,6 +249,37 @@ class HistoryChecker {
 };
 
 }  // namespace
+
+ShardMap make_complete_map(const History& history) {
+  ShardMap complete_map = history.final_map.value_or(ShardMap{});
+  for (const ShardMap& map : history.maps) {
+    for (const ShardInfo& shard : map.shards) {
+      if ((shard.state != ShardState::kSealed && shard.state != ShardState::kAborted) ||
+          shard.id >= complete_map.get_next_shard_id() || complete_map.find_shard(shard.id)) {
+        continue;
+      }
+      complete_map.shards.insert(
+          std::ranges::lower_bound(complete_map.shards, shard.id, {}, &ShardInfo::id), shard);
+    }
+  }
+  return complete_map;
+}
+
+MapChangeCounts count_map_changes(const History& history) {
+  const ShardMap map = make_complete_map(history);
+  MapChangeCounts counts;
+  for (const ShardInfo& shard : map.shards) {
+    const ShardInfo* parent = map.find_shard(shard.parent_id);
+    if (parent == nullptr || parent->range.first != shard.range.first) continue;
+    const bool is_aborted = shard.state == ShardState::kAborted;
+    if (map.is_merged(shard)) {
+      counts.merge_count += is_aborted ? 0 : 1;
+    } else {
+      ++(is_aborted ? counts.aborted_split_count : counts.split_count);
+    }
+  }
+  return counts;
+}
 
 std::vector<Violation> check_history(const History& history) {
   return HistoryChecker(history).run_checks();

@@ -75,6 +75,17 @@ struct History {
   std::vector<WalChunk> stored_chunks;
 };
 
+// Returns the final map, with the retired shards that a client has seen sealed or aborted.
+[[nodiscard]] ShardMap make_complete_map(const History& history);
+
+struct MapChangeCounts {
+  size_t split_count = 0;
+  size_t aborted_split_count = 0;
+  size_t merge_count = 0;
+};
+// Omits the changes whose shards were retired before any client saw their last state.
+[[nodiscard]] MapChangeCounts count_map_changes(const History& history);
+
 struct Violation {
   std::string promise;  // "P1" to "P6", "retention" or "recovery".
   std::string description;

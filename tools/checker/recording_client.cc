@@ -128,8 +128,9 @@ Task<size_t> RecordingClient::read_from_all_shards(PageKey key, Lsn lsn, Lsn not
   std::vector<Task<Status>> reads;
   reads.reserve(seen_replicas_.size());
   for (const auto& [shard_id, address] : seen_replicas_) {
-    reads.push_back(
-        read_from_replica(address, *map.find_shard(shard_id), key, lsn, not_modified_since));
+    const ShardInfo* shard = map.find_shard(shard_id);
+    if (shard == nullptr) continue;
+    reads.push_back(read_from_replica(address, *shard, key, lsn, not_modified_since));
   }
   co_return std::ranges::count_if(co_await wait_for_all(runtime_, std::move(reads)),
                                   &Status::has_value);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/admin_messages.h"
+#include "protocol/merge_messages.h"
 
 namespace pagestore::checker {
 
@@ -86,6 +87,7 @@ void Workload::start_load() {
                              options_.max_concurrent_read_count));
   tasks_.spawn(repeat_action(&Workload::read_log_replica, 50 * read_interval, 1));
   tasks_.spawn(repeat_action(&Workload::split_shard, options_.split_interval, 2));
+  tasks_.spawn(repeat_action(&Workload::merge_shards, options_.merge_interval, 2));
   tasks_.spawn(repeat_action(&Workload::read_around_cutover, 8 * read_interval,
                              options_.max_concurrent_read_count));
   tasks_.spawn(repeat_action(&Workload::migrate_shard, options_.migration_interval, 2));
@@ -270,6 +272,23 @@ Task<> Workload::split_shard(RecordingClient& client) {
     client.get_database().get_route_cache().update_route(response->route);
     request = {.name = request.name, .shard_id = response->right_id};  // A child splits at once.
   }
+}
+
+Task<> Workload::merge_shards(RecordingClient& client) {
+  const Result<ShardInfo> shard = co_await choose_active_shard(client);
+  if (!shard) co_return;
+  const HashRange range = shard->range;
+  const StripeHash adjacent_hash = range.first > 0 ? range.first - 1 : range.last + 1;
+  MergeShardsRequest request{random_.draw_bits(), options_.database.name, shard->id};
+  for (const ShardInfo& other : client.get_database().get_route().map.shards) {
+    if (other.owns_lsn(kMaxLsn) && other.range.contains(adjacent_hash))
+      request.adjacent_id = other.id;
+  }
+  const auto response =
+      co_await client.get_client().call_controller(request, kMaxShardOperationTime);
+  spdlog::debug("merge of shard_id={} of {}: {}", request.shard_id, request.name,
+                response ? to_string(response->shard.start_lsn) : to_string(response.error()));
+  if (response) client.record_map(response->route.map);
 }
 
 Task<> Workload::migrate_shard(RecordingClient& client) {

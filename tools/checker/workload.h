@@ -18,6 +18,7 @@ struct WorkloadOptions {
   Duration read_interval = 20ms;
   Duration takeover_interval = 2s;  // A new writer is opened while the old one continues.
   Duration split_interval = 1s;
+  Duration merge_interval = 0s;
   Duration migration_interval = 3s;
   Duration flush_interval = 1s;
   Duration lease_interval = 4s;
@@ -86,6 +87,7 @@ class Workload {
   Task<> read_log_replica(RecordingClient& client);
   Task<Result<ShardInfo>> choose_active_shard(RecordingClient& client);
   Task<> split_shard(RecordingClient& client);
+  Task<> merge_shards(RecordingClient& client);
   Task<> migrate_shard(RecordingClient& client);
   Task<> flush_shard(RecordingClient& client);
   Task<> lease_lsn(RecordingClient& client);

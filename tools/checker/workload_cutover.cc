@@ -41,7 +41,8 @@ Task<Status> Workload::verify_cutovers() {
     for (const Lsn lsn : {parent.end_lsn, parent.end_lsn + 1}) {
       for (const ShardInfo& shard : route.map.shards) {
         const ShardPlacement* placement = route.find_placement(shard.id);
-        if (placement == nullptr || (shard.id != parent.id && shard.parent_id != parent.id))
+        if (placement == nullptr || (shard.id != parent.id && shard.parent_id != parent.id &&
+                                     shard.start_lsn != parent.end_lsn))
           continue;
         for (const WorkerLocation& replica : placement->replicas) {
           const Status status =
