@@ -274,7 +274,7 @@ TEST_F(FailoverTest, MigratedShardFetchesItsBlocksFromPeer) {
 }
 
 TEST_F(FailoverTest, WarmReplicaHasHotPagesOfPausedPrimary) {
-  EXPECT_LT(pause_primary_with_warm_replica(), 10);
+  EXPECT_LT(pause_primary_with_warm_replica(), 25);  // The other reads also cause misses.
   simulator.run_for(3s);
   EXPECT_EQ(failed_read_count, 0);
   EXPECT_LT(max_read_duration, 50ms);

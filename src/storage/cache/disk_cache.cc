@@ -323,7 +323,7 @@ Task<Status> DiskCache::write_local(LayerFile& file, uint64_t offset, Buffer byt
   const Extent extent = align_extent({offset, offset + bytes.size()}, options_.fetch_chunk_bytes);
   const auto handle = co_await open_file(file);
   const Status status =
-      handle ? co_await (*handle)->write(offset, {std::move(bytes)}) : Failure(handle.error());
+      handle ? co_await (*handle)->write(offset, {bytes}) : Failure(handle.error());
   if (!status) {
     metrics_.disk_errors.Increment();
     reduce_capacity();
@@ -335,6 +335,7 @@ Task<Status> DiskCache::write_local(LayerFile& file, uint64_t offset, Buffer byt
   const size_t chunk_bytes = options_.fetch_chunk_bytes;
   uint64_t local_bytes = std::max<uint64_t>(file.local_bytes_, 1);
   if (status) {
+    if (!reads_in_place_) update_chunk_crcs(file, offset, bytes);
     std::vector<bool>& chunks = file.present_chunks_;
     chunks.resize(std::max(chunks.size(), extent.end / chunk_bytes));
     for (size_t index = extent.offset / chunk_bytes; index < extent.end / chunk_bytes; ++index) {

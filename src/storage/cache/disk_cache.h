@@ -75,6 +75,8 @@ class LayerFile {
 
   bool is_from_previous_run_ = false;  // Any chunk may be present.
   std::vector<bool> present_chunks_;
+  // Of the present chunks as they were written, so that damage on this disk does not reach a peer.
+  std::vector<uint32_t> chunk_crcs_;
   std::vector<std::shared_ptr<RangeFetch>> fetches_;
   uint64_t local_bytes_ = 0;
   uint64_t eviction_count_ = 0;
@@ -169,6 +171,8 @@ class DiskCache {
                    ReadPattern pattern);
   Task<> store_fetched_bytes(LayerFilePtr file, uint64_t offset, Buffer bytes);
   Task<Status> write_local(LayerFile& file, uint64_t offset, Buffer bytes);
+  // bytes start at a chunk, or continue the previous write.
+  void update_chunk_crcs(LayerFile& file, uint64_t offset, ByteSpan bytes) const;
   Task<Status> verify_local_file(LayerFile& file);
   // Returns false if bytes may be a chunk that was never fetched.
   bool report_mismatch(const LayerFile& file, std::span<const IndexEntry> blocks, ByteSpan bytes);

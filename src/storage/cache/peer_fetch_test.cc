@@ -64,6 +64,25 @@ TEST_F(PeerFetchTest, CorruptCopyOfPeerIsNoDamageOfStoredObject) {
   EXPECT_EQ(object_corruptions.get_value(), 0);
 }
 
+TEST_F(PeerFetchTest, DamageOnDiskOfPeerDoesNotSpread) {
+  Disk& disk = primary.node.get_disk();
+  const std::string& directory = cluster.options.cache_directory;
+  const auto names = cluster.simulator.run_task(disk.list_directory(directory)).value();
+  ASSERT_FALSE(names.empty());
+  for (std::string name : names) {
+    const auto file =
+        cluster.simulator
+            .run_task(disk.open(fmt::format("{}/{}", directory, name), {.creates_file = true}))
+            .value();
+    std::ranges::replace(name, '+', '/');
+    const ReadCachedRangeRequest request{name, 0, 1, cluster.options.fetch_chunk_bytes};
+    EXPECT_TRUE(cluster.simulator.run_task(primary.engine->read_cached_range(request)));
+    ASSERT_TRUE(
+        cluster.simulator.run_task(file->write(0, {Buffer::copy_from(std::vector<uint8_t>{0})})));
+    EXPECT_FALSE(cluster.simulator.run_task(primary.engine->read_cached_range(request)));
+  }
+}
+
 TEST_F(PeerFetchTest, DetectsPlantedTrustInCopyOfPeer) {
   const ScopedTestHook hook("defect.storage.trust_peer_copy");
   peer.is_corrupt = true;
