@@ -9,7 +9,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 packages=(
-    ccache clang-19 cmake etcd-server libabsl-dev libboost1.81-dev libcli11-dev
+    ccache clang-19 cmake etcd-server libabsl-dev libarchive-dev libboost1.81-dev libcli11-dev
     libcurl4-openssl-dev libexpected-dev libfmt-dev libfuse3-dev libgmock-dev libgtest-dev
     libisal-dev libjemalloc-dev liblz4-dev libpq-dev libpugixml-dev libspdlog-dev libssl-dev
     libtomlplusplus-dev liburing-dev libxxhash-dev libzstd-dev mold ninja-build

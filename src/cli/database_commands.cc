@@ -40,24 +40,34 @@ class CreateCommand final : public ClientCommand {
     arguments.add_option("--retention", "SECONDS", request_.retention_seconds,
                          "How long old page versions stay readable");
     arguments.add_option("--from-base-backup", "DIR", backup_directory_,
-                         "Import a plain-format pg_basebackup");
+                         "Import a pg_basebackup in plain or tar format");
+    arguments.add_option(
+        "--source", "CONNINFO", source_conninfo_,
+        "Import from a live server, and create the replication slot of `wal follow` there");
   }
 
   Status check_usage(const GlobalOptions& options) override {
+    if (backup_directory_ && source_conninfo_) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--from-base-backup and --source exclude each other");
+    }
     RETURN_IF_ERROR(make_initial_map(request_.shard_count, request_.stripe_size_pages));
     return ClientCommand::check_usage(options);
   }
 
  private:
   Task<Status> run_with_client(ClientContext& context) override {
+    if (backup_directory_ || source_conninfo_) install_stop_handlers();
     std::optional<OpenedBackup> backup;
     if (backup_directory_) {
       CO_ASSIGN_OR_RETURN(backup, open_base_backup(*backup_directory_));
-      install_stop_handlers();
     }
     CO_ASSIGN_OR_RETURN(const auto database, co_await context.client.create_database(request_));
-    if (backup) {
-      Status import = co_await import_base_backup(context.runtime, *database, std::move(*backup));
+    if (backup || source_conninfo_) {
+      Task<Status> task = backup
+                              ? import_base_backup(context.runtime, *database, std::move(*backup))
+                              : import_from_server(context.runtime, *database, *source_conninfo_);
+      Status import = co_await task;
       if (!import) {
         const auto deletion = co_await context.client.call_controller(
             DeleteDatabaseRequest{database->get_route().database_id});
@@ -71,6 +81,7 @@ class CreateCommand final : public ClientCommand {
 
   CreateDatabaseRequest request_;
   std::optional<std::string> backup_directory_;
+  std::optional<std::string> source_conninfo_;
 };
 
 class ShowCommand final : public DatabaseCommand {

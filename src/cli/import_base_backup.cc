@@ -6,12 +6,19 @@
 #include "postgres/state/backup_slru_check.h"
 #include "postgres/state/backup_state.h"
 #include "wal_source/backup_wal.h"
+#include "wal_source/server_backup.h"
+#include "wal_source/wal_receiver.h"
 
 namespace pagestore {
 namespace {
 
 constexpr size_t kTargetChunkSize = kMiB;
 constexpr size_t kMaxSizesPerChunk = 16384;
+
+Status check_stop_request() {
+  if (!is_stop_requested()) return {};
+  return make_error(ErrorCode::kUnavailable, "the import was interrupted by a signal");
+}
 
 // Returns a chunk without runs at the end of the backup.
 template <typename Reader>
@@ -47,9 +54,7 @@ Task<Status> import_pages(Runtime& runtime, AppendPipeline& pipeline, ProgressRe
   };
   for (auto next_chunk = start_read();;) {
     CO_ASSIGN_OR_RETURN(ImportChunk chunk, co_await next_chunk);
-    if (is_stop_requested()) {
-      co_return make_error(ErrorCode::kUnavailable, "the import was interrupted by a signal");
-    }
+    CO_RETURN_IF_ERROR(check_stop_request());
     if (chunk.runs.empty()) co_return {};
     next_chunk = start_read();
     size_t size = 0;
@@ -62,7 +67,7 @@ Task<Status> import_pages(Runtime& runtime, AppendPipeline& pipeline, ProgressRe
 }  // namespace
 
 Result<OpenedBackup> open_base_backup(const std::filesystem::path& directory) {
-  ASSIGN_OR_RETURN(auto reader, postgres::BaseBackupReader::open(directory));
+  ASSIGN_OR_RETURN(auto reader, wal_source::open_backup_directory(directory, check_stop_request));
   ASSIGN_OR_RETURN(const auto wal, wal_source::verify_backup_wal(reader));
   if (wal && !reader.has_manifest()) reader.set_consistent_lsn(wal->end_lsn);
   // pg_control is copied last, so it can have a later checkpoint than the backup's start.
@@ -71,7 +76,7 @@ Result<OpenedBackup> open_base_backup(const std::filesystem::path& directory) {
       wal && wal->start_checkpoint ? *wal->start_checkpoint : control_file.checkpoint;
   if (checkpoint.redo_lsn == reader.get_label().start_lsn) {
     RETURN_IF_ERROR(postgres::check_current_slru_pages(
-        directory, checkpoint, control_file.parameters.tracks_commit_timestamps != 0));
+        reader.get_directory(), checkpoint, control_file.parameters.tracks_commit_timestamps != 0));
   }
   return OpenedBackup{std::make_shared<postgres::BaseBackupReader>(std::move(reader)),
                       wal.has_value()};
@@ -79,14 +84,17 @@ Result<OpenedBackup> open_base_backup(const std::filesystem::path& directory) {
 
 Task<Status> import_base_backup(Runtime& runtime, Database& database, OpenedBackup backup) {
   const postgres::BaseBackupReader& reader = *backup.reader;
-  const postgres::WalCursor cursor = reader.get_cursor();
-  CO_ASSIGN_OR_RETURN(auto opened_state, postgres::BackupStateReader::open(reader));
-  const auto state_reader = std::make_shared<postgres::BackupStateReader>(std::move(opened_state));
   ProgressReporter state_progress("Importing state", ProgressReporter::Unit::kBytes);
   ProgressReporter progress("Importing", ProgressReporter::Unit::kBytes, reader.get_page_bytes());
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<Writer> writer, co_await database.open_writer());
   AppendPipeline pipeline(runtime, *writer);
-  const Lsn lsn = cursor.end_lsn;
+  const Lsn lsn = reader.get_cursor().end_lsn;
+  if (reader.is_streaming()) {  // The other files are complete only after the last page.
+    CO_RETURN_IF_ERROR(co_await import_pages(runtime, pipeline, progress, lsn, backup.reader));
+  }
+  const postgres::WalCursor cursor = reader.get_cursor();
+  CO_ASSIGN_OR_RETURN(auto opened_state, postgres::BackupStateReader::open(reader));
+  const auto state_reader = std::make_shared<postgres::BackupStateReader>(std::move(opened_state));
   CO_RETURN_IF_ERROR(co_await import_pages(runtime, pipeline, state_progress, lsn, state_reader));
   const auto state_forks = state_reader->list_forks();
   CO_RETURN_IF_ERROR(co_await import_sizes(pipeline, lsn, state_forks));
@@ -97,6 +105,21 @@ Task<Status> import_base_backup(Runtime& runtime, Database& database, OpenedBack
   }));
   CO_RETURN_IF_ERROR(co_await pipeline.append(ImportEnd{cursor}, [] {}));
   co_return co_await pipeline.wait_until_idle();
+}
+
+Task<Status> import_from_server(Runtime& runtime, Database& database, std::string conninfo) {
+  wal_source::BackupSlot slot(conninfo, wal_source::make_slot_name(database.get_route().name));
+  CO_RETURN_IF_ERROR(slot.create_slot());
+  auto reader = co_await run_offloaded(runtime, [conninfo] {
+    return wal_source::start_server_backup(conninfo, check_stop_request);
+  });
+  Status status = reader.map([](const auto& /*value*/) {});
+  if (status) {
+    status = co_await import_base_backup(
+        runtime, database, {std::make_shared<postgres::BaseBackupReader>(std::move(*reader))});
+  }
+  if (!status) slot.drop_created_slot();
+  co_return status;
 }
 
 }  // namespace pagestore

@@ -18,4 +18,8 @@ Result<OpenedBackup> open_base_backup(const std::filesystem::path& directory);
 // deleted.
 Task<Status> import_base_backup(Runtime& runtime, Database& database, OpenedBackup backup);
 
+// Imports a new base backup of a live server. Leaves the replication slot of `wal follow` on the
+// server, unless it fails.
+Task<Status> import_from_server(Runtime& runtime, Database& database, std::string conninfo);
+
 }  // namespace pagestore

@@ -85,9 +85,47 @@ bool is_removed_by_recovery(const ForkSegment& segment, std::span<const ForkSegm
   return segment.fork_id.fork != Fork::kInit && std::ranges::binary_search(segments, init_segment);
 }
 
+// The label names the start of a record, but a cursor is at the end of the preceding record. The
+// two differ by the page header if the record is the first of its page.
+Lsn get_cursor_lsn(Lsn start_lsn, uint32_t wal_segment_size) {
+  const Lsn page_lsn = start_lsn - start_lsn.value % kWalPageSize;
+  const size_t header_size = get_wal_page_header_size(page_lsn, wal_segment_size);
+  return start_lsn - page_lsn == header_size ? page_lsn : start_lsn;
+}
+
+class DirectorySource final : public RelationFileSource {
+ public:
+  DirectorySource(fs::path directory, std::vector<ForkSegment> segments)
+      : directory_(std::move(directory)), segments_(std::move(segments)) {}
+
+  Result<std::optional<ForkSegment>> open_next_file() override {
+    if (next_index_ == segments_.size()) return std::nullopt;
+    const ForkSegment& segment = segments_[next_index_++];
+    ASSIGN_OR_RETURN(file_, BlockingFile::open(directory_ / get_segment_path(segment)));
+    offset_ = 0;
+    return segment;
+  }
+
+  Status read_bytes(MutableByteSpan bytes) override {
+    ASSIGN_OR_RETURN(const size_t read_size, file_->read_at(offset_, bytes));
+    offset_ += read_size;
+    if (read_size == bytes.size()) return {};
+    return make_error(ErrorCode::kIoError, "{} was truncated while it was read: size={}",
+                      file_->get_path().string(), offset_);
+  }
+
+ private:
+  fs::path directory_;
+  std::vector<ForkSegment> segments_;
+  size_t next_index_ = 0;
+  std::optional<BlockingFile> file_;
+  uint64_t offset_ = 0;
+};
+
 }  // namespace
 
-Result<BaseBackupReader> BaseBackupReader::open(const fs::path& directory) {
+Result<BaseBackupReader> BaseBackupReader::open(const fs::path& directory,
+                                                std::shared_ptr<RelationFileSource> source) {
   RETURN_IF_ERROR(check_backup_format(directory));
   RETURN_IF_ERROR(check_tablespace_links(directory));
   BaseBackupReader reader;
@@ -95,8 +133,11 @@ Result<BaseBackupReader> BaseBackupReader::open(const fs::path& directory) {
   RETURN_IF_ERROR(reader.read_start_position());
   ASSIGN_OR_RETURN(const std::vector<ForkSegment> segments, list_fork_segments(directory));
   for (const ForkSegment& segment : segments) {
-    if (!is_removed_by_recovery(segment, segments)) RETURN_IF_ERROR(reader.add_file(segment));
+    if (source || !is_removed_by_recovery(segment, segments)) {
+      RETURN_IF_ERROR(reader.add_file(segment));
+    }
   }
+  reader.source_ = source ? source : std::make_shared<DirectorySource>(directory, segments);
   if (const auto manifest = read_backup_manifest(directory / "backup_manifest")) {
     RETURN_IF_ERROR(reader.apply_manifest(*manifest));
   } else if (manifest.error().code != ErrorCode::kNotFound) {
@@ -108,18 +149,28 @@ Result<BaseBackupReader> BaseBackupReader::open(const fs::path& directory) {
   return reader;
 }
 
+BaseBackupReader BaseBackupReader::open_stream(const fs::path& directory,
+                                               std::shared_ptr<RelationFileSource> source,
+                                               const StreamStart& start) {
+  BaseBackupReader reader;
+  reader.directory_ = directory;
+  reader.source_ = std::move(source);
+  reader.stream_start_ = start;
+  reader.label_.start_lsn = start.start_lsn;
+  reader.control_file_.has_data_checksums = start.has_data_checksums;
+  reader.cursor_.end_lsn = get_cursor_lsn(start.start_lsn, start.wal_segment_size);
+  reader.cursor_.consistent_lsn = kMaxLsn;
+  return reader;
+}
+
 Status BaseBackupReader::read_start_position() {
   ASSIGN_OR_RETURN(const Bytes control_bytes, read_whole_file(directory_ / kControlFilePath));
   ASSIGN_OR_RETURN(control_file_, parse_control_file(control_bytes));
   ASSIGN_OR_RETURN(const Bytes label_bytes, read_whole_file(directory_ / "backup_label"));
   ASSIGN_OR_RETURN(label_, parse_backup_label(std::string(to_text(label_bytes))));
   RETURN_IF_ERROR(check_control_file(control_file_, label_));
-  // The label names the start of a record, but a cursor is at the end of the preceding record. The
-  // two differ by the page header if the record is the first of its page.
-  const Lsn page_lsn = label_.start_lsn - label_.start_lsn.value % kWalPageSize;
-  const size_t header_size = get_wal_page_header_size(page_lsn, control_file_.wal_segment_size);
   cursor_ = {
-      .end_lsn = label_.start_lsn - page_lsn == header_size ? page_lsn : label_.start_lsn,
+      .end_lsn = get_cursor_lsn(label_.start_lsn, control_file_.wal_segment_size),
       .timeline = label_.timeline,
       .system_identifier = control_file_.system_identifier,
       .segment_size = control_file_.wal_segment_size,
@@ -135,8 +186,8 @@ Status BaseBackupReader::read_start_position() {
 
 Status BaseBackupReader::apply_manifest(const BackupManifest& manifest) {
   std::set<std::string> page_file_paths;
-  for (SourceFile& file : files_) {
-    const std::string& path = *page_file_paths.insert(get_segment_path(file.segment)).first;
+  for (auto& [segment, file] : files_) {
+    const std::string& path = *page_file_paths.insert(get_segment_path(segment)).first;
     if (manifest.files.contains(path)) file.entry = manifest.files.at(path);
   }
   RETURN_IF_ERROR(verify_backup_files(directory_, manifest, [&](const std::string& path) {
@@ -169,29 +220,54 @@ Status BaseBackupReader::add_file(const ForkSegment& segment) {
   }
   forks_.back().block_count = segment.segment_number * kBlocksPerSegment + block_count;
   page_bytes_ += block_count * kPageSize;
-  if (block_count != 0) files_.push_back({segment, {.size = size}});
+  if (block_count != 0) files_[segment].entry.size = size;
+  return {};
+}
+
+Status BaseBackupReader::finish_stream() {
+  ASSIGN_OR_RETURN(BaseBackupReader complete, open(directory_, source_));
+  if (complete.cursor_.end_lsn != cursor_.end_lsn || complete.page_bytes_ != page_bytes_) {
+    return make_error(
+        ErrorCode::kCorruption,
+        "the backup's files have start_lsn={} and page_bytes={}, but its stream had {} and {}",
+        complete.cursor_.end_lsn, complete.page_bytes_, cursor_.end_lsn, page_bytes_);
+  }
+  for (auto& [segment, file] : files_) {
+    file.entry = complete.files_[segment].entry;
+    RETURN_IF_ERROR(verify_checksum(segment, file));
+  }
+  for (auto& [key, page] : invalid_pages_) {
+    page.can_be_concurrent_write &= page.page_lsn <= complete.cursor_.consistent_lsn;
+  }
+  complete.files_ = std::move(files_);
+  complete.invalid_pages_ = std::move(invalid_pages_);
+  *this = std::move(complete);
   return {};
 }
 
 // A relation that grows during the backup can have a short segment before a new one. If the later
 // segment is older than the backup, only a truncation explains that.
-void BaseBackupReader::check_segment_gap(const Page& first_page) {
-  const ForkSegment& segment = files_[file_index_].segment;
-  BlockNumber block = 0;
-  if (file_index_ != 0 && files_[file_index_ - 1].segment.fork_id == segment.fork_id) {
-    const SourceFile& previous = files_[file_index_ - 1];
-    block = previous.segment.segment_number * kBlocksPerSegment + previous.entry.size / kPageSize;
+Status BaseBackupReader::finish_files() {
+  if (is_streaming()) RETURN_IF_ERROR(finish_stream());
+  has_finished_ = true;
+  PageKey end_key;  // After the last page of the previous file.
+  for (const auto& [segment, file] : files_) {
+    if (file.read_size != file.entry.size) {
+      return make_error(ErrorCode::kIoError, "{} was removed from the backup while it was read",
+                        get_segment_path(segment));
+    }
+    const ForkId& fork_id = segment.fork_id;
+    const BlockNumber first_block = segment.segment_number * kBlocksPerSegment;
+    const BlockNumber block = end_key.get_fork_id() == fork_id ? end_key.block : 0;
+    end_key = make_page_key(fork_id, first_block + file.entry.size / kPageSize);
+    if (block == first_block || !file.starts_with_old_page || is_map_fork(fork_id.fork)) continue;
+    invalid_pages_[make_page_key(fork_id, block)] = {
+        fmt::format("{} is missing or truncated: block={} is absent although {} exists",
+                    (directory_ / get_segment_path({fork_id, block / kBlocksPerSegment})).string(),
+                    block, get_segment_path(segment)),
+        has_manifest_};
   }
-  if (block == segment.segment_number * kBlocksPerSegment || is_page_new(first_page) ||
-      get_page_lsn(first_page) >= label_.start_lsn || is_map_fork(segment.fork_id.fork)) {
-    return;
-  }
-  invalid_pages_[make_page_key(segment.fork_id, block)] = {
-      fmt::format(
-          "{} is missing or truncated: block={} is absent although {} exists",
-          (directory_ / get_segment_path({segment.fork_id, block / kBlocksPerSegment})).string(),
-          block, get_segment_path(segment)),
-      has_manifest_};
+  return {};
 }
 
 Status BaseBackupReader::check_pages(PageKey key, MutableByteSpan pages) {
@@ -199,8 +275,9 @@ Status BaseBackupReader::check_pages(PageKey key, MutableByteSpan pages) {
     Page& page = *reinterpret_cast<Page*>(pages.data());
     const std::string defect = find_page_defect(page, key.block, control_file_.has_data_checksums);
     if (defect.empty()) continue;
-    const std::string description = fmt::format("invalid page in block {} of {}: {}", key.block,
-                                                open_file_->get_path().string(), defect);
+    const std::string description =
+        fmt::format("invalid page in block {} of {}: {}", key.block,
+                    (directory_ / get_segment_path(*open_segment_)).string(), defect);
     if (is_map_fork(key.fork)) {
       log_warning("map_page_zeroed", {{"cause", description}});
       page.fill(0);
@@ -211,40 +288,55 @@ Status BaseBackupReader::check_pages(PageKey key, MutableByteSpan pages) {
                         invalid_pages_.size());
     }
     const Lsn lsn = get_page_lsn(page);
-    invalid_pages_[key] = {description, lsn >= label_.start_lsn && lsn <= cursor_.consistent_lsn};
+    invalid_pages_[key] = {description, lsn >= label_.start_lsn && lsn <= cursor_.consistent_lsn,
+                           lsn};
     page = make_invalid_page_marker();
   }
   return {};
 }
 
-Result<std::optional<BaseBackupReader::PageRun>> BaseBackupReader::read_run(size_t max_page_count) {
-  if (file_index_ == files_.size()) return std::nullopt;
-  const auto& [segment, entry] = files_[file_index_];
-  if (!open_file_) {
-    ASSIGN_OR_RETURN(open_file_, BlockingFile::open(directory_ / get_segment_path(segment)));
-    ASSIGN_OR_RETURN(file_checksum_, BackupChecksum::create(entry.algorithm));
-    file_offset_ = 0;
+// Leaves open_segment_ empty after the last file.
+Status BaseBackupReader::open_next_file() {
+  while (!has_finished_) {
+    ASSIGN_OR_RETURN(const auto segment, source_->open_next_file());
+    if (!segment) return finish_files();
+    if (is_streaming()) RETURN_IF_ERROR(add_file(*segment));
+    if (!files_.contains(*segment)) continue;
+    SourceFile& file = files_.at(*segment);
+    if (is_streaming()) file.entry.algorithm = stream_start_->checksum_algorithm;
+    ASSIGN_OR_RETURN(file.checksum, BackupChecksum::create(file.entry.algorithm));
+    open_segment_ = segment;
+    break;
   }
-  const uint64_t remaining_size = entry.size - file_offset_;
+  return {};
+}
+
+Status BaseBackupReader::verify_checksum(const ForkSegment& segment, SourceFile& file) const {
+  BackupChecksum checksum = *std::exchange(file.checksum, std::nullopt);
+  return file.entry.compare_checksum(directory_ / get_segment_path(segment), checksum);
+}
+
+Result<std::optional<BaseBackupReader::PageRun>> BaseBackupReader::read_run(size_t max_page_count) {
+  if (!open_segment_) RETURN_IF_ERROR(open_next_file());
+  if (!open_segment_) return std::nullopt;
+  const ForkSegment segment = *open_segment_;
+  SourceFile& file = files_.at(segment);
+  const uint64_t remaining_size = file.entry.size - file.read_size;
   const bool is_last_run = remaining_size / kPageSize <= max_page_count;
   Bytes pages(is_last_run ? remaining_size : max_page_count * kPageSize);
-  ASSIGN_OR_RETURN(const size_t read_size, open_file_->read_at(file_offset_, pages));
-  if (read_size != pages.size()) {
-    return make_error(ErrorCode::kIoError, "{} was truncated while it was read: size={}",
-                      open_file_->get_path().string(), file_offset_ + read_size);
-  }
-  file_checksum_->add_bytes(pages);
-  if (is_last_run) RETURN_IF_ERROR(entry.compare_checksum(open_file_->get_path(), *file_checksum_));
+  RETURN_IF_ERROR(source_->read_bytes(pages));
+  file.checksum->add_bytes(pages);
+  if (is_last_run && !is_streaming()) RETURN_IF_ERROR(verify_checksum(segment, file));
   const PageKey key = make_page_key(
-      segment.fork_id, segment.segment_number * kBlocksPerSegment + file_offset_ / kPageSize);
-  if (file_offset_ == 0) check_segment_gap(load<Page>(pages.data()));
-  file_offset_ += read_size;
-  pages.resize(read_size / kPageSize * kPageSize);
-  RETURN_IF_ERROR(check_pages(key, pages));
-  if (is_last_run) {
-    open_file_.reset();
-    ++file_index_;
+      segment.fork_id, segment.segment_number * kBlocksPerSegment + file.read_size / kPageSize);
+  if (file.read_size == 0) {
+    const auto page = load<Page>(pages.data());
+    file.starts_with_old_page = !is_page_new(page) && get_page_lsn(page) < label_.start_lsn;
   }
+  file.read_size += pages.size();
+  pages.resize(pages.size() / kPageSize * kPageSize);
+  RETURN_IF_ERROR(check_pages(key, pages));
+  if (is_last_run) open_segment_.reset();
   return PageRun{key, std::move(pages)};
 }
 

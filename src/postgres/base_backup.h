@@ -1,4 +1,4 @@
-// Reads the relation files of a plain-format pg_basebackup.
+// Reads the relation files of a base backup.
 #pragma once
 
 #include <filesystem>
@@ -10,6 +10,7 @@
 #include "postgres/backup_manifest.h"
 #include "postgres/control_file.h"
 #include "postgres/data_directory.h"
+#include "postgres/relation_file_source.h"
 #include "postgres/wal_cursor.h"
 
 namespace pagestore::postgres {
@@ -33,12 +34,30 @@ class BaseBackupReader {
   struct InvalidPage {
     std::string description;
     bool can_be_concurrent_write = false;  // The source may have changed it during the backup.
+    Lsn page_lsn;
   };
   using InvalidPages = std::map<PageKey, InvalidPage>;
 
+  // What a server reports before it sends the files.
+  struct StreamStart {
+    Lsn start_lsn;
+    uint32_t wal_segment_size = 0;
+    bool has_data_checksums = false;
+    std::string checksum_algorithm;  // Of the manifest.
+  };
+
   // Reads the metadata. Returns kInvalidArgument with the cause if directory is not a plain-format
   // backup of a supported cluster, and kCorruption if its files differ from its manifest.
-  static Result<BaseBackupReader> open(const std::filesystem::path& directory);
+  // With a source, the relation files in directory only give their sizes, and all are returned.
+  static Result<BaseBackupReader> open(const std::filesystem::path& directory,
+                                       std::shared_ptr<RelationFileSource> source = nullptr);
+
+  // For a source that builds directory as it is read. The checks of open follow the last run. Until
+  // then is_streaming() is true, and of the metadata only get_cursor().end_lsn is valid.
+  static BaseBackupReader open_stream(const std::filesystem::path& directory,
+                                      std::shared_ptr<RelationFileSource> source,
+                                      const StreamStart& start);
+  [[nodiscard]] bool is_streaming() const { return stream_start_.has_value(); }
 
   // Returns the position at which replay of the backup starts.
   [[nodiscard]] const WalCursor& get_cursor() const { return cursor_; }
@@ -53,9 +72,10 @@ class BaseBackupReader {
   // Returns the total size of all runs.
   [[nodiscard]] uint64_t get_page_bytes() const { return page_bytes_; }
 
-  // Returns the next pages in key order, or nullopt after the last. Returns kCorruption instead of
-  // the last run of a file whose checksum differs from the manifest's. An invalid page is replaced
-  // by a marker (page_verification.h), or by zeros in a map fork, as PostgreSQL reads it there.
+  // Returns the next pages, in key order unless there is a source, or nullopt after the last.
+  // Returns kCorruption instead of the last run of a file whose checksum differs from the
+  // manifest's. An invalid page is replaced by a marker (page_verification.h), or by zeros in a map
+  // fork, as PostgreSQL reads it there.
   Result<std::optional<PageRun>> read_run(size_t max_page_count = 128);
 
   // Returns those of the main and init forks in the runs that have been read.
@@ -63,15 +83,21 @@ class BaseBackupReader {
 
  private:
   struct SourceFile {
-    ForkSegment segment;
     BackupManifest::FileEntry entry;
+    uint64_t read_size = 0;
+    std::optional<BackupChecksum>
+        checksum;                       // Of the bytes that have been read, until it is compared.
+    bool starts_with_old_page = false;  // The first page was last changed before the backup.
   };
 
   BaseBackupReader() = default;
   Status read_start_position();
   Status add_file(const ForkSegment& segment);
   Status apply_manifest(const BackupManifest& manifest);
-  void check_segment_gap(const Page& first_page);
+  Status open_next_file();
+  Status verify_checksum(const ForkSegment& segment, SourceFile& file) const;
+  Status finish_stream();
+  Status finish_files();
   Status check_pages(PageKey key, MutableByteSpan pages);
 
   std::filesystem::path directory_;
@@ -80,13 +106,13 @@ class BaseBackupReader {
   bool has_manifest_ = false;
   WalCursor cursor_;
   std::vector<ForkLength> forks_;
-  std::vector<SourceFile> files_;  // Those with at least one page.
+  std::map<ForkSegment, SourceFile> files_;  // Those with at least one page.
   uint64_t page_bytes_ = 0;
 
-  size_t file_index_ = 0;
-  std::optional<BlockingFile> open_file_;
-  uint64_t file_offset_ = 0;
-  std::optional<BackupChecksum> file_checksum_;
+  std::shared_ptr<RelationFileSource> source_;
+  std::optional<StreamStart> stream_start_;
+  std::optional<ForkSegment> open_segment_;
+  bool has_finished_ = false;
   InvalidPages invalid_pages_;
 };
 

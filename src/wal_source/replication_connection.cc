@@ -12,6 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kCommandTimeout = 10s;
+constexpr auto kWaitCheckInterval = 200ms;
 // The type, the start LSN, the server's end LSN and the time.
 constexpr size_t kWalMessageHeaderSize = 25;
 // The type, the server's end LSN, the time and the reply flag.
@@ -29,6 +30,11 @@ ErrorCode classify_sql_state(std::string_view state) {
   // Class 42 has syntax and permission errors; 53400 is configuration_limit_exceeded.
   if (state.starts_with("42") || state == "53400") return ErrorCode::kInvalidArgument;
   return ErrorCode::kUnavailable;
+}
+
+Buffer take_copy_data(char* data, int size) {
+  return {std::shared_ptr<const void>(data, PQfreemem),
+          to_bytes({data, static_cast<size_t>(size)})};
 }
 
 Result<ReplicationConnection::Message> parse_message(const Buffer& bytes) {
@@ -114,12 +120,61 @@ Result<ReplicationConnection::Row> ReplicationConnection::run_command(const std:
     if (const char* state = PQresultErrorField(result.get(), PG_DIAG_SQLSTATE)) {
       row = make_error(classify_sql_state(state), "source: {}: {}", command,
                        remove_newline(PQresultErrorMessage(result.get())));
-    } else if (PQntuples(result.get()) > 0 && PQnfields(result.get()) >= column_count) {
+    } else if (column_count == 0
+                   ? PQresultStatus(result.get()) != PGRES_FATAL_ERROR
+                   : PQntuples(result.get()) > 0 && PQnfields(result.get()) >= column_count) {
       row = Row();
       for (int column = 0; column < column_count; ++column) {
         row->emplace_back(PQgetvalue(result.get(), 0, column));
       }
     }
+  }
+}
+
+// Returns null after the last result, and the server's error as a failure.
+Result<ReplicationConnection::QueryResult> ReplicationConnection::wait_for_success(
+    Lock& lock, const WaitCheck& check_wait) {
+  while (PQisBusy(connection_) != 0) {
+    RETURN_IF_ERROR(check_wait());
+    RETURN_IF_ERROR(receive_input(lock, Clock::now() + kWaitCheckInterval));
+  }
+  QueryResult result(PQgetResult(connection_), PQclear);
+  if (result == nullptr || PQresultStatus(result.get()) != PGRES_FATAL_ERROR) return result;
+  const char* state = PQresultErrorField(result.get(), PG_DIAG_SQLSTATE);
+  return make_error(classify_sql_state(state != nullptr ? state : ""), "source: {}",
+                    remove_newline(PQresultErrorMessage(result.get())));
+}
+
+Result<std::string> ReplicationConnection::start_copy(const std::string& command,
+                                                      const WaitCheck& check_wait) {
+  Lock lock(mutex_);
+  if (PQsendQuery(connection_, command.c_str()) == 0) return make_connection_error();
+  std::string first_value;
+  while (true) {
+    ASSIGN_OR_RETURN(const QueryResult result, wait_for_success(lock, check_wait));
+    if (result == nullptr) {
+      return make_error(ErrorCode::kUnavailable, "source: no COPY stream after {}", command);
+    }
+    if (PQresultStatus(result.get()) == PGRES_COPY_OUT) return first_value;
+    if (first_value.empty() && PQntuples(result.get()) > 0 && PQnfields(result.get()) > 0) {
+      first_value = PQgetvalue(result.get(), 0, 0);
+    }
+  }
+}
+
+Result<Buffer> ReplicationConnection::read_copy_data(const WaitCheck& check_wait) {
+  Lock lock(mutex_);
+  char* data = nullptr;
+  int size = 0;
+  while ((size = PQgetCopyData(connection_, &data, /*async=*/1)) == 0) {
+    RETURN_IF_ERROR(check_wait());
+    RETURN_IF_ERROR(receive_input(lock, Clock::now() + kWaitCheckInterval));
+  }
+  if (size > 0) return take_copy_data(data, size);
+  if (size != -1) return make_connection_error();
+  while (true) {
+    ASSIGN_OR_RETURN(const QueryResult result, wait_for_success(lock, check_wait));
+    if (result == nullptr) return Buffer();
   }
 }
 
@@ -140,10 +195,7 @@ Result<std::optional<ReplicationConnection::Message>> ReplicationConnection::rea
     has_expired = Clock::now() >= deadline;
   }
   if (size == 0) return std::nullopt;
-  if (size > 0) {
-    const ByteSpan bytes = to_bytes({data, static_cast<size_t>(size)});
-    return parse_message(Buffer(std::shared_ptr<const void>(data, PQfreemem), bytes));
-  }
+  if (size > 0) return parse_message(take_copy_data(data, size));
   if (size != -1) return make_connection_error();
   ASSIGN_OR_RETURN(const QueryResult result, wait_for_result(lock));
   if (const char* state = PQresultErrorField(result.get(), PG_DIAG_SQLSTATE)) {

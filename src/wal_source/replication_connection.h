@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -27,6 +28,8 @@ namespace pagestore::wal_source {
 class ReplicationConnection {
  public:
   using Row = std::vector<std::string>;
+  // Is called several times a second during a wait, which fails with its error.
+  using WaitCheck = std::function<Status()>;
 
   struct Message {
     Lsn start_lsn;
@@ -44,6 +47,11 @@ class ReplicationConnection {
   // Runs a command and returns the first column_count values of its first row. Returns
   // kAlreadyExists for a duplicate object. After START_REPLICATION, call read_message.
   Result<Row> run_command(const std::string& command, int column_count = 0);
+
+  // Runs a command that sends rows and then a COPY stream. Returns the first value of the rows.
+  Result<std::string> start_copy(const std::string& command, const WaitCheck& check_wait);
+  // Returns the next message of that stream, or an empty buffer once the command has succeeded.
+  Result<Buffer> read_copy_data(const WaitCheck& check_wait);
 
   // Returns a parameter that the server reports, such as "server_version"; empty if it is unknown.
   [[nodiscard]] std::string get_parameter(const char* name) const;
@@ -63,6 +71,7 @@ class ReplicationConnection {
 
   Status receive_input(Lock& lock, Clock::time_point deadline);
   Result<QueryResult> wait_for_result(Lock& lock);
+  Result<QueryResult> wait_for_success(Lock& lock, const WaitCheck& check_wait);
   [[nodiscard]] Failure make_connection_error() const;
 
   std::mutex mutex_;

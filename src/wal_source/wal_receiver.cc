@@ -24,13 +24,7 @@ struct SourceState {
 };
 
 Result<SourceState> read_source_state(ReplicationConnection& connection) {
-  const std::string version = connection.get_parameter("server_version");
-  const auto major_version =
-      parse_number<uint16_t>(version.substr(0, version.find_first_not_of("0123456789")));
-  if (postgres::find_wal_version(major_version.value_or(0)) == nullptr) {
-    return make_error(ErrorCode::kInvalidWal, "the source has unsupported server_version={}",
-                      version);
-  }
+  RETURN_IF_ERROR(check_server_version(connection));
   ASSIGN_OR_RETURN(const auto identity, connection.run_command("IDENTIFY_SYSTEM", 3));
   SourceState state{.system_identifier = parse_number<uint64_t>(identity[0]).value_or(0)};
   ASSIGN_OR_RETURN(state.flushed_lsn, parse_lsn(identity[2]));
@@ -62,10 +56,7 @@ Status check_source(const SourceState& source, const WalCursor& cursor, bool is_
 }
 
 Result<Lsn> find_current_segment(ReplicationConnection& connection, const SourceState& source) {
-  ASSIGN_OR_RETURN(const auto row, connection.run_command("SHOW wal_segment_size", 1));
-  const std::string& text = row[0];
-  const uint64_t size = parse_number<uint64_t>(text.substr(0, text.size() - 2)).value_or(1) *
-                        (text.ends_with("GB") ? kGiB : kMiB);
+  ASSIGN_OR_RETURN(const uint32_t size, read_wal_segment_size(connection));
   return source.flushed_lsn - source.flushed_lsn.value % size;
 }
 
@@ -79,11 +70,7 @@ Lsn choose_stream_start(const WalCursor& cursor) {
 // Returns the SLOT clause of START_REPLICATION.
 Result<std::string> prepare_slot(ReplicationConnection& connection, const std::string& name) {
   if (name.empty()) return "";
-  CHECK(is_valid_slot_name(name));
-  const auto created = connection.run_command(
-      fmt::format(R"(CREATE_REPLICATION_SLOT "{}" PHYSICAL RESERVE_WAL)", name));
-  if (!created && created.error().code != ErrorCode::kAlreadyExists)
-    return Failure(created.error());
+  RETURN_IF_ERROR(create_slot_if_missing(connection, name));
   return fmt::format(R"(SLOT "{}" )", name);
 }
 
@@ -189,6 +176,34 @@ void WalReceiver::report_flushed(Lsn lsn) {
 
 void WalReceiver::send_status(bool requests_reply) {
   if (is_history_checked_) connection_->send_status(flushed_lsn_, requests_reply);
+}
+
+Status check_server_version(const ReplicationConnection& connection) {
+  const std::string version = connection.get_parameter("server_version");
+  const auto major_version =
+      parse_number<uint16_t>(version.substr(0, version.find_first_not_of("0123456789")));
+  if (postgres::find_wal_version(major_version.value_or(0)) == nullptr) {
+    return make_error(ErrorCode::kInvalidWal, "the source has unsupported server_version={}",
+                      version);
+  }
+  return {};
+}
+
+Result<uint32_t> read_wal_segment_size(ReplicationConnection& connection) {
+  ASSIGN_OR_RETURN(const auto row, connection.run_command("SHOW wal_segment_size", 1));
+  const std::string& text = row[0];
+  const uint64_t size = parse_number<uint64_t>(text.substr(0, text.size() - 2)).value_or(1) *
+                        (text.ends_with("GB") ? kGiB : kMiB);
+  return size;
+}
+
+Result<bool> create_slot_if_missing(ReplicationConnection& connection, const std::string& name) {
+  CHECK(is_valid_slot_name(name));
+  const auto created = connection.run_command(
+      fmt::format(R"(CREATE_REPLICATION_SLOT "{}" PHYSICAL RESERVE_WAL)", name));
+  if (!created && created.error().code != ErrorCode::kAlreadyExists)
+    return Failure(created.error());
+  return created.has_value();
 }
 
 bool is_valid_slot_name(std::string_view name) {

@@ -53,6 +53,13 @@ class WalReceiver {
   Clock::time_point ping_time_ = message_time_;
 };
 
+// Fails unless the server has a supported major version.
+Status check_server_version(const ReplicationConnection& connection);
+Result<uint32_t> read_wal_segment_size(ReplicationConnection& connection);
+
+// Returns true if it has created the physical slot, which then retains the WAL from now on.
+Result<bool> create_slot_if_missing(ReplicationConnection& connection, const std::string& name);
+
 // Returns whether name is valid for a replication slot.
 [[nodiscard]] bool is_valid_slot_name(std::string_view name);
 

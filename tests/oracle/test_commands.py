@@ -100,7 +100,6 @@ def test_unusable_backups_are_refused(start_server, create_database, scratch_dir
 
     expect_refusal(scratch_directory / "missing", "No such file")
     expect_refusal(server.data_directory, "running server")
-    expect_refusal(server.take_base_backup(scratch_directory / "tar", "--format=tar"), "tar format")
     block_size_offset = 216
     for cause, damage in {
         "PostgreSQL 16": lambda copy: (copy / "PG_VERSION").write_text("16\n"),

@@ -1,0 +1,133 @@
+#include "wal_source/server_backup.h"
+
+#include "base/log.h"
+#include "wal_source/replication_connection.h"
+#include "wal_source/wal_receiver.h"
+
+namespace pagestore::wal_source {
+namespace {
+
+using postgres::BaseBackupReader;
+
+// Covers the checkpoint of a large server.
+constexpr std::chrono::minutes kMaxSilence{30};
+
+// Splits the COPY stream of BASE_BACKUP into its archives and its manifest.
+class BackupStream {
+ public:
+  BackupStream(std::unique_ptr<ReplicationConnection> connection, CancellationCheck check_cancelled,
+               ScratchDirectory directory)
+      : connection_(std::move(connection)),
+        check_cancelled_(std::move(check_cancelled)),
+        directory_(std::move(directory)) {}
+
+  // Returns the start LSN.
+  Result<Lsn> start_backup(std::string_view checksum_algorithm) {
+    const std::string command = fmt::format(
+        "BASE_BACKUP (LABEL 'pagestore', CHECKPOINT 'fast', WAIT false, MANIFEST 'yes', "
+        "MANIFEST_CHECKSUMS '{}')",
+        checksum_algorithm);
+    ASSIGN_OR_RETURN(const std::string lsn, connection_->start_copy(command, make_wait_check()));
+    return parse_lsn(lsn);
+  }
+
+  // After the last archive, writes the manifest to the directory and returns null.
+  Result<std::unique_ptr<TarReader>> open_next_archive() {
+    while (!next_header_) RETURN_IF_ERROR(read_section_bytes());  // Skips the archive's padding.
+    const Buffer header = *std::exchange(next_header_, std::nullopt);
+    const std::string_view text = to_text(header);
+    if (text.starts_with('n')) {
+      return TarReader::open_stream(std::string(text.substr(1, text.find('\0') - 1)),
+                                    [this] { return read_section_bytes(); });
+    }
+    if (text != "m") {
+      return make_error(ErrorCode::kCorruption, "source: the backup has no manifest");
+    }
+    RETURN_IF_ERROR(receive_manifest());
+    return nullptr;
+  }
+
+ private:
+  [[nodiscard]] ReplicationConnection::WaitCheck make_wait_check() const {
+    return [this, deadline = std::chrono::steady_clock::now() + kMaxSilence]() -> Status {
+      if (std::chrono::steady_clock::now() < deadline) return check_cancelled_();
+      return make_error(ErrorCode::kUnavailable, "source: no data of the backup within {} minutes",
+                        kMaxSilence.count());
+    };
+  }
+
+  // Returns an empty buffer at the end of the current archive or of the manifest.
+  Result<Buffer> read_section_bytes() {
+    while (!next_header_) {
+      ASSIGN_OR_RETURN(const Buffer message, connection_->read_copy_data(make_wait_check()));
+      const std::string_view text = to_text(message);
+      if (text.starts_with('d') && text.size() > 1) return message.get_slice(1, text.size() - 1);
+      if (!text.starts_with('d') && !text.starts_with('p')) next_header_ = message;
+    }
+    return Buffer();
+  }
+
+  Status receive_manifest() {
+    ASSIGN_OR_RETURN(const auto file, BlockingFile::open(*directory_ / "backup_manifest",
+                                                         O_WRONLY | O_CREAT | O_TRUNC));
+    for (uint64_t offset = 0;;) {
+      ASSIGN_OR_RETURN(const Buffer bytes, read_section_bytes());
+      if (bytes.empty()) return {};
+      RETURN_IF_ERROR(file.write_at(offset, bytes));
+      offset += bytes.size();
+    }
+  }
+
+  const std::unique_ptr<ReplicationConnection> connection_;
+  const CancellationCheck check_cancelled_;
+  const ScratchDirectory directory_;
+  std::optional<Buffer> next_header_;  // The message after the section; empty at the stream's end.
+};
+
+Result<BaseBackupReader::StreamStart> read_settings(ReplicationConnection& connection) {
+  RETURN_IF_ERROR(check_server_version(connection));
+  ASSIGN_OR_RETURN(const auto checksums, connection.run_command("SHOW data_checksums", 1));
+  ASSIGN_OR_RETURN(const uint32_t segment_size, read_wal_segment_size(connection));
+  return BaseBackupReader::StreamStart{.wal_segment_size = segment_size,
+                                       .has_data_checksums = checksums[0] == "on",
+                                       .checksum_algorithm = "CRC32C"};
+}
+
+}  // namespace
+
+Status BackupSlot::create_slot() {
+  ASSIGN_OR_RETURN(const auto connection, ReplicationConnection::connect(conninfo_));
+  ASSIGN_OR_RETURN(is_created_, create_slot_if_missing(*connection, name_));
+  return {};
+}
+
+void BackupSlot::drop_created_slot() const {
+  if (!is_created_) return;
+  const auto drop_slot = [this]() -> Status {
+    ASSIGN_OR_RETURN(const auto connection, ReplicationConnection::connect(conninfo_));
+    RETURN_IF_ERROR(connection->run_command(fmt::format(R"(DROP_REPLICATION_SLOT "{}")", name_)));
+    return {};
+  };
+  if (const Status status = drop_slot(); !status) {
+    log_warning("slot_not_dropped", {{"slot", name_},
+                                     {"error", status.error()},
+                                     {"effect", "the source retains WAL until it is dropped"}});
+  }
+}
+
+Result<BaseBackupReader> start_server_backup(const std::string& conninfo,
+                                             CancellationCheck check_cancelled) {
+  ASSIGN_OR_RETURN(auto connection, ReplicationConnection::connect(conninfo));
+  ASSIGN_OR_RETURN(BaseBackupReader::StreamStart start, read_settings(*connection));
+  ASSIGN_OR_RETURN(const ScratchDirectory directory, create_scratch_directory());
+  const auto stream =
+      std::make_shared<BackupStream>(std::move(connection), std::move(check_cancelled), directory);
+  ASSIGN_OR_RETURN(start.start_lsn, stream->start_backup(start.checksum_algorithm));
+  return BaseBackupReader::open_stream(
+      *directory,
+      std::make_shared<TarBackupSource>([stream] { return stream->open_next_archive(); }, directory,
+                                        /*extracts_files=*/true),
+      start);
+}
+
+}  // namespace pagestore::wal_source

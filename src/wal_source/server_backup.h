@@ -1,0 +1,29 @@
+// A base backup that is received from a live server.
+#pragma once
+
+#include "wal_source/tar_backup.h"
+
+namespace pagestore::wal_source {
+
+// A replication slot that retains the WAL of a backup until a receiver takes it.
+class BackupSlot {
+ public:
+  BackupSlot(std::string conninfo, std::string name)
+      : conninfo_(std::move(conninfo)), name_(std::move(name)) {}
+
+  // Succeeds also if the slot exists.
+  Status create_slot();
+  // Drops the slot if create_slot has created it, and logs a failure.
+  void drop_created_slot() const;
+
+ private:
+  std::string conninfo_;
+  std::string name_;
+  bool is_created_ = false;
+};
+
+// Returns after the backup's checkpoint. See BaseBackupReader::open_stream.
+Result<postgres::BaseBackupReader> start_server_backup(const std::string& conninfo,
+                                                       CancellationCheck check_cancelled);
+
+}  // namespace pagestore::wal_source
