@@ -82,6 +82,7 @@ class Coordinator {
     RETURN_IF_ERROR(choose_name_suffix());
     RETURN_IF_ERROR(measure_floors());
     RETURN_IF_ERROR(run_preload());
+    RETURN_IF_ERROR(wait_for_compactions());
     const std::string run_name = workload_.groups.front().mean_database.name + cluster_.name_suffix;
     RETURN_IF_ERROR(wait_for_all_parts(cluster_, run_name, part_, check_interrupt));
     RETURN_IF_ERROR(run_load());
@@ -136,6 +137,22 @@ class Coordinator {
     result_.preloaded_bytes = shared_state_.sum_counter(&LiveCounters::preloaded_bytes);
     fmt::print(stderr, "preloaded {:.0f} MB in {:.1f} s; warming up for {:g} s\n",
                result_.preloaded_bytes / 1e6, result_.preload_seconds, workload_.warmup_seconds);
+    return {};
+  }
+
+  // The preload is a bulk load at full speed, which leaves a backlog of compactions.
+  Status wait_for_compactions() const {
+    StorageMonitor monitor;
+    double written_bytes = 0;
+    for (TimePoint write_time = get_current_time();
+         get_current_time() < write_time + to_duration(workload_.settle_seconds);) {
+      RETURN_IF_ERROR(check_interrupt());
+      monitor.sample_nodes(get_cluster_status().nodes);
+      StorageCounters increases = monitor.get_increases();
+      const double byte_count = increases[R"(written_bytes_total{cause="compaction"})"];
+      if (std::exchange(written_bytes, byte_count) < byte_count) write_time = get_current_time();
+      std::this_thread::sleep_for(250ms);
+    }
     return {};
   }
 

@@ -100,6 +100,8 @@ struct Workload {
   uint64_t seed = 1;
   double duration_seconds = 30;
   double warmup_seconds = 2;
+  // If not 0, the warm-up starts when the shard servers have compacted nothing for this long.
+  double settle_seconds = 0;
   double floor_seconds = 3;
   uint32_t generator_count = 1;
   std::optional<double> read_timeout_seconds;  // Default: that of the client library.

@@ -196,6 +196,7 @@ void read_workload(TableReader reader, Workload& workload) {
   reader.read_number("seed", workload.seed, 0, UINT32_MAX);
   reader.read_number("duration_seconds", workload.duration_seconds, 0.1, kMaxSeconds);
   reader.read_number("warmup_seconds", workload.warmup_seconds, 0, kMaxSeconds);
+  reader.read_number("settle_seconds", workload.settle_seconds, 0, kMaxSeconds);
   reader.read_number("floor_seconds", workload.floor_seconds, 0, 600);
   reader.read_number("generators", workload.generator_count, 1, kMaxGeneratorCount);
   reader.read_number("read_timeout_seconds", workload.read_timeout_seconds, 0.001, 3600);
