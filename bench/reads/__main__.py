@@ -166,7 +166,7 @@ def measure_scan(arguments: argparse.Namespace, cpus: CpuPlan) -> Figures:
 def measure_fairness(arguments: argparse.Namespace, cpus: CpuPlan) -> Figures:
     size_mib = arguments.size_mib or 1024
     memory_mib = size_mib // 4
-    cache_page_count = memory_mib * PAGES_PER_MIB * 2 // 5
+    cache_page_count = memory_mib * PAGES_PER_MIB // 3
     load = {"database": "cold", "cpus": cpus.client_cpus[:2], "depth": 256}
     neighbour = make_neighbour("neighbour", cpus, cache_page_count // 4)
     cases = {

@@ -51,7 +51,9 @@ ReadScheduler::Slot::~Slot() {
 }
 
 Result<AdmissionQueue::Entry> ReadScheduler::admit_request(FlowId flow_id, TimePoint deadline) {
-  return select_flow(flow_id)->admission_queue.admit_request(scheduler_, deadline);
+  auto entry = select_flow(flow_id)->admission_queue.admit_request(scheduler_, deadline);
+  admitted_count_ += entry.has_value();
+  return entry;
 }
 
 ReadScheduler::Turn ReadScheduler::wait_for_turn(FlowId flow_id, Prefetcher prefetch) {
@@ -121,6 +123,7 @@ void ReadScheduler::add_to_backlog(FlowPtr flow) {
 
 void ReadScheduler::schedule_backlog() {
   backlog_yield_time_ = time_;
+  admitted_count_ = 0;
   scheduler_.post_after_poll(bind_weakly(&ReadScheduler::run_backlogged_flows));
 }
 
@@ -131,8 +134,13 @@ void ReadScheduler::run_sparse_flows() {
 // The running flow stays in the queue, so that add_to_backlog does not schedule a second run.
 void ReadScheduler::run_backlogged_flows() {
   time_ = scheduler_.get_time();
-  const TimePoint end_time = time_ + std::min((time_ - backlog_yield_time_) / kBacklogShareDivisor,
-                                              kMaxBacklogTurnDuration);
+  Duration other_duration = time_ - backlog_yield_time_;
+  // Otherwise the transport of a long turn's reads would earn an even longer turn.
+  if (must_yield(*backlogged_flows_.front())) {
+    other_duration -= admitted_count_ * options_.max_transport_cost;
+  }
+  const TimePoint end_time =
+      time_ + std::min(other_duration / kBacklogShareDivisor, kMaxBacklogTurnDuration);
   do {
     const FlowPtr flow = backlogged_flows_.front();
     // Short turns protect only the flows without a backlog.

@@ -33,10 +33,12 @@ class ReadScheduler {
     Limits exclusive_limits{200us, 128};
     // Single reads that need not yield may use this much whenever they arrive.
     Duration burst_duration = 500us;
-    Limits shared_limits{12us, 8};
+    Limits shared_limits{12us, 4};
     Duration sharing_duration = 1s;
     // What each read is charged for its share of writing the reply, besides its measured time.
     Duration reply_cost = 2us;
+    // Bounds all of a request's work outside its turns: receiving, parsing, encrypting and sending.
+    Duration max_transport_cost = 15us;
     // A slot stops counting after one to two of these. A read that takes longer waits for the
     // object store or another shard, and not for the device.
     Duration slot_period = 1ms;
@@ -103,6 +105,7 @@ class ReadScheduler {
   std::deque<FlowPtr> backlogged_flows_;
   std::vector<FlowPtr> blocked_flows_;
   TimePoint backlog_yield_time_;
+  int64_t admitted_count_ = 0;  // Of requests since then.
   Timer expiry_timer_;
   std::shared_ptr<ReadScheduler*> self_ = std::make_shared<ReadScheduler*>(this);
 };

@@ -51,7 +51,8 @@ struct Load {
   ReadScheduler::FlowId flow_id;
   Duration cpu_time = 3us;
   Duration device_time{};
-  Duration pause{};  // Between a reply and the next request.
+  Duration pause{};           // Between a reply and the next request.
+  Duration transport_time{};  // If not 0, each read is a request that takes this long to arrive.
 
   size_t read_count = 0;
   Duration max_wait{};
@@ -69,6 +70,10 @@ class ReadSchedulerTest : public testing::Test {
     while (true) {
       const TimePoint arrival_time = loop.get_time() + load.pause;
       co_await sleep_for(loop, load.pause);
+      if (load.transport_time > 0s) {
+        loop.use_cpu(load.transport_time);
+        EXPECT_TRUE(scheduler.admit_request(load.flow_id, loop.get_time() + 1min));
+      }
       const ReadScheduler::Slot slot = co_await scheduler.wait_for_turn(load.flow_id);
       load.max_wait = std::max(load.max_wait, loop.get_time() - arrival_time);
       loop.use_cpu(load.cpu_time);
@@ -95,6 +100,18 @@ TEST_F(ReadSchedulerTest, SparseFlowWaitsForOneQuantumBehindAnyBacklog) {
   EXPECT_LE(other.max_wait, kOptions.shared_limits.quantum + busy.cpu_time);
   EXPECT_GT(other.read_count, 450);
   EXPECT_GT(busy.read_count * busy.cpu_time, 95ms);
+}
+
+TEST_F(ReadSchedulerTest, TransportOfBacklogDoesNotLengthenItsTurns) {
+  other.pause = 197us;
+  busy.transport_time = 8us;
+  start_load(other, 1);
+  start_load(busy, 500);
+  loop.run_for(50ms);
+  other.max_wait = {};
+  loop.run_for(100ms);
+  EXPECT_LT(other.max_wait, 100us);
+  EXPECT_GT(busy.read_count * (busy.cpu_time + busy.transport_time), 130ms);
 }
 
 TEST_F(ReadSchedulerTest, ScanYieldsToSingleReadsOfItsOwnDatabase) {
