@@ -373,7 +373,7 @@ Task<Status> DiskCache::verify_local_file(LayerFile& file) {
   for (uint64_t offset = 0; offset < file.byte_count_; offset += kVerificationReadBytes) {
     const uint64_t end = std::min<uint64_t>(offset + kVerificationReadBytes, file.byte_count_);
     CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await read_local(file, {offset, end}));
-    crc = co_await run_offloaded(runtime_, [bytes, crc] { return compute_crc32c(bytes, crc); });
+    crc = compute_crc32c(bytes, crc);
   }
   if (crc == file.crc_) co_return {};
   metrics_.disk_corruptions.Increment();

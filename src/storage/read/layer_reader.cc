@@ -47,9 +47,11 @@ Buffer find_cached_blocks(StorageContext& context, const LayerFile& file,
   return {};
 }
 
-// Most new layers are merged before any of their blocks is read a second time. The others compete
-// with pages, of which each use saves several device reads.
-bool is_worth_caching(const StorageContext& context, const Layer& layer) {
+// Most new layers are merged before any of their blocks is read a second time, and would displace
+// pages, of which each use saves several device reads. Their blocks get separate queues.
+constexpr DatabaseId kColdBlockOwner = DatabaseId::kNone;
+
+bool competes_with_pages(const StorageContext& context, const Layer& layer) {
   constexpr double kReadsSavedByPage = 3;
   const double lookups_per_byte =
       static_cast<double>(layer.delta_lookup_count) /
@@ -164,8 +166,9 @@ Task<Result<LayerVersions>> read_layer(StorageContext& context, const Layer& lay
         ++versions.device_read_count;
         versions.cost_bytes = kDeviceReadCostBytes;
       }
-      if (caches_blocks && is_worth_caching(context, layer)) {
-        cache_blocks(context, file, blocks, stored, query.database_id);
+      if (caches_blocks) {
+        const bool competes = competes_with_pages(context, layer);
+        cache_blocks(context, file, blocks, stored, competes ? query.database_id : kColdBlockOwner);
       }
     } else if (versions.cost_bytes == 0) {
       versions.cost_bytes = kDeviceReadCostBytes / kCachedBlockCostDivisor;
