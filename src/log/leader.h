@@ -85,6 +85,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   [[nodiscard]] const Voters& get_voters() const { return *voters_; }
 
   // leader_delegation.cc
+  [[nodiscard]] std::vector<std::string_view> list_caught_up_followers() const;
   void update_delegation();
   void send_commit_index_to_primary_source();
   void archive_unless_delegated();

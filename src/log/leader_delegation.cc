@@ -12,34 +12,48 @@ constexpr Duration kRedelegationDelay = 2s;
 constexpr size_t kMaxDelegatedObjectCount = 8;
 constexpr Duration kDelegatedArchiveTimeout = 3s;
 
+// Keeps the delegates that are among candidates. A single candidate gets both roles, and gives up
+// the secondary one only if may_add_delegate.
+LogDelegation choose_delegation(LogDelegation delegation, std::vector<std::string_view> candidates,
+                                bool may_add_delegate) {
+  auto& [primary, secondary] = delegation;
+  if (std::erase(candidates, primary) == 0) primary.clear();
+  if (std::erase(candidates, secondary) == 0) secondary.clear();
+  if (primary.empty()) primary.swap(secondary);
+  for (std::string* node_name : {&primary, &secondary}) {
+    if (!node_name->empty() || candidates.empty() || !may_add_delegate) continue;
+    *node_name = candidates.back();
+    candidates.pop_back();
+  }
+  if (secondary.empty()) secondary = primary;
+  return delegation;
+}
+
 }  // namespace
 
-void Leader::update_delegation() {
-  LogDelegation delegation = replica_->get_delegation();
-  const bool is_limited = environment_.is_link_limited();
-  if (!is_limited && delegation == LogDelegation{}) return;
-  std::vector<const FollowerStream*> candidates;
+// The last one has the most entries.
+std::vector<std::string_view> Leader::list_caught_up_followers() const {
+  std::vector<std::string_view> node_names;
+  uint64_t max_index = 0;
   for (const LogMember& member : replica_->find_route()->log.members) {
     const FollowerStream* stream = find_stream(member);
-    if (is_limited && stream != nullptr && is_caught_up(member)) candidates.push_back(stream);
+    if (stream == nullptr || !is_caught_up(member)) continue;
+    const uint64_t index = stream->get_counted_index();
+    node_names.insert(index > max_index ? node_names.end() : node_names.begin(),
+                      member.location.node_name);
+    max_index = std::max(max_index, index);
   }
-  const auto take_candidate = [&](const std::string& node_name) {
-    return std::erase_if(candidates, [&](const FollowerStream* stream) {
-             return stream->get_member().location.node_name == node_name;
-           }) > 0;
-  };
-  const std::array node_names{&delegation.primary_source, &delegation.secondary_source};
-  for (std::string* node_name : node_names) {
-    if (!take_candidate(*node_name)) node_name->clear();
-  }
+  return node_names;
+}
+
+void Leader::update_delegation() {
+  const bool is_limited = environment_.is_link_limited();
+  if (!is_limited && replica_->get_delegation() == LogDelegation{}) return;
   const TimePoint now = environment_.runtime.get_time();
-  for (std::string* node_name : node_names) {
-    if (!node_name->empty() || candidates.empty() || now < redelegation_time_) continue;
-    *node_name = std::ranges::max(candidates, {}, &FollowerStream::get_counted_index)
-                     ->get_member()
-                     .location.node_name;
-    take_candidate(*node_name);
-  }
+  const LogDelegation delegation =
+      is_limited ? choose_delegation(replica_->get_delegation(), list_caught_up_followers(),
+                                     now >= redelegation_time_)
+                 : LogDelegation{};
   if (delegation == replica_->get_delegation()) return;
   log_info("log_delegation_changed", {{"database_id", replica_->get_database_id()},
                                       {"primary_source", delegation.primary_source},

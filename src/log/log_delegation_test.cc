@@ -76,9 +76,10 @@ TEST_F(LogDelegationTest, FollowerArchivesAndLeaderTakesOverWhenItStalls) {
   }
 }
 
-TEST_F(LogDelegationTest, UnreachableDelegateIsReplacedByLeader) {
+TEST_F(LogDelegationTest, UnreachableDelegateIsReplacedByOtherFollower) {
   LogDelegation expected = limit_links();
-  log_.simulator.get_network().isolate(std::exchange(expected.primary_source, ""));
+  log_.simulator.get_network().isolate(
+      std::exchange(expected.primary_source, expected.secondary_source));
   append_for(1500ms);
   EXPECT_EQ(get_delegation(), expected);
 }
