@@ -55,7 +55,7 @@ Status ClientCommand::run(const GlobalOptions& options) {
   ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(std::move(credentials)));
   const std::unique_ptr<RpcEndpoint> endpoint = RpcEndpoint::create(*runtime);
   Client client(*runtime, *endpoint, std::move(client_options));
-  ClientContext context{{*runtime, *endpoint, client}, options};
+  ClientContext context{{*runtime, *endpoint, client}, options, *runtime};
   return runtime->run_task(run_with_client(context));
 }
 

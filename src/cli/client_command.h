@@ -7,8 +7,11 @@
 
 namespace pagestore {
 
+class SystemRuntime;
+
 struct ClientContext : AdminSession {
   const GlobalOptions& options;
+  SystemRuntime& system_runtime;  // The same object as runtime.
 };
 
 // Runs a coroutine on an event loop with a Client for the cluster that the global options name.

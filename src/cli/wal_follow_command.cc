@@ -6,6 +6,7 @@
 #include "cli/database_command.h"
 #include "cli/progress.h"
 #include "cli/stop_signal.h"
+#include "net/system_runtime.h"
 #include "wal_source/wal_receiver.h"
 
 namespace pagestore {
@@ -16,9 +17,16 @@ using Chunks = std::vector<postgres::WalChunk>;
 
 // Bounds the time until a stop request or a failed append is noticed.
 constexpr auto kReceiveTimeout = 100ms;
+constexpr Duration kBusyPollDuration = 2ms;
 
-Future<Result<Chunks>> read_chunks(Runtime& runtime, std::shared_ptr<WalReceiver> receiver) {
-  return run_offloaded(
+// Synchronous commits wait for a receiver that is caught up, so it runs on the event loop, without
+// two thread wakeups. A backlog is parsed on another thread.
+Task<Result<Chunks>> read_chunks(SystemRuntime& runtime, std::shared_ptr<WalReceiver> receiver) {
+  if (receiver->is_caught_up() && !getenv("X_NO_LOOP")) {
+    co_await runtime.wait_until_readable(receiver->get_socket(), kReceiveTimeout);
+    co_return receiver->read_chunks(0ms);
+  }
+  co_return co_await run_offloaded(
       runtime, [receiver = std::move(receiver)] { return receiver->read_chunks(kReceiveTimeout); });
 }
 
@@ -52,7 +60,8 @@ class WalFollowCommand : public DatabaseCommand {
     if (!uses_no_slot_) {
       source_.slot_name = slot_name_.value_or(wal_source::make_slot_name(get_database_name()));
     }
-    Runtime& runtime = context.runtime;
+    SystemRuntime& runtime = context.system_runtime;
+    if (!getenv("X_NO_POLL")) runtime.set_busy_poll_duration(kBusyPollDuration);
     install_stop_handlers();
     const TimePoint deadline = runtime.get_time() + startup_timeout_seconds_ * 1s;
     Backoff backoff(runtime, 10ms, 500ms);
@@ -79,7 +88,8 @@ class WalFollowCommand : public DatabaseCommand {
   // Streams over one source connection. Succeeds only when a stop is requested. If writer is
   // null, opens it once the source has sent a valid record that the log lacks, so that a wrong
   // source fences nobody. Resets writer if it fails.
-  Task<Status> follow_once(Runtime& runtime, Database& database, std::unique_ptr<Writer>& writer) {
+  Task<Status> follow_once(SystemRuntime& runtime, Database& database,
+                           std::unique_ptr<Writer>& writer) {
     if (writer == nullptr) {
       CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database.get_log_status());
       start_at(log.cursor);
@@ -129,8 +139,8 @@ class WalFollowCommand : public DatabaseCommand {
   }
 
   // Starts with chunks, which have already been received.
-  Task<Status> append_stream(Runtime& runtime, std::shared_ptr<WalReceiver> receiver, Chunks chunks,
-                             AppendPipeline& pipeline, ProgressReporter& progress) {
+  Task<Status> append_stream(SystemRuntime& runtime, std::shared_ptr<WalReceiver> receiver,
+                             Chunks chunks, AppendPipeline& pipeline, ProgressReporter& progress) {
     while (true) {
       for (const postgres::WalChunk& chunk : std::exchange(chunks, {})) {
         cursor_ = chunk.end_cursor;

@@ -102,6 +102,20 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
     poller_.set_poll_duration(duration, PollCondition::kHighLoad);
   }
 
+  Future<bool> wait_until_readable(int descriptor, Duration timeout) override {
+    const int duplicate = ::fcntl(descriptor, F_DUPFD_CLOEXEC, 0);
+    if (duplicate < 0) return make_ready_future(true);  // The caller's read reports the error.
+    const Promise<bool> promise(*this);
+    auto watched = std::make_shared<boost::asio::posix::stream_descriptor>(context_, duplicate);
+    const TimerId timer_id = start_timer(timeout, [watched] { watched->cancel(); });
+    watched->async_wait(boost::asio::posix::descriptor_base::wait_read,
+                        [this, watched, promise, timer_id](const boost::system::error_code& error) {
+                          cancel_timer(timer_id);
+                          promise.set_value(!error);
+                        });
+    return promise.get_future();
+  }
+
   TimePoint get_time() override { return std::chrono::steady_clock::now(); }
   uint64_t get_unix_time_ms() override {
     return std::chrono::system_clock::now().time_since_epoch() / 1ms;

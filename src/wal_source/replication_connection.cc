@@ -183,6 +183,8 @@ std::string ReplicationConnection::get_parameter(const char* name) const {
   return value != nullptr ? value : "";
 }
 
+int ReplicationConnection::get_socket() const { return PQsocket(connection_); }
+
 Result<std::optional<ReplicationConnection::Message>> ReplicationConnection::read_message(
     std::chrono::milliseconds timeout) {
   const Clock::time_point deadline = Clock::now() + timeout;

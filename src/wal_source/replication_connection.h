@@ -56,6 +56,8 @@ class ReplicationConnection {
   // Returns a parameter that the server reports, such as "server_version"; empty if it is unknown.
   [[nodiscard]] std::string get_parameter(const char* name) const;
 
+  [[nodiscard]] int get_socket() const;
+
   // Returns nullopt if no message arrives within timeout, kUnavailable at the end of the stream,
   // and kInvalidWal if the server has removed the requested WAL.
   Result<std::optional<Message>> read_message(std::chrono::milliseconds timeout);

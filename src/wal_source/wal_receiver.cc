@@ -130,6 +130,11 @@ Result<std::vector<postgres::WalChunk>> WalReceiver::read_chunks(
   return chunks;
 }
 
+bool WalReceiver::is_caught_up() const {
+  return is_input_drained_ && !pending_error_ &&
+         stream_lsn_ < chunker_.get_cursor().end_lsn + kMaxBatchSize;
+}
+
 Status WalReceiver::receive_messages(std::chrono::milliseconds timeout) {
   if (Clock::now() - ping_time_ >= kPingInterval) {
     ping_time_ = Clock::now();
@@ -137,6 +142,7 @@ Status WalReceiver::receive_messages(std::chrono::milliseconds timeout) {
   }
   for (const Lsn limit_lsn = stream_lsn_ + kMaxBatchSize; stream_lsn_ < limit_lsn; timeout = 0ms) {
     ASSIGN_OR_RETURN(const auto message, connection_->read_message(timeout));
+    is_input_drained_ = !message;
     if (!message) break;
     message_time_ = Clock::now();
     RETURN_IF_ERROR(consume_message(*message));

@@ -29,6 +29,11 @@ class WalReceiver {
   // disconnects unless this is called well within its wal_sender_timeout.
   Result<std::vector<postgres::WalChunk>> read_chunks(std::chrono::milliseconds timeout);
 
+  // The last read_chunks has consumed all input, and has left no large part of a record. The next
+  // one is cheap, and returns nothing new until get_socket() is readable.
+  [[nodiscard]] bool is_caught_up() const;
+  [[nodiscard]] int get_socket() const { return connection_->get_socket(); }
+
   // Tells the server that its WAL up to lsn is durable, which releases synchronous commits and
   // advances the slot. Thread-safe; does not block.
   void report_flushed(Lsn lsn);
@@ -49,6 +54,7 @@ class WalReceiver {
   std::atomic<bool> is_history_checked_;
   std::atomic<Lsn> flushed_lsn_;
   std::optional<Error> pending_error_;
+  bool is_input_drained_ = false;
   Clock::time_point message_time_ = Clock::now();
   Clock::time_point ping_time_ = message_time_;
 };
