@@ -9,6 +9,7 @@
 #include "log/replica_table.h"
 #include "log/tail_archiver.h"
 #include "log/traffic_counters.h"
+#include "protocol/traffic_messages.h"
 
 namespace pagestore {
 namespace {
@@ -221,8 +222,11 @@ class LogWorkerImpl final : public LogWorker {
     co_return co_await read_payload_for_peer(replica, request.position);
   }
 
-  static Task<Result<GetLogTrafficRequest::Response>> handle(GetLogTrafficRequest /*request*/) {
-    co_return get_log_traffic();
+  Task<Result<GetLogTrafficRequest::Response>> handle(GetLogTrafficRequest /*request*/) {
+    co_return GetLogTrafficRequest::Response{environment_.context.node.incarnation,
+                                             static_cast<uint64_t>(replicated_bytes.Value()),
+                                             static_cast<uint64_t>(streamed_bytes.Value()),
+                                             static_cast<uint64_t>(archived_bytes.Value())};
   }
 
   LogEnvironment environment_;

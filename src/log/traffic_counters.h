@@ -2,7 +2,6 @@
 #pragma once
 
 #include "base/metrics.h"
-#include "protocol/traffic_messages.h"
 
 namespace pagestore {
 
@@ -12,11 +11,5 @@ inline Counter& streamed_bytes =
     get_counter("stream_sent_bytes_total", "Encoded bytes of the frames sent to shards");
 inline Counter& archived_bytes =
     get_counter("log_archived_bytes_total", "Bytes of log written to the object store.");
-
-[[nodiscard]] inline GetLogTrafficRequest::Response get_log_traffic() {
-  return {static_cast<uint64_t>(replicated_bytes.Value()),
-          static_cast<uint64_t>(streamed_bytes.Value()),
-          static_cast<uint64_t>(archived_bytes.Value())};
-}
 
 }  // namespace pagestore

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "net/rpc.h"
+#include "protocol/log_delegation.h"
 #include "protocol/log_entry.h"
 
 namespace pagestore {
@@ -59,6 +60,7 @@ struct StreamFrame {
   std::optional<ShardMap> map;  // Present if the entries change the map.
   std::vector<Batch> batches;
   std::vector<ShardId> idle_shard_ids;  // Shards without pieces, which only advance.
+  LogDelegation delegation;             // Where the leader wants the shards to subscribe.
 };
 
 // A slice of an encoded StreamFrame. The slices of one frame are consecutive on their channel.

@@ -8,6 +8,7 @@ namespace pagestore {
 struct GetLogTrafficRequest {
   static constexpr uint16_t kType = 120;
   struct Response {
+    uint64_t incarnation = 0;
     uint64_t replicated_bytes = 0;
     uint64_t streamed_bytes = 0;
     uint64_t archived_bytes = 0;

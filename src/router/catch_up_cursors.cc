@@ -314,8 +314,10 @@ Future<Result<std::vector<RoutedBatch>>> CatchUpCursors::start_routing(
 void CatchUpCursors::finish_part(Cursor& cursor, const SubscriberGroup& group,
                                  const LogEntry& last_entry,
                                  const std::vector<RoutedBatch>& batches) {
-  StreamFrame frame{
-      .database_id = context_.database_id, .from = cursor.position, .to = last_entry.position};
+  StreamFrame frame{.database_id = context_.database_id,
+                    .from = cursor.position,
+                    .to = last_entry.position,
+                    .delegation = context_.source.get_delegation(context_.database_id)};
   if (const auto* map_entry = std::get_if<MapEntry>(&last_entry.body)) frame.map = map_entry->map;
   group.send_frames(frame, batches);
   count_routed_range(frame.from.lsn, frame.to.lsn);

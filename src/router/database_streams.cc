@@ -66,11 +66,13 @@ void DatabaseStreams::make_live(Subscriber& subscriber) {
   if (live_position_ != subscriber.position) discard_live_cursor();
   live_position_ = subscriber.position;
   set_mode(subscriber, Mode::kLive);
-  send_frame(*subscriber.channel, {.database_id = context_.database_id,
-                                   .from = live_position_,
-                                   .to = live_position_,
-                                   .is_live = true,
-                                   .idle_shard_ids = {subscriber.shard_id}});
+  send_frame(*subscriber.channel,
+             {.database_id = context_.database_id,
+              .from = live_position_,
+              .to = live_position_,
+              .is_live = true,
+              .idle_shard_ids = {subscriber.shard_id},
+              .delegation = context_.source.get_delegation(context_.database_id)});
 }
 
 void DatabaseStreams::end_stream(Subscriber& subscriber, const Error& cause) {
@@ -181,7 +183,8 @@ void DatabaseStreams::send_live_entry(const LogEntry& entry,
   StreamFrame frame{.database_id = context_.database_id,
                     .from = live_position_,
                     .to = entry.position,
-                    .is_live = true};
+                    .is_live = true,
+                    .delegation = context_.source.get_delegation(context_.database_id)};
   if (const auto* map_entry = std::get_if<MapEntry>(&entry.body)) frame.map = map_entry->map;
   live_position_ = entry.position;
   live_group_.send_frames(frame, batches);

@@ -4,6 +4,7 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kCursorIdleInterval = 30s;
+constexpr Duration kMaxDelegateWait = 50ms;
 
 Status check_subscription(const SubscribeRequest& request, const LogStatus* status) {
   const ShardInfo* shard = status != nullptr ? status->map.find_shard(request.shard_id) : nullptr;
@@ -54,8 +55,20 @@ DatabaseStreams* StreamServer::find_streams(DatabaseId database_id) {
   return iterator != databases_.end() ? iterator->second.get() : nullptr;
 }
 
+// A shard that moves from the leader to a delegate can be ahead of the delegate.
+Task<> StreamServer::wait_for_delegated_commit(DatabaseId database_id, uint64_t index) {
+  if (source_.get_delegation(database_id) == LogDelegation{}) co_return;
+  const TimePoint deadline = scheduler_.get_time() + kMaxDelegateWait;
+  while (scheduler_.get_time() < deadline) {
+    const LogStatus* status = source_.find_status(database_id);
+    if (status == nullptr || status->commit_position.index >= index) break;
+    co_await sleep_for(scheduler_, 1ms);
+  }
+}
+
 Task<Result<SubscribeRequest::Response>> StreamServer::subscribe(SubscribeRequest request,
                                                                  RpcChannelPtr channel) {
+  co_await wait_for_delegated_commit(request.database_id, request.position.index);
   const LogStatus* status = source_.find_status(request.database_id);
   CO_RETURN_IF_ERROR(check_subscription(request, status));
   SubscribeRequest::Response response{status->map};

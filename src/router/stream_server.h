@@ -32,6 +32,7 @@ class StreamServer : public LogObserver {
   // Returns the streams of the database, which forget channel when it closes.
   DatabaseStreams& attach_channel(DatabaseId database_id, const ShardMap& map,
                                   const RpcChannelPtr& channel);
+  Task<> wait_for_delegated_commit(DatabaseId database_id, uint64_t index);
   Task<> remove_channel_on_close(RpcChannelPtr channel);
   Task<> release_idle_cursors();
   [[nodiscard]] DatabaseStreams* find_streams(DatabaseId database_id);

@@ -335,6 +335,8 @@ void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
     if (is_expected && stream_state_ == StreamState::kRequested) return;
     return close_stream(/*is_temporary=*/true);
   }
+  sources_.record_delegate(is_primary_ ? frame.delegation.primary_source
+                                       : frame.delegation.secondary_source);
   if (!std::exchange(is_live_, frame.is_live) && is_live_) {
     sources_.record_live_stream();
     if (!is_primary_) start_warm_up();

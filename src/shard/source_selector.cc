@@ -38,6 +38,7 @@ SourceSelector::SourceSelector(Scheduler& scheduler, StreamChannels& channels,
 
 void SourceSelector::inherit_state(const SourceSelector& parent) {
   phase_ = parent.phase_;
+  delegate_name_ = parent.delegate_name_;
   avoidance_end_times_ = parent.avoidance_end_times_;
 }
 
@@ -56,10 +57,11 @@ std::vector<const LogMember*> SourceSelector::list_members() const {
 SourceSelector::Rank SourceSelector::rank_member(const LogMember& member, TimePoint now) {
   const Address& address = member.location.address;
   const auto avoidance = avoidance_end_times_.find(address);
-  const bool prefers_follower = phase_ == Phase::kCatchingUp;
+  const bool prefers_follower = phase_ == Phase::kCatchingUp || !delegate_name_.empty();
   return {.is_unreachable = channels_.is_unreachable(address, silence_timeout_),
           .avoidance_end_time =
               avoidance != avoidance_end_times_.end() ? std::max(now, avoidance->second) : now,
+          .is_not_delegate = member.location.node_name != delegate_name_,
           .is_second_choice = is_leader(address) == prefers_follower};
 }
 
@@ -99,6 +101,12 @@ void SourceSelector::record_live_stream() {
   check_signal_.notify_all();
 }
 
+void SourceSelector::record_delegate(const std::string& node_name) {
+  if (node_name == delegate_name_) return;
+  delegate_name_ = node_name;
+  check_signal_.notify_all();
+}
+
 void SourceSelector::avoid_address(const Address& address, Duration duration) {
   const TimePoint now = scheduler_.get_time();
   absl::erase_if(avoidance_end_times_, [&](const auto& entry) { return entry.second <= now; });
@@ -106,13 +114,15 @@ void SourceSelector::avoid_address(const Address& address, Duration duration) {
   end_time = std::max(end_time, now + duration);
 }
 
-// A catch-up stays at a usable source, where it may share a cursor.
+// A catch-up stays at a usable source, where it may share a cursor, unless that is a leader that
+// delegates.
 bool SourceSelector::should_leave(const Address& address, bool is_live) {
   const LogMember* best = choose_source();
   if (best == nullptr || best->location.address == address || !is_usable(*best) ||
       channels_.is_unreachable(best->location.address, 0s)) {
     return false;
   }
+  if (is_leader(address) && best->location.node_name == delegate_name_) return true;
   const TimePoint now = scheduler_.get_time();
   return std::ranges::none_of(list_members(), [&](const LogMember* member) {
     return member->location.address == address && is_usable(*member) &&
@@ -158,7 +168,7 @@ Task<> SourceSelector::wait_for_better_source(Address address) {
     }
     if (should_leave(address, state.is_live)) break;
     if (state.has_waiting_reads || (!has_advanced && state.index < commit_index)) continue;
-    if (state.is_live && is_leader(address)) {
+    if (state.is_live && is_leader(address) && delegate_name_.empty()) {
       co_await check_signal_.wait();
       state = get_state_();
     } else {

@@ -10,7 +10,8 @@ namespace pagestore {
 // replica sends only committed entries, so a wrong choice costs only time.
 //
 // The leader is preferred, because it learns of commits first. A follower serves a long catch-up,
-// and replaces a leader that is unreachable or behind.
+// and replaces a leader that is unreachable or behind. A leader whose link is the limit names the
+// followers to prefer instead.
 class SourceSelector {
  public:
   struct StreamState {
@@ -37,6 +38,8 @@ class SourceSelector {
   void record_failure(const Address& address);
   // The stream has become live.
   void record_live_stream();
+  // The latest frame names this node for the replica's role; empty for the leader.
+  void record_delegate(const std::string& node_name);
   // A read is about to wait for the stream.
   void record_waiting_read() { check_signal_.notify_all(); }
   // For a split child, whose stream starts at the source of parent.
@@ -52,6 +55,7 @@ class SourceSelector {
   struct Rank {
     bool is_unreachable = false;
     TimePoint avoidance_end_time;  // The present time if the member is not avoided.
+    bool is_not_delegate = false;
     bool is_second_choice = false;
 
     friend auto operator<=>(const Rank&, const Rank&) = default;
@@ -73,6 +77,7 @@ class SourceSelector {
   StateGetter get_state_;
   const bool stays_at_stalled_source_;
   Phase phase_ = Phase::kNormal;
+  std::string delegate_name_;
   // Doubles with each move without progress: one large frame can make every source look silent.
   Duration silence_timeout_;
   std::optional<uint64_t> last_move_index_;

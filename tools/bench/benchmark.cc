@@ -85,6 +85,7 @@ class Coordinator {
     RETURN_IF_ERROR(wait_for_compactions());
     const std::string run_name = workload_.groups.front().mean_database.name + cluster_.name_suffix;
     RETURN_IF_ERROR(wait_for_all_parts(cluster_, run_name, part_, check_interrupt));
+    RETURN_IF_ERROR(find_log_servers());
     RETURN_IF_ERROR(run_load());
     result_.checked_reads = shared_state_.sum_counter(&LiveCounters::checked_reads);
     result_.wrong_reads = shared_state_.sum_counter(&LiveCounters::wrong_reads);
@@ -94,6 +95,7 @@ class Coordinator {
     result_.memory_by_server = monitor_.get_memory_by_server();
     result_.steal_seconds_by_second = monitor_.get_steal_seconds();
     result_.objects_by_second = object_monitor_.get_samples();
+    result_.log_traffic = log_traffic_monitor_.get_increases();
     result_.storage_counters = storage_monitor_.get_increases();
     result_.stream_counters = stream_monitor_.get_increases();
     return std::move(result_);
@@ -156,6 +158,14 @@ class Coordinator {
     return {};
   }
 
+  Status find_log_servers() {
+    if (databases_.size() != 1 || part_.count != 1) return {};
+    ASSIGN_OR_RETURN(const DatabaseRoute route,
+                     fetch_route(cluster_, {}, databases_.front().name + cluster_.name_suffix));
+    log_traffic_monitor_.set_servers(route.log.members);
+    return {};
+  }
+
   Status run_load() {
     window_.start_time = get_current_time() + kStartDelay + to_duration(workload_.warmup_seconds);
     const auto start_time =
@@ -201,6 +211,7 @@ class Coordinator {
         object_monitor_.add_sample(status.object_store_location);
       }
       if (sample_count_ == 0 || seconds == workload_.duration_seconds) {
+        log_traffic_monitor_.add_sample(cluster_);
         storage_monitor_.sample_nodes(status.nodes);
         stream_monitor_.sample_nodes(status.nodes);
       }
@@ -249,6 +260,7 @@ class Coordinator {
   ResourceMonitor monitor_;
   ObjectMonitor object_monitor_;
   StorageMonitor storage_monitor_;
+  LogTrafficMonitor log_traffic_monitor_;
   StorageMonitor stream_monitor_{"log-server", "pagestore_stream_"};
   size_t sample_count_ = 0;
   uint64_t printed_log_bytes_ = 0;

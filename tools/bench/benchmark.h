@@ -3,6 +3,7 @@
 
 #include "tools/bench/benchmark_part.h"
 #include "tools/bench/local_floors.h"
+#include "tools/bench/log_traffic_monitor.h"
 #include "tools/bench/object_monitor.h"
 #include "tools/bench/resource_monitor.h"
 #include "tools/bench/storage_monitor.h"
@@ -36,6 +37,7 @@ struct BenchmarkResult {
   std::vector<EventOutcome> events;
   std::map<std::string, RoleUsage> usage_by_role;
   std::vector<ObjectSample> objects_by_second;  // Empty unless a local directory was monitored.
+  LogTrafficByServer log_traffic;               // Empty unless the workload has one database.
   StorageCounters storage_counters;             // Empty unless the cluster is local.
   StorageCounters stream_counters;              // Likewise, of the log servers.
 };

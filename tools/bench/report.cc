@@ -151,6 +151,20 @@ Json describe_catch_up(StorageCounters counters) {
       {"passes", distinct_bytes > 0 ? Json(round_figure(routed_bytes / distinct_bytes)) : Json()}};
 }
 
+Json describe_log_traffic(const LogTrafficByServer& traffic_by_server, double log_bytes) {
+  Json servers;
+  uint64_t max_total_bytes = 0;
+  for (const auto& [name, traffic] : traffic_by_server) {
+    servers[name] = {{"replicated", round_figure(traffic.replicated_bytes / log_bytes)},
+                     {"streamed", round_figure(traffic.streamed_bytes / log_bytes)},
+                     {"archived", round_figure(traffic.archived_bytes / log_bytes)}};
+    max_total_bytes = std::max(max_total_bytes, traffic.replicated_bytes + traffic.streamed_bytes +
+                                                    traffic.archived_bytes);
+  }
+  return {{"max_sent_per_log_byte", round_figure(max_total_bytes / log_bytes)},
+          {"servers", servers}};
+}
+
 Json describe_headline(const Workload& workload, const BenchmarkResult& result,
                        const TrafficStatistics& total) {
   uint64_t database_count = 0;
@@ -296,6 +310,9 @@ Json make_report(const Workload& workload, const BenchmarkResult& result) {
                                                      total.log_bytes)},
                          {"archive", describe_objects(samples, &ObjectSample::archive,
                                                       retained_bytes, total.log_bytes)}};
+  }
+  if (!result.log_traffic.empty() && total.log_bytes > 0) {
+    report["log_traffic"] = describe_log_traffic(result.log_traffic, total.log_bytes);
   }
   if (!result.storage_counters.empty()) {
     report["storage"] = describe_storage(result.storage_counters, total.log_bytes);

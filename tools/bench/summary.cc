@@ -78,6 +78,10 @@ std::string format_roles(const Json& report) {
     text += fmt::format("Peak memory of {}: {} MiB of a budget of {} MiB\n", name,
                         get_text(memory, "peak_memory_mib"), get_text(memory, "memory_budget_mib"));
   }
+  if (const auto traffic = report.find("log_traffic"); traffic != report.end()) {
+    text += fmt::format("Bytes sent by the busiest log server for each byte of log: {}\n",
+                        get_text(*traffic, "max_sent_per_log_byte"));
+  }
   if (const auto storage = report.find("storage"); storage != report.end()) {
     text +=
         fmt::format("Page cache misses per read: {}; data blocks per miss: {}, per read: {}\n",
