@@ -90,11 +90,11 @@ void append_frame(Bytes& output, ByteSpan content, Compression compression) {
   output.append(content);
 }
 
-Result<Buffer> decode_frames(const Buffer& frames) {
+Result<Buffer> decode_frames(const Buffer& frames, size_t max_content_bytes) {
   size_t content_bytes = 0;
   for (ByteReader reader(frames); !reader.is_at_end();) {
     const Frame frame = read_frame(reader);
-    if (reader.has_failed() || frame.content_bytes > kMaxFrameContentBytes - content_bytes) {
+    if (reader.has_failed() || frame.content_bytes > max_content_bytes - content_bytes) {
       return make_malformed_frame_error(frames);
     }
     if (content_bytes == 0 && reader.is_at_end() && frame.compression == Compression::kNone) {

@@ -21,7 +21,9 @@ constexpr size_t kMaxFrameContentBytes = 1 * kGiB;
 // Stores content uncompressed if compression saves less than an eighth of it. Thread-safe.
 void append_frame(Bytes& output, ByteSpan content, Compression compression);
 
-// Returns the concatenated content of consecutive frames, or kCorruption. Thread-safe.
-Result<Buffer> decode_frames(const Buffer& frames);
+// Returns the concatenated content of consecutive frames, or kCorruption if they are malformed or
+// have more than max_content_bytes. Thread-safe.
+Result<Buffer> decode_frames(const Buffer& frames,
+                             size_t max_content_bytes = kMaxFrameContentBytes);
 
 }  // namespace pagestore

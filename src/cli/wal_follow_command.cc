@@ -22,7 +22,7 @@ constexpr Duration kBusyPollDuration = 2ms;
 // Synchronous commits wait for a receiver that is caught up, so it runs on the event loop, without
 // two thread wakeups. A backlog is parsed on another thread.
 Task<Result<Chunks>> read_chunks(SystemRuntime& runtime, std::shared_ptr<WalReceiver> receiver) {
-  if (receiver->is_caught_up() && !getenv("X_NO_LOOP")) {
+  if (receiver->is_caught_up()) {
     co_await runtime.wait_until_readable(receiver->get_socket(), kReceiveTimeout);
     co_return receiver->read_chunks(0ms);
   }
@@ -61,7 +61,7 @@ class WalFollowCommand : public DatabaseCommand {
       source_.slot_name = slot_name_.value_or(wal_source::make_slot_name(get_database_name()));
     }
     SystemRuntime& runtime = context.system_runtime;
-    if (!getenv("X_NO_POLL")) runtime.set_busy_poll_duration(kBusyPollDuration);
+    runtime.set_busy_poll_duration(kBusyPollDuration);
     install_stop_handlers();
     const TimePoint deadline = runtime.get_time() + startup_timeout_seconds_ * 1s;
     Backoff backoff(runtime, 10ms, 500ms);

@@ -85,8 +85,11 @@ void Writer::send_waiting_appends() {
           send_parts(pending.entry, pending.staged_bytes, attempt_, channel_));
     }
     const DatabaseRoute& route = routes_.get_route();
-    const AppendRequest request{route.database_id, route.map.version, pending.entry};
-    response_tasks_.spawn(receive_response(request.entry.sequence, attempt_,
+    CompressibleAppendRequest request{route.database_id, route.map.version, pending.entry};
+    if (compresses_ && pending.byte_count <= kMaxCompressedEntryBytes) {
+      if (auto frames = compress_entry(encode(pending.entry))) request.entry = std::move(*frames);
+    }
+    response_tasks_.spawn(receive_response(pending.entry.sequence, attempt_,
                                            channel_->call(request, kAppendTimeout)));
   }
 }
@@ -130,8 +133,11 @@ void Writer::resend_all() {
 }
 
 Task<> Writer::receive_response(uint64_t sequence, uint64_t attempt,
-                                Future<Result<AppendRequest::Response>> future) {
-  handle_response(sequence, attempt, co_await future);
+                                Future<Result<CompressibleAppendRequest::Response>> future) {
+  Result<CompressibleAppendRequest::Response> response = co_await future;
+  if (!response) co_return handle_response(sequence, attempt, Failure(response.error()));
+  compresses_ = response->prefers_compression;
+  handle_response(sequence, attempt, std::move(response->append));
 }
 
 void Writer::handle_response(uint64_t sequence, uint64_t attempt,

@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "client/route_cache.h"
-#include "protocol/log_messages.h"
+#include "protocol/compressible_append.h"
 
 namespace pagestore {
 
@@ -40,7 +40,7 @@ class Writer {
   void send_waiting_appends();
   void resend_all();
   Task<> receive_response(uint64_t sequence, uint64_t attempt,
-                          Future<Result<AppendRequest::Response>> future);
+                          Future<Result<CompressibleAppendRequest::Response>> future);
   Task<> send_parts(AppendEntry entry, size_t offset, uint64_t attempt, RpcChannelPtr channel);
   void handle_response(uint64_t sequence, uint64_t attempt,
                        Result<AppendRequest::Response> response);
@@ -64,8 +64,9 @@ class Writer {
   // An attempt sends every pending append, in order, on one channel to the leader of one epoch.
   uint64_t attempt_ = 0;
   uint64_t attempt_epoch_ = 0;
-  RpcChannelPtr channel_;  // Null between attempts.
-  size_t sent_count_ = 0;  // The first pending appends, which this attempt has sent.
+  bool compresses_ = false;  // As the leader's last response has asked.
+  RpcChannelPtr channel_;    // Null between attempts.
+  size_t sent_count_ = 0;    // The first pending appends, which this attempt has sent.
   size_t sent_bytes_ = 0;
   TimePoint progress_time_;
   Error last_error_;

@@ -95,9 +95,11 @@ LogEntry Leader::make_entry(const LogState& state, EntryBody body) const {
   return {state.tail.position, replica_->get_last_state().tail.cursor, std::move(body)};
 }
 
-Leader::EncodedEntry Leader::encode_entry(const LogEntry& entry, bool compresses) {
+Leader::EncodedEntry Leader::encode_entry(const LogEntry& entry, bool compresses,
+                                          const CompressedAppend& compressed) {
   Buffer uncompressed_payload = encode(entry);
-  Buffer payload = compresses ? compress_payload(uncompressed_payload) : uncompressed_payload;
+  Buffer payload =
+      compresses ? compress_payload(uncompressed_payload, compressed) : uncompressed_payload;
   const uint32_t crc = compute_crc32c(payload);
   return {std::move(payload), crc, std::move(uncompressed_payload)};
 }

@@ -33,7 +33,8 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   Task<Result<OpenWriterRequest::Response>> open_writer();
   // With part, the content is a WalChunk as in AppendPartRequest.
   Task<Result<AppendRequest::Response>> append(AppendRequest request,
-                                               std::optional<ChunkPart> part = std::nullopt);
+                                               std::optional<ChunkPart> part = std::nullopt,
+                                               CompressedAppend compressed = {});
   Task<Result<ShardMap>> change_map(MapChange change);
   Task<Result<LogStatus>> get_status();
   Task<Result<EmptyResponse>> release_entries(ReleaseLogRequest request);
@@ -57,7 +58,8 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   Task<> take_office(std::shared_ptr<Leader> self);
   [[nodiscard]] LogState make_next_state() const;
   [[nodiscard]] LogEntry make_entry(const LogState& state, EntryBody body) const;
-  [[nodiscard]] static EncodedEntry encode_entry(const LogEntry& entry, bool compresses);
+  [[nodiscard]] static EncodedEntry encode_entry(const LogEntry& entry, bool compresses,
+                                                 const CompressedAppend& compressed = {});
   uint64_t propose(const LogState& state, EntryBody body);
   uint64_t replicate_entry(const LogState& state, const EncodedEntry& encoded);
   void schedule_streams();
@@ -95,8 +97,9 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   Task<Status> wait_for_capacity(TimePoint deadline);
   Task<Status> wait_for_consumers(TimePoint deadline);
   Task<Result<uint64_t>> propose_append(AppendEntry entry, size_t byte_count,
-                                        std::optional<ChunkPart> part);
-  Task<Result<uint64_t>> validate_and_replicate(AppendEntry entry, bool runs_inline);
+                                        std::optional<ChunkPart> part, CompressedAppend compressed);
+  Task<Result<uint64_t>> validate_and_replicate(AppendEntry entry, bool runs_inline,
+                                                CompressedAppend compressed);
   [[nodiscard]] Result<bool> is_repeated(const AppendEntry& entry) const;
   Task<Result<std::vector<Archive::ObjectRange>>> list_releasable_objects(
       ReleaseLogRequest request);

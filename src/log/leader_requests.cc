@@ -88,7 +88,8 @@ Task<Result<OpenWriterRequest::Response>> Leader::open_writer() {
 }
 
 Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request,
-                                                     std::optional<ChunkPart> part) {
+                                                     std::optional<ChunkPart> part,
+                                                     CompressedAppend compressed) {
   const DurationObserver observer(append_durations, environment_.runtime);
   const size_t byte_count = count_content_bytes(request.entry.content);
   if (byte_count > kMaxAppendBytes) {
@@ -102,8 +103,9 @@ Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request,
     co_return make_error(ErrorCode::kInvalidWal, "lsn={}: the chunk is not raw WAL",
                          wal->start_lsn);
   }
-  CO_ASSIGN_OR_RETURN(const uint64_t index,
-                      co_await propose_append(std::move(request.entry), byte_count, part));
+  CO_ASSIGN_OR_RETURN(
+      const uint64_t index,
+      co_await propose_append(std::move(request.entry), byte_count, part, std::move(compressed)));
   const Lsn end_lsn = replica_->get_state(index).tail.position.lsn;
   CO_RETURN_IF_ERROR(co_await wait_for_commit(index));
 
@@ -138,7 +140,8 @@ Result<bool> Leader::is_repeated(const AppendEntry& entry) const {
 // Returns the last index of the log, which is at or after the entry, or the commit index after a
 // part that is only staged.
 Task<Result<uint64_t>> Leader::propose_append(AppendEntry entry, size_t byte_count,
-                                              std::optional<ChunkPart> part) {
+                                              std::optional<ChunkPart> part,
+                                              CompressedAppend compressed) {
   const LogOptions& options = environment_.options;
   if (environment_.waiting_append_bytes > options.max_waiting_append_bytes) {
     co_return make_error(ErrorCode::kOverloaded, "waiting_append_bytes={} exceeds the limit of {}",
@@ -165,21 +168,24 @@ Task<Result<uint64_t>> Leader::propose_append(AppendEntry entry, size_t byte_cou
   if (!part || part->is_last) {
     staged_chunk_ = nullptr;
     const bool runs_inline = !part && byte_count <= options.max_inline_bytes;
-    CO_ASSIGN_OR_RETURN(index, co_await validate_and_replicate(std::move(entry), runs_inline));
+    CO_ASSIGN_OR_RETURN(index, co_await validate_and_replicate(std::move(entry), runs_inline,
+                                                               std::move(compressed)));
   }
   appended_bytes.Increment(static_cast<double>(byte_count));
   co_return index;
 }
 
-Task<Result<uint64_t>> Leader::validate_and_replicate(AppendEntry entry, bool runs_inline) {
+Task<Result<uint64_t>> Leader::validate_and_replicate(AppendEntry entry, bool runs_inline,
+                                                      CompressedAppend compressed) {
   LogState state = make_next_state();
   state.tail.sequence = entry.sequence;
   auto prepare = [tail = state.tail, compresses = environment_.is_link_limited(),
+                  compressed = std::move(compressed),
                   log_entry = make_entry(state, std::move(entry))]() mutable
       -> Result<std::pair<LogTail, EncodedEntry>> {
     ASSIGN_OR_RETURN(tail, validate_append(tail, std::get<AppendEntry>(log_entry.body).content));
     log_entry.position = tail.position;
-    return std::pair(tail, encode_entry(log_entry, compresses));
+    return std::pair(tail, encode_entry(log_entry, compresses, compressed));
   };
   Result<std::pair<LogTail, EncodedEntry>> prepared;
   if (runs_inline) {

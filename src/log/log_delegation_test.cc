@@ -84,6 +84,25 @@ TEST_F(LogDelegationTest, UnreachableDelegateIsReplacedByOtherFollower) {
   EXPECT_EQ(get_delegation(), expected);
 }
 
+TEST_F(LogDelegationTest, LeaderAsksForCompressionAndRefusesInvalidFrames) {
+  CompressibleAppendRequest request{kDatabaseId, 1, log_.make_append().entry};
+  EXPECT_FALSE(log_.call(request).value().prefers_compression);
+  limit_links();
+  const Buffer encoding = encode(log_.make_append(kAppendBytes).entry);
+  const Buffer frames = compress_entry(encoding).value();
+  Bytes overexpanding_frames;
+  append_frame(overexpanding_frames, encoding, Compression::kLz4);
+  for (const Buffer& invalid :
+       {frames.get_slice(0, 100), Buffer(std::move(overexpanding_frames))}) {
+    request.entry = invalid;
+    EXPECT_EQ(get_error_code(log_.call(request)), ErrorCode::kInvalidArgument);
+  }
+  request.entry = frames;
+  EXPECT_TRUE(log_.call(request).value().prefers_compression);
+  log_.restart(1);
+  log_.expect_complete_log(1);
+}
+
 TEST(PayloadFormatTest, CompressedEntryDecodesAndExpandsByBoundedFactor) {
   postgres::WalWriter writer = make_wal_writer({});
   const Buffer encoded = encode(
@@ -92,7 +111,7 @@ TEST(PayloadFormatTest, CompressedEntryDecodesAndExpandsByBoundedFactor) {
   ASSERT_TRUE(is_compressed_payload(payload));
   EXPECT_FALSE(is_compressed_payload(encoded));
   EXPECT_LT(payload.size(), encoded.size() / 2);
-  EXPECT_GE(payload.size() * kMaxPayloadExpansion, encoded.size());
+  EXPECT_GE(payload.size() * kMaxEntryExpansion, encoded.size());
   EXPECT_EQ(encode(*decode_entry(payload).value()), encoded);
   EXPECT_EQ(get_error_code(decode_entry(payload.get_slice(0, 100))), ErrorCode::kCorruption);
 }

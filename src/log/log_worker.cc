@@ -9,6 +9,7 @@
 #include "log/replica_table.h"
 #include "log/tail_archiver.h"
 #include "log/traffic_counters.h"
+#include "net/client_quota.h"
 #include "protocol/traffic_messages.h"
 
 namespace pagestore {
@@ -31,7 +32,8 @@ class LogWorkerImpl final : public LogWorker {
     register_handlers<UpdateRoutesRequest, PingRequest, OpenWriterRequest, AppendRequest,
                       AppendPartRequest, ChangeMapRequest, GetLogStatusRequest, ReadLogRequest,
                       ReleaseLogRequest, FenceRequest, ReplicateRequest, RequestHandshakeRequest,
-                      FetchLogRequest, FetchPayloadRequest, GetLogTrafficRequest>();
+                      FetchLogRequest, FetchPayloadRequest, GetLogTrafficRequest,
+                      CompressibleAppendRequest>();
     environment_.tasks.spawn(run());
   }
 
@@ -149,6 +151,22 @@ class LogWorkerImpl final : public LogWorker {
   Task<Result<AppendRequest::Response>> handle(AppendRequest request) {
     CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
     co_return co_await leader->append(std::move(request));
+  }
+
+  Task<Result<CompressibleAppendRequest::Response>> handle(CompressibleAppendRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    CompressedAppend compressed;
+    if (const auto* frames = std::get_if<Buffer>(&request.entry)) {
+      CO_ASSIGN_OR_RETURN(compressed, decompress_append(*frames));
+      CO_ASSIGN_OR_RETURN(request.entry,
+                          decode<AppendEntry>(compressed.encoding, kMaxRequestElementCount));
+    }
+    AppendRequest append{request.database_id, request.map_version,
+                         std::get<AppendEntry>(std::move(request.entry))};
+    CO_ASSIGN_OR_RETURN(auto response, co_await leader->append(std::move(append), std::nullopt,
+                                                               std::move(compressed)));
+    co_return CompressibleAppendRequest::Response{std::move(response),
+                                                  environment_.is_link_limited()};
   }
 
   Task<Result<AppendRequest::Response>> handle(AppendPartRequest request) {

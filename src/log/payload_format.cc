@@ -7,34 +7,33 @@ namespace pagestore {
 namespace {
 
 constexpr uint8_t kCompressedMarker = 0;
-constexpr size_t kMinCompressedEntryBytes = kKiB;
-// An event loop decompresses this much in about a millisecond.
-constexpr size_t kMaxCompressedEntryBytes = 5 * kMiB;
-
-// Compresses the first prefix_bytes, and stores the rest as it is.
-Bytes frame_entry(ByteSpan encoded_entry, size_t prefix_bytes) {
-  Bytes payload;
-  payload.push_back(kCompressedMarker);
-  append_frame(payload, encoded_entry.first(prefix_bytes), Compression::kLz4);
-  if (prefix_bytes < encoded_entry.size()) {
-    append_frame(payload, encoded_entry.subspan(prefix_bytes), Compression::kNone);
-  }
-  return payload;
-}
 
 }  // namespace
 
-Buffer compress_payload(const Buffer& encoded_entry) {
-  const size_t byte_count = encoded_entry.size();
-  if (byte_count < kMinCompressedEntryBytes || byte_count > kMaxCompressedEntryBytes) {
-    return encoded_entry;
+Result<CompressedAppend> decompress_append(const Buffer& frames) {
+  const size_t max_bytes = std::min(kMaxCompressedEntryBytes, frames.size() * kMaxEntryExpansion);
+  if (Result<Buffer> encoding = decode_frames(frames, max_bytes)) {
+    return CompressedAppend{std::move(*encoding), frames};
   }
-  Bytes payload = frame_entry(encoded_entry, byte_count);
-  if (const size_t min_bytes = byte_count / kMaxPayloadExpansion; payload.size() < min_bytes) {
-    payload = frame_entry(encoded_entry, byte_count - min_bytes);
-  }
-  // The copy drops the unused capacity, which the payload cache would not count.
-  return payload.size() < byte_count ? Buffer::copy_from(payload) : encoded_entry;
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "compressed append of byte_count={} is malformed, or expands beyond max_bytes={}",
+      frames.size(), max_bytes);
+}
+
+Buffer compress_payload(const Buffer& encoded_entry, const CompressedAppend& append) {
+  const bool reuses_frames =
+      !append.encoding.empty() && to_text(encoded_entry).ends_with(to_text(append.encoding));
+  const std::optional<Buffer> frames =
+      reuses_frames ? append.frames : compress_entry(encoded_entry);
+  if (!frames) return encoded_entry;
+  const size_t prefix_bytes = reuses_frames ? encoded_entry.size() - append.encoding.size() : 0;
+  Bytes payload;
+  payload.reserve(2 + kMaxVarintBytes + prefix_bytes + frames->size());
+  payload.push_back(kCompressedMarker);
+  append_frame(payload, ByteSpan(encoded_entry).first(prefix_bytes), Compression::kNone);
+  payload.append(*frames);
+  return payload;
 }
 
 bool is_compressed_payload(ByteSpan payload) {

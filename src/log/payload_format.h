@@ -3,15 +3,23 @@
 // is not zero.
 #pragma once
 
-#include "protocol/log_entry.h"
+#include "protocol/compressible_append.h"
 
 namespace pagestore {
 
-// The most that a payload expands, so limits on stored bytes also bound the decoded ones.
-constexpr size_t kMaxPayloadExpansion = 4;
+// The encoding of an AppendEntry, and the frames in which its writer has sent it.
+struct CompressedAppend {
+  Buffer encoding;
+  Buffer frames;
+};
 
-// Returns encoded_entry itself if it is very small, very large or incompressible. Thread-safe.
-[[nodiscard]] Buffer compress_payload(const Buffer& encoded_entry);
+// Returns kInvalidArgument if frames are malformed, or expand more than compress_entry allows.
+[[nodiscard]] Result<CompressedAppend> decompress_append(const Buffer& frames);
+
+// Reuses the frames of append if encoded_entry ends with its encoding. Returns encoded_entry itself
+// if compress_entry declines it. Thread-safe.
+[[nodiscard]] Buffer compress_payload(const Buffer& encoded_entry,
+                                      const CompressedAppend& append = {});
 [[nodiscard]] bool is_compressed_payload(ByteSpan payload);
 
 // Decodes a payload whose checksum has been verified. Thread-safe.

@@ -15,7 +15,9 @@ constexpr size_t kMaxDatabaseConnectionCount = 1024;
 // The largest frame, except for an append. It equals a connection's receive buffer.
 constexpr size_t kMaxSmallFrameBytes = 256 * kKiB;
 // The types of AppendRequest and AppendPartRequest.
-constexpr std::array<uint16_t, 2> kAppendFrameTypes{101, 106};
+constexpr std::array<uint16_t, 3> kAppendFrameTypes{101, 106, 121};
+// The elements of any one list in a client's request.
+constexpr size_t kMaxRequestElementCount = 65536;
 // The sum of the larger frames that have been announced but have not arrived completely.
 constexpr size_t kMaxClientPartialFrameBytes = kGiB;
 constexpr size_t kMaxDatabasePartialFrameBytes = 384 * kMiB;

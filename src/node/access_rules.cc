@@ -7,6 +7,7 @@
 #include "net/client_quota.h"
 #include "protocol/admin_messages.h"
 #include "protocol/audit_messages.h"
+#include "protocol/compressible_append.h"
 #include "protocol/controller_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/merge_messages.h"
@@ -54,8 +55,9 @@ DatabaseId get_database_id(const Request& request) {
 
 template <typename Request>
 Result<size_t> check_request(const Identity& peer, ScopeSet scopes, Frame& frame) {
-  constexpr bool kIsAppend =
-      std::same_as<Request, AppendRequest> || std::same_as<Request, AppendPartRequest>;
+  constexpr bool kIsAppend = std::same_as<Request, AppendRequest> ||
+                             std::same_as<Request, AppendPartRequest> ||
+                             std::same_as<Request, CompressibleAppendRequest>;
   if (!kIsAppend && frame.payload.size() > kMaxSmallFrameBytes) {
     return make_error(ErrorCode::kInvalidArgument, "request is too large: byte_count={} limit={}",
                       frame.payload.size(), kMaxSmallFrameBytes);
@@ -88,7 +90,8 @@ AccessRules create_rules() {
       rules, {kRead, kWrite, kAdmin, kMonitor});
   add_rules<GetPagesRequest, GetSizesRequest, GetFsmUpdatesRequest, ExplainRequest,
             ListForksRequest, ReadLogRequest, LeaseLsnRequest>(rules, {kRead});
-  add_rules<OpenWriterRequest, AppendRequest, AppendPartRequest>(rules, {kWrite});
+  add_rules<OpenWriterRequest, AppendRequest, AppendPartRequest, CompressibleAppendRequest>(
+      rules, {kWrite});
   add_rules<SplitShardRequest, DeleteDatabaseRequest, FlushShardRequest, ReportAuditFindingRequest>(
       rules, {kAdmin});
   add_rules<GetControllerStatusRequest, ListDatabasesRequest, ListServersRequest,

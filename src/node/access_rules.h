@@ -5,9 +5,6 @@
 
 namespace pagestore {
 
-// The elements of any one list in a client's request.
-constexpr size_t kMaxRequestElementCount = 65536;
-
 // The Authorizer of every worker. It binds a request by name to the database ID of the token.
 Result<size_t> authorize_request(const Identity& peer, Frame& frame);
 

@@ -20,6 +20,8 @@ constexpr Duration kMinSilenceTimeout = 200ms;
 constexpr Duration kMaxSilenceTimeout = 16 * kMinSilenceTimeout;
 constexpr Duration kFailureAvoidanceDuration = 200ms;
 constexpr Duration kStallAvoidanceDuration = 2 * kIdleCheckInterval + 1s;
+// The other members may lack the bandwidth, and the leader replaces a delegate that stays behind.
+constexpr Duration kDelegateAvoidanceDuration = 400ms;
 
 Counter& move_counter =
     get_counter("shard_stream_moves_total", "Open streams that moved to another log replica");
@@ -74,6 +76,11 @@ bool SourceSelector::is_usable(const LogMember& member) {
 bool SourceSelector::is_leader(const Address& address) const {
   const LogMember* leader = database_.get_route().find_log_leader();
   return leader != nullptr && leader->location.address == address;
+}
+
+bool SourceSelector::is_delegate(const Address& address) const {
+  const LogMember* delegate = database_.get_route().find_log_member(delegate_name_);
+  return delegate != nullptr && delegate->location.address == address;
 }
 
 // Equal ranks keep the order of the route, so all lagging shards of a database choose one follower.
@@ -146,7 +153,8 @@ Task<uint64_t> SourceSelector::avoid_stalled_members(uint64_t min_commit_index,
     max_commit_index = std::max(max_commit_index, *commit_index);
     if (*commit_index < min_commit_index && address != exempt_address &&
         !stays_at_stalled_source_) {
-      avoid_address(address, kStallAvoidanceDuration);
+      avoid_address(address,
+                    is_delegate(address) ? kDelegateAvoidanceDuration : kStallAvoidanceDuration);
     }
   }
   co_return max_commit_index;

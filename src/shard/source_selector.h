@@ -66,6 +66,7 @@ class SourceSelector {
   [[nodiscard]] bool is_usable(const LogMember& member);
   [[nodiscard]] bool should_leave(const Address& address, bool is_live);
   [[nodiscard]] bool is_leader(const Address& address) const;
+  [[nodiscard]] bool is_delegate(const Address& address) const;
   void avoid_address(const Address& address, Duration duration);
   // Avoids the members whose commit index is below min_commit_index, except exempt_address. Returns
   // the highest commit index.

@@ -63,7 +63,8 @@ class FailoverTest : public SmallClusterFixture {
   }
 
   Task<> append_and_read() {
-    generator::Append append = compute.generate_nonempty_append(append_bytes, {.by_kind = {0, 3}});
+    generator::Append append =
+        compute.generate_nonempty_append(append_bytes, {.by_kind = {0, reads_per_append}});
     const TimePoint start_time = runtime.get_time();
     ++unacknowledged_count;
     const Result<Lsn> lsn = co_await writer->append(std::move(append.chunk));
@@ -161,6 +162,7 @@ class FailoverTest : public SmallClusterFixture {
   size_t max_unacknowledged_count = SIZE_MAX;
   size_t unacknowledged_count = 0;
   size_t failed_read_count = 0;
+  uint32_t reads_per_append = 3;
   TaskGroup tasks;
 };
 
@@ -189,12 +191,21 @@ TEST_F(FailoverTest, SubscriberLeavesStalledFollower) {
 
 TEST_F(FailoverTest, LimitedLinkMovesStreamsToFollowerAndBackWhenThatIsCutOff) {
   options.log.link_limit.min_bytes_per_second = 100e3;
+  reads_per_append = 1;  // The pages must not fill a shard server's link.
   start_load();
-  const CounterIncrease moves("shard_stream_moves_total");
-  network.get_faults().host_bytes_per_second = 1.6e6;
+  const CounterIncrease replicated_bytes("log_replicated_bytes_total");
+  const CounterIncrease streamed_bytes("stream_sent_bytes_total");
+  simulator.run_for(1s);
+  network.get_faults().host_bytes_per_second =
+      1.2 * (replicated_bytes.get_value() + streamed_bytes.get_value());
+  network.get_faults().socket_buffer_bytes = 16 * kKiB;  // In proportion to that rate.
   simulator.run_for(3s);
-  EXPECT_EQ(moves.get_value(), kShardCount);
   const LogPlacement log = fetch_route().log;
+  max_read_duration = {};
+  network.partition(get_primary_name(), log.leader_name);
+  simulator.run_for(1s);
+  EXPECT_LT(max_read_duration, 100ms);  // A stream at the leader would need 200 ms to leave it.
+  network.heal();
   for (const LogMember& member : log.members) {
     if (log.is_leader(member.location)) continue;
     network.partition(member.location.node_name, log.leader_name);
@@ -202,7 +213,6 @@ TEST_F(FailoverTest, LimitedLinkMovesStreamsToFollowerAndBackWhenThatIsCutOff) {
     network.heal();
     simulator.run_for(3s);
   }
-  EXPECT_GE(moves.get_value(), 2 * kShardCount);
   EXPECT_EQ(failed_read_count, 0);
   EXPECT_LT(max_read_duration, 600ms);
 }
