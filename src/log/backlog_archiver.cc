@@ -6,18 +6,20 @@
 namespace pagestore {
 namespace {
 
-bool has_whole_object(const Replica& replica) {
-  return replica.count_unarchived_bytes() >= replica.get_environment().options.archive_object_bytes;
+bool should_archive(const Replica& replica) {
+  return replica.count_unarchived_bytes() >=
+             replica.get_environment().options.archive_object_bytes &&
+         !is_archived_elsewhere(replica);
 }
 
 Task<> archive_backlog(ReplicaPtr replica) {
   LogEnvironment& environment = replica->get_environment();
   const uint64_t epoch = replica->get_promised_epoch();
   Backoff backoff(environment.runtime, 50ms, 2s);
-  while (replica->get_promised_epoch() == epoch && has_whole_object(*replica)) {
+  while (replica->get_promised_epoch() == epoch && should_archive(*replica)) {
     const Status status =
         co_await archive_entries(replica, environment.options.archive_object_bytes - 1);
-    if (status) continue;
+    if (status || is_archived_elsewhere(*replica)) continue;
     log_warning("archive_failed",
                 {{"database_id", replica->get_database_id()}, {"error", status.error()}});
     co_await backoff.sleep();
@@ -29,7 +31,7 @@ Task<> archive_backlog(ReplicaPtr replica) {
 
 void start_archiving_backlog(const ReplicaPtr& replica) {
   LogEnvironment& environment = replica->get_environment();
-  if (has_whole_object(*replica) && environment.archiving_replicas.insert(replica.get()).second) {
+  if (should_archive(*replica) && environment.archiving_replicas.insert(replica.get()).second) {
     environment.tasks.spawn(archive_backlog(replica));
   }
 }

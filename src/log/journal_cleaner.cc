@@ -57,6 +57,13 @@ Task<> wait_for_leader_archive(const Replica& replica, uint64_t index) {
 
 }  // namespace
 
+bool is_archived_elsewhere(const Replica& replica) {
+  const LogDelegation& delegation = replica.get_delegation();
+  if (delegation.secondary_source.empty()) return false;
+  if (delegation.leader_archives) return !is_route_leader(replica);
+  return delegation.secondary_source != replica.get_environment().context.node.name;
+}
+
 // An upload starts as soon as its entries are committed, while they are still cached.
 Task<Status> archive_entries(ReplicaPtr replica, size_t max_remaining_bytes) {
   struct Upload {
@@ -72,12 +79,14 @@ Task<Status> archive_entries(ReplicaPtr replica, size_t max_remaining_bytes) {
   std::deque<Upload> uploads;
   Status status;
   size_t added_count = 0;
+  const bool was_archived_elsewhere = is_archived_elsewhere(*replica);
   while (true) {
+    const bool is_replaced = !was_archived_elsewhere && is_archived_elsewhere(*replica);
     const uint64_t commit_index = replica->get_commit_index();
     const uint64_t index =
         std::max(replica->get_archived_index(), uploads.empty() ? 0 : uploads.back().last_index);
-    if (status && uploads.size() < kMaxConcurrentUploadsPerLog && index < commit_index &&
-        first_commit_index <= commit_index) {
+    if (status && !is_replaced && uploads.size() < kMaxConcurrentUploadsPerLog &&
+        index < commit_index && first_commit_index <= commit_index) {
       const bool is_required =
           index < first_commit_index &&
           replica->count_bytes(index, first_commit_index) > max_remaining_bytes;
@@ -91,6 +100,10 @@ Task<Status> archive_entries(ReplicaPtr replica, size_t max_remaining_bytes) {
                                                                     completion_signal))});
         continue;
       }
+    }
+    if (uploads.empty() && is_replaced) {
+      co_return make_error(ErrorCode::kUnavailable, "another replica now archives database_id={}",
+                           replica->get_database_id());
     }
     if (uploads.empty()) co_return status;
     if (!uploads.front().status.is_ready()) {

@@ -3,6 +3,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "log/backlog_archiver.h"
+
 namespace pagestore {
 namespace {
 
@@ -282,7 +284,7 @@ void Leader::advance_commit_index() {
     schedule_streams();
     send_commit_index_to_primary_source();
     mark_active();
-    archive_unless_delegated();
+    start_archiving_backlog(replica_);
     if (is_stopped_) return;
   }
   const auto release_waiters = [](Waiters& waiters, uint64_t reached_value) {

@@ -90,7 +90,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   [[nodiscard]] std::vector<std::string_view> list_caught_up_followers() const;
   void update_delegation();
   void send_commit_index_to_primary_source();
-  void archive_unless_delegated();
+  [[nodiscard]] bool should_take_over_archive(TimePoint now);
 
   // leader_requests.cc
   Task<Status> wait_until_ready();
@@ -137,6 +137,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   Waiters confirmation_waiters_;
   Timer expiry_timer_;
   bool is_expiry_timer_running_ = false;
+  TimePoint archive_takeover_end_time_;
   TimePoint redelegation_time_ = TimePoint::min();  // No follower becomes a delegate before this.
   // Archive objects below this index have been removed by this leader; 0 before the first release.
   uint64_t swept_index_ = 0;

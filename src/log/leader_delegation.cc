@@ -1,6 +1,5 @@
 // While the worker's link is the limit, followers send the pieces and upload the archive.
 #include "base/log.h"
-#include "log/backlog_archiver.h"
 #include "log/leader.h"
 
 namespace pagestore {
@@ -11,12 +10,14 @@ constexpr Duration kRedelegationDelay = 2s;
 // The leader archives if its delegate has left this many objects, and added none for this long.
 constexpr size_t kMaxDelegatedObjectCount = 8;
 constexpr Duration kDelegatedArchiveTimeout = 3s;
+constexpr Duration kArchiveTakeoverDuration = 10s;
 
 // Keeps the delegates that are among candidates. A single candidate gets both roles, and gives up
 // the secondary one only if may_add_delegate.
 LogDelegation choose_delegation(LogDelegation delegation, std::vector<std::string_view> candidates,
                                 bool may_add_delegate) {
-  auto& [primary, secondary] = delegation;
+  std::string& primary = delegation.primary_source;
+  std::string& secondary = delegation.secondary_source;
   if (std::erase(candidates, primary) == 0) primary.clear();
   if (std::erase(candidates, secondary) == 0) secondary.clear();
   if (primary.empty()) primary.swap(secondary);
@@ -50,14 +51,17 @@ void Leader::update_delegation() {
   const bool is_limited = environment_.is_link_limited();
   if (!is_limited && replica_->get_delegation() == LogDelegation{}) return;
   const TimePoint now = environment_.runtime.get_time();
-  const LogDelegation delegation =
+  LogDelegation delegation =
       is_limited ? choose_delegation(replica_->get_delegation(), list_caught_up_followers(),
                                      now >= redelegation_time_)
                  : LogDelegation{};
+  delegation.leader_archives =
+      !delegation.secondary_source.empty() && should_take_over_archive(now);
   if (delegation == replica_->get_delegation()) return;
   log_info("log_delegation_changed", {{"database_id", replica_->get_database_id()},
                                       {"primary_source", delegation.primary_source},
-                                      {"secondary_source", delegation.secondary_source}});
+                                      {"secondary_source", delegation.secondary_source},
+                                      {"leader_archives", delegation.leader_archives}});
   redelegation_time_ = now + kRedelegationDelay;
   replica_->set_delegation(std::move(delegation));
 }
@@ -71,14 +75,17 @@ void Leader::send_commit_index_to_primary_source() {
   }
 }
 
-void Leader::archive_unless_delegated() {
-  const bool is_delegate_stalled =
+// One replica archives at a time: a second one would add load to a store that is already slow.
+bool Leader::should_take_over_archive(TimePoint now) {
+  if (replica_->get_delegation().secondary_source.empty()) archive_takeover_end_time_ = now;
+  const TimePoint progress_time =
+      std::max(replica_->get_archive_time(), archive_takeover_end_time_);
+  if (now >= progress_time + kDelegatedArchiveTimeout &&
       replica_->count_unarchived_bytes() >=
-          kMaxDelegatedObjectCount * environment_.options.archive_object_bytes &&
-      environment_.runtime.get_time() >= replica_->get_archive_time() + kDelegatedArchiveTimeout;
-  if (replica_->get_delegation().secondary_source.empty() || is_delegate_stalled) {
-    start_archiving_backlog(replica_);
+          kMaxDelegatedObjectCount * environment_.options.archive_object_bytes) {
+    archive_takeover_end_time_ = now + kArchiveTakeoverDuration;
   }
+  return now < archive_takeover_end_time_;
 }
 
 }  // namespace pagestore

@@ -76,6 +76,21 @@ TEST_F(LogDelegationTest, FollowerArchivesAndLeaderTakesOverWhenItStalls) {
   }
 }
 
+TEST_F(LogDelegationTest, DelegateUploadsNothingWhileLeaderArchives) {
+  limit_links();
+  log_.simulator.get_object_store_state().faults.is_unavailable = true;
+  append_for(4s);
+  EXPECT_TRUE(get_delegation().leader_archives);
+  log_.simulator.get_network().partition("log0", kObjectStoreHost);
+  log_.simulator.get_object_store_state().faults.is_unavailable = false;
+  const double earlier_bytes = archived_bytes.Value();
+  append_for(3s);
+  EXPECT_EQ(archived_bytes.Value(), earlier_bytes);
+  append_for(8s);
+  EXPECT_FALSE(get_delegation().leader_archives);
+  EXPECT_GT(archived_bytes.Value(), earlier_bytes);
+}
+
 TEST_F(LogDelegationTest, UnreachableDelegateIsReplacedByOtherFollower) {
   LogDelegation expected = limit_links();
   log_.simulator.get_network().isolate(

@@ -9,6 +9,7 @@ namespace pagestore {
 struct LogDelegation {
   std::string primary_source;    // Streams to the primaries of shards.
   std::string secondary_source;  // Streams to their secondaries, and uploads the archive.
+  bool leader_archives = false;  // Because secondary_source has stalled.
 
   friend bool operator==(const LogDelegation&, const LogDelegation&) = default;
 };

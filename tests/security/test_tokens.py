@@ -21,6 +21,7 @@ DATABASE_REQUESTS = {
     103: ("log-server", {"read", "write", "admin"}),
     104: ("log-server", {"read"}),
     106: ("log-server", {"write"}),
+    121: ("log-server", {"write"}),
     **{frame_type: ("shard-server", {"read"}) for frame_type in range(300, 305)},
     310: ("shard-server", {"read", "write", "admin"}),
     311: ("shard-server", {"admin"}),
