@@ -39,6 +39,6 @@ vCPUs, whose one disk took 660 MB/s. Times are in ms. An asterisk marks steal: 0
 
 ## The split that did not happen
 
-In 0.1.0's ten-minute run the scripted split of shard 1 returned without doing anything. The hot shard had been hot for 300 s, so the controller had presumably
-split it already, and a request to split a sealed shard returns the earlier split. The benchmark now turns automatic splits off if its timeline has a split.
+In 0.1.0's ten-minute run the scripted split of shard 1 returned without doing anything. A request to split a sealed shard returns its earlier split, so the controller
+had split it by itself. The shard averages a third of a worker's capacity, and the threshold was half; I infer that the drifting hot pages took it above that, and did not repeat the run. The benchmark now turns automatic splits off if its timeline has a split.
 All twelve runs above completed theirs.
