@@ -44,3 +44,9 @@ its rate. It never reaches 1, because a stuck compaction makes reads slower but 
 
 A replica that catches up fills its write buffer at any rate of the writer, and reported a pressure of up to 1 for that. Stopping the
 writer gains it little, so it now reports at most 0.3.
+
+## Two wrong pages
+
+`StorageModelTest.MatchesModelWithOutages` found, in one seed of 100, that a flush without the manifest rolled cached pages forward past
+the pieces of the stored layers. Such a flush no longer rolls. My first guess had been image requests that a rewind puts out of order.
+That was not the cause, but could also store a wrong image, so such requests are now ignored. 1,600 seeds pass since.

@@ -17,6 +17,8 @@ constexpr Duration kRoundInterval = 2ms;
 void ImageBuilder::request_image(const PageKey& key, Lsn lsn) {
   if (requested_lsns_.size() >= kMaxRequestedKeyCount && !requested_lsns_.contains(key)) return;
   std::vector<Lsn>& lsns = requested_lsns_[key];
+  // replay_job needs ascending LSNs, and a rewind repeats the requests.
+  if (!lsns.empty() && lsns.back() >= lsn) return;
   if (lsns.size() == kMaxRequestedLsnCount) lsns.pop_back();
   lsns.push_back(lsn);
   if (!std::exchange(has_round_task_, true)) tasks_.spawn(run_rounds());

@@ -81,7 +81,8 @@ class LayerBuilder {
     }
     Signal rolled(context_.runtime);
     TaskGroup roll_group;
-    if (state_.reader.cache_roller && job_.memory_input &&
+    // A cached page can lack pieces of the manifest's layers.
+    if (state_.reader.cache_roller && layers_.is_loaded && job_.memory_input &&
         job_.memory_input->layer == get_oldest_memory_layer())
       roll_group.spawn(roll_cached_pages(rolled));
     TaskGroup write_group;
