@@ -267,13 +267,19 @@ TEST_F(FailoverTest, ShardsOfKilledServerShareOnePassAndDelayNoCommit) {
 }
 
 TEST_F(FailoverTest, NewPrimaryThatIsSlowerThanLogPacesWriterBeforeReadsTimeOut) {
+  options.stream.max_queued_bytes = 256 * kKiB;
+  network.get_faults().socket_buffer_bytes = 64 * kKiB;
   start_load();
   append_bytes = 40 * kKiB;
   max_unacknowledged_count = 8;
   const Counter& ingested_bytes = get_counter("storage_ingested_bytes_total", "");
-  get_server("shard3").get_node().set_cost_model(
-      [&ingested_bytes] { return 700ns * std::llround(ingested_bytes.Value()); });
-  for (const char* name : {"shard1", "shard2"}) get_server(name).crash(CrashKind::kProcessKill);
+  add_server("shard4", NodeRole::kShardServer).get_node().set_cost_model([&ingested_bytes] {
+    return 700ns * std::llround(ingested_bytes.Value());
+  });
+  simulator.run_for(300ms);
+  for (const char* name : {"shard1", "shard2", "shard3"}) {
+    get_server(name).crash(CrashKind::kProcessKill);
+  }
   simulator.run_for(10s);
   EXPECT_EQ(failed_read_count, 0);
   EXPECT_LT(max_read_duration, 3s);
@@ -301,6 +307,16 @@ TEST_F(FailoverTest, MigratedShardFetchesItsBlocksFromPeer) {
   EXPECT_GT(peer_bytes.get_value(), 64 * kKiB);
   EXPECT_EQ(failed_read_count, 0);
   EXPECT_LT(max_read_duration, 30ms);
+}
+
+TEST_F(FailoverTest, SiblingsOfBusyShardGetWarmReplicas) {
+  // Of the 300 reads/s, at most four shards can get this rate.
+  options.controller.warm_replica_reads_per_second = 64;
+  start_load();
+  EXPECT_GE(
+      std::ranges::count_if(fetch_route().shards,
+                            [](const ShardPlacement& shard) { return shard.replicas.size() == 2; }),
+      5);
 }
 
 TEST_F(FailoverTest, WarmReplicaHasHotPagesOfPausedPrimary) {
