@@ -373,6 +373,7 @@ ProgressReporter::ReplicaState ShardReplica::get_progress_state() const {
   const bool exceeds_share = context_.ingest_meter.exceeds_share(database_->get_id());
   return {.is_serving = is_serving() && !has_reached_end(),
           .has_been_live = has_been_live_,
+          .has_waiting_reads = waiting_read_count_ > 0,
           .is_paused = must_pause_stream(),
           .lsn = store_->get_position().lsn,
           .ingested_bytes = ingested_bytes_,
