@@ -1,0 +1,94 @@
+# New replicas and the failover of streams
+
+## Problem
+
+In release 0.1.0:
+
+- A shard server that was cut off from the log's leader failed reads until the cut ended.
+- Each lagging shard had its own cursor at the leader. After one server's loss at 12 MB/s, eight cursors routed
+  5,353 MB to deliver 148 MB. The journal held 256 MiB, and a manifest can be 1 GiB old.
+- A warm replica followed the log, but had no cached page and no layer.
+- A new replica read every block from the object store.
+
+## Figures
+
+All figures are single runs on a **busy** 32-core machine (load average 35 to 100), with the cluster on tmpfs and
+2 GiB of data before scaling. They show causes, and are no results. That machine could not sustain the full
+`whole_log.toml` even without a fault: its read p50 was 4 to 900 ms before the event, and reads failed after it.
+
+At a third of the load (40 MB/s and 6,600 reads/s), no read failed:
+
+| `whole_log_*.toml` | Longest read, ms | Read p99 over 5 s, ms | Longest commit, ms | Passes |
+|---|---|---|---|---|
+| `killed` (at 54 MB/s) | 12 | 3.1 | 12 | 1.5 |
+| `killed_at_cutover` | 14 | 4.2 | 14 | 1.6 |
+| `killed_after_cutover` | 18 | 5.3 | 18 | 1.3 |
+| `paused` | 25 | 14 | 30 | 1.7 |
+| `without_replica` | 1,946 | 1,507 | 55 | 1.02 |
+| `cut_from_leader` | 414 | 385 | 147 | 1.11 |
+| `cut_from_log` | 4,200 | 3,506 | 1,012 | 1.05 |
+
+In the first four rows the p99 was as high before the fault. Their passes belong to replacements of warm replicas,
+which start at different times, on 120 to 320 MB.
+
+## Choice of the log replica
+
+A follower could always serve a stream. What was missing was a reason to leave one: an idle log, a stalled follower and a
+cut link all look the same. A subscriber now asks every replica for its commit index. One that lacks what another had at
+the previous check is stalled. A live stream at the leader checks only after a read has waited in vain, so thousands of
+idle streams cost nothing.
+
+"Another replica is ahead of my position" was rejected as the test. A leader that routes a record of 200 MB would be left
+again and again. For the same reason the silence timeout doubles with each move without progress.
+
+A shard server reports the log workers that it cannot reach, not its own health. The controller counts only those that
+answer its pings, so a pause of all log servers moves no shard, and it decides for each database.
+
+## One pass
+
+A cursor waits for one behind it unless that has six times its lag. Those that do not wait add at most
+1/6 + 1/36 + ... = 0.2 passes. Without a split's further replica, the measured passes were 1.00 to 1.03.
+
+The price is that a hot shard waits for a cold sibling, whose manifest is older. One thread routed 350 to 400 MB/s. With
+four parts of each step on separate threads it was 740 MB/s. A router cannot skip entries, so each further part starts cold.
+
+The delay of 2 s before a failover only adds to the log that has to be replayed. The shards of a log with 4 MB/s or more
+therefore move at the suspicion. They move as a migration, so a false suspicion does not remove the only replica that works.
+
+## Not built: a separate live tail
+
+The design had a new replica join the live stream at once, and buffer it while it fills in the gap. That helps if routing
+limits the catch-up. It does not: the shard's loop inserted 250 to 300 MB/s of pieces, and must insert the tail too.
+A primary that is too slow converges through backpressure instead, which gives the writer 3/4 of its rate.
+
+The first version kept the grace period of 5 s before that. A primary at 40% of the log's rate then delayed reads by 7 s
+in the simulator. With a grace period of 0.5 s while reads wait, they stay below 3 s. A secondary never slows the writer.
+
+## Not built: copies of frozen layers, pages and outlines
+
+A living primary flushes for a new replica, which fetches the new layer from that primary's disk. The outlines are in the
+layers. Hot pages are replayed from the same blocks: a copied page would carry a wrong replay to the second replica.
+
+A peer's chunk is stored whole, and only the blocks that are read are verified. A seed of the corruption test reported new
+damage after a repair, probably by that path. The peer now checks a CRC of each chunk before it sends it.
+
+## Warm replicas
+
+A secondary asks for its primary's last reads every 50 ms, and replays the keys that recur. Loading all of them would double
+the device reads of a shard that exceeds the memory. It also builds images as often as the primary. It had built 16 times
+fewer, and the reads that have waited for a failover are below the cached version, so they start from an image.
+The gains of these two changes were not measured separately.
+
+## What still limits a failover without a warm replica
+
+At 72 MB/s the new primary caught up within 2 s, but then answered 5,000 to 8,000 of 12,000 reads/s for many seconds. Each
+read replayed 60 to 300 pieces instead of 30. The image builder had made about 200 images during the catch-up, and the
+layer was frozen before it could make more, so the serving loop did that redo.
+
+| Tried | Result |
+|---|---|
+| Keeping the image requests of a key whose job is in progress | Kept. The longest read fell from 9.1 to 8.0 s, which is within the noise |
+| A pause of half the ingest time after each frame (commit "Leave a third of the event loop to other work during a catch-up") | No gain, and a lower log rate at which a replica converges. Removed |
+| Moving the split's right child although a failover's migration is running | Kept. Both children had stayed on one worker |
+
+Images for frozen layers, built on the thread pool, are the next thing to try.
