@@ -39,6 +39,6 @@ vCPUs, whose one disk took 660 MB/s. Times are in ms. An asterisk marks steal: 0
 
 ## The split that did not happen
 
-In 0.1.0's ten-minute run the scripted split of shard 1 returned without doing anything. A request to split a sealed shard returns its earlier split, so the controller
-had split it by itself. The shard averages a third of a worker's capacity, and the threshold was half; I infer that the drifting hot pages took it above that, and did not repeat the run. The benchmark now turns automatic splits off if its timeline has a split.
-All twelve runs above completed theirs.
+0.1.0's benchmark left automatic splits on, and the controller refuses to split a shard that it has already sealed. Shard 1 averages a third of a worker's capacity, and
+half of it for 15 s caused a split; I infer that the drifting hot pages took it above that within 300 s, and did not repeat that run. The benchmark now turns automatic
+splits off if its timeline has a split. All twelve runs above completed theirs.
