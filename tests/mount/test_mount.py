@@ -6,6 +6,7 @@ import random
 import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -252,6 +253,28 @@ def test_unreachable_cluster_gives_io_error_until_it_returns(source, mount, clus
         source.database.verify(source.lsn)
         assert clone.run_sql(query) == "20000"
         mount.stop()
+
+
+def test_reads_continue_across_failover(source, mount, cluster):
+    mount.start()
+    with PostgresServer(mount.mount_point) as clone:
+        clone.start()
+        cluster.kill_node(cluster.show_database(source.database.name)["shards"][0]["server"])
+        assert clone.run_sql(DIGEST_TABLES) == source.server.run_sql(DIGEST_TABLES)
+
+
+def test_unmount_fails_reads_that_wait_for_cluster(source, mount, cluster):
+    mount.start()
+    names = [node.name for node in cluster.list_nodes("shard-server")]
+    cluster.pause_node(*names)
+    with ThreadPoolExecutor() as executor:
+        read = executor.submit((mount.mount_point / source.get_table_path("untouched")).read_bytes)
+        with pytest.raises(TimeoutError):
+            read.result(timeout=1)
+        mount.stop()
+        assert isinstance(read.exception(), OSError)
+    assert "read cancelled" in mount.log_path.read_text()
+    cluster.resume_node(*names)
 
 
 def test_copied_overlay_starts_without_mount_and_cluster(source, mount, cluster):
