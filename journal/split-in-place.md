@@ -55,6 +55,10 @@ every 100 ms for 5 s after a map change, because no reply announces a promotion.
 **A hot shard splits after 3 s instead of 15 s.** In the simulator the three moving hot spots of
 [automatic-split.md](automatic-split.md) are split after 3.6 to 4.0 s, and no further operation follows in 40 s.
 
+**The cut comes from the last 3 s of load.** After so short a delay, a fixed sample of one read in eight
+had 150 entries of the hot spot beside older ones, and a child was hot again. Dropping the old entries was not
+enough: one child still got 63%. With a sampling rate that follows the load, the busier one gets 50 to 56%.
+
 ## Measurements
 
 All are on a loaded machine, with `whole_log.toml` at 2 GiB, and are for diagnosis only.
@@ -71,8 +75,7 @@ floor's p99 in the third was 0.36 ms, so the target of twice the floor holds onl
 The third row is one run, and the best. Nine later runs of nearly the same code had a p99 of 2 to 112 ms
 before the split and 6 ms to 3 s during it, splits of 40 to 490 ms, and 11,754 failed reads in one. They
 compared a warm-up at 2,000 and at 16,000 pages a second with none before the promotion, and are too noisy
-to tell these apart, so the warm-up is unchanged. The cause of the noise was not found. A worker with the
-whole log evidently has little reserve.
+to tell these apart, so the warm-up is unchanged. [hot-shard-reads.md](hot-shard-reads.md) has the cause.
 
 **A wrong guess: ingest is not what fills the worker.** Of 6,044 samples of the hot worker before the
 split, 5% parse and insert pieces, 11% walk chains in memory, 11% are redo, 8% copy memory and 18% poll.

@@ -134,9 +134,13 @@ Task<Result<Output>> Database::read_from_shard(Request request, ReadDeadlines& d
       !co_await throttle_.wait_for_credit(shard_id, deadlines.call)) [[unlikely]] {
     co_return make_error(ErrorCode::kOverloaded, "shard_id={} is refusing reads", shard_id);
   }
+  const PageKey* key = nullptr;
+  if constexpr (std::is_same_v<Request, GetPagesRequest>) {
+    if (request.keys.size() == 1) key = &request.keys.front();
+  }
   for (size_t retry_count = 0;;) {
     Result<Output> output =
-        co_await ShardCall(shard_caller_, request.target, deadlines).run(request, convert);
+        co_await ShardCall(shard_caller_, request.target, key, deadlines).run(request, convert);
     if (output) [[likely]] {
       throttle_.record_answer(shard_id);
       if (retry_count > 0) context_.budget.return_token();

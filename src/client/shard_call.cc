@@ -20,6 +20,9 @@ Result<Call::Step> ShardCall::plan_step(TimePoint now) {
     start_time_ = now;
     next_hedge_time_ = now + context_.get_overdue_delay();
     caller_.count_call(now);
+    if (const Address* address = find_sharing_secondary(now)) {
+      return start_attempt(*address, Purpose::kEarlyFailover, now);
+    }
   } else {
     if (queue_ && caller_.count_resumed_call()) return Step{now + kYieldDuration};
     RETURN_IF_ERROR(check_shard());
@@ -75,6 +78,30 @@ Call::Step ShardCall::wait_for_attempt(TimePoint send_time, TimePoint now) {
     }
   }
   return {std::min(deadlines_.call, get_next_poll_time(send_time, now))};
+}
+
+const Address* ShardCall::find_sharing_secondary(TimePoint now) {
+  if (key_ == nullptr || context_.is_nested) return nullptr;
+  const DatabaseRoute& route = context_.routes.get_route();
+  const ShardPlacement* placement = route.find_placement(target_.shard_id);
+  if (placement != nullptr && (placement->replicas.size() < 2 || placement->hot_stripe_hash)) {
+    return nullptr;
+  }
+  const RouteCache::AddressList addresses = context_.routes.get_replica_addresses(target_.shard_id);
+  if (addresses.size() < 2 ||
+      !caller_.get_sharing().count_read(route.map.get_shard(target_.shard_id), now)) {
+    return nullptr;
+  }
+  // A key stays at its server if the two replicas exchange their roles.
+  const Address& address = *addresses[1];
+  if (ReadSharing::get_partition(*key_) != (address < *addresses[0] ? 0 : 1) ||
+      context_.peers.find_outage(address) != nullptr) {
+    return nullptr;
+  }
+  const ShardCaller::Replica* replica = caller_.find_replica(target_.shard_id, address);
+  const bool is_ready =
+      replica == nullptr || (!replica->is_lagging(now) && !replica->declines_hedge(Lsn{}, now));
+  return is_ready ? &address : nullptr;
 }
 
 ShardCall::Purpose ShardCall::choose_purpose(TimePoint now) const {

@@ -16,19 +16,21 @@ struct ReadDeadlines {
 // meanwhile. README.md has the rules.
 class ShardCall final : public Call {
  public:
-  // target is that of the request, and is changed for each attempt.
-  ShardCall(ShardCaller& caller, ReadTarget& target, ReadDeadlines& deadlines)
+  // target is that of the request, and is changed for each attempt. key is its only key, or null.
+  ShardCall(ShardCaller& caller, ReadTarget& target, const PageKey* key, ReadDeadlines& deadlines)
       : Call(caller.get_context().runtime),
         caller_(caller),
         context_(caller.get_context()),
         target_(target),
+        key_(key),
         deadlines_(deadlines) {}
   ~ShardCall() override { leave_queue(); }
 
  private:
   enum class Purpose : uint8_t {
     kRead,
-    // The preferred replica has only just fallen silent, so a cold one declines.
+    // The preferred replica has only just fallen silent, or shares its reads, so a cold one
+    // declines.
     kEarlyFailover,
     // Another replica is working on the read or is overloaded, so a cold one declines, and none
     // waits for replay.
@@ -56,6 +58,8 @@ class ShardCall final : public Call {
   // Returns a pending attempt at a reachable server, or nullptr.
   [[nodiscard]] const Attempt* poll_attempts(TimePoint now);
   [[nodiscard]] Step wait_for_attempt(TimePoint send_time, TimePoint now);
+  // Returns the secondary at which the read starts, or nullptr.
+  [[nodiscard]] const Address* find_sharing_secondary(TimePoint now);
   [[nodiscard]] Purpose choose_purpose(TimePoint now) const;
   [[nodiscard]] const Address* select_replica(Purpose purpose, TimePoint now);
   [[nodiscard]] Step start_attempt(const Address& address, Purpose purpose, TimePoint now);
@@ -66,6 +70,7 @@ class ShardCall final : public Call {
   ShardCaller& caller_;
   CallContext& context_;
   ReadTarget& target_;
+  const PageKey* key_;
   ReadDeadlines& deadlines_;
   absl::InlinedVector<Attempt, 2> attempts_;
   std::optional<Error> error_;  // A replica's answer to this read.

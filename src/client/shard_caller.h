@@ -5,6 +5,7 @@
 #include <list>
 
 #include "client/call_context.h"
+#include "client/read_sharing.h"
 #include "protocol/shard_messages.h"
 
 namespace pagestore {
@@ -51,6 +52,7 @@ class ShardCaller {
   explicit ShardCaller(CallContext& context) : context_(context) {}
 
   [[nodiscard]] CallContext& get_context() const { return context_; }
+  [[nodiscard]] ReadSharing& get_sharing() { return sharing_; }
   // Returns nullptr if nothing is recorded. Both results are valid until the next get_replica.
   [[nodiscard]] Replica* find_replica(ShardId shard_id, const Address& address);
   [[nodiscard]] Replica& get_replica(ShardId shard_id, const Address& address);
@@ -75,6 +77,7 @@ class ShardCaller {
 
   CallContext& context_;
   absl::node_hash_map<ShardId, Shard> shards_;
+  ReadSharing sharing_;
   uint64_t call_count_ = 0;
   uint64_t resumed_call_count_ = 0;
   TimePoint last_refresh_time_ = TimePoint::min();

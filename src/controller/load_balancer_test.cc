@@ -245,6 +245,30 @@ TEST_F(LoadBalancerTest, HotStripeGetsReadReplicasThatShareReadsUntilItIsIdle) {
   EXPECT_EQ(read_shard(1).hot_stripe_hash, std::nullopt);
 }
 
+TEST_F(LoadBalancerTest, WarmReplicaSharesReadsOfFastClientThroughSplitAndFailure) {
+  options_.controller.max_load_operation_count = 0;
+  options_.controller.warm_replica_delay = 500ms;
+  start_cluster();
+  create_database(1);
+  const std::vector<PageKey> keys = list_keys(1, 400);
+  start_reads(keys, 2);
+  run_until([&] { return read_shard(1).replicas.size() == 2; });
+  EXPECT_THAT(measure_server_loads(), SizeIs(1));
+
+  constexpr double kLoad = 14'000.0 / kWorkerReadsPerSecond;
+  readers_.cancel_all();
+  start_reads(keys, kLoad);
+  run_for(2s);
+  EXPECT_LT(measure_peak_load(), 0.6 * kLoad);
+  const std::string secondary_name = read_shard(1).replicas[1].node_name;
+  EXPECT_SUCCESS(simulator_.run_task(client_.split_shard({.name = kName, .shard_id = ShardId{1}})));
+  EXPECT_LE(run_until([&] { return read_shard(3).replicas[0].node_name == secondary_name; }),
+            500ms);
+  kill_node(secondary_name);
+  run_for(1s);
+  verify_pages();
+}
+
 TEST_F(LoadBalancerTest, HotStripeThatSpreadsOverItsShardIsSplit) {
   start_cluster(3, 4);
   create_database(2);

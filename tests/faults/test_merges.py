@@ -7,7 +7,7 @@ def test_merge_survives_kill_of_every_node(start_small_cluster, start_checker):
     cluster = start_small_cluster()
     checker = start_checker(cluster, shards=3)
     result = cluster.run("shard", "merge", checker.database, "--shard=1", "--with=3", check=False)
-    assert result.returncode != 0 and "is not adjacent" in result.stderr
+    assert result.returncode != 0 and b"is not adjacent" in result.stderr
 
     with cluster.hold_at_hook("hold.merge.placed"):
         merge = cluster.start_command("shard", "merge", checker.database, "--shard=2", "--with=1")

@@ -1,0 +1,48 @@
+# Reads of a shard that takes the whole log
+
+## Problem
+
+`whole_log.toml` had a read p99 of 1 ms in one run and of seconds in others, once with 11,754 failed reads
+([split-in-place.md](split-in-place.md)).
+
+## A backlog made each read more expensive
+
+A run at 200 MB/s on a busy machine failed 306,214 reads. The sampled errors were `kOverloaded` from the
+admission queue, which then served 1,400 reads a second. The worker spent 42% of its time walking chains in memory, and 16% in redo.
+
+The page cache had one version of a page, and the image builder keeps that of a hot page current. A read that
+had queued for a few milliseconds was below it, so it started from an image, and its result was not cached.
+Beyond 1,024 pieces it also walked the chain twice. A short stall therefore lowered the capacity below the load.
+
+Such reads now keep a second version, and each starts from the previous one's result. Checkpoints every 16
+entries instead of 64 let 16 segments of a chain load at once. The two were measured only together. Clients
+also no longer fail reads during a finite backlog; both rows have that change.
+
+Three alternating runs of 15 s at 120 MB/s, on an idle 32-core EPYC without AVX-512. The second pair was profiled,
+and its virtual CPUs waited 12 and 26 s for the host; the others 0.6 to 4.7 s.
+
+| Code | Log, MB/s | Read p99, ms | Longest read, ms | Walking chains | Failed reads |
+|---|---|---|---|---|---|
+| One version | 111, 58, 75 | 199, 250, 2,949 | 1,402, 1,174, 7,173 | 7% | 0 |
+| Two versions, and the prefetch | 106, 87, 116 | 101, 145, 126 | 190, 287, 316 | 2% | 0 |
+
+That ends the collapse, but the worker is still saturated and slows the writer. At an offered 200 MB/s it took
+110 to 117 MB/s.
+
+**A wrong guess: that a cheaper read would be enough.** The remaining profile is flat. Redo is 11 to 14%, gathering
+chains 10%, ingest 8 to 9%, sending 6 to 8%, CRCs 6% and copies 6%; no other function has more than 4%.
+
+## A second core
+
+| Option | For | Against |
+|---|---|---|
+| Build in-memory layers on another thread | No change for clients | Gains at most the 9% of ingest |
+| Serve hash sub-ranges on several workers of the server, or hand a child to one | Needs no second server | Caches, files and placements belong to one worker of a server |
+| Share the reads with the warm replica (built) | It already ingests everything, on another server, and doubles the page cache | Its failure now delays reads too. It helps only a client that is fast by itself |
+
+A client that sends 12,000 single-page reads a second to a shard sends half of the keys to its first secondary, which
+declines them while it is cold or behind. The keys are divided by a hash of the page. Dividing them at the median stripe would
+match a later split, but the primary would then see only the lower half of the load and choose a wrong cut.
+
+In the simulator the busier server's share of 14,000 reads a second is below 0.6. One pair of runs on a busy machine,
+with an older client in the first, took 37 MB/s without it and 59 MB/s with it.
