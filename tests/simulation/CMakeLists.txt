@@ -20,7 +20,8 @@ foreach(defect
     router.keep_stale_targets
     shard.serve_above_cutover shard.skip_position_check shard.skip_replay_wait
     storage.collect_unpublished_upload storage.ignore_barriers storage.publish_unflushed_position
-    storage.inherit_without_memory_layers storage.publish_inherited_objects)
+    storage.inherit_without_memory_layers storage.publish_inherited_objects
+    storage.merge_from_later_position)
   add_test(NAME simulated_defect.${defect}
            COMMAND simulate_cluster --defect defect.${defect} --seed-count 5000 --jobs 1
                    --max-failures 1)
