@@ -61,9 +61,12 @@ void Recorder::record_read(ReadClass read_class, RequestTimes times, size_t page
     for (const size_t index : split_event_indexes_) record_split_read(index, times, key, map);
   }
   if (!database_.has_shard_figures || read_class == ReadClass::kScan) return;
-  while (shards_.size() < map.shards.size()) shards_.push_back({map.shards[shards_.size()].id});
+  // Indexed by ID, because the map loses retired shards.
+  while (shards_.size() + 1 < static_cast<size_t>(map.get_next_shard_id())) {
+    shards_.push_back({static_cast<ShardId>(shards_.size() + 1)});
+  }
   if (const ShardInfo* owner = map.find_owner(key, lsn)) {
-    shards_[owner - map.shards.data()].reads.add_value(latency_us);
+    shards_[static_cast<size_t>(owner->id) - 1].reads.add_value(latency_us);
   }
 }
 
