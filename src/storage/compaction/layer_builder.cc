@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/concurrency.h"
 #include "storage/compaction/compaction_policy.h"
 #include "storage/compaction/merger.h"
 #include "storage/repair/layer_salvager.h"
@@ -10,6 +11,7 @@ namespace pagestore::storage {
 namespace {
 
 constexpr size_t kConcurrentBaseCount = 8;
+constexpr size_t kConcurrentInputCount = 4;
 // Images are optional, so a flush goes on without them while the object store is unavailable.
 constexpr Duration kMaxBaseWait = 2s;
 // A flush waits only this long for the next base while the write buffer is nearly full,
@@ -186,17 +188,25 @@ class LayerBuilder {
     return state_.versions.check_writer(job_.writer_term);
   }
 
+  Task<Status> fill_input(size_t index) {
+    MergeInput& input = merger_->get_input();
+    while (input.needs_blocks(index, context_.options.merge_step_bytes)) {
+      Task<Result<Buffer>> read = index == 0 && job_.salvager != nullptr
+                                      ? job_.salvager->read_next_blocks()
+                                      : scanners_[index].read_next_blocks();
+      CO_ASSIGN_OR_RETURN(Buffer blocks, co_await read);
+      input.add_blocks(index, std::move(blocks));
+    }
+    co_return {};
+  }
+
   Task<Result<std::vector<FileChunk>>> run_step() {
     CO_RETURN_IF_ERROR(check_role());
-    MergeInput& input = merger_->get_input();
-    for (size_t index = 0; index < scanners_.size(); ++index) {
-      while (input.needs_blocks(index, context_.options.merge_step_bytes)) {
-        Task<Result<Buffer>> read = index == 0 && job_.salvager != nullptr
-                                        ? job_.salvager->read_next_blocks()
-                                        : scanners_[index].read_next_blocks();
-        CO_ASSIGN_OR_RETURN(Buffer blocks, co_await read);
-        input.add_blocks(index, std::move(blocks));
-      }
+    // Each read waits for several iterations of a busy event loop.
+    if (!scanners_.empty()) {
+      CO_RETURN_IF_ERROR(
+          co_await run_concurrently(context_.runtime, scanners_.size(), kConcurrentInputCount,
+                                    [this](size_t index) { return fill_input(index); }));
     }
     CO_ASSIGN_OR_RETURN(StepResult step,
                         co_await run_offloaded(context_.runtime, [merger = merger_] {
