@@ -225,7 +225,7 @@ Task<Result<std::vector<LogEntryPtr>>> CatchUpCursors::read_step_entries(Cursor&
 // Returns without progress if the step has to be repeated with other subscribers, or later.
 Task<Status> CatchUpCursors::route_step(Cursor& cursor) {
   CO_ASSIGN_OR_RETURN(auto entries, co_await read_step_entries(cursor));
-  const LogEntryPtr last_entry = entries.back();
+  const LogEntryPtr& last_entry = entries.back();
   const LogPosition& to = last_entry->position;
   const size_t last_entry_bytes = count_decoded_wal_bytes(*last_entry);
   if (last_entry_bytes > LiveCursor::kMaxEntryBytes) make_exclusive(cursor, to.index);

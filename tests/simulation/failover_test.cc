@@ -135,8 +135,10 @@ class FailoverTest : public SmallClusterFixture {
     options.controller.warm_replica_delay = 100ms;
     start_load();
     // These pages become hot after the warm-up.
+    constexpr BlockNumber kHotPageCount = 600;
     std::vector<PageKey> keys;
-    for (BlockNumber block = 0; block < 600; ++block)
+    keys.reserve(kHotPageCount);
+    for (BlockNumber block = 0; block < kHotPageCount; ++block)
       keys.push_back(make_page_key(compute.list_forks().front(), 1000 + block));
     const Lsn lsn = compute.get_cursor().end_lsn;
     for (int round = 0; round < 5; ++round) {
