@@ -143,6 +143,7 @@ Task<Result<std::vector<Buffer>>> read_committed_payloads(ReplicaPtr replica, ui
     if (first_index > replica->get_base_index()) co_return Failure(std::move(entries.error()));
   }
   permit.reset();
+  permit.emplace(co_await replica->get_environment().archive_read_permits.acquire());
   co_return co_await replica->get_environment().archive.read_payloads(replica->get_database_id(),
                                                                       first_index, max_bytes);
 }

@@ -71,6 +71,7 @@ struct LogEnvironment {
 
   static constexpr size_t kMaxConcurrentUploads = 8;
   static constexpr size_t kMaxConcurrentCatchUpReads = 4;
+  static constexpr size_t kMaxConcurrentArchiveReads = 32;
 
   WorkerContext& context;
   Runtime& runtime;
@@ -88,6 +89,7 @@ struct LogEnvironment {
   // After the restart of a shard server, thousands of cursors would otherwise queue their disk
   // reads and their routing ahead of the appends.
   Semaphore catch_up_permits{runtime, kMaxConcurrentCatchUpReads};
+  Semaphore archive_read_permits{runtime, kMaxConcurrentArchiveReads};
   size_t entry_count = 0;  // In the journal, over all logs.
   size_t waiting_append_bytes = 0;
   TimePoint link_relief_end_time = TimePoint::min();

@@ -10,7 +10,7 @@ namespace pagestore {
 // The largest tail that a closed shard replays when it opens. Each entry can cost a disk read.
 struct TailLimits {
   uint64_t max_entry_count = 32;
-  uint64_t max_bytes = kMiB;
+  uint64_t max_bytes = 192 * kKiB;  // Every shard of the database reads all of it.
 };
 
 // The watches of closed shards on the log replicas of one worker; see WatchLogsRequest.

@@ -280,7 +280,9 @@ Task<Result<ReadService::Admission>> ReadService::admit(const ReadTarget& target
                            "the memory budget is exceeded with request_count={} in progress",
                            tasks_.get_task_count());
     }
-    const Duration max_wait = std::min<Duration>(kMaxReplayWait, target.max_replay_wait_ms * 1ms);
+    Duration max_wait = std::min<Duration>(kMaxReplayWait, target.max_replay_wait_ms * 1ms);
+    // The client repeats such a read with no wait left, and would otherwise poll.
+    if (max_wait == 0s && !target.is_hedge && replica->is_in_first_catch_up()) max_wait = 1s;
     if (!deadline) deadline = context_.runtime.get_time() + max_wait;
     get_metrics().waits.Increment();
     CO_RETURN_IF_ERROR(co_await replica->wait_until_decidable(target.lsn, replay_lsn, *deadline));

@@ -153,9 +153,8 @@ Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoi
     if (!is_notified && !can_decide(lsn, replay_lsn)) {
       // A replica that is still starting cannot tell whether the log has lsn, so the client
       // retries.
-      const bool is_starting = !has_been_live_ && (channel_ != nullptr || ingested_bytes_ > 0);
       co_return make_error(
-          is_starting ? ErrorCode::kUnavailable : ErrorCode::kTimeout,
+          is_in_first_catch_up() ? ErrorCode::kUnavailable : ErrorCode::kTimeout,
           "shard_id={} has replayed up to lsn={}, and did not reach lsn={} in time", shard_id_,
           store_->get_position().lsn, lsn);
     }

@@ -83,6 +83,9 @@ class ShardReplica : private ShardStoreHost {
   [[nodiscard]] uint64_t get_read_count() const { return read_count_; }
   [[nodiscard]] uint64_t get_ingested_bytes() const { return ingested_bytes_; }
   [[nodiscard]] uint64_t get_publication_count() const { return publication_count_; }
+  [[nodiscard]] bool is_in_first_catch_up() const {
+    return !has_been_live_ && !source_address_.empty();
+  }
 
  private:
   struct LargeBatch {

@@ -139,6 +139,7 @@ bool SourceSelector::should_leave(const Address& address, bool is_live) {
 
 Task<uint64_t> SourceSelector::avoid_stalled_members(uint64_t min_commit_index,
                                                      Address exempt_address) {
+  if (!channels_.take_probe_token()) co_return min_commit_index;
   std::vector<std::pair<Address, Future<Result<uint64_t>>>> calls;
   for (const LogMember* member : list_members()) {
     const Address& address = member->location.address;

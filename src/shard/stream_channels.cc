@@ -6,6 +6,9 @@ namespace {
 constexpr Duration kProbeInterval = 500ms;
 // An unused address is reported for this long, so that the controller does not move shards back.
 constexpr Duration kReportDuration = 5min;
+// Thousands of waiting streams would otherwise saturate the log servers for which they wait.
+constexpr Duration kProbeTokenInterval = 4ms;
+constexpr int kMaxProbeTokenCount = 128;
 
 }  // namespace
 
@@ -16,6 +19,13 @@ RpcChannelPtr StreamChannels::get_channel(const Address& address) {
     tasks_.spawn(monitor_channel(address, channel));
   }
   return channel;
+}
+
+bool StreamChannels::take_probe_token() {
+  const TimePoint now = runtime_.get_time();
+  if (probe_token_time_ >= now + kMaxProbeTokenCount * kProbeTokenInterval) return false;
+  probe_token_time_ = std::max(probe_token_time_, now) + kProbeTokenInterval;
+  return true;
 }
 
 bool StreamChannels::is_unreachable(const Address& address, Duration min_duration) {

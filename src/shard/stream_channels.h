@@ -25,6 +25,8 @@ class StreamChannels {
   [[nodiscard]] bool is_unreachable(const Address& address, Duration min_duration);
   // Returns the recently used addresses for which is_unreachable holds.
   [[nodiscard]] std::vector<Address> list_unreachable_addresses(Duration min_duration);
+  // Returns false if the worker's streams have recently asked for too many commit indexes.
+  [[nodiscard]] bool take_probe_token();
 
  private:
   Task<> monitor_channel(Address address, RpcChannelPtr channel);
@@ -36,6 +38,7 @@ class StreamChannels {
   absl::btree_map<Address, RpcChannelPtr> channels_;
   absl::btree_map<Address, TimePoint> close_times_;  // Of the addresses without a channel.
   PeerMonitor monitor_;
+  TimePoint probe_token_time_ = TimePoint::min();  // When the token bucket is full again.
   TaskGroup tasks_;
 };
 

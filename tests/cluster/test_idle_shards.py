@@ -18,7 +18,7 @@ def test_closed_shards_answer_follow_the_log_and_split(start_cluster, wal_direct
     )
     append = ["wal", "append", "db", f"--wal-directory={wal_directory}"]
     cluster.run("database", "create", "db", "--shards=2", "--stripe-size=4")
-    cluster.run(*append, "--until-lsn=0/1040000")
+    cluster.run(*append, "--until-lsn=0/1020000")
     wait_until_closed(cluster, 2)
     assert cluster.sum_metric("pagestore_storage_publications_total") <= 2  # Claims only.
     cluster.verify_database("db")
