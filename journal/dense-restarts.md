@@ -26,6 +26,23 @@ They were measured only together, in one run each:
 | Commit p99 | 4,030 ms | 311 ms |
 | Read p99 of the large and the small databases | 3,998 and 4,030 ms | 573 and 1,507 ms |
 
+## The whole fleet collapsed
+
+With those changes the three fleet workloads ran once each on an idle VM of 32 cores, and all failed: 801,000 to 909,000 failed reads,
+and 2,801, 0 and 2,574 failed writers. Its CPUs waited for the host for 34, 11 and 82 s. The log servers read 460 to 740 MB/s for the whole
+run, some shards never replayed their first entry, and the generators took 13 cores. I have no profile of these runs; the causes below are
+from the code.
+
+The preload took only 50 s, in which the small databases closed with their whole 0.5 MB as a short tail. The load then opened 23,200 shards
+within a second, each of which replayed its database's log. Two loads grew with that backlog:
+
+- Each waiting stream asked three log replicas for their commit index every 50 to 150 ms. A worker now starts 250 such rounds a second.
+- The `kUnavailable` above made clients repeat reads that had no wait left, 20 times a second for each shard. Such a read now waits 1 s.
+
+Archive reads are now bounded too, and a tail is short only up to 192 KiB, which lies between this workload's idle and small databases.
+One run on the busy machine, with all active databases, 3,000 idle ones and an idle timeout of 8 s, then had no failed call and 36 MB/s
+of reads on the log servers. I did not run that case before the changes, nor the whole fleet after them.
+
 ## Not built
 
 A read of a shard with one replica waits for the restart, whatever else is improved. Only a second replica that has caught up

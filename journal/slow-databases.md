@@ -54,8 +54,8 @@ The second run also had a journal of 1.5 GiB, which by itself makes the cleaner 
 
 ## Wrong guesses
 
-- I expected the generators to need 24 cores. That was the whole load, servers included. At 3% of the fleet the generators
-  took 0.28 cores and the servers 2.6, mostly by polling. At full size on the busy machine they took 2.6 to 2.8 cores and sent
-  seconds late, because the scheduler gave their one session the share of one process.
+- I expected the generators to be most of the CPU. At 3% of the fleet they took 0.28 cores and the servers 2.6, mostly by
+  polling, and their profile was flat, so I left them unchanged. That extrapolates to 9 cores. On the busy machine they got
+  under 3 and sent seconds late, probably because the scheduler gave their one session the share of one process.
 - The first sweep ran every 5 s for ever, which a test of idle logs caught. It now waits for a journal write.
 - A larger retained journal left no room for copies below the threshold of pressure. Copies now count within it.
