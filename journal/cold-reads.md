@@ -96,3 +96,30 @@ A request for adjacent pages plans its blocks once, decodes each block once, and
 worker's profile the project's own code fell from 39% to 26%, and LZ4, whose work is unchanged, rose from 8.7% to 11.8%. Both profiles are
 from a busy machine. The rest is the kernel (32%), CRCs (8%), libc (7%), the allocator (6%) and the cipher (4%).
 
+## On a cluster
+
+Single runs on an idle VM with 32 vCPUs, with TLS, at commit feff9f8 and a scheduler experiment that applies only between databases. There was no
+run of the older code on that VM, so they prove no gain. No read was wrong.
+
+| Load | Log, MB/s | Failed reads | Split read p99 | Blocks a miss | Write amplification | p50 of a bare device read beside it | Steal, cores |
+|---|---|---|---|---|---|---|---|
+| `larger_than_memory` | 32 | 225,741 | 10.4 s | 6.1 | 2.7 | 3.5 ms | 0.23 |
+| At half its rates | 28 | 50,880 | 7.7 s | 8.9 | 2.4 | 3.0 ms | 0.02 |
+| `_images` | 61 | 65,437 | 2.6 s | 2.0 | 1.5 | 11 ms | 0.08 |
+
+One core did 27,700 cold reads/s at saturation (fio: 138,000), and 20,000/s at a p99 of 2.7 ms during ingest. It scanned 555 to 646 MB/s.
+
+**The job collapses although its counts fit the device.** The causes below are from smaller runs on a busy machine, or inferred. The
+first two have been changed since, and the full job has not been run again.
+
+1. The runs were slow from their first second, and so was the device. I infer the preload's backlog of merges and discards. `settle_seconds` now waits for it.
+2. A merge read its inputs one after another, and each read waits for several iterations of the event loop. On a busy loop, layers then pile up and make reads
+   dearer. It now reads four at a time.
+3. A worker of 128 MiB has a write buffer of 20 MiB, a third of a second of the hot shard's log. Publication takes about as long, so warm replicas drop
+   their tails and catch up again, up to twice a second on one server.
+4. The hot shard has 39% of the load on one worker, which was saturated. By calculation its 7,800 reads/s of 2.4 blocks need 0.7 cores, and its ingest 0.4.
+
+Two servers with 1 GiB of data, at a third of the rates for each worker, kept up without a failed read.
+
+Next I would keep the deltas of uncached pages in memory across flushes, estimated at a fifth fewer blocks, and store a page's history apart from
+its newest chain, so that merges rewrite half as much.

@@ -50,3 +50,20 @@ The full benchmark at a load average of 120 to 150 gave ratios of 11, 3.5 and 20
 
 The cost is real. With 8 slots on a congested device, the busy database's cold reads fell to 13,000/s
 from the 41,000 to 50,000/s that it has alone.
+
+## A backlog that earned its own turns
+
+Once the backlog had a guaranteed share of the loop, a cached neighbour's p99 beside 512 cached reads was 3.6 to 3.8 ms, or 19 times its own, on an
+idle VM. Parsing and sending those reads counted as other work. That takes about four times as long as serving them, so each long turn earned another.
+The share now excludes 15 us for each admitted request while a flow has to yield. On a busy machine the neighbour's p50 fell from 3 ms to 86 us, which is its p50 alone.
+Its p99 has not been measured again on an idle one.
+
+The other cases in that run, as medians of three runs of 1 s:
+
+| Slots, and a charge for the work after a device read | `cache`: p99 ratio; the busy database's reads/s | `device` |
+|---|---|---|
+| 8, none | 3.35; 18,900 | 2.56; 14,400 |
+| 8, 10 us | 3.86; 16,700 | 2.78; 9,600 |
+| 3, 10 us | 1.69; 13,200 | 4.12; 8,900 |
+
+The charge gained nothing. Fewer slots helped a cached neighbour, but not one that reads from the device, and cost the busy database a fifth of its reads. The limit stays at 8.

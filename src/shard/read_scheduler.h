@@ -33,7 +33,7 @@ class ReadScheduler {
     Limits exclusive_limits{200us, 128};
     // Single reads that need not yield may use this much whenever they arrive.
     Duration burst_duration = 500us;
-    Limits shared_limits{12us, 4};
+    Limits shared_limits{12us, 8};
     Duration sharing_duration = 1s;
     // What each read is charged for its share of writing the reply, besides its measured time.
     Duration reply_cost = 2us;
