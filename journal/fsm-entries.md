@@ -40,9 +40,12 @@ read was wrong.
 | On 64 shards | 30.1 | 343 | 0.5, 2,720 | 0.2, 1,196 |
 | On 64 shards, without the limit on queued FSM reads | 30.1 | 0 | 0.6, 655 | 0.2, 1,008 |
 
-On 64 shards, the slow reads of both classes are those of the 3 s after the restart.
+On 64 shards, the slow reads of both classes are those of the 3 s after the restart. That was the catch-up, and not the missing
+outlines: on 16 CPUs it took 5.5 s with FSM reads and 5.3 s without. With a shared catch-up cursor,
+[1.7 s and 1.0 s](../docs/overload.md#fsm-reads) remain on 32 CPUs. Stored outlines could gain part of that, and are still not built.
 
-The root page of a table with 100 truncations takes 0.04 s with `page get`, and its `export` 0.5 s.
+The root page of a table with 100 truncations takes 0.04 s with `page get`, and its `export` 0.5 s. With 10,000 truncations
+and 3,040 pages, on a very busy machine, they took 0.07 to 0.09 s and 15 s, and `restore` 3 s.
 
 ## Wrong guesses
 
@@ -55,6 +58,8 @@ The root page of a table with 100 truncations takes 0.04 s with `page get`, and 
 ## Limits
 
 - Ingest costs more. `ingest` alone took 154 to 179 ns for each record, against 94 to 148 ns before, in three alternating runs with
-  glibc's allocator. The cheaper leaf images are not in that figure, and the cause has not been profiled.
-- Layers of release 0.1.0 never get entries. They are replayed until retention passes them.
+  glibc's allocator. The cheaper leaf images are not in that figure. A profile of a server with 1.3 million records attributes about
+  10 ns of each to `can_update_fsm` and 6 ns to adding the entry, from 21 samples. Neither was optimized.
+- Layers of release 0.1.0 are rewritten once to get their entries. Adding these to a new layer would write less, but a rebuild of that
+  layer from the log would lose them, and their absence would then mean "no update".
 - A leaf is unreadable while the last record that can update one of its slots belongs to a quarantined version.

@@ -147,6 +147,7 @@ class Preparation {
 
   Task<Status> image_keys(std::span<const PageKey> keys) {
     Runtime& runtime = state_.context.runtime;
+    // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): outlives its tasks.
     const auto image_next_key = [&](size_t index) -> Task<Status> {
       while (state_.versions.is_writer(writer_term_) &&
              state_.get_layers()->memory_layers.size() > 2) {
