@@ -99,3 +99,6 @@ A sealed shard never sees the next image, and retention cannot wait for it, so b
 A read sees the next record's evidence only while that is in memory. It used to leave the quarantine to the verifier, and a
 flush in between let the page be served. Quarantining the page's whole history at once would lose the verifier's narrower
 range. The read now quarantines the one version that it knows to be wrong, and the verifier extends the entry downwards.
+
+The first version of that FSM rule also ended the refusal for pages with lost pieces, and counted those as no update. That served wrong FSM pages, which
+`CorruptionTest.DamageBeyondTheRetainedLogGivesErrorsAndNoWrongPage` found. A lost piece, or one that cannot be redone, now keeps the leaf refused.

@@ -131,7 +131,7 @@ Result<ReplayedUpdates> redo_without_evidence(const PageVersion& version, const 
   if (value->fsm_update) updates.push_back(*value->fsm_update);
   for (const Piece& piece : chain.pieces) {
     value->fsm_update.reset();
-    if (!redo_piece(piece, *value)) break;
+    RETURN_IF_ERROR(redo_piece(piece, *value));
     if (value->fsm_update) updates.push_back(*value->fsm_update);
   }
   ReplayedUpdates result = make_result(std::move(updates), chain.after_lsn, *value, version.lsn);
@@ -148,8 +148,9 @@ Task<Result<ReplayedUpdates>> replay_from_layers(StoreState& state, const LayerS
   // The source of a copy can be quarantined too.
   if (has_lost_pieces(state, layers, version, chain.after_lsn) ||
       (chain.barrier && chain.barrier->is_copy())) {
-    co_return ReplayedUpdates{.after_lsn = std::min(chain.after_lsn, version.lsn - 1),
-                              .is_quarantined = true};
+    co_return make_error(ErrorCode::kCorruption,
+                         "key={} is quarantined at lsn={}, and its free space is unknown",
+                         version.key, version.lsn);
   }
   co_return co_await run_offloaded(state.context.runtime, [version, chain = std::move(chain),
                                                            payload_owners = layers.memory_layers] {

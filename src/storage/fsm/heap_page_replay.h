@@ -31,8 +31,8 @@ Task<std::vector<Result<ReplayedUpdates>>> replay_heap_pages(StoreState& state,
 // so a refusal that outlasted the page's quarantine would be permanent.
 Task<bool> has_quarantine_ended(StoreState& state, PageVersion version, Lsn lookup_lsn);
 
-// Returns the updates that redo computes without any check of evidence. A record that cannot be
-// redone, or whose page is lost, updates nothing.
+// Returns the updates that redo computes without any check of evidence. Returns kCorruption if
+// a piece is lost or cannot be redone.
 Task<Result<ReplayedUpdates>> replay_quarantined_version(StoreState& state, PageVersion version);
 
 }  // namespace pagestore::storage
