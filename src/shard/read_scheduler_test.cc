@@ -148,6 +148,7 @@ TEST_F(ReadSchedulerTest, BackloggedFlowsShareTimeRegardlessOfDepthAndCost) {
 
 TEST_F(ReadSchedulerTest, BacklogKeepsItsShareBesideLongStepsOfOtherWork) {
   Duration step_duration{};
+  // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): outlives its tasks.
   const auto ingest_repeatedly = [&]() -> Task<> {
     for (; true; loop.use_cpu(step_duration)) co_await yield_to_io(loop);
   };
