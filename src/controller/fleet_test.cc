@@ -157,7 +157,8 @@ TEST_F(FleetTest, RoutesOfIdleDatabasesAreSentInBatchesAfterTheLossOfAZone) {
   simulator_.get_metadata_store_state().faults = {.min_latency = 20ms, .max_latency = 20ms};
   std::map<std::string, MockServer*> survivors;
   for (int index = 0; MockServer & mock : mocks_) {
-    if (index++ % kZoneCount == 0 && index > 3) {
+    ++index;
+    if (index % kZoneCount == 1 && index > 3) {
       mock.get_node().pause();
     } else {
       survivors[mock.get_node().get_name()] = &mock;

@@ -224,14 +224,18 @@ Task<Status> JournalCleaner::archive_led_log(DatabaseId database_id, uint64_t se
   co_return co_await archive_entries(replica, limit_bytes);
 }
 
+Task<Status> JournalCleaner::evacuate_log(DatabaseId database_id, uint64_t sequence) {
+  ReplicaPtr replica = find_replica_(database_id);
+  if (!replica) co_return {};
+  const Status status = co_await evacuate_replica(std::move(replica), sequence);
+  co_await yield_to_io(environment_.runtime);
+  co_return status;
+}
+
 Task<Status> JournalCleaner::clean_segment(Journal::ClosedSegment segment) {
   Journal& journal = environment_.journal;
-  const auto evacuate_key = [&](size_t index) -> Task<Status> {
-    ReplicaPtr replica = find_replica_(DatabaseId{segment.keys[index]});
-    if (!replica) co_return {};
-    const Status status = co_await evacuate_replica(std::move(replica), segment.sequence);
-    co_await yield_to_io(environment_.runtime);
-    co_return status;
+  const auto evacuate_key = [&](size_t index) {
+    return evacuate_log(DatabaseId{segment.keys[index]}, segment.sequence);
   };
   CO_RETURN_IF_ERROR(co_await run_concurrently(environment_.runtime, segment.keys.size(),
                                                kMaxConcurrentEvacuations, evacuate_key));

@@ -38,6 +38,7 @@ class JournalCleaner {
   Task<> archive_before_release();
   Task<Status> archive_led_log(DatabaseId database_id, uint64_t sequence);
   Task<Status> clean_segment(Journal::ClosedSegment segment);
+  Task<Status> evacuate_log(DatabaseId database_id, uint64_t sequence);
   Task<Status> evacuate_replica(ReplicaPtr replica, uint64_t sequence);
   Task<Status> copy_entries(ReplicaPtr replica, uint64_t sequence);
 
