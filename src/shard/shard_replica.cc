@@ -451,7 +451,13 @@ ShardStatus ShardReplica::get_status() const {
 
 Task<Status> ShardReplica::apply_dependent_pieces(PageKey key, std::span<const Piece> pieces,
                                                   Lsn lsn, ReadOptions options, Value& value) {
-  return apply_fsm_pieces({database_->get_client(), options}, key, pieces, lsn, value);
+  Status status =
+      co_await apply_fsm_pieces({database_->get_client(), options}, key, pieces, lsn, value);
+  // This shard has replayed lsn, so a slow heap owner will reach it too, and the client can retry.
+  if (!status && status.error().code == ErrorCode::kTimeout) {
+    status.error().code = ErrorCode::kUnavailable;
+  }
+  co_return status;
 }
 
 Task<Status> ShardReplica::replay_log(uint64_t first_index, uint64_t last_index,
