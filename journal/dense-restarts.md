@@ -43,6 +43,9 @@ Archive reads are now bounded too, and a tail is short only up to 192 KiB, which
 One run on the busy machine, with all active databases, 3,000 idle ones and an idle timeout of 8 s, then had no failed call and 36 MB/s
 of reads on the log servers. I did not run that case before the changes, nor the whole fleet after them.
 
+Half of that fleet, with its seven restarts in 45 s, still failed 80 reads. The first was an FSM size whose lookup at another shard had timed out. With that
+error retryable, the next run failed none, at a read p99 of 1.5 to 2.9 s and a commit p99 of 2.3 s; the machine was also less busy.
+
 ## Not built
 
 A read of a shard with one replica waits for the restart, whatever else is improved. Only a second replica that has caught up
