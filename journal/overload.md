@@ -40,7 +40,10 @@ an image. With a second cached version (b596179), the backlog of an outage of 15
 | Admission and throttle | 1,980 | 1,443 | 1,430 |
 | With the second cached version | 1,980 | 2,080 | 2,101 |
 
-Admission alone thus lost 28%, because queueing made each read dearer.
+Admission alone thus lost 28%, because queueing made each read more expensive.
+
+The simulator reproduces the collapse. With admission, the server's deadlines and the throttle removed by a temporary patch, an offered
+9,000 reads/s got 120 answers a second. No read was answered in the 10 s after the load had returned to 300.
 
 ## Wrong guesses
 
