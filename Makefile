@@ -52,7 +52,8 @@ fuzz: fuzzers
 record-frames:
 	PYTHONPATH=clients/python $(PYTHON) -m tests.compatibility.recorded_frames $(BUILD_DIRECTORY)/pagestore
 
-demo: build
+demo:
+	$(MAKE) build TARGET=pagestore
 	scripts/demo.sh $(BUILD_DIRECTORY)/pagestore
 
 lint: lint-dependencies configure

@@ -89,6 +89,14 @@ class ConfirmCommand final : public ClientCommand {
 
  private:
   Task<Status> run_with_client(ClientContext& context) override {
+    if (kAction == ServerAction::kAwaitReady) {
+      // A mistyped name would otherwise wait for timeout_ without any output.
+      CO_ASSIGN_OR_RETURN(const auto servers,
+                          co_await context.client.call_controller(ListServersRequest{}));
+      if (std::ranges::count(servers, name_, &ServerSummary::name) == 0) {
+        fmt::print(stderr, "Waiting for a log or shard server to register as {:?}\n", name_);
+      }
+    }
     CO_RETURN_IF_ERROR(
         co_await context.client.call_controller(ChangeServerRequest{name_, kAction}, timeout_));
     const char* state = kAction == ServerAction::kRemove ? "removed" : "ready";

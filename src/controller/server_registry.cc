@@ -11,6 +11,11 @@ constexpr Duration kReadyUptime = 3s;
 
 }  // namespace
 
+bool is_listed_server(const CatalogServer& server, const ServerMonitor& monitor) {
+  return !is_removed(server.record) || server.get_total_usage().replica_count != 0 ||
+         monitor.is_up(server.record.node.name);
+}
+
 Task<Status> ServerRegistry::adopt_registrations() {
   MetadataStore& store = context_.metadata_store;
   CO_ASSIGN_OR_RETURN(const auto marker, co_await store.get(kRegistrationKey));
@@ -39,7 +44,8 @@ Task<Status> ServerRegistry::adopt_registrations() {
 }
 
 Task<Result<EmptyResponse>> ServerRegistry::change_server(ChangeServerRequest request) const {
-  if (context_.catalog.find_server(request.node_name) == nullptr) {
+  if (request.action != ServerAction::kAwaitReady &&
+      context_.catalog.find_server(request.node_name) == nullptr) {
     co_return make_error(ErrorCode::kNotFound, "no log or shard server is named {:?}",
                          request.node_name);
   }
@@ -85,13 +91,17 @@ Status ServerRegistry::check_handed_over(const std::string& node_name) const {
 }
 
 Status ServerRegistry::check_ready(const std::string& node_name) const {
+  const CatalogServer* server = context_.catalog.find_server(node_name);
+  if (server == nullptr) {
+    return make_error(ErrorCode::kTimeout, "no log or shard server has registered as {:?}",
+                      node_name);
+  }
   if (monitor_.get_uptime(node_name) < kReadyUptime) {
     return make_error(ErrorCode::kTimeout, "{} has not been up for {} s", node_name,
                       kReadyUptime / 1s);
   }
-  const CatalogServer& server = *context_.catalog.find_server(node_name);
-  if (server.record.node.role != NodeRole::kLogServer) return {};
-  for (const DatabaseId id : server.database_ids) {
+  if (server->record.node.role != NodeRole::kLogServer) return {};
+  for (const DatabaseId id : server->database_ids) {
     const LogRecord& log = context_.catalog.find_database(id)->log;
     if (!log.leaving_members.empty() ||
         std::ranges::any_of(log.members, &LogMemberRecord::is_disk_lost)) {
@@ -153,7 +163,7 @@ std::vector<ServerSummary> ServerRegistry::list_servers() const {
   for (const auto& [name, server] : context_.catalog.get_servers()) {
     const NodeRecord& node = server.record.node;
     const WorkerUsage usage = server.get_total_usage();
-    if (is_removed(server.record) && usage.replica_count == 0 && !monitor_.is_up(name)) continue;
+    if (!is_listed_server(server, monitor_)) continue;
     summaries.push_back({.name = name,
                          .role = to_string(node.role),
                          .zone = node.zone,

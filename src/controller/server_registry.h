@@ -10,6 +10,9 @@ namespace pagestore {
   return server.is_lost && server.is_draining;
 }
 
+// Returns false for a removed server that is down and has no replicas.
+[[nodiscard]] bool is_listed_server(const CatalogServer& server, const ServerMonitor& monitor);
+
 // Maintains the server records: copies the registrations of nodes, and applies operators' actions.
 class ServerRegistry {
  public:

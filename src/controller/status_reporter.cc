@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/metrics.h"
+#include "controller/server_registry.h"
 
 namespace pagestore {
 namespace {
@@ -78,6 +79,7 @@ void StatusReporter::update_gauges() const {
   for (const ServerGauges& gauges : kServerGauges) {
     std::array<double, 4> counts{};
     for (const CatalogServer* server : context_.catalog.get_servers(gauges.role)) {
+      if (!is_listed_server(*server, context_.monitor)) continue;
       ++counts.at(
           get_state_index(server->record, context_.monitor.is_up(server->record.node.name)));
     }
@@ -152,6 +154,7 @@ uint64_t StatusReporter::count_shards() const {
 std::vector<WorkerId> StatusReporter::list_shard_workers() const {
   std::vector<WorkerId> workers;
   for (const CatalogServer* server : context_.catalog.get_servers(NodeRole::kShardServer)) {
+    if (!is_listed_server(*server, context_.monitor)) continue;
     const NodeRecord& node = server->record.node;
     for (uint32_t index = 0; index < node.worker_addresses.size(); ++index) {
       workers.push_back({node.name, index});

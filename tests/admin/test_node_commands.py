@@ -1,0 +1,26 @@
+"""`node wait` for a new server, and `node remove`."""
+
+from tests.support.cluster import wait_until
+
+
+def test_wait_returns_when_a_new_server_is_ready(cluster):
+    wait = cluster.start_command("node", "wait", "shard-4")
+    assert "Waiting" in wait.stderr.readline()
+    cluster.start_extra_node(cluster.get_node("shard-1"), "shard-4")
+    assert "ready" in wait.communicate(timeout=120)[0] and wait.returncode == 0
+
+
+def test_removed_server_is_neither_listed_nor_counted(cluster, api):
+    cluster.kill_node("shard-2")
+    wait_until(
+        lambda: cluster.run("node", "remove", "shard-2", check=False).returncode == 0,
+        "shard-2 is removed",
+    )
+    servers = api.call("GET", "/v1/cluster")["shard_servers"]
+    assert [server["name"] for server in servers] == ["shard-1", "shard-3"]
+
+    def count_servers():
+        metrics = cluster.read_metrics(cluster.find_active_controller())
+        return sum(value for name, value in metrics.items() if "controller_servers{" in name)
+
+    wait_until(lambda: count_servers() == 5, "the gauges count five servers")
