@@ -124,10 +124,11 @@ paths:
         default: {$ref: "#/components/responses/Failure"}
     delete:
       operationId: deleteDatabase
-      summary: Deletes a database and all its data, for good
+      summary: Deletes a database and all its data, for good; 409 if it has a live writer
       x-scopes: [admin]
       parameters:
         - $ref: "#/components/parameters/database"
+        - $ref: "#/components/parameters/force"
       responses:
         "200":
           description: Success
@@ -159,6 +160,44 @@ paths:
         "200":
           description: Success
           content: {application/json: {schema: {$ref: "#/components/schemas/Lease"}}}
+        default: {$ref: "#/components/responses/Failure"}
+    delete:
+      operationId: releaseLease
+      summary: Ends the lease of an LSN, if there is one
+      x-scopes: [admin]
+      parameters:
+        - $ref: "#/components/parameters/database"
+        - $ref: "#/components/parameters/lsn"
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Retention"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/databases/{database}/retention:
+    get:
+      operationId: getRetention
+      summary: The retention window and the leases
+      x-scopes: [read, write, admin, monitor]
+      parameters:
+        - $ref: "#/components/parameters/database"
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Retention"}}}
+        default: {$ref: "#/components/responses/Failure"}
+    post:
+      operationId: setRetention
+      summary: Changes the retention window
+      x-scopes: [admin]
+      parameters:
+        - $ref: "#/components/parameters/database"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RetentionInput"}}}
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Retention"}}}
         default: {$ref: "#/components/responses/Failure"}
   /v1/databases/{database}/shards/{shard}/split:
     post:
@@ -274,6 +313,12 @@ components:
     node: {name: node, in: path, required: true, schema: {type: string}}
     database: {name: database, in: path, required: true, schema: {type: string}}
     shard: {name: shard, in: path, required: true, schema: {type: integer}}
+    lsn: {name: lsn, in: query, required: true, schema: {$ref: "#/components/schemas/Lsn"}}
+    force:
+      name: force
+      in: query
+      description: Skips the check for a live writer
+      schema: {type: boolean, default: false}
     onlyDatabase: {name: database, in: query, description: Default all, schema: {type: string}}
     search:
       name: search
@@ -462,6 +507,27 @@ components:
       properties:
         lsn: {$ref: "#/components/schemas/Lsn"}
         duration_seconds: {type: integer, description: "At most 30 days"}
+    Retention:
+      type: object
+      additionalProperties: false
+      required: [retention_seconds, retention_lsn, leases]
+      properties:
+        retention_seconds: {type: integer}
+        retention_lsn: {$ref: "#/components/schemas/Lsn"}
+        leases: {type: array, items: {$ref: "#/components/schemas/ActiveLease"}}
+    ActiveLease:
+      type: object
+      additionalProperties: false
+      required: [lsn, expiry_unix_time_ms]
+      properties:
+        lsn: {$ref: "#/components/schemas/Lsn"}
+        expiry_unix_time_ms: {type: integer}
+    RetentionInput:
+      type: object
+      additionalProperties: false
+      required: [retention_seconds]
+      properties:
+        retention_seconds: {type: integer, minimum: 0}
     Split:
       type: object
       additionalProperties: false

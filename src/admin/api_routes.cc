@@ -5,6 +5,7 @@
 #include "admin/activity_report.h"
 #include "admin/database_operations.h"
 #include "admin/quarantine_report.h"
+#include "admin/retention_description.h"
 #include "admin/scrub_description.h"
 #include "admin/server_operations.h"
 #include "base/parse_number.h"
@@ -100,9 +101,16 @@ Task<Result<Json>> handle_get_database(ApiCall& call) {
   co_return co_await describe_database(*call.database);
 }
 
+Result<bool> parse_boolean(const std::string& text) {
+  if (text == "true" || text == "false") return text == "true";
+  return make_error(ErrorCode::kInvalidArgument, "{:?} is neither true nor false", text);
+}
+
 Task<Result<Json>> handle_delete_database(ApiCall& call) {
+  bool is_forced = false;
+  call.input.read_parsed("force", is_forced, parse_boolean);
   CO_RETURN_IF_ERROR(call.input.finish());
-  co_return co_await delete_database(call.session, call.database->get_route());
+  co_return co_await delete_database(call.session, *call.database, is_forced);
 }
 
 Task<Result<Json>> handle_list_replicas(ApiCall& call) {
@@ -118,6 +126,21 @@ Task<Result<Json>> handle_create_lease(ApiCall& call) {
   call.input.read_integer("duration_seconds", request.duration_seconds);
   CO_RETURN_IF_ERROR(call.input.finish());
   co_return co_await lease_lsn(call.session, request);
+}
+
+template <typename Request>
+Task<Result<Json>> handle_retention(ApiCall& call) {
+  Request request{call.database->get_route().database_id};
+  if constexpr (std::same_as<Request, SetRetentionRequest>) {
+    call.input.require("retention_seconds");
+    call.input.read_integer("retention_seconds", request.retention_seconds);
+  } else if constexpr (std::same_as<Request, ReleaseLeaseRequest>) {
+    call.input.require("lsn");
+    call.input.read_parsed("lsn", request.lsn, parse_lsn);
+  }
+  CO_RETURN_IF_ERROR(call.input.finish());
+  CO_ASSIGN_OR_RETURN(const auto status, co_await call.session.client.call_controller(request));
+  co_return describe_retention(status);
 }
 
 Task<Result<Json>> handle_split_shard(ApiCall& call) {
@@ -211,6 +234,9 @@ constexpr auto kRoutes = std::to_array<ApiRoute>({
     {"DELETE", "/v1/databases/{database}", kAdmin, handle_delete_database},
     {"GET", "/v1/databases/{database}/replicas", kAnyScope, handle_list_replicas},
     {"POST", "/v1/databases/{database}/leases", {Scope::kRead}, handle_create_lease},
+    {"DELETE", "/v1/databases/{database}/leases", kAdmin, handle_retention<ReleaseLeaseRequest>},
+    {"GET", "/v1/databases/{database}/retention", kAnyScope, handle_retention<GetRetentionRequest>},
+    {"POST", "/v1/databases/{database}/retention", kAdmin, handle_retention<SetRetentionRequest>},
     {"POST", "/v1/databases/{database}/shards/{shard}/split", kAdmin, handle_split_shard},
     {"POST", "/v1/databases/{database}/shards/{shard}/merge", kAdmin, handle_merge_shards},
     {"POST", "/v1/databases/{database}/shards/{shard}/migrate", kClusterAdmin,

@@ -3,12 +3,14 @@
 #include <nlohmann/json.hpp>
 
 #include "base/parse_number.h"
+#include "protocol/writer_messages.h"
 #include "sharding/piece.h"
 
 namespace pagestore {
 namespace {
 
 constexpr Duration kStatusTimeout = 5s;
+constexpr Duration kWriterCheckDuration = 1s;
 
 Json list_member_names(const std::vector<LogMember>& members) {
   Json names = Json::array();
@@ -36,6 +38,24 @@ Json describe_replica(ShardId shard_id, const WorkerLocation& replica,
     row["piece_counts"][to_string(static_cast<PieceKind>(index))] = status->piece_counts[index];
   }
   return row;
+}
+
+// Every member is asked, because the writer may have been opened at an earlier leader. A writer
+// that has lost that connection is recognized by its appends.
+Task<Result<bool>> has_live_writer(AdminSession session, Database& database) {
+  CO_ASSIGN_OR_RETURN(const LogStatus first, co_await database.get_log_status());
+  const GetWriterStatusRequest request{database.get_route().database_id};
+  std::vector<Future<Result<GetWriterStatusRequest::Response>>> calls;
+  calls.reserve(first.voters.size());
+  for (const LogMember& member : database.get_route().log.members) {
+    calls.push_back(session.endpoint.call(member.location.address, request, kWriterCheckDuration));
+  }
+  for (auto& call : calls) {
+    if (const auto writer = co_await call; writer && writer->is_connected) co_return true;
+  }
+  co_await sleep_for(session.runtime, kWriterCheckDuration);
+  CO_ASSIGN_OR_RETURN(const LogStatus last, co_await database.get_log_status());
+  co_return last.commit_position.lsn != first.commit_position.lsn;
 }
 
 }  // namespace
@@ -122,7 +142,22 @@ Task<Json> describe_replicas(AdminSession session, DatabaseRoute route) {
   co_return Json{{"replicas", rows}};
 }
 
-Task<Result<Json>> delete_database(AdminSession session, DatabaseRoute route) {
+Task<Result<Json>> delete_database(AdminSession session, Database& database, bool is_forced) {
+  const DatabaseRoute route = database.get_route();
+  if (!is_forced) {
+    const Result<bool> has_writer = co_await has_live_writer(session, database);
+    if (!has_writer) {
+      co_return make_error(
+          has_writer.error().code,
+          "cannot check database {:?} for a live writer, so only a forced deletion is possible: {}",
+          route.name, has_writer.error().message);
+    }
+    if (*has_writer) {
+      co_return make_error(ErrorCode::kConflict,
+                           "database {:?} has a live writer; stop it, or force the deletion",
+                           route.name);
+    }
+  }
   CO_RETURN_IF_ERROR(
       co_await session.client.call_controller(DeleteDatabaseRequest{route.database_id}));
   co_return Json{{"name", route.name}, {"id", route.database_id}};

@@ -16,7 +16,9 @@ Result<StripeHash> parse_stripe_hash(std::string_view text);
 Task<Result<Json>> describe_database(Database& database);
 // Asks every replica of every shard. One that does not answer has an "error".
 Task<Json> describe_replicas(AdminSession session, DatabaseRoute route);
-Task<Result<Json>> delete_database(AdminSession session, DatabaseRoute route);
+// Unless is_forced, returns kConflict if the database has a live writer, and fails if its log does
+// not answer.
+Task<Result<Json>> delete_database(AdminSession session, Database& database, bool is_forced);
 Task<Result<Json>> lease_lsn(AdminSession session, LeaseLsnRequest request);
 
 // These return when the operation has finished.

@@ -4,6 +4,7 @@
 #include "admin/database_operations.h"
 #include "cli/database_command.h"
 #include "cli/import_base_backup.h"
+#include "cli/restore_target.h"
 #include "cli/shard_table.h"
 #include "cli/stop_signal.h"
 #include "cli/text_table.h"
@@ -11,13 +12,24 @@
 namespace pagestore {
 namespace {
 
-Task<Status> print_database(const ClientContext& context, Database& database) {
-  CO_ASSIGN_OR_RETURN(const Json document, co_await describe_database(database));
+Task<Status> print_database(ClientContext& context, Database& database, bool shows_times = false) {
+  CO_ASSIGN_OR_RETURN(Json document, co_await describe_database(database));
   std::string note;
   if (document["is_importing"]) {
     note = "The import is unfinished. If it has been interrupted, run `database delete`.\n";
   } else if (const Json& lsn = document["consistent_lsn"]; lsn.is_string() && lsn != "0/0") {
     note = fmt::format("The base backup is consistent from LSN {}.\n", lsn.get<std::string>());
+  }
+  if (shows_times) {
+    CO_ASSIGN_OR_RETURN(const TimeRange times, co_await find_restorable_times(context, database));
+    Json& range = document["restorable_times"];
+    if (times.start < times.end) {
+      range = {{"start", to_string(times.start)}, {"end", to_string(times.end)}};
+      note +=
+          fmt::format("Times from '{}' to before '{}' are restorable.\n", times.start, times.end);
+    } else {
+      note += "No commit follows the oldest restorable LSN, so restore by --lsn only.\n";
+    }
   }
   context.options.print_result(
       document,
@@ -86,9 +98,17 @@ class CreateCommand final : public ClientCommand {
 
 class ShowCommand final : public DatabaseCommand {
  private:
-  Task<Status> run_with_database(ClientContext& context, Database& database) override {
-    co_return co_await print_database(context, database);
+  void declare_options(ArgumentList& arguments) override {
+    arguments.add_flag(
+        "--times", shows_times_,
+        "Also print the restorable range of times; needs the shard servers and the scope read");
   }
+
+  Task<Status> run_with_database(ClientContext& context, Database& database) override {
+    co_return co_await print_database(context, database, shows_times_);
+  }
+
+  bool shows_times_ = false;
 };
 
 class ListCommand final : public ClientCommand {
@@ -113,22 +133,21 @@ class ListCommand final : public ClientCommand {
   }
 };
 
-class DeleteCommand final : public ClientCommand {
- public:
-  void declare_arguments(ArgumentList& arguments) override {
-    arguments.add_positional("NAME", name_, "The database");
+class DeleteCommand final : public DatabaseCommand {
+ private:
+  void declare_options(ArgumentList& arguments) override {
+    arguments.add_flag("--force", is_forced_,
+                       "Delete it even if it has a live writer, or its log does not answer");
   }
 
- private:
-  Task<Status> run_with_client(ClientContext& context) override {
-    Client& client = context.client;
-    CO_ASSIGN_OR_RETURN(const auto route, co_await client.call_controller(GetRouteRequest{name_}));
-    CO_ASSIGN_OR_RETURN(const Json document, co_await delete_database(context, route));
-    context.options.print_result(document, fmt::format("deleted database {}", name_));
+  Task<Status> run_with_database(ClientContext& context, Database& database) override {
+    CO_ASSIGN_OR_RETURN(const Json document,
+                        co_await delete_database(context, database, is_forced_));
+    context.options.print_result(document, fmt::format("deleted database {}", get_database_name()));
     co_return {};
   }
 
-  std::string name_;
+  bool is_forced_ = false;
 };
 
 class LeaseCommand final : public ClientCommand {

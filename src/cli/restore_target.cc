@@ -4,6 +4,41 @@
 #include "cli/restore_time.h"
 
 namespace pagestore {
+namespace {
+
+// Returns the control state at end_lsn, or kInvalidArgument if no LSN up to it is restorable.
+Task<Result<postgres::ControlState>> read_consistent_state(ClientContext& context,
+                                                           Database& database, Lsn end_lsn) {
+  if (end_lsn == Lsn{}) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "the database is empty: it was not created from a base backup, or the "
+                         "import has not finished");
+  }
+  SnapshotReader reader(context, database, end_lsn);
+  CO_ASSIGN_OR_RETURN(const auto state, co_await read_control_state(reader));
+  if (end_lsn < state.consistent_lsn) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "the log ends at {}, before the end of the base backup; append its WAL "
+                         "with wal append or wal follow",
+                         end_lsn);
+  }
+  co_return state;
+}
+
+}  // namespace
+
+Task<Result<TimeRange>> find_restorable_times(ClientContext& context, Database& database) {
+  database.skip_range_check();
+  CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database.get_log_status());
+  const Lsn end_lsn = status.cursor.end_lsn;
+  CO_ASSIGN_OR_RETURN(const auto state, co_await read_consistent_state(context, database, end_lsn));
+  CO_ASSIGN_OR_RETURN(const auto backup, parse_backup_control_file(state));
+  const Lsn first_lsn = std::max(state.consistent_lsn, database.get_route().retention_lsn);
+  const SnapshotReader lease_holder(context, database, first_lsn);
+  CO_ASSIGN_OR_RETURN(const auto start, co_await find_latest_time(context, database, first_lsn));
+  CO_ASSIGN_OR_RETURN(const auto end, co_await find_latest_time(context, database, end_lsn));
+  co_return TimeRange{std::max(start, postgres::make_timestamp(backup.checkpoint.unix_time)), end};
+}
 
 void RestoreTarget::declare_options(ArgumentList& arguments) {
   arguments.add_option("--lsn", "LSN", lsn_, "Include the records that end at or below LSN");
@@ -42,19 +77,7 @@ Task<Result<postgres::RestorePoint>> RestoreTarget::resolve_point(ClientContext&
 Task<Result<Lsn>> RestoreTarget::resolve_lsn(ClientContext& context, Database& database,
                                              const LogStatus& status) const {
   const Lsn end_lsn = status.cursor.end_lsn;
-  if (end_lsn == Lsn{}) {
-    co_return make_error(ErrorCode::kInvalidArgument,
-                         "the database is empty: it was not created from a base backup, or the "
-                         "import has not finished");
-  }
-  SnapshotReader reader(context, database, end_lsn);
-  CO_ASSIGN_OR_RETURN(const auto state, co_await read_control_state(reader));
-  if (end_lsn < state.consistent_lsn) {
-    co_return make_error(ErrorCode::kInvalidArgument,
-                         "the log ends at {}, before the end of the base backup; append its WAL "
-                         "with wal append or wal follow",
-                         end_lsn);
-  }
+  CO_ASSIGN_OR_RETURN(const auto state, co_await read_consistent_state(context, database, end_lsn));
   if (lsn_) {
     if (*lsn_ >= state.consistent_lsn) co_return resolve_read_lsn(status, *lsn_);
     co_return make_error(ErrorCode::kLsnTooOld,

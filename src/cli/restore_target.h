@@ -7,6 +7,14 @@
 
 namespace pagestore {
 
+struct TimeRange {
+  postgres::Timestamp start;
+  postgres::Timestamp end;  // Exclusive. The range is empty unless it is above start.
+};
+
+// Returns the values that --time accepts. Calls database.skip_range_check().
+Task<Result<TimeRange>> find_restorable_times(ClientContext& context, Database& database);
+
 class RestoreTarget {
  public:
   void declare_options(ArgumentList& arguments);

@@ -87,4 +87,12 @@ Task<Result<Lsn>> find_lsn_of_time(ClientContext& context, Database& database, T
   co_return std::max(later.lowest_start_lsn, first_lsn);
 }
 
+Task<Result<Timestamp>> find_latest_time(ClientContext& context, Database& database, Lsn lsn) {
+  constexpr Timestamp kMaxTime{std::numeric_limits<int64_t>::max()};
+  CO_ASSIGN_OR_RETURN(const std::vector<PageKey> keys, co_await list_status_keys(database, lsn));
+  CO_ASSIGN_OR_RETURN(const LaterPages pages,
+                      co_await find_later_pages(context, database, lsn, keys, kMaxTime));
+  co_return pages.latest_time;
+}
+
 }  // namespace pagestore

@@ -13,4 +13,9 @@ namespace pagestore {
 Task<Result<Lsn>> find_lsn_of_time(ClientContext& context, Database& database,
                                    postgres::Timestamp time, Lsn first_lsn, Lsn last_lsn);
 
+// Returns the highest timestamp of the commit and abort records up to lsn, or Timestamp{} if there
+// is none. The caller holds a lease at or below lsn.
+Task<Result<postgres::Timestamp>> find_latest_time(ClientContext& context, Database& database,
+                                                   Lsn lsn);
+
 }  // namespace pagestore

@@ -293,6 +293,21 @@ Task<Result<EmptyResponse>> ActiveController::handle_request(LeaseLsnRequest req
   co_return co_await retention_.lease_lsn(request);
 }
 
+Task<Result<RetentionStatus>> ActiveController::handle_request(GetRetentionRequest request) {
+  CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
+  co_return retention_.get_status(request.database_id);
+}
+
+Task<Result<RetentionStatus>> ActiveController::handle_request(SetRetentionRequest request) {
+  CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
+  co_return co_await retention_.set_retention(request);
+}
+
+Task<Result<RetentionStatus>> ActiveController::handle_request(ReleaseLeaseRequest request) {
+  CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
+  co_return co_await retention_.release_lease(request);
+}
+
 Task<Result<EmptyResponse>> ActiveController::handle_request(ChangeServerRequest request) {
   CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
   CO_RETURN_IF_ERROR(co_await registry_.change_server(request));

@@ -37,6 +37,9 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   Task<Result<MergeShardsRequest::Response>> handle_request(MergeShardsRequest request);
   Task<Result<EmptyResponse>> handle_request(DeleteDatabaseRequest request);
   Task<Result<EmptyResponse>> handle_request(LeaseLsnRequest request);
+  Task<Result<RetentionStatus>> handle_request(GetRetentionRequest request);
+  Task<Result<RetentionStatus>> handle_request(SetRetentionRequest request);
+  Task<Result<RetentionStatus>> handle_request(ReleaseLeaseRequest request);
   Task<Result<std::vector<DatabaseRoute>>> handle_request(GetWorkerRoutesRequest request);
   Task<Result<std::vector<DatabaseSummary>>> handle_request(ListDatabasesRequest request);
   Task<Result<std::vector<ServerSummary>>> handle_request(ListServersRequest request);

@@ -33,6 +33,7 @@ class ElectedController final : public Controller {
                      ListDatabasesRequest, ListServersRequest, ChangeServerRequest,
                      MigrateShardRequest>();
     forward_requests<MergeShardsRequest, GetClusterActivityRequest, ListDatabaseActivityRequest>();
+    forward_requests<GetRetentionRequest, SetRetentionRequest, ReleaseLeaseRequest>();
     handlers_.handle_request<GetControllerStatusRequest>(
         tasks_,
         [this](auto /*request*/, const RpcChannelPtr& /*channel*/) { return get_status(); });

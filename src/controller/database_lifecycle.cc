@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "controller/placement_repair.h"
+#include "controller/retention_rules.h"
 #include "runtime/concurrency.h"
 #include "runtime/retry.h"
 
@@ -11,7 +12,6 @@ namespace pagestore {
 namespace {
 
 constexpr size_t kMaxDatabaseNameBytes = 255;
-constexpr uint64_t kMaxRetentionSeconds = 100ULL * 365 * 24 * 3600;
 constexpr size_t kConcurrentRemovalCount = 16;
 
 Task<Status> delete_objects(const TermContext& context, DatabaseId database_id) {
@@ -83,10 +83,7 @@ Status DatabaseLifecycle::place_database(DatabaseRecord& database) const {
 
 Task<Result<DatabaseRoute>> DatabaseLifecycle::create_database(CreateDatabaseRequest request) {
   CO_RETURN_IF_ERROR(validate_database_name(request.name));
-  if (request.retention_seconds > kMaxRetentionSeconds) {
-    co_return make_error(ErrorCode::kInvalidArgument, "retention_seconds={} is above {}",
-                         request.retention_seconds, kMaxRetentionSeconds);
-  }
+  CO_RETURN_IF_ERROR(validate_retention_seconds(request.retention_seconds));
   CO_ASSIGN_OR_RETURN(ShardMap map,
                       make_initial_map(request.shard_count, request.stripe_size_pages));
   const TimePoint deadline = context_.runtime.get_time() + kMaxHandlerWait;

@@ -62,6 +62,49 @@ Task<Result<EmptyResponse>> RetentionManager::lease_lsn(LeaseLsnRequest request)
   co_return EmptyResponse{};
 }
 
+Result<RetentionStatus> RetentionManager::get_status(DatabaseId database_id) const {
+  const DatabaseRecord* database = context_.catalog.find_database(database_id);
+  if (database == nullptr) return make_missing_database_error(database_id);
+  RetentionStatus status{database->retention.window_seconds, database->retention.lsn};
+  for (const TimedLsn& lease : database->retention.leases) {
+    if (lease.unix_time_ms <= context_.runtime.get_unix_time_ms()) continue;
+    status.leases.push_back({lease.lsn, lease.unix_time_ms});
+  }
+  std::ranges::sort(status.leases, {}, &RetentionStatus::Lease::lsn);
+  return status;
+}
+
+Task<Result<RetentionStatus>> RetentionManager::set_retention(SetRetentionRequest request) {
+  CO_RETURN_IF_ERROR(validate_retention_seconds(request.retention_seconds));
+  co_return co_await change_record(request.database_id, [request](RetentionRecord& retention) {
+    retention.window_seconds = request.retention_seconds;
+  });
+}
+
+Task<Result<RetentionStatus>> RetentionManager::release_lease(ReleaseLeaseRequest request) {
+  return change_record(request.database_id, [request](RetentionRecord& retention) {
+    std::erase_if(retention.leases,
+                  [&](const TimedLsn& lease) { return lease.lsn == request.lsn; });
+  });
+}
+
+Task<Result<RetentionStatus>> RetentionManager::change_record(
+    DatabaseId database_id, std::function<void(RetentionRecord&)> change) {
+  CO_RETURN_IF_ERROR(co_await context_.writer.update_database(
+      database_id, [change = std::move(change)](CatalogWriter::DatabaseEdit& edit) -> Status {
+        change(edit.record.retention);
+        return {};
+      }));
+  if (const DatabaseRecord* database = context_.catalog.find_database(database_id)) {
+    request_round(*database, get_round_interval(*database));
+  }
+  if (const auto saved = co_await backups_.save_database(database_id); !saved) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the change is in effect, but not in the backup yet: {}", saved.error());
+  }
+  co_return get_status(database_id);
+}
+
 Duration RetentionManager::get_round_interval(const DatabaseRecord& database, int factor) const {
   return std::min(factor * context_.options.collection_interval,
                   get_sample_interval(database.retention));

@@ -3,6 +3,7 @@
 #include "controller/backup_writer.h"
 #include "metadata/worker_catalog.h"
 #include "protocol/controller_messages.h"
+#include "protocol/retention_messages.h"
 
 namespace pagestore {
 
@@ -13,6 +14,9 @@ class RetentionManager {
   RetentionManager(const TermContext& context, BackupWriter& backups);
 
   Task<Result<EmptyResponse>> lease_lsn(LeaseLsnRequest request);
+  Result<RetentionStatus> get_status(DatabaseId database_id) const;
+  Task<Result<RetentionStatus>> set_retention(SetRetentionRequest request);
+  Task<Result<RetentionStatus>> release_lease(ReleaseLeaseRequest request);
 
   // Notes that the database's log has grown to commit_lsn or, without one, that a shard has
   // published.
@@ -32,6 +36,9 @@ class RetentionManager {
     std::pair<uint64_t, Lsn> released_bound;  // The last ReleaseLogRequest.
   };
 
+  // Applies change to the record and to its backup.
+  Task<Result<RetentionStatus>> change_record(DatabaseId database_id,
+                                              std::function<void(RetentionRecord&)> change);
   [[nodiscard]] Duration get_round_interval(const DatabaseRecord& database, int factor = 1) const;
   void request_round(const DatabaseRecord& database, Duration delay);
   void schedule_round(DatabaseId database_id, TimePoint due_time);

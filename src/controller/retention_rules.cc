@@ -10,6 +10,7 @@ constexpr int kSamplesPerWindow = 16;
 constexpr Duration kMinSampleInterval = 500ms;
 constexpr size_t kMaxSampleCount = 4 * kSamplesPerWindow;
 constexpr size_t kMaxLeaseCount = 256;
+constexpr uint64_t kMaxRetentionSeconds = 100ULL * 365 * 24 * 3600;
 
 // A merged shard will start from pointers that its parents have had since the merge was recorded.
 bool has_unplaced_merge(const DatabaseRecord& database) {
@@ -29,6 +30,12 @@ void remove_expired_leases(RetentionRecord& retention, uint64_t now_ms) {
 ManifestPointer find_pointer(const std::vector<ShardPointer>& pointers, ShardId shard_id) {
   const auto entry = std::ranges::find(pointers, shard_id, &ShardPointer::shard_id);
   return entry != pointers.end() ? entry->pointer : ManifestPointer{};
+}
+
+Status validate_retention_seconds(uint64_t retention_seconds) {
+  if (retention_seconds <= kMaxRetentionSeconds) return {};
+  return make_error(ErrorCode::kInvalidArgument, "retention_seconds={} is above {}",
+                    retention_seconds, kMaxRetentionSeconds);
 }
 
 Duration get_sample_interval(const RetentionRecord& retention) {

@@ -10,6 +10,8 @@ namespace pagestore {
 [[nodiscard]] ManifestPointer find_pointer(const std::vector<ShardPointer>& pointers,
                                            ShardId shard_id);
 
+Status validate_retention_seconds(uint64_t retention_seconds);
+
 // Returns the minimum time between two samples of the commit LSN.
 [[nodiscard]] Duration get_sample_interval(const RetentionRecord& retention);
 

@@ -11,6 +11,7 @@
 #include "log/traffic_counters.h"
 #include "net/client_quota.h"
 #include "protocol/traffic_messages.h"
+#include "protocol/writer_messages.h"
 
 namespace pagestore {
 namespace {
@@ -29,11 +30,13 @@ class LogWorkerImpl final : public LogWorker {
         scrubber_(context.runtime, context.endpoint, context.node.incarnation,
                   environment_.findings, options.scrub,
                   std::bind_front(&LogWorkerImpl::scrub, this)) {
-    register_handlers<UpdateRoutesRequest, PingRequest, OpenWriterRequest, AppendRequest,
+    register_handlers<UpdateRoutesRequest, PingRequest, GetWriterStatusRequest, AppendRequest,
                       AppendPartRequest, ChangeMapRequest, GetLogStatusRequest, ReadLogRequest,
                       ReleaseLogRequest, FenceRequest, ReplicateRequest, RequestHandshakeRequest,
                       FetchLogRequest, FetchPayloadRequest, GetLogTrafficRequest,
                       CompressibleAppendRequest>();
+    context.endpoint.handle_request<OpenWriterRequest>(
+        environment_.tasks, std::bind_front(&LogWorkerImpl::open_writer, this));
     environment_.tasks.spawn(run());
   }
 
@@ -86,6 +89,13 @@ class LogWorkerImpl final : public LogWorker {
     co_return co_await handle(std::move(request));
   }
 
+  Task<Result<OpenWriterRequest::Response>> open_writer(OpenWriterRequest request,
+                                                        RpcChannelPtr channel) {
+    Result<OpenWriterRequest::Response> response = co_await dispatch(request);
+    if (response) writer_channels_[request.database_id] = channel;
+    co_return response;
+  }
+
   Task<> run() {
     co_await table_.load();
     is_loaded_ = true;
@@ -128,7 +138,10 @@ class LogWorkerImpl final : public LogWorker {
       table_.update_route(std::move(route));
       if (++route_count % kRoutesPerYield == 0) co_await yield_to_io(environment_.runtime);
     }
-    for (const DatabaseId id : request.deleted_database_ids) table_.delete_database(id);
+    for (const DatabaseId id : request.deleted_database_ids) {
+      table_.delete_database(id);
+      writer_channels_.erase(id);
+    }
     if (request.inventory) table_.apply_inventory(*request.inventory);
     co_return EmptyResponse{};
   }
@@ -146,6 +159,12 @@ class LogWorkerImpl final : public LogWorker {
   Task<Result<OpenWriterRequest::Response>> handle(OpenWriterRequest request) {
     CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
     co_return co_await leader->open_writer();
+  }
+
+  Task<Result<GetWriterStatusRequest::Response>> handle(GetWriterStatusRequest request) const {
+    const auto entry = writer_channels_.find(request.database_id);
+    const RpcChannelPtr channel = entry != writer_channels_.end() ? entry->second.lock() : nullptr;
+    co_return GetWriterStatusRequest::Response{channel && !channel->is_closed()};
   }
 
   Task<Result<AppendRequest::Response>> handle(AppendRequest request) {
@@ -251,6 +270,7 @@ class LogWorkerImpl final : public LogWorker {
   ReplicaTable table_;
   JournalCleaner cleaner_;
   TailArchiver tail_archiver_{environment_, table_};
+  std::map<DatabaseId, std::weak_ptr<RpcChannel>> writer_channels_;
   bool is_loaded_ = false;
   Signal load_signal_;
   Scrubber scrubber_;

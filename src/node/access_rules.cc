@@ -12,11 +12,13 @@
 #include "protocol/log_messages.h"
 #include "protocol/merge_messages.h"
 #include "protocol/node_messages.h"
+#include "protocol/retention_messages.h"
 #include "protocol/scrub_messages.h"
 #include "protocol/shard_messages.h"
 #include "protocol/status_messages.h"
 #include "protocol/stream_messages.h"
 #include "protocol/traffic_messages.h"
+#include "protocol/writer_messages.h"
 
 namespace pagestore {
 namespace {
@@ -106,6 +108,8 @@ AccessRules create_rules() {
       rules, {kNode});
   add_rules<GetClusterActivityRequest, ListDatabaseActivityRequest, ListQuarantineRequest>(rules,
                                                                                            {kNode});
+  add_rules<GetRetentionRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});
+  add_rules<SetRetentionRequest, ReleaseLeaseRequest, GetWriterStatusRequest>(rules, {kAdmin});
   add_rules<MergeShardsRequest>(rules, {kAdmin});
   add_rules<BuildMergedShardRequest>(rules, {kNode});
   return rules;

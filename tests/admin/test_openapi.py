@@ -54,6 +54,13 @@ def check_database_operations(cluster, api, name):
     assert (listed[0]["stripe_size"], listed[0]["retention_seconds"]) == (8, 3600)
     lease = {"lsn": created["commit_lsn"], "duration_seconds": 60}
     assert api.call("POST", f"{DATABASE}/leases", lease, database=name) == lease
+    retention = api.call(
+        "POST", f"{DATABASE}/retention", {"retention_seconds": 7200}, database=name
+    )
+    assert retention == api.call("GET", f"{DATABASE}/retention", database=name)
+    assert retention == cluster.run_json("database", "retention", name)
+    assert (retention["retention_seconds"], len(retention["leases"])) == (7200, 1)
+    assert api.call("DELETE", f"{DATABASE}/leases", database=name, lsn=lease["lsn"])["leases"] == []
     assert len(api.call("GET", f"{DATABASE}/replicas", database=name)["replicas"]) == 2
 
 

@@ -240,3 +240,15 @@ def test_bad_sources_are_refused(start_server, start_follower, scratch_directory
     assert "invalid connection string" in read_failure(start_follower("nonsense"))
     follower = start_follower(f"host={scratch_directory}", "--startup-timeout=0")
     assert "No such file or directory" in read_failure(follower)
+
+
+def test_deletion_is_refused_until_an_idle_follower_has_exited(server, database, start_follower):
+    follower = start_follower(server.conninfo)
+    make_synchronous(server)
+    commit_and_check(server, database)
+    follower.send_signal(signal.SIGSTOP)
+    result = database.cluster.run("database", "delete", database.name, check=False)
+    follower.kill()
+    follower.wait()
+    assert result.returncode == 1 and b"has a live writer" in result.stderr
+    database.cluster.run("database", "delete", database.name)

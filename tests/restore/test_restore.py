@@ -390,6 +390,27 @@ def test_interrupted_restore_does_not_start(
         restored.start()
 
 
+def test_shown_times_are_exactly_those_that_restore_accepts(
+    start_server, create_database, cluster, scratch_directory
+):
+    server = start_server()
+    database = create_database(Recording.start(server), shard_count=2, stripe_size=8)
+    server.run_sql("CREATE TABLE items (id int)")
+    server.mark_lsn()
+    database.append()
+    times = cluster.run_json("database", "show", database.name, "--times")["restorable_times"]
+    for bound, offset_us, exit_status in [
+        ("start", -1, 1),
+        ("start", 0, 0),
+        ("end", -1, 0),
+        ("end", 0, 1),
+    ]:
+        target = server.run_sql(f"SELECT timestamptz '{times[bound]}' + interval '{offset_us} us'")
+        options = [f"--time={target}", f"--output-directory={scratch_directory}/{bound}{offset_us}"]
+        result = cluster.run("restore", database.name, *options, check=False)
+        assert result.returncode == exit_status, (bound, offset_us, result.stderr)
+
+
 def test_refuses_targets_that_cannot_be_restored(
     start_server, create_database, cluster, scratch_directory
 ):

@@ -1,0 +1,53 @@
+// database retention, set-retention and release-lease.
+#include <nlohmann/json.hpp>
+
+#include "admin/retention_description.h"
+#include "cli/database_command.h"
+#include "postgres/timestamp.h"
+
+namespace pagestore {
+namespace {
+
+std::string format_retention(const RetentionStatus& status) {
+  std::string text = fmt::format("retention {} s, retention LSN {}\n", status.retention_seconds,
+                                 status.retention_lsn);
+  for (const RetentionStatus::Lease& lease : status.leases) {
+    const auto unix_time = static_cast<int64_t>(lease.expiry_unix_time_ms / 1000);
+    text +=
+        fmt::format("lease of LSN {} until {}\n", lease.lsn, postgres::make_timestamp(unix_time));
+  }
+  return text;
+}
+
+template <typename Request>
+class RetentionCommand final : public DatabaseCommand {
+ private:
+  void declare_options(ArgumentList& arguments) override {
+    if constexpr (std::same_as<Request, SetRetentionRequest>) {
+      arguments.add_required_option("--retention", "SECONDS", request_.retention_seconds,
+                                    "How long old page versions stay readable");
+    } else if constexpr (std::same_as<Request, ReleaseLeaseRequest>) {
+      arguments.add_required_option("--lsn", "LSN", request_.lsn, "The LSN of the lease");
+    }
+  }
+
+  Task<Status> run_with_database(ClientContext& context, Database& database) override {
+    request_.database_id = database.get_route().database_id;
+    CO_ASSIGN_OR_RETURN(const RetentionStatus status,
+                        co_await context.client.call_controller(request_));
+    context.options.print_result(describe_retention(status), format_retention(status));
+    co_return {};
+  }
+
+  Request request_;
+};
+
+const CommandRegistration<RetentionCommand<GetRetentionRequest>> kGetRegistration(
+    "database retention", "Print the retention window and the leases");
+const CommandRegistration<RetentionCommand<SetRetentionRequest>> kSetRegistration(
+    "database set-retention", "Change the retention window");
+const CommandRegistration<RetentionCommand<ReleaseLeaseRequest>> kReleaseRegistration(
+    "database release-lease", "End the lease of an LSN");
+
+}  // namespace
+}  // namespace pagestore
