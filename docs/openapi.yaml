@@ -365,8 +365,9 @@ components:
     Controller:
       type: object
       additionalProperties: false
-      required: [name, address, is_up, is_active]
+      required: [name, address, http_address, is_up, is_active]
       properties:
+        http_address: {type: [string, "null"], description: "Null unless it is up"}
         name: {type: string}
         address: {type: string}
         is_up: {type: boolean}
@@ -554,8 +555,9 @@ components:
     DatabaseActivity:
       type: object
       additionalProperties: false
-      required: [name, id, commit_lsn, retention_lsn, log_leader, shards]
+      required: [name, id, is_log_reachable, commit_lsn, retention_lsn, log_leader, shards]
       properties:
+        is_log_reachable: {type: [boolean, "null"], description: "Null if the leader was not asked"}
         name: {type: string}
         id: {type: integer}
         commit_lsn: {$ref: "#/components/schemas/OptionalLsn"}
@@ -566,8 +568,10 @@ components:
       type: object
       additionalProperties: false
       required: [id, state, hash_range, start_lsn, end_lsn, server, replicas, hot_stripe,
-        parent_id, reads_per_second, ingested_bytes_per_second, lag_bytes, stored_bytes]
+        parent_id, reads_per_second, ingested_bytes_per_second, lag_bytes, stored_bytes,
+        is_reachable]
       properties:
+        is_reachable: {type: [boolean, "null"], description: "Null if the primary was not asked"}
         id: {type: integer}
         state: {enum: [staged, active, sealed]}
         hash_range: {type: string, pattern: "^[0-9a-f]{8}-[0-9a-f]{8}$"}

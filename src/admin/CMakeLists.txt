@@ -2,7 +2,7 @@ add_component(admin LIBRARIES pagestore_client pagestore_http pagestore_integrit
 
 # Each file becomes a C++ string literal, which embedded_files.cc includes.
 foreach(path page/index.html page/page.css page/main.js page/views.js page/elements.js
-             ../../docs/openapi.yaml)
+             page/health.js ../../docs/openapi.yaml)
   cmake_path(GET path FILENAME name)
   file(READ ${path} text)
   file(CONFIGURE OUTPUT embedded/${name}.inc CONTENT "R\"embedded(@text@)embedded\"" @ONLY)

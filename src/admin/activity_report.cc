@@ -11,24 +11,19 @@ namespace {
 
 constexpr Duration kStatusTimeout = 1s;
 
-struct ShardProgress {
-  uint64_t lag_bytes = 0;
-  uint64_t stored_bytes = 0;
-};
-
 struct DatabaseProgress {
-  std::optional<Lsn> commit_lsn;
-  std::map<ShardId, ShardProgress> shards;  // Those whose primary has answered.
+  std::optional<LogStatus> log;                   // Absent if the leader has not answered.
+  std::map<ShardId, Result<ShardStatus>> shards;  // The result of the request to each primary.
 };
 
 // The log is asked first, so the time between the two requests cannot appear as lag.
 Task<DatabaseProgress> measure_progress(RpcEndpoint& endpoint, const DatabaseRoute& route) {
-  const LogMember* leader = route.find_log_leader();
-  if (leader == nullptr) co_return {};
-  const Result<LogStatus> log = co_await endpoint.call(
-      leader->location.address, GetLogStatusRequest{route.database_id}, kStatusTimeout);
-  if (!log) co_return {};
-  DatabaseProgress progress{log->commit_position.lsn};
+  DatabaseProgress progress;
+  if (const LogMember* leader = route.find_log_leader()) {
+    Result<LogStatus> log = co_await endpoint.call(
+        leader->location.address, GetLogStatusRequest{route.database_id}, kStatusTimeout);
+    if (log) progress.log = std::move(*log);
+  }
   std::vector<std::pair<ShardId, Future<Result<ShardStatus>>>> calls;
   calls.reserve(route.shards.size());
   for (const ShardPlacement& shard : route.shards) {
@@ -37,15 +32,15 @@ Task<DatabaseProgress> measure_progress(RpcEndpoint& endpoint, const DatabaseRou
         endpoint.call(shard.replicas.front().address,
                       GetShardStatusRequest{route.database_id, shard.shard_id}, kStatusTimeout));
   }
-  for (auto& [shard_id, call] : calls) {
-    const Result<ShardStatus> status = co_await call;
-    const ShardInfo* shard = log->map.find_shard(shard_id);
-    if (!status || shard == nullptr) continue;
-    const Lsn end_lsn = std::min(log->commit_position.lsn, shard->end_lsn);
-    progress.shards[shard_id] = {end_lsn - std::min(end_lsn, status->position.lsn),
-                                 status->stored_bytes};
-  }
+  for (auto& [shard_id, call] : calls) progress.shards.emplace(shard_id, co_await call);
   co_return progress;
+}
+
+Json describe_lag(const LogStatus& log, ShardId shard_id, const ShardStatus& status) {
+  const ShardInfo* shard = log.map.find_shard(shard_id);
+  if (shard == nullptr) return nullptr;
+  const Lsn end_lsn = std::min(log.commit_position.lsn, shard->end_lsn);
+  return end_lsn - std::min(end_lsn, status.position.lsn);
 }
 
 Json describe_shard_activity(const DatabaseActivity& database, const DatabaseProgress& progress,
@@ -57,8 +52,11 @@ Json describe_shard_activity(const DatabaseActivity& database, const DatabasePro
   Json document = describe_shard(database.route, shard);
   document["reads_per_second"] = activity.reads_per_second;
   document["ingested_bytes_per_second"] = activity.ingested_bytes_per_second;
-  document["lag_bytes"] = is_measured ? Json(measured->second.lag_bytes) : Json();
-  document["stored_bytes"] = is_measured ? Json(measured->second.stored_bytes) : Json();
+  const ShardStatus* status = is_measured && measured->second ? &*measured->second : nullptr;
+  document["is_reachable"] = is_measured ? Json(status != nullptr) : Json();
+  document["lag_bytes"] =
+      status != nullptr && progress.log ? describe_lag(*progress.log, shard.id, *status) : Json();
+  document["stored_bytes"] = status != nullptr ? describe_stored_bytes(*status) : Json();
   return document;
 }
 
@@ -77,6 +75,7 @@ Json describe_controller(const ControllerState& controller) {
   const bool is_up = controller.status && controller.status->node_name == controller.name;
   return {{"name", controller.name},
           {"address", controller.address},
+          {"http_address", is_up ? Json(controller.status->http_address) : Json()},
           {"is_up", is_up},
           {"is_active", is_up && controller.status->is_active}};
 }
@@ -110,7 +109,8 @@ Task<Result<Json>> describe_cluster(AdminSession session, MetadataStore& store) 
 Task<Json> describe_activity(AdminSession session, DatabaseActivity activity, bool measures_idle) {
   const DatabaseRoute& route = activity.route;
   DatabaseProgress progress;
-  if (measures_idle || !activity.shards.empty()) {
+  const bool is_measured = measures_idle || !activity.shards.empty();
+  if (is_measured) {
     progress = co_await measure_progress(session.endpoint, route);
   }
   Json shards = Json::array();
@@ -121,7 +121,8 @@ Task<Json> describe_activity(AdminSession session, DatabaseActivity activity, bo
   co_return Json{
       {"name", route.name},
       {"id", route.database_id},
-      {"commit_lsn", progress.commit_lsn ? Json(to_string(*progress.commit_lsn)) : Json()},
+      {"is_log_reachable", is_measured ? Json(progress.log.has_value()) : Json()},
+      {"commit_lsn", progress.log ? Json(to_string(progress.log->commit_position.lsn)) : Json()},
       {"retention_lsn", to_string(route.retention_lsn)},
       {"log_leader", route.log.leader_name},
       {"shards", shards}};

@@ -30,7 +30,7 @@ Json describe_replica(ShardId shard_id, const WorkerLocation& replica,
   }
   row["replayed_lsn"] = to_string(status->position.lsn);
   row["published_lsn"] = to_string(status->manifest.position.lsn);
-  row["stored_bytes"] = status->stored_bytes;
+  row["stored_bytes"] = describe_stored_bytes(*status);
   row["read_count"] = status->read_count;
   row["piece_counts"] = Json::object();
   for (size_t index = 0; index < status->piece_counts.size(); ++index) {
@@ -89,6 +89,11 @@ Json describe_shard(const DatabaseRoute& route, const ShardInfo& shard) {
 
 bool is_listed_shard(const DatabaseRoute& route, const ShardInfo& shard) {
   return shard.state != ShardState::kAborted && shard.end_lsn >= route.retention_lsn;
+}
+
+Json describe_stored_bytes(const ShardStatus& status) {
+  const bool is_known = status.stored_bytes != 0 || status.manifest.object_name.empty();
+  return is_known ? Json(status.stored_bytes) : Json();
 }
 
 Result<StripeHash> parse_stripe_hash(std::string_view text) {

@@ -11,6 +11,8 @@ namespace pagestore {
 [[nodiscard]] Json describe_shard(const DatabaseRoute& route, const ShardInfo& shard);
 // Returns false for an aborted child, and for a parent that ends below the retention LSN.
 [[nodiscard]] bool is_listed_shard(const DatabaseRoute& route, const ShardInfo& shard);
+// Returns null while the replica has not loaded its manifest, and so does not know its size.
+[[nodiscard]] Json describe_stored_bytes(const ShardStatus& status);
 Result<StripeHash> parse_stripe_hash(std::string_view text);
 
 Task<Result<Json>> describe_database(Database& database);

@@ -38,6 +38,11 @@ constexpr auto kFiles = std::to_array<EmbeddedFile>({
 #include "embedded/elements.js.inc"
     },
     {
+        "/health.js",
+        "text/javascript",
+#include "embedded/health.js.inc"
+    },
+    {
         "/openapi.yaml",
         "application/yaml",
 #include "embedded/openapi.yaml.inc"

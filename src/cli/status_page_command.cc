@@ -1,9 +1,9 @@
 // cluster status-page.
-#include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "cli/command.h"
+#include "cli/client_command.h"
 #include "node/local_cluster.h"
+#include "protocol/admin_messages.h"
 #include "security/authority.h"
 
 namespace pagestore {
@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::chrono::hours kTokenLifetime{24};
 
-class StatusPageCommand final : public Command {
+class StatusPageCommand final : public ClientCommand {
  public:
   void declare_arguments(ArgumentList& /*arguments*/) override {}
 
@@ -19,24 +19,23 @@ class StatusPageCommand final : public Command {
     return options.require_cluster_directory();
   }
 
-  Status run(const GlobalOptions& options) override {
-    ASSIGN_OR_RETURN(const LocalClusterStatus status,
-                     LocalCluster(options.cluster_directory).get_status());
-    const auto controller = std::ranges::find_if(status.nodes, [](const LocalNodeStatus& node) {
-      return node.role == "controller" && node.pid != 0;
-    });
-    if (controller == status.nodes.end()) {
-      return make_error(ErrorCode::kUnavailable, "no controller is running; run `cluster up`");
-    }
-    std::string url = controller->metrics_url.substr(0, controller->metrics_url.rfind('/') + 1);
+ private:
+  Task<Status> run_with_client(ClientContext& context) override {
+    CO_ASSIGN_OR_RETURN(const LocalClusterStatus status,
+                        LocalCluster(context.options.cluster_directory).get_status());
+    // Any controller that answers is suitable, because a standby redirects.
+    CO_ASSIGN_OR_RETURN(const auto controller,
+                        co_await context.client.call_controller(GetControllerStatusRequest{}));
+    std::string url = fmt::format("http://{}/", controller.http_address);
     if (!status.authority_directory.empty()) {
       const Identity identity{.subject = "status-page", .scopes = {Scope::kMonitor}};
-      ASSIGN_OR_RETURN(const std::string token,
-                       Authority(status.authority_directory).issue_token(identity, kTokenLifetime));
+      CO_ASSIGN_OR_RETURN(
+          const std::string token,
+          Authority(status.authority_directory).issue_token(identity, kTokenLifetime));
       url += "#token=" + token;
     }
-    options.print_result({{"url", url}}, url);
-    return {};
+    context.options.print_result({{"url", url}}, url);
+    co_return {};
   }
 };
 

@@ -107,6 +107,7 @@ ClusterActivity StatusReporter::get_cluster_activity() const {
   ClusterActivity cluster{context_.catalog.get_name_index().size(), count_shards()};
   for (const WorkerId& worker : list_shard_workers()) {
     if (worker.worker_index == 0) cluster.servers.push_back({worker.node_name});
+    if (!context_.monitor.is_up(worker.node_name)) continue;
     ServerActivity& server = cluster.servers.back();
     const auto percent = std::lround(100 * context_.monitor.get_load(worker));
     server.load_percent = std::max(server.load_percent, static_cast<uint32_t>(percent));

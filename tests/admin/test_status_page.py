@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import subprocess
 
 import pytest
@@ -68,6 +69,14 @@ def save_screenshot(browser, name):
 
 def open_page(browser, client):
     browser.get(f"http://{client.address}/#token={client.token}")
+
+
+def wait_for_health(browser, *expected_texts):
+    def has_texts():
+        text = browser.execute_script("return document.getElementById('health')?.textContent ?? ''")
+        return all(expected in text for expected in expected_texts)
+
+    wait_until(has_texts, f"the line of health contains {expected_texts}")
 
 
 def check_split(browser, cluster):
@@ -171,5 +180,96 @@ def test_page_asks_for_a_token(cluster, api, browser):
     wait_until(field.is_displayed, "the form appears")
     field.send_keys("invalid\n")
     wait_until(browser.find_element(By.ID, "error").is_displayed, "the token is refused")
+    field.send_keys("токен\n")
+    wait_until(lambda: "ASCII" in browser.find_element(By.ID, "error").text, "the cause is shown")
     field.send_keys(create_token(cluster, "monitor") + "\n")
     wait_for_row(browser, "#nodes", lambda row: row[0] == "shard-1")
+
+
+def test_token_of_a_database_opens_that_database(cluster, api, browser):
+    cluster.run("database", "create", "Москва", "--shards=1")
+    open_page(browser, HttpClient(api.address, create_token(cluster, "read", "--database=Москва")))
+    wait_for_health(browser, "Healthy: this database")
+    wait_for_row(browser, "#database", lambda row: row[:2] == ["1", "active"])
+
+
+def test_similar_names_are_distinguishable(cluster, api, browser):
+    for name in [" ", "a  b", "a b", os.fsdecode(b"c\xfe"), os.fsdecode(b"c\xff")]:
+        cluster.run("database", "create", name, "--shards=1")
+    open_page(browser, api)
+    expected_names = ['" "', '"a  b"', "a b", "c\ufffd (ID 4)", "c\ufffd (ID 5)"]
+    assert wait_for_names(browser, bool) == expected_names
+    browser.find_element(By.ID, "search").send_keys("A B ")
+    wait_for_names(browser, lambda names: names == ["a b"])
+
+
+def test_updates_keep_the_selection_and_report_a_killed_controller(cluster, api, browser):
+    cluster.run("database", "create", "db", "--shards=1")
+    active_name = cluster.find_active_controller()
+    open_page(browser, api)
+    wait_for_names(browser, lambda names: names == ["db"])
+    link = browser.find_element(By.LINK_TEXT, "db")
+    browser.execute_script(
+        "arguments[0].focus(); getSelection().selectAllChildren(arguments[0])", link
+    )
+    cluster.run("database", "create", "later", "--shards=1")
+    wait_for_names(browser, lambda names: names == ["db", "later"])
+    assert browser.execute_script("return getSelection().toString()") == "db"
+    assert browser.switch_to.active_element == link
+    cluster.kill_node(active_name)
+    wait_for_health(browser, "Unknown", f"no answer from {active_name}")
+
+
+def test_page_of_a_paused_controller_is_stale_and_links_to_the_standby(cluster, api, browser):
+    active_name = cluster.find_active_controller()
+    (standby_name,) = {"controller-1", "controller-2"} - {active_name}
+    standby = HttpClient.connect(cluster, standby_name)
+    open_page(browser, api)
+    wait_for_health(browser, "Healthy")
+    cluster.pause_node(active_name)
+    wait_for_health(browser, "Unknown", f"no answer from {active_name}")
+    assert browser.find_elements(By.CSS_SELECTOR, "body.is-stale")
+    assert standby.address in cluster.run_json("cluster", "status-page")["url"]
+    click_link(browser, "#health", f"Open {standby_name}")
+    wait_for_health(browser, "Degraded", f"down: {active_name}")
+    cluster.resume_node(active_name)
+    wait_for_health(browser, "Healthy")
+
+
+def test_health_covers_the_object_store_etcd_and_the_standby(cluster, api, browser):
+    open_page(browser, api)
+    wait_for_health(browser, "Healthy")
+    (standby_name,) = {"controller-1", "controller-2"} - {cluster.find_active_controller()}
+    cluster.kill_node(standby_name)
+    wait_for_health(browser, f"Degraded: down: {standby_name}.")
+    cluster.pause_node("etcd-1")
+    wait_for_health(browser, "Unknown", "the check of etcd fails")
+    cluster.resume_node("etcd-1")
+    wait_for_health(browser, f"Degraded: down: {standby_name}.")
+    (cluster.directory / "objects").rename(cluster.directory / "moved_objects")
+    wait_for_health(browser, "Degraded: the check of the object store fails")
+
+
+def test_shard_is_unavailable_without_its_server_and_never_falsely_empty(
+    start_cluster, browser, tmp_path
+):
+    cluster = start_cluster("--shard-servers=1", "--workers=1", "--memory-mib=1024")
+    workload = tmp_path / "workload.toml"
+    workload.write_text(
+        "duration_seconds = 0.1\nwarmup_seconds = 0\nfloor_seconds = 0\n"
+        '[[databases]]\nname = "db"\nshards = 1\nsize_mib = 8\n'
+    )
+    cluster.run("bench", f"--workload={workload}")
+    browser.get(cluster.run_json("cluster", "status-page")["url"] + "&database=db")
+    wait_for_health(browser, "Healthy")
+
+    # The shard flushes on SIGTERM, and is closed after the restart.
+    cluster.signal_nodes(signal.SIGTERM, "shard-1")
+    wait_until(lambda: not cluster.get_node("shard-1").pid, "shard-1 has exited")
+    wait_for_health(browser, "down: shard-1", 'unavailable shards in "db"')
+    row = wait_for_row(browser, "#database", lambda row: row[1] == "unavailable")
+    assert not row[-1].endswith("B")
+    cluster.start_node("shard-1")
+    wait_for_health(browser, "Healthy")
+    assert read_rows(browser, "#database")[0][7] != "0 B"
+    assert cluster.run_json("shard", "status", "db")["replicas"][0]["stored_bytes"] != 0

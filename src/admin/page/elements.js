@@ -6,6 +6,20 @@ export function createElement(tag, properties, ...children) {
   return element;
 }
 
+// Makes the children of parent equal to children. Nodes that are equal already stay, and so keep
+// their selection, focus and scroll position.
+export function updateChildren(parent, children) {
+  const previousNodes = [...parent.childNodes];
+  children.forEach((child, index) => {
+    const node = child instanceof Node ? child : new Text(child);
+    const previous = previousNodes[index];
+    if (!previous) parent.append(node);
+    else if (previous.cloneNode().isEqualNode(node.cloneNode())) updateChildren(previous, [...node.childNodes]);
+    else previous.replaceWith(node);
+  });
+  for (const node of previousNodes.slice(children.length)) node.remove();
+}
+
 export function createBadge(text, className) {
   return createElement("span", { className: `badge ${className}` }, text);
 }

@@ -1,14 +1,19 @@
 // Polls the admin API, and keeps the state of the page: token, search, paging and selected database.
+import { createElement, updateChildren } from "./elements.js";
+import { listDatabaseProblems, listFailedChecks, listNodeProblems } from "./health.js";
 import * as views from "./views.js";
 
 const REFRESH_INTERVAL_MS = 2000;
 // That request goes to every worker of every shard server.
 const QUARANTINE_INTERVAL_MS = 10000;
 const REQUEST_TIMEOUT_MS = 15000;
+// Above the refresh interval plus the 2 s for which a request waits for a silent server.
+const MAX_DATA_AGE_MS = 6000;
+const AGE_CHECK_INTERVAL_MS = 500;
 const PAGE_SIZE = 25;
 
 const getElement = (id) => document.getElementById(id);
-const setContent = (id, children) => getElement(id).replaceChildren(...children.filter(Boolean));
+const setContent = (id, children) => updateChildren(getElement(id), children.filter(Boolean));
 const getFragment = () => new URLSearchParams(location.hash.slice(1));
 
 let cursors = [""];  // Of the pages up to the current one.
@@ -17,6 +22,8 @@ let quarantine = null;
 let quarantineTime = -Infinity;
 let refreshNumber = 0;
 let refreshTimer;
+let updateTime = null;  // Of the data on the page, while it is shown as current.
+let controllers = [];  // As of the last update.
 
 // A fragment is never sent to a server. The token leaves it at once, so that links can be shared.
 function takeTokenFromUrl() {
@@ -27,23 +34,43 @@ function takeTokenFromUrl() {
   history.replaceState(null, "", `#${fragment}`);
 }
 
-// This controller is a standby, which redirects the page. The fragment survives that.
-function moveToActiveController(token) {
+// Another controller is another origin, which has no access to this one's sessionStorage.
+function createFragmentWithToken() {
   const fragment = getFragment();
+  const token = sessionStorage.getItem("token");
   if (token) fragment.set("token", token);
-  history.replaceState(null, "", `#${fragment}`);
+  return `#${fragment}`;
+}
+
+// This controller is a standby, which redirects the page. The fragment survives that.
+function moveToActiveController() {
+  history.replaceState(null, "", createFragmentWithToken());
   location.reload();
+}
+
+// Returns the database that the token is confined to, or null. Only the server verifies the token.
+function getTokenDatabase() {
+  try {
+    const payload = sessionStorage.getItem("token").split(".")[1].replaceAll("-", "+").replaceAll("_", "/");
+    const bytes = Uint8Array.from(atob(payload), (character) => character.charCodeAt(0));
+    return JSON.parse(new TextDecoder().decode(bytes)).database ?? null;
+  } catch {
+    return null;
+  }
 }
 
 async function fetchDocument(path, parameters = {}) {
   const token = sessionStorage.getItem("token");
+  if (/[^ -~]/.test(token ?? "")) {
+    throw Object.assign(new Error("the token has a character that is not printable ASCII"), { status: 401 });
+  }
   const response = await fetch(`/v1/${path}?${new URLSearchParams(parameters)}`, {
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     redirect: "manual",
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   });
   if (response.type === "opaqueredirect") {
-    moveToActiveController(token);
+    moveToActiveController();
     throw new Error("moving to the active controller");
   }
   const body = await response.json();
@@ -58,10 +85,24 @@ async function fetchQuarantine() {
   return quarantine;
 }
 
-// Both loaders return a function that draws the result.
+// The status is 503 if a check fails, with the same document.
+async function fetchFailedChecks() {
+  try {
+    const response = await fetch("/health/ready", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    return listFailedChecks(await response.json());
+  } catch {
+    return [describeSilentController()];
+  }
+}
+
+function describeSilentController() {
+  return `no answer from ${controllers.find((controller) => controller.is_active)?.name ?? location.host}`;
+}
+
+// Both loaders return a function that draws the result and returns its problems.
 async function loadOverview() {
   const listing = {
-    search: getElement("search").value, order: getElement("order").value,
+    search: getElement("search").value.trim(), order: getElement("order").value,
     cursor: cursors.at(-1), limit: PAGE_SIZE,
   };
   const [cluster, { nodes }, activity] = await Promise.all([
@@ -74,16 +115,59 @@ async function loadOverview() {
     setContent("page-number", [`Page ${cursors.length}`]);
     setContent("totals", views.createTotals(cluster, nodes, quarantine));
     setContent("quarantine", views.createQuarantineSection(quarantine));
-    setContent("databases", views.createDatabaseTable(activity.databases, quarantine));
+    setContent("databases", views.createDatabaseTable(activity.databases, quarantine, listing));
     setContent("splits", views.createSplitTable(cluster.splits));
     setContent("nodes", views.createNodeTable(cluster, nodes));
+    controllers = cluster.controllers;
+    return [...listNodeProblems(cluster, nodes), ...listDatabaseProblems(activity.databases, quarantine)];
   };
 }
 
 async function loadDatabase(database) {
-  const [activity, entries] = await Promise.all(
-    ["activity", "quarantine"].map((path) => fetchDocument(path, { database })));
-  return () => setContent("database", views.createDatabaseView(activity.databases[0], entries));
+  const clusterPaths = getTokenDatabase() === null ? ["cluster", "nodes"] : [];
+  const [activity, entries, cluster, servers] = await Promise.all([
+    ...["activity", "quarantine"].map((path) => fetchDocument(path, { database })),
+    ...clusterPaths.map((path) => fetchDocument(path)),
+  ]);
+  return () => {
+    setContent("database", views.createDatabaseView(activity.databases[0], entries));
+    controllers = cluster?.controllers ?? [];
+    return [
+      ...(cluster ? listNodeProblems(cluster, servers.nodes) : []),
+      ...listDatabaseProblems(activity.databases, entries),
+    ];
+  };
+}
+
+function showHealth(isHealthy, ...children) {
+  setContent("health", children);
+  getElement("health").hidden = false;
+  getElement("health").classList.toggle("good", isHealthy);
+  document.body.classList.toggle("is-stale", updateTime === null);
+}
+
+function showCurrentHealth(problems) {
+  updateTime = Date.now();
+  const nodeText = getTokenDatabase() === null ? "all nodes" : "this database's log and shards";
+  if (problems.length > 0) showHealth(false, `Degraded: ${problems.join("; ")}.`);
+  else showHealth(true, `Healthy: ${nodeText}, etcd and the object store answer.`);
+}
+
+function createStandbyLink(controller) {
+  const url = `${location.protocol}//${controller.http_address}/`;
+  return createElement("a", { className: "standby", href: url }, `Open ${controller.name}`);
+}
+
+function showUnknownHealth(problems) {
+  updateTime = null;
+  const standbys = controllers.filter((controller) => controller.is_up && !controller.is_active);
+  showHealth(false, `Unknown: ${["this page is not current", ...problems].join("; ")}.`,
+    ...standbys.flatMap((controller) => [" ", createStandbyLink(controller)]));
+}
+
+function checkDataAge() {
+  if (updateTime === null || Date.now() - updateTime <= MAX_DATA_AGE_MS) return;
+  showUnknownHealth(document.hidden ? [] : [describeSilentController()]);
 }
 
 function showView(id) {
@@ -96,33 +180,35 @@ function showError(error) {
   if (error?.status === 404) showView(null);
   getElement("error").hidden = !error || (needsToken && !sessionStorage.getItem("token"));
   setContent("error", [error && `Cannot update: ${error.message}`]);
-  document.body.classList.toggle("is-stale", Boolean(error));
+  if (needsToken || error?.status === 404) getElement("health").hidden = true;
 }
 
 async function refresh() {
   clearTimeout(refreshTimer);
   takeTokenFromUrl();
   const number = ++refreshNumber;
-  const database = getFragment().get("database");
+  const database = getFragment().get("database") ?? getTokenDatabase();
+  const checkRequest = fetchFailedChecks();
   try {
     const draw = await (database === null ? loadOverview() : loadDatabase(database));
+    const failedChecks = await checkRequest;
     if (number !== refreshNumber) return;
-    draw();
+    showCurrentHealth([...failedChecks, ...draw()]);
     showView(database === null ? "overview" : "database");
     showError(null);
     setContent("update-time", [`Updated ${new Date().toLocaleTimeString()}`]);
   } catch (error) {
+    const failedChecks = await checkRequest;
     if (number !== refreshNumber) return;
+    showUnknownHealth(failedChecks);
     showError(error);
   }
   scheduleRefresh();
 }
 
-// Drawing would discard selected text.
 function scheduleRefresh() {
   clearTimeout(refreshTimer);
-  const isPaused = () => document.hidden || getSelection().type === "Range";
-  refreshTimer = setTimeout(() => (isPaused() ? scheduleRefresh() : refresh()), REFRESH_INTERVAL_MS);
+  refreshTimer = setTimeout(() => (document.hidden ? scheduleRefresh() : refresh()), REFRESH_INTERVAL_MS);
 }
 
 function changePage(newCursors) {
@@ -143,5 +229,11 @@ getElement("token-form").addEventListener("submit", (event) => {
   event.target.reset();
   refresh();
 });
+getElement("health").addEventListener("click", (event) => {
+  if (!event.target.matches("a.standby")) return;
+  event.preventDefault();
+  location.assign(event.target.href + createFragmentWithToken());
+});
+setInterval(checkDataAge, AGE_CHECK_INTERVAL_MS);
 addEventListener("hashchange", refresh);
 refresh();

@@ -11,10 +11,10 @@ const BYTES_PER_READ = 200e6 / 60e3;
 const STATE_CLASSES = {
   active: "good", committed: "good", up: "good", sealed: "muted", standby: "muted",
   staged: "warning", running: "warning", draining: "warning", aborted: "warning",
-  down: "bad", lost: "bad",
+  down: "bad", lost: "bad", unavailable: "bad",
 };
 const LOAD_COLUMNS = [
-  ["Reads/s", "number", (row) => formatCount(row.reads_per_second)],
+  ["Read attempts/s", "number", (row) => formatCount(row.reads_per_second)],
   ["Ingest", "number", (row) => formatBytes(row.ingested_bytes_per_second, "/s")],
 ];
 
@@ -22,8 +22,15 @@ const sumField = (rows, field) => rows.reduce((sum, row) => sum + (row[field] ??
 const computeLoad = (shard) =>
   shard.reads_per_second * BYTES_PER_READ + shard.ingested_bytes_per_second;
 const createStateBadge = (state) => createBadge(state, STATE_CLASSES[state]);
-const createDatabaseLink = (name) =>
-  createElement("a", { href: `#${new URLSearchParams({ database: name })}` }, name);
+const isUnavailable = (shard) => shard.is_reachable === false;
+
+// JSON replaces the bytes of a name that are not UTF-8, so no link can address that database.
+function createDatabaseLink(name, id) {
+  const className = "database-name";
+  const text = /^\s|\s\s|\s$/.test(name) ? JSON.stringify(name) : name;
+  if (name.includes("\ufffd")) return createElement("span", { className }, id ? `${text} (ID ${id})` : text);
+  return createElement("a", { className, href: `#${new URLSearchParams({ database: name })}` }, text);
+}
 
 function createLongTable(id, columns, rows, visibleCount) {
   const remainder = rows.slice(visibleCount);
@@ -38,14 +45,14 @@ function createLongTable(id, columns, rows, visibleCount) {
 
 function summarizeDatabase(database, quarantine) {
   const lags = database.shards.filter((shard) => shard.state === "active")
-    .map((shard) => shard.lag_bytes).filter((lag) => lag !== null);
+    .map((shard) => shard.lag_bytes);
   const entries = quarantine?.entries.filter((entry) => entry.database === database.name) ?? [];
   return {
     ...database,
     shard_count: database.shards.filter((shard) => shard.state === "active").length,
     reads_per_second: sumField(database.shards, "reads_per_second"),
     ingested_bytes_per_second: sumField(database.shards, "ingested_bytes_per_second"),
-    lag_bytes: lags.length > 0 ? Math.max(...lags) : null,
+    lag_bytes: lags.includes(null) ? null : Math.max(0, ...lags),
     max_load: Math.max(1, ...database.shards.map(computeLoad)),
     quarantined_ids: new Set(entries.map((entry) => entry.shard_id)),
   };
@@ -55,7 +62,7 @@ function createRangeBar(database, shards, isLarge) {
   return createElement("div", { className: isLarge ? "ranges large" : "ranges" }, shards.map((shard) => {
     const [first, last] = shard.hash_range.split("-").map((text) => parseInt(text, 16));
     const load = computeLoad(shard);
-    const percent = load === 0 ? 0 : 15 + 85 * load / database.max_load;
+    const percent = load === 0 ? 0 : 15 + 85 * (load / database.max_load);
     const range = createElement("div", {
       className: `range ${shard.state}`,
       title: `Shard ${shard.id}, ${shard.state}, ${shard.hash_range}, on ${shard.server ?? "no server"}, ` +
@@ -85,6 +92,7 @@ function createSplitTree(database) {
 function createDatabaseBadges(database) {
   const hasShard = (predicate) => database.shards.some(predicate);
   return [
+    (hasShard(isUnavailable) || database.is_log_reachable === false) && createStateBadge("unavailable"),
     database.quarantined_ids.size > 0 && createBadge("quarantine", "bad"),
     hasShard((shard) => shard.state === "staged") && createBadge("splitting", "warning"),
     hasShard((shard) => shard.hot_stripe !== null) && createBadge("hot stripe", "warning"),
@@ -97,11 +105,11 @@ export function createTotals(cluster, nodes, quarantine) {
   return [
     createTile("Servers up", `${upCount} of ${servers.length}`, upCount < servers.length ? "bad" : ""),
     createTile("Databases", formatCount(cluster.database_count)),
-    createTile("Shards", formatCount(cluster.shard_count)),
-    createTile("Reads/s", formatCount(sumField(cluster.shard_servers, "reads_per_second"))),
+    createTile("Shards, with sealed", formatCount(cluster.shard_count)),
+    createTile("Read attempts/s", formatCount(sumField(cluster.shard_servers, "reads_per_second"))),
     createTile("Ingest, all replicas",
       formatBytes(sumField(cluster.shard_servers, "ingested_bytes_per_second"), "/s")),
-    createTile("Quarantined", formatCount(quarantine?.entry_count) ?? "–",
+    createTile("Quarantined copies", formatCount(quarantine?.entry_count) ?? "–",
       quarantine?.entry_count > 0 ? "bad" : ""),
   ];
 }
@@ -124,12 +132,17 @@ export function createQuarantineSection(quarantine) {
     unreachable.length > 0 && createNote(`Unknown for ${unreachable.join(", ")}: no answer.`))];
 }
 
-export function createDatabaseTable(databases, quarantine) {
-  if (databases.length === 0) return [createNote("No database matches.")];
+function describeEmptyListing({ search, order }) {
+  if (order === "load") return `No ${search ? "matching " : ""}database is in use; this order omits idle ones.`;
+  return search ? "No database matches." : "There is no database to list.";
+}
+
+export function createDatabaseTable(databases, quarantine, listing) {
+  if (databases.length === 0) return [createNote(describeEmptyListing(listing))];
   const isUnsealed = (shard) => shard.state !== "sealed";
   return [
     createTable([
-      ["Name", "text", (database) => createDatabaseLink(database.name)],
+      ["Name", "text", (database) => createDatabaseLink(database.name, database.id)],
       ["Shards", "number", (database) => database.shard_count],
       ["Hash ranges", "wide", (database) => createRangeBar(database, database.shards.filter(isUnsealed), false)],
       ...LOAD_COLUMNS,
@@ -183,7 +196,7 @@ function createShardTable(database) {
   return createTable([
     ["Shard", "", (shard) => shard.id],
     ["State", "", (shard) => [
-      createStateBadge(shard.state),
+      createStateBadge(isUnavailable(shard) ? "unavailable" : shard.state),
       database.quarantined_ids.has(shard.id) && createBadge("quarantine", "bad"),
       shard.hot_stripe !== null && createBadge(`hot stripe ${shard.hot_stripe}`, "warning"),
     ]],

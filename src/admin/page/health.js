@@ -1,0 +1,34 @@
+// Derives the line of overall health from the documents of the admin API.
+
+const CHECK_LABELS = { etcd: "etcd", object_store: "the object store", leadership: "the active controller" };
+const VISIBLE_NAME_COUNT = 5;
+
+// Returns no problem if names is empty.
+function describeNames(label, names) {
+  if (names.length === 0) return [];
+  const hiddenCount = names.length - VISIBLE_NAME_COUNT;
+  const suffix = hiddenCount > 0 ? ` and ${hiddenCount} more` : "";
+  return [`${label} ${names.slice(0, VISIBLE_NAME_COUNT).join(", ")}${suffix}`];
+}
+
+// readiness is the document of /health/ready.
+export function listFailedChecks(readiness) {
+  return Object.entries(CHECK_LABELS).filter(([name]) => readiness.checks[name] !== "ok")
+    .map(([name, label]) => `the check of ${label} fails (${readiness.checks[name]})`);
+}
+
+export function listNodeProblems(cluster, servers) {
+  // A server that is marked as lost is a problem until its replicas are replaced.
+  const nodes = [...cluster.controllers, ...servers.filter((node) => !node.is_lost || node.replica_count > 0)];
+  return describeNames("down:", nodes.filter((node) => !node.is_up).map((node) => node.name));
+}
+
+export function listDatabaseProblems(databases, quarantine) {
+  const listNames = (predicate) => databases.filter(predicate).map((database) => JSON.stringify(database.name));
+  return [
+    ...describeNames("no answer from the log of", listNames((database) => database.is_log_reachable === false)),
+    ...describeNames("unavailable shards in",
+      listNames((database) => database.shards.some((shard) => shard.is_reachable === false))),
+    ...(quarantine.entry_count > 0 ? ["reads of quarantined pages fail"] : []),
+  ];
+}
