@@ -3,7 +3,11 @@ include(CMakePackageConfigHelpers)
 
 # Component `server`: the program, its units and configuration, and the manual.
 install(TARGETS pagestore DESTINATION bin COMPONENT server)
-foreach(role controller log-server shard-server)
+foreach(role controller log-server shard-server follower)
+  set(state_directories "")
+  if(NOT role STREQUAL follower)
+    set(state_directories "pagestore/${role} pagestore/objects")
+  endif()
   configure_file(deploy/pagestore.service.in packaging/pagestore-${role}.service @ONLY)
   install(FILES ${PROJECT_BINARY_DIR}/packaging/pagestore-${role}.service
           DESTINATION lib/systemd/system COMPONENT server)

@@ -101,3 +101,13 @@ groups:
         expr: pagestore_credentials_expiry_unix_seconds - time() < 14 * 86400
         labels: {severity: warning}
         annotations: {description: "Issue new credentials for the node within 14 days."}
+      - alert: PagestoreFollowerStopped
+        expr: pagestore_follower_streaming == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {description: "The WAL is not appended. Read the follower's log."}
+      - alert: PagestoreFollowerLagging
+        expr: pagestore_follower_lag_bytes > 64 * 2^20
+        for: 5m
+        labels: {severity: warning}
+        annotations: {description: "The log lacks over 64 MiB of the source's WAL."}

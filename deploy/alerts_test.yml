@@ -216,3 +216,23 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {description: "Issue new credentials for the node within 14 days."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_follower_streaming{database="shop"}', values: 1+0x59 0+0x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreFollowerStopped}
+      - eval_time: 90m
+        alertname: PagestoreFollowerStopped
+        exp_alerts:
+          - exp_labels: {severity: critical, database: shop}
+            exp_annotations: {description: "The WAL is not appended. Read the follower's log."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_follower_lag_bytes{database="shop"}', values: 1000+0x59 70000000+0x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreFollowerLagging}
+      - eval_time: 90m
+        alertname: PagestoreFollowerLagging
+        exp_alerts:
+          - exp_labels: {severity: warning, database: shop}
+            exp_annotations: {description: "The log lacks over 64 MiB of the source's WAL."}

@@ -7,17 +7,6 @@ namespace {
 
 using Texts = std::vector<std::string>;
 
-Result<Texts> convert_list(const toml::node& node) {
-  if (node.is_string()) return Texts{node.ref<std::string>()};
-  const toml::array* array = node.as_array();
-  if (array == nullptr || !array->is_homogeneous<std::string>()) {
-    return make_error(ErrorCode::kInvalidArgument, "must be a non-empty array of strings");
-  }
-  Texts texts;
-  for (const toml::node& element : *array) texts.push_back(element.ref<std::string>());
-  return texts;
-}
-
 // Returns the value as the occurrences of an option on a command line.
 Result<Texts> convert_value(const toml::node& node, ValueType type) {
   const auto refuse = [](std::string_view expected) {
@@ -58,6 +47,17 @@ void apply_option(TableReader& reader, const Argument& argument, bool is_overrid
 }
 
 }  // namespace
+
+Result<Texts> convert_list(const toml::node& node) {
+  if (node.is_string()) return Texts{node.ref<std::string>()};
+  const toml::array* array = node.as_array();
+  if (array == nullptr || !array->is_homogeneous<std::string>()) {
+    return make_error(ErrorCode::kInvalidArgument, "must be a non-empty array of strings");
+  }
+  Texts texts;
+  for (const toml::node& element : *array) texts.push_back(element.ref<std::string>());
+  return texts;
+}
 
 Result<std::set<std::string>> apply_config_file(const std::string& path,
                                                 const ArgumentList& arguments,

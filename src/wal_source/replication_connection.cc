@@ -48,6 +48,7 @@ Result<ReplicationConnection::Message> parse_message(const Buffer& bytes) {
   }
   return ReplicationConnection::Message{
       .start_lsn = Lsn{__builtin_bswap64(load<uint64_t>(data + 1))},
+      .source_end_lsn = Lsn{__builtin_bswap64(load<uint64_t>(data + 1 + sizeof(uint64_t)))},
       .wal = bytes.get_slice(kWalMessageHeaderSize, bytes.size() - kWalMessageHeaderSize)};
 }
 

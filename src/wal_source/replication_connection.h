@@ -33,7 +33,8 @@ class ReplicationConnection {
 
   struct Message {
     Lsn start_lsn;
-    Buffer wal;  // Empty in a keepalive message.
+    Lsn source_end_lsn;  // The end of the server's WAL; 0 in a keepalive message.
+    Buffer wal;          // Empty in a keepalive message.
     bool requests_reply = false;
   };
 

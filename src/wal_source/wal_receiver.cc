@@ -160,6 +160,7 @@ Status WalReceiver::consume_message(const ReplicationConnection::Message& messag
                       stream_lsn_, message.start_lsn);
   }
   stream_lsn_ = stream_lsn_ + wal.size();
+  source_end_lsn_ = message.source_end_lsn;
   if (message.start_lsn < start_cursor_.end_lsn) {
     const size_t known_size = std::min(wal.size(), start_cursor_.end_lsn - message.start_lsn);
     if (!is_history_checked_) last_record_prefix_.append(wal.first(known_size));

@@ -33,6 +33,8 @@ class WalReceiver {
   // one is cheap, and returns nothing new until get_socket() is readable.
   [[nodiscard]] bool is_caught_up() const;
   [[nodiscard]] int get_socket() const { return connection_->get_socket(); }
+  // Returns the end of the server's WAL as of the last WAL that was received.
+  [[nodiscard]] Lsn get_source_end_lsn() const { return source_end_lsn_; }
 
   // Tells the server that its WAL up to lsn is durable, which releases synchronous commits and
   // advances the slot. Thread-safe; does not block.
@@ -53,6 +55,7 @@ class WalReceiver {
   // Nothing is reported to a server that may have a different history.
   std::atomic<bool> is_history_checked_;
   std::atomic<Lsn> flushed_lsn_;
+  Lsn source_end_lsn_;
   std::optional<Error> pending_error_;
   bool is_input_drained_ = false;
   Clock::time_point message_time_ = Clock::now();

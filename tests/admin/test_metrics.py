@@ -6,6 +6,7 @@ import subprocess
 import yaml
 
 from tests.support.cluster import REPOSITORY_DIRECTORY, fetch_url, wait_until
+from tests.support.follower import FollowerService
 
 PROMTOOL = REPOSITORY_DIRECTORY / ".tools/bin/promtool"
 ALERTS_PATH = REPOSITORY_DIRECTORY / "deploy/alerts.yml"
@@ -98,6 +99,11 @@ def test_alerts_select_only_exported_series(cluster):
     series = {
         key for node in list_pagestore_nodes(cluster) for key in cluster.read_metrics(node.name)
     }
+    follower = FollowerService(
+        cluster, [{"name": "missing", "source": f"host={cluster.directory}"}]
+    )
+    follower.wait_for_failure("missing")
+    series |= set(follower.read_metrics())
     selectors = re.findall(r"(pagestore_\w+)(?:{(.*?)})?", ALERTS_PATH.read_text())
     assert len(selectors) > 10
     for name, matchers in selectors:

@@ -2,13 +2,16 @@
 
 import shutil
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from tests.oracle.recording import Recording
 from tests.support import postgres
+from tests.support.admin_api import create_token
 from tests.support.cluster import wait_until
+from tests.support.follower import FollowerService
 from tests.support.postgres import PostgresServer
 
 SYNCHRONOUS = "ALTER SYSTEM SET synchronous_standby_names = 'pagestore'; SELECT pg_reload_conf()"
@@ -252,3 +255,72 @@ def test_deletion_is_refused_until_an_idle_follower_has_exited(server, database,
     follower.wait()
     assert result.returncode == 1 and b"has a live writer" in result.stderr
     database.cluster.run("database", "delete", database.name)
+
+
+def test_service_isolates_restarts_and_reports_its_followers(
+    server, database, create_database, start_server, tmp_path
+):
+    cluster = database.cluster
+    other_server = start_server({}, ["--wal-segsize=1"])
+    other = create_database(Recording.start(other_server), 1, 8)
+    token_paths = {
+        item.name: tmp_path / f"{index}.token" for index, item in enumerate([database, other])
+    }
+
+    def write_token(name):
+        token_paths[name].write_text(create_token(cluster, "write", f"--database={name}"))
+
+    def wait_for_streaming(name, expected):
+        wait_until(
+            lambda: service.read_metric("streaming", name) == expected,
+            f"{name} has streaming={expected}",
+        )
+
+    write_token(database.name)
+    sources = {database.name: server.conninfo, other.name: other_server.conninfo}
+    service = FollowerService(
+        cluster,
+        [
+            {"name": name, "source": source, "token-file": str(token_paths[name])}
+            for name, source in sources.items()
+        ],
+    )
+    service.wait_for_failure(other.name)
+    make_synchronous(server)
+    commit_and_check(server, database)
+    assert service.read_metric("appended_bytes_total", database.name) > 1_000_000
+    assert [service.read_metric("streaming", name) for name in sources] == [1, 0]
+
+    write_token(other.name)
+    lsn = postgres.parse_lsn(other_server.run_sql("SELECT pg_current_wal_insert_lsn()"))
+    other_server.run_sql("CREATE TABLE items (id int)")
+    wait_for_lsn(other, service.process, lsn)
+    wait_for_streaming(other.name, 1)
+    other_server.stop()
+    wait_for_streaming(other.name, 0)
+    commit_and_check(server, database)
+    cluster.verify_database(database.name)
+    service.process.terminate()
+    assert service.process.wait(timeout=postgres.TIMEOUT_SECONDS) == 0
+
+
+def test_service_reports_its_lag_and_stays_stopped_when_fenced(server, start_cluster):
+    cluster = start_cluster(
+        "--controllers=1", "--shard-servers=1", "--workers=1", "--memory-mib=256"
+    )
+    cluster.run("database", "create", "db", "--shards=1", f"--source={server.conninfo}")
+    service = FollowerService(cluster, [{"name": "db", "source": server.conninfo}])
+    wait_until(lambda: service.read_metric("appended_bytes_total", "db"), "the writer is open")
+    cluster.pause_node("log-1", "log-2", "log-3")
+    server.run_sql(2 * INSERTION)
+    wait_until(lambda: service.read_metric("lag_bytes", "db") > 2_000_000, "the lag is reported")
+    cluster.resume_node("log-1", "log-2", "log-3")
+    wait_until(lambda: service.read_metric("lag_bytes", "db") < 8192, "the lag has ended")
+
+    service.process.send_signal(signal.SIGSTOP)
+    server.run_sql(INSERTION)
+    cluster.run("wal", "append", "db", f"--wal-directory={server.wal_directory}")
+    service.process.send_signal(signal.SIGCONT)
+    service.wait_for_failure("db")
+    time.sleep(3)  # Above the restart delay.
+    assert service.read_metric("streaming", "db") == 0

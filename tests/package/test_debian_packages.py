@@ -7,7 +7,7 @@ import pytest
 
 from tests.support.cluster import Cluster, wait_until
 
-ROLES = ["controller", "log-server", "shard-server"]
+ROLES = ["controller", "log-server", "shard-server", "follower"]
 
 
 def run_command(*command, **options):

@@ -1,0 +1,25 @@
+// The configuration file of `pagestore follower`.
+#pragma once
+
+#include "cli/command.h"
+#include "wal_source/wal_receiver.h"
+
+namespace pagestore {
+
+struct FollowedDatabase {
+  std::string name;
+  wal_source::WalReceiver::Options source;
+  GlobalOptions options;  // The cluster, and this database's credentials.
+};
+
+struct FollowerConfiguration {
+  std::string metrics_host = "127.0.0.1";
+  uint32_t metrics_port = 7010;
+  std::vector<FollowedDatabase> databases;
+};
+
+// The values that are set in options take precedence over those of the file.
+Result<FollowerConfiguration> load_follower_configuration(const std::string& path,
+                                                          const GlobalOptions& options);
+
+}  // namespace pagestore

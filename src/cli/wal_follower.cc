@@ -1,0 +1,131 @@
+#include "cli/wal_follower.h"
+
+#include "base/log.h"
+#include "cli/stop_signal.h"
+
+namespace pagestore {
+namespace {
+
+using wal_source::WalReceiver;
+using Chunks = std::vector<postgres::WalChunk>;
+
+// Bounds the time until a stop request or a failed append is noticed.
+constexpr auto kReceiveTimeout = 100ms;
+
+// Synchronous commits wait for a receiver that is caught up, so it runs on the event loop, without
+// two thread wakeups. A backlog is parsed on another thread.
+Task<Result<Chunks>> read_chunks(SystemRuntime& runtime, std::shared_ptr<WalReceiver> receiver) {
+  if (receiver->is_caught_up()) {
+    co_await runtime.wait_until_readable(receiver->get_socket(), kReceiveTimeout);
+    co_return receiver->read_chunks(0ms);
+  }
+  co_return co_await run_offloaded(
+      runtime, [receiver = std::move(receiver)] { return receiver->read_chunks(kReceiveTimeout); });
+}
+
+}  // namespace
+
+Task<Status> WalFollower::follow_source(Duration startup_timeout) {
+  const TimePoint deadline = runtime_.get_time() + startup_timeout;
+  Backoff backoff(runtime_, 10ms, 500ms);
+  while (!is_stop_requested()) {
+    const Lsn previous_lsn = acknowledged_lsn_;
+    const Status status = co_await follow_once();
+    report_progress(/*is_streaming=*/false);
+    if (status) break;
+    if (!is_transient(status.error().code) || (!has_streamed_ && runtime_.get_time() > deadline)) {
+      co_return status;
+    }
+    if (std::exchange(last_warning_, status.error().message) != status.error().message) {
+      log_warning("streaming_retried", {{"database", database_.get_route().name},
+                                        {"lsn", acknowledged_lsn_},
+                                        {"error", status.error()}});
+    }
+    if (acknowledged_lsn_ != previous_lsn) backoff.reset();
+    co_await backoff.sleep();
+  }
+  co_return {};
+}
+
+// Streams over one source connection. Succeeds only when a stop is requested. If writer_ is
+// null, opens it once the source has sent a valid record that the log lacks, so that a wrong
+// source fences nobody. Resets writer_ if it fails.
+Task<Status> WalFollower::follow_once() {
+  if (writer_ == nullptr) {
+    CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database_.get_log_status());
+    start_at(log.cursor);
+  }
+  CO_ASSIGN_OR_RETURN(const auto receiver,
+                      co_await run_offloaded(runtime_, [source = source_, cursor = cursor_] {
+                        return WalReceiver::open(source, cursor);
+                      }));
+  has_streamed_ = true;
+  log_info("streaming_started", {{"database", database_.get_route().name},
+                                 {"lsn", cursor_.end_lsn},
+                                 {"slot", source_.slot_name.empty() ? "none" : source_.slot_name}});
+  receiver->report_flushed(acknowledged_lsn_);
+  Chunks chunks;
+  while (chunks.empty()) {
+    if (is_stop_requested()) co_return {};
+    CO_ASSIGN_OR_RETURN(chunks, co_await receive_chunks(receiver));
+  }
+  if (writer_ == nullptr) CO_RETURN_IF_ERROR(co_await open_writer());
+  last_warning_.clear();
+  AppendPipeline pipeline(runtime_, *writer_);
+  const Status source_status = co_await append_stream(receiver, std::move(chunks), pipeline);
+  if (const Status status = co_await pipeline.wait_until_idle(); !status) {
+    // Only a new writer learns which of the unacknowledged appends were saved.
+    writer_.reset();
+    co_return status;
+  }
+  co_return source_status;
+}
+
+void WalFollower::start_at(const postgres::WalCursor& cursor) {
+  cursor_ = cursor;
+  acknowledged_lsn_ = cursor.end_lsn;
+}
+
+// Returns kUnavailable if the log no longer ends at cursor_, where the source was checked.
+Task<Status> WalFollower::open_writer() {
+  const Failure has_advanced = make_error(
+      ErrorCode::kUnavailable, "another writer has advanced the log; checking the source again");
+  CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database_.get_log_status());
+  if (log.cursor != cursor_) co_return has_advanced;
+  CO_ASSIGN_OR_RETURN(writer_, co_await database_.open_writer());
+  if (writer_->get_initial_cursor() == cursor_) co_return {};
+  start_at(writer_->get_initial_cursor());
+  co_return has_advanced;
+}
+
+// Starts with chunks, which have already been received.
+Task<Status> WalFollower::append_stream(std::shared_ptr<WalReceiver> receiver, Chunks chunks,
+                                        AppendPipeline& pipeline) {
+  while (true) {
+    for (const postgres::WalChunk& chunk : std::exchange(chunks, {})) {
+      cursor_ = chunk.end_cursor;
+      const auto report = [this, receiver, end_lsn = cursor_.end_lsn, size = chunk.bytes.size()] {
+        acknowledged_lsn_ = end_lsn;
+        receiver->report_flushed(end_lsn);
+        report_progress(/*is_streaming=*/true, size);
+      };
+      CO_RETURN_IF_ERROR(co_await pipeline.append(make_append_content(chunk), report));
+    }
+    if (is_stop_requested() || !pipeline.get_status()) co_return {};
+    CO_ASSIGN_OR_RETURN(chunks, co_await receive_chunks(receiver));
+  }
+}
+
+Task<Result<Chunks>> WalFollower::receive_chunks(std::shared_ptr<WalReceiver> receiver) {
+  Result<Chunks> chunks = co_await read_chunks(runtime_, receiver);
+  source_end_lsn_ = std::max(source_end_lsn_, receiver->get_source_end_lsn());
+  report_progress(chunks.has_value());
+  co_return chunks;
+}
+
+void WalFollower::report_progress(bool is_streaming, uint64_t appended_bytes) const {
+  on_progress_({is_streaming, source_end_lsn_ - std::min(source_end_lsn_, acknowledged_lsn_),
+                appended_bytes});
+}
+
+}  // namespace pagestore

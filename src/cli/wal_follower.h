@@ -1,0 +1,56 @@
+#pragma once
+
+#include "cli/append_pipeline.h"
+#include "client/database.h"
+#include "net/system_runtime.h"
+#include "wal_source/wal_receiver.h"
+
+namespace pagestore {
+
+// Appends the WAL of a live server to one database.
+class WalFollower {
+ public:
+  struct Progress {
+    bool is_streaming = false;
+    uint64_t lag_bytes = 0;       // WAL that the source has announced and the log lacks.
+    uint64_t appended_bytes = 0;  // Acknowledged since the previous report.
+  };
+  using ProgressHandler = std::function<void(const Progress&)>;
+
+  WalFollower(SystemRuntime& runtime, Database& database, wal_source::WalReceiver::Options source,
+              ProgressHandler on_progress)
+      : runtime_(runtime),
+        database_(database),
+        source_(std::move(source)),
+        on_progress_(std::move(on_progress)) {}
+
+  // Succeeds once is_stop_requested(). Retries transient failures: for startup_timeout before the
+  // first stream has started, and without a limit afterwards.
+  Task<Status> follow_source(Duration startup_timeout);
+
+  [[nodiscard]] Lsn get_acknowledged_lsn() const { return acknowledged_lsn_; }
+
+ private:
+  Task<Status> follow_once();
+  void start_at(const postgres::WalCursor& cursor);
+  Task<Status> open_writer();
+  Task<Status> append_stream(std::shared_ptr<wal_source::WalReceiver> receiver,
+                             std::vector<postgres::WalChunk> chunks, AppendPipeline& pipeline);
+  Task<Result<std::vector<postgres::WalChunk>>> receive_chunks(
+      std::shared_ptr<wal_source::WalReceiver> receiver);
+  void report_progress(bool is_streaming, uint64_t appended_bytes = 0) const;
+
+  SystemRuntime& runtime_;
+  Database& database_;
+  wal_source::WalReceiver::Options source_;
+  ProgressHandler on_progress_;
+
+  std::unique_ptr<Writer> writer_;
+  postgres::WalCursor cursor_;  // After the last chunk that was sent.
+  Lsn acknowledged_lsn_;
+  Lsn source_end_lsn_;
+  bool has_streamed_ = false;
+  std::string last_warning_;
+};
+
+}  // namespace pagestore

@@ -1,0 +1,39 @@
+"""A running `pagestore follower`."""
+
+import json
+
+from tests.support.cluster import Cluster, fetch_url, wait_until
+
+
+class FollowerService:
+    def __init__(self, cluster: Cluster, databases: list[dict[str, str]]) -> None:
+        """Each element of databases has the keys of one [[databases]] table."""
+        addresses = [node.address for node in cluster.list_nodes("controller")]
+        lines = [f"controller = {json.dumps(addresses)}", "metrics-port = 0"]
+        for database in databases:
+            lines += [
+                "[[databases]]",
+                *(f"{key} = {json.dumps(value)}" for key, value in database.items()),
+            ]
+        path = cluster.directory / "follower.toml"
+        path.write_text("\n".join(lines))
+        self.process = cluster.start_command("follower", "--config", path)
+        assert self.process.stderr
+        port = int(self.process.stderr.readline().rpartition("metrics_port=")[2])
+        self._metrics_url = f"http://127.0.0.1:{port}/metrics"
+
+    def read_metrics(self) -> dict[str, float]:
+        lines = fetch_url(self._metrics_url).splitlines()
+        samples = (line.rpartition(" ") for line in lines if not line.startswith("#"))
+        return {name: float(value) for name, _, value in samples}
+
+    def read_metric(self, metric_name: str, database_name: str) -> float | None:
+        return self.read_metrics().get(
+            f'pagestore_follower_{metric_name}{{database="{database_name}"}}'
+        )
+
+    def wait_for_failure(self, database_name: str) -> None:
+        wait_until(
+            lambda: self.read_metric("failures_total", database_name),
+            f"the follower of {database_name} has failed",
+        )
