@@ -323,7 +323,7 @@ components:
     search:
       name: search
       in: query
-      description: Part of the name, in any ASCII letter case
+      description: Part of the name, in any letter case
       schema: {type: string}
     order:
       name: order

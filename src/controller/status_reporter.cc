@@ -1,8 +1,9 @@
 #include "controller/status_reporter.h"
 
 #include <algorithm>
-#include <cctype>
+#include <boost/locale/encoding_utf.hpp>
 #include <cmath>
+#include <locale>
 
 #include "base/metrics.h"
 #include "controller/server_registry.h"
@@ -41,9 +42,18 @@ size_t get_state_index(const ServerRecord& server, bool is_up) {
   return is_up ? 2 : 3;
 }
 
-bool contains_text(std::string_view name, std::string_view text) {
-  const auto to_lower = [](unsigned char character) { return std::tolower(character); };
-  return text.empty() || !std::ranges::search(name, text, {}, to_lower, to_lower).empty();
+// Omits the bytes of text that are not UTF-8.
+std::wstring convert_to_lower_case(std::string_view text) {
+  static const std::locale locale("C.UTF-8");
+  std::wstring characters = boost::locale::conv::utf_to_utf<wchar_t>(text.begin(), text.end());
+  std::use_facet<std::ctype<wchar_t>>(locale).tolower(characters.data(),
+                                                      characters.data() + characters.size());
+  return characters;
+}
+
+bool contains_text(std::string_view name, std::wstring_view lower_case_text) {
+  return lower_case_text.empty() ||
+         convert_to_lower_case(name).find(lower_case_text) != std::wstring::npos;
 }
 
 }  // namespace
@@ -183,10 +193,11 @@ StatusReporter::ShardActivities StatusReporter::collect_shard_activities() const
 std::vector<DatabaseId> StatusReporter::select_by_name(const ListDatabasesRequest& request) const {
   const size_t max_count = std::min(request.max_count, kMaxListedDatabaseCount);
   const Catalog::NameIndex& names = context_.catalog.get_name_index();
+  const std::wstring search_text = convert_to_lower_case(request.search_text);
   std::vector<DatabaseId> ids;
   for (auto entry = names.upper_bound(request.after_name);
        entry != names.end() && ids.size() < max_count; ++entry) {
-    if (contains_text(entry->first, request.search_text)) ids.push_back(entry->second);
+    if (contains_text(entry->first, search_text)) ids.push_back(entry->second);
   }
   return ids;
 }
@@ -200,12 +211,12 @@ std::vector<DatabaseId> StatusReporter::select_by_load(const ListDatabasesReques
         context_.options.compute_load(shard.reads_per_second, shard.ingested_bytes_per_second);
   }
   std::ranges::sort(loads, std::greater());
+  const std::wstring search_text = convert_to_lower_case(request.search_text);
   std::vector<DatabaseId> ids;
   for (const auto& [load, id] : loads) {
     if (ids.size() == request.max_count) break;
     const DatabaseRecord* database = context_.catalog.find_database(id);
-    if (database != nullptr && contains_text(database->name, request.search_text))
-      ids.push_back(id);
+    if (database != nullptr && contains_text(database->name, search_text)) ids.push_back(id);
   }
   return ids;
 }

@@ -201,6 +201,10 @@ def test_similar_names_are_distinguishable(cluster, api, browser):
     assert wait_for_names(browser, bool) == expected_names
     browser.find_element(By.ID, "search").send_keys("A B ")
     wait_for_names(browser, lambda names: names == ["a b"])
+    cluster.run("database", "create", "Москва", "--shards=1")
+    browser.find_element(By.ID, "search").clear()
+    browser.find_element(By.ID, "search").send_keys("москва")
+    wait_for_names(browser, lambda names: names == ["Москва"])
 
 
 def test_updates_keep_the_selection_and_report_a_killed_controller(cluster, api, browser):
