@@ -20,7 +20,7 @@ if [ "$1" != build ]; then
         bzip2 ca-certificates clang-format-19 clang-tidy-19 curl gcc git libclang-rt-19-dev llvm-19
         mypy postgresql-15 procps python3-pytest python3-pytest-xdist spin
         chromium chromium-driver python3-jsonschema python3-selenium python3-yaml
-        g++ python3-pip python3-setuptools python3-wheel zstd e2fsprogs fuse3
+        g++ python3-pip python3-setuptools python3-typeshed python3-wheel zstd e2fsprogs fuse3
     )
 fi
 [ "$1" != bench ] || packages+=(fio)
