@@ -31,6 +31,11 @@ the capacity it leaves a backlog that saturates the server for a further 30 s.
 In the third row the backlog took 25 s to drain. A queued read is below the one cached version of a hot page, and so replayed it from
 an image. With a second cached version (b596179), the backlog of an outage of 15 s took 6 s on a busy machine.
 
+The limit of 10 s failed about 3,000 reads in each of three failovers on a busy machine. A cold replica answered fewer reads than arrived, so
+the backlog was larger than at the first refusal. The limit now applies only if the client's own rate has risen, and is 30 s otherwise.
+With half the capacity for 14 s, the client's test fails no read instead of 6,707. The cost is a longer backlog in a client whose
+shard is overloaded by other clients. Detecting the failover instead was rejected: to a client, a cut looks like a migration.
+
 ## Goodput in the simulator
 
 `tests/simulation/overload_test.cc` makes work 50 times as slow. The figures are answered reads a second.

@@ -334,6 +334,28 @@ TEST_F(ClientTest, SustainedOverloadKeepsGoodputAndLeavesShortBacklog) {
   EXPECT_THAT(errors_, testing::Each(testing::Field(&Error::code, ErrorCode::kOverloaded)));
 }
 
+TEST_F(ClientTest, ReplicaWithLowCapacityAfterFailoverFailsNoRead) {
+  start_reads(8000, 1ms);
+  primary_.kill();
+  secondary_.read_duration = 10ms;
+  secondary_.max_running_count = 5;  // 500 of the 1,000 reads/s.
+  start_reads(14'000, 1ms);
+  secondary_.max_running_count = 30;
+  run_reads(8000, 1ms);
+  EXPECT_EQ(errors_.size(), 0);
+  EXPECT_LT(durations_.back(), 20ms);
+}
+
+TEST_F(ClientTest, PermanentLossOfCapacityLeavesShortBacklog) {
+  start_reads(4000, 2ms);
+  primary_.kill();
+  secondary_.read_duration = 100ms;
+  secondary_.max_running_count = 20;  // 200 of the 500 reads/s.
+  start_reads(16'000, 2ms);
+  simulator_.run_for(5s);
+  EXPECT_EQ(durations_.size(), 20'000);
+}
+
 TEST_F(ClientTest, OutageAfterARefusalIsNoSustainedOverload) {
   primary_.refusal_code = secondary_.refusal_code = ErrorCode::kOverloaded;
   start_reads(10, 1ms);

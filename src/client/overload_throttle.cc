@@ -17,6 +17,10 @@ constexpr Duration kThrottleDuration = 500ms;  // After the last refusal.
 constexpr Duration kMaxSilenceDuration = 1s;
 // A queued read is not sent in the last quarter of its wait, or in this time before its deadline.
 constexpr Duration kMaxDeadlineMargin = 250ms;
+constexpr Duration kMinRateDuration = 5s;  // Over which a read rate is averaged.
+constexpr double kMaxNormalRateFactor = 1.5;
+// Consecutive periods of kSustainedDuration in which the backlog may grow at the normal read rate.
+constexpr int kMaxGrowthPeriodCount = 3;
 
 }  // namespace
 
@@ -40,6 +44,17 @@ struct OverloadThrottle::Account {
   int64_t backlog_growth = 0;  // New reads minus answers, in this period of kSustainedDuration.
   bool is_sustained = false;
 };
+
+void OverloadThrottle::sample_read_count() {
+  const TimePoint now = scheduler_.get_time();
+  if (now < newer_sample_.time + kMinRateDuration) return;
+  older_sample_ = std::exchange(newer_sample_, {now, read_count_});
+}
+
+double OverloadThrottle::compute_read_rate(const CountSample& sample) const {
+  return static_cast<double>(read_count_ - sample.read_count) /
+         (std::max(scheduler_.get_time() - sample.time, kMinRateDuration) / 1.0s);
+}
 
 bool OverloadThrottle::take_credit_from_account(ShardId shard_id) {
   const auto entry = accounts_.find(shard_id);
@@ -74,9 +89,13 @@ void OverloadThrottle::credit_answer(ShardId shard_id) {
 }
 
 void OverloadThrottle::record_refusal(ShardId shard_id) {
+  const TimePoint now = scheduler_.get_time();
+  if (now > std::exchange(last_refusal_time_, now) + kSustainedDuration) {
+    normal_read_rate_ = compute_read_rate(older_sample_);
+  }
   const auto [entry, is_new] = accounts_.try_emplace(shard_id);
   if (is_new) entry->second = std::make_shared<Account>(scheduler_);
-  entry->second->refusal_time = scheduler_.get_time();
+  entry->second->refusal_time = now;
   entry->second->has_new_reply = true;
   if (is_new) tasks_.spawn(maintain_account(shard_id, entry->second));
 }
@@ -84,7 +103,8 @@ void OverloadThrottle::record_refusal(ShardId shard_id) {
 Task<> OverloadThrottle::maintain_account(ShardId shard_id, std::shared_ptr<Account> account) {
   TimePoint now = scheduler_.get_time();
   TimePoint reply_time = now;
-  TimePoint period_end_time = now + kSustainedDuration;
+  CountSample period_start{now, read_count_};
+  int growth_period_count = 0;
   while (now < (account->waiters.is_empty() ? account->refusal_time + kThrottleDuration
                                             : reply_time + kMaxSilenceDuration)) {
     co_await sleep_for(scheduler_, kGrantInterval);
@@ -92,9 +112,12 @@ Task<> OverloadThrottle::maintain_account(ShardId shard_id, std::shared_ptr<Acco
     if (std::exchange(account->has_new_reply, false)) reply_time = now;
     account->add_credit(kCreditPerInterval);
     account->grant_unused_credit();
-    if (now < period_end_time) continue;
-    period_end_time += kSustainedDuration;
-    account->is_sustained |= std::exchange(account->backlog_growth, 0) > 0;
+    if (now < period_start.time + kSustainedDuration) continue;
+    const bool has_rate_risen = compute_read_rate(std::exchange(period_start, {now, read_count_})) >
+                                kMaxNormalRateFactor * normal_read_rate_;
+    growth_period_count =
+        std::exchange(account->backlog_growth, 0) > 0 ? growth_period_count + 1 : 0;
+    account->is_sustained |= growth_period_count >= (has_rate_risen ? 1 : kMaxGrowthPeriodCount);
   }
   account->waiters.notify_through(kNoDeadline);
   accounts_.erase(shard_id);
