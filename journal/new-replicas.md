@@ -82,13 +82,25 @@ The gains of these two changes were not measured separately.
 ## What still limits a failover without a warm replica
 
 At 72 MB/s the new primary caught up within 2 s, but then answered 5,000 to 8,000 of 12,000 reads/s for many seconds. Each
-read replayed 60 to 300 pieces instead of 30. The image builder had made about 200 images during the catch-up, and the
-layer was frozen before it could make more, so the serving loop did that redo.
+read replayed 60 to 300 pieces instead of 30. The first guess was a lack of images, because a layer is frozen before the
+image builder has finished. With those images the backlog drained no faster. A trace showed the cold page cache: 1,500 to
+2,700 misses a second, each of 140 to 420 pieces and 4 to 7 blocks. The former primary had had 550 misses of 50 pieces.
 
 | Tried | Result |
 |---|---|
 | Keeping the image requests of a key whose job is in progress | Kept. The longest read fell from 9.1 to 8.0 s, which is within the noise |
 | A pause of half the ingest time after each frame (commit "Leave a third of the event loop to other work during a catch-up") | No gain, and a lower log rate at which a replica converges. Removed |
 | Moving the split's right child although a failover's migration is running | Kept. Both children had stayed on one worker |
+| Images for frozen layers (commit "Build images for frozen in-memory layers") | No gain, and longer commits: see below. Removed |
+| Replaying chains of 64 pieces on the thread pool while the loop is saturated; sending queued reads before new ones | Inconclusive at a load average of 95, and not kept. Redo is roughly a quarter of the saturated loop |
 
-Images for frozen layers, built on the thread pool, are the next thing to try.
+The slow drain appeared only where the worker had no spare capacity. These runs have the full load for 18 s, with the fault after
+8 or 9 s, 2 GiB on tmpfs and a load average of 5 to 10. No read failed.
+
+| `whole_log_*.toml` | Longest read, ms | With images for frozen layers | Longest commit, ms | With those images |
+|---|---|---|---|---|
+| `without_replica`, two runs | 535, 567 | 478, 564 | 103, 93 | 116, 171 |
+| `killed_at_cutover` | 11 | 11 | 1.7 | 2.6 |
+| `killed` | 9 | | 54 | |
+| `paused` | 10 | | 5 | |
+| `cut_from_log` | 1,270 | | 70 | |

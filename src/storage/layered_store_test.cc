@@ -87,26 +87,6 @@ TEST_F(LayeredStoreTest, HotPageNeedsFewDeltasAtAnyLsn) {
   }
 }
 
-TEST_F(LayeredStoreTest, LayersFrozenDuringCatchUpGetImages) {
-  TestReplica& replica = cluster.add_replica();
-  const PageKey key = make_key(0);
-  const Lsn first_lsn = append({make_base(key, 1)});
-  for (BlockNumber block = 1; block <= 400; ++block) {
-    cluster.log.append_entry({make_delta(key, draw_content()), make_base(make_key(block), 1)});
-  }
-  // The images start only after this has returned.
-  ASSERT_TRUE(replica.ingest_log());
-  run_for(200ms);
-  for (Lsn lsn = first_lsn; lsn <= get_last_lsn(); lsn = lsn + 7 * kLsnStep) {
-    const auto versions = cluster.simulator.run_task(replica.store->explain(key, lsn));
-    ASSERT_LE(versions->size(), 2 * cluster.options.image_delta_count);
-    read(replica, key, lsn);
-  }
-  cluster.promote(replica);
-  flush(replica);
-  expect_values(replica, 400);
-}
-
 TEST_F(LayeredStoreTest, ConcurrentReadsOfLongChainsAgreeWithTheModel) {
   TestReplica& replica = cluster.add_primary();
   const PageKey key = make_key(0);

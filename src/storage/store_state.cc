@@ -294,20 +294,10 @@ bool StoreState::is_short_of_memory() const {
          (buffer.is_nearly_full() && buffer.has_large_share(*this));
 }
 
-bool StoreState::accepts_image(const PageKey& key, Lsn lsn, const Value& value) const {
-  // Below prepared_lsn, a merge may drop a barrier that hides the image.
-  return lsn >= versions.get_prepared_lsn() && lsn <= get_position().lsn &&
-         get_layers()->check_value(key, lsn, value);
-}
-
-void StoreState::add_late_image(MemoryLayer& layer, const PageKey& key, Lsn lsn, ValuePtr value) {
-  if (!accepts_image(key, lsn, *value) || context.write_buffer.get_pressure() > 0) return;
-  layer.add_image(key, lsn, std::move(value));
-  update_buffered_bytes();
-}
-
 void StoreState::add_image(const PageKey& key, Lsn lsn, ValuePtr value) {
-  if (!accepts_image(key, lsn, *value)) return;
+  // Below prepared_lsn, a merge may drop a barrier that hides the image.
+  if (lsn < versions.get_prepared_lsn() || lsn > get_position().lsn) return;
+  if (!get_layers()->check_value(key, lsn, *value)) return;
   versions.get_active_layer().add_image(key, lsn, std::move(value));
   versions.advance_position(get_position(), /*has_pieces=*/true);
   finish_insertion();

@@ -42,8 +42,6 @@ class StoreState {
   void finish_insertion();
   // value is the sealed state of key at lsn. Has no effect outside [prepared_lsn, position.lsn].
   void add_image(const PageKey& key, Lsn lsn, ValuePtr value);
-  // The same for a frozen layer of this store, in which key has a piece at lsn.
-  void add_late_image(MemoryLayer& layer, const PageKey& key, Lsn lsn, ValuePtr value);
   [[nodiscard]] size_t get_buffered_bytes() const { return buffered_bytes_; }
   [[nodiscard]] bool defers_compaction() const {
     return is_sealed && retention_lsn < get_position().lsn;
@@ -97,7 +95,6 @@ class StoreState {
   size_t running_job_count = 0;  // Of tasks that need the manifest to stay loaded.
 
  private:
-  [[nodiscard]] bool accepts_image(const PageKey& key, Lsn lsn, const Value& value) const;
   // Returns true if a read of `layers` that has failed with error should run again.
   Task<Result<bool>> prepare_retry(LayerSetPtr layers, Error error, TimePoint repair_deadline);
   Status finish_edit(Status status, const VersionEdit& edit);

@@ -12,14 +12,6 @@ constexpr size_t kMaxConcurrentKeyCount = 256;
 // Waking a thread costs as much as preparing many jobs, so each round has one offloaded call.
 constexpr Duration kRoundInterval = 2ms;
 
-// Returns the in-memory layer that has the pieces at lsn, or null.
-MemoryLayer* find_memory_layer(const LayerSet& layers, Lsn lsn) {
-  for (const auto& [layer, covered_lsn] : layers.memory_layers) {
-    if (lsn > layer->get_start().lsn && lsn <= layer->get_max_lsn()) return layer.get();
-  }
-  return nullptr;
-}
-
 }  // namespace
 
 void ImageBuilder::request_image(const PageKey& key, Lsn lsn) {
@@ -32,15 +24,6 @@ void ImageBuilder::request_image(const PageKey& key, Lsn lsn) {
   if (!std::exchange(has_round_task_, true)) tasks_.spawn(run_rounds());
 }
 
-// Dropping them would leave long chains in the log that a new replica has caught up on.
-void ImageBuilder::defer_requests(const PageKey& key, std::span<const Lsn> lsns) {
-  if (lsns.empty()) return;
-  std::vector<Lsn>& later_lsns = requested_lsns_[key];
-  const bool has_rewound = !later_lsns.empty() && later_lsns.front() <= lsns.back();
-  if (has_rewound || later_lsns.size() + lsns.size() > kMaxRequestedLsnCount) return;
-  later_lsns.insert(later_lsns.begin(), lsns.begin(), lsns.end());
-}
-
 Task<> ImageBuilder::run_rounds() {
   Runtime& runtime = state_.context.runtime;
   while (!requested_lsns_.empty() || !keys_in_progress_.empty()) {
@@ -48,7 +31,11 @@ Task<> ImageBuilder::run_rounds() {
     for (auto& [key, lsns] : std::exchange(requested_lsns_, {})) {
       if (keys_in_progress_.size() >= kMaxConcurrentKeyCount ||
           !keys_in_progress_.insert(key).second) {
-        defer_requests(key, lsns);
+        // Dropping them would leave long chains in the log that a new replica has caught up on.
+        std::vector<Lsn>& later_lsns = requested_lsns_[key];
+        if (later_lsns.size() + lsns.size() <= kMaxRequestedLsnCount) {
+          later_lsns.insert(later_lsns.begin(), lsns.begin(), lsns.end());
+        }
         continue;
       }
       tasks_.spawn(prepare_job(key, std::move(lsns)));
@@ -71,13 +58,12 @@ Task<> ImageBuilder::run_rounds() {
 Task<> ImageBuilder::prepare_job(PageKey key, std::vector<Lsn> lsns) {
   const bool is_loaded = state_.get_layers()->is_loaded || co_await state_.load_layers();
   const LayerSetPtr layers = state_.get_layers();
-  // A flush adds its own images.
-  std::erase_if(lsns, [&](Lsn lsn) { return find_memory_layer(*layers, lsn) == nullptr; });
+  const MemoryLayer* const layer = state_.versions.find_active_layer();
+  // The flush of a frozen layer adds its own images.
+  std::erase_if(lsns, [&](Lsn lsn) {
+    return layer == nullptr || lsn <= layer->get_start().lsn || lsn > state_.get_position().lsn;
+  });
   if (is_loaded && !lsns.empty()) {
-    MemoryLayer* const layer = find_memory_layer(*layers, lsns.front());
-    const auto later_lsn = std::ranges::upper_bound(lsns, layer->get_max_lsn());
-    defer_requests(key, {later_lsn, lsns.end()});
-    lsns.erase(later_lsn, lsns.end());
     Lsn base_lsn = std::max({layer->get_start().lsn, layer->find_image_lsn(key, lsns.front()),
                              state_.reader.find_cached_lsn(*layers, key, lsns.front())});
     // A layer that starts during an import lacks the pages that were imported earlier.
@@ -90,8 +76,8 @@ Task<> ImageBuilder::prepare_job(PageKey key, std::vector<Lsn> lsns) {
         *layers, state_.context.runtime.get_time(),
         state_.reader.load_chain(*layers, key, base_lsn));
     if (base && *base) {
-      prepared_jobs_.push_back({key, std::move(lsns), base_lsn, std::move(**base), layer, pieces,
-                                layers->memory_layers});
+      prepared_jobs_.push_back(
+          {key, std::move(lsns), base_lsn, std::move(**base), pieces, layers->memory_layers});
       co_return;
     }
   }
@@ -117,12 +103,9 @@ void ImageBuilder::replay_job(Job& job) {
 void ImageBuilder::add_images(const Job& job) {
   StorageMetrics& metrics = state_.context.metrics;
   for (const CachedValue& image : job.images) {
-    if (find_memory_layer(*state_.get_layers(), image.last_lsn) != job.layer) continue;
-    if (job.layer->is_frozen()) {
-      state_.add_late_image(*job.layer, job.key, image.last_lsn, image.value);
-    } else {
-      state_.add_image(job.key, image.last_lsn, image.value);
-    }
+    const MemoryLayer* const layer = state_.versions.find_active_layer();
+    if (layer == nullptr || image.last_lsn <= layer->get_start().lsn) continue;
+    state_.add_image(job.key, image.last_lsn, image.value);
     metrics.ingest_images.Increment();
   }
   if (job.images.size() == job.lsns.size()) {

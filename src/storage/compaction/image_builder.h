@@ -1,4 +1,4 @@
-// Adds images of the most frequently changed keys to the in-memory layers.
+// Adds images of the most frequently changed keys to the active in-memory layer.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -9,7 +9,7 @@
 namespace pagestore::storage {
 
 // The methods only record work, which starts from the event loop. Images are optional: one that
-// fails or arrives after the flush of its layer is omitted.
+// fails or arrives late is omitted.
 class ImageBuilder {
  public:
   explicit ImageBuilder(StoreState& state) : state_(state) {}
@@ -24,7 +24,6 @@ class ImageBuilder {
     std::vector<Lsn> lsns;
     Lsn base_lsn;
     Chain base;
-    MemoryLayer* layer;  // Has the pieces at lsns. One of payload_owners.
     MemoryLayer::PieceList pieces;
     std::vector<MemoryLayerEntry> payload_owners;
     std::vector<CachedValue> images;  // The result.
@@ -33,8 +32,6 @@ class ImageBuilder {
   // Thread-safe. Stops at the first failure.
   static void replay_job(Job& job);
   Task<> run_rounds();
-  // Requests lsns, which precede the pending requests of key, for the next round.
-  void defer_requests(const PageKey& key, std::span<const Lsn> lsns);
   Task<> prepare_job(PageKey key, std::vector<Lsn> lsns);
   void add_images(const Job& job);
 

@@ -112,14 +112,12 @@ void MemoryLayer::add_barrier(const Barrier& barrier) {
 }
 
 void MemoryLayer::add_image(const PageKey& key, Lsn lsn, ValuePtr value) {
-  std::vector<Image>& images =
-      is_frozen_ ? late_images_[key]
-                 : get_history(find_or_add_slot(key, compute_key_hash(key))).images;
+  std::vector<Image>& images = get_history(find_or_add_slot(key, compute_key_hash(key))).images;
   const auto successor = std::ranges::lower_bound(images, lsn, {}, &Image::lsn);
   if (successor != images.end() && successor->lsn == lsn) return;
   images.insert(successor, {lsn, std::move(value)});
   byte_count_ += kAllocatedValueBytes;
-  if (!is_frozen_) include_lsn(lsn);
+  include_lsn(lsn);
 }
 
 bool MemoryLayer::has_newer_piece(const PageKey& key, uint64_t key_hash, Lsn after_lsn) const {
@@ -135,19 +133,10 @@ MemoryLayer::Versions MemoryLayer::find_versions(const PageKey& key, uint64_t ke
   if (!table.slots) return {};
   const Slot& slot = table.probe(key, key_hash);
   Versions versions{slot.newest_entry};
-  const auto select_image = [&](const std::vector<Image>& images) {
-    const auto next = std::ranges::upper_bound(images, lsn, {}, &Image::lsn);
-    if (next == images.begin()) return;
-    if (versions.image == nullptr || versions.image->lsn < next[-1].lsn) versions.image = &next[-1];
-  };
-  if (!late_images_.empty()) {
-    if (const auto late = late_images_.find(key); late != late_images_.end()) {
-      select_image(late->second);
-    }
-  }
   if (slot.history_number != 0) {
     const History& history = histories_[slot.history_number - 1];
-    select_image(history.images);
+    const auto image = std::ranges::upper_bound(history.images, lsn, {}, &Image::lsn);
+    if (image != history.images.begin()) versions.image = &*(image - 1);
     versions.checkpoints = history.checkpoints;
     if (!history.checkpoints.empty() && history.checkpoints.back().lsn > lsn) {
       const auto next = std::ranges::upper_bound(history.checkpoints, lsn, {}, &Checkpoint::lsn);

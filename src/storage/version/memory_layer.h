@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <array>
 #include <memory>
 #include <vector>
@@ -15,7 +13,7 @@ namespace pagestore::storage {
 
 // The pieces of a range of log positions, and images at any LSN. Payloads never move or change, so
 // other threads may read those of a Chain. Once frozen, the layer is immutable, except for the
-// outcomes of its FSM entries and for its late images.
+// outcomes of its FSM entries.
 class MemoryLayer {
  public:
   class Cursor;
@@ -43,8 +41,7 @@ class MemoryLayer {
     include_lsn(entry.lsn);
   }
   void add_barrier(const Barrier& barrier);
-  // value is the sealed state of key at lsn. In a frozen layer, key has a piece at lsn, and the
-  // image is late: only reads on the event loop use it, and a Cursor omits it.
+  // value is the sealed state of key at lsn.
   void add_image(const PageKey& key, Lsn lsn, ValuePtr value);
   void set_end_index(uint64_t index) { end_index_ = index; }
   void freeze() { is_frozen_ = true; }
@@ -165,7 +162,6 @@ class MemoryLayer {
   size_t free_bytes_ = 0;
   std::vector<std::unique_ptr<uint8_t[]>> chunks_;
   std::vector<History> histories_;
-  absl::btree_map<PageKey, std::vector<Image>> late_images_;  // Ascending in LSN.
   std::vector<PageKey> size_keys_;
   BarrierSet barriers_;
   FsmUpdateLog fsm_updates_;
