@@ -41,6 +41,7 @@ class EventCounter {
     counts["acknowledged_count"] = acknowledged_count;
     counts["acknowledged_bytes"] = acknowledged_bytes;
     counts["fenced_append_count"] = fenced_count;
+    counts["call_count"] = history.calls.size();
     return counts;
   }
 
@@ -61,6 +62,18 @@ class EventCounter {
   std::map<std::string, int64_t> read_counts_{{"client_answer_count", 0}};
   size_t counted_read_count_ = 0;
 };
+
+// Adds the failed calls, and the longest duration of the calls that started in each second.
+void add_call_statistics(const History& history, nlohmann::json& summary) {
+  std::map<std::string, std::vector<int64_t>> max_durations;
+  for (const CallEvent& call : history.calls) {
+    std::vector<int64_t>& series = max_durations[call.operation];
+    series.resize((call.start_time - history.calls.front().start_time) / 1s + 1);
+    series.back() = std::max(series.back(), call.duration.value_or(0s) / 1ms);
+  }
+  summary["max_call_ms_by_second"] = max_durations;
+  summary["failed_call_count"] = std::ranges::count_if(history.calls, &CallEvent::has_failed);
+}
 
 void print_line(const nlohmann::json& document) {
   fmt::print("{}\n", document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
@@ -108,6 +121,7 @@ int check_cluster(const WorkloadOptions& workload_options, const RunOptions& opt
   summary["split_count"] = changes.split_count;
   summary["aborted_split_count"] = changes.aborted_split_count;
   summary["merge_count"] = changes.merge_count;
+  add_call_statistics(history, summary);
   summary["violations"] = violations;
   print_line(summary);
   return violations.empty() ? 0 : 1;
@@ -136,6 +150,10 @@ void add_workload_options(CLI::App& application, WorkloadOptions& options) {
       "Appends carry page digests, with which the servers find wrong pages first");
   application.add_option("--max-append-bytes", options.max_append_bytes);
   application.add_option("--max-shards", options.max_shard_count, "Sealed and aborted ones count");
+  application.add_option_function<uint32_t>(
+      "--availability-limit-ms",
+      [&options](uint32_t value) { options.availability_limit = value * 1ms; },
+      "Every append, and every read at an acknowledged LSN, must succeed within this time");
   add_interval_option(application, "append", options.append_interval);
   add_interval_option(application, "read", options.read_interval);
   add_interval_option(application, "takeover", options.takeover_interval);
@@ -154,8 +172,8 @@ int run_program(int argument_count, char** arguments) {
       .read_interval = 1ms,
       .max_concurrent_read_count = 512,
       .max_shard_count = 128};
-  // The last attempt starts within the retry timeout, and may ask two replicas in turn.
-  workload.max_read_duration = workload.client.retry_timeout + 2 * ShardCaller::kCallTimeout;
+  constexpr Duration kMaxSchedulingDelay = 1s;
+  workload.max_read_duration = workload.client.retry_timeout + kMaxSchedulingDelay;
   RunOptions options;
   CLI::App application("Checks the promises of a running cluster on a new database");
   application.option_defaults()->always_capture_default();

@@ -32,6 +32,7 @@ class HistoryChecker {
       report("P5", "key={} at lsn={} from shard_id={} took {} ms", read.key, read.lsn,
              read.shard_id, read.duration / 1ms);
     }
+    if (history_.availability_limit) check_availability(*history_.availability_limit);
     return std::move(violations_);
   }
 
@@ -85,6 +86,15 @@ class HistoryChecker {
     }
   }
 
+  void check_availability(Duration limit) {
+    for (const CallEvent& call : history_.calls) {
+      if (!call.duration || (!call.has_failed() && *call.duration <= limit)) continue;
+      report("availability", "operation={} at start_ms={} took duration_ms={}: {}", call.operation,
+             (call.start_time - history_.calls.front().start_time) / 1ms, *call.duration / 1ms,
+             call.status ? "no error" : to_string(call.status.error()));
+    }
+  }
+
   void check_stored_chunks() {
     for (const WalChunk& chunk : history_.stored_chunks) {
       const auto append =
@@ -117,7 +127,11 @@ class HistoryChecker {
       if (lsn >= read.not_modified_since && lsn < read.lsn) lsns.push_back(lsn);
     };
     add_position(history_.base_cursor.end_lsn);
-    for (const AppendEvent* append : log_) add_position(append->end_cursor.end_lsn);
+    const auto get_end_lsn = [](const AppendEvent* append) { return append->end_cursor.end_lsn; };
+    for (auto append = std::ranges::lower_bound(log_, read.not_modified_since, {}, get_end_lsn);
+         append != log_.end() && get_end_lsn(*append) < read.lsn; ++append) {
+      add_position(get_end_lsn(*append));
+    }
     return lsns;
   }
 

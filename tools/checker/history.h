@@ -52,7 +52,30 @@ struct LeaseEvent {
   TimePoint start_time = TimePoint::min();
 };
 
+// A call of the client library that an available cluster answers: an append, the opening of a
+// writer, or a read or listing at an acknowledged LSN.
+struct CallEvent {
+  const char* operation = "";
+  TimePoint start_time;
+  std::optional<Duration> duration;  // Until it returned or was abandoned.
+  Status status;
+
+  // kFenced and kLsnTooOld are answers, and other checks judge the permanent errors.
+  [[nodiscard]] bool has_failed() const { return !status && is_transient(status.error().code); }
+};
+
 struct History {
+  // Returns the index for finish_call.
+  size_t start_call(const char* operation, TimePoint time) {
+    calls.push_back({operation, time});
+    return calls.size() - 1;
+  }
+  template <typename T>
+  void finish_call(size_t index, TimePoint time, const Result<T>& result) {
+    calls[index].duration = time - calls[index].start_time;
+    if (!result) calls[index].status = Failure(result.error());
+  }
+
   // The base backup and the cursor at its end; empty and unbound if the database started empty.
   ImportChunk base_backup;
   postgres::WalCursor base_cursor;
@@ -62,6 +85,10 @@ struct History {
   Duration guaranteed_retention{};
   // No read may take longer, retries included.
   Duration max_read_duration = Duration::max();
+  // If set, every fault leaves a healthy replica or is short: each call must succeed in this time.
+  std::optional<Duration> availability_limit;
+  std::vector<CallEvent> calls;
+  Lsn acknowledged_lsn;  // The highest so far.
   // In the order of their opening. Each was opened after its predecessor's open call had returned.
   std::vector<WriterSession> sessions;
   std::vector<ReadEvent> reads;
@@ -87,7 +114,7 @@ struct MapChangeCounts {
 [[nodiscard]] MapChangeCounts count_map_changes(const History& history);
 
 struct Violation {
-  std::string promise;  // "P1" to "P6", "retention" or "recovery".
+  std::string promise;  // "P1" to "P6", "retention", "availability" or "recovery".
   std::string description;
 };
 

@@ -134,6 +134,21 @@ TEST_F(HistoryTest, AnswerBeyondTheEndOfTheLogViolatesP5) {
   EXPECT_THAT(get_violated_promises(), ElementsAre("P5"));
 }
 
+TEST_F(HistoryTest, FailedOrSlowCallViolatesAvailabilityOnlyWithLimit) {
+  const auto record_only_call = [&](Duration duration, const Status& status) {
+    history_.calls.clear();
+    history_.finish_call(history_.start_call("append", time_), time_ + duration, status);
+  };
+  record_only_call(1s, make_error(ErrorCode::kOverloaded, "overloaded"));
+  EXPECT_THAT(get_violated_promises(), IsEmpty());
+  history_.availability_limit = 2s;
+  EXPECT_THAT(get_violated_promises(), ElementsAre("availability"));
+  record_only_call(2s, make_error(ErrorCode::kFenced, "fenced"));
+  EXPECT_THAT(get_violated_promises(), IsEmpty());
+  record_only_call(3s, Status());
+  EXPECT_THAT(get_violated_promises(), ElementsAre("availability"));
+}
+
 TEST_F(HistoryTest, WrongMapPageViolatesP6) {
   find_last_read(Fork::kVm).result = 1;
   EXPECT_THAT(get_violated_promises(), ElementsAre("P6"));

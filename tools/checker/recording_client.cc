@@ -79,6 +79,15 @@ Status RecordingClient::record_reads(const std::vector<PageKey>& keys, const Rea
   return {};
 }
 
+template <typename T>
+Task<Result<T>> RecordingClient::record_call(const char* operation, Lsn lsn, Task<Result<T>> read) {
+  if (lsn > history_.acknowledged_lsn) co_return co_await read;
+  const size_t call_index = history_.start_call(operation, runtime_.get_time());
+  Result<T> result = co_await read;
+  history_.finish_call(call_index, runtime_.get_time(), result);
+  co_return result;
+}
+
 Task<Status> RecordingClient::read_keys(std::vector<PageKey> keys, Lsn lsn,
                                         Lsn not_modified_since) {
   const ReadTarget target{.lsn = lsn, .not_modified_since = not_modified_since};
@@ -91,12 +100,14 @@ Task<Status> RecordingClient::read_keys(std::vector<PageKey> keys, Lsn lsn,
   }
   if (!page_keys.empty()) {
     const TimePoint start_time = runtime_.get_time();
-    const auto pages = co_await database_->get_pages(page_keys, lsn, not_modified_since);
+    const auto pages = co_await record_call(
+        "get_pages", lsn, database_->get_pages(page_keys, lsn, not_modified_since));
     CO_RETURN_IF_ERROR(record_reads(page_keys, target, start_time, pages));
   }
   if (size_keys.empty()) co_return Status();
   const TimePoint start_time = runtime_.get_time();
-  const auto sizes = co_await database_->get_sizes(fork_ids, lsn, not_modified_since);
+  const auto sizes = co_await record_call("get_sizes", lsn,
+                                          database_->get_sizes(fork_ids, lsn, not_modified_since));
   co_return record_reads(size_keys, target, start_time, sizes);
 }
 
@@ -121,6 +132,7 @@ Task<size_t> RecordingClient::read_from_all_shards(PageKey key, Lsn lsn, Lsn not
   const ShardMap& map = database_->get_route().map;
   record_map(map);
   for (const ShardInfo& shard : map.shards) {
+    seen_shards_.emplace(shard.id, shard);
     for (const Address* address : database_->get_route_cache().get_replica_addresses(shard.id)) {
       seen_replicas_.emplace(shard.id, *address);
     }
@@ -128,16 +140,20 @@ Task<size_t> RecordingClient::read_from_all_shards(PageKey key, Lsn lsn, Lsn not
   std::vector<Task<Status>> reads;
   reads.reserve(seen_replicas_.size());
   for (const auto& [shard_id, address] : seen_replicas_) {
-    const ShardInfo* shard = map.find_shard(shard_id);
-    if (shard == nullptr) continue;
-    reads.push_back(read_from_replica(address, *shard, key, lsn, not_modified_since));
+    const ShardInfo& shard = seen_shards_.at(shard_id);
+    if (map.find_shard(shard_id) == nullptr &&
+        !shard.range.contains(compute_stripe_hash(key, map.stripe_size_pages))) {
+      continue;
+    }
+    reads.push_back(read_from_replica(address, shard, key, lsn, not_modified_since));
   }
   co_return std::ranges::count_if(co_await wait_for_all(runtime_, std::move(reads)),
                                   &Status::has_value);
 }
 
 Task<Result<std::vector<ForkListing>>> RecordingClient::list_forks(Lsn lsn) {
-  CO_ASSIGN_OR_RETURN(std::vector<ForkListing> forks, co_await database_->list_forks(lsn));
+  CO_ASSIGN_OR_RETURN(std::vector<ForkListing> forks,
+                      co_await record_call("list_forks", lsn, database_->list_forks(lsn)));
   ListingEvent& event = history_.listings.emplace_back(lsn);
   for (const ForkListing& fork : forks) event.fork_ids.push_back(fork.fork_id);
   co_return forks;

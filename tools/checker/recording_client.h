@@ -21,8 +21,8 @@ class RecordingClient {
   // Sends one request, without retry. A refusal is kWrongShard.
   Task<Status> read_from_replica(Address address, ShardInfo shard, PageKey key, Lsn lsn,
                                  Lsn not_modified_since = {});
-  // Asks, for every known shard, each server that has ever been seen to host it. Returns the
-  // number of answers.
+  // Asks, for every known shard, each server that has ever been seen to host it. Retired shards
+  // are asked only for their own keys. Returns the number of answers.
   Task<size_t> read_from_all_shards(PageKey key, Lsn lsn, Lsn not_modified_since = {});
   Task<Result<std::vector<ForkListing>>> list_forks(Lsn lsn);
   // Reads the log from first_index to last_index at one replica.
@@ -41,6 +41,9 @@ class RecordingClient {
   template <typename Item>
   Status record_reads(const std::vector<PageKey>& keys, const ReadTarget& target,
                       TimePoint start_time, const Result<std::vector<Item>>& items);
+  // Runs read, and records it as a call if lsn is acknowledged.
+  template <typename T>
+  Task<Result<T>> record_call(const char* operation, Lsn lsn, Task<Result<T>> read);
   template <typename Request>
   Task<Status> call_replica(Address address, Request request);
 
@@ -50,6 +53,7 @@ class RecordingClient {
   Client client_;
   std::unique_ptr<Database> database_;
   std::set<std::pair<ShardId, Address>> seen_replicas_;
+  std::map<ShardId, ShardInfo> seen_shards_;
 };
 
 }  // namespace pagestore::checker

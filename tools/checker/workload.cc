@@ -42,6 +42,7 @@ Workload::Workload(const std::vector<Runtime*>& runtimes, WorkloadOptions option
   history_.guaranteed_retention =
       options_.database.retention_seconds * 1s - options_.max_clock_skew;
   history_.max_read_duration = options_.max_read_duration;
+  history_.availability_limit = options_.availability_limit;
   for (Runtime* runtime : runtimes) {
     clients_.push_back(std::make_unique<RecordingClient>(*runtime, options_.client, history_));
   }
@@ -71,7 +72,7 @@ Task<Status> Workload::import_base_backup() {
   for (const ImportChunk::PageRun& run : backup.runs) {
     std::ignore = writer->append(ImportChunk{backup.lsn, {}, {run}});
   }
-  CO_ASSIGN_OR_RETURN(last_acknowledged_lsn_,
+  CO_ASSIGN_OR_RETURN(history_.acknowledged_lsn,
                       co_await writer->append(ImportEnd{compute.get_cursor()}));
   acknowledged_lsns_.push_back(backup.lsn);
   co_return Status();
@@ -97,6 +98,9 @@ void Workload::start_load() {
 
 void Workload::stop_load() {
   tasks_.cancel_all();
+  for (CallEvent& call : history_.calls) {
+    if (!call.duration) call.duration = runtime_.get_time() - call.start_time;
+  }
   if (last_session_ != nullptr) last_session_->writer.reset();
 }
 
@@ -133,7 +137,10 @@ Task<> Workload::run_writers() {
 
 Task<Result<Workload::SessionPtr>> Workload::open_session(RecordingClient& client) {
   const auto session = std::make_shared<Session>();
-  CO_ASSIGN_OR_RETURN(session->writer, co_await client.get_database().open_writer());
+  const size_t call_index = history_.start_call("open_writer", runtime_.get_time());
+  auto writer = co_await client.get_database().open_writer();
+  history_.finish_call(call_index, runtime_.get_time(), writer);
+  CO_ASSIGN_OR_RETURN(session->writer, std::move(writer));
   const postgres::WalCursor& cursor = session->writer->get_initial_cursor();
   spdlog::debug("writer {} of {} is open: lsn={}", history_.sessions.size(), options_.database.name,
                 cursor.end_lsn);
@@ -170,7 +177,9 @@ Task<Status> Workload::append_once(Session& session) {
   history_.sessions[session.index].appends.push_back(
       {append.chunk, session.branch->get_compute().get_cursor(), runtime_.get_time()});
 
+  const size_t call_index = history_.start_call("append", runtime_.get_time());
   const Result<Lsn> lsn = co_await session.writer->append(append.chunk);
+  history_.finish_call(call_index, runtime_.get_time(), lsn);
   spdlog::debug("append of writer {} of {} up to lsn={}: {}", session.index, options_.database.name,
                 append.end_lsn, lsn ? "acknowledged" : to_string(lsn.error()));
   session.has_failed |= !lsn;
@@ -181,7 +190,7 @@ Task<Status> Workload::append_once(Session& session) {
   }
   event.acknowledged_lsn = *lsn;
   acknowledged_lsns_.push_back(append.end_lsn);
-  last_acknowledged_lsn_ = std::max(last_acknowledged_lsn_, *lsn);
+  history_.acknowledged_lsn = std::max(history_.acknowledged_lsn, *lsn);
   co_return Status();
 }
 
@@ -200,11 +209,11 @@ Lsn Workload::choose_lsn(RecordingClient& client) {
     case 3:
       return acknowledged_lsns_[random_.draw_below(acknowledged_lsns_.size())];
     case 4:
-      return {random_.draw_between(first_lsn.value, last_acknowledged_lsn_.value)};
+      return {random_.draw_between(first_lsn.value, history_.acknowledged_lsn.value)};
     case 5:
       return std::max(first_lsn, client.get_database().get_route().retention_lsn);
     default:
-      return last_acknowledged_lsn_;
+      return history_.acknowledged_lsn;
   }
 }
 

@@ -23,6 +23,7 @@ struct WorkloadOptions {
   Duration flush_interval = 1s;
   Duration lease_interval = 4s;
   Duration max_read_duration = Duration::max();  // See History.
+  std::optional<Duration> availability_limit;    // See History.
   size_t max_concurrent_read_count = 16;         // Of each kind. Reads that wait count too.
   size_t max_shard_count = 16;                   // Of the map, with sealed and aborted shards.
 };
@@ -107,7 +108,6 @@ class Workload {
   SessionPtr last_session_;
   std::vector<PageKey> probed_keys_;
   std::vector<Lsn> acknowledged_lsns_;
-  Lsn last_acknowledged_lsn_;
   Lsn last_sent_lsn_;
   TimePoint metadata_recovery_time_ = TimePoint::min();
   TaskGroup tasks_;

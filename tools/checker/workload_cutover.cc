@@ -32,8 +32,8 @@ Task<Status> Workload::verify_cutovers() {
   RecordingClient& client = *clients_.front();
   CO_ASSIGN_OR_RETURN(const DatabaseRoute route, co_await client.fetch_route());
   for (const ShardInfo& parent : route.map.shards) {
-    if (parent.end_lsn < acknowledged_lsns_.front() || parent.end_lsn >= last_acknowledged_lsn_ ||
-        parent.end_lsn < route.retention_lsn) {
+    if (parent.end_lsn < acknowledged_lsns_.front() ||
+        parent.end_lsn >= history_.acknowledged_lsn || parent.end_lsn < route.retention_lsn) {
       continue;
     }
     const std::optional<PageKey> key = choose_key_in_range(parent.range);

@@ -50,7 +50,7 @@ Task<> Workload::send_extra_reads(Duration read_interval, Duration duration) {
 
 Task<Status> Workload::verify_all_keys_readable(Duration max_duration) {
   const TimePoint start_time = runtime_.get_time();
-  const Status status = ignore_expiry(co_await read_all_pages(last_acknowledged_lsn_));
+  const Status status = ignore_expiry(co_await read_all_pages(history_.acknowledged_lsn));
   const Duration duration = runtime_.get_time() - start_time;
   if (status && duration <= max_duration) co_return Status();
   co_return make_error(
@@ -92,10 +92,10 @@ Task<Status> Workload::verify_placement() {
 }
 
 Task<Status> Workload::verify_pages() {
-  CO_RETURN_IF_ERROR(co_await read_all_pages(last_acknowledged_lsn_));
+  CO_RETURN_IF_ERROR(co_await read_all_pages(history_.acknowledged_lsn));
   const Lsn oldest_lsn = std::max(acknowledged_lsns_.front(),
                                   clients_.front()->get_database().get_route().retention_lsn);
-  const Lsn lsn{random_.draw_between(oldest_lsn.value, last_acknowledged_lsn_.value)};
+  const Lsn lsn{random_.draw_between(oldest_lsn.value, history_.acknowledged_lsn.value)};
   co_return ignore_expiry(co_await read_all_pages(random_.draw_below(2) == 0 ? oldest_lsn : lsn));
 }
 
@@ -117,9 +117,9 @@ Task<Status> Workload::read_all_pages(Lsn lsn) {
 Task<Status> Workload::verify_owners() {
   RecordingClient& client = *clients_.front();
   CO_ASSIGN_OR_RETURN(const DatabaseRoute route, co_await client.fetch_route());
-  std::set<Lsn> lsns{last_acknowledged_lsn_};
+  std::set<Lsn> lsns{history_.acknowledged_lsn};
   for (const ShardInfo& shard : route.map.shards) {
-    if (shard.end_lsn >= acknowledged_lsns_.front() && shard.end_lsn < last_acknowledged_lsn_) {
+    if (shard.end_lsn >= acknowledged_lsns_.front() && shard.end_lsn < history_.acknowledged_lsn) {
       lsns.insert({shard.end_lsn, shard.end_lsn + 1});
     }
   }
