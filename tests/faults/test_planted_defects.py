@@ -1,5 +1,7 @@
 """The checker passes a correct cluster, and names the broken promise in a defective one."""
 
+import time
+
 import pytest
 
 from tests.faults import actions
@@ -28,6 +30,16 @@ def test_options_of_the_defect_tests_cause_no_violation(start_small_cluster, sta
     run_load(checker)
     checker.wait_for_increase(20, "writer_count")
     checker.assert_promises_kept()
+
+
+def test_checker_detects_calls_that_wait_for_an_outage(start_small_cluster, start_checker):
+    cluster = start_small_cluster()
+    checker = start_checker(cluster, availability_limit_ms=1000)
+    with actions.inject_fault(cluster, "pause", *actions.list_node_names(cluster, "shard-server")):
+        time.sleep(1.5)
+    checker.wait_for_progress()
+    violations = checker.finish()["violations"]
+    assert {violation.split(":")[0] for violation in violations} == {"availability"}, violations
 
 
 def test_checker_detects_unfenced_writer(start_small_cluster, start_checker):

@@ -330,6 +330,11 @@ TEST_F(FailoverTest, WarmReplicaHasHotPagesOfPausedPrimary) {
   EXPECT_LT(max_read_duration, 50ms);
 }
 
+TEST_F(FailoverTest, WarmReplicaHasHotPagesWithoutOtherReads) {
+  reads_per_append = 0;
+  EXPECT_LT(pause_primary_with_warm_replica(), 10);
+}
+
 TEST_F(FailoverTest, DetectsPlantedNeglectOfHotKeys) {
   const ScopedTestHook hook("defect.shard.ignore_hot_keys");
   EXPECT_GT(pause_primary_with_warm_replica(), 50);
