@@ -278,6 +278,17 @@ TEST_F(ClientTest, ReadsWaitOnOneProbeDuringOutageAndThenSucceed) {
   EXPECT_EQ(errors_.size(), 0);
 }
 
+TEST_F(ClientTest, ReadOfRetiredShardEndsWhenRouteShowsThatItsLsnHasExpired) {
+  primary_.refusal_code = secondary_.refusal_code = ErrorCode::kUnavailable;
+  route_.shards.clear();
+  route_.retention_lsn = kReplayedLsn + 1;
+  ++route_.revision;
+  run_reads(3, 0s);
+  ASSERT_EQ(errors_.size(), 3);
+  EXPECT_THAT(errors_, testing::Each(testing::Field(&Error::code, ErrorCode::kLsnTooOld)));
+  EXPECT_LT(get_max_duration_ms(), 200);
+}
+
 TEST_F(ClientTest, OutageUntilDeadlineReturnsItsCause) {
   primary_.refusal_code = secondary_.refusal_code = ErrorCode::kUnavailable;
   run_reads(3, 1ms);

@@ -98,14 +98,6 @@ ReadTarget Database::make_target(const ShardInfo& shard, Lsn lsn, Lsn not_modifi
           .skips_range_check = skips_range_check_};
 }
 
-Status Database::check_readable(Lsn lsn) const {
-  if (lsn < get_route().retention_lsn) {
-    return make_error(ErrorCode::kLsnTooOld, "lsn={} is below retention_lsn={} of database '{}'",
-                      lsn, get_route().retention_lsn, get_route().name);
-  }
-  return routes_.check_exists();
-}
-
 template <typename T>
 Result<T> Database::unwrap_response(Result<ReadResponse<T>> response) {
   if (!response) return Failure(std::move(response.error()));
@@ -175,7 +167,7 @@ Task<Status> Database::read_missing_items(const Request& request, size_t max_key
                                           std::vector<size_t>& missing_indexes,
                                           Items<Request>& items, ReadDeadlines& deadlines) {
   const Lsn lsn = request.target.lsn;
-  CO_RETURN_IF_ERROR(check_readable(lsn));
+  CO_RETURN_IF_ERROR(routes_.check_readable(lsn));
   struct Group {
     const ShardInfo* owner;
     ReadDeadlines deadlines;
@@ -322,7 +314,7 @@ Task<Result<std::vector<GetFsmUpdatesRequest::Item>>> Database::get_fsm_updates(
 // The owners at lsn according to one map cover the hash space, and each one confirms its part.
 Task<Result<std::vector<ForkId>>> Database::list_candidate_forks(Lsn lsn,
                                                                  ReadDeadlines& deadlines) {
-  CO_RETURN_IF_ERROR(check_readable(lsn));
+  CO_RETURN_IF_ERROR(routes_.check_readable(lsn));
   if (!get_route().map.covers_lsn(lsn)) {
     co_return make_error(ErrorCode::kLsnTooOld, "an owner of lsn={} has been retired", lsn);
   }

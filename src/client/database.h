@@ -95,7 +95,6 @@ class Database {
   Result<T> unwrap_response(Result<ReadResponse<T>> response);
   [[nodiscard]] ReadTarget make_target(const ShardInfo& shard, Lsn lsn,
                                        Lsn not_modified_since = {}) const;
-  [[nodiscard]] Status check_readable(Lsn lsn) const;
 
   Runtime& runtime_;
   RpcEndpoint& endpoint_;

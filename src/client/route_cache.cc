@@ -19,6 +19,14 @@ Status RouteCache::check_exists() const {
   return make_error(ErrorCode::kNotFound, "database '{}' has been deleted", route_.name);
 }
 
+Status RouteCache::check_readable(Lsn lsn) const {
+  if (lsn < route_.retention_lsn) {
+    return make_error(ErrorCode::kLsnTooOld, "lsn={} is below retention_lsn={} of database '{}'",
+                      lsn, route_.retention_lsn, route_.name);
+  }
+  return check_exists();
+}
+
 void RouteCache::update_route(DatabaseRoute route) {
   if (route.get_version() <= route_.get_version()) return update_map(std::move(route.map));
   const uint64_t map_version = route_.map.version;

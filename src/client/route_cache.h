@@ -27,6 +27,8 @@ class RouteCache {
   [[nodiscard]] const DatabaseRoute& get_route() const { return route_; }
   // Returns kNotFound once a refresh has shown that the database is deleted.
   [[nodiscard]] Status check_exists() const;
+  // Like check_exists, and returns kLsnTooOld if lsn is below the retention LSN.
+  [[nodiscard]] Status check_readable(Lsn lsn) const;
 
   // Returns when the map last got a higher version, or TimePoint::min().
   [[nodiscard]] TimePoint get_map_change_time() const { return map_change_time_; }

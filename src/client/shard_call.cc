@@ -45,7 +45,7 @@ Status ShardCall::check_shard() const {
     return make_error(ErrorCode::kWrongShard, "shard_id={} was split during the read",
                       target_.shard_id);
   }
-  return context_.routes.check_exists();
+  return context_.routes.check_readable(target_.lsn);
 }
 
 const ShardCall::Attempt* ShardCall::poll_attempts(TimePoint now) {
