@@ -46,3 +46,19 @@ match a later split, but the primary would then see only the lower half of the l
 
 In the simulator the busier server's share of 14,000 reads a second is below 0.6. One pair of runs on a busy machine,
 with an older client in the first, took 37 MB/s without it and 59 MB/s with it.
+
+## The worker's time with shared reads
+
+One run of `whole_log.toml` without its split, for 14 s on a shared EPYC with AVX-512 at a load average of 22, held 120 MB/s
+with a read p99 of 0.3 ms and a longest read of 10 ms. It had all three changes below. On the busier worker, assuming
+half of the reads, each took 4.2 µs to send, 3.5 of redo, 1.6 to gather from memory and 1.7 to decode layers;
+ingest took 43 ns a record. At load averages of 56 to 136, five runs took 65 to 128 MB/s with a p99 of 19 ms to 2.3 s,
+so these runs cannot compare code.
+
+The first two rows are from `storage_benchmark` on a busy machine, with the variants running together on one core, three times.
+
+| Change | Profile samples before, after | Kept |
+|---|---|---|
+| Load a chain's newest segment together with the older ones, and reserve its vector | Gathering: 231 to 261, 175 to 192 | Yes |
+| Prefetch payloads eight pieces ahead of redo | Redo: 113 to 123, 119 to 135 | No |
+| Collect jemalloc's thread caches every 1 MiB instead of 64 KiB | The allocator takes 1 to 6% of a core; no controlled comparison | No |

@@ -127,8 +127,8 @@ bool MemoryLayer::has_newer_piece(const PageKey& key, uint64_t key_hash, Lsn aft
   return slot.newest_entry != nullptr && slot.newest_entry->lsn > after_lsn;
 }
 
-MemoryLayer::Versions MemoryLayer::find_versions(const PageKey& key, uint64_t key_hash,
-                                                 Lsn lsn) const {
+MemoryLayer::Versions MemoryLayer::find_segment(const PageKey& key, uint64_t key_hash,
+                                                Lsn lsn) const {
   const Table& table = tables_[get_table_index(key_hash)];
   if (!table.slots) return {};
   const Slot& slot = table.probe(key, key_hash);
@@ -144,6 +144,12 @@ MemoryLayer::Versions MemoryLayer::find_versions(const PageKey& key, uint64_t ke
       versions.checkpoints = {history.checkpoints.begin(), next};
     }
   }
+  return versions;
+}
+
+MemoryLayer::Versions MemoryLayer::find_versions(const PageKey& key, uint64_t key_hash,
+                                                 Lsn lsn) const {
+  Versions versions = find_segment(key, key_hash, lsn);
   while (versions.entry != nullptr && versions.entry->lsn > lsn) {
     versions.next_entry = std::exchange(versions.entry, versions.entry->previous);
   }
@@ -183,13 +189,20 @@ Lsn MemoryLayer::find_last_lsn(const PageKey& key, Lsn lsn) const {
 }
 
 // Each step along a list is a cache miss, so the segments advance together.
-void MemoryLayer::prefetch_segments(std::span<const Checkpoint> checkpoints) {
-  absl::InlinedVector<const Entry*, kPrefetchedSegmentCount> entries;
-  for (const Checkpoint& checkpoint : checkpoints) entries.push_back(checkpoint.entry);
+void MemoryLayer::prefetch_segments(const Entry* last_entry,
+                                    std::span<const Checkpoint> checkpoints, Lsn after_lsn) {
+  absl::InlinedVector<const Entry*, kPrefetchedSegmentCount + 1> entries{last_entry};
+  for (const Checkpoint& checkpoint : checkpoints) {
+    __builtin_prefetch(checkpoint.entry);
+    entries.push_back(checkpoint.entry);
+  }
   for (size_t step = 1; step < kCheckpointInterval; ++step) {
     for (const Entry*& entry : entries) {
+      if (entry->previous == nullptr || entry->lsn <= after_lsn) continue;
       entry = entry->previous;
+      // An entry can span two cache lines.
       __builtin_prefetch(entry);
+      __builtin_prefetch(entry + 1);
     }
   }
 }
@@ -197,23 +210,29 @@ void MemoryLayer::prefetch_segments(std::span<const Checkpoint> checkpoints) {
 void MemoryLayer::collect_versions(const PageKey& key, uint64_t key_hash, Lsn covered_lsn, Lsn lsn,
                                    Chain& chain) const {
   if (max_lsn_ <= chain.after_lsn || min_lsn_ > lsn) return;
-  auto [entry, image, next_entry, checkpoints] = find_versions(key, key_hash, lsn);
+  auto [entry, image, next_entry, checkpoints] = find_segment(key, key_hash, lsn);
   if (image != nullptr && image->lsn > std::max(chain.after_lsn, covered_lsn)) {
     chain.set_base_value(image->value, image->lsn);
   }
   const auto is_needed = [&](Lsn version_lsn) {
     return version_lsn > std::max(chain.after_lsn, covered_lsn);
   };
+  const Entry* next_unloaded_entry = entry;
   for (; entry != nullptr && is_needed(entry->lsn); entry = entry->previous) {
-    if (!checkpoints.empty() && checkpoints.back().entry == entry) {
-      size_t count = 1;
+    if (entry == next_unloaded_entry) {
+      size_t count = 0;
       while (count < std::min(checkpoints.size(), kPrefetchedSegmentCount) &&
              is_needed(checkpoints[checkpoints.size() - 1 - count].lsn)) {
         ++count;
       }
-      if (count > 1) prefetch_segments(checkpoints.last(count));
+      if (count > 0) {
+        prefetch_segments(entry, checkpoints.last(count), std::max(chain.after_lsn, covered_lsn));
+      }
       checkpoints = checkpoints.first(checkpoints.size() - count);
+      next_unloaded_entry = checkpoints.empty() ? nullptr : checkpoints.back().entry;
+      chain.pieces.reserve((count + 1) * kCheckpointInterval);
     }
+    if (entry->lsn > lsn) continue;
     // Redo reads the payload.
     __builtin_prefetch(reinterpret_cast<const uint8_t*>(entry) + 64);
     __builtin_prefetch(reinterpret_cast<const uint8_t*>(entry + 1) + entry->payload_bytes - 1);

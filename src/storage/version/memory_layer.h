@@ -135,8 +135,13 @@ class MemoryLayer {
     const Entry* next_entry = nullptr;
     std::span<const Checkpoint> checkpoints;  // Up to entry.
   };
-  // Loads the entries that lead up to each of checkpoints into the CPU's cache.
-  static void prefetch_segments(std::span<const Checkpoint> checkpoints);
+  // Loads into the CPU's cache the entries above after_lsn of the segments that end at last_entry
+  // and at each of checkpoints.
+  static void prefetch_segments(const Entry* last_entry, std::span<const Checkpoint> checkpoints,
+                                Lsn after_lsn);
+  // As find_versions, but visits no entry: up to kCheckpointInterval entries, from the returned one
+  // backwards, are above lsn.
+  [[nodiscard]] Versions find_segment(const PageKey& key, uint64_t key_hash, Lsn lsn) const;
   // Returns the last entry and the last image of key up to lsn, and the entry that follows.
   [[nodiscard]] Versions find_versions(const PageKey& key, uint64_t key_hash, Lsn lsn) const;
   Slot& find_or_add_slot(const PageKey& key, uint64_t key_hash);
