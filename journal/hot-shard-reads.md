@@ -59,6 +59,6 @@ The first two rows are from `storage_benchmark` on a busy machine, with the vari
 
 | Change | Profile samples before, after | Kept |
 |---|---|---|
-| Load a chain's newest segment together with the older ones, and reserve its vector | Gathering: 231 to 261, 175 to 192 | Yes |
-| Prefetch payloads eight pieces ahead of redo | Redo: 113 to 123, 119 to 135 | No |
+| Load a chain's newest segment together with the older ones, and reserve its vector | Gathering: 224 to 239, 175 to 192 (together with the next row, which alone gave 231 to 261) | Yes |
+| Prefetch payloads eight pieces ahead of redo, and reserve the vectors of stored pieces | Redo: 113 to 123, 119 to 135 | No |
 | Collect jemalloc's thread caches every 1 MiB instead of 64 KiB | The allocator takes 1 to 6% of a core; no controlled comparison | No |
