@@ -431,6 +431,11 @@ Task<> DiskCache::remove_local_file(LayerFilePtr file) {
 }
 
 void DiskCache::release_file(LayerFile& file, bool is_obsolete) {
+  // Peers ask for a replaced file until they have adopted the new manifest.
+  constexpr Duration kPeerAdoptionDelay = 500ms;
+  if (is_obsolete && peers_ != nullptr && !file.is_pinned_ && file.local_bytes_ > 0) {
+    file.min_removal_time_ = runtime_.get_time() + kPeerAdoptionDelay;
+  }
   file.is_obsolete_ |= is_obsolete;
   released_paths_.insert(file.path_);
 }
@@ -440,7 +445,7 @@ bool DiskCache::remove_unused_files() {
     const auto entry = files_.find(path);
     if (entry == files_.end()) continue;
     LayerFile& file = *entry->second;
-    if (entry->second.use_count() > 1) {
+    if (entry->second.use_count() > 1 || runtime_.get_time() < file.min_removal_time_) {
       if (file.is_obsolete_ || file.is_pinned_) released_paths_.insert(path);
     } else if (file.is_obsolete_ || file.is_pinned_) {
       evict_file(file);

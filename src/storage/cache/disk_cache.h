@@ -70,6 +70,7 @@ class LayerFile {
   bool is_uploaded_ = true;
   bool is_pinned_ = false;
   bool is_obsolete_ = false;
+  TimePoint min_removal_time_;
   bool is_lost_ = false;
   std::unique_ptr<FileDamage> damage_;
 
