@@ -119,3 +119,7 @@ changes. Stock recovery does the same, but a restore usually runs beside its sou
 | Missing, extra or non-regular file; size; CRC-32C or SHA-2 | Import fails. It ignores the same five names, and only logs a difference in `*.conf`, which users edit |
 | The WAL of `WAL-Ranges` parses | Import fails, also if the range does not start where `backup_label` does. With an empty `pg_wal`, the appends check it |
 | No manifest | Accepted with a warning, as stock recovery does. All checks of the table above apply |
+
+**The scan for images refused a healthy backup,** once in 360 seeds of the random SQL test: a page whose first half was zeros had no record in the backup's WAL.
+The backup was not kept. I infer an index build, which writes pages before it logs them. Pages of a relation that the backup's WAL creates now become
+markers. A build that starts before the backup's checkpoint and outlasts the backup can still cause such a refusal.

@@ -79,6 +79,10 @@ void erase_replaced_pages(const DecodedRecord& decoded, BaseBackupReader::Invali
     erase_range({truncation->relation, Fork::kMain, truncation->heap_block_count},
                 {truncation->relation, Fork::kMain, kSizeBlock});
   }
+  // An index build writes pages before it logs them, which can be after the end of the backup.
+  if (const auto& created = effects.created_fork; created && created->fork == Fork::kMain) {
+    erase_range({created->relation}, {created->relation, Fork::kMain, kSizeBlock});
+  }
   for (const RelationId& relation : effects.dropped_relations) {
     erase_range({relation}, {relation, Fork::kInit, kSizeBlock});
   }

@@ -196,3 +196,30 @@ def test_page_with_wrong_checksum_needs_an_image_in_the_wal(
     assert database.get_page(relation, "main", 0, lsn)[:8] == new_page_lsn
     with pytest.raises(RuntimeError, match="checksum or header in the base backup"):
         database.get_page(relation, "main", 1, lsn)
+
+
+def test_torn_page_of_a_new_relation_can_be_logged_after_the_backup(
+    start_server, create_database, scratch_directory
+):
+    server = start_server({}, ["--wal-segsize=1"])
+    directory = scratch_directory / "backup"
+    directory.mkdir()
+    postgres.grant_to_server_user(directory)
+    label = server.run_sql(
+        f"""SELECT pg_backup_start('copy', true) \\gset
+        CREATE TABLE late (id int);
+        \\! cp -R {server.data_directory}/. {directory}
+        SELECT labelfile FROM pg_backup_stop(false)"""
+    )
+    (directory / "backup_label").write_text(label + "\n")
+    (directory / "postmaster.pid").unlink()
+    shutil.copytree(server.wal_directory, directory / "pg_wal", dirs_exist_ok=True)
+    table = server.run_sql("SELECT pg_relation_filepath('late')")
+    (directory / table).write_bytes(bytes(4096) + b"?" * 4096)
+    server.run_sql("INSERT INTO late VALUES (1)")
+    lsn = server.mark_lsn()
+    database = create_database(Recording(directory, server.wal_directory), 2, 4)
+    database.append()
+    database.verify(lsn)
+    page = database.get_page("1663/" + table.removeprefix("base/"), "main", 0, lsn)
+    assert page[-8:] == struct.pack("<Q", 1)
