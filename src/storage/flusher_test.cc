@@ -68,6 +68,39 @@ TEST_F(FlusherTest, PrimaryWithoutManifestIngestsWhileObjectStoreIsDown) {
   expect_publication_after_outage(replica);
 }
 
+TEST_F(FlusherTest, FlushWithoutManifestDoesNotRollCachedPagePastStoredPiece) {
+  TestReplica& replica = cluster.add_primary();
+  const StoreState& state = static_cast<LayeredStore&>(*replica.store).get_state();
+  replica.node.get_disk().get_faults().cached_read_probability = 0;
+  // The second read updates the cached page from a stored layer, which registers it for rolling.
+  for (int round = 0; round < 2; ++round) {
+    write_pages(kPageCount, 1);
+    flush(replica);
+    expect_values(replica, 1);
+  }
+  ASSERT_TRUE(state.reader.cache_roller);
+
+  // Another primary stores a piece that the cached page lacks.
+  replica.store->set_primary(false);
+  TestReplica& other_primary = cluster.add_primary();
+  write_pages(kPageCount, 1);
+  flush(other_primary);
+  other_primary.crash();
+  run_for(1min);
+  ASSERT_EQ(replica.store->get_pointer().position, cluster.log.get_position());
+
+  get_object_faults().is_unavailable = true;
+  cluster.promote(replica);
+  for (int round = 0; round < 1200 && !state.versions.has_orphan_layer(); ++round) {
+    write_pages(kPageCount, 1);
+    run_for(100ms);
+  }
+  ASSERT_FALSE(state.get_layers()->is_loaded);
+  ASSERT_TRUE(state.versions.has_orphan_layer());
+  get_object_faults() = {};
+  expect_values(replica, 1);
+}
+
 TEST_F(FlusherTest, WriterMergesItsUnpublishedLayers) {
   TestReplica& replica = cluster.add_primary();
   write_pages(kPageCount, 2);

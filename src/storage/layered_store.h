@@ -56,6 +56,7 @@ class LayeredStore final : public ShardStore {
   [[nodiscard]] std::vector<QuarantineEntry> list_quarantine() const override;
 
   [[nodiscard]] const StoreState& get_state() const { return state_; }
+  [[nodiscard]] StoreState& get_state() { return state_; }
 
  private:
   class Batch;

@@ -41,6 +41,14 @@ Lsn get_version_lsn(const Chain& chain) {
   return chain.barrier ? chain.barrier->lsn : chain.after_lsn;
 }
 
+// A key without an image of a copy's materialization has inherited nothing. layers must be those
+// from which chain was gathered, because a deposed primary discards an unpublished materialization.
+void convert_materialized_copy_to_drop(const LayerSet& layers, Lsn lsn, Chain& chain) {
+  if (chain.barrier && chain.barrier->is_copy() && layers.is_materialized(*chain.barrier, lsn)) {
+    chain.barrier->kind = PieceKind::kDropDirectory;
+  }
+}
+
 // Returns the first piece of key above lsn, unless a stored layer or a barrier can precede it.
 std::optional<Piece> find_next_piece(const LayerSet& layers, const PageKey& key, Lsn lsn) {
   const uint64_t key_hash = compute_key_hash(key);
@@ -418,12 +426,9 @@ Status VersionReader::check_next_piece(const LayerSet& layers, const PageKey& ke
   return status;
 }
 
-Task<Status> VersionReader::resolve_copy(const LayerSet& layers, PageKey key, Lsn lsn,
-                                         Chain& chain) {
+Task<Status> VersionReader::resolve_copy(const LayerSet& layers, PageKey key, Chain& chain) {
   if (!chain.barrier || !chain.barrier->is_copy()) co_return {};
   const Barrier copy = *chain.barrier;
-  // The key has no image of the materialization, so it has inherited nothing.
-  if (layers.is_materialized(copy, lsn)) co_return {};
   key.relation.directory = copy.source;
   CO_ASSIGN_OR_RETURN(const ValuePtr source, co_await read_value(layers, key, copy.lsn, false));
   auto value = std::make_shared<Value>(*source);
@@ -440,7 +445,8 @@ Task<Result<Chain>> VersionReader::load_chain(const LayerSet& layers, PageKey ke
       find_cached_base(layers, make_cache_key(key, compute_key_hash(key)), lsn);
   if (cached != nullptr) chain.set_base_value(cached->value, std::min(cached->last_lsn, lsn));
   CO_RETURN_IF_ERROR(co_await complete_chain(layers, key, lsn, chain, nullptr));
-  CO_RETURN_IF_ERROR(co_await resolve_copy(layers, key, lsn, chain));
+  convert_materialized_copy_to_drop(layers, lsn, chain);
+  CO_RETURN_IF_ERROR(co_await resolve_copy(layers, key, chain));
   co_return chain;
 }
 
@@ -511,6 +517,7 @@ Task<Status> VersionReader::load_dependent_chain(const LayerSet& layers, PageKey
     const std::optional<Status> status =
         co_await context_.snapshots.run_read(source, start_time, std::move(completion));
     if (!status) continue;
+    convert_materialized_copy_to_drop(source, lsn, chain);
     if (*status && !is_long && !chain.is_partial) detach_payloads(chain);
     co_return *status;
   }
@@ -583,7 +590,8 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
       is_dependent(key) && !chain.pieces.empty() && chain.pieces.back().kind != PieceKind::kImage;
   const Lsn first_lsn =
       has_dependent_pieces ? lsn : std::max(get_version_lsn(chain), layers.oldest_lsn);
-  if (chain.barrier) CO_RETURN_IF_ERROR(co_await resolve_copy(layers, key, lsn, chain));
+  if (!is_dependent(key)) convert_materialized_copy_to_drop(layers, lsn, chain);
+  if (chain.barrier) CO_RETURN_IF_ERROR(co_await resolve_copy(layers, key, chain));
 
   const ValuePtr base_value = chain.base_value;
   Result<ValuePtr> value;

@@ -95,7 +95,7 @@ class VersionReader {
   Status check_next_piece(const LayerSet& layers, const PageKey& key, Lsn version_lsn, Lsn lsn,
                           const Value& value);
   // Replaces a copy barrier by the value that the key inherits.
-  Task<Status> resolve_copy(const LayerSet& layers, PageKey key, Lsn lsn, Chain& chain);
+  Task<Status> resolve_copy(const LayerSet& layers, PageKey key, Chain& chain);
   Task<Result<ValuePtr>> replay_dependent_chain(PageKey key, Lsn lsn, const Chain& chain,
                                                 ReadOptions options);
   // Returns the chain with which read_value starts, and sets cached to its base, if any.
