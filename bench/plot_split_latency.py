@@ -1,6 +1,6 @@
 """Plots the latencies of each second of a benchmark report that has one split.
 
-Usage: pagestore bench ... --json | python3 -m bench.plot_split_latency >docs/split-latency.svg
+Usage: pagestore bench ... --json | python3 -m bench.plot_split_latency >split-latency.svg
 """
 
 import json

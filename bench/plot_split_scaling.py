@@ -1,6 +1,6 @@
 """Plots the output of bench.split_scaling.
 
-Usage: python3 -m bench.plot_split_scaling <docs/split-scaling.jsonl >docs/split-scaling.svg
+Usage: python3 -m bench.plot_split_scaling <split-scaling.jsonl >split-scaling.svg
 """
 
 import json

@@ -1,6 +1,6 @@
 # Retention in steady state
 
-A later run on an idle machine was flat at the full rate; [docs/performance.md](../docs/performance.md#steady-state) has it. Its commit p99 of
+A later run on an idle machine was flat at the full rate; [benchmark-runs.md](benchmark-runs.md) has it. Its commit p99 of
 55 ms fits the suspicion that removing objects stalls the disk ([thread-placement.md](thread-placement.md#what-remains)).
 
 ## Problem

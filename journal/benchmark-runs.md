@@ -1,0 +1,126 @@
+# Benchmark runs
+
+Every run behind [docs/performance.md](../docs/performance.md), and the figures of release 0.1.0 that left the docs.
+
+The VMs have 32 vCPUs and run nothing else. CPU wait is the time that the vCPUs waited for the host during the whole command, and
+steal is of the measured interval. Latencies are p50/p99/p99.9/maximum in ms. Floors are the p99s of reads/commits. Cores are
+those of log servers + shard servers. No run had a wrong read, and none is left out.
+
+## Commit 3011ca9
+
+`--duration 12`, on Zen 3. The host was contended during the first seven runs, which raised the read floor five to ten times. The next runs show that
+steal was not the only cause: one worker of this CPU cannot ingest 120 MB/s and serve the reads, and a warm replica did not shorten the stall after a kill.
+
+| Run | CPU wait, s | Steal, cores | MB/s | Reads | Split p99/p99.9/max | Commits | Floors; concurrent | Failed reads | Cores |
+|---|---|---|---|---|---|---|---|---|---|
+| main | 174 | 7.175 | 115.7 | 11.9/150/213/249 | 217/238/249 | 199/557/565/569 | 4.42/6.33; 10.2/19.2 | 0 | 3.25+8.26 |
+| whole_log | 107 | 5.071 | 80.7 | 15.7/110/139/832 | 108/133/832 | 1294/5243/5256/5256 | 3.71/4.67; 10.8/20 | 0 | 2.17+4.46 |
+| whole_log_killed | 193 | 6.59 | 49.6 | 37.9/3637/3736/3756 | 3736/3736/3756 | 6881/9380/9380/9380 | 3.17/4.03; 10.9/18.2 | 0 | 1.65+3.55 |
+| whole_log_without_replica | 167 | 5.34 | 55.7 | 26.4/3539/3703/3739 | 3703/3736/3739 | 4981/9061/9061/9061 | 4.03/6.46; 8.83/14.5 | 0 | 1.79+2.84 |
+| whole_log_paused | 114 | 3.842 | 55.6 | 21.8/2130/2195/2210 | 2163/2210/2210 | 6291/7995/7999/7999 | 2.5/4.93; 6.08/11.3 | 0 | 1.96+4.18 |
+| whole_log_double_split | 181 | 8.815 | 87.9 | 18.4/99.3/139/568 | 133/344/568 | 6881/9584/9584/9584 | 2.21/5.12; 11.8/24.3 | 0 | 2.45+5.39 |
+| whole_log_cut_from_leader | 103 | 3.733 | 131.5 | 4.48/508/565/629 | -/-/- | 21/1360/1409/1410 | 3.01/3.77; 5.95/11.4 | 0 | 3.56+5.19 |
+| whole_log_cut_from_log | 0.38 | 0.015 | 119.5 | 0.807/2163/2392/2410 | -/-/- | 45.6/1457/1457/1457 | 0.355/0.823; 2.91/4.74 | 0 | 3.31+4.19 |
+| whole_log_no_split | 0.47 | 0.025 | 106.2 | 5.25/81.9/123/163 | -/-/- | 1966/2490/2494/2494 | 0.451/1.02; 2.03/4.29 | 0 | 2.75+4.62 |
+| whole_log_killed_at_cutover | 0.71 | 0.039 | 80.5 | 11.5/2720/2785/2806 | 2753/2806/2806 | 2687/4749/4749/4749 | 0.411/1.05; 2.62/4.74 | 0 | 2.39+5.01 |
+| whole_log_killed_after_cutover | 0.65 | 0.04 | 92.4 | 11.6/2163/2359/2391 | 2359/2391/2391 | 3473/5014/5014/5014 | 0.379/0.943; 2.78/4.61 | 0 | 2.56+5.07 |
+| larger_than_memory | 0.6 | 0.012 | 32.7 | 0.999/8651/10355/10891 | 10224/10748/10891 | 18558/18558/18558/18558 | 0.439/1.01; 5.89/13.1 | 16845 | 1.19+5.2 |
+
+## Commit 399f336
+
+On Zen 3. The CPU waits of `bench.reads cached`, `cold`, `scan` and `bench.mount_speed` were 0.04, 0.85, 0.12 and 0.22 s.
+
+| Run | CPU wait, s | Steal, cores | MB/s | Reads | Split p99/p99.9/max | Commits | Floors; concurrent | Failed reads | Cores |
+|---|---|---|---|---|---|---|---|---|---|
+| main_scale_0.01 | 0.2 | 0.013 | 1.2 | 0.189/0.475/0.959/1.39 | 0.743/0.956/0.956 | 0.615/1.5/8.06/12.4 | 1.46/143; 1.87/2.14 | 0 | 1.64+0.65 |
+| fleet | 707 | 3.121 | 29.9 | 30147/36700/40370/41006 | -/-/- | 508/18088/26739/31934 | 0.831/1.5; 1671/114 | 587246 | 4.28+7.3 |
+| steady_120s | 82 | 0.654 | 120.4 | 0.235/8/15.2/41.1 | 16.4/34.8/39.8 | 2.08/58.9/119/156 | 0.491/1.23; 10.4/23.6 | 0 | 3.17+10.14 |
+
+The fleet collapsed in its fifth second, despite [the bounds on probes and archive reads](dense-restarts.md). Its log servers read 366 MB/s from the disk and
+made 4.0 catch-up passes. Its generators used 10.3 cores and had a send delay p99 of 6.6 s.
+
+## Release 0.1.0 on one machine
+
+| Workload | Split read p99, ms | Commit p99, ms | Notes |
+|---|---|---|---|
+| `main.toml`, TLS | 1.2; 5.1; 1.8 | 3.2; 2.7; 6.9 | Floors 0.36-0.50 and 0.72-0.88 ms; splits of 2.6-2.8 s; 16.7 cores |
+| `main.toml`, plaintext | 0.55; 0.57; 0.42 | 7.6; 12; 11 | |
+| `steady.toml`, 600 s | No split | 55 | Read p99 2.1 ms; flat disk use |
+| `inserts.toml` | 4.0 | 20 | Read floor 1.2 ms |
+| `hot_rows.toml` | 1.8 | 18 | Read floor 0.66 ms |
+| `full_page_images.toml` | 1.8 | 15 | Read floor 7.6 ms |
+| `page_types.toml` | 3.5 | 27 | Read floor 2.7 ms; FSM p99 4.8 s |
+
+In `failover.toml` without TLS, the longest commit was 83 ms when the log leader was killed and 254 ms when it was paused. The longest read after a shard
+server's kill was 30 ms with warm replicas and 3.1 s without.
+
+## Release 0.1.0 on separate machines
+
+[docs/scaling.md](../docs/scaling.md) describes the machines and the loads.
+
+### Split against shard size
+
+`split-scaling.jsonl` has the results. Three shard servers with a budget of 4,096 MiB and no warm replicas, and MinIO, each have an 8-core VM.
+The three log servers share the generator's VM, because no VM could send 120 MB/s to two followers as well.
+
+![Split duration, bytes moved and worst read against shard size](split-scaling.svg)
+
+| Static pages | Logical GB | Stored GB | Split, s | Moved MB | Read p99, ms | Longest read, ms | The same before the split | Static page p99, ms | Server peak, MiB |
+|---|---|---|---|---|---|---|---|---|---|
+| Nearly empty | 1 | 0.5 | 3.1 | 188 | 133 | 402 | 133 | 98 | 955 |
+| Nearly empty | 9 | 0.6 | 3.1 | 177 | 20 | 33 | 103 | 45 | 970 |
+| Nearly empty | 69 | 0.4 | 2.4 | 163 | 17 | 33 | 48 | 33 | 1,086 |
+| Nearly empty | 550 | 1.7 | 3.1 | 206 | 65 | 85 | 52 | 82 | 2,008 |
+| Nearly empty | 2,199 | 5.4 | 3.4 | 553 | 17 | 258 | 56 | 99 | 2,178 |
+| Incompressible | 1 | 1.6 | 4.0 | 254 | 162 | 178 | 26 | 680 | 989 |
+| Incompressible | 4 | 4.9 | 3.9 | 527 | 46 | 79 | 55 | 71 | 876 |
+
+Every run sustains 120 MB/s without a failed read. The largest has 268,435,456 pages.
+
+- A nearly empty page holds one row of 32 bytes. An incompressible page is full of random bytes; the
+  disk of the S3 server limits that series. Stored bytes include the history of the load.
+- Moved bytes are all that shard servers fetch from S3 during the split. The children fetch other blocks
+  on demand, so the first reads of cold pages after a large split are slow.
+- The reads are the just-acknowledged ones of that shard, from the start of the split to 2 s after its cutover.
+- These figures are of release 0.1, whose children caught up before the cutover ([journal](large-split.md)).
+
+**With a crash.** The server of the 2.2 TB parent and of its left child is killed with SIGKILL when the children are
+placed, and starts again at once. The split takes 2.9 s, the log averages 120 MB/s, and no read fails. The shard's longest
+read takes 535 ms, the longest of any shard 3.1 s, and the longest commit 668 ms.
+
+### Loss of a zone at peak
+
+One of three zones is cut off for 20 s, with a third of the log and shard servers, an etcd member and a controller.
+S3 and the clients stay reachable. Three `check_cluster` processes run beside `scale_out_peak.toml`.
+
+| | 48 shard servers, no warm replicas | 12 shard servers of 4 cores, warm replicas of all shards |
+|---|---|---|
+| Load | 1,008 MB/s, 504,000 reads/s | 252 MB/s, 126,000 reads/s |
+| History checkers without a violation | 1 of 3; the other two were stopped early | 3 of 3 |
+| Until the log rate is back | 5 s | 2 s |
+| Writers that timed out after 30 s, in the whole run | 14 of 144 | 0 of 36 |
+| Failed reads, in the whole run | 6.3 of 30.2 million | 0.85 of 9.45 million |
+| From the cut to the end of the run | 39 s | 31 s |
+
+The larger cluster was still overloaded from its previous run: some commits took over 15 s before the cut.
+**Read availability is poor.** Some shards had not caught up when the load ended, so their reads timed out after 5 s. These runs
+are of release 0.1.0, in which each new replica read its database's log from the archive by itself, and the S3 servers were saturated. See
+[the journal](scale-out.md).
+
+### Half of the main job with a kill
+
+These runs have `--scale 0.5`. A server is killed with SIGKILL after 12 s and
+stays down; the split starts after 15 s. No read fails in any run. Latencies are p50 / p99 / longest, in ms.
+
+| | Half, undisturbed | Half, log leader killed | Half, hot shard's server killed |
+|---|---|---|---|
+| Log MB/s, reads/s | 60, 10,000 | 60, 10,000 | 60, 10,000 |
+| Reads | 2.3 / 11 / 748 | 2.6 / 13 / 230 | 3.9 / 98 / 4,800 |
+| Reads of the splitting shard | 2.4 / 99 / 748 | 3.5 / 14 / 230 | 4.6 / 3,200 / 4,800 |
+| Commits | 7.6 / 35 / 90 | 6.7 / 38 / 128 | 6.6 / 21 / 35 |
+| Commit floor | 3.0 / 5.4 / 8.1 | 2.8 / 4.2 / 7.3 | 3.0 / 5.4 / 10 |
+| Longest commit and read in the second of the kill | | 73 and 15 | 30 and 1,175 |
+| Split, s | 3.4 | 2.5 | 4.1 | 3.4 |
+
+The read floor at 10,000 reads/s from one server is 1.9-2.2 / 8.0-8.2 / 12-14 ms. Measured for 2 s directly after each cluster's
+start, its p99 was 87 to 98 ms. The slowest reads follow the cutover, when the children fetch blocks from S3 on demand.
