@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "client/leader_call.h"
+#include "client/reply_check.h"
 #include "runtime/retry.h"
 
 namespace pagestore {
@@ -25,23 +26,6 @@ bool can_retry_at_same_shard(ErrorCode code) {
   return is_transient(code) && code != ErrorCode::kTimeout && !is_wrong_shard(code);
 }
 
-template <typename Request>
-Status check_item(const Request& /*request*/, size_t /*index*/,
-                  const typename Request::Item& /*item*/) {
-  return {};
-}
-
-Status check_item(const GetPagesRequest& request, size_t index, const PageReply& reply) {
-  const PageKey& key = request.keys[index];
-  const uint32_t crc = compute_reply_crc(compute_crc32c(reply.page), request.target.database_id,
-                                         key, request.target.lsn);
-  if (crc == reply.crc && (reply.page.empty() || reply.page.size() == kPageSize)) return {};
-  return make_error(ErrorCode::kCorruption,
-                    "reply checksum mismatch: key={} lsn={} shard_id={} crc={:08x} "
-                    "expected_crc={:08x}",
-                    key, request.target.lsn, request.target.shard_id, crc, reply.crc);
-}
-
 template <typename Request, typename Item = typename Request::Item>
 Result<std::vector<Item>> unwrap_items(const Request& request,
                                        std::vector<KeyResult<Item>> results) {
@@ -53,7 +37,7 @@ Result<std::vector<Item>> unwrap_items(const Request& request,
   items.reserve(results.size());
   for (KeyResult<Item>& result : results) {
     if (auto* error = std::get_if<Error>(&result)) return Failure(std::move(*error));
-    RETURN_IF_ERROR(check_item(request, items.size(), std::get<Item>(result)));
+    RETURN_IF_ERROR(check_reply_item(request, items.size(), std::get<Item>(result)));
     items.push_back(std::move(std::get<Item>(result)));
   }
   return items;

@@ -1,5 +1,6 @@
 #include "tools/checker/recording_client.h"
 
+#include "client/reply_check.h"
 #include "postgres/page_mask.h"
 
 namespace pagestore::checker {
@@ -28,9 +29,9 @@ Result<KeyValueDigest> digest_item(const PageKey& /*key*/, const ForkSize& size)
   return size.exists ? KeyValueDigest(size.block_count) : std::nullopt;
 }
 
-template <typename Item>
-Result<std::vector<Item>> unwrap_only_item(
-    Result<ReadResponse<std::vector<KeyResult<Item>>>> response) {
+template <typename Request, typename Item = typename Request::Item>
+Result<std::vector<Item>> unwrap_only_item(const Request& request,
+                                           Result<typename Request::Response> response) {
   if (!response) return Failure(response.error());
   if (const auto* refusal = std::get_if<Refusal>(&*response)) {
     return Failure(Error{ErrorCode::kWrongShard, refusal->message});
@@ -40,6 +41,7 @@ Result<std::vector<Item>> unwrap_only_item(
     return make_error(ErrorCode::kCorruption, "one key got {} results", results.size());
   }
   if (const auto* error = std::get_if<Error>(&results.front())) return Failure(*error);
+  RETURN_IF_ERROR(check_reply_item(request, 0, std::get<Item>(results.front())));
   return std::vector{std::get<Item>(results.front())};
 }
 
@@ -116,7 +118,7 @@ Task<Status> RecordingClient::call_replica(Address address, Request request) {
   const TimePoint start_time = runtime_.get_time();
   auto response = co_await endpoint_->call(address, request, ShardCaller::kCallTimeout);
   co_return record_reads(request.keys, request.target, start_time,
-                         unwrap_only_item<typename Request::Item>(std::move(response)));
+                         unwrap_only_item(request, std::move(response)));
 }
 
 Task<Status> RecordingClient::read_from_replica(Address address, ShardInfo shard, PageKey key,
