@@ -120,7 +120,7 @@ stays down; the split starts after 15 s. No read fails in any run. Latencies are
 | Commits | 7.6 / 35 / 90 | 6.7 / 38 / 128 | 6.6 / 21 / 35 |
 | Commit floor | 3.0 / 5.4 / 8.1 | 2.8 / 4.2 / 7.3 | 3.0 / 5.4 / 10 |
 | Longest commit and read in the second of the kill | | 73 and 15 | 30 and 1,175 |
-| Split, s | 3.4 | 2.5 | 4.1 | 3.4 |
+| Split, s | 2.5 | 4.1 | 3.4 |
 
 The read floor at 10,000 reads/s from one server is 1.9-2.2 / 8.0-8.2 / 12-14 ms. Measured for 2 s directly after each cluster's
 start, its p99 was 87 to 98 ms. The slowest reads follow the cutover, when the children fetch blocks from S3 on demand.
