@@ -46,8 +46,21 @@ def erase_shard_disks(cluster):
     cluster.start()
 
 
+def has_flushed(cluster, shard_id):
+    """Returns True if the shard has a layer, and its newest object is a manifest."""
+    paths = sorted(
+        (
+            path
+            for path in cluster.directory.rglob(f"databases/*/shards/{shard_id}-*")
+            if path.suffix in (".layer", ".manifest")
+        ),
+        key=lambda path: [int(number) for number in path.stem.split("-")],
+    )
+    return any(path.suffix == ".layer" for path in paths) and paths[-1].suffix == ".manifest"
+
+
 def load_database(cluster):
-    """Appends enough for an archive object. The split publishes the layers."""
+    """Appends enough for an archive object. After the split, all three shards flush."""
     wal_directory = cluster.directory / "wal"
     workload = REPOSITORY_DIRECTORY / "bench/workloads/main.toml"
     arguments = ["--scale=0.004", "--duration=10", f"--write-wal={wal_directory}"]
@@ -56,6 +69,10 @@ def load_database(cluster):
     cluster.run("wal", "append", "db", f"--wal-directory={wal_directory}")
     cluster.run("shard", "split", "db", "--shard=1")
     wait_until(lambda: list(cluster.directory.rglob("databases/*/log/*/*")), "the log is archived")
+    wait_until(
+        lambda: all(has_flushed(cluster, shard_id) for shard_id in (1, 2, 3)),
+        "the parent and both children have flushed",
+    )
 
 
 def verify_database(cluster):
