@@ -39,6 +39,27 @@ On Zen 3. The CPU waits of `bench.reads cached`, `cold`, `scan` and `bench.mount
 The fleet collapsed in its fifth second, despite [the bounds on probes and archive reads](dense-restarts.md). Its log servers read 366 MB/s from the disk and
 made 4.0 catch-up passes. Its generators used 10.3 cores and had a send delay p99 of 6.6 s.
 
+## Commit 353180f against release 0.1.0
+
+`--duration 12`, on Zen 3, in the order of the runs. Each release used its own generator. In every run of 353180f on `main.toml`, the second of the split had the
+highest commit p99, 130 to 231 ms, but the read p99 was already 3.6 to 9.1 ms before it. Log servers made 1.1 to 1.7 catch-up passes. [An earlier commit](polling.md) with
+the present polling rule had a read p99 of 1.2 to 1.7 ms, so that rule explains little of the regression.
+
+| Run | CPU wait, s | Steal, cores | MB/s | Reads | Split p99/p99.9/max | Commits | Floors; concurrent | Failed reads | Cores |
+|---|---|---|---|---|---|---|---|---|---|
+| main, 0.1.0 | 0.17 | - | 120.3 | 0.124/0.487/1.01/2.7 | 0.655/1.38/2.54 | 0.855/1.44/2.78/8.36 | 0.371/0.687; - | 0 | 6.64+10.03 |
+| main | 0.86 | 0.065 | 120.3 | 0.247/8.45/17.9/32.7 | 19.7/31.5/32.7 | 5.5/223/231/235 | 0.375/0.799; 66.6/94.2 | 0 | 3.35+8.16 |
+| main, 0.1.0 | 0.76 | - | 120.3 | 0.155/0.951/3.65/7.17 | 1.85/4.03/5.26 | 0.983/6.66/15.5/18.8 | 0.415/0.807; - | 0 | 6.63+9.49 |
+| main | 29 | 1.982 | 120.4 | 0.671/10.2/18.2/29.5 | 18.9/26.9/29.5 | 5.63/76.8/141/152 | 0.407/0.999; 3.62/6.53 | 0 | 3.42+9.34 |
+| main, 0.1.0 | 3.8 | - | 120.3 | 0.157/1.04/2.65/5.36 | 1.52/3.29/5.27 | 1.23/4.54/8.83/12.6 | 0.463/0.895; - | 0 | 6.67+9.43 |
+| main | 14 | 1.068 | 120.3 | 0.415/7.49/15.2/28 | 16.1/23.8/24.5 | 3.39/55.3/128/139 | 0.455/1.05; 3.39/6.97 | 0 | 3.47+9.48 |
+| whole_log, 0.1.0 | 1.9 | - | 120.4 | 1049/11039/11039/11039 | 11039/11039/11039 | 1.46/7.1/26.9/30.7 | 0.411/0.839; - | 34177 | 6.67+9.24 |
+| whole_log | 0.51 | 0.027 | 123.6 | 9.6/67.6/117/128 | 68.6/97.3/128 | 1196/2359/2372/2372 | 0.471/0.991; 3.58/6.14 | 0 | 3.03+5.79 |
+| whole_log, 0.1.0 | 4.0 | - | 120.3 | 877/11036/11036/11036 | 11036/11036/11036 | 1.55/12/25.6/28.1 | 0.495/0.951; - | 35178 | 6.83+9.21 |
+| whole_log | 4.2 | 0.302 | 102.6 | 8.7/147/205/246 | 201/231/246 | 2327/3244/3265/3265 | 0.519/1.14; 3.87/6.85 | 0 | 2.75+5.63 |
+| whole_log, 0.1.0 | 2.0 | - | 120.4 | 1229/11032/11032/11032 | 11032/11032/11032 | 1.57/11.1/25.3/29.3 | 0.467/0.895; - | 29736 | 6.82+9.19 |
+| whole_log | 0.48 | 0.029 | 100.9 | 3.01/63.5/88.1/103 | 81.9/99.3/103 | 1802/2451/2451/2451 | 0.391/0.807; 2.46/4.42 | 0 | 2.75+5.34 |
+
 ## Release 0.1.0 on one machine
 
 | Workload | Split read p99, ms | Commit p99, ms | Notes |
