@@ -87,6 +87,58 @@ only the node, so both workers led the same epoch. The first fix let only the fi
 lead. That is unique only within one route revision, since the members change without a new epoch, so
 the appointment now names the worker index too.
 
+## After the redesign of the storage
+
+| Test | Commit | Seeds | Passed | Failed |
+|---|---|---|---|---|
+| `simulate_cluster` | 353180f | 1 to 46,300 | 46,297 | 3: 9,872, 34,403, 42,619 |
+| The same | 5750907 | 2,000 from 400,000 | 2,000 | 0 |
+| The same | 3a1953b | 5,000 from 200,000 | 5,000 | 0 |
+| The same, changed to overload every run | 3a1953b | 400 from 300,000 | 398 | 2: 300,243, 300,288 |
+| `StorageModelTest`, three fault levels | 3a1953b | 5,000 from 10,000 | 14,993 | 7 |
+| The same, two levels with faults | 5750907 | 2,400 from 20,000 | 4,800 | 0 |
+| `CorruptionTest`, three tests | 3a1953b | 300 from 10,000 | 899 | 1: 10,054 |
+| `LogFaultTest`, two tests | 3a1953b | 2,000 from 10,000 | 4,000 | 0 |
+
+The first row is what 14 processes finished in 19 minutes, so 100,000 seeds have not been run on this design. It had 637,350 faults,
+9.9 million acknowledged appends, 42.8 million answered reads, 198,038 splits and 82,703 merges. No answer was wrong. It counted no aborted
+split, where 100,000 earlier seeds had 9,000; I did not find out why.
+
+**One wrong page, fixed in 5750907** (model seed 11,787). An FSM read of a copied database took its chain from the current layers, but the
+list of materialized copies from its older snapshot. In between, the deposed primary had discarded an unpublished materialization.
+
+**One mistake of the checker, fixed in 5d75cde** (corruption seed 10,054). A fault replaced a request by an intact frame of another connection
+with the same request ID. The client refuses such a page by its reply CRC, which the checker's direct reads did not check. Replies
+other than pages have no such CRC.
+
+These failures are open. None gave a wrong answer.
+
+| Seeds | Failure | Cause |
+|---|---|---|
+| Cluster 34,403, 42,619, 300,243, 300,288 | Reading every key 5 s after an overload took 5.1 to 9.0 s | Probably that of seed 3,773 below |
+| Cluster 9,872 | A shard server had another `cluster_uuid` after `metadata recover`, and refused to start | By reading, not reproduced: with an empty disk, it read the term just before the recovery erased it, and then created a UUID. Its old node record let it skip the check of the object store |
+| Model 10,463, 12,386, 14,533 | Retention was not prepared in 20 s; the first took 21 s | Write errors had reduced the disk cache to 3 to 57 KiB for a minute, and each index leaf had one entry |
+| Model 11,615 | A secondary retries an FSM image forever | The read outlasts `idle_timeout`, at most 1 s here and 5 min by default, and the store unloads its manifest during it |
+| Model 11,383, 14,838 | A read got `unavailable` without any fault | The store rewound, probably because a parent's collector had deleted an inherited layer |
+
+### Slow reads after an overload
+
+Seed 3,773 of da20c16 took 10.8 s. Its index cache has 8 KiB, as in seeds 300,243 and 300,288, so one server answered only 140 nested
+FSM lookups a second. The clients' backlog had deadlines of many seconds and kept it saturated. FSM reads themselves wait in the
+queue of single reads, which stayed at 10 ms and refused none. Their lookups wait in the queue of batches, for 660 ms on average.
+A read of sizes passes that queue several times, and 2,700 keys failed and were read again. With almost no extra reads, the run took 0.5 s.
+
+I repeated its overload with eight other random sequences:
+
+| Variant | Durations, s | Above 5 s |
+|---|---|---|
+| Unchanged | 0.9, 1.0, 3.2, 6.0, 6.7, 10.4, 10.8, 10.9 | 5 |
+| Nested requests are refused above a delay of 50 ms | 1.2, 1.4, 2.7, 4.2, 4.95, 7.9, 9.8, 9.9 | 3 |
+| Lookups use the queue of single reads | 0.9, 1.1, 1.2, 1.3, 1.7, 2.3, 2.4, 6.7 | 1 |
+
+Neither is committed. The last is incomplete, and its cost to ordinary reads is not measured. A limit on the FSM reads in progress
+is the next thing to try.
+
 ## Planted defects
 
 With faults at uniformly random times or after a change of metadata, three defects were found by
