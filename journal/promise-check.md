@@ -218,7 +218,7 @@ splits, 43 million appends and 115 million answers. Each of these defects appear
 | The test of S3 is skipped without MinIO | Weaker on a machine without it, which the README says |
 | Corrupt frames with and without TLS; repair counters above 0 | Stricter |
 
-## What remains
+## What remained at release 0.1.0
 
 - An FSM read at an old LSN replays every heap page that has changed since the leaf's last image.
   About 170 answered FSM reads a second, at mixed LSNs, saturated the shard servers before the
@@ -227,3 +227,77 @@ splits, 43 million appends and 115 million answers. Each of these defects appear
   that restarted with empty disks, each beside one other server, peaked at 1.4 to 2.1 GB. After
   the load they had 0.15 to 0.18 GB allocated and 0.9 to 1.3 GB resident. [memory-budget.md](memory-budget.md) has the cause.
 - Defect 9, and a regression test for defect 8.
+
+## Repetition at half of the main job's load, with availability
+
+A fourth model, which had written none of the system, repeated the check. It then wrote the fix of defect 10,
+which nobody else has reviewed.
+
+| Further promise | Check |
+|---|---|
+| A call ends within 30 s | The limit of a read is 31 s instead of 52 s. Calls that the end of the load abandons are timed too |
+| Appends and reads continue as `docs/faults.md` says | With `--availability-limit-ms`, every append, and every read at an acknowledged LSN, must succeed. The checker used to allow all transient errors |
+| Splits in place and merges keep P1 to P3 | As before, with `--merge-interval-ms`. Direct reads skipped retired shards, and now ask them |
+| Stored FSM entries, rolled pages, reads at warm replicas | The same comparison of every answer. Metrics show FSM lookups in entries and by replay, and updates of cached pages. None counts the shared reads |
+| Rewinds, peer blocks, follower streams, shared cursors, compression, archiving on followers | The same. Round 22 had 42 rewinds, 28 GB from peers, 1,642 stream moves and 47 changes of delegation |
+| Flushes during outages; lazy flushes | Outages of 15 and 13 s, and a database with one append a second and no requested flush. I did not confirm that orphan layers were written. The random simulation disables lazy flushes |
+
+The checker still reports the planted defects of `tests/faults`, and a new test requires it to report a pause of all shard servers.
+No defect was planted on the VMs.
+
+From round 20 on there were 15 VMs: three etcd members with two controllers (2 cores each), and with 8 cores three log servers, six shard
+servers of three workers, MinIO and two clients. All connections had TLS, except those to MinIO and between etcd's members. A link carried about 200 MB/s.
+For 200 s, `pagestore bench` offered the main job's mix on 1 GiB at 62 MB/s and 10,700 reads/s, with 7 splits.
+Five checkers added 3 MB/s, with stripes of 1 to 32 pages and retention of 5 s to 24 h.
+
+The 12 faults, 11 to 26 s apart, were: a kill, a pause, a power loss, an empty disk, a one-way partition and a cut from the log, each of one shard server;
+a pause, a partition and an empty disk, each of one log server; a power loss of etcd with both controllers for 15 s; MinIO cut off for 13 s;
+and a power loss of all log servers. Round 20 had shorter outages, and the power loss of only one log server.
+
+| Round | Commit | Shard server memory | Log MB/s | Bench: checked, failed reads | Checkers: splits, merges | Appends | Answers | Failed calls | Availability |
+|---|---|---|---|---|---|---|---|---|---|
+| 19 | e2fdefd | 4 GiB | 38.3 | 1,784,113, **718,528** | 190, 52 | 180,771 | 421,609 | 7,918 | **Failed**, above the capacity |
+| 20 | 33b5c03 | 4 GiB | 62.2 | 2,216,143, 0 | 82, 67 | 110,701 | 157,005 | 0 | Passed; defect 10 |
+| 21 | bd588e1 with the fix of 10 | 1 GiB | 62.2 | 2,109,214, **82,482** | 105, 77 | 123,333 | 179,462 | 1 | **Failed**: 11 to 13 |
+| 22 | 353180f | 1 GiB | 59.5 | 2,091,020, **106,915** | 81, 71 | 113,841 | 170,186 | 7 | **Failed**: 11 to 13 |
+| 23 | 353180f | 16,000 MiB, about the default | 62.2 | 2,213,587, 0 | 94, 73 | 130,726 | 192,161 | 2 | Only 13 |
+| 24 | 353180f | The same | 62.4 | 2,212,640, 0 | 104, 81 | 111,127 | 162,874 | 11 | Only 13 |
+| 25 | 353180f with pauses between prefetched chunks | 1 GiB | 62.2 | 2,188,075, **20,144** | 83, 62 | 107,758 | 163,053 | 3 | **Failed**: 12, 14 |
+
+No round had a wrong answer, a lost append or a crash, and every checker's database recovered. No round is omitted.
+
+- Round 19 had three shard servers, 13 faults and checkers with several times the load. I blamed the first failover, but the benchmark alone
+  failed there before any fault: many pairs of those VMs carried only 30 to 60 MB/s. I kept the 15 of 28 VMs that suited their roles best.
+  Reads of that round took up to 34.8 s. The checker blocks its own event loop while it branches the log, which may explain that.
+- In round 23 the preload took 53 s, so four faults preceded the load. Round 24 repeats it with all faults under load. Its longest benchmark read took 0.93 s.
+  Its log ran at 55 MB/s for the first 35 s, which delayed commits by up to 5 s; I did not find out why.
+- Appends stalled for about 6 s when all log servers were without power for 2 s.
+- MinIO's disk was 95 to 98% full at the end of rounds 20 and later.
+
+10. **A read of a retired shard waited for a server.** Its LSN had expired, but the client checked that only before sending. It waited until the shard left the map:
+    5 s in round 20, 20 s without a controller, and up to the deadline with the default collection interval. Only the checker's series of the longest
+    call in each second showed it. Fixed in 5e2abb7, with a test that fails without the fix.
+11. **Copies of layers starve reads on a slow link.** A fifth of the reads stalled, and then failed, from 40 or 55 s before the end of the load. In round 22 one server fetched
+    2.4 GB from peers in 35 s, at up to 180 MB/s, and its sockets to the client stayed full. In round 21 one server sent 200 to 245 MB/s while its peers
+    fetched. Rounds 23 and 24 had no rewinds.
+12. **An FSM read fails after 5 s, not 30 s,** if the owner of its heap pages is slow. The nested request times out, and the client takes `timeout` as final. Not fixed.
+13. **A read of an uncached layer fails after about 10 s while the object store is cut off,** for the same reason. The fault model allows that failure,
+    but the outage ended before the read's deadline. I did not check whether another server had the layer. Not fixed.
+14. **The hot shard refused reads for the first 30 s of round 25.** Its backlog began before the first fault. Not explained.
+
+| Change of a fault test since af96a31 | Verdict, from reading the change |
+|---|---|
+| Aborted splits: a hook or a direct log entry replaces the catch-up timeout | As strict. The paused controller still intends to commit, and the assertions are the same |
+| Split matrix | Stricter: 8 steps instead of 6, without the step that no longer exists. But every case now starts with warm replicas, so a parent without one is left to the simulator |
+| `FsmQuarantineTest` | As strict. It quarantines the last update, so the newest LSN must be refused too; further tests require the refusal's end. The case of an overwritten update has left this test |
+| `LaterFormatTest`, `CodecTest.LaterVersion...` | Stricter: every bit of 8 versions replaces two values, and a node must start with the damaged file |
+| `test_secrets_stay_out...` | As strict. It waits for the same layer, and the node must now refuse to start |
+| `wire.py` ignores a failed send | As strict. The reply is still required |
+| `test_memory.py`, the fault clusters' budgets | Stricter: 1.0 instead of 1.25 times the budget, with file pages and log servers, and a cap of 1.2 in the other tests |
+| `WarmReplicaHasHotPagesOfPausedPrimary` allows 25 misses instead of 10 | **Weaker.** Other reads caused the misses. A further test has the limit of 10 without them |
+| `OverloadTest` takes its reference p99 after 16 s instead of 1 s | A higher reference, but goodput of 90% instead of 60% |
+| Two new `FailoverTest` cases, on a limited link and a slow primary, changed their workloads | The same limits on reads. A limit of 100 ms replaces the counts of stream moves |
+| `ShortBursts...` has bursts of 1.4 s instead of 10 s; `IdleLogs...` waits for the archive delay | They follow changed defaults. The bursts are 47% of the delay instead of 67% |
+| `ReadLimiterTest`, `FsmUpdateIndexTest` | Deleted with their classes |
+| `load_database` of the corruption tests waits for flushes | As strict. A split no longer flushes |
+| The checker's direct reads verify the reply CRC | As strict. A mismatch is a permanent error, which violates P4 |
