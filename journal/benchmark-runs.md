@@ -60,6 +60,21 @@ the present polling rule had a read p99 of 1.2 to 1.7 ms, so that rule explains 
 | whole_log, 0.1.0 | 2.0 | - | 120.4 | 1229/11032/11032/11032 | 11032/11032/11032 | 1.57/11.1/25.3/29.3 | 0.467/0.895; - | 29736 | 6.82+9.19 |
 | whole_log | 0.48 | 0.029 | 100.9 | 3.01/63.5/88.1/103 | 81.9/99.3/103 | 1802/2451/2451/2451 | 0.391/0.807; 2.46/4.42 | 0 | 2.75+5.34 |
 
+## Commit 6a9e9b7 against release 0.1.0
+
+The same method. I suspected steal and the concurrent floors of causing the main job's regression. The first run has neither, and its commits still stalled for 149 ms at the split.
+
+| Run | CPU wait, s | Steal, cores | MB/s | Reads | Split p99/p99.9/max | Commits | Floors; concurrent | Failed reads | Cores |
+|---|---|---|---|---|---|---|---|---|---|
+| main, floor_seconds 0 | 0.99 | 0.073 | 120.4 | 0.213/5.31/14.2/25.4 | 11/15.5/25.4 | 1.46/82.9/139/149 | -; - | 0 | 3.56+9.83 |
+| main | 1.1 | 0.066 | 120.3 | 0.219/2.88/10.2/16.3 | 8.96/11.4/13.7 | 1.6/120/129/130 | 0.439/0.975; 2.88/4.35 | 0 | 3.51+9.52 |
+| whole_log_killed, 0.1.0 | 0.68 | - | 120.4 | 7930/12976/13107/13109 | 13107/13107/13109 | 1.31/332/352/354 | 0.391/0.751; - | 49140 | 6.33+7.43 |
+| whole_log_killed | 0.7 | 0.043 | 72.3 | 23.3/3867/3932/3936 | 3932/3932/3936 | 1655/5110/5110/5110 | 0.463/1.01; 2.69/4.06 | 0 | 2.1+4.62 |
+| whole_log_killed, 0.1.0 | 3.0 | - | 120.4 | 9437/14942/15183/15183 | 12583/13428/13428 | 2.02/696/729/731 | 0.419/0.951; - | 39194 | 6.05+7.01 |
+| whole_log_killed | 0.21 | 0.012 | 80.5 | 14.6/3506/3603/3603 | 3572/3603/3603 | 504/4325/4328/4328 | 0.371/0.863; 2.53/3.77 | 0 | 2.33+4.9 |
+| whole_log_killed, 0.1.0 | 0.61 | - | 120.4 | 7864/13107/13238/13340 | 12845/13107/13189 | 1.61/614/646/646 | 0.743/0.935; - | 48264 | 6.24+7.2 |
+| whole_log_killed | 0.4 | 0.008 | 106.6 | 5.38/154/164/166 | 164/166/166 | 1917/3113/3113/3113 | 0.439/1.07; 3.2/4.93 | 0 | 2.68+4.98 |
+
 ## Release 0.1.0 on one machine
 
 | Workload | Split read p99, ms | Commit p99, ms | Notes |
