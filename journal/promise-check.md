@@ -263,6 +263,7 @@ and a power loss of all log servers. Round 20 had shorter outages, and the power
 | 23 | 353180f | 16,000 MiB, about the default | 62.2 | 2,213,587, 0 | 94, 73 | 130,726 | 192,161 | 2 | Only 13 |
 | 24 | 353180f | The same | 62.4 | 2,212,640, 0 | 104, 81 | 111,127 | 162,874 | 11 | Only 13 |
 | 25 | 353180f with pauses between prefetched chunks | 1 GiB | 62.2 | 2,188,075, **20,144** | 83, 62 | 107,758 | 163,053 | 3 | **Failed**: 12, 14 |
+| 26 | As 25, and the fetches for index leaves are paced too | 1 GiB | 62.2 | 2,211,930, 0 | 69, 61 | 110,971 | 162,463 | 3 | Only 13 |
 
 No round had a wrong answer, a lost append or a crash, and every checker's database recovered. No round is omitted.
 
@@ -279,7 +280,7 @@ No round had a wrong answer, a lost append or a crash, and every checker's datab
     call in each second showed it. Fixed in 5e2abb7, with a test that fails without the fix.
 11. **Copies of layers starve reads on a slow link.** A fifth of the reads stalled, and then failed, from 40 or 55 s before the end of the load. In round 22 one server fetched
     2.4 GB from peers in 35 s, at up to 180 MB/s, and its sockets to the client stayed full. In round 21 one server sent 200 to 245 MB/s while its peers
-    fetched. Rounds 23 and 24 had no rewinds.
+    fetched. Rounds 23 and 24 had no rewinds. With a paced prefetch, the one run of round 26 had no such failure; its longest read took 11.7 s.
 12. **An FSM read fails after 5 s, not 30 s,** if the owner of its heap pages is slow. The nested request times out, and the client takes `timeout` as final. Not fixed.
 13. **A read of an uncached layer fails after about 10 s while the object store is cut off,** for the same reason. The fault model allows that failure,
     but the outage ended before the read's deadline. I did not check whether another server had the layer. Not fixed.
