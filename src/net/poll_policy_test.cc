@@ -29,11 +29,11 @@ class PollPolicyTest : public testing::Test {
 
 TEST_F(PollPolicyTest, ServerPollsOnlyAtHighLoad) {
   policy.set_poll_duration(2ms, PollCondition::kHighLoad);
-  EXPECT_FALSE(handle_events(1000, 400us, 40us));
-  EXPECT_FALSE(handle_events(1000, 400us, 150us));
-  EXPECT_TRUE(handle_events(1000, 400us, 250us));
-  EXPECT_TRUE(handle_events(1000, 400us, 150us));
-  EXPECT_FALSE(handle_events(1000, 400us, 40us));
+  EXPECT_FALSE(handle_events(1000, 400us, 10us));
+  EXPECT_FALSE(handle_events(1000, 400us, 35us));
+  EXPECT_TRUE(handle_events(1000, 400us, 80us));
+  EXPECT_TRUE(handle_events(1000, 400us, 35us));
+  EXPECT_FALSE(handle_events(1000, 400us, 10us));
 }
 
 TEST_F(PollPolicyTest, ServerPollsForClientThatWaitsForEachReply) {
