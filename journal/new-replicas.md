@@ -104,3 +104,12 @@ The slow drain appeared only where the worker had no spare capacity. These runs 
 | `killed` | 9 | | 54 | |
 | `paused` | 10 | | 5 | |
 | `cut_from_log` | 1,270 | | 70 | |
+
+## Pacing the copies of layers
+
+The prefetch is hardly paced: the read of an index leaf fetches the blocks after it, and only reads of data blocks pause. Commit 72afefd pauses for three
+times the duration of each fetch. On separate machines with 1 GiB shard servers, one round then failed no read of the benchmark, against 82,482 and 106,915
+without it. A first version that paused only after data blocks failed 20,144.
+
+It is reverted for now. With it, seed 12 of `CorruptionTest.TenThousandFaultsGiveNoWrongPageAndAreAllRepaired` fails: the second scrub reports a corrupt local copy of
+a barrier file as new or unrepaired. No page was wrong. I suspect an existing gap of the scrub that the new timing exposes, but have not found it.

@@ -11,10 +11,6 @@ constexpr Duration kMinDeviceReadDuration = 40us;
 // Decoding a cached block costs about this fraction of reading it from the device.
 constexpr size_t kCachedBlockCostDivisor = 4;
 constexpr double kMaxPrefetchedDiskShare = 0.9;
-// On a link below prefetch_bytes_per_second, these pauses leave 3/4 of the time to reads and
-// streams.
-constexpr int kPrefetchPauseFactor = 3;
-constexpr Duration kMaxPrefetchPause = 1s;
 
 // Returns the index of the file that would hold the key's last piece at or below query.lsn.
 std::optional<size_t> find_file(const Layer& layer, const KeyQuery& query) {
@@ -243,21 +239,16 @@ Task<Status> LayerScanner::prefetch_blocks() {
       Duration(1s) * context_.options.scan_fetch_bytes / context_.options.prefetch_bytes_per_second;
   IndexBlockPtr previous_leaf;
   while (true) {
-    // The read of an index leaf can also fetch the blocks after it.
-    const TimePoint start_time = context_.runtime.get_time();
     CO_ASSIGN_OR_RETURN(const auto entries, co_await find_next_blocks());
     if (entries.empty()) co_return {};
-    Duration min_duration{};
     if (!disk_cache.has_blocks(get_file(), entries) && disk_cache.get_used_bytes() < max_bytes) {
+      const TimePoint end_time = context_.runtime.get_time() + fetch_interval;
       CO_RETURN_IF_ERROR(co_await disk_cache.read_blocks(get_file(), entries, ReadPattern::kScan));
-      min_duration = fetch_interval;
+      co_await sleep_for(context_.runtime,
+                         std::max<Duration>(end_time - context_.runtime.get_time(), 0s));
     } else if (std::exchange(previous_leaf, leaf_) == leaf_) {
       continue;
     }
-    const Duration duration = context_.runtime.get_time() - start_time;
-    co_await sleep_for(context_.runtime,
-                       std::max(min_duration - duration,
-                                std::min(kPrefetchPauseFactor * duration, kMaxPrefetchPause)));
     co_await yield_to_io(context_.runtime);
   }
 }
