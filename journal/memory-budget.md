@@ -3,7 +3,7 @@
 ## Problem
 
 Under overload and failovers, shard servers with `--memory-mib 256` reached 2.1 GB of resident memory,
-and kept about 1 GB after the load ([promise check](promise-check.md#what-remains)).
+and kept about 1 GB after the load ([promise check](promise-check.md)).
 
 ## Reproduction
 
