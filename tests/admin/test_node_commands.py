@@ -17,7 +17,7 @@ def test_removed_server_is_neither_listed_nor_counted(cluster, api):
         "shard-2 is removed",
     )
     servers = api.call("GET", "/v1/cluster")["shard_servers"]
-    assert [server["name"] for server in servers] == ["shard-1", "shard-3"]
+    assert sorted(server["name"] for server in servers) == ["shard-1", "shard-3"]
 
     def count_servers():
         metrics = cluster.read_metrics(cluster.find_active_controller())

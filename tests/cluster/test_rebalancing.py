@@ -75,7 +75,8 @@ def test_sealed_parent_retires_and_its_objects_are_deleted(start_cluster, wal_di
         shards = cluster.show_database("db")["shards"]
         return [name for shard in shards if shard["id"] == 1 for name in shard["replicas"]]
 
-    assert list_parent_replicas() and list_parent_objects()
+    assert list_parent_replicas()
+    wait_until(list_parent_objects, "the parent has flushed after the split")
     cluster.run(*append)
     start_time = time.monotonic()
     wait_until(lambda: not list_parent_replicas(), "the parent has retired")
