@@ -66,3 +66,9 @@ The simulator reproduces the collapse. With admission, the server's deadlines an
 [docs/overload.md](../docs/overload.md#goodput) has the measured goodput. Under excess appends it varies between 46 and 89 MB/s from one step
 to the next, and reads stay slow after the overload. The cause has not been profiled on an idle machine. On the busy one, the
 thread pool fell behind, so the queue of redo on outlines overflowed and the write buffer filled. The writer is not slowed for the former.
+
+## Backpressure from the FSM resolver
+
+An overflow of the resolver's queue drops all outlines, so I let that queue raise the compaction pressure between 25% and 75% of its limit. One pair of
+`bench.goodput --kind appends` runs, at a load average near 100, gave a goodput of 0.36 without it and 0.45 with it after 20 s of overload. The steps
+of the sweep differed by more, in both directions. That shows no gain, so it is not kept.
