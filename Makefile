@@ -60,7 +60,7 @@ lint: lint-dependencies configure
 	scripts/lint.sh $(BUILD_DIRECTORY)
 
 format: lint-dependencies
-	git ls-files -co --exclude-standard '*.cc' '*.h' | xargs clang-format-19 -i
+	git ls-files -co --exclude-standard '*.c' '*.cc' '*.h' | xargs clang-format-19 -i
 	.tools/bin/ruff format --quiet
 
 clean:

@@ -21,6 +21,7 @@ if [ "$1" != build ]; then
         mypy postgresql-15 procps python3-pytest python3-pytest-xdist spin
         chromium chromium-driver python3-jsonschema python3-selenium python3-yaml
         g++ python3-pip python3-setuptools python3-typeshed python3-wheel zstd e2fsprogs fuse3
+        iproute2 nftables
     )
 fi
 [ "$1" != bench ] || packages+=(fio)

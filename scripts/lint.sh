@@ -5,7 +5,7 @@ cd "$(dirname "$0")/.."
 
 list_files() { git ls-files --cached --others --exclude-standard "$@"; }
 
-list_files '*.cc' '*.h' | xargs clang-format-19 --dry-run --Werror
+list_files '*.c' '*.cc' '*.h' | xargs clang-format-19 --dry-run --Werror
 .tools/bin/ruff check --quiet
 .tools/bin/ruff format --check --quiet
 list_files '*.py' ':!:*/test_*.py' ':!:*/conftest.py' | xargs -r /usr/bin/python3 -m mypy

@@ -2,10 +2,44 @@
 
 import contextlib
 import subprocess
+import tempfile
+from pathlib import Path
 
 import pytest
+from pagestore import Client, Credentials
 
 from tests.support.cluster import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, Cluster
+from tests.support.disks import Disks
+from tests.support.network import enter_network_namespace
+
+
+@pytest.fixture
+def network():
+    """Runs the test in a new network namespace. List it before fixtures that start servers."""
+    with enter_network_namespace() as namespace:
+        yield namespace
+
+
+@pytest.fixture
+def disks():
+    """Mounts file systems. List it before the fixtures of the servers that use them."""
+    with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as stack:
+        Path(directory).chmod(0o755)
+        yield Disks(Path(directory), stack)
+
+
+@pytest.fixture
+def create_client():
+    """Returns a function that makes a Python client of a cluster, with the scope cluster-admin."""
+    with contextlib.ExitStack() as stack:
+
+        def create(cluster, retry_seconds=30):
+            nodes = cluster.list_nodes("controller") + cluster.list_nodes("shard-server")
+            credentials = Credentials.load_directory(cluster.directory / "credentials")
+            addresses = [node.address for node in nodes]
+            return stack.enter_context(Client(addresses, credentials, retry_seconds))
+
+        yield create
 
 
 @pytest.fixture

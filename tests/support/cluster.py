@@ -86,6 +86,8 @@ class Cluster:
             "PAGESTORE_CLUSTER": str(directory),
             "PAGESTORE_HOOK_DIRECTORY": str(self.hook_directory),
         }
+        # The group ID with which start_node runs a node. See Network.tag_nodes.
+        self.group_ids: dict[str, int] = {}
         self._processes: list[subprocess.Popen[str]] = []
 
     def __enter__(self) -> "Cluster":
@@ -122,11 +124,17 @@ class Cluster:
     def stop(self) -> None:
         self.run("cluster", "down")
 
-    def run(self, *arguments: object, check: bool = True) -> subprocess.CompletedProcess[bytes]:
+    def run(
+        self, *arguments: object, check: bool = True, group_id: int | None = None
+    ) -> subprocess.CompletedProcess[bytes]:
         """Runs the program. With check, a failure raises RuntimeError with its standard error."""
         command = [str(self.program), *map(str, arguments)]
         result = subprocess.run(
-            command, env=self.environment, capture_output=True, timeout=COMMAND_TIMEOUT_SECONDS
+            command,
+            env=self.environment,
+            capture_output=True,
+            timeout=COMMAND_TIMEOUT_SECONDS,
+            group=group_id,
         )
         if check and result.returncode != 0:
             error_text = result.stderr.decode(errors="replace")
@@ -186,7 +194,7 @@ class Cluster:
         self.signal_nodes(signal.SIGCONT, *names)
 
     def start_node(self, name: str) -> None:
-        self.run("cluster", "start-node", name)
+        self.run("cluster", "start-node", name, group_id=self.group_ids.get(name))
 
     def start_extra_node(self, template: Node, name: str, *options: str) -> subprocess.Popen[str]:
         """Starts a node outside `cluster status`, with the command line of template."""
