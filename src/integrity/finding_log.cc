@@ -18,7 +18,7 @@ const CounterFamily kRepairs = [] {
       {"cached_page", {"layers"}},
       {"cached_layer", {"object_store"}},
       {"stored_layer", {"local_copy", "replica", "log", "compaction"}},
-      {"manifest", {"memory", "replica", "log"}},
+      {"manifest", {"memory", "duplicate", "replica", "log"}},
       {"journal", {"replica"}},
       {"archive", {"journal"}},
       {"page", {"log"}}};

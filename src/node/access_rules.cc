@@ -19,6 +19,7 @@
 #include "protocol/stream_messages.h"
 #include "protocol/traffic_messages.h"
 #include "protocol/writer_messages.h"
+#include "shard/quarantine_messages.h"
 
 namespace pagestore {
 namespace {
@@ -106,6 +107,7 @@ AccessRules create_rules() {
             StreamFramePart, StreamEnd, ProbeStreamRequest, StreamProgress, GetHotKeysRequest,
             ReadCachedObjectRequest, ReadCachedRangeRequest, WatchLogsRequest, LongTailNotice>(
       rules, {kNode});
+  add_rules<AddFailuresRequest, GetFailuresRequest>(rules, {kNode});
   add_rules<GetClusterActivityRequest, ListDatabaseActivityRequest, ListQuarantineRequest>(rules,
                                                                                            {kNode});
   add_rules<GetRetentionRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});

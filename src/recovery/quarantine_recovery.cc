@@ -65,8 +65,8 @@ Task<Status> extend_quarantine(ObjectStore& object_store, DatabaseId database_id
   // No server writes in this term, because each claim takes the next one.
   pointer.object_name =
       storage::make_object_name(database_id, {record.shard_id, pointer.writer_term, 0}, "manifest");
-  pointer.crc = compute_crc32c(content);
-  co_return co_await object_store.put(pointer.object_name, content);
+  co_return co_await storage::store_manifest(object_store, content, /*has_quarantine=*/true,
+                                             pointer);
 }
 
 }  // namespace
@@ -81,7 +81,7 @@ Task<Status> recover_quarantine(ObjectStore& object_store, const DatabaseBackup&
     const DatabaseBackup::Shard* origin = backup.find_origin(map, record.shard_id);
     std::vector<std::string> newer_names;
     for (const ObjectInfo& object : objects) {
-      if (!object.name.ends_with(".manifest")) continue;
+      if (object.name.find(".manifest") == std::string::npos) continue;  // Or its duplicate.
       const std::optional<storage::ObjectId> id = storage::parse_object_name(object.name);
       if (id && is_written_after(*id, origin, map, record.shard_id)) {
         newer_names.push_back(object.name);

@@ -274,7 +274,12 @@ Task<Result<ReadService::Admission>> ReadService::admit(const ReadTarget& target
       continue;
     }
     const Lsn replay_lsn = get_replay_lsn(*replica, target, keys);
-    if (replica->can_decide(target.lsn, replay_lsn)) break;
+    if (replica->can_decide(target.lsn, replay_lsn)) {
+      if (!replica->needs_failure_fetch(keys)) break;
+      CO_RETURN_IF_ERROR(co_await replica->fetch_failures(keys));
+      refusal = check_ownership(*replica, target, keys);
+      continue;
+    }
     if (tasks_.get_task_count() > kMinSheddingRequestCount && is_short_of_memory_()) {
       co_return make_error(ErrorCode::kOverloaded,
                            "the memory budget is exceeded with request_count={} in progress",

@@ -48,8 +48,18 @@ void ShardReplica::open_store(ManifestPointer pointer) {
   if (store_) store_->set_primary(false);
   const ShardIdentity identity{database_->get_id(), shard_id_, get_info().range,
                                database_->get_map().stripe_size_pages};
-  store_ = context_.engine.open_store(identity, std::move(pointer), *this);
+  const std::shared_ptr<ShardStore> previous_store =
+      std::exchange(store_, context_.engine.open_store(identity, std::move(pointer), *this));
+  if (previous_store) store_->add_failures(previous_store->list_failures());
   configure_store();
+}
+
+QuarantineExchange& ShardReplica::get_quarantine_exchange() {
+  if (!quarantine_exchange_) {
+    quarantine_exchange_ =
+        std::make_unique<QuarantineExchange>(context_.worker, *database_, shard_id_, store_);
+  }
+  return *quarantine_exchange_;
 }
 
 bool ShardReplica::is_primary_in_route() const {
@@ -72,6 +82,7 @@ void ShardReplica::start_warm_up() {
 void ShardReplica::apply_route() {
   const bool was_primary = is_primary_;
   configure_store();
+  if (quarantine_exchange_) quarantine_exchange_->apply_route();
   const bool is_promoted = is_primary_ && !was_primary;
   if (is_primary_ != was_primary) start_warm_up();
   // A promoted replica no longer waits for the former primary.
@@ -341,6 +352,8 @@ void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
     if (!is_primary_) start_warm_up();
   }
   has_been_live_ |= is_live_;
+  if (is_live_ && !was_live_before_seal_)
+    was_live_before_seal_ = get_info().state != ShardState::kSealed;
   if (is_live_) last_live_bytes_ = ingested_bytes_;
   wake_readers();
   if (has_reached_end()) {

@@ -9,6 +9,7 @@
 #include "shard/ingest_meter.h"
 #include "shard/map_confirmer.h"
 #include "shard/progress_reporter.h"
+#include "shard/quarantine_exchange.h"
 #include "shard/source_selector.h"
 #include "storage/shard_store.h"
 
@@ -58,6 +59,16 @@ class ShardReplica : private ShardStoreHost {
   // Returns kTimeout at deadline.
   Task<Status> wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoint deadline);
 
+  // Returns true if a read of keys must first call fetch_failures. The evidence against a sealed
+  // shard's versions can be in later shards, which send their failures only to a running replica.
+  [[nodiscard]] bool needs_failure_fetch(std::span<const PageKey> keys) {
+    return !was_live_before_seal_ && get_info().state == ShardState::kSealed &&
+           get_quarantine_exchange().needs_fetch(keys);
+  }
+  Task<Status> fetch_failures(std::span<const PageKey> keys) {
+    return get_quarantine_exchange().fetch_failures(keys);
+  }
+
   // Valid until the caller next suspends.
   [[nodiscard]] const ShardInfo& get_info() const {
     return database_->get_map().get_shard(shard_id_);
@@ -100,12 +111,15 @@ class ShardReplica : private ShardStoreHost {
   Task<Result<ManifestPointer>> load_pointer() override;
   Task<Result<ManifestPointer>> publish_pointer(ManifestPointer pointer) override;
   void on_rewind() override;
+  void on_failures_changed() override { get_quarantine_exchange().send_failures(); }
+  [[nodiscard]] bool is_catching_up() const override { return !has_been_live_; }
   Task<Status> replay_log(uint64_t first_index, uint64_t last_index,
                           PieceConsumer consume) override;
   Task<Result<Buffer>> read_peer_copy(ObjectPart part) override;
   Task<Result<SavedManifest>> load_saved_manifest() override;
 
   void open_store(ManifestPointer pointer);
+  QuarantineExchange& get_quarantine_exchange();
   [[nodiscard]] bool is_primary_in_route() const;
   void configure_store();
   [[nodiscard]] bool has_replayed(Lsn lsn) const;
@@ -146,6 +160,7 @@ class ShardReplica : private ShardStoreHost {
   bool is_stopped_ = false;
   bool is_live_ = false;
   bool has_been_live_ = false;
+  bool was_live_before_seal_ = false;
   bool is_used_ = true;
   bool has_asked_primary_ = false;
   bool awaits_parent_ = false;
@@ -172,6 +187,7 @@ class ShardReplica : private ShardStoreHost {
                           }};
   Signal stream_signal_;
   std::shared_ptr<ShardStore> store_;
+  std::unique_ptr<QuarantineExchange> quarantine_exchange_;  // Null until its first use.
   std::unique_ptr<LargeBatch> large_batch_;  // follow_log ingests it while the stream is closed.
   TaskGroup stream_task_;
   CacheWarmer warmer_{context_.worker, *database_, shard_id_,

@@ -9,6 +9,7 @@
 #include "shard/activity_meter.h"
 #include "shard/idle_shard_manager.h"
 #include "shard/merge_service.h"
+#include "shard/quarantine_messages.h"
 #include "shard/read_service.h"
 #include "shard/replica_peers.h"
 #include "shard/stop_flush.h"
@@ -49,6 +50,8 @@ class DefaultShardWorker : public ShardWorker {
     handle_request<FlushShardRequest>(&DefaultShardWorker::flush_shard);
     handle_request<GetHotKeysRequest>(&DefaultShardWorker::get_hot_keys);
     handle_request<ReportAuditFindingRequest>(&DefaultShardWorker::quarantine_finding);
+    handle_request<AddFailuresRequest>(&DefaultShardWorker::add_failures);
+    handle_request<GetFailuresRequest>(&DefaultShardWorker::get_failures);
     handle_request<ReadCachedObjectRequest>(&DefaultShardWorker::read_cached_object);
     handle_request<ListQuarantineRequest>(&DefaultShardWorker::list_quarantine);
     handle_notification<StreamFrame>(&DefaultShardWorker::on_frame);
@@ -174,6 +177,25 @@ class DefaultShardWorker : public ShardWorker {
     auto& [key, first_lsn, last_lsn, cause] = request.finding;
     replica->get_store()->quarantine_key(key, first_lsn, last_lsn, std::move(cause));
     co_return EmptyResponse{};
+  }
+
+  Task<Result<AddFailuresRequest::Response>> add_failures(AddFailuresRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto replica,
+                        replicas_.get_replica(request.database_id, request.shard_id));
+    const std::shared_ptr<ShardStore> store = replica->get_store();
+    store->add_failures(request.failures);
+    co_return AddFailuresRequest::Response{replica->is_primary() &&
+                                           store->has_unpublished_failures()};
+  }
+
+  Task<Result<GetFailuresRequest::Response>> get_failures(GetFailuresRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto replica,
+                        co_await get_current_replica(request.database_id, request.shard_id));
+    const std::shared_ptr<ShardStore> store = replica->get_store();
+    CO_RETURN_IF_ERROR(co_await store->verify_keys(request.keys));
+    GetFailuresRequest::Response response{store->list_failures()};
+    if (request.keys.empty()) response.pending_keys = store->list_pending_keys();
+    co_return response;
   }
 
   Task<Result<ListQuarantineRequest::Response>> list_quarantine(ListQuarantineRequest request) {

@@ -18,19 +18,23 @@ LayeredStore::LayeredStore(StorageContext& context, std::vector<ParsedPiece>& pa
                            ShardStoreHost& host, uint64_t store_id)
     : parsed_pieces_(parsed_pieces),
       state_(context, identity, std::move(pointer), host, store_id),
-      verifier_(state_),
       maintenance_(state_) {
   state_.on_change = [this] {
     maintenance_.start_tasks();
     fsm_backlog_.check_layers();
+    if (Verifier* const verifier = state_.find_verifier()) verifier->update_task();
   };
   state_.on_unload = [this] {
     state_.context.fsm_resolver.remove_store(state_.get_store_id());
     fsm_image_builder_.release_memory();
     load_sample_ = {};
   };
-  state_.reader.on_suspect_version = std::bind_front(&Verifier::add_suspect, &verifier_);
-  state_.reader.on_failed_version = std::bind_front(&Verifier::add_failure, &verifier_);
+  state_.reader.on_suspect_version = [this](const PageKey& key, Lsn lsn) {
+    state_.get_verifier().add_suspect(key, lsn);
+  };
+  state_.reader.on_failed_version = [this](FailedKey failure, Lsn first_wrong_lsn) {
+    state_.get_verifier().add_failure(std::move(failure), first_wrong_lsn);
+  };
   state_.reader.on_long_dependent_chain = [this](const PageKey& key) {
     fsm_image_builder_.request_image(key, state_.get_position().lsn);
   };
@@ -55,6 +59,7 @@ void LayeredStore::insert_parsed_pieces(MemoryLayer& layer, FsmResolver::Batch& 
   // A secondary's images are never stored, but the reads that waited for a failover need them.
   const auto image_delta_count = static_cast<uint32_t>(state_.context.options.image_delta_count);
   const std::span<const ParsedPiece> parsed = parsed_pieces_;
+  Verifier& verifier = state_.get_verifier();
   for (const ParsedPiece& item : parsed.first(std::min(kInsertPrefetchDistance, parsed.size()))) {
     layer.prefetch_key(item.key_hash);
   }
@@ -75,8 +80,7 @@ void LayeredStore::insert_parsed_pieces(MemoryLayer& layer, FsmResolver::Batch& 
     }
     sample_load(piece.key, 1);
     // The most frequently changed keys are verified by their images.
-    if (state_.versions.is_primary() && delta_count < image_delta_count)
-      verifier_.sample_piece(piece);
+    if (delta_count < image_delta_count) verifier.sample_piece(piece);
     if (is_dependent(piece.key)) {
       fsm_image_builder_.count_piece(piece, batch.to.lsn);
     } else if (delta_count >= image_delta_count && delta_count % image_delta_count == 0) {
@@ -115,9 +119,7 @@ Task<Status> LayeredStore::ingest_large_batch(LogPosition from, LogPosition to, 
   }
   state_.versions.add_active_layer(std::move(built.layer));
   std::ranges::transform(piece_counts_, built.piece_counts, piece_counts_.begin(), std::plus());
-  if (state_.versions.is_primary()) {
-    for (const Piece& piece : built.evidence_pieces) verifier_.sample_piece(piece);
-  }
+  for (const Piece& piece : built.evidence_pieces) state_.get_verifier().sample_piece(piece);
   finish_batch({.from = from,
                 .to = to,
                 .pieces = std::move(pieces),
@@ -160,8 +162,14 @@ class LayeredStore::Batch final : public ValueBatch {
         store_(store) {}
 
   ValuePtr try_read_value(size_t key_index) override {
-    ValuePtr value = is_readable ? store_.state_.reader.try_read_value(runs, key_index) : nullptr;
-    if (value) store_.record_read(runs.get_query(key_index).key.get_page_key());
+    const KeyQuery& query = runs.get_query(key_index);
+    const PageKey key = query.key.get_page_key();
+    if (!is_readable || store_.state_.get_layers()->quarantine ||
+        store_.awaits_verification(key, query.lsn)) {
+      return nullptr;
+    }
+    ValuePtr value = store_.state_.reader.try_read_value(runs, key_index);
+    if (value) store_.record_read(key);
     return value;
   }
 
@@ -181,7 +189,40 @@ Task<std::unique_ptr<ValueBatch>> LayeredStore::read_ahead(std::span<const PageK
 
 Task<Result<ValuePtr>> LayeredStore::read_value(PageKey key, Lsn lsn, TimePoint deadline) {
   record_read(key);
+  if (!state_.get_layers()->is_loaded || awaits_verification(key, lsn)) [[unlikely]] {
+    return read_verified_value(key, lsn, deadline);
+  }
   return state_.read_value(key, lsn, deadline);
+}
+
+Task<Result<ValuePtr>> LayeredStore::read_verified_value(PageKey key, Lsn lsn, TimePoint deadline) {
+  CO_ASSIGN_OR_RETURN(const ValuePtr value, co_await state_.read_value(key, lsn, deadline));
+  CO_RETURN_IF_ERROR(co_await state_.get_verifier().verify_value(key, *value));
+  const LayerSet& layers = *state_.get_layers();
+  if (!layers.quarantine && !layers.released_failures) co_return value;
+  co_return co_await state_.read_value(key, lsn, deadline);
+}
+
+Task<Status> LayeredStore::verify_keys(std::vector<PageKey> keys) {
+  if (const Status status = co_await state_.load_layers(); !status) {
+    // The loss of this manifest must not make the intact history of other shards unreadable.
+    co_return state_.is_manifest_damaged&& state_.is_repair_failing ? Status() : status;
+  }
+  CO_RETURN_IF_ERROR(co_await state_.get_verifier().verify_keys(keys));
+  state_.notify_change();
+  const TimePoint deadline = state_.context.runtime.get_time() + state_.context.options.repair_wait;
+  while (has_unconfirmed_failures(state_)) {
+    if (co_await state_.changed.wait_until(deadline)) continue;
+    co_return make_error(ErrorCode::kUnavailable, "shard_id={} has not rechecked its quarantine",
+                         state_.identity.shard_id);
+  }
+  co_return {};
+}
+
+Quarantine LayeredStore::list_failures() const {
+  if (has_unconfirmed_failures(state_)) return state_.versions.get_unpublished_failures();
+  return copy_quarantine(state_.get_layers()->quarantine)
+      .select_failures(state_.identity.range, state_.identity.stripe_size_pages);
 }
 
 Task<Result<std::vector<VersionDescription>>> LayeredStore::explain(PageKey key, Lsn lsn) {
@@ -235,9 +276,10 @@ Task<Status> LayeredStore::prefetch_layers() {
 }
 
 bool LayeredStore::is_quiescent() const {
-  return state_.versions.is_primary() && !maintenance_.has_tasks() && !verifier_.has_tasks() &&
-         !state_.has_damage && !state_.get_layers()->quarantine &&
-         !state_.versions.has_unpublished_edits();
+  const Verifier* const verifier = state_.find_verifier();
+  return state_.versions.is_primary() && !maintenance_.has_tasks() &&
+         (verifier == nullptr || !verifier->has_tasks()) && !state_.has_damage &&
+         !state_.get_layers()->quarantine && !state_.versions.has_unpublished_edits();
 }
 
 std::vector<QuarantineEntry> LayeredStore::list_quarantine() const {

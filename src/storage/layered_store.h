@@ -40,6 +40,16 @@ class LayeredStore final : public ShardStore {
   void quarantine_key(const PageKey& key, Lsn first_lsn, Lsn last_lsn, std::string cause) override {
     state_.quarantine_key({key, first_lsn, last_lsn, std::move(cause)});
   }
+  [[nodiscard]] Quarantine list_failures() const override;
+  void add_failures(const Quarantine& failures) override { state_.add_failures(failures); }
+  [[nodiscard]] bool has_unpublished_failures() const override {
+    return state_.versions.has_unpublished_failures();
+  }
+  Task<Status> verify_keys(std::vector<PageKey> keys) override;
+  [[nodiscard]] std::vector<PageKey> list_pending_keys() const override {
+    const Verifier* const verifier = state_.find_verifier();
+    return verifier != nullptr ? verifier->list_pending_keys() : std::vector<PageKey>();
+  }
   Task<Status> scrub(ScrubPacer& pacer) override;
   Task<Result<Buffer>> read_cached_copy(ObjectPart part) override;
   void set_primary(bool is_primary) override;
@@ -62,6 +72,11 @@ class LayeredStore final : public ShardStore {
   class Batch;
 
   void record_read(const PageKey& key);
+  [[nodiscard]] bool awaits_verification(const PageKey& key, Lsn lsn) const {
+    const Verifier* const verifier = state_.find_verifier();
+    return verifier != nullptr && verifier->can_affect_read(key, lsn);
+  }
+  Task<Result<ValuePtr>> read_verified_value(PageKey key, Lsn lsn, TimePoint deadline);
   // The active layer has received the pieces of batch.
   void finish_batch(FsmResolver::Batch batch);
   // Adds the cells of the pieces' FSM entries to batch.
@@ -77,7 +92,6 @@ class LayeredStore final : public ShardStore {
   std::unique_ptr<ImageBuilder> image_builder_;  // Null until a key needs an image.
   FsmImageBuilder fsm_image_builder_{state_};
   FsmBacklog fsm_backlog_{state_};
-  Verifier verifier_;
   Maintenance maintenance_;
 };
 

@@ -390,7 +390,8 @@ Task<Status> Maintenance::run_repairs() {
 bool Maintenance::needs_polling() const {
   return !state_.versions.is_primary() &&
          (state_.get_buffered_bytes() > 0 || state_.is_tail_dropped() ||
-          state_.versions.has_orphan_layer() || state_.versions.has_unpublished_edits());
+          state_.versions.has_orphan_layer() || state_.versions.has_unpublished_edits() ||
+          state_.versions.has_unpublished_failures());
 }
 
 Task<Status> Maintenance::poll_pointer() {

@@ -11,6 +11,7 @@
 #include "protocol/shard_messages.h"
 #include "protocol/status_messages.h"
 #include "storage/cache/peer_source.h"
+#include "storage/format/quarantine.h"
 #include "storage/storage_options.h"
 #include "storage/value.h"
 
@@ -40,6 +41,10 @@ class ShardStoreHost {
   // The store has lost or dropped unpublished data, and its position has returned to that of its
   // pointer.
   virtual void on_rewind() {}
+  // ShardStore::list_failures can have grown. The host must not call the store before it suspends.
+  virtual void on_failures_changed() {}
+  // Returns true while the store ingests entries that an earlier replica can have verified.
+  [[nodiscard]] virtual bool is_catching_up() const { return false; }
 
   // Receives the shard's pieces of the entries up to a position.
   using PieceConsumer = absl::AnyInvocable<Task<Status>(LogPosition, Buffer)>;
@@ -111,7 +116,7 @@ class ShardStore {
 
   // Returns the sealed value of key at lsn <= get_position().lsn. The caller checks ownership and
   // the retention LSN. Returns kLsnTooOld if the history has been dropped, and kUnavailable for a
-  // higher lsn.
+  // higher lsn. First verifies the queued versions whose failure would quarantine the value.
   virtual Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn, TimePoint deadline) = 0;
   Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn) {
     return read_value(key, lsn, kNoDeadline);
@@ -136,6 +141,18 @@ class ShardStore {
   // `pagestore scrub` lists it with cause. Repeating a report is harmless.
   virtual void quarantine_key(const PageKey& key, Lsn first_lsn, Lsn last_lsn,
                               std::string cause) = 0;
+
+  // Returns the failed keys and ranges that the other replicas with those keys must know.
+  [[nodiscard]] virtual storage::Quarantine list_failures() const = 0;
+  // As quarantine_key, for another store's list_failures. Ignores the keys of other shards, and the
+  // entries that this shard has released.
+  virtual void add_failures(const storage::Quarantine& failures) = 0;
+  [[nodiscard]] virtual bool has_unpublished_failures() const = 0;
+  // Loads the manifest, and verifies the queued versions of keys in every directory. Afterwards
+  // list_failures and list_pending_keys are complete.
+  virtual Task<Status> verify_keys(std::vector<PageKey> keys) = 0;
+  // Returns the keys that have a queued version, with an empty directory.
+  [[nodiscard]] virtual std::vector<PageKey> list_pending_keys() const = 0;
 
   // Verifies the cached layers and, on a primary, the stored layers and the manifest. Waits for
   // the repair of what is damaged. Returns an error only if it has skipped data.

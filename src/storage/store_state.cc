@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "storage/verification/recheck.h"
+#include "storage/verification/verifier.h"
 
 namespace pagestore::storage {
 namespace {
@@ -47,6 +48,7 @@ StoreState::StoreState(StorageContext& context, const ShardIdentity& identity,
       idle_timer_(context.runtime) {}
 
 StoreState::~StoreState() {
+  verifier_.reset();
   context.fsm_resolver.remove_store(store_id_);
   release_layers(*get_layers(), {}, {});
   set_buffered_bytes(0);
@@ -57,6 +59,15 @@ void StoreState::notify_change() {
   on_change();
 }
 
+Verifier& StoreState::get_verifier() {
+  if (!verifier_) verifier_ = std::make_unique<Verifier>(*this);
+  return *verifier_;
+}
+
+std::vector<PendingVersion> StoreState::list_pending_versions() const {
+  return verifier_ ? verifier_->list_pending_versions() : std::vector<PendingVersion>();
+}
+
 void StoreState::quarantine_key(FailedKey failure) {
   failure.last_lsn = std::max(failure.first_lsn, failure.last_lsn);
   const QuarantinePtr quarantine = get_layers()->quarantine;
@@ -65,6 +76,23 @@ void StoreState::quarantine_key(FailedKey failure) {
                                  failure.cause);
   versions.add_failure(failure);
   reset_fsm_entries(failure.key, *get_layers());
+  notify_change();
+}
+
+void StoreState::add_failures(const Quarantine& reported) {
+  Quarantine failures = reported.select_failures(identity.range, identity.stripe_size_pages);
+  for (const auto& known : {get_layers()->quarantine, get_layers()->released_failures}) {
+    if (known) failures.remove_failures(*known);
+  }
+  if (failures.is_empty()) return;
+  for (FailedKey& failure : failures.failed_keys) {
+    // A rebuild would take the ingest of the failed version for its repair.
+    failure.is_rebuild_attempted = !is_sealed && failure.last_lsn > get_position().lsn;
+    context.findings.report_damage(FindingTarget::kPage, identity.database_id,
+                                   to_string(failure.key), failure.cause);
+    reset_fsm_entries(failure.key, *get_layers());
+  }
+  versions.add_failures(failures);
   notify_change();
 }
 
@@ -95,14 +123,13 @@ Status StoreState::finish_edit(Status status, const VersionEdit& edit) {
 }
 
 bool StoreState::inherit_versions(StoreState& parent) {
-  Quarantine failures = copy_quarantine(parent.get_layers()->quarantine);
-  std::erase_if(failures.failed_keys, [&](const FailedKey& failure) {
-    return !identity.range.contains(compute_stripe_hash(failure.key, identity.stripe_size_pages));
-  });
+  const Quarantine failures = copy_quarantine(parent.get_layers()->quarantine)
+                                  .select_failures(identity.range, identity.stripe_size_pages);
   if (!failures.is_empty()) versions.add_failures(failures);
   if (parent.has_lost_layer() || !versions.can_inherit(parent.versions)) return false;
   parent.versions.freeze_active_layer();
   versions.inherit(parent.versions);
+  if (parent.verifier_) get_verifier().inherit_pending_versions(*parent.verifier_);
   for (const MemoryLayerEntry& entry : get_layers()->memory_layers) {
     context.write_buffer.add_layer_holder(*entry.layer);
   }
@@ -201,6 +228,13 @@ void StoreState::release_layers(const LayerSet& previous, const LayerSet& layers
       reset_fsm_entries(key, layers);
     }
   }
+  // A secondary can have missed the whole quarantine of a rebuilt key.
+  if (layers.released_failures && layers.released_failures != previous.released_failures) {
+    const Quarantine known = copy_quarantine(previous.released_failures);
+    for (const PageKey& key : layers.released_failures->list_released_keys(known)) {
+      reader.erase_cached_value(key);
+    }
+  }
   context.metrics.quarantine_entries.Increment(count_quarantine_entries(layers) -
                                                count_quarantine_entries(previous));
   for (const MemoryLayerEntry& entry : previous.memory_layers) {
@@ -225,6 +259,10 @@ void StoreState::on_layers_replaced(const LayerSet& previous, const std::string&
   is_settled = false;
   update_buffered_bytes();
   if (!layers.layers.empty()) start_idle_timer();
+  if (verifier_ || (layers.pending_versions && !layers.pending_versions->empty())) {
+    get_verifier().restore_pending_versions();
+  }
+  if (layers.quarantine && layers.quarantine != previous.quarantine) host.on_failures_changed();
 }
 
 Task<Status> StoreState::load_layers() {

@@ -7,6 +7,8 @@
 
 namespace pagestore::storage {
 
+class Verifier;
+
 class StoreState {
  public:
   StoreState(StorageContext& context, const ShardIdentity& identity, ManifestPointer pointer,
@@ -48,8 +50,14 @@ class StoreState {
   }
   [[nodiscard]] bool is_short_of_memory() const;
 
+  [[nodiscard]] Verifier& get_verifier();
+  // Returns null while the store has had nothing to verify.
+  [[nodiscard]] Verifier* find_verifier() const { return verifier_.get(); }
+  [[nodiscard]] std::vector<PendingVersion> list_pending_versions() const;
   // As ShardStore::quarantine_key.
   void quarantine_key(FailedKey failure);
+  // As ShardStore::add_failures.
+  void add_failures(const Quarantine& reported);
   // Sets has_damage, which starts a primary's repair, if a read has found a layer to be damaged.
   void check_damage();
   // The pointer's manifest or one of its barrier files is corrupt or missing.
@@ -92,6 +100,7 @@ class StoreState {
   // The last attempt at a repair has failed, so reads do not wait for the next.
   bool is_repair_failing = false;
   bool is_quarantine_rechecked = false;
+  Lsn rechecked_oldest_lsn;      // LayerSet::oldest_lsn at the last recheck.
   size_t running_job_count = 0;  // Of tasks that need the manifest to stay loaded.
 
  private:
@@ -121,6 +130,7 @@ class StoreState {
   bool is_idle_timer_running_ = false;
   Semaphore load_mutex_;
   Timer idle_timer_;
+  std::unique_ptr<Verifier> verifier_;
 };
 
 template <typename T, typename Read>

@@ -20,6 +20,7 @@ constexpr uint8_t kImageForkExists = 0x04;
 constexpr uint8_t kImageIsImported = 0x08;
 // Value::visible_lsn is at most pd_lsn. Images of release 0.1.0 never have this flag.
 constexpr uint8_t kImageHasCurrentPageLsn = 0x10;
+constexpr uint8_t kImageHasSourceStartLsn = 0x20;
 
 Failure make_malformed_error() { return make_error(ErrorCode::kCorruption, "malformed payload"); }
 
@@ -32,6 +33,7 @@ void start_history(const Piece& piece, Value& value) {
   value.visible_lsn = {};
   value.fsm_update.reset();
   value.history_start_lsn = piece.lsn - 1;
+  value.source_start_lsn = kMaxLsn;
 }
 
 Status set_page(ByteSpan bytes, Value& value) {
@@ -68,6 +70,8 @@ Status apply_image(const Piece& piece, Value& value) {
   if ((flags & kImageHasFsmUpdate) != 0) {
     value.fsm_update = {{reader.read_varint()}, reader.read_fixed<uint8_t>()};
   }
+  value.source_start_lsn =
+      (flags & kImageHasSourceStartLsn) != 0 ? Lsn{reader.read_varint()} : kMaxLsn;
   if (reader.has_failed()) return make_malformed_error();
   value.visible_lsn = {};
   if ((flags & kImageHasPage) == 0) {
@@ -197,10 +201,12 @@ void seal_value(Value& value) { value.page_crc = value.page ? compute_crc32c(*va
 void append_image(Bytes& output, const Value& value) {
   const bool has_current_page_lsn =
       value.page && value.visible_lsn <= postgres::get_page_lsn(*value.page);
+  const bool is_copied = value.source_start_lsn != kMaxLsn;
   output.push_back((value.page ? kImageHasPage : 0) | (value.fsm_update ? kImageHasFsmUpdate : 0) |
                    (value.size.exists ? kImageForkExists : 0) |
                    (value.is_imported ? kImageIsImported : 0) |
-                   (has_current_page_lsn ? kImageHasCurrentPageLsn : 0));
+                   (has_current_page_lsn ? kImageHasCurrentPageLsn : 0) |
+                   (is_copied ? kImageHasSourceStartLsn : 0));
   append_varint(output, value.history_start_lsn.value);
   append_varint(output, value.orphan_delta_lsn.value);
   append_varint(output, value.size.block_count);
@@ -209,6 +215,7 @@ void append_image(Bytes& output, const Value& value) {
     append_varint(output, value.fsm_update->lsn.value);
     output.push_back(value.fsm_update->value);
   }
+  if (is_copied) append_varint(output, value.source_start_lsn.value);
   if (value.page) storage::append_page_payload(output, *value.page);
 }
 

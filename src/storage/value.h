@@ -25,6 +25,9 @@ struct Value {
   // at history_start_lsn, which is 0 if the key has no earlier version.
   std::optional<FsmUpdate> fsm_update;
   Lsn history_start_lsn;
+  // If that history starts with a copy of a directory: the history_start_lsn of the first source
+  // in the series of copies. Otherwise kMaxLsn.
+  Lsn source_start_lsn = kMaxLsn;
 
   // Size keys.
   ForkSize size;

@@ -84,6 +84,15 @@ std::vector<MaterializedCopy> intersect_materialized_copies(const Parents& paren
   return copies;
 }
 
+void inherit_verification_state(Manifest& manifest, const LayerSet& parent, Lsn last_lsn) {
+  std::ranges::copy_if(*parent.pending_versions, std::back_inserter(manifest.pending_versions),
+                       [&](const PendingVersion& version) { return version.lsn <= last_lsn; });
+  for (const DirectoryCopy& copy : parent.expired_copies) {
+    if (std::ranges::count(manifest.expired_copies, copy) == 0)
+      manifest.expired_copies.push_back(copy);
+  }
+}
+
 // A layer from before a split also has the sibling's pages, which that may have dropped since. So
 // each input is read only within the range of the parent that lists it.
 MergeJob make_job(const Parents& parents, const LogPosition& position) {
@@ -163,6 +172,7 @@ Task<Result<ManifestPointer>> build_merged_shard(StorageContext& context, uint64
       .materialized_copies = intersect_materialized_copies(parents, pointer.position.lsn)};
   for (const ParentLayers& parent : parents) {
     CO_RETURN_IF_ERROR(check_parent(parent, manifest.oldest_lsn, pointer.prepared_lsn));
+    inherit_verification_state(manifest, parent.layers, pointer.position.lsn);
   }
 
   uint64_t sequence = context.runtime.get_random() >> 1;

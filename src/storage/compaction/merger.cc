@@ -13,6 +13,16 @@ constexpr size_t kSegmentLengthFactor = 2;
 // The same for pieces below the cutoff, which a later base can still make obsolete.
 constexpr size_t kExpiredSegmentLengthFactor = 256;
 
+bool can_cover(const Barrier& barrier, const FailedRange& range) {
+  const RelationId& relation = barrier.key.relation;
+  const RelationId& first = range.first_key.relation;
+  const RelationId& last = range.last_key.relation;
+  if (barrier.kind == PieceKind::kDropDirectory || barrier.is_copy()) {
+    return first.directory <= relation.directory && relation.directory <= last.directory;
+  }
+  return first <= relation && relation <= last;
+}
+
 }  // namespace
 
 std::optional<Barrier> Merger::find_barrier(const PageKey& key, Lsn lsn) const {
@@ -232,11 +242,31 @@ bool Merger::is_obsolete(const Barrier& barrier) const {
   return rules_.min_other_lsn > (barrier.is_copy() ? rules_.cutoff_lsn : barrier.lsn);
 }
 
+std::set<Lsn> Merger::find_quarantine_end_lsns() const {
+  std::set<Lsn> lsns;
+  if (!rules_.quarantine || !rules_.includes_oldest_layer) return lsns;
+  for (const FailedKey& failure : rules_.quarantine->failed_keys) {
+    const std::optional<Barrier> barrier = find_barrier(failure.key, rules_.cutoff_lsn);
+    if (barrier && barrier->lsn > failure.last_lsn) lsns.insert(barrier->lsn);
+  }
+  for (const FailedRange& range : rules_.quarantine->failed_ranges) {
+    for (const auto& set : rules_.input_barriers) {
+      for (const Barrier& barrier : set->get_barriers()) {
+        if (barrier.lsn > range.last_lsn && can_cover(barrier, range)) lsns.insert(barrier.lsn);
+      }
+    }
+  }
+  return lsns;
+}
+
 void Merger::finish_layer() {
+  const std::set<Lsn> quarantine_end_lsns = find_quarantine_end_lsns();
   std::vector<Barrier> barriers;
   for (const auto& set : rules_.input_barriers) {
-    std::ranges::copy_if(set->get_barriers(), std::back_inserter(barriers),
-                         [&](const Barrier& barrier) { return !is_obsolete(barrier); });
+    std::ranges::copy_if(
+        set->get_barriers(), std::back_inserter(barriers), [&](const Barrier& barrier) {
+          return !is_obsolete(barrier) || quarantine_end_lsns.contains(barrier.lsn);
+        });
   }
   std::sort(barriers.begin(), barriers.end(),
             [](const Barrier& left, const Barrier& right) { return left.lsn < right.lsn; });

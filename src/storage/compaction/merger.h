@@ -2,6 +2,8 @@
 // result. Performs no I/O and owns all that it uses, so its steps run on the thread pool.
 #pragma once
 
+#include <set>
+
 #include "storage/compaction/merge_input.h"
 #include "storage/format/layer_encoder.h"
 
@@ -97,6 +99,9 @@ class Merger {
   // Keeps the pieces of the open segment, with their own copy of the payloads.
   void discard_encoded_pieces();
   [[nodiscard]] bool is_obsolete(const Barrier& barrier) const;
+  // Returns the LSNs of the expired barriers that end the quarantine of a key. Without them, the
+  // key's history would seem to start below its failure.
+  [[nodiscard]] std::set<Lsn> find_quarantine_end_lsns() const;
   void finish_layer();
 
   size_t image_delta_count_;

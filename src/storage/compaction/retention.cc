@@ -186,10 +186,18 @@ class Preparation {
 
     Result<ValuePtr> value = co_await state_.reader.read_value(*layers, key, target_lsn_, true);
     CO_RETURN_IF_ERROR(check_role());
+    // The key or its source can have failed during the read.
+    if (const Status status =
+            value ? state_.get_layers()->check_value(key, target_lsn_, **value) : Status();
+        !status) {
+      value = Failure(status.error());
+    }
     if (!value) {
       const ErrorCode code = value.error().code;
-      if ((code != ErrorCode::kCorruption || !skips_corrupt_keys_) &&
-          code != ErrorCode::kLsnTooOld) {
+      // A copy that is not materialized keeps its source's history, so a repair remains possible.
+      const bool can_skip =
+          skips_corrupt_keys_ || (inherits && layers->quarantine && !is_dependent(key));
+      if ((code != ErrorCode::kCorruption || !can_skip) && code != ErrorCode::kLsnTooOld) {
         co_return Failure(value.error());
       }
       log_error("image_failed", {{"key", key}, {"lsn", target_lsn_}, {"error", value.error()}});

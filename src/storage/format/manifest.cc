@@ -53,6 +53,20 @@ struct ManifestV2 {
   std::vector<LostRange> lost_ranges;
 };
 
+struct ManifestV3 {
+  std::vector<LayerInfo> layers;
+  Lsn oldest_lsn;
+  std::vector<MaterializedCopy> materialized_copies;
+  Quarantine quarantine;
+};
+
+Manifest upgrade_manifest(ManifestV3 old) {
+  return {.layers = std::move(old.layers),
+          .oldest_lsn = old.oldest_lsn,
+          .materialized_copies = std::move(old.materialized_copies),
+          .quarantine = std::move(old.quarantine)};
+}
+
 Manifest upgrade_manifest(ManifestV2 old) {
   Manifest manifest{.oldest_lsn = old.oldest_lsn,
                     .materialized_copies = std::move(old.materialized_copies),
@@ -83,6 +97,9 @@ Result<Manifest> decode_manifest(const Buffer& bytes) {
     Result<ManifestV2> old = decode_versioned<ManifestV2>({kManifestFormat.magic, version}, bytes);
     if (old) return upgrade_manifest(std::move(*old));
   }
+  if (Result<ManifestV3> old = decode_versioned<ManifestV3>({kManifestFormat.magic, 3}, bytes)) {
+    return upgrade_manifest(std::move(*old));
+  }
   return decode_versioned<Manifest>(kManifestFormat, bytes);
 }
 
@@ -92,6 +109,21 @@ Task<Result<Manifest>> load_manifest(Scheduler& scheduler, ObjectStore& object_s
   CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await object_store.get(pointer.object_name));
   co_return co_await run_offloaded(scheduler,
                                    [pointer, bytes] { return verify_manifest(pointer, bytes); });
+}
+
+ManifestPointer make_duplicate_pointer(ManifestPointer pointer) {
+  pointer.object_name += "-duplicate";
+  return pointer;
+}
+
+Task<Status> store_manifest(ObjectStore& object_store, Buffer content, bool has_quarantine,
+                            ManifestPointer& pointer) {
+  pointer.crc = compute_crc32c(content);
+  if (has_quarantine) {
+    CO_RETURN_IF_ERROR(
+        co_await object_store.put(make_duplicate_pointer(pointer).object_name, content));
+  }
+  co_return co_await object_store.put(pointer.object_name, content);
 }
 
 std::string make_object_prefix(DatabaseId database_id) {

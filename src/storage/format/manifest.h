@@ -63,16 +63,37 @@ struct MaterializedCopy {
   Lsn image_lsn;
 };
 
+struct DirectoryCopy {
+  DirectoryId source;
+  DirectoryId destination;
+  Lsn lsn;
+
+  friend bool operator==(const DirectoryCopy&, const DirectoryCopy&) = default;
+};
+
+// A version that has not yet been compared with its evidence.
+struct PendingVersion {
+  PageKey key;
+  Lsn lsn;
+  // The piece at lsn is a base whose evidence describes only the value before it.
+  bool affects_only_earlier_lsns = false;
+};
+
 struct Manifest {
   std::vector<LayerInfo> layers;  // In ascending order of log position.
   Lsn oldest_lsn;                 // History below it has been dropped.
   // Omits the copies below oldest_lsn, which are all materialized at or below it.
   std::vector<MaterializedCopy> materialized_copies;
   Quarantine quarantine;
+  std::vector<PendingVersion> pending_versions;
+  // The copies below oldest_lsn from which a value can still derive. Their sources can yet fail.
+  std::vector<DirectoryCopy> expired_copies;
+  // The last failed keys that have left `quarantine`, which other replicas can still report.
+  Quarantine released_failures;
 };
 
-constexpr Format kManifestFormat{"PSMF", 3};
-constexpr Format kLayerFileFormat{"PSLY", 3};
+constexpr Format kManifestFormat{"PSMF", 4};
+constexpr Format kLayerFileFormat{"PSLY", 4};
 
 // Accepts every version.
 Result<Manifest> decode_manifest(const Buffer& bytes);
@@ -80,6 +101,13 @@ Result<Manifest> decode_manifest(const Buffer& bytes);
 // Returns the manifest that pointer names, after checking its CRC.
 Task<Result<Manifest>> load_manifest(Scheduler& scheduler, ObjectStore& object_store,
                                      ManifestPointer pointer);
+
+// A manifest with a quarantine is stored twice, because the log cannot reproduce every entry.
+// Returns the pointer to the second object.
+[[nodiscard]] ManifestPointer make_duplicate_pointer(ManifestPointer pointer);
+// Stores content as pointer.object_name, after its duplicate if it needs one. Sets pointer.crc.
+Task<Status> store_manifest(ObjectStore& object_store, Buffer content, bool has_quarantine,
+                            ManifestPointer& pointer);
 
 struct ObjectId {
   ShardId shard_id = ShardId::kNone;

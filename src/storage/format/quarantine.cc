@@ -69,8 +69,8 @@ void add_range(std::vector<FailedRange>& ranges, FailedRange range) {
 // Entry is FailedKey or FailedRange.
 template <typename Entry>
 Status check_entry(const Entry& entry, std::string_view cause, const PageKey& key, Lsn lsn,
-                   const Value& value) {
-  if (lsn < entry.first_lsn || value.history_start_lsn >= entry.last_lsn) return {};
+                   Lsn history_start_lsn) {
+  if (lsn < entry.first_lsn || history_start_lsn >= entry.last_lsn) return {};
   return make_error(ErrorCode::kCorruption,
                     "key={} is quarantined at lsn={}: it failed verification between "
                     "first_lsn={} and last_lsn={}: {}",
@@ -133,6 +133,20 @@ void Quarantine::remove_failures(const Quarantine& other) {
   std::erase_if(failed_ranges, is_included);
 }
 
+Quarantine Quarantine::select_failures(HashRange range, uint32_t stripe_size_pages,
+                                       Lsn end_lsn) const {
+  const auto is_excluded = [&](const FailedRange& entry) {
+    return entry.first_lsn > end_lsn ||
+           (entry.first_key == entry.last_key &&
+            !range.contains(compute_stripe_hash(entry.first_key, stripe_size_pages)));
+  };
+  Quarantine selection{.failed_keys = failed_keys, .failed_ranges = failed_ranges};
+  std::erase_if(selection.failed_keys,
+                [&](const FailedKey& failure) { return is_excluded(make_range(failure)); });
+  std::erase_if(selection.failed_ranges, is_excluded);
+  return selection;
+}
+
 void Quarantine::finish_rebuild(const FailedKey& failure, bool is_repaired) {
   // An entry that has been extended towards lower LSNs needs another rebuild.
   const auto is_rebuilt = [&](const FailedKey& entry) {
@@ -165,11 +179,16 @@ std::vector<PageKey> Quarantine::list_released_keys(const Quarantine& next) cons
 }
 
 Status Quarantine::check_value(const PageKey& key, Lsn lsn, const Value& value) const {
+  return check_history(key, lsn, value.history_start_lsn);
+}
+
+Status Quarantine::check_history(const PageKey& key, Lsn lsn, Lsn history_start_lsn) const {
   for (const FailedKey& entry : std::ranges::equal_range(failed_keys, key, {}, &FailedKey::key)) {
-    RETURN_IF_ERROR(check_entry(entry, entry.cause, key, lsn, value));
+    RETURN_IF_ERROR(check_entry(entry, entry.cause, key, lsn, history_start_lsn));
   }
   const FailedRange* const range = find_range(failed_ranges, key);
-  return range != nullptr ? check_entry(*range, kFailedRangeCause, key, lsn, value) : Status();
+  return range != nullptr ? check_entry(*range, kFailedRangeCause, key, lsn, history_start_lsn)
+                          : Status();
 }
 
 Status Quarantine::check_pieces(const LayerKey& key, Lsn base_lsn, Lsn lsn) const {

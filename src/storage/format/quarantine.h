@@ -67,6 +67,9 @@ struct Quarantine {
   void add_failures(const Quarantine& other);
   // Removes the failed keys and failed ranges that other includes.
   void remove_failures(const Quarantine& other);
+  // Returns the failed keys and failed ranges that can affect `range` up to end_lsn.
+  [[nodiscard]] Quarantine select_failures(HashRange range, uint32_t stripe_size_pages,
+                                           Lsn end_lsn = kMaxLsn) const;
   // Removes the entry of failure if is_repaired, and otherwise marks it. A range of one key takes
   // the free slot, so that it is rebuilt too.
   void finish_rebuild(const FailedKey& failure, bool is_repaired);
@@ -74,6 +77,8 @@ struct Quarantine {
   [[nodiscard]] std::vector<PageKey> list_released_keys(const Quarantine& next) const;
   // Returns kCorruption if value, the state of key at lsn, derives from a failed version.
   Status check_value(const PageKey& key, Lsn lsn, const Value& value) const;
+  // The same for a state with this Value::history_start_lsn.
+  Status check_history(const PageKey& key, Lsn lsn, Lsn history_start_lsn) const;
   // Returns kCorruption if pieces of key in (base_lsn, lsn] may be lost.
   Status check_pieces(const LayerKey& key, Lsn base_lsn, Lsn lsn) const;
   // Returns kCorruption if a scan of the selected keys up to lsn may miss one.

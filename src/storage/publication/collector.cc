@@ -42,6 +42,7 @@ Task<Result<absl::flat_hash_set<std::string>>> load_referenced_names(Scheduler& 
     for (const storage::LayerInfo& layer : manifest.layers) {
       layer.visit_files([&](const storage::FileInfo& file) { names.insert(file.name); });
     }
+    names.insert(storage::make_duplicate_pointer(pointer).object_name);
     for (const auto& range : manifest.quarantine.lost_ranges) names.insert(range.object_name);
   }
   co_return names;

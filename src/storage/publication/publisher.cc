@@ -30,7 +30,7 @@ std::string Publisher::allocate_name(std::string_view extension) {
 bool Publisher::needs_publication() const {
   const ShardVersionSet& versions = state_.versions;
   if (versions.has_orphan_layer()) return false;
-  return versions.has_unpublished_edits() || versions.has_unpublished_failures() ||
+  return versions.has_unpublished_edits() || versions.is_manifest_outdated() ||
          versions.get_prepared_lsn() > versions.get_pointer().prepared_lsn ||
          (requested_index_ > versions.get_pointer().position.index &&
           versions.get_flushed_position().index >= requested_index_);
@@ -75,18 +75,18 @@ Task<Status> Publisher::upload_manifest(const LayerSet& layers, ManifestPointer&
   const Buffer bytes = co_await run_offloaded(context.runtime, [manifest = make_manifest(layers)] {
     return encode_versioned(kManifestFormat, manifest);
   });
-  pointer.crc = compute_crc32c(bytes);
-  co_return co_await context.object_store.put(pointer.object_name, bytes);
+  co_return co_await store_manifest(context.object_store, bytes, layers.quarantine != nullptr,
+                                    pointer);
 }
 
 Task<Status> Publisher::publish_layers() {
   ShardVersionSet& versions = state_.versions;
   const uint64_t term = versions.get_writer_term();
   if (is_outcome_unknown_) CO_RETURN_IF_ERROR(co_await state_.refresh_pointer());
-  if (versions.has_unpublished_failures()) CO_RETURN_IF_ERROR(co_await state_.load_layers());
+  if (versions.is_manifest_outdated()) CO_RETURN_IF_ERROR(co_await state_.load_layers());
   if (!versions.is_writer(term) || versions.has_orphan_layer()) co_return {};
 
-  const Publication publication = versions.prepare_publication();
+  const Publication publication = versions.prepare_publication(state_.list_pending_versions());
   const LayerSet& layers = publication.layers;
   ManifestPointer pointer = publication.pointer;
   if (is_test_hook_active("defect.storage.publish_unflushed_position")) {

@@ -433,6 +433,7 @@ Task<Status> VersionReader::resolve_copy(const LayerSet& layers, PageKey key, Ch
   CO_ASSIGN_OR_RETURN(const ValuePtr source, co_await read_value(layers, key, copy.lsn, false));
   auto value = std::make_shared<Value>(*source);
   value->fsm_update.reset();
+  value->source_start_lsn = std::min(source->source_start_lsn, source->history_start_lsn);
   value->history_start_lsn = copy.lsn - 1;
   chain.set_base_value(std::move(value), copy.lsn - 1);
   co_return {};

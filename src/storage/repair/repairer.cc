@@ -4,6 +4,7 @@
 
 #include "storage/compaction/retention.h"
 #include "storage/repair/layer_salvager.h"
+#include "storage/verification/version_check.h"
 
 namespace pagestore::storage {
 namespace {
@@ -101,6 +102,12 @@ Task<Status> Repairer::repair_manifest(uint64_t term) {
   LayerRebuilder rebuilder(state_, publisher_);
   if (!state_.get_layers()->is_loaded) {
     if (!manifest) {
+      source = "duplicate";
+      manifest = co_await load_manifest(context.runtime, context.object_store,
+                                        make_duplicate_pointer(pointer));
+      if (!manifest && !is_damage(manifest.error())) co_return Failure(manifest.error());
+    }
+    if (!manifest) {
       source = "replica";
       const Result<Buffer> copy =
           co_await state_.host.read_peer_copy({.name = pointer.object_name, .crc = pointer.crc});
@@ -139,7 +146,11 @@ Task<Result<LayerSet>> Repairer::rebuild_layers(LayerRebuilder& rebuilder, uint6
     replayed = co_await rebuilder.build_from_log(saved->position, end_index);
   }
   CO_RETURN_IF_ERROR(replayed);
-  for (LayerPtr& layer : *replayed) layers.layers.push_back({std::move(layer)});
+  for (const LayerPtr& layer : *replayed) layers.layers.push_back({layer});
+  // The lost manifest had the results for this part of the log.
+  for (const LayerPtr& layer : *replayed) {
+    CO_RETURN_IF_ERROR(co_await verify_layer(state_, layers, layer));
+  }
   co_return layers;
 }
 

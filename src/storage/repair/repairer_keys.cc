@@ -56,8 +56,10 @@ Task<Status> Repairer::rebuild_keys(uint64_t term) {
   if (!status && status.error().code != ErrorCode::kLsnTooOld) co_return status;
   for (size_t index = 0; index < failures.size(); ++index) {
     CO_ASSIGN_OR_RETURN(const auto value, co_await replay_failed_key(failures[index]));
-    // An equal value would fail the same check again.
-    const bool is_repaired = status && value && value != previous_values[index];
+    // An equal value would fail the same check again, and a copy can keep the previous one.
+    const bool is_repaired = status && value && value != previous_values[index] &&
+                             !state_.get_layers()->is_copy_source(
+                                 failures[index].key, failures[index].first_lsn, kMaxLsn);
     if (!state_.apply_edit(term, {.key_rebuild = {{failures[index], is_repaired}}})) co_return {};
     if (!is_repaired) continue;
     state_.context.findings.report_repair(FindingTarget::kPage, state_.identity.database_id,

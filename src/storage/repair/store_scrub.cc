@@ -98,6 +98,17 @@ Task<Status> scrub_layer(StoreState& state, LayerPtr layer, ScrubPacer& pacer) {
   co_return {};
 }
 
+Task<Status> scrub_duplicate(StoreState& state, ManifestPointer pointer) {
+  const auto duplicate = co_await load_manifest(state.context.runtime, state.context.object_store,
+                                                make_duplicate_pointer(std::move(pointer)));
+  if (duplicate) co_return {};
+  if (!is_damage(duplicate.error())) co_return Failure(duplicate.error());
+  // This is no finding, because a manifest of version 3 or lower never had a duplicate.
+  state.versions.request_new_manifest();
+  state.notify_change();
+  co_return {};
+}
+
 Task<Status> scrub_manifest(StoreState& state, ScrubPacer& pacer) {
   StorageContext& context = state.context;
   // A primary without work, such as that of a sealed shard, claims no term. Only this then finds
@@ -109,7 +120,8 @@ Task<Status> scrub_manifest(StoreState& state, ScrubPacer& pacer) {
   if (!state.versions.is_primary() || pointer.object_name.empty()) co_return {};
   co_await pacer.wait_for_budget(0);
   const auto manifest = co_await load_manifest(context.runtime, context.object_store, pointer);
-  if (manifest) co_return {};
+  if (manifest && manifest->quarantine.is_empty()) co_return {};
+  if (manifest) co_return co_await scrub_duplicate(state, pointer);
   if (!is_damage(manifest.error())) co_return Failure(manifest.error());
   if (pointer.object_name == state.get_pointer().object_name) {
     context.findings.report_damage(FindingTarget::kManifest, state.identity.database_id,

@@ -140,6 +140,11 @@ bool has_image_evidence(const Piece& piece) {
          (postgres::has_before_evidence(*change) || postgres::has_verification_image(*change));
 }
 
+bool has_after_image(const Piece& piece) {
+  const auto change = postgres::decode_block_change(piece.payload, piece.key, piece.lsn);
+  return change && postgres::has_verification_image(*change);
+}
+
 std::optional<VerificationFailure> verify_chain(const PageKey& key, const Chain& chain,
                                                 const Piece* next_piece) {
   const Result<ValuePtr> value = replay_chain(key, chain);

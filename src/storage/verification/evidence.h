@@ -33,6 +33,8 @@ Status check_after_evidence(const Piece& piece, const Value& value);
 
 // Returns true if piece has an image that is evidence.
 [[nodiscard]] bool has_image_evidence(const Piece& piece);
+// Returns true if that image describes the value after piece.
+[[nodiscard]] bool has_after_image(const Piece& piece);
 
 // Returns true if the writer's page after piece is its page before next_piece. A check of the
 // result of next_piece then also stands for that of piece.

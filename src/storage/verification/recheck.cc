@@ -33,11 +33,29 @@ Task<Result<bool>> is_false_alarm(StoreState& state, LayerSetPtr layers, FailedK
         if (has_evidence_at(next_chain, lsn + 1)) {
           return matches_all_evidence(key, chain, &next_chain.pieces.back());
         }
-        if (has_evidence_at(chain, last_lsn)) return matches_all_evidence(key, chain, nullptr);
-        // The quarantine has ended below the oldest readable LSN.
-        const Result<ValuePtr> value = replay_chain(key, chain);
-        return value && (*value)->history_start_lsn >= last_lsn;
+        return has_evidence_at(chain, last_lsn) && matches_all_evidence(key, chain, nullptr);
       });
+}
+
+// Returns true if the quarantine has ended at or below the oldest readable LSN, for the key and for
+// its copies.
+Task<Result<bool>> has_expired(StoreState& state, LayerSetPtr layers, FailedKey failure) {
+  const PageKey key = failure.key;
+  const Lsn lsn = layers->oldest_lsn;
+  if (failure.last_lsn >= lsn || lsn > state.get_position().lsn || is_dependent(key))
+    co_return false;
+  CO_ASSIGN_OR_RETURN(Chain chain, co_await state.reader.load_chain(*layers, key, lsn));
+  const ValuePtr value = co_await run_offloaded(
+      state.context.runtime,
+      [key, chain = std::move(chain), payload_owners = layers->memory_layers] {
+        return replay_chain(key, chain).value_or(nullptr);
+      });
+  if (!value) co_return false;
+  // Only a page can contradict an image. If it is absent, a barrier has been dropped with it.
+  const bool is_removed =
+      is_image_failure(failure.cause) && !value->page && value->history_start_lsn == Lsn{};
+  const Lsn end_lsn = is_removed ? lsn : value->history_start_lsn;
+  co_return end_lsn >= failure.last_lsn && !layers->is_copy_source(key, failure.first_lsn, end_lsn);
 }
 
 // Returns the number of removed entries.
@@ -45,10 +63,13 @@ Task<Result<size_t>> remove_false_alarms(StoreState& state, uint64_t term) {
   size_t removed_count = 0;
   const Quarantine quarantine = copy_quarantine(state.get_layers()->quarantine);
   for (const FailedKey& failure : quarantine.failed_keys) {
-    if (!is_image_failure(failure.cause)) continue;
-    const Result<bool> is_false = co_await is_false_alarm(state, state.get_layers(), failure);
-    if (!is_false && is_transient(is_false.error().code)) co_return Failure(is_false.error());
-    if (!is_false.value_or(false)) continue;
+    Result<bool> has_ended = co_await has_expired(state, state.get_layers(), failure);
+    if (has_ended && !*has_ended && !state.is_quarantine_rechecked &&
+        is_image_failure(failure.cause)) {
+      has_ended = co_await is_false_alarm(state, state.get_layers(), failure);
+    }
+    if (!has_ended && is_transient(has_ended.error().code)) co_return Failure(has_ended.error());
+    if (!has_ended.value_or(false)) continue;
     CO_RETURN_IF_ERROR(state.apply_edit(term, {.key_rebuild = {{failure, true}}}));
     state.context.findings.report_repair(FindingTarget::kPage, state.identity.database_id,
                                          to_string(failure.key), "superseded");
@@ -59,19 +80,32 @@ Task<Result<size_t>> remove_false_alarms(StoreState& state, uint64_t term) {
 
 }  // namespace
 
-bool needs_quarantine_recheck(const StoreState& state) {
+bool has_unconfirmed_failures(const StoreState& state) {
   const QuarantinePtr& quarantine = state.get_layers()->quarantine;
-  return quarantine && !state.is_quarantine_rechecked && state.versions.is_primary() &&
-         std::ranges::any_of(quarantine->failed_keys, is_image_failure, &FailedKey::cause);
+  return quarantine && !state.is_quarantine_rechecked &&
+         std::ranges::any_of(quarantine->failed_keys, [&](const FailedKey& failure) {
+           return is_image_failure(failure.cause) &&
+                  !state.versions.get_unpublished_failures().includes(failure);
+         });
+}
+
+bool needs_quarantine_recheck(const StoreState& state) {
+  const LayerSet& layers = *state.get_layers();
+  if (!layers.quarantine || !state.versions.is_primary()) return false;
+  return !layers.quarantine->failed_keys.empty() &&
+         (!state.is_quarantine_rechecked || state.rechecked_oldest_lsn < layers.oldest_lsn);
 }
 
 Task<Status> recheck_quarantine(StoreState& state, uint64_t term) {
+  CO_RETURN_IF_ERROR(co_await state.load_layers());
   const QuarantinePtr previous = state.get_layers()->quarantine;
+  const Lsn oldest_lsn = state.get_layers()->oldest_lsn;
   // A page of a copied database is unreadable until the entry of its source has been removed.
   for (size_t removed_count = 1; removed_count > 0;) {
     CO_ASSIGN_OR_RETURN(removed_count, co_await remove_false_alarms(state, term));
   }
-  state.is_quarantine_rechecked = true;
+  if (!std::exchange(state.is_quarantine_rechecked, true)) state.host.on_failures_changed();
+  state.rechecked_oldest_lsn = oldest_lsn;
   if (previous == state.get_layers()->quarantine) co_return {};
   state.notify_change();
   co_return co_await restore_dependent_images(state, term);

@@ -1,15 +1,20 @@
-// Ends the quarantines that a release with incomplete masks has stored for valid WAL.
+// Ends the quarantines that have expired, and those that a release with incomplete masks has stored
+// for valid WAL.
 #pragma once
 
 #include "storage/store_state.h"
 
 namespace pagestore::storage {
 
-// Returns true if the store is a primary that has not yet compared its quarantined keys with the
-// images that they have failed.
+// Returns true if the manifest has keys that this store has not yet compared with the images that
+// they have failed.
+[[nodiscard]] bool has_unconfirmed_failures(const StoreState& state);
+
+// Returns true if the store is a primary that has not made that comparison, or that has since
+// dropped the history of a failed key.
 [[nodiscard]] bool needs_quarantine_recheck(const StoreState& state);
 
-// Removes each such entry whose versions match all their evidence or have expired.
+// Removes each entry whose versions match all their images or have expired.
 Task<Status> recheck_quarantine(StoreState& state, uint64_t term);
 
 }  // namespace pagestore::storage

@@ -23,6 +23,22 @@ Task<Result<LayerPtr>> open_layer(StorageContext& context, LayerInfo info, Layer
   co_return layer;
 }
 
+// Returns the last copy that satisfies is_selected, with or without a remaining barrier.
+template <typename Predicate>
+std::optional<DirectoryCopy> find_last_copy(const LayerSet& layers, Predicate is_selected) {
+  std::optional<DirectoryCopy> last;
+  const auto visit_copy = [&](const DirectoryCopy& copy) {
+    if (is_selected(copy) && (!last || copy.lsn > last->lsn)) last = copy;
+  };
+  std::ranges::for_each(layers.expired_copies, visit_copy);
+  layers.visit_barrier_sets([&](const BarrierSet& barriers) {
+    for (const Barrier& copy : barriers.get_copies()) {
+      visit_copy({copy.source, copy.key.relation.directory, copy.lsn});
+    }
+  });
+  return last;
+}
+
 }  // namespace
 
 Result<std::shared_ptr<const BarrierSet>> decode_barriers(const Buffer& bytes) {
@@ -60,6 +76,39 @@ std::vector<Barrier> LayerSet::get_copies(Lsn lsn) const {
   return copies;
 }
 
+std::vector<CopySource> LayerSet::list_copy_sources(PageKey key, const Value& value) const {
+  const auto find_copy = [&](Lsn after_lsn, Lsn lsn) {
+    return find_last_copy(*this, [&](const DirectoryCopy& copy) {
+      return copy.destination == key.relation.directory && after_lsn < copy.lsn && copy.lsn <= lsn;
+    });
+  };
+  // An image in a layer of version 3 or lower has no source_start_lsn.
+  const Lsn start_lsn = std::min(value.source_start_lsn, value.history_start_lsn);
+  std::vector<CopySource> sources;
+  for (auto copy = find_copy(value.history_start_lsn, value.history_start_lsn + 1); copy;) {
+    const Lsn lsn = copy->lsn;
+    key.relation.directory = copy->source;
+    copy = find_copy(start_lsn, lsn - 1);
+    sources.push_back({key, lsn, copy ? copy->lsn - 1 : start_lsn});
+  }
+  return sources;
+}
+
+bool LayerSet::is_copy_source(const PageKey& key, Lsn first_lsn, Lsn last_lsn) const {
+  const auto is_selected = [&](const DirectoryCopy& copy) {
+    return copy.source == key.relation.directory && first_lsn <= copy.lsn && copy.lsn <= last_lsn;
+  };
+  return find_last_copy(*this, is_selected).has_value();
+}
+
+Status LayerSet::check_value_and_sources(const PageKey& key, Lsn lsn, const Value& value) const {
+  RETURN_IF_ERROR(quarantine->check_value(key, lsn, value));
+  for (const CopySource& source : list_copy_sources(key, value)) {
+    RETURN_IF_ERROR(quarantine->check_history(source.key, source.lsn, source.history_start_lsn));
+  }
+  return {};
+}
+
 bool LayerSet::is_materialized(const Barrier& copy, Lsn lsn) const {
   return copy.lsn < oldest_lsn ||
          std::ranges::any_of(
@@ -93,7 +142,11 @@ Task<Result<LayerSet>> open_layer_set(StorageContext& context, Manifest manifest
   LayerSet set{.is_loaded = true,
                .oldest_lsn = manifest.oldest_lsn,
                .materialized_copies = std::move(manifest.materialized_copies),
-               .quarantine = share_quarantine(std::move(manifest.quarantine))};
+               .quarantine = share_quarantine(std::move(manifest.quarantine)),
+               .pending_versions = std::make_shared<std::vector<PendingVersion>>(
+                   std::move(manifest.pending_versions)),
+               .expired_copies = std::move(manifest.expired_copies),
+               .released_failures = share_quarantine(std::move(manifest.released_failures))};
   for (Result<LayerPtr>& layer : co_await wait_for_all(context.runtime, std::move(tasks))) {
     if (!layer) co_return Failure(layer.error());
     set.layers.push_back({std::move(*layer)});
@@ -109,7 +162,10 @@ void discard_layer(StorageContext& context, const LayerPtr& layer) {
 Manifest make_manifest(const LayerSet& layers) {
   Manifest manifest{.oldest_lsn = layers.oldest_lsn,
                     .materialized_copies = layers.materialized_copies,
-                    .quarantine = copy_quarantine(layers.quarantine)};
+                    .quarantine = copy_quarantine(layers.quarantine),
+                    .expired_copies = layers.expired_copies,
+                    .released_failures = copy_quarantine(layers.released_failures)};
+  if (layers.pending_versions) manifest.pending_versions = *layers.pending_versions;
   for (const StoredLayerEntry& entry : layers.layers) manifest.layers.push_back(entry.layer->info);
   return manifest;
 }

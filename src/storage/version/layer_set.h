@@ -53,6 +53,14 @@ struct StoredLayerEntry {
   }
 };
 
+struct CopySource {
+  PageKey key;
+  Lsn lsn;
+  Lsn history_start_lsn;
+};
+
+using PendingVersionsPtr = std::shared_ptr<const std::vector<PendingVersion>>;
+
 struct LayerSet {
   // Both oldest first. Only the last in-memory layer can still receive pieces.
   std::vector<StoredLayerEntry> layers;
@@ -64,11 +72,19 @@ struct LayerSet {
   Lsn oldest_lsn;
   std::vector<MaterializedCopy> materialized_copies;
   QuarantinePtr quarantine;
+  // Those of the manifest that was last loaded or prepared. The Verifier has the current ones.
+  PendingVersionsPtr pending_versions;
+  std::vector<DirectoryCopy> expired_copies;
+  QuarantinePtr released_failures;
 
-  // As Quarantine::check_value.
+  // As Quarantine::check_value, for key and for each key from which value has been copied.
   Status check_value(const PageKey& key, Lsn lsn, const Value& value) const {
-    return quarantine ? quarantine->check_value(key, lsn, value) : Status();
+    return quarantine ? check_value_and_sources(key, lsn, value) : Status();
   }
+  // Returns the versions from which value, a state of key, has been copied, the nearest first.
+  [[nodiscard]] std::vector<CopySource> list_copy_sources(PageKey key, const Value& value) const;
+  // Returns true if the directory of key has been copied at an LSN from first_lsn to last_lsn.
+  [[nodiscard]] bool is_copy_source(const PageKey& key, Lsn first_lsn, Lsn last_lsn) const;
   // Calls visit(const BarrierSet&) for each layer.
   template <typename Visitor>
   void visit_barrier_sets(Visitor visit) const {
@@ -82,6 +98,9 @@ struct LayerSet {
   [[nodiscard]] std::vector<Barrier> get_copies(Lsn lsn) const;
   // Returns true if no read at lsn, which is at least oldest_lsn, needs the source of copy.
   [[nodiscard]] bool is_materialized(const Barrier& copy, Lsn lsn) const;
+
+ private:
+  Status check_value_and_sources(const PageKey& key, Lsn lsn, const Value& value) const;
 };
 
 using LayerSetPtr = std::shared_ptr<const LayerSet>;

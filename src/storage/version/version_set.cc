@@ -68,6 +68,36 @@ bool replace_inputs(LayerSet& layers, const VersionEdit& edit, bool is_orphan = 
   return true;
 }
 
+// A compaction of the oldest layer can drop the barriers below edit.oldest_lsn.
+void update_expired_copies(std::vector<DirectoryCopy>& copies, const VersionEdit& edit) {
+  for (const StoredLayerEntry& entry : edit.replaced_layers) {
+    const BarrierSet* const barriers = entry.layer->barriers.get();
+    if (copies.empty() && barriers->get_copies().empty()) continue;
+    for (const Barrier& barrier : barriers->get_barriers()) {
+      if (barrier.lsn >= edit.oldest_lsn) break;
+      const DirectoryId& directory = barrier.key.relation.directory;
+      if (const DirectoryCopy copy{barrier.source, directory, barrier.lsn}; barrier.is_copy()) {
+        if (std::ranges::count(copies, copy) == 0) copies.push_back(copy);
+      } else if (barrier.kind == PieceKind::kDropDirectory &&
+                 std::ranges::count(copies, directory, &DirectoryCopy::source) == 0) {
+        std::erase_if(copies, [&](const DirectoryCopy& earlier) {
+          return earlier.destination == directory && earlier.lsn < barrier.lsn;
+        });
+      }
+    }
+  }
+}
+
+QuarantinePtr add_released_failure(const QuarantinePtr& previous, const FailedKey& failure) {
+  Quarantine released = copy_quarantine(previous);
+  std::vector<FailedKey>& keys = released.failed_keys;
+  if (keys.size() == kMaxFailedKeyCount) {
+    keys.erase(std::ranges::min_element(keys, {}, &FailedKey::last_lsn));
+  }
+  released.add_failure({failure.key, failure.first_lsn, failure.last_lsn});
+  return share_quarantine(std::move(released));
+}
+
 }  // namespace
 
 ShardVersionSet::ShardVersionSet(ManifestPointer pointer, Listener listener)
@@ -147,12 +177,20 @@ Status ShardVersionSet::apply_edit(uint64_t term, const VersionEdit& edit) {
     std::erase_if(layers.materialized_copies,
                   [&](const MaterializedCopy& copy) { return copy.copy_lsn < layers.oldest_lsn; });
     std::ranges::copy(edit.materialized_copies, std::back_inserter(layers.materialized_copies));
+    if (edit.oldest_lsn != Lsn{} && !edit.replaced_layers.empty() &&
+        edit.replaced_layers.front().layer == layers_->layers.front().layer) {
+      update_expired_copies(layers.expired_copies, edit);
+    }
     if (edit.key_rebuild || !edit.lost_ranges.empty()) {
       Quarantine quarantine = copy_quarantine(layers.quarantine);
       std::ranges::copy(edit.lost_ranges, std::back_inserter(quarantine.lost_ranges));
       if (const auto& rebuild = edit.key_rebuild) {
         quarantine.finish_rebuild(rebuild->failure, rebuild->is_repaired);
         reported_failures_.finish_rebuild(rebuild->failure, rebuild->is_repaired);
+        if (rebuild->is_repaired) {
+          layers.released_failures =
+              add_released_failure(layers.released_failures, rebuild->failure);
+        }
       }
       layers.quarantine = share_quarantine(std::move(quarantine));
     }
@@ -194,9 +232,26 @@ void ShardVersionSet::add_reported_failures(LayerSet& layers) const {
   layers.quarantine = share_quarantine(std::move(quarantine));
 }
 
-Publication ShardVersionSet::prepare_publication() {
+void ShardVersionSet::remove_published_failures(const LayerSet& manifest_layers) {
+  for (const auto& published : {manifest_layers.quarantine, manifest_layers.released_failures}) {
+    if (published) reported_failures_.remove_failures(*published);
+  }
+}
+
+Publication ShardVersionSet::prepare_publication(std::vector<PendingVersion> pending_versions) {
   CHECK(writer_term_ != 0 && !has_orphan_layer());
-  if (has_unpublished_failures() && layers_->is_loaded) ++edit_count_;
+  if (is_manifest_outdated() && layers_->is_loaded) ++edit_count_;
+  if (has_unpublished_edits()) {
+    is_new_manifest_requested_ = false;
+    // The later ones are queued again by whichever store ingests their log entries.
+    std::erase_if(pending_versions, [lsn = get_flushed_position().lsn](const auto& version) {
+      return version.lsn > lsn;
+    });
+    LayerSet layers = *layers_;
+    layers.pending_versions =
+        std::make_shared<std::vector<PendingVersion>>(std::move(pending_versions));
+    set_layers(std::move(layers));
+  }
   Publication publication{writer_term_, edit_count_, has_unpublished_edits(), *layers_, pointer_};
   publication.layers.memory_layers.clear();
   publication.pointer.position = get_flushed_position();
@@ -217,6 +272,7 @@ bool ShardVersionSet::complete_publication(const Publication& publication,
 
 void ShardVersionSet::install_manifest(LayerSet manifest_layers) {
   CHECK(!layers_->is_loaded && manifest_layers.is_loaded);
+  remove_published_failures(manifest_layers);
   std::ranges::copy(layers_->layers, std::back_inserter(manifest_layers.layers));
   manifest_layers.memory_layers = layers_->memory_layers;
   check_coverage(manifest_layers);
@@ -251,6 +307,7 @@ bool ShardVersionSet::adopt_pointer(ManifestPointer newer,
   LayerSet layers = make_unloaded_layers(newer);
   if (manifest_layers) {
     layers = std::move(*manifest_layers);
+    remove_published_failures(layers);
   } else if (layers_->is_loaded) {
     CHECK(!needs_manifest(newer));
     layers = copy_published_layers(*layers_);

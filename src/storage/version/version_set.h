@@ -93,11 +93,17 @@ class ShardVersionSet {
   // term nor the manifest. Returns kNotLeader if `generation` has ended or an input has been
   // replaced.
   Status apply_orphan_edit(uint32_t generation, const VersionEdit& edit);
-  // Every later set of layers quarantines failure, until this store has published it.
+  // Every later set of layers quarantines failure, until a published manifest has it.
   void add_failure(const FailedKey& failure);
   // The same for the failed keys and failed ranges of `failures`.
   void add_failures(const Quarantine& failures);
+  [[nodiscard]] const Quarantine& get_unpublished_failures() const { return reported_failures_; }
   [[nodiscard]] bool has_unpublished_failures() const { return !reported_failures_.is_empty(); }
+  // Makes the next publication write a manifest. Unlike an edit, this needs no writer term.
+  void request_new_manifest() { is_new_manifest_requested_ = true; }
+  [[nodiscard]] bool is_manifest_outdated() const {
+    return has_unpublished_failures() || is_new_manifest_requested_;
+  }
   // Counts the edits that have changed the manifest's content.
   [[nodiscard]] uint64_t get_edit_count() const { return edit_count_; }
   [[nodiscard]] bool is_published(uint64_t edit_count) const {
@@ -106,7 +112,7 @@ class ShardVersionSet {
   [[nodiscard]] bool has_unpublished_edits() const { return !is_published(edit_count_); }
 
   // The store is the writer, and has no orphan layer.
-  [[nodiscard]] Publication prepare_publication();
+  [[nodiscard]] Publication prepare_publication(std::vector<PendingVersion> pending_versions = {});
   // Returns false, having changed nothing, if the publication's term has ended.
   bool complete_publication(const Publication& publication, ManifestPointer published);
 
@@ -148,6 +154,7 @@ class ShardVersionSet {
   void set_pointer(ManifestPointer pointer);
   void set_layers(LayerSet layers, const std::string& repair_source = "compaction");
   void add_reported_failures(LayerSet& layers) const;
+  void remove_published_failures(const LayerSet& manifest_layers);
   // Asserts that `next` holds the unpublished log entries of every layer that it omits.
   void check_coverage(const LayerSet& next) const;
   void check_invariants() const;
@@ -158,6 +165,7 @@ class ShardVersionSet {
   LayerSetPtr layers_;
   Lsn prepared_lsn_;
   bool is_primary_ = false;
+  bool is_new_manifest_requested_ = false;
   bool has_parent_manifest_ = false;  // The stored layers do not derive from pointer_.
   uint32_t promotion_count_ = 0;
   uint32_t generation_ = 0;

@@ -1,0 +1,35 @@
+// Between the replicas of shards with overlapping ranges.
+#pragma once
+
+#include "net/rpc.h"
+#include "protocol/route.h"
+#include "storage/format/quarantine.h"
+
+namespace pagestore {
+
+// Quarantines failures at one replica. Returns kUnavailable if it is not attached at this worker.
+struct AddFailuresRequest {
+  static constexpr uint16_t kType = 331;
+  struct Response {
+    bool awaits_publication = false;  // The replica is a primary, and a restart would lose them.
+  };
+
+  DatabaseId database_id = DatabaseId::kNone;
+  ShardId shard_id = ShardId::kNone;
+  storage::Quarantine failures;
+};
+
+// Returns the failures of a shard's primary, after ShardStore::verify_keys.
+struct GetFailuresRequest {
+  static constexpr uint16_t kType = 332;
+  struct Response {
+    storage::Quarantine failures;
+    std::vector<PageKey> pending_keys;  // ShardStore::list_pending_keys, if keys is empty.
+  };
+
+  DatabaseId database_id = DatabaseId::kNone;
+  ShardId shard_id = ShardId::kNone;
+  std::vector<PageKey> keys;
+};
+
+}  // namespace pagestore

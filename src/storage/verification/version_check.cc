@@ -1,0 +1,91 @@
+#include "storage/verification/version_check.h"
+
+#include "storage/verification/evidence.h"
+
+namespace pagestore::storage {
+namespace {
+
+Task<Result<Chain>> load_stored_chain(StoreState& state, const LayerSet& layers, PageKey key,
+                                      Lsn lsn) {
+  CO_ASSIGN_OR_RETURN(Chain chain, co_await state.reader.gather_chain(layers, key, lsn));
+  if (!chain.barrier || !chain.barrier->is_copy()) co_return chain;
+  co_return co_await state.reader.load_chain(layers, key, lsn);
+}
+
+std::vector<FailedKey> find_failures(const std::vector<VersionCheck>& checks) {
+  std::vector<FailedKey> failures;
+  for (const VersionCheck& check : checks) {
+    const std::optional<Piece>& base = check.next_chain.base_piece;
+    auto failure = verify_chain(check.key, check.chain, base ? &*base : nullptr);
+    if (base && !failure) failure = verify_chain(check.key, check.next_chain, nullptr);
+    if (!failure) continue;
+    failures.push_back({check.key, failure->first_lsn, failure->last_lsn, failure->cause});
+  }
+  return failures;
+}
+
+Result<std::vector<PendingVersion>> list_evidence(const Buffer& blocks) {
+  ASSIGN_OR_RETURN(const Buffer content, decompress_blocks(blocks));
+  std::vector<PendingVersion> versions;
+  DataBlockReader reader(content);
+  for (KeyedPiece item; reader.read(item);) {
+    if (has_image_evidence(item.piece)) versions.push_back({item.piece.key, item.piece.lsn});
+  }
+  if (reader.has_failed()) return make_malformed_block_error();
+  return versions;
+}
+
+}  // namespace
+
+Task<Result<VersionCheck>> load_version_check(StoreState& state, const LayerSet& layers,
+                                              PageKey key, Lsn lsn) {
+  if (lsn > state.get_position().lsn) co_return co_await state.refuse_future_lsn<VersionCheck>(lsn);
+  // This is not kLsnTooOld, for which read_layers would consult etcd.
+  if (lsn <= layers.oldest_lsn) {
+    co_return make_error(ErrorCode::kUnavailable, "version has expired: key={} lsn={}", key, lsn);
+  }
+  VersionCheck check{.key = key, .payload_owners = layers.memory_layers};
+  CO_ASSIGN_OR_RETURN(check.chain, co_await load_stored_chain(state, layers, key, lsn));
+  const std::optional<Piece>& base = check.chain.base_piece;
+  if (base && base->kind == PieceKind::kBlockBase && base->lsn == lsn &&
+      !layers.find_barrier(key, lsn - 1, lsn)) {
+    check.next_chain = std::move(check.chain);
+    CO_ASSIGN_OR_RETURN(check.chain, co_await load_stored_chain(state, layers, key, lsn - 1));
+  }
+  co_return check;
+}
+
+Task<> run_version_checks(StoreState& state, std::vector<VersionCheck> checks) {
+  const size_t check_count = checks.size();
+  if (check_count == 0) co_return;
+  std::vector<FailedKey> failures = co_await run_offloaded(
+      state.context.runtime, std::bind_front(find_failures, std::move(checks)));
+  state.context.metrics.verified_versions.Increment(check_count);
+  for (FailedKey& failure : failures) state.quarantine_key(std::move(failure));
+}
+
+Task<Status> verify_layer(StoreState& state, const LayerSet& layers, LayerPtr layer) {
+  LayerScanner scanner(state.context, std::move(layer),
+                       {state.identity.range, KeyClass::kPage, KeyClass::kPage});
+  while (true) {
+    CO_ASSIGN_OR_RETURN(Buffer blocks, co_await scanner.read_next_blocks());
+    if (blocks.empty()) co_return {};
+    CO_ASSIGN_OR_RETURN(const std::vector<PendingVersion> versions,
+                        co_await run_offloaded(state.context.runtime,
+                                               std::bind_front(list_evidence, std::move(blocks))));
+    std::vector<VersionCheck> checks;
+    for (const PendingVersion& version : versions) {
+      Result<VersionCheck> check =
+          co_await load_version_check(state, layers, version.key, version.lsn);
+      if (check) {
+        checks.push_back(std::move(*check));
+      } else {
+        // It stays queued until the store has its layers, and can repair them.
+        state.reader.on_suspect_version(version.key, version.lsn);
+      }
+    }
+    co_await run_version_checks(state, std::move(checks));
+  }
+}
+
+}  // namespace pagestore::storage

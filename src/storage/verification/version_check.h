@@ -1,0 +1,24 @@
+// Compares stored versions with their evidence, and quarantines the keys that fail.
+#pragma once
+
+#include "storage/store_state.h"
+
+namespace pagestore::storage {
+
+// Owns everything that it uses, so it runs on the thread pool.
+struct VersionCheck {
+  PageKey key;
+  Chain chain;
+  Chain next_chain;  // Empty, or the one base piece that follows chain.
+  std::vector<MemoryLayerEntry> payload_owners;
+};
+
+Task<Result<VersionCheck>> load_version_check(StoreState& state, const LayerSet& layers,
+                                              PageKey key, Lsn lsn);
+Task<> run_version_checks(StoreState& state, std::vector<VersionCheck> checks);
+
+// Checks every image in `layer` that is evidence, at no limited rate. `layers` include it, and need
+// not be those of the store.
+Task<Status> verify_layer(StoreState& state, const LayerSet& layers, LayerPtr layer);
+
+}  // namespace pagestore::storage
