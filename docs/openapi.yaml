@@ -163,11 +163,12 @@ paths:
         default: {$ref: "#/components/responses/Failure"}
     delete:
       operationId: releaseLease
-      summary: Ends the lease of an LSN, if there is one
+      summary: Ends one holder's lease of an LSN, if there is one
       x-scopes: [admin]
       parameters:
         - $ref: "#/components/parameters/database"
         - $ref: "#/components/parameters/lsn"
+        - $ref: "#/components/parameters/holder"
       responses:
         "200":
           description: Success
@@ -314,6 +315,11 @@ components:
     database: {name: database, in: path, required: true, schema: {type: string}}
     shard: {name: shard, in: path, required: true, schema: {type: integer}}
     lsn: {name: lsn, in: query, required: true, schema: {$ref: "#/components/schemas/Lsn"}}
+    holder:
+      name: holder
+      in: query
+      description: The holder of an ActiveLease. The default is that of createLease
+      schema: {type: string, default: ""}
     force:
       name: force
       in: query
@@ -519,10 +525,11 @@ components:
     ActiveLease:
       type: object
       additionalProperties: false
-      required: [lsn, expiry_unix_time_ms]
+      required: [lsn, expiry_unix_time_ms, holder]
       properties:
         lsn: {$ref: "#/components/schemas/Lsn"}
         expiry_unix_time_ms: {type: integer}
+        holder: {type: string, description: "Empty for a lease of createLease"}
     RetentionInput:
       type: object
       additionalProperties: false

@@ -134,13 +134,15 @@ Task<Result<Json>> handle_retention(ApiCall& call) {
   if constexpr (std::same_as<Request, SetRetentionRequest>) {
     call.input.require("retention_seconds");
     call.input.read_integer("retention_seconds", request.retention_seconds);
-  } else if constexpr (std::same_as<Request, ReleaseLeaseRequest>) {
+  } else if constexpr (std::same_as<Request, ReleaseHeldLeaseRequest>) {
     call.input.require("lsn");
     call.input.read_parsed("lsn", request.lsn, parse_lsn);
+    call.input.read_text("holder", request.holder);
   }
   CO_RETURN_IF_ERROR(call.input.finish());
-  CO_ASSIGN_OR_RETURN(const auto status, co_await call.session.client.call_controller(request));
-  co_return describe_retention(status);
+  CO_ASSIGN_OR_RETURN(const auto listing,
+                      co_await send_retention_request(call.session.client, request));
+  co_return describe_retention(listing);
 }
 
 Task<Result<Json>> handle_split_shard(ApiCall& call) {
@@ -234,7 +236,8 @@ constexpr auto kRoutes = std::to_array<ApiRoute>({
     {"DELETE", "/v1/databases/{database}", kAdmin, handle_delete_database},
     {"GET", "/v1/databases/{database}/replicas", kAnyScope, handle_list_replicas},
     {"POST", "/v1/databases/{database}/leases", {Scope::kRead}, handle_create_lease},
-    {"DELETE", "/v1/databases/{database}/leases", kAdmin, handle_retention<ReleaseLeaseRequest>},
+    {"DELETE", "/v1/databases/{database}/leases", kAdmin,
+     handle_retention<ReleaseHeldLeaseRequest>},
     {"GET", "/v1/databases/{database}/retention", kAnyScope, handle_retention<GetRetentionRequest>},
     {"POST", "/v1/databases/{database}/retention", kAdmin, handle_retention<SetRetentionRequest>},
     {"POST", "/v1/databases/{database}/shards/{shard}/split", kAdmin, handle_split_shard},

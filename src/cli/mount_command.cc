@@ -1,3 +1,6 @@
+#include <absl/strings/ascii.h>
+#include <sys/utsname.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
@@ -19,6 +22,18 @@ constexpr Duration kPollInterval = 50ms;
 mount::DatabaseIdentity get_identity(const Database& database, const RestoreContent& content) {
   return {static_cast<uint64_t>(database.get_route().database_id), content.system_identifier,
           content.state.backup_start_lsn};
+}
+
+// Returns "mount:HOST:PATH". If that is no valid holder, a part of it is followed by its checksum.
+std::string make_lease_holder(const OverlayDirectory& directory) {
+  utsname system{};
+  ::uname(&system);
+  const std::string name =
+      fmt::format("mount:{}:{}", system.nodename, directory.get_path().string());
+  const std::string suffix = fmt::format("#{:08x}", compute_crc32c(to_bytes(name)));
+  std::string holder = name.substr(0, kMaxLeaseHolderBytes - suffix.size());
+  std::ranges::replace_if(holder, std::not_fn(absl::ascii_isprint), '_');
+  return holder == name ? holder : holder + suffix;
 }
 
 class MountCommand : public DatabaseCommand {
@@ -60,7 +75,8 @@ class MountCommand : public DatabaseCommand {
     } else {
       CO_ASSIGN_OR_RETURN(point, co_await target_.resolve_point(context, database));
     }
-    SnapshotReader reader(context, database, point.lsn, SnapshotReader::Lease::kOwn, durations_);
+    SnapshotReader reader(context, database, point.lsn, SnapshotReader::Lease::kOwn, durations_,
+                          make_lease_holder(directory));
     CO_ASSIGN_OR_RETURN(const RestoreContent content, co_await read_restore_content(reader));
     if (!description) {
       description = {.database = get_identity(database, content),
@@ -73,6 +89,10 @@ class MountCommand : public DatabaseCommand {
                            "overlay_directory={} was created from another database than '{}'",
                            overlay_path_, get_database_name());
     }
+    if (const Status lease = co_await reader.request_lease(); !lease) {
+      co_return make_error(lease.error().code, "cannot mount without a lease of lsn={}: {}",
+                           point.lsn, lease.error().message);
+    }
     BlockingPageReader page_reader(dynamic_cast<SystemRuntime&>(context.runtime), reader,
                                    content.checksums);
     CO_ASSIGN_OR_RETURN(const auto overlay, open_overlay(directory, *description, page_reader));
@@ -84,6 +104,7 @@ class MountCommand : public DatabaseCommand {
     co_await wait_for_stop(context, reader, *overlay, *fuse_mount);
     co_await page_reader.cancel_reads();
     fuse_mount = nullptr;
+    co_await reader.stop_lease_renewal();
     const mount::FileOwnerScope scope(owner_);
     co_return overlay->sync_all_files();
   }
@@ -139,7 +160,7 @@ class MountCommand : public DatabaseCommand {
     bool needs_cluster = true;
     while (!is_stop_requested() && fuse_mount.is_serving()) {
       if (overlay.is_complete() && std::exchange(needs_cluster, false)) {
-        reader.stop_lease_renewal();
+        co_await reader.stop_lease_renewal();
         log_info("copy_finished", {{"data_directory", overlay.get_local_path("")}});
       }
       co_await sleep_for(context.runtime, kPollInterval);

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "postgres/wal_files.h"
+#include "runtime/concurrency.h"
 #include "runtime/retry.h"
 
 namespace pagestore {
@@ -12,7 +13,7 @@ constexpr size_t kConcurrentBatchCount = 16;
 // Reads do not depend on the controller: without a lease they fail only if retention passes them.
 constexpr Duration kMaxLeaseWait = 1s;
 constexpr int kRenewalsPerLease = 4;
-constexpr Duration kMaxLeaseRenewalInterval = 5min;
+constexpr Duration kLastRenewalTimeout = 3s;
 constexpr Duration kLeaseRetryInterval = 5s;
 
 // The shards are still replaying, or busy.
@@ -58,11 +59,12 @@ struct SnapshotReader::Scan {
 };
 
 SnapshotReader::SnapshotReader(ClientContext& context, Database& database, Lsn lsn, Lease lease,
-                               SnapshotDurations durations)
+                               SnapshotDurations durations, std::string lease_holder)
     : context_(context),
       database_(database),
       lsn_(lsn),
       durations_(durations),
+      lease_holder_(std::move(lease_holder)),
       lease_signal_(context.runtime) {
   if (lease == Lease::kHeldByCaller) return;
   lease_deadline_ = context_.runtime.get_time() + kMaxLeaseWait;
@@ -93,9 +95,19 @@ ResultTask SnapshotReader::read_under_lease(Read read) {
 }
 
 Task<Status> SnapshotReader::request_lease() {
-  CO_RETURN_IF_ERROR(co_await context_.client.call_controller(LeaseLsnRequest{
-      database_.get_route().database_id, lsn_, static_cast<uint64_t>(durations_.lease / 1s)}));
+  CO_RETURN_IF_ERROR(co_await context_.client.call_controller(HoldLeaseRequest{
+      database_.get_route().database_id, lsn_, static_cast<uint64_t>(durations_.lease / 1s),
+      lease_holder_, renews_lease_}));
   co_return {};
+}
+
+Task<> SnapshotReader::stop_lease_renewal() {
+  if (!std::exchange(renews_lease_, false)) co_return;
+  lease_task_.cancel_all();
+  std::optional<Status> status;
+  TaskGroup request_task;
+  request_task.spawn(store_result(request_lease(), status, lease_signal_));
+  if (!status) co_await lease_signal_.wait_until(context_.runtime.get_time() + kLastRenewalTimeout);
 }
 
 Task<Result<std::vector<ForkListing>>> SnapshotReader::list_forks(postgres::ForkScope scope) {

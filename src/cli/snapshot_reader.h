@@ -5,6 +5,7 @@
 
 #include "cli/client_command.h"
 #include "cli/progress.h"
+#include "protocol/retention_messages.h"
 
 namespace pagestore {
 
@@ -28,11 +29,12 @@ class SnapshotReader {
   enum class Lease : uint8_t { kOwn, kHeldByCaller };  // The caller's is at or below the LSN.
 
   SnapshotReader(ClientContext& context, Database& database, Lsn lsn, Lease lease = Lease::kOwn,
-                 SnapshotDurations durations = {});
+                 SnapshotDurations durations = {}, std::string lease_holder = kCommandLeaseHolder);
 
-  // Returns kLsnTooOld if retention has passed the LSN.
+  // Succeeds when the lease is durable. Returns kLsnTooOld if retention has passed the LSN.
   Task<Status> request_lease();
-  void stop_lease_renewal() { lease_task_.cancel_all(); }
+  // Renews the lease for the last time, if the controller answers soon.
+  Task<> stop_lease_renewal();
 
   Task<Result<std::vector<ForkListing>>> list_forks(
       postgres::ForkScope scope = postgres::ForkScope::kRelations);
@@ -55,6 +57,8 @@ class SnapshotReader {
   Database& database_;
   Lsn lsn_;
   SnapshotDurations durations_;
+  std::string lease_holder_;
+  bool renews_lease_ = true;
   // Reads wait until then for the answer to the first request for the lease.
   TimePoint lease_deadline_;
   Signal lease_signal_;

@@ -289,6 +289,11 @@ Task<Result<MergeShardsRequest::Response>> ActiveController::handle_request(
 }
 
 Task<Result<EmptyResponse>> ActiveController::handle_request(LeaseLsnRequest request) {
+  return handle_request(
+      HoldLeaseRequest{request.database_id, request.lsn, request.duration_seconds});
+}
+
+Task<Result<EmptyResponse>> ActiveController::handle_request(HoldLeaseRequest request) {
   CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
   co_return co_await retention_.lease_lsn(request);
 }
@@ -304,6 +309,15 @@ Task<Result<RetentionStatus>> ActiveController::handle_request(SetRetentionReque
 }
 
 Task<Result<RetentionStatus>> ActiveController::handle_request(ReleaseLeaseRequest request) {
+  return handle_request(ReleaseHeldLeaseRequest{request.database_id, request.lsn});
+}
+
+Task<Result<LeaseListing>> ActiveController::handle_request(ListLeasesRequest request) {
+  CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
+  co_return retention_.list_leases(request.database_id);
+}
+
+Task<Result<RetentionStatus>> ActiveController::handle_request(ReleaseHeldLeaseRequest request) {
   CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
   co_return co_await retention_.release_lease(request);
 }

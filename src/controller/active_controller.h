@@ -40,6 +40,9 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   Task<Result<RetentionStatus>> handle_request(GetRetentionRequest request);
   Task<Result<RetentionStatus>> handle_request(SetRetentionRequest request);
   Task<Result<RetentionStatus>> handle_request(ReleaseLeaseRequest request);
+  Task<Result<EmptyResponse>> handle_request(HoldLeaseRequest request);
+  Task<Result<RetentionStatus>> handle_request(ReleaseHeldLeaseRequest request);
+  Task<Result<LeaseListing>> handle_request(ListLeasesRequest request);
   Task<Result<std::vector<DatabaseRoute>>> handle_request(GetWorkerRoutesRequest request);
   Task<Result<std::vector<DatabaseSummary>>> handle_request(ListDatabasesRequest request);
   Task<Result<std::vector<ServerSummary>>> handle_request(ListServersRequest request);

@@ -34,6 +34,7 @@ class ElectedController final : public Controller {
                      MigrateShardRequest>();
     forward_requests<MergeShardsRequest, GetClusterActivityRequest, ListDatabaseActivityRequest>();
     forward_requests<GetRetentionRequest, SetRetentionRequest, ReleaseLeaseRequest>();
+    forward_requests<HoldLeaseRequest, ReleaseHeldLeaseRequest, ListLeasesRequest>();
     handlers_.handle_request<GetControllerStatusRequest>(
         tasks_,
         [this](auto /*request*/, const RpcChannelPtr& /*channel*/) { return get_status(); });

@@ -12,6 +12,7 @@ Counter& collected_objects_counter =
     get_counter("controller_collected_objects_total", "Unreferenced objects deleted");
 
 constexpr uint64_t kMaxLeaseSeconds = 30ULL * 24 * 3600;
+constexpr uint64_t kRenewalTimeoutMs = 2 * kMaxLeaseRenewalInterval / 1ms;
 // Spreads the first rounds after a takeover: 100 databases a second.
 constexpr Duration kTakeoverRoundSpacing = 10ms;
 // A round costs the same requests however little has changed. A database whose log has grown by
@@ -45,7 +46,7 @@ RetentionManager::RetentionManager(const TermContext& context, BackupWriter& bac
   tasks_.spawn(dispatch_rounds());
 }
 
-Task<Result<EmptyResponse>> RetentionManager::lease_lsn(LeaseLsnRequest request) {
+Task<Result<EmptyResponse>> RetentionManager::lease_lsn(HoldLeaseRequest request) {
   if (request.duration_seconds > kMaxLeaseSeconds) {
     co_return make_error(ErrorCode::kInvalidArgument, "duration_seconds={} is above {}",
                          request.duration_seconds, kMaxLeaseSeconds);
@@ -53,8 +54,13 @@ Task<Result<EmptyResponse>> RetentionManager::lease_lsn(LeaseLsnRequest request)
   CO_RETURN_IF_ERROR(co_await context_.writer.update_database(
       request.database_id, [this, request](CatalogWriter::DatabaseEdit& edit) {
         const uint64_t now_ms = context_.runtime.get_unix_time_ms();
-        const TimedLsn lease{now_ms + 1000 * request.duration_seconds, request.lsn};
-        return add_lease(edit.record.retention, lease, now_ms);
+        return add_lease(
+            edit.record,
+            {.lsn = request.lsn,
+             .holder = request.holder,
+             .expiry_unix_time_ms = now_ms + 1000 * request.duration_seconds,
+             .renewal_deadline_ms = request.is_renewed ? now_ms + kRenewalTimeoutMs : 0},
+            now_ms);
       }));
   if (request.duration_seconds > kMaxUnsavedLeaseSeconds) {
     CO_RETURN_IF_ERROR(co_await backups_.save_database(request.database_id));
@@ -62,37 +68,44 @@ Task<Result<EmptyResponse>> RetentionManager::lease_lsn(LeaseLsnRequest request)
   co_return EmptyResponse{};
 }
 
-Result<RetentionStatus> RetentionManager::get_status(DatabaseId database_id) const {
+Result<LeaseListing> RetentionManager::list_leases(DatabaseId database_id) const {
   const DatabaseRecord* database = context_.catalog.find_database(database_id);
   if (database == nullptr) return make_missing_database_error(database_id);
-  RetentionStatus status{database->retention.window_seconds, database->retention.lsn};
-  for (const TimedLsn& lease : database->retention.leases) {
-    if (lease.unix_time_ms <= context_.runtime.get_unix_time_ms()) continue;
-    status.leases.push_back({lease.lsn, lease.unix_time_ms});
+  LeaseListing listing{{database->retention.window_seconds, database->retention.lsn}};
+  std::vector<LeaseRecord> leases = database->leases;
+  std::ranges::sort(leases, {},
+                    [](const auto& lease) { return std::tie(lease.lsn, lease.holder); });
+  for (const LeaseRecord& lease : leases) {
+    if (lease.expiry_unix_time_ms <= context_.runtime.get_unix_time_ms()) continue;
+    listing.status.leases.push_back({lease.lsn, lease.expiry_unix_time_ms});
+    listing.holders.push_back(lease.holder);
   }
-  std::ranges::sort(status.leases, {}, &RetentionStatus::Lease::lsn);
-  return status;
+  return listing;
+}
+
+Result<RetentionStatus> RetentionManager::get_status(DatabaseId database_id) const {
+  ASSIGN_OR_RETURN(LeaseListing listing, list_leases(database_id));
+  return std::move(listing.status);
 }
 
 Task<Result<RetentionStatus>> RetentionManager::set_retention(SetRetentionRequest request) {
   CO_RETURN_IF_ERROR(validate_retention_seconds(request.retention_seconds));
-  co_return co_await change_record(request.database_id, [request](RetentionRecord& retention) {
-    retention.window_seconds = request.retention_seconds;
+  co_return co_await change_record(request.database_id, [request](DatabaseRecord& database) {
+    database.retention.window_seconds = request.retention_seconds;
   });
 }
 
-Task<Result<RetentionStatus>> RetentionManager::release_lease(ReleaseLeaseRequest request) {
-  return change_record(request.database_id, [request](RetentionRecord& retention) {
-    std::erase_if(retention.leases,
-                  [&](const TimedLsn& lease) { return lease.lsn == request.lsn; });
+Task<Result<RetentionStatus>> RetentionManager::release_lease(ReleaseHeldLeaseRequest request) {
+  co_return co_await change_record(request.database_id, [this, request](DatabaseRecord& database) {
+    end_lease(database, request.lsn, request.holder, context_.runtime.get_unix_time_ms());
   });
 }
 
 Task<Result<RetentionStatus>> RetentionManager::change_record(
-    DatabaseId database_id, std::function<void(RetentionRecord&)> change) {
+    DatabaseId database_id, std::function<void(DatabaseRecord&)> change) {
   CO_RETURN_IF_ERROR(co_await context_.writer.update_database(
       database_id, [change = std::move(change)](CatalogWriter::DatabaseEdit& edit) -> Status {
-        change(edit.record.retention);
+        change(edit.record);
         return {};
       }));
   if (const DatabaseRecord* database = context_.catalog.find_database(database_id)) {

@@ -13,10 +13,11 @@ class RetentionManager {
  public:
   RetentionManager(const TermContext& context, BackupWriter& backups);
 
-  Task<Result<EmptyResponse>> lease_lsn(LeaseLsnRequest request);
+  Task<Result<EmptyResponse>> lease_lsn(HoldLeaseRequest request);
+  Result<LeaseListing> list_leases(DatabaseId database_id) const;
   Result<RetentionStatus> get_status(DatabaseId database_id) const;
   Task<Result<RetentionStatus>> set_retention(SetRetentionRequest request);
-  Task<Result<RetentionStatus>> release_lease(ReleaseLeaseRequest request);
+  Task<Result<RetentionStatus>> release_lease(ReleaseHeldLeaseRequest request);
 
   // Notes that the database's log has grown to commit_lsn or, without one, that a shard has
   // published.
@@ -38,7 +39,7 @@ class RetentionManager {
 
   // Applies change to the record and to its backup.
   Task<Result<RetentionStatus>> change_record(DatabaseId database_id,
-                                              std::function<void(RetentionRecord&)> change);
+                                              std::function<void(DatabaseRecord&)> change);
   [[nodiscard]] Duration get_round_interval(const DatabaseRecord& database, int factor = 1) const;
   void request_round(const DatabaseRecord& database, Duration delay);
   void schedule_round(DatabaseId database_id, TimePoint due_time);

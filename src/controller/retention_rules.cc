@@ -1,6 +1,11 @@
 #include "controller/retention_rules.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
+#include <set>
+
+#include "protocol/retention_messages.h"
 
 namespace pagestore {
 namespace {
@@ -9,7 +14,8 @@ namespace {
 constexpr int kSamplesPerWindow = 16;
 constexpr Duration kMinSampleInterval = 500ms;
 constexpr size_t kMaxSampleCount = 4 * kSamplesPerWindow;
-constexpr size_t kMaxLeaseCount = 256;
+constexpr size_t kMaxLeasedLsnCount = 256;
+constexpr size_t kMaxLeaseCount = 1024;
 constexpr uint64_t kMaxRetentionSeconds = 100ULL * 365 * 24 * 3600;
 
 // A merged shard will start from pointers that its parents have had since the merge was recorded.
@@ -21,8 +27,26 @@ bool ends_below(const DatabaseRecord& database, const ShardRecord& shard, Lsn ls
   return database.map.find_shard(shard.shard_id)->end_lsn < lsn;
 }
 
-void remove_expired_leases(RetentionRecord& retention, uint64_t now_ms) {
-  std::erase_if(retention.leases, [&](const auto& lease) { return lease.unix_time_ms <= now_ms; });
+void remove_expired_leases(DatabaseRecord& database, uint64_t now_ms) {
+  std::erase_if(database.leases,
+                [&](const LeaseRecord& lease) { return lease.expiry_unix_time_ms <= now_ms; });
+}
+
+// The leases of commands are counted separately, so that long leases cannot displace them.
+Status check_lease_limits(const DatabaseRecord& database, const LeaseRecord& new_lease) {
+  std::set<Lsn> lsns{new_lease.lsn};
+  size_t lease_count = 1;
+  for (const LeaseRecord& lease : database.leases) {
+    if ((lease.holder == kCommandLeaseHolder) != (new_lease.holder == kCommandLeaseHolder))
+      continue;
+    lsns.insert(lease.lsn);
+    ++lease_count;
+  }
+  if (lsns.size() <= kMaxLeasedLsnCount && lease_count <= kMaxLeaseCount) return {};
+  return make_error(
+      ErrorCode::kConflict,
+      "the database has too many leases: lsn_count={} (at most {}) lease_count={} (at most {})",
+      lsns.size(), kMaxLeasedLsnCount, lease_count, kMaxLeaseCount);
 }
 
 }  // namespace
@@ -58,30 +82,45 @@ void add_sample(RetentionRecord& retention, TimedLsn sample) {
   samples.push_back(sample);
 }
 
-Status add_lease(RetentionRecord& retention, TimedLsn lease, uint64_t now_ms) {
-  if (lease.lsn < retention.lsn) {
+Status add_lease(DatabaseRecord& database, LeaseRecord lease, uint64_t now_ms) {
+  if (lease.holder.size() > kMaxLeaseHolderBytes ||
+      !std::ranges::all_of(lease.holder, absl::ascii_isprint)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "holder must have at most {} printable ASCII characters",
+                      kMaxLeaseHolderBytes);
+  }
+  if (lease.lsn < database.retention.lsn) {
     return make_error(ErrorCode::kLsnTooOld, "lsn={} is below retention_lsn={}", lease.lsn,
-                      retention.lsn);
+                      database.retention.lsn);
   }
-  remove_expired_leases(retention, now_ms);
-  if (const auto same = std::ranges::find(retention.leases, lease.lsn, &TimedLsn::lsn);
-      same != retention.leases.end()) {
-    same->unix_time_ms = std::max(same->unix_time_ms, lease.unix_time_ms);
-  } else if (retention.leases.size() < kMaxLeaseCount) {
-    retention.leases.push_back(lease);
-  } else {
-    return make_error(ErrorCode::kOverloaded, "the database has lease_count={}", kMaxLeaseCount);
+  remove_expired_leases(database, now_ms);
+  for (LeaseRecord& existing : database.leases) {
+    if (existing.lsn != lease.lsn || existing.holder != lease.holder) continue;
+    existing.expiry_unix_time_ms =
+        std::max(existing.expiry_unix_time_ms, lease.expiry_unix_time_ms);
+    existing.renewal_deadline_ms = lease.renewal_deadline_ms;
+    return {};
   }
+  RETURN_IF_ERROR(check_lease_limits(database, lease));
+  database.leases.push_back(std::move(lease));
   return {};
+}
+
+void end_lease(DatabaseRecord& database, Lsn lsn, std::string_view holder, uint64_t now_ms) {
+  for (LeaseRecord& lease : database.leases) {
+    if (lease.lsn != lsn || lease.holder != holder) continue;
+    lease.expiry_unix_time_ms = std::min(lease.expiry_unix_time_ms, lease.renewal_deadline_ms);
+  }
+  remove_expired_leases(database, now_ms);
 }
 
 void advance_retention(DatabaseRecord& database, const std::vector<ShardPointer>& pointers,
                        uint64_t now_ms) {
   RetentionRecord& retention = database.retention;
-  remove_expired_leases(retention, now_ms);
+  remove_expired_leases(database, now_ms);
   if (has_unplaced_merge(database)) return;
   Lsn leased_lsn = kMaxLsn;
-  for (const TimedLsn& lease : retention.leases) leased_lsn = std::min(leased_lsn, lease.lsn);
+  for (const LeaseRecord& lease : database.leases) leased_lsn = std::min(leased_lsn, lease.lsn);
   const auto is_prepared = [&](const ShardRecord& shard) {
     return ends_below(database, shard, retention.target_lsn) ||
            find_pointer(pointers, shard.shard_id).prepared_lsn >= retention.target_lsn;

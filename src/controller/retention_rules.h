@@ -22,8 +22,12 @@ Status validate_retention_seconds(uint64_t retention_seconds);
 // the previous sample is too recent.
 void add_sample(RetentionRecord& retention, TimedLsn sample);
 
-// Returns kLsnTooOld if lease.lsn is below the retention LSN.
-Status add_lease(RetentionRecord& retention, TimedLsn lease, uint64_t now_ms);
+// Adds lease, or extends the one of the same LSN and holder. Returns kLsnTooOld if lease.lsn is
+// below the retention LSN, and kConflict if the database has too many leases.
+Status add_lease(DatabaseRecord& database, LeaseRecord lease, uint64_t now_ms);
+
+// Makes the lease of lsn and holder expire at its renewal deadline, or now if that has passed.
+void end_lease(DatabaseRecord& database, Lsn lsn, std::string_view holder, uint64_t now_ms);
 
 // Moves the retention LSN to the target if no lease is below it and every shard that serves it has
 // prepared it. Then chooses the next target: the newest sample outside the window and the leases.

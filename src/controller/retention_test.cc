@@ -1,5 +1,6 @@
 #include "controller/retention_rules.h"
 #include "controller/testing/cluster_fixture.h"
+#include "protocol/retention_messages.h"
 
 namespace pagestore {
 namespace {
@@ -38,13 +39,64 @@ TEST(RetentionRulesTest, TargetStaysUntilEveryShardHasPreparedIt) {
 TEST(RetentionRulesTest, LeaseBelowPendingTargetHoldsRetentionUntilItExpires) {
   DatabaseRecord database = make_two_shard_database();
   advance_retention(database, {}, 11'000);
-  EXPECT_SUCCESS(add_lease(database.retention, {12'000, Lsn{99}}, 11'000));
+  EXPECT_SUCCESS(add_lease(database, {Lsn{99}, "", 12'000}, 11'000));
   advance_retention(database, make_pointers(100, 100), 11'999);
   EXPECT_EQ(database.retention.lsn, Lsn{});
   advance_retention(database, make_pointers(100, 100), 12'000);
   EXPECT_EQ(database.retention.lsn, Lsn{100});
-  EXPECT_EQ(get_error_code(add_lease(database.retention, {20'000, Lsn{99}}, 12'000)),
+  EXPECT_EQ(get_error_code(add_lease(database, {Lsn{99}, "", 20'000}, 12'000)),
             ErrorCode::kLsnTooOld);
+}
+
+TEST(RetentionRulesTest, EndOfLeaseKeepsOtherHoldersOfSameLsn) {
+  DatabaseRecord database;
+  for (const char* holder : {"", "first", "second"}) {
+    EXPECT_SUCCESS(add_lease(database, {Lsn{99}, holder, 50'000}, 1000));
+  }
+  end_lease(database, Lsn{99}, "", 2000);
+  end_lease(database, Lsn{99}, "first", 2000);
+  end_lease(database, Lsn{98}, "second", 2000);
+  EXPECT_THAT(database.leases,
+              testing::ElementsAre(testing::FieldsAre(Lsn{99}, "second", 50'000, 0)));
+}
+
+TEST(RetentionRulesTest, EndedLeaseLastsUntilItsRenewalDeadline) {
+  DatabaseRecord database;
+  EXPECT_SUCCESS(add_lease(database, {Lsn{99}, "running", 50'000, 5000}, 1000));
+  end_lease(database, Lsn{99}, "running", 2000);
+  EXPECT_EQ(database.leases.at(0).expiry_unix_time_ms, 5000);
+  EXPECT_SUCCESS(add_lease(database, {Lsn{99}, "running", 53'000, 8000}, 4000));
+  EXPECT_EQ(database.leases.at(0).expiry_unix_time_ms, 53'000);
+  end_lease(database, Lsn{99}, "running", 8000);
+  EXPECT_THAT(database.leases, testing::IsEmpty());
+}
+
+TEST(RetentionRulesTest, LeaseLimitsCountLsnsAndHoldersButNotCommands) {
+  DatabaseRecord database;
+  const auto request_lease = [&](uint64_t lsn, const std::string& holder) {
+    return get_error_code(add_lease(database, {Lsn{lsn}, holder, 2000}, 1000));
+  };
+  for (uint64_t lsn = 1; lsn <= 256; ++lsn) ASSERT_EQ(request_lease(lsn, ""), std::nullopt);
+  EXPECT_EQ(request_lease(257, "mount"), ErrorCode::kConflict);
+  EXPECT_EQ(request_lease(257, kCommandLeaseHolder), std::nullopt);
+  for (int count = 256; count < 1024; ++count) {
+    ASSERT_EQ(request_lease(1, std::to_string(count)), std::nullopt);
+  }
+  EXPECT_EQ(request_lease(1, "mount"), ErrorCode::kConflict);
+  EXPECT_EQ(request_lease(1, ""), std::nullopt);
+}
+
+TEST(RetentionRulesTest, LeasesOfVersion2HaveNoHolder) {
+  DatabaseRecord database = make_two_shard_database();
+  database.retention.legacy_leases = {{12'000, Lsn{99}}};
+  Bytes content;
+  boost::pfr::for_each_field(database, [&](const auto& field, size_t field_index) {
+    if (field_index < 13) append_encoded(content, field);
+  });
+  const auto decoded = decode_value<DatabaseRecord>(add_envelope({"PSDB", 2}, content));
+  ASSERT_TRUE(decoded);
+  EXPECT_THAT(decoded->leases, testing::ElementsAre(testing::FieldsAre(Lsn{99}, "", 12'000, 0)));
+  EXPECT_THAT(decoded->retention.legacy_leases, testing::IsEmpty());
 }
 
 TEST(RetentionRulesTest, ParentRetiresOnlyAboveItsCutoverLsn) {

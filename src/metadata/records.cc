@@ -5,14 +5,20 @@
 namespace pagestore {
 namespace {
 
-// Version 1 of Record lacks its last fields, which then get the values of added_fields.
+// Version N of Record has only its first field_counts[N - 1] fields. The others get their defaults.
 template <typename Record>
-Result<Record> decode_extended_value(const Buffer& value, const auto&... added_fields) {
-  const Result<Buffer> first_version = remove_envelope({Record::kFormat.magic, 1}, value);
-  if (!first_version) return decode_versioned<Record>(Record::kFormat, value);
-  Bytes content(*first_version);
-  (append_encoded(content, added_fields), ...);
-  return decode<Record>(std::move(content));
+Result<Record> decode_extended_value(const Buffer& value,
+                                     std::array<size_t, Record::kFormat.version - 1> field_counts) {
+  for (uint32_t version = 1; version < Record::kFormat.version; ++version) {
+    const Result<Buffer> stored = remove_envelope({Record::kFormat.magic, version}, value);
+    if (!stored) continue;
+    Bytes content(*stored);
+    boost::pfr::for_each_field(Record{}, [&](const auto& field, size_t field_index) {
+      if (field_index >= field_counts[version - 1]) append_encoded(content, field);
+    });
+    return decode<Record>(std::move(content));
+  }
+  return decode_versioned<Record>(Record::kFormat, value);
 }
 
 }  // namespace
@@ -58,14 +64,16 @@ std::vector<WorkerId> DatabaseRecord::list_workers() const {
 
 template <>
 Result<TermRecord> decode_value(const Buffer& value) {
-  return decode_extended_value<TermRecord>(value, TermRecord{}.term_id);
+  return decode_extended_value<TermRecord>(value, {5});
 }
 
 template <>
 Result<DatabaseRecord> decode_value(const Buffer& value) {
-  const DatabaseRecord defaults;
-  return decode_extended_value<DatabaseRecord>(value, defaults.merge, defaults.finished_merges,
-                                               defaults.load_cut_hashes);
+  ASSIGN_OR_RETURN(auto record, decode_extended_value<DatabaseRecord>(value, {10, 13}));
+  for (const TimedLsn& lease : std::exchange(record.retention.legacy_leases, {})) {
+    record.leases.push_back({.lsn = lease.lsn, .expiry_unix_time_ms = lease.unix_time_ms});
+  }
+  return record;
 }
 
 std::string make_ended_term_key(uint64_t term) {

@@ -141,11 +141,21 @@ struct RetentionRecord {
   Lsn lsn;
   Lsn target_lsn;
   std::vector<TimedLsn> samples;  // Commit LSNs above target_lsn, in ascending order.
-  std::vector<TimedLsn> leases;   // With their expiry times.
+  // The leases of versions 1 and 2, which decode_value moves to DatabaseRecord::leases.
+  std::vector<TimedLsn> legacy_leases;
+};
+
+// A database has at most one for each pair of lsn and holder.
+struct LeaseRecord {
+  Lsn lsn;
+  std::string holder;  // Empty for a LeaseLsnRequest.
+  uint64_t expiry_unix_time_ms = 0;
+  // A running holder renews the lease before this time, so a release does not end it earlier.
+  uint64_t renewal_deadline_ms = 0;
 };
 
 struct DatabaseRecord {
-  static constexpr Format kFormat{"PSDB", 2};
+  static constexpr Format kFormat{"PSDB", 3};
 
   DatabaseId id = DatabaseId::kNone;
   std::string name;
@@ -162,6 +172,8 @@ struct DatabaseRecord {
   std::optional<MergeRecord> merge;
   std::vector<FinishedMerge> finished_merges;
   std::vector<StripeHash> load_cut_hashes;  // Of automatic splits for load, until they are merged.
+  // Version 2 lacks the following fields.
+  std::vector<LeaseRecord> leases;
 
   // Return nullptr if the shard has no placement.
   [[nodiscard]] const ShardRecord* find_shard(ShardId shard_id) const;

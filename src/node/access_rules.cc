@@ -92,7 +92,7 @@ AccessRules create_rules() {
   add_rules<GetRouteRequest, GetLogStatusRequest, GetShardStatusRequest>(
       rules, {kRead, kWrite, kAdmin, kMonitor});
   add_rules<GetPagesRequest, GetSizesRequest, GetFsmUpdatesRequest, ExplainRequest,
-            ListForksRequest, ReadLogRequest, LeaseLsnRequest>(rules, {kRead});
+            ListForksRequest, ReadLogRequest, LeaseLsnRequest, HoldLeaseRequest>(rules, {kRead});
   add_rules<OpenWriterRequest, AppendRequest, AppendPartRequest, CompressibleAppendRequest>(
       rules, {kWrite});
   add_rules<SplitShardRequest, DeleteDatabaseRequest, FlushShardRequest, ReportAuditFindingRequest>(
@@ -110,9 +110,9 @@ AccessRules create_rules() {
   add_rules<AddFailuresRequest, GetFailuresRequest>(rules, {kNode});
   add_rules<GetClusterActivityRequest, ListDatabaseActivityRequest, ListQuarantineRequest>(rules,
                                                                                            {kNode});
-  add_rules<GetRetentionRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});
+  add_rules<GetRetentionRequest, ListLeasesRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});
   add_rules<SetRetentionRequest, ReleaseLeaseRequest, GetWriterStatusRequest>(rules, {kAdmin});
-  add_rules<MergeShardsRequest>(rules, {kAdmin});
+  add_rules<MergeShardsRequest, ReleaseHeldLeaseRequest>(rules, {kAdmin});
   add_rules<BuildMergedShardRequest>(rules, {kNode});
   return rules;
 }

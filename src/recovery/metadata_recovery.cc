@@ -137,9 +137,13 @@ Result<std::vector<DatabasePlan>> plan_databases(ClusterInventory& inventory,
   return plans;
 }
 
-// Replaces the leases that the backup can lack.
-void renew_short_leases(RetentionRecord& retention, uint64_t now_ms) {
-  retention.leases.push_back({now_ms + 1000 * kMaxUnsavedLeaseSeconds, retention.lsn});
+// Replaces the leases that the backup can lack. It has its own holder, so that the release of
+// another lease of the retention LSN does not end it.
+void renew_short_leases(DatabaseRecord& database, uint64_t now_ms) {
+  constexpr const char* kHolder = "recovery";
+  std::erase_if(database.leases, [](const LeaseRecord& lease) { return lease.holder == kHolder; });
+  database.leases.push_back(
+      {database.retention.lsn, kHolder, now_ms + 1000 * kMaxUnsavedLeaseSeconds});
 }
 
 Writes make_writes(const ServerTable& servers, const std::vector<DatabasePlan>& plans) {
@@ -204,8 +208,7 @@ Task<Result<RecoveryReport>> finish_recovery(Runtime& runtime, MetadataStore& st
   CO_RETURN_IF_ERROR(co_await add_backups(runtime, object_store, inventory));
   const uint64_t base = get_generation_base(backup.position.term);
   CO_ASSIGN_OR_RETURN(auto plans, plan_databases(inventory, base, options));
-  for (DatabasePlan& plan : plans)
-    renew_short_leases(plan.record.retention, runtime.get_unix_time_ms());
+  for (DatabasePlan& plan : plans) renew_short_leases(plan.record, runtime.get_unix_time_ms());
   const DatabaseBackup empty_backup;
   CO_RETURN_IF_ERROR(
       co_await run_concurrently(runtime, plans.size(), kConcurrentLoadCount, [&](size_t index) {
