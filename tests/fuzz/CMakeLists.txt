@@ -3,7 +3,8 @@ add_component(fuzz LIBRARIES pagestore_protocol pagestore_reference CLI11::CLI11
 # pagestore_router would add the log service and the etcd client to the instrumented build.
 set(router_sources batch_builder.cc router.cc target_index.cc)
 list(TRANSFORM router_sources PREPEND ${PROJECT_SOURCE_DIR}/src/router/)
-target_sources(wal_fuzz PRIVATE ${router_sources})
+target_sources(wal_fuzz PRIVATE ${router_sources}
+               ${PROJECT_SOURCE_DIR}/src/log/append_validation.cc)
 
 # message_list.h names every struct of a *_messages.h file that has a message type, so that a new
 # message is fuzzed without a change here.

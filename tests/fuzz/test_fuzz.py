@@ -87,3 +87,12 @@ def test_fuzzer_finds_no_failure(fuzzer_name, request, tmp_path):
     summary = re.search(r"^#\d+\s+DONE.*", result.stderr, re.MULTILINE)
     assert result.returncode == 0 and summary, result.stderr[-8000:]
     print(fuzzer_name, summary[0])
+
+
+@pytest.mark.parametrize(
+    "input_path", sorted(TESTS_DIRECTORY.glob("fuzz/inputs/*/*")), ids=lambda path: path.stem
+)
+def test_formerly_failing_input_passes(input_path):
+    command = [FUZZ_DIRECTORY / input_path.parent.name, input_path]
+    result = subprocess.run(command, stderr=subprocess.PIPE, text=True, errors="replace")
+    assert result.returncode == 0 and f"Executed {input_path}" in result.stderr, result.stderr

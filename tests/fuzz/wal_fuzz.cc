@@ -1,8 +1,9 @@
-// Fuzzes WalChunker, WalDecoder, the stored form of block changes and Router.
+// Fuzzes WalChunker, WalDecoder, validate_append, the stored form of block changes and Router.
 #include <algorithm>
 #include <vector>
 
 #include "base/codec.h"
+#include "log/append_validation.h"
 #include "postgres/block_change.h"
 #include "postgres/wal_chunker.h"
 #include "postgres/wal_decoder.h"
@@ -89,8 +90,12 @@ void check_stream(const WalInput& input, ByteSpan records) {
 
   // An allocation of the exact size makes a read beyond the chunk visible.
   const std::vector<uint8_t> chunk(stream.bytes.begin(), stream.bytes.end());
-  const Result<WalCursor> validated = validate_chunk(stream.cursor, chunk);
-  CHECK(validated ? *validated == end_cursor : validated.error().code == ErrorCode::kInvalidWal);
+  const Lsn start_lsn =
+      stream.cursor.end_lsn != Lsn{} ? stream.cursor.end_lsn : get_stated_start_lsn(chunk);
+  const Result<LogTail> validated = validate_append(
+      {.cursor = stream.cursor}, pagestore::WalChunk{start_lsn, Buffer(nullptr, chunk)});
+  CHECK(validated ? validated->cursor == end_cursor
+                  : validated.error().code == ErrorCode::kInvalidWal);
   if (validated) check_routing(stream.cursor, chunk, end_cursor.end_lsn);
 }
 

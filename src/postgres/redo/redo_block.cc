@@ -25,6 +25,9 @@ void apply_image(const ResourceManager& manager, const BlockChange& change, Page
 
 Result<RedoResult> redo_block(const BlockChange& change, Page& page) {
   if (change.resource_manager == kStateManagerId) {
+    if (change.block.image.is_applied || !change.block.image.bytes.empty()) [[unlikely]] {
+      return make_redo_error(ErrorCode::kCorruption, change, "a state change has a page image");
+    }
     if (redo_state_change(change, page)) return RedoResult{};
     return make_redo_error(ErrorCode::kCorruption, change, "malformed operands");
   }
