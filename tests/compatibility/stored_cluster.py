@@ -84,10 +84,27 @@ def record_workload(scratch_directory: Path, wal_directory: Path) -> list[str]:
     return lsns
 
 
-def fill_cluster(cluster: Cluster, backup: Path, wal_directory: Path, lsns: list[str]) -> None:
+def create_stored_database(cluster: Cluster, backup: Path) -> None:
     cluster.start("--controllers=1", "--shard-servers=2", "--workers=1", "--memory-mib=512")
     options = ["--shards=2", "--stripe-size=2", f"--retention={100 * 365 * 86400}"]
     cluster.run("database", "create", DATABASE_NAME, *options, f"--from-base-backup={backup}")
+
+
+def copy_killed_cluster(cluster: Cluster, output_directory: Path) -> None:
+    cluster.kill_all_nodes()
+    # `cluster up` issues new credentials, so no private key is stored.
+    ignored = shutil.ignore_patterns("credentials", "logs", "pids", "*.socket:0")
+    shutil.copytree(cluster.directory, output_directory, ignore=ignored)
+
+
+def write_archive(output_file: Path, directory: Path, *names: str) -> None:
+    options = ["--sparse", "--owner=0", "--group=0", "--use-compress-program=zstd -19 --long"]
+    command = ["tar", "--create", f"--file={output_file}", f"--directory={directory}", *options]
+    subprocess.run([*command, *names], check=True)
+
+
+def fill_cluster(cluster: Cluster, backup: Path, wal_directory: Path, lsns: list[str]) -> None:
+    create_stored_database(cluster, backup)
     append_wal(cluster, wal_directory, lsns[0])
     cluster.run("shard", "split", DATABASE_NAME, "--shard=1")
     append_wal(cluster, wal_directory, lsns[1])
@@ -145,10 +162,7 @@ def write_stored_cluster(program: Path, output_file: Path, is_splitting: bool) -
             shards = cluster.show_database(DATABASE_NAME)["shards"]
             if is_splitting:
                 interrupt_split(cluster, SPLITTING_SHARD_ID)
-            cluster.kill_all_nodes()
-            # `cluster up` issues new credentials, so no private key is stored.
-            ignored = shutil.ignore_patterns("credentials", "logs", "pids", "*.socket:0")
-            shutil.copytree(cluster.directory, directory / "cluster", ignore=ignored)
+            copy_killed_cluster(cluster, directory / "cluster")
             cluster.start()
             if is_splitting:
                 shards = wait_for_split(cluster)
@@ -161,9 +175,7 @@ def write_stored_cluster(program: Path, output_file: Path, is_splitting: bool) -
             "is_splitting": is_splitting,
         }
         (directory / "expected.json").write_text(json.dumps(expected))
-        options = ["--sparse", "--owner=0", "--group=0", "--use-compress-program=zstd -19 --long"]
-        command = ["tar", "--create", f"--file={output_file}", f"--directory={directory}", *options]
-        subprocess.run([*command, "cluster", "wal", "expected.json"], check=True)
+        write_archive(output_file, directory, "cluster", "wal", "expected.json")
 
 
 if __name__ == "__main__":
