@@ -34,9 +34,8 @@ def create_client():
     with contextlib.ExitStack() as stack:
 
         def create(cluster, retry_seconds=30):
-            nodes = cluster.list_nodes("controller") + cluster.list_nodes("shard-server")
             credentials = Credentials.load_directory(cluster.directory / "credentials")
-            addresses = [node.address for node in nodes]
+            addresses = cluster.list_seed_addresses()
             return stack.enter_context(Client(addresses, credentials, retry_seconds))
 
         yield create

@@ -122,6 +122,13 @@ std::string LocalNode::get_address(uint32_t port_index) const {
   return fmt::format("127.0.0.1:{}", first_port + port_index);
 }
 
+std::vector<std::string> LocalNode::list_worker_addresses() const {
+  std::vector<std::string> addresses;
+  addresses.reserve(worker_count);
+  for (uint32_t index = 0; index < worker_count; ++index) addresses.push_back(get_address(index));
+  return addresses;
+}
+
 Result<ClusterLayout> ClusterLayout::load(const std::string& directory) {
   const std::string path = directory + "/cluster.json";
   std::ifstream file(path);

@@ -18,6 +18,7 @@ struct LocalNode {
   // The workers' ports are followed by the metrics port.
   [[nodiscard]] uint32_t get_port_count() const { return worker_count + 1; }
   [[nodiscard]] std::string get_address(uint32_t port_index = 0) const;
+  [[nodiscard]] std::vector<std::string> list_worker_addresses() const;
 };
 
 struct ClusterLayout {

@@ -12,6 +12,7 @@
 #include "node/local_credentials.h"
 #include "node/node_probe.h"
 #include "node/port_allocator.h"
+#include "node/stored_addresses.h"
 #include "protocol/admin_messages.h"
 #include "runtime/retry.h"
 
@@ -47,6 +48,13 @@ class ClusterStarter {
     for (LocalNode& node : layout_.nodes) {
       if (std::ranges::count(node_names, node.name) != 0) nodes_.push_back(&node);
     }
+    const auto uses_etcd = [](const LocalNode* node) { return node->role != kEtcdRole; };
+    needs_address_update_ = std::ranges::any_of(nodes_, uses_etcd) &&
+                            std::ranges::none_of(layout_.nodes,
+                                                 [&](const LocalNode& node) {
+                                                   return uses_etcd(&node) && is_running(node);
+                                                 }) &&
+                            std::ranges::any_of(layout_.nodes, &LocalNode::first_port);
   }
 
   Task<Status> run() {
@@ -54,8 +62,10 @@ class ClusterStarter {
     while (true) {
       // Repeated, because a node that has just been killed appears to run until it has exited.
       CO_RETURN_IF_ERROR(start_missing_nodes());
-      const Status readiness = co_await check_readiness();
-      if (readiness) co_return {};
+      const Status readiness =
+          needs_address_update_ ? co_await update_addresses() : co_await check_readiness();
+      if (readiness && !std::exchange(needs_address_update_, false)) co_return {};
+      if (readiness) continue;
       if (!co_await retrier.wait_for_next_attempt()) {
         co_return make_error(ErrorCode::kTimeout, "not ready after {} s: {}; see {}/logs",
                              kStartTimeout / 1s, readiness.error().message, layout_.directory);
@@ -106,6 +116,7 @@ class ClusterStarter {
       std::filesystem::create_directory(layout_.directory + name, error);
     }
     for (const LocalNode* node : missing) {
+      if (needs_address_update_ && node->role != kEtcdRole) continue;
       std::error_code error;
       if (node->role == kEtcdRole &&
           !std::filesystem::exists(layout_.get_data_directory(*node), error)) {
@@ -125,12 +136,14 @@ class ClusterStarter {
         std::ranges::any_of(layout_.nodes, [&](const LocalNode& node) { return is_running(node); });
     std::vector<LocalNode*> moving;
     if (!is_any_running) {
-      // Another cluster may have taken the blocks meanwhile.
+      // Another cluster may have taken a block meanwhile. If that is a copy of this one, it also
+      // sends requests to the ports of its stopped nodes, so no node keeps its ports.
+      const bool has_conflict = std::ranges::any_of(layout_.nodes, [&](const LocalNode& node) {
+        return node.first_port != 0 &&
+               !ports_.reserve_blocks(node.first_port, node.get_port_count());
+      });
       for (LocalNode& node : layout_.nodes) {
-        if (node.first_port == 0 ||
-            !ports_.reserve_blocks(node.first_port, node.get_port_count())) {
-          moving.push_back(&node);
-        }
+        if (node.first_port == 0 || has_conflict) moving.push_back(&node);
       }
     }
     for (LocalNode* node : is_any_running ? missing : std::vector<LocalNode*>()) {
@@ -152,6 +165,12 @@ class ClusterStarter {
     for (LocalNode* node : moving)
       node->first_port = std::exchange(port, port + node->get_port_count());
     return {};
+  }
+
+  Task<Status> update_addresses() {
+    CO_ASSIGN_OR_RETURN(const auto store,
+                        open_etcd_store(runtime_, layout_.list_addresses(kEtcdRole)));
+    co_return co_await update_stored_addresses(*store, layout_);
   }
 
   Task<Status> check_readiness() {
@@ -182,13 +201,8 @@ class ClusterStarter {
 
   Task<Result<NodeProbe>> probe_local_node(const LocalNode& node) {
     if (node.role != kEtcdRole) {
-      std::vector<Address> addresses;
-      addresses.reserve(node.worker_count);
-      for (uint32_t index = 0; index < node.worker_count; ++index) {
-        addresses.push_back(node.get_address(index));
-      }
-      co_return co_await probe_node(*endpoint_, get_node_role(node), node.name, addresses,
-                                    kProbeTimeout);
+      co_return co_await probe_node(*endpoint_, get_node_role(node), node.name,
+                                    node.list_worker_addresses(), kProbeTimeout);
     }
     const auto running_count = std::ranges::count_if(layout_.nodes, [&](const LocalNode& member) {
       return member.role == kEtcdRole && is_running(member);
@@ -207,6 +221,7 @@ class ClusterStarter {
   SystemRuntime& runtime_;
   ClusterLayout& layout_;
   bool requires_controller_;
+  bool needs_address_update_ = false;  // Only etcd starts while it is set.
   std::vector<LocalNode*> nodes_;
   std::map<std::string, DetachedProcess> started_;
   std::set<std::string> new_etcd_names_;  // Of the members that started without data.

@@ -164,6 +164,10 @@ class Cluster:
         nodes = [Node(**node) for node in self.run_json("cluster", "status")["nodes"]]
         return [node for node in nodes if role in (None, node.role)]
 
+    def list_seed_addresses(self) -> list[str]:
+        nodes = self.list_nodes("controller") + self.list_nodes("shard-server")
+        return [node.address for node in nodes]
+
     def get_node(self, name: str) -> Node:
         return {node.name: node for node in self.list_nodes()}[name]
 

@@ -1,0 +1,29 @@
+# A copied local cluster read and wrote the log of its running original
+
+**Found by** an independent test of the operator's tools, by a model.
+
+**Symptom.** After `cp -a` of a stopped cluster and a start of both, the copy's pages had rows that were written only to the
+original. With `cluster start-node`, an append to the copy was acknowledged by the original's log servers and stayed in its log.
+
+**Cause.** The copy got new ports, but its etcd kept the old addresses until each node had registered and the controller had
+adopted that. Those addresses belonged to the original, with the same CA, names, disk UUIDs and database IDs.
+
+**Options.**
+
+- A new CA for the copy does nothing for `--plaintext`, and ends the tokens of a cluster that was only moved. A copy cannot be
+  told from a move, and if the copy starts first, it is the original that has to change its ports.
+- An instance ID in the handshake between nodes protects the nodes, but the copy's controller would still give clients the
+  original's addresses.
+- Chosen: the stale addresses are never served. When no node of a cluster runs, the starter starts etcd alone, rewrites the
+  addresses in its node and server records, and then starts the rest. It needs no marker, so an interrupted start repeats it.
+
+A sibling: only nodes in an occupied block of ports moved, so a copy could take the ports of the original's stopped nodes, to
+which the original keeps sending. Now all nodes move if one has to.
+
+**Tests.** `tests/cluster/test_copied_cluster.py`. The first version of the ingest test passed without the fix, because with
+generated WAL the controller won the race; it now also starts the shard servers before the controller.
+
+**Cost.** A restart of a whole local cluster waits for etcd before it starts the other nodes, which waited for it anyway.
+
+**Not covered.** Two unrelated `--plaintext` clusters still do not identify each other if one takes a port of the other's
+stopped node. The allocator takes only wholly free blocks of 64 ports, and this was not reproduced.

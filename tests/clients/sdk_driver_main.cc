@@ -1,0 +1,79 @@
+// Makes one call of pagestore/client.h for each line of standard input, and prints its result.
+// Arguments: SEED_ADDRESSES CA_FILE TOKEN_FILE DATABASE RETRY_TIMEOUT_MS
+#include <iostream>
+#include <sstream>
+
+#include "pagestore/client.h"
+
+namespace {
+
+namespace sdk = pagestore::sdk;
+
+constexpr sdk::ForkId kForkId{1663, 5, 16384};
+
+template <typename T, typename Printer>
+void print_result(sdk::Result<T> result, Printer print_value) {
+  if (result) {
+    std::cout << "ok";
+    print_value(*result);
+  } else {
+    std::cout << "error " << static_cast<int>(result.get_error().code) << ' '
+              << result.get_error().message;
+  }
+  std::cout << '\n' << std::flush;
+}
+
+void print_lsn(sdk::Lsn lsn) { std::cout << ' ' << lsn; }
+
+void print_adler32_checksums(const std::vector<sdk::Page>& pages) {
+  for (const sdk::Page& page : pages) {
+    uint64_t low = 1;
+    uint64_t high = 0;
+    for (const uint8_t byte : page.bytes) high += low += byte;
+    std::cout << ' ' << (high % 65521 << 16 | low % 65521);
+  }
+}
+
+void run_command(sdk::Database& database, std::optional<sdk::Writer>& writer,
+                 const std::string& line) {
+  std::istringstream fields(line);
+  std::string command;
+  uint64_t number = 0;  // A byte count or an LSN.
+  fields >> command >> number;
+  if (command == "open_writer") {
+    print_result(database.open_writer(),
+                 [&](auto& value) { print_lsn(writer.emplace(std::move(value)).get_end_lsn()); });
+  } else if (command == "append" && writer) {
+    std::vector<uint8_t> bytes(number);
+    std::cin.read(reinterpret_cast<char*>(bytes.data()), std::ssize(bytes));
+    print_result(writer->append(bytes), print_lsn);
+  } else if (command == "get_commit_lsn") {
+    print_result(database.get_commit_lsn(), print_lsn);
+  } else if (command == "get_pages") {
+    std::vector<sdk::PageKey> keys;
+    for (uint32_t block = 0; fields >> block;) keys.push_back({kForkId, block});
+    print_result(database.get_pages(keys, number), print_adler32_checksums);
+  } else {
+    std::cout << "invalid command\n" << std::flush;
+  }
+}
+
+}  // namespace
+
+int main(int /*argument_count*/, char** arguments) {
+  sdk::Options options;
+  std::istringstream addresses(arguments[1]);
+  for (std::string address; std::getline(addresses, address, ',');) {
+    options.seed_addresses.push_back(address);
+  }
+  options.ca_file = arguments[2];
+  options.token_file = arguments[3];
+  options.retry_timeout = std::chrono::milliseconds(std::stoll(arguments[5]));
+  std::optional<sdk::Database> database;
+  std::optional<sdk::Writer> writer;
+  print_result(sdk::Database::open(options, arguments[4]),
+               [&](auto& value) { database = std::move(value); });
+  for (std::string line; database && std::getline(std::cin, line);) {
+    run_command(*database, writer, line);
+  }
+}

@@ -1,0 +1,89 @@
+"""A copy of a stopped local cluster is independent of its running original."""
+
+import contextlib
+import copy
+import subprocess
+
+import pytest
+from pagestore import PagestoreError
+
+from tests.support.cluster import Cluster
+from tests.support.wal_generator import WalGenerator, count_wrong_pages, make_key
+
+DATABASE_NAMES = [f"db{index}" for index in range(6)]
+
+
+@pytest.fixture
+def append_chunk(create_client):
+    def append(cluster, chunk):
+        client = create_client(cluster)
+        for name in DATABASE_NAMES:
+            client.open_database(name).open_writer().append(chunk)
+
+    return append
+
+
+@pytest.fixture
+def generator():
+    return WalGenerator()
+
+
+@pytest.fixture
+def original(start_cluster, append_chunk, generator, tmp_path):
+    """Is running, and has a snapshot at the generator's position in tmp_path/snapshot."""
+    cluster = start_cluster("--controllers=1", "--shard-servers=2", "--workers=1")
+    for name in DATABASE_NAMES:
+        cluster.run("database", "create", name, "--shards=1")
+    append_chunk(cluster, generator.make_chunk(block_count=1))
+    cluster.stop()
+    with Cluster(tmp_path / "snapshot") as snapshot:
+        subprocess.run(["cp", "-a", cluster.directory, snapshot.directory], check=True)
+        cluster.start()
+        yield cluster
+
+
+@contextlib.contextmanager
+def copy_snapshot(directory):
+    subprocess.run(["cp", "-a", directory / "snapshot", directory / "copy"], check=True)
+    with Cluster(directory / "copy") as cluster:
+        yield cluster
+
+
+def test_copy_does_not_ingest_the_log_of_the_original(
+    original, generator, append_chunk, create_client, tmp_path
+):
+    original_generator = copy.deepcopy(generator)
+    original_generator.append_page_image(make_key(0), is_compressible=True)
+    append_chunk(original, original_generator.take_chunk())
+    chunk = generator.make_chunk(block_count=1)
+    for starts_shard_servers_first in (True, False, False, False):
+        with copy_snapshot(tmp_path) as cluster:
+            if starts_shard_servers_first:  # A whole start has this order by chance.
+                for name in ("etcd-1", "shard-1", "shard-2"):
+                    cluster.start_node(name)
+                with pytest.raises(PagestoreError):
+                    database = create_client(cluster, retry_seconds=2).open_database("db0")
+                    database.get_page(make_key(0), original_generator.end_lsn)
+            cluster.start()
+            append_chunk(cluster, chunk)
+            for database in map(create_client(cluster).open_database, DATABASE_NAMES):
+                assert count_wrong_pages(database, generator.pages, generator.end_lsn) == 0
+
+
+def test_partly_started_copy_does_not_append_to_the_original(
+    original, generator, create_client, tmp_path
+):
+    expected_lsn = generator.end_lsn
+    chunk = generator.make_chunk()
+    with copy_snapshot(tmp_path) as cluster:
+        for name in ("etcd-1", "controller-1", "log-1"):
+            cluster.start_node(name)
+        cluster.run("database", "list")
+        client = create_client(cluster, retry_seconds=2)
+        for name in DATABASE_NAMES[:3]:  # One for each leader.
+            with pytest.raises(PagestoreError):
+                client.open_database(name).open_writer().append(chunk)
+    original.stop()
+    original.start()
+    for database in map(create_client(original).open_database, DATABASE_NAMES):
+        assert database.get_commit_lsn() == expected_lsn
