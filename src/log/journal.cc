@@ -22,6 +22,7 @@ Journal::Journal(Runtime& runtime, std::string directory, std::string_view disk_
     : runtime_(runtime),
       options_(options),
       crc_seed_(compute_crc32c(to_bytes(disk_uuid))),
+      end_file_(runtime.get_disk(), directory, crc_seed_),
       pool_(runtime, std::move(directory), options),
       append_signal_(runtime),
       completion_signal_(runtime),
@@ -108,13 +109,8 @@ Task<> Journal::complete_writes() {
     flush();
     Status status;
     if (!frames_.empty()) {
-      status = co_await frames_.front().write;
-      const PendingFrame frame = std::move(frames_.front());
-      frames_.pop_front();
-      if (status) {
-        backoff.reset();
-        complete_frame(frame);
-      }
+      status = co_await complete_written_frames();
+      if (status) backoff.reset();
     } else if (has_unwritten_data()) {
       status = co_await start_segment();
     } else {
@@ -127,8 +123,32 @@ Task<> Journal::complete_writes() {
   }
 }
 
+// Waits for the oldest frame. The frames that have completed with it share one write of end_file_.
+Task<Status> Journal::complete_written_frames() {
+  Status status;
+  size_t frame_count = 0;
+  do {
+    status = co_await frames_[frame_count].write;
+  } while (status && ++frame_count < frames_.size() && frames_[frame_count].write.is_ready());
+  if (frame_count == 0) co_return status;
+  // A failed write of the end may have taken effect, so these frames cannot be abandoned.
+  const SegmentEnd end{sequence_, frames_[frame_count - 1].end_offset};
+  for (Backoff backoff(runtime_, 10ms, 1s);; co_await backoff.sleep()) {
+    const Status stored = co_await end_file_.store_end(end);
+    if (stored) break;
+    report_failure(stored.error());
+  }
+  for (; frame_count > 0; --frame_count) {
+    const PendingFrame frame = std::move(frames_.front());
+    frames_.pop_front();
+    complete_frame(frame);
+  }
+  co_return status;
+}
+
 Task<Status> Journal::start_segment() {
   file_ = nullptr;
+  if (!end_file_.is_open()) CO_RETURN_IF_ERROR(co_await end_file_.store_end(durable_end_));
   CO_ASSIGN_OR_RETURN(SegmentFile storage, co_await pool_.take_file());
   file_ = storage.file;
   nonce_ = runtime_.get_random();

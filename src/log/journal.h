@@ -6,6 +6,7 @@
 #include <map>
 
 #include "integrity/scrub_pacer.h"
+#include "log/durable_end_file.h"
 #include "log/journal_format.h"
 #include "log/segment_pool.h"
 #include "runtime/position_waiters.h"
@@ -114,6 +115,7 @@ class Journal {
   Task<Result<RecoveredFile>> identify_file(SegmentFile storage);
   Task<Result<ParsedSegment>> load_segment(const RecoveredFile& file);
   Task<Status> replay_files(std::vector<RecoveredFile>& files, JournalVisitor& visitor);
+  Task<Status> recover_durable_end(Result<SegmentEnd> stored_end, JournalVisitor& visitor);
   Task<> replay_segment(const ParsedSegment& parsed, JournalVisitor& visitor);
 
   // journal.cc
@@ -126,12 +128,14 @@ class Journal {
   [[nodiscard]] bool is_segment_writable() const;
   void write_frame();
   size_t fill_frame(std::vector<Buffer>& payloads, std::vector<JournalRecord>& records);
+  Task<Status> complete_written_frames();
   void complete_frame(const PendingFrame& frame);
   void add_key(const JournalRecord& record);
 
   Runtime& runtime_;
   const LogOptions& options_;
   uint32_t crc_seed_;
+  DurableEndFile end_file_;
   SegmentPool pool_;
   std::map<uint64_t, Segment> segments_;
   // Released, but not reusable until a frame that says so is durable.

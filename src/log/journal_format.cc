@@ -100,10 +100,11 @@ std::optional<FrameHeader> find_newest_frame_header(ByteSpan segment, uint32_t c
 }
 
 ParsedSegment parse_segment(const Buffer& segment, const FrameHeader& identity,
-                            std::optional<uint64_t> known_end, uint32_t crc_seed) {
+                            std::optional<uint64_t> known_end, uint32_t crc_seed,
+                            uint64_t min_durable_end) {
   const std::vector<FrameHeader> frames = find_frames(segment, identity, crc_seed);
   ParsedSegment parsed;
-  uint64_t durable_end = 0;
+  uint64_t durable_end = min_durable_end;
   for (const FrameHeader& header : frames) {
     durable_end = std::max<uint64_t>(durable_end, header.durable_offset);
     parsed.first_live_sequence = std::max(parsed.first_live_sequence, header.first_live_sequence);

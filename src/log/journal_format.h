@@ -33,6 +33,8 @@ struct JournalRecord {
 struct SegmentEnd {
   uint64_t sequence = 0;
   uint64_t offset = 0;
+
+  friend bool operator==(const SegmentEnd&, const SegmentEnd&) = default;
 };
 
 struct FrameHeader {
@@ -91,8 +93,9 @@ struct ParsedSegment {
 };
 
 // Parses the frames that belong with identity, which is any header of the segment. Without
-// known_end, the segment is the last one, and a torn tail is dropped.
+// known_end, the segment is the last one, and a torn tail above min_durable_end is dropped.
 [[nodiscard]] ParsedSegment parse_segment(const Buffer& segment, const FrameHeader& identity,
-                                          std::optional<uint64_t> known_end, uint32_t crc_seed);
+                                          std::optional<uint64_t> known_end, uint32_t crc_seed,
+                                          uint64_t min_durable_end = 0);
 
 }  // namespace pagestore

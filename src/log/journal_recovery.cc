@@ -23,28 +23,56 @@ struct Journal::RecoveredFile {
   SegmentFile storage;
   FrameHeader identity;  // segment_sequence is 0 if the file has no frame.
   std::optional<uint64_t> known_end;
+  uint64_t min_durable_end = 0;
   bool is_live = false;
   bool follows_missing_segment = false;
 };
 
 Task<Status> Journal::open(JournalVisitor& visitor) {
   segments_.clear();
+  sequence_ = 0;
+  durable_end_ = {};
   CO_ASSIGN_OR_RETURN(const std::vector<SegmentFile> storages, co_await pool_.open_files());
+  const Result<SegmentEnd> stored_end = co_await end_file_.load_end();
+  if (!stored_end && stored_end.error().code != ErrorCode::kCorruption) {
+    co_return Failure(stored_end.error());
+  }
   std::vector<RecoveredFile> files;
   for (const SegmentFile& storage : storages) {
     CO_ASSIGN_OR_RETURN(RecoveredFile file, co_await identify_file(storage));
+    if (stored_end && file.identity.segment_sequence == stored_end->sequence) {
+      file.min_durable_end = stored_end->offset;
+    }
     files.push_back(std::move(file));
   }
   std::ranges::sort(files, {}, [](const auto& file) { return file.identity.segment_sequence; });
   if (!files.empty() && files.back().identity.segment_sequence != 0) {
     CO_RETURN_IF_ERROR(co_await replay_files(files, visitor));
   }
+  CO_RETURN_IF_ERROR(co_await recover_durable_end(stored_end, visitor));
   for (RecoveredFile& file : files) {
     if (!file.is_live) pool_.recycle_file(std::move(file.storage));
   }
   tasks_.spawn(start_writes());
   tasks_.spawn(complete_writes());
   co_return {};
+}
+
+Task<Status> Journal::recover_durable_end(Result<SegmentEnd> stored_end, JournalVisitor& visitor) {
+  if (!stored_end) {
+    log_error("journal_end_unreadable", {{"error", stored_end.error()}});
+    stored_end = SegmentEnd{sequence_ + 1, 0};  // Any number of frames may be missing.
+  }
+  if (stored_end->sequence > sequence_) {
+    log_error("journal_segment_missing", {{"segment_sequence", stored_end->sequence}});
+    visitor.on_damage();
+    // The next segment links to the missing one, so later starts also report the damage.
+    sequence_ = stored_end->sequence;
+    durable_end_ = *stored_end;
+  }
+  // Frames above stored_end can be acknowledged from now on.
+  if (sequence_ == 0 || (end_file_.is_open() && durable_end_ == *stored_end)) co_return {};
+  co_return co_await end_file_.store_end(durable_end_);
 }
 
 Task<Result<Journal::RecoveredFile>> Journal::identify_file(SegmentFile storage) {
@@ -65,8 +93,9 @@ Task<Result<Journal::RecoveredFile>> Journal::identify_file(SegmentFile storage)
 Task<Result<ParsedSegment>> Journal::load_segment(const RecoveredFile& file) {
   CO_ASSIGN_OR_RETURN(const Buffer content, co_await read_whole_file(*file.storage.file));
   co_return co_await run_offloaded(
-      runtime_, [content, identity = file.identity, end = file.known_end, seed = crc_seed_] {
-        return parse_segment(content, identity, end, seed);
+      runtime_, [content, identity = file.identity, end = file.known_end, seed = crc_seed_,
+                 min_end = file.min_durable_end] {
+        return parse_segment(content, identity, end, seed, min_end);
       });
 }
 

@@ -102,7 +102,9 @@ TEST(JournalTest, RecycledSegmentShowsNoStaleRecord) {
     while (fixture.journal->find_oldest_closed_segment()) fixture.journal->release_oldest_segment();
   }
   fixture.append_durably(1);
-  EXPECT_LE(fixture.node.get_disk().get_file_paths().size(), 4);
+  auto paths = fixture.node.get_disk().get_file_paths();
+  std::erase(paths, "journal/durable-end");
+  EXPECT_LE(paths.size(), 4);
   fixture.reopen();
   EXPECT_EQ(fixture.last_key, 421);
   EXPECT_LE(fixture.records.size(), 17);
@@ -142,6 +144,40 @@ TEST(JournalTest, MissingSegmentIsDamage) {
     fixture.reopen(CrashKind::kProcessKill);
     EXPECT_EQ(fixture.damage_count, 1);
     EXPECT_EQ(fixture.records.size(), 24);
+  }
+}
+
+TEST(JournalTest, DamagedLastFrameIsNotATornTail) {
+  // The payload, the directory and the header.
+  for (const uint64_t offset : {500, 1085, 9}) {
+    SCOPED_TRACE(offset);
+    JournalFixture fixture;
+    fixture.append_durably(3);
+    fixture.node.get_disk().flip_bit("journal/segment-00000001", 8192 + offset);
+    fixture.reopen();
+    EXPECT_EQ(fixture.suspect_count + fixture.damage_count, 1);
+    fixture.append_durably(1);
+    fixture.reopen();
+    EXPECT_EQ(fixture.suspect_count + fixture.damage_count, 1);
+  }
+}
+
+TEST(JournalTest, TruncatedNewestSegmentOrEndFileIsDamage) {
+  for (const auto& [path, byte_count] :
+       {std::pair("journal/segment-00000002", 0), std::pair("journal/segment-00000002", 8192),
+        std::pair("journal/durable-end", 0)}) {
+    SCOPED_TRACE(fmt::format("path={} byte_count={}", path, byte_count));
+    JournalFixture fixture;
+    fixture.append_durably(20);
+    SimulatedDisk& disk = fixture.node.get_disk();
+    disk.replace_content(path, Bytes(disk.read_file(path)->get_slice(0, byte_count)));
+    fixture.reopen();
+    EXPECT_EQ(fixture.damage_count, 1);
+    fixture.reopen();
+    EXPECT_EQ(fixture.damage_count, 1);
+    fixture.append_durably(1);
+    fixture.reopen();
+    EXPECT_EQ(fixture.damage_count, 1);
   }
 }
 
