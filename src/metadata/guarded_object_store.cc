@@ -10,13 +10,16 @@ GuardedObjectStore::GuardedObjectStore(Runtime& runtime, MetadataStore& metadata
     : runtime_(runtime),
       metadata_store_(metadata_store),
       object_store_(object_store),
-      options_(std::move(options)) {}
+      options_(std::move(options)) {
+  if (!options_.identity_name.empty()) object_store_.require_identity(options_.identity_name);
+}
 
 Task<Status> GuardedObjectStore::check_identity() {
   if (options_.identity_name.empty()) {
     CO_ASSIGN_OR_RETURN(options_.identity_name,
                         co_await establish_store_identity(runtime_, metadata_store_, object_store_,
                                                           options_.cluster_uuid));
+    object_store_.require_identity(options_.identity_name);
   }
   co_return co_await check_store_identity(object_store_, options_.identity_name);
 }

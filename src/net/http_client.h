@@ -21,6 +21,11 @@ struct AwsSigning {
   std::string service;
 };
 
+// One connection outside the shared pool, for one request at a time. It is opened by its first
+// request, and closed with its last reference.
+class HttpConnection;
+[[nodiscard]] std::shared_ptr<HttpConnection> create_http_connection();
+
 struct HttpRequest {
   std::string method = "GET";
   std::string url;                   // http or https, already percent-encoded.
@@ -31,11 +36,15 @@ struct HttpRequest {
   size_t max_response_bytes = kGiB;
   std::optional<AwsSigning> signing;
   TlsFiles tls;  // For https, which always verifies the server and its name.
+  std::shared_ptr<HttpConnection> connection;  // Null selects the shared pool.
+  // Fails with kConflict instead of connecting, so the server is that of the previous request.
+  bool requires_open_connection = false;
 };
 
 struct HttpResponse {
   int status_code = 0;
   Buffer body;
+  bool closes_connection = false;  // The server accepts no further request on this connection.
 };
 
 // Belongs to one event loop, which it never blocks: transfers run on one thread that all clients

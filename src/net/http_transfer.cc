@@ -1,5 +1,6 @@
 #include "net/http_transfer.h"
 
+#include <absl/strings/match.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -40,7 +41,31 @@ bool has_default_ca_file() {
   return path != nullptr && ::access(path, R_OK) == 0;
 }
 
+// By the rules of RFC 9112, section 9.3.
+bool is_connection_closing(CURL* handle) {
+  curl_header* header = nullptr;
+  const bool has_header =
+      curl_easy_header(handle, "Connection", 0, CURLH_HEADER, -1, &header) == CURLHE_OK;
+  const char* option = has_header ? header->value : "";
+  long version = 0;
+  curl_easy_getinfo(handle, CURLINFO_HTTP_VERSION, &version);
+  return version == CURL_HTTP_VERSION_1_0 ? !absl::EqualsIgnoreCase(option, "keep-alive")
+                                          : absl::EqualsIgnoreCase(option, "close");
+}
+
 }  // namespace
+
+std::shared_ptr<HttpConnection> create_http_connection() {
+  return std::make_shared<HttpConnection>();
+}
+
+CURLSH* HttpConnection::get_cache() {
+  if (cache_ == nullptr) {
+    cache_.reset(curl_share_init());
+    CHECK(curl_share_setopt(cache_.get(), CURLSHOPT_SHARE, CURL_LOCK_DATA_CONNECT) == CURLSHE_OK);
+  }
+  return cache_.get();
+}
 
 CURL* HttpTransfer::prepare() {
   handle_.reset(curl_easy_init());
@@ -79,6 +104,14 @@ void HttpTransfer::set_connection_options() {
       CURLOPT_SOCKOPTFUNCTION, +[](void* /*data*/, curl_socket_t descriptor, curlsocktype) {
         ::fcntl(descriptor, F_SETFD, FD_CLOEXEC);
         return int{CURL_SOCKOPT_OK};
+      });
+  if (request_.connection != nullptr) set_option(CURLOPT_SHARE, request_.connection->get_cache());
+  if (!request_.requires_open_connection) return;
+  set_option(CURLOPT_OPENSOCKETDATA, &has_refused_connect_);
+  set_option(
+      CURLOPT_OPENSOCKETFUNCTION, +[](void* has_refused_connect, curlsocktype, curl_sockaddr*) {
+        *static_cast<bool*>(has_refused_connect) = true;
+        return curl_socket_t{CURL_SOCKET_BAD};
       });
 }
 
@@ -143,7 +176,12 @@ void HttpTransfer::finish(CURLcode code) {
   if (code == CURLE_OK) {
     long status_code = 0;
     curl_easy_getinfo(handle_.get(), CURLINFO_RESPONSE_CODE, &status_code);
-    return on_response_(HttpResponse{static_cast<int>(status_code), std::move(response_body_)});
+    return on_response_(HttpResponse{static_cast<int>(status_code), std::move(response_body_),
+                                     is_connection_closing(handle_.get())});
+  }
+  if (has_refused_connect_) {
+    return on_response_(make_error(ErrorCode::kConflict, "{} {}: the connection has been closed",
+                                   request_.method, request_.url));
   }
   std::string reason = error_text_[0] != '\0' ? error_text_.data() : curl_easy_strerror(code);
   if (code == CURLE_WRITE_ERROR) {

@@ -9,6 +9,15 @@
 
 namespace pagestore {
 
+class HttpConnection {
+ public:
+  // Returns a libcurl connection cache of its own. For the transfer thread only.
+  CURLSH* get_cache();
+
+ private:
+  std::unique_ptr<CURLSH, decltype(&curl_share_cleanup)> cache_{nullptr, curl_share_cleanup};
+};
+
 // One request and its libcurl handle. After construction it is used by the transfer thread only.
 class HttpTransfer {
  public:
@@ -45,6 +54,7 @@ class HttpTransfer {
   HttpRequest request_;
   absl::AnyInvocable<bool()> is_abandoned_;
   ResponseHandler on_response_;
+  bool has_refused_connect_ = false;
   Bytes response_body_;
   std::array<char, CURL_ERROR_SIZE> error_text_{};
   std::unique_ptr<std::FILE, Deleter<std::fclose>> body_file_;

@@ -1,5 +1,6 @@
 #include "object_store/directory_store.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -66,6 +67,21 @@ dev_t find_device(const std::string& path) {
   return attributes.st_dev;
 }
 
+// One descriptor of root serves all lookups, so they cannot reach different mounts.
+Status check_objects_exist(const std::string& root, const std::vector<std::string>& names) {
+  const int descriptor = ::open(root.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) return make_io_error("open", root, errno);
+  Status status;
+  for (const std::string& name : names) {
+    if (struct stat attributes{}; ::fstatat(descriptor, name.c_str(), &attributes, 0) != 0) {
+      const int error_number = errno;
+      status = make_io_error("stat", fs::path(root) / name, error_number);
+    }
+  }
+  ::close(descriptor);
+  return status;
+}
+
 template <typename T>
 Result<T> convert_to_store_error(Result<T> result) {
   if (!result) result.error().code = ErrorCode::kUnavailable;
@@ -123,6 +139,10 @@ class DirectoryStore final : public ObjectStore {
 
   void close_object(const std::string& name) override { open_files_.erase(name); }
 
+  void require_identity(const std::string& identity_name) override {
+    identity_name_ = identity_name;
+  }
+
   // Not synced: an object that returns after a power loss is garbage again.
   Task<Status> remove(std::string name) override {
     CO_RETURN_IF_ERROR(validate_object_name(name));
@@ -178,6 +198,11 @@ class DirectoryStore final : public ObjectStore {
     if (status) status = co_await create_file(temporary_path, source);
     if (status) status = co_await disk_.rename(temporary_path, get_path(name));
     if (status) status = co_await disk_.sync_directory(directory);
+    if (status && !identity_name_.empty()) {
+      status = co_await run_offloaded(runtime_, [root = root_, identity = identity_name_, name] {
+        return check_objects_exist(root, {name, identity});
+      });
+    }
     open_files_.erase(name);
     if (!status) known_directories_.erase(directory);
     // A rename keeps both names if they are links to one file, as in a repeated upload.
@@ -230,6 +255,7 @@ class DirectoryStore final : public ObjectStore {
   Runtime& runtime_;
   Disk& disk_;
   const std::string root_;
+  std::string identity_name_;  // Empty if any file system is accepted.
   std::set<std::string> known_directories_;
   std::map<std::string, std::shared_ptr<File>> open_files_;
   Timer close_timer_;

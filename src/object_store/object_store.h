@@ -33,6 +33,9 @@ class ObjectStore {
   virtual Task<Status> remove(std::string name) = 0;
   // Makes the next get_range notice that the object has been removed or replaced by others.
   virtual void close_object(const std::string& /*name*/) {}
+  // From now on, calls fail with kUnavailable if they reach a server or a file system that lacks
+  // the object identity_name. A get of that object itself returns kNotFound.
+  virtual void require_identity(const std::string& /*identity_name*/) {}
 
   // Returns true if the objects are files on the file system of directory, which need not exist.
   // A copy of an object there would be neither faster nor safer than the object.

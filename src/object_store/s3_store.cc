@@ -8,6 +8,7 @@
 
 #include "base/metrics.h"
 #include "object_store/request_pacer.h"
+#include "object_store/verified_connection_pool.h"
 #include "runtime/retry.h"
 #include "runtime/synchronization.h"
 
@@ -186,7 +187,40 @@ class S3Store final : public ObjectStore {
     co_return Failure(std::move(response.error()));
   }
 
+  void require_identity(const std::string& identity_name) override {
+    identity_url_ = make_object_url(identity_name);
+  }
+
  private:
+  [[nodiscard]] std::string make_object_url(const std::string& name) const {
+    return bucket_url_ + "/" + encode_path(key_prefix_ + name);
+  }
+
+  void add_credentials(HttpRequest& request) const {
+    request.tls.ca_file = options_.ca_file;
+    request.signing = options_.signing;
+    request.headers.emplace_back("x-amz-content-sha256: UNSIGNED-PAYLOAD");
+  }
+
+  Task<Result<HttpResponse>> fetch_identity(std::shared_ptr<HttpConnection> connection) {
+    HttpRequest request{
+        .url = identity_url_, .timeout = kSmallRequestTimeout, .connection = std::move(connection)};
+    add_credentials(request);
+    CO_ASSIGN_OR_RETURN(HttpResponse response, co_await client_->send(request));
+    if (response.status_code >= kMultipleChoices) co_return make_response_error(request, response);
+    co_return response;
+  }
+
+  Task<Result<HttpResponse>> send_attempt(HttpRequest request) {
+    if (identity_url_.empty()) co_return co_await client_->send(std::move(request));
+    Result<HttpResponse> response = co_await connections_.send_request(request);
+    if (!response && response.error().code == ErrorCode::kNotFound &&
+        request.url != identity_url_) {
+      response.error().code = ErrorCode::kUnavailable;
+    }
+    co_return response;
+  }
+
   // The server refuses a body that differs from crc, and the upload is then repeated.
   Task<Status> upload(std::string name, HttpRequest request, uint32_t crc) {
     const uint32_t big_endian_crc = htobe32(crc);
@@ -201,16 +235,14 @@ class S3Store final : public ObjectStore {
 
   Task<Result<HttpResponse>> send_object_request(std::string name, HttpRequest request) {
     CO_RETURN_IF_ERROR(validate_object_name(name));
-    request.url = bucket_url_ + "/" + encode_path(key_prefix_ + name);
+    request.url = make_object_url(name);
     co_return co_await send_with_retries(std::move(request));
   }
 
   // Returns a response with a status of 2xx or 416.
   Task<Result<HttpResponse>> send_with_retries(HttpRequest request) {
     const bool is_ranged = !request.headers.empty() && request.headers[0].starts_with("Range:");
-    request.tls.ca_file = options_.ca_file;
-    request.signing = options_.signing;
-    request.headers.emplace_back("x-amz-content-sha256: UNSIGNED-PAYLOAD");
+    add_credentials(request);
     const TimePoint deadline = runtime_.get_time() + options_.retry_duration;
     const Semaphore::Permit permit =
         co_await (is_ranged ? range_permits_ : request_permits_).acquire();
@@ -221,7 +253,7 @@ class S3Store final : public ObjectStore {
         ErrorCode::kTimeout, "{} {}: too many concurrent requests", request.method, request.url);
     while (co_await pacer.wait_for_slot(deadline)) {
       const TimePoint send_time = runtime_.get_time();
-      response = co_await client_->send(request);
+      response = co_await send_attempt(request);
       if (response && response->status_code >= kMultipleChoices &&
           response->status_code != kRangeNotSatisfiable) {
         response = make_response_error(request, *response);
@@ -247,6 +279,8 @@ class S3Store final : public ObjectStore {
   Semaphore request_permits_;
   RequestPacer read_pacer_{runtime_};
   RequestPacer write_pacer_{runtime_};
+  std::string identity_url_;  // Empty if any server is accepted.
+  VerifiedConnectionPool connections_{*client_, std::bind_front(&S3Store::fetch_identity, this)};
 };
 
 }  // namespace
