@@ -26,8 +26,8 @@ class BackpressureTest : public SmallClusterFixture {
     options.controller.warm_replica_delay = 500ms;
     start_cluster();
     for (SimulatedServer& server : servers) {
-      // Limits the writer to about 10 MB/s.
-      if (server.get_node().get_name().starts_with("log")) set_disk_latency(server, 20ms);
+      // Limits the writer to about 10 MB/s: a commit takes two consecutive writes.
+      if (server.get_node().get_name().starts_with("log")) set_disk_latency(server, 10ms);
     }
     database = simulator.run_task(client->create_database({.name = "a", .shard_count = 2})).value();
     writer = simulator.run_task(database->open_writer()).value();
