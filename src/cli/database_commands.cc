@@ -69,13 +69,16 @@ class CreateCommand final : public ClientCommand {
 
  private:
   Task<Status> run_with_client(ClientContext& context) override {
-    if (backup_directory_ || source_conninfo_) install_stop_handlers();
+    const bool has_import = backup_directory_ || source_conninfo_;
+    if (has_import) install_stop_handlers();
     std::optional<OpenedBackup> backup;
     if (backup_directory_) {
       CO_ASSIGN_OR_RETURN(backup, open_base_backup(*backup_directory_));
     }
-    CO_ASSIGN_OR_RETURN(const auto database, co_await context.client.create_database(request_));
-    if (backup || source_conninfo_) {
+    auto creation = has_import ? context.client.create_database_for_import(request_)
+                               : context.client.create_database(request_);
+    CO_ASSIGN_OR_RETURN(const auto database, co_await creation);
+    if (has_import) {
       Task<Status> task = backup
                               ? import_base_backup(context.runtime, *database, std::move(*backup))
                               : import_from_server(context.runtime, *database, *source_conninfo_);

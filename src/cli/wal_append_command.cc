@@ -43,10 +43,8 @@ class WalAppendCommand : public DatabaseCommand {
 
  protected:
   Task<Status> run_with_database(ClientContext& context, Database& database) override {
-    CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database.get_log_status());
-    CO_ASSIGN_OR_RETURN(auto opened_reader, open_reader(status.cursor));
+    CO_ASSIGN_OR_RETURN(auto opened_reader, co_await open_reader(database));
     const auto reader = std::make_shared<SegmentReader>(std::move(opened_reader));
-    end_lsn_ = status.cursor.end_lsn;
     Status result = co_await append_new_records(context.runtime, database, reader);
     if (result) result = check_end(*reader);
     if (!result) {
@@ -58,23 +56,35 @@ class WalAppendCommand : public DatabaseCommand {
   }
 
  private:
-  Result<SegmentReader> open_reader(const postgres::WalCursor& cursor) const {
-    return SegmentReader::open(
-        directory_, cursor,
-        {.chunker = {.until_lsn = until_lsn_.value_or(kMaxLsn)}, .timeline = timeline_});
+  // Starts at the present end of the log.
+  Task<Result<SegmentReader>> open_reader(Database& database) {
+    CO_ASSIGN_OR_RETURN(const WalPosition position, co_await database.get_wal_position());
+    if (position.is_importing) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "WAL cannot follow the unfinished import of the base backup");
+    }
+    end_lsn_ = position.cursor.end_lsn;
+    co_return SegmentReader::open(directory_, position.cursor,
+                                  {.chunker = {.until_lsn = until_lsn_.value_or(kMaxLsn),
+                                               .pending_backup = position.pending_backup},
+                                   .timeline = timeline_});
   }
 
   // Only a directory with a valid record that the log lacks fences the current writer.
   Task<Status> append_new_records(Runtime& runtime, Database& database,
                                   std::shared_ptr<SegmentReader> reader) {
-    Result<Chunks> chunks = co_await start_read(runtime, reader);
-    CO_RETURN_IF_ERROR(chunks);
-    if (chunks->empty()) co_return {};
+    Result<Chunks> chunks;
+    while (true) {
+      chunks = co_await start_read(runtime, reader);
+      CO_RETURN_IF_ERROR(chunks);
+      if (chunks->empty()) co_return {};
+      CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database.get_log_status());
+      if (log.cursor.end_lsn < chunks->back().end_cursor.end_lsn) break;
+      CO_ASSIGN_OR_RETURN(*reader, co_await open_reader(database));
+    }
     CO_ASSIGN_OR_RETURN(const auto writer, co_await database.open_writer());
-    if (const postgres::WalCursor& cursor = writer->get_initial_cursor();
-        cursor.end_lsn != end_lsn_) {
-      end_lsn_ = cursor.end_lsn;
-      CO_ASSIGN_OR_RETURN(*reader, open_reader(cursor));
+    if (writer->get_initial_cursor().end_lsn != end_lsn_) {
+      CO_ASSIGN_OR_RETURN(*reader, co_await open_reader(database));
       chunks = co_await start_read(runtime, reader);
     }
     co_return co_await append_chunks(runtime, *writer, reader, std::move(chunks));

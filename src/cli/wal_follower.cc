@@ -1,5 +1,7 @@
 #include "cli/wal_follower.h"
 
+#include <thread>
+
 #include "base/log.h"
 #include "cli/stop_signal.h"
 
@@ -13,14 +15,20 @@ using Chunks = std::vector<postgres::WalChunk>;
 constexpr auto kReceiveTimeout = 100ms;
 
 // Synchronous commits wait for a receiver that is caught up, so it runs on the event loop, without
-// two thread wakeups. A backlog is parsed on another thread.
+// two thread wakeups. A backlog is parsed on the thread pool, which all followers of a process
+// share and which therefore never waits for a source.
 Task<Result<Chunks>> read_chunks(SystemRuntime& runtime, std::shared_ptr<WalReceiver> receiver) {
-  if (receiver->is_caught_up()) {
+  if (receiver->needs_input()) {
     co_await runtime.wait_until_readable(receiver->get_socket(), kReceiveTimeout);
-    co_return receiver->read_chunks(0ms);
   }
+  if (receiver->is_caught_up()) co_return receiver->read_chunks(0ms);
   co_return co_await run_offloaded(
-      runtime, [receiver = std::move(receiver)] { return receiver->read_chunks(kReceiveTimeout); });
+      runtime, [receiver = std::move(receiver)] { return receiver->read_chunks(0ms); });
+}
+
+Status check_stop_request() {
+  if (!is_stop_requested()) return {};
+  return make_error(ErrorCode::kUnavailable, "the check of the source was interrupted by a signal");
 }
 
 }  // namespace
@@ -51,14 +59,11 @@ Task<Status> WalFollower::follow_source(Duration startup_timeout) {
 // null, opens it once the source has sent a valid record that the log lacks, so that a wrong
 // source fences nobody. Resets writer_ if it fails.
 Task<Status> WalFollower::follow_once() {
-  if (writer_ == nullptr) {
-    CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database_.get_log_status());
-    start_at(log.cursor);
-  }
-  CO_ASSIGN_OR_RETURN(const auto receiver,
-                      co_await run_offloaded(runtime_, [source = source_, cursor = cursor_] {
-                        return WalReceiver::open(source, cursor);
-                      }));
+  if (writer_ == nullptr || pending_backup_) CO_RETURN_IF_ERROR(co_await load_log_position());
+  const auto opened_receiver = co_await open_receiver();
+  if (is_stop_requested()) co_return {};
+  CO_RETURN_IF_ERROR(opened_receiver);
+  const std::shared_ptr<WalReceiver>& receiver = *opened_receiver;
   has_streamed_ = true;
   log_info("streaming_started", {{"database", database_.get_route().name},
                                  {"lsn", cursor_.end_lsn},
@@ -81,6 +86,28 @@ Task<Status> WalFollower::follow_once() {
   co_return source_status;
 }
 
+Task<Status> WalFollower::load_log_position() {
+  CO_ASSIGN_OR_RETURN(const WalPosition position, co_await database_.get_wal_position());
+  if (position.is_importing) {
+    co_return make_error(ErrorCode::kUnavailable, "the import of the base backup is unfinished");
+  }
+  start_at(position.cursor);
+  pending_backup_ = position.pending_backup;
+  co_return {};
+}
+
+// Runs on its own thread, because it blocks for as long as the source is unresponsive.
+Task<Result<std::shared_ptr<WalReceiver>>> WalFollower::open_receiver() {
+  Result<std::shared_ptr<WalReceiver>> receiver;
+  const Promise<bool> completion(runtime_);
+  const std::jthread thread([&] {
+    receiver = WalReceiver::open(source_, cursor_, pending_backup_, check_stop_request);
+    runtime_.post_from_any_thread([&completion] { completion.set_value(true); });
+  });
+  co_await completion.get_future();
+  co_return receiver;
+}
+
 void WalFollower::start_at(const postgres::WalCursor& cursor) {
   cursor_ = cursor;
   acknowledged_lsn_ = cursor.end_lsn;
@@ -94,7 +121,11 @@ Task<Status> WalFollower::open_writer() {
   if (log.cursor != cursor_) co_return has_advanced;
   CO_ASSIGN_OR_RETURN(writer_, co_await database_.open_writer());
   if (writer_->get_initial_cursor() == cursor_) co_return {};
-  start_at(writer_->get_initial_cursor());
+  // Only the log knows the state of the base backup at its new end.
+  if (const Status status = co_await load_log_position(); !status) {
+    writer_.reset();
+    co_return status;
+  }
   co_return has_advanced;
 }
 

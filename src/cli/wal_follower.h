@@ -32,6 +32,8 @@ class WalFollower {
 
  private:
   Task<Status> follow_once();
+  Task<Status> load_log_position();
+  Task<Result<std::shared_ptr<wal_source::WalReceiver>>> open_receiver();
   void start_at(const postgres::WalCursor& cursor);
   Task<Status> open_writer();
   Task<Status> append_stream(std::shared_ptr<wal_source::WalReceiver> receiver,
@@ -47,6 +49,8 @@ class WalFollower {
 
   std::unique_ptr<Writer> writer_;
   postgres::WalCursor cursor_;  // After the last chunk that was sent.
+  // Known to be absent at cursor_, or else loaded anew for each connection.
+  std::optional<postgres::PendingBackup> pending_backup_;
   Lsn acknowledged_lsn_;
   Lsn source_end_lsn_;
   bool has_streamed_ = false;

@@ -24,6 +24,15 @@ Task<Result<std::unique_ptr<Database>>> Client::create_database(CreateDatabaseRe
   co_return make_database(std::move(route));
 }
 
+Task<Result<std::unique_ptr<Database>>> Client::create_database_for_import(
+    CreateDatabaseRequest request) {
+  request.request_token = runtime_.get_random();
+  CO_ASSIGN_OR_RETURN(
+      DatabaseRoute route,
+      co_await call_controller(CreateDatabaseForImportRequest{std::move(request)}, 4 * timeout_));
+  co_return make_database(std::move(route));
+}
+
 Task<Result<SplitShardRequest::Response>> Client::split_shard(SplitShardRequest request) {
   request.request_token = runtime_.get_random();
   return call_controller(std::move(request), kMaxShardOperationTime);

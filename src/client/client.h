@@ -30,6 +30,8 @@ class Client {
 
   // request_token is set by these calls.
   Task<Result<std::unique_ptr<Database>>> create_database(CreateDatabaseRequest request);
+  // See CreateDatabaseForImportRequest.
+  Task<Result<std::unique_ptr<Database>>> create_database_for_import(CreateDatabaseRequest request);
   Task<Result<SplitShardRequest::Response>> split_shard(SplitShardRequest request);
 
   Task<Result<std::unique_ptr<Database>>> open_database(std::string name);

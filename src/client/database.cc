@@ -360,6 +360,10 @@ Task<Result<LogStatus>> Database::get_log_status() {
   co_return status;
 }
 
+Task<Result<WalPosition>> Database::get_wal_position() {
+  return call_leader(GetWalPositionRequest{get_route().database_id});
+}
+
 Task<Result<std::vector<LogEntry>>> Database::read_log(uint64_t first_index, size_t max_bytes) {
   return call_leader(ReadLogRequest{get_route().database_id, first_index, max_bytes});
 }

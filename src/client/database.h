@@ -7,6 +7,7 @@
 #include "client/shard_call.h"
 #include "client/writer.h"
 #include "postgres/state/state_keys.h"
+#include "protocol/import_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/shard_messages.h"
 
@@ -65,6 +66,7 @@ class Database {
   Task<Result<std::unique_ptr<Writer>>> open_writer();
   // Also brings the cached map up to date.
   Task<Result<LogStatus>> get_log_status();
+  Task<Result<WalPosition>> get_wal_position();
   // See ReadLogRequest.
   Task<Result<std::vector<LogEntry>>> read_log(uint64_t first_index, size_t max_bytes);
 

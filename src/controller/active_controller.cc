@@ -272,6 +272,11 @@ Task<Result<DatabaseRoute>> ActiveController::handle_request(CreateDatabaseReque
   return lifecycle_.create_database(std::move(request));
 }
 
+Task<Result<DatabaseRoute>> ActiveController::handle_request(
+    CreateDatabaseForImportRequest request) {
+  return lifecycle_.create_database(std::move(request.creation), /*starts_with_import=*/true);
+}
+
 Task<Result<EmptyResponse>> ActiveController::handle_request(DeleteDatabaseRequest request) {
   return lifecycle_.delete_database(request);
 }

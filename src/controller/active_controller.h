@@ -32,6 +32,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   [[nodiscard]] TaskGroup& get_tasks() { return tasks_; }
 
   Task<Result<DatabaseRoute>> handle_request(CreateDatabaseRequest request);
+  Task<Result<DatabaseRoute>> handle_request(CreateDatabaseForImportRequest request);
   Task<Result<DatabaseRoute>> handle_request(GetRouteRequest request);
   Task<Result<SplitShardRequest::Response>> handle_request(SplitShardRequest request);
   Task<Result<MergeShardsRequest::Response>> handle_request(MergeShardsRequest request);

@@ -32,6 +32,7 @@ class ElectedController final : public Controller {
                      DeleteDatabaseRequest, LeaseLsnRequest, GetWorkerRoutesRequest,
                      ListDatabasesRequest, ListServersRequest, ChangeServerRequest,
                      MigrateShardRequest>();
+    forward_requests<CreateDatabaseForImportRequest>();
     forward_requests<MergeShardsRequest, GetClusterActivityRequest, ListDatabaseActivityRequest>();
     forward_requests<GetRetentionRequest, SetRetentionRequest, ReleaseLeaseRequest>();
     forward_requests<HoldLeaseRequest, ReleaseHeldLeaseRequest, ListLeasesRequest>();

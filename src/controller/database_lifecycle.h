@@ -2,6 +2,7 @@
 
 #include "controller/backup_writer.h"
 #include "protocol/controller_messages.h"
+#include "protocol/import_messages.h"
 
 namespace pagestore {
 
@@ -14,7 +15,8 @@ class DatabaseLifecycle {
   DatabaseLifecycle(const TermContext& context, BackupWriter& backups)
       : context_(context), backups_(backups) {}
 
-  Task<Result<DatabaseRoute>> create_database(CreateDatabaseRequest request);
+  Task<Result<DatabaseRoute>> create_database(CreateDatabaseRequest request,
+                                              bool starts_with_import = false);
   Task<Result<EmptyResponse>> delete_database(DeleteDatabaseRequest request);
 
   void on_database_change(const DatabaseRecord* previous, const DatabaseRecord& current);

@@ -3,8 +3,11 @@
 #include <algorithm>
 
 #include "postgres/abridged_chunk.h"
+#include "postgres/backup_recovery.h"
 #include "postgres/block_change.h"
 #include "postgres/recovery_checks.h"
+#include "postgres/state/control_state.h"
+#include "postgres/state/state_keys.h"
 #include "postgres/wal_decoder.h"
 #include "postgres/wal_format.h"
 #include "postgres/wal_version.h"
@@ -85,6 +88,10 @@ Status apply_content(LogTail& tail, const WalChunk& chunk) {
     ASSIGN_OR_RETURN(const postgres::DecodedRecord* decoded, decoder.read_record());
     if (decoded == nullptr) break;
     RETURN_IF_ERROR(postgres::check_recoverable(decoded->record, timeline, decoder.get_cursor()));
+    if (tail.pending_backup) {
+      RETURN_IF_ERROR(postgres::advance_pending_backup(tail.pending_backup, decoded->record,
+                                                       decoder.get_cursor()));
+    }
     RETURN_IF_ERROR(digests.check_record(record_count++, *decoded));
     for (const postgres::BlockEffect& effect : decoded->effects.blocks) {
       change_bytes += postgres::get_max_change_size(decoded->record, effect.block_index);
@@ -108,7 +115,7 @@ Status check_import(const LogTail& tail, Lsn lsn) {
   if (lsn == Lsn{} || lsn.value % 8 != 0 || lsn.value > kMaxLsn.value / 2) {
     return make_error(ErrorCode::kInvalidArgument, "import lsn={} is not a record boundary", lsn);
   }
-  if (tail.import_lsn != Lsn{} && tail.import_lsn != lsn) {
+  if (tail.import_lsn != Lsn{} && tail.import_lsn != kUnknownImportLsn && tail.import_lsn != lsn) {
     return make_error(ErrorCode::kInvalidArgument,
                       "import lsn={} differs from the unfinished import of lsn={}", lsn,
                       tail.import_lsn);
@@ -133,6 +140,10 @@ Status apply_content(LogTail& tail, const ImportChunk& chunk) {
                         "run at first_key={} of byte_count={} is not a range of whole pages",
                         run.first_key, run.pages.size());
     }
+    if (run.first_key == postgres::kControlKey) {
+      const auto backup = load<postgres::ControlState>(run.pages.data()).imported_backup;
+      if (backup.start_lsn != Lsn{}) tail.pending_backup = backup;
+    }
   }
   tail.import_lsn = chunk.lsn;
   return {};
@@ -148,6 +159,7 @@ Status apply_content(LogTail& tail, const ImportEnd& end) {
   }
   tail.import_lsn = {};
   tail.cursor = end.cursor;
+  if (!tail.pending_backup) tail.pending_backup = postgres::infer_pending_backup(end.cursor);
   return {};
 }
 
@@ -156,7 +168,7 @@ Status apply_content(LogTail& tail, const ImportEnd& end) {
 Status check_chunk_start(const LogTail& tail, const WalChunk& chunk) {
   if (tail.import_lsn != Lsn{}) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "WAL cannot follow the unfinished import of lsn={}", tail.import_lsn);
+                      "WAL cannot follow the unfinished import of the base backup");
   }
   if (chunk.bytes.empty()) return make_error(ErrorCode::kInvalidWal, "the WAL chunk is empty");
   Lsn expected_lsn = tail.cursor.end_lsn;

@@ -65,6 +65,7 @@ Task<Status> Election::confirm_appointment() {
     const bool is_saved = database && co_await context.history_guard->save_position();
     CO_RETURN_IF_ERROR(check_not_cancelled());
     if (!is_saved) continue;
+    starts_with_import_ = database->record.starts_with_import;
     const LogRecord& log = database->record.log;
     if (log.epoch == epoch_ && log.is_leader({context.node.name, context.worker_index}) &&
         log.leader_incarnation == context.node.incarnation) {

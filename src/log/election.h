@@ -34,6 +34,8 @@ class Election {
   void retry_now() { retry_signal_.notify_all(); }
   // Returns true if requests to too many voters have been failing.
   [[nodiscard]] bool is_isolated() const;
+  // Returns DatabaseRecord::starts_with_import, which a route lacks, once run has succeeded.
+  [[nodiscard]] bool starts_with_import() const { return starts_with_import_; }
 
  private:
   struct Participant {
@@ -61,6 +63,7 @@ class Election {
   uint64_t id_;
   TimePoint start_time_;
   bool is_cancelled_ = false;
+  bool starts_with_import_ = false;
   std::deque<Participant> participants_;  // The first is this replica.
   Signal vote_signal_;
   Signal retry_signal_;

@@ -82,7 +82,7 @@ Task<Result<Journal::RecoveredFile>> Journal::identify_file(SegmentFile storage)
     CO_ASSIGN_OR_RETURN(const Buffer content, co_await read_whole_file(*storage.file));
     header = find_newest_frame_header(content, crc_seed_);
   }
-  if (header && header->version != FrameHeader::kVersion) {
+  if (header && header->version > FrameHeader::kVersion) {
     co_return make_error(ErrorCode::kUnsupportedFormat,
                          "unsupported journal format: path={} version={} supported_version={}",
                          storage.path, header->version, FrameHeader::kVersion);

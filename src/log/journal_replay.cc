@@ -9,7 +9,7 @@ void JournalReplay::PartialLog::set_end(const LogPosition& position, size_t dama
 }
 
 void JournalReplay::on_record(const JournalRecord& record, bool is_payload_suspect) {
-  Result<ReplicaRecord> decoded = decode<ReplicaRecord>(record.metadata);
+  Result<ReplicaRecord> decoded = decode_replica_record(record.metadata);
   if (!decoded) return on_damage();
   const DatabaseId database_id{record.key};
   if (auto* entry = std::get_if<EntryRecord>(&*decoded)) {

@@ -66,6 +66,7 @@ Status Leader::check_leading() const {
 
 Task<> Leader::take_office([[maybe_unused]] std::shared_ptr<Leader> self) {
   Result<Voters> voters = co_await election_->run();
+  const bool starts_with_import = election_->starts_with_import();
   election_ = nullptr;
   if (!voters || is_stopped_) {
     stop();
@@ -79,6 +80,7 @@ Task<> Leader::take_office([[maybe_unused]] std::shared_ptr<Leader> self) {
   if (LogState state = make_next_state(); !state.map) {
     const ShardMap& map = replica_->find_route()->map;
     state.map = std::make_shared<const ShardMap>(map);
+    if (starts_with_import) state.tail.import_lsn = kUnknownImportLsn;
     ready_index_ = propose(state, MapEntry{map});
   }
   update_streams();

@@ -4,6 +4,7 @@
 
 #include "log/election.h"
 #include "log/follower_stream.h"
+#include "protocol/import_messages.h"
 #include "protocol/node_messages.h"
 
 namespace pagestore {
@@ -37,6 +38,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
                                                CompressedAppend compressed = {});
   Task<Result<ShardMap>> change_map(MapChange change);
   Task<Result<LogStatus>> get_status();
+  Task<Result<WalPosition>> get_wal_position();
   Task<Result<EmptyResponse>> release_entries(ReleaseLogRequest request);
 
  private:

@@ -233,6 +233,12 @@ Task<Result<LogStatus>> Leader::get_status() {
   co_return *replica_->find_status();
 }
 
+Task<Result<WalPosition>> Leader::get_wal_position() {
+  CO_RETURN_IF_ERROR(co_await get_status());
+  const LogTail& tail = replica_->get_committed_state().tail;
+  co_return WalPosition{tail.cursor, tail.pending_backup, tail.import_lsn != Lsn{}};
+}
+
 // The first release of each leader lists everything, which also finds what a crash left behind.
 Task<Result<std::vector<Archive::ObjectRange>>> Leader::list_releasable_objects(
     ReleaseLogRequest request) {

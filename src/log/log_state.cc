@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/codec.h"
+#include "postgres/backup_recovery.h"
+
 namespace pagestore {
 
 bool is_same_member(const LogMember& left, const LogMember& right) {
@@ -34,6 +37,26 @@ StateChange make_state_change(const LogState& state, const LogState& previous) {
 LogState apply_state_change(const StateChange& change, const LogState& previous) {
   return {change.tail, change.map ? std::make_shared<const ShardMap>(*change.map) : previous.map,
           change.voters ? std::make_shared<const Voters>(*change.voters) : previous.voters};
+}
+
+Result<ReplicaRecord> decode_replica_record(const Buffer& bytes) {
+  const auto has_index_of = [&](const ReplicaRecord& record) {
+    return !bytes.empty() && *bytes.data() == record.index();
+  };
+  const bool is_old_entry = has_index_of(EntryRecordV1{});
+  if (!is_old_entry && !has_index_of(CheckpointRecordV1{})) return decode<ReplicaRecord>(bytes);
+  Bytes fields{ByteSpan(bytes)};
+  *fields.data() = 0;  // An absent pending_backup replaces the index.
+  if (is_old_entry) {
+    ASSIGN_OR_RETURN(EntryRecord entry, decode<EntryRecord>(std::move(fields)));
+    LogTail& tail = entry.summary.change.tail;
+    tail.pending_backup = postgres::infer_pending_backup(tail.cursor);
+    return entry;
+  }
+  ASSIGN_OR_RETURN(CheckpointRecord checkpoint, decode<CheckpointRecord>(std::move(fields)));
+  LogTail& tail = checkpoint.base.tail;
+  tail.pending_backup = postgres::infer_pending_backup(tail.cursor);
+  return checkpoint;
 }
 
 }  // namespace pagestore

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "postgres/pending_backup.h"
 #include "protocol/log_entry.h"
 
 namespace pagestore {
@@ -24,8 +25,14 @@ using Voters = std::vector<LogMember>;
   return !placement.is_created && placement.leaving_members.empty();
 }
 
+// LogTail::import_lsn between the creation of a database for an import and its first chunk.
+constexpr Lsn kUnknownImportLsn = kMaxLsn;
+
 // The fixed-size part of a log's state after one entry.
 struct LogTail {
+  // Until the WAL has reached the end of the imported base backup. decode_replica_record needs
+  // this to be the first field of a record.
+  std::optional<postgres::PendingBackup> pending_backup;
   LogPosition position;
   postgres::WalCursor cursor;
   uint64_t writer_epoch = 0;
@@ -97,6 +104,14 @@ struct CheckpointRecord {
 
 struct DeletionRecord {};
 
-using ReplicaRecord = std::variant<EntryRecord, CheckpointRecord, DeletionRecord>;
+// Reserve the indexes of the records of journal version 1, which lack LogTail::pending_backup.
+struct EntryRecordV1 {};
+struct CheckpointRecordV1 {};
+
+using ReplicaRecord =
+    std::variant<EntryRecordV1, CheckpointRecordV1, DeletionRecord, EntryRecord, CheckpointRecord>;
+
+// Converts a record of version 1.
+Result<ReplicaRecord> decode_replica_record(const Buffer& bytes);
 
 }  // namespace pagestore

@@ -35,6 +35,7 @@ class LogWorkerImpl final : public LogWorker {
                       ReleaseLogRequest, FenceRequest, ReplicateRequest, RequestHandshakeRequest,
                       FetchLogRequest, FetchPayloadRequest, GetLogTrafficRequest,
                       CompressibleAppendRequest>();
+    register_handlers<GetWalPositionRequest>();
     context.endpoint.handle_request<OpenWriterRequest>(
         environment_.tasks, std::bind_front(&LogWorkerImpl::open_writer, this));
     environment_.tasks.spawn(run());
@@ -203,6 +204,11 @@ class LogWorkerImpl final : public LogWorker {
   Task<Result<LogStatus>> handle(GetLogStatusRequest request) {
     CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
     co_return co_await leader->get_status();
+  }
+
+  Task<Result<WalPosition>> handle(GetWalPositionRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    co_return co_await leader->get_wal_position();
   }
 
   Task<Result<EmptyResponse>> handle(ReleaseLogRequest request) {

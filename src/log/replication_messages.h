@@ -44,7 +44,7 @@ struct FenceRequest {
 
 // Answered when the entries are durable.
 struct ReplicateRequest {
-  static constexpr uint16_t kType = 151;
+  static constexpr uint16_t kType = 161;
   struct Item {
     DatabaseId database_id = DatabaseId::kNone;
     uint64_t epoch = 0;
@@ -89,7 +89,7 @@ struct RequestHandshakeRequest {
 
 // From a candidate to the fenced replica whose log it adopts.
 struct FetchLogRequest {
-  static constexpr uint16_t kType = 153;
+  static constexpr uint16_t kType = 163;
   struct Response {
     std::optional<StateChange> snapshot;  // In place of entries that have left the journal.
     std::vector<StoredEntry> entries;

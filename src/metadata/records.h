@@ -174,6 +174,7 @@ struct DatabaseRecord {
   std::vector<StripeHash> load_cut_hashes;  // Of automatic splits for load, until they are merged.
   // Version 2 lacks the following fields.
   std::vector<LeaseRecord> leases;
+  bool starts_with_import = false;  // See CreateDatabaseForImportRequest.
 
   // Return nullptr if the shard has no placement.
   [[nodiscard]] const ShardRecord* find_shard(ShardId shard_id) const;

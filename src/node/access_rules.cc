@@ -9,6 +9,7 @@
 #include "protocol/audit_messages.h"
 #include "protocol/compressible_append.h"
 #include "protocol/controller_messages.h"
+#include "protocol/import_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/merge_messages.h"
 #include "protocol/node_messages.h"
@@ -99,6 +100,8 @@ AccessRules create_rules() {
       rules, {kAdmin});
   add_rules<GetControllerStatusRequest, ListDatabasesRequest, ListServersRequest,
             GetLogTrafficRequest>(rules, {kMonitor});
+  add_rules<GetWalPositionRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});
+  add_rules<CreateDatabaseForImportRequest>(rules, {kClusterAdmin});
   add_rules<CreateDatabaseRequest, ChangeServerRequest, MigrateShardRequest, ScrubRequest>(
       rules, {kClusterAdmin});
   add_rules<UpdateRoutesRequest, PingRequest, GetWorkerRoutesRequest, ChangeMapRequest,

@@ -40,12 +40,15 @@ Status add_file(const json& entry, BackupManifest& manifest) {
 Status add_wal_range(const json& entry, BackupManifest& manifest) {
   ASSIGN_OR_RETURN(const Lsn start_lsn, parse_lsn(entry.at("Start-LSN").get<std::string>()));
   ASSIGN_OR_RETURN(const Lsn end_lsn, parse_lsn(entry.at("End-LSN").get<std::string>()));
-  // The ranges are in descending order of timeline.
-  if (start_lsn <= manifest.start_lsn) {
+  const auto timeline = entry.at("Timeline").get<uint32_t>();
+  if (timeline <= manifest.start_timeline) {
     manifest.start_lsn = start_lsn;
-    manifest.start_timeline = entry.at("Timeline").get<uint32_t>();
+    manifest.start_timeline = timeline;
   }
-  manifest.end_lsn = std::max(manifest.end_lsn, end_lsn);
+  if (timeline >= manifest.end_timeline) {
+    manifest.end_lsn = end_lsn;
+    manifest.end_timeline = timeline;
+  }
   return {};
 }
 

@@ -20,10 +20,11 @@ struct BackupManifest {
   };
 
   std::map<std::string, FileEntry> files;  // By relative path.
-  // The WAL that recovery must replay, and the timeline of its start.
+  // The WAL that recovery must replay, and the timelines of its start and end.
   Lsn start_lsn = kMaxLsn;
   Lsn end_lsn;
-  uint32_t start_timeline = 0;
+  uint32_t start_timeline = UINT32_MAX;
+  uint32_t end_timeline = 0;
 };
 
 // Returns kNotFound if the file is missing, and kCorruption if it is not a manifest or differs from

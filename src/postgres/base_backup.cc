@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/log.h"
+#include "postgres/backup_recovery.h"
 #include "postgres/backup_verification.h"
 #include "postgres/page.h"
 #include "postgres/page_verification.h"
@@ -181,6 +182,16 @@ Status BaseBackupReader::read_start_position() {
       .consistent_lsn = label_.is_from_standby
                             ? std::max(control_file_.min_recovery_lsn, label_.start_lsn)
                             : kMaxLsn};
+  // pg_control is copied last, so it can have a later checkpoint than the label.
+  const bool has_start_checkpoint = control_file_.checkpoint_lsn == label_.checkpoint_lsn;
+  pending_backup_ = {
+      .start_lsn = label_.start_lsn,
+      .checkpoint_lsn = label_.checkpoint_lsn,
+      .checkpoint_crc = has_start_checkpoint ? compute_checkpoint_crc(control_file_.checkpoint) : 0,
+      .end_timeline = label_.is_from_standby
+                          ? std::max(label_.timeline, control_file_.min_recovery_timeline)
+                          : label_.timeline,
+      .has_end_record = label_.is_from_standby ? 0U : 1U};
   return {};
 }
 
@@ -202,6 +213,7 @@ Status BaseBackupReader::apply_manifest(const BackupManifest& manifest) {
   }
   has_manifest_ = true;
   cursor_.consistent_lsn = manifest.end_lsn;
+  pending_backup_.end_timeline = manifest.end_timeline;
   return {};
 }
 

@@ -10,6 +10,7 @@
 #include "postgres/backup_manifest.h"
 #include "postgres/control_file.h"
 #include "postgres/data_directory.h"
+#include "postgres/pending_backup.h"
 #include "postgres/relation_file_source.h"
 #include "postgres/wal_cursor.h"
 
@@ -61,6 +62,7 @@ class BaseBackupReader {
 
   // Returns the position at which replay of the backup starts.
   [[nodiscard]] const WalCursor& get_cursor() const { return cursor_; }
+  [[nodiscard]] const PendingBackup& get_pending_backup() const { return pending_backup_; }
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
   [[nodiscard]] const BackupLabel& get_label() const { return label_; }
   [[nodiscard]] const ControlFile& get_control_file() const { return control_file_; }
@@ -105,6 +107,7 @@ class BaseBackupReader {
   ControlFile control_file_;
   bool has_manifest_ = false;
   WalCursor cursor_;
+  PendingBackup pending_backup_;
   std::vector<ForkLength> forks_;
   std::map<ForkSegment, SourceFile> files_;  // Those with at least one page.
   uint64_t page_bytes_ = 0;

@@ -34,7 +34,8 @@ struct ServerStatus {
   Checkpoint checkpoint;
   Lsn unlogged_lsn{1000};  // The first that PostgreSQL gives to a page of an unlogged index.
   Lsn min_recovery_lsn;
-  std::array<uint8_t, 32> other_recovery_fields{};  // Overlaps wal_level.
+  uint32_t min_recovery_timeline = 0;
+  std::array<uint8_t, 28> other_recovery_fields{};  // Overlaps wal_level.
 };
 static_assert(kStatusOffset + sizeof(ServerStatus) == kWalLogHintsOffset);
 
@@ -91,6 +92,8 @@ Result<ControlFile> parse_control_file(ByteSpan bytes) {
       .is_in_archive_recovery =
           status.state == kShutDownInRecovery || status.state == kInArchiveRecovery,
       .min_recovery_lsn = status.min_recovery_lsn,
+      .min_recovery_timeline = status.min_recovery_timeline,
+      .checkpoint_lsn = status.checkpoint_lsn,
       .checkpoint = status.checkpoint,
       .parameters = {.limits = load<decltype(ServerParameters::limits)>(&bytes[kLimitsOffset]),
                      .wal_level = load<uint32_t>(&bytes[kWalLevelOffset]),

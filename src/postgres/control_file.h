@@ -65,6 +65,8 @@ struct ControlFile {
   bool has_wal_log_hints = false;
   bool is_in_archive_recovery = false;  // Also if it has shut down in that state.
   Lsn min_recovery_lsn;                 // 0 unless the server is in recovery.
+  uint32_t min_recovery_timeline = 0;
+  Lsn checkpoint_lsn;
   Checkpoint checkpoint;
   ServerParameters parameters;
 };

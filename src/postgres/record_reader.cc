@@ -125,7 +125,8 @@ RecordReader::Stop RecordReader::check_page_header(const WalPageHeader& header) 
                   fmt::format("invalid page flags={:#06x}", header.flags));
   }
   if (header.timeline < page_timeline_) {
-    return report(Outcome::kInvalid, position_,
+    // A promotion recycles the segments that were not replayed, possibly under their own numbers.
+    return report(Outcome::kEndOfWal, position_,
                   fmt::format("timeline decreases from {} to {}", page_timeline_, header.timeline));
   }
   return std::nullopt;

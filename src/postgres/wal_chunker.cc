@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "postgres/backup_recovery.h"
 #include "postgres/record_reader.h"
 #include "postgres/recovery_checks.h"
 
@@ -42,6 +43,15 @@ struct WalChunker::State {
     return error.has_value() || stop_reason != StopReason::kNeedsMoreBytes;
   }
 
+  Status check_record() {
+    const WalRecord& record = reader.get_record().record;
+    RETURN_IF_ERROR(check_recoverable(record, cursor.timeline, reader.get_cursor()));
+    if (!options.pending_backup) return {};
+    Status status = advance_pending_backup(options.pending_backup, record, reader.get_cursor());
+    if (!status) stop_reason = StopReason::kDivergedFromBackup;
+    return status;
+  }
+
   // Returns true if the reader has a record that belongs in a chunk.
   bool read_record() {
     if (options.until_lsn < cursor.end_lsn + sizeof(RecordHeader)) {
@@ -52,8 +62,7 @@ struct WalChunker::State {
       case RecordReader::Outcome::kRecord:
         if (reader.get_cursor().end_lsn > options.until_lsn) {
           stop_reason = StopReason::kReachedUntilLsn;
-        } else if (const Status status = check_recoverable(reader.get_record().record,
-                                                           cursor.timeline, reader.get_cursor())) {
+        } else if (const Status status = check_record()) {
           return true;
         } else {
           error = status.error();
@@ -136,6 +145,10 @@ Result<std::optional<WalChunk>> WalChunker::read_chunk() {
 WalChunker::StopReason WalChunker::get_stop_reason() const { return state_->stop_reason; }
 
 const WalCursor& WalChunker::get_cursor() const { return state_->cursor; }
+
+const std::optional<PendingBackup>& WalChunker::get_pending_backup() const {
+  return state_->options.pending_backup;
+}
 
 size_t WalChunker::get_buffered_size() const { return state_->get_buffered().size(); }
 

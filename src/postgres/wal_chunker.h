@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "postgres/pending_backup.h"
 #include "postgres/wal_cursor.h"
 
 namespace pagestore::postgres {
@@ -27,6 +28,8 @@ class WalChunker {
     size_t target_chunk_size = 256 * kKiB;
     // No record that ends after this LSN is yielded.
     Lsn until_lsn = kMaxLsn;
+    // The base backup whose end the cursor has not reached.
+    std::optional<PendingBackup> pending_backup;
   };
 
   // Why the last call of read_chunk returned no chunk.
@@ -36,6 +39,8 @@ class WalChunker {
     // first part of a record that was never completed.
     kEndOfWal,
     kReachedUntilLsn,
+    // The next record is well-formed, but not of the pending backup. read_chunk returns the cause.
+    kDivergedFromBackup,
   };
 
   // The stream starts at cursor.end_lsn, or at the first byte of any segment if cursor is unbound.
@@ -55,6 +60,9 @@ class WalChunker {
   // Returns the cursor after the last chunk. To read a growing file again after kEndOfWal, make a
   // new chunker from it.
   [[nodiscard]] const WalCursor& get_cursor() const;
+
+  // Returns Options::pending_backup for get_cursor().
+  [[nodiscard]] const std::optional<PendingBackup>& get_pending_backup() const;
 
   // Returns the number of buffered bytes that are in no chunk yet.
   [[nodiscard]] size_t get_buffered_size() const;

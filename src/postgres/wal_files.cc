@@ -29,9 +29,13 @@ std::string get_history_file_name(uint32_t timeline) {
   return fmt::format("{:08X}.history", timeline);
 }
 
+std::optional<uint32_t> parse_history_file_name(std::string_view name) {
+  const auto timeline = parse_number<uint32_t>(name.substr(0, name.find('.')), 16);
+  return timeline && name == get_history_file_name(*timeline) ? timeline : std::nullopt;
+}
+
 Result<TimelineHistory> parse_timeline_history(uint32_t timeline, std::string_view content) {
   TimelineHistory history;
-  TimelineRange previous{.end_lsn = Lsn{}};
   std::istringstream lines{std::string(content)};
   for (std::string line; std::getline(lines, line);) {
     std::string timeline_text;
@@ -40,20 +44,34 @@ Result<TimelineHistory> parse_timeline_history(uint32_t timeline, std::string_vi
     if (timeline_text.empty() || timeline_text.starts_with('#')) continue;
     const uint32_t ancestor = parse_number<uint32_t>(timeline_text).value_or(0);
     const Result<Lsn> end_lsn = parse_lsn(lsn_text);
-    if (ancestor <= previous.timeline || ancestor >= timeline || !end_lsn) {
+    if (ancestor <= (history.empty() ? 0 : history.back().timeline) || ancestor >= timeline ||
+        !end_lsn) {
       return make_error(ErrorCode::kInvalidWal, "{} has an invalid line: \"{}\"",
                         get_history_file_name(timeline), line);
     }
-    previous = history.emplace_back(TimelineRange{ancestor, previous.end_lsn, *end_lsn});
+    history.push_back({.timeline = ancestor, .end_lsn = *end_lsn});
   }
-  history.push_back({timeline, previous.end_lsn, kMaxLsn});
+  history.push_back({.timeline = timeline});
+  // A recovery copies the whole history of its target timeline, also if it stops before that
+  // timeline starts. So a switch point ends every earlier line as well.
+  for (size_t index = history.size() - 1; index > 0; --index) {
+    Lsn& switch_lsn = history[index - 1].end_lsn;
+    switch_lsn = std::min(switch_lsn, history[index].end_lsn);
+    history[index].start_lsn = switch_lsn;
+  }
+  std::erase_if(history, [&](const TimelineRange& range) {
+    return range.timeline != timeline && range.start_lsn == range.end_lsn;
+  });
   return history;
 }
 
+const TimelineRange& find_timeline_range(const TimelineHistory& history, Lsn lsn) {
+  const auto range = std::ranges::upper_bound(history, lsn, {}, &TimelineRange::end_lsn);
+  return range == history.end() ? history.back() : *range;
+}
+
 uint32_t find_timeline(const TimelineHistory& history, Lsn lsn) {
-  const auto range = std::ranges::find_if(
-      history, [&](const TimelineRange& candidate) { return lsn < candidate.end_lsn; });
-  return range == history.end() ? history.back().timeline : range->timeline;
+  return find_timeline_range(history, lsn).timeline;
 }
 
 Status check_history_contains(const TimelineHistory& history, const WalCursor& cursor) {

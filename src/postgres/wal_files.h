@@ -28,6 +28,8 @@ struct SegmentFileName {
 [[nodiscard]] std::string get_segment_file_name(uint32_t timeline, Lsn lsn, uint32_t segment_size);
 
 [[nodiscard]] std::string get_history_file_name(uint32_t timeline);
+// Returns the timeline, or nullopt if name is not that of a history file.
+[[nodiscard]] std::optional<uint32_t> parse_history_file_name(std::string_view name);
 
 // The bytes of the stream from start_lsn up to but excluding end_lsn were written on timeline.
 struct TimelineRange {
@@ -44,6 +46,7 @@ Result<TimelineHistory> parse_timeline_history(uint32_t timeline, std::string_vi
 
 // Returns the timeline on which the byte at lsn was written.
 [[nodiscard]] uint32_t find_timeline(const TimelineHistory& history, Lsn lsn);
+[[nodiscard]] const TimelineRange& find_timeline_range(const TimelineHistory& history, Lsn lsn);
 
 // Returns kInvalidWal unless the stream that ends at the bound cursor is a prefix of history.
 Status check_history_contains(const TimelineHistory& history, const WalCursor& cursor);

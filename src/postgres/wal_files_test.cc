@@ -31,6 +31,17 @@ TEST(WalFilesTest, HistoryContainsOnlyPrefixesOfItsAncestors) {
   EXPECT_FALSE(parse_timeline_history(2, "2 0/1000"));
 }
 
+TEST(WalFilesTest, LaterSwitchPointEndsEveryEarlierLine) {
+  const TimelineHistory history =
+      parse_timeline_history(5, "1 0/1000\n2 0/5000\n3 0/6000\n4 0/2000\n").value();
+  EXPECT_EQ(find_timeline(history, Lsn{0x1FFF}), 2);
+  EXPECT_EQ(find_timeline(history, Lsn{0x2000}), 5);
+  EXPECT_EQ(find_timeline(history, Lsn{0x5800}), 5);
+  EXPECT_TRUE(check_history_contains(history, {.end_lsn = Lsn{0x2000}, .timeline = 2}));
+  EXPECT_FALSE(check_history_contains(history, {.end_lsn = Lsn{0x2008}, .timeline = 2}));
+  EXPECT_FALSE(check_history_contains(history, {.end_lsn = Lsn{0x5800}, .timeline = 3}));
+}
+
 TEST(WalFilesTest, PositionsWithinARecordHeaderSkipPageHeaders) {
   const auto find_crc = [](uint64_t lsn) {
     return find_last_crc_lsn({.last_record_lsn = Lsn{lsn}, .segment_size = kSegmentSize})->value;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "postgres/backup_recovery.h"
 #include "postgres/redo/resource_manager.h"
 #include "postgres/wal_decoder.h"
 #include "postgres/wal_format.h"
@@ -24,9 +25,11 @@ bool is_xlog_record(const WalRecord& record, uint8_t info, size_t data_size) {
 Result<Lsn> visit_records(const BaseBackupReader& backup,
                           const std::function<Status(const DecodedRecord&)>& visit_record) {
   const postgres::WalCursor& cursor = backup.get_cursor();
+  std::optional<postgres::PendingBackup> pending_backup = backup.get_pending_backup();
   ASSIGN_OR_RETURN(SegmentReader reader,
                    SegmentReader::open(backup.get_directory() / "pg_wal", cursor,
-                                       {.chunker = {.until_lsn = cursor.consistent_lsn}}));
+                                       {.chunker = {.until_lsn = cursor.consistent_lsn},
+                                        .timeline = pending_backup->end_timeline}));
   postgres::WalDecoder decoder(postgres::WalDecoder::CrcCheck::kSkip);
   while (true) {
     ASSIGN_OR_RETURN(const auto chunk, reader.read_chunk());
@@ -37,10 +40,8 @@ Result<Lsn> visit_records(const BaseBackupReader& backup,
       if (decoded == nullptr) break;
       RETURN_IF_ERROR(visit_record(*decoded));
       const WalRecord& record = decoded->record;
-      if (is_xlog_record(record, postgres::kXlogBackupEnd, sizeof(Lsn)) &&
-          load<Lsn>(record.main_data.data()) == backup.get_label().start_lsn) {
-        return std::min(record.end_lsn, cursor.consistent_lsn);
-      }
+      RETURN_IF_ERROR(advance_pending_backup(pending_backup, record, decoder.get_cursor()));
+      if (!pending_backup) return std::min(record.end_lsn, cursor.consistent_lsn);
     }
   }
   if (reader.has_reached_until_lsn()) return cursor.consistent_lsn;

@@ -97,15 +97,15 @@ Status ReplicationConnection::receive_input(Lock& lock, Clock::time_point deadli
   return {};
 }
 
+Status ReplicationConnection::receive_answer(Lock& lock, Clock::time_point deadline) {
+  if (Clock::now() < deadline) return receive_input(lock, deadline);
+  return make_error(ErrorCode::kUnavailable, "source: no answer within {} s",
+                    kCommandTimeout.count());
+}
+
 Result<ReplicationConnection::QueryResult> ReplicationConnection::wait_for_result(Lock& lock) {
   const Clock::time_point deadline = Clock::now() + kCommandTimeout;
-  while (PQisBusy(connection_) != 0) {
-    if (Clock::now() >= deadline) {
-      return make_error(ErrorCode::kUnavailable, "source: no answer within {} s",
-                        kCommandTimeout.count());
-    }
-    RETURN_IF_ERROR(receive_input(lock, deadline));
-  }
+  while (PQisBusy(connection_) != 0) RETURN_IF_ERROR(receive_answer(lock, deadline));
   return QueryResult(PQgetResult(connection_), PQclear);
 }
 
@@ -209,12 +209,39 @@ Result<std::optional<ReplicationConnection::Message>> ReplicationConnection::rea
                     "source: the stream ended with a shutdown or a timeline switch");
 }
 
-void ReplicationConnection::send_status(Lsn flushed_lsn, bool requests_reply) {
+Status ReplicationConnection::discard_copy_data(Lock& lock) {
+  for (Clock::time_point deadline = Clock::now() + kCommandTimeout;;) {
+    char* data = nullptr;
+    const int size = PQgetCopyData(connection_, &data, /*async=*/1);
+    PQfreemem(data);
+    if (size == -1) return {};
+    if (size < 0) return make_connection_error();
+    if (size == 0) RETURN_IF_ERROR(receive_answer(lock, deadline));
+    if (size > 0) deadline = Clock::now() + kCommandTimeout;
+  }
+}
+
+Status ReplicationConnection::end_stream() {
+  Lock lock(mutex_);
+  while (true) {
+    ASSIGN_OR_RETURN(const QueryResult result, wait_for_result(lock));
+    if (result == nullptr) return {};
+    const ExecStatusType state = PQresultStatus(result.get());
+    if (state == PGRES_COPY_OUT) RETURN_IF_ERROR(discard_copy_data(lock));
+    const bool is_sending = state == PGRES_COPY_BOTH || state == PGRES_COPY_IN;
+    if ((is_sending && PQputCopyEnd(connection_, nullptr) != 1) ||
+        PQstatus(connection_) != CONNECTION_OK) {
+      return make_connection_error();
+    }
+  }
+}
+
+void ReplicationConnection::send_status(Lsn written_lsn, Lsn flushed_lsn, bool requests_reply) {
   const auto time = std::chrono::system_clock::now().time_since_epoch() - kEpochOffset;
   const uint64_t lsn = flushed_lsn.value;
   Bytes message;
   message.push_back('r');
-  for (const uint64_t field : {lsn, lsn, lsn, static_cast<uint64_t>(time / 1us)}) {
+  for (const uint64_t field : {written_lsn.value, lsn, lsn, static_cast<uint64_t>(time / 1us)}) {
     store(message.extend(sizeof(field)), __builtin_bswap64(field));
   }
   message.push_back(requests_reply ? 1 : 0);

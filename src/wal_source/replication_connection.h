@@ -63,9 +63,12 @@ class ReplicationConnection {
   // and kInvalidWal if the server has removed the requested WAL.
   Result<std::optional<Message>> read_message(std::chrono::milliseconds timeout);
 
-  // Reports flushed_lsn as written, flushed and applied. Never blocks; read_message reports a
-  // failure.
-  void send_status(Lsn flushed_lsn, bool requests_reply);
+  // Discards the rest of the stream, also after its end or an error, so that a command can follow.
+  Status end_stream();
+
+  // Reports flushed_lsn, which may be 0 for none, as flushed and applied. Never blocks;
+  // read_message reports a failure.
+  void send_status(Lsn written_lsn, Lsn flushed_lsn, bool requests_reply);
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -75,6 +78,8 @@ class ReplicationConnection {
   Status receive_input(Lock& lock, Clock::time_point deadline);
   Result<QueryResult> wait_for_result(Lock& lock);
   Result<QueryResult> wait_for_success(Lock& lock, const WaitCheck& check_wait);
+  Status discard_copy_data(Lock& lock);
+  Status receive_answer(Lock& lock, Clock::time_point deadline);
   [[nodiscard]] Failure make_connection_error() const;
 
   std::mutex mutex_;

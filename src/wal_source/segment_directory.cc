@@ -15,13 +15,20 @@ Result<SegmentDirectory> SegmentDirectory::open(const fs::path& directory,
                                                 std::optional<uint32_t> timeline) {
   SegmentDirectory result;
   result.directory_ = directory;
-  ASSIGN_OR_RETURN(std::vector<SegmentFile> files, list_segment_files(directory));
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, list_file_names(directory));
+  ASSIGN_OR_RETURN(std::vector<SegmentFile> files, list_segment_files(directory, names));
   RETURN_IF_ERROR(result.read_segment_size(files, cursor));
   const bool is_bound = cursor.end_lsn != Lsn{};
   // The names sort by timeline first.
-  RETURN_IF_ERROR(result.read_history(
-      timeline.value_or(std::max(files.back().fields.timeline, cursor.timeline)),
-      is_bound ? cursor.timeline : files.front().fields.timeline));
+  uint32_t newest_timeline = std::max(files.back().fields.timeline, cursor.timeline);
+  // A server archives the history file at its promotion, and the first segment only when it is
+  // full.
+  for (const std::string& name : names) {
+    newest_timeline =
+        std::max(newest_timeline, postgres::parse_history_file_name(name).value_or(0));
+  }
+  RETURN_IF_ERROR(result.read_history(timeline.value_or(newest_timeline),
+                                      is_bound ? cursor.timeline : files.front().fields.timeline));
   if (is_bound) RETURN_IF_ERROR(postgres::check_history_contains(result.history_, cursor));
   for (SegmentFile& file : files) result.select_file(std::move(file));
   if (result.files_.empty()) {
@@ -32,15 +39,14 @@ Result<SegmentDirectory> SegmentDirectory::open(const fs::path& directory,
 }
 
 Result<std::vector<SegmentDirectory::SegmentFile>> SegmentDirectory::list_segment_files(
-    const fs::path& path) {
-  ASSIGN_OR_RETURN(std::vector<std::string> names, list_file_names(path));
+    const fs::path& path, std::span<const std::string> names) {
   std::vector<SegmentFile> files;
   for (const std::string& name : names) {
     const std::optional<postgres::SegmentFileName> fields = postgres::parse_segment_file_name(name);
     if (!fields) continue;
     const std::string& suffix = fields->suffix;
     if (suffix.empty() || suffix == ".partial") files.push_back({name, *fields});
-    for (const char* extension : {".gz", ".lz4", ".zst"}) {
+    for (const char* extension : {".gz", ".lz", ".zst", ".bz2", ".xz", ".br"}) {
       const std::string plain_name = name.substr(0, name.size() - suffix.size());
       if (!suffix.starts_with(extension) || std::ranges::binary_search(names, plain_name)) continue;
       return make_error(ErrorCode::kInvalidArgument, "{} is compressed; decompress it first",
@@ -123,20 +129,22 @@ Result<size_t> SegmentDirectory::read_durably_at(Lsn lsn, MutableByteSpan bytes)
   return read_size;
 }
 
-Result<bool> SegmentDirectory::is_page_written(Lsn page_lsn) {
+Result<bool> SegmentDirectory::is_page_written(Lsn page_lsn, uint32_t min_timeline) {
   std::array<uint8_t, sizeof(postgres::WalPageHeader)> bytes{};
   RETURN_IF_ERROR(read_at(page_lsn, bytes));
-  return load<postgres::WalPageHeader>(bytes.data()).page_lsn == page_lsn.value;
+  const auto header = load<postgres::WalPageHeader>(bytes.data());
+  return header.page_lsn == page_lsn.value && header.timeline >= min_timeline;
 }
 
-Result<std::optional<Lsn>> SegmentDirectory::find_written_page_after(Lsn page_lsn) {
+Result<std::optional<Lsn>> SegmentDirectory::find_written_page_after(Lsn page_lsn,
+                                                                     uint32_t min_timeline) {
   const Lsn segment_end_lsn = get_segment_start(page_lsn) + segment_size_;
   for (Lsn lsn = page_lsn + kWalPageSize; lsn < segment_end_lsn; lsn = lsn + kWalPageSize) {
-    ASSIGN_OR_RETURN(const bool is_written, is_page_written(lsn));
+    ASSIGN_OR_RETURN(const bool is_written, is_page_written(lsn, min_timeline));
     if (is_written) return lsn;
   }
   for (auto entry = files_.lower_bound(segment_end_lsn); entry != files_.end(); ++entry) {
-    ASSIGN_OR_RETURN(const bool is_written, is_page_written(entry->first));
+    ASSIGN_OR_RETURN(const bool is_written, is_page_written(entry->first, min_timeline));
     if (is_written) return entry->first;
   }
   return std::nullopt;

@@ -13,9 +13,9 @@ namespace pagestore::wal_source {
 // The set of files is that at the time of open(). Not thread-safe.
 class SegmentDirectory {
  public:
-  // Selects the files on the history of timeline, by default the newest that has a segment, and
-  // ignores all other files. Returns kInvalidWal if they are from another cluster than a bound
-  // cursor, or if that cursor is not on the history.
+  // Selects the files on the history of timeline, by default the newest that has a segment or a
+  // history file, and ignores all other files. Returns kInvalidWal if they are from another cluster
+  // than a bound cursor, or if that cursor is not on the history.
   static Result<SegmentDirectory> open(const std::filesystem::path& directory,
                                        const postgres::WalCursor& cursor,
                                        std::optional<uint32_t> timeline);
@@ -27,13 +27,15 @@ class SegmentDirectory {
   // it flushes it, and would otherwise lose in a power failure what the log has already accepted.
   Result<size_t> read_durably_at(Lsn lsn, MutableByteSpan bytes);
 
-  // Returns whether the WAL page at page_lsn has been written, as opposed to being missing,
-  // preallocated or recycled.
-  Result<bool> is_page_written(Lsn page_lsn);
+  // Returns whether the WAL page at page_lsn has been written on min_timeline or a later one, as
+  // opposed to being missing, preallocated or recycled.
+  Result<bool> is_page_written(Lsn page_lsn, uint32_t min_timeline = 0);
 
   // Returns the first written page after page_lsn in its segment, or else the first later segment
   // whose first page is written.
-  Result<std::optional<Lsn>> find_written_page_after(Lsn page_lsn);
+  Result<std::optional<Lsn>> find_written_page_after(Lsn page_lsn, uint32_t min_timeline);
+
+  [[nodiscard]] const postgres::TimelineHistory& get_history() const { return history_; }
 
   // Returns, for messages, why the page at lsn has no content.
   [[nodiscard]] std::string describe_absence(Lsn lsn) const;
@@ -50,7 +52,8 @@ class SegmentDirectory {
   };
 
   SegmentDirectory() = default;
-  static Result<std::vector<SegmentFile>> list_segment_files(const std::filesystem::path& path);
+  static Result<std::vector<SegmentFile>> list_segment_files(const std::filesystem::path& path,
+                                                             std::span<const std::string> names);
   Status read_segment_size(std::span<const SegmentFile> files, const postgres::WalCursor& cursor);
   Status read_history(uint32_t timeline, uint32_t oldest_timeline);
   void select_file(SegmentFile file);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "postgres/backup_recovery.h"
 #include "postgres/wal_format.h"
 
 namespace pagestore::wal_source {
@@ -21,17 +22,20 @@ Result<SegmentReader> SegmentReader::open(const std::filesystem::path& directory
                    SegmentDirectory::open(directory, cursor, options.timeline));
   SegmentReader reader(std::move(segments), cursor, options);
   RETURN_IF_ERROR(reader.check_last_record());
+  if (options.chunker.pending_backup) RETURN_IF_ERROR(reader.check_pending_backup());
   return reader;
 }
 
 SegmentReader::SegmentReader(SegmentDirectory directory, const postgres::WalCursor& cursor,
                              const Options& options)
     : directory_(std::move(directory)), options_(options), read_buffer_(kReadSize) {
-  restart_at(cursor);
+  restart_at(cursor, options.chunker.pending_backup);
   start_lsn_ = read_lsn_;
 }
 
-void SegmentReader::restart_at(const postgres::WalCursor& cursor) {
+void SegmentReader::restart_at(const postgres::WalCursor& cursor,
+                               const std::optional<postgres::PendingBackup>& pending_backup) {
+  options_.chunker.pending_backup = pending_backup;
   read_lsn_ = cursor.end_lsn == Lsn{} ? directory_.get_start_lsn() : cursor.end_lsn;
   chunker_ = std::make_unique<postgres::WalChunker>(cursor, options_.chunker);
 }
@@ -47,15 +51,67 @@ Status SegmentReader::check_last_record() {
   // An older copy of the segment has zeros there.
   const auto crc = load<uint32_t>(bytes.data());
   if (!is_written || crc == 0) return {};
+  has_start_record_ = true;
   return postgres::check_last_record_crc(get_cursor(), crc);
+}
+
+// Reads ahead, since only the checkpoint and the end of the backup show whose WAL precedes them,
+// and no record can be removed from a log.
+Status SegmentReader::check_pending_backup() {
+  const postgres::WalCursor cursor = get_cursor();
+  const postgres::PendingBackup backup = *options_.chunker.pending_backup;
+  RETURN_IF_ERROR(postgres::check_history_contains_end(directory_.get_history(), cursor, backup));
+  const Lsn until_lsn = std::exchange(options_.chunker.until_lsn, kMaxLsn);
+  restart_at(cursor, backup);
+  while (chunker_->get_pending_backup()) {
+    const auto chunk = read_chunk();
+    if (chunk && chunk->has_value()) continue;
+    const Lsn checkpoint_lsn = chunker_->get_pending_backup()->checkpoint_lsn;
+    const bool lacks_checkpoint = checkpoint_lsn != Lsn{};
+    if (lacks_checkpoint || chunker_->get_stop_reason() == StopReason::kDivergedFromBackup) {
+      RETURN_IF_ERROR(chunk);
+    }
+    if (!lacks_checkpoint || get_cursor() == cursor) break;
+    return make_error(ErrorCode::kInvalidWal,
+                      "lsn={}: the WAL ends before the base backup's checkpoint record at {}, "
+                      "without which it cannot be identified",
+                      get_cursor().end_lsn, checkpoint_lsn);
+  }
+  options_.chunker.until_lsn = until_lsn;
+  torn_tail_.clear();
+  restart_at(cursor, backup);
+  return {};
 }
 
 Result<std::optional<postgres::WalChunk>> SegmentReader::read_chunk() {
   auto chunk = read_contiguous_chunk();
   if (chunk) return chunk;
+  ASSIGN_OR_RETURN(const bool is_at_end, is_at_recycled_bytes());
   // A server may have been writing the bytes, which it has finished if the defect is not real.
-  restart_at(get_cursor());
+  restart_at(get_cursor(), chunker_->get_pending_backup());
+  if (is_at_end) return std::nullopt;
   return read_contiguous_chunk();
+}
+
+// A standby does not zero the rest of its last page, which keeps the content of a recycled file.
+// Unlike damaged records, that content has no link to the last record or to a later one.
+Result<bool> SegmentReader::is_at_recycled_bytes() {
+  const postgres::WalCursor& cursor = get_cursor();
+  const size_t page_offset = cursor.end_lsn.value % kWalPageSize;
+  if (page_offset == 0 || (cursor.end_lsn == start_lsn_ && !has_start_record_)) return false;
+  ASSIGN_OR_RETURN(const auto later_lsn, directory_.find_written_page_after(
+                                             cursor.end_lsn - page_offset, cursor.timeline));
+  if (later_lsn) return false;
+  const MutableByteSpan bytes = MutableByteSpan(read_buffer_).first(kWalPageSize - page_offset);
+  ASSIGN_OR_RETURN(const size_t read_size, directory_.read_at(cursor.end_lsn, bytes));
+  for (size_t offset = 0; offset + sizeof(Lsn) <= read_size; offset += sizeof(Lsn)) {
+    const auto link = load<Lsn>(&bytes[offset]);
+    if (link == cursor.last_record_lsn ||
+        (link >= cursor.end_lsn && link < cursor.end_lsn + offset)) {
+      return false;
+    }
+  }
+  return true;
 }
 
 Result<std::optional<postgres::WalChunk>> SegmentReader::read_contiguous_chunk() {
@@ -64,7 +120,7 @@ Result<std::optional<postgres::WalChunk>> SegmentReader::read_contiguous_chunk()
     if (!chunk || chunk->has_value()) return chunk;
     if (chunker_->get_stop_reason() != StopReason::kNeedsMoreBytes) break;
     // The file of a segment that ends with a switch record need not contain the padding.
-    if (read_lsn_ < get_cursor().end_lsn) restart_at(get_cursor());
+    if (read_lsn_ < get_cursor().end_lsn) restart_at(get_cursor(), chunker_->get_pending_backup());
     ASSIGN_OR_RETURN(const size_t read_size, directory_.read_durably_at(read_lsn_, read_buffer_));
     if (read_size == 0) break;
     chunker_->append_bytes(ByteSpan(read_buffer_).first(read_size));
@@ -89,14 +145,15 @@ Status SegmentReader::check_end_of_wal() {
     // Skips the pages of the incomplete record, all of which the chunker has been given.
     while (is_written && page_lsn + kWalPageSize <= read_lsn_) {
       page_lsn = page_lsn + kWalPageSize;
-      ASSIGN_OR_RETURN(is_written, directory_.is_page_written(page_lsn));
+      ASSIGN_OR_RETURN(is_written, directory_.is_page_written(page_lsn, get_cursor().timeline));
     }
     absent_lsn = is_written ? read_lsn_ : page_lsn;
   } else if (!is_written) {
     absent_lsn = end_lsn;
   }
   const std::string cause = directory_.describe_absence(absent_lsn);
-  ASSIGN_OR_RETURN(const auto later_lsn, directory_.find_written_page_after(page_lsn));
+  ASSIGN_OR_RETURN(const auto later_lsn,
+                   directory_.find_written_page_after(page_lsn, get_cursor().timeline));
   if (later_lsn) {
     return make_error(ErrorCode::kInvalidWal, "lsn={}: gap in the WAL, which continues at {}: {}",
                       end_lsn, *later_lsn, cause);

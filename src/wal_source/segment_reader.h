@@ -19,7 +19,8 @@ class SegmentReader {
   };
 
   // Starts at cursor, or at the first segment if cursor is unbound. Returns kInvalidWal if the
-  // files are from another cluster, or their history has diverged from that of cursor.
+  // files are from another cluster, or their history has diverged from that of cursor or of the
+  // pending backup.
   static Result<SegmentReader> open(const std::filesystem::path& directory,
                                     const postgres::WalCursor& cursor, const Options& options);
 
@@ -44,8 +45,11 @@ class SegmentReader {
  private:
   SegmentReader(SegmentDirectory directory, const postgres::WalCursor& cursor,
                 const Options& options);
-  void restart_at(const postgres::WalCursor& cursor);
+  void restart_at(const postgres::WalCursor& cursor,
+                  const std::optional<postgres::PendingBackup>& pending_backup);
   Status check_last_record();
+  Status check_pending_backup();
+  Result<bool> is_at_recycled_bytes();
   Result<std::optional<postgres::WalChunk>> read_contiguous_chunk();
   Status check_end_of_wal();
 
@@ -56,6 +60,7 @@ class SegmentReader {
   Lsn read_lsn_;  // The next byte for the chunker.
   Bytes read_buffer_;
   std::string torn_tail_;
+  bool has_start_record_ = false;  // The directory has the last record of the initial cursor.
 };
 
 }  // namespace pagestore::wal_source

@@ -2,77 +2,19 @@
 
 #include <algorithm>
 
-#include "base/parse_number.h"
-#include "postgres/wal_files.h"
-#include "postgres/wal_version.h"
-
 namespace pagestore::wal_source {
 namespace {
 
 using namespace std::chrono_literals;
 using postgres::WalCursor;
+using StopReason = postgres::WalChunker::StopReason;
 
 constexpr auto kPingInterval = 5s;
 constexpr auto kIdleTimeout = 30s;
 constexpr size_t kMaxBatchSize = kMiB;
 constexpr size_t kMaxSlotNameLength = 63;
-
-struct SourceState {
-  uint64_t system_identifier = 0;
-  Lsn flushed_lsn;
-  postgres::TimelineHistory history;
-};
-
-Result<SourceState> read_source_state(ReplicationConnection& connection) {
-  RETURN_IF_ERROR(check_server_version(connection));
-  ASSIGN_OR_RETURN(const auto identity, connection.run_command("IDENTIFY_SYSTEM", 3));
-  SourceState state{.system_identifier = parse_number<uint64_t>(identity[0]).value_or(0)};
-  ASSIGN_OR_RETURN(state.flushed_lsn, parse_lsn(identity[2]));
-  const uint32_t timeline = parse_number<uint32_t>(identity[1]).value_or(1);
-  ReplicationConnection::Row history_file(2);
-  if (timeline > 1) {
-    ASSIGN_OR_RETURN(history_file,
-                     connection.run_command(fmt::format("TIMELINE_HISTORY {}", timeline), 2));
-  }
-  ASSIGN_OR_RETURN(state.history, postgres::parse_timeline_history(timeline, history_file[1]));
-  return state;
-}
-
-Status check_source(const SourceState& source, const WalCursor& cursor, bool is_standby) {
-  if (source.system_identifier != cursor.system_identifier) {
-    return make_error(ErrorCode::kInvalidWal,
-                      "lsn={}: the source is another cluster: system_identifier={} expected={}",
-                      cursor.end_lsn, source.system_identifier, cursor.system_identifier);
-  }
-  if (is_standby && source.flushed_lsn < cursor.end_lsn) {
-    return make_error(ErrorCode::kUnavailable, "the source is a standby that has not reached {}",
-                      cursor.end_lsn);
-  }
-  RETURN_IF_ERROR(postgres::check_history_contains(source.history, cursor));
-  if (source.flushed_lsn >= cursor.end_lsn) return {};
-  return make_error(ErrorCode::kInvalidWal,
-                    "lsn={}: diverged history: the source's WAL ends at {}, before the log's end",
-                    cursor.end_lsn, source.flushed_lsn);
-}
-
-Result<Lsn> find_current_segment(ReplicationConnection& connection, const SourceState& source) {
-  ASSIGN_OR_RETURN(const uint32_t size, read_wal_segment_size(connection));
-  return source.flushed_lsn - source.flushed_lsn.value % size;
-}
-
-// Starts at the CRC of the last record if that is in the segment that the server must still have.
-Lsn choose_stream_start(const WalCursor& cursor) {
-  const Lsn segment_lsn = cursor.end_lsn - cursor.end_lsn.value % cursor.segment_size;
-  const std::optional<Lsn> crc_lsn = postgres::find_last_crc_lsn(cursor);
-  return crc_lsn && *crc_lsn >= segment_lsn ? *crc_lsn : cursor.end_lsn;
-}
-
-// Returns the SLOT clause of START_REPLICATION.
-Result<std::string> prepare_slot(ReplicationConnection& connection, const std::string& name) {
-  if (name.empty()) return "";
-  RETURN_IF_ERROR(create_slot_if_missing(connection, name));
-  return fmt::format(R"(SLOT "{}" )", name);
-}
+// Of the WAL in one message of a WAL sender.
+constexpr size_t kMaxMessageSize = 128 * kKiB;
 
 bool is_slot_name_character(char character) {
   return (character >= 'a' && character <= 'z') || (character >= '0' && character <= '9') ||
@@ -81,58 +23,107 @@ bool is_slot_name_character(char character) {
 
 }  // namespace
 
-Result<std::shared_ptr<WalReceiver>> WalReceiver::open(const Options& options,
-                                                       const WalCursor& cursor) {
+Result<std::shared_ptr<WalReceiver>> WalReceiver::open(
+    const Options& options, const WalCursor& cursor,
+    const std::optional<postgres::PendingBackup>& pending_backup,
+    const ReplicationConnection::WaitCheck& check_wait) {
   ASSIGN_OR_RETURN(auto connection, ReplicationConnection::connect(options.conninfo));
-  ASSIGN_OR_RETURN(const SourceState source, read_source_state(*connection));
-  Lsn stream_lsn;
-  if (cursor.end_lsn == Lsn{}) {
-    ASSIGN_OR_RETURN(stream_lsn, find_current_segment(*connection, source));
-  } else {
-    const bool is_standby = connection->get_parameter("in_hot_standby") == "on";
-    RETURN_IF_ERROR(check_source(source, cursor, is_standby));
-    stream_lsn = choose_stream_start(cursor);
+  ASSIGN_OR_RETURN(SourceState source, read_source_state(*connection));
+  bool has_last_record = false;
+  if (cursor.end_lsn != Lsn{}) {
+    ASSIGN_OR_RETURN(has_last_record, check_source(*connection, source, cursor, pending_backup));
   }
-  ASSIGN_OR_RETURN(const std::string slot_clause, prepare_slot(*connection, options.slot_name));
-  const uint32_t timeline =
-      postgres::find_timeline(source.history, std::max(cursor.end_lsn, stream_lsn));
-  RETURN_IF_ERROR(connection->run_command(fmt::format("START_REPLICATION {}PHYSICAL {} TIMELINE {}",
-                                                      slot_clause, stream_lsn, timeline)));
-  return std::make_shared<WalReceiver>(std::move(connection), cursor, stream_lsn);
+  if (!options.slot_name.empty()) {
+    RETURN_IF_ERROR(create_slot_if_missing(*connection, options.slot_name));
+  }
+  auto receiver = std::make_shared<WalReceiver>(std::move(connection), std::move(source));
+  if (pending_backup) {
+    RETURN_IF_ERROR(receiver->read_to_backup_end(cursor, *pending_backup, check_wait));
+  }
+  if (has_last_record) receiver->is_history_checked_ = true;
+  RETURN_IF_ERROR(receiver->start_stream(cursor, pending_backup, options.slot_name));
+  return receiver;
 }
 
-WalReceiver::WalReceiver(std::unique_ptr<ReplicationConnection> connection, const WalCursor& cursor,
-                         Lsn stream_lsn)
-    : connection_(std::move(connection)),
-      start_cursor_(cursor),
-      chunker_(cursor, {}),
-      stream_lsn_(stream_lsn),
-      is_history_checked_(stream_lsn >= cursor.end_lsn) {}
+Status WalReceiver::start_stream(const WalCursor& cursor,
+                                 const std::optional<postgres::PendingBackup>& pending_backup,
+                                 const std::string& slot_name) {
+  stream_lsn_ =
+      cursor.end_lsn == Lsn{} ? source_.get_segment_start(source_.flushed_lsn) : cursor.end_lsn;
+  ASSIGN_OR_RETURN(timeline_end_lsn_,
+                   start_replication(*connection_, source_, stream_lsn_, slot_name));
+  readable_lsn_ = pending_backup ? kMaxLsn : Lsn{};
+  chunker_ = std::make_unique<postgres::WalChunker>(
+      cursor, postgres::WalChunker::Options{.pending_backup = pending_backup});
+  pending_error_.reset();
+  is_input_drained_ = false;
+  message_time_ = Clock::now();
+  return {};
+}
+
+// Only the checkpoint and the end of the backup show whose WAL precedes them, and no record can be
+// removed from a log.
+Status WalReceiver::read_to_backup_end(const WalCursor& cursor,
+                                       const postgres::PendingBackup& backup,
+                                       const ReplicationConnection::WaitCheck& check_wait) {
+  RETURN_IF_ERROR(start_stream(cursor, backup, ""));
+  while (chunker_->get_pending_backup()) {
+    RETURN_IF_ERROR(check_wait());
+    if (pending_error_ && is_transient(pending_error_->code) && stream_lsn_ == timeline_end_lsn_) {
+      RETURN_IF_ERROR(connection_->end_stream());
+      RETURN_IF_ERROR(start_stream(chunker_->get_cursor(), chunker_->get_pending_backup(), ""));
+    } else if (!pending_error_ && !source_.is_standby && stream_lsn_ >= source_.flushed_lsn) {
+      return make_error(
+          ErrorCode::kInvalidWal,
+          "lsn={}: diverged history: the source's WAL ends at {}, before the base backup's end",
+          cursor.end_lsn, stream_lsn_);
+    }
+    RETURN_IF_ERROR(read_chunks(100ms));
+  }
+  return connection_->end_stream();
+}
 
 Result<std::vector<postgres::WalChunk>> WalReceiver::read_chunks(
     std::chrono::milliseconds timeout) {
   if (pending_error_) return Failure(*pending_error_);
   // The records that precede an error are returned first.
   if (const Status status = receive_messages(timeout); !status) pending_error_ = status.error();
+  const bool lacks_file = pending_error_ && pending_error_->code == ErrorCode::kInvalidWal;
   std::vector<postgres::WalChunk> chunks;
   while (true) {
-    auto chunk = chunker_.read_chunk();
+    auto chunk = chunker_->read_chunk();
     if (!chunk) pending_error_ = chunk.error();
     if (!chunk || !chunk->has_value()) break;
     chunks.push_back(std::move(**chunk));
+    is_history_checked_ = true;
+    if (readable_lsn_.load() == kMaxLsn && !chunker_->get_pending_backup()) {
+      readable_lsn_ = chunker_->get_cursor().end_lsn;
+    }
   }
-  if (chunker_.get_stop_reason() == postgres::WalChunker::StopReason::kEndOfWal) {
+  parsed_lsn_ = stream_lsn_;
+  const StopReason stop_reason = chunker_->get_stop_reason();
+  if (stop_reason == StopReason::kEndOfWal) {
     pending_error_ = make_error(ErrorCode::kInvalidWal,
                                 "lsn={}: gap in the WAL: the source sent zeros or a recycled page",
-                                chunker_.get_cursor().end_lsn)
+                                chunker_->get_cursor().end_lsn)
                          .value();
+  }
+  if (pending_error_ && (lacks_file || is_history_checked_) &&
+      stop_reason != StopReason::kDivergedFromBackup && may_be_switching_timeline()) {
+    pending_error_->code = ErrorCode::kUnavailable;
   }
   return chunks;
 }
 
+// A standby restores the segment of a timeline switch under the new timeline's name. Until it has
+// replayed the switch, its WAL sender reads the old timeline's file, which is missing or outdated.
+bool WalReceiver::may_be_switching_timeline() const {
+  return source_.is_standby &&
+         stream_lsn_ + kMaxMessageSize > source_.get_segment_start(source_.flushed_lsn);
+}
+
 bool WalReceiver::is_caught_up() const {
-  return is_input_drained_ && !pending_error_ &&
-         stream_lsn_ < chunker_.get_cursor().end_lsn + kMaxBatchSize;
+  return needs_input() && stream_lsn_ < chunker_->get_cursor().end_lsn + kMaxBatchSize;
 }
 
 Status WalReceiver::receive_messages(std::chrono::milliseconds timeout) {
@@ -152,8 +143,9 @@ Status WalReceiver::receive_messages(std::chrono::milliseconds timeout) {
 }
 
 Status WalReceiver::consume_message(const ReplicationConnection::Message& message) {
-  if (message.requests_reply) send_status(/*requests_reply=*/false);
-  ByteSpan wal = message.wal;
+  if (message.requests_reply) answer_keepalive();
+  const ByteSpan wal =
+      ByteSpan(message.wal).first(std::min(message.wal.size(), timeline_end_lsn_ - stream_lsn_));
   if (wal.empty()) return {};
   if (message.start_lsn != stream_lsn_) {
     return make_error(ErrorCode::kInvalidWal, "lsn={}: gap in the WAL: the source continued at {}",
@@ -161,19 +153,10 @@ Status WalReceiver::consume_message(const ReplicationConnection::Message& messag
   }
   stream_lsn_ = stream_lsn_ + wal.size();
   source_end_lsn_ = message.source_end_lsn;
-  if (message.start_lsn < start_cursor_.end_lsn) {
-    const size_t known_size = std::min(wal.size(), start_cursor_.end_lsn - message.start_lsn);
-    if (!is_history_checked_) last_record_prefix_.append(wal.first(known_size));
-    wal = wal.subspan(known_size);
-  }
-  if (!is_history_checked_ && last_record_prefix_.size() >= sizeof(uint32_t)) {
-    RETURN_IF_ERROR(
-        postgres::check_last_record_crc(start_cursor_, load<uint32_t>(last_record_prefix_.data())));
-    is_history_checked_ = true;
-    send_status(/*requests_reply=*/false);
-  }
-  chunker_.append_bytes(wal);
-  return {};
+  chunker_->append_bytes(wal);
+  if (stream_lsn_ < timeline_end_lsn_) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "source: the stream ended with a timeline switch at {}", stream_lsn_);
 }
 
 void WalReceiver::report_flushed(Lsn lsn) {
@@ -182,26 +165,23 @@ void WalReceiver::report_flushed(Lsn lsn) {
 }
 
 void WalReceiver::send_status(bool requests_reply) {
-  if (is_history_checked_) connection_->send_status(flushed_lsn_, requests_reply);
+  Lsn lsn = flushed_lsn_;
+  if (!is_history_checked_ || lsn < readable_lsn_.load()) lsn = {};
+  connection_->send_status(lsn, lsn, requests_reply);
 }
 
-Status check_server_version(const ReplicationConnection& connection) {
-  const std::string version = connection.get_parameter("server_version");
-  const auto major_version =
-      parse_number<uint16_t>(version.substr(0, version.find_first_not_of("0123456789")));
-  if (postgres::find_wal_version(major_version.value_or(0)) == nullptr) {
-    return make_error(ErrorCode::kInvalidWal, "the source has unsupported server_version={}",
-                      version);
+// A WAL sender that shuts down waits until all that it has sent is confirmed, and a standby's WAL
+// can end within a record, which the log cannot take. A written position without a flushed one
+// confirms that, and neither releases a commit nor advances the slot.
+void WalReceiver::answer_keepalive() {
+  const Lsn end_lsn = chunker_->get_cursor().end_lsn;
+  const bool lacks_only_fragment =
+      flushed_lsn_.load() == end_lsn && parsed_lsn_ == stream_lsn_ && stream_lsn_ != end_lsn;
+  const bool withholds_report = !is_history_checked_ || readable_lsn_.load() == kMaxLsn;
+  if ((source_.is_standby && lacks_only_fragment) || withholds_report) {
+    return connection_->send_status(stream_lsn_, Lsn{}, /*requests_reply=*/false);
   }
-  return {};
-}
-
-Result<uint32_t> read_wal_segment_size(ReplicationConnection& connection) {
-  ASSIGN_OR_RETURN(const auto row, connection.run_command("SHOW wal_segment_size", 1));
-  const std::string& text = row[0];
-  const uint64_t size = parse_number<uint64_t>(text.substr(0, text.size() - 2)).value_or(1) *
-                        (text.ends_with("GB") ? kGiB : kMiB);
-  return size;
+  send_status(/*requests_reply=*/false);
 }
 
 Result<bool> create_slot_if_missing(ReplicationConnection& connection, const std::string& name) {

@@ -4,7 +4,7 @@
 #include <atomic>
 
 #include "postgres/wal_chunker.h"
-#include "wal_source/replication_connection.h"
+#include "wal_source/source_check.h"
 
 namespace pagestore::wal_source {
 
@@ -18,42 +18,59 @@ class WalReceiver {
   };
 
   // Starts at cursor, or at the server's current segment if cursor is unbound. Returns kInvalidWal
-  // if the server is another cluster, or its history does not contain cursor.
-  static Result<std::shared_ptr<WalReceiver>> open(const Options& options,
-                                                   const postgres::WalCursor& cursor);
+  // if the server is another cluster, or its history does not contain cursor. With pending_backup,
+  // it first reads the WAL up to the backup's end, and returns kInvalidWal if that is other WAL.
+  static Result<std::shared_ptr<WalReceiver>> open(
+      const Options& options, const postgres::WalCursor& cursor,
+      const std::optional<postgres::PendingBackup>& pending_backup,
+      const ReplicationConnection::WaitCheck& check_wait);
 
-  WalReceiver(std::unique_ptr<ReplicationConnection> connection, const postgres::WalCursor& cursor,
-              Lsn stream_lsn);
+  WalReceiver(std::unique_ptr<ReplicationConnection> connection, SourceState source)
+      : connection_(std::move(connection)), source_(std::move(source)) {}
 
   // Returns the whole records that have arrived; none if timeout passes first. The server
   // disconnects unless this is called well within its wal_sender_timeout.
   Result<std::vector<postgres::WalChunk>> read_chunks(std::chrono::milliseconds timeout);
 
-  // The last read_chunks has consumed all input, and has left no large part of a record. The next
-  // one is cheap, and returns nothing new until get_socket() is readable.
+  // The last read_chunks has consumed all input, so the next one returns nothing new until
+  // get_socket() is readable.
+  [[nodiscard]] bool needs_input() const { return is_input_drained_ && !pending_error_; }
+  // It has also left no large part of a record, so the next one is cheap.
   [[nodiscard]] bool is_caught_up() const;
   [[nodiscard]] int get_socket() const { return connection_->get_socket(); }
   // Returns the end of the server's WAL as of the last WAL that was received.
   [[nodiscard]] Lsn get_source_end_lsn() const { return source_end_lsn_; }
 
   // Tells the server that its WAL up to lsn is durable, which releases synchronous commits and
-  // advances the slot. Thread-safe; does not block.
+  // advances the slot. The report waits until the history is checked and lsn is readable.
+  // Thread-safe; does not block.
   void report_flushed(Lsn lsn);
 
  private:
   using Clock = std::chrono::steady_clock;
 
+  Status start_stream(const postgres::WalCursor& cursor,
+                      const std::optional<postgres::PendingBackup>& pending_backup,
+                      const std::string& slot_name);
+  Status read_to_backup_end(const postgres::WalCursor& cursor,
+                            const postgres::PendingBackup& backup,
+                            const ReplicationConnection::WaitCheck& check_wait);
+  [[nodiscard]] bool may_be_switching_timeline() const;
   Status receive_messages(std::chrono::milliseconds timeout);
   Status consume_message(const ReplicationConnection::Message& message);
   void send_status(bool requests_reply);
+  void answer_keepalive();
 
   std::unique_ptr<ReplicationConnection> connection_;
-  postgres::WalCursor start_cursor_;
-  postgres::WalChunker chunker_;
-  Lsn stream_lsn_;            // The next byte from the server.
-  Bytes last_record_prefix_;  // The first bytes of a stream that starts at the last record's CRC.
+  SourceState source_;
+  std::unique_ptr<postgres::WalChunker> chunker_;
+  Lsn stream_lsn_;        // The next byte from the server.
+  Lsn parsed_lsn_;        // Every whole record below this is in a chunk.
+  Lsn timeline_end_lsn_;  // Where the source's history leaves the timeline of the stream.
   // Nothing is reported to a server that may have a different history.
-  std::atomic<bool> is_history_checked_;
+  std::atomic<bool> is_history_checked_ = false;
+  // The end of a chunk that includes the end of the base backup; kMaxLsn until there is one.
+  std::atomic<Lsn> readable_lsn_;
   std::atomic<Lsn> flushed_lsn_;
   Lsn source_end_lsn_;
   std::optional<Error> pending_error_;
@@ -61,10 +78,6 @@ class WalReceiver {
   Clock::time_point message_time_ = Clock::now();
   Clock::time_point ping_time_ = message_time_;
 };
-
-// Fails unless the server has a supported major version.
-Status check_server_version(const ReplicationConnection& connection);
-Result<uint32_t> read_wal_segment_size(ReplicationConnection& connection);
 
 // Returns true if it has created the physical slot, which then retains the WAL from now on.
 Result<bool> create_slot_if_missing(ReplicationConnection& connection, const std::string& name);

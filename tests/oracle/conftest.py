@@ -5,6 +5,7 @@ import pytest
 
 from tests.oracle.database import OracleDatabase
 from tests.oracle.recording import Recording
+from tests.oracle.sources import Sources
 from tests.support import postgres
 
 
@@ -56,6 +57,12 @@ def cluster(cluster):
     yield cluster
     assert cluster.sum_metric("pagestore_replay_verification_failures_total") == 0
     assert cluster.sum_metric("pagestore_audit_findings_total") == 0
+
+
+@pytest.fixture
+def sources(cluster, scratch_directory):
+    with ExitStack() as stack:
+        yield Sources(cluster, scratch_directory, stack)
 
 
 @pytest.fixture

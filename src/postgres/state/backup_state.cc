@@ -96,17 +96,18 @@ Result<BackupStateReader> BackupStateReader::open(const BaseBackupReader& relati
 
 void BackupStateReader::add_control_file(const BaseBackupReader& relations) {
   const auto convert =
-      [start_lsn = relations.get_label().start_lsn,
+      [backup = relations.get_pending_backup(),
        end_lsn = relations.get_cursor().consistent_lsn](const Bytes& content) -> Result<Bytes> {
     ASSIGN_OR_RETURN(const ControlFile file, parse_control_file(content));
     ControlState state{
         .format_version = ControlState::kFormatVersion,
-        .backup_start_lsn = start_lsn,
+        .backup_start_lsn = backup.start_lsn,
         .consistent_lsn = end_lsn,
         .checkpoint = file.checkpoint,
         .parameters = file.parameters,
         .backup_control_file = load<decltype(state.backup_control_file)>(content.data()),
-        .has_checked_wal = !is_test_hook_active("defect.wal.accept_minimal_level")};
+        .has_checked_wal = !is_test_hook_active("defect.wal.accept_minimal_level"),
+        .imported_backup = backup};
     // The checkpoint can precede the start or the end of tracking.
     apply_tracking_state(state);
     Bytes page;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "postgres/control_file.h"
+#include "postgres/pending_backup.h"
 
 namespace pagestore::postgres {
 
@@ -36,6 +37,8 @@ struct ControlState {
   // The fields below are 0 in a page that version 0.1.0 has stored.
   uint64_t has_checked_wal = 0;  // 1 if every record has passed check_recoverable.
   Lsn minimal_wal_lsn;           // The end of the first record that set wal_level to minimal, or 0.
+  // As of the import, for the log. All 0 in a page that version 0.2.0 or earlier has imported.
+  PendingBackup imported_backup;
 };
 static_assert(std::has_unique_object_representations_v<ControlState>);
 

@@ -1,0 +1,36 @@
+// Requests for a database that starts with a base backup.
+#pragma once
+
+#include <optional>
+
+#include "postgres/pending_backup.h"
+#include "postgres/wal_cursor.h"
+#include "protocol/controller_messages.h"
+
+namespace pagestore {
+
+// As CreateDatabaseRequest, but the log starts with an unfinished import. It refuses WAL, and the
+// shards refuse reads, until a writer has appended an ImportEnd.
+struct CreateDatabaseForImportRequest {
+  static constexpr uint16_t kType = 58;
+  using Response = DatabaseRoute;
+
+  CreateDatabaseRequest creation;
+};
+
+// What the next WAL of a log must continue.
+struct WalPosition {
+  postgres::WalCursor cursor;
+  std::optional<postgres::PendingBackup> pending_backup;
+  bool is_importing = false;
+};
+
+// Log leader only. Includes every append acknowledged before the request was sent.
+struct GetWalPositionRequest {
+  static constexpr uint16_t kType = 109;
+  using Response = WalPosition;
+
+  DatabaseId database_id = DatabaseId::kNone;
+};
+
+}  // namespace pagestore

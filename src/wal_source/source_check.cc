@@ -1,0 +1,123 @@
+#include "wal_source/source_check.h"
+
+#include "base/parse_number.h"
+#include "postgres/backup_recovery.h"
+#include "postgres/wal_format.h"
+#include "postgres/wal_version.h"
+
+namespace pagestore::wal_source {
+namespace {
+
+constexpr std::chrono::seconds kReadTimeout{30};
+
+// Returns 0 if the source has removed the WAL at crc_lsn.
+Result<uint32_t> read_stored_crc(ReplicationConnection& connection, const SourceState& source,
+                                 Lsn crc_lsn) {
+  RETURN_IF_ERROR(start_replication(connection, source, crc_lsn, ""));
+  const auto deadline = std::chrono::steady_clock::now() + kReadTimeout;
+  Bytes bytes;
+  while (bytes.size() < sizeof(uint32_t)) {
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return make_error(ErrorCode::kUnavailable, "source: no WAL of lsn={} within {} s", crc_lsn,
+                        kReadTimeout.count());
+    }
+    const auto message = connection.read_message(std::chrono::seconds(1));
+    if (!message && message.error().code == ErrorCode::kInvalidWal) break;
+    RETURN_IF_ERROR(message);
+    if (message->has_value()) bytes.append((*message)->wal);
+  }
+  RETURN_IF_ERROR(connection.end_stream());
+  return bytes.size() < sizeof(uint32_t) ? 0 : load<uint32_t>(bytes.data());
+}
+
+Result<bool> check_last_record(ReplicationConnection& connection, const SourceState& source,
+                               const postgres::WalCursor& cursor) {
+  const std::optional<Lsn> crc_lsn = postgres::find_last_crc_lsn(cursor);
+  if (!crc_lsn || *crc_lsn >= source.flushed_lsn) return false;
+  ASSIGN_OR_RETURN(const uint32_t crc, read_stored_crc(connection, source, *crc_lsn));
+  if (crc == 0) return false;
+  RETURN_IF_ERROR(postgres::check_last_record_crc(cursor, crc));
+  return true;
+}
+
+}  // namespace
+
+Result<SourceState> read_source_state(ReplicationConnection& connection) {
+  RETURN_IF_ERROR(check_server_version(connection));
+  ASSIGN_OR_RETURN(const auto identity, connection.run_command("IDENTIFY_SYSTEM", 3));
+  SourceState state{.system_identifier = parse_number<uint64_t>(identity[0]).value_or(0),
+                    .is_standby = connection.get_parameter("in_hot_standby") == "on"};
+  ASSIGN_OR_RETURN(state.segment_size, read_wal_segment_size(connection));
+  ASSIGN_OR_RETURN(state.flushed_lsn, parse_lsn(identity[2]));
+  const uint32_t timeline = parse_number<uint32_t>(identity[1]).value_or(1);
+  ReplicationConnection::Row history_file(2);
+  if (timeline > 1) {
+    ASSIGN_OR_RETURN(history_file,
+                     connection.run_command(fmt::format("TIMELINE_HISTORY {}", timeline), 2));
+  }
+  ASSIGN_OR_RETURN(state.history, postgres::parse_timeline_history(timeline, history_file[1]));
+  return state;
+}
+
+Status check_server_version(const ReplicationConnection& connection) {
+  const std::string version = connection.get_parameter("server_version");
+  const auto major_version =
+      parse_number<uint16_t>(version.substr(0, version.find_first_not_of("0123456789")));
+  if (postgres::find_wal_version(major_version.value_or(0)) == nullptr) {
+    return make_error(ErrorCode::kInvalidWal, "the source has unsupported server_version={}",
+                      version);
+  }
+  return {};
+}
+
+Result<uint32_t> read_wal_segment_size(ReplicationConnection& connection) {
+  ASSIGN_OR_RETURN(const auto row, connection.run_command("SHOW wal_segment_size", 1));
+  const std::string& text = row[0];
+  const uint64_t size = parse_number<uint64_t>(text.substr(0, text.size() - 2)).value_or(1) *
+                        (text.ends_with("GB") ? kGiB : kMiB);
+  if (size <= UINT32_MAX && postgres::is_valid_segment_size(size)) return size;
+  return make_error(ErrorCode::kInvalidWal, "the source has invalid wal_segment_size={}", text);
+}
+
+Result<Lsn> start_replication(ReplicationConnection& connection, const SourceState& source,
+                              Lsn start_lsn, const std::string& slot_name) {
+  // The first segment of a timeline starts with a copy of its parent's, and can be the only one.
+  const postgres::TimelineRange& range = postgres::find_timeline_range(
+      source.history, source.get_segment_start(start_lsn) + (source.segment_size - 1));
+  const std::string slot_clause = slot_name.empty() ? "" : fmt::format(R"(SLOT "{}" )", slot_name);
+  RETURN_IF_ERROR(connection.run_command(fmt::format("START_REPLICATION {}PHYSICAL {} TIMELINE {}",
+                                                     slot_clause, start_lsn, range.timeline)));
+  return range.end_lsn;
+}
+
+Result<bool> check_source(ReplicationConnection& connection, const SourceState& source,
+                          const postgres::WalCursor& cursor,
+                          const std::optional<postgres::PendingBackup>& pending_backup) {
+  if (source.system_identifier != cursor.system_identifier) {
+    return make_error(ErrorCode::kInvalidWal,
+                      "lsn={}: the source is another cluster: system_identifier={} expected={}",
+                      cursor.end_lsn, source.system_identifier, cursor.system_identifier);
+  }
+  if (source.is_standby && source.flushed_lsn < cursor.end_lsn) {
+    return make_error(ErrorCode::kUnavailable, "the source is a standby that has not reached {}",
+                      cursor.end_lsn);
+  }
+  RETURN_IF_ERROR(postgres::check_history_contains(source.history, cursor));
+  // A standby on an older timeline may still switch to that of the backup's end.
+  if (pending_backup &&
+      !(source.is_standby && source.history.back().timeline < pending_backup->end_timeline)) {
+    RETURN_IF_ERROR(postgres::check_history_contains_end(source.history, cursor, *pending_backup));
+  }
+  ASSIGN_OR_RETURN(const bool has_last_record, check_last_record(connection, source, cursor));
+  if (source.flushed_lsn >= cursor.end_lsn) return has_last_record;
+  if (has_last_record && cursor.end_lsn == source.get_segment_start(cursor.end_lsn)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the source has not flushed the padding of its segment switch, up to {}",
+                      cursor.end_lsn);
+  }
+  return make_error(ErrorCode::kInvalidWal,
+                    "lsn={}: diverged history: the source's WAL ends at {}, before the log's end",
+                    cursor.end_lsn, source.flushed_lsn);
+}
+
+}  // namespace pagestore::wal_source

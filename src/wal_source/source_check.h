@@ -1,0 +1,39 @@
+// Decides whether the WAL of a live server continues a log.
+#pragma once
+
+#include "postgres/pending_backup.h"
+#include "postgres/wal_files.h"
+#include "wal_source/replication_connection.h"
+
+namespace pagestore::wal_source {
+
+// What a server reports at the start of a connection.
+struct SourceState {
+  uint64_t system_identifier = 0;
+  uint32_t segment_size = 0;
+  bool is_standby = false;
+  Lsn flushed_lsn;
+  postgres::TimelineHistory history;
+
+  [[nodiscard]] Lsn get_segment_start(Lsn lsn) const { return lsn - lsn.value % segment_size; }
+};
+
+Result<SourceState> read_source_state(ReplicationConnection& connection);
+
+// Fails unless the server has a supported major version.
+Status check_server_version(const ReplicationConnection& connection);
+Result<uint32_t> read_wal_segment_size(ReplicationConnection& connection);
+
+// Starts a stream at start_lsn, through the slot unless slot_name is empty. Returns the LSN at
+// which the source's history leaves the stream's timeline. The server can send WAL beyond it.
+Result<Lsn> start_replication(ReplicationConnection& connection, const SourceState& source,
+                              Lsn start_lsn, const std::string& slot_name);
+
+// Returns kInvalidWal if the source is another cluster, or its history does not contain the bound
+// cursor or the end of pending_backup. Returns true if it has the cursor's last record, and false
+// if that is unknown, so that only the link of the next record can show its history.
+Result<bool> check_source(ReplicationConnection& connection, const SourceState& source,
+                          const postgres::WalCursor& cursor,
+                          const std::optional<postgres::PendingBackup>& pending_backup);
+
+}  // namespace pagestore::wal_source
