@@ -1,27 +1,29 @@
 #include "shard/quarantine_exchange.h"
 
 #include "runtime/concurrency.h"
-#include "shard/quarantine_messages.h"
 
 namespace pagestore {
 namespace {
 
 constexpr Duration kDeliveryTimeout = 500ms;
-constexpr Duration kFetchTimeout = 4s;
+constexpr Duration kFetchTimeout = 1500ms;
+// A sealed shard that is cut off from a later one serves its keys for this long.
+constexpr Duration kMaxFetchAge = 1s;
 constexpr size_t kMaxConcurrentFetchCount = 64;
+
+bool shares_keys(const ShardInfo& left, const ShardInfo& right) {
+  return left.state != ShardState::kAborted && right.state != ShardState::kAborted &&
+         left.range.first <= right.range.last && right.range.first <= left.range.last;
+}
 
 }  // namespace
 
 std::vector<QuarantineExchange::Peer> QuarantineExchange::list_peers() const {
   const DatabaseRoute& route = database_.get_route();
-  const ShardInfo* const own_shard = route.map.find_shard(shard_id_);
   std::vector<Peer> peers;
   for (const ShardPlacement& placement : route.shards) {
     const ShardInfo& shard = route.map.get_shard(placement.shard_id);
-    if (own_shard == nullptr || shard.state == ShardState::kAborted ||
-        shard.range.first > own_shard->range.last || own_shard->range.first > shard.range.last) {
-      continue;
-    }
+    if (!shares_keys(shard, route.map.get_shard(shard_id_))) continue;
     for (const WorkerLocation& location : placement.replicas) {
       if (shard.id == shard_id_ && worker_.is_at(location)) continue;
       peers.push_back({shard.id, location.address, &location == placement.replicas.data()});
@@ -70,61 +72,69 @@ Task<bool> QuarantineExchange::deliver_failures(Peer peer) {
   co_return response.has_value() && !response->awaits_publication;
 }
 
-std::vector<PageKey> QuarantineExchange::select_pending_keys(std::span<const PageKey> keys) const {
-  std::vector<PageKey> selection;
-  for (PageKey key : keys) {
-    key.relation.directory = {};
-    if (pending_keys_.contains(key)) selection.push_back(key);
+std::vector<GetFailuresRequest> QuarantineExchange::plan_fetches(
+    std::span<const PageKey> keys) const {
+  const ShardMap& map = database_.get_map();
+  const TimePoint now = worker_.runtime.get_time();
+  std::vector<GetFailuresRequest> requests;
+  for (const ShardInfo& shard : map.shards) {
+    if (shard.id <= shard_id_ || shard.state == ShardState::kStaged ||
+        !shares_keys(shard, map.get_shard(shard_id_))) {
+      continue;
+    }
+    const auto known = later_shards_.find(shard.id);
+    const bool is_first = known == later_shards_.end();
+    GetFailuresRequest request{database_.get_id(), shard.id, is_first};
+    bool has_key = false;
+    for (PageKey key : keys) {
+      if (is_dependent(key) ||
+          !shard.range.contains(compute_stripe_hash(key, map.stripe_size_pages)))
+        continue;
+      has_key = true;
+      key.relation.directory = {};
+      if (is_first || known->second.pending_keys.contains(key)) request.keys.push_back(key);
+    }
+    if (has_key && (!request.keys.empty() || now >= known->second.expiry_time)) {
+      requests.push_back(std::move(request));
+    }
   }
-  return selection;
-}
-
-bool QuarantineExchange::needs_fetch(std::span<const PageKey> keys) const {
-  return !has_fetched_ || !select_pending_keys(keys).empty();
+  return requests;
 }
 
 Task<Status> QuarantineExchange::fetch_failures(std::span<const PageKey> keys) {
+  if (plan_fetches(keys).empty()) co_return {};
   const TimePoint deadline = worker_.runtime.get_time() + kFetchTimeout;
-  {
-    const Semaphore::Permit permit = co_await fetch_mutex_.acquire();
-    if (!has_fetched_) CO_RETURN_IF_ERROR(co_await fetch_from_later_shards({}, deadline));
-    has_fetched_ = true;
-  }
-  // A previous process of the later shard can have failed these without publishing the result.
-  const std::vector<PageKey> pending_keys = select_pending_keys(keys);
-  if (pending_keys.empty()) co_return {};
-  CO_RETURN_IF_ERROR(co_await fetch_from_later_shards(pending_keys, deadline));
-  for (const PageKey& key : pending_keys) pending_keys_.erase(key);
-  co_return {};
-}
-
-Task<Status> QuarantineExchange::fetch_from_later_shards(std::vector<PageKey> keys,
-                                                         TimePoint deadline) {
-  std::vector<Peer> peers = list_peers();
-  std::erase_if(peers, [this](const Peer& peer) {
-    return !peer.is_primary || peer.shard_id <= shard_id_ ||
-           database_.get_map().get_shard(peer.shard_id).state == ShardState::kStaged;
-  });
+  // Concurrent reads use the responses to the first.
+  const Semaphore::Permit permit = co_await fetch_mutex_.acquire();
+  const std::vector<GetFailuresRequest> requests = plan_fetches(keys);
   co_return co_await run_concurrently(
-      worker_.runtime, peers.size(), kMaxConcurrentFetchCount,
-      [&](size_t index) { return fetch_from_peer(peers[index], keys, deadline); });
+      worker_.runtime, requests.size(), kMaxConcurrentFetchCount,
+      [&](size_t index) { return run_fetch(requests[index], deadline); });
 }
 
-Task<Status> QuarantineExchange::fetch_from_peer(Peer peer, std::vector<PageKey> keys,
-                                                 TimePoint deadline) {
-  const GetFailuresRequest request{database_.get_id(), peer.shard_id, std::move(keys)};
-  const Duration timeout = std::max<Duration>(deadline - worker_.runtime.get_time(), 1ms);
-  const auto response = co_await worker_.endpoint.call(peer.address, request, timeout);
+Task<Status> QuarantineExchange::run_fetch(GetFailuresRequest request, TimePoint deadline) {
+  const ShardPlacement* const placement = database_.get_route().find_placement(request.shard_id);
+  if (placement == nullptr || placement->replicas.empty()) co_return {};
+  const TimePoint start_time = worker_.runtime.get_time();
+  Result<GetFailuresRequest::Response> response =
+      make_error(ErrorCode::kTimeout, "an earlier request has not been answered in time");
+  if (start_time < deadline) {
+    response = co_await worker_.endpoint.call(placement->replicas.front().address, request,
+                                              deadline - start_time);
+  }
   if (!response) {
     co_return make_error(ErrorCode::kUnavailable,
                          "shard_id={} needs the verification results of later_shard_id={}: {}",
-                         shard_id_, peer.shard_id, response.error());
+                         shard_id_, request.shard_id, response.error());
   }
   const ShardMap& map = database_.get_map();
   const ShardInfo& shard = map.get_shard(shard_id_);
   store_->add_failures(
       response->failures.select_failures(shard.range, map.stripe_size_pages, shard.end_lsn));
-  pending_keys_.insert(response->pending_keys.begin(), response->pending_keys.end());
+  LaterShard& later_shard = later_shards_[request.shard_id];
+  later_shard.expiry_time = std::max(later_shard.expiry_time, start_time + kMaxFetchAge);
+  later_shard.pending_keys.insert(response->pending_keys.begin(), response->pending_keys.end());
+  for (const PageKey& key : request.keys) later_shard.pending_keys.erase(key);
   co_return {};
 }
 

@@ -2,15 +2,17 @@
 // merge, while only one of them may have the evidence.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include "shard/hosted_database.h"
+#include "shard/quarantine_messages.h"
 #include "storage/shard_store.h"
 
 namespace pagestore {
 
 // Sends one replica's failures to all other replicas with their keys, and fetches those that a
-// sealed shard has missed while it was not running.
+// sealed shard has missed while it was down or cut off.
 class QuarantineExchange {
  public:
   // store is the replica's current one.
@@ -27,9 +29,8 @@ class QuarantineExchange {
   // The same if the route has other recipients than the last time.
   void apply_route();
 
-  [[nodiscard]] bool needs_fetch(std::span<const PageKey> keys) const;
-  // Gives the store the failures of all later shards, after they have verified keys. Returns
-  // kUnavailable if one of them does not answer.
+  // Precedes a sealed shard's read of pages. Gives the store the recent failures of the later
+  // shards with those keys. Returns kUnavailable if one of them does not answer.
   Task<Status> fetch_failures(std::span<const PageKey> keys);
 
  private:
@@ -40,15 +41,19 @@ class QuarantineExchange {
 
     friend bool operator==(const Peer&, const Peer&) = default;
   };
+  struct LaterShard {
+    TimePoint expiry_time;  // Of its last response.
+    // From its first response. A previous process can have failed these, and lost the result.
+    absl::btree_set<PageKey> pending_keys;
+  };
 
   // Returns the other replicas whose range overlaps that of this one.
   [[nodiscard]] std::vector<Peer> list_peers() const;
-  [[nodiscard]] std::vector<PageKey> select_pending_keys(std::span<const PageKey> keys) const;
   Task<> run_deliveries();
   // Returns true if peer needs no repetition.
   Task<bool> deliver_failures(Peer peer);
-  Task<Status> fetch_from_later_shards(std::vector<PageKey> keys, TimePoint deadline);
-  Task<Status> fetch_from_peer(Peer peer, std::vector<PageKey> keys, TimePoint deadline);
+  [[nodiscard]] std::vector<GetFailuresRequest> plan_fetches(std::span<const PageKey> keys) const;
+  Task<Status> run_fetch(GetFailuresRequest request, TimePoint deadline);
 
   const WorkerContext& worker_;
   HostedDatabase& database_;
@@ -58,8 +63,7 @@ class QuarantineExchange {
   storage::Quarantine undelivered_failures_;
   std::vector<Peer> recipients_;
   bool needs_delivery_ = false;
-  bool has_fetched_ = false;
-  absl::btree_set<PageKey> pending_keys_;  // Of later shards, at the first fetch.
+  absl::btree_map<ShardId, LaterShard> later_shards_;
   Semaphore fetch_mutex_;
   TaskGroup tasks_;
 };

@@ -24,11 +24,12 @@ struct GetFailuresRequest {
   static constexpr uint16_t kType = 332;
   struct Response {
     storage::Quarantine failures;
-    std::vector<PageKey> pending_keys;  // ShardStore::list_pending_keys, if keys is empty.
+    std::vector<PageKey> pending_keys;
   };
 
   DatabaseId database_id = DatabaseId::kNone;
   ShardId shard_id = ShardId::kNone;
+  bool lists_pending_keys = false;
   std::vector<PageKey> keys;
 };
 

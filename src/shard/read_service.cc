@@ -274,12 +274,7 @@ Task<Result<ReadService::Admission>> ReadService::admit(const ReadTarget& target
       continue;
     }
     const Lsn replay_lsn = get_replay_lsn(*replica, target, keys);
-    if (replica->can_decide(target.lsn, replay_lsn)) {
-      if (!replica->needs_failure_fetch(keys)) break;
-      CO_RETURN_IF_ERROR(co_await replica->fetch_failures(keys));
-      refusal = check_ownership(*replica, target, keys);
-      continue;
-    }
+    if (replica->can_decide(target.lsn, replay_lsn)) break;
     if (tasks_.get_task_count() > kMinSheddingRequestCount && is_short_of_memory_()) {
       co_return make_error(ErrorCode::kOverloaded,
                            "the memory budget is exceeded with request_count={} in progress",
@@ -319,6 +314,10 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   if (!request.target.skips_range_check) replica.count_reads(request.keys.size());
   get_metrics().keys.Increment(static_cast<double>(request.keys.size()));
   constexpr bool kReadsPages = std::is_same_v<Request, GetPagesRequest>;
+  // The evidence against a sealed shard's versions can be in later shards.
+  if (kReadsPages && replica.get_info().state == ShardState::kSealed) {
+    CO_RETURN_IF_ERROR(co_await replica.fetch_failures(request.keys));
+  }
   const bool is_single = request.keys.size() == 1;
   ReplyLimiter::Reservation reservation;
   if (kReadsPages && !is_single) {

@@ -352,8 +352,6 @@ void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
     if (!is_primary_) start_warm_up();
   }
   has_been_live_ |= is_live_;
-  if (is_live_ && !was_live_before_seal_)
-    was_live_before_seal_ = get_info().state != ShardState::kSealed;
   if (is_live_) last_live_bytes_ = ingested_bytes_;
   wake_readers();
   if (has_reached_end()) {

@@ -59,12 +59,7 @@ class ShardReplica : private ShardStoreHost {
   // Returns kTimeout at deadline.
   Task<Status> wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoint deadline);
 
-  // Returns true if a read of keys must first call fetch_failures. The evidence against a sealed
-  // shard's versions can be in later shards, which send their failures only to a running replica.
-  [[nodiscard]] bool needs_failure_fetch(std::span<const PageKey> keys) {
-    return !was_live_before_seal_ && get_info().state == ShardState::kSealed &&
-           get_quarantine_exchange().needs_fetch(keys);
-  }
+  // As in QuarantineExchange.
   Task<Status> fetch_failures(std::span<const PageKey> keys) {
     return get_quarantine_exchange().fetch_failures(keys);
   }
@@ -160,7 +155,6 @@ class ShardReplica : private ShardStoreHost {
   bool is_stopped_ = false;
   bool is_live_ = false;
   bool has_been_live_ = false;
-  bool was_live_before_seal_ = false;
   bool is_used_ = true;
   bool has_asked_primary_ = false;
   bool awaits_parent_ = false;

@@ -194,7 +194,7 @@ class DefaultShardWorker : public ShardWorker {
     const std::shared_ptr<ShardStore> store = replica->get_store();
     CO_RETURN_IF_ERROR(co_await store->verify_keys(request.keys));
     GetFailuresRequest::Response response{store->list_failures()};
-    if (request.keys.empty()) response.pending_keys = store->list_pending_keys();
+    if (request.lists_pending_keys) response.pending_keys = store->list_pending_keys();
     co_return response;
   }
 

@@ -269,6 +269,106 @@ TEST_F(SlowVerifierTest, VersionThatAReadHasFailedIsNotServedAfterAFlush) {
   EXPECT_EQ(get_read_error(kKey, base_lsn), "");
 }
 
+TEST_F(VerifierTest, QuarantineStaysEndedAfterItsTruncationHasExpired) {
+  const Lsn lsn = append({make_base(kKey, 1), make_base(kVmKey, 1)});
+  replica.store->quarantine_key(kKey, lsn, lsn, "planted");
+  append({{PieceKind::kTruncateFork, kKey}});
+  append({make_base(kVmKey, 2)});
+  flush(replica);
+  advance_retention(get_last_lsn());
+  EXPECT_THAT(replica.store->list_quarantine(), ::testing::IsEmpty());
+  restart(replica);
+  EXPECT_EQ(get_read_error(kKey, get_last_lsn()), "");
+  // Another replica can still report the entry.
+  replica.store->add_failures({.failed_keys = {{kKey, lsn, lsn, "planted"}}});
+  EXPECT_EQ(get_read_error(kKey, get_last_lsn()), "");
+}
+
+TEST_F(VerifierTest, ExpiredCopiesAreRefusedOnlyIfTheyDeriveFromTheFailedVersion) {
+  const auto make_copied_key = [](uint32_t database_oid) {
+    PageKey key = kKey;
+    key.relation.directory.database_oid = database_oid;
+    return key;
+  };
+  const auto append_copy = [&](uint32_t source_oid, uint32_t destination_oid) {
+    append({make_copy({1663, source_oid}, {1663, destination_oid})});
+  };
+  append({make_base(kKey, 1)});
+  append_copy(5, 10);
+  const Lsn failed_lsn = append({make_delta(kKey, 0xABCDEF)}, 0);
+  append_copy(5, 11);
+  append_copy(11, 12);
+  append_copy(12, 13);
+  append({{PieceKind::kDropDirectory, make_copied_key(12)}});
+  append({make_base(kKey, 2)});
+  append_copy(5, 14);
+  append({make_delta(make_copied_key(11), 1)});
+  flush(replica);
+  advance_retention(get_last_lsn());
+  replica.store->quarantine_key(kKey, failed_lsn, failed_lsn, "planted");
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    for (const uint32_t oid : {5, 10, 11, 13, 14}) {
+      EXPECT_EQ(get_read_error(make_copied_key(oid), get_last_lsn()).empty(),
+                oid != 11 && oid != 13)
+          << oid;
+    }
+    run_for(2s);
+    restart(replica);
+  }
+  EXPECT_EQ(get_read_error(make_copied_key(11), append({make_base(make_copied_key(11), 3)})), "");
+}
+
+// The background verifier needs a minute to reach the evidence against failed_key at failed_lsn.
+class PendingVerificationTest : public SlowVerifierTest {
+ protected:
+  void SetUp() override {
+    for (BlockNumber block = 0; block < failed_key.block; ++block) {
+      append({make_image(make_key(block), 1)});
+    }
+    failed_lsn = append({make_base(failed_key, 1)});
+    append({make_image(failed_key, 2)});
+  }
+
+  void expect_refusal(TestReplica& reader) {
+    const auto batch =
+        cluster.simulator.run_task(reader.store->read_ahead({&failed_key, 1}, failed_lsn));
+    EXPECT_FALSE(batch->try_read_value(0));
+    const Result<ValuePtr> value = try_read(reader, failed_key, failed_lsn);
+    ASSERT_FALSE(value);
+    EXPECT_THAT(value.error().message, HasSubstr("evidence=hint_image"));
+  }
+
+  const PageKey failed_key = make_key(60);
+  Lsn failed_lsn;
+};
+
+TEST_F(PendingVerificationTest, PrecedesAReadAtThePrimaryASecondaryAndAChild) {
+  flush(replica);
+  TestReplica& secondary = cluster.add_replica();
+  TestReplica& child = cluster.add_child(ShardId{1}, 2, {});
+  for (TestReplica* reader : {&secondary, &child, &replica}) expect_refusal(*reader);
+}
+
+TEST_F(PendingVerificationTest, ContinuesWithoutReadsAfterARestartAndAnOutage) {
+  flush(replica);
+  restart(replica);
+  read(replica, kSizeKey, get_last_lsn());
+  cluster.simulator.get_object_store_state().faults.is_unavailable = true;
+  run_for(1000s);
+  cluster.simulator.get_object_store_state().faults.is_unavailable = false;
+  EXPECT_TRUE(
+      cluster.simulator.run_until([&] { return !replica.store->list_quarantine().empty(); }, 200s));
+}
+
+TEST_F(PendingVerificationTest, PromotedSecondaryHasTheEvidenceOfItsTail) {
+  TestReplica& secondary = cluster.add_replica();
+  ASSERT_TRUE(secondary.ingest_log());
+  replica.crash();
+  cluster.promote(secondary);
+  flush(secondary);
+  expect_refusal(secondary);
+}
+
 TEST_F(VerifierTest, KeepsToItsRate) {
   const CounterIncrease verified_versions(metrics.verified_versions);
   const uint32_t rate = cluster.options.verified_versions_per_second;
