@@ -41,6 +41,7 @@ void HeapOutline::assign(const Page& page) {
                    kAllocationStepBytes);
   }
   bytes_.assign(page.begin(), page.begin() + lower);
+  crc_ = compute_crc32c(get_bytes());
 }
 
 bool HeapOutline::can_start_with(const BlockChange& change) {
@@ -51,6 +52,9 @@ std::optional<RedoResult> HeapOutline::redo(const BlockChange& change, bool is_b
                                             Page& scratch_page) {
   if (is_base) {
     scratch_page.fill(0);
+  } else if (compute_crc32c(get_bytes()) != crc_) {
+    *this = {};
+    return std::nullopt;
   } else {
     std::memcpy(scratch_page.data(), bytes_.data(), bytes_.size());
   }
