@@ -8,10 +8,6 @@
 namespace pagestore::postgres {
 namespace {
 
-bool is_all_zeros(ByteSpan bytes) {
-  return std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; });
-}
-
 std::string describe_magic_mismatch(uint16_t magic) {
   return fmt::format("unsupported or different major version: page magic={:#06X} is {}", magic,
                      describe_page_magic(magic));

@@ -1,6 +1,7 @@
 // The resumable parser of a raw WAL stream, under WalDecoder and WalChunker.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <string>
 #include <utility>
@@ -11,6 +12,10 @@
 #include "postgres/wal_version.h"
 
 namespace pagestore::postgres {
+
+[[nodiscard]] inline bool is_all_zeros(ByteSpan bytes) {
+  return std::ranges::all_of(bytes, [](uint8_t byte) { return byte == 0; });
+}
 
 // Returns the cause if header is not of the bound cursor's cluster, or else an empty string.
 [[nodiscard]] std::string find_identity_mismatch(const WalCursor& cursor,
@@ -71,6 +76,7 @@ class RecordReader {
 
   // Returns the input that is still needed after Outcome::kNeedsMoreBytes.
   [[nodiscard]] ByteSpan get_unread() const { return input_.subspan(position_ - input_lsn_); }
+  [[nodiscard]] Lsn get_unread_lsn() const { return position_; }
   // Returns the number of bytes that the current record still lacks, without page headers.
   [[nodiscard]] size_t get_missing_size() const { return missing_size_; }
   // Returns the number of bytes that are kept of a record that crosses a page boundary.

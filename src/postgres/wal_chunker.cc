@@ -5,6 +5,7 @@
 #include "postgres/backup_recovery.h"
 #include "postgres/record_reader.h"
 #include "postgres/recovery_checks.h"
+#include "postgres/wal_tail_checker.h"
 
 namespace pagestore::postgres {
 
@@ -52,6 +53,11 @@ struct WalChunker::State {
     return status;
   }
 
+  void check_tail(ByteSpan bytes) {
+    if (!tail_checker || error) return;
+    if (const Status status = tail_checker->check_bytes(bytes); !status) error = status.error();
+  }
+
   // Returns true if the reader has a record that belongs in a chunk.
   bool read_record() {
     if (options.until_lsn < cursor.end_lsn + sizeof(RecordHeader)) {
@@ -70,6 +76,8 @@ struct WalChunker::State {
         break;
       case RecordReader::Outcome::kEndOfWal:
         stop_reason = StopReason::kEndOfWal;
+        if (options.checks_tail) tail_checker.emplace(cursor, reader.get_unread_lsn());
+        check_tail(reader.get_unread());
         break;
       case RecordReader::Outcome::kInvalid:
         error = reader.get_error();
@@ -89,6 +97,7 @@ struct WalChunker::State {
   size_t padding_size = 0;
   StopReason stop_reason = StopReason::kNeedsMoreBytes;
   std::optional<Error> error;
+  std::optional<WalTailChecker> tail_checker;
 };
 
 WalChunker::WalChunker(const WalCursor& cursor, const Options& options)
@@ -103,7 +112,7 @@ WalChunker::~WalChunker() = default;
 
 void WalChunker::append_bytes(ByteSpan bytes) {
   State& state = *state_;
-  if (state.has_stopped()) return;
+  if (state.has_stopped()) return state.check_tail(bytes);
   // Moves no more bytes than were consumed, so the total cost is linear.
   if (const ByteSpan buffered = state.get_buffered(); buffered.size() <= state.buffer_offset) {
     std::ranges::copy(buffered, state.buffer.data());

@@ -28,6 +28,9 @@ class WalChunker {
     size_t target_chunk_size = 256 * kKiB;
     // No record that ends after this LSN is yielded.
     Lsn until_lsn = kMaxLsn;
+    // Makes it kInvalidWal if anything but zeros and recycled pages follows kEndOfWal. It is for a
+    // caller that cannot read the stream again.
+    bool checks_tail = false;
     // The base backup whose end the cursor has not reached.
     std::optional<PendingBackup> pending_backup;
   };

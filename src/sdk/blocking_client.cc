@@ -62,7 +62,7 @@ class StreamAppender {
  public:
   explicit StreamAppender(std::unique_ptr<Writer> writer)
       : writer_(std::move(writer)),
-        chunker_(writer_->get_initial_cursor(), {}),
+        chunker_(writer_->get_initial_cursor(), {.checks_tail = true}),
         end_lsn_(writer_->get_initial_cursor().end_lsn) {}
 
   [[nodiscard]] Lsn get_end_lsn() const { return end_lsn_; }

@@ -23,7 +23,7 @@ class SdkDriver:
 
     def __enter__(self) -> "SdkDriver":
         pipe = subprocess.PIPE
-        self._process = subprocess.Popen(self._command, stdin=pipe, stdout=pipe)
+        self.process = subprocess.Popen(self._command, stdin=pipe, stdout=pipe)
         try:
             self._read_reply()
         except BaseException:
@@ -32,12 +32,12 @@ class SdkDriver:
         return self
 
     def __exit__(self, *_exception: object) -> None:
-        with self._process:
-            self._process.kill()
+        with self.process:
+            self.process.kill()
 
     def _read_reply(self) -> list[int]:
-        assert self._process.stdout
-        line = self._process.stdout.readline().decode(errors="replace")
+        assert self.process.stdout
+        line = self.process.stdout.readline().decode(errors="replace")
         if line.startswith("error "):
             _, code, message = line.split(" ", 2)
             raise PagestoreError(ErrorCode(int(code)), message)
@@ -46,9 +46,9 @@ class SdkDriver:
 
     def run_command(self, command: str, content: bytes = b"") -> list[int]:
         """Returns the LSN or the pages' Adler-32 checksums that the call has returned."""
-        assert self._process.stdin
-        self._process.stdin.write(command.encode() + b"\n" + content)
-        self._process.stdin.flush()
+        assert self.process.stdin
+        self.process.stdin.write(command.encode() + b"\n" + content)
+        self.process.stdin.flush()
         return self._read_reply()
 
     def append_bytes(self, content: bytes) -> int:

@@ -31,9 +31,9 @@ class _WalReader:
 
     def _take_bytes(self, byte_count: int) -> bytes:
         offset = self.lsn - self._start_lsn
+        self.lsn += byte_count
         if offset + byte_count > len(self._content):
             raise _EndOfWalError
-        self.lsn += byte_count
         return self._content[offset : offset + byte_count]
 
     def _read_page_header(self) -> tuple[int, int]:
@@ -42,6 +42,7 @@ class _WalReader:
         size = _SHORT_HEADER_BYTES if page_lsn % self._segment_size else _LONG_HEADER_BYTES
         _, flags, _, stated_lsn, remaining_bytes = _PAGE_HEADER.unpack_from(self._take_bytes(size))
         if stated_lsn != page_lsn:  # Zeros, or a page of a recycled segment.
+            self.lsn = page_lsn
             raise _EndOfWalError
         return flags, remaining_bytes
 
@@ -84,6 +85,19 @@ class _WalReader:
         return (manager, info & 0xF0) == _SWITCH_RECORD
 
 
+def _check_tail(content: bytes, start_lsn: int, tail_lsn: int, end_lsn: int) -> None:
+    """Raises unless every page from tail_lsn on is zeroed or older than end_lsn."""
+    first_offset = tail_lsn + -tail_lsn % PAGE_SIZE - start_lsn
+    for offset in range(first_offset, len(content) - _PAGE_HEADER.size + 1, PAGE_SIZE):
+        magic, _, _, stated_lsn, _ = _PAGE_HEADER.unpack_from(content, offset)
+        if magic and stated_lsn + PAGE_SIZE > end_lsn:
+            message = (
+                f"the WAL has a gap after lsn={format_lsn(end_lsn)}: the page at "
+                f"lsn={format_lsn(start_lsn + offset)} has page_lsn={format_lsn(stated_lsn)}"
+            )
+            raise PagestoreError(ErrorCode.INVALID_WAL, message)
+
+
 def cut_wal_chunks(
     content: bytes, start_lsn: int, segment_size: int = 16 << 20, chunk_bytes: int = 256 << 10
 ) -> Iterator[WalChunk]:
@@ -91,6 +105,7 @@ def cut_wal_chunks(
 
     content is the WAL from start_lsn, which is the end of the log or, for an empty log, the start
     of a segment. It may end anywhere, and may have the zeros or stale pages of a segment's tail.
+    If later WAL follows those, the chunks before them are followed by the error INVALID_WAL.
     """
     reader = _WalReader(content, start_lsn, segment_size)
     chunk_lsn = end_lsn = start_lsn
@@ -113,3 +128,4 @@ def cut_wal_chunks(
             chunk_lsn = end_lsn = reader.lsn
     if end_lsn > chunk_lsn:
         yield make_chunk()
+    _check_tail(content, start_lsn, reader.lsn, end_lsn)

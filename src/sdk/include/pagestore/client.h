@@ -106,6 +106,8 @@ class Writer {
   // get_end_lsn(), or at the first byte of any segment if that is 0. Returns get_end_lsn() when all
   // complete records are saved, and keeps the rest for the next call. After an error, such as
   // kFenced or kInvalidWal, every call fails: open a new writer and continue from its end.
+  // Zeros or recycled pages, as in an unfinished segment file, end the stream: any other byte after
+  // them is kInvalidWal.
   Result<Lsn> append(std::span<const uint8_t> wal_bytes);
 
  private:
