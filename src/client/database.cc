@@ -346,8 +346,13 @@ Task<Result<typename Request::Response>> Database::call_leader(Request request) 
 }
 
 Task<Result<std::unique_ptr<Writer>>> Database::open_writer() {
-  CO_ASSIGN_OR_RETURN(auto opened,
-                      co_await call_leader(OpenWriterRequest{get_route().database_id}));
+  const TimePoint deadline = runtime_.get_time() + timeout_;
+  ReplaceWriterRequest::Response response;
+  while (!response.is_opened) {
+    const ReplaceWriterRequest request{get_route().database_id, response.writer.writer_epoch};
+    CO_ASSIGN_OR_RETURN(response, co_await LeaderCall(context_, deadline).run(request));
+  }
+  OpenWriterRequest::Response& opened = response.writer;
   routes_.update_map(std::move(opened.map));
   co_return std::make_unique<Writer>(runtime_, endpoint_, routes_, opened.writer_epoch,
                                      opened.cursor, timeout_);

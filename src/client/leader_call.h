@@ -16,7 +16,6 @@ class LeaderCall final : public Call {
 
  private:
   Result<Step> plan_step(TimePoint now) override;
-  // A later attempt of OpenWriter fences the writer that an earlier one has opened.
   bool accept_response(size_t attempt_index) override { return attempt_index == attempt_index_; }
   void handle_failure(size_t attempt_index, Error error) override;
 

@@ -31,7 +31,8 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   [[nodiscard]] std::optional<LogActivity> poll_activity();
 
   // leader_requests.cc
-  Task<Result<OpenWriterRequest::Response>> open_writer();
+  // Without replaced_epoch, it replaces any writer.
+  Task<Result<ReplaceWriterRequest::Response>> open_writer(std::optional<uint64_t> replaced_epoch);
   // With part, the content is a WalChunk as in AppendPartRequest.
   Task<Result<AppendRequest::Response>> append(AppendRequest request,
                                                std::optional<ChunkPart> part = std::nullopt,

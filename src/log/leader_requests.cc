@@ -71,20 +71,28 @@ Task<Status> Leader::wait_for_consumers(TimePoint deadline) {
   co_return {};
 }
 
-Task<Result<OpenWriterRequest::Response>> Leader::open_writer() {
+Task<Result<ReplaceWriterRequest::Response>> Leader::open_writer(
+    std::optional<uint64_t> replaced_epoch) {
   CO_RETURN_IF_ERROR(co_await wait_until_ready());
   const TimePoint deadline = environment_.runtime.get_time() + environment_.options.request_timeout;
   LogState state;
+  bool is_opened = false;
   {
     const Semaphore::Permit permit = co_await proposal_mutex_.acquire();
     CO_RETURN_IF_ERROR(co_await wait_for_capacity(deadline));
-    state = make_next_state();
-    ++state.tail.writer_epoch;
-    state.tail.sequence = 0;
-    propose(state, WriterEntry{state.tail.writer_epoch});
+    state = replica_->get_last_state();
+    is_opened = !replaced_epoch || *replaced_epoch == state.tail.writer_epoch;
+    if (is_opened) {
+      state = make_next_state();
+      ++state.tail.writer_epoch;
+      state.tail.sequence = 0;
+      propose(state, WriterEntry{state.tail.writer_epoch});
+    }
   }
+  // An uncommitted epoch could be issued again, and a late request would then replace that writer.
   CO_RETURN_IF_ERROR(co_await wait_for_commit(state.tail.position.index));
-  co_return OpenWriterRequest::Response{state.tail.writer_epoch, state.tail.cursor, *state.map};
+  co_return ReplaceWriterRequest::Response{
+      is_opened, {state.tail.writer_epoch, state.tail.cursor, *state.map}};
 }
 
 Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request,

@@ -38,6 +38,8 @@ class LogWorkerImpl final : public LogWorker {
     register_handlers<GetWalPositionRequest>();
     context.endpoint.handle_request<OpenWriterRequest>(
         environment_.tasks, std::bind_front(&LogWorkerImpl::open_writer, this));
+    context.endpoint.handle_request<ReplaceWriterRequest>(
+        environment_.tasks, std::bind_front(&LogWorkerImpl::replace_writer, this));
     environment_.tasks.spawn(run());
   }
 
@@ -94,6 +96,13 @@ class LogWorkerImpl final : public LogWorker {
                                                         RpcChannelPtr channel) {
     Result<OpenWriterRequest::Response> response = co_await dispatch(request);
     if (response) writer_channels_[request.database_id] = channel;
+    co_return response;
+  }
+
+  Task<Result<ReplaceWriterRequest::Response>> replace_writer(ReplaceWriterRequest request,
+                                                              RpcChannelPtr channel) {
+    Result<ReplaceWriterRequest::Response> response = co_await dispatch(request);
+    if (response && response->is_opened) writer_channels_[request.database_id] = channel;
     co_return response;
   }
 
@@ -159,7 +168,13 @@ class LogWorkerImpl final : public LogWorker {
 
   Task<Result<OpenWriterRequest::Response>> handle(OpenWriterRequest request) {
     CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
-    co_return co_await leader->open_writer();
+    CO_ASSIGN_OR_RETURN(auto response, co_await leader->open_writer(std::nullopt));
+    co_return std::move(response.writer);
+  }
+
+  Task<Result<ReplaceWriterRequest::Response>> handle(ReplaceWriterRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    co_return co_await leader->open_writer(request.replaced_epoch);
   }
 
   Task<Result<GetWriterStatusRequest::Response>> handle(GetWriterStatusRequest request) const {

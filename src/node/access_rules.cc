@@ -94,8 +94,8 @@ AccessRules create_rules() {
       rules, {kRead, kWrite, kAdmin, kMonitor});
   add_rules<GetPagesRequest, GetSizesRequest, GetFsmUpdatesRequest, ExplainRequest,
             ListForksRequest, ReadLogRequest, LeaseLsnRequest, HoldLeaseRequest>(rules, {kRead});
-  add_rules<OpenWriterRequest, AppendRequest, AppendPartRequest, CompressibleAppendRequest>(
-      rules, {kWrite});
+  add_rules<OpenWriterRequest, ReplaceWriterRequest, AppendRequest, AppendPartRequest,
+            CompressibleAppendRequest>(rules, {kWrite});
   add_rules<SplitShardRequest, DeleteDatabaseRequest, FlushShardRequest, ReportAuditFindingRequest>(
       rules, {kAdmin});
   add_rules<GetControllerStatusRequest, ListDatabasesRequest, ListServersRequest,

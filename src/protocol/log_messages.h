@@ -25,6 +25,19 @@ struct OpenWriterRequest {
   DatabaseId database_id = DatabaseId::kNone;
 };
 
+// Leader only. As OpenWriterRequest, but only if the log's last writer has replaced_epoch, so that
+// a late or repeated request fences nobody.
+struct ReplaceWriterRequest {
+  static constexpr uint16_t kType = 107;
+  struct Response {
+    bool is_opened = false;
+    OpenWriterRequest::Response writer;  // The last committed one, whoever has opened it.
+  };
+
+  DatabaseId database_id = DatabaseId::kNone;
+  uint64_t replaced_epoch = 0;
+};
+
 // Leader only. Answered after the entry is committed. Repeating a sequence number is harmless.
 // Returns kFenced for an old writer, kInvalidWal or kInvalidArgument for refused content, and
 // kConflict if sequence skips a number. A refused append changes nothing.

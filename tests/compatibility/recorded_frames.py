@@ -12,6 +12,7 @@ from unittest import mock
 
 from pagestore import Client, Fork, ForkId, PageKey, PagestoreError, Relation, cut_wal_chunks
 from pagestore.frames import PROBE_REQUEST_ID, PROTOCOL_VERSION, Frame, encode_frame, read_frame
+from pagestore.messages import OpenWriter
 
 from tests.support.cluster import Cluster
 from tests.support.postgres import PostgresServer, create_scratch_directory
@@ -27,6 +28,8 @@ def run_session(cluster: Cluster, client: Client, segment: bytes) -> None:
     with contextlib.suppress(PagestoreError):
         client.open_database("absent-ü")
     database, idle_database = client.open_database("db"), client.open_database("db")
+    # The library no longer sends this request, which released clients do.
+    database._routes.call_leader(OpenWriter(database.get_route().database_id))
     writer = database.open_writer()
     writer.append(next(chunks))
     cluster.run("shard", "split", "db", "--shard=1")

@@ -18,10 +18,11 @@ from .messages import (
     GetPages,
     GetSizes,
     LogStatus,
-    OpenWriter,
+    OpenWriterReply,
     PageReply,
     ReadTarget,
     Refusal,
+    ReplaceWriter,
     Request,
 )
 from .retry import AttemptLimits
@@ -121,7 +122,17 @@ class Database:
 
     def open_writer(self) -> Writer:
         """Fences the previous writer."""
-        reply = self._routes.call_leader(OpenWriter(self.get_route().database_id))
+
+        def attempt(limits: AttemptLimits) -> OpenWriterReply:
+            route, replaced_epoch = self.get_route(), 0
+            while True:
+                request = ReplaceWriter(route.database_id, replaced_epoch)
+                reply = self._routes.pool.send_request(route.get_leader_address(), request, limits)
+                if reply.is_opened:
+                    return reply.writer
+                replaced_epoch = reply.writer.writer_epoch
+
+        reply = self._routes.call_with_refresh(attempt)
         self._routes.update_map(reply.map)
         return Writer(self._routes, reply)
 

@@ -78,6 +78,18 @@ class OpenWriter(Request[OpenWriterReply], frame_type=100):
 
 
 @dataclass(frozen=True)
+class ReplaceWriterReply:
+    is_opened: bool
+    writer: OpenWriterReply
+
+
+@dataclass(frozen=True)
+class ReplaceWriter(Request[ReplaceWriterReply], frame_type=107):
+    database_id: int
+    replaced_epoch: int
+
+
+@dataclass(frozen=True)
 class WalChunk:
     start_lsn: int
     content: bytes
