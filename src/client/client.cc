@@ -45,21 +45,22 @@ Task<Result<std::unique_ptr<Database>>> Client::open_database(std::string name) 
 }
 
 std::unique_ptr<Database> Client::make_database(DatabaseRoute route) {
-  RouteCache::Fetcher fetcher = [this, name = route.name](DatabaseRoute::Version known_version) {
-    return fetch_route(name, known_version);
+  RouteCache::Fetcher fetcher = [this, request = GetRouteRequest{route.name, route.database_id}](
+                                    DatabaseRoute::Version known_version) {
+    return fetch_route(request, known_version);
   };
   return std::make_unique<Database>(runtime_, endpoint_, std::move(route), std::move(fetcher),
                                     timeout_, &peers_);
 }
 
 // Asks every seed at once, so that a paused or outdated one does not delay a failover.
-Task<Result<DatabaseRoute>> Client::fetch_route(std::string name,
+Task<Result<DatabaseRoute>> Client::fetch_route(GetRouteRequest request,
                                                 DatabaseRoute::Version known_version) {
   const Promise<Result<DatabaseRoute>> promise(runtime_);
   const auto pending_count = std::make_shared<size_t>(seeds_.addresses.size());
   TaskGroup tasks;
   for (const Address& address : seeds_.addresses) {
-    tasks.spawn(forward_newer_route(endpoint_.call(address, GetRouteRequest{name}, kRefreshTimeout),
+    tasks.spawn(forward_newer_route(endpoint_.call(address, request, kRefreshTimeout),
                                     known_version, pending_count, promise));
   }
   co_return co_await promise.get_future();

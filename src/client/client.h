@@ -49,7 +49,8 @@ class Client {
 
  private:
   std::unique_ptr<Database> make_database(DatabaseRoute route);
-  Task<Result<DatabaseRoute>> fetch_route(std::string name, DatabaseRoute::Version known_version);
+  Task<Result<DatabaseRoute>> fetch_route(GetRouteRequest request,
+                                          DatabaseRoute::Version known_version);
 
   Runtime& runtime_;
   RpcEndpoint& endpoint_;

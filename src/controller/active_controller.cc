@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "metadata/name_confirmation.h"
 
 namespace pagestore {
 namespace {
@@ -42,7 +43,8 @@ void report_failovers(const DatabaseRecord& previous, const DatabaseRecord& curr
 
 ActiveController::ActiveController(WorkerContext& worker, const ControllerOptions& options,
                                    Term term)
-    : term_(std::move(term)),
+    : worker_(worker),
+      term_(std::move(term)),
       writer_(worker.runtime, term_, catalog_, *this),
       monitor_(worker.runtime, worker.endpoint, options, *this),
       placer_(worker.runtime, catalog_, monitor_),
@@ -232,7 +234,12 @@ Task<Result<DatabaseRoute>> ActiveController::handle_request(GetRouteRequest req
   }
   // A client that waits for a failover asks for the route, which moves its repair to the front.
   record_activity(*database);
-  co_return catalog_.get_route(database->id);
+  CO_ASSIGN_OR_RETURN(DatabaseRoute route, catalog_.get_route(database->id));
+  // Nor may it name a database that its successor has deleted.
+  if (request.database_id == DatabaseId::kNone) {
+    CO_RETURN_IF_ERROR(co_await confirm_database_name(worker_, route));
+  }
+  co_return route;
 }
 
 Task<Result<std::vector<DatabaseRoute>>> ActiveController::handle_request(

@@ -69,6 +69,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   }
   void on_ping_response(const WorkerId& worker, const PingRequest::Response& response) override;
 
+  const WorkerContext& worker_;
   Term term_;
   bool is_loaded_ = false;
   bool is_ready_ = false;  // The registrations have been read as well.

@@ -88,6 +88,9 @@ Task<Result<DatabaseRoute>> DatabaseLifecycle::create_database(CreateDatabaseReq
   CO_ASSIGN_OR_RETURN(ShardMap map,
                       make_initial_map(request.shard_count, request.stripe_size_pages));
   const TimePoint deadline = context_.runtime.get_time() + kMaxHandlerWait;
+  std::ignore = co_await retry(context_.runtime, {2ms, 200ms, deadline}, [&] {
+    return make_ready_future(check_name_reusable(request.name));
+  });
   const Status status = co_await context_.writer.create_database(
       request.name,
       [this, request, starts_with_import, map = std::move(map)](CatalogWriter::DatabaseEdit& edit) {
@@ -95,7 +98,8 @@ Task<Result<DatabaseRoute>> DatabaseLifecycle::create_database(CreateDatabaseReq
         edit.record.map = map;
         edit.record.starts_with_import = starts_with_import;
         edit.record.retention.window_seconds = request.retention_seconds;
-        return place_database(edit.record);
+        const Status name_status = check_name_reusable(request.name);
+        return name_status ? place_database(edit.record) : name_status;
       });
   const DatabaseRecord* database = context_.catalog.find_database(request.name);
   if (database == nullptr || database->creation_token != request.request_token) {
@@ -161,7 +165,9 @@ Task<Result<EmptyResponse>> DatabaseLifecycle::delete_database(DeleteDatabaseReq
 void DatabaseLifecycle::on_database_change(const DatabaseRecord* previous,
                                            const DatabaseRecord& current) {
   if (current.is_deleted) {
-    if (previous == nullptr || !previous->is_deleted) tasks_.spawn(purge_database(current.id));
+    if (previous != nullptr && previous->is_deleted) return;
+    tasks_.spawn(stop_deleted_log(current.name, current.id, current.log));
+    tasks_.spawn(purge_database(current.name, current.id));
   } else if (previous == nullptr && !current.log.is_created) {
     tasks_.spawn(confirm_log_start(current.id));
   }
@@ -192,7 +198,47 @@ Task<Status> DatabaseLifecycle::delete_stored_data(DatabaseId database_id) {
   co_return co_await delete_objects(context_, database_id);
 }
 
-Task<> DatabaseLifecycle::purge_database(DatabaseId database_id) {
+Status DatabaseLifecycle::check_name_reusable(const std::string& name) const {
+  const auto entry = unstopped_logs_.lower_bound({name, DatabaseId::kNone});
+  if (entry == unstopped_logs_.end() || entry->first.first != name) return {};
+  std::string node_names;
+  for (const LogMemberRecord& member : entry->second) node_names += " " + member.worker.node_name;
+  return make_error(ErrorCode::kUnavailable,
+                    "the deleted database_id={} may still be served as '{}', because these log "
+                    "servers have not confirmed its deletion:{}; start them, or run `node "
+                    "mark-lost` if they are gone",
+                    entry->first.second, name, node_names);
+}
+
+Task<bool> DatabaseLifecycle::remove_log_replica(DatabaseId database_id,
+                                                 LogMemberRecord member) const {
+  const CatalogServer* server = context_.catalog.find_server(member.worker.node_name);
+  if (server == nullptr || server->record.is_lost ||
+      server->record.node.disk_uuid != member.disk_uuid) {
+    co_return true;
+  }
+  if (!context_.monitor.is_reachable(member.worker)) co_return false;
+  const UpdateRoutesRequest request{.deleted_database_ids = {database_id}};
+  co_return (co_await context_.call_worker(member.worker, request, 1s)).has_value();
+}
+
+// Ends when at most one replica is left, which is no quorum. See confirm_database_name.
+Task<> DatabaseLifecycle::stop_deleted_log(std::string name, DatabaseId database_id,
+                                           LogRecord log) {
+  std::vector<LogMemberRecord>& members = unstopped_logs_[{name, database_id}] = log.members;
+  members.insert(members.end(), log.leaving_members.begin(), log.leaving_members.end());
+  for (Backoff backoff(context_.runtime, 2ms, 1s); members.size() > 1;) {
+    co_await backoff.sleep();
+    for (size_t index = members.size(); index-- > 0 && members.size() > 1;) {
+      if (co_await remove_log_replica(database_id, members[index])) {
+        members.erase(members.begin() + static_cast<ptrdiff_t>(index));
+      }
+    }
+  }
+  unstopped_logs_.erase({name, database_id});
+}
+
+Task<> DatabaseLifecycle::purge_database(std::string name, DatabaseId database_id) {
   // The first pass waits until the workers have normally received the deletion.
   for (const Duration delay : {Duration(500ms), context_.options.deletion_grace_period}) {
     co_await sleep_for(context_.runtime, delay);
@@ -202,6 +248,8 @@ Task<> DatabaseLifecycle::purge_database(DatabaseId database_id) {
           log_warning("database_cleanup_failed", {{"database_id", database_id}, {"error", error}});
         });
   }
+  // The next controller needs the record in order to keep the name reserved.
+  while (unstopped_logs_.contains({name, database_id})) co_await sleep_for(context_.runtime, 1s);
   const auto erase_record = [](CatalogWriter::DatabaseEdit& edit) -> Status {
     edit.erases_record = true;
     return {};

@@ -26,12 +26,17 @@ class DatabaseLifecycle {
   Task<Status> wait_until_serving(DatabaseId database_id, TimePoint deadline) const;
   Task<Status> check_shards_attached(DatabaseId database_id) const;
   Task<> confirm_log_start(DatabaseId database_id);
-  Task<> purge_database(DatabaseId database_id);
+  Status check_name_reusable(const std::string& name) const;
+  Task<bool> remove_log_replica(DatabaseId database_id, LogMemberRecord member) const;
+  Task<> stop_deleted_log(std::string name, DatabaseId database_id, LogRecord log);
+  Task<> purge_database(std::string name, DatabaseId database_id);
   Task<Status> delete_stored_data(DatabaseId database_id);
 
   const TermContext& context_;
   BackupWriter& backups_;
   Semaphore purge_permits_{context_.runtime, 8};
+  // The members that may not know of the deletion, by the database's name and ID.
+  std::map<std::pair<std::string, DatabaseId>, std::vector<LogMemberRecord>> unstopped_logs_;
   TaskGroup tasks_;
 };
 

@@ -30,7 +30,8 @@ struct CreateDatabaseRequest {
 };
 
 // Shard servers also answer this, from their copy, for the databases that they host; otherwise
-// they return kNotLeader. Only the controller returns kNotFound.
+// they return kNotLeader. Only the controller returns kNotFound. Without database_id, the answer
+// is confirmed; see confirm_database_name.
 struct GetRouteRequest {
   static constexpr uint16_t kType = 51;
   using Response = DatabaseRoute;

@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "integrity/scrubber.h"
+#include "metadata/name_confirmation.h"
 #include "net/rpc_handlers.h"
 #include "protocol/controller_messages.h"
 #include "router/frame_transfer.h"
@@ -123,7 +124,11 @@ class DefaultShardWorker : public ShardWorker {
   Task<Result<DatabaseRoute>> get_route(GetRouteRequest request) {
     if (const HostedDatabase* database = replicas_.find_database(request.name);
         database != nullptr && accepts_database_id(request, database->get_route().database_id)) {
-      co_return database->get_route();
+      DatabaseRoute route = database->get_route();
+      if (request.database_id == DatabaseId::kNone) {
+        CO_RETURN_IF_ERROR(co_await confirm_database_name(context_, route));
+      }
+      co_return route;
     }
     co_return make_error(ErrorCode::kNotLeader, "{} has no route of database '{}'",
                          context_.node.name, request.name);

@@ -23,7 +23,8 @@ class MissedRemovalTest : public SmallClusterFixture {
   }
 
   bool has_route(const Address& address) {
-    const auto route = simulator.run_task(endpoint->call(address, GetRouteRequest{"a"}, 1s));
+    const auto route =
+        simulator.run_task(endpoint->call(address, GetRouteRequest{"a", database_id}, 1s));
     EXPECT_TRUE(route || route.error().code == ErrorCode::kNotLeader);
     return route.has_value();
   }
