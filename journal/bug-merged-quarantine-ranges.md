@@ -1,0 +1,22 @@
+# Healthy pages are refused beyond 8,192 failed keys
+
+Found by a model's review of the documents. Open.
+
+## How it shows
+
+Every second page of a table with 16,800 pages fails verification. Some of the pages in between are then refused too, until their
+next image. No wrong page is served.
+
+## Cause and options
+
+A shard keeps 4,096 keys and 4,096 ranges, and then merges the closest ranges. An exact list would be unbounded. It is part of every
+manifest, is copied at each failure, and is sent to other replicas, so a bug that fails millions of pages would stop the shard's
+flushes and with them all of its pages. An exact list needs its own layered objects, which was not attempted. Higher limits only
+move the threshold. `test_healthy_pages_are_served_among_many_failed_ones` in `tests/faults/test_quarantine.py` is expected to fail.
+
+## A related alarm that is no bug
+
+The same review listed the quarantine of a BRIN range map after `CREATE DATABASE ... STRATEGY WAL_LOG` with
+`wal_consistency_checking`. PostgreSQL logs that page without its entries, so every replay really differs from the primary's page.
+`test_brin_page_that_stock_recovery_rejects_is_quarantined` reproduces it, and shows that stock recovery stops on the same WAL with
+`inconsistent page found`. A mask would serve a page that has failed verification.
