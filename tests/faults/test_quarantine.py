@@ -354,7 +354,7 @@ def test_fsm_slot_does_not_come_from_a_failed_version(create_database, source):
     database.replace_logged_bytes(
         record, header + struct.pack("<I", compute_crc32c(body + header)) + body
     )
-    source.run_sql("INSERT INTO account VALUES ('fourth')")
+    source.run_sql("ALTER TABLE account RESET (fillfactor); INSERT INTO account VALUES ('fourth')")
     failed_lsn = database.append_wal()
     lsn = database.append_evidence()
     assert database.read_page_state(failed_lsn) == "quarantined"
