@@ -64,7 +64,8 @@ Task<Result<ShardStoreHost::SavedManifest>> load_manifest_from_backup(ObjectStor
     co_return make_error(ErrorCode::kNotFound, "the backup has no manifest of shard_id={}",
                          shard_id);
   }
-  co_return ShardStoreHost::SavedManifest{origin->pointer.position, origin->manifest};
+  co_return ShardStoreHost::SavedManifest{origin->pointer.position, origin->manifest,
+                                          origin->pointer.prepared_lsn};
 }
 
 }  // namespace pagestore

@@ -6,7 +6,7 @@
 #include <cstdlib>
 
 #include "protocol/merge_messages.h"
-#include "storage/testing/test_cluster.h"
+#include "storage/testing/object_damage.h"
 #include "tests/hooks/hooks.h"
 
 namespace pagestore::storage::testing {
@@ -15,6 +15,7 @@ namespace {
 constexpr uint64_t kDefaultSeedCount = 60;
 constexpr int kStepCount = 600;
 constexpr int kPublicationTimeoutSeconds = 20;  // Of simulated time, after the faults have ended.
+constexpr int kRepairTimeoutSeconds = 300;
 constexpr uint32_t kDirectoryCount = 3;
 constexpr uint32_t kRelationCount = 3;
 constexpr BlockNumber kBlockCount = 6;
@@ -37,8 +38,9 @@ std::vector<PageKey> make_all_keys() {
 }
 
 // With kOutages, the write buffer is small and the services are often down, so primaries write
-// orphans and secondaries drop their tails.
-enum class FaultLevel : uint8_t { kNone, kFaults, kOutages };
+// orphans and secondaries drop their tails. kObjectDamage adds to kFaults damage to stored objects
+// that must all be repaired, and kObjectLoss damage after which reads may be refused.
+enum class FaultLevel : uint8_t { kNone, kFaults, kOutages, kObjectDamage, kObjectLoss };
 
 StorageOptions make_random_options(uint64_t seed, FaultLevel level) {
   RandomSource random(~seed);
@@ -57,6 +59,7 @@ StorageOptions make_random_options(uint64_t seed, FaultLevel level) {
   options.min_merge_bytes_per_second = random.draw_between(1, 100) * 256 * kKiB;
   if (level == FaultLevel::kOutages)
     options.write_buffer_bytes = random.draw_between(20, 100) * kKiB;
+  if (level == FaultLevel::kObjectLoss) options.repair_timeout = random.draw_duration(200ms, 5s);
   return options;
 }
 
@@ -65,9 +68,12 @@ class RandomRun {
   RandomRun(uint64_t seed, FaultLevel level)
       : cluster_(seed, make_random_options(seed, level)),
         random_(cluster_.simulator.get_random_source()),
+        level_(level),
         has_faults_(level != FaultLevel::kNone),
         outage_probability_(level == FaultLevel::kOutages ? 0.5 : 0.1) {
     cluster_.simulator.get_object_store_state().shares_file_system = seed % 3 == 0;
+    if (level >= FaultLevel::kObjectDamage)
+      damage_.emplace(cluster_, level == FaultLevel::kObjectLoss);
   }
 
   Status run() {
@@ -166,6 +172,11 @@ class RandomRun {
     if (choice >= 20 && choice < 30) tasks_.spawn(collect_objects());
     if (choice >= 30 && choice < 36 && has_faults_) corrupt_cache(choose_replica());
     if (choice >= 40 && choice < 44) start_fork_check(choose_replica());
+    if (choice >= 50 && choice < 56 && damage_) damage_->damage_random_object();
+    if (choice >= 56 && choice < 60 && damage_) {
+      TestReplica& replica = choose_replica();
+      reads_[&replica].spawn(scrub_store(replica));
+    }
     if (choice == 44) {
       TestReplica& replica = choose_replica();
       reads_[&replica].spawn(prefetch_layers(replica));
@@ -176,7 +187,16 @@ class RandomRun {
   static Task<> prefetch_layers(TestReplica& replica) {
     (void)co_await replica.store->prefetch_layers();
   }
+  static Task<> scrub_store(TestReplica& replica) {
+    ScrubPacer pacer(replica.node.get_runtime(), kGiB);
+    (void)co_await replica.store->scrub(pacer);
+  }
   Task<> collect_objects() { (void)co_await cluster_.collect(); }
+
+  [[nodiscard]] Status accept_refusal(Status status) const {
+    const bool is_refusal = !status && status.error().code == ErrorCode::kCorruption;
+    return is_refusal && level_ == FaultLevel::kObjectLoss ? Status() : std::move(status);
+  }
 
   [[nodiscard]] static bool owns_key(const TestReplica& replica, const PageKey& key) {
     return replica.identity.range.contains(compute_stripe_hash(key, kStripeSizePages));
@@ -196,6 +216,7 @@ class RandomRun {
     const ErrorCode code = status.error().code;
     if (code == ErrorCode::kLsnTooOld && initial_retention_lsn < cluster_.retention_lsn) return;
     if (has_faults_ && (is_transient(code) || code == ErrorCode::kIoError)) return;
+    if (damage_ && code == ErrorCode::kCorruption) return;  // A repair can be in progress.
     background_status_ = status;
   }
 
@@ -318,6 +339,8 @@ class RandomRun {
     if (!pointer) {
       // The collector can delete a layer that a parent has replaced meanwhile.
       if (pointer.error().code == ErrorCode::kNotFound) return;
+      // A parent can have a quarantine, or a rebuilt manifest that is not prepared yet.
+      if (damage_ && pointer.error().code == ErrorCode::kConflict) return;
       return record_status(Failure(pointer.error()), cluster_.retention_lsn);
     }
     pointer->revision = ++cluster_.revision;
@@ -335,7 +358,7 @@ class RandomRun {
   }
 
   void advance_retention() {
-    if (!is_target_prepared()) return;
+    if (!is_target_prepared() || (damage_ && !cluster_.save_backup())) return;
     const uint64_t last_index = cluster_.log.get_position().index;
     const uint64_t index = last_index - random_.draw_below(std::min<uint64_t>(last_index, 100));
     cluster_.set_retention(
@@ -380,10 +403,11 @@ class RandomRun {
     for (const PageKey& key : keys_) {
       if (!owns_key(replica, key)) continue;
       for (const Lsn lsn : {cluster_.retention_lsn, last_lsn}) {
-        RETURN_IF_ERROR(cluster_.simulator.run_task(cluster_.check_value(replica, key, lsn)));
+        RETURN_IF_ERROR(
+            accept_refusal(cluster_.simulator.run_task(cluster_.check_value(replica, key, lsn))));
       }
     }
-    return cluster_.simulator.run_task(check_forks(replica, last_lsn));
+    return accept_refusal(cluster_.simulator.run_task(check_forks(replica, last_lsn)));
   }
 
   // Returns when the object store has had no call for longer than any timer of the stores.
@@ -430,9 +454,23 @@ class RandomRun {
     return check_publication();
   }
 
+  Status run_until_repaired() {
+    for (int second = 0; second < kRepairTimeoutSeconds; ++second) {
+      for (const auto& replica : cluster_.replicas) {
+        if (replica->store && second % 10 == 0) reads_[replica.get()].spawn(scrub_store(*replica));
+      }
+      RETURN_IF_ERROR(run_for_second());
+      if (damage_->find_referenced_damage().empty() && check_publication()) return {};
+    }
+    RETURN_IF_ERROR(check_publication());
+    return make_error(ErrorCode::kTimeout, "object={} is not repaired",
+                      damage_->find_referenced_damage());
+  }
+
   // Once the faults end, everything is published, and the objects alone give every value.
   Status check_final_state() {
     set_faults(false);
+    if (damage_) RETURN_IF_ERROR(run_until_repaired());
     RETURN_IF_ERROR(run_until_published());
     RETURN_IF_ERROR(run_until_idle());
     RETURN_IF_ERROR(check_publication());
@@ -448,6 +486,8 @@ class RandomRun {
 
   TestCluster cluster_;
   RandomSource& random_;
+  FaultLevel level_;
+  std::optional<ObjectDamage> damage_;
   bool has_faults_;
   double outage_probability_;
   const std::vector<PageKey> keys_ = make_all_keys();
@@ -476,6 +516,17 @@ TEST(StorageModelTest, MatchesModelWithoutFaults) { run_seeds(FaultLevel::kNone)
 TEST(StorageModelTest, MatchesModelWithFaults) { run_seeds(FaultLevel::kFaults); }
 
 TEST(StorageModelTest, MatchesModelWithOutages) { run_seeds(FaultLevel::kOutages); }
+
+TEST(StorageModelTest, RepairsDamagedObjects) { run_seeds(FaultLevel::kObjectDamage); }
+
+TEST(StorageModelTest, LostObjectsGiveNoWrongValue) { run_seeds(FaultLevel::kObjectLoss); }
+
+TEST(StorageModelTest, DetectsRepairWithoutImages) {
+  const ScopedTestHook hook("defect.storage.repair_without_images");
+  uint64_t seed = 1;
+  while (seed <= 20 && RandomRun(seed, FaultLevel::kObjectDamage).run()) ++seed;
+  EXPECT_LE(seed, 20);
+}
 
 TEST(StorageModelTest, SeedReproducesRun) {
   RandomRun first(3, FaultLevel::kFaults);

@@ -57,6 +57,7 @@ class ShardStoreHost {
   struct SavedManifest {
     LogPosition position;  // The log has the entries after it.
     Buffer content;
+    Lsn prepared_lsn;
   };
   // Returns the manifest of this shard or of an ancestor from the database's backup.
   virtual Task<Result<SavedManifest>> load_saved_manifest() {

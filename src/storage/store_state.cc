@@ -285,7 +285,8 @@ Task<Status> StoreState::load_layers() {
   }
   if (get_layers()->is_loaded) co_return {};
   report_manifest_damage();
-  co_return make_error(ErrorCode::kUnavailable, "manifest or barrier file is missing: manifest={}",
+  co_return make_error(get_missing_object_code(),
+                       "manifest or barrier file is missing: manifest={}",
                        get_pointer().object_name);
 }
 

@@ -99,13 +99,20 @@ class StoreState {
   bool is_manifest_damaged = false;
   // The last attempt at a repair has failed, so reads do not wait for the next.
   bool is_repair_failing = false;
+  bool is_repair_impossible = false;  // That attempt has found no source of the data.
   bool is_quarantine_rechecked = false;
-  Lsn rechecked_oldest_lsn;      // LayerSet::oldest_lsn at the last recheck.
-  size_t running_job_count = 0;  // Of tasks that need the manifest to stay loaded.
+  Lsn rechecked_oldest_lsn;          // LayerSet::oldest_lsn at the last recheck.
+  uint32_t image_discard_count = 0;  // Each such repair restarts a running prepare_retention.
+  size_t running_job_count = 0;      // Of tasks that need the manifest to stay loaded.
 
  private:
   // Returns true if a read of `layers` that has failed with error should run again.
   Task<Result<bool>> prepare_retry(LayerSetPtr layers, Error error, TimePoint repair_deadline);
+  // A client retries kUnavailable until its deadline, and then reports no cause.
+  [[nodiscard]] ErrorCode get_missing_object_code() const {
+    return is_repair_impossible && versions.has_term() ? ErrorCode::kCorruption
+                                                       : ErrorCode::kUnavailable;
+  }
   Status finish_edit(Status status, const VersionEdit& edit);
   void on_layers_replaced(const LayerSet& previous, const std::string& repair_source);
   // Releases the layers of `previous` that `layers` omits.
@@ -164,7 +171,7 @@ Task<Result<T>> StoreState::read_layers(Read read, bool omits_memory_layers) {
       if (retries) continue;
     }
     if (error.code != ErrorCode::kNotFound) co_return Failure(error);
-    co_return make_error(ErrorCode::kUnavailable, "layer object is missing: {}", error.message);
+    co_return make_error(get_missing_object_code(), "layer object is missing: {}", error.message);
   }
 }
 

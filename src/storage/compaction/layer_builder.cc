@@ -35,6 +35,11 @@ Result<StepResult> plan_and_try_encoding(Merger& merger) {
   return StepResult{.chunks = merger.encode_step({})};
 }
 
+std::string_view get_extension(const FileChunk& chunk) {
+  if (chunk.is_barrier_file) return "barriers";
+  return chunk.is_duplicate ? "images" : "layer";
+}
+
 class LayerBuilder {
  public:
   LayerBuilder(StoreState& state, MergeJob job)
@@ -49,6 +54,10 @@ class LayerBuilder {
           job_.input_ranges.empty() ? state.identity.range : job_.input_ranges[scanners_.size()];
       input.limit_last_source(range, job_.last_lsn);
       scanners_.emplace_back(context_, entry.layer, KeySelection{range});
+    }
+    if (job_.duplicate_salvager != nullptr) {
+      input.add_stored_source({}, job_.omitted_keys);
+      scanners_.push_back(scanners_.front());  // Unused, as is the first.
     }
     for (const LayerPtr& layer : job_.replayed_layers.value_or(std::vector<LayerPtr>())) {
       input.add_stored_source({}, {});
@@ -71,6 +80,8 @@ class LayerBuilder {
   LayerBuilder(const LayerBuilder&) = delete;
   ~LayerBuilder() {
     if (open_file_) layer_.files.push_back(std::move(open_file_));
+    if (open_duplicate_file_) layer_.files.push_back(std::move(open_duplicate_file_));
+    std::ranges::move(duplicate_files_, std::back_inserter(layer_.files));
     for (const LayerFilePtr& file : layer_.files) context_.disk_cache.release_file(*file, true);
     context_.retire(std::move(merger_));
   }
@@ -126,6 +137,7 @@ class LayerBuilder {
     LayerInfo& info = layer_.info;
     info.range = state_.identity.range;
     info.creation_time_ms = context_.runtime.get_unix_time_ms();
+    if (job_.needs_term) info.duplicate_files.emplace();
     if (job_.memory_input) {
       const auto& [layer, covered_lsn] = *job_.memory_input;
       info.start_lsn = std::max(layer->get_start().lsn, covered_lsn);
@@ -149,7 +161,8 @@ class LayerBuilder {
                      .cutoff_lsn = job_.cutoff_lsn,
                      .oldest_readable_lsn = layers_.oldest_lsn,
                      .quarantine = layers_.quarantine,
-                     .creates_images = job_.creates_images};
+                     .creates_images = job_.creates_images,
+                     .creates_duplicates = layer_.info.duplicate_files.has_value()};
     for (const StoredLayerEntry& entry : layers_.layers) {
       const auto& barriers = entry.layer->barriers;
       if (!barriers->is_empty()) rules.all_barriers.push_back(barriers);
@@ -173,6 +186,7 @@ class LayerBuilder {
       rules.input_barriers.clear();
       for (const LayerPtr& layer : *job_.replayed_layers) {
         rules.input_barriers.push_back(layer->barriers);
+        rules.all_barriers.push_back(layer->barriers);
       }
     }
     rules.includes_oldest_layer &= layers_.is_loaded;
@@ -190,10 +204,11 @@ class LayerBuilder {
 
   Task<Status> fill_input(size_t index) {
     MergeInput& input = merger_->get_input();
+    const std::array salvagers{job_.salvager, job_.duplicate_salvager};
+    LayerSalvager* const salvager = index < salvagers.size() ? salvagers[index] : nullptr;
     while (input.needs_blocks(index, context_.options.merge_step_bytes)) {
-      Task<Result<Buffer>> read = index == 0 && job_.salvager != nullptr
-                                      ? job_.salvager->read_next_blocks()
-                                      : scanners_[index].read_next_blocks();
+      Task<Result<Buffer>> read =
+          salvager != nullptr ? salvager->read_next_blocks() : scanners_[index].read_next_blocks();
       CO_ASSIGN_OR_RETURN(Buffer blocks, co_await read);
       input.add_blocks(index, std::move(blocks));
     }
@@ -275,30 +290,39 @@ class LayerBuilder {
     co_return std::move(load.bases);
   }
 
+  // Adds the file that chunk completes to the layer.
+  void add_file(const LayerFilePtr& file, const FileChunk& chunk) {
+    FileInfo info = *chunk.completed_file;
+    info.name = file->get_name();
+    info.crc = chunk.file_crc;
+    (chunk.is_duplicate ? duplicate_files_ : layer_.files).push_back(file);
+    if (chunk.is_barrier_file) {
+      layer_.info.barrier_file = std::move(info);
+    } else {
+      (chunk.is_duplicate ? *layer_.info.duplicate_files : layer_.info.files)
+          .push_back(std::move(info));
+    }
+  }
+
   Task<Status> write_chunks(std::vector<FileChunk> chunks) {
     DiskCache& disk_cache = context_.disk_cache;
     for (FileChunk& chunk : chunks) {
       CO_RETURN_IF_ERROR(check_role());
-      if (!open_file_) {
-        open_file_ = disk_cache.create_file(
-            job_.allocate_name(chunk.is_barrier_file ? "barriers" : "layer"));
-      }
+      LayerFilePtr& open_file = chunk.is_duplicate ? open_duplicate_file_ : open_file_;
+      if (!open_file) open_file = disk_cache.create_file(job_.allocate_name(get_extension(chunk)));
       (job_.is_compaction ? context_.metrics.compacted_bytes : context_.metrics.flushed_bytes)
           .Increment(chunk.bytes.size());
       CO_RETURN_IF_ERROR(
-          co_await disk_cache.append_to_file(*open_file_, std::move(chunk.bytes), chunk.file_crc));
+          co_await disk_cache.append_to_file(*open_file, std::move(chunk.bytes), chunk.file_crc));
+      if (chunk.is_duplicate) chunk.indexes.clear();
       // The first reads would otherwise wait for the root, a leaf and a data block in turn.
       for (auto& [block, index] : chunk.indexes) {
-        context_.index_cache.insert({open_file_->get_id(), block.offset}, std::move(index),
+        context_.index_cache.insert({open_file->get_id(), block.offset}, std::move(index),
                                     block.byte_count);
       }
       if (!chunk.completed_file) continue;
-      const LayerFilePtr file = layer_.files.emplace_back(std::move(open_file_));
-      FileInfo& info = chunk.is_barrier_file ? layer_.info.barrier_file.emplace()
-                                             : layer_.info.files.emplace_back();
-      info = std::move(*chunk.completed_file);
-      info.name = file->get_name();
-      info.crc = chunk.file_crc;
+      const LayerFilePtr file = std::exchange(open_file, nullptr);
+      add_file(file, chunk);
       if (!job_.is_compaction) continue;
       CO_RETURN_IF_ERROR(co_await upload_with_retries(*file));
       disk_cache.unpin_file(*file);
@@ -325,6 +349,9 @@ class LayerBuilder {
       state_.reader.on_suspect_version(key, lsn);
     }
     if (layer_.files.empty()) return nullptr;
+    layer_.files.insert(layer_.files.begin() + layer_.info.files.size(), duplicate_files_.begin(),
+                        duplicate_files_.end());
+    duplicate_files_.clear();
     layer_.info.min_lsn = statistics.min_lsn;
     layer_.info.max_lsn = statistics.max_lsn;
     layer_.info.live_bytes = statistics.live_bytes;
@@ -342,6 +369,8 @@ class LayerBuilder {
   std::shared_ptr<Merger> merger_;
   Layer layer_;
   LayerFilePtr open_file_;
+  LayerFilePtr open_duplicate_file_;
+  std::vector<LayerFilePtr> duplicate_files_;  // Complete, and not yet in layer_.files.
   bool skips_bases_ = false;
 };
 

@@ -1,6 +1,7 @@
 // The I/O of a flush or compaction.
 #pragma once
 
+#include "storage/compaction/merge_input.h"
 #include "storage/store_state.h"
 
 namespace pagestore::storage {
@@ -31,7 +32,8 @@ struct MergeJob {
 
   // For the repair of the only stored input. Reads its blocks in place of a scanner.
   LayerSalvager* salvager = nullptr;
-  std::vector<PageKey> omitted_keys;  // Of that input; sorted.
+  LayerSalvager* duplicate_salvager = nullptr;  // Optional; reads its duplicate_files.
+  std::vector<OmittedKey> omitted_keys;         // Of that input; sorted.
   // Further inputs with every piece of the same entries. Their barriers replace the input's.
   std::optional<std::vector<LayerPtr>> replayed_layers;
 };

@@ -13,13 +13,17 @@ bool precedes(const KeyedPiece& left, const KeyedPiece& right) {
 }
 
 // The entries of a page are omitted with it, because their outcomes derive from its pieces.
-bool is_omitted(const KeyedPiece& item, std::span<const PageKey> omitted_keys) {
+bool is_omitted(const KeyedPiece& item, std::span<const OmittedKey> omitted_keys) {
   if (omitted_keys.empty()) return false;
   PageKey key = item.piece.key;
   if (item.key.get_class() == KeyClass::kFsmEntry) {
     if (const Result<FsmEntry> entry = parse_fsm_entry(item.piece)) key.block = entry->heap_block;
   }
-  return std::ranges::binary_search(omitted_keys, key);
+  return std::ranges::any_of(std::ranges::equal_range(omitted_keys, key, {}, &OmittedKey::key),
+                             [&](const OmittedKey& omitted) {
+                               return item.piece.kind != PieceKind::kImage ||
+                                      item.piece.lsn > omitted.kept_image_lsn;
+                             });
 }
 
 }  // namespace

@@ -8,6 +8,12 @@
 
 namespace pagestore::storage {
 
+// Stands for every version of key, except its images up to kept_image_lsn.
+struct OmittedKey {
+  PageKey key;
+  Lsn kept_image_lsn;
+};
+
 class MergeInput {
  public:
   enum class ReadResult : uint8_t { kPiece, kNeedsBlocks, kEnd };
@@ -17,7 +23,7 @@ class MergeInput {
 
   // Adds a source, whose pieces up to covered_lsn are skipped, as are those of the sorted
   // omitted_keys. Sources are numbered from 0.
-  void add_stored_source(Lsn covered_lsn, std::vector<PageKey> omitted_keys) {
+  void add_stored_source(Lsn covered_lsn, std::vector<OmittedKey> omitted_keys) {
     sources_.emplace_back().covered_lsn = covered_lsn;
     sources_.back().omitted_keys = std::move(omitted_keys);
   }
@@ -54,7 +60,7 @@ class MergeInput {
     Lsn covered_lsn;
     Lsn last_lsn = kMaxLsn;
     HashRange range{0, UINT32_MAX};
-    std::vector<PageKey> omitted_keys;
+    std::vector<OmittedKey> omitted_keys;
     KeyedPiece head;
     bool has_head = false;
     bool has_all_blocks = false;

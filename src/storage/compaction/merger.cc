@@ -208,11 +208,24 @@ std::vector<FileChunk> Merger::encode_step(const std::vector<std::optional<Chain
   }
   discard_encoded_pieces();
   if (is_finished_) finish_layer();
-  return encoder_.take_chunks();
+  std::vector<FileChunk> chunks = duplicate_encoder_.take_chunks();
+  for (FileChunk& chunk : chunks) chunk.is_duplicate = true;
+  std::ranges::move(encoder_.take_chunks(), std::back_inserter(chunks));
+  return chunks;
+}
+
+bool Merger::needs_duplicate(const Piece& piece) const {
+  if (piece.kind != PieceKind::kImage || !rules_.creates_duplicates) return false;
+  if (is_dependent(piece.key)) return true;
+  const std::optional<Barrier> barrier = find_barrier(piece.key, piece.lsn);
+  // The log releases the range of a layer that has an expired barrier.
+  return barrier && barrier->is_copy() &&
+         (!rules_.includes_oldest_layer || barrier->lsn >= rules_.cutoff_lsn);
 }
 
 void Merger::encode_piece(const LayerKey& key, const Piece& piece) {
   encoder_.add_piece({key, piece});
+  if (needs_duplicate(piece)) duplicate_encoder_.add_piece({key, piece});
   statistics_.min_lsn = std::min(statistics_.min_lsn, piece.lsn);
   statistics_.max_lsn = std::max(statistics_.max_lsn, piece.lsn);
   const bool is_live = piece.kind == PieceKind::kImportedPage ||
@@ -237,6 +250,12 @@ void Merger::discard_encoded_pieces() {
 
 bool Merger::is_obsolete(const Barrier& barrier) const {
   if (!rules_.includes_oldest_layer || barrier.lsn >= rules_.cutoff_lsn) return false;
+  // Without the barrier, a key whose image is lost would read as empty.
+  if (barrier.is_copy() && rules_.quarantine &&
+      std::ranges::count(rules_.quarantine->lost_ranges, LostContent::kDependentAndCopiedImages,
+                         &LostRange::content) > 0) {
+    return false;
+  }
   // Until the images of a copy's materialization are merged too, its barrier tells later merges
   // that the oldest deltas of a key do not apply to an empty value.
   return rules_.min_other_lsn > (barrier.is_copy() ? rules_.cutoff_lsn : barrier.lsn);
@@ -275,6 +294,7 @@ void Merger::finish_layer() {
     statistics_.max_lsn = std::max(statistics_.max_lsn, barriers.back().lsn);
   }
   encoder_.finish(barriers);
+  duplicate_encoder_.finish({});
   for (const Barrier& barrier : barriers) output_barriers_->add(barrier);
 }
 

@@ -24,6 +24,7 @@ struct MergeRules {
   std::vector<std::shared_ptr<const BarrierSet>> all_barriers;  // Of the inputs and other layers.
   QuarantinePtr quarantine;  // A quarantined version is not imaged.
   bool creates_images = true;
+  bool creates_duplicates = true;  // See LayerInfo::duplicate_files.
 };
 
 // Asks for the chain of a key whose base is not among the inputs.
@@ -54,7 +55,8 @@ class Merger {
         step_bytes_(options.merge_step_bytes),
         rules_(std::move(rules)),
         input_(std::move(input)),
-        encoder_(options) {}
+        encoder_(options),
+        duplicate_encoder_(options) {}
 
   [[nodiscard]] MergeInput& get_input() { return input_; }
   Result<std::vector<BaseRequest>> plan_step();
@@ -95,6 +97,7 @@ class Merger {
   [[nodiscard]] std::shared_ptr<Value> compute_image(const Segment& segment,
                                                      std::span<const Piece> pieces,
                                                      const std::optional<Chain>* base);
+  [[nodiscard]] bool needs_duplicate(const Piece& piece) const;
   void encode_piece(const LayerKey& key, const Piece& piece);
   // Keeps the pieces of the open segment, with their own copy of the payloads.
   void discard_encoded_pieces();
@@ -109,6 +112,7 @@ class Merger {
   MergeRules rules_;
   MergeInput input_;
   LayerEncoder encoder_;
+  LayerEncoder duplicate_encoder_;
   MergeStatistics statistics_;
   std::shared_ptr<BarrierSet> output_barriers_ = std::make_shared<BarrierSet>();
   bool is_finished_ = false;

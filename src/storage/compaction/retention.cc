@@ -72,6 +72,7 @@ class Preparation {
       CO_RETURN_IF_ERROR(co_await image_copied_keys(copies));
     }
     if (needs_flush_) CO_RETURN_IF_ERROR(co_await flush_memory_layers());
+    CO_RETURN_IF_ERROR(check_role());
     VersionEdit edit{.prepared_lsn = target_lsn_};
     for (const Lsn copy_lsn : copy_lsns) {
       if (failed_copy_lsns_.contains(copy_lsn)) continue;
@@ -81,7 +82,14 @@ class Preparation {
   }
 
  private:
-  Status check_role() const { return state_.versions.check_writer(writer_term_); }
+  // A key that has been skipped because of its image needs another visit if that is discarded.
+  Status check_role() const {
+    if (state_.image_discard_count != image_discard_count_) {
+      return make_error(ErrorCode::kNotLeader, "a repair has discarded images: target_lsn={}",
+                        target_lsn_);
+    }
+    return state_.versions.check_writer(writer_term_);
+  }
 
   Task<Status> flush_memory_layers() {
     CO_RETURN_IF_ERROR(check_role());
@@ -162,6 +170,13 @@ class Preparation {
     co_return check_role();
   }
 
+  // Returns true if chain has a piece that the image of an earlier preparation should replace.
+  [[nodiscard]] bool has_expired_piece(const Chain& chain) const {
+    return std::ranges::any_of(chain.pieces, [&](const Piece& piece) {
+      return piece.kind != PieceKind::kImage && piece.lsn <= state_.retention_lsn;
+    });
+  }
+
   Task<Status> image_key(PageKey key) {
     const LayerSetPtr layers = state_.get_layers();
     CO_RETURN_IF_ERROR(check_role());
@@ -192,6 +207,11 @@ class Preparation {
         !status) {
       value = Failure(status.error());
     }
+    // Release 0.2.0 could discard such an image in a repair.
+    if (!value && value.error().code == ErrorCode::kUnavailable && is_dependent(key) &&
+        has_expired_piece(chain)) {
+      value.error().code = ErrorCode::kCorruption;
+    }
     if (!value) {
       const ErrorCode code = value.error().code;
       // A copy that is not materialized keeps its source's history, so a repair remains possible.
@@ -215,6 +235,7 @@ class Preparation {
   uint64_t writer_term_;
   Lsn target_lsn_;
   bool skips_corrupt_keys_;
+  const uint32_t image_discard_count_ = state_.image_discard_count;
   bool needs_flush_ = false;
   std::set<Lsn> failed_copy_lsns_;
 };

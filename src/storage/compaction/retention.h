@@ -14,7 +14,7 @@ namespace pagestore::storage {
 Task<Status> prepare_retention(StoreState& state, uint64_t writer_term, Lsn target_lsn,
                                bool skips_corrupt_keys);
 
-// Images again, at prepared_lsn, the dependent keys whose images a rebuild from the log has lost.
+// Images, at prepared_lsn, the dependent keys that a preparation has skipped.
 Task<Status> restore_dependent_images(StoreState& state, uint64_t writer_term);
 
 }  // namespace pagestore::storage

@@ -15,6 +15,7 @@ struct FileChunk {
   // Present in the last chunk of a file, without the name.
   std::optional<FileInfo> completed_file;
   bool is_barrier_file = false;
+  bool is_duplicate = false;  // See LayerInfo::duplicate_files.
   // The leaves and the root of this file that were completed since the previous chunk.
   EncodedIndexes indexes;
 };

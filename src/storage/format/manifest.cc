@@ -45,34 +45,48 @@ struct LayerInfoV2 {
 // Reads do not fetch a file's header, so the manifest's version must stand for those of its files.
 static_assert(kLayerFileFormat.version <= kManifestFormat.version);
 
+struct LostRangeV3 {
+  LayerKey first_key;
+  LayerKey last_key;
+  Lsn first_lsn;
+  Lsn last_lsn;
+  std::string object_name;
+};
+
 struct ManifestV2 {
   std::vector<LayerInfoV2> layers;
   Lsn oldest_lsn;
   std::vector<MaterializedCopy> materialized_copies;
   std::vector<FailedKey> failed_keys;
-  std::vector<LostRange> lost_ranges;
+  std::vector<LostRangeV3> lost_ranges;
+};
+
+// A nested structure has the encoding of its fields.
+struct LayerInfoV3 {
+  LayerInfoV2 common;
+  Lsn unlisted_fsm_lsn;
+  uint64_t unresolved_fsm_entry_count = 0;
 };
 
 struct ManifestV3 {
-  std::vector<LayerInfo> layers;
+  std::vector<LayerInfoV3> layers;
   Lsn oldest_lsn;
   std::vector<MaterializedCopy> materialized_copies;
-  Quarantine quarantine;
+  std::vector<FailedKey> failed_keys;
+  std::vector<LostRangeV3> lost_ranges;
+  std::vector<FailedRange> failed_ranges;
 };
 
 Manifest upgrade_manifest(ManifestV3 old) {
-  return {.layers = std::move(old.layers),
-          .oldest_lsn = old.oldest_lsn,
-          .materialized_copies = std::move(old.materialized_copies),
-          .quarantine = std::move(old.quarantine)};
-}
-
-Manifest upgrade_manifest(ManifestV2 old) {
   Manifest manifest{.oldest_lsn = old.oldest_lsn,
                     .materialized_copies = std::move(old.materialized_copies),
                     .quarantine = {.failed_keys = std::move(old.failed_keys),
-                                   .lost_ranges = std::move(old.lost_ranges)}};
-  for (LayerInfoV2& layer : old.layers) {
+                                   .failed_ranges = std::move(old.failed_ranges)}};
+  for (LostRangeV3& range : old.lost_ranges) {
+    manifest.quarantine.lost_ranges.push_back({range.first_key, range.last_key, range.first_lsn,
+                                               range.last_lsn, std::move(range.object_name)});
+  }
+  for (auto& [layer, unlisted_fsm_lsn, unresolved_fsm_entry_count] : old.layers) {
     manifest.layers.push_back({.files = std::move(layer.files),
                                .barrier_file = std::move(layer.barrier_file),
                                .range = layer.range,
@@ -85,9 +99,19 @@ Manifest upgrade_manifest(ManifestV2 old) {
                                .live_bytes = layer.live_bytes,
                                .history_bytes = layer.history_bytes,
                                .creation_time_ms = layer.creation_time_ms,
-                               .unlisted_fsm_lsn = layer.max_lsn});
+                               .unlisted_fsm_lsn = unlisted_fsm_lsn,
+                               .unresolved_fsm_entry_count = unresolved_fsm_entry_count});
   }
   return manifest;
+}
+
+Manifest upgrade_manifest(ManifestV2 old) {
+  ManifestV3 manifest{.oldest_lsn = old.oldest_lsn,
+                      .materialized_copies = std::move(old.materialized_copies),
+                      .failed_keys = std::move(old.failed_keys),
+                      .lost_ranges = std::move(old.lost_ranges)};
+  for (const LayerInfoV2& layer : old.layers) manifest.layers.push_back({layer, layer.max_lsn});
+  return upgrade_manifest(std::move(manifest));
 }
 
 }  // namespace

@@ -44,11 +44,18 @@ struct LayerInfo {
   Lsn unlisted_fsm_lsn;
   // A later layer can have their resolutions.
   uint64_t unresolved_fsm_entry_count = 0;
+  // A second copy of the images that the log cannot reproduce once retention relies on them: those
+  // of dependent keys, and of keys that inherit through a copy barrier at or above folded_lsn. Only
+  // a repair reads it. Absent in an orphan, and in a layer of version 3 or lower.
+  std::optional<std::vector<FileInfo>> duplicate_files;
 
-  // Calls visit(const FileInfo&) for files, then for barrier_file.
+  // Calls visit(const FileInfo&) for files, duplicate_files and barrier_file, in this order.
   template <typename Visitor>
   void visit_files(Visitor visit) const {
     for (const FileInfo& file : files) visit(file);
+    if (duplicate_files) {
+      for (const FileInfo& file : *duplicate_files) visit(file);
+    }
     if (barrier_file) visit(*barrier_file);
   }
   // Identifies the layer, which has at least one file.

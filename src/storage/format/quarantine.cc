@@ -193,6 +193,7 @@ Status Quarantine::check_history(const PageKey& key, Lsn lsn, Lsn history_start_
 
 Status Quarantine::check_pieces(const LayerKey& key, Lsn base_lsn, Lsn lsn) const {
   for (const LostRange& range : lost_ranges) {
+    if (range.content != LostContent::kPieces) continue;
     if (key < range.first_key || key > range.last_key || lsn < range.first_lsn ||
         base_lsn >= range.last_lsn) {
       continue;
@@ -205,8 +206,25 @@ Status Quarantine::check_pieces(const LayerKey& key, Lsn base_lsn, Lsn lsn) cons
   return {};
 }
 
+Status Quarantine::check_images(const LayerKey& key, Lsn first_lsn, Lsn lsn, bool is_copied) const {
+  const LostContent min_content =
+      is_copied ? LostContent::kDependentAndCopiedImages : LostContent::kDependentImages;
+  for (const LostRange& range : lost_ranges) {
+    if (range.content < min_content || key < range.first_key || key > range.last_key ||
+        first_lsn > range.last_lsn) {
+      continue;
+    }
+    return make_error(ErrorCode::kCorruption,
+                      "key={} is quarantined at lsn={}: its images up to last_lsn={} were lost "
+                      "with object={}",
+                      key.get_page_key(), lsn, range.last_lsn, range.object_name);
+  }
+  return {};
+}
+
 Status Quarantine::check_scan(const KeySelection& selection, Lsn lsn) const {
   for (const LostRange& range : lost_ranges) {
+    if (range.content == LostContent::kDependentImages) continue;  // Their keys have pieces.
     if (lsn < range.first_lsn || !selection.intersects(range.first_key, range.last_key)) continue;
     return make_error(ErrorCode::kCorruption,
                       "cannot enumerate the keys at lsn={}: some were lost with object={}", lsn,

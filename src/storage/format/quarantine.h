@@ -34,6 +34,9 @@ constexpr size_t kMaxFailedKeyCount = 4096;
 constexpr size_t kMaxFailedRangeCount = 4096;
 constexpr std::string_view kFailedRangeCause = "more than 4096 keys of the shard have failed";
 
+// With the last two, the log has replaced every piece, and only the reads that need an image fail.
+enum class LostContent : uint8_t { kPieces, kDependentImages, kDependentAndCopiedImages };
+
 // Keys whose pieces from first_lsn to last_lsn were in blocks that have no intact copy. They are
 // quarantined from first_lsn up to their first base at or above last_lsn.
 struct LostRange {
@@ -42,6 +45,7 @@ struct LostRange {
   Lsn first_lsn;
   Lsn last_lsn;
   std::string object_name;  // Of the damaged file, which the collector spares.
+  LostContent content = LostContent::kPieces;
 };
 
 // Holds any number of failures in a bounded size: those beyond kMaxFailedKeyCount become ranges,
@@ -81,6 +85,9 @@ struct Quarantine {
   Status check_history(const PageKey& key, Lsn lsn, Lsn history_start_lsn) const;
   // Returns kCorruption if pieces of key in (base_lsn, lsn] may be lost.
   Status check_pieces(const LayerKey& key, Lsn base_lsn, Lsn lsn) const;
+  // Returns kCorruption if an image of key at or above first_lsn may be lost. is_copied tells that
+  // it would replace a copy barrier, and not dependent pieces.
+  Status check_images(const LayerKey& key, Lsn first_lsn, Lsn lsn, bool is_copied) const;
   // Returns kCorruption if a scan of the selected keys up to lsn may miss one.
   Status check_scan(const KeySelection& selection, Lsn lsn) const;
 };

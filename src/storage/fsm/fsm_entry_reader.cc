@@ -17,6 +17,7 @@ Lsn get_unlisted_lsn(const LayerSet& layers, const LayerKey& group_key) {
   }
   if (!layers.quarantine) return lsn;
   for (const LostRange& range : layers.quarantine->lost_ranges) {
+    if (range.content != LostContent::kPieces) continue;
     if (range.first_key <= group_key && group_key <= range.last_key) {
       lsn = std::max(lsn, range.last_lsn);
     }

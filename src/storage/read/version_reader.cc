@@ -49,6 +49,20 @@ void convert_materialized_copy_to_drop(const LayerSet& layers, Lsn lsn, Chain& c
   }
 }
 
+// Returns kCorruption if the finished chain of key at lsn may lack a lost piece or image.
+Status check_lost_ranges(const LayerSet& layers, const LayerKey& key, Lsn lsn, const Chain& chain) {
+  const Quarantine& quarantine = *layers.quarantine;
+  RETURN_IF_ERROR(quarantine.check_pieces(key, chain.after_lsn, lsn));
+  if (chain.barrier && chain.barrier->is_copy() && layers.is_materialized(*chain.barrier, lsn)) {
+    RETURN_IF_ERROR(quarantine.check_images(key, chain.barrier->lsn, lsn, /*is_copied=*/true));
+  }
+  if (!is_dependent(key.get_page_key())) return {};
+  const auto piece = std::ranges::find_if(
+      chain.pieces, [](const Piece& candidate) { return candidate.kind != PieceKind::kImage; });
+  if (piece == chain.pieces.end()) return {};
+  return quarantine.check_images(key, piece->lsn, lsn, /*is_copied=*/false);
+}
+
 // Returns the first piece of key above lsn, unless a stored layer or a barrier can precede it.
 std::optional<Piece> find_next_piece(const LayerSet& layers, const PageKey& key, Lsn lsn) {
   const uint64_t key_hash = compute_key_hash(key);
@@ -372,7 +386,7 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
     }
   }
   finish_chain(chain);
-  if (layers.quarantine) co_return layers.quarantine->check_pieces(query.key, chain.after_lsn, lsn);
+  if (layers.quarantine) co_return check_lost_ranges(layers, query.key, lsn, chain);
   co_return {};
 }
 

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/test_hook.h"
 #include "storage/repair/layer_salvager.h"
+#include "storage/repair/required_images.h"
 
 namespace pagestore::storage {
 namespace {
@@ -31,6 +33,39 @@ Task<Result<bool>> has_lost_block(StoreState& state, LayerPtr layer) {
     if (blocks.empty()) break;
   }
   co_return !salvager.get_lost_ranges().empty();
+}
+
+// Returns the duplicate_files of layer as a layer of their own.
+LayerPtr make_duplicate_layer(const Layer& layer) {
+  auto duplicate = std::make_shared<Layer>(Layer{layer.info});
+  duplicate->info.files = layer.info.duplicate_files.value_or(std::vector<FileInfo>());
+  const auto first_file = layer.files.begin() + layer.info.files.size();
+  duplicate->files.assign(first_file, first_file + duplicate->info.files.size());
+  return duplicate;
+}
+
+std::vector<LostRange> intersect_ranges(std::span<const LostRange> ranges,
+                                        std::span<const LostRange> other_ranges) {
+  std::vector<LostRange> intersection;
+  for (const LostRange& range : ranges) {
+    for (const LostRange& other : other_ranges) {
+      if (other.last_key < range.first_key || other.first_key > range.last_key) continue;
+      LostRange& common = intersection.emplace_back(range);
+      common.first_key = std::max(range.first_key, other.first_key);
+      common.last_key = std::min(range.last_key, other.last_key);
+    }
+  }
+  return intersection;
+}
+
+Failure refuse_loss(StorageContext& context, const RebuiltLayer& rebuilt) {
+  discard_layer(context, rebuilt.layer);
+  const LostRange& range = rebuilt.lost_ranges.front();
+  return make_error(ErrorCode::kCorruption, "a block of object={} has no intact copy{}",
+                    range.object_name,
+                    range.content == LostContent::kPieces
+                        ? ""
+                        : ", and can hold images that the log cannot reproduce");
 }
 
 }  // namespace
@@ -78,30 +113,101 @@ Task<Status> LayerRebuilder::flush_pieces() {
   co_return {};
 }
 
-bool LayerRebuilder::may_hold_copied_keys(const Layer& layer) const {
+std::vector<Barrier> LayerRebuilder::list_copies() const {
   LayerSet layers = *state_.get_layers();
   for (const LayerPtr& replayed : replayed_layers_) layers.layers.push_back({replayed});
-  const Lsn lsn = layer.info.max_lsn;
-  return std::ranges::any_of(layers.get_copies(lsn), [&](const Barrier& copy) {
-    return layers.is_materialized(copy, lsn);
+  return layers.get_copies(kMaxLsn);
+}
+
+bool LayerRebuilder::can_hold_copied_bases(const Layer& layer, bool needs_single_image) const {
+  const LayerSet& layers = *state_.get_layers();
+  const std::vector<Barrier> stored_copies = layers.get_copies(kMaxLsn);
+  return std::ranges::any_of(list_copies(), [&](const Barrier& copy) {
+    const bool has_duplicates =
+        copy.lsn >= layer.info.folded_lsn &&
+        std::ranges::binary_search(stored_copies, copy.lsn, {}, &Barrier::lsn);
+    return !(needs_single_image && has_duplicates) &&
+           can_hold_copied_base(layers, layer.info, copy);
   });
 }
 
+Task<Status> LayerRebuilder::find_lost_images(LayerPtr layer, std::vector<LostRange> damaged_ranges,
+                                              std::vector<LostRange> unduplicated_ranges,
+                                              RebuiltLayer& rebuilt) {
+  const auto add_loss = [&](std::span<const LostRange> ranges, LostContent content, Lsn last_lsn) {
+    const KeySelection selection{state_.identity.range, content == LostContent::kDependentImages
+                                                            ? KeyClass::kFsmPage
+                                                            : KeyClass::kPage};
+    for (LostRange range : ranges) {
+      if (!selection.intersects(range.first_key, range.last_key)) continue;
+      range.content = content;
+      range.last_lsn = std::min(range.last_lsn, last_lsn);
+      rebuilt.lost_ranges.push_back(std::move(range));
+    }
+  };
+  const Lsn prepared_lsn = state_.versions.get_prepared_lsn();
+  if (!unduplicated_ranges.empty()) rebuilt.checked_prepared_lsn = prepared_lsn;
+  if (can_hold_copied_bases(*layer, /*needs_single_image=*/true)) {
+    unduplicated_ranges = std::move(damaged_ranges);
+  }
+  if (can_hold_copied_bases(*layer, /*needs_single_image=*/false)) {
+    add_loss(unduplicated_ranges, LostContent::kDependentAndCopiedImages,
+             get_last_required_image_lsn(state_));
+    co_return {};
+  }
+  if (layer->info.min_lsn <= prepared_lsn) {
+    add_loss(unduplicated_ranges, LostContent::kDependentImages, prepared_lsn);
+  }
+  if (rebuilt.lost_ranges.empty()) co_return {};
+  LayerSet layers = *state_.get_layers();
+  const auto entry = std::ranges::find(
+      layers.layers, layer->info.get_name(),
+      [](const StoredLayerEntry& candidate) { return candidate.layer->info.get_name(); });
+  if (entry == layers.layers.end()) co_return {};
+  if (rebuilt.layer) {
+    entry->layer = rebuilt.layer;
+  } else {
+    layers.layers.erase(entry);
+  }
+  for (const Lsn lsn : {std::min(state_.retention_lsn, prepared_lsn), prepared_lsn}) {
+    CO_ASSIGN_OR_RETURN(const bool lacks_image,
+                        co_await lacks_dependent_image(state_, layers, {}, lsn));
+    if (lacks_image) co_return {};
+  }
+  rebuilt.lost_ranges.clear();
+  co_return {};
+}
+
 Task<Result<RebuiltLayer>> LayerRebuilder::merge_layer(LayerPtr layer, bool uses_log,
-                                                       std::vector<PageKey> keys) {
+                                                       std::vector<OmittedKey> keys) {
   LayerSalvager salvager(state_, layer);
+  LayerSalvager duplicate_salvager(state_, make_duplicate_layer(*layer));
   MergeJob job = make_job();
   job.stored_inputs = {{layer}};
   job.is_compaction = true;
   job.salvager = &salvager;
   job.omitted_keys = std::move(keys);
   if (uses_log) job.replayed_layers = replayed_layers_;
+  if (uses_log && !is_test_hook_active("defect.storage.repair_without_images")) {
+    job.duplicate_salvager = &duplicate_salvager;
+  }
   RebuiltLayer rebuilt;
   CO_ASSIGN_OR_RETURN(rebuilt.layer, co_await build_layer(state_, std::move(job)));
-  if (!uses_log || may_hold_copied_keys(*layer)) rebuilt.lost_ranges = salvager.get_lost_ranges();
-  rebuilt.source = salvager.has_used_peer() ? "replica" : "local_copy";
-  if (uses_log) rebuilt.source = "log";
-  co_return rebuilt;
+  const std::vector<LostRange>& ranges = salvager.get_lost_ranges();
+  if (!uses_log) {
+    rebuilt.lost_ranges = ranges;
+    rebuilt.source = salvager.has_used_peer() ? "replica" : "local_copy";
+    co_return rebuilt;
+  }
+  rebuilt.source = "log";
+  std::vector<LostRange> unduplicated_ranges =
+      layer->info.duplicate_files ? intersect_ranges(ranges, duplicate_salvager.get_lost_ranges())
+                                  : ranges;
+  const Status status =
+      co_await find_lost_images(layer, ranges, std::move(unduplicated_ranges), rebuilt);
+  if (status) co_return rebuilt;
+  discard_layer(state_.context, rebuilt.layer);
+  co_return Failure(status.error());
 }
 
 Task<Result<RebuiltLayer>> LayerRebuilder::repair_layer(LayerPtr layer, bool accepts_loss) {
@@ -109,9 +215,10 @@ Task<Result<RebuiltLayer>> LayerRebuilder::repair_layer(LayerPtr layer, bool acc
   bool uses_log = false;
   if (needs_log) {
     const Status status = co_await replay_log(layer->info);
-    if (!status && (!accepts_loss || (status.error().code != ErrorCode::kLsnTooOld &&
-                                      status.error().code != ErrorCode::kCorruption))) {
-      co_return make_error(ErrorCode::kUnavailable,
+    const bool is_log_lost = !status && (status.error().code == ErrorCode::kLsnTooOld ||
+                                         status.error().code == ErrorCode::kCorruption);
+    if (!status && (!accepts_loss || !is_log_lost)) {
+      co_return make_error(is_log_lost ? ErrorCode::kCorruption : ErrorCode::kUnavailable,
                            "no copy of layer={} is intact, and the log cannot be read: {}",
                            layer->info.get_name(), status.error());
     }
@@ -121,18 +228,38 @@ Task<Result<RebuiltLayer>> LayerRebuilder::repair_layer(LayerPtr layer, bool acc
   if (rebuilt.lost_ranges.empty() || (accepts_loss && needs_log)) {
     co_return rebuilt;
   }
-  discard_layer(state_.context, rebuilt.layer);
-  co_return make_error(ErrorCode::kUnavailable, "a block of object={} has no intact copy",
-                       rebuilt.lost_ranges.front().object_name);
+  co_return refuse_loss(state_.context, rebuilt);
 }
 
-Task<Result<RebuiltLayer>> LayerRebuilder::replace_keys(LayerPtr layer, std::vector<PageKey> keys) {
+Task<Result<RebuiltLayer>> LayerRebuilder::replace_keys(LayerPtr layer,
+                                                        std::vector<FailedKey> failures) {
   CO_RETURN_IF_ERROR(co_await replay_log(layer->info));
-  if (may_hold_copied_keys(*layer)) {
-    co_return make_error(ErrorCode::kLsnTooOld, "layer={} can hold images of a copied database",
-                         layer->info.get_name());
+  const Lsn prepared_lsn = state_.versions.get_prepared_lsn();
+  const Lsn required_lsn = get_last_required_image_lsn(state_);
+  absl::flat_hash_map<DirectoryId, bool> has_bases_by_copy;
+  for (const Barrier& copy : list_copies()) {
+    has_bases_by_copy[copy.key.relation.directory] |=
+        can_hold_copied_base(*state_.get_layers(), layer->info, copy);
   }
-  co_return co_await merge_layer(layer, true, std::move(keys));
+  std::vector<OmittedKey> keys;
+  bool affects_retention = false;
+  for (const FailedKey& failure : failures) {
+    const auto copy = has_bases_by_copy.find(failure.key.relation.directory);
+    const bool is_copied = copy != has_bases_by_copy.end();
+    const bool needs_images = (is_copied && copy->second) ||
+                              (is_dependent(failure.key) && layer->info.min_lsn <= prepared_lsn);
+    if (needs_images && failure.first_lsn <= required_lsn) {
+      co_return make_error(ErrorCode::kLsnTooOld,
+                           "layer={} can hold an image of key={} that the log cannot reproduce",
+                           layer->info.get_name(), failure.key);
+    }
+    keys.push_back({failure.key, needs_images ? required_lsn : Lsn{}});
+    affects_retention |= is_copied || is_dependent(failure.key);
+  }
+  CO_ASSIGN_OR_RETURN(RebuiltLayer rebuilt, co_await merge_layer(layer, true, std::move(keys)));
+  if (!rebuilt.lost_ranges.empty()) co_return refuse_loss(state_.context, rebuilt);
+  if (affects_retention) rebuilt.checked_prepared_lsn = prepared_lsn;
+  co_return rebuilt;
 }
 
 Task<Result<std::vector<LayerPtr>>> LayerRebuilder::build_from_log(LogPosition start,

@@ -10,6 +10,9 @@ struct RebuiltLayer {
   LayerPtr layer;                      // Null if it is empty.
   std::vector<LostRange> lost_ranges;  // Must be quarantined when it is installed.
   std::string source;                  // "local_copy", "replica" or "log".
+  // Set if it can lack images on which a later preparation of retention would rely. It may be
+  // installed only while this is the prepared LSN.
+  std::optional<Lsn> checked_prepared_lsn;
 };
 
 // For one job of a primary in its present writer term. Its outputs have new names, which the
@@ -22,10 +25,11 @@ class LayerRebuilder {
   ~LayerRebuilder();
 
   // Reads the log only if a block has no intact copy. If the log cannot replace that block either,
-  // the call fails unless accepts_loss.
+  // the call fails with kCorruption unless accepts_loss.
   Task<Result<RebuiltLayer>> repair_layer(LayerPtr layer, bool accepts_loss);
-  // Takes every piece of keys, which are sorted, from the log, and drops their images.
-  Task<Result<RebuiltLayer>> replace_keys(LayerPtr layer, std::vector<PageKey> keys);
+  // Takes every piece of the failed keys, which are sorted, from the log, and drops their suspect
+  // images. Returns kLsnTooOld if retention can rely on one of those.
+  Task<Result<RebuiltLayer>> replace_keys(LayerPtr layer, std::vector<FailedKey> failures);
   // Returns uploaded layers with the pieces of the entries after start, up to end_index.
   Task<Result<std::vector<LayerPtr>>> build_from_log(LogPosition start, uint64_t end_index);
   // Returns the barriers of the entries that a layer covers.
@@ -37,9 +41,17 @@ class LayerRebuilder {
   Task<Status> replay_log(LayerInfo info);
   Task<Status> add_pieces(Lsn start_lsn, LogPosition position, Buffer pieces);
   Task<Status> flush_pieces();
-  // Returns true if layer can hold images that the log cannot reproduce.
-  [[nodiscard]] bool may_hold_copied_keys(const Layer& layer) const;
-  Task<Result<RebuiltLayer>> merge_layer(LayerPtr layer, bool uses_log, std::vector<PageKey> keys);
+  // Includes the replayed barriers, which a compaction can have dropped.
+  [[nodiscard]] std::vector<Barrier> list_copies() const;
+  // Returns true if layer can hold the only base of a copied key; with needs_single_image, one that
+  // its duplicate_files lack.
+  [[nodiscard]] bool can_hold_copied_bases(const Layer& layer, bool needs_single_image) const;
+  // Sets the lost ranges of rebuilt, which has every piece of layer. damaged_ranges are lost in the
+  // layer's files, and unduplicated_ranges in its duplicate_files too.
+  Task<Status> find_lost_images(LayerPtr layer, std::vector<LostRange> damaged_ranges,
+                                std::vector<LostRange> unduplicated_ranges, RebuiltLayer& rebuilt);
+  Task<Result<RebuiltLayer>> merge_layer(LayerPtr layer, bool uses_log,
+                                         std::vector<OmittedKey> keys);
 
   StoreState& state_;
   Publisher& publisher_;

@@ -2,14 +2,29 @@
 
 #include <algorithm>
 
-#include "storage/compaction/retention.h"
 #include "storage/repair/layer_salvager.h"
+#include "storage/repair/required_images.h"
 #include "storage/verification/version_check.h"
 
 namespace pagestore::storage {
 namespace {
 
 constexpr Duration kFirstRetryDelay = 100ms;
+
+// Returns the manifest from which to rebuild that of pointer; an empty one stands for the whole
+// log. The log is released, and retention advances, only up to the manifests of the database's
+// backup.
+Task<Result<ShardStoreHost::SavedManifest>> load_saved_manifest(StoreState& state,
+                                                                ManifestPointer pointer) {
+  if (pointer.prepared_lsn != Lsn{} || state.retention_lsn != Lsn{}) {
+    auto saved = co_await state.host.load_saved_manifest();
+    if (saved ? saved->position.index <= pointer.position.index
+              : is_transient(saved.error().code)) {
+      co_return saved;
+    }
+  }
+  co_return ShardStoreHost::SavedManifest();
+}
 
 }  // namespace
 
@@ -27,6 +42,9 @@ Task<Status> Repairer::run_repairs() {
   const bool has_damage = state_.has_damage;
   const Status status = has_damage ? co_await repair_damage(term) : co_await rebuild_keys(term);
   state_.is_repair_failing = has_damage && !status;
+  state_.is_repair_impossible =
+      state_.is_repair_failing && (status.error().code == ErrorCode::kCorruption ||
+                                   status.error().code == ErrorCode::kLsnTooOld);
   if (status) {
     retry_delay_ = {};
   } else {
@@ -74,12 +92,18 @@ Task<Status> Repairer::repair_layer(LayerPtr layer, uint64_t term) {
   LayerRebuilder rebuilder(state_, publisher_);
   CO_ASSIGN_OR_RETURN(const RebuiltLayer rebuilt,
                       co_await rebuilder.repair_layer(layer, accepts_loss));
-  CO_RETURN_IF_ERROR(install_layer(layer, rebuilt, term));
-  if (rebuilt.source == "log") co_return co_await restore_dependent_images(state_, term);
-  co_return {};
+  co_return install_layer(layer, rebuilt, term);
 }
 
 Status Repairer::install_layer(const LayerPtr& layer, const RebuiltLayer& rebuilt, uint64_t term) {
+  if (rebuilt.checked_prepared_lsn) {
+    if (*rebuilt.checked_prepared_lsn != state_.versions.get_prepared_lsn()) {
+      discard_layer(state_.context, rebuilt.layer);
+      return make_error(ErrorCode::kNotLeader, "prepared_lsn={} has changed during a repair",
+                        *rebuilt.checked_prepared_lsn);
+    }
+    ++state_.image_discard_count;
+  }
   return state_.apply_edit(term, {.replaced_layers = {{layer}},
                                   .output = rebuilt.layer,
                                   .lost_ranges = rebuilt.lost_ranges,
@@ -115,36 +139,61 @@ Task<Status> Repairer::repair_manifest(uint64_t term) {
     }
     CO_RETURN_IF_ERROR(state_.versions.check_writer(term));
     LayerSet layers{.is_loaded = true};
+    Lsn prepared_lsn = kMaxLsn;
     if (manifest) {
       CO_ASSIGN_OR_RETURN(layers, co_await recover_listed_layers(std::move(*manifest)));
     } else {
       source = "log";
-      CO_ASSIGN_OR_RETURN(layers, co_await rebuild_layers(rebuilder, pointer.position.index));
+      CO_ASSIGN_OR_RETURN(const SavedManifest saved, co_await load_saved_manifest(state_, pointer));
+      CO_ASSIGN_OR_RETURN(layers,
+                          co_await rebuild_layers(rebuilder, saved, pointer.position.index));
+      prepared_lsn =
+          std::max(saved.prepared_lsn, std::min(state_.retention_lsn, pointer.prepared_lsn));
+      CO_RETURN_IF_ERROR(co_await check_rebuilt_images(layers, saved.prepared_lsn, prepared_lsn));
     }
     CO_RETURN_IF_ERROR(state_.versions.check_writer(term));
-    if (!state_.get_layers()->is_loaded) state_.versions.install_manifest(std::move(layers));
+    if (!state_.get_layers()->is_loaded) {
+      state_.versions.install_manifest(std::move(layers));
+      state_.versions.lower_prepared_lsn(prepared_lsn);
+    }
   }
   CO_RETURN_IF_ERROR(state_.apply_edit(term, {.rewrites_manifest = true}));
   state_.is_manifest_damaged = false;
+  image_loss_time_ = TimePoint::max();
   context.findings.report_repair(FindingTarget::kManifest, state_.identity.database_id,
                                  pointer.object_name, source);
-  if (source == "log") co_return co_await restore_dependent_images(state_, term);
   co_return {};
 }
 
-// The log is released only up to the manifests of the database's backup.
-Task<Result<LayerSet>> Repairer::rebuild_layers(LayerRebuilder& rebuilder, uint64_t end_index) {
-  LayerSet layers{.is_loaded = true};
-  Result<std::vector<LayerPtr>> replayed = co_await rebuilder.build_from_log({}, end_index);
-  if (!replayed && replayed.error().code == ErrorCode::kLsnTooOld) {
-    const auto saved = co_await state_.host.load_saved_manifest();
-    if (!saved || saved->position.index > end_index) co_return Failure(replayed.error());
-    if (!saved->content.empty()) {
-      CO_ASSIGN_OR_RETURN(Manifest manifest, decode_manifest(saved->content));
-      CO_ASSIGN_OR_RETURN(layers, co_await recover_listed_layers(std::move(manifest)));
-    }
-    replayed = co_await rebuilder.build_from_log(saved->position, end_index);
+Task<Status> Repairer::check_rebuilt_images(LayerSet& layers, Lsn after_lsn, Lsn retention_lsn) {
+  if (after_lsn >= retention_lsn) co_return {};
+  CO_ASSIGN_OR_RETURN(const bool is_lost,
+                      co_await lacks_dependent_image(state_, layers, after_lsn, retention_lsn));
+  if (!is_lost) co_return {};
+  const ManifestPointer& pointer = state_.get_pointer();
+  const TimePoint now = state_.context.runtime.get_time();
+  image_loss_time_ = std::min(image_loss_time_, now);
+  if (now < image_loss_time_ + state_.context.options.repair_timeout) {
+    co_return make_error(ErrorCode::kCorruption,
+                         "manifest={} names images up to retention_lsn={} that neither the backup "
+                         "nor the log has",
+                         pointer.object_name, retention_lsn);
   }
+  Quarantine quarantine = copy_quarantine(layers.quarantine);
+  quarantine.lost_ranges.push_back({LayerKey{}, kMaxLayerKey, Lsn{}, retention_lsn,
+                                    pointer.object_name, LostContent::kDependentImages});
+  layers.quarantine = share_quarantine(std::move(quarantine));
+  co_return {};
+}
+
+Task<Result<LayerSet>> Repairer::rebuild_layers(LayerRebuilder& rebuilder, SavedManifest saved,
+                                                uint64_t end_index) {
+  LayerSet layers{.is_loaded = true};
+  if (!saved.content.empty()) {
+    CO_ASSIGN_OR_RETURN(Manifest manifest, decode_manifest(saved.content));
+    CO_ASSIGN_OR_RETURN(layers, co_await recover_listed_layers(std::move(manifest)));
+  }
+  const auto replayed = co_await rebuilder.build_from_log(saved.position, end_index);
   CO_RETURN_IF_ERROR(replayed);
   for (const LayerPtr& layer : *replayed) layers.layers.push_back({layer});
   // The lost manifest had the results for this part of the log.

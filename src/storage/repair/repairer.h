@@ -28,6 +28,8 @@ class Repairer {
   Task<Status> run_repairs();
 
  private:
+  using SavedManifest = ShardStoreHost::SavedManifest;
+
   // Fails if a flush, compaction or adoption has replaced `layer`.
   Status install_layer(const LayerPtr& layer, const RebuiltLayer& rebuilt, uint64_t term);
   void wait_before_next_attempt(Duration delay);
@@ -35,8 +37,12 @@ class Repairer {
   Task<Status> repair_damage(uint64_t term);
   Task<Status> repair_layer(LayerPtr layer, uint64_t term);
   Task<Status> repair_manifest(uint64_t term);
+  Task<Result<LayerSet>> rebuild_layers(LayerRebuilder& rebuilder, SavedManifest saved,
+                                        uint64_t end_index);
+  // layers, which replace the manifest, are prepared up to after_lsn. If they lack an image that
+  // retention relies on, this fails for repair_timeout, and then adds a lost range to them.
+  Task<Status> check_rebuilt_images(LayerSet& layers, Lsn after_lsn, Lsn retention_lsn);
   // Opens the layers of manifest even if a barrier file is damaged.
-  Task<Result<LayerSet>> rebuild_layers(LayerRebuilder& rebuilder, uint64_t end_index);
   Task<Result<LayerSet>> recover_listed_layers(Manifest manifest);
   Task<Result<LayerPtr>> recover_barriers(LayerInfo info);
 
@@ -55,6 +61,7 @@ class Repairer {
   bool is_rebuilding_keys_ = false;
   Duration retry_delay_{};
   TimePoint next_key_rebuild_time_;
+  TimePoint image_loss_time_ = TimePoint::max();  // Of the first failure of check_rebuilt_images.
   Timer retry_timer_;
   Timer key_rebuild_timer_;
 };

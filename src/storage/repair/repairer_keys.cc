@@ -2,7 +2,6 @@
 // log, and ends the quarantine if that changes the value.
 #include <algorithm>
 
-#include "storage/compaction/retention.h"
 #include "storage/repair/repairer.h"
 
 namespace pagestore::storage {
@@ -66,15 +65,13 @@ Task<Status> Repairer::rebuild_keys(uint64_t term) {
                                           to_string(failures[index].key), "log");
   }
   next_key_rebuild_time_ = runtime.get_time() + state_.context.options.key_rebuild_interval;
-  co_return co_await restore_dependent_images(state_, term);
+  co_return {};
 }
 
 Task<Status> Repairer::replace_keys(std::vector<FailedKey> failures, uint64_t term) {
   const Semaphore::Permit permit = co_await state_.context.repair_permits.acquire();
-  std::vector<PageKey> keys;
   Lsn first_lsn = kMaxLsn;
   for (const FailedKey& failure : failures) {
-    keys.push_back(failure.key);
     first_lsn = std::min(first_lsn, failure.first_lsn);
   }
   const uint64_t end_index = state_.get_pointer().position.index;
@@ -93,7 +90,7 @@ Task<Status> Repairer::replace_keys(std::vector<FailedKey> failures, uint64_t te
         extend_over_gaps(entries, entry - entries.begin(), first_lsn, end_index);
     LayerRebuilder rebuilder(state_, publisher_);
     CO_ASSIGN_OR_RETURN(const RebuiltLayer rebuilt,
-                        co_await rebuilder.replace_keys(extended_layer, keys));
+                        co_await rebuilder.replace_keys(extended_layer, failures));
     if (install_layer(layer, rebuilt, term)) rebuilt_layers.push_back(rebuilt.layer);
   }
   co_return state_.versions.check_writer(term);

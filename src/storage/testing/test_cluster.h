@@ -66,6 +66,7 @@ class TestReplica final : public ShardStoreHost {
   Task<Result<ManifestPointer>> publish_pointer(ManifestPointer pointer) override;
   Task<Status> replay_log(uint64_t first_index, uint64_t last_index,
                           PieceConsumer consume) override;
+  Task<Result<SavedManifest>> load_saved_manifest() override;
   Task<Result<Buffer>> read_peer_copy(ObjectPart part) override;
 
   SimulatedNode& node;
@@ -83,6 +84,7 @@ class TestCluster {
   struct ShardRecord {
     ManifestPointer pointer;
     const TestReplica* primary = nullptr;
+    std::optional<ShardStoreHost::SavedManifest> saved_manifest;
   };
 
   explicit TestCluster(uint64_t seed = 1, StorageOptions options = make_tiny_options())
@@ -113,6 +115,7 @@ class TestCluster {
   void copy_pointer(ShardId parent_id, uint32_t shard_number) {
     ManifestPointer& pointer = shards[ShardId{shard_number}].pointer = shards[parent_id].pointer;
     pointer.revision = ++revision;
+    shards[ShardId{shard_number}].saved_manifest = shards[parent_id].saved_manifest;
   }
   // Returns the primary of a new shard that starts from the pointer of parent.
   TestReplica& add_child(ShardId parent_id, uint32_t shard_number, HashRange range,
@@ -130,9 +133,29 @@ class TestCluster {
       return make_error(ErrorCode::kConflict, "stale revision={}", pointer.revision);
     }
     CHECK(pointer.position.index >= shard->second.pointer.position.index);
-    CHECK(pointer.prepared_lsn >= shard->second.pointer.prepared_lsn);
+    // Only the rebuild of a manifest from the log can lower it.
+    CHECK(pointer.prepared_lsn >=
+          (first_log_index == UINT64_MAX
+               ? shard->second.pointer.prepared_lsn
+               : std::min(retention_lsn, shard->second.pointer.prepared_lsn)));
     pointer.revision = ++revision;
     return shard->second.pointer = pointer;
+  }
+
+  // Returns false, having changed nothing, if a manifest is damaged.
+  bool save_backup() {
+    const auto& objects = simulator.get_object_store_state().objects;
+    std::map<ShardId, ShardRecord> saved_shards = shards;
+    for (auto& [shard_id, shard] : saved_shards) {
+      shard.saved_manifest = {shard.pointer.position, {}, shard.pointer.prepared_lsn};
+      if (shard.pointer.object_name.empty()) continue;
+      const auto object = objects.find(shard.pointer.object_name);
+      if (object == objects.end() || compute_crc32c(object->second) != shard.pointer.crc)
+        return false;
+      shard.saved_manifest->content = object->second;
+    }
+    for (auto& [shard_id, shard] : shards) shard = saved_shards.at(shard_id);
+    return true;
   }
 
   Task<Result<size_t>> collect() {
@@ -178,7 +201,8 @@ class TestCluster {
   std::vector<ShardId> removed_shard_ids;
   uint64_t revision = 0;
   uint64_t first_log_index = UINT64_MAX;  // Repair can read the entries from here on.
-  bool shares_copies = false;  // Between replicas, none of which may crash during a repair.
+  bool shares_copies = false;          // Between replicas, none of which may crash during a repair.
+  bool collects_after_backup = false;  // As the controller does.
   ServiceFaults pointer_faults;
   Lsn retention_lsn;
   Lsn target_lsn;
@@ -194,6 +218,9 @@ class TestCluster {
 
   Task<Result<CollectionRoots>> load_roots() {
     co_await sleep_for(control_node.get_runtime(), 1ms);
+    if (collects_after_backup && !save_backup()) {
+      co_return make_error(ErrorCode::kCorruption, "a manifest is damaged");
+    }
     CollectionRoots roots{.removed_shard_ids = removed_shard_ids};
     for (const auto& [shard_id, shard] : shards)
       roots.pointers.emplace_back(shard_id, shard.pointer);
@@ -251,6 +278,11 @@ inline Task<Status> TestReplica::replay_log(uint64_t first_index, uint64_t last_
         co_await consume(cluster_.log.get_entry(index).position, route_entry(index)));
   }
   co_return {};
+}
+
+inline Task<Result<ShardStoreHost::SavedManifest>> TestReplica::load_saved_manifest() {
+  if (const auto& saved = cluster_.shards[identity.shard_id].saved_manifest) co_return *saved;
+  co_return make_error(ErrorCode::kNotFound, "shard_id={} has no backup", identity.shard_id);
 }
 
 inline Task<Result<Buffer>> TestReplica::read_peer_copy(ObjectPart part) {

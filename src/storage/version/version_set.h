@@ -55,6 +55,8 @@ class ShardVersionSet {
   [[nodiscard]] const ManifestPointer& get_pointer() const { return pointer_; }
   // Returns the value that the next publication gets.
   [[nodiscard]] Lsn get_prepared_lsn() const { return prepared_lsn_; }
+  // For a rebuilt manifest, which lacks the images of the later preparations.
+  void lower_prepared_lsn(Lsn lsn) { prepared_lsn_ = std::min(prepared_lsn_, lsn); }
   // Returns the position up to which the stored layers hold every piece.
   [[nodiscard]] LogPosition get_flushed_position() const;
   [[nodiscard]] bool has_orphan_layer() const {
