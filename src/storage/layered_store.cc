@@ -249,6 +249,7 @@ Task<Result<Buffer>> LayeredStore::read_cached_copy(ObjectPart part) {
   if (part.name != state_.get_pointer().object_name) {
     co_return co_await state_.context.disk_cache.read_cached_part(std::move(part));
   }
+  state_.report_manifest_damage();
   LayerSet layers = *state_.get_layers();
   std::erase_if(layers.layers, [](const StoredLayerEntry& entry) { return entry.is_orphan; });
   co_return encode_versioned(kManifestFormat, make_manifest(layers));

@@ -390,8 +390,8 @@ Task<Status> Maintenance::run_repairs() {
 bool Maintenance::needs_polling() const {
   return !state_.versions.is_primary() &&
          (state_.get_buffered_bytes() > 0 || state_.is_tail_dropped() ||
-          state_.versions.has_orphan_layer() || state_.versions.has_unpublished_edits() ||
-          state_.versions.has_unpublished_failures());
+          state_.lacks_retention_images() || state_.versions.has_orphan_layer() ||
+          state_.versions.has_unpublished_edits() || state_.versions.has_unpublished_failures());
 }
 
 Task<Status> Maintenance::poll_pointer() {
@@ -399,7 +399,7 @@ Task<Status> Maintenance::poll_pointer() {
   const StorageOptions& options = state_.context.options;
   const TimePoint deadline = runtime.get_time() + options.max_flush_age / 4;
   co_await sleep_for(runtime, options.pointer_poll_interval);
-  while (needs_polling() && !state_.is_short_of_memory()) {
+  while (needs_polling() && !state_.is_short_of_memory() && !state_.lacks_retention_images()) {
     if (!co_await state_.changed.wait_until(deadline)) break;
   }
   co_return co_await state_.refresh_pointer();

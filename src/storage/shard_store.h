@@ -158,7 +158,8 @@ class ShardStore {
   // Verifies the cached layers and, on a primary, the stored layers and the manifest. Waits for
   // the repair of what is damaged. Returns an error only if it has skipped data.
   virtual Task<Status> scrub(ScrubPacer& pacer) = 0;
-  // Implements ReadCachedObjectRequest. The result is not verified.
+  // Implements ReadCachedObjectRequest. The result is not verified. A request for the manifest
+  // implies that the object is damaged, so a primary replaces it.
   virtual Task<Result<Buffer>> read_cached_copy(ObjectPart part) = 0;
 
   // A primary flushes, compacts and publishes by itself, and claims a new writer term when it first

@@ -10,6 +10,7 @@ namespace pagestore::storage {
 namespace {
 
 constexpr Duration kMaxDroppedTailDuration = 30s;
+constexpr Duration kReingestionPollInterval = 5ms;
 constexpr int kLoadAttemptCount = 4;
 
 template <typename Entry>
@@ -190,13 +191,18 @@ Task<Result<bool>> StoreState::prepare_retry(LayerSetPtr layers, Error error,
     if (layers->quarantine != get_layers()->quarantine) co_return true;
   }
   // After kLsnTooOld, a newer manifest can have the images that replace another key's history.
-  if (error.code == ErrorCode::kNotFound || error.code == ErrorCode::kLsnTooOld ||
+  // The host reports that code of another shard as kUnavailable.
+  const bool needs_images = error.code == ErrorCode::kLsnTooOld ||
+                            (error.code == ErrorCode::kUnavailable && lacks_retention_images());
+  if (error.code == ErrorCode::kNotFound || needs_images ||
       (error.code == ErrorCode::kCorruption && has_damage && !versions.is_primary())) {
     CO_RETURN_IF_ERROR(co_await refresh_pointer());
+    // The adoption can have turned an inherited layer that is missing into an orphan.
+    if (has_lost_layer()) rewind_to_pointer();
   } else if (is_loaded && error.code != ErrorCode::kCorruption) {
     co_return false;
   }
-  if (error.code == ErrorCode::kLsnTooOld) co_return layers != get_layers();
+  if (needs_images) co_return layers != get_layers();
   const auto is_unchanged = [&] {
     return is_loaded == get_layers()->is_loaded &&
            std::ranges::equal(layers->layers, get_layers()->layers, {}, &StoredLayerEntry::layer,
@@ -215,6 +221,15 @@ Task<Result<bool>> StoreState::prepare_retry(LayerSetPtr layers, Error error,
     if (!co_await changed.wait_until(repair_deadline)) break;
   }
   co_return !is_unchanged();
+}
+
+Task<bool> StoreState::wait_for_reingestion(uint64_t index, TimePoint deadline) {
+  if (get_position().index >= index) co_return false;
+  while (get_position().index < index) {
+    if (is_tail_dropped() || context.runtime.get_time() >= deadline) co_return false;
+    co_await sleep_for(context.runtime, kReingestionPollInterval);
+  }
+  co_return true;
 }
 
 void StoreState::release_layers(const LayerSet& previous, const LayerSet& layers,

@@ -2,6 +2,8 @@
 // ShardVersionSet needs, and releases the resources of the layers that it drops.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include "storage/read/version_reader.h"
 #include "storage/version/version_set.h"
 
@@ -49,6 +51,10 @@ class StoreState {
     return is_sealed && retention_lsn < get_position().lsn;
   }
   [[nodiscard]] bool is_short_of_memory() const;
+  // Returns true if another writer has published images that dependent keys need.
+  [[nodiscard]] bool lacks_retention_images() const {
+    return get_layers()->is_loaded && versions.get_prepared_lsn() < retention_lsn;
+  }
 
   [[nodiscard]] Verifier& get_verifier();
   // Returns null while the store has had nothing to verify.
@@ -113,6 +119,8 @@ class StoreState {
     return is_repair_impossible && versions.has_term() ? ErrorCode::kCorruption
                                                        : ErrorCode::kUnavailable;
   }
+  // Returns true if the store has rewound below index, and has reached it again by deadline.
+  Task<bool> wait_for_reingestion(uint64_t index, TimePoint deadline);
   Status finish_edit(Status status, const VersionEdit& edit);
   void on_layers_replaced(const LayerSet& previous, const std::string& repair_source);
   // Releases the layers of `previous` that `layers` omits.
@@ -144,7 +152,10 @@ template <typename T, typename Read>
 Task<Result<T>> StoreState::read_layers(Read read, bool omits_memory_layers) {
   constexpr int kAttemptCount = 4;
   is_recently_used = true;
+  ++running_job_count;
+  const absl::Cleanup end_job = [this] { --running_job_count; };
   context.trim_caches();
+  const uint64_t start_index = get_position().index;
   std::optional<TimePoint> repair_deadline;
   const TimePoint start_time = context.runtime.get_time();
   for (int failure_count = 0;;) {
@@ -168,7 +179,7 @@ Task<Result<T>> StoreState::read_layers(Read read, bool omits_memory_layers) {
       if (original_layers.lock() == get_layers()) layers = get_layers();
       CO_ASSIGN_OR_RETURN(const bool retries,
                           co_await prepare_retry(layers, error, *repair_deadline));
-      if (retries) continue;
+      if (co_await wait_for_reingestion(start_index, *repair_deadline) || retries) continue;
     }
     if (error.code != ErrorCode::kNotFound) co_return Failure(error);
     co_return make_error(get_missing_object_code(), "layer object is missing: {}", error.message);

@@ -10,9 +10,14 @@ namespace {
 
 constexpr size_t kMaxPendingStoreCount = 256;
 constexpr int kFetchAttemptCount = 2;
+// The only copy of a file is given up after this many failed reads of one extent in a row.
+constexpr int kSoleCopyReadCount = 4;
+// An object store can report an unreadable source as its own outage.
+constexpr uint8_t kFailedUploadsPerVerification = 8;
 // Point reads wait behind it in the queue of the device.
 constexpr size_t kVerificationReadBytes = 256 * kKiB;
 constexpr Duration kCapacityReductionDuration = 1min;
+constexpr Duration kCapacityStepInterval = 1s;
 // Writes that fail this soon after a reduction may have preceded the removal of its files.
 constexpr Duration kMinReductionInterval = 100ms;
 
@@ -171,6 +176,19 @@ Task<Result<Buffer>> DiskCache::read_local(LayerFile& file, Extent extent, bool 
   co_return get_available_slice(bytes, extent.offset - aligned.offset, extent.end - extent.offset);
 }
 
+Task<Result<Buffer>> DiskCache::read_sole_copy(LayerFile& file, Extent extent) {
+  Backoff backoff(runtime_, 10ms, 100ms);
+  for (int read_count = 1;; ++read_count) {
+    Result<Buffer> bytes = co_await read_local(file, extent);
+    if (bytes) co_return bytes;
+    if (read_count == kSoleCopyReadCount) {
+      file.is_lost_ |= file.is_pinned_ && !file.is_uploaded_;
+      co_return bytes;
+    }
+    co_await backoff.sleep();
+  }
+}
+
 Task<Result<Buffer>> DiskCache::read_block(LayerFile& file, BlockReference block,
                                            ReadPattern pattern) {
   const IndexEntry entry{.block = block};
@@ -181,12 +199,15 @@ Task<Result<Buffer>> DiskCache::read_blocks(LayerFile& file, std::span<const Ind
                                             ReadPattern pattern) {
   while (!is_directory_listed_) co_await directory_listed_.wait();
   bool is_corrupt = false;
+  bool is_unreadable = false;
   bool is_reported = false;
   if (file.is_from_previous_run_ || has_blocks(file, blocks)) {
     Result<Buffer> bytes = co_await read_local(file, get_extent(blocks));
+    if (!bytes && !file.is_uploaded_) bytes = co_await read_sole_copy(file, get_extent(blocks));
     if (bytes && are_blocks_intact(blocks, *bytes)) [[likely]]
       co_return bytes;
     is_corrupt = bytes.has_value();
+    is_unreadable = !bytes;
     if (is_read_in_place(file)) {
       // The fetch tells damage from an outage, and from a stale handle of a replaced object.
       object_store_.close_object(file.name_);
@@ -202,7 +223,7 @@ Task<Result<Buffer>> DiskCache::read_blocks(LayerFile& file, std::span<const Ind
       make_error(ErrorCode::kUnavailable,
                  "local layer file fails its CRC before its upload: path={}", file.path_);
   if (file.is_uploaded_) fetched = co_await fetch_blocks(file, blocks, pattern);
-  if (!fetched && is_corrupt && file.is_pinned_ &&
+  if (!fetched && (is_corrupt || is_unreadable) && file.is_pinned_ &&
       (!file.is_uploaded_ || fetched.error().code == ErrorCode::kNotFound)) {
     file.is_lost_ = true;
   }
@@ -360,7 +381,10 @@ Task<Status> DiskCache::upload_file(LayerFile& file) {
   if (file.is_uploaded_) co_return {};
   const Status status = co_await (reads_in_place_ ? object_store_.link_file(file.name_, file.path_)
                                                   : object_store_.put_file(file.name_, file.path_));
-  if (!status && is_transient(status.error().code)) co_return status;
+  if (!status && is_transient(status.error().code) &&
+      ++file.failed_upload_count_ % kFailedUploadsPerVerification != 0) {
+    co_return status;
+  }
   // The check follows the upload, so it also covers damage while the upload was waiting.
   CO_RETURN_IF_ERROR(co_await verify_local_file(file));
   file.is_uploaded_ = file.is_uploaded_ || status.has_value();
@@ -372,7 +396,7 @@ Task<Status> DiskCache::verify_local_file(LayerFile& file) {
   uint32_t crc = 0;
   for (uint64_t offset = 0; offset < file.byte_count_; offset += kVerificationReadBytes) {
     const uint64_t end = std::min<uint64_t>(offset + kVerificationReadBytes, file.byte_count_);
-    CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await read_local(file, {offset, end}));
+    CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await read_sole_copy(file, {offset, end}));
     crc = compute_crc32c(bytes, crc);
   }
   if (crc == file.crc_) co_return {};
@@ -401,10 +425,17 @@ void DiskCache::reduce_capacity() {
   make_space(0);
 }
 
+uint64_t DiskCache::get_capacity() const {
+  const Duration remaining_time = reduction_end_time_ - runtime_.get_time();
+  if (remaining_time <= 0s) return options_.disk_cache_bytes;
+  // A burst of errors leaves no room for even one fetch, so that a scan repeats it for each block.
+  const uint64_t step_count = (kCapacityReductionDuration - remaining_time) / kCapacityStepInterval;
+  return std::min(reduced_capacity_bytes_ + step_count * options_.scan_fetch_bytes,
+                  options_.disk_cache_bytes);
+}
+
 bool DiskCache::make_space(uint64_t byte_count) {
-  const uint64_t capacity_bytes = runtime_.get_time() < reduction_end_time_
-                                      ? reduced_capacity_bytes_
-                                      : options_.disk_cache_bytes;
+  const uint64_t capacity_bytes = get_capacity();
   auto cursor = local_files_.begin();
   while (used_bytes_ + byte_count > capacity_bytes) {
     if (cursor == local_files_.end()) return false;

@@ -72,6 +72,7 @@ class LayerFile {
   bool is_obsolete_ = false;
   TimePoint min_removal_time_;
   bool is_lost_ = false;
+  uint8_t failed_upload_count_ = 0;
   std::unique_ptr<FileDamage> damage_;
 
   bool is_from_previous_run_ = false;  // Any chunk may be present.
@@ -160,6 +161,8 @@ class DiskCache {
   Task<Result<std::shared_ptr<File>>> open_local_file(std::string path);
   void close_file(LayerFile& file);
   Task<Result<Buffer>> read_local(LayerFile& file, Extent extent, bool counts_as_use = true);
+  // For a file that is not uploaded. Marks it as lost if the read keeps failing.
+  Task<Result<Buffer>> read_sole_copy(LayerFile& file, Extent extent);
   Task<Result<Buffer>> fetch_blocks(LayerFile& file, std::span<const IndexEntry> blocks,
                                     ReadPattern pattern);
   // Returns null if a point read needs another fetch, and max_fetch_count are in progress.
@@ -185,6 +188,7 @@ class DiskCache {
   bool make_space(uint64_t byte_count);
   // Lowers the capacity for a while after a failed write, which may have met a full file system.
   void reduce_capacity();
+  [[nodiscard]] uint64_t get_capacity() const;
   void evict_file(LayerFile& file);
   Task<> remove_local_file(LayerFilePtr file);
   [[nodiscard]] LayerFilePtr get_reference(const LayerFile& file) const;

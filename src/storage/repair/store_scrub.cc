@@ -88,7 +88,13 @@ Task<Status> scrub_layer(StoreState& state, LayerPtr layer, ScrubPacer& pacer) {
     const Status status = co_await scrub_file(state.context, file, infos[index], pacer);
     if (status) continue;
     if (!is_damage(status.error())) co_return status;
+    // The objects of a primary that has been replaced without its knowledge can be collected.
+    if (status.error().code == ErrorCode::kNotFound) {
+      CO_RETURN_IF_ERROR(co_await state.refresh_pointer());
+      if (state.get_layers()->is_loaded && !has_layer(state, layer)) break;
+    }
     state.context.disk_cache.mark_damaged(file, status.error());
+    if (state.has_lost_layer()) state.rewind_to_pointer();
     if (state.versions.is_primary() && has_layer(state, layer)) {
       state.context.findings.report_damage(FindingTarget::kStoredLayer, state.identity.database_id,
                                            file.get_name(), status.error().message);
@@ -123,6 +129,9 @@ Task<Status> scrub_manifest(StoreState& state, ScrubPacer& pacer) {
   if (manifest && manifest->quarantine.is_empty()) co_return {};
   if (manifest) co_return co_await scrub_duplicate(state, pointer);
   if (!is_damage(manifest.error())) co_return Failure(manifest.error());
+  if (manifest.error().code == ErrorCode::kNotFound) {
+    CO_RETURN_IF_ERROR(co_await state.refresh_pointer());  // As in scrub_layer.
+  }
   if (pointer.object_name == state.get_pointer().object_name) {
     context.findings.report_damage(FindingTarget::kManifest, state.identity.database_id,
                                    pointer.object_name, manifest.error().message);
