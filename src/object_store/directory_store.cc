@@ -118,7 +118,7 @@ class DirectoryStore final : public ObjectStore {
 
   Task<Result<Buffer>> get(std::string name) override {
     CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, co_await open_object(name, false));
-    co_return convert_to_store_error(co_await file->read(0, std::numeric_limits<size_t>::max()));
+    co_return co_await read_object(std::move(name), file, 0, std::numeric_limits<size_t>::max());
   }
 
   Task<Result<Buffer>> get_range(std::string name, uint64_t offset, size_t byte_count) override {
@@ -128,7 +128,7 @@ class DirectoryStore final : public ObjectStore {
       CO_ASSIGN_OR_RETURN(file, co_await open_object(name, false));
       keep_file_open(name, file);
     }
-    co_return convert_to_store_error(co_await file->read(offset, byte_count));
+    co_return co_await read_object(std::move(name), std::move(file), offset, byte_count);
   }
 
   Task<Result<std::vector<ObjectInfo>>> list(std::string prefix) override {
@@ -163,6 +163,9 @@ class DirectoryStore final : public ObjectStore {
         co_await disk_.open(get_path(name), {.is_direct = is_direct});
     if (file || file.error().code != ErrorCode::kNotFound) co_return convert_to_store_error(file);
     CO_RETURN_IF_ERROR(co_await check_root());
+    // An outage can have ended just before that check.
+    file = co_await disk_.open(get_path(name), {.is_direct = is_direct});
+    if (file || file.error().code != ErrorCode::kNotFound) co_return convert_to_store_error(file);
     co_return file;
   }
 
@@ -181,6 +184,35 @@ class DirectoryStore final : public ObjectStore {
     co_return convert_to_store_error(co_await disk_.sync_directory(root_));
   }
 
+  // Returns kCorruption if the range stays unreadable through a new descriptor while writes
+  // succeed, as with a bad sector. Any other error is an outage.
+  Task<Result<Buffer>> read_object(std::string name, std::shared_ptr<File> file, uint64_t offset,
+                                   size_t byte_count) {
+    Result<Buffer> bytes = co_await file->read(offset, byte_count);
+    if (bytes) co_return bytes;
+    open_files_.erase(name);
+    CO_RETURN_IF_ERROR(co_await check_writable());
+    CO_ASSIGN_OR_RETURN(file, co_await open_object(name, false));
+    bytes = co_await file->read(offset, byte_count);
+    if (bytes) co_return bytes;
+    CO_RETURN_IF_ERROR(co_await check_writable());
+    co_return make_error(ErrorCode::kCorruption, "object={} is unreadable at offset={}: {}", name,
+                         offset, bytes.error().message);
+  }
+
+  [[nodiscard]] std::string make_temporary_path(const std::string& directory) {
+    return fmt::format("{}/{}{:016x}", directory, kTemporaryPrefix, runtime_.get_random());
+  }
+
+  // Unlike a read, a write cannot be answered from the kernel's cache.
+  Task<Status> check_writable() {
+    const std::string path = make_temporary_path(root_);
+    const Status status =
+        co_await create_file(path, {.content = Buffer::copy_from(to_bytes(path))});
+    (void)co_await disk_.remove(path);
+    co_return convert_to_store_error(status);
+  }
+
   void keep_file_open(const std::string& name, std::shared_ptr<File> file) {
     if (open_files_.size() == kMaxOpenFileCount) {
       open_files_.erase(std::next(open_files_.begin(), runtime_.get_random() % kMaxOpenFileCount));
@@ -192,8 +224,7 @@ class DirectoryStore final : public ObjectStore {
   Task<Status> upload(std::string name, UploadSource source) {
     CO_RETURN_IF_ERROR(validate_object_name(name));
     const std::string directory = fs::path(get_path(name)).parent_path();
-    const std::string temporary_path =
-        fmt::format("{}/{}{:016x}", directory, kTemporaryPrefix, runtime_.get_random());
+    const std::string temporary_path = make_temporary_path(directory);
     Status status = co_await prepare_directory(directory);
     if (status) status = co_await create_file(temporary_path, source);
     if (status) status = co_await disk_.rename(temporary_path, get_path(name));

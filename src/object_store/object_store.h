@@ -24,7 +24,8 @@ class ObjectStore {
   virtual Task<Status> put(std::string name, Buffer content) = 0;
   // Stores the content of a file of the worker's Disk, in bounded memory.
   virtual Task<Status> put_file(std::string name, std::string path) = 0;
-  // Both return kNotFound for a missing object. A range past the end is cut short.
+  // Both return kNotFound for a missing object, and kCorruption for one that a working store cannot
+  // read. A range past the end is cut short.
   virtual Task<Result<Buffer>> get(std::string name) = 0;
   virtual Task<Result<Buffer>> get_range(std::string name, uint64_t offset, size_t byte_count) = 0;
   // Returns every object whose name starts with prefix, which ends in '/', sorted by name.
