@@ -184,8 +184,10 @@ class Preparation {
     if (!gathered) {
       state_.check_damage();
       // The key is in a lost range, which keeps failing its reads.
-      const bool is_lost = gathered.error().code == ErrorCode::kCorruption && !state_.has_damage &&
-                           layers->quarantine && !layers->quarantine->lost_ranges.empty();
+      const bool is_lost =
+          gathered.error().code == ErrorCode::kCorruption &&
+          std::ranges::none_of(layers->layers, &Layer::is_damaged, &StoredLayerEntry::layer) &&
+          layers->quarantine && !layers->quarantine->lost_ranges.empty();
       if (!is_lost) co_return Failure(gathered.error());
       if (const auto barrier = layers->find_barrier(key, {}, target_lsn_)) {
         failed_copy_lsns_.insert(barrier->lsn);
