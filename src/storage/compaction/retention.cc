@@ -126,15 +126,15 @@ class Preparation {
   // Images the keys that inherit through any of copies.
   Task<Status> image_copied_keys(std::span<const Barrier> copies) {
     const Destinations destinations = find_destinations(copies);
+    KeySelection selection{state_.identity.range, KeyClass::kPage};
     if (const QuarantinePtr& quarantine = state_.get_layers()->quarantine;
-        quarantine &&
-        !quarantine->check_scan({state_.identity.range, KeyClass::kPage}, copies.back().lsn)) {
+        quarantine && !quarantine->check_scan(selection, copies.back().lsn)) {
       for (const Barrier& copy : copies) failed_copy_lsns_.insert(copy.lsn);
-      co_return {};
+      // The sources' history is kept, but not that from which their dependent keys derive.
+      selection.last_class = KeyClass::kFsmPage;
     }
     absl::btree_set<PageKey> visited_keys;  // Spares most of the repeated lookups of a small copy.
-    PieceScanner scanner(state_.context, *state_.get_layers(),
-                         {state_.identity.range, KeyClass::kPage}, {}, copies.back().lsn);
+    PieceScanner scanner(state_.context, *state_.get_layers(), selection, {}, copies.back().lsn);
     while (true) {
       CO_ASSIGN_OR_RETURN(const std::vector<Piece> pieces, co_await scanner.read_next_pieces());
       if (pieces.empty()) co_return {};
