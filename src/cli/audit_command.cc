@@ -25,8 +25,15 @@ class AuditCommand final : public DatabaseCommand {
     ProgressReporter progress("Auditing", ProgressReporter::Unit::kBytes);
     for (uint64_t index = std::max<uint64_t>(log.first_index, 1);
          index <= log.commit_position.index;) {
-      CO_ASSIGN_OR_RETURN(std::vector<LogEntry> entries,
-                          co_await auditor.read_window(index, window_kib_ * kKiB, true));
+      auto window = co_await auditor.read_window(index, window_kib_ * kKiB, true);
+      if (!window && window.error().code == ErrorCode::kLsnTooOld) {
+        CO_ASSIGN_OR_RETURN(const LogStatus current, co_await database.get_log_status());
+        if (current.first_index > index) {  // Retention has overtaken the audit.
+          index = current.first_index;
+          continue;
+        }
+      }
+      CO_ASSIGN_OR_RETURN(std::vector<LogEntry> entries, std::move(window));
       index = entries.back().position.index + 1;
       const Lsn retention_lsn = database.get_route().retention_lsn;
       std::erase_if(entries, [&](const LogEntry& entry) {

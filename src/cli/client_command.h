@@ -19,7 +19,7 @@ class ClientCommand : public Command {
  public:
   // Requires --cluster or --controller.
   Status check_usage(const GlobalOptions& options) override;
-  Status run(const GlobalOptions& options) final;
+  Status run(const GlobalOptions& options) override;
 
  protected:
   virtual Task<Status> run_with_client(ClientContext& context) = 0;

@@ -2,6 +2,7 @@
 
 #include "cli/database_command.h"
 #include "cli/fork_export.h"
+#include "cli/log_end.h"
 
 namespace pagestore {
 namespace {
@@ -19,8 +20,8 @@ class ExportCommand : public DatabaseCommand {
 
  protected:
   Task<Status> run_with_database(ClientContext& context, Database& database) override {
-    CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database.get_log_status());
-    CO_ASSIGN_OR_RETURN(const Lsn read_lsn, resolve_read_lsn(status, lsn_));
+    CO_ASSIGN_OR_RETURN(const LogEnd end, co_await find_log_end(context, database, lsn_));
+    CO_ASSIGN_OR_RETURN(const Lsn read_lsn, end.resolve_read_lsn(lsn_));
     SnapshotReader reader(context, database, read_lsn);
     CO_ASSIGN_OR_RETURN(const std::vector<ForkListing> forks, co_await reader.list_forks());
 

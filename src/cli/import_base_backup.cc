@@ -5,6 +5,7 @@
 #include "cli/stop_signal.h"
 #include "postgres/state/backup_slru_check.h"
 #include "postgres/state/backup_state.h"
+#include "postgres/timestamp.h"
 #include "wal_source/backup_wal.h"
 #include "wal_source/server_backup.h"
 #include "wal_source/wal_receiver.h"
@@ -64,6 +65,14 @@ Task<Status> import_pages(Runtime& runtime, AppendPipeline& pipeline, ProgressRe
   }
 }
 
+// `restore --time` may refuse a time just after the checkpoint's, but none after the import.
+Task<> wait_until_time_is_restorable(Runtime& runtime, postgres::Checkpoint checkpoint) {
+  constexpr int64_t kMaxWaitMs = postgres::kMaxCheckpointTimeError / 1ms;
+  const auto age_ms = static_cast<int64_t>(runtime.get_unix_time_ms() -
+                                           1000 * static_cast<uint64_t>(checkpoint.unix_time));
+  co_await sleep_for(runtime, (kMaxWaitMs - std::clamp<int64_t>(age_ms, 0, kMaxWaitMs)) * 1ms);
+}
+
 }  // namespace
 
 Result<OpenedBackup> open_base_backup(const std::filesystem::path& directory) {
@@ -104,7 +113,9 @@ Task<Status> import_base_backup(Runtime& runtime, Database& database, OpenedBack
     return wal_source::check_invalid_pages(*backup.reader, backup.has_wal);
   }));
   CO_RETURN_IF_ERROR(co_await pipeline.append(ImportEnd{cursor}, [] {}));
-  co_return co_await pipeline.wait_until_idle();
+  CO_RETURN_IF_ERROR(co_await pipeline.wait_until_idle());
+  co_await wait_until_time_is_restorable(runtime, reader.get_control_file().checkpoint);
+  co_return {};
 }
 
 Task<Status> import_from_server(Runtime& runtime, Database& database, std::string conninfo) {

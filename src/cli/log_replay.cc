@@ -37,7 +37,7 @@ Result<size_t> apply_entries(std::span<const LogEntry> entries, const LogReplayO
     }
     if (entry.position.lsn >= options.until_lsn) break;
   }
-  replayer.limit_page_count(options.max_page_count);
+  replayer.limit_page_count();
   return byte_count;
 }
 

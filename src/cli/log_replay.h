@@ -10,7 +10,6 @@ struct LogReplayOptions {
   uint64_t last_index = 0;  // Must be committed.
   Lsn base_lsn;  // The end of an entry. If it is not 0, the replayer holds the pages at this LSN.
   Lsn until_lsn;
-  size_t max_page_count = 0;  // See ReferenceReplayer::limit_page_count.
 };
 
 // Applies the raw log of database to replayer, and shows progress. Must not be cancelled.

@@ -36,6 +36,10 @@ std::string make_lease_holder(const OverlayDirectory& directory) {
   return holder == name ? holder : holder + suffix;
 }
 
+void log_finished_copy(const mount::Overlay& overlay) {
+  log_info("copy_finished", {{"data_directory", overlay.get_local_path("")}});
+}
+
 class MountCommand : public DatabaseCommand {
  public:
   void declare_options(ArgumentList& arguments) override {
@@ -48,6 +52,9 @@ class MountCommand : public DatabaseCommand {
                          "The owner of the files, who runs PostgreSQL; needs root");
     arguments.add_flag("--copy", copies_all_pages_,
                        "Copy all pages in the background, until the overlay needs no cluster");
+    arguments.add_flag(
+        "--local-only", is_local_only_,
+        "Mount an existing overlay without the cluster; pages that are not local fail with EIO");
     arguments.add_duration("--lease-duration", durations_.lease,
                            "How long the cluster retains the LSN after the last renewal");
     arguments.require_range(4, 30 * 24 * 3600);
@@ -59,18 +66,36 @@ class MountCommand : public DatabaseCommand {
   Status check_usage(const GlobalOptions& options) override {
     RETURN_IF_ERROR(target_.parse_options());
     ASSIGN_OR_RETURN(owner_, mount::FileOwner::find(owner_name_));
-    return ClientCommand::check_usage(options);
+    if (!is_local_only_) return ClientCommand::check_usage(options);
+    if (!copies_all_pages_) return {};
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--copy needs the cluster, so it excludes --local-only");
+  }
+
+  Status run(const GlobalOptions& options) override {
+    ASSIGN_OR_RETURN(directory_, OverlayDirectory::lock(overlay_path_));
+    ASSIGN_OR_RETURN(mount_point_,
+                     mount::prepare_mount_point(mount_point_, directory_->get_path()));
+    ASSIGN_OR_RETURN(stored_description_, directory_->read_description());
+    if (stored_description_) {
+      RETURN_IF_ERROR(check_same_target(*stored_description_));
+      ASSIGN_OR_RETURN(const bool is_complete, directory_->is_complete());
+      if (is_complete || is_local_only_)
+        return serve_local_pages(options, *directory_, *stored_description_);
+    } else if (is_local_only_) {
+      return make_error(ErrorCode::kNotFound,
+                        "--local-only needs an existing overlay, but overlay_directory={} has none",
+                        overlay_path_);
+    }
+    return ClientCommand::run(options);
   }
 
  protected:
   Task<Status> run_with_database(ClientContext& context, Database& database) override {
-    CO_ASSIGN_OR_RETURN(const auto directory, OverlayDirectory::lock(overlay_path_));
-    CO_ASSIGN_OR_RETURN(mount_point_,
-                        mount::prepare_mount_point(mount_point_, directory.get_path()));
-    CO_ASSIGN_OR_RETURN(auto description, directory.read_description());
+    const OverlayDirectory& directory = *directory_;
+    std::optional<OverlayDescription> description = stored_description_;
     postgres::RestorePoint point;
     if (description) {
-      CO_RETURN_IF_ERROR(check_same_target(*description));
       point.lsn = description->lsn;
     } else {
       CO_ASSIGN_OR_RETURN(point, co_await target_.resolve_point(context, database));
@@ -95,7 +120,10 @@ class MountCommand : public DatabaseCommand {
     }
     BlockingPageReader page_reader(dynamic_cast<SystemRuntime&>(context.runtime), reader,
                                    content.checksums);
-    CO_ASSIGN_OR_RETURN(const auto overlay, open_overlay(directory, *description, page_reader));
+    CO_ASSIGN_OR_RETURN(
+        const auto overlay,
+        open_overlay(directory, *description,
+                     std::bind_front(&BlockingPageReader::read_pages, &page_reader)));
     install_stop_handlers();
     CO_ASSIGN_OR_RETURN(auto fuse_mount, mount::FuseMount::start(*overlay, mount_point_, owner_));
     if (copies_all_pages_) fuse_mount->start_background_copy();
@@ -110,6 +138,25 @@ class MountCommand : public DatabaseCommand {
   }
 
  private:
+  Status serve_local_pages(const GlobalOptions& options, const OverlayDirectory& directory,
+                           const OverlayDescription& description) const {
+    const auto refuse_fetch = [](const PageKey& /*first_key*/,
+                                 BlockNumber /*block_count*/) -> Result<Bytes> {
+      return make_error(ErrorCode::kNotFound,
+                        "the page is not local, and the mount has --local-only");
+    };
+    ASSIGN_OR_RETURN(const auto overlay, open_overlay(directory, description, refuse_fetch));
+    install_stop_handlers();
+    ASSIGN_OR_RETURN(auto fuse_mount, mount::FuseMount::start(*overlay, mount_point_, owner_));
+    print_description(options, description);
+    if (overlay->is_complete()) log_finished_copy(*overlay);
+    while (!is_stop_requested() && fuse_mount->is_serving())
+      std::this_thread::sleep_for(kPollInterval);
+    fuse_mount = nullptr;
+    const mount::FileOwnerScope scope(owner_);
+    return overlay->sync_all_files();
+  }
+
   Status check_same_target(const OverlayDescription& description) const {
     if (description.target_option == target_.format_option()) return {};
     return make_error(ErrorCode::kConflict, "overlay_directory={} was created with {}, not {}",
@@ -137,13 +184,12 @@ class MountCommand : public DatabaseCommand {
 
   Result<std::unique_ptr<mount::Overlay>> open_overlay(const OverlayDirectory& directory,
                                                        const OverlayDescription& description,
-                                                       BlockingPageReader& page_reader) const {
+                                                       mount::PageSource source) const {
     if (!owner_.owns_file(directory.get_path())) {
       RETURN_IF_ERROR(owner_.take_ownership(directory.get_path()));
     }
     const mount::FileOwnerScope scope(owner_);
-    return mount::Overlay::open(directory, description,
-                                std::bind_front(&BlockingPageReader::read_pages, &page_reader));
+    return mount::Overlay::open(directory, description, std::move(source));
   }
 
   void print_description(const GlobalOptions& options,
@@ -161,7 +207,7 @@ class MountCommand : public DatabaseCommand {
     while (!is_stop_requested() && fuse_mount.is_serving()) {
       if (overlay.is_complete() && std::exchange(needs_cluster, false)) {
         co_await reader.stop_lease_renewal();
-        log_info("copy_finished", {{"data_directory", overlay.get_local_path("")}});
+        log_finished_copy(overlay);
       }
       co_await sleep_for(context.runtime, kPollInterval);
     }
@@ -173,6 +219,9 @@ class MountCommand : public DatabaseCommand {
   std::optional<std::string> owner_name_;
   mount::FileOwner owner_;
   bool copies_all_pages_ = false;
+  bool is_local_only_ = false;
+  std::optional<OverlayDirectory> directory_;
+  std::optional<OverlayDescription> stored_description_;
   // The writes in an overlay are useless without the LSN, so the lease must outlast an outage.
   SnapshotDurations durations_{.lease = 24h, .read_timeout = 30s};
 };

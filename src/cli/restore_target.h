@@ -1,7 +1,7 @@
 // The options --lsn and --time of the commands that produce a data directory.
 #pragma once
 
-#include "cli/client_command.h"
+#include "cli/log_end.h"
 #include "postgres/state/restored_directory.h"
 #include "postgres/timestamp.h"
 
@@ -28,8 +28,8 @@ class RestoreTarget {
                                                      Database& database) const;
 
  private:
-  Task<Result<Lsn>> resolve_lsn(ClientContext& context, Database& database,
-                                const LogStatus& status) const;
+  Task<Result<Lsn>> resolve_lsn(ClientContext& context, Database& database, const LogEnd& end,
+                                const postgres::ControlState& state) const;
 
   std::optional<Lsn> lsn_;
   std::optional<std::string> time_text_;

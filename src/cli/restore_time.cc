@@ -14,6 +14,7 @@ using postgres::Timestamp;
 struct LaterPages {
   std::vector<PageKey> keys;
   Lsn lowest_start_lsn = kMaxLsn;  // Of one such record for each page.
+  Timestamp lowest_record_time;    // Of the record at lowest_start_lsn.
   Timestamp latest_time;           // Of all pages that were read.
 };
 
@@ -30,7 +31,9 @@ Task<Result<LaterPages>> find_later_pages(ClientContext& context, Database& data
       later.latest_time = std::max(later.latest_time, Timestamp{end.timestamp});
       if (Timestamp{end.timestamp} <= time) continue;
       later.keys.push_back(step_keys[index]);
-      later.lowest_start_lsn = std::min(later.lowest_start_lsn, end.start_lsn);
+      if (end.start_lsn >= later.lowest_start_lsn) continue;
+      later.lowest_start_lsn = end.start_lsn;
+      later.lowest_record_time = {end.timestamp};
     }
     keys = keys.subspan(step_keys.size());
   }
@@ -45,12 +48,27 @@ Task<Result<std::vector<PageKey>>> list_status_keys(Database& database, Lsn lsn)
   co_return keys;
 }
 
+// Makes later describe the first record above time. No such record ends at or below low_lsn, and
+// one starts at later.lowest_start_lsn.
+Task<Status> narrow_to_first_record(ClientContext& context, Database& database, Timestamp time,
+                                    Lsn low_lsn, LaterPages& later) {
+  while (low_lsn < later.lowest_start_lsn) {
+    const Lsn middle_lsn = low_lsn + (later.lowest_start_lsn - low_lsn + 1) / 2;
+    CO_ASSIGN_OR_RETURN(LaterPages found,
+                        co_await find_later_pages(context, database, middle_lsn, later.keys, time));
+    if (found.keys.empty()) {
+      low_lsn = middle_lsn;
+    } else {
+      later = std::move(found);
+    }
+  }
+  co_return {};
+}
+
 }  // namespace
 
 Task<Result<Lsn>> find_lsn_of_time(ClientContext& context, Database& database, Timestamp time,
                                    Lsn first_lsn, Lsn last_lsn) {
-  // One lease covers every LSN of the search.
-  const SnapshotReader lease_holder(context, database, first_lsn);
   CO_ASSIGN_OR_RETURN(const std::vector<PageKey> keys,
                       co_await list_status_keys(database, last_lsn));
   CO_ASSIGN_OR_RETURN(LaterPages later,
@@ -73,18 +91,18 @@ Task<Result<Lsn>> find_lsn_of_time(ClientContext& context, Database& database, T
                          "at '{}'",
                          time, first_lsn, too_old.latest_time);
   }
-  // No later record ends at or below low_lsn, and one starts at later.lowest_start_lsn.
-  for (Lsn low_lsn = first_lsn; low_lsn < later.lowest_start_lsn;) {
-    const Lsn middle_lsn = low_lsn + (later.lowest_start_lsn - low_lsn + 1) / 2;
-    CO_ASSIGN_OR_RETURN(LaterPages found,
-                        co_await find_later_pages(context, database, middle_lsn, later.keys, time));
-    if (found.keys.empty()) {
-      low_lsn = middle_lsn;
-    } else {
-      later = std::move(found);
-    }
-  }
+  CO_RETURN_IF_ERROR(co_await narrow_to_first_record(context, database, time, first_lsn, later));
   co_return std::max(later.lowest_start_lsn, first_lsn);
+}
+
+Task<Result<std::optional<Timestamp>>> find_first_time(ClientContext& context, Database& database,
+                                                       Lsn first_lsn, Lsn last_lsn) {
+  CO_ASSIGN_OR_RETURN(const auto keys, co_await list_status_keys(database, last_lsn));
+  CO_ASSIGN_OR_RETURN(LaterPages later,
+                      co_await find_later_pages(context, database, last_lsn, keys, {}));
+  if (later.keys.empty()) co_return std::nullopt;
+  CO_RETURN_IF_ERROR(co_await narrow_to_first_record(context, database, {}, first_lsn, later));
+  co_return later.lowest_record_time;
 }
 
 Task<Result<Timestamp>> find_latest_time(ClientContext& context, Database& database, Lsn lsn) {

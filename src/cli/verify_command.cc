@@ -3,6 +3,7 @@
 
 #include "cli/database_command.h"
 #include "cli/log_replay.h"
+#include "cli/retention_retry.h"
 #include "cli/snapshot_reader.h"
 
 namespace pagestore {
@@ -10,10 +11,8 @@ namespace {
 
 using reference::ReferenceReplayer;
 
-constexpr int kMaxLeaseAttemptCount = 10;
 constexpr auto kScope = postgres::ForkScope::kRelationsAndState;
 constexpr size_t kMaxListedDifferences = 100;
-constexpr uint32_t kMaxRelationNumber = std::numeric_limits<uint32_t>::max();
 
 // Counts all differences, and keeps the descriptions of the lowest keys. add is thread-safe.
 class DifferenceList {
@@ -27,6 +26,11 @@ class DifferenceList {
     }
   }
 
+  void clear() {
+    count_ = 0;
+    descriptions_.clear();
+  }
+
   [[nodiscard]] uint64_t get_count() const { return count_; }
   [[nodiscard]] const auto& get_descriptions() const { return descriptions_; }
 
@@ -36,12 +40,11 @@ class DifferenceList {
   std::map<PageKey, std::string> descriptions_;
 };
 
-std::vector<ForkListing> select_forks(std::span<const ForkListing> forks, uint32_t first_number,
-                                      uint32_t last_number) {
+std::vector<ForkListing> select_forks(std::span<const ForkListing> forks,
+                                      const ReferenceReplayer& replayer) {
   std::vector<ForkListing> selected;
   std::ranges::copy_if(forks, std::back_inserter(selected), [&](const ForkListing& fork) {
-    const uint32_t number = fork.fork_id.relation.relation_number;
-    return number >= first_number && number <= last_number;
+    return replayer.is_in_range(fork.fork_id.relation);
   });
   return selected;
 }
@@ -91,29 +94,7 @@ class VerifyCommand : public DatabaseCommand {
 
  protected:
   Task<Status> run_with_database(ClientContext& context, Database& database) override {
-    CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database.get_log_status());
-    CO_ASSIGN_OR_RETURN(const Lsn read_lsn, resolve_read_lsn(status, lsn_));
-    replay_ = {.first_index = std::max<uint64_t>(status.first_index, 1),
-               .last_index = status.commit_position.index,
-               .until_lsn = read_lsn,
-               .max_page_count = memory_mib_ * kMiB / kPageSize};
-    std::unique_ptr<Database> base_database;
-    // Its lease holds retention back until the last pass has ended.
-    std::optional<SnapshotReader> base_reader;
-    if (replay_.first_index > 1) {
-      // The retention LSN can be below the consistency point.
-      CO_ASSIGN_OR_RETURN(base_database,
-                          co_await context.client.open_database(get_database_name()));
-      base_database->skip_range_check();
-      CO_RETURN_IF_ERROR(co_await lease_base_lsn(context, *base_database, base_reader));
-    }
-    SnapshotReader reader(context, database, read_lsn);
-    CO_ASSIGN_OR_RETURN(forks_, co_await reader.list_forks(kScope));
-    for (uint64_t first_number = 0; first_number <= kMaxRelationNumber; ++pass_count_) {
-      CO_ASSIGN_OR_RETURN(const uint64_t last_number,
-                          co_await run_pass(context, database, base_reader, reader, first_number));
-      first_number = last_number + 1;
-    }
+    CO_RETURN_IF_ERROR(co_await verify_retained_log(context, database));
     print_report(context.options);
     if (differences_.get_count() == 0) co_return {};
     co_return make_error(
@@ -122,50 +103,79 @@ class VerifyCommand : public DatabaseCommand {
   }
 
  private:
-  // Sets base_lsn to the retention LSN, which advances before the log is released and so is late
-  // enough. It can advance again until it is leased.
-  Task<Status> lease_base_lsn(ClientContext& context, Database& database,
-                              std::optional<SnapshotReader>& base_reader) {
-    for (int attempt_count = 1;; ++attempt_count) {
-      CO_ASSIGN_OR_RETURN(const auto route, co_await context.client.call_controller(
-                                                GetRouteRequest{get_database_name()}));
-      replay_.base_lsn = route.retention_lsn;
-      Status lease =
-          co_await base_reader.emplace(context, database, replay_.base_lsn).request_lease();
-      // Reads need no controller, so another failure only leaves them unprotected.
-      if (lease || lease.error().code != ErrorCode::kLsnTooOld) co_return {};
-      if (attempt_count == kMaxLeaseAttemptCount) co_return lease;
+  // Starts again if the start of the log advances. That can happen until the retention LSN is
+  // leased, and afterwards only up to that LSN.
+  Task<Status> verify_retained_log(ClientContext& context, Database& database) {
+    Status result;
+    std::pair<uint64_t, Lsn> previous_start;
+    for (int attempt_count = 0; attempt_count < kMaxRetentionAttemptCount; ++attempt_count) {
+      CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database.get_log_status());
+      CO_ASSIGN_OR_RETURN(const Lsn read_lsn, resolve_read_lsn(status, lsn_));
+      // The retention LSN advances before the log is released, so that of this route is late
+      // enough.
+      CO_ASSIGN_OR_RETURN(const auto base_database,
+                          co_await context.client.open_database(get_database_name()));
+      base_database->skip_range_check();  // The retention LSN can be below the consistency point.
+      const std::pair start(std::max<uint64_t>(status.first_index, 1),
+                            base_database->get_route().retention_lsn);
+      if (std::exchange(previous_start, start) == start) break;
+      const auto [first_index, retention_lsn] = start;
+      replay_ = {.first_index = first_index,
+                 .last_index = status.commit_position.index,
+                 .base_lsn = first_index > 1 ? retention_lsn : Lsn{},
+                 .until_lsn = read_lsn};
+      SnapshotReader base_reader(context, *base_database, retention_lsn);
+      SnapshotReader reader(context, database, read_lsn);
+      result = co_await run_passes(context, database, base_reader, reader);
+      if (result || result.error().code != ErrorCode::kLsnTooOld) break;
+    }
+    co_return result;
+  }
+
+  Task<Status> run_passes(ClientContext& context, Database& database, SnapshotReader& base_reader,
+                          SnapshotReader& reader) {
+    differences_.clear();
+    verified_image_count_ = 0;
+    CO_ASSIGN_OR_RETURN(forks_, co_await reader.list_forks(kScope));
+    ReferenceReplayer::Options options{.max_page_count = get_max_page_count()};
+    for (pass_count_ = 1;; ++pass_count_) {
+      ReferenceReplayer replayer(options);
+      CO_ASSIGN_OR_RETURN(const auto end_relation,
+                          co_await run_pass(context, database, base_reader, reader, replayer));
+      if (!end_relation) co_return {};
+      options.first_relation = *end_relation;
+      options.directory_copies = replayer.get_directory_copies();
     }
   }
 
-  // Verifies as many relation numbers from first_number as fit in memory, and returns the last.
-  Task<Result<uint32_t>> run_pass(ClientContext& context, Database& database,
-                                  std::optional<SnapshotReader>& base_reader,
-                                  SnapshotReader& reader, uint32_t first_number) {
-    ReferenceReplayer replayer({.first_relation_number = first_number});
+  [[nodiscard]] size_t get_max_page_count() const { return memory_mib_ * kMiB / kPageSize; }
+
+  // Verifies as many relations as fit in memory, and returns the next one.
+  Task<Result<std::optional<RelationId>>> run_pass(ClientContext& context, Database& database,
+                                                   SnapshotReader& base_reader,
+                                                   SnapshotReader& reader,
+                                                   ReferenceReplayer& replayer) {
     if (replay_.base_lsn != Lsn{}) {
-      CO_RETURN_IF_ERROR(co_await load_base_pages(*base_reader, first_number, replayer));
+      CO_RETURN_IF_ERROR(co_await load_base_pages(base_reader, replayer));
     }
     CO_RETURN_IF_ERROR(co_await replay_log(context.runtime, database, replay_, replayer));
-    const uint32_t last_number = replayer.limit_page_count(replay_.max_page_count);
+    const std::optional<RelationId> end_relation = replayer.limit_page_count();
     record_counts_ = replayer.get_record_counts();
     redo_counts_ = replayer.get_redo_counts();
     verified_image_count_ += replayer.get_verified_image_count();
 
-    const std::vector<ForkListing> forks = select_forks(forks_, first_number, last_number);
+    const std::vector<ForkListing> forks = select_forks(forks_, replayer);
     compare_sizes(replayer, forks, differences_);
     ProgressReporter progress("Comparing", ProgressReporter::Unit::kPages, count_pages(forks));
     CO_RETURN_IF_ERROR(co_await reader.read_pages(
         forks, std::bind_front(compare_pages, std::cref(replayer), std::ref(differences_)),
         progress));
-    co_return last_number;
+    co_return end_relation;
   }
 
   // Replaces the released part of the log with the cluster's own pages at base_lsn.
-  Task<Status> load_base_pages(SnapshotReader& reader, uint32_t first_number,
-                               ReferenceReplayer& replayer) const {
-    CO_ASSIGN_OR_RETURN(const auto all_forks, co_await reader.list_forks(kScope));
-    std::vector<ForkListing> forks = select_forks(all_forks, first_number, kMaxRelationNumber);
+  Task<Status> load_base_pages(SnapshotReader& reader, ReferenceReplayer& replayer) const {
+    CO_ASSIGN_OR_RETURN(std::vector<ForkListing> forks, co_await reader.list_forks(kScope));
     std::ranges::sort(forks, {}, [](const ForkListing& fork) {
       return std::pair(fork.fork_id.relation.relation_number, fork.fork_id);
     });
@@ -180,18 +190,17 @@ class VerifyCommand : public DatabaseCommand {
     };
     ProgressReporter progress("Loading", ProgressReporter::Unit::kPages);
     for (const ForkListing& fork : forks) replayer.import_fork_size(fork.fork_id, fork.block_count);
-    // Loads a sixteenth of the memory limit at a time, until the replayer ignores the rest.
+    // Loads a sixteenth of the memory limit at a time, of the forks that the replayer still keeps.
     for (std::span rest = forks; !rest.empty();) {
-      const uint32_t last_number = replayer.limit_page_count(replay_.max_page_count);
-      if (rest.front().fork_id.relation.relation_number > last_number) break;
-      size_t fork_count = 0;
-      for (size_t page_count = 0;
-           fork_count < rest.size() && page_count <= replay_.max_page_count / 16; ++fork_count) {
-        page_count += rest[fork_count].block_count;
+      replayer.limit_page_count();
+      std::vector<ForkListing> batch;
+      for (size_t page_count = 0; !rest.empty() && page_count <= get_max_page_count() / 16;
+           rest = rest.subspan(1)) {
+        if (!replayer.get_fork_size(rest.front().fork_id)) continue;
+        batch.push_back(rest.front());
+        page_count += rest.front().block_count;
       }
-      CO_RETURN_IF_ERROR(
-          co_await reader.read_pages(rest.first(fork_count), import_batch, progress));
-      rest = rest.subspan(fork_count);
+      CO_RETURN_IF_ERROR(co_await reader.read_pages(batch, import_batch, progress));
     }
     co_return {};
   }

@@ -19,13 +19,13 @@ class BitmapFile {
     return *size == bitmap.size() ? std::error_code() : make_error_code(std::errc::io_error);
   }
 
-  // Returns when bitmap is durable. After a failure every call fails, because the kernel may have
-  // discarded the write, and reports that only once.
+  // Returns when bitmap is durable. After a failed sync every call fails, because the kernel may
+  // have discarded the write, and reports that only once.
   [[nodiscard]] std::error_code store_bitmap(uint64_t offset, ByteSpan bitmap) {
     const std::lock_guard lock(mutex_);
-    if (!error_) error_ = file_->write_at(offset, bitmap);
-    if (!error_) error_ = file_->sync_data();
-    return error_;
+    if (error_) return error_;
+    if (const auto error = file_->write_at(offset, bitmap)) return error;
+    return error_ = file_->sync_data();
   }
 
  private:

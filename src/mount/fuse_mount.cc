@@ -19,8 +19,6 @@ namespace {
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
-// A request that waits for the store occupies a thread, and must not delay local requests.
-constexpr unsigned kMaxThreadCount = 1024;
 constexpr int kWakeupSignal = SIGUSR1;
 constexpr auto kCopyRetryDelay = 1s;
 
@@ -46,6 +44,23 @@ bool have_overlap(const fs::path& left, const fs::path& right) {
   const std::string left_prefix = left / "";
   const std::string right_prefix = right / "";
   return left_prefix.starts_with(right_prefix) || right_prefix.starts_with(left_prefix);
+}
+
+// fusermount3 does not follow a link in the last component, and realpath(3) can fail on a dead
+// mount.
+fs::path follow_final_links(fs::path path) {
+  constexpr int kMaxStepCount = 256;
+  for (int step_count = 0; step_count < kMaxStepCount; ++step_count) {
+    if (path.has_parent_path() && (!path.has_filename() || path.filename() == ".")) {
+      path = path.parent_path();
+      continue;
+    }
+    std::error_code error;
+    const fs::path target = fs::read_symlink(path, error);
+    if (error) break;
+    path = path.parent_path() / target;
+  }
+  return path;
 }
 
 void configure_process() {
@@ -82,7 +97,8 @@ Result<fs::path> prepare_mount_point(const fs::path& path, const fs::path& overl
   RETURN_IF_ERROR(make_status(check_system_call(::access("/dev/fuse", R_OK | W_OK)),
                               "mount without access to", "/dev/fuse"));
   if (struct statvfs statistics{}; ::statvfs(path.c_str(), &statistics) != 0 && errno == ENOTCONN) {
-    RETURN_IF_ERROR(run_program({"fusermount3", "-u", "-z", "--", path.c_str()}));
+    RETURN_IF_ERROR(
+        run_program({"fusermount3", "-u", "-z", "--", follow_final_links(path).c_str()}));
   }
   std::error_code error;
   fs::path absolute_path = fs::weakly_canonical(fs::absolute(path, error), error);
@@ -129,7 +145,7 @@ Result<std::unique_ptr<FuseMount>> FuseMount::start(Overlay& overlay, const fs::
 
 void FuseMount::serve_requests() {
   fuse_loop_config* config = fuse_loop_cfg_create();
-  fuse_loop_cfg_set_max_threads(config, kMaxThreadCount);
+  fuse_loop_cfg_set_max_threads(config, kMaxConcurrentRequestCount);
   if (const int result = fuse_loop_mt(session_, config); result != 0) {
     log_error("fuse_loop_failed", {{"result", result}});
   }

@@ -10,12 +10,12 @@ namespace {
 
 // Every change passes through the kernel, so its caches never become stale.
 constexpr double kCacheTimeoutSeconds = 24 * 3600;
-constexpr unsigned kMaxBackgroundRequestCount = 128;
 
 struct OpenHandle {
   OverlayFile file;
   std::optional<std::string> external_entry;  // Of a directory.
   bool syncs_writes = false;
+  bool has_inherited_path = false;
 };
 
 FuseState& get_state() { return *static_cast<FuseState*>(fuse_get_context()->private_data); }
@@ -40,8 +40,7 @@ int make_reply(ssize_t system_call_result) { return system_call_result < 0 ? -er
 void* initialize_connection(fuse_conn_info* connection, fuse_config* config) {
   connection->want &= ~(FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
                         FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_READDIRPLUS);
-  connection->want |= connection->capable & FUSE_CAP_SPLICE_WRITE;
-  connection->max_background = kMaxBackgroundRequestCount;
+  connection->max_background = kMaxConcurrentRequestCount;
   config->entry_timeout = config->attr_timeout = config->negative_timeout = kCacheTimeoutSeconds;
   config->kernel_cache = 1;
   // PostgreSQL removes files and directories that other backends still have open.
@@ -51,8 +50,16 @@ void* initialize_connection(fuse_conn_info* connection, fuse_config* config) {
 }
 
 int get_attributes(const char* path, struct stat* attributes, fuse_file_info* info) {
-  return make_reply(info != nullptr ? ::fstat(get_descriptor(info), attributes)
-                                    : ::lstat(get_local_path(path).c_str(), attributes));
+  const int reply = make_reply(info != nullptr ? ::fstat(get_descriptor(info), attributes)
+                                               : ::lstat(get_local_path(path).c_str(), attributes));
+  if (reply != 0) return reply;
+  if (info != nullptr ? get_handle(info).has_inherited_path
+                      : get_state().overlay.is_inherited_path(get_relative_path(path))) {
+    // Hides the fetches. Archivers take missing blocks for zeros, and a new st_ctime for a change.
+    attributes->st_blocks = (attributes->st_size + S_BLKSIZE - 1) / S_BLKSIZE;
+    attributes->st_ctim = attributes->st_mtim;
+  }
+  return 0;
 }
 
 int set_mode(const char* path, mode_t mode, fuse_file_info* info) {
@@ -103,6 +110,13 @@ int create_symbolic_link(const char* target, const char* path) {
   return error ? make_reply(error) : make_reply(::symlink(target, get_local_path(path).c_str()));
 }
 
+// libfuse creates regular files with open_with_mode.
+int create_special_file(const char* path, mode_t mode, dev_t /*device*/) {
+  if (!S_ISSOCK(mode) && !S_ISFIFO(mode)) return -EPERM;
+  const std::error_code error = get_state().overlay.copy_subtree(get_relative_path(path));
+  return error ? make_reply(error) : make_reply(::mknod(get_local_path(path).c_str(), mode, 0));
+}
+
 int read_symbolic_link(const char* path, char* target, size_t capacity) {
   const ssize_t size = ::readlink(get_local_path(path).c_str(), target, capacity - 1);
   if (size >= 0) target[size] = '\0';
@@ -116,39 +130,39 @@ int open_with_mode(const char* path, mode_t mode, fuse_file_info* info) {
   auto file = get_state().overlay.open_file(get_relative_path(path), flags, mode);
   if (!file) return make_reply(file.error());
   const bool syncs_writes = (info->flags & O_DSYNC) != 0 && (info->flags & O_DIRECT) != 0;
-  info->fh = std::bit_cast<uint64_t>(
-      new OpenHandle{.file = std::move(*file), .syncs_writes = syncs_writes});
+  info->fh = std::bit_cast<uint64_t>(new OpenHandle{
+      .file = std::move(*file),
+      .syncs_writes = syncs_writes,
+      .has_inherited_path = get_state().overlay.is_inherited_path(get_relative_path(path))});
   return 0;
 }
 
 int open_file(const char* path, fuse_file_info* info) { return open_with_mode(path, 0, info); }
-
-int open_directory(const char* path, fuse_file_info* info) {
-  if (const int reply = open_file(path, info); reply != 0) return reply;
-  get_handle(info).external_entry =
-      get_state().overlay.find_external_entry(get_relative_path(path));
-  return 0;
-}
 
 int close_handle(const char* /*path*/, fuse_file_info* info) {
   delete &get_handle(info);
   return 0;
 }
 
-// Returns the descriptor, from which libfuse splices the bytes.
-int read_file(const char* /*path*/, fuse_bufvec** buffers, size_t size, off_t offset,
-              fuse_file_info* info) {
+int open_directory(const char* path, fuse_file_info* info) {
+  if (const int reply = open_file(path, info); reply != 0) return reply;
+  get_handle(info).external_entry =
+      get_state().overlay.find_external_entry(get_relative_path(path));
+  if (!get_relative_path(path).empty()) return 0;
+  // The kernel does not pass syncfs(2) on. PostgreSQL and `sync -f` open the root just before it.
+  const int reply = make_reply(::syncfs(get_descriptor(info)));
+  if (reply != 0) close_handle(path, info);
+  return reply;
+}
+
+// The kernel takes a short reply for the end of the file. libfuse sends one if it splices from a
+// descriptor and that fails after some bytes, so the bytes are read here.
+int read_file(const char* /*path*/, char* bytes, size_t size, off_t offset, fuse_file_info* info) {
   const OverlayFile& file = get_handle(info).file;
-  const BlockRange range = BlockRange::cover_bytes(offset, size);
-  get_state().read_ahead.record_read(file, range);
-  if (const auto error = file.fetch_blocks(range)) return make_reply(error);
-  *buffers = static_cast<fuse_bufvec*>(std::malloc(sizeof(fuse_bufvec)));
-  if (*buffers == nullptr) return -ENOMEM;
-  const auto flags =
-      static_cast<fuse_buf_flags>(FUSE_BUF_IS_FD | FUSE_BUF_FD_SEEK | FUSE_BUF_FD_RETRY);
-  **buffers = {.count = 1,
-               .buf = {{.size = size, .flags = flags, .fd = get_descriptor(info), .pos = offset}}};
-  return 0;
+  get_state().read_ahead.record_read(file, BlockRange::cover_bytes(offset, size));
+  const SystemResult<size_t> byte_count =
+      file.read_at(offset, {reinterpret_cast<uint8_t*>(bytes), size});
+  return byte_count ? static_cast<int>(*byte_count) : make_reply(byte_count.error());
 }
 
 int write_file(const char* /*path*/, const char* bytes, size_t size, off_t offset,
@@ -189,6 +203,7 @@ const fuse_operations& get_fuse_operations() {
   static constexpr fuse_operations kOperations{
       .getattr = get_attributes,
       .readlink = read_symbolic_link,
+      .mknod = create_special_file,
       .mkdir = create_directory,
       .unlink = remove_file,
       .rmdir = remove_directory,
@@ -198,6 +213,7 @@ const fuse_operations& get_fuse_operations() {
       .chown = set_owner,
       .truncate = set_size,
       .open = open_file,
+      .read = read_file,
       .write = write_file,
       .statfs = get_file_system_statistics,
       .release = close_handle,
@@ -209,7 +225,6 @@ const fuse_operations& get_fuse_operations() {
       .init = initialize_connection,
       .create = open_with_mode,
       .utimens = set_times,
-      .read_buf = read_file,
   };
   return kOperations;
 }

@@ -9,6 +9,11 @@
 
 namespace pagestore::mount {
 
+// A request that waits for the store occupies a thread and, in the kernel, a slot for background
+// requests. It must not delay local requests, so this is far above PostgreSQL's usual session
+// count.
+constexpr unsigned kMaxConcurrentRequestCount = 16384;
+
 // The private_data of fuse_new.
 struct FuseState {
   Overlay& overlay;

@@ -14,6 +14,21 @@ constexpr std::chrono::milliseconds kFailureCacheDuration{500};
 constexpr uint64_t kMinSequentialBlockCount = 16;
 constexpr uint64_t kReadAheadFactor = 4;
 constexpr uint64_t kMaxReadAheadBlockCount = 64 * kMiB / kPageSize;
+constexpr int kMaxReadAttemptCount = 16;
+
+bool has_all_bits(const std::vector<uint8_t>& bitmap, BlockRange range) {
+  for (uint64_t block = range.first; block < range.end; ++block) {
+    if ((bitmap[block / 8] >> block % 8 & 1) == 0) return false;
+  }
+  return true;
+}
+
+void clear_bit(std::vector<uint8_t>& bitmap, uint64_t block) {
+  bitmap[block / 8] &= ~(1 << block % 8);
+}
+
+// Never returns 0.
+uint32_t compute_fetch_checksum(ByteSpan page) { return std::max(compute_crc32c(page), 1U); }
 
 }  // namespace
 
@@ -34,6 +49,7 @@ SystemResult<std::shared_ptr<InheritedSegment>> InheritedSegment::load(const Seg
   if (const auto error = bitmap_file.load_bitmap(origin.bitmap_offset, segment->bitmap_)) {
     return tl::unexpected(error);
   }
+  segment->durable_bitmap_ = segment->bitmap_;
   const SystemResult<uint64_t> size = file.get_size();
   if (!size) return tl::unexpected(size.error());
   if (*size < origin.block_count * kPageSize) {
@@ -92,28 +108,89 @@ std::error_code InheritedSegment::fetch_run(LocalFile& file, BlockRange run) {
   // Skips the blocks that were written or truncated during the fetch.
   const std::lock_guard write_lock(write_mutex_);
   for (uint64_t first = run.first, end = 0; first < run.end; first = end + 1) {
-    for (end = first; end < run.end && !is_local(end);) ++end;
+    {
+      const std::lock_guard lock(state_mutex_);
+      for (end = first; end < run.end && !is_local(end);) ++end;
+    }
+    if (end == first) continue;
     const ByteSpan bytes =
         ByteSpan(*pages).subspan((first - run.first) * kPageSize, (end - first) * kPageSize);
-    if (const auto error = file.write_at(first * kPageSize, bytes)) return error;
+    if (const auto error = file.fill_hole(first * kPageSize, bytes)) return error;
+    mark_local({first, end}, bytes);
   }
-  mark_local(run);
   return {};
 }
 
 std::error_code InheritedSegment::fetch_partial_block(LocalFile& file, uint64_t boundary_offset) {
-  return fetch_blocks(file, BlockRange::cover_bytes(boundary_offset, 0));
+  const SystemResult<size_t> size = read_at(file, boundary_offset, {});
+  return size ? std::error_code() : size.error();
 }
 
-bool InheritedSegment::mark_local(BlockRange range) {
-  const std::lock_guard lock(state_mutex_);
-  bool has_changed = false;
-  for (uint64_t block = range.first; block < range.end && block < origin_.block_count; ++block) {
-    has_changed |= !is_local(block);
-    bitmap_[block / 8] |= 1 << block % 8;
+bool InheritedSegment::is_local(uint64_t block) const {
+  return has_all_bits(bitmap_, {block, block + 1});
+}
+
+std::vector<InheritedSegment::FetchedBlock> InheritedSegment::list_unsynced_fetches(
+    BlockRange range) const {
+  std::vector<FetchedBlock> fetches;
+  for (uint64_t block = range.first; block < range.end && block < fetch_checksums_.size();
+       ++block) {
+    if (fetch_checksums_[block] != 0)
+      fetches.push_back({static_cast<uint32_t>(block), fetch_checksums_[block]});
   }
-  has_unsynced_bits_ |= has_changed;
-  return has_changed;
+  return fetches;
+}
+
+bool InheritedSegment::verify_fetched_block(FetchedBlock fetched, ByteSpan page) {
+  if (compute_fetch_checksum(page) == fetched.checksum) return true;
+  const std::lock_guard lock(state_mutex_);
+  // If a running write or truncation is the cause, it marks the block again before any fetch can.
+  if (!fetch_checksums_.empty() && std::exchange(fetch_checksums_[fetched.block], 0) != 0) {
+    clear_bit(bitmap_, fetched.block);
+  }
+  return false;
+}
+
+void InheritedSegment::mark_local(BlockRange range, ByteSpan fetched_pages) {
+  const std::lock_guard lock(state_mutex_);
+  if (!fetched_pages.empty()) fetch_checksums_.resize(origin_.block_count);
+  for (uint64_t block = range.first; block < range.end && block < origin_.block_count; ++block) {
+    bitmap_[block / 8] |= 1 << block % 8;
+    if (fetch_checksums_.empty()) continue;
+    const size_t offset = (block - range.first) * kPageSize;
+    fetch_checksums_[block] =
+        fetched_pages.empty() ? 0
+                              : compute_fetch_checksum(fetched_pages.subspan(offset, kPageSize));
+  }
+}
+
+SystemResult<size_t> InheritedSegment::read_at(LocalFile& file, uint64_t offset,
+                                               MutableByteSpan bytes) {
+  const BlockRange range = BlockRange::cover_bytes(offset, bytes.size());
+  const BlockRange inherited_range{range.first, std::min<uint64_t>(range.end, origin_.block_count)};
+  for (int attempt_count = 0; attempt_count < kMaxReadAttemptCount; ++attempt_count) {
+    if (const auto error = fetch_blocks(file, range)) return tl::unexpected(error);
+    std::unique_lock lock(state_mutex_);
+    if (!has_all_bits(bitmap_, inherited_range)) continue;
+    const std::vector<FetchedBlock> fetches = list_unsynced_fetches(range);
+    lock.unlock();
+    if (fetches.empty()) return file.read_at(offset, bytes);
+
+    std::vector<uint8_t> pages((range.end - range.first) * kPageSize);
+    const SystemResult<size_t> size = file.read_at(range.first * kPageSize, pages);
+    if (!size) return size;
+    bool is_intact = true;
+    for (const FetchedBlock fetched : fetches) {
+      is_intact &= verify_fetched_block(
+          fetched, ByteSpan(pages).subspan((fetched.block - range.first) * kPageSize, kPageSize));
+    }
+    if (!is_intact) continue;
+    const size_t skipped_size = std::min(offset % kPageSize, *size);
+    const size_t byte_count = std::min(bytes.size(), *size - skipped_size);
+    std::copy_n(pages.data() + skipped_size, byte_count, bytes.begin());
+    return byte_count;
+  }
+  return tl::unexpected(make_error_code(std::errc::io_error));
 }
 
 std::error_code InheritedSegment::write_at(LocalFile& file, uint64_t offset, ByteSpan bytes) {
@@ -129,25 +206,62 @@ std::error_code InheritedSegment::set_size(LocalFile& file, uint64_t size) {
   if (const auto error = fetch_partial_block(file, size)) return error;
   if (size % kPageSize != 0) {
     // After a crash, a fetch of the last block would extend the file.
-    if (const auto error = sync_data(file)) return error;
+    if (const auto error = store_bits(file, BlockRange::cover_bytes(size, 0))) return error;
   }
   const std::lock_guard write_lock(write_mutex_);
   if (const auto error = file.set_size(size)) return error;
+  const BlockRange removed_range{size / kPageSize, origin_.block_count};
+  mark_local(removed_range);
   // The bits must be durable before the file can grow again, or a crash would revive the blocks.
-  return mark_local({size / kPageSize, origin_.block_count}) ? sync_data(file) : std::error_code();
+  return store_bits(file, removed_range);
+}
+
+std::error_code InheritedSegment::store_bits(LocalFile& file, BlockRange range) {
+  range.end = std::min<uint64_t>(range.end, origin_.block_count);
+  const auto is_durable = [&] {
+    const std::lock_guard lock(state_mutex_);
+    return has_all_bits(durable_bitmap_, range);
+  };
+  if (is_durable()) return {};
+  if (const auto error = sync_data(file)) return error;
+  return is_durable() ? std::error_code() : make_error_code(std::errc::io_error);
 }
 
 std::error_code InheritedSegment::sync_data(LocalFile& file) {
   const std::lock_guard sync_lock(sync_mutex_);
   std::unique_lock lock(state_mutex_);
   if (sync_error_) return sync_error_;
-  std::vector<uint8_t> bitmap;
-  if (std::exchange(has_unsynced_bits_, false) && bitmap_file_ != nullptr) bitmap = bitmap_;
+  std::vector<uint8_t> bitmap = bitmap_;
+  const bool has_new_bits = bitmap != durable_bitmap_;
+  const std::vector<FetchedBlock> fetches = list_unsynced_fetches({0, origin_.block_count});
   lock.unlock();
-  std::error_code error = file.sync_data();
-  if (!error && !bitmap.empty()) error = bitmap_file_->store_bitmap(origin_.bitmap_offset, bitmap);
+  // The sync does not report a failed writeback if the kernel has evicted the inode since.
+  for (const FetchedBlock fetched : fetches) {
+    Page page{};
+    const SystemResult<size_t> size = file.read_at(fetched.block * kPageSize, page);
+    if (!verify_fetched_block(fetched, ByteSpan(page).first(size.value_or(0))))
+      clear_bit(bitmap, fetched.block);
+  }
+  if (const auto error = file.sync_data()) {
+    log_error("overlay_sync_failed", {{"first_key", origin_.first_key},
+                                      {"error", error.message()},
+                                      {"effect", "the file fails until the next mount"}});
+    lock.lock();
+    return sync_error_ = error;
+  }
+  if (has_new_bits && bitmap_file_ != nullptr) {
+    if (const auto error = bitmap_file_->store_bitmap(origin_.bitmap_offset, bitmap)) return error;
+  }
   lock.lock();
-  return sync_error_ = error;
+  durable_bitmap_ = std::move(bitmap);
+  for (const auto& [block, checksum] : fetches) {
+    if (!has_all_bits(durable_bitmap_, {block, block + 1})) continue;
+    fetch_checksums_[block] = 0;
+    // A concurrent read has found other content, so the next sync would clear the stored bit.
+    if (!is_local(block)) clear_bit(durable_bitmap_, block);
+  }
+  if (bitmap_ == durable_bitmap_) fetch_checksums_ = std::vector<uint32_t>();
+  return {};
 }
 
 void InheritedSegment::detach_bitmap() {
@@ -157,7 +271,7 @@ void InheritedSegment::detach_bitmap() {
 
 bool InheritedSegment::has_unsynced_bits() {
   const std::lock_guard lock(state_mutex_);
-  return has_unsynced_bits_;
+  return bitmap_ != durable_bitmap_;
 }
 
 std::vector<BlockRange> InheritedSegment::plan_read_ahead(BlockRange range) {

@@ -44,12 +44,17 @@ class InheritedSegment {
                                                               BitmapFile& bitmap_file,
                                                               LocalFile& file);
 
-  // Makes the blocks local, so that they can be read from file. EIO if the source fails.
+  // Makes the blocks local. EIO if the source fails.
   [[nodiscard]] std::error_code fetch_blocks(LocalFile& file, BlockRange range);
+  // Fetches the blocks that are not local, or whose fetched content the file has lost.
+  SystemResult<size_t> read_at(LocalFile& file, uint64_t offset, MutableByteSpan bytes);
   [[nodiscard]] std::error_code write_at(LocalFile& file, uint64_t offset, ByteSpan bytes);
   [[nodiscard]] std::error_code set_size(LocalFile& file, uint64_t size);
-  // Makes all completed writes and fetches durable. After a failure every operation fails.
+  // Makes all completed writes and fetches durable. After a failed sync of file, every
+  // operation fails.
   [[nodiscard]] std::error_code sync_data(LocalFile& file);
+  // Calls sync_data unless the bits of range are durable. EIO if a block is not local.
+  [[nodiscard]] std::error_code store_bits(LocalFile& file, BlockRange range);
 
   // Ends all writes to the stored bitmap. For a removed file, whose open handles stay usable.
   void detach_bitmap();
@@ -62,12 +67,19 @@ class InheritedSegment {
  private:
   InheritedSegment(const SegmentOrigin& origin, const PageSource& source, BitmapFile& bitmap_file);
 
-  // Requires state_mutex_ or write_mutex_.
-  [[nodiscard]] bool is_local(uint64_t block) const {
-    return (bitmap_[block / 8] >> block % 8 & 1) != 0;
-  }
-  // Requires write_mutex_. Returns false if all the blocks were local already.
-  bool mark_local(BlockRange range);
+  struct FetchedBlock {
+    uint32_t block = 0;
+    uint32_t checksum = 0;
+  };
+
+  // Both require state_mutex_.
+  [[nodiscard]] bool is_local(uint64_t block) const;
+  [[nodiscard]] std::vector<FetchedBlock> list_unsynced_fetches(BlockRange range) const;
+  // Returns true if page has the fetched content. Otherwise the block ceases to be local, unless
+  // it has been written since.
+  bool verify_fetched_block(FetchedBlock fetched, ByteSpan page);
+  // Requires write_mutex_. fetched_pages is the content of range, or empty after a write.
+  void mark_local(BlockRange range, ByteSpan fetched_pages = {});
   [[nodiscard]] std::error_code fetch_run(LocalFile& file, BlockRange run);
   [[nodiscard]] std::error_code fetch_partial_block(LocalFile& file, uint64_t boundary_offset);
 
@@ -80,7 +92,9 @@ class InheritedSegment {
   BitmapFile* bitmap_file_;  // Guarded by sync_mutex_; null if detached.
   std::mutex state_mutex_;   // Guards the rest, and is never held during I/O.
   std::vector<uint8_t> bitmap_;
-  bool has_unsynced_bits_ = false;
+  std::vector<uint8_t> durable_bitmap_;
+  // Nonzero for a fetched block that is neither written nor durable. May be empty if there is none.
+  std::vector<uint32_t> fetch_checksums_;
   std::vector<bool> is_block_in_flight_;
   std::vector<bool> is_chunk_planned_;
   std::condition_variable fetch_finished_;

@@ -26,6 +26,8 @@ class VolatileFile : public LocalFile {
   }
   std::error_code write_at(uint64_t offset, ByteSpan bytes) override {
     if (bytes.empty()) return {};
+    if (std::exchange(fails_next_write, false))
+      return make_error_code(std::errc::no_space_on_device);
     content_.resize(std::max(content_.size(), offset + bytes.size()));
     std::ranges::copy(bytes, content_.begin() + offset);
     return finish_operation();
@@ -57,6 +59,7 @@ class VolatileFile : public LocalFile {
 
   std::function<void()> after_operation;
   bool fails_next_sync = false;
+  bool fails_next_write = false;
 
  private:
   std::error_code finish_operation() const {
@@ -230,6 +233,46 @@ TEST(InheritedSegmentTest, SyncFailureIsPermanent) {
   EXPECT_EQ(test.segment->sync_data(test.file), std::errc::io_error);
   EXPECT_EQ(test.segment->sync_data(test.file), std::errc::io_error);
   EXPECT_EQ(test.segment->fetch_blocks(test.file, {0, 1}), std::errc::io_error);
+  EXPECT_EQ(test.copy_after_power_loss(random)->read_sectors(), (Sectors{200, 200}));
+}
+
+TEST(InheritedSegmentTest, FailedWriteOfBitmapIsNotPermanent) {
+  std::mt19937 random(0);
+  TestSegment test(1);
+  test.write_sectors(0, 2, 7);
+  test.stored_bitmap->fails_next_write = true;
+  EXPECT_EQ(test.segment->sync_data(test.file), std::errc::no_space_on_device);
+  EXPECT_EQ(test.read_sectors(), (Sectors{7, 7}));
+  EXPECT_FALSE(test.segment->sync_data(test.file));
+  EXPECT_EQ(test.copy_after_power_loss(random)->read_sectors(), (Sectors{7, 7}));
+}
+
+// Fetches block 0, and then zeroes it as an eviction after a failed writeback does.
+void lose_fetched_block(TestSegment& test) {
+  ASSERT_FALSE(test.segment->fetch_blocks(test.file, {0, 1}));
+  ASSERT_FALSE(test.file.write_at(0, Page{}));
+}
+
+TEST(InheritedSegmentTest, ReadFetchesLostBlockAgain) {
+  TestSegment test(2);
+  lose_fetched_block(test);
+  Sectors bytes(2);
+  EXPECT_EQ(test.segment->read_at(test.file, kPageSize - 1, bytes), 2U);
+  EXPECT_EQ(bytes, (Sectors{200, 201}));
+}
+
+TEST(InheritedSegmentTest, PartialWriteFetchesLostBlockAgain) {
+  TestSegment test(1);
+  lose_fetched_block(test);
+  test.write_sectors(0, 1, 7);
+  EXPECT_EQ(test.read_sectors(), (Sectors{7, 200}));
+}
+
+TEST(InheritedSegmentTest, SyncDoesNotStoreBitOfLostBlock) {
+  std::mt19937 random(0);
+  TestSegment test(1);
+  lose_fetched_block(test);
+  EXPECT_EQ(test.segment->store_bits(test.file, {0, 1}), std::errc::io_error);
   EXPECT_EQ(test.copy_after_power_loss(random)->read_sectors(), (Sectors{200, 200}));
 }
 

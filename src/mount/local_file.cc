@@ -36,6 +36,16 @@ std::error_code SystemFile::write_at(uint64_t offset, ByteSpan bytes) {
   return check_system_call(write_fully(descriptor_, offset, bytes));
 }
 
+std::error_code SystemFile::fill_hole(uint64_t offset, ByteSpan bytes) {
+  struct stat attributes{};
+  if (const auto error = check_system_call(::fstat(descriptor_, &attributes))) return error;
+  if (const auto error = write_at(offset, bytes)) return error;
+  const std::array times{timespec{.tv_nsec = UTIME_OMIT}, attributes.st_mtim};
+  ::futimens(descriptor_,
+             times.data());  // Fails for a file of another owner, which stays readable.
+  return {};
+}
+
 SystemResult<uint64_t> SystemFile::get_size() {
   struct stat attributes{};
   if (const auto error = check_system_call(::fstat(descriptor_, &attributes))) {

@@ -28,6 +28,10 @@ class LocalFile {
   // Returns the number of bytes read, which is below bytes.size() only at the end of the file.
   virtual SystemResult<size_t> read_at(uint64_t offset, MutableByteSpan bytes) = 0;
   [[nodiscard]] virtual std::error_code write_at(uint64_t offset, ByteSpan bytes) = 0;
+  // A write_at of content that the file already has for its users: keeps the modification time.
+  [[nodiscard]] virtual std::error_code fill_hole(uint64_t offset, ByteSpan bytes) {
+    return write_at(offset, bytes);
+  }
   virtual SystemResult<uint64_t> get_size() = 0;
   [[nodiscard]] virtual std::error_code set_size(uint64_t size) = 0;
   // Makes the content and the size durable.
@@ -45,6 +49,7 @@ class SystemFile final : public LocalFile {
 
   SystemResult<size_t> read_at(uint64_t offset, MutableByteSpan bytes) override;
   std::error_code write_at(uint64_t offset, ByteSpan bytes) override;
+  std::error_code fill_hole(uint64_t offset, ByteSpan bytes) override;
   SystemResult<uint64_t> get_size() override;
   std::error_code set_size(uint64_t size) override;
   std::error_code sync_data() override;

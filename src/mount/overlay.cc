@@ -32,10 +32,11 @@ Result<std::unique_ptr<Overlay>> Overlay::open(OverlayDirectory directory,
   const auto bitmap_file = SystemFile::open(directory.get_bitmap_path(), O_RDWR);
   RETURN_IF_ERROR(make_status(bitmap_file ? (*bitmap_file)->sync_data() : bitmap_file.error(),
                               "open, as the owner of the mount,", directory.get_bitmap_path()));
+  // A write to a local page must not need space for its bit. A full disk still mounts.
+  std::ignore = ::posix_fallocate((*bitmap_file)->get_descriptor(), 0,
+                                  static_cast<off_t>((*bitmap_file)->get_size().value_or(0)));
   std::unique_ptr<Overlay> overlay(new Overlay(directory, std::move(source), *bitmap_file));
-  std::error_code error;
-  overlay->is_complete_ = fs::exists(directory.get_data_path() / kControlFilePath, error);
-  RETURN_IF_ERROR(make_status(error, "read", directory.get_data_path()));
+  ASSIGN_OR_RETURN(overlay->is_complete_, directory.is_complete());
   if (overlay->is_complete_) return overlay;
   for (const SegmentOrigin& origin : description.list_segments()) {
     const postgres::ForkSegment segment{origin.first_key.get_fork_id(),
@@ -122,8 +123,9 @@ std::error_code Overlay::copy_segment(std::string_view path, Entry& entry) {
     return entry.is_independent || is_missing_file(file.error()) ? std::error_code() : file.error();
   }
   if (!file->segment) return {};
-  if (const auto error = file->fetch_blocks({0, entry.origin.block_count})) return error;
-  if (const auto error = file->sync_data()) return error;
+  const BlockRange range{0, entry.origin.block_count};
+  if (const auto error = file->fetch_blocks(range)) return error;
+  if (const auto error = file->segment->store_bits(*file->local_file, range)) return error;
   const std::lock_guard lock(entry.mutex);
   entry.is_independent = true;
   entry.segment = nullptr;
@@ -144,10 +146,16 @@ std::error_code Overlay::copy_subtree(std::string_view path) {
 
 Status Overlay::copy_remaining_pages(const std::stop_token& stop_token) {
   if (is_complete_) return {};
+  Status status;
   for (auto& [path, entry] : entries_) {
     if (stop_token.stop_requested()) return make_error(ErrorCode::kUnavailable, "copy stopped");
-    RETURN_IF_ERROR(make_status(copy_segment(path, entry), "copy", path));
+    // A page that stays unreadable must not leave the later files dependent on the lease.
+    if (const auto error = copy_segment(path, entry)) {
+      status = make_status(error, "copy", path);
+      if (error != std::errc::io_error) break;
+    }
   }
+  RETURN_IF_ERROR(status);
   RETURN_IF_ERROR(directory_.sync_file_system());  // Makes the removals durable.
   const fs::path control_path = fs::path(data_path_) / kControlFilePath;
   const auto error =

@@ -19,6 +19,10 @@ class Overlay {
                                                PageSource source);
 
   [[nodiscard]] std::string get_local_path(std::string_view path) const;
+  // Returns true if the file at path may be, or have been, an inherited segment.
+  [[nodiscard]] bool is_inherited_path(std::string_view path) const {
+    return entries_.contains(path);
+  }
   // Returns the name of an entry of the directory at path that its local directory lacks.
   [[nodiscard]] std::optional<std::string> find_external_entry(std::string_view path) const;
 

@@ -5,6 +5,7 @@
 
 #include "base/blocking_file.h"
 #include "base/codec.h"
+#include "postgres/control_file.h"
 
 namespace pagestore::mount {
 namespace {
@@ -64,6 +65,13 @@ Result<std::optional<OverlayDescription>> OverlayDirectory::read_description() c
   auto description = decode_versioned<OverlayDescription>(kDescriptionFormat, std::move(*stored));
   if (description) return std::move(*description);
   return make_error(description.error().code, "{}: {}", path.string(), description.error().message);
+}
+
+Result<bool> OverlayDirectory::is_complete() const {
+  std::error_code error;
+  const bool has_control_file = fs::exists(get_data_path() / postgres::kControlFilePath, error);
+  RETURN_IF_ERROR(make_status(error, "read", get_data_path()));
+  return has_control_file;
 }
 
 Result<postgres::DataDirectoryWriter> OverlayDirectory::start_creation() const {

@@ -43,6 +43,9 @@ class OverlayDirectory {
   // Returns nullopt if no creation has finished.
   Result<std::optional<OverlayDescription>> read_description() const;
 
+  // Returns true if every page is local and durable.
+  Result<bool> is_complete() const;
+
   // Removes the remains of an interrupted creation, and returns the writer of the data directory.
   // Returns kAlreadyExists if the directory has any other content.
   Result<postgres::DataDirectoryWriter> start_creation() const;

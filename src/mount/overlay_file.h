@@ -6,13 +6,19 @@ namespace pagestore::mount {
 
 // An open file of an overlay. Copies share the descriptor. Thread-safe.
 struct OverlayFile {
-  // After success, the blocks can be read from local_file.
   [[nodiscard]] std::error_code fetch_blocks(BlockRange range) const {
     return segment ? segment->fetch_blocks(*local_file, range) : std::error_code();
   }
+  [[nodiscard]] SystemResult<size_t> read_at(uint64_t offset, MutableByteSpan bytes) const {
+    return segment ? segment->read_at(*local_file, offset, bytes)
+                   : local_file->read_at(offset, bytes);
+  }
+  // The kernel does not pass sync(2) and syncfs(2) to a FUSE server, so no later request may be
+  // needed to keep the write: from its return on, local_file alone defines the blocks.
   [[nodiscard]] std::error_code write_at(uint64_t offset, ByteSpan bytes) const {
-    return segment ? segment->write_at(*local_file, offset, bytes)
-                   : local_file->write_at(offset, bytes);
+    if (!segment) return local_file->write_at(offset, bytes);
+    if (const auto error = segment->write_at(*local_file, offset, bytes)) return error;
+    return segment->store_bits(*local_file, BlockRange::cover_bytes(offset, bytes.size()));
   }
   [[nodiscard]] std::error_code set_size(uint64_t size) const {
     return segment ? segment->set_size(*local_file, size) : local_file->set_size(size);

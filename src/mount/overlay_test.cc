@@ -79,6 +79,21 @@ TEST_F(OverlayTest, RecreatedFileInheritsNothingAndRemovedFileStaysReadable) {
   EXPECT_EQ(read_first_word(open_file(kPath), 1), 0U);
 }
 
+TEST_F(OverlayTest, WriteAndTruncationSurviveKillWithoutSync) {
+  create_overlay(4);
+  {
+    const OverlayFile file = open_file(kPath);
+    ASSERT_FALSE(file.write_at(0, Page{}));
+    EXPECT_EQ(read_first_word(file, 3), 4U);
+    ASSERT_FALSE(file.set_size(3 * kPageSize));
+    ASSERT_FALSE(file.set_size(4 * kPageSize));
+  }
+  reopen_overlay();
+  EXPECT_EQ(read_first_word(open_file(kPath), 0), 0U);
+  EXPECT_EQ(read_first_word(open_file(kPath), 1), 2U);
+  EXPECT_EQ(read_first_word(open_file(kPath), 3), 0U);
+}
+
 TEST_F(OverlayTest, DataDirectoryHasControlFileOnlyAfterCompleteCopy) {
   create_overlay(300);
   const fs::path control_path = directory.get_data_path() / "global/pg_control";

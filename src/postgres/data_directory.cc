@@ -1,6 +1,8 @@
 #include "postgres/data_directory.h"
 
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
 
@@ -33,6 +35,16 @@ Status create_directory_tree(const fs::path& directory) {
   if (!error) return {};
   return make_error(ErrorCode::kIoError, "cannot create directory {}: {}", directory.string(),
                     error.message());
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): the length limit of a path bounds the depth.
+Status sync_tree(const fs::path& path) {
+  if (std::error_code error; fs::is_directory(path, error)) {
+    ASSIGN_OR_RETURN(const std::vector<std::string> names, list_file_names(path));
+    for (const std::string& name : names) RETURN_IF_ERROR(sync_tree(path / name));
+  }
+  ASSIGN_OR_RETURN(const auto file, BlockingFile::open(path));
+  return file.sync_data();
 }
 
 }  // namespace
@@ -123,7 +135,8 @@ Result<DataDirectoryWriter> DataDirectoryWriter::create(const fs::path& director
     return make_error(ErrorCode::kAlreadyExists, "output directory {} is not empty: it contains {}",
                       directory.string(), names.front());
   }
-  return DataDirectoryWriter(directory);
+  ASSIGN_OR_RETURN(auto handle, BlockingFile::open(directory));
+  return DataDirectoryWriter(std::move(handle));
 }
 
 Result<DataDirectoryWriter> DataDirectoryWriter::create_private(const fs::path& directory) {
@@ -193,8 +206,12 @@ Status DataDirectoryWriter::write_file(std::string_view relative_path, ByteSpan 
 }
 
 Status DataDirectoryWriter::sync() const {
-  ASSIGN_OR_RETURN(const auto directory, BlockingFile::open(directory_));
-  return directory.sync_file_system();
+  // The kernel does not pass syncfs(2) to a FUSE server.
+  if (struct statfs statistics{};
+      ::statfs(directory_.c_str(), &statistics) != 0 || statistics.f_type == FUSE_SUPER_MAGIC) {
+    RETURN_IF_ERROR(sync_tree(directory_));
+  }
+  return handle_->sync_file_system();
 }
 
 }  // namespace pagestore::postgres

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/blocking_file.h"
 #include "base/bytes.h"
 #include "base/page_key.h"
 
@@ -75,10 +76,13 @@ class DataDirectoryWriter {
   Status sync() const;
 
  private:
-  explicit DataDirectoryWriter(std::filesystem::path directory)
-      : directory_(std::move(directory)) {}
+  explicit DataDirectoryWriter(BlockingFile handle)
+      : directory_(handle.get_path()), handle_(std::make_shared<BlockingFile>(std::move(handle))) {}
 
   std::filesystem::path directory_;
+  // Is opened before the first write: syncfs(2) does not report to a later descriptor the errors
+  // that it has reported to another process.
+  std::shared_ptr<const BlockingFile> handle_;
 };
 
 }  // namespace pagestore::postgres

@@ -60,6 +60,10 @@ std::map<std::string, uint64_t> name_counts(const TypeCounts& counts, uint16_t m
   return named_counts;
 }
 
+std::pair<uint32_t, DirectoryId> get_order_key(const RelationId& relation) {
+  return {relation.relation_number, relation.directory};
+}
+
 }  // namespace
 
 struct ReferenceReplayer::State {
@@ -74,9 +78,23 @@ struct ReferenceReplayer::State {
     return entry == forks.end() || !entry->second.exists ? nullptr : &entry->second;
   }
 
+  [[nodiscard]] bool is_in_range(const RelationId& relation) const {
+    return get_order_key(relation) >= get_order_key(options.first_relation) &&
+           (!end_relation || get_order_key(relation) < get_order_key(*end_relation));
+  }
+
+  // Returns true if relation is in the range, or is copied to one that is.
   [[nodiscard]] bool is_selected(const RelationId& relation) const {
-    return relation.relation_number >= options.first_relation_number &&
-           relation.relation_number <= last_relation_number;
+    if (is_in_range(relation)) return true;
+    const uint32_t number = relation.relation_number;
+    const bool is_at_boundary = number == options.first_relation.relation_number ||
+                                (end_relation && number == end_relation->relation_number);
+    if (!is_at_boundary || !options.directory_copies) return false;
+    const auto copies = options.directory_copies->find(relation.directory);
+    return copies != options.directory_copies->end() &&
+           std::ranges::any_of(copies->second, [&](const DirectoryId& directory) {
+             return is_in_range({directory, number});
+           });
   }
 
   Status apply_block(const BlockChange& change, const postgres::BlockEffect& effect,
@@ -92,7 +110,8 @@ struct ReferenceReplayer::State {
   Options options;
   postgres::WalDecoder decoder;
   absl::flat_hash_map<ForkId, StoredFork> forks;
-  uint32_t last_relation_number = std::numeric_limits<uint32_t>::max();
+  std::optional<RelationId> end_relation;  // Exclusive.
+  DirectoryCopies directory_copies;
   Lsn applied_lsn;
   uint16_t major_version = 0;
   TypeCounts record_counts{};
@@ -188,6 +207,10 @@ void ReferenceReplayer::State::drop_directory(const DirectoryId& directory) {
 
 void ReferenceReplayer::State::copy_directory(const postgres::DirectoryCopy& copy) {
   drop_directory(copy.destination);
+  directory_copies[copy.source].insert(copy.destination);
+  for (auto& [source, destinations] : directory_copies) {
+    if (destinations.contains(copy.source)) destinations.insert(copy.destination);
+  }
   std::vector<std::pair<ForkId, StoredFork>> copies;
   for (const auto& [fork_id, fork] : forks) {
     if (fork_id.relation.directory != copy.source) continue;
@@ -270,33 +293,47 @@ Result<WalCursor> ReferenceReplayer::apply_chunk(const WalCursor& cursor, ByteSp
     applied_cursor = decoder.get_cursor();
     if (decoded->record.end_lsn > state_->applied_lsn) {
       RETURN_IF_ERROR(state_->apply_record(applied_cursor, *decoded));
+      if (decoded->effects.directory_copy) limit_page_count();
     }
   }
 }
 
-uint32_t ReferenceReplayer::limit_page_count(size_t max_page_count) {
+std::optional<RelationId> ReferenceReplayer::limit_page_count() {
+  const Options& options = state_->options;
   size_t page_count = 0;
   for (const auto& [fork_id, fork] : state_->forks) page_count += fork.pages.size();
-  if (page_count <= max_page_count) return state_->last_relation_number;
+  if (page_count <= options.max_page_count) return state_->end_relation;
 
-  std::map<uint32_t, size_t> page_counts;
+  std::map<std::pair<uint32_t, DirectoryId>, size_t> page_counts;
   for (const auto& [fork_id, fork] : state_->forks) {
-    page_counts[fork_id.relation.relation_number] += fork.pages.size();
+    if (!is_in_range(fork_id.relation)) continue;
+    const auto& [directory, number] = fork_id.relation;
+    page_counts[{number, options.directory_copies ? directory : DirectoryId{}}] +=
+        fork.pages.size();
   }
-  while (page_count > max_page_count && page_counts.size() > 1) {
+  while (page_count > options.max_page_count && page_counts.size() > 1) {
     const auto highest = page_counts.extract(std::prev(page_counts.end()));
     page_count -= highest.mapped();
-    state_->last_relation_number = highest.key() - 1;
+    state_->end_relation = {highest.key().second, highest.key().first};
   }
   absl::erase_if(state_->forks,
                  [&](const auto& entry) { return !state_->is_selected(entry.first.relation); });
-  return state_->last_relation_number;
+  return state_->end_relation;
+}
+
+bool ReferenceReplayer::is_in_range(const RelationId& relation) const {
+  return state_->is_in_range(relation);
+}
+
+const ReferenceReplayer::DirectoryCopies& ReferenceReplayer::get_directory_copies() const {
+  return state_->directory_copies;
 }
 
 std::vector<ForkId> ReferenceReplayer::list_forks(postgres::ForkScope scope) const {
   std::vector<ForkId> fork_ids;
   for (const auto& [fork_id, fork] : state_->forks) {
-    if (fork.exists && is_in_scope(fork_id, scope)) fork_ids.push_back(fork_id);
+    if (fork.exists && is_in_scope(fork_id, scope) && is_in_range(fork_id.relation))
+      fork_ids.push_back(fork_id);
   }
   std::ranges::sort(fork_ids);
   return fork_ids;

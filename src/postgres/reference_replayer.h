@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,11 +22,17 @@ namespace pagestore::reference {
 // called concurrently.
 class ReferenceReplayer {
  public:
+  // For each directory, those that have received its files, directly or through other copies.
+  using DirectoryCopies = std::map<DirectoryId, std::set<DirectoryId>>;
+
   struct Options {
     // Compare each redo result with the record's wal_consistency_checking image, if it has one.
     bool checks_verification_images = true;
-    // Relations with a lower number are ignored. See limit_page_count.
-    uint32_t first_relation_number = 0;
+    // The start of the range of relations, which are ordered by number and then by directory.
+    RelationId first_relation;
+    size_t max_page_count = SIZE_MAX;  // See limit_page_count.
+    // Those of an earlier replay of the same log. Without them, a range consists of whole numbers.
+    std::optional<DirectoryCopies> directory_copies;
     // If set, a change of a referenced block for which it returns false only extends the fork. Such
     // a page is unspecified, and so is its slot in the free space map.
     std::function<bool(const PageKey&)> is_page_selected;
@@ -47,12 +54,14 @@ class ReferenceReplayer {
   Result<postgres::WalCursor> apply_chunk(const postgres::WalCursor& cursor, ByteSpan chunk,
                                           Lsn until_lsn = kMaxLsn);
 
-  // If more than max_page_count pages are stored, discards the relations with the highest numbers
-  // and ignores those numbers from then on, but keeps at least one number. Returns the highest
-  // number that is not ignored. Relations with different numbers never depend on each other.
-  uint32_t limit_page_count(size_t max_page_count);
+  // If more than max_page_count pages are stored, lowers the end of the range of relations, but
+  // keeps at least one relation and those from which it is copied. Returns the first relation above
+  // the range, if there is one. Relations with different numbers never depend on each other.
+  std::optional<RelationId> limit_page_count();
+  [[nodiscard]] bool is_in_range(const RelationId& relation) const;
+  [[nodiscard]] const DirectoryCopies& get_directory_copies() const;
 
-  // Returns the existing forks of scope in ascending order.
+  // Returns the existing forks of scope and of the range in ascending order.
   [[nodiscard]] std::vector<ForkId> list_forks(
       postgres::ForkScope scope = postgres::ForkScope::kRelations) const;
   // Returns the length in blocks, or nullopt if the fork does not exist.

@@ -1,6 +1,7 @@
 // PostgreSQL's timestamp with time zone.
 #pragma once
 
+#include <chrono>
 #include <compare>
 #include <string>
 #include <string_view>
@@ -14,6 +15,10 @@ struct Timestamp {
 
   friend constexpr auto operator<=>(Timestamp, Timestamp) = default;
 };
+
+// A checkpoint's redo LSN is chosen at most this long after the checkpoint's time, which is read
+// from a coarse clock just before and rounded down to seconds.
+constexpr std::chrono::microseconds kMaxCheckpointTimeError{1'100'000};
 
 [[nodiscard]] Timestamp make_timestamp(int64_t unix_time);
 

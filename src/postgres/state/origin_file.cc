@@ -50,4 +50,6 @@ Bytes make_origin_file(ByteSpan entries) {
   return content;
 }
 
+size_t count_origins(ByteSpan content) { return content.size() / sizeof(OriginProgress); }
+
 }  // namespace pagestore::postgres

@@ -15,4 +15,7 @@ Result<Bytes> parse_origin_file(ByteSpan content);
 // The inverse of parse_origin_file.
 [[nodiscard]] Bytes make_origin_file(ByteSpan entries);
 
+// content is that of the file.
+[[nodiscard]] size_t count_origins(ByteSpan content);
+
 }  // namespace pagestore::postgres

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "postgres/redo/resource_manager.h"
+#include "postgres/state/detached_configuration.h"
 #include "postgres/state/origin_file.h"
 #include "postgres/state/restored_settings.h"
 #include "postgres/state/state_file.h"
@@ -123,8 +124,13 @@ Result<Bytes> write_startup_files(const DataDirectoryWriter& writer, const Contr
   ASSIGN_OR_RETURN(const ControlFile backup, parse_backup_control_file(state));
   for (const char* path : kStandardDirectories) RETURN_IF_ERROR(writer.create_directory(path));
   ASSIGN_OR_RETURN(const auto tablespace_oids, list_oids(writer.get_directory() / "pg_tblspc"));
-  RETURN_IF_ERROR(write_restored_settings(writer, backup.parameters, state.parameters,
-                                          !tablespace_oids.empty()));
+  const Result<Bytes> origins = read_whole_file(writer.get_directory() / kOriginFilePath);
+  if (!origins && origins.error().code != ErrorCode::kNotFound) return Failure(origins.error());
+  RETURN_IF_ERROR(
+      write_restored_settings(writer, {.parameters = state.parameters,
+                                       .wal_segment_size = backup.wal_segment_size,
+                                       .origin_count = origins ? count_origins(*origins) : 0,
+                                       .has_tablespaces = !tablespace_oids.empty()}));
   // The new WAL starts in a new segment, above the LSN of every page.
   const Lsn segment_lsn{(point.lsn.value / backup.wal_segment_size + 1) * backup.wal_segment_size};
   const Checkpoint checkpoint = make_checkpoint(state, point, segment_lsn);

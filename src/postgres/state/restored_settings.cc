@@ -1,30 +1,72 @@
 #include "postgres/state/restored_settings.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
-
 #include <algorithm>
+#include <cstdlib>
 
 #include "base/blocking_file.h"
+#include "postgres/state/detached_configuration.h"
 
 namespace pagestore::postgres {
 namespace {
 
 constexpr std::array kLimitNames{"max_connections", "max_worker_processes", "max_wal_senders",
                                  "max_prepared_transactions", "max_locks_per_transaction"};
+constexpr std::array kDefaultLimits{"100", "8", "10", "0", "64"};
 constexpr std::array kWalLevelNames{"minimal", "replica", "logical"};
 
-// Returns one line for each parameter, in a fixed order.
-std::vector<std::string> format_parameters(const ServerParameters& parameters) {
+struct Parameter {
+  std::string_view name;
+  std::string value;
+  std::string default_value;
+};
+
+std::vector<Parameter> list_parameters(const ServerParameters& parameters) {
   const size_t wal_level = std::min<size_t>(parameters.wal_level, kWalLevelNames.size() - 1);
-  std::vector<std::string> lines{
-      fmt::format("wal_level = {}\n", kWalLevelNames[wal_level]),
-      fmt::format("wal_log_hints = {}\n", parameters.has_wal_log_hints != 0),
-      fmt::format("track_commit_timestamp = {}\n", parameters.tracks_commit_timestamps != 0)};
+  std::vector<Parameter> entries{
+      {"wal_level", kWalLevelNames[wal_level], "replica"},
+      {"wal_log_hints", parameters.has_wal_log_hints != 0 ? "on" : "off", "off"},
+      {"track_commit_timestamp", parameters.tracks_commit_timestamps != 0 ? "on" : "off", "off"}};
   for (size_t index = 0; index < kLimitNames.size(); ++index) {
-    lines.push_back(fmt::format("{} = {}\n", kLimitNames[index], parameters.limits[index]));
+    entries.push_back(
+        {kLimitNames[index], std::to_string(parameters.limits[index]), kDefaultLimits[index]});
   }
-  return lines;
+  return entries;
+}
+
+// value is a size with an optional unit.
+double parse_mebibytes(const std::string& value) {
+  const double number = std::strtod(value.c_str(), nullptr);
+  if (value.ends_with("TB")) return number * kMiB;
+  if (value.ends_with("GB")) return number * kKiB;
+  if (value.ends_with("kB")) return number / kKiB;
+  return value.ends_with('B') && !value.ends_with("MB") ? number / kMiB : number;
+}
+
+// The source can have had these settings on its command line, or in files outside its data
+// directory.
+std::string format_missing_settings(const SettingValues& values, const RequiredSettings& required) {
+  const auto get_value = [&](std::string_view name, const std::string& default_value) {
+    const auto entry = values.find(name);
+    return entry != values.end() ? entry->second : default_value;
+  };
+  std::string text;
+  for (const auto& [name, value, default_value] : list_parameters(required.parameters)) {
+    if (get_value(name, default_value) != value) text += fmt::format("{} = {}\n", name, value);
+  }
+  const uint32_t segment_mib = required.wal_segment_size / kMiB;
+  // The server requires two segments. The new values are those of initdb.
+  if (parse_mebibytes(get_value("min_wal_size", "80MB")) < 2 * segment_mib) {
+    text += fmt::format("min_wal_size = {}MB\n", 5 * segment_mib);
+  }
+  if (parse_mebibytes(get_value("max_wal_size", "1GB")) < 2 * segment_mib) {
+    text += fmt::format("max_wal_size = {}MB\n", 64 * segment_mib);
+  }
+  if (std::strtoull(get_value("max_replication_slots", "10").c_str(), nullptr, 0) <
+      required.origin_count) {
+    text += fmt::format("max_replication_slots = {}\n", required.origin_count);
+  }
+  if (required.has_tablespaces) text += "allow_in_place_tablespaces = on\n";
+  return text;
 }
 
 Status write_if_missing(const DataDirectoryWriter& writer, std::string_view name,
@@ -44,38 +86,18 @@ Status append_automatic_settings(const DataDirectoryWriter& writer, std::string_
 
 }  // namespace
 
-std::string disable_data_directory_setting(std::string_view content) {
-  std::string result;
-  while (!content.empty()) {
-    const size_t size = std::min(content.find('\n'), content.size() - 1) + 1;
-    const std::string line(content.substr(0, size));
-    if (absl::StartsWithIgnoreCase(absl::StripLeadingAsciiWhitespace(line), "data_directory")) {
-      result += "# Disabled by pagestore restore: ";
-    }
-    result += line;
-    content.remove_prefix(size);
-  }
-  return result;
-}
-
 Status write_restored_settings(const DataDirectoryWriter& writer,
-                               const ServerParameters& backup_parameters,
-                               const ServerParameters& parameters, bool has_tablespaces) {
-  const std::vector<std::string> lines = format_parameters(parameters);
-  const std::vector<std::string> backup_lines = format_parameters(backup_parameters);
-  std::string all_settings;
-  std::string added_settings =
-      "\n# Added by pagestore restore.\narchive_mode = off\nsynchronous_standby_names = ''\n"
-      "max_logical_replication_workers = 0\n";
-  for (size_t index = 0; index < lines.size(); ++index) {
-    all_settings += lines[index];
-    if (lines[index] != backup_lines[index]) added_settings += lines[index];
-  }
-  if (has_tablespaces) added_settings += "allow_in_place_tablespaces = on\n";
-  RETURN_IF_ERROR(write_if_missing(writer, "postgresql.conf", all_settings));
+                               const RequiredSettings& required) {
+  RETURN_IF_ERROR(
+      write_if_missing(writer, "postgresql.conf", format_missing_settings({}, required)));
   RETURN_IF_ERROR(write_if_missing(writer, "pg_hba.conf", "local all all peer\n"));
   RETURN_IF_ERROR(write_if_missing(writer, "pg_ident.conf", ""));
-  return append_automatic_settings(writer, added_settings);
+  RETURN_IF_ERROR(append_automatic_settings(
+      writer,
+      "\n# Added by pagestore restore.\narchive_mode = off\nsynchronous_standby_names = ''\n"
+      "max_logical_replication_workers = 0\n"));
+  ASSIGN_OR_RETURN(const SettingValues values, detach_configuration(writer));
+  return append_automatic_settings(writer, format_missing_settings(values, required));
 }
 
 }  // namespace pagestore::postgres

@@ -6,15 +6,17 @@
 
 namespace pagestore::postgres {
 
-// Returns a configuration file with its data_directory lines commented out. That setting would
-// make the restored server run on the files of the source.
-[[nodiscard]] std::string disable_data_directory_setting(std::string_view content);
+// What the restored data requires of the configuration.
+struct RequiredSettings {
+  ServerParameters parameters;
+  uint32_t wal_segment_size = 0;
+  size_t origin_count = 0;
+  bool has_tablespaces = false;
+};
 
 // Completes the configuration files that have been copied from the base backup: creates the missing
-// ones, and adds to postgresql.auto.conf the parameters that differ from backup_parameters and the
-// settings that detach the server from the source's archive and standbys.
-Status write_restored_settings(const DataDirectoryWriter& writer,
-                               const ServerParameters& backup_parameters,
-                               const ServerParameters& parameters, bool has_tablespaces);
+// ones, and calls detach_configuration. Adds to postgresql.auto.conf the required settings that the
+// files lack, and those that detach the server from the source's archive and standbys.
+Status write_restored_settings(const DataDirectoryWriter& writer, const RequiredSettings& required);
 
 }  // namespace pagestore::postgres

@@ -3,8 +3,8 @@
 #include <map>
 #include <numeric>
 
+#include "postgres/state/detached_configuration.h"
 #include "postgres/state/origin_file.h"
-#include "postgres/state/restored_settings.h"
 #include "postgres/state/slru_segments.h"
 #include "postgres/state/state_redo.h"
 #include "postgres/timestamp.h"

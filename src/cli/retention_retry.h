@@ -1,0 +1,29 @@
+// Operations that start at the oldest retained LSN, which can advance until they have leased it.
+#pragma once
+
+#include "cli/client_command.h"
+
+namespace pagestore {
+
+constexpr int kMaxRetentionAttemptCount = 10;
+
+// Awaits operation(retention_lsn), and again if it fails with kLsnTooOld and that LSN has advanced.
+template <typename Operation, typename ResultTask = std::invoke_result_t<Operation, Lsn>>
+ResultTask run_from_retention_lsn(ClientContext& context, const Database& database,
+                                  Operation operation) {
+  Lsn retention_lsn = database.get_route().retention_lsn;
+  for (int attempt_count = 1;; ++attempt_count) {
+    auto result = co_await operation(retention_lsn);
+    if (result || result.error().code != ErrorCode::kLsnTooOld ||
+        attempt_count == kMaxRetentionAttemptCount)
+      co_return result;
+    const auto route =
+        co_await context.client.call_controller(GetRouteRequest{database.get_route().name});
+    if (!route || route->database_id != database.get_route().database_id ||
+        route->retention_lsn <= retention_lsn)
+      co_return result;
+    retention_lsn = route->retention_lsn;
+  }
+}
+
+}  // namespace pagestore

@@ -1,0 +1,102 @@
+#include "postgres/state/detached_configuration.h"
+
+#include <set>
+
+#include "base/log.h"
+#include "postgres/state/configuration_line.h"
+
+namespace pagestore::postgres {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kDisabledPrefix = "# Disabled by pagestore restore: ";
+// PostgreSQL refuses a configuration with deeper includes.
+constexpr int kMaxIncludeDepth = 10;
+
+// A restored directory has no symbolic links.
+bool leaves_directory(const fs::path& path) {
+  return path.is_absolute() || (!path.empty() && *path.lexically_normal().begin() == "..");
+}
+
+bool is_external_location(const ConfigurationLine& line) {
+  if (line.name == "log_directory") return leaves_directory(line.value);
+  return line.name == "data_directory" || line.name == "config_file" || line.name == "hba_file" ||
+         line.name == "ident_file" || line.name == "external_pid_file";
+}
+
+struct Traversal {
+  const DataDirectoryWriter& writer;
+  std::set<fs::path> visited_paths;
+  SettingValues values;
+};
+
+// Returns the files that a line of the file at path includes, or nullopt if it must be disabled.
+Result<std::optional<std::vector<fs::path>>> list_included_files(const fs::path& root,
+                                                                 const fs::path& path,
+                                                                 const ConfigurationLine& line) {
+  std::vector<fs::path> paths;
+  if (line.name != "include" && line.name != "include_if_exists" && line.name != "include_dir")
+    return paths;
+  const fs::path target = path.parent_path() / line.value;
+  std::error_code error;
+  if (leaves_directory(target)) return std::nullopt;
+  if (!fs::exists(root / target, error)) {
+    if (line.name == "include_if_exists" && !error) return paths;
+    return std::nullopt;
+  }
+  if (line.name != "include_dir") {
+    paths.push_back(target);
+  } else if (fs::is_directory(root / target, error)) {
+    ASSIGN_OR_RETURN(const std::vector<std::string> names, list_file_names(root / target));
+    for (const std::string& name : names) {
+      if (name.ends_with(".conf") && !name.starts_with('.')) paths.push_back(target / name);
+    }
+  }
+  std::erase_if(paths,
+                [&](const fs::path& entry) { return fs::is_directory(root / entry, error); });
+  return paths;
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): kMaxIncludeDepth bounds the depth.
+Status detach_file(Traversal& traversal, const fs::path& path, int depth) {
+  if (depth > kMaxIncludeDepth || !traversal.visited_paths.insert(path).second) return {};
+  const fs::path& root = traversal.writer.get_directory();
+  ASSIGN_OR_RETURN(const Bytes content, read_whole_file(root / path));
+  std::string result;
+  for (const ConfigurationLine& line : parse_configuration_lines(to_text(content))) {
+    ASSIGN_OR_RETURN(const auto included_paths, list_included_files(root, path, line));
+    if (!included_paths || is_external_location(line)) {
+      log_warning("setting_disabled",
+                  {{"file", path.string()}, {"name", line.name}, {"value", line.value}});
+      result += kDisabledPrefix;
+    } else {
+      traversal.values[line.name] = line.value;
+      for (const fs::path& included_path : *included_paths) {
+        RETURN_IF_ERROR(detach_file(traversal, included_path.lexically_normal(), depth + 1));
+      }
+    }
+    result += line.text;
+  }
+  return traversal.writer.write_file(path.native(), to_bytes(result));  // Is never shorter.
+}
+
+}  // namespace
+
+std::string disable_data_directory_setting(std::string_view content) {
+  std::string result;
+  for (const ConfigurationLine& line : parse_configuration_lines(content)) {
+    if (line.name == "data_directory") result += kDisabledPrefix;
+    result += line.text;
+  }
+  return result;
+}
+
+Result<SettingValues> detach_configuration(const DataDirectoryWriter& writer) {
+  Traversal traversal{writer};
+  RETURN_IF_ERROR(detach_file(traversal, "postgresql.conf", 0));
+  RETURN_IF_ERROR(detach_file(traversal, "postgresql.auto.conf", 0));
+  return std::move(traversal.values);
+}
+
+}  // namespace pagestore::postgres

@@ -1,0 +1,22 @@
+// Removes the references to the source's files from a restored configuration.
+#pragma once
+
+#include <map>
+
+#include "postgres/data_directory.h"
+
+namespace pagestore::postgres {
+
+// The last value of each setting, by its name in lower case.
+using SettingValues = std::map<std::string, std::string, std::less<>>;
+
+// Returns a configuration file with its data_directory lines commented out. That setting would
+// make the restored server run on the files of the source.
+[[nodiscard]] std::string disable_data_directory_setting(std::string_view content);
+
+// In postgresql.conf, postgresql.auto.conf and the files that they include, comments out each line
+// that includes a file which the directory lacks, or that moves a file of the server out of the
+// directory. Returns the settings that remain.
+Result<SettingValues> detach_configuration(const DataDirectoryWriter& writer);
+
+}  // namespace pagestore::postgres

@@ -1,0 +1,67 @@
+"""The log and the memory that `verify` and `audit` need."""
+
+import signal
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from tests.oracle.recording import Recording
+from tests.support.cluster import wait_until
+from tests.support.postgres import format_lsn
+
+
+def has_asked_a_shard(process):
+    """Its first connections are those to a controller and to log servers."""
+    with suppress(OSError):
+        targets = [str(path.readlink()) for path in Path(f"/proc/{process.pid}/fd").iterdir()]
+        return sum(target.startswith("socket:") for target in targets) >= 4
+    return False
+
+
+@pytest.mark.parametrize("command", ["verify", "audit"])
+def test_command_succeeds_although_the_log_leaves_the_window(
+    start_server, create_database, cluster, command
+):
+    server = start_server()
+    database = create_database(Recording.start(server), shard_count=4, stripe_size=8)
+    for index in range(4):
+        server.run_sql(f"CREATE TABLE orders_{index} AS SELECT generate_series(1, 50000)")
+    server.mark_lsn()
+    database.append()
+    lsn = format_lsn(database.get_commit_lsn())
+    options = [f"--lsn={lsn}", "--memory-mib=4"] if command == "verify" else ["--window-kib=64"]
+    process = cluster.start_command(command, database.name, *options)
+    wait_until(lambda: process.poll() is not None or has_asked_a_shard(process), "it reads pages")
+    process.send_signal(signal.SIGSTOP)
+    database.run_command("database", "set-retention", "--retention=0")
+
+    def is_log_released():
+        retention_lsn = cluster.show_database(database.name)["retention_lsn"]
+        return (
+            retention_lsn == lsn and database.verify(database.get_commit_lsn())["base_lsn"] == lsn
+        )
+
+    with suppress(TimeoutError):  # The lease of `verify` prevents it.
+        wait_until(is_log_released, "the start of the log is released", 8)
+    process.send_signal(signal.SIGCONT)
+    errors = process.communicate()[1]
+    assert process.returncode == 0, errors
+
+
+@pytest.mark.parametrize("strategy", ["WAL_LOG", "FILE_COPY"])
+def test_verify_divides_copies_of_one_relation_into_passes(start_server, create_database, strategy):
+    memory_mib = 48
+    server = start_server()
+    script = "CREATE TABLE orders WITH (fillfactor = 10) AS SELECT generate_series(1, 55000) id"
+    server.run_sql(script, "template1")  # 20 MB
+    database = create_database(Recording.start(server), shard_count=2, stripe_size=64)
+    for index in range(12):
+        template = "copy_0" if index % 2 else "template1"
+        server.run_sql(f"CREATE DATABASE copy_{index} TEMPLATE {template} STRATEGY {strategy}")
+        server.run_sql(f"DELETE FROM orders WHERE ctid = '({index},1)'", f"copy_{index}")
+    lsn = server.mark_lsn()
+    database.append()
+
+    report = database.verify(lsn, f"--memory-mib={memory_mib}")
+    assert report["page_count"] * 8192 / report["pass_count"] <= memory_mib * 2**20

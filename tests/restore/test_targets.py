@@ -1,0 +1,114 @@
+"""Targets just before the base backup, during an advance of retention, and without the log."""
+
+import signal
+import time
+
+import pytest
+
+from tests.oracle.recording import Recording
+from tests.restore.restoring import restore
+from tests.support.cluster import wait_until
+from tests.support.postgres import PostgresServer, format_lsn, parse_lsn
+
+READ_CLOCK = "SELECT clock_timestamp()"
+
+
+def test_time_in_the_second_before_the_backup_is_refused(
+    start_server, create_database, scratch_directory
+):
+    server = start_server()
+    server.run_sql("CREATE TABLE orders (); CHECKPOINT")
+    time.sleep(1 - time.time() % 1)  # The backup then usually starts in the second of the target.
+    early_time = server.run_sql(f"{READ_CLOCK}; DROP TABLE orders")
+    database = create_database(Recording.start(server), shard_count=1, stripe_size=2048)
+    late_time = server.run_sql(READ_CLOCK)
+    server.mark_lsn()
+    database.append()
+    with pytest.raises(RuntimeError, match="precedes the base backup"):
+        restore(database, f"--time={early_time}", scratch_directory / "early")
+    restore(database, f"--time={late_time}", scratch_directory / "late")
+
+
+def test_time_after_first_commit_of_the_log_is_accepted(
+    start_server, create_database, scratch_directory
+):
+    server = start_server()
+    time.sleep(1 - time.time() % 1)
+    recording = Recording.start(server)
+    target_time = server.run_sql(
+        f"CREATE TABLE orders AS SELECT 1; {READ_CLOCK}; DROP TABLE orders"
+    )
+    server.mark_lsn()
+    database = create_database(recording, shard_count=1, stripe_size=2048)
+    database.append()
+    restore(database, f"--time={target_time}", scratch_directory / "restored")
+    with PostgresServer(scratch_directory / "restored") as restored:
+        restored.start()
+        assert restored.run_sql("TABLE orders") == "1"
+
+
+def test_time_is_found_although_retention_advances(
+    start_server, create_database, cluster, scratch_directory
+):
+    server = start_server()
+    database = create_database(Recording.start(server), 1, 2048, keeps_history=False)
+    # The first lease holds the retention LSN, and the second limits its advance.
+    lsns = []
+    for _ in range(2):
+        server.mark_lsn()
+        database.append()
+        lsns.append(database.get_commit_lsn())
+        if len(lsns) == 1:
+            database.wait_for_retention()
+        database.run_command(
+            "database", "lease", f"--lsn={format_lsn(lsns[-1])}", "--duration=3600"
+        )
+    # The controller samples the commit LSN while the retention LSN of another database advances.
+    unleased = create_database(database.recording, 1, 2048, keeps_history=False)
+    for lsn in lsns:
+        unleased.append(lsn)
+        unleased.wait_for_retention()
+    target_time = server.run_sql(
+        f"CREATE TABLE orders AS SELECT 1; {READ_CLOCK}; DROP TABLE orders"
+    )
+    server.mark_lsn()
+    database.append()
+
+    def get_retention():
+        return database.run_json_command("database", "retention")
+
+    names = [node.name for node in cluster.list_nodes("shard-server")]
+    cluster.pause_node(*names)
+    output_option = f"--output-directory={scratch_directory}/restored"
+    process = cluster.start_command(
+        "restore", database.name, f"--time={target_time}", output_option
+    )
+    wait_until(lambda: len(get_retention()["leases"]) > 2, "the restore has read the route")
+    process.send_signal(signal.SIGSTOP)
+    cluster.resume_node(*names)
+    database.run_command("database", "release-lease", f"--lsn={format_lsn(lsns[0])}")
+    wait_until(lambda: parse_lsn(get_retention()["retention_lsn"]) > lsns[0], "retention advances")
+    process.send_signal(signal.SIGCONT)
+    errors = process.communicate()[1]
+    assert process.returncode == 0, errors
+
+
+def test_restore_and_export_need_no_log_quorum(
+    start_server, create_database, cluster, scratch_directory
+):
+    server = start_server()
+    database = create_database(Recording.start(server), shard_count=2, stripe_size=8)
+    target_time = server.run_sql(f"CREATE TABLE orders AS SELECT 1; {READ_CLOCK}")
+    lsn = server.mark_lsn()
+    server.run_sql("DROP TABLE orders")
+    server.mark_lsn()
+    database.append()
+    database.export(database.get_commit_lsn(), scratch_directory / "replayed")
+    cluster.kill_node(*(node.name for node in cluster.list_nodes("log-server")[:2]))
+
+    database.export(lsn, scratch_directory / "exported")
+    for name, target in (("lsn", format_lsn(lsn)), ("time", target_time)):
+        assert restore(database, f"--{name}={target}", scratch_directory / name)["timeline"] == 2
+        with PostgresServer(scratch_directory / name) as restored:
+            restored.start()
+            assert restored.run_sql("TABLE orders") == "1"
