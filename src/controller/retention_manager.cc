@@ -204,13 +204,17 @@ void RetentionManager::schedule_next_round(DatabaseId database_id, DatabaseState
       states_.erase(database_id);
       return;
     }
-    uint64_t due_ms = retention.samples.front().unix_time_ms + 1000 * retention.window_seconds;
+    uint64_t due_ms =
+        std::ranges::min(retention.samples, {}, &TimedLsn::unix_time_ms).unix_time_ms +
+        1000 * retention.window_seconds;
     if (needs_sample(retention, state.commit_lsn)) {
       const uint64_t interval_ms = get_sample_interval(retention) / 1ms;
       due_ms = std::min(due_ms, retention.samples.back().unix_time_ms + interval_ms);
     }
     const auto wait_ms = static_cast<int64_t>(due_ms - context_.runtime.get_unix_time_ms());
-    delay = std::max<Duration>(delay, wait_ms * 1ms);
+    // A longer wait comes from a clock error.
+    const auto window_ms = static_cast<int64_t>(1000 * retention.window_seconds);
+    delay = std::max<Duration>(delay, std::min(wait_ms, window_ms) * 1ms);
   }
   schedule_round(database_id, now + delay);
 }

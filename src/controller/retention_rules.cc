@@ -49,6 +49,22 @@ Status check_lease_limits(const DatabaseRecord& database, const LeaseRecord& new
       lsns.size(), kMaxLeasedLsnCount, lease_count, kMaxLeaseCount);
 }
 
+// Either the sample's clock was ahead, or the present one is behind. Such a sample is kept for the
+// second case. It delays no later sample, for which a whole window passes on the present clock.
+bool is_future_sample(const RetentionRecord& retention, const TimedLsn& sample, uint64_t now_ms) {
+  return sample.unix_time_ms > now_ms + get_sample_interval(retention) / 1ms;
+}
+
+// A sample that predates a plausible earlier one is from a clock that was behind.
+void remove_backdated_samples(RetentionRecord& retention, uint64_t now_ms) {
+  uint64_t min_time_ms = 0;
+  for (const TimedLsn& sample : std::exchange(retention.samples, {})) {
+    if (sample.unix_time_ms < min_time_ms) continue;
+    if (!is_future_sample(retention, sample, now_ms)) min_time_ms = sample.unix_time_ms;
+    retention.samples.push_back(sample);
+  }
+}
+
 }  // namespace
 
 ManifestPointer find_pointer(const std::vector<ShardPointer>& pointers, ShardId shard_id) {
@@ -74,9 +90,14 @@ bool needs_sample(const RetentionRecord& retention, Lsn commit_lsn) {
 
 void add_sample(RetentionRecord& retention, TimedLsn sample) {
   std::vector<TimedLsn>& samples = retention.samples;
-  if (!needs_sample(retention, sample.lsn)) return;
-  const uint64_t interval_ms = get_sample_interval(retention) / 1ms;
-  if (!samples.empty() && sample.unix_time_ms < samples.back().unix_time_ms + interval_ms) return;
+  remove_backdated_samples(retention, sample.unix_time_ms);
+  if (samples.empty() || !is_future_sample(retention, samples.back(), sample.unix_time_ms)) {
+    if (!needs_sample(retention, sample.lsn)) return;
+    const uint64_t interval_ms = get_sample_interval(retention) / 1ms;
+    if (!samples.empty() && sample.unix_time_ms < samples.back().unix_time_ms + interval_ms) return;
+  } else if (sample.lsn < samples.back().lsn) {
+    return;
+  }
   // Samples accumulate behind a lease or a slow shard. Dropping one only keeps history longer.
   if (samples.size() == kMaxSampleCount) samples.erase(samples.begin());
   samples.push_back(sample);
@@ -130,10 +151,13 @@ void advance_retention(DatabaseRecord& database, const std::vector<ShardPointer>
   if (retention.target_lsn > leased_lsn || !std::ranges::all_of(database.shards, is_prepared))
     return;
   retention.lsn = retention.target_lsn;
-  const auto first_kept = std::ranges::find_if(retention.samples, [&](const TimedLsn& sample) {
-    return sample.unix_time_ms + 1000 * retention.window_seconds > now_ms ||
-           sample.lsn > leased_lsn;
-  });
+  auto first_kept = retention.samples.begin();
+  for (auto sample = first_kept; sample != retention.samples.end(); ++sample) {
+    if (is_future_sample(retention, *sample, now_ms)) continue;
+    if (sample->unix_time_ms + 1000 * retention.window_seconds > now_ms || sample->lsn > leased_lsn)
+      break;
+    first_kept = std::next(sample);
+  }
   if (first_kept == retention.samples.begin()) return;
   retention.target_lsn = std::prev(first_kept)->lsn;
   retention.samples.erase(retention.samples.begin(), first_kept);
