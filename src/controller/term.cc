@@ -11,9 +11,13 @@ namespace {
 constexpr Duration kProbeTimeout = 300ms;
 
 // Decides whether to replace a holder that has not written for silence.
-Task<bool> is_holder_gone(WorkerContext& context, const ControllerOptions& options,
-                          std::string holder_name, Duration silence) {
-  if (holder_name.empty() || holder_name == context.node.name) co_return true;
+Task<bool> is_holder_gone(WorkerContext& context, const ControllerOptions& options, TermRecord term,
+                          Duration silence) {
+  const std::string& holder_name = term.node_name;
+  if (holder_name.empty()) co_return true;
+  // A later incarnation has replaced this process, and is treated like any other holder.
+  if (holder_name == context.node.name && term.incarnation <= context.node.incarnation)
+    co_return true;
   if (silence < 2 * options.renewal_interval) co_return false;
   const auto holder =
       co_await load_record<NodeRecord>(context.metadata_store, make_node_key(holder_name));
@@ -41,7 +45,7 @@ Task<Term> Term::acquire(WorkerContext& context, const ControllerOptions& option
     if (!current) continue;
     seen_revision = current->revision;
     const Duration silence = runtime.get_time() - change_time;
-    if (!co_await is_holder_gone(context, options, current->record.node_name, silence)) continue;
+    if (!co_await is_holder_gone(context, options, current->record, silence)) continue;
     const TermRecord record{.node_name = context.node.name,
                             .incarnation = context.node.incarnation,
                             .term = current->record.term + 1,
