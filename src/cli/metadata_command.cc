@@ -32,6 +32,29 @@ void print_report(const GlobalOptions& options, const recovery::RecoveryReport& 
           format_table(databases, {"name", "id", "shard_count", "log_copy_count", "warning"})));
 }
 
+// Without the data of a majority, the remaining members can never answer. Their directories are
+// renamed, so that all members start empty.
+Status retire_etcd_without_quorum(const std::string& directory) {
+  ASSIGN_OR_RETURN(const auto layout, ClusterLayout::load(std::filesystem::absolute(directory)));
+  std::vector<std::string> paths;
+  std::error_code error;
+  for (const LocalNode& node : layout.nodes) {
+    const std::string path = layout.get_data_directory(node);
+    if (node.role != kEtcdRole) continue;
+    if (std::filesystem::exists(path + "/member/wal", error) || error) paths.push_back(path);
+  }
+  if (paths.empty() || 2 * paths.size() > layout.list_addresses(kEtcdRole).size()) return {};
+  RETURN_IF_ERROR(LocalCluster(directory).stop());
+  for (const std::string& path : paths) {
+    const std::string new_path = fmt::format("{}.retired-{}", path, std::time(nullptr));
+    std::filesystem::rename(path, new_path, error);
+    if (error)
+      return make_error(ErrorCode::kIoError, "cannot rename {} to {}: {}", path, new_path,
+                        error.message());
+  }
+  return {};
+}
+
 class RecoverCommand final : public Command {
  public:
   void declare_arguments(ArgumentList& arguments) override {
@@ -103,6 +126,7 @@ class RecoverCommand final : public Command {
   Result<recovery::RecoveryReport> recover_local_cluster(const std::string& directory) {
     const LocalCluster cluster(directory);
     options_.timeout = std::min(options_.timeout, kLocalTimeout);
+    RETURN_IF_ERROR(retire_etcd_without_quorum(directory));
     RETURN_IF_ERROR(start_local_etcd(directory));
     RETURN_IF_ERROR(run_step(recovery::begin_recovery));
     RETURN_IF_ERROR(cluster.stop());

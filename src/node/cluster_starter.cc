@@ -190,13 +190,25 @@ class ClusterStarter {
           incarnations.erase(expected);
         }
       }
-      if (incarnations.empty()) co_return {};
-      co_return make_error(ErrorCode::kUnavailable, "the controller does not see {} as up",
-                           incarnations.begin()->first);
+      for (const auto& [name, incarnation] : incarnations) {
+        const bool is_listed = std::ranges::count(*servers, name, &ServerSummary::name) != 0;
+        if (!is_listed && (co_await is_marked_lost(name, incarnation)).value_or(false)) continue;
+        co_return make_error(ErrorCode::kUnavailable, "the controller does not see {} as up", name);
+      }
+      co_return {};
     }
     if (requires_controller_)
       co_return make_error(ErrorCode::kUnavailable, "no controller is active");
     co_return {};
+  }
+
+  // Such a server takes no part in the cluster, and a controller does not ping a removed one.
+  Task<Result<bool>> is_marked_lost(std::string name, uint64_t incarnation) {
+    CO_ASSIGN_OR_RETURN(const auto store,
+                        open_etcd_store(runtime_, layout_.list_addresses(kEtcdRole)));
+    CO_ASSIGN_OR_RETURN(const auto server,
+                        co_await load_record<ServerRecord>(*store, make_server_key(name)));
+    co_return server.record.is_lost&& server.record.node.incarnation == incarnation;
   }
 
   Task<Result<NodeProbe>> probe_local_node(const LocalNode& node) {
