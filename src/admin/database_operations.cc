@@ -40,22 +40,16 @@ Json describe_replica(ShardId shard_id, const WorkerLocation& replica,
   return row;
 }
 
-// Every member is asked, because the writer may have been opened at an earlier leader. A writer
-// that has lost that connection is recognized by its appends.
+// A writer that has lost its connection has kWriterCheckDuration to append or to announce itself.
 Task<Result<bool>> has_live_writer(AdminSession session, Database& database) {
   CO_ASSIGN_OR_RETURN(const LogStatus first, co_await database.get_log_status());
   const GetWriterStatusRequest request{database.get_route().database_id};
-  std::vector<Future<Result<GetWriterStatusRequest::Response>>> calls;
-  calls.reserve(first.voters.size());
-  for (const LogMember& member : database.get_route().log.members) {
-    calls.push_back(session.endpoint.call(member.location.address, request, kWriterCheckDuration));
-  }
-  for (auto& call : calls) {
-    if (const auto writer = co_await call; writer && writer->is_connected) co_return true;
-  }
+  CO_ASSIGN_OR_RETURN(auto writer, co_await session.client.call_controller(request));
+  if (writer.is_connected) co_return true;
   co_await sleep_for(session.runtime, kWriterCheckDuration);
+  CO_ASSIGN_OR_RETURN(writer, co_await session.client.call_controller(request));
   CO_ASSIGN_OR_RETURN(const LogStatus last, co_await database.get_log_status());
-  co_return last.commit_position.lsn != first.commit_position.lsn;
+  co_return writer.is_connected || last.commit_position.lsn != first.commit_position.lsn;
 }
 
 }  // namespace

@@ -31,10 +31,21 @@ Status check_stop_request() {
   return make_error(ErrorCode::kUnavailable, "the check of the source was interrupted by a signal");
 }
 
+// Lets `database delete` find a follower that has nothing to append.
+Task<> announce_periodically(Runtime& runtime, Database& database) {
+  constexpr Duration kAnnouncementInterval = 250ms;
+  while (true) {
+    std::ignore = co_await database.announce_writer();
+    co_await sleep_for(runtime, kAnnouncementInterval);
+  }
+}
+
 }  // namespace
 
 Task<Status> WalFollower::follow_source(Duration startup_timeout) {
   const TimePoint deadline = runtime_.get_time() + startup_timeout;
+  TaskGroup announcements;
+  announcements.spawn(announce_periodically(runtime_, database_));
   Backoff backoff(runtime_, 10ms, 500ms);
   while (!is_stop_requested()) {
     const Lsn previous_lsn = acknowledged_lsn_;

@@ -26,6 +26,23 @@ Task<WorkerScrubResult> scrub_worker(Runtime& runtime, RpcEndpoint& endpoint, Wo
   co_return WorkerScrubResult{std::move(worker), std::move(report)};
 }
 
+Task<ScrubReport> scrub_backups(Runtime& runtime, Client& client, DatabaseId database_id) {
+  ScrubReport report{.finished_pass_count = 1};
+  VerifyBackupsRequest request{database_id};
+  do {
+    const auto response = co_await client.call_controller(request);
+    if (!response) {
+      report.error = to_string(response.error());
+      break;
+    }
+    report.findings.insert(report.findings.end(), response->findings.begin(),
+                           response->findings.end());
+    request.after_id = response->last_id;
+  } while (request.after_id != DatabaseId::kNone);
+  report.finish_unix_time_ms = runtime.get_unix_time_ms();
+  co_return report;
+}
+
 }  // namespace
 
 Task<Result<std::vector<WorkerScrubResult>>> scrub_cluster(Runtime& runtime, RpcEndpoint& endpoint,
@@ -42,7 +59,13 @@ Task<Result<std::vector<WorkerScrubResult>>> scrub_cluster(Runtime& runtime, Rpc
                                    waits_for_pass));
     }
   }
-  co_return co_await wait_for_all(runtime, std::move(tasks));
+  std::vector<WorkerScrubResult> results = co_await wait_for_all(runtime, std::move(tasks));
+  if (!request.starts_pass || !waits_for_pass) co_return results;
+  ScrubReport backups = co_await scrub_backups(runtime, client, request.database_id);
+  if (!backups.findings.empty() || !backups.error.empty()) {
+    results.push_back({{.node_name = "controller"}, std::move(backups)});
+  }
+  co_return results;
 }
 
 }  // namespace pagestore

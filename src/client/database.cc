@@ -5,6 +5,7 @@
 
 #include "client/leader_call.h"
 #include "client/reply_check.h"
+#include "protocol/writer_messages.h"
 #include "runtime/retry.h"
 
 namespace pagestore {
@@ -356,6 +357,10 @@ Task<Result<std::unique_ptr<Writer>>> Database::open_writer() {
   routes_.update_map(std::move(opened.map));
   co_return std::make_unique<Writer>(runtime_, endpoint_, routes_, opened.writer_epoch,
                                      opened.cursor, timeout_);
+}
+
+Task<Result<EmptyResponse>> Database::announce_writer() {
+  return call_leader(AnnounceWriterRequest{get_route().database_id});
 }
 
 Task<Result<LogStatus>> Database::get_log_status() {

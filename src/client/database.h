@@ -64,6 +64,8 @@ class Database {
 
   // Fences the previous writer.
   Task<Result<std::unique_ptr<Writer>>> open_writer();
+  // See AnnounceWriterRequest.
+  Task<Result<EmptyResponse>> announce_writer();
   // Also brings the cached map up to date.
   Task<Result<LogStatus>> get_log_status();
   Task<Result<WalPosition>> get_wal_position();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/backup_scrubber.h"
 #include "controller/cold_shard_policy.h"
 #include "controller/database_lifecycle.h"
 #include "controller/load_balancer.h"
@@ -14,6 +15,7 @@
 #include "controller/split_coordinator.h"
 #include "controller/status_reporter.h"
 #include "controller/warm_replica_policy.h"
+#include "controller/writer_search.h"
 
 namespace pagestore {
 
@@ -46,6 +48,12 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   Task<Result<LeaseListing>> handle_request(ListLeasesRequest request);
   Task<Result<std::vector<DatabaseRoute>>> handle_request(GetWorkerRoutesRequest request);
   Task<Result<std::vector<DatabaseSummary>>> handle_request(ListDatabasesRequest request);
+  Task<Result<GetWriterStatusRequest::Response>> handle_request(GetWriterStatusRequest request) {
+    return find_writer_connection(context_, request);
+  }
+  Task<Result<VerifyBackupsRequest::Response>> handle_request(VerifyBackupsRequest request) {
+    return backup_scrubber_.verify_backups(request);
+  }
   Task<Result<std::vector<ServerSummary>>> handle_request(ListServersRequest request);
   Task<Result<EmptyResponse>> handle_request(ChangeServerRequest request);
   Task<Result<DatabaseRoute>> handle_request(MigrateShardRequest request);
@@ -79,6 +87,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   Placer placer_;
   TermContext context_;
   BackupWriter backups_;
+  BackupScrubber backup_scrubber_{context_, backups_};
   ServerRegistry registry_{context_, monitor_};
   RoutePublisher publisher_{context_};
   Reconciler reconciler_{context_};

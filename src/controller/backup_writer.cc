@@ -4,7 +4,9 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "integrity/finding_log.h"
 #include "metadata/history_guard.h"
+#include "metadata/store_identity.h"
 #include "runtime/concurrency.h"
 
 namespace pagestore {
@@ -30,8 +32,6 @@ Task<Result<DatabaseBackup::Shard>> load_shard(ObjectStore& object_store, ShardP
 
 Task<Result<DatabaseBackup>> make_backup(const TermContext& context, DatabaseRecord database,
                                          std::vector<ShardPointer> pointers) {
-  // A backup is stored only after the log has started, which the record may not show yet.
-  database.log.is_created = true;
   DatabaseBackup backup{encode_record(database)};
   backup.shards.resize(pointers.size());
   CO_RETURN_IF_ERROR(co_await run_concurrently(
@@ -40,6 +40,18 @@ Task<Result<DatabaseBackup>> make_backup(const TermContext& context, DatabaseRec
                             backup.shards[index]);
       }));
   co_return backup;
+}
+
+// Identifies the content of a backup. Revisions cannot, because a copy of etcd's keys changes them.
+template <typename Shard>
+size_t compute_digest(const DatabaseRecord& database, const std::vector<Shard>& shards) {
+  std::string content = encode_record(database);
+  for (const Shard& shard : shards) {
+    // The pointer of a shard that has left the record is about to be deleted.
+    if (database.find_shard(shard.shard_id) == nullptr) continue;
+    content += encode_record(PointerRecord{shard.shard_id, shard.pointer});
+  }
+  return std::hash<std::string>()(content);
 }
 
 void count_backup(const char* kind, const Status& status) {
@@ -77,16 +89,31 @@ Task<Status> BackupWriter::store_cluster() {
     cluster_uuid_ = cluster.record.uuid;
   }
   CO_ASSIGN_OR_RETURN(auto previous, co_await check_cluster_backup(store, context_.object_store));
+  if (!has_recorded_backup_name_) CO_RETURN_IF_ERROR(co_await check_store_is_current(previous));
   ClusterBackup backup{cluster_uuid_, term_.get_committed_position()};
   for (const auto& [name, server] : context_.catalog.get_servers()) {
     backup.servers.push_back(server.record);
   }
-  CO_RETURN_IF_ERROR(co_await replace_backup(
-      context_.object_store, ClusterBackup::kFormat, make_cluster_backup_name(backup.position),
-      encode_versioned(ClusterBackup::kFormat, backup), std::move(previous)));
+  CO_RETURN_IF_ERROR(
+      co_await store_cluster_backup(context_.object_store, backup, std::move(previous)));
   // The object then existed before any rollback of etcd, so each later check finds it.
   CO_RETURN_IF_ERROR(co_await check_history(store, backup.position, "this node"));
+  if (has_recorded_backup_name_) co_return {};
+  const BackupNameRecord record{make_cluster_backup_name(backup.position)};
+  // The condition holds until the term is replaced, so the next term reads the final value.
+  CO_RETURN_IF_ERROR(co_await store.commit({{{make_ended_term_key(backup.position.term), 0}},
+                                            {{kBackupNameKey, encode_record(record)}}}));
+  has_recorded_backup_name_ = true;
   co_return {};
+}
+
+// A copy of the store has the cluster's identity, but not the backups of later terms.
+Task<Status> BackupWriter::check_store_is_current(std::vector<ObjectInfo> backups) const {
+  CO_ASSIGN_OR_RETURN(const auto stored, co_await load_record<BackupNameRecord>(
+                                             context_.metadata_store, kBackupNameKey));
+  const std::string& name = stored.record.object_name;
+  if (backups.empty() || name <= backups.back().name) co_return {};
+  co_return make_outdated_store_error(ErrorCode::kFenced, "object=" + name);
 }
 
 // One at a time for a database, so that a higher name never has older pointers.
@@ -99,48 +126,42 @@ Task<Result<std::vector<ShardPointer>>> BackupWriter::save_database(DatabaseId d
   co_return co_await save_current_state(database_id);
 }
 
-Result<Stored<DatabaseRecord>> BackupWriter::copy_record(DatabaseId database_id) const {
+Result<DatabaseRecord> BackupWriter::copy_record(DatabaseId database_id) const {
   const auto entry = context_.catalog.get_databases().find(database_id);
-  if (entry != context_.catalog.get_databases().end()) return entry->second;
-  return make_missing_database_error(database_id);
+  if (entry == context_.catalog.get_databases().end())
+    return make_missing_database_error(database_id);
+  DatabaseRecord database = entry->second.record;
+  // A backup is stored only after the log has started, which the record may not show yet.
+  database.log.is_created = true;
+  return database;
 }
 
 Task<Result<std::vector<ShardPointer>>> BackupWriter::save_current_state(DatabaseId database_id) {
-  CO_ASSIGN_OR_RETURN(const Stored<DatabaseRecord> database, copy_record(database_id));
+  CO_ASSIGN_OR_RETURN(const DatabaseRecord database, copy_record(database_id));
   std::vector<ShardPointer> pointers;
-  if (!database.record.is_deleted) {
+  if (!database.is_deleted) {
     CO_ASSIGN_OR_RETURN(pointers,
                         co_await load_manifest_pointers(context_.metadata_store, database_id));
   }
-  std::string name = make_name(database, pointers);
-  const auto saved = saved_names_.find(database_id);
-  if (saved != saved_names_.end() && saved->second == name) co_return pointers;
-  // The pointers belong to the record unless a shard was retired while they were read.
+  const auto saved = saved_digests_.find(database_id);
+  if (saved != saved_digests_.end() && saved->second == compute_digest(database, pointers))
+    co_return pointers;
+  // The pointers belong to the record unless a shard was retired while they were read. The
+  // transaction also gives this backup a position of its own.
   CO_RETURN_IF_ERROR(co_await context_.writer.confirm_term());
-  CO_ASSIGN_OR_RETURN(const Stored<DatabaseRecord> current, copy_record(database_id));
-  if (current.record.retention.lsn != database.record.retention.lsn ||
-      current.record.is_deleted != database.record.is_deleted) {
+  CO_ASSIGN_OR_RETURN(const DatabaseRecord current, copy_record(database_id));
+  if (current.retention.lsn != database.retention.lsn ||
+      current.is_deleted != database.is_deleted) {
     co_return make_error(ErrorCode::kUnavailable, "database_id={} changed during its backup",
                          database_id);
   }
-  name = make_name(current, pointers);
-  const Status status = co_await store_database(name, current.record, pointers);
+  const std::string name = make_database_backup_name(database_id, term_.get_committed_position());
+  saved_digests_.erase(database_id);  // A failed upload may take effect.
+  const Status status = co_await store_database(name, current, pointers);
   count_backup("database", status);
   CO_RETURN_IF_ERROR(status);
-  saved_names_[database_id] = std::move(name);
+  saved_digests_[database_id] = compute_digest(current, pointers);
   co_return pointers;
-}
-
-std::string BackupWriter::make_name(const Stored<DatabaseRecord>& database,
-                                    const std::vector<ShardPointer>& pointers) const {
-  uint64_t pointer_revision = 0;
-  for (const ShardPointer& entry : pointers) {
-    // The pointer of a shard that has left the record is about to be deleted.
-    if (database.record.find_shard(entry.shard_id) == nullptr) continue;
-    pointer_revision = std::max(pointer_revision, entry.pointer.revision);
-  }
-  return make_database_backup_name(database.record.id, term_.get_number(), database.revision,
-                                   pointer_revision);
 }
 
 Task<Status> BackupWriter::store_database(std::string name, DatabaseRecord database,
@@ -148,12 +169,22 @@ Task<Status> BackupWriter::store_database(std::string name, DatabaseRecord datab
   ObjectStore& object_store = context_.object_store;
   std::erase_if(pointers, [&](const auto& entry) { return !database.find_shard(entry.shard_id); });
   CO_RETURN_IF_ERROR(co_await cluster_saving_.request_execution());
-  CO_ASSIGN_OR_RETURN(std::vector<ObjectInfo> previous,
-                      co_await object_store.list(make_database_backup_prefix(database.id)));
-  // An earlier term has stored it. It is written again if it is damaged.
-  if (previous.size() == 1 && previous.front().name == name &&
-      co_await load_database_backup(object_store, database.id)) {
-    co_return {};
+  CO_ASSIGN_OR_RETURN(
+      std::vector<ObjectInfo> previous,
+      co_await list_backups(object_store, make_database_backup_prefix(database.id)));
+  // The callers delete what this backup does not need, so a recovery has to choose it.
+  if (!previous.empty() && previous.back().name > name) {
+    co_return make_error(ErrorCode::kUnavailable, "object={} is newer than the backup name={}",
+                         previous.back().name, name);
+  }
+  // An earlier term may have stored the same content.
+  const std::string term_start_name = make_database_backup_name(database.id, {term_.get_number()});
+  if (previous.size() == 1 && previous.front().name < term_start_name) {
+    const Result<DatabaseBackup> stored = co_await load_database_backup(object_store, database.id);
+    if (stored && stored->encoded_record == encode_record(database) &&
+        compute_digest(database, stored->shards) == compute_digest(database, pointers)) {
+      co_return {};
+    }
   }
   CO_ASSIGN_OR_RETURN(DatabaseBackup backup,
                       co_await make_backup(context_, std::move(database), std::move(pointers)));
@@ -172,8 +203,37 @@ Task<Status> BackupWriter::remove_database(DatabaseId database_id) {
   for (const ObjectInfo& object : objects) {
     CO_RETURN_IF_ERROR(co_await object_store.remove(object.name));
   }
-  saved_names_.erase(database_id);
+  saved_digests_.erase(database_id);
   co_return {};
+}
+
+Task<Result<std::optional<Finding>>> BackupWriter::repair_backup(DatabaseId database_id) {
+  const bool is_cluster = database_id == DatabaseId::kNone;
+  const auto discard_value = [](const auto& /*value*/) {};
+  Status status;
+  if (is_cluster) {
+    status = (co_await load_cluster_backup(context_.object_store)).map(discard_value);
+  } else {
+    status = (co_await load_database_backup(context_.object_store, database_id)).map(discard_value);
+    if (context_.catalog.find_database(database_id) == nullptr) co_return std::nullopt;
+  }
+  if (status) co_return std::nullopt;
+  if (!is_damage(status.error())) co_return Failure(status.error());
+  log_error("backup_damaged", {{"database_id", database_id}, {"error", status.error()}});
+  Finding finding{FindingTarget::kBackup,
+                  database_id,
+                  is_cluster ? kClusterBackupPrefix : make_database_backup_prefix(database_id),
+                  status.error().message,
+                  "",
+                  context_.runtime.get_unix_time_ms()};
+  if (is_cluster) {
+    status = co_await request_cluster_backup();
+  } else {
+    saved_digests_.erase(database_id);
+    status = (co_await save_database(database_id)).map(discard_value);
+  }
+  if (status) finding.repair_source = "etcd";
+  co_return finding;
 }
 
 }  // namespace pagestore

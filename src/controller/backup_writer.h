@@ -3,6 +3,7 @@
 #include "controller/term_context.h"
 #include "metadata/backup.h"
 #include "metadata/worker_catalog.h"
+#include "protocol/scrub_messages.h"
 #include "runtime/coalesced_operation.h"
 
 namespace pagestore {
@@ -24,18 +25,21 @@ class BackupWriter {
   // Stores the record, also that of a deleted database, with its current pointers. Returns these.
   Task<Result<std::vector<ShardPointer>>> save_database(DatabaseId database_id);
   // Returns true if save_database has succeeded in this term.
-  [[nodiscard]] bool has_saved(DatabaseId id) const { return saved_names_.contains(id); }
+  [[nodiscard]] bool has_saved(DatabaseId id) const { return saved_digests_.contains(id); }
   // For a deleted database whose data is gone.
   Task<Status> remove_database(DatabaseId database_id);
+
+  // Stores a backup again if it is damaged or missing, and returns a finding for that.
+  // DatabaseId::kNone selects the cluster's backup.
+  Task<Result<std::optional<Finding>>> repair_backup(DatabaseId database_id);
 
  private:
   Task<> save_cluster_changes();
   Task<Status> save_cluster();
   Task<Status> store_cluster();
+  Task<Status> check_store_is_current(std::vector<ObjectInfo> backups) const;
   Task<Result<std::vector<ShardPointer>>> save_current_state(DatabaseId database_id);
-  [[nodiscard]] Result<Stored<DatabaseRecord>> copy_record(DatabaseId database_id) const;
-  [[nodiscard]] std::string make_name(const Stored<DatabaseRecord>& database,
-                                      const std::vector<ShardPointer>& pointers) const;
+  [[nodiscard]] Result<DatabaseRecord> copy_record(DatabaseId database_id) const;
   Task<Status> store_database(std::string name, DatabaseRecord database,
                               std::vector<ShardPointer> pointers);
 
@@ -44,7 +48,8 @@ class BackupWriter {
   HistoryGuard* history_guard_;
   std::string cluster_uuid_;
   bool is_cluster_backup_due_ = false;
-  absl::btree_map<DatabaseId, std::string> saved_names_;
+  bool has_recorded_backup_name_ = false;  // In this term.
+  absl::btree_map<DatabaseId, size_t> saved_digests_;
   absl::btree_set<DatabaseId> saving_ids_;
   Signal save_signal_{context_.runtime};
   CoalescedOperation cluster_saving_{context_.runtime, [this] { return save_cluster(); }};

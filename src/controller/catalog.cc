@@ -60,8 +60,12 @@ std::optional<ServerRecord> Catalog::put_server(Stored<ServerRecord> server) {
   const auto [entry, is_new] = servers_.try_emplace(node.name);
   CatalogServer& current = entry->second;
   std::optional<ServerRecord> previous;
+  if (is_new || current.record.node.role != node.role) {
+    const bool is_log_server = node.role == NodeRole::kLogServer;
+    if (!is_new) std::erase(is_log_server ? shard_servers_ : log_servers_, &current);
+    (is_log_server ? log_servers_ : shard_servers_).push_back(&current);
+  }
   if (is_new) {
-    (node.role == NodeRole::kLogServer ? log_servers_ : shard_servers_).push_back(&current);
     servers_by_name_[node.name] = &current;
   } else {
     previous = std::move(current.record);

@@ -36,6 +36,7 @@ class ElectedController final : public Controller {
     forward_requests<MergeShardsRequest, GetClusterActivityRequest, ListDatabaseActivityRequest>();
     forward_requests<GetRetentionRequest, SetRetentionRequest, ReleaseLeaseRequest>();
     forward_requests<HoldLeaseRequest, ReleaseHeldLeaseRequest, ListLeasesRequest>();
+    forward_requests<GetWriterStatusRequest, VerifyBackupsRequest>();
     handlers_.handle_request<GetControllerStatusRequest>(
         tasks_,
         [this](auto /*request*/, const RpcChannelPtr& /*channel*/) { return get_status(); });

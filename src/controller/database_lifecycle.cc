@@ -166,6 +166,7 @@ void DatabaseLifecycle::on_database_change(const DatabaseRecord* previous,
                                            const DatabaseRecord& current) {
   if (current.is_deleted) {
     if (previous != nullptr && previous->is_deleted) return;
+    unsaved_deletions_.emplace(current.name, current.id);
     tasks_.spawn(stop_deleted_log(current.name, current.id, current.log));
     tasks_.spawn(purge_database(current.name, current.id));
   } else if (previous == nullptr && !current.log.is_created) {
@@ -173,8 +174,20 @@ void DatabaseLifecycle::on_database_change(const DatabaseRecord* previous,
   }
 }
 
+// Precedes the first backup of a database, so that no two live backups have one name.
+Task<Status> DatabaseLifecycle::save_deletions(std::string name) {
+  while (true) {
+    const auto entry = unsaved_deletions_.lower_bound({name, DatabaseId::kNone});
+    if (entry == unsaved_deletions_.end() || entry->first != name) co_return {};
+    const DatabaseId database_id = entry->second;
+    CO_RETURN_IF_ERROR(co_await backups_.save_database(database_id));
+    unsaved_deletions_.erase({name, database_id});
+  }
+}
+
 // Sets is_created once the log has a committed entry and the database has a backup.
 Task<> DatabaseLifecycle::confirm_log_start(DatabaseId database_id) {
+  const std::string name = context_.catalog.get_databases().at(database_id).record.name;
   co_await yield_to_io(context_.runtime);  // The leader gets its route first.
   const auto mark_created = [](CatalogWriter::DatabaseEdit& edit) -> Status {
     edit.record.log.is_created = true;
@@ -183,7 +196,7 @@ Task<> DatabaseLifecycle::confirm_log_start(DatabaseId database_id) {
   Backoff backoff(context_.runtime, 100ms, 5s);
   while (context_.catalog.find_database(database_id) != nullptr) {
     if (co_await context_.call_log_leader(GetLogStatusRequest{database_id}, TimePoint::max()) &&
-        co_await backups_.save_database(database_id) &&
+        co_await save_deletions(name) && co_await backups_.save_database(database_id) &&
         co_await context_.writer.update_database(database_id, mark_created)) {
       co_return;
     }
@@ -248,6 +261,7 @@ Task<> DatabaseLifecycle::purge_database(std::string name, DatabaseId database_i
           log_warning("database_cleanup_failed", {{"database_id", database_id}, {"error", error}});
         });
   }
+  unsaved_deletions_.erase({name, database_id});
   // The next controller needs the record in order to keep the name reserved.
   while (unstopped_logs_.contains({name, database_id})) co_await sleep_for(context_.runtime, 1s);
   const auto erase_record = [](CatalogWriter::DatabaseEdit& edit) -> Status {

@@ -29,11 +29,14 @@ class DatabaseLifecycle {
   Status check_name_reusable(const std::string& name) const;
   Task<bool> remove_log_replica(DatabaseId database_id, LogMemberRecord member) const;
   Task<> stop_deleted_log(std::string name, DatabaseId database_id, LogRecord log);
+  Task<Status> save_deletions(std::string name);
   Task<> purge_database(std::string name, DatabaseId database_id);
   Task<Status> delete_stored_data(DatabaseId database_id);
 
   const TermContext& context_;
   BackupWriter& backups_;
+  // The names and IDs of deleted databases whose backup may not show the deletion.
+  absl::btree_set<std::pair<std::string, DatabaseId>> unsaved_deletions_;
   Semaphore purge_permits_{context_.runtime, 8};
   // The members that may not know of the deletion, by the database's name and ID.
   std::map<std::pair<std::string, DatabaseId>, std::vector<LogMemberRecord>> unstopped_logs_;

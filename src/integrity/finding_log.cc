@@ -34,6 +34,7 @@ constexpr size_t kMaxFindingCount = 1024;
 }  // namespace
 
 std::string to_string(FindingTarget target) {
+  if (target == FindingTarget::kBackup) return "backup";  // No worker counts these.
   const auto index = static_cast<size_t>(target);
   return index < kTargetNames.size() ? kTargetNames[index] : "unknown";
 }

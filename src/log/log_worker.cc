@@ -9,6 +9,7 @@
 #include "log/replica_table.h"
 #include "log/tail_archiver.h"
 #include "log/traffic_counters.h"
+#include "log/writer_connections.h"
 #include "net/client_quota.h"
 #include "protocol/traffic_messages.h"
 #include "protocol/writer_messages.h"
@@ -30,16 +31,13 @@ class LogWorkerImpl final : public LogWorker {
         scrubber_(context.runtime, context.endpoint, context.node.incarnation,
                   environment_.findings, options.scrub,
                   std::bind_front(&LogWorkerImpl::scrub, this)) {
-    register_handlers<UpdateRoutesRequest, PingRequest, GetWriterStatusRequest, AppendRequest,
-                      AppendPartRequest, ChangeMapRequest, GetLogStatusRequest, ReadLogRequest,
-                      ReleaseLogRequest, FenceRequest, ReplicateRequest, RequestHandshakeRequest,
-                      FetchLogRequest, FetchPayloadRequest, GetLogTrafficRequest,
-                      CompressibleAppendRequest>();
+    register_handlers<UpdateRoutesRequest, PingRequest, GetWriterStatusRequest, ChangeMapRequest,
+                      GetLogStatusRequest, ReadLogRequest, ReleaseLogRequest, FenceRequest,
+                      ReplicateRequest, RequestHandshakeRequest, FetchLogRequest,
+                      FetchPayloadRequest, GetLogTrafficRequest>();
     register_handlers<GetWalPositionRequest>();
-    context.endpoint.handle_request<OpenWriterRequest>(
-        environment_.tasks, std::bind_front(&LogWorkerImpl::open_writer, this));
-    context.endpoint.handle_request<ReplaceWriterRequest>(
-        environment_.tasks, std::bind_front(&LogWorkerImpl::replace_writer, this));
+    register_writer_handlers<OpenWriterRequest, ReplaceWriterRequest, AnnounceWriterRequest,
+                             AppendRequest, AppendPartRequest, CompressibleAppendRequest>();
     environment_.tasks.spawn(run());
   }
 
@@ -82,6 +80,19 @@ class LogWorkerImpl final : public LogWorker {
      ...);
   }
 
+  template <typename... Requests>
+  void register_writer_handlers() {
+    (environment_.context.endpoint.handle_request<Requests>(
+         environment_.tasks,
+         [this](Requests request, const RpcChannelPtr& channel) {
+           if (!is_loaded_ || table_.find_stored_replica(request.database_id)) {
+             writer_connections_.add_connection(request.database_id, channel);
+           }
+           return dispatch(std::move(request));
+         }),
+     ...);
+  }
+
   template <typename Request>
   Task<Result<typename Request::Response>> dispatch(Request request) {
     if (!is_loaded_ &&
@@ -90,20 +101,6 @@ class LogWorkerImpl final : public LogWorker {
                            environment_.context.node.name);
     }
     co_return co_await handle(std::move(request));
-  }
-
-  Task<Result<OpenWriterRequest::Response>> open_writer(OpenWriterRequest request,
-                                                        RpcChannelPtr channel) {
-    Result<OpenWriterRequest::Response> response = co_await dispatch(request);
-    if (response) writer_channels_[request.database_id] = channel;
-    co_return response;
-  }
-
-  Task<Result<ReplaceWriterRequest::Response>> replace_writer(ReplaceWriterRequest request,
-                                                              RpcChannelPtr channel) {
-    Result<ReplaceWriterRequest::Response> response = co_await dispatch(request);
-    if (response && response->is_opened) writer_channels_[request.database_id] = channel;
-    co_return response;
   }
 
   Task<> run() {
@@ -150,7 +147,7 @@ class LogWorkerImpl final : public LogWorker {
     }
     for (const DatabaseId id : request.deleted_database_ids) {
       table_.delete_database(id);
-      writer_channels_.erase(id);
+      writer_connections_.remove_database(id);
     }
     if (request.inventory) table_.apply_inventory(*request.inventory);
     co_return EmptyResponse{};
@@ -178,9 +175,13 @@ class LogWorkerImpl final : public LogWorker {
   }
 
   Task<Result<GetWriterStatusRequest::Response>> handle(GetWriterStatusRequest request) const {
-    const auto entry = writer_channels_.find(request.database_id);
-    const RpcChannelPtr channel = entry != writer_channels_.end() ? entry->second.lock() : nullptr;
-    co_return GetWriterStatusRequest::Response{channel && !channel->is_closed()};
+    co_return GetWriterStatusRequest::Response{
+        writer_connections_.has_open_connection(request.database_id)};
+  }
+
+  Task<Result<EmptyResponse>> handle(AnnounceWriterRequest request) {
+    CO_RETURN_IF_ERROR(get_leader(request.database_id));
+    co_return EmptyResponse{};
   }
 
   Task<Result<AppendRequest::Response>> handle(AppendRequest request) {
@@ -291,7 +292,7 @@ class LogWorkerImpl final : public LogWorker {
   ReplicaTable table_;
   JournalCleaner cleaner_;
   TailArchiver tail_archiver_{environment_, table_};
-  std::map<DatabaseId, std::weak_ptr<RpcChannel>> writer_channels_;
+  WriterConnections writer_connections_;
   bool is_loaded_ = false;
   Signal load_signal_;
   Scrubber scrubber_;

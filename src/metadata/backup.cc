@@ -8,26 +8,14 @@
 namespace pagestore {
 namespace {
 
-constexpr std::string_view kClusterBackupPrefix = "metadata/cluster/";
 // A backup can be replaced between its listing and its read.
 constexpr int kLoadAttemptCount = 4;
-
-Result<HistoryPosition> parse_cluster_backup_name(const std::string& name) {
-  const std::vector<std::string> parts =
-      absl::StrSplit(name.substr(kClusterBackupPrefix.size()), '-');
-  HistoryPosition position;
-  if (parts.size() == 3 && absl::SimpleHexAtoi(parts[0], &position.term) &&
-      absl::SimpleHexAtoi(parts[1], &position.transaction_count) &&
-      absl::SimpleHexAtoi(parts[2], &position.term_id)) {
-    return position;
-  }
-  return make_error(ErrorCode::kCorruption, "object={} is not a backup of the metadata", name);
-}
 
 template <typename Backup>
 Task<Result<Backup>> load_newest_backup(ObjectStore& object_store, std::string prefix) {
   for (int attempt = 0; attempt < kLoadAttemptCount; ++attempt) {
-    CO_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects, co_await object_store.list(prefix));
+    CO_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects,
+                        co_await list_backups(object_store, prefix));
     if (objects.empty()) {
       co_return make_error(ErrorCode::kNotFound, "the object store has no backup under {}", prefix);
     }
@@ -70,16 +58,36 @@ std::string make_database_backup_prefix(DatabaseId database_id) {
   return fmt::format("{}{}/", kDatabaseBackupPrefix, database_id);
 }
 
-std::string make_database_backup_name(DatabaseId database_id, uint64_t term,
-                                      uint64_t record_revision, uint64_t pointer_revision) {
-  return fmt::format("{}{:08x}-{:016x}-{:016x}", make_database_backup_prefix(database_id),
-                     term / kGenerationSpan, record_revision, pointer_revision);
+std::string make_database_backup_name(DatabaseId database_id, const HistoryPosition& position) {
+  return fmt::format("{}{:08x}-t{:016x}-{:016x}", make_database_backup_prefix(database_id),
+                     position.term / kGenerationSpan, position.term, position.transaction_count);
+}
+
+Result<HistoryPosition> parse_cluster_backup_name(const std::string& name) {
+  const std::vector<std::string> parts = absl::StrSplit(name.substr(name.rfind('/') + 1), '-');
+  HistoryPosition position;
+  if (parts.size() == 3 && absl::SimpleHexAtoi(parts[0], &position.term) &&
+      absl::SimpleHexAtoi(parts[1], &position.transaction_count) &&
+      absl::SimpleHexAtoi(parts[2], &position.term_id)) {
+    return position;
+  }
+  return make_error(ErrorCode::kCorruption, "object={} is not a backup of the metadata", name);
+}
+
+Task<Result<std::vector<ObjectInfo>>> list_backups(ObjectStore& object_store, std::string prefix) {
+  CO_ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects, co_await object_store.list(prefix));
+  std::erase_if(objects, [&](const ObjectInfo& object) {
+    const std::string_view name = std::string_view(object.name).substr(prefix.size());
+    return !name.starts_with("000") || std::ranges::count(name, '-') != 2 ||
+           name.find_first_not_of("0123456789abcdeft-") != std::string_view::npos;
+  });
+  co_return objects;
 }
 
 Task<Result<std::vector<ObjectInfo>>> check_cluster_backup(MetadataStore& store,
                                                            ObjectStore& object_store) {
   CO_ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects,
-                      co_await object_store.list(std::string(kClusterBackupPrefix)));
+                      co_await list_backups(object_store, kClusterBackupPrefix));
   if (objects.empty()) co_return objects;
   CO_ASSIGN_OR_RETURN(const auto position, parse_cluster_backup_name(objects.back().name));
   CO_RETURN_IF_ERROR(co_await check_history(store, position, "the object store"));
@@ -87,7 +95,7 @@ Task<Result<std::vector<ObjectInfo>>> check_cluster_backup(MetadataStore& store,
 }
 
 Task<Result<ClusterBackup>> load_cluster_backup(ObjectStore& object_store) {
-  return load_newest_backup<ClusterBackup>(object_store, std::string(kClusterBackupPrefix));
+  return load_newest_backup<ClusterBackup>(object_store, kClusterBackupPrefix);
 }
 
 Task<Result<DatabaseBackup>> load_database_backup(ObjectStore& object_store,
@@ -112,6 +120,21 @@ Task<Status> replace_backup(ObjectStore& object_store, Format format, std::strin
     if (object.name < name) CO_RETURN_IF_ERROR(co_await object_store.remove(object.name));
   }
   co_return {};
+}
+
+Task<Status> store_cluster_backup(ObjectStore& object_store, ClusterBackup backup,
+                                  std::vector<ObjectInfo> previous) {
+  return replace_backup(object_store, ClusterBackup::kFormat,
+                        make_cluster_backup_name(backup.position),
+                        encode_versioned(ClusterBackup::kFormat, backup), std::move(previous));
+}
+
+Task<Status> advance_backup_generation(ObjectStore& object_store, TermRecord term) {
+  CO_ASSIGN_OR_RETURN(ClusterBackup backup, co_await load_cluster_backup(object_store));
+  if (backup.position.term >= get_generation_base(term.term)) co_return {};
+  const std::string previous_name = make_cluster_backup_name(backup.position);
+  backup.position = get_history_position(term);
+  co_return co_await store_cluster_backup(object_store, std::move(backup), {{previous_name}});
 }
 
 }  // namespace pagestore

@@ -1,10 +1,11 @@
 // The copy of the metadata in the object store, from which src/recovery rebuilds etcd:
 //
 //   metadata/cluster/<term>-<transaction count>-<term ID>
-//   metadata/databases/<id>/<generation>-<record revision>-<pointer revision>
+//   metadata/databases/<id>/<generation>-t<term>-<transaction count>
 //
 // In each directory the highest name is current. Names do not repeat, so a delayed write or removal
-// by a former controller cannot replace a newer backup.
+// by a former controller cannot replace a newer backup. They contain no etcd revision, which a copy
+// of the keys resets. Release 0.2.0 wrote two revisions after the generation; those sort below "t".
 #pragma once
 
 #include "metadata/history.h"
@@ -42,13 +43,17 @@ struct DatabaseBackup {
 // A longer lease is in the backup before it is acknowledged.
 constexpr uint64_t kMaxUnsavedLeaseSeconds = 3600;
 
+constexpr const char* kClusterBackupPrefix = "metadata/cluster/";
 constexpr const char* kDatabaseBackupPrefix = "metadata/databases/";
 
 [[nodiscard]] std::string make_cluster_backup_name(const HistoryPosition& position);
 [[nodiscard]] std::string make_database_backup_prefix(DatabaseId database_id);
-[[nodiscard]] std::string make_database_backup_name(DatabaseId database_id, uint64_t term,
-                                                    uint64_t record_revision,
-                                                    uint64_t pointer_revision);
+[[nodiscard]] std::string make_database_backup_name(DatabaseId database_id,
+                                                    const HistoryPosition& position);
+[[nodiscard]] Result<HistoryPosition> parse_cluster_backup_name(const std::string& name);
+
+// Returns the backups under prefix, oldest first, without objects that have other names.
+Task<Result<std::vector<ObjectInfo>>> list_backups(ObjectStore& object_store, std::string prefix);
 
 // Returns the stored cluster backups if etcd's history contains the newest, and otherwise kFenced.
 Task<Result<std::vector<ObjectInfo>>> check_cluster_backup(MetadataStore& store,
@@ -63,5 +68,13 @@ Task<Result<DatabaseBackup>> load_database_backup(ObjectStore& object_store,
 // nothing, and returns kUnsupportedFormat, if one of previous has a version above that of format.
 Task<Status> replace_backup(ObjectStore& object_store, Format format, std::string name,
                             Buffer content, std::vector<ObjectInfo> previous);
+
+// Stores backup under the name of its position, by replace_backup.
+Task<Status> store_cluster_backup(ObjectStore& object_store, ClusterBackup backup,
+                                  std::vector<ObjectInfo> previous);
+
+// Moves the cluster's backup to the generation of term, the record that a recovery has put in etcd,
+// unless it is there. Every earlier etcd is refused from then on.
+Task<Status> advance_backup_generation(ObjectStore& object_store, TermRecord term);
 
 }  // namespace pagestore

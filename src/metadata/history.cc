@@ -12,9 +12,11 @@ constexpr int kMaxCheckCount = 4;
 
 Task<Result<HistoryPosition>> try_check_history(MetadataStore& store, HistoryPosition known,
                                                 std::string_view source,
-                                                std::vector<Transaction::Condition>& reads) {
+                                                std::vector<Transaction::Condition>& reads,
+                                                uint64_t* term_revision) {
   CO_ASSIGN_OR_RETURN(const auto stored, co_await load_record<TermRecord>(store, kTermKey));
   reads.push_back({kTermKey, stored.revision});
+  if (term_revision != nullptr) *term_revision = stored.revision;
   const HistoryPosition current = get_history_position(stored.record);
   if (known.term == 0 || is_test_hook_active("defect.metadata.accept_any_history")) {
     co_return current;
@@ -58,10 +60,11 @@ Task<Status> confirm_reads(MetadataStore& store, std::vector<Transaction::Condit
 }
 
 Task<Result<HistoryPosition>> check_history(MetadataStore& store, HistoryPosition known,
-                                            std::string_view source) {
+                                            std::string_view source, uint64_t* term_revision) {
   for (int check_count = 1;; ++check_count) {
     std::vector<Transaction::Condition> reads;
-    Result<HistoryPosition> current = co_await try_check_history(store, known, source, reads);
+    Result<HistoryPosition> current =
+        co_await try_check_history(store, known, source, reads, term_revision);
     if (current || current.error().code != ErrorCode::kFenced || reads.empty()) co_return current;
     const Status confirmation = co_await confirm_reads(store, std::move(reads));
     if (confirmation) co_return current;

@@ -36,7 +36,9 @@ Task<Status> confirm_reads(MetadataStore& store, std::vector<Transaction::Condit
 
 // Returns etcd's current position if its history contains known, and otherwise kFenced with a
 // message for the operator. source says who has seen known. A stale read causes no refusal.
+// term_revision, if not null, receives the revision of that position.
 Task<Result<HistoryPosition>> check_history(MetadataStore& store, HistoryPosition known,
-                                            std::string_view source);
+                                            std::string_view source,
+                                            uint64_t* term_revision = nullptr);
 
 }  // namespace pagestore

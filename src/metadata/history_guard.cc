@@ -1,13 +1,35 @@
 #include "metadata/history_guard.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 #include "metadata/backup.h"
 #include "metadata/position_file.h"
+#include "metadata/store_identity.h"
+#include "runtime/retry.h"
 
 namespace pagestore {
 namespace {
 
 constexpr Duration kPollInterval = 3s;
+// The controller normally has a registration in its backup within 1 s.
+constexpr Duration kRegistrationBackupTimeout = 10s;
+
+// Returns kUnavailable if the cluster's backup predates this start of node.
+Task<Status> check_backup_has_node(ObjectStore& object_store, NodeIdentity node) {
+  const Result<ClusterBackup> backup = co_await load_cluster_backup(object_store);
+  // A missing or unreadable backup shows nothing.
+  if (!backup)
+    co_return is_transient(backup.error().code) ? Status(Failure(backup.error())) : Status();
+  if (std::ranges::any_of(backup->servers, [&](const ServerRecord& server) {
+        return server.node.name == node.name && server.node.incarnation >= node.incarnation;
+      })) {
+    co_return {};
+  }
+  co_return make_outdated_store_error(
+      ErrorCode::kUnavailable, fmt::format("the controller's record of node={} incarnation={}",
+                                           node.name, node.incarnation));
+}
 
 }  // namespace
 
@@ -23,9 +45,23 @@ HistoryGuard::HistoryGuard(Runtime& runtime, MetadataStore& store, ObjectStore& 
 }
 
 Task<Result<std::optional<KeyValue>>> HistoryGuard::get(std::string key) {
+  const auto known = known_revisions_.find(key);
+  const uint64_t known_revision = known != known_revisions_.end() ? known->second : 0;
   CO_ASSIGN_OR_RETURN(std::optional<KeyValue> entry, co_await store_.get(std::move(key)));
   CO_RETURN_IF_ERROR(co_await verification_.request_execution());
+  if (entry) CO_RETURN_IF_ERROR(co_await check_revision(*entry, known_revision));
   co_return entry;
+}
+
+// Routes and pointers in memory are ordered by revision, so the node has to load them again.
+Task<Status> HistoryGuard::check_revision(KeyValue entry, uint64_t known_revision) {
+  if (entry.revision >= known_revision) co_return {};
+  CO_RETURN_IF_ERROR(co_await confirm_reads(store_, {{entry.key, entry.revision}}));
+  co_return stop_node(
+      {ErrorCode::kFenced,
+       fmt::format("etcd has been restored or copied: key={} has revision={}, and this node has "
+                   "seen revision={}; start the node again, or run `pagestore metadata recover`",
+                   entry.key, entry.revision, known_revision)});
 }
 
 Task<Result<Snapshot>> HistoryGuard::list(std::string prefix) {
@@ -39,7 +75,14 @@ Task<Result<uint64_t>> HistoryGuard::commit(Transaction transaction) {
   // Another cluster's etcd can have the revisions that the other conditions expect.
   transaction.conditions.push_back(
       {.key = kClusterKey, .value = encode_record(ClusterRecord{options_.node.cluster_uuid})});
-  co_return co_await store_.commit(std::move(transaction));
+  std::vector<std::string> keys;
+  for (const Transaction::Write& write : transaction.writes) {
+    if (write.value && write.key.starts_with(kPointerPrefix)) keys.push_back(write.key);
+  }
+  CO_ASSIGN_OR_RETURN(const uint64_t revision, co_await store_.commit(std::move(transaction)));
+  for (const std::string& key : keys)
+    known_revisions_[key] = std::max(known_revisions_[key], revision);
+  co_return revision;
 }
 
 Status HistoryGuard::stop_node(const Error& error) {
@@ -81,8 +124,9 @@ Task<Status> HistoryGuard::verify_history() {
   // The node has registered in the current generation, unless a recovery has begun since.
   const uint64_t generation_base = get_generation_base(options_.node.incarnation);
   if (known && known->term < generation_base) known.reset();
-  const Result<HistoryPosition> current =
-      co_await check_history(store_, known.value_or(HistoryPosition{}), "this node");
+  uint64_t term_revision = 0;
+  const Result<HistoryPosition> current = co_await check_history(
+      store_, known.value_or(HistoryPosition{}), "this node", &term_revision);
   if (!current) co_return stop_if_fenced(Failure(current.error()));
   // Every history contains the position of a worker that has seen no controller yet.
   if (!known || known->term == 0) CO_RETURN_IF_ERROR(co_await verify_cluster_uuid());
@@ -91,7 +135,9 @@ Task<Status> HistoryGuard::verify_history() {
         ErrorCode::kFenced, "etcd was replaced during this start: term={} incarnation={}",
         current->term, options_.node.incarnation));
   }
+  CO_RETURN_IF_ERROR(co_await check_revision({kTermKey, "", term_revision}, term_revision_));
   position_ = *current;
+  term_revision_ = term_revision;
   co_return stop_status_;
 }
 
@@ -106,7 +152,19 @@ Task<Status> HistoryGuard::verify_backup_position() {
   co_return {};
 }
 
+// A copy of the store has the cluster's identity, but nothing that was written after this start.
+Task<Status> HistoryGuard::verify_store_is_shared() {
+  if (is_store_shared_) co_return {};
+  const Status status =
+      co_await retry(runtime_, {50ms, 500ms, runtime_.get_time() + kRegistrationBackupTimeout},
+                     [this] { return check_backup_has_node(object_store_, options_.node); });
+  if (!status) log_error("object_store_unconfirmed", {{"error", status.error()}});
+  is_store_shared_ = status.has_value();
+  co_return status;
+}
+
 Task<Status> HistoryGuard::authorize_upload() {
+  if (!is_store_shared_) CO_RETURN_IF_ERROR(co_await sharing_check_.request_execution());
   if (checked_claim_count_ == claim_count_) co_return stop_status_;
   co_return co_await backup_check_.request_execution();
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "metadata/guarded_object_store.h"
 #include "metadata/history.h"
 #include "metadata/worker_context.h"
@@ -47,6 +49,8 @@ class HistoryGuard final : public MetadataStore {
   Task<> check_backup();
   Task<> poll_history();
   Task<Status> verify_cluster_uuid();
+  Task<Status> check_revision(KeyValue entry, uint64_t known_revision);
+  Task<Status> verify_store_is_shared();
   Task<Status> authorize_upload();
   Status stop_node(const Error& error);
 
@@ -60,10 +64,15 @@ class HistoryGuard final : public MetadataStore {
   bool is_backup_check_due_ = true;
   uint64_t claim_count_ = 0;
   uint64_t checked_claim_count_ = 0;
+  uint64_t term_revision_ = 0;  // Of position_.
+  absl::flat_hash_map<std::string, uint64_t>
+      known_revisions_;  // Of the pointers that it has written.
+  bool is_store_shared_ = options_.role == NodeRole::kController;
   Status stop_status_;
   CoalescedOperation verification_{runtime_, [this] { return verify_history(); }};
   CoalescedOperation saving_{runtime_, [this] { return write_position_file(); }};
   CoalescedOperation backup_check_{runtime_, [this] { return verify_backup_position(); }};
+  CoalescedOperation sharing_check_{runtime_, [this] { return verify_store_is_shared(); }};
   TaskGroup backup_task_;
   TaskGroup poll_task_;
 };

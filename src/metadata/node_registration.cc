@@ -61,16 +61,52 @@ Status check_identity(const DiskIdentity& identity, const NodeRegistration& regi
   return {};
 }
 
-// Returns an empty string if etcd has no cluster and may_create is false.
-Task<Result<std::string>> load_cluster_uuid(Runtime& runtime, MetadataStore& store,
-                                            bool may_create) {
+// Returns an empty record if etcd has no cluster and may_create is false.
+Task<Result<Stored<ClusterRecord>>> load_cluster(Runtime& runtime, MetadataStore& store,
+                                                 ObjectStore* object_store, bool may_create) {
   CO_ASSIGN_OR_RETURN(auto cluster, co_await load_record<ClusterRecord>(store, kClusterKey));
-  if (cluster.revision == 0 && may_create) {
-    cluster.record.uuid = generate_uuid(runtime);
-    CO_RETURN_IF_ERROR(co_await store.commit(
-        {{{kClusterKey, 0}}, {{kClusterKey, encode_record(cluster.record)}}}));
+  if (cluster.revision != 0 || !may_create) co_return cluster;
+  // After the read above, because a recovery can erase the keys at any time.
+  if (object_store != nullptr)
+    CO_RETURN_IF_ERROR(co_await check_cluster_backup(store, *object_store));
+  cluster.record.uuid = generate_uuid(runtime);
+  CO_ASSIGN_OR_RETURN(
+      cluster.revision,
+      co_await store.commit({{{kClusterKey, 0}}, {{kClusterKey, encode_record(cluster.record)}}}));
+  co_return cluster;
+}
+
+// `node remove` frees a name for every role.
+Task<Status> check_name_is_free(MetadataStore& store, NodeRecord previous, NodeRole role) {
+  CO_ASSIGN_OR_RETURN(const auto server,
+                      co_await load_record<ServerRecord>(store, make_server_key(previous.name)));
+  const Failure refusal =
+      make_error(ErrorCode::kInvalidArgument, "node name '{}' belongs to a {}, not a {}",
+                 previous.name, previous.role, role);
+  if (!server.record.is_lost || !server.record.is_draining ||
+      server.record.node.incarnation != previous.incarnation) {
+    co_return refusal;
   }
-  co_return cluster.record.uuid;
+  CO_ASSIGN_OR_RETURN(const auto databases,
+                      co_await load_records<DatabaseRecord>(store, kDatabasePrefix));
+  for (const auto& [database, revision] : databases) {
+    if (!database.is_deleted &&
+        std::ranges::count(database.list_workers(), previous.name, &WorkerId::node_name) != 0) {
+      co_return refusal;
+    }
+  }
+  co_return {};
+}
+
+// A node's start shows that this etcd is meant to be the cluster's. Until then the recovery has
+// changed nothing that a node of another etcd reads.
+Task<Status> join_recovery(MetadataStore& store, ObjectStore& object_store, TermRecord term) {
+  CO_ASSIGN_OR_RETURN(const auto marker, co_await store.get(kRecoveryKey));
+  if (!marker) co_return {};
+  CO_ASSIGN_OR_RETURN(const auto identity,
+                      co_await load_record<StoreIdentityRecord>(store, kStoreIdentityKey));
+  CO_RETURN_IF_ERROR(co_await check_store_identity(object_store, identity.record.object_name));
+  co_return co_await advance_backup_generation(object_store, std::move(term));
 }
 
 Task<Status> verify_object_store(Runtime& runtime, MetadataStore& store, ObjectStore& object_store,
@@ -115,17 +151,18 @@ Task<Result<NodeIdentity>> try_register_node(Runtime& runtime, MetadataStore& st
   const std::string key = make_node_key(registration.name);
   const auto worker_count = static_cast<uint32_t>(registration.worker_addresses.size());
   CO_ASSIGN_OR_RETURN(auto identity, co_await load_identity(disk, registration.data_directory));
+  CO_ASSIGN_OR_RETURN(const auto cluster,
+                      co_await load_cluster(runtime, store, registration.object_store, !identity));
+  const std::string& uuid = cluster.record.uuid;
   CO_ASSIGN_OR_RETURN(const auto term, co_await load_record<TermRecord>(store, kTermKey));
-  if (!identity && term.revision == 0 && registration.object_store != nullptr) {
-    CO_RETURN_IF_ERROR(co_await check_cluster_backup(store, *registration.object_store));
-  }
-  CO_ASSIGN_OR_RETURN(const auto uuid, co_await load_cluster_uuid(runtime, store, !identity));
   CO_ASSIGN_OR_RETURN(const auto previous, co_await load_record<NodeRecord>(store, key));
   if (previous.revision != 0 && previous.record.role != registration.role) {
-    co_return make_error(ErrorCode::kInvalidArgument, "node name '{}' belongs to a {}, not a {}",
-                         registration.name, previous.record.role, registration.role);
+    CO_RETURN_IF_ERROR(co_await check_name_is_free(store, previous.record, registration.role));
   }
   if (identity) CO_RETURN_IF_ERROR(check_identity(*identity, registration, uuid));
+  if (registration.object_store != nullptr) {
+    CO_RETURN_IF_ERROR(co_await join_recovery(store, *registration.object_store, term.record));
+  }
   CO_ASSIGN_OR_RETURN(const std::string store_identity_name,
                       co_await check_object_store(runtime, store, registration.object_store, uuid,
                                                   identity || previous.revision != 0));
@@ -149,7 +186,7 @@ Task<Result<NodeIdentity>> try_register_node(Runtime& runtime, MetadataStore& st
       .worker_addresses = registration.worker_addresses};
   CO_ASSIGN_OR_RETURN(
       const uint64_t revision,
-      co_await store.commit({{{key, previous.revision}},
+      co_await store.commit({{{key, previous.revision}, {kClusterKey, cluster.revision}},
                              {{key, encode_record(node)}, {kRegistrationKey, node.name}}}));
   co_return NodeIdentity{node.name, node.incarnation,   node.disk_uuid, worker_count, revision,
                          uuid,      store_identity_name};

@@ -5,8 +5,6 @@
 namespace pagestore {
 namespace {
 
-constexpr const char* kIdentityPrefix = "metadata/identity/";
-
 Failure make_wrong_store_error(std::string_view cause) {
   return make_error(ErrorCode::kInvalidArgument,
                     "the object store is not this cluster's: {}; all nodes must share one store, "
@@ -67,6 +65,13 @@ Task<Status> propose_store_identity(Runtime& runtime, MetadataStore& store,
 }
 
 }  // namespace
+
+Failure make_outdated_store_error(ErrorCode code, std::string_view missing_content) {
+  return make_error(code,
+                    "the object store may be an outdated copy of this cluster's: it lacks {}; all "
+                    "nodes must share one store, so check --object-store",
+                    missing_content);
+}
 
 Task<Result<StoreIdentityRecord>> write_store_identity(Runtime& runtime, ObjectStore& object_store,
                                                        std::string cluster_uuid) {

@@ -16,7 +16,20 @@ struct StoreIdentityRecord {
   std::string object_name;
 };
 
+constexpr const char* kIdentityPrefix = "metadata/identity/";
 constexpr const char* kStoreIdentityKey = "pagestore/object-store";
+
+// Names a cluster backup of the latest term that has stored one.
+struct BackupNameRecord {
+  static constexpr Format kFormat{"PSBN", 1};
+
+  std::string object_name;
+};
+
+constexpr const char* kBackupNameKey = "pagestore/backup-name";
+
+// For a store that has the identity object, but lacks what the controller has written since.
+[[nodiscard]] Failure make_outdated_store_error(ErrorCode code, std::string_view missing_content);
 
 // Writes a new identity object, which has no effect until etcd has the returned record.
 Task<Result<StoreIdentityRecord>> write_store_identity(Runtime& runtime, ObjectStore& object_store,

@@ -117,6 +117,8 @@ AccessRules create_rules() {
   add_rules<SetRetentionRequest, ReleaseLeaseRequest, GetWriterStatusRequest>(rules, {kAdmin});
   add_rules<MergeShardsRequest, ReleaseHeldLeaseRequest>(rules, {kAdmin});
   add_rules<BuildMergedShardRequest>(rules, {kNode});
+  add_rules<AnnounceWriterRequest>(rules, {kWrite});
+  add_rules<VerifyBackupsRequest>(rules, {kClusterAdmin});
   return rules;
 }
 

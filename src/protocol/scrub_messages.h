@@ -16,7 +16,8 @@ enum class FindingTarget : uint8_t {
   kManifest,
   kJournal,
   kArchive,
-  kPage,  // A key that failed verification.
+  kPage,    // A key that failed verification.
+  kBackup,  // Of the metadata. Only in the response to VerifyBackupsRequest.
 };
 
 // Corruption that a read, a background task or a scrub has detected.
@@ -49,6 +50,18 @@ struct ScrubRequest {
   DatabaseId database_id = DatabaseId::kNone;  // kNone selects every database.
   bool starts_pass = false;                    // Postpones a periodic pass that is running.
   uint64_t bytes_per_second = 0;               // Of that pass; 0 selects the worker's default.
+};
+
+// To the controller. Verifies and repairs the next few backups of the metadata.
+struct VerifyBackupsRequest {
+  static constexpr uint16_t kType = 410;
+  struct Response {
+    std::vector<Finding> findings;
+    DatabaseId last_id = DatabaseId::kNone;  // The next request's after_id; kNone at the end.
+  };
+
+  DatabaseId database_id = DatabaseId::kNone;  // kNone selects every database.
+  DatabaseId after_id = DatabaseId::kNone;     // kNone includes the cluster's backup.
 };
 
 }  // namespace pagestore

@@ -7,17 +7,6 @@ namespace {
 
 constexpr uint64_t kUnknownRetentionSeconds = 7ULL * 24 * 3600;
 
-void add_server_if_unknown(ServerTable& servers, const LogMemberRecord& member, NodeRole role) {
-  const WorkerId& worker = member.worker;
-  const auto [entry, is_new] = servers.try_emplace(worker.node_name);
-  if (!is_new) return;
-  entry->second = {.node = {.name = worker.node_name,
-                            .role = role,
-                            .disk_uuid = member.disk_uuid,
-                            .worker_addresses = std::vector<Address>(worker.worker_index + 1)},
-                   .is_lost = true};
-}
-
 bool is_disk_present(const ServerTable& servers, const LogMemberRecord& member) {
   const auto server = servers.find(member.worker.node_name);
   return server != servers.end() && !server->second.is_lost &&
@@ -37,11 +26,13 @@ std::vector<LogMemberRecord> list_voters(const StoredLog& log) {
   return voters;
 }
 
-size_t count_voters_without_copy(const std::vector<LogCopy>& copies) {
-  return std::ranges::count_if(list_voters(copies.front().log), [&](const LogMemberRecord& voter) {
-    return std::ranges::none_of(
+std::vector<LogMemberRecord> list_voters_without_copy(const std::vector<LogCopy>& copies) {
+  auto voters = list_voters(std::ranges::max_element(copies, {}, &LogCopy::get_end)->log);
+  std::erase_if(voters, [&](const LogMemberRecord& voter) {
+    return std::ranges::any_of(
         copies, [&](const LogCopy& copy) { return has_same_disk(copy.holder, voter); });
   });
+  return voters;
 }
 
 // The election decides which entries survive; the placement only has to list every voter of the
@@ -140,17 +131,17 @@ std::vector<PointerRecord> make_pointers(const DatabaseRecord& record, const Dat
 }
 
 // Returns nothing if the log is not needed.
-Result<std::optional<DatabaseRecord>> make_record_without_backup(
-    DatabaseId database_id, const std::vector<LogCopy>& copies) {
-  const StoredLog& log = copies.front().log;
-  if (log.writer_epoch == 0 || count_voters_without_copy(copies) > 1) return std::nullopt;
+Result<std::optional<DatabaseRecord>> make_record_without_backup(DatabaseId database_id,
+                                                                 const DatabaseSources& sources) {
+  const StoredLog& log = sources.copies.front().log;
+  const bool was_dropped = !has_enough_copies(sources.copies);
+  if (!sources.has_objects && (log.writer_epoch == 0 || was_dropped)) return std::nullopt;
   if (log.first_index > 1) {
     return make_error(ErrorCode::kCorruption,
                       "it has no readable backup, and its log is released up to first_index={}",
                       log.first_index);
   }
   return DatabaseRecord{.id = database_id,
-                        .name = fmt::format("recovered-{}", database_id),
                         .retention = {.window_seconds = kUnknownRetentionSeconds}};
 }
 
@@ -174,6 +165,21 @@ void add_unknown_servers(const DatabaseRecord& record, ServerTable& servers) {
 
 }  // namespace
 
+void add_server_if_unknown(ServerTable& servers, const LogMemberRecord& member, NodeRole role) {
+  const WorkerId& worker = member.worker;
+  const auto [entry, is_new] = servers.try_emplace(worker.node_name);
+  if (!is_new) return;
+  entry->second = {.node = {.name = worker.node_name,
+                            .role = role,
+                            .disk_uuid = member.disk_uuid,
+                            .worker_addresses = std::vector<Address>(worker.worker_index + 1)},
+                   .is_lost = true};
+}
+
+bool has_enough_copies(const std::vector<LogCopy>& copies) {
+  return !copies.empty() && list_voters_without_copy(copies).size() <= 1;
+}
+
 Result<std::optional<DatabasePlan>> plan_database(DatabaseId database_id, DatabaseSources sources,
                                                   uint64_t generation_base, ServerTable& servers) {
   std::vector<LogCopy>& copies = sources.copies;
@@ -181,7 +187,7 @@ Result<std::optional<DatabasePlan>> plan_database(DatabaseId database_id, Databa
   ASSIGN_OR_RETURN(const std::optional<DatabaseRecord> origin,
                    sources.backup
                        ? Result<std::optional<DatabaseRecord>>(sources.backup->decode_database())
-                       : make_record_without_backup(database_id, copies));
+                       : make_record_without_backup(database_id, sources));
   if (!origin) return std::nullopt;
   DatabasePlan plan{*origin};
   DatabaseRecord& record = plan.record;
@@ -193,7 +199,7 @@ Result<std::optional<DatabasePlan>> plan_database(DatabaseId database_id, Databa
   add_unknown_servers(record, servers);
   if (record.is_deleted) return plan;
   plan.pointers = make_pointers(record, sources.backup.value_or(DatabaseBackup{}), generation_base);
-  if (copies.empty() || count_voters_without_copy(copies) > 1) {
+  if (!has_enough_copies(copies)) {
     plan.warning = "too few copies of its log remain to elect a leader";
   } else if (!sources.backup) {
     plan.warning = "it has no readable backup, so its name and retention are lost";

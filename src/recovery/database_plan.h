@@ -21,6 +21,8 @@ struct LogCopy {
 struct DatabaseSources {
   std::optional<DatabaseBackup> backup;
   std::vector<LogCopy> copies;
+  // Without a readable backup: the store has objects that a deletion would have removed.
+  bool has_objects = false;
 };
 
 struct DatabasePlan {
@@ -33,9 +35,15 @@ struct DatabasePlan {
 // By name. A server that is not lost has reported its logs, if it is a log server.
 using ServerTable = std::map<std::string, ServerRecord>;
 
+// Adds the server of member as lost.
+void add_server_if_unknown(ServerTable& servers, const LogMemberRecord& member, NodeRole role);
+
+// Returns true if at most one voter of the longest copy has none.
+[[nodiscard]] bool has_enough_copies(const std::vector<LogCopy>& copies);
+
 // Returns nothing for a log that remains of a deleted database or of a failed creation. Every
 // counter of the result is at generation_base. Adds a lost server to servers for each unknown one
-// that the record names.
+// that the record names. A database without a backup has an empty name.
 Result<std::optional<DatabasePlan>> plan_database(DatabaseId database_id, DatabaseSources sources,
                                                   uint64_t generation_base, ServerTable& servers);
 

@@ -71,10 +71,15 @@ Task<Result<ClusterInventory>> load_inventory(MetadataStore& store,
   CO_ASSIGN_OR_RETURN(const auto nodes, co_await load_records<NodeRecord>(store, kNodePrefix));
   CO_ASSIGN_OR_RETURN(auto parts, co_await load_records<InventoryRecord>(store, kInventoryPrefix));
   ClusterInventory inventory{merge_servers(known_servers, nodes)};
-  for (const auto& [node, revision] : nodes) {
-    if (std::ranges::count(lost_names, node.name) == 0) continue;
-    co_return make_error(ErrorCode::kInvalidArgument, "--lost names {}, which has been started",
-                         node.name);
+  if (!lost_names.empty()) {
+    // A server that has registered may still be unable to read its journals.
+    ClusterInventory trial = inventory;
+    for (const std::string& name : add_reports(parts, trial)) {
+      if (std::ranges::count(lost_names, name) == 0) continue;
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "--lost names {}, which has been started and has reported its logs",
+                           name);
+    }
   }
   for (auto& [name, server] : inventory.servers) {
     server.is_lost |= std::ranges::count(lost_names, name) != 0;

@@ -4,12 +4,11 @@
 #include <set>
 
 #include "base/log.h"
-#include "base/parse_number.h"
 #include "metadata/store_identity.h"
-#include "recovery/inventory.h"
+#include "recovery/backup_sources.h"
 #include "recovery/quarantine_recovery.h"
 #include "runtime/concurrency.h"
-#include "runtime/synchronization.h"
+#include "runtime/retry.h"
 
 namespace pagestore::recovery {
 namespace {
@@ -45,12 +44,6 @@ Task<Status> erase_keys(MetadataStore& store, std::string prefix,
   co_return co_await commit_writes(store, std::move(deletions), std::move(conditions));
 }
 
-Task<Result<ClusterBackup>> load_required_backup(ObjectStore& object_store) {
-  Result<ClusterBackup> backup = co_await load_cluster_backup(object_store);
-  if (backup || backup.error().code != ErrorCode::kNotFound) co_return backup;
-  co_return make_error(ErrorCode::kNotFound, "{}; check --object-store", backup.error().message);
-}
-
 // Returns true if an unfinished recovery can be continued.
 Task<Result<bool>> check_target(MetadataStore& store, const ClusterBackup& backup,
                                 const RecoveryOptions& options) {
@@ -63,10 +56,13 @@ Task<Result<bool>> check_target(MetadataStore& store, const ClusterBackup& backu
                          "belongs to cluster_uuid={}; check --etcd and --object-store",
                          databases.entries.size(), cluster.record.uuid, backup.cluster_uuid);
   }
+  CO_ASSIGN_OR_RETURN(const auto marker, co_await store.get(kRecoveryKey));
+  CO_ASSIGN_OR_RETURN(const auto term, co_await load_record<TermRecord>(store, kTermKey));
+  // No node has joined that recovery yet.
+  if (marker && get_generation_base(term.record.term) > backup.position.term) co_return true;
   const auto position = co_await check_history(store, backup.position, "the object store");
   if (!position && position.error().code == ErrorCode::kFenced) co_return false;
   CO_RETURN_IF_ERROR(position);
-  CO_ASSIGN_OR_RETURN(const auto marker, co_await store.get(kRecoveryKey));
   if (marker || options.replaces_current_etcd) co_return marker.has_value();
   co_return make_error(ErrorCode::kConflict,
                        "etcd is at term={} transaction_count={}, and has every change that the "
@@ -74,46 +70,22 @@ Task<Result<bool>> check_target(MetadataStore& store, const ClusterBackup& backu
                        position->term, position->transaction_count);
 }
 
-// Keeps no manifest in memory, and skips a damaged backup.
-Task<Status> add_backup(ObjectStore& object_store, DatabaseId database_id,
-                        ClusterInventory& inventory) {
-  Result<DatabaseBackup> backup = co_await load_database_backup(object_store, database_id);
-  if (!backup) {
-    if (backup.error().code != ErrorCode::kCorruption) co_return Failure(backup.error());
-    log_warning("backup_damaged", {{"database_id", database_id}, {"error", backup.error()}});
-    co_return {};
-  }
-  for (DatabaseBackup::Shard& shard : backup->shards) shard.manifest = {};
-  inventory.databases[database_id].backup = std::move(*backup);
-  co_return {};
-}
-
-Task<Result<std::set<DatabaseId>>> list_backed_up_ids(ObjectStore& object_store) {
-  CO_ASSIGN_OR_RETURN(const auto objects, co_await object_store.list(kDatabaseBackupPrefix));
-  std::set<DatabaseId> ids;
-  for (const ObjectInfo& object : objects) {
-    const std::string_view path =
-        std::string_view(object.name).substr(std::string_view(kDatabaseBackupPrefix).size());
-    if (const auto number = parse_number<uint64_t>(path.substr(0, path.find('/')))) {
-      ids.insert(DatabaseId{*number});
-    }
-  }
-  co_return ids;
-}
-
-Task<Status> add_backups(Runtime& runtime, ObjectStore& object_store, ClusterInventory& inventory) {
-  CO_ASSIGN_OR_RETURN(const std::set<DatabaseId> ids, co_await list_backed_up_ids(object_store));
-  const std::vector<DatabaseId> database_ids(ids.begin(), ids.end());
-  co_return co_await run_concurrently(runtime, ids.size(), kConcurrentLoadCount, [&](size_t index) {
-    return add_backup(object_store, database_ids[index], inventory);
-  });
-}
-
-// A name is given again only after a deletion, which the older database's backup then lacks.
-void delete_superseded_databases(std::vector<DatabasePlan>& plans) {
+// Of databases with one name, the newest keeps it. The others were probably deleted or abandoned,
+// but only a backup proves a deletion.
+void assign_unique_names(std::vector<DatabasePlan>& plans) {
   std::set<std::string> names;
   for (auto plan = plans.rbegin(); plan != plans.rend(); ++plan) {
-    plan->record.is_deleted |= !names.insert(plan->record.name).second;
+    std::string& name = plan->record.name;
+    if (plan->record.is_deleted || name.empty() || names.insert(name).second) continue;
+    plan->warning += fmt::format("{}a newer database has its name {:?}",
+                                 plan->warning.empty() ? "" : "; ", std::exchange(name, ""));
+  }
+  for (auto& [record, pointers, warning] : plans) {
+    for (int number = 1; record.name.empty(); ++number) {
+      std::string name = fmt::format("recovered-{}", record.id);
+      if (number > 1) name += fmt::format("-{}", number);
+      if (names.insert(name).second) record.name = name;
+    }
   }
 }
 
@@ -133,8 +105,44 @@ Result<std::vector<DatabasePlan>> plan_databases(ClusterInventory& inventory,
     }
     if (*plan) plans.push_back(std::move(**plan));
   }
-  delete_superseded_databases(plans);
+  assign_unique_names(plans);
   return plans;
+}
+
+// A rebuilt backup may not name the servers to which a log has moved. They would drop their copies
+// if the recovery finished without them.
+Status check_logs_are_found(const ClusterInventory& inventory, const RecoveryOptions& options) {
+  for (const auto& [id, sources] : inventory.databases) {
+    if (has_enough_copies(sources.copies) ||
+        std::ranges::count(options.abandoned_database_ids, static_cast<uint64_t>(id)) != 0 ||
+        (sources.backup &&
+         sources.backup->decode_database().value_or(DatabaseRecord{}).is_deleted)) {
+      continue;
+    }
+    return make_error(ErrorCode::kUnavailable,
+                      "the list of log servers is lost, and database_id={} has log_copy_count={}; "
+                      "start every log server, or give the database up with --abandon",
+                      id, sources.copies.size());
+  }
+  return {};
+}
+
+Task<Result<ClusterInventory>> collect_sources(Runtime& runtime, MetadataStore& store,
+                                               ObjectStore& object_store, RecoveryOptions options) {
+  CO_ASSIGN_OR_RETURN(const ClusterBackup backup, co_await load_cluster_backup(object_store));
+  CO_ASSIGN_OR_RETURN(const auto term, co_await load_record<TermRecord>(store, kTermKey));
+  Retrier retrier(runtime, {200ms, 5s, runtime.get_time() + options.timeout});
+  while (true) {
+    CO_ASSIGN_OR_RETURN(ClusterInventory inventory,
+                        co_await collect_inventory(runtime, store, backup.servers, options));
+    // No former controller deletes after this. Normally a node has done it.
+    CO_RETURN_IF_ERROR(co_await advance_backup_generation(object_store, term.record));
+    CO_RETURN_IF_ERROR(co_await check_cluster_backup(store, object_store));
+    CO_RETURN_IF_ERROR(co_await add_backups(runtime, object_store, inventory));
+    const Status status = is_rebuilt(backup) ? check_logs_are_found(inventory, options) : Status();
+    if (status) co_return inventory;
+    if (!co_await retrier.wait_for_next_attempt()) co_return Failure(status.error());
+  }
 }
 
 // Replaces the leases that the backup can lack. It has its own holder, so that the release of
@@ -175,18 +183,25 @@ RecoveryReport make_report(uint64_t generation_base, const ClusterInventory& inv
 
 Task<Status> begin_recovery(Runtime& runtime, MetadataStore& store, ObjectStore& object_store,
                             RecoveryOptions options) {
-  CO_ASSIGN_OR_RETURN(ClusterBackup backup, co_await load_required_backup(object_store));
+  CO_ASSIGN_OR_RETURN(const auto source,
+                      co_await load_or_rebuild_cluster_backup(runtime, object_store));
+  const auto& [backup, damage] = source;
+  if (damage && damage->code == ErrorCode::kNotFound && !options.replaces_current_etcd) {
+    co_return make_error(
+        ErrorCode::kNotFound,
+        "{}, so etcd cannot be compared with it; check --object-store, or add --force",
+        damage->message);
+  }
   CO_ASSIGN_OR_RETURN(const bool is_running, co_await check_target(store, backup, options));
+  if (damage) {
+    log_warning("cluster_backup_rebuilt",
+                {{"error", *damage}, {"lost", "the draining and lost flags of servers"}});
+    CO_RETURN_IF_ERROR(co_await store_cluster_backup(object_store, backup, {}));
+  }
   if (is_running) co_return {};
-  const std::string previous_name = make_cluster_backup_name(backup.position);
   const uint64_t base = get_generation_base(backup.position.term) + kGenerationSpan;
   const TermRecord term{
       .term = base, .last_database_id = base, .term_id = runtime.get_random() | 1};
-  // The generation is used up before any node can see it. No former controller deletes after this.
-  backup.position = get_history_position(term);
-  CO_RETURN_IF_ERROR(co_await replace_backup(
-      object_store, ClusterBackup::kFormat, make_cluster_backup_name(backup.position),
-      encode_versioned(ClusterBackup::kFormat, backup), {{previous_name}}));
   CO_ASSIGN_OR_RETURN(const StoreIdentityRecord store_identity,
                       co_await write_store_identity(runtime, object_store, backup.cluster_uuid));
   // Running nodes stop, and no former node registers, from here until the last transaction.
@@ -202,11 +217,13 @@ Task<Status> begin_recovery(Runtime& runtime, MetadataStore& store, ObjectStore&
 
 Task<Result<RecoveryReport>> finish_recovery(Runtime& runtime, MetadataStore& store,
                                              ObjectStore& object_store, RecoveryOptions options) {
-  CO_ASSIGN_OR_RETURN(const ClusterBackup backup, co_await load_required_backup(object_store));
+  CO_ASSIGN_OR_RETURN(const auto identity,
+                      co_await load_record<StoreIdentityRecord>(store, kStoreIdentityKey));
+  if (identity.revision != 0) object_store.require_identity(identity.record.object_name);
   CO_ASSIGN_OR_RETURN(ClusterInventory inventory,
-                      co_await collect_inventory(runtime, store, backup.servers, options));
-  CO_RETURN_IF_ERROR(co_await add_backups(runtime, object_store, inventory));
-  const uint64_t base = get_generation_base(backup.position.term);
+                      co_await collect_sources(runtime, store, object_store, options));
+  CO_ASSIGN_OR_RETURN(const auto term, co_await load_record<TermRecord>(store, kTermKey));
+  const uint64_t base = get_generation_base(term.record.term);
   CO_ASSIGN_OR_RETURN(auto plans, plan_databases(inventory, base, options));
   for (DatabasePlan& plan : plans) renew_short_leases(plan.record, runtime.get_unix_time_ms());
   const DatabaseBackup empty_backup;

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "controller/term_context.h"
+#include "protocol/writer_messages.h"
+
+namespace pagestore {
+
+// Asks every log worker, because an idle writer stays connected to a leader that has left the log.
+// A worker that does not answer counts as having no connection.
+Task<Result<GetWriterStatusRequest::Response>> find_writer_connection(
+    const TermContext& context, GetWriterStatusRequest request);
+
+}  // namespace pagestore

@@ -1,0 +1,121 @@
+#include "recovery/backup_sources.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/log.h"
+#include "base/parse_number.h"
+#include "integrity/finding_log.h"
+#include "metadata/store_identity.h"
+#include "runtime/concurrency.h"
+
+namespace pagestore::recovery {
+namespace {
+
+constexpr size_t kConcurrentLoadCount = 32;
+
+Task<Status> add_backup(ObjectStore& object_store, DatabaseId database_id,
+                        DatabaseSources& sources) {
+  Result<DatabaseBackup> backup = co_await load_database_backup(object_store, database_id);
+  if (backup) {
+    for (DatabaseBackup::Shard& shard : backup->shards) shard.manifest = {};
+    sources.backup = std::move(*backup);
+    co_return {};
+  }
+  if (!is_damage(backup.error())) co_return Failure(backup.error());
+  log_warning("backup_damaged", {{"database_id", database_id}, {"error", backup.error()}});
+  CO_ASSIGN_OR_RETURN(const auto objects,
+                      co_await object_store.list(fmt::format("databases/{}/shards/", database_id)));
+  sources.has_objects = backup.error().code == ErrorCode::kCorruption || !objects.empty();
+  co_return {};
+}
+
+Task<Result<std::set<DatabaseId>>> list_backed_up_ids(ObjectStore& object_store) {
+  CO_ASSIGN_OR_RETURN(const auto objects, co_await object_store.list(kDatabaseBackupPrefix));
+  std::set<DatabaseId> ids;
+  for (const ObjectInfo& object : objects) {
+    const std::string_view path =
+        std::string_view(object.name).substr(std::string_view(kDatabaseBackupPrefix).size());
+    if (const auto number = parse_number<uint64_t>(path.substr(0, path.find('/')))) {
+      ids.insert(DatabaseId{*number});
+    }
+  }
+  co_return ids;
+}
+
+Result<std::string> find_cluster_uuid(const std::vector<ObjectInfo>& identities) {
+  std::set<std::string> uuids;
+  for (const ObjectInfo& object : identities) {
+    const std::string name = object.name.substr(object.name.rfind('/') + 1);
+    uuids.insert(name.substr(0, name.rfind('-')));
+  }
+  if (uuids.size() == 1) return *uuids.begin();
+  return make_error(ErrorCode::kNotFound, "{} names cluster_count={}", kIdentityPrefix,
+                    uuids.size());
+}
+
+// Returns the members of the logs, with incarnation 0.
+Task<Result<std::vector<ServerRecord>>> derive_log_servers(Runtime& runtime,
+                                                           ObjectStore& object_store) {
+  ClusterInventory inventory;
+  CO_RETURN_IF_ERROR(co_await add_backups(runtime, object_store, inventory));
+  for (const auto& [database_id, sources] : inventory.databases) {
+    if (!sources.backup) continue;
+    CO_ASSIGN_OR_RETURN(const DatabaseRecord database, sources.backup->decode_database());
+    for (const LogMemberRecord& member : database.log.members) {
+      if (!database.is_deleted)
+        add_server_if_unknown(inventory.servers, member, NodeRole::kLogServer);
+    }
+  }
+  std::vector<ServerRecord> servers;
+  servers.reserve(inventory.servers.size());
+  for (const auto& [name, server] : inventory.servers) servers.push_back({server.node});
+  co_return servers;
+}
+
+}  // namespace
+
+Task<Result<ClusterBackupSource>> load_or_rebuild_cluster_backup(Runtime& runtime,
+                                                                 ObjectStore& object_store) {
+  const Result<ClusterBackup> stored = co_await load_cluster_backup(object_store);
+  if (stored) co_return ClusterBackupSource{*stored};
+  if (!is_damage(stored.error())) co_return Failure(stored.error());
+  CO_ASSIGN_OR_RETURN(const auto identities, co_await object_store.list(kIdentityPrefix));
+  const Result<std::string> uuid = find_cluster_uuid(identities);
+  if (!uuid) {
+    co_return make_error(stored.error().code, "{}, and {}; check --object-store",
+                         stored.error().message, uuid.error().message);
+  }
+  // Each recovery has written one more identity object, so their count bounds the generation.
+  ClusterBackup backup{*uuid, {.term = (identities.size() - 1) * kGenerationSpan}};
+  CO_ASSIGN_OR_RETURN(const auto objects,
+                      co_await list_backups(object_store, kClusterBackupPrefix));
+  if (!objects.empty()) {
+    CO_ASSIGN_OR_RETURN(backup.position, parse_cluster_backup_name(objects.back().name));
+  }
+  CO_ASSIGN_OR_RETURN(backup.servers, co_await derive_log_servers(runtime, object_store));
+  co_return ClusterBackupSource{std::move(backup), stored.error()};
+}
+
+bool is_rebuilt(const ClusterBackup& backup) {
+  return std::ranges::all_of(
+      backup.servers, [](const ServerRecord& server) { return server.node.incarnation == 0; });
+}
+
+Task<Status> add_backups(Runtime& runtime, ObjectStore& object_store, ClusterInventory& inventory) {
+  CO_ASSIGN_OR_RETURN(std::set<DatabaseId> ids, co_await list_backed_up_ids(object_store));
+  for (const auto& [database_id, sources] : inventory.databases) ids.insert(database_id);
+  const std::vector<DatabaseId> database_ids(ids.begin(), ids.end());
+  CO_RETURN_IF_ERROR(
+      co_await run_concurrently(runtime, ids.size(), kConcurrentLoadCount, [&](size_t index) {
+        return add_backup(object_store, database_ids[index],
+                          inventory.databases[database_ids[index]]);
+      }));
+  // Nothing can be recovered of these, and their objects are left alone.
+  std::erase_if(inventory.databases, [](const auto& entry) {
+    return !entry.second.backup && entry.second.copies.empty();
+  });
+  co_return {};
+}
+
+}  // namespace pagestore::recovery

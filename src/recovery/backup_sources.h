@@ -1,0 +1,23 @@
+// Reads the backups for a recovery, and replaces a cluster backup that cannot be read.
+#pragma once
+
+#include "recovery/inventory.h"
+
+namespace pagestore::recovery {
+
+struct ClusterBackupSource {
+  ClusterBackup backup;
+  // If set, backup is not stored yet. It was derived from object names and the databases' backups.
+  std::optional<Error> damage;
+};
+
+Task<Result<ClusterBackupSource>> load_or_rebuild_cluster_backup(Runtime& runtime,
+                                                                 ObjectStore& object_store);
+
+// Returns true if the list of servers was derived, and can therefore lack log servers.
+[[nodiscard]] bool is_rebuilt(const ClusterBackup& backup);
+
+// Adds what the object store has of each database, without the manifests.
+Task<Status> add_backups(Runtime& runtime, ObjectStore& object_store, ClusterInventory& inventory);
+
+}  // namespace pagestore::recovery

@@ -1,0 +1,41 @@
+"""`database delete` without --force, for writers that are idle when the log's servers change."""
+
+import pytest
+
+from tests.faults.recovering import SMALL_CLUSTER
+from tests.support.cluster import wait_until
+from tests.support.wal_generator import WalGenerator
+
+
+def assert_deletion_is_refused(cluster):
+    assert b"has a live writer" in cluster.run("database", "delete", "db", check=False).stderr
+
+
+@pytest.mark.parametrize("change", ["drain", "restart"])
+def test_idle_writer_is_found_after_its_first_leader_is_gone(start_cluster, create_client, change):
+    cluster = start_cluster(*SMALL_CLUSTER, "--log-servers=4")
+    cluster.run("database", "create", "db", "--shards=1")
+    with create_client(cluster) as client:
+        writer, wal = client.open_database("db").open_writer(), WalGenerator()
+        writer.append(wal.make_chunk())
+        leader = cluster.show_database("db")["log"]["leader"]
+        if change == "drain":
+            cluster.run("node", "drain", leader)
+        else:
+            cluster.restart_node(leader)
+            writer.append(wal.make_chunk())
+        assert_deletion_is_refused(cluster)
+    wait_until(
+        lambda: cluster.run("database", "delete", "db", check=False).returncode == 0,
+        "the closed connection is noticed",
+    )
+
+
+def test_follower_that_has_received_no_record_is_found(start_cluster, tmp_path):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    cluster.run("database", "create", "db", "--shards=1")
+    follower = cluster.start_command(
+        "wal", "follow", "db", "--startup-timeout=300", f"--source=host={tmp_path}"
+    )
+    assert any("streaming_retried" in line for line in follower.stderr)
+    assert_deletion_is_refused(cluster)

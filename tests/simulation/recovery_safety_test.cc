@@ -1,0 +1,158 @@
+// Recoveries, copies of etcd and copies of the object store, at chosen moments.
+#include <gmock/gmock.h>
+
+#include "metadata/backup.h"
+#include "metadata/node_registration.h"
+#include "postgres/wal_test_support.h"
+#include "protocol/retention_messages.h"
+#include "tests/simulation/metadata_loss.h"
+#include "tests/simulation/small_cluster_fixture.h"
+
+namespace pagestore::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+// Erases the keys that a recovery erases first, before the read with the given number.
+class ErasingMetadataStore final : public MetadataStore {
+ public:
+  ErasingMetadataStore(MetadataStore& store, int read_number)
+      : store_(store), remaining_read_count_(read_number) {}
+
+  Task<Result<std::optional<KeyValue>>> get(std::string key) override {
+    if (--remaining_read_count_ == 0) {
+      CO_RETURN_IF_ERROR(co_await store_.commit({.writes = {{kTermKey}, {kClusterKey}}}));
+    }
+    co_return co_await store_.get(std::move(key));
+  }
+  Task<Result<Snapshot>> list(std::string prefix) override { return store_.list(prefix); }
+  Task<Result<uint64_t>> commit(Transaction transaction) override {
+    return store_.commit(std::move(transaction));
+  }
+
+ private:
+  MetadataStore& store_;
+  int remaining_read_count_;
+};
+
+class RecoverySafetyTest : public SmallClusterFixture {
+ protected:
+  RecoverySafetyTest() {
+    start_cluster();
+    database = simulator.run_task(client->create_database({.name = "a", .shard_count = 1})).value();
+    writer = simulator.run_task(database->open_writer()).value();
+    CHECK(simulator.run_task(writer->append(ImportEnd{wal_writer.get_cursor()})));
+    append_insert();
+    simulator.run_for(5s);
+  }
+
+  void append_insert() {
+    const Lsn start_lsn = wal_writer.get_cursor().end_lsn;
+    append_record(wal_writer, postgres::test_support::make_insert(0, 1, "row"));
+    CHECK(simulator.run_task(writer->append(WalChunk{start_lsn, wal_writer.take_chunk()})));
+  }
+  bool flush_shard() {
+    simulator.run_for(5s);
+    return simulator
+        .run_task(endpoint->call(get_server("shard").get_address(),
+                                 FlushShardRequest{kDatabaseId, ShardId{1}}, 30s))
+        .has_value();
+  }
+  SimulatedServer& get_server(const std::string& name) {
+    return *std::ranges::find(servers, name, &SimulatedServer::get_name);
+  }
+  std::string get_stop_message(const std::string& name) {
+    return get_server(name).get_stop_cause().value_or(Error{}).message;
+  }
+  recovery::RecoveryReport lose_and_recover_etcd() {
+    std::vector<SimulatedServer*> pointers;
+    for (SimulatedServer& server : servers) {
+      server.crash(CrashKind::kProcessKill);
+      pointers.push_back(&server);
+    }
+    restore_metadata(simulator, {}, false);
+    for (SimulatedServer& server : servers) server.start();
+    return recover_metadata(simulator, simulator.add_node("operator"), pointers).value();
+  }
+
+  static constexpr DatabaseId kDatabaseId{1};
+  MetadataStoreState& etcd = simulator.get_metadata_store_state();
+  ObjectStoreState& object_store = simulator.get_object_store_state();
+  postgres::WalWriter wal_writer{postgres::make_initial_cursor()};
+  std::unique_ptr<Database> database;
+  std::unique_ptr<Writer> writer;
+};
+
+TEST_F(RecoverySafetyTest, EmptyDiskGetsNoNewClusterUuidWhileRecoveryErasesEtcd) {
+  for (SimulatedServer& server : servers) server.crash(CrashKind::kProcessKill);
+  simulator.run_for(1s);
+  const auto entries = etcd.entries;
+  // A node whose name is known does not wait for a slow object store.
+  object_store.faults.min_latency = object_store.faults.max_latency = 2s;
+  for (int read_number = 1; read_number <= 8; ++read_number) {
+    SCOPED_TRACE(read_number);
+    SimulatedNode& node = simulator.add_node(fmt::format("host{}", read_number));
+    const NodeRegistration registration{"shard",     NodeRole::kShardServer,  "", "/data",
+                                        {"shard:1"}, &node.get_object_store()};
+    ErasingMetadataStore store(node.get_metadata_store(), read_number);
+    std::ignore = simulator.run_task(register_node(node.get_runtime(), store, registration));
+    etcd.entries = entries;
+    const auto identity = simulator.run_task(
+        register_node(node.get_runtime(), node.get_metadata_store(), registration));
+    EXPECT_TRUE(identity) << identity.error().message;
+  }
+}
+
+TEST_F(RecoverySafetyTest, DeletionThatTwoLogServersHaveMissedSurvivesRecovery) {
+  for (const char* name : {"log2", "log3"}) get_server(name).crash(CrashKind::kProcessKill);
+  ASSERT_TRUE(simulator.run_task(client->call_controller(DeleteDatabaseRequest{kDatabaseId})));
+  simulator.run_for(5min);
+  EXPECT_TRUE(lose_and_recover_etcd().databases.empty());
+  simulator.run_for(5min);
+  EXPECT_THAT(object_store.objects,
+              testing::Each(testing::Key(testing::Not(HasSubstr("databases/")))));
+}
+
+TEST_F(RecoverySafetyTest, ReusedNameImpliesThatTheDeletionIsInTheBackup) {
+  object_store.faults.is_unavailable = true;
+  EXPECT_FALSE(simulator.run_task(client->call_controller(DeleteDatabaseRequest{kDatabaseId})));
+  simulator.run_for(5min);  // The cleanup is now retried once a minute.
+  object_store.faults.is_unavailable = false;
+  ASSERT_TRUE(simulator.run_task(client->create_database({.name = "a", .shard_count = 1})));
+  EXPECT_EQ(lose_and_recover_etcd().databases.size(), 1);
+}
+
+TEST_F(RecoverySafetyTest, RunningNodesStopOnACopyOfEtcdWithLowerRevisions) {
+  etcd.revision = 0;
+  for (auto& [key, entry] : etcd.entries) entry.revision = ++etcd.revision;
+  etcd.faults.is_unavailable = true;
+  simulator.run_for(5s);
+  etcd.faults.is_unavailable = false;
+  simulator.run_for(10s);
+  for (SimulatedServer& server : servers) {
+    EXPECT_THAT(get_stop_message(server.get_name()), HasSubstr("restored or copied"));
+    server.crash(CrashKind::kProcessKill);
+    server.start();
+  }
+  append_insert();
+  EXPECT_TRUE(flush_shard());
+}
+
+TEST_F(RecoverySafetyTest, PrimaryStopsIfEtcdHasLostOnlyItsPublications) {
+  ASSERT_TRUE(flush_shard());
+  get_server("controller").crash(CrashKind::kProcessKill);
+  simulator.run_for(1s);
+  const MetadataStoreState snapshot = etcd;
+  append_insert();
+  ASSERT_TRUE(flush_shard());
+  restore_metadata(simulator, snapshot, false);
+  append_insert();
+  EXPECT_FALSE(flush_shard());
+  EXPECT_THAT(get_stop_message("shard"), HasSubstr("restored or copied"));
+  get_server("shard").crash(CrashKind::kProcessKill);
+  for (const char* name : {"controller", "shard"}) get_server(name).start();
+  EXPECT_TRUE(flush_shard());
+}
+
+}  // namespace
+}  // namespace pagestore::simulation
