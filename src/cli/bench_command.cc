@@ -1,4 +1,5 @@
 #include "cli/client_command.h"
+#include "cli/print_text.h"
 #include "tools/bench/report.h"
 #include "tools/bench/wal_export.h"
 
@@ -86,7 +87,7 @@ class BenchCommand : public Command {
     if (scales_to_machine_) {
       ASSIGN_OR_RETURN(const auto machine, bench::measure_machine(options.cluster_directory));
       scale_ *= bench::compute_machine_scale(workload, machine);
-      fmt::print(stderr, "scale {:.3g} for {} cores, {} GiB of memory and {} GiB of free disk\n",
+      print_text(stderr, "scale {:.3g} for {} cores, {} GiB of memory and {} GiB of free disk\n",
                  scale_, machine.core_count, machine.memory_bytes / kGiB,
                  machine.free_disk_bytes / kGiB);
     }

@@ -3,6 +3,8 @@
 #include <cstdio>
 #include <nlohmann/json.hpp>
 
+#include "cli/print_text.h"
+
 namespace pagestore {
 namespace {
 
@@ -18,9 +20,9 @@ Status GlobalOptions::require_cluster_directory() const {
 void GlobalOptions::print_result(const Json& document, std::string_view text) const {
   has_printed_result = true;
   if (prints_json) {
-    fmt::print("{}\n", document.dump(2, ' ', false, Json::error_handler_t::replace));
+    print_text(stdout, "{}\n", document.dump(2, ' ', false, Json::error_handler_t::replace));
   } else if (!text.empty()) {
-    fmt::print("{}{}", text, text.ends_with('\n') ? "" : "\n");
+    print_text(stdout, "{}{}", text, text.ends_with('\n') ? "" : "\n");
   }
   std::fflush(stdout);
 }
@@ -31,7 +33,7 @@ std::vector<CommandDefinition>& get_command_definitions() {
 }
 
 void print_failure(const GlobalOptions& options, const Error& error) {
-  fmt::print(stderr, "pagestore: {}\n", error);
+  print_text(stderr, "pagestore: {}\n", error);
   if (has_printed_result) return;
   const Json details{{"code", get_error_name(error.code)}, {"message", error.message}};
   options.print_result({{"error", details}}, "");

@@ -11,6 +11,7 @@
 
 #include "cli/command.h"
 #include "cli/config_file.h"
+#include "cli/print_text.h"
 #include "wal_source/replication_connection.h"
 
 namespace pagestore {
@@ -138,7 +139,7 @@ class CommandLine {
     Status usage = command.accepts_config_file() ? load_configuration(selected) : Status();
     if (usage) usage = command.check_usage(options_);
     if (!usage) {
-      fmt::print(stderr, "{}\nRun with --help for more information.\n", usage.error().message);
+      print_text(stderr, "{}\nRun with --help for more information.\n", usage.error().message);
       return kUsageStatus;
     }
     if (only_checks_config_) {
@@ -233,7 +234,10 @@ int run_command_line(int argument_count, char** arguments) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("pagestore"));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l [%t] %v", spdlog::pattern_time_type::utc);
   spdlog::cfg::load_env_levels();
-  return CommandLine().run(argument_count, arguments);
+  const int exit_status = CommandLine().run(argument_count, arguments);
+  if (exit_status != 0 || std::ferror(stdout) == 0) return exit_status;
+  print_text(stderr, "pagestore: cannot write the result to standard output\n");
+  return EXIT_FAILURE;
 }
 
 }  // namespace pagestore

@@ -4,6 +4,7 @@
 
 #include "admin/server_operations.h"
 #include "cli/client_command.h"
+#include "cli/print_text.h"
 #include "cli/progress.h"
 #include "cli/text_table.h"
 
@@ -94,7 +95,7 @@ class ConfirmCommand final : public ClientCommand {
       CO_ASSIGN_OR_RETURN(const auto servers,
                           co_await context.client.call_controller(ListServersRequest{}));
       if (std::ranges::count(servers, name_, &ServerSummary::name) == 0) {
-        fmt::print(stderr, "Waiting for a log or shard server to register as {:?}\n", name_);
+        print_text(stderr, "Waiting for a log or shard server to register as {:?}\n", name_);
       }
     }
     CO_RETURN_IF_ERROR(

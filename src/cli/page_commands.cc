@@ -8,6 +8,7 @@
 #include "cli/database_command.h"
 #include "cli/shard_table.h"
 #include "cli/text_table.h"
+#include "postgres/wal_format.h"
 
 namespace pagestore {
 namespace {
@@ -38,6 +39,12 @@ class ForkCommand : public DatabaseCommand {
     if (!lsn_) {
       CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database.get_log_status());
       lsn_ = log.commit_position.lsn;
+    } else if (const Lsn page_lsn = *lsn_ - lsn_->value % postgres::kWalPageSize;
+               *lsn_ == page_lsn + sizeof(postgres::WalPageHeader) ||
+               *lsn_ == page_lsn + sizeof(postgres::WalSegmentHeader)) {
+      // If its last record ends with a page, PostgreSQL reports the LSN after the next page header.
+      const Result<LogStatus> log = co_await database.get_log_status();
+      if (log && log->commit_position.lsn == page_lsn) lsn_ = page_lsn;
     }
     co_return co_await read_at(context.options, database, *lsn_);
   }

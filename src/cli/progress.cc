@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include "cli/print_text.h"
+
 namespace pagestore {
 
 using namespace std::chrono_literals;
@@ -16,7 +18,7 @@ ProgressReporter::ProgressReporter(std::string label, Unit unit, uint64_t total_
 ProgressReporter::~ProgressReporter() {
   if (!has_printed_) return;
   print_line(Clock::now());
-  if (is_terminal_) fmt::print(stderr, "\n");
+  if (is_terminal_) print_text(stderr, "\n");
 }
 
 void ProgressReporter::add_completed(uint64_t count) {
@@ -40,7 +42,7 @@ void ProgressReporter::print_line(Clock::time_point now) {
   const double elapsed_seconds = std::chrono::duration<double>(now - start_time_).count();
   line += fmt::format(", {}/s", format_count(completed / elapsed_seconds));
   // The escape sequence erases the rest of the previous line.
-  fmt::print(stderr, "{}{}{}", is_terminal_ ? "\r" : "", line, is_terminal_ ? "\x1b[K" : "\n");
+  print_text(stderr, "{}{}{}", is_terminal_ ? "\r" : "", line, is_terminal_ ? "\x1b[K" : "\n");
   has_printed_ = true;
   print_time_ = now;
 }

@@ -2,6 +2,7 @@
 
 #include "cli/append_pipeline.h"
 #include "cli/database_command.h"
+#include "cli/print_text.h"
 #include "cli/progress.h"
 #include "wal_source/segment_reader.h"
 
@@ -126,7 +127,7 @@ class WalAppendCommand : public DatabaseCommand {
   void print_summary(const GlobalOptions& options, const SegmentReader& reader) const {
     Json document{{"end_lsn", to_string(end_lsn_)}, {"record_count", record_count_}};
     if (const std::string& torn_tail = reader.get_torn_tail(); !torn_tail.empty()) {
-      fmt::print(stderr, "The torn record at the end of the WAL is not appended: {}\n", torn_tail);
+      print_text(stderr, "The torn record at the end of the WAL is not appended: {}\n", torn_tail);
       document["torn_tail"] = torn_tail;
     }
     options.print_result(
