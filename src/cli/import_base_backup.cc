@@ -73,20 +73,34 @@ Task<> wait_until_time_is_restorable(Runtime& runtime, postgres::Checkpoint chec
   co_await sleep_for(runtime, (kMaxWaitMs - std::clamp<int64_t>(age_ms, 0, kMaxWaitMs)) * 1ms);
 }
 
+Status check_slru_pages(const postgres::BaseBackupReader& reader,
+                        const std::optional<postgres::Checkpoint>& start_checkpoint) {
+  // pg_control is copied last, so it can have a later checkpoint than the backup's start.
+  const postgres::ControlFile& control_file = reader.get_control_file();
+  const postgres::Checkpoint checkpoint = start_checkpoint.value_or(control_file.checkpoint);
+  if (checkpoint.redo_lsn != reader.get_label().start_lsn) return {};
+  return postgres::check_current_slru_pages(reader.get_directory(), checkpoint,
+                                            control_file.parameters.tracks_commit_timestamps != 0);
+}
+
+// Reads the checkpoint from the server's WAL if pg_control has a later one.
+Status check_streamed_slru_pages(const postgres::BaseBackupReader& reader,
+                                 const std::string& conninfo) {
+  if (reader.get_control_file().checkpoint_lsn == reader.get_label().checkpoint_lsn) {
+    return check_slru_pages(reader, std::nullopt);
+  }
+  ASSIGN_OR_RETURN(const postgres::Checkpoint checkpoint,
+                   wal_source::receive_start_checkpoint(conninfo, reader, check_stop_request));
+  return check_slru_pages(reader, checkpoint);
+}
+
 }  // namespace
 
 Result<OpenedBackup> open_base_backup(const std::filesystem::path& directory) {
   ASSIGN_OR_RETURN(auto reader, wal_source::open_backup_directory(directory, check_stop_request));
   ASSIGN_OR_RETURN(const auto wal, wal_source::verify_backup_wal(reader));
   if (wal && !reader.has_manifest()) reader.set_consistent_lsn(wal->end_lsn);
-  // pg_control is copied last, so it can have a later checkpoint than the backup's start.
-  const postgres::ControlFile& control_file = reader.get_control_file();
-  const postgres::Checkpoint checkpoint =
-      wal && wal->start_checkpoint ? *wal->start_checkpoint : control_file.checkpoint;
-  if (checkpoint.redo_lsn == reader.get_label().start_lsn) {
-    RETURN_IF_ERROR(postgres::check_current_slru_pages(
-        reader.get_directory(), checkpoint, control_file.parameters.tracks_commit_timestamps != 0));
-  }
+  RETURN_IF_ERROR(check_slru_pages(reader, wal ? wal->start_checkpoint : std::nullopt));
   return OpenedBackup{std::make_shared<postgres::BaseBackupReader>(std::move(reader)),
                       wal.has_value()};
 }
@@ -100,6 +114,8 @@ Task<Status> import_base_backup(Runtime& runtime, Database& database, OpenedBack
   const Lsn lsn = reader.get_cursor().end_lsn;
   if (reader.is_streaming()) {  // The other files are complete only after the last page.
     CO_RETURN_IF_ERROR(co_await import_pages(runtime, pipeline, progress, lsn, backup.reader));
+    CO_RETURN_IF_ERROR(co_await run_offloaded(
+        runtime, [backup] { return check_streamed_slru_pages(*backup.reader, backup.conninfo); }));
   }
   const postgres::WalCursor cursor = reader.get_cursor();
   CO_ASSIGN_OR_RETURN(auto opened_state, postgres::BackupStateReader::open(reader));
@@ -127,7 +143,9 @@ Task<Status> import_from_server(Runtime& runtime, Database& database, std::strin
   Status status = reader.map([](const auto& /*value*/) {});
   if (status) {
     status = co_await import_base_backup(
-        runtime, database, {std::make_shared<postgres::BaseBackupReader>(std::move(*reader))});
+        runtime, database,
+        {.reader = std::make_shared<postgres::BaseBackupReader>(std::move(*reader)),
+         .conninfo = conninfo});
   }
   if (!status) slot.drop_created_slot();
   co_return status;

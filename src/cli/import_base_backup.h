@@ -8,6 +8,7 @@ namespace pagestore {
 struct OpenedBackup {
   std::shared_ptr<postgres::BaseBackupReader> reader;
   bool has_wal = false;  // Its pg_wal reaches its consistency point.
+  std::string conninfo;  // Of the server, if reader is streaming.
 };
 
 // Makes every check that does not need the content of relation files.

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "log/legacy_hint_logging.h"
 
 namespace pagestore {
 namespace {
@@ -220,9 +221,10 @@ Task<Result<std::vector<StoredEntry>>> read_journal_entries(ReplicaPtr replica,
   co_return entries;
 }
 
-Task<Result<std::vector<LogEntryPtr>>> read_committed_entries(ReplicaPtr replica,
-                                                              uint64_t first_index,
-                                                              size_t max_bytes) {
+namespace {
+
+Task<Result<std::vector<LogEntryPtr>>> read_stored_entries(ReplicaPtr replica, uint64_t first_index,
+                                                           size_t max_bytes) {
   CO_RETURN_IF_ERROR(check_not_released(*replica, first_index));
   const uint64_t commit_index = replica->get_commit_index();
   if (first_index > commit_index) co_return std::vector<LogEntryPtr>();
@@ -244,6 +246,38 @@ Task<Result<std::vector<LogEntryPtr>>> read_committed_entries(ReplicaPtr replica
   if (compressed_bytes <= environment.options.max_inline_bytes) co_return decode_entries(*payloads);
   co_return co_await run_offloaded(
       environment.runtime, [payloads = std::move(*payloads)] { return decode_entries(payloads); });
+}
+
+// Returns a cursor whose hint logging is that after entry.
+Task<Result<postgres::WalCursor>> find_end_cursor(ReplicaPtr replica, LogEntryPtr entry) {
+  const uint64_t index = entry->position.index;
+  if (index >= replica->get_base_index() && index <= replica->get_commit_index()) {
+    co_return replica->get_state(index).tail.cursor;
+  }
+  if (!may_need_legacy_hint_logging(*entry) ||
+      !co_await run_offloaded(replica->get_environment().runtime,
+                              [entry] { return enables_wal_log_hints(*entry); })) {
+    co_return entry->start_cursor;
+  }
+  CO_ASSIGN_OR_RETURN(const auto next_entries, co_await read_stored_entries(replica, index + 1, 1));
+  if (!next_entries.empty()) co_return next_entries.front()->start_cursor;
+  co_return make_error(ErrorCode::kUnavailable, "the replica has left the log");
+}
+
+}  // namespace
+
+Task<Result<std::vector<LogEntryPtr>>> read_committed_entries(ReplicaPtr replica,
+                                                              uint64_t first_index,
+                                                              size_t max_bytes) {
+  CO_ASSIGN_OR_RETURN(auto entries, co_await read_stored_entries(replica, first_index, max_bytes));
+  if (entries.empty()) co_return entries;
+  CO_ASSIGN_OR_RETURN(const auto end_cursor, co_await find_end_cursor(replica, entries.back()));
+  for (size_t index = 0; index < entries.size(); ++index) {
+    entries[index] = apply_legacy_hint_logging(
+        std::move(entries[index]),
+        index + 1 < entries.size() ? entries[index + 1]->start_cursor : end_cursor);
+  }
+  co_return entries;
 }
 
 Task<Result<Buffer>> read_payload_for_peer(ReplicaPtr replica, LogPosition position) {

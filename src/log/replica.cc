@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "log/legacy_hint_logging.h"
 
 namespace pagestore {
 namespace {
@@ -212,8 +213,9 @@ void Replica::store_entry(const StoredEntry& entry) {
 
 void Replica::announce_entry(const Buffer& payload) {
   if (environment_.observer == nullptr) return;
-  const LogEntryPtr entry = decode_entry(payload).value_or(nullptr);
+  LogEntryPtr entry = decode_entry(payload).value_or(nullptr);
   if (!entry || find_slot(entry->position) == nullptr) return;
+  entry = apply_legacy_hint_logging(entry, get_state(entry->position.index).tail.cursor);
   if (entry->position.index > commit_index_) announced_entries_[entry->position.index] = entry;
   environment_.observer->on_append(database_id_, entry);
 }
@@ -292,7 +294,7 @@ void Replica::advance_commit_index(uint64_t index) {
     Result<LogEntryPtr> entry =
         announced != announced_entries_.end() ? announced->second : decode_entry(payload);
     if (!entry) break;
-    entries.push_back(std::move(*entry));
+    entries.push_back(apply_legacy_hint_logging(std::move(*entry), get_state(index).tail.cursor));
   }
   announced_entries_.erase(announced_entries_.begin(),
                            announced_entries_.upper_bound(commit_index_));

@@ -1,10 +1,13 @@
 #include "postgres/base_backup.h"
 
 #include <algorithm>
-#include <regex>
 #include <set>
+#include <sstream>
 
 #include "base/log.h"
+#include "base/parse_number.h"
+#include "postgres/backup_configuration.h"
+#include "postgres/backup_paths.h"
 #include "postgres/backup_recovery.h"
 #include "postgres/backup_verification.h"
 #include "postgres/page.h"
@@ -18,6 +21,8 @@ namespace fs = std::filesystem;
 
 // Far more than concurrent writes tear; bounds the memory for a backup that is damaged throughout.
 constexpr size_t kMaxInvalidPageCount = 100'000;
+// A GiST build gives its pages this LSN until it logs them. Other builds leave 0.
+constexpr Lsn kMaxUnloggedLsn{1};
 
 Status check_backup_format(const fs::path& directory) {
   ASSIGN_OR_RETURN(const std::vector<std::string> names, list_file_names(directory));
@@ -65,16 +70,21 @@ Status check_control_file(const ControlFile& control_file, const BackupLabel& la
 Status check_tablespace_links(const fs::path& directory) {
   const Result<Bytes> map = read_whole_file(directory / "tablespace_map");
   if (!map) return {};
-  const std::string text(to_text(*map));
-  const std::regex entry_pattern("(?:^|\n)([0-9]+) ");
-  for (std::sregex_iterator entry(text.begin(), text.end(), entry_pattern), end; entry != end;
-       ++entry) {
-    const fs::path link = directory / "pg_tblspc" / entry->str(1);
+  std::istringstream lines{std::string(to_text(*map))};
+  for (std::string line; std::getline(lines, line);) {
+    const size_t digit_count = line.find_first_not_of("0123456789");
+    if (digit_count == 0 || digit_count == std::string::npos || line[digit_count] != ' ') continue;
+    const auto oid = parse_number<uint32_t>(line.substr(0, digit_count));
+    if (!oid) {
+      return make_error(ErrorCode::kCorruption, "tablespace_map has an OID of digit_count={}",
+                        digit_count);
+    }
+    const fs::path link = directory / "pg_tblspc" / std::to_string(*oid);
     if (std::error_code error; !fs::exists(link, error)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "tablespace_map lists tablespace {}, but {} is missing; link it to the "
                         "extracted tablespace",
-                        entry->str(1), link.string());
+                        *oid, link.string());
     }
   }
   return {};
@@ -127,27 +137,33 @@ class DirectorySource final : public RelationFileSource {
 
 Result<BaseBackupReader> BaseBackupReader::open(const fs::path& directory,
                                                 std::shared_ptr<RelationFileSource> source) {
-  RETURN_IF_ERROR(check_backup_format(directory));
-  RETURN_IF_ERROR(check_tablespace_links(directory));
   BaseBackupReader reader;
   reader.directory_ = directory;
-  RETURN_IF_ERROR(reader.read_start_position());
-  ASSIGN_OR_RETURN(const std::vector<ForkSegment> segments, list_fork_segments(directory));
+  reader.source_ = std::move(source);
+  RETURN_IF_ERROR(reader.read_metadata(/*keeps_unlogged_forks=*/false));
+  return reader;
+}
+
+Status BaseBackupReader::read_metadata(bool keeps_unlogged_forks) {
+  RETURN_IF_ERROR(check_backup_format(directory_));
+  RETURN_IF_ERROR(check_tablespace_links(directory_));
+  RETURN_IF_ERROR(read_start_position());
+  ASSIGN_OR_RETURN(const std::vector<ForkSegment> segments, list_fork_segments(directory_));
   for (const ForkSegment& segment : segments) {
-    if (source || !is_removed_by_recovery(segment, segments)) {
-      RETURN_IF_ERROR(reader.add_file(segment));
+    if (keeps_unlogged_forks || !is_removed_by_recovery(segment, segments)) {
+      RETURN_IF_ERROR(add_file(segment));
     }
   }
-  reader.source_ = source ? source : std::make_shared<DirectorySource>(directory, segments);
-  if (const auto manifest = read_backup_manifest(directory / "backup_manifest")) {
-    RETURN_IF_ERROR(reader.apply_manifest(*manifest));
+  if (const auto manifest = read_backup_manifest(directory_ / "backup_manifest")) {
+    RETURN_IF_ERROR(apply_manifest(*manifest));
   } else if (manifest.error().code != ErrorCode::kNotFound) {
     return Failure(manifest.error());
   } else {
     log_warning("backup_has_no_manifest",
                 {{"effect", "missing or changed files are not detected"}});
   }
-  return reader;
+  if (!source_) source_ = std::make_shared<DirectorySource>(directory_, segments);
+  return {};
 }
 
 BaseBackupReader BaseBackupReader::open_stream(const fs::path& directory,
@@ -170,18 +186,21 @@ Status BaseBackupReader::read_start_position() {
   ASSIGN_OR_RETURN(const Bytes label_bytes, read_whole_file(directory_ / "backup_label"));
   ASSIGN_OR_RETURN(label_, parse_backup_label(std::string(to_text(label_bytes))));
   RETURN_IF_ERROR(check_control_file(control_file_, label_));
-  cursor_ = {
-      .end_lsn = get_cursor_lsn(label_.start_lsn, control_file_.wal_segment_size),
-      .timeline = label_.timeline,
-      .system_identifier = control_file_.system_identifier,
-      .segment_size = control_file_.wal_segment_size,
-      .major_version = control_file_.major_version,
-      .has_hint_logging = control_file_.has_data_checksums || control_file_.has_wal_log_hints,
-      .tracks_commit_timestamps = control_file_.parameters.tracks_commit_timestamps != 0,
-      // A backup of a standby has no BACKUP_END record.
-      .consistent_lsn = label_.is_from_standby
-                            ? std::max(control_file_.min_recovery_lsn, label_.start_lsn)
-                            : kMaxLsn};
+  ASSIGN_OR_RETURN(const bool has_wal_log_hints,
+                   read_wal_log_hints(directory_, label_, control_file_));
+  cursor_ = {.end_lsn = get_cursor_lsn(label_.start_lsn, control_file_.wal_segment_size),
+             .timeline = label_.timeline,
+             .system_identifier = control_file_.system_identifier,
+             .segment_size = control_file_.wal_segment_size,
+             .major_version = control_file_.major_version,
+             .hint_logging = control_file_.has_data_checksums || has_wal_log_hints
+                                 ? HintLogging::kOn
+                                 : HintLogging::kOff,
+             .tracks_commit_timestamps = control_file_.parameters.tracks_commit_timestamps != 0,
+             // A backup of a standby has no BACKUP_END record.
+             .consistent_lsn = label_.is_from_standby
+                                   ? std::max(control_file_.min_recovery_lsn, label_.start_lsn)
+                                   : kMaxLsn};
   // pg_control is copied last, so it can have a later checkpoint than the label.
   const bool has_start_checkpoint = control_file_.checkpoint_lsn == label_.checkpoint_lsn;
   pending_backup_ = {
@@ -202,7 +221,9 @@ Status BaseBackupReader::apply_manifest(const BackupManifest& manifest) {
     if (manifest.files.contains(path)) file.entry = manifest.files.at(path);
   }
   RETURN_IF_ERROR(verify_backup_files(directory_, manifest, [&](const std::string& path) {
-    return page_file_paths.contains(path);
+    // With a source, the skipped forks of an unlogged relation are holes too.
+    return page_file_paths.contains(path) ||
+           (source_ && parse_segment_path(path) && manifest.files.at(path).size >= kPageSize);
   }));
   if (manifest.start_lsn != label_.start_lsn || manifest.start_timeline != label_.timeline) {
     return make_error(ErrorCode::kCorruption,
@@ -219,6 +240,7 @@ Status BaseBackupReader::apply_manifest(const BackupManifest& manifest) {
 
 Status BaseBackupReader::add_file(const ForkSegment& segment) {
   ASSIGN_OR_RETURN(const auto file, BlockingFile::open(directory_ / get_segment_path(segment)));
+  RETURN_IF_ERROR(check_inside_backup(directory_, get_segment_path(segment)));
   ASSIGN_OR_RETURN(const uint64_t size, file.get_size());
   if (size > kBlocksPerSegment * kPageSize) {
     return make_error(ErrorCode::kCorruption, "{} has size={}, expected at most {}",
@@ -237,7 +259,11 @@ Status BaseBackupReader::add_file(const ForkSegment& segment) {
 }
 
 Status BaseBackupReader::finish_stream() {
-  ASSIGN_OR_RETURN(BaseBackupReader complete, open(directory_, source_));
+  BaseBackupReader complete;
+  complete.directory_ = directory_;
+  complete.source_ = source_;
+  // The server omits those forks, unless it creates the relation during the backup.
+  RETURN_IF_ERROR(complete.read_metadata(/*keeps_unlogged_forks=*/true));
   if (complete.cursor_.end_lsn != cursor_.end_lsn || complete.page_bytes_ != page_bytes_) {
     return make_error(
         ErrorCode::kCorruption,
@@ -257,11 +283,24 @@ Status BaseBackupReader::finish_stream() {
   return {};
 }
 
+// A GIN, GiST or SP-GiST build logs its pages only at its end, so one that spans the backup can
+// tear a page without any record in the backup's WAL. The page stays a marker.
+void BaseBackupReader::accept_pages_of_index_builds() {
+  std::erase_if(invalid_pages_, [&](const auto& entry) {
+    const auto& [key, page] = entry;
+    const SourceFile& file = files_.at({key.get_fork_id(), key.block / kBlocksPerSegment});
+    if (!file.has_unlogged_index_page || file.has_old_logged_page) return false;
+    log_warning("page_needs_image_from_wal", {{"cause", page.description}});
+    return true;
+  });
+}
+
 // A relation that grows during the backup can have a short segment before a new one. If the later
 // segment is older than the backup, only a truncation explains that.
 Status BaseBackupReader::finish_files() {
   if (is_streaming()) RETURN_IF_ERROR(finish_stream());
   has_finished_ = true;
+  accept_pages_of_index_builds();
   PageKey end_key;  // After the last page of the previous file.
   for (const auto& [segment, file] : files_) {
     if (file.read_size != file.entry.size) {
@@ -283,10 +322,17 @@ Status BaseBackupReader::finish_files() {
 }
 
 Status BaseBackupReader::check_pages(PageKey key, MutableByteSpan pages) {
+  SourceFile& file = files_.at(*open_segment_);
   for (; !pages.empty(); pages = pages.subspan(kPageSize), ++key.block) {
     Page& page = *reinterpret_cast<Page*>(pages.data());
     const std::string defect = find_page_defect(page, key.block, control_file_.has_data_checksums);
-    if (defect.empty()) continue;
+    const Lsn lsn = get_page_lsn(page);
+    if (defect.empty()) {
+      file.has_unlogged_index_page |= lsn <= kMaxUnloggedLsn && !is_page_new(page) &&
+                                      load<uint16_t>(&page[kPageSpecialOffset]) < kPageSize;
+      file.has_old_logged_page |= lsn > kMaxUnloggedLsn && lsn < label_.start_lsn;
+      continue;
+    }
     const std::string description =
         fmt::format("invalid page in block {} of {}: {}", key.block,
                     (directory_ / get_segment_path(*open_segment_)).string(), defect);
@@ -299,7 +345,6 @@ Status BaseBackupReader::check_pages(PageKey key, MutableByteSpan pages) {
       return make_error(ErrorCode::kCorruption, "{}; invalid_page_count={}", description,
                         invalid_pages_.size());
     }
-    const Lsn lsn = get_page_lsn(page);
     invalid_pages_[key] = {description, lsn >= label_.start_lsn && lsn <= cursor_.consistent_lsn,
                            lsn};
     page = make_invalid_page_marker();

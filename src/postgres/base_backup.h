@@ -49,7 +49,7 @@ class BaseBackupReader {
 
   // Reads the metadata. Returns kInvalidArgument with the cause if directory is not a plain-format
   // backup of a supported cluster, and kCorruption if its files differ from its manifest.
-  // With a source, the relation files in directory only give their sizes, and all are returned.
+  // With a source, the relation files in directory only give their sizes.
   static Result<BaseBackupReader> open(const std::filesystem::path& directory,
                                        std::shared_ptr<RelationFileSource> source = nullptr);
 
@@ -90,9 +90,12 @@ class BaseBackupReader {
     std::optional<BackupChecksum>
         checksum;                       // Of the bytes that have been read, until it is compared.
     bool starts_with_old_page = false;  // The first page was last changed before the backup.
+    bool has_unlogged_index_page = false;  // As an index build writes it.
+    bool has_old_logged_page = false;
   };
 
   BaseBackupReader() = default;
+  Status read_metadata(bool keeps_unlogged_forks);
   Status read_start_position();
   Status add_file(const ForkSegment& segment);
   Status apply_manifest(const BackupManifest& manifest);
@@ -100,6 +103,7 @@ class BaseBackupReader {
   Status verify_checksum(const ForkSegment& segment, SourceFile& file) const;
   Status finish_stream();
   Status finish_files();
+  void accept_pages_of_index_builds();
   Status check_pages(PageKey key, MutableByteSpan pages);
 
   std::filesystem::path directory_;

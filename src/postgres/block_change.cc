@@ -73,7 +73,7 @@ uint8_t make_flags(const WalCursor& cursor, const WalRecord& record, const Block
          (block.image.bytes.empty() ? 0 : kHasImage) |
          (block.image.is_applied ? kIsImageApplied : 0) |
          (block.will_initialize ? kWillInitialize : 0) |
-         (cursor.has_hint_logging ? kHasHintLogging : 0) |
+         (cursor.hint_logging == HintLogging::kOn ? kHasHintLogging : 0) |
          (needs_other_tags(record) ? kHasOtherTags : 0) |
          (cursor.major_version != kImplicitMajorVersion ? kHasMajorVersion : 0);
 }
@@ -122,7 +122,7 @@ void read_change(ByteReader& reader, BlockChange& change) {
 BlockChange make_block_change(const WalCursor& cursor, const WalRecord& record,
                               size_t block_index) {
   BlockChange change{.major_version = cursor.major_version,
-                     .has_hint_logging = cursor.has_hint_logging,
+                     .has_hint_logging = cursor.hint_logging == HintLogging::kOn,
                      .has_imageless_hints = cursor.has_imageless_hints,
                      .end_lsn = record.end_lsn,
                      .transaction_id = record.transaction_id,

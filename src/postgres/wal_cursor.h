@@ -6,6 +6,14 @@
 
 namespace pagestore::postgres {
 
+// Whether recovery has data checksums or wal_log_hints.
+enum class HintLogging : uint8_t {
+  kOff,
+  kOn,
+  // Only at the start of a log entry of version 0.1.0. See log/legacy_hint_logging.h.
+  kOffUntilParameterChange,
+};
+
 // Everything that is needed to validate and decode a WAL stream from a record boundary onwards.
 // A default-constructed cursor is unbound: it accepts a stream that starts at the first byte of
 // any segment, and takes the cluster's identity from that segment's header.
@@ -17,7 +25,7 @@ struct WalCursor {
   uint64_t system_identifier = 0;
   uint32_t segment_size = 0;
   uint16_t major_version = 0;
-  bool has_hint_logging = false;  // Data checksums or wal_log_hints.
+  HintLogging hint_logging = HintLogging::kOff;
   bool tracks_commit_timestamps = false;
   // An FPI_FOR_HINT record had no image (full_page_writes was off). Such a record advances pd_lsn
   // on the primary but not in replay.

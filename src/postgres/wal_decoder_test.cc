@@ -144,10 +144,10 @@ TEST_F(WalDecoderTest, FollowsTimelineIncrease) {
 TEST_F(WalDecoderTest, ParameterChangeTurnsHintLoggingOnOnlyWithoutBaseBackup) {
   write_record(
       {kXlogId, kXlogParameterChange, pack_values(std::array<int, 6>{}, true, true, uint16_t{0})});
-  EXPECT_TRUE(validate_chunk(cursor, chunk).value().has_hint_logging);
+  EXPECT_EQ(validate_chunk(cursor, chunk).value().hint_logging, HintLogging::kOn);
   EXPECT_TRUE(validate_chunk(cursor, chunk).value().tracks_commit_timestamps);
   cursor.consistent_lsn = kMaxLsn;
-  EXPECT_FALSE(validate_chunk(cursor, chunk).value().has_hint_logging);
+  EXPECT_EQ(validate_chunk(cursor, chunk).value().hint_logging, HintLogging::kOff);
 }
 
 TEST_F(WalDecoderTest, RefusesBytesAfterSegmentSwitch) {

@@ -61,8 +61,11 @@ void apply_xlog_record(WalCursor& cursor, uint8_t info, ByteSpan main_data,
     cursor.tracks_commit_timestamps = parameters.tracks_commit_timestamps != 0;
     // Stock recovery of a base backup uses its own wal_log_hints throughout. Without a backup the
     // flag is never cleared, because it may also stand for data checksums.
-    if (cursor.consistent_lsn == Lsn{})
-      cursor.has_hint_logging |= parameters.has_wal_log_hints != 0;
+    if (parameters.has_wal_log_hints != 0 &&
+        (cursor.consistent_lsn == Lsn{} ||
+         cursor.hint_logging == HintLogging::kOffUntilParameterChange)) {
+      cursor.hint_logging = HintLogging::kOn;
+    }
   }
 }
 

@@ -8,6 +8,7 @@
 #include "postgres/wal_decoder.h"
 #include "postgres/wal_format.h"
 #include "wal_source/segment_reader.h"
+#include "wal_source/wal_receiver.h"
 
 namespace pagestore::wal_source {
 namespace {
@@ -122,6 +123,25 @@ Result<std::optional<BackupWal>> verify_backup_wal(const BaseBackupReader& backu
       "WAL from an archive instead, empty this directory",
       directory.string(), label.start_lsn, backup.get_cursor().consistent_lsn,
       end_lsn.error().message);
+}
+
+Result<postgres::Checkpoint> receive_start_checkpoint(
+    const std::string& conninfo, const BaseBackupReader& backup,
+    const ReplicationConnection::WaitCheck& check_wait) {
+  const postgres::BackupLabel& label = backup.get_label();
+  postgres::WalCursor cursor = backup.get_cursor();
+  cursor.end_lsn = label.checkpoint_lsn;
+  ASSIGN_OR_RETURN(const auto receiver,
+                   WalReceiver::open({conninfo}, cursor, std::nullopt, check_wait));
+  std::vector<postgres::WalChunk> chunks;
+  while (chunks.empty()) {
+    RETURN_IF_ERROR(check_wait());
+    ASSIGN_OR_RETURN(chunks, receiver->read_chunks(std::chrono::milliseconds(100)));
+  }
+  postgres::WalDecoder decoder;
+  decoder.start_chunk(cursor, chunks.front().bytes);
+  ASSIGN_OR_RETURN(const DecodedRecord* decoded, decoder.read_record());
+  return read_start_checkpoint(label, decoded->record);
 }
 
 Status check_invalid_pages(const BaseBackupReader& backup, bool has_wal) {

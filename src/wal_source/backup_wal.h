@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "postgres/base_backup.h"
+#include "wal_source/replication_connection.h"
 
 namespace pagestore::wal_source {
 
@@ -16,6 +17,11 @@ struct BackupWal {
 // segment. If it has only part of that WAL, returns kInvalidWal for a backup with a manifest, and
 // nullopt for one without, which can be a copy of a running server's files.
 Result<std::optional<BackupWal>> verify_backup_wal(const postgres::BaseBackupReader& backup);
+
+// Reads the checkpoint of backup, which has no WAL, from the WAL of its server.
+Result<postgres::Checkpoint> receive_start_checkpoint(
+    const std::string& conninfo, const postgres::BaseBackupReader& backup,
+    const ReplicationConnection::WaitCheck& check_wait);
 
 // Call after the last run of backup. Returns kCorruption for an invalid page that the backup's WAL
 // does not replace or remove. Without that WAL, it accepts a page that a concurrent write explains.

@@ -21,11 +21,11 @@ class BackupStream {
         check_cancelled_(std::move(check_cancelled)),
         directory_(std::move(directory)) {}
 
-  // Returns the start LSN.
+  // Returns the start LSN. BaseBackupReader verifies the pages, and accepts a damaged map page.
   Result<Lsn> start_backup(std::string_view checksum_algorithm) {
     const std::string command = fmt::format(
         "BASE_BACKUP (LABEL 'pagestore', CHECKPOINT 'fast', WAIT false, MANIFEST 'yes', "
-        "MANIFEST_CHECKSUMS '{}')",
+        "MANIFEST_CHECKSUMS '{}', VERIFY_CHECKSUMS false)",
         checksum_algorithm);
     ASSIGN_OR_RETURN(const std::string lsn, connection_->start_copy(command, make_wait_check()));
     return parse_lsn(lsn);
@@ -44,6 +44,8 @@ class BackupStream {
       return make_error(ErrorCode::kCorruption, "source: the backup has no manifest");
     }
     RETURN_IF_ERROR(receive_manifest());
+    connection_.reset();
+    RETURN_IF_ERROR(remove_empty_tablespaces());
     return nullptr;
   }
 
@@ -78,7 +80,16 @@ class BackupStream {
     }
   }
 
-  const std::unique_ptr<ReplicationConnection> connection_;
+  // A tablespace that is created during the backup has a link but no archive. The WAL creates it.
+  Status remove_empty_tablespaces() const {
+    const std::filesystem::path parent = *directory_ / "pg_tblspc";
+    ASSIGN_OR_RETURN(const std::vector<std::string> names, list_file_names(parent));
+    std::error_code not_empty_error;
+    for (const std::string& name : names) std::filesystem::remove(parent / name, not_empty_error);
+    return {};
+  }
+
+  std::unique_ptr<ReplicationConnection> connection_;  // Null after the manifest.
   const CancellationCheck check_cancelled_;
   const ScratchDirectory directory_;
   std::optional<Buffer> next_header_;  // The message after the section; empty at the stream's end.
@@ -93,22 +104,31 @@ Result<BaseBackupReader::StreamStart> read_settings(ReplicationConnection& conne
                                        .checksum_algorithm = "CRC32C"};
 }
 
+Status drop_slot(ReplicationConnection& connection, const std::string& name) {
+  RETURN_IF_ERROR(connection.run_command(fmt::format(R"(DROP_REPLICATION_SLOT "{}")", name)));
+  return {};
+}
+
 }  // namespace
 
 Status BackupSlot::create_slot() {
   ASSIGN_OR_RETURN(const auto connection, ReplicationConnection::connect(conninfo_));
+  ASSIGN_OR_RETURN(is_created_, create_slot_if_missing(*connection, name_));
+  if (is_created_) return {};
+  // The columns are the slot's type and its restart LSN, which an invalidated slot lacks.
+  ASSIGN_OR_RETURN(const auto slot,
+                   connection->run_command(fmt::format(R"(READ_REPLICATION_SLOT "{}")", name_), 2));
+  if (!slot[1].empty()) return {};
+  RETURN_IF_ERROR(drop_slot(*connection, name_));
   ASSIGN_OR_RETURN(is_created_, create_slot_if_missing(*connection, name_));
   return {};
 }
 
 void BackupSlot::drop_created_slot() const {
   if (!is_created_) return;
-  const auto drop_slot = [this]() -> Status {
-    ASSIGN_OR_RETURN(const auto connection, ReplicationConnection::connect(conninfo_));
-    RETURN_IF_ERROR(connection->run_command(fmt::format(R"(DROP_REPLICATION_SLOT "{}")", name_)));
-    return {};
-  };
-  if (const Status status = drop_slot(); !status) {
+  const auto connection = ReplicationConnection::connect(conninfo_);
+  const Status status = connection ? drop_slot(**connection, name_) : Failure(connection.error());
+  if (!status) {
     log_warning("slot_not_dropped", {{"slot", name_},
                                      {"error", status.error()},
                                      {"effect", "the source retains WAL until it is dropped"}});

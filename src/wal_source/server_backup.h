@@ -11,7 +11,7 @@ class BackupSlot {
   BackupSlot(std::string conninfo, std::string name)
       : conninfo_(std::move(conninfo)), name_(std::move(name)) {}
 
-  // Succeeds also if the slot exists.
+  // Succeeds also if the slot exists. Replaces one that retains no WAL.
   Status create_slot();
   // Drops the slot if create_slot has created it, and logs a failure.
   void drop_created_slot() const;

@@ -122,7 +122,7 @@ TEST_F(HeapRedoTest, VisibleAdvancesHeapLsnOnlyWithHintLogging) {
   WalCursor cursor = writer.get_cursor();
   EXPECT_EQ(get_page_lsn(get_page(5)), insert_lsn);
   EXPECT_EQ(get_vm_bits(get_page(0, Fork::kVm), 5), kVmAllBits);
-  cursor.has_hint_logging = true;
+  cursor.hint_logging = HintLogging::kOn;
   writer = WalWriter(cursor);
   ASSERT_TRUE(apply_record(make_visible(5, kVmAllBits)));
   EXPECT_EQ(get_page_lsn(get_page(5)), writer.get_cursor().end_lsn);

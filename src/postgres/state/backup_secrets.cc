@@ -1,6 +1,6 @@
 #include "postgres/state/backup_secrets.h"
 
-#include <absl/strings/match.h>
+#include <absl/strings/ascii.h>
 
 #include "base/blocking_file.h"
 
@@ -10,15 +10,24 @@ namespace {
 // A key can follow a certificate chain in one file.
 constexpr size_t kInspectedBytes = 256 * kKiB;
 
+bool has_primary_conninfo(const std::string& line) {
+  const size_t index = line.find("primary_conninfo");
+  return index != std::string::npos && (index == line.find_first_not_of(" \t\r#") ||
+                                        line.find("password", index) != std::string::npos ||
+                                        line.find('@', index) != std::string::npos);
+}
+
 }  // namespace
+
+bool has_private_key_extension(const std::filesystem::path& path) {
+  const std::string extension = path.extension();
+  return extension == ".key" || extension == ".p12" || extension == ".pfx";
+}
 
 Result<SecretKind> classify_secret_file(const std::filesystem::path& path) {
   const std::string name = path.filename();
-  const std::string extension = path.extension();
-  if (extension == ".keytab" || name.ends_with("pgpass")) return SecretKind::kOther;
-  if (extension == ".key" || extension == ".p12" || extension == ".pfx") {
-    return SecretKind::kPrivateKey;
-  }
+  if (path.extension() == ".keytab" || name.ends_with("pgpass")) return SecretKind::kOther;
+  if (has_private_key_extension(path)) return SecretKind::kPrivateKey;
   ASSIGN_OR_RETURN(const BlockingFile file, BlockingFile::open(path));
   Bytes content(kInspectedBytes);
   ASSIGN_OR_RETURN(const size_t byte_count, file.read_at(0, content));
@@ -32,8 +41,7 @@ Bytes remove_primary_conninfo(ByteSpan content) {
   for (std::string_view text = to_text(content); !text.empty();) {
     const std::string line(text.substr(0, std::min(text.find('\n'), text.size() - 1) + 1));
     text.remove_prefix(line.size());
-    const size_t start_index = std::min(line.find_first_not_of(" \t#"), line.size());
-    if (!absl::StartsWithIgnoreCase(line.substr(start_index), "primary_conninfo")) {
+    if (!has_primary_conninfo(absl::AsciiStrToLower(line))) {
       result.append(to_bytes(line));
     }
   }

@@ -13,9 +13,11 @@ enum class SecretKind : uint8_t {
   kOther,       // A Kerberos keytab or a password file, by its name.
 };
 
+[[nodiscard]] bool has_private_key_extension(const std::filesystem::path& path);
 Result<SecretKind> classify_secret_file(const std::filesystem::path& path);
 
-// Returns a configuration file without its primary_conninfo lines, which can hold a password.
+// Returns a file without the lines that set primary_conninfo, which can hold a password, or that
+// quote it with one, as a server log does.
 [[nodiscard]] Bytes remove_primary_conninfo(ByteSpan content);
 
 }  // namespace pagestore::postgres

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/parse_number.h"
 #include "base/test_hook.h"
+#include "postgres/backup_paths.h"
 #include "postgres/state/backup_secrets.h"
 #include "postgres/state/control_state.h"
 #include "postgres/state/origin_file.h"
@@ -174,6 +175,12 @@ Status BackupStateReader::add_other_files(const std::string& prefix, uint32_t& f
     std::error_code error;
     const bool is_directory = fs::is_directory(fs::symlink_status(directory_ / path, error));
     if (!is_directory && !fs::is_regular_file(directory_ / path, error)) continue;
+    if (const Status status = check_inside_backup(directory_, path); !status) {
+      if (status.error().code != ErrorCode::kInvalidArgument) return status;
+      log_warning("linked_file_not_imported", {{"cause", status.error().message}});
+      *omits_private_key_ |= has_private_key_extension(path);
+      continue;
+    }
     ASSIGN_OR_RETURN(const SecretKind secret_kind,
                      is_directory ? SecretKind::kNone : classify_secret_file(directory_ / path));
     if (secret_kind != SecretKind::kNone) {
@@ -182,7 +189,8 @@ Status BackupStateReader::add_other_files(const std::string& prefix, uint32_t& f
       continue;
     }
     const auto convert = [path, is_directory, omits_key = omits_private_key_](Bytes content) {
-      if (path.ends_with(".conf")) content = remove_primary_conninfo(content);
+      // An included file, a copy or a server log can have any name.
+      content = remove_primary_conninfo(content);
       if (*omits_key && path == "postgresql.auto.conf") {
         content.append(to_bytes("\n# pagestore does not store private keys.\nssl = off\n"));
       }
@@ -199,6 +207,7 @@ Status BackupStateReader::add_other_files(const std::string& prefix, uint32_t& f
 Status BackupStateReader::load_source(const Source& source) {
   Bytes content;
   if (!source.is_directory) {
+    RETURN_IF_ERROR(check_inside_backup(directory_, source.path));
     ASSIGN_OR_RETURN(content, read_whole_file(directory_ / source.path));
   }
   ASSIGN_OR_RETURN(Bytes pages, source.convert(std::move(content)));

@@ -3,7 +3,6 @@
 #include <set>
 
 #include "base/log.h"
-#include "postgres/state/configuration_line.h"
 
 namespace pagestore::postgres {
 namespace {
@@ -11,8 +10,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kDisabledPrefix = "# Disabled by pagestore restore: ";
-// PostgreSQL refuses a configuration with deeper includes.
-constexpr int kMaxIncludeDepth = 10;
 
 // A restored directory has no symbolic links.
 bool leaves_directory(const fs::path& path) {
@@ -30,33 +27,6 @@ struct Traversal {
   std::set<fs::path> visited_paths;
   SettingValues values;
 };
-
-// Returns the files that a line of the file at path includes, or nullopt if it must be disabled.
-Result<std::optional<std::vector<fs::path>>> list_included_files(const fs::path& root,
-                                                                 const fs::path& path,
-                                                                 const ConfigurationLine& line) {
-  std::vector<fs::path> paths;
-  if (line.name != "include" && line.name != "include_if_exists" && line.name != "include_dir")
-    return paths;
-  const fs::path target = path.parent_path() / line.value;
-  std::error_code error;
-  if (leaves_directory(target)) return std::nullopt;
-  if (!fs::exists(root / target, error)) {
-    if (line.name == "include_if_exists" && !error) return paths;
-    return std::nullopt;
-  }
-  if (line.name != "include_dir") {
-    paths.push_back(target);
-  } else if (fs::is_directory(root / target, error)) {
-    ASSIGN_OR_RETURN(const std::vector<std::string> names, list_file_names(root / target));
-    for (const std::string& name : names) {
-      if (name.ends_with(".conf") && !name.starts_with('.')) paths.push_back(target / name);
-    }
-  }
-  std::erase_if(paths,
-                [&](const fs::path& entry) { return fs::is_directory(root / entry, error); });
-  return paths;
-}
 
 // NOLINTNEXTLINE(misc-no-recursion): kMaxIncludeDepth bounds the depth.
 Status detach_file(Traversal& traversal, const fs::path& path, int depth) {
@@ -82,6 +52,32 @@ Status detach_file(Traversal& traversal, const fs::path& path, int depth) {
 }
 
 }  // namespace
+
+Result<std::optional<std::vector<fs::path>>> list_included_files(const fs::path& root,
+                                                                 const fs::path& path,
+                                                                 const ConfigurationLine& line) {
+  std::vector<fs::path> paths;
+  if (line.name != "include" && line.name != "include_if_exists" && line.name != "include_dir")
+    return paths;
+  const fs::path target = path.parent_path() / line.value;
+  std::error_code error;
+  if (leaves_directory(target)) return std::nullopt;
+  if (!fs::exists(root / target, error)) {
+    if (line.name == "include_if_exists" && !error) return paths;
+    return std::nullopt;
+  }
+  if (line.name != "include_dir") {
+    paths.push_back(target);
+  } else if (fs::is_directory(root / target, error)) {
+    ASSIGN_OR_RETURN(const std::vector<std::string> names, list_file_names(root / target));
+    for (const std::string& name : names) {
+      if (name.ends_with(".conf") && !name.starts_with('.')) paths.push_back(target / name);
+    }
+  }
+  std::erase_if(paths,
+                [&](const fs::path& entry) { return fs::is_directory(root / entry, error); });
+  return paths;
+}
 
 std::string disable_data_directory_setting(std::string_view content) {
   std::string result;

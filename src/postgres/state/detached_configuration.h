@@ -4,8 +4,18 @@
 #include <map>
 
 #include "postgres/data_directory.h"
+#include "postgres/state/configuration_line.h"
 
 namespace pagestore::postgres {
+
+// PostgreSQL refuses a configuration with deeper includes.
+constexpr int kMaxIncludeDepth = 10;
+
+// Returns the files that a line of the file at root / path includes, relative to root, or nullopt
+// if root lacks them.
+Result<std::optional<std::vector<std::filesystem::path>>> list_included_files(
+    const std::filesystem::path& root, const std::filesystem::path& path,
+    const ConfigurationLine& line);
 
 // The last value of each setting, by its name in lower case.
 using SettingValues = std::map<std::string, std::string, std::less<>>;

@@ -33,7 +33,7 @@ OwnedPiece make_image(const PageKey& key, uint64_t content, const ImageOptions& 
                                        .image = postgres::make_block_image(page, true, storage)};
   postgres::WalCursor cursor = postgres::make_initial_cursor();
   cursor.has_imageless_hints = options.has_imageless_hints;
-  cursor.has_hint_logging = options.has_hint_logging;
+  if (options.has_hint_logging) cursor.hint_logging = postgres::HintLogging::kOn;
   Bytes payload;
   postgres::append_block_change(
       payload, cursor,
