@@ -128,7 +128,7 @@ def test_failed_import_from_server_leaves_no_database_and_no_slot(server, cluste
         "CHECKPOINT; SELECT pg_relation_filepath('marked')"
     )
     path.write_bytes(path.read_bytes().replace(b"unique marker", b"unique damage"))
-    expect_refusal(server.conninfo, "checksum verification failure")
+    expect_refusal(server.conninfo, "page checksum mismatch")
     # The server does not verify a page whose LSN is above the start of the backup.
     path.write_bytes(b"\x7f" + path.read_bytes()[1:])
     expect_refusal(server.conninfo, "invalid page in block 0")

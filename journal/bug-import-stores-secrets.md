@@ -1,0 +1,32 @@
+# An import stored passwords and the targets of symbolic links
+
+Found by an independent test of the clients and their tokens, by a model. Fixed.
+
+## How it showed
+
+A `read` token restored the password of `primary_conninfo` from an included file named `replication.inc`, and the
+cluster-admin token, to which a link in the backup pointed.
+
+## Cause
+
+Only `*.conf` files were filtered, and the import followed links with the operator's rights.
+
+## Fix
+
+Every file outside the relations and the transaction state loses the lines that set `primary_conninfo`. A server log quotes
+the value after a reload, so lines that quote it with a password go too.
+
+`check_inside_backup` resolves each file that is stored. Behind a link out of the backup, a relation or state file is
+refused, and any other file is skipped with a warning. Refusing every link was simpler, but a copy of a data directory often
+links its certificate or configuration. Only `pg_tblspc/OID` may lead elsewhere, and nothing is stored from `pg_wal`.
+
+## Tests
+
+`tests/oracle/test_import_input.py`: `test_import_stores_no_password_and_no_file_outside_the_backup` and
+`test_import_refuses_data_behind_a_link_out_of_the_backup`.
+
+## Cost
+
+One path resolution for each file. Whoever can change the backup during the import can still swap a file after its check, and
+a tablespace link can name any tablespace that the operator may read. Secrets in other settings, such as `ldapbindpasswd`,
+are stored.

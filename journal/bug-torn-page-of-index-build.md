@@ -1,0 +1,28 @@
+# An import refused a healthy backup that an index build spanned
+
+Found by the random SQL test; see [input-checks.md](input-checks.md). Fixed.
+
+## How it showed
+
+One of 360 random workloads had a half-zero page without a record in the backup's WAL. The first fix covered only relations
+that this WAL creates. A GiST build that waits on a lock across the backup, with one of its pages half zeroed, reproduces the
+rest. The tearing itself is simulated.
+
+## Cause
+
+GIN, GiST and SP-GiST builds write pages without WAL, and log them all at their end.
+
+## Fix
+
+An invalid page is accepted if its file has valid index pages without an LSN, and none with an LSN from before the backup. It
+is stored as a marker, so reads fail until a record replaces it. Accepting every half-zero page would also accept a zeroed
+sector in a table.
+
+## Tests
+
+`tests/oracle/test_import_input.py`: `test_backup_may_have_a_torn_page_of_an_index_build_that_spans_it`.
+
+## Cost
+
+Damage in an index that was built with `wal_level=minimal` and never changed gives a warning and failing reads instead of a
+refusal. A build whose only written page is torn is still refused.

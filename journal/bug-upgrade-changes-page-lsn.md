@@ -1,0 +1,36 @@
+# One page had two values of `pd_lsn` after the upgrade from 0.1.0
+
+Found by an independent test of the upgrade, by a model. Fixed.
+
+## How it showed
+
+A source turned `wal_log_hints` on after its base backup, and 0.1.0 stored that WAL. After the upgrade, a database that had
+flushed it returned `pd_lsn` 0/81AA70, and one that ingested it again changed to 0/818A18. `audit` quarantined the healthy
+page.
+
+## Cause
+
+0.1.0 turned hint logging on at the `PARAMETER_CHANGE` record. 0.2.0 keeps the backup's setting, as stock recovery does. Each
+log entry stores its start cursor, so only the rest of the entry with that record is replayed differently.
+
+## Fix
+
+A database keeps the value that 0.1.0 served. The log recognizes such an entry, because the stored cursor after it has hint
+logging on, and returns it with `HintLogging::kOffUntilParameterChange`. Shards, repair, `audit` and `verify` all read
+through that path.
+
+The test that found the bug expected the value of a new import instead. That would change a page across the upgrade, and
+cannot be done for the images that 0.1.0 has materialized. A piece also does not tell whether its flag came from the backup
+or from the record. Returning to the rule of 0.1.0 for all databases would move the same bug to those of 0.2.0.
+
+## Tests
+
+`tests/compatibility/test_hint_logging.py` opens a cluster that 0.1.0 has written, with a flushed, an unflushed and an
+archived database. `src/log/legacy_hint_logging_test.cc`.
+
+## Cost
+
+In such a database, `pd_lsn` of a heap page that becomes all-visible is that of the source, not that of a recovery with the
+backup's setting, until it is imported again. If 0.2.0 has ingested that one entry again and flushed it, its layers have the
+other value, which `audit` reports and rewrites. `verify` and `audit` of 0.2.0 cannot decode the entry. The last entry of
+each read from the archive is decoded once more.
