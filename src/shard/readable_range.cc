@@ -97,10 +97,14 @@ Task<std::optional<Result<LogStatus>>> ReadableRange::ask_leader() {
 
 Task<Status> ReadableRange::look_up_range() {
   if (known_through_lsn_ == kMaxLsn) co_return {};
-  const std::optional<Result<LogStatus>> answer = co_await ask_leader();
+  std::optional<Result<LogStatus>> answer = co_await ask_leader();
+  Status page_status;
   if (!answer || !*answer) {
     if (replayed_lsn_ == Lsn{}) co_return Failure(answer->error());
-    co_return co_await read_range(replayed_lsn_);
+    page_status = co_await read_range(replayed_lsn_);
+    if (page_status || page_status.error().code != ErrorCode::kCorruption) co_return page_status;
+    answer = co_await database_.get_log_status();
+    CO_RETURN_IF_ERROR(*answer);
   }
   const LogStatus& status = **answer;
   if (status.import_lsn != Lsn{}) {
@@ -115,8 +119,17 @@ Task<Status> ReadableRange::look_up_range() {
     co_return {};
   }
   // An LSN that this worker has replayed usually decides, and needs no wait for a lagging shard.
-  if (replayed_lsn_ != Lsn{}) CO_RETURN_IF_ERROR(co_await read_range(replayed_lsn_));
-  if (known_through_lsn_ != kMaxLsn) CO_RETURN_IF_ERROR(co_await read_range(status.cursor.end_lsn));
+  if (page_status && replayed_lsn_ != Lsn{}) page_status = co_await read_range(replayed_lsn_);
+  if (page_status && known_through_lsn_ != kMaxLsn)
+    page_status = co_await read_range(status.cursor.end_lsn);
+  if (!page_status) {
+    if (page_status.error().code != ErrorCode::kCorruption ||
+        status.cursor.consistent_lsn == kMaxLsn) {
+      co_return page_status;
+    }
+    // The loss of the control page must not fail the reads of other pages.
+    first_lsn_ = status.cursor.consistent_lsn;
+  }
   // A writer other than `database create` imports no control page.
   if (first_lsn_ == Lsn{} && status.cursor.consistent_lsn != kMaxLsn) {
     first_lsn_ = status.cursor.consistent_lsn;
