@@ -238,10 +238,13 @@ class DefaultShardWorker : public ShardWorker {
   }
 
   Task<Status> scrub_replicas(DatabaseId database_id, ScrubPacer& pacer) {
+    const TimePoint start_time = context_.runtime.get_time();
     Status first_failure = check_routes_loaded();
+    bool is_complete = first_failure && database_id == DatabaseId::kNone;
     for (ShardReplicaTable::ReplicaKey key{database_id, ShardId::kNone};;) {
       const std::optional next_key = replicas_.find_next_key(key);
       if (!next_key || (database_id != DatabaseId::kNone && next_key->first != database_id)) {
+        if (is_complete) engine_->evict_unscrubbed_files(start_time);
         co_return first_failure;
       }
       key = *next_key;
@@ -251,6 +254,7 @@ class DefaultShardWorker : public ShardWorker {
       const ShardReplicaTable::ReplicaPtr replica = *replicas_.get_replica(key.first, key.second);
       const std::shared_ptr<ShardStore> store = replica->get_store();
       const Status status = co_await store->scrub(pacer);
+      is_complete &= status.has_value();
       if (first_failure && replica->is_primary()) first_failure = status;
       co_await yield_to_io(context_.runtime);
     }

@@ -217,6 +217,10 @@ class StorageEngine {
   // Frees the cached pages of the stores that have been destroyed, in short steps.
   virtual Task<> evict_closed_stores() = 0;
 
+  // Follows a complete scrub of all shards that began at start_time. Deletes the cached files that
+  // it has not verified, which remain of shards that have left the worker.
+  virtual void evict_unscrubbed_files(TimePoint start_time) = 0;
+
   // peers is asked for each missing block before the object store, and outlives the engine.
   virtual void set_peer_source(PeerSource& peers) = 0;
   virtual Task<Result<Buffer>> read_cached_range(ReadCachedRangeRequest request) = 0;

@@ -46,6 +46,10 @@ class LayeredEngine final : public StorageEngine {
     }
   }
 
+  void evict_unscrubbed_files(TimePoint start_time) override {
+    context_.disk_cache.evict_unscrubbed_files(start_time);
+  }
+
   void set_peer_source(PeerSource& peers) override { context_.disk_cache.set_peer_source(peers); }
 
   Task<Result<Buffer>> read_cached_range(ReadCachedRangeRequest request) override {

@@ -356,6 +356,7 @@ Task<Status> DiskCache::write_local(LayerFile& file, uint64_t offset, Buffer byt
   const size_t chunk_bytes = options_.fetch_chunk_bytes;
   uint64_t local_bytes = std::max<uint64_t>(file.local_bytes_, 1);
   if (status) {
+    file.check_time_ = runtime_.get_time();
     if (!reads_in_place_) update_chunk_crcs(file, offset, bytes);
     std::vector<bool>& chunks = file.present_chunks_;
     chunks.resize(std::max(chunks.size(), extent.end / chunk_bytes));

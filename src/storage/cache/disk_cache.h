@@ -75,6 +75,7 @@ class LayerFile {
   uint8_t failed_upload_count_ = 0;
   std::unique_ptr<FileDamage> damage_;
 
+  TimePoint check_time_;               // Of the last scrub of the local copy, or write to it.
   bool is_from_previous_run_ = false;  // Any chunk may be present.
   std::vector<bool> present_chunks_;
   // Of the present chunks as they were written, so that damage on this disk does not reach a peer.
@@ -132,6 +133,9 @@ class DiskCache {
   // Stores the file in the object store, and checks that the local copy was intact.
   Task<Status> upload_file(LayerFile& file);
   void unpin_file(LayerFile& file);
+
+  // Deletes the local copies without a reference that have not been scrubbed since start_time.
+  void evict_unscrubbed_files(TimePoint start_time);
 
   // Tells that a shard is dropping its reference. The local copy of an obsolete file is deleted
   // once no reference remains.

@@ -17,6 +17,7 @@ void DiskCache::report_refetch(const LayerFile& file, uint64_t offset) {
 
 Task<std::vector<CachedChunk>> DiskCache::read_cached_chunks(LayerFile& file, uint64_t offset,
                                                              size_t byte_count) {
+  file.check_time_ = runtime_.get_time();
   std::vector<CachedChunk> chunks;
   const uint64_t end = offset + byte_count;
   for (uint64_t start = offset; start < end; start += options_.fetch_chunk_bytes) {
@@ -37,6 +38,15 @@ Task<std::vector<CachedChunk>> DiskCache::read_cached_chunks(LayerFile& file, ui
     chunk.bytes = bytes->get_slice(start, std::min(chunk.byte_count, bytes->size() - start));
   }
   co_return chunks;
+}
+
+void DiskCache::evict_unscrubbed_files(TimePoint start_time) {
+  for (const auto& [path, file] : files_) {
+    if (file.use_count() == 1 && file->has_local_bytes() && !file->is_pinned_ &&
+        file->check_time_ < start_time) {
+      evict_file(*file);
+    }
+  }
 }
 
 Task<Status> DiskCache::refetch_range(LayerFile& file, uint64_t offset, size_t byte_count) {
