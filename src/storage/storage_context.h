@@ -78,6 +78,7 @@ class StorageContext {
   // For unpublished layers. In an outage, compactions hold their permits while they wait to upload.
   Semaphore local_merge_permits{runtime, 2};
   Semaphore orphan_rewrite_permits{runtime, 2};
+  Semaphore large_barrier_file_permits{runtime, 4};
   Semaphore prefetch_permits;
   // By store ID: of the keys whose long chains or truncations are being replayed, and of the slot
   // groups whose heap pages are.

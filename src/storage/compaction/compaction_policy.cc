@@ -83,14 +83,13 @@ std::vector<LayerSummary> summarize_layers(const LayerSet& layers, HashRange ran
     summary.history_bytes = layer.get_share(range) * layer.info.history_bytes;
     summary.expired_bytes = summary.history_bytes * estimate_expired_share(layer.info, cutoff_lsn);
     summary.merge_savings_bytes = layer.get_share(range) * layer.merge_savings_bytes;
+    summary.lacks_images = layer.info.lacks_images;
     summary.end_index = layer.info.end_index;
-    const std::vector<Barrier>& barriers = layer.barriers->get_barriers();
-    const auto barrier = std::ranges::upper_bound(barriers, oldest.folded_lsn, {}, &Barrier::lsn);
     summary.needs_fsm_entries =
         layer.info.history_bytes > 0 && needs_fsm_entries(layers, layer.info, cutoff_lsn);
     summary.has_overdue_barrier =
-        barrier != barriers.end() && barrier->lsn <= cutoff_lsn &&
-        unix_time_ms >= oldest.creation_time_ms + options.barrier_reclaim_interval / 1ms;
+        unix_time_ms >= oldest.creation_time_ms + options.barrier_reclaim_interval / 1ms &&
+        layer.barriers->has_barrier(oldest.folded_lsn, cutoff_lsn);
   }
   return summaries;
 }
@@ -130,7 +129,9 @@ std::optional<MergeWindow> choose_merge_window(std::span<const LayerSummary> lay
   if (const auto window = choose_tier_window(layers, options)) return window;
   for (size_t end_index = layers.size(); end_index > 0; --end_index) {
     const LayerSummary& layer = layers[end_index - 1];
-    if (layer.is_available && layer.needs_fsm_entries) return MergeWindow{end_index - 1, end_index};
+    if (layer.is_available && (layer.needs_fsm_entries || layer.lacks_images)) {
+      return MergeWindow{end_index - 1, end_index};
+    }
   }
   const size_t available_count = std::ranges::count_if(layers, &LayerSummary::is_available);
   if (available_count <= options.max_layer_count) return std::nullopt;

@@ -16,6 +16,7 @@ struct LayerSummary {
   double expired_bytes = 0;  // The estimated part of history_bytes below the cutoff LSN.
   bool has_overdue_barrier = false;
   bool needs_fsm_entries = false;
+  bool lacks_images = false;
   double merge_savings_bytes = 0;  // See Layer.
   uint64_t end_index = 0;
 

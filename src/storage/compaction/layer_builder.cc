@@ -252,7 +252,11 @@ class LayerBuilder {
         co_await yield_to_io(context_.runtime);
       }
       const auto& [key, lsn] = load.requests[index];
-      Result<Chain> chain = co_await state_.reader.load_chain(layers_, key, lsn);
+      const LayerSet& layers =
+          job_.get_base_layers
+              ? job_.get_base_layers(compute_stripe_hash(key, state_.identity.stripe_size_pages))
+              : layers_;
+      Result<Chain> chain = co_await state_.reader.load_chain(layers, key, lsn);
       if (chain) load.bases[index] = std::move(*chain);
       load.progress.notify_all();
     }
@@ -357,6 +361,7 @@ class LayerBuilder {
     layer_.info.live_bytes = statistics.live_bytes;
     layer_.info.history_bytes = statistics.history_bytes;
     layer_.info.unresolved_fsm_entry_count = statistics.unresolved_fsm_entry_count;
+    layer_.info.lacks_images = statistics.lacks_images;
     layer_.barriers = merger_->get_barriers();
     return std::make_shared<const Layer>(std::move(layer_));
   }

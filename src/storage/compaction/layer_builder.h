@@ -29,6 +29,8 @@ struct MergeJob {
   // all.
   std::vector<HashRange> input_ranges;
   Lsn last_lsn = kMaxLsn;
+  // Returns the layers of the parent from which to read the base of a key's image.
+  absl::AnyInvocable<const LayerSet&(StripeHash)> get_base_layers;
 
   // For the repair of the only stored input. Reads its blocks in place of a scanner.
   LayerSalvager* salvager = nullptr;

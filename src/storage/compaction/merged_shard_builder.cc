@@ -13,7 +13,7 @@ namespace {
 // the collector deletes what other jobs have written.
 constexpr uint64_t kBuilderTerm = 1;
 
-// The host of a shard that has no pointer yet. A compaction without images calls none of this.
+// The host of a shard that has no pointer yet. A compaction calls none of this.
 class UnplacedHost final : public ShardStoreHost {
  public:
   Task<Status> apply_dependent_pieces(PageKey /*key*/, std::span<const Piece> /*pieces*/,
@@ -58,8 +58,7 @@ std::shared_ptr<const BarrierSet> unite_barriers(const Parents& parents, Lsn las
   std::vector<Barrier> barriers;
   for (const ParentLayers& parent : parents) {
     parent.layers.visit_barrier_sets([&](const BarrierSet& set) {
-      std::ranges::copy_if(set.get_barriers(), std::back_inserter(barriers),
-                           [&](const Barrier& barrier) { return barrier.lsn <= last_lsn; });
+      std::ranges::copy(set.list_barriers(last_lsn), std::back_inserter(barriers));
     });
   }
   const auto get_identity = [](const Barrier& barrier) {
@@ -67,9 +66,7 @@ std::shared_ptr<const BarrierSet> unite_barriers(const Parents& parents, Lsn las
   };
   std::ranges::sort(barriers, {}, get_identity);
   barriers.erase(std::ranges::unique(barriers, {}, get_identity).begin(), barriers.end());
-  auto set = std::make_shared<BarrierSet>();
-  for (const Barrier& barrier : barriers) set->add(barrier);
-  return set;
+  return std::make_shared<BarrierSet>(std::move(barriers));
 }
 
 std::vector<MaterializedCopy> intersect_materialized_copies(const Parents& parents, Lsn last_lsn) {
@@ -87,10 +84,10 @@ std::vector<MaterializedCopy> intersect_materialized_copies(const Parents& paren
 void inherit_verification_state(Manifest& manifest, const LayerSet& parent, Lsn last_lsn) {
   std::ranges::copy_if(*parent.pending_versions, std::back_inserter(manifest.pending_versions),
                        [&](const PendingVersion& version) { return version.lsn <= last_lsn; });
-  for (const DirectoryCopy& copy : parent.expired_copies) {
-    if (std::ranges::count(manifest.expired_copies, copy) == 0)
-      manifest.expired_copies.push_back(copy);
-  }
+  std::vector<DirectoryCopy>& copies = manifest.expired_copies;
+  std::ranges::copy(parent.expired_copies, std::back_inserter(copies));
+  std::ranges::sort(copies, {}, &DirectoryCopy::lsn);
+  copies.erase(std::ranges::unique(copies).begin(), copies.end());
 }
 
 // A layer from before a split also has the sibling's pages, which that may have dropped since. So
@@ -98,6 +95,9 @@ void inherit_verification_state(Manifest& manifest, const LayerSet& parent, Lsn 
 MergeJob make_job(const Parents& parents, const LogPosition& position) {
   MergeJob job;
   job.last_lsn = position.lsn;
+  job.get_base_layers = [&parents](StripeHash hash) -> const LayerSet& {
+    return parents[parents[1].range.contains(hash)].layers;
+  };
   Lsn start_lsn = position.lsn;
   for (const ParentLayers& parent : parents) {
     for (const StoredLayerEntry& entry : parent.layers.layers) {
@@ -134,6 +134,7 @@ Task<Result<LayerPtr>> run_job(StorageContext& context, uint64_t store_id, const
   state.on_change = [] {};
   // Such versions are copied unchanged, so the merged shard checks them as its parent would.
   state.reader.on_suspect_version = [](const PageKey& /*key*/, Lsn /*lsn*/) {};
+  state.reader.on_merge_savings = [] {};
   ++state.running_job_count;
   state.versions.install_manifest(
       {.layers = job.stored_inputs, .is_loaded = true, .oldest_lsn = job.cutoff_lsn});
@@ -141,7 +142,6 @@ Task<Result<LayerPtr>> run_job(StorageContext& context, uint64_t store_id, const
   state.versions.begin_term(pointer);
   job.writer_term = kBuilderTerm;
   job.is_compaction = true;
-  job.creates_images = false;
   CO_ASSIGN_OR_RETURN(LayerPtr layer, co_await build_layer(state, std::move(job)));
   if (!layer) co_return layer;
   for (const LayerFilePtr& file : layer->files) context.disk_cache.release_file(*file, false);

@@ -86,7 +86,9 @@ void Merger::add_piece(const Piece& piece) {
   }
   pieces_.push_back(piece);
   const size_t length_factor = is_expired ? kExpiredSegmentLengthFactor : kSegmentLengthFactor;
-  if (get_open_pieces().size() >= length_factor * image_delta_count_) close_segment(true);
+  if (get_open_pieces().size() < length_factor * image_delta_count_) return;
+  statistics_.lacks_images |= !rules_.creates_images && !is_dependent(piece.key);
+  close_segment(true);
 }
 
 // The FSM leaves have images at the cutoff, which include every entry up to there.
@@ -268,9 +270,9 @@ std::set<Lsn> Merger::find_quarantine_end_lsns() const {
     const std::optional<Barrier> barrier = find_barrier(failure.key, rules_.cutoff_lsn);
     if (barrier && barrier->lsn > failure.last_lsn) lsns.insert(barrier->lsn);
   }
-  for (const FailedRange& range : rules_.quarantine->failed_ranges) {
-    for (const auto& set : rules_.input_barriers) {
-      for (const Barrier& barrier : set->get_barriers()) {
+  for (const auto& set : rules_.input_barriers) {
+    for (const Barrier& barrier : set->list_barriers()) {
+      for (const FailedRange& range : rules_.quarantine->failed_ranges) {
         if (barrier.lsn > range.last_lsn && can_cover(barrier, range)) lsns.insert(barrier.lsn);
       }
     }
@@ -283,7 +285,7 @@ void Merger::finish_layer() {
   std::vector<Barrier> barriers;
   for (const auto& set : rules_.input_barriers) {
     std::ranges::copy_if(
-        set->get_barriers(), std::back_inserter(barriers), [&](const Barrier& barrier) {
+        set->list_barriers(), std::back_inserter(barriers), [&](const Barrier& barrier) {
           return !is_obsolete(barrier) || quarantine_end_lsns.contains(barrier.lsn);
         });
   }
@@ -295,7 +297,7 @@ void Merger::finish_layer() {
   }
   encoder_.finish(barriers);
   duplicate_encoder_.finish({});
-  for (const Barrier& barrier : barriers) output_barriers_->add(barrier);
+  output_barriers_ = std::make_shared<BarrierSet>(std::move(barriers));
 }
 
 }  // namespace pagestore::storage

@@ -41,6 +41,7 @@ struct MergeStatistics {
   uint64_t history_bytes = 0;
   uint64_t image_count = 0;
   uint64_t image_failure_count = 0;
+  bool lacks_images = false;  // See LayerInfo.
   uint64_t unresolved_fsm_entry_count = 0;
   // Versions whose image failed, or whose digests are not linked to those of the previous piece.
   std::vector<std::pair<PageKey, Lsn>> suspect_versions;

@@ -3,12 +3,12 @@
 #include <absl/container/btree_set.h>
 
 #include <algorithm>
-#include <map>
 #include <set>
 
 #include "base/log.h"
 #include "runtime/concurrency.h"
 #include "storage/read/key_enumeration.h"
+#include "storage/version/copy_graph.h"
 
 namespace pagestore::storage {
 namespace {
@@ -20,22 +20,6 @@ constexpr size_t kMaxVisitedKeyCount = 65536;
 bool is_empty(const Value& value) {
   return !value.page && value.size == ForkSize{} && value.candidate_block_count == 0 &&
          value.orphan_delta_lsn == Lsn{};
-}
-
-using Destinations = std::map<DirectoryId, std::set<DirectoryId>>;
-
-// Maps each directory to those that can inherit its keys through a series of copies, which are in
-// ascending order of LSN.
-Destinations find_destinations(std::span<const Barrier> copies) {
-  Destinations destinations;
-  for (const Barrier& copy : copies) {
-    const DirectoryId& destination = copy.key.relation.directory;
-    for (auto& [source, reached] : destinations) {
-      if (reached.contains(copy.source)) reached.insert(destination);
-    }
-    destinations[copy.source].insert(destination);
-  }
-  return destinations;
 }
 
 class Preparation {
@@ -125,7 +109,7 @@ class Preparation {
 
   // Images the keys that inherit through any of copies.
   Task<Status> image_copied_keys(std::span<const Barrier> copies) {
-    const Destinations destinations = find_destinations(copies);
+    const CopyGraph graph(*state_.get_layers(), copies, target_lsn_);
     KeySelection selection{state_.identity.range, KeyClass::kPage};
     if (const QuarantinePtr& quarantine = state_.get_layers()->quarantine;
         quarantine && !quarantine->check_scan(selection, copies.back().lsn)) {
@@ -140,13 +124,16 @@ class Preparation {
       if (pieces.empty()) co_return {};
       std::vector<PageKey> keys;
       for (const Piece& piece : pieces) {
-        const auto entry = destinations.find(piece.key.relation.directory);
-        if (entry == destinations.end()) continue;
-        for (const DirectoryId& destination : entry->second) {
-          const PageKey key{
-              {destination, piece.key.relation.relation_number}, piece.key.fork, piece.key.block};
-          if (!visited_keys.contains(key)) keys.push_back(key);
-          if (visited_keys.size() < kMaxVisitedKeyCount) visited_keys.insert(key);
+        for (const auto& live_copies : graph.find_live_copies(piece.key.relation.directory)) {
+          for (const DirectoryCopy& copy : live_copies) {
+            PageKey key = piece.key;
+            key.relation.directory = copy.destination;
+            if (!visited_keys.contains(key)) keys.push_back(key);
+            if (visited_keys.size() < kMaxVisitedKeyCount) visited_keys.insert(key);
+            if (keys.size() < kMaxPendingKeyCount) continue;
+            CO_RETURN_IF_ERROR(co_await image_keys(keys));
+            keys.clear();
+          }
         }
       }
       CO_RETURN_IF_ERROR(co_await image_keys(keys));

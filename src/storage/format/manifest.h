@@ -48,6 +48,8 @@ struct LayerInfo {
   // of dependent keys, and of keys that inherit through a copy barrier at or above folded_lsn. Only
   // a repair reads it. Absent in an orphan, and in a layer of version 3 or lower.
   std::optional<std::vector<FileInfo>> duplicate_files;
+  // A job that creates no images has left a long series of deltas, so a compaction rewrites it.
+  bool lacks_images = false;
 
   // Calls visit(const FileInfo&) for files, duplicate_files and barrier_file, in this order.
   template <typename Visitor>

@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include "storage/version/copy_graph.h"
+
 namespace pagestore::storage {
 namespace {
 
@@ -15,14 +17,25 @@ void add_fork(ForkVersions& forks, const ForkId& fork_id, Lsn lsn) {
   last_lsn = std::max(last_lsn, lsn);
 }
 
-void add_copied_forks(ForkVersions& forks, const Barrier& copy) {
-  std::vector<ForkId> copied_forks;
-  for (auto entry = forks.lower_bound({{copy.source}});
-       entry != forks.end() && entry->first.relation.directory == copy.source; ++entry) {
-    copied_forks.push_back(entry->first);
-    copied_forks.back().relation.directory = copy.key.relation.directory;
+Task<> add_copied_forks(Scheduler& scheduler, const LayerSet& layers, Lsn lsn,
+                        ForkVersions& forks) {
+  const CopyGraph graph(layers, layers.get_copies(lsn), lsn);
+  ForkVersions copied_forks;
+  size_t added_count = 0;
+  for (const auto& [fork_id, last_lsn] : forks) {
+    for (const auto& copies : graph.find_live_copies(fork_id.relation.directory)) {
+      for (const DirectoryCopy& copy : copies) {
+        add_fork(copied_forks, {{copy.destination, fork_id.relation.relation_number}, fork_id.fork},
+                 copy.lsn);
+        if (++added_count % kKeysBetweenYields == 0) co_await yield_to_io(scheduler);
+      }
+    }
   }
-  for (const ForkId& fork_id : copied_forks) add_fork(forks, fork_id, copy.lsn);
+  for (auto entry = copied_forks.begin(); entry != copied_forks.end();
+       entry = copied_forks.erase(entry)) {
+    add_fork(forks, entry->first, entry->second);
+    if (++added_count % kKeysBetweenYields == 0) co_await yield_to_io(scheduler);
+  }
 }
 
 // An inherited layer also has the keys of the shard's sibling.
@@ -105,7 +118,7 @@ Task<Result<std::vector<ForkId>>> list_forks(StorageContext& context, const Laye
   for (const MemoryLayerEntry& entry : layers.memory_layers) {
     co_await add_memory_forks(context.runtime, *entry.layer, shard, lsn, forks);
   }
-  for (const Barrier& copy : layers.get_copies(lsn)) add_copied_forks(forks, copy);
+  co_await add_copied_forks(context.runtime, layers, lsn, forks);
 
   std::vector<ForkId> fork_ids;
   size_t visited_count = 0;

@@ -9,6 +9,7 @@ namespace {
 // A read gathers or replays this many pieces without yielding, in about 200 microseconds. The reads
 // of a longer chain take turns, so that each starts from the page that the previous one has cached.
 constexpr size_t kStepPieceCount = 1024;
+constexpr size_t kCopiesBetweenYields = 64;
 constexpr size_t kReadsPerMergeCheck = 256;
 // Longer chains are replayed on the thread pool.
 constexpr size_t kMaxInlinePieceCount = 4096;
@@ -440,11 +441,53 @@ Status VersionReader::check_next_piece(const LayerSet& layers, const PageKey& ke
   return status;
 }
 
-Task<Status> VersionReader::resolve_copy(const LayerSet& layers, PageKey key, Chain& chain) {
+Task<Result<VersionReader::CopyLink>> VersionReader::find_copy_link(const LayerSet& layers,
+                                                                    PageKey key, Lsn lsn) {
+  const LayerSetPtr current_layers =
+      layers.omits_memory_layers ? find_current_layers(lsn) : nullptr;
+  const LayerSet& source = current_layers ? *current_layers : layers;
+  const std::optional<Barrier> barrier = source.find_barrier(key, {}, lsn);
+  if (source.omits_memory_layers || !barrier || !barrier->is_copy() ||
+      source.is_materialized(*barrier, lsn) || find_cached_lsn(source, key, lsn) >= barrier->lsn) {
+    co_return CopyLink{};
+  }
+  CO_ASSIGN_OR_RETURN(const Chain chain, co_await gather_chain(source, key, lsn));
+  co_return CopyLink{chain.barrier, !chain.pieces.empty() || find_next_piece(source, key, lsn)};
+}
+
+// A recursion would have one frame for each copy of a copy, and its cancellation would overflow the
+// stack.
+Task<Result<ValuePtr>> VersionReader::read_copy_source(const LayerSet& layers, PageKey key,
+                                                       Lsn lsn) {
+  std::vector<std::pair<DirectoryId, Lsn>> versions;  // Each derives from the next.
+  for (size_t copy_count = 1;; ++copy_count) {
+    CO_ASSIGN_OR_RETURN(const CopyLink link, co_await find_copy_link(layers, key, lsn));
+    if (!link.copy || link.needs_replay) versions.emplace_back(key.relation.directory, lsn);
+    if (!link.copy) break;
+    if (layers.quarantine) {
+      CO_RETURN_IF_ERROR(layers.quarantine->check_history(key, lsn, link.copy->lsn - 1));
+    }
+    key.relation.directory = link.copy->source;
+    lsn = link.copy->lsn;
+    if (copy_count % kCopiesBetweenYields == 0) co_await yield_to_io(context_.runtime);
+  }
+  ValuePtr value;
+  for (; !versions.empty(); versions.pop_back()) {
+    std::tie(key.relation.directory, lsn) = versions.back();
+    CO_ASSIGN_OR_RETURN(value, co_await read_value(layers, key, lsn, false, {}, value));
+    if (versions.size() % kCopiesBetweenYields == 0) co_await yield_to_io(context_.runtime);
+  }
+  co_return value;
+}
+
+Task<Status> VersionReader::resolve_copy(const LayerSet& layers, PageKey key, Chain& chain,
+                                         ValuePtr source) {
   if (!chain.barrier || !chain.barrier->is_copy()) co_return {};
   const Barrier copy = *chain.barrier;
   key.relation.directory = copy.source;
-  CO_ASSIGN_OR_RETURN(const ValuePtr source, co_await read_value(layers, key, copy.lsn, false));
+  if (!source) {
+    CO_ASSIGN_OR_RETURN(source, co_await read_copy_source(layers, key, copy.lsn));
+  }
   auto value = std::make_shared<Value>(*source);
   value->fsm_update.reset();
   value->source_start_lsn = std::min(source->source_start_lsn, source->history_start_lsn);
@@ -558,7 +601,8 @@ Task<Result<ValuePtr>> VersionReader::replay_long_chain(const LayerSet& layers, 
 }
 
 Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey key, Lsn lsn,
-                                                 bool is_entry_end, ReadOptions options) {
+                                                 bool is_entry_end, ReadOptions options,
+                                                 ValuePtr copy_source) {
   CO_RETURN_IF_ERROR(check_history(layers, key, lsn));
   CachedValue cached;
   Chain chain;
@@ -606,7 +650,7 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
   const Lsn first_lsn =
       has_dependent_pieces ? lsn : std::max(get_version_lsn(chain), layers.oldest_lsn);
   if (!is_dependent(key)) convert_materialized_copy_to_drop(layers, lsn, chain);
-  if (chain.barrier) CO_RETURN_IF_ERROR(co_await resolve_copy(layers, key, chain));
+  if (chain.barrier) CO_RETURN_IF_ERROR(co_await resolve_copy(layers, key, chain, copy_source));
 
   const ValuePtr base_value = chain.base_value;
   Result<ValuePtr> value;

@@ -25,8 +25,9 @@ class VersionReader {
   // Returns the cached value if no layer can have changed it, and null otherwise.
   [[nodiscard]] ValuePtr find_current_value(const LayerSet& layers, const PageKey& key, Lsn lsn);
   // is_entry_end tells that lsn ends a log entry, so that a dependent key's value may be cached.
+  // copy_source, if not null, is what key inherits through its last copy barrier.
   Task<Result<ValuePtr>> read_value(const LayerSet& layers, PageKey key, Lsn lsn, bool is_entry_end,
-                                    ReadOptions options = {});
+                                    ReadOptions options = {}, ValuePtr copy_source = nullptr);
   // The two steps of ShardStore::read_ahead, between which the caller loads the blocks.
   [[nodiscard]] BlockRuns plan_read_ahead(LayerSetPtr layers, std::span<const PageKey> keys,
                                           Lsn lsn);
@@ -95,7 +96,15 @@ class VersionReader {
   Status check_next_piece(const LayerSet& layers, const PageKey& key, Lsn version_lsn, Lsn lsn,
                           const Value& value);
   // Replaces a copy barrier by the value that the key inherits.
-  Task<Status> resolve_copy(const LayerSet& layers, PageKey key, Chain& chain);
+  Task<Status> resolve_copy(const LayerSet& layers, PageKey key, Chain& chain,
+                            ValuePtr source = nullptr);
+  struct CopyLink {
+    std::optional<Barrier> copy;  // Set if a read of the version needs the source of this copy.
+    bool needs_replay = false;  // The key has pieces after that copy, to apply or to check against.
+  };
+  Task<Result<CopyLink>> find_copy_link(const LayerSet& layers, PageKey key, Lsn lsn);
+  // Returns the value that a copy of key at lsn inherits.
+  Task<Result<ValuePtr>> read_copy_source(const LayerSet& layers, PageKey key, Lsn lsn);
   Task<Result<ValuePtr>> replay_dependent_chain(PageKey key, Lsn lsn, const Chain& chain,
                                                 ReadOptions options);
   // Returns the chain with which read_value starts, and sets cached to its base, if any.

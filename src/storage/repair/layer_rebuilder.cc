@@ -277,7 +277,7 @@ Task<Result<std::shared_ptr<const BarrierSet>>> LayerRebuilder::replay_barriers(
   CO_RETURN_IF_ERROR(co_await replay_log(std::move(info)));
   auto barriers = std::make_shared<BarrierSet>();
   for (const LayerPtr& layer : replayed_layers_) {
-    for (const Barrier& barrier : layer->barriers->get_barriers()) barriers->add(barrier);
+    for (const Barrier& barrier : layer->barriers->list_barriers()) barriers->add(barrier);
   }
   co_return std::shared_ptr<const BarrierSet>(std::move(barriers));
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/version/packed_barriers.h"
+
 namespace pagestore::storage {
 
 Result<Barrier> parse_barrier(const Piece& piece) {
@@ -16,7 +18,41 @@ Result<Barrier> parse_barrier(const Piece& piece) {
   return barrier;
 }
 
+BarrierSet::BarrierSet(std::vector<Barrier> barriers) {
+  // The hash indexes are faster, but take 150 bytes for each barrier.
+  constexpr size_t kMaxUnpackedCount = 32;
+  if (barriers.size() <= kMaxUnpackedCount) {
+    for (const Barrier& barrier : barriers) add(barrier);
+    return;
+  }
+  min_lsn_ = barriers.front().lsn;
+  max_lsn_ = barriers.back().lsn;
+  copies_.reserve(std::ranges::count_if(barriers, &Barrier::is_copy));
+  std::ranges::copy_if(barriers, std::back_inserter(copies_), &Barrier::is_copy);
+  packed_ = std::make_shared<const PackedBarriers>(std::move(barriers));
+}
+
+std::vector<Barrier> BarrierSet::list_barriers(Lsn lsn) const {
+  std::vector<Barrier> barriers(barriers_.begin(),
+                                std::ranges::upper_bound(barriers_, lsn, {}, &Barrier::lsn));
+  if (!packed_ || lsn < min_lsn_) return barriers;
+  packed_->visit_barriers([&](const Barrier& barrier) {
+    if (barrier.lsn <= lsn) barriers.push_back(barrier);
+  });
+  std::ranges::sort(barriers, {}, &Barrier::lsn);
+  return barriers;
+}
+
+bool BarrierSet::has_barrier(Lsn after_lsn, Lsn lsn) const {
+  if (lsn < min_lsn_ || max_lsn_ <= after_lsn) return false;
+  if (after_lsn < min_lsn_ || max_lsn_ <= lsn) return true;
+  const std::vector<Barrier> barriers = list_barriers(lsn);
+  return barriers.back().lsn > after_lsn;
+}
+
 void BarrierSet::add(const Barrier& barrier) {
+  min_lsn_ = std::min(min_lsn_, barrier.lsn);
+  max_lsn_ = barrier.lsn;
   const PageKey& key = barrier.key;
   const bool is_truncation = barrier.kind == PieceKind::kTruncateFork;
   Indexes& indexes = is_truncation ? truncations_[key.get_fork_id()]
@@ -64,7 +100,21 @@ uint32_t BarrierSet::find_covering_index(uint32_t index, BlockNumber block) cons
 
 void BarrierSet::find_newest(const PageKey& key, Lsn after_lsn, Lsn lsn,
                              std::optional<Barrier>& newest) const {
-  if (is_empty() || barriers_.back().lsn <= after_lsn) return;
+  if (max_lsn_ <= after_lsn || lsn < min_lsn_) return;
+  const auto update_newest = [&](const Barrier& barrier) {
+    if (barrier.lsn > after_lsn &&
+        (!newest || std::tie(barrier.lsn, barrier.kind) > std::tie(newest->lsn, newest->kind))) {
+      newest = barrier;
+    }
+  };
+  if (packed_) {
+    for (const PieceKind kind :
+         {PieceKind::kTruncateFork, PieceKind::kDropRelation, PieceKind::kDropDirectory}) {
+      if (kind == PieceKind::kTruncateFork && key.is_size_key()) continue;
+      if (const auto barrier = packed_->find_last(kind, key, lsn)) update_newest(*barrier);
+    }
+    return;
+  }
   const auto find_last = [&](const auto& indexes_by_id, const auto& id) {
     const auto entry = indexes_by_id.find(id);
     return entry == indexes_by_id.end() ? kNoIndex : find_last_index(entry->second, lsn);
@@ -75,11 +125,7 @@ void BarrierSet::find_newest(const PageKey& key, Lsn after_lsn, Lsn lsn,
           : find_covering_index(find_last(truncations_, key.get_fork_id()), key.block);
   for (const uint32_t index : {truncation_index, find_last(by_relation_, key.relation),
                                find_last(by_directory_, key.relation.directory)}) {
-    if (index == kNoIndex || barriers_[index].lsn <= after_lsn) continue;
-    const Barrier& barrier = barriers_[index];
-    if (!newest || std::tie(barrier.lsn, barrier.kind) > std::tie(newest->lsn, newest->kind)) {
-      newest = barrier;
-    }
+    if (index != kNoIndex) update_newest(barriers_[index]);
   }
 }
 

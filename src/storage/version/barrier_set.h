@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -23,9 +24,15 @@ struct Barrier {
 // Returns kCorruption if the payload of piece, which is_barrier, is malformed.
 Result<Barrier> parse_barrier(const Piece& piece);
 
+class PackedBarriers;
+
 // The barriers of one layer, indexed by relation and directory.
 class BarrierSet {
  public:
+  BarrierSet() = default;
+  // For a stored layer, to which nothing is added. barriers are in non-decreasing order of LSN.
+  explicit BarrierSet(std::vector<Barrier> barriers);
+
   // Barriers are added in non-decreasing order of LSN.
   void add(const Barrier& barrier);
 
@@ -34,8 +41,10 @@ class BarrierSet {
   void find_newest(const PageKey& key, Lsn after_lsn, Lsn lsn,
                    std::optional<Barrier>& newest) const;
 
-  [[nodiscard]] bool is_empty() const { return barriers_.empty(); }
-  [[nodiscard]] const std::vector<Barrier>& get_barriers() const { return barriers_; }
+  [[nodiscard]] bool is_empty() const { return barriers_.empty() && !packed_; }
+  // Returns the barriers up to lsn, in ascending order of LSN.
+  [[nodiscard]] std::vector<Barrier> list_barriers(Lsn lsn = kMaxLsn) const;
+  [[nodiscard]] bool has_barrier(Lsn after_lsn, Lsn lsn) const;
   [[nodiscard]] const std::vector<Barrier>& get_copies() const { return copies_; }
 
  private:
@@ -56,8 +65,11 @@ class BarrierSet {
   [[nodiscard]] uint32_t find_covering_index(uint32_t index, BlockNumber block) const;
   [[nodiscard]] PathLinks make_links(const Indexes& earlier_indexes, BlockNumber block) const;
 
-  std::vector<Barrier> barriers_;
+  Lsn min_lsn_ = kMaxLsn;
+  Lsn max_lsn_;
   std::vector<Barrier> copies_;
+  std::shared_ptr<const PackedBarriers> packed_;  // If set, the following are empty.
+  std::vector<Barrier> barriers_;
   std::vector<PathLinks> links_;  // One for each of barriers_.
   absl::flat_hash_map<ForkId, Indexes> truncations_;
   absl::flat_hash_map<RelationId, Indexes> by_relation_;

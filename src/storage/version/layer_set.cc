@@ -14,6 +14,12 @@ Task<Result<LayerPtr>> open_layer(StorageContext& context, LayerInfo info, Layer
     layer->barriers = std::make_shared<BarrierSet>();
     co_return layer;
   }
+  // After a restart, all shards load their barrier files at once.
+  constexpr size_t kMinLargeFileBytes = 64 * kKiB;
+  std::optional<Semaphore::Permit> permit;
+  if (layer->info.barrier_file->byte_count >= kMinLargeFileBytes) {
+    permit.emplace(co_await context.large_barrier_file_permits.acquire());
+  }
   CO_ASSIGN_OR_RETURN(
       const Buffer bytes,
       co_await context.disk_cache.read_block(*layer->files.back(), layer->info.barrier_file->root));
@@ -42,10 +48,8 @@ std::optional<DirectoryCopy> find_last_copy(const LayerSet& layers, Predicate is
 }  // namespace
 
 Result<std::shared_ptr<const BarrierSet>> decode_barriers(const Buffer& bytes) {
-  ASSIGN_OR_RETURN(const auto barriers, decode<std::vector<Barrier>>(bytes));
-  auto set = std::make_shared<BarrierSet>();
-  for (const Barrier& barrier : barriers) set->add(barrier);
-  return set;
+  ASSIGN_OR_RETURN(auto barriers, decode<std::vector<Barrier>>(bytes));
+  return std::make_shared<const BarrierSet>(std::move(barriers));
 }
 
 std::shared_ptr<Layer> make_unopened_layer(StorageContext& context, LayerInfo info) {
@@ -112,10 +116,9 @@ Status LayerSet::check_value_and_sources(const PageKey& key, Lsn lsn, const Valu
 bool LayerSet::is_materialized(const Barrier& copy, Lsn lsn) const {
   return copy.lsn < oldest_lsn ||
          std::ranges::any_of(
-             materialized_copies,
-             [&](const MaterializedCopy& materialized) {
-               return materialized.copy_lsn == copy.lsn && materialized.image_lsn <= lsn;
-             });
+             std::ranges::equal_range(materialized_copies, copy.lsn, {},
+                                      &MaterializedCopy::copy_lsn),
+             [&](const MaterializedCopy& materialized) { return materialized.image_lsn <= lsn; });
 }
 
 LayerSetPtr copy_without_memory_layers(const LayerSet& layers) {
@@ -139,6 +142,7 @@ Task<Result<LayerSet>> open_layer_set(StorageContext& context, Manifest manifest
   for (LayerInfo& info : manifest.layers) {
     tasks.push_back(open_layer(context, std::move(info), previous));
   }
+  std::ranges::sort(manifest.materialized_copies, {}, &MaterializedCopy::copy_lsn);
   LayerSet set{.is_loaded = true,
                .oldest_lsn = manifest.oldest_lsn,
                .materialized_copies = std::move(manifest.materialized_copies),

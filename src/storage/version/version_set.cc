@@ -1,5 +1,7 @@
 #include "storage/version/version_set.h"
 
+#include <absl/container/btree_map.h>
+
 #include "base/test_hook.h"
 
 namespace pagestore::storage {
@@ -70,22 +72,34 @@ bool replace_inputs(LayerSet& layers, const VersionEdit& edit, bool is_orphan = 
 
 // A compaction of the oldest layer can drop the barriers below edit.oldest_lsn.
 void update_expired_copies(std::vector<DirectoryCopy>& copies, const VersionEdit& edit) {
+  const auto has_copies = [](const StoredLayerEntry& entry) {
+    return !entry.layer->barriers->get_copies().empty();
+  };
+  if (edit.oldest_lsn == Lsn{} ||
+      (copies.empty() && std::ranges::none_of(edit.replaced_layers, has_copies))) {
+    return;
+  }
+  absl::btree_map<std::pair<DirectoryId, Lsn>, DirectoryId> sources_by_destination;
+  absl::flat_hash_map<DirectoryId, size_t> copy_counts_by_source;
+  const auto add_copy = [&](const DirectoryCopy& copy) {
+    copy_counts_by_source[copy.source] +=
+        sources_by_destination.insert({{copy.destination, copy.lsn}, copy.source}).second;
+  };
+  std::ranges::for_each(std::exchange(copies, {}), add_copy);
   for (const StoredLayerEntry& entry : edit.replaced_layers) {
-    const BarrierSet* const barriers = entry.layer->barriers.get();
-    if (copies.empty() && barriers->get_copies().empty()) continue;
-    for (const Barrier& barrier : barriers->get_barriers()) {
-      if (barrier.lsn >= edit.oldest_lsn) break;
+    for (const Barrier& barrier : entry.layer->barriers->list_barriers(edit.oldest_lsn - 1)) {
       const DirectoryId& directory = barrier.key.relation.directory;
-      if (const DirectoryCopy copy{barrier.source, directory, barrier.lsn}; barrier.is_copy()) {
-        if (std::ranges::count(copies, copy) == 0) copies.push_back(copy);
-      } else if (barrier.kind == PieceKind::kDropDirectory &&
-                 std::ranges::count(copies, directory, &DirectoryCopy::source) == 0) {
-        std::erase_if(copies, [&](const DirectoryCopy& earlier) {
-          return earlier.destination == directory && earlier.lsn < barrier.lsn;
-        });
-      }
+      if (barrier.is_copy()) add_copy({barrier.source, directory, barrier.lsn});
+      if (barrier.kind != PieceKind::kDropDirectory || copy_counts_by_source[directory] > 0)
+        continue;
+      const auto first = sources_by_destination.lower_bound({directory, Lsn{}});
+      const auto end = sources_by_destination.lower_bound({directory, barrier.lsn});
+      for (auto copy = first; copy != end; ++copy) --copy_counts_by_source[copy->second];
+      sources_by_destination.erase(first, end);
     }
   }
+  for (const auto& [id, source] : sources_by_destination)
+    copies.push_back({source, id.first, id.second});
 }
 
 QuarantinePtr add_released_failure(const QuarantinePtr& previous, const FailedKey& failure) {
@@ -177,6 +191,7 @@ Status ShardVersionSet::apply_edit(uint64_t term, const VersionEdit& edit) {
     std::erase_if(layers.materialized_copies,
                   [&](const MaterializedCopy& copy) { return copy.copy_lsn < layers.oldest_lsn; });
     std::ranges::copy(edit.materialized_copies, std::back_inserter(layers.materialized_copies));
+    std::ranges::sort(layers.materialized_copies, {}, &MaterializedCopy::copy_lsn);
     if (edit.oldest_lsn != Lsn{} && !edit.replaced_layers.empty() &&
         edit.replaced_layers.front().layer == layers_->layers.front().layer) {
       update_expired_copies(layers.expired_copies, edit);
