@@ -1,0 +1,168 @@
+// Repairs of layers and manifests with images that the log cannot reproduce.
+#include <gmock/gmock.h>
+
+#include "storage/format/manifest.h"
+#include "storage/testing/store_fixture.h"
+
+namespace pagestore::storage::testing {
+namespace {
+
+constexpr DirectoryId kCopyDirectory{1663, 6};
+constexpr PageKey kFsmKey{kForkId.relation, Fork::kFsm, 2};
+constexpr PageKey kCopiedKey{{kCopyDirectory, kForkId.relation.relation_number}, Fork::kMain, 0};
+
+class ImageRepairTest : public StoreFixture {
+ protected:
+  ImageRepairTest() : StoreFixture(make_options()) {
+    cluster.first_log_index = 1;
+    write_pages(2, 1);
+    flush(primary);
+  }
+
+  static StorageOptions make_options() {
+    StorageOptions options = make_tiny_options();
+    options.compaction_fanout = options.max_layer_count = 100;
+    return options;
+  }
+
+  Manifest get_manifest() { return *decode_manifest(get_objects().at(get_pointer().object_name)); }
+  // Stores the images at the present LSN in a layer with a later piece. Drops no history.
+  void prepare_last_lsn() {
+    const Lsn lsn = flush(primary).position.lsn;
+    write_deltas(make_key(1), 1);
+    cluster.set_retention({}, lsn);
+    CHECK(cluster.simulator.run_until([&] { return get_pointer().prepared_lsn == lsn; }));
+  }
+  void expire_prepared_history() { cluster.set_retention(cluster.target_lsn, cluster.target_lsn); }
+  // Removes the files of the newest layer whose names end in suffix, and all their copies.
+  void remove_newest_files(std::string_view suffix) {
+    get_manifest().layers.back().visit_files([&](const FileInfo& file) {
+      if (file.name.ends_with(suffix)) removed_objects.insert(get_objects().extract(file.name));
+    });
+    restart(primary);
+    scrub_primary();
+  }
+  void scrub_primary() {
+    ScrubPacer pacer(primary.node.get_runtime(), kGiB);
+    std::ignore = cluster.simulator.run_task(primary.store->scrub(pacer));
+  }
+  bool has_unrepaired_finding() {
+    return std::ranges::count(primary.engine->get_findings().get_findings(kDatabaseId), "",
+                              &Finding::repair_source) > 0;
+  }
+  void expect_value(const PageKey& key) {
+    const Status status =
+        cluster.simulator.run_task(cluster.check_value(primary, key, get_last_lsn()));
+    EXPECT_TRUE(status) << to_string(status.error());
+  }
+  void expect_refusal(const PageKey& key) {
+    const Result<ValuePtr> value = try_read(primary, key, get_last_lsn());
+    ASSERT_FALSE(value) << to_string(key);
+    EXPECT_EQ(value.error().code, ErrorCode::kCorruption) << to_string(value.error());
+  }
+
+  TestReplica& primary = cluster.add_primary();
+  std::map<std::string, Buffer> removed_objects;
+};
+
+TEST_F(ImageRepairTest, MissingLayerKeepsImagesOfCopiedAndDependentKeys) {
+  append({make_candidate(kFsmKey, 1, 0), make_copy(kDirectory, kCopyDirectory)});
+  prepare_last_lsn();
+  expire_prepared_history();
+  remove_newest_files(".layer");
+  EXPECT_FALSE(has_unrepaired_finding());
+  for (const PageKey& key : {kFsmKey, kCopiedKey, make_key(1)}) expect_value(key);
+}
+
+TEST_F(ImageRepairTest, LayerWithoutDuplicateIsKeptUntilItIsRestored) {
+  append({make_copy(kDirectory, kCopyDirectory)});
+  prepare_last_lsn();
+  remove_newest_files("");
+  EXPECT_TRUE(has_unrepaired_finding());
+  expect_refusal(kCopiedKey);
+  get_objects().merge(removed_objects);
+  run_for(2 * cluster.options.repair_timeout);
+  EXPECT_FALSE(has_unrepaired_finding());
+  expect_value(kCopiedKey);
+}
+
+TEST_F(ImageRepairTest, LostImagesFailOnlyTheirKeysAlsoAfterCompaction) {
+  append({make_candidate(kFsmKey, 1, 0), make_copy(kDirectory, kCopyDirectory)});
+  prepare_last_lsn();
+  expire_prepared_history();
+  remove_newest_files("");
+  run_for(2 * cluster.options.repair_timeout);
+  const PageKey new_fsm_key{kForkId.relation, Fork::kFsm, 3};
+  for (int round = 0; round < 3; ++round) {
+    append({make_candidate(new_fsm_key, 1, 0)});
+    EXPECT_TRUE(has_unrepaired_finding());
+    for (const PageKey& key : {kFsmKey, kCopiedKey}) expect_refusal(key);
+    for (const PageKey& key : {make_key(0), make_key(1), new_fsm_key}) expect_value(key);
+    advance_retention(get_last_lsn());
+  }
+  append({make_base(kCopiedKey, 1)});
+  expect_value(kCopiedKey);
+}
+
+TEST_F(ImageRepairTest, ImagesAboveThePreparedLsnNeedNoDuplicate) {
+  append({make_candidate(kFsmKey, 1, 0), make_copy(kDirectory, kCopyDirectory)});
+  prepare_last_lsn();
+  write_deltas(kCopiedKey, 2 * cluster.options.image_delta_count);
+  flush(primary);
+  remove_newest_files("");
+  EXPECT_FALSE(has_unrepaired_finding());
+  expect_value(kCopiedKey);
+}
+
+TEST_F(ImageRepairTest, KeyOfMaterializedCopyIsRebuiltOnItsImage) {
+  append({make_copy(kDirectory, kCopyDirectory)});
+  prepare_last_lsn();
+  // The store gets an entry without its delta, as from a faulty router.
+  const Lsn failed_lsn = cluster.log.append_entry({make_delta(kCopiedKey, draw_content(), 100)});
+  ASSERT_TRUE(primary.store->ingest(cluster.log.get_position(), {}));
+  primary.store->quarantine_key(kCopiedKey, failed_lsn, failed_lsn, "planted");
+  run_for(5s);
+  expect_value(kCopiedKey);
+}
+
+TEST_F(ImageRepairTest, RebuiltManifestIsPreparedAgain) {
+  ASSERT_TRUE(cluster.save_backup());
+  append({make_candidate(kFsmKey, 1, 0), make_copy(kDirectory, kCopyDirectory)});
+  prepare_last_lsn();
+  get_objects().erase(get_pointer().object_name);
+  restart(primary);
+  scrub_primary();
+  run_for(1s);
+  ASSERT_EQ(get_pointer().prepared_lsn, cluster.target_lsn);
+  expire_prepared_history();
+  restart(primary);
+  expect_value(kFsmKey);
+  expect_value({kCopiedKey.relation, kFsmKey.fork, kFsmKey.block});
+}
+
+TEST_F(ImageRepairTest, ManifestWithRequiredImagesIsNotReplacedFromTheLog) {
+  append({make_candidate(kFsmKey, 1, 0)});
+  prepare_last_lsn();
+  expire_prepared_history();
+  get_objects().erase(get_pointer().object_name);
+  restart(primary);
+  scrub_primary();
+  EXPECT_TRUE(has_unrepaired_finding());
+  run_for(2 * cluster.options.repair_timeout);
+  expect_refusal(kFsmKey);
+  expect_value(make_key(1));
+}
+
+TEST_F(ImageRepairTest, CompactionAddsImagesToRepairedLayer) {
+  write_deltas(make_key(0), 3 * cluster.options.image_delta_count);
+  flush(primary);
+  remove_newest_files("");
+  run_for(1s);
+  restart(primary);
+  const auto versions =
+      cluster.simulator.run_task(primary.store->explain(make_key(0), get_last_lsn()));
+  EXPECT_LE(versions.value().size(), 2 * cluster.options.image_delta_count);
+}
+
+}  // namespace
+}  // namespace pagestore::storage::testing

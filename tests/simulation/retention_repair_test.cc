@@ -1,0 +1,168 @@
+// Repairs of young layers and of manifests while retention passes copies and truncations. A second
+// database with the same WAL, its whole history and no damage gives the expected values.
+#include "client/cluster_scrub.h"
+#include "postgres/wal_test_support.h"
+#include "storage/format/manifest.h"
+#include "tests/simulation/corruption_injector.h"
+#include "tests/simulation/small_cluster_fixture.h"
+
+namespace pagestore::simulation {
+namespace {
+
+namespace records = postgres::test_support;
+
+constexpr uint32_t kDirectoryCount = 3;
+constexpr BlockNumber kBlockCount = 4;
+constexpr Duration kRoundDuration = 10s;
+constexpr uint64_t kRetentionSeconds = 40;
+
+RelationId make_relation(uint32_t directory_index) {
+  RelationId relation = records::kRelation;
+  relation.directory.database_oid += directory_index % kDirectoryCount;
+  return relation;
+}
+
+class RetentionRepairTest : public SmallClusterFixture, public testing::WithParamInterface<int> {
+ protected:
+  RetentionRepairTest() {
+    options.shard.storage.max_flush_age = 2s;
+    options.shard.storage.log_bytes_per_aged_flush = 0;
+    options.shard.storage.barrier_reclaim_interval = 30s;
+    options.shard.storage.compaction_fanout = 8;
+    options.controller.collection_interval = 1s;
+    shard_server_ = &start_cluster();
+    for (const uint64_t seconds : {kRetentionSeconds, uint64_t{86400}}) {
+      databases_.push_back(
+          simulator
+              .run_task(client->create_database({.name = fmt::format("retention{}", seconds),
+                                                 .shard_count = 2,
+                                                 .retention_seconds = seconds}))
+              .value());
+      writers_.push_back(simulator.run_task(databases_.back()->open_writer()).value());
+    }
+  }
+
+  records::TestRecord make_random_record() {
+    const uint32_t index = random_.draw_below(kDirectoryCount);
+    const RelationId relation = make_relation(index);
+    const BlockNumber block = random_.draw_below(kBlockCount);
+    if (random_.draw_boolean(0.1)) {
+      return records::make_directory_copy(relation.directory, make_relation(index + 1).directory);
+    }
+    if (random_.draw_boolean(0.1)) {
+      records::TestRecord record = records::make_truncation(block);
+      store(&record.main_data[sizeof(block)], relation);
+      return record;
+    }
+    // A row of this size sets the page's FSM slot.
+    auto record =
+        records::make_insert(block, 1, std::string(random_.draw_between(6600, 8000), 'a'));
+    record.blocks[0].reference.key.relation = relation;
+    return record;
+  }
+
+  // Returns the LSN at which the round has started.
+  Lsn run_round() {
+    const Lsn start_lsn = wal_writer_.get_cursor().end_lsn;
+    for (int count = 0; count < 4; ++count) append_record(wal_writer_, make_random_record());
+    const WalChunk chunk{start_lsn, wal_writer_.take_chunk()};
+    for (const auto& writer : writers_) CHECK(simulator.run_task(writer->append(chunk)));
+    simulator.run_for(kRoundDuration);
+    return start_lsn;
+  }
+
+  // Of each shard, removes the manifest, or the files of the layers that start at or above lsn.
+  size_t remove_objects(Lsn lsn) {
+    auto& objects = simulator.get_object_store_state().objects;
+    const size_t object_count = objects.size();
+    for (const std::string& name : find_referenced_objects(simulator).manifests) {
+      if (storage::parse_database_id(name) != databases_[0]->get_route().database_id) continue;
+      const storage::Manifest manifest = storage::decode_manifest(objects.at(name)).value();
+      if (random_.draw_boolean(0.25)) {
+        objects.erase(name);
+        continue;
+      }
+      for (const storage::LayerInfo& layer : manifest.layers) {
+        if (layer.start_lsn >= lsn) objects.erase(layer.get_name());
+      }
+    }
+    return object_count - objects.size();
+  }
+
+  void expect_complete_repair() {
+    const auto results =
+        simulator.run_task(scrub_cluster(runtime, *endpoint, *client, {.starts_pass = true}));
+    for (const auto& [worker, report] : results.value()) {
+      for (const Finding& finding : report.value().findings) {
+        EXPECT_NE(finding.repair_source, "") << finding.name << ": " << finding.cause;
+      }
+    }
+  }
+
+  void compare_fork(const ForkId& fork_id) {
+    const Lsn lsn = wal_writer_.get_cursor().end_lsn;
+    const auto size = simulator.run_task(databases_[0]->get_size(fork_id, lsn));
+    ASSERT_TRUE(size) << to_string(size.error());
+    EXPECT_EQ(*size, simulator.run_task(databases_[1]->get_size(fork_id, lsn)).value());
+    for (BlockNumber block = 0; block < kBlockCount; ++block) {
+      const PageKey key = make_page_key(fork_id, block);
+      const auto page = simulator.run_task(databases_[0]->get_page(key, lsn));
+      ASSERT_TRUE(page) << to_string(page.error());
+      EXPECT_TRUE(page->bytes ==
+                  simulator.run_task(databases_[1]->get_page(key, lsn)).value().bytes)
+          << to_string(key);
+    }
+  }
+
+  RandomSource random_{static_cast<uint64_t>(GetParam())};
+  SimulatedServer* shard_server_ = nullptr;
+  postgres::WalWriter wal_writer_;
+  std::vector<std::shared_ptr<Database>> databases_;
+  std::vector<std::unique_ptr<Writer>> writers_;
+};
+
+TEST_P(RetentionRepairTest, RepairsKeepEveryPageAndSize) {
+  size_t removed_count = 0;
+  for (int round = 0; round < 25 && !HasFailure(); ++round) {
+    removed_count += remove_objects(run_round());
+    shard_server_->crash(CrashKind::kProcessKill);
+    shard_server_->get_node().get_disk().wipe();
+    shard_server_->start();
+    simulator.run_for(2s);
+    expect_complete_repair();
+    for (uint32_t index = 0; index < kDirectoryCount; ++index) {
+      for (const Fork fork : {Fork::kMain, Fork::kFsm}) compare_fork({make_relation(index), fork});
+    }
+  }
+  EXPECT_GT(removed_count, 20);
+  const PageKey key{records::kRelation, Fork::kMain, 0};
+  const Lsn first_lsn = postgres::WalWriter().get_cursor().end_lsn;
+  EXPECT_EQ(simulator.run_task(databases_[0]->get_page(key, first_lsn + 200 * kKiB)).error().code,
+            ErrorCode::kLsnTooOld);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, RetentionRepairTest, testing::Range(1, 7));
+
+using CacheScrubTest = SmallClusterFixture;
+
+TEST_F(CacheScrubTest, DeletesCachedFileOfShardThatHasLeft) {
+  SimulatedServer& server = start_cluster();
+  simulator.run_for(2s);
+  server.crash(CrashKind::kProcessKill);
+  const std::string directory = fmt::format("{}/worker-0/cache", SimulatedServer::kDataDirectory);
+  const std::string path = directory + "/databases+1+shards+1-1-0.layer";
+  Disk& disk = server.get_node().get_runtime().get_disk();
+  ASSERT_TRUE(simulator.run_task(disk.create_directories(directory)));
+  const auto file = simulator.run_task(disk.open(path, {.creates_file = true})).value();
+  ASSERT_TRUE(simulator.run_task(file->write(0, {Buffer::copy_from(to_bytes("damaged"))})));
+  server.start();
+  simulator.run_for(2s);
+  ASSERT_TRUE(server.get_node().get_disk().read_file(path));
+  ASSERT_TRUE(
+      simulator.run_task(scrub_cluster(runtime, *endpoint, *client, {.starts_pass = true})));
+  simulator.run_for(1s);
+  EXPECT_FALSE(server.get_node().get_disk().read_file(path));
+}
+
+}  // namespace
+}  // namespace pagestore::simulation
