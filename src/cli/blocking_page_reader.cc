@@ -2,6 +2,8 @@
 
 #include <future>
 
+#include "cli/restore_state.h"
+
 namespace pagestore {
 
 struct BlockingPageReader::PendingRead {
@@ -36,7 +38,30 @@ Result<Bytes> BlockingPageReader::read_pages(const PageKey& first_key, BlockNumb
 }
 
 Task<> BlockingPageReader::serve_read(std::unique_ptr<PendingRead> read) {
-  read->pages = co_await reader_.get_pages(read->keys);
+  auto pages = co_await reader_.get_pages(read->keys);
+  if (!pages) {
+    read->pages = std::move(pages);
+    co_return;
+  }
+  const Status identity = co_await check_identity();
+  read->pages = identity ? std::move(pages) : Failure(identity.error());
+}
+
+// A cluster that is created again with the same addresses and credentials repeats the database IDs.
+Task<Status> BlockingPageReader::check_identity() {
+  constexpr Duration kValidity = 100ms;  // Far below the time to replace a cluster.
+  const TimePoint start_time = runtime_.get_time();
+  if (start_time < identity_expiry_time_) co_return {};
+  const auto state = co_await read_control_state(reader_);
+  // Damage of the control page must not fail the other pages.
+  if (!state && state.error().code == ErrorCode::kCorruption) co_return {};
+  CO_RETURN_IF_ERROR(state);
+  if (state->backup_control_file != state_.backup_control_file) {
+    co_return make_error(ErrorCode::kConflict,
+                         "the database has been replaced by one of another base backup");
+  }
+  identity_expiry_time_ = start_time + kValidity;
+  co_return {};
 }
 
 Task<> BlockingPageReader::cancel_reads() {

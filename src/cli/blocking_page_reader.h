@@ -4,6 +4,7 @@
 
 #include "cli/fork_export.h"
 #include "net/system_runtime.h"
+#include "postgres/state/control_state.h"
 
 namespace pagestore {
 
@@ -11,8 +12,8 @@ namespace pagestore {
 class BlockingPageReader {
  public:
   BlockingPageReader(SystemRuntime& runtime, SnapshotReader& reader,
-                     std::optional<ChecksumOptions> checksums)
-      : runtime_(runtime), reader_(reader), checksums_(checksums) {}
+                     std::optional<ChecksumOptions> checksums, const postgres::ControlState& state)
+      : runtime_(runtime), reader_(reader), checksums_(checksums), state_(state) {}
 
   // Returns consecutive pages as a restore writes them. For any thread except the loop's.
   Result<Bytes> read_pages(const PageKey& first_key, BlockNumber block_count);
@@ -25,10 +26,14 @@ class BlockingPageReader {
   struct PendingRead;
 
   Task<> serve_read(std::unique_ptr<PendingRead> read);
+  // Fails unless the reads that have just finished were answered by the database of state_.
+  Task<Status> check_identity();
 
   SystemRuntime& runtime_;
   SnapshotReader& reader_;
   const std::optional<ChecksumOptions> checksums_;
+  const postgres::ControlState state_;
+  TimePoint identity_expiry_time_;
   std::atomic<bool> is_cancelled_ = false;
   std::atomic<size_t> posted_read_count_ = 0;  // Reads that the loop has not yet started.
   TaskGroup tasks_;

@@ -119,7 +119,7 @@ class MountCommand : public DatabaseCommand {
                            point.lsn, lease.error().message);
     }
     BlockingPageReader page_reader(dynamic_cast<SystemRuntime&>(context.runtime), reader,
-                                   content.checksums);
+                                   content.checksums, content.state);
     CO_ASSIGN_OR_RETURN(
         const auto overlay,
         open_overlay(directory, *description,

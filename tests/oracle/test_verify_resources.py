@@ -11,12 +11,11 @@ from tests.support.cluster import wait_until
 from tests.support.postgres import format_lsn
 
 
-def has_asked_a_shard(process):
-    """Its first connections are those to a controller and to log servers."""
+def count_sockets(process):
     with suppress(OSError):
         targets = [str(path.readlink()) for path in Path(f"/proc/{process.pid}/fd").iterdir()]
-        return sum(target.startswith("socket:") for target in targets) >= 4
-    return False
+        return sum(target.startswith("socket:") for target in targets)
+    return 0
 
 
 @pytest.mark.parametrize("command", ["verify", "audit"])
@@ -32,7 +31,8 @@ def test_command_succeeds_although_the_log_leaves_the_window(
     lsn = format_lsn(database.get_commit_lsn())
     options = [f"--lsn={lsn}", "--memory-mib=4"] if command == "verify" else ["--window-kib=64"]
     process = cluster.start_command(command, database.name, *options)
-    wait_until(lambda: process.poll() is not None or has_asked_a_shard(process), "it reads pages")
+    # Its first connections are those to a controller and to log servers.
+    wait_until(lambda: process.poll() is not None or count_sockets(process) >= 4, "it reads pages")
     process.send_signal(signal.SIGSTOP)
     database.run_command("database", "set-retention", "--retention=0")
 

@@ -5,10 +5,12 @@ import time
 
 import pytest
 
+from tests.oracle.database import OracleDatabase
 from tests.oracle.recording import Recording
+from tests.oracle.test_verify_resources import count_sockets
 from tests.restore.restoring import restore
 from tests.support.cluster import wait_until
-from tests.support.postgres import PostgresServer, format_lsn, parse_lsn
+from tests.support.postgres import PostgresServer, format_lsn
 
 READ_CLOCK = "SELECT clock_timestamp()"
 
@@ -47,11 +49,12 @@ def test_time_after_first_commit_of_the_log_is_accepted(
         assert restored.run_sql("TABLE orders") == "1"
 
 
-def test_time_is_found_although_retention_advances(
-    start_server, create_database, cluster, scratch_directory
-):
+def test_time_is_found_although_retention_advances(start_server, start_cluster, scratch_directory):
     server = start_server()
-    database = create_database(Recording.start(server), 1, 2048, keeps_history=False)
+    cluster = start_cluster("--controllers=1", "--workers=1", "--memory-mib=1024")
+    recording = Recording.start(server)
+    database, unleased = (OracleDatabase(cluster, name, recording) for name in ("db", "unleased"))
+    database.create(1, 2048, keeps_history=False)
     # The first lease holds the retention LSN, and the second limits its advance.
     lsns = []
     for _ in range(2):
@@ -64,7 +67,7 @@ def test_time_is_found_although_retention_advances(
             "database", "lease", f"--lsn={format_lsn(lsns[-1])}", "--duration=3600"
         )
     # The controller samples the commit LSN while the retention LSN of another database advances.
-    unleased = create_database(database.recording, 1, 2048, keeps_history=False)
+    unleased.create(1, 2048, keeps_history=False)
     for lsn in lsns:
         unleased.append(lsn)
         unleased.wait_for_retention()
@@ -74,20 +77,25 @@ def test_time_is_found_although_retention_advances(
     server.mark_lsn()
     database.append()
 
-    def get_retention():
-        return database.run_json_command("database", "retention")
-
-    names = [node.name for node in cluster.list_nodes("shard-server")]
-    cluster.pause_node(*names)
     output_option = f"--output-directory={scratch_directory}/restored"
     process = cluster.start_command(
         "restore", database.name, f"--time={target_time}", output_option
     )
-    wait_until(lambda: len(get_retention()["leases"]) > 2, "the restore has read the route")
+    # It has read the route when it connects to a shard, after a controller and the log.
+    while count_sockets(process) < 3 and process.poll() is None:
+        pass
     process.send_signal(signal.SIGSTOP)
-    cluster.resume_node(*names)
     database.run_command("database", "release-lease", f"--lsn={format_lsn(lsns[0])}")
-    wait_until(lambda: parse_lsn(get_retention()["retention_lsn"]) > lsns[0], "retention advances")
+    old_read = [
+        "page",
+        "size",
+        database.name,
+        "--relation=1663/5/1259",
+        f"--lsn={format_lsn(lsns[0])}",
+    ]
+    wait_until(
+        lambda: b"too old" in cluster.run(*old_read, check=False).stderr, "retention advances"
+    )
     process.send_signal(signal.SIGCONT)
     errors = process.communicate()[1]
     assert process.returncode == 0, errors
