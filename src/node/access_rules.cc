@@ -38,7 +38,11 @@ template <typename Request>
 size_t estimate_reply_bytes(const Request& request) {
   if constexpr (std::same_as<Request, GetPagesRequest>) {
     return std::min(request.keys.size(), kMaxPagesPerRead) * kPageSize;
+  } else if constexpr (std::same_as<Request, GetSizesRequest>) {
+    // Each key can have an error message.
+    return kDefaultReplyBytes + std::min(request.keys.size(), kMaxKeysPerRequest) * 2 * kKiB;
   } else if constexpr (std::same_as<Request, ReadLogRequest> ||
+                       std::same_as<Request, GetFsmUpdatesRequest> ||
                        std::same_as<Request, ExplainRequest> ||
                        std::same_as<Request, ListForksRequest>) {
     return kLargeReplyBytes;
@@ -90,7 +94,7 @@ void add_rules(AccessRules& rules, ScopeSet scopes) {
 AccessRules create_rules() {
   using enum Scope;
   AccessRules rules;
-  add_rules<GetRouteRequest, GetLogStatusRequest, GetShardStatusRequest>(
+  add_rules<GetRouteRequest, AwaitRouteRequest, GetLogStatusRequest, GetShardStatusRequest>(
       rules, {kRead, kWrite, kAdmin, kMonitor});
   add_rules<GetPagesRequest, GetSizesRequest, GetFsmUpdatesRequest, ExplainRequest,
             ListForksRequest, ReadLogRequest, LeaseLsnRequest, HoldLeaseRequest>(rules, {kRead});

@@ -40,6 +40,18 @@ struct GetRouteRequest {
   DatabaseId database_id = DatabaseId::kNone;  // If set, a database with another ID is not found.
 };
 
+// As GetRouteRequest, for controllers only. While the route has known_revision, the answer waits
+// for up to kMaxWait.
+struct AwaitRouteRequest {
+  static constexpr uint16_t kType = 59;
+  static constexpr Duration kMaxWait = 1s;
+  using Response = DatabaseRoute;
+
+  std::string name;
+  DatabaseId database_id = DatabaseId::kNone;
+  uint64_t known_revision = 0;
+};
+
 // Returns true if a request by name may act on the database with this ID and that name.
 [[nodiscard]] bool accepts_database_id(const auto& request, DatabaseId id) {
   return request.database_id == DatabaseId::kNone || request.database_id == id;
