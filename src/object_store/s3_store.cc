@@ -30,6 +30,9 @@ constexpr size_t kMaxSmallRequestBytes = kMiB;
 // The loop is held for the checksum of at most this much.
 constexpr size_t kChecksumStepBytes = kMiB;
 
+// A receipt is named NAME~RANDOM. No object name has this character.
+constexpr char kReceiptSeparator = '~';
+
 enum HttpStatus : int {
   kPartialContent = 206,
   kMultipleChoices = 300,
@@ -40,6 +43,10 @@ enum HttpStatus : int {
   kTooManyRequests = 429,
   kInternalServerError = 500,
 };
+
+std::string make_receipt_name(std::string_view name, uint64_t random_id) {
+  return fmt::format("{}{}{:016x}", name, kReceiptSeparator, random_id);
+}
 
 Duration get_timeout(size_t byte_count) {
   return byte_count <= kMaxSmallRequestBytes ? kSmallRequestTimeout : kLargeRequestTimeout;
@@ -94,8 +101,7 @@ Result<std::string> parse_listing(const Buffer& body, const std::string& key_pre
   for (const pugi::xml_node entry : listing.children("Contents")) {
     const std::string key = entry.child_value("Key");
     if (!key.starts_with(key_prefix)) continue;
-    ObjectInfo object{key.substr(key_prefix.size()), entry.child("Size").text().as_ullong()};
-    if (validate_object_name(object.name)) objects.push_back(std::move(object));
+    objects.push_back({key.substr(key_prefix.size()), entry.child("Size").text().as_ullong()});
   }
   return token;
 }
@@ -163,28 +169,23 @@ class S3Store final : public ObjectStore {
 
   Task<Result<std::vector<ObjectInfo>>> list(std::string prefix) override {
     CO_RETURN_IF_ERROR(validate_object_prefix(prefix));
-    std::vector<ObjectInfo> objects;
-    std::string token;
-    do {
-      // libcurl signs the query as it is written, so the parameters are in sorted order.
-      const std::string url =
-          fmt::format("{}?{}list-type=2&prefix={}", bucket_url_,
-                      token.empty() ? "" : "continuation-token=" + percent_encode(token) + "&",
-                      percent_encode(key_prefix_ + prefix));
-      CO_ASSIGN_OR_RETURN(
-          const HttpResponse response,
-          co_await send_with_retries({.url = url, .timeout = kLargeRequestTimeout}));
-      CO_ASSIGN_OR_RETURN(token, parse_listing(response.body, key_prefix_, objects));
-    } while (!token.empty());
-    std::ranges::sort(objects, {}, &ObjectInfo::name);
+    CO_ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects, co_await list_keys(std::move(prefix)));
+    // An interrupted upload can leave its receipt, which goes after the object.
+    for (const ObjectInfo& object : objects) {
+      const std::string name = object.name.substr(0, object.name.find(kReceiptSeparator));
+      if (object.name.size() == make_receipt_name(name, 0).size() &&
+          !std::ranges::binary_search(objects, name, {}, &ObjectInfo::name)) {
+        std::ignore = co_await remove_key(object.name);
+      }
+    }
+    std::erase_if(objects,
+                  [](const ObjectInfo& object) { return !validate_object_name(object.name); });
     co_return objects;
   }
 
   Task<Status> remove(std::string name) override {
-    Result<HttpResponse> response =
-        co_await send_object_request(name, {.method = "DELETE", .timeout = kSmallRequestTimeout});
-    if (response || response.error().code == ErrorCode::kNotFound) co_return Status();
-    co_return Failure(std::move(response.error()));
+    CO_RETURN_IF_ERROR(validate_object_name(name));
+    co_return co_await remove_key(std::move(name));
   }
 
   void require_identity(const std::string& identity_name) override {
@@ -221,6 +222,55 @@ class S3Store final : public ObjectStore {
     co_return response;
   }
 
+  // Unlike list, accepts any prefix, and includes receipts.
+  Task<Result<std::vector<ObjectInfo>>> list_keys(std::string prefix) {
+    std::vector<ObjectInfo> objects;
+    std::string token;
+    do {
+      // libcurl signs the query as it is written, so the parameters are in sorted order.
+      const std::string url =
+          fmt::format("{}?{}list-type=2&prefix={}", bucket_url_,
+                      token.empty() ? "" : "continuation-token=" + percent_encode(token) + "&",
+                      percent_encode(key_prefix_ + prefix));
+      CO_ASSIGN_OR_RETURN(
+          const HttpResponse response,
+          co_await send_with_retries({.url = url, .timeout = kLargeRequestTimeout}));
+      CO_ASSIGN_OR_RETURN(token, parse_listing(response.body, key_prefix_, objects));
+    } while (!token.empty());
+    std::ranges::sort(objects, {}, &ObjectInfo::name);
+    co_return objects;
+  }
+
+  Task<Status> remove_key(std::string name) {
+    Result<HttpResponse> response = co_await send_with_retries(
+        {.method = "DELETE", .url = make_object_url(name), .timeout = kSmallRequestTimeout});
+    if (response || response.error().code == ErrorCode::kNotFound) co_return Status();
+    co_return Failure(std::move(response.error()));
+  }
+
+  // An HTTP load balancer can send each request of a connection to another server. Only a server
+  // with the identity object can copy it to a receipt, so one response that lists both the receipt
+  // and the object shows that the object is in the cluster's store.
+  Task<Status> confirm_upload(std::string name) {
+    const std::string receipt_name = make_receipt_name(name, runtime_.get_random());
+    const Result<HttpResponse> copy = co_await send_with_retries(
+        {.method = "PUT",
+         .url = make_object_url(receipt_name),
+         .headers = {"x-amz-copy-source: " + identity_url_.substr(bucket_url_.rfind('/')),
+                     "Content-Type: application/octet-stream"},
+         .timeout = kSmallRequestTimeout});
+    if (!copy) co_return Failure(Error{ErrorCode::kUnavailable, copy.error().message});
+    const Result<std::vector<ObjectInfo>> objects = co_await list_keys(name);
+    std::ignore = co_await remove_key(receipt_name);
+    CO_RETURN_IF_ERROR(objects);
+    if (std::ranges::count(*objects, name, &ObjectInfo::name) != 0 &&
+        std::ranges::count(*objects, receipt_name, &ObjectInfo::name) != 0) {
+      co_return Status();
+    }
+    co_return make_error(ErrorCode::kUnavailable, "object={} is not listed by a server that has {}",
+                         name, identity_url_);
+  }
+
   // The server refuses a body that differs from crc, and the upload is then repeated.
   Task<Status> upload(std::string name, HttpRequest request, uint32_t crc) {
     const uint32_t big_endian_crc = htobe32(crc);
@@ -229,8 +279,9 @@ class S3Store final : public ObjectStore {
         absl::Base64Escape({reinterpret_cast<const char*>(&big_endian_crc), sizeof(crc)}));
     request.method = "PUT";
     request.headers.emplace_back("Content-Type: application/octet-stream");
-    CO_RETURN_IF_ERROR(co_await send_object_request(std::move(name), std::move(request)));
-    co_return Status();
+    CO_RETURN_IF_ERROR(co_await send_object_request(name, std::move(request)));
+    if (identity_url_.empty()) co_return Status();
+    co_return co_await confirm_upload(std::move(name));
   }
 
   Task<Result<HttpResponse>> send_object_request(std::string name, HttpRequest request) {

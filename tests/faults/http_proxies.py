@@ -48,7 +48,7 @@ class DamagingUploadProxy(HttpProxy):
 
 
 class DelayingProxy(HttpProxy):
-    """Delays each request, and records the paths of the reads."""
+    """Delays each request, and records the paths of the objects that are read."""
 
     def __init__(self, target_address: str, delay_seconds: float) -> None:
         self.read_paths: list[str] = []
@@ -58,7 +58,7 @@ class DelayingProxy(HttpProxy):
     def forward_request(self, path: str, body: bytes, send: Sender) -> tuple[int, bytes]:
         time.sleep(self._delay_seconds)
         status, content = send(body)
-        if content and not body:
+        if content and not body and "?list-type=" not in path:
             self.read_paths.append(path)
         return status, content
 

@@ -8,7 +8,9 @@ import threading
 
 import pytest
 
+from tests.faults.http_proxies import HttpProxy
 from tests.faults.minio import CREDENTIALS, MinioServer
+from tests.faults.recovering import SMALL_CLUSTER, assert_pages_match, create_loaded_database
 from tests.support.cluster import Cluster, wait_until
 from tests.support.wal_generator import WalGenerator, count_wrong_pages
 
@@ -126,3 +128,46 @@ def test_no_upload_reaches_a_foreign_server_on_a_new_connection(servers, tmp_pat
             assert count_wrong_pages(client.open_database(name), wal.pages, wal.end_lsn) == 0
             cluster.verify_database(name)
         cluster.run("scrub")
+
+
+class DivertingProxy(HttpProxy):
+    """As a balancer of single requests: it answers uploads as a foreign server would."""
+
+    def __init__(self, target_address):
+        self.diverted_paths = set()
+        self.is_faulty = False
+        super().__init__(target_address)
+
+    def forward_request(self, path, body, send):
+        if not body or not self.is_faulty or not path.startswith("/pages/databases/"):
+            return send(body)
+        self.diverted_paths.add(path)
+        return 200, b""
+
+
+def test_upload_that_a_balancer_of_requests_diverts_is_repeated(servers, tmp_path):
+    bucket_directory = servers[0].bucket_directory
+    with (
+        contextlib.closing(DivertingProxy(servers[0].bucket_url.split("/")[2])) as proxy,
+        Cluster(tmp_path / "cluster") as cluster,
+    ):
+        cluster.environment |= CREDENTIALS
+        cluster.start(*SMALL_CLUSTER, f"--object-store=http://{proxy.address}/pages")
+        wal = create_loaded_database(cluster, "db", "--stripe-size=4")
+        proxy.is_faulty = True
+        cluster.run("shard", "split", "db", "--shard=1")
+        wait_until(
+            lambda: any(path.endswith(".layer") for path in list(proxy.diverted_paths)),
+            "a layer is diverted",
+        )
+        proxy.is_faulty = False
+        wait_until(
+            lambda: list(bucket_directory.glob("databases/1/shards/1-*.manifest")),
+            "the parent has a manifest",
+        )
+        assert cluster.run_json("scrub", "--rate-mib=200")["findings"] == []
+        for name in ("shard-1", "shard-2"):
+            cluster.erase_disk(name)
+        cluster.start()
+        assert_pages_match(cluster, "db", wal)
+        assert cluster.run_json("scrub", "--rate-mib=200")["findings"] == []
