@@ -1,4 +1,5 @@
 // metadata recover.
+#include <csignal>
 #include <filesystem>
 #include <future>
 #include <nlohmann/json.hpp>
@@ -6,7 +7,9 @@
 #include "cli/client_command.h"
 #include "cli/text_table.h"
 #include "metadata/etcd_store.h"
+#include "metadata/records.h"
 #include "net/system_runtime.h"
+#include "node/detached_process.h"
 #include "node/local_credentials.h"
 #include "recovery/metadata_recovery.h"
 
@@ -53,6 +56,15 @@ Status retire_etcd_without_quorum(const std::string& directory) {
                         error.message());
   }
   return {};
+}
+
+void kill_controllers(const std::string& directory) {
+  const auto layout = ClusterLayout::load(std::filesystem::absolute(directory));
+  if (!layout) return;
+  for (const LocalNode& node : layout->nodes) {
+    const auto process = DetachedProcess::find_running(layout->get_pid_path(node));
+    if (process && node.role == to_string(NodeRole::kController)) process->send_signal(SIGKILL);
+  }
 }
 
 class RecoverCommand final : public Command {
@@ -134,9 +146,12 @@ class RecoverCommand final : public Command {
     // The nodes become ready only after the recovery has finished.
     std::future<Status> start = std::async(std::launch::async, [&] { return cluster.start(); });
     Result<recovery::RecoveryReport> report = run_step(recovery::finish_recovery);
-    const Status status = start.get();
-    if (!report && report.error().code != ErrorCode::kTimeout) return report;
-    RETURN_IF_ERROR(status);
+    if (!report && report.error().code != ErrorCode::kTimeout) {
+      // The start fails as soon as one of its nodes exits, and then kills the others.
+      while (start.wait_for(100ms) != std::future_status::ready) kill_controllers(directory);
+      return report;
+    }
+    RETURN_IF_ERROR(start.get());
     return report;
   }
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "controller/retention_rules.h"
+#include "metadata/backup.h"
 
 namespace pagestore {
 namespace {
@@ -51,6 +52,14 @@ TEST_F(RetentionClockTest, ClockThatWasBehindShortensNoHistory) {
     }
   }
   EXPECT_GE(database.retention.lsn, Lsn{true_seconds - kWindowSeconds - 12});
+}
+
+TEST_F(RetentionClockTest, LeaseOfARecoveryLastsAnHourOnTheControllersClock) {
+  database.leases = {{Lsn{}, "recovery", /*expiry_unix_time_ms=*/5, kEstimatedExpiryMarker}};
+  run_rounds(kMaxUnsavedLeaseSeconds, 0);
+  EXPECT_EQ(database.retention.lsn, Lsn{});
+  run_rounds(2, 0);
+  EXPECT_GT(database.retention.lsn, Lsn{});
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "metadata/backup.h"
 #include "protocol/retention_messages.h"
 
 namespace pagestore {
@@ -28,6 +29,11 @@ bool ends_below(const DatabaseRecord& database, const ShardRecord& shard, Lsn ls
 }
 
 void remove_expired_leases(DatabaseRecord& database, uint64_t now_ms) {
+  for (LeaseRecord& lease : database.leases) {
+    if (lease.renewal_deadline_ms != kEstimatedExpiryMarker) continue;
+    lease.expiry_unix_time_ms = now_ms + 1000 * kMaxUnsavedLeaseSeconds;
+    lease.renewal_deadline_ms = 0;
+  }
   std::erase_if(database.leases,
                 [&](const LeaseRecord& lease) { return lease.expiry_unix_time_ms <= now_ms; });
 }
@@ -128,6 +134,7 @@ Status add_lease(DatabaseRecord& database, LeaseRecord lease, uint64_t now_ms) {
 }
 
 void end_lease(DatabaseRecord& database, Lsn lsn, std::string_view holder, uint64_t now_ms) {
+  remove_expired_leases(database, now_ms);
   for (LeaseRecord& lease : database.leases) {
     if (lease.lsn != lsn || lease.holder != holder) continue;
     lease.expiry_unix_time_ms = std::min(lease.expiry_unix_time_ms, lease.renewal_deadline_ms);

@@ -42,6 +42,9 @@ struct DatabaseBackup {
 
 // A longer lease is in the backup before it is acknowledged.
 constexpr uint64_t kMaxUnsavedLeaseSeconds = 3600;
+// As LeaseRecord::renewal_deadline_ms: the expiry is from the clock of `metadata recover`. The
+// controller replaces it with kMaxUnsavedLeaseSeconds on its own clock.
+constexpr uint64_t kEstimatedExpiryMarker = 1;
 
 constexpr const char* kClusterBackupPrefix = "metadata/cluster/";
 constexpr const char* kDatabaseBackupPrefix = "metadata/databases/";

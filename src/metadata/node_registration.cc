@@ -98,6 +98,26 @@ Task<Status> check_name_is_free(MetadataStore& store, NodeRecord previous, NodeR
   co_return {};
 }
 
+// The server record knows only the current disk of a name. So the registration that replaces a
+// lost disk records it, and that disk can then not displace its replacement.
+Task<Status> exclude_lost_disks(MetadataStore& store, NodeRecord node, Transaction& transaction) {
+  constexpr const char* kLostDiskPrefix = "pagestore/lost-disks/";
+  CO_ASSIGN_OR_RETURN(const auto marker, co_await store.get(kLostDiskPrefix + node.disk_uuid));
+  if (marker) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "disk_uuid={} of {} was marked as lost, and another disk has replaced it; "
+                         "empty this data directory, and start it under another name",
+                         node.disk_uuid, node.name);
+  }
+  const std::string key = make_server_key(node.name);
+  CO_ASSIGN_OR_RETURN(const auto server, co_await load_record<ServerRecord>(store, key));
+  transaction.conditions.push_back({key, server.revision});
+  if (server.record.is_lost && server.record.node.disk_uuid != node.disk_uuid) {
+    transaction.writes.push_back({kLostDiskPrefix + server.record.node.disk_uuid, node.name});
+  }
+  co_return {};
+}
+
 // A node's start shows that this etcd is meant to be the cluster's. Until then the recovery has
 // changed nothing that a node of another etcd reads.
 Task<Status> join_recovery(MetadataStore& store, ObjectStore& object_store, TermRecord term) {
@@ -184,10 +204,12 @@ Task<Result<NodeIdentity>> try_register_node(Runtime& runtime, MetadataStore& st
       .incarnation =
           std::max(previous.record.incarnation, get_generation_base(term.record.term)) + 1,
       .worker_addresses = registration.worker_addresses};
-  CO_ASSIGN_OR_RETURN(
-      const uint64_t revision,
-      co_await store.commit({{{key, previous.revision}, {kClusterKey, cluster.revision}},
-                             {{key, encode_record(node)}, {kRegistrationKey, node.name}}}));
+  Transaction transaction{{{key, previous.revision}, {kClusterKey, cluster.revision}},
+                          {{key, encode_record(node)}, {kRegistrationKey, node.name}}};
+  if (node.disk_uuid != previous.record.disk_uuid) {
+    CO_RETURN_IF_ERROR(co_await exclude_lost_disks(store, node, transaction));
+  }
+  CO_ASSIGN_OR_RETURN(const uint64_t revision, co_await store.commit(std::move(transaction)));
   co_return NodeIdentity{node.name, node.incarnation,   node.disk_uuid, worker_count, revision,
                          uuid,      store_identity_name};
 }

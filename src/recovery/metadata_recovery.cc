@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "metadata/store_identity.h"
 #include "recovery/backup_sources.h"
+#include "recovery/backup_validation.h"
 #include "recovery/quarantine_recovery.h"
 #include "runtime/concurrency.h"
 #include "runtime/retry.h"
@@ -150,8 +151,8 @@ Task<Result<ClusterInventory>> collect_sources(Runtime& runtime, MetadataStore& 
 void renew_short_leases(DatabaseRecord& database, uint64_t now_ms) {
   constexpr const char* kHolder = "recovery";
   std::erase_if(database.leases, [](const LeaseRecord& lease) { return lease.holder == kHolder; });
-  database.leases.push_back(
-      {database.retention.lsn, kHolder, now_ms + 1000 * kMaxUnsavedLeaseSeconds});
+  database.leases.push_back({database.retention.lsn, kHolder,
+                             now_ms + 1000 * kMaxUnsavedLeaseSeconds, kEstimatedExpiryMarker});
 }
 
 Writes make_writes(const ServerTable& servers, const std::vector<DatabasePlan>& plans) {
@@ -183,6 +184,8 @@ RecoveryReport make_report(uint64_t generation_base, const ClusterInventory& inv
 
 Task<Status> begin_recovery(Runtime& runtime, MetadataStore& store, ObjectStore& object_store,
                             RecoveryOptions options) {
+  // Each recovery rewrites this key, so a run that was paused cannot erase the result of another.
+  CO_ASSIGN_OR_RETURN(const auto cluster, co_await store.get(kClusterKey));
   CO_ASSIGN_OR_RETURN(const auto source,
                       co_await load_or_rebuild_cluster_backup(runtime, object_store));
   const auto& [backup, damage] = source;
@@ -205,10 +208,12 @@ Task<Status> begin_recovery(Runtime& runtime, MetadataStore& store, ObjectStore&
   CO_ASSIGN_OR_RETURN(const StoreIdentityRecord store_identity,
                       co_await write_store_identity(runtime, object_store, backup.cluster_uuid));
   // Running nodes stop, and no former node registers, from here until the last transaction.
-  CO_RETURN_IF_ERROR(co_await store.commit({.writes = {{kTermKey}, {kClusterKey}}}));
-  CO_RETURN_IF_ERROR(co_await erase_keys(store, kRootPrefix));
   CO_RETURN_IF_ERROR(co_await store.commit(
-      {.writes = {{kClusterKey, encode_record(ClusterRecord{backup.cluster_uuid})},
+      {{{kClusterKey, cluster ? cluster->revision : 0}}, {{kTermKey}, {kClusterKey}}}));
+  CO_RETURN_IF_ERROR(co_await erase_keys(store, kRootPrefix, {{kClusterKey, 0}}));
+  CO_RETURN_IF_ERROR(co_await store.commit(
+      {.conditions = {{kClusterKey, 0}},
+       .writes = {{kClusterKey, encode_record(ClusterRecord{backup.cluster_uuid})},
                   {kStoreIdentityKey, encode_record(store_identity)},
                   {kTermKey, encode_record(term)},
                   {kRecoveryKey, "running"}}}));
@@ -226,6 +231,11 @@ Task<Result<RecoveryReport>> finish_recovery(Runtime& runtime, MetadataStore& st
   const uint64_t base = get_generation_base(term.record.term);
   CO_ASSIGN_OR_RETURN(auto plans, plan_databases(inventory, base, options));
   for (DatabasePlan& plan : plans) renew_short_leases(plan.record, runtime.get_unix_time_ms());
+  CO_RETURN_IF_ERROR(
+      co_await run_concurrently(runtime, plans.size(), kConcurrentLoadCount, [&](size_t index) {
+        return check_backup_is_current(object_store, inventory.databases.at(plans[index].record.id),
+                                       plans[index]);
+      }));
   const DatabaseBackup empty_backup;
   CO_RETURN_IF_ERROR(
       co_await run_concurrently(runtime, plans.size(), kConcurrentLoadCount, [&](size_t index) {

@@ -1,6 +1,11 @@
 """Nodes that take the name of a replaced or removed node."""
 
-from tests.faults.recovering import SMALL_CLUSTER, assert_pages_match, create_loaded_database
+from tests.faults.recovering import (
+    SMALL_CLUSTER,
+    append_pages,
+    assert_pages_match,
+    create_loaded_database,
+)
 from tests.support.cluster import wait_until
 
 
@@ -55,3 +60,27 @@ def test_removed_name_is_free_for_another_role(start_cluster):
     assert_pages_match(cluster, "db", wal)
     created = cluster.run_json("database", "create", "other", "--shards=4")
     assert {shard["server"] for shard in created["shards"]} == {"shard-1"}
+
+
+def test_disk_that_was_marked_lost_does_not_displace_its_replacement(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    wal = create_loaded_database(cluster, "db")
+    cluster.kill_node("log-1")
+    wait_until(lambda: not get_servers(cluster)["log-1"]["is_up"], "log-1 is down")
+    cluster.run("node", "mark-lost", "log-1")
+    (cluster.directory / "data/log-1").rename(cluster.directory / "data/former")
+    cluster.start_node("log-1")
+    cluster.run("node", "wait", "log-1")
+    address = get_servers(cluster)["log-1"]["address"]
+    cluster.kill_node(
+        "log-3" if cluster.show_database("db")["log"]["leader"] == "log-2" else "log-2"
+    )
+
+    process = cluster.start_extra_node(cluster.get_node("log-1"), "former", "--name=log-1")
+    wait_until(
+        lambda: process.poll() or get_servers(cluster)["log-1"]["address"] != address,
+        "the former machine has started",
+    )
+    assert get_servers(cluster)["log-1"]["address"] == address
+    assert "was marked as lost" in (cluster.directory / "logs/former.extra").read_text()
+    append_pages(cluster, "db", wal)

@@ -24,6 +24,12 @@ def recover_databases(cluster, *options):
     return {entry["id"]: entry for entry in report["databases"]}
 
 
+def wait_for_retention(cluster, wal):
+    end_lsn = format_lsn(wal.end_lsn)
+    wait_until(lambda: cluster.show_database("db")["retention_lsn"] == end_lsn, "history expires")
+    cluster.run("database", "set-retention", "db", "--retention=0")  # Waits for a backup.
+
+
 def lose_etcd(cluster):
     cluster.kill_all_nodes()
     cluster.erase_disk("etcd-1")
@@ -36,12 +42,7 @@ def test_recovery_after_a_copy_of_etcd_keys_uses_the_newest_backup(start_cluster
     call_etcd(cluster, "put", [{"key": encode_key("unrelated")}] * 1000)
     wal = create_loaded_database(cluster, "db", "--retention=0")
 
-    def wait_for_retention():
-        end_lsn = format_lsn(wal.end_lsn)
-        wait_until(lambda: cluster.show_database("db")["retention_lsn"] == end_lsn, "retention")
-        cluster.run("database", "set-retention", "db", "--retention=0")  # Waits for a backup.
-
-    wait_for_retention()
+    wait_for_retention(cluster, wal)
     cluster.stop()
     former_backups = list_backups(cluster, "databases/1")
     cluster.start_node("etcd-1")
@@ -52,7 +53,7 @@ def test_recovery_after_a_copy_of_etcd_keys_uses_the_newest_backup(start_cluster
     call_etcd(cluster, "put", [{"key": entry["key"], "value": entry["value"]} for entry in entries])
     cluster.start()
     append_pages(cluster, "db", wal)
-    wait_for_retention()
+    wait_for_retention(cluster, wal)
     assert list_backups(cluster, "databases/1")[-1] not in former_backups
 
     lose_etcd(cluster)
@@ -138,5 +139,39 @@ def test_scrub_repairs_damaged_backups(start_cluster):
     assert is_damage_repaired("databases/1")
     assert cluster.run_json("scrub", "--rate-mib=200")["findings"] == []
     lose_etcd(cluster)
+    assert recover_databases(cluster)[1]["warning"] == ""
+    assert_pages_match(cluster, "db", wal)
+
+
+@pytest.mark.parametrize("splits", [False, True])
+def test_outdated_database_backup_is_refused(start_cluster, splits):
+    cluster = start_cluster(*SMALL_CLUSTER, "--controller-options=collection-interval=0.3")
+    wal = create_loaded_database(cluster, "db", "--stripe-size=4", "--retention=0")
+    backup_directory = cluster.directory / "objects/metadata/databases/1"
+
+    def restore_backup(directory):
+        lose_etcd(cluster)
+        shutil.rmtree(backup_directory)
+        shutil.copytree(directory, backup_directory)
+
+    wait_for_retention(cluster, wal)
+    cluster.kill_node("controller-1")
+    outdated_directory = shutil.copytree(backup_directory, cluster.directory / "outdated")
+    layer_paths = list(cluster.directory.glob("objects/databases/1/shards/*.layer"))
+    cluster.start()
+    if splits:
+        cluster.run("shard", "split", "db", "--shard=1")
+
+    def are_layers_replaced():
+        append_pages(cluster, "db", wal)
+        wait_for_retention(cluster, wal)
+        return not any(path.exists() for path in layer_paths)
+
+    wait_until(are_layers_replaced, "the first layers are collected", 180)
+    cluster.kill_all_nodes()
+    current_directory = shutil.copytree(backup_directory, cluster.directory / "current")
+    restore_backup(outdated_directory)
+    assert b"its backup is outdated" in cluster.run("metadata", "recover", check=False).stderr
+    restore_backup(current_directory)
     assert recover_databases(cluster)[1]["warning"] == ""
     assert_pages_match(cluster, "db", wal)

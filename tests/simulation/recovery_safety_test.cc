@@ -122,6 +122,23 @@ TEST_F(RecoverySafetyTest, ReusedNameImpliesThatTheDeletionIsInTheBackup) {
   EXPECT_EQ(lose_and_recover_etcd().databases.size(), 1);
 }
 
+TEST_F(RecoverySafetyTest, PausedRecoveryDoesNotEraseTheResultOfAnother) {
+  SimulatedNode& host = simulator.add_node("paused-operator");
+  const size_t object_count = object_store.objects.size();
+  TaskGroup tasks;
+  Future<Status> paused_run = start_task(
+      host.get_runtime(), tasks,
+      recovery::begin_recovery(host.get_runtime(), host.get_metadata_store(),
+                               host.get_object_store(), {.replaces_current_etcd = true}));
+  // It has checked etcd, and has written its identity object.
+  while (object_store.objects.size() == object_count) simulator.run_for(10us);
+  host.pause();
+  ASSERT_EQ(lose_and_recover_etcd().databases.size(), 1);
+  host.resume();
+  EXPECT_FALSE(simulator.run_task(std::move(paused_run)));
+  EXPECT_TRUE(etcd.entries.contains(make_database_key(kDatabaseId)));
+}
+
 TEST_F(RecoverySafetyTest, RunningNodesStopOnACopyOfEtcdWithLowerRevisions) {
   etcd.revision = 0;
   for (auto& [key, entry] : etcd.entries) entry.revision = ++etcd.revision;
