@@ -17,8 +17,9 @@ lease would not have sufficed, since the lease is what arrives too late, and it 
 
 ## Tests
 
-`test_time_is_found_although_retention_advances` in `tests/restore/test_targets.py`. Its first version paused the shard
-servers to hold the command, and passed without the fix, probably because their silence refreshed the route.
+`test_time_is_found_although_retention_advances` in `tests/restore/test_targets.py`. Two earlier versions
+stopped the command during a request to a shard, and passed without the fix, because a late reply refreshes the route. The test
+now stops it while it waits for a lease.
 
 ## Cost
 

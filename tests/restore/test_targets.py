@@ -77,14 +77,16 @@ def test_time_is_found_although_retention_advances(start_server, start_cluster, 
     server.mark_lsn()
     database.append()
 
+    cluster.pause_node("controller-1")
     output_option = f"--output-directory={scratch_directory}/restored"
     process = cluster.start_command(
         "restore", database.name, f"--time={target_time}", output_option
     )
-    # It has read the route when it connects to a shard, after a controller and the log.
-    while count_sockets(process) < 3 and process.poll() is None:
-        pass
+    # It gets the route from a shard server, asks the log, and then waits 1 s for its first lease.
+    wait_until(lambda: count_sockets(process) >= 3 or process.poll() is not None, "it has a route")
+    time.sleep(0.5)
     process.send_signal(signal.SIGSTOP)
+    cluster.resume_node("controller-1")
     database.run_command("database", "release-lease", f"--lsn={format_lsn(lsns[0])}")
     old_read = [
         "page",
