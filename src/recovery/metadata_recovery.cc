@@ -184,8 +184,10 @@ RecoveryReport make_report(uint64_t generation_base, const ClusterInventory& inv
 
 Task<Status> begin_recovery(Runtime& runtime, MetadataStore& store, ObjectStore& object_store,
                             RecoveryOptions options) {
-  // Each recovery rewrites this key, so a run that was paused cannot erase the result of another.
-  CO_ASSIGN_OR_RETURN(const auto cluster, co_await store.get(kClusterKey));
+  // Each recovery changes this value, so a run that was paused cannot erase the result of another.
+  CO_ASSIGN_OR_RETURN(const auto identity, co_await store.get(kStoreIdentityKey));
+  Transaction::Condition is_unchanged{kStoreIdentityKey};
+  if (identity) is_unchanged.value = identity->value;
   CO_ASSIGN_OR_RETURN(const auto source,
                       co_await load_or_rebuild_cluster_backup(runtime, object_store));
   const auto& [backup, damage] = source;
@@ -208,8 +210,7 @@ Task<Status> begin_recovery(Runtime& runtime, MetadataStore& store, ObjectStore&
   CO_ASSIGN_OR_RETURN(const StoreIdentityRecord store_identity,
                       co_await write_store_identity(runtime, object_store, backup.cluster_uuid));
   // Running nodes stop, and no former node registers, from here until the last transaction.
-  CO_RETURN_IF_ERROR(co_await store.commit(
-      {{{kClusterKey, cluster ? cluster->revision : 0}}, {{kTermKey}, {kClusterKey}}}));
+  CO_RETURN_IF_ERROR(co_await store.commit({{is_unchanged}, {{kTermKey}, {kClusterKey}}}));
   CO_RETURN_IF_ERROR(co_await erase_keys(store, kRootPrefix, {{kClusterKey, 0}}));
   CO_RETURN_IF_ERROR(co_await store.commit(
       {.conditions = {{kClusterKey, 0}},
