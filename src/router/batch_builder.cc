@@ -46,8 +46,10 @@ void BatchBuilder::mark_owners(const ForkId& fork_id, BlockNumber first_block,
   const uint64_t first_stripe = first_block / stripe_size_pages_;
   const uint64_t last_stripe = (end_block - 1) / stripe_size_pages_;
   if (last_stripe - first_stripe >= kMaxStripeCount) return mask.assign(mask.size(), true);
-  for (uint64_t stripe = first_stripe; stripe <= last_stripe; ++stripe) {
+  auto unmarked_count = std::ranges::count(mask, false);
+  for (uint64_t stripe = first_stripe; stripe <= last_stripe && unmarked_count > 0; ++stripe) {
     for (const uint32_t target : find_owners(make_page_key(fork_id, stripe * stripe_size_pages_))) {
+      unmarked_count -= !mask[target];
       mask[target] = true;
     }
   }

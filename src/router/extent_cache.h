@@ -49,24 +49,41 @@ class ExtentCache {
  public:
   // Returns an empty entry for an unknown relation. Valid until the next call of any method.
   RelationExtents& get_extents(const RelationId& relation) {
-    if (entries_.size() >= kMaxEntryCount) [[unlikely]]
+    if (entry_count_ + kEntriesPerDirectory * directories_.size() >= kMaxEntryCount) [[unlikely]]
       clear();
-    return entries_[relation];
+    const auto [entry, is_new] =
+        directories_[relation.directory].try_emplace(relation.relation_number);
+    entry_count_ += is_new;
+    return entry->second;
   }
   [[nodiscard]] bool contains(const RelationId& relation) const {
-    return entries_.contains(relation);
+    const auto directory = directories_.find(relation.directory);
+    return directory != directories_.end() && directory->second.contains(relation.relation_number);
   }
 
-  void erase(const RelationId& relation) { entries_.erase(relation); }
-  void erase(const DirectoryId& directory) {
-    absl::erase_if(entries_, [&](const auto& entry) { return entry.first.directory == directory; });
+  void erase(const RelationId& relation) {
+    const auto directory = directories_.find(relation.directory);
+    if (directory == directories_.end()) return;
+    entry_count_ -= directory->second.erase(relation.relation_number);
+    // Each directory could otherwise retain the memory of a whole cache.
+    if (directory->second.capacity() > 8 * (directory->second.size() + 1))
+      directory->second.rehash(0);
   }
-  void clear() { entries_.clear(); }
+  void erase(const DirectoryId& directory) {
+    if (const auto node = directories_.extract(directory)) entry_count_ -= node.mapped().size();
+  }
+  void clear() {
+    directories_.clear();
+    entry_count_ = 0;
+  }
 
  private:
   static constexpr size_t kMaxEntryCount = 400'000;  // About 19 MB.
+  static constexpr size_t kEntriesPerDirectory = 4;  // The memory of an empty table.
 
-  absl::flat_hash_map<RelationId, RelationExtents> entries_;
+  // By directory and relation number, so that the drop of a directory visits no other relation.
+  absl::flat_hash_map<DirectoryId, absl::flat_hash_map<uint32_t, RelationExtents>> directories_;
+  size_t entry_count_ = 0;
 };
 
 }  // namespace pagestore
