@@ -18,6 +18,8 @@ constexpr Duration kIdleCheckInterval = 2s;
 constexpr Duration kCommitIndexTimeout = 100ms;
 constexpr Duration kMinSilenceTimeout = 200ms;
 constexpr Duration kMaxSilenceTimeout = 16 * kMinSilenceTimeout;
+// A source answers probes from memory, so only the position shows that its reads are stalled.
+constexpr Duration kMinCatchUpTimeout = 3s;
 constexpr Duration kFailureAvoidanceDuration = 200ms;
 constexpr Duration kStallAvoidanceDuration = 2 * kIdleCheckInterval + 1s;
 // The other members may lack the bandwidth, and the leader replaces a delegate that stays behind.
@@ -36,6 +38,7 @@ SourceSelector::SourceSelector(Scheduler& scheduler, StreamChannels& channels,
       get_state_(std::move(get_state)),
       stays_at_stalled_source_(is_test_hook_active("defect.shard.stay_at_stalled_source")),
       silence_timeout_(kMinSilenceTimeout),
+      catch_up_timeout_(kMinCatchUpTimeout),
       check_signal_(scheduler) {}
 
 void SourceSelector::inherit_state(const SourceSelector& parent) {
@@ -165,8 +168,10 @@ Task<uint64_t> SourceSelector::avoid_stalled_members(uint64_t min_commit_index,
 Task<> SourceSelector::wait_for_better_source(Address address) {
   uint64_t commit_index = 0;
   StreamState state = get_state_();
+  TimePoint progress_time = scheduler_.get_time();
   while (true) {
     const uint64_t previous_index = state.index;
+    const bool was_live = state.is_live;
     co_await sleep_for(scheduler_, kCheckInterval);
     state = get_state_();
     const bool has_advanced = state.index != previous_index;
@@ -175,11 +180,20 @@ Task<> SourceSelector::wait_for_better_source(Address address) {
           co_await avoid_stalled_members(commit_index, state.is_live ? Address() : address);
       state = get_state_();
     }
+    if (was_live || state.is_live || state.index != previous_index) {
+      progress_time = scheduler_.get_time();
+      if (state.index != previous_index) catch_up_timeout_ = kMinCatchUpTimeout;
+    } else if (scheduler_.get_time() >= progress_time + catch_up_timeout_) {
+      catch_up_timeout_ *= 2;
+      // Outlasts the attempt at the next source, so that the third one is also tried.
+      avoid_address(address, 2 * catch_up_timeout_);
+    }
     if (should_leave(address, state.is_live)) break;
     if (state.has_waiting_reads || (!has_advanced && state.index < commit_index)) continue;
     if (state.is_live && is_leader(address) && delegate_name_.empty()) {
       co_await check_signal_.wait();
       state = get_state_();
+      progress_time = scheduler_.get_time();
     } else {
       const bool is_idle = state.is_live && !has_advanced;
       co_await check_signal_.wait_until(scheduler_.get_time() +

@@ -81,6 +81,8 @@ class SourceSelector {
   std::string delegate_name_;
   // Doubles with each move without progress: one large frame can make every source look silent.
   Duration silence_timeout_;
+  // Doubles likewise: a slow step of a catch-up takes as long at every source.
+  Duration catch_up_timeout_;
   std::optional<uint64_t> last_move_index_;
   absl::btree_map<Address, TimePoint> avoidance_end_times_;
   Signal check_signal_;
