@@ -16,11 +16,13 @@ bool can_lead(const TermContext& context, const LogMemberRecord& member) {
   return !member.is_disk_lost && context.monitor.is_up(member.worker.node_name);
 }
 
+// A disk counts again when its server restarts with it, as after a start without the mount. Its
+// replicas are then recovering, like those of any restarted server.
 void mark_lost_disks(const TermContext& context, LogRecord& log) {
   for (auto* members : {&log.members, &log.leaving_members}) {
     for (LogMemberRecord& member : *members) {
       const ServerRecord& server = get_server(context, member.worker);
-      member.is_disk_lost |= server.is_lost || server.node.disk_uuid != member.disk_uuid;
+      member.is_disk_lost = server.is_lost || server.node.disk_uuid != member.disk_uuid;
     }
   }
 }
