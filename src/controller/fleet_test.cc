@@ -2,6 +2,7 @@
 #include <ctime>
 
 #include "controller/testing/cluster_fixture.h"
+#include "protocol/candidate_messages.h"
 #include "protocol/node_messages.h"
 
 namespace pagestore {
@@ -38,6 +39,8 @@ class MockServer {
     });
     endpoint_->handle_request<GetLogStatusRequest>(
         tasks_, [](auto, const auto&) { return reply_with(LogStatus{}); });
+    endpoint_->handle_request<CheckCandidateRequest>(
+        tasks_, [](auto, const auto&) { return reply_with(EmptyResponse{}); });
     endpoint_->handle_request<GetShardStatusRequest>(
         tasks_, [](auto, const auto&) { return reply_with(ShardStatus{}); });
     endpoint_->handle_request<UpdateRoutesRequest>(

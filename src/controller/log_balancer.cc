@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "controller/placement_repair.h"
+#include "runtime/concurrency.h"
 
 namespace pagestore {
 namespace {
@@ -34,17 +35,18 @@ Task<> LogBalancer::run_rounds() {
       }
     }
     std::ranges::sort(sources, std::greater(), &WorkerRate::bytes_per_second);
-    std::vector<Future<Status>> edits;
+    std::vector<Task<Status>> moves;
     for (WorkerRate* source : sources) {
-      if (edits.size() == options.max_load_operation_count) break;
+      if (moves.size() == options.max_load_operation_count) break;
       const std::optional<Move> move = find_move(*source, workers);
       if (!move) continue;
       const uint64_t moved_rate = rates_.at(move->database_id).bytes_per_second;
       source->bytes_per_second -= moved_rate;
       workers[move->target].bytes_per_second += moved_rate;
-      edits.push_back(start_move(*move));
+      rates_.at(move->database_id).next_move_time = context_.runtime.get_time() + kMoveCooldown;
+      moves.push_back(run_move(*move));
     }
-    for (Future<Status>& edit : edits) std::ignore = co_await edit;
+    std::ignore = co_await wait_for_all(context_.runtime, std::move(moves));
   }
 }
 
@@ -96,20 +98,21 @@ std::optional<LogBalancer::Move> LogBalancer::find_move(const WorkerRate& source
   return best_move;
 }
 
-Future<Status> LogBalancer::start_move(const Move& move) {
-  LogRate& rate = rates_.at(move.database_id);
-  rate.next_move_time = context_.runtime.get_time() + kMoveCooldown;
+Task<Status> LogBalancer::run_move(Move move) {
+  CO_RETURN_IF_ERROR(co_await context_.check_candidate(move.database_id, move.target));
+  const LogRate& rate = rates_.at(move.database_id);
   log_info("log_leader_moving", {{"database_id", move.database_id},
                                  {"target", move.target.node_name},
                                  {"bytes_per_second", rate.bytes_per_second}});
-  return context_.writer.update_database(move.database_id, [this, move](auto& edit) -> Status {
-    LogRecord& log = edit.record.log;
-    const auto member = std::ranges::find(log.members, move.target, &LogMemberRecord::worker);
-    if (log.epoch == move.epoch && member != log.members.end() && can_lead(log, *member)) {
-      appoint_leader(context_, log, *member);
-    }
-    return {};
-  });
+  co_return co_await context_.writer.update_database(
+      move.database_id, [this, move](auto& edit) -> Status {
+        LogRecord& log = edit.record.log;
+        const auto member = std::ranges::find(log.members, move.target, &LogMemberRecord::worker);
+        if (log.epoch == move.epoch && member != log.members.end() && can_lead(log, *member)) {
+          appoint_leader(context_, log, *member);
+        }
+        return {};
+      });
 }
 
 }  // namespace pagestore

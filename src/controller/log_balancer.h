@@ -36,7 +36,7 @@ class LogBalancer {
   [[nodiscard]] std::optional<Move> find_move(const WorkerRate& source,
                                               const WorkerRates& workers) const;
   [[nodiscard]] bool can_lead(const LogRecord& log, const LogMemberRecord& member) const;
-  Future<Status> start_move(const Move& move);
+  Task<Status> run_move(Move move);
 
   const TermContext& context_;
   absl::btree_map<DatabaseId, LogRate> rates_;

@@ -299,6 +299,12 @@ Task<Status> Rebalancer::run_move(MoveKind kind, Move move) {
 }
 
 Task<Status> Rebalancer::run_log_move(MoveKind kind, Move move) {
+  const DatabaseRecord* moved = context_.catalog.find_database(move.database_id);
+  if (kind == MoveKind::kLogLeader && moved != nullptr && can_move_log(kind, moved->log, move)) {
+    const WorkerId target =
+        moved->log.members[find_member_index(moved->log, move.target_name)].worker;
+    CO_RETURN_IF_ERROR(co_await context_.check_candidate(move.database_id, target));
+  }
   const auto record_move = [this, kind, move](CatalogWriter::DatabaseEdit& edit) -> Status {
     LogRecord& log = edit.record.log;
     if (!can_move_log(kind, log, move) || !context_.placer.accepts_replicas(move.target_name)) {

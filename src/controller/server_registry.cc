@@ -6,7 +6,8 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kConditionPollInterval = 20ms;
-// The replicas of a restarted log server have normally completed their handshakes by then.
+constexpr Duration kPingTimeout = 1s;
+// The placements of a restarted server have normally been repaired by then.
 constexpr Duration kReadyUptime = 3s;
 
 }  // namespace
@@ -63,9 +64,11 @@ Task<Result<EmptyResponse>> ServerRegistry::change_server(ChangeServerRequest re
 Task<Status> ServerRegistry::wait_for_condition(ChangeServerRequest request) const {
   const TimePoint deadline = context_.runtime.get_time() + kMaxHandlerWait;
   for (;; co_await sleep_for(context_.runtime, kConditionPollInterval)) {
-    const Status status = request.action == ServerAction::kHandOver
-                              ? check_handed_over(request.node_name)
-                              : check_ready(request.node_name);
+    Status status = request.action == ServerAction::kHandOver ? check_handed_over(request.node_name)
+                                                              : check_ready(request.node_name);
+    if (status && request.action == ServerAction::kAwaitReady) {
+      status = co_await check_logs_recovered(request.node_name);
+    }
     if (status || context_.runtime.get_time() >= deadline) co_return status;
   }
 }
@@ -109,6 +112,23 @@ Status ServerRegistry::check_ready(const std::string& node_name) const {
     }
   }
   return {};
+}
+
+Task<Status> ServerRegistry::check_logs_recovered(std::string node_name) const {
+  const NodeRecord node = context_.catalog.find_server(node_name)->record.node;
+  if (node.role != NodeRole::kLogServer) co_return {};
+  for (uint32_t worker_index = 0; worker_index < node.worker_addresses.size(); ++worker_index) {
+    const auto ping = co_await context_.call_worker(
+        {node_name, worker_index}, PingRequest{.counts_recovering_logs = true}, kPingTimeout);
+    if (!ping) {
+      co_return make_error(ErrorCode::kTimeout, "{} does not answer: {}", node_name, ping.error());
+    }
+    if (ping->recovering_log_count > 0) {
+      co_return make_error(ErrorCode::kTimeout, "{} has recovering_log_count={} on worker_index={}",
+                           node_name, ping->recovering_log_count, worker_index);
+    }
+  }
+  co_return {};
 }
 
 Status ServerRegistry::check_removable(const ServerRecord& server) const {

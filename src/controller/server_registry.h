@@ -29,9 +29,10 @@ class ServerRegistry {
  private:
   Status apply_action(ServerRecord& server, ServerAction action) const;
   [[nodiscard]] Status check_removable(const ServerRecord& server) const;
-  // Both return kTimeout with the reason while their condition does not hold.
+  // These return kTimeout with the reason while their condition does not hold.
   [[nodiscard]] Status check_handed_over(const std::string& node_name) const;
   [[nodiscard]] Status check_ready(const std::string& node_name) const;
+  Task<Status> check_logs_recovered(std::string node_name) const;
   Task<Status> wait_for_condition(ChangeServerRequest request) const;
 
   const TermContext& context_;

@@ -1,8 +1,16 @@
 #include "controller/term_context.h"
 
 #include "base/test_hook.h"
+#include "protocol/candidate_messages.h"
 
 namespace pagestore {
+
+Task<Status> TermContext::check_candidate(DatabaseId database_id, WorkerId worker) const {
+  const auto response = co_await call_worker(worker, CheckCandidateRequest{database_id}, 3s);
+  if (response) co_return {};
+  co_return make_error(ErrorCode::kUnavailable, "node={} cannot lead: {}", worker.node_name,
+                       response.error());
+}
 
 Result<WorkerId> TermContext::find_log_leader(DatabaseId database_id) const {
   const DatabaseRecord* database = catalog.find_database(database_id);

@@ -51,6 +51,8 @@ struct TermContext {
   }
 
   Result<WorkerId> find_log_leader(DatabaseId database_id) const;
+  // Fails if worker would probably not win an election. Precedes each move of a working leader.
+  Task<Status> check_candidate(DatabaseId database_id, WorkerId worker) const;
   Task<Result<ShardMap>> change_map(DatabaseId database_id, MapChange change) const {
     return call_log_leader(ChangeMapRequest{database_id, std::move(change)},
                            runtime.get_time() + 10s);

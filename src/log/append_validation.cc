@@ -75,6 +75,15 @@ Status check_routed_size(const WalChunk& chunk, size_t change_bytes) {
       chunk.start_lsn, change_bytes, max_bytes);
 }
 
+// A change without operands initializes a page. PostgreSQL fills it before it starts the next one.
+size_t count_state_change_bytes(const postgres::StateEffects& state) {
+  size_t byte_count = state.operands.size();
+  for (size_t index = 0; index < state.changes.size(); ++index) {
+    if (state.get_operands(index).empty()) byte_count += kPageSize;
+  }
+  return byte_count;
+}
+
 Status apply_content(LogTail& tail, const WalChunk& chunk) {
   RETURN_IF_ERROR(check_chunk_start(tail, chunk));
   thread_local postgres::WalDecoder decoder;
@@ -93,6 +102,7 @@ Status apply_content(LogTail& tail, const WalChunk& chunk) {
                                                        decoder.get_cursor()));
     }
     RETURN_IF_ERROR(digests.check_record(record_count++, *decoded));
+    change_bytes += count_state_change_bytes(decoded->effects.state);
     for (const postgres::BlockEffect& effect : decoded->effects.blocks) {
       change_bytes += postgres::get_max_change_size(decoded->record, effect.block_index);
     }

@@ -13,6 +13,19 @@ std::pair<uint64_t, uint64_t> get_log_end(const FenceRequest::Vote& vote) {
   return {vote.outline.epochs.front().epoch, vote.outline.epochs.front().last_index};
 }
 
+// The timeout doubles after each round of failed candidates, so that a slow election completes.
+Duration compute_stall_timeout(const Replica& replica, uint64_t epoch) {
+  constexpr uint64_t kMaxDoublingCount = 3;
+  const uint64_t failed_epoch_count = epoch - 1 - replica.get_last_state().tail.position.epoch;
+  return replica.get_environment().options.election_timeout *
+         (1 << std::min(failed_epoch_count / kLogMemberCount, kMaxDoublingCount));
+}
+
+// The size of the response is unknown, so the timeout allows for the largest append.
+Duration get_fetch_timeout(const LogEnvironment& environment) {
+  return environment.get_peer_timeout(kMaxEntryBytes / 8);
+}
+
 }  // namespace
 
 bool VoteCount::is_quorum() const {
@@ -31,17 +44,21 @@ Election::Election(ReplicaPtr replica, PeerLinks& links, uint64_t epoch)
       links_(links),
       epoch_(epoch),
       id_(environment_.runtime.get_random() | 1),
+      stall_timeout_(compute_stall_timeout(*replica_, epoch)),
       start_time_(environment_.runtime.get_time()),
       vote_signal_(environment_.runtime),
       retry_signal_(environment_.runtime) {}
 
 Task<Result<Voters>> Election::run() {
   Backoff backoff(environment_.runtime, 10ms, 500ms);
-  while (true) {
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
     CO_RETURN_IF_ERROR(co_await collect_quorum());
+    if (is_first_attempt) progress_time_ = environment_.runtime.get_time();
     const Participant& best = find_best_participant();
     Voters voters = get_voters(best);
+    is_fetching_ = true;
     const Status status = co_await adopt_log(best);
+    is_fetching_ = false;
     CO_RETURN_IF_ERROR(check_not_cancelled());
     if (status) {
       CO_RETURN_IF_ERROR(co_await confirm_appointment());
@@ -91,6 +108,11 @@ bool Election::is_isolated() const {
       participants_, [](const Participant& participant) { return !participant.is_unreachable; });
   return reachable_count == 1 && participants_.size() > 1 &&
          environment_.runtime.get_time() >= start_time_ + environment_.options.peer_timeout;
+}
+
+bool Election::is_stalled() const {
+  const Duration fetch_timeout = is_fetching_ ? get_fetch_timeout(environment_) : Duration();
+  return environment_.runtime.get_time() >= progress_time_ + stall_timeout_ + fetch_timeout;
 }
 
 // Every listed member is asked, so that the best log is found; only its voters are counted.
@@ -213,17 +235,20 @@ Task<Status> Election::adopt_log(const Participant& source) {
   const uint64_t last_index = get_log_end(vote).second;
   FetchLogRequest request{replica_->get_database_id(), epoch_, vote.instance_id};
   uint64_t index = replica_->find_common_index(vote.outline);
-  // The size of the response is unknown, so the timeout allows for the largest append.
-  const Duration timeout = environment_.get_peer_timeout(kMaxEntryBytes / 8);
+  const Duration timeout = get_fetch_timeout(environment_);
   // The replica's own log may be committed and trimmed beyond index during a fetch.
   while (std::max(index, replica_->get_commit_index()) < last_index) {
     index = std::max(index, replica_->get_commit_index());
+    CO_RETURN_IF_ERROR(check_journal_capacity(environment_, /*has_entries=*/true));
     request.first_index = index + 1;
     const LogPosition previous = replica_->get_state(index).tail.position;
     CO_ASSIGN_OR_RETURN(FetchLogRequest::Response response,
                         co_await environment_.context.endpoint.call(source.member.location.address,
                                                                     request, timeout));
     CO_RETURN_IF_ERROR(check_not_cancelled());
+    // The fetches of other logs may have filled the journal meanwhile.
+    CO_RETURN_IF_ERROR(check_journal_capacity(environment_, /*has_entries=*/true));
+    progress_time_ = environment_.runtime.get_time();
     if (response.snapshot) {
       replica_->install_snapshot(*response.snapshot);
       index = response.snapshot->tail.position.index;

@@ -34,6 +34,8 @@ class Election {
   void retry_now() { retry_signal_.notify_all(); }
   // Returns true if requests to too many voters have been failing.
   [[nodiscard]] bool is_isolated() const;
+  // Returns true if no step has completed in time, whatever the cause. The election continues.
+  [[nodiscard]] bool is_stalled() const;
   // Returns DatabaseRecord::starts_with_import, which a route lacks, once run has succeeded.
   [[nodiscard]] bool starts_with_import() const { return starts_with_import_; }
 
@@ -61,7 +63,10 @@ class Election {
   PeerLinks& links_;
   uint64_t epoch_;
   uint64_t id_;
+  Duration stall_timeout_;
   TimePoint start_time_;
+  TimePoint progress_time_ = start_time_;
+  bool is_fetching_ = false;
   bool is_cancelled_ = false;
   bool starts_with_import_ = false;
   std::deque<Participant> participants_;  // The first is this replica.

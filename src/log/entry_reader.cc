@@ -39,8 +39,10 @@ Task<LocalEntries> read_local_entries(Replica& replica, uint64_t first_index, ui
   for (StoredEntry& entry : entries) {
     if (!entry.payload.empty()) continue;
     const Buffer bytes = (payload++)->value_or(Buffer());
-    if (co_await verify_payload(environment, bytes, entry.summary.payload_crc))
+    if (co_await verify_payload(environment, bytes, entry.summary.payload_crc)) {
       entry.payload = bytes;
+      replica.record_read_success(entry.summary.get_position());
+    }
     verified_bytes += bytes.size();
     if (verified_bytes > 2 * kMiB) {
       verified_bytes = 0;
@@ -113,10 +115,14 @@ Task<Result<Buffer>> repair_entry(Replica& replica, EntrySummary summary) {
       // It may have been released. Without it, a follower that needs it gets a snapshot.
       replica.trim(position.index);
       replica.write_checkpoint();
-    } else if (payload.error().code == ErrorCode::kNotFound && !has_io_error &&
+    } else if (payload.error().code == ErrorCode::kNotFound &&
                position.index > replica.get_commit_index()) {
-      // This makes the replica count as a lost disk, which an I/O error does not justify.
-      replica.drop_unreadable_suffix(position.index);
+      // An I/O error may end, and dropping makes the replica count as a lost disk for good.
+      if (has_io_error) {
+        replica.record_read_error(position);
+      } else {
+        replica.drop_unreadable_suffix(position.index);
+      }
     }
   }
   co_return make_error(ErrorCode::kUnavailable, "{}", payload.error().message);

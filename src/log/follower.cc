@@ -10,26 +10,6 @@ namespace {
 constexpr size_t kMinSharedPayloadBytes = 32 * kKiB;
 constexpr size_t kMaxWaitingRequestCount = 16384;
 
-// A follower's limits are higher than a leader's, so that a leader normally stops first, and an
-// election can complete while appends wait.
-Status check_capacity(const LogEnvironment& environment,
-                      const std::vector<ReplicateRequest::Item>& items) {
-  const Journal& journal = environment.journal;
-  const LogOptions& options = environment.options;
-  if (!journal.is_healthy())
-    return make_error(ErrorCode::kIoError, "the journal's disk is failing");
-  const bool is_full = journal.get_unsynced_bytes() > 2 * options.max_unsynced_bytes ||
-                       journal.get_live_bytes() > options.max_journal_bytes / 4 * 5 ||
-                       environment.entry_count > options.max_entry_count / 4 * 5;
-  const bool has_entries =
-      std::ranges::any_of(items, [](const auto& item) { return !item.entries.empty(); });
-  if ((is_full && has_entries) || journal.get_waiter_count() > kMaxWaitingRequestCount) {
-    return make_error(ErrorCode::kOverloaded, "journal_bytes={} unsynced_bytes={}",
-                      journal.get_live_bytes(), journal.get_unsynced_bytes());
-  }
-  return {};
-}
-
 ReplicaOutcome check_sender(Replica* replica, const ReplicateRequest::Item& item) {
   if (replica == nullptr || replica->find_route() == nullptr) return ReplicaOutcome::kNoReplica;
   if (!replica->promise_epoch(item.epoch)) return ReplicaOutcome::kNewerEpoch;
@@ -89,10 +69,31 @@ ReplicateRequest::Reply make_reply(Replica* replica, const ReplicateRequest::Ite
 
 }  // namespace
 
+// A follower's limits are higher than a leader's, so that a leader normally stops first, and an
+// election can complete while appends wait.
+Status check_journal_capacity(const LogEnvironment& environment, bool has_entries) {
+  const Journal& journal = environment.journal;
+  const LogOptions& options = environment.options;
+  if (!journal.is_healthy())
+    return make_error(ErrorCode::kIoError, "the journal's disk is failing");
+  const bool is_full = journal.get_unsynced_bytes() > 2 * options.max_unsynced_bytes ||
+                       journal.get_live_bytes() > options.max_journal_bytes / 4 * 5 ||
+                       environment.entry_count > options.max_entry_count / 4 * 5;
+  if ((is_full && has_entries) || journal.get_waiter_count() > kMaxWaitingRequestCount) {
+    return make_error(ErrorCode::kOverloaded, "journal_bytes={} unsynced_bytes={}",
+                      journal.get_live_bytes(), journal.get_unsynced_bytes());
+  }
+  return {};
+}
+
 FenceRequest::Vote fence_replica(Replica* replica, uint64_t epoch) {
   if (replica == nullptr) return {ReplicaOutcome::kNoReplica};
   if (!replica->promise_epoch(epoch)) return {ReplicaOutcome::kNewerEpoch};
-  return replica->make_vote();
+  if (!replica->has_unreadable_entry()) return replica->make_vote();
+  // No candidate could fetch this log, so the replica votes like one that has lost it.
+  return {.outcome = ReplicaOutcome::kAccepted,
+          .instance_id = replica->get_instance_id(),
+          .outline = {.epochs = {{0, 0}}}};
 }
 
 bool store_entries(Replica& replica, LogPosition previous, std::vector<StoredEntry> entries) {
@@ -115,7 +116,9 @@ bool store_entries(Replica& replica, LogPosition previous, std::vector<StoredEnt
 Task<Result<ReplicateRequest::Response>> accept_items(LogEnvironment& environment,
                                                       std::vector<ReplicaPtr> replicas,
                                                       std::vector<ReplicateRequest::Item> items) {
-  CO_RETURN_IF_ERROR(check_capacity(environment, items));
+  const bool has_entries =
+      std::ranges::any_of(items, [](const auto& item) { return !item.entries.empty(); });
+  CO_RETURN_IF_ERROR(check_journal_capacity(environment, has_entries));
   const TimePoint arrival_time = environment.runtime.get_time();
   std::vector<ItemResult> results;
   Journal::Ticket ticket = 0;

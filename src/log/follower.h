@@ -5,6 +5,9 @@
 
 namespace pagestore {
 
+// Returns kIoError or kOverloaded if the journal cannot take a message of another replica.
+[[nodiscard]] Status check_journal_capacity(const LogEnvironment& environment, bool has_entries);
+
 // In these functions a null replica stands for a log of which the worker is no member.
 
 [[nodiscard]] FenceRequest::Vote fence_replica(Replica* replica, uint64_t epoch);

@@ -243,7 +243,7 @@ void Journal::complete_frame(const PendingFrame& frame) {
     PendingRecord pending = std::move(pending_.front());
     pending_.pop_front();
     --framed_record_count_;
-    ++durable_ticket_;
+    if (++durable_ticket_ % (options_.max_entry_count / 16 + 1) == 0) growth_signal_.notify_all();
     unsynced_bytes_ -=
         sizeof(PendingRecord) + pending.record.metadata.size() + pending.payload.size();
     add_key(pending.record);

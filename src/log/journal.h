@@ -70,7 +70,8 @@ class Journal {
   [[nodiscard]] uint64_t get_last_sequence() const { return sequence_; }
   // Gives the oldest segment up. Whatever replaces its records must be durable.
   void release_oldest_segment();
-  // Becomes ready when the journal starts another segment.
+  // Becomes ready when the journal starts another segment, and after each 1/16 of max_entry_count
+  // records.
   Future<bool> wait_for_growth() { return growth_signal_.wait(); }
 
   [[nodiscard]] std::vector<uint64_t> get_live_sequences() const;
@@ -78,6 +79,8 @@ class Journal {
   Task<Status> verify_segment(uint64_t sequence, ScrubPacer& pacer);
   // Closes a damaged segment, and asks for its release. Its file is not reused.
   void retire_segment(uint64_t sequence);
+  // Closes the segments up to sequence, and asks for their release.
+  void close_segments(uint64_t sequence);
   [[nodiscard]] bool has_retired_segment() const {
     return !segments_.empty() && segments_.begin()->first <= retired_sequence_;
   }
@@ -113,7 +116,7 @@ class Journal {
 
   // journal_recovery.cc
   Task<Result<RecoveredFile>> identify_file(SegmentFile storage);
-  Task<Result<ParsedSegment>> load_segment(const RecoveredFile& file);
+  Task<Result<ParsedSegment>> load_segment(RecoveredFile& file);
   Task<Status> replay_files(std::vector<RecoveredFile>& files, JournalVisitor& visitor);
   Task<Status> recover_durable_end(Result<SegmentEnd> stored_end, JournalVisitor& visitor);
   Task<> replay_segment(const ParsedSegment& parsed, JournalVisitor& visitor);

@@ -126,12 +126,16 @@ Task<> JournalCleaner::run() {
   Journal& journal = environment_.journal;
   Backoff backoff(environment_.runtime, 20ms, 1s);
   while (true) {
-    if (!exceeds_target_size() && !journal.has_retired_segment()) {
+    if (!exceeds_target_size() && !exceeds_target_entry_count() && !journal.has_retired_segment()) {
       co_await journal.wait_for_growth();
       continue;
     }
     std::optional<Journal::ClosedSegment> segment = journal.find_oldest_closed_segment();
     if (!segment) {
+      // Small entries can reach their limit before their segment is full.
+      if (exceeds_target_entry_count() && !journal.has_retired_segment()) {
+        journal.close_segments(journal.get_last_sequence());
+      }
       co_await backoff.sleep();
       continue;
     }
@@ -157,9 +161,13 @@ Task<> JournalCleaner::run() {
   }
 }
 
+bool JournalCleaner::exceeds_target_entry_count() const {
+  return environment_.entry_count > environment_.options.max_entry_count / 2;
+}
+
 bool JournalCleaner::is_under_pressure() const {
   return environment_.journal.get_live_bytes() > environment_.options.max_journal_bytes / 2 ||
-         environment_.entry_count > environment_.options.max_entry_count / 2;
+         exceeds_target_entry_count();
 }
 
 uint64_t JournalCleaner::count_live_copied_bytes() const {

@@ -29,6 +29,7 @@ class JournalCleaner {
   Task<> run();
 
  private:
+  [[nodiscard]] bool exceeds_target_entry_count() const;
   [[nodiscard]] bool is_under_pressure() const;
   [[nodiscard]] bool exceeds_target_size() const;
   [[nodiscard]] uint64_t count_live_copied_bytes() const;

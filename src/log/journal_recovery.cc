@@ -4,17 +4,18 @@
 
 #include "base/log.h"
 #include "log/journal.h"
+#include "log/segment_reader.h"
 
 namespace pagestore {
 namespace {
 
 constexpr size_t kRecordsPerYield = 128;
 
-Task<Result<Buffer>> read_whole_file(File& file) {
+Task<Result<SegmentContent>> read_whole_file(Scheduler& scheduler, File& file) {
   CO_ASSIGN_OR_RETURN(const uint64_t byte_count, co_await file.get_size());
   const size_t aligned_bytes = byte_count / kDirectIoAlignment * kDirectIoAlignment;
-  if (aligned_bytes == 0) co_return Buffer();
-  co_return co_await file.read(0, aligned_bytes);
+  if (aligned_bytes == 0) co_return SegmentContent{};
+  co_return co_await read_segment(scheduler, file, 0, aligned_bytes);
 }
 
 }  // namespace
@@ -24,6 +25,7 @@ struct Journal::RecoveredFile {
   FrameHeader identity;  // segment_sequence is 0 if the file has no frame.
   std::optional<uint64_t> known_end;
   uint64_t min_durable_end = 0;
+  bool has_bad_block = false;
   bool is_live = false;
   bool follows_missing_segment = false;
 };
@@ -51,7 +53,13 @@ Task<Status> Journal::open(JournalVisitor& visitor) {
   }
   CO_RETURN_IF_ERROR(co_await recover_durable_end(stored_end, visitor));
   for (RecoveredFile& file : files) {
-    if (!file.is_live) pool_.recycle_file(std::move(file.storage));
+    if (file.is_live) {
+      if (file.has_bad_block) retire_segment(file.identity.segment_sequence);
+    } else if (file.has_bad_block) {
+      pool_.remove_file(std::move(file.storage));
+    } else {
+      pool_.recycle_file(std::move(file.storage));
+    }
   }
   tasks_.spawn(start_writes());
   tasks_.spawn(complete_writes());
@@ -76,26 +84,30 @@ Task<Status> Journal::recover_durable_end(Result<SegmentEnd> stored_end, Journal
 }
 
 Task<Result<Journal::RecoveredFile>> Journal::identify_file(SegmentFile storage) {
-  CO_ASSIGN_OR_RETURN(const Buffer first_block, co_await storage.file->read(0, kDirectIoAlignment));
-  std::optional<FrameHeader> header = find_frame_header(first_block, 0, crc_seed_);
+  SegmentContent content{(co_await storage.file->read(0, kDirectIoAlignment)).value_or(Buffer())};
+  std::optional<FrameHeader> header = find_frame_header(content.bytes, 0, crc_seed_);
   if (!header) {
-    CO_ASSIGN_OR_RETURN(const Buffer content, co_await read_whole_file(*storage.file));
-    header = find_newest_frame_header(content, crc_seed_);
+    CO_ASSIGN_OR_RETURN(content, co_await read_whole_file(runtime_, *storage.file));
+    header = find_newest_frame_header(content.bytes, crc_seed_);
   }
   if (header && header->version > FrameHeader::kVersion) {
     co_return make_error(ErrorCode::kUnsupportedFormat,
                          "unsupported journal format: path={} version={} supported_version={}",
                          storage.path, header->version, FrameHeader::kVersion);
   }
-  co_return RecoveredFile{std::move(storage), header.value_or(FrameHeader{})};
+  co_return RecoveredFile{.storage = std::move(storage),
+                          .identity = header.value_or(FrameHeader{}),
+                          .has_bad_block = content.has_bad_block};
 }
 
-Task<Result<ParsedSegment>> Journal::load_segment(const RecoveredFile& file) {
-  CO_ASSIGN_OR_RETURN(const Buffer content, co_await read_whole_file(*file.storage.file));
+Task<Result<ParsedSegment>> Journal::load_segment(RecoveredFile& file) {
+  CO_ASSIGN_OR_RETURN(const SegmentContent content,
+                      co_await read_whole_file(runtime_, *file.storage.file));
+  file.has_bad_block |= content.has_bad_block;
   co_return co_await run_offloaded(
       runtime_, [content, identity = file.identity, end = file.known_end, seed = crc_seed_,
                  min_end = file.min_durable_end] {
-        return parse_segment(content, identity, end, seed, min_end);
+        return parse_segment(content.bytes, identity, end, seed, min_end);
       });
 }
 
@@ -123,7 +135,7 @@ Task<Status> Journal::replay_files(std::vector<RecoveredFile>& files, JournalVis
   }
   successor->follows_missing_segment = successor->identity.segment_sequence > first_live_sequence_;
 
-  for (const RecoveredFile& file : files) {
+  for (RecoveredFile& file : files) {
     if (!file.is_live) continue;
     segments_.emplace(file.identity.segment_sequence,
                       Segment{.storage = file.storage, .nonce = file.identity.segment_nonce});

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "log/journal.h"
+#include "log/segment_reader.h"
 
 namespace pagestore {
 namespace {
@@ -39,7 +40,12 @@ Task<Status> Journal::verify_segment(uint64_t sequence, ScrubPacer& pacer) {
   for (uint64_t offset = 0; status && offset < end_offset; offset += ScrubPacer::kStepBytes) {
     const size_t byte_count = std::min<uint64_t>(ScrubPacer::kStepBytes, end_offset - offset);
     co_await pacer.wait_for_budget(byte_count);
-    CO_ASSIGN_OR_RETURN(parts.emplace_back(), co_await (*file)->read(offset, byte_count));
+    CO_ASSIGN_OR_RETURN(SegmentContent part,
+                        co_await read_segment(runtime_, **file, offset, byte_count));
+    if (part.has_bad_block) {
+      status = make_error(ErrorCode::kCorruption, "a block is unreadable: path={}", path);
+    }
+    parts.push_back(std::move(part.bytes));
   }
   auto verify = [parts = std::move(parts), identity, end_offset, seed = crc_seed_]() mutable {
     return are_frames_intact(std::exchange(parts, {}), identity, end_offset, seed);
@@ -55,6 +61,10 @@ void Journal::retire_segment(uint64_t sequence) {
   const auto entry = segments_.find(sequence);
   if (entry == segments_.end()) return;
   entry->second.has_failed = true;
+  close_segments(sequence);
+}
+
+void Journal::close_segments(uint64_t sequence) {
   retired_sequence_ = std::max(retired_sequence_, sequence);
   append_signal_.notify_all();
   growth_signal_.notify_all();

@@ -354,8 +354,10 @@ void Leader::mark_active() {
 }
 
 bool Leader::needs_new_leader() const {
-  if (is_stopped_ || !environment_.journal.is_healthy()) return true;
-  if (election_) return election_->is_isolated();
+  if (is_stopped_ || !environment_.journal.is_healthy() || replica_->has_unreadable_entry()) {
+    return true;
+  }
+  if (election_) return election_->is_isolated() || election_->is_stalled();
   const bool is_waiting =
       replica_->get_commit_index() < replica_->get_last_index() || !confirmation_waiters_.empty();
   const auto is_reachable = [](const FollowerStream& stream) -> uint64_t {

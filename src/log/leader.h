@@ -97,6 +97,8 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
 
   // leader_requests.cc
   Task<Status> wait_until_ready();
+  // Precedes each final refusal, which may depend on entries that are uncommitted or outdated.
+  Task<Status> confirm_tail();
   Task<Status> wait_for_capacity(TimePoint deadline);
   Task<Status> wait_for_consumers(TimePoint deadline);
   Task<Result<uint64_t>> propose_append(AppendEntry entry, size_t byte_count,
@@ -133,6 +135,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   Semaphore proposal_mutex_;       // Keeps proposals in arrival order across their waits.
   bool is_tail_reserved_ = false;  // The next entry is being prepared on the thread pool.
   std::shared_ptr<StagedChunk> staged_chunk_;
+  int bulk_revocation_count_ = 0;  // Since the last completed chunk.
   Timer staging_timer_{environment_.runtime};
   Semaphore release_mutex_;
   uint64_t confirmation_round_ = 0;

@@ -9,6 +9,9 @@ namespace {
 // Above this, a staged chunk needs the worker's one bulk permit.
 constexpr size_t kMaxUnreservedBytes = 16 * kMiB;
 constexpr Duration kStagingIdleTimeout = 10s;
+// Doubles with each revocation, so that slow writers that compete for the permit all complete.
+constexpr Duration kMinBulkPermitDuration = 20s;
+constexpr int kMaxBulkRevocationCount = 4;
 
 // Returns the abridged chunk after the last part, and an empty buffer before it.
 Result<Buffer> abridge_part(postgres::ChunkAbridger& abridger, ByteSpan bytes, bool is_last) {
@@ -24,20 +27,29 @@ struct Leader::StagedChunk {
   uint64_t sequence = 0;
   std::shared_ptr<postgres::ChunkAbridger> abridger;
   uint64_t byte_count = 0;
-  std::shared_ptr<const DatabaseId> bulk_permit;
+  std::shared_ptr<BulkPermit> bulk_permit;
 };
 
 // Memory that follows the effects of a record is thus spent on one record of a worker at a time.
 Status Leader::reserve_staging_memory(StagedChunk& staged) {
   const size_t retained_bytes = staged.abridger->get_retained_size();
   if (staged.bulk_permit || retained_bytes <= kMaxUnreservedBytes) return {};
-  if (!environment_.bulk_permit.expired()) {
+  const TimePoint now = environment_.runtime.get_time();
+  const std::shared_ptr<BulkPermit> held_permit = environment_.bulk_permit.lock();
+  if (held_permit && now < held_permit->expiry_time) {
     return make_error(ErrorCode::kOverloaded,
                       "the worker is receiving a record with more than {} bytes of effects for "
                       "another database",
                       kMaxUnreservedBytes);
   }
-  staged.bulk_permit = std::make_shared<const DatabaseId>(replica_->get_database_id());
+  if (held_permit) held_permit->revoke();
+  // The permit belongs to a chunk of this leader, and so does not outlive it.
+  const auto revoke = [this] {
+    staged_chunk_ = nullptr;
+    bulk_revocation_count_ = std::min(bulk_revocation_count_ + 1, kMaxBulkRevocationCount);
+  };
+  staged.bulk_permit = std::make_shared<BulkPermit>(
+      BulkPermit{now + kMinBulkPermitDuration * (1 << bulk_revocation_count_), revoke});
   environment_.bulk_permit = staged.bulk_permit;
   return {};
 }
@@ -67,6 +79,10 @@ Task<Result<std::shared_ptr<Leader::StagedChunk>>> Leader::stage_part(AppendEntr
   CO_RETURN_IF_ERROR(reserve_staging_memory(*staged_chunk_));
 
   std::shared_ptr<StagedChunk> staged = std::exchange(staged_chunk_, nullptr);
+  if (staged->bulk_permit && part.is_last) {
+    staged->bulk_permit->expiry_time = kNoDeadline;
+    bulk_revocation_count_ = 0;
+  }
   staged->byte_count += chunk.bytes.size();
   auto abridge = [abridger = staged->abridger, bytes = chunk.bytes, is_last = part.is_last] {
     return abridge_part(*abridger, bytes, is_last);
@@ -81,7 +97,18 @@ Task<Result<std::shared_ptr<Leader::StagedChunk>>> Leader::stage_part(AppendEntr
                          "the chunk at start_lsn={} needs more than {} bytes in the log",
                          chunk.start_lsn, kMaxEntryBytes);
   }
+  // Each reader of the entry holds all of its records in memory.
+  if (staged->abridger->get_size_without_largest_record() > kMaxEntryBytes) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "the chunk at start_lsn={} has more than {} bytes besides its largest "
+                         "record; append it in smaller chunks",
+                         chunk.start_lsn, kMaxEntryBytes);
+  }
   if (part.is_last) co_return staged;
+  // After a revocation, the next part fails with kConflict, and the writer starts the chunk again.
+  if (staged->bulk_permit && staged->bulk_permit != environment_.bulk_permit.lock()) {
+    co_return nullptr;
+  }
   staged_chunk_ = std::move(staged);
   staging_timer_.start(kStagingIdleTimeout, [this] { staged_chunk_ = nullptr; });
   co_return nullptr;

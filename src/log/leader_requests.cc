@@ -33,6 +33,11 @@ Task<Status> Leader::wait_until_ready() {
   co_return check_leading();
 }
 
+Task<Status> Leader::confirm_tail() {
+  CO_RETURN_IF_ERROR(co_await wait_for_commit(replica_->get_last_index()));
+  co_return co_await confirm_leadership();
+}
+
 Task<Status> Leader::wait_for_capacity(TimePoint deadline) {
   const LogOptions& options = environment_.options;
   const Journal& journal = environment_.journal;
@@ -111,11 +116,14 @@ Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request,
     co_return make_error(ErrorCode::kInvalidWal, "lsn={}: the chunk is not raw WAL",
                          wal->start_lsn);
   }
-  CO_ASSIGN_OR_RETURN(
-      const uint64_t index,
-      co_await propose_append(std::move(request.entry), byte_count, part, std::move(compressed)));
-  const Lsn end_lsn = replica_->get_state(index).tail.position.lsn;
-  CO_RETURN_IF_ERROR(co_await wait_for_commit(index));
+  const Result<uint64_t> index =
+      co_await propose_append(std::move(request.entry), byte_count, part, std::move(compressed));
+  if (!index) {
+    if (!is_transient(index.error().code)) CO_RETURN_IF_ERROR(co_await confirm_tail());
+    co_return Failure(index.error());
+  }
+  const Lsn end_lsn = replica_->get_state(*index).tail.position.lsn;
+  CO_RETURN_IF_ERROR(co_await wait_for_commit(*index));
 
   AppendRequest::Response response{end_lsn};
   const std::shared_ptr<const ShardMap>& map = replica_->get_committed_state().map;
@@ -228,9 +236,11 @@ Task<Result<ShardMap>> Leader::change_map(MapChange change) {
       propose(state, MapEntry{*map});
     }
   }
-  // A refusal or a repetition also depends on entries that may be uncommitted or outdated.
-  CO_RETURN_IF_ERROR(co_await wait_for_commit(replica_->get_last_index()));
-  if (!is_changed) CO_RETURN_IF_ERROR(co_await confirm_leadership());
+  if (is_changed) {
+    CO_RETURN_IF_ERROR(co_await wait_for_commit(replica_->get_last_index()));
+  } else {
+    CO_RETURN_IF_ERROR(co_await confirm_tail());
+  }
   co_return map;
 }
 

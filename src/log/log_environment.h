@@ -45,6 +45,12 @@ struct LogDefects {
   bool ignores_writer_fencing = is_test_hook_active("defect.log.ignore_writer_fencing");
 };
 
+// Allows one staged chunk of a worker to be large.
+struct BulkPermit {
+  TimePoint expiry_time;  // From then on, another log may revoke it.
+  Callback revoke;
+};
+
 // What all replicas of one worker share.
 struct LogEnvironment {
   LogEnvironment(WorkerContext& worker_context, const LogOptions& log_options)
@@ -94,7 +100,7 @@ struct LogEnvironment {
   size_t waiting_append_bytes = 0;
   TimePoint link_relief_end_time = TimePoint::min();
   std::set<const Replica*> archiving_replicas;  // See start_archiving_backlog.
-  std::weak_ptr<const DatabaseId> bulk_permit;  // Held by at most one staged chunk.
+  std::weak_ptr<BulkPermit> bulk_permit;        // Held by at most one staged chunk.
   // Every task of the replicas. Each holds shared references to the objects that it uses.
   TaskGroup tasks;
 };

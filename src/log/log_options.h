@@ -59,6 +59,8 @@ struct LogOptions {
   size_t replication_window_bytes = 16 * kMiB;
   // Timeout of a small request to a peer. A large one gets more time.
   Duration peer_timeout = 1s;
+  // A candidate whose election makes no progress for this long asks for another one.
+  Duration election_timeout = 3s;
   // How long a client's request waits for an election, for capacity or for its commit.
   Duration request_timeout = 5s;
   // A disk that completes no write for this long counts as failing.

@@ -10,7 +10,9 @@
 #include "log/tail_archiver.h"
 #include "log/traffic_counters.h"
 #include "log/writer_connections.h"
+#include "metadata/history_guard.h"
 #include "net/client_quota.h"
+#include "protocol/candidate_messages.h"
 #include "protocol/traffic_messages.h"
 #include "protocol/writer_messages.h"
 
@@ -35,7 +37,7 @@ class LogWorkerImpl final : public LogWorker {
                       GetLogStatusRequest, ReadLogRequest, ReleaseLogRequest, FenceRequest,
                       ReplicateRequest, RequestHandshakeRequest, FetchLogRequest,
                       FetchPayloadRequest, GetLogTrafficRequest>();
-    register_handlers<GetWalPositionRequest>();
+    register_handlers<CheckCandidateRequest, GetWalPositionRequest>();
     register_writer_handlers<OpenWriterRequest, ReplaceWriterRequest, AnnounceWriterRequest,
                              AppendRequest, AppendPartRequest, CompressibleAppendRequest>();
     environment_.tasks.spawn(run());
@@ -240,6 +242,19 @@ class LogWorkerImpl final : public LogWorker {
     ReadLogRequest::Response response;
     for (const LogEntryPtr& entry : entries) response.push_back(*entry);
     co_return response;
+  }
+
+  Task<Result<EmptyResponse>> handle(CheckCandidateRequest request) {
+    CO_ASSIGN_OR_RETURN(const ReplicaPtr replica, get_replica(request.database_id));
+    if (replica->is_recovering()) {
+      co_return make_error(ErrorCode::kUnavailable, "the replica of database_id={} is recovering",
+                           request.database_id);
+    }
+    CO_RETURN_IF_ERROR(check_journal_capacity(environment_, /*has_entries=*/true));
+    if (HistoryGuard* guard = environment_.context.history_guard) {
+      CO_RETURN_IF_ERROR(co_await guard->save_position());
+    }
+    co_return EmptyResponse{};
   }
 
   Task<Result<FenceRequest::Response>> handle(FenceRequest request) {

@@ -16,6 +16,8 @@ Counter& corrupt_cached_payloads = get_counter(
 constexpr size_t kMaxOutlineEpochCount = 16;
 // Bounds the work of one call of on_commit.
 constexpr size_t kMaxNotifiedEntryCount = 4096;
+// Shorter read errors are transient. An entry is also read again this long after its last error.
+constexpr Duration kReadErrorTimeout = 20s;
 
 InstanceId make_instance_id(Scheduler& scheduler) { return InstanceId{scheduler.get_random() | 1}; }
 
@@ -79,6 +81,22 @@ void Replica::notify_deposed() {
 void Replica::finish_recovery() {
   is_recovering_ = false;
   if (std::exchange(is_incomplete_, false)) write_checkpoint();
+}
+
+void Replica::record_read_error(const LogPosition& position) {
+  const TimePoint now = environment_.runtime.get_time();
+  if (!read_errors_ || read_errors_->position != position) read_errors_ = {position, now};
+  read_errors_->last_time = now;
+}
+
+void Replica::record_read_success(const LogPosition& position) {
+  if (read_errors_ && read_errors_->position == position) read_errors_.reset();
+}
+
+bool Replica::has_unreadable_entry() const {
+  return read_errors_ && find_slot(read_errors_->position) != nullptr &&
+         read_errors_->last_time >= read_errors_->first_time + kReadErrorTimeout &&
+         environment_.runtime.get_time() < read_errors_->last_time + kReadErrorTimeout;
 }
 
 const LogState& Replica::get_state(uint64_t index) const {

@@ -67,6 +67,11 @@ class Replica : public std::enable_shared_from_this<Replica> {
   // The replica would be incomplete after a crash.
   [[nodiscard]] bool is_incomplete_on_disk() const { return is_incomplete_on_disk_; }
   void finish_recovery();
+  // Both concern reads from the disk. The first is for an uncommitted entry that no peer has.
+  void record_read_error(const LogPosition& position);
+  void record_read_success(const LogPosition& position);
+  // Returns true if such errors have lasted so long that elections count the disk as lost.
+  [[nodiscard]] bool has_unreadable_entry() const;
 
   [[nodiscard]] uint64_t get_base_index() const { return base_.tail.position.index; }
   [[nodiscard]] uint64_t get_last_index() const { return get_base_index() + slots_.size(); }
@@ -144,6 +149,12 @@ class Replica : public std::enable_shared_from_this<Replica> {
   [[nodiscard]] Semaphore& get_archive_mutex() { return archive_mutex_; }
 
  private:
+  struct ReadErrors {
+    LogPosition position;
+    TimePoint first_time;
+    TimePoint last_time;
+  };
+
   Slot& push_slot(const EntrySummary& summary, uint64_t payload_bytes);
   void write_entry(Slot& slot, EntrySummary summary, Buffer payload, bool is_copy);
   void mark_durable(uint64_t index, Journal::Ticket ticket, JournalLocation location);
@@ -162,6 +173,7 @@ class Replica : public std::enable_shared_from_this<Replica> {
   bool is_incomplete_;
   bool is_incomplete_on_disk_ = is_incomplete_;
   bool is_deleted_ = false;
+  std::optional<ReadErrors> read_errors_;
 
   LogState base_;
   std::deque<Slot> slots_;

@@ -21,6 +21,14 @@ bool needs_handshake(const Replica& replica) {
   return replica.is_recovering() || replica.get_last_index() == 0;
 }
 
+bool has_leader(const Replica& replica) {
+  return replica.get_committed_state().tail.position.epoch >= replica.find_route()->log.epoch;
+}
+
+LogActivity make_refusal(const DatabaseRoute& route) {
+  return {.database_id = route.database_id, .epoch = route.log.epoch, .needs_new_leader = true};
+}
+
 }  // namespace
 
 ReplicaTable::ReplicaTable(LogEnvironment& environment)
@@ -134,14 +142,19 @@ bool ReplicaTable::is_appointed(const DatabaseRoute& route) const {
          route.log.leader_incarnation == environment_.context.node.incarnation;
 }
 
+bool ReplicaTable::has_timed_out(TimePoint start_time) const {
+  return environment_.runtime.get_time() >= start_time + environment_.options.election_timeout;
+}
+
 void ReplicaTable::update_route(DatabaseRoute route) {
   const DatabaseId database_id = route.database_id;
   if (const auto joining = joining_routes_.find(database_id); joining != joining_routes_.end()) {
-    if (route.revision > joining->second.revision) joining->second = std::move(route);
+    if (route.revision > joining->second.route.revision) joining->second.route = std::move(route);
   } else if (find_member_replica(database_id) || !is_member(route)) {
     apply_route(std::move(route), RouteOrigin::kLater);
   } else {
-    joining_routes_.emplace(database_id, std::move(route));
+    joining_routes_.emplace(database_id,
+                            JoiningLog{std::move(route), environment_.runtime.get_time()});
     environment_.tasks.spawn(join_log(database_id));
   }
 }
@@ -153,7 +166,7 @@ Task<> ReplicaTable::join_log(DatabaseId database_id) {
   Backoff backoff(environment_.runtime, 20ms, 500ms);
   while (true) {
     Result<DatabaseRoute> current = co_await confirm_route(environment_.context.metadata_store,
-                                                           joining_routes_.at(database_id));
+                                                           joining_routes_.at(database_id).route);
     // An etcd from before this join would make the worker drop the replica at its next start.
     HistoryGuard* guard = environment_.context.history_guard;
     const bool needs_save = current && guard != nullptr;
@@ -162,7 +175,7 @@ Task<> ReplicaTable::join_log(DatabaseId database_id) {
       co_await backoff.sleep();
       continue;
     }
-    DatabaseRoute received = std::move(joining_routes_.extract(database_id).mapped());
+    DatabaseRoute received = std::move(joining_routes_.extract(database_id).mapped().route);
     if (!current || received.revision == kDeletedRevision) co_return;
     apply_route(received.revision > current->revision ? std::move(received) : std::move(*current),
                 RouteOrigin::kLater);
@@ -179,6 +192,9 @@ void ReplicaTable::apply_route(DatabaseRoute route, RouteOrigin origin) {
   Log& log = logs_[database_id];
   if (!log.replica) log.replica = create_replica(route, origin);
   log.revision = route.revision;
+  if (log.replica->find_route() == nullptr || has_leader(*log.replica)) {
+    log.leader_loss_time = environment_.runtime.get_time();
+  }
   log.replica->set_route(std::move(route));
   update_leader(log);
   if (needs_handshake(*log.replica)) watch_recovery(database_id);
@@ -195,8 +211,7 @@ void ReplicaTable::apply_foreign_route(const DatabaseRoute& route) {
 }
 
 void ReplicaTable::refuse_appointment(const DatabaseRoute& route) {
-  refused_appointments_[route.database_id] = {
-      .database_id = route.database_id, .epoch = route.log.epoch, .needs_new_leader = true};
+  refused_appointments_[route.database_id] = make_refusal(route);
 }
 
 ReplicaPtr ReplicaTable::create_replica(const DatabaseRoute& route, RouteOrigin origin) {
@@ -231,7 +246,7 @@ void ReplicaTable::stop_leader(Log& log) {
 void ReplicaTable::delete_database(DatabaseId database_id) {
   refused_appointments_.erase(database_id);
   if (const auto joining = joining_routes_.find(database_id); joining != joining_routes_.end()) {
-    joining->second.revision = kDeletedRevision;
+    joining->second.route.revision = kDeletedRevision;
   }
   auto node = logs_.extract(database_id);
   if (!node) return;
@@ -287,14 +302,26 @@ std::vector<LogActivity> ReplicaTable::collect_activities() {
     }
   }
   for (const auto& [database_id, activity] : refused_appointments_) activities.push_back(activity);
+  for (const auto& [database_id, joining] : joining_routes_) {
+    if (has_timed_out(joining.start_time) && is_appointed(joining.route)) {
+      activities.push_back(make_refusal(joining.route));
+    }
+  }
   return activities;
 }
 
 size_t ReplicaTable::count_recovering_replicas() const {
-  return std::ranges::count_if(recovering_ids_, [this](DatabaseId id) {
-    const ReplicaPtr replica = find_member_replica(id);
-    return replica && replica->is_recovering();
-  });
+  size_t replica_count = 0;
+  for (const auto& [database_id, log] : logs_) {
+    const Replica& replica = *log.replica;
+    if (replica.find_route() == nullptr) continue;
+    replica_count += replica.is_recovering() || replica.is_incomplete_on_disk() ||
+                     (!has_leader(replica) && has_timed_out(log.leader_loss_time));
+  }
+  for (const auto& [database_id, joining] : joining_routes_) {
+    replica_count += has_timed_out(joining.start_time);
+  }
+  return replica_count;
 }
 
 void ReplicaTable::watch_recovery(DatabaseId database_id) {

@@ -40,6 +40,7 @@ class ReplicaTable {
   }
 
   [[nodiscard]] std::vector<LogActivity> collect_activities();
+  // Includes the logs that have lacked a replica or a leader for longer than election_timeout.
   [[nodiscard]] size_t count_recovering_replicas() const;
 
  private:
@@ -49,6 +50,11 @@ class ReplicaTable {
     uint64_t led_epoch = 0;
     uint64_t revision = 0;
     uint64_t prepared_election_id = 0;
+    TimePoint leader_loss_time;  // Meaningful while the route's epoch has no committed entry.
+  };
+  struct JoiningLog {
+    DatabaseRoute route;  // The newest.
+    TimePoint start_time;
   };
   enum class RouteOrigin : uint8_t { kStart, kLater };
 
@@ -62,6 +68,7 @@ class ReplicaTable {
   Task<> join_log(DatabaseId database_id);
   [[nodiscard]] bool is_member(const DatabaseRoute& route) const;
   [[nodiscard]] bool is_appointed(const DatabaseRoute& route) const;
+  [[nodiscard]] bool has_timed_out(TimePoint start_time) const;
   void apply_route(DatabaseRoute route, RouteOrigin origin);
   // For a route that does not list this worker with its present disk.
   void apply_foreign_route(const DatabaseRoute& route);
@@ -76,8 +83,8 @@ class ReplicaTable {
   LogEnvironment& environment_;
   PeerLinks links_;
   absl::btree_map<DatabaseId, Log> logs_;
-  // The newest routes of logs whose epoch is being read from etcd.
-  absl::btree_map<DatabaseId, DatabaseRoute> joining_routes_;
+  // The logs whose epoch is being read from etcd.
+  absl::btree_map<DatabaseId, JoiningLog> joining_routes_;
   Semaphore join_permits_;
   bool has_journal_damage_ = false;
   std::vector<std::pair<DatabaseId, LogPosition>> suspect_entries_;

@@ -18,6 +18,16 @@ bool has_unarchived_records(const Replica& replica) {
          replica.get_committed_state().tail.position.lsn;
 }
 
+// The leader may have restarted or joined since such a record was committed, so its age is unknown.
+bool has_inherited_records(const Replica& replica) {
+  if (!is_route_leader(replica)) return false;
+  const LogOutline outline = replica.make_outline();
+  const uint64_t archived_index = replica.get_archived_index();
+  return outline.epochs.size() > 1 &&
+         replica.get_state(outline.epochs[1].last_index).tail.position.lsn >
+             replica.get_state(archived_index).tail.position.lsn;
+}
+
 }  // namespace
 
 Task<> TailArchiver::run() {
@@ -61,7 +71,9 @@ Task<TimePoint> TailArchiver::sweep_logs(TimePoint previous_sweep_time) {
     }
     tails_[id] = tail;
     oldest_time = std::min(oldest_time, tail.start_time);
-    if (now - tail.start_time >= get_max_tail_age(*replica)) due_indexes_[id] = tail.commit_index;
+    if (now - tail.start_time >= get_max_tail_age(*replica) || has_inherited_records(*replica)) {
+      due_indexes_[id] = tail.commit_index;
+    }
   }
   co_return oldest_time;
 }

@@ -7,6 +7,7 @@
 #include "net/client_quota.h"
 #include "protocol/admin_messages.h"
 #include "protocol/audit_messages.h"
+#include "protocol/candidate_messages.h"
 #include "protocol/compressible_append.h"
 #include "protocol/controller_messages.h"
 #include "protocol/import_messages.h"
@@ -120,7 +121,7 @@ AccessRules create_rules() {
   add_rules<GetRetentionRequest, ListLeasesRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});
   add_rules<SetRetentionRequest, ReleaseLeaseRequest, GetWriterStatusRequest>(rules, {kAdmin});
   add_rules<MergeShardsRequest, ReleaseHeldLeaseRequest>(rules, {kAdmin});
-  add_rules<BuildMergedShardRequest>(rules, {kNode});
+  add_rules<CheckCandidateRequest, BuildMergedShardRequest>(rules, {kNode});
   add_rules<AnnounceWriterRequest>(rules, {kWrite});
   add_rules<VerifyBackupsRequest>(rules, {kClusterAdmin});
   return rules;

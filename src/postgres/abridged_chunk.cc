@@ -68,6 +68,8 @@ Status ChunkAbridger::append_part(ByteSpan part) {
     record_end_lsn_ = location.end_lsn;
     append_content(view_bytes(location));
     append_content(reader_.get_record_bytes());
+    record_byte_count_ += reader_.get_record_bytes().size();
+    max_record_size_ = std::max(max_record_size_, reader_.get_record_bytes().size());
     reader_.release_large_record();
   }
   input_.clear();

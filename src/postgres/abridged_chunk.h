@@ -53,8 +53,12 @@ class ChunkAbridger {
   Result<Buffer> finish_chunk();
 
   [[nodiscard]] size_t get_compressed_size() const { return output_.size(); }
+  // Returns the bytes that a decoder would hold for the records so far, and the incomplete one.
   [[nodiscard]] size_t get_retained_size() const {
-    return output_.size() + reader_.get_fragment_size();
+    return header_.content_size + reader_.get_fragment_size();
+  }
+  [[nodiscard]] size_t get_size_without_largest_record() const {
+    return record_byte_count_ - max_record_size_;
   }
 
  private:
@@ -65,6 +69,8 @@ class ChunkAbridger {
   AbridgedChunkHeader header_;
   Bytes input_;  // From the reader's position onwards.
   uint64_t received_size_ = 0;
+  size_t record_byte_count_ = 0;
+  size_t max_record_size_ = 0;
   Lsn record_end_lsn_;  // Of the last record, without the padding of a segment switch.
   Bytes block_;         // Content that is not compressed yet.
   Bytes output_;

@@ -1,0 +1,29 @@
+# A chunk in parts had no limit on its decoded size
+
+Found by an independent test of the log, by a model. Fixed.
+
+## How it showed
+
+2,200 compressible records of 1 MiB, sent as one chunk, took 4,160 MiB on a leader with a budget of 512 MiB.
+
+## Cause
+
+The limit of 288 MiB and the worker's bulk permit counted compressed bytes, but every reader expands the whole entry.
+
+## Fix
+
+The limit also applies before compression, to the records other than the largest, and is checked after each part. So every record that
+PostgreSQL can write is still accepted, and the error asks for smaller chunks. The bulk permit counts decoded bytes, so a worker
+validates one large chunk at a time. Stored entries are not checked again.
+
+A limit of 64 MiB would fit small budgets, but refuse incompressible chunks that are documented as valid. Decoding block by block would
+not suffice, since the router and the shards also hold an entry's pieces whole. So a chunk near the limit needs memory like a record
+of its size, outside the budget.
+
+## Tests
+
+`test_decoded_size_of_a_chunk_in_parts_is_limited` in `tests/faults/test_log_limits.py`.
+
+## Cost
+
+Compressible chunks above 16 MiB of different databases now wait for each other on one worker.

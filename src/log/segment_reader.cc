@@ -1,0 +1,50 @@
+#include "log/segment_reader.h"
+
+#include <algorithm>
+
+namespace pagestore {
+namespace {
+
+// Random read errors of any probability make a block look bad with a probability below 2^-30.
+constexpr int kAttemptCount = 16;
+constexpr Duration kRetryDelay = 100ms;
+
+Task<Result<uint64_t>> find_readable_offset(File& file, Error read_error) {
+  CO_ASSIGN_OR_RETURN(const uint64_t file_bytes, co_await file.get_size());
+  // The distance doubles, because each read of a failed device can take seconds.
+  for (uint64_t offset = 0; offset < file_bytes; offset = 2 * offset + kDirectIoAlignment) {
+    if (co_await file.read(offset, kDirectIoAlignment)) co_return offset;
+  }
+  co_return Failure(std::move(read_error));
+}
+
+}  // namespace
+
+Task<Result<SegmentContent>> read_segment(Scheduler& scheduler, File& file, uint64_t offset,
+                                          size_t byte_count) {
+  const Result<Buffer> content = co_await file.read(offset, byte_count);
+  if (content) co_return SegmentContent{*content};
+  if (content.error().code != ErrorCode::kIoError) co_return Failure(content.error());
+  CO_ASSIGN_OR_RETURN(const uint64_t readable_offset,
+                      co_await find_readable_offset(file, content.error()));
+  Bytes bytes(byte_count);
+  std::ranges::fill(bytes, 0);
+  std::vector<size_t> unread_offsets;  // Within bytes.
+  for (size_t block_offset = 0; block_offset < byte_count; block_offset += kDirectIoAlignment) {
+    unread_offsets.push_back(block_offset);
+  }
+  for (int attempt = 0; attempt < kAttemptCount && !unread_offsets.empty(); ++attempt) {
+    if (attempt > 0) co_await sleep_for(scheduler, kRetryDelay);
+    for (const size_t block_offset : std::exchange(unread_offsets, {})) {
+      if (const auto block = co_await file.read(offset + block_offset, kDirectIoAlignment)) {
+        std::ranges::copy(ByteSpan(*block), bytes.data() + block_offset);
+      } else {
+        unread_offsets.push_back(block_offset);
+        CO_RETURN_IF_ERROR(co_await file.read(readable_offset, kDirectIoAlignment));
+      }
+    }
+  }
+  co_return SegmentContent{std::move(bytes), !unread_offsets.empty()};
+}
+
+}  // namespace pagestore
