@@ -17,6 +17,7 @@ using TextsByName = std::map<std::string, std::string>;
 
 constexpr auto kReloadInterval = std::chrono::seconds(1);
 constexpr size_t kMaxFileBytes = kMiB;
+constexpr const char* kEtcdKeyFileName = "etcd-client.key";
 
 std::string get_variable(const char* name) {
   const char* value = std::getenv(name);
@@ -49,7 +50,7 @@ Result<TextsByName> read_files(const ClientCredentialSources& sources,
   for (const char* name : {kCertificateFileName, kKeyFileName, kTokenKeysFileName}) {
     ASSIGN_OR_RETURN(texts[name], read_credential_file(node_directory + "/" + name));
   }
-  for (const char* name : {kKeyFileName, kTokenFileName}) {
+  for (const char* name : {kKeyFileName, kTokenFileName, kEtcdKeyFileName}) {
     RETURN_IF_ERROR(check_private_mode(node_directory + "/" + name));
   }
   return texts;
@@ -64,7 +65,20 @@ Result<std::string> extract_token(std::string text) {
                     "not a token from `pagestore token create`: byte_count={}", text.size());
 }
 
-Status add_node_parts(CredentialSet& set, const TextsByName& texts, const std::string& directory) {
+Status check_host(const CredentialSet& set, const std::string& directory, std::string host) {
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  X509* certificate = SSL_CTX_get0_certificate(set.server_context.get());
+  if (X509_check_ip_asc(certificate, host.c_str(), 0) == 1 ||
+      X509_check_host(certificate, host.data(), host.size(), kHostCheckFlags, nullptr) == 1) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{}/{} is not valid for the advertised host {}: issue one with --host {}",
+                    directory, kCertificateFileName, host, host);
+}
+
+Status add_node_parts(CredentialSet& set, const TextsByName& texts, const std::string& directory,
+                      const std::string& required_host) {
   const auto parse_file = [&](const char* name, auto parse) {
     return add_path_to_error(parse(texts.at(name)), directory + "/" + name);
   };
@@ -75,6 +89,7 @@ Status add_node_parts(CredentialSet& set, const TextsByName& texts, const std::s
   RETURN_IF_ERROR(add_path_to_error(verify_chain(*set.client_context, chain), certificate_path));
   ASSIGN_OR_RETURN(set.server_context,
                    add_path_to_error(create_server_context(chain, key), certificate_path));
+  if (!required_host.empty()) RETURN_IF_ERROR(check_host(set, directory, required_host));
   const std::string token_path = directory + "/" + kTokenFileName;
   ASSIGN_OR_RETURN(
       const Identity identity,
@@ -156,7 +171,7 @@ Status Credentials::reload() {
   const std::string token_source = sources_.token_file.empty() ? "token" : sources_.token_file;
   ASSIGN_OR_RETURN(set->token,
                    add_path_to_error(extract_token(texts[kTokenFileName]), token_source));
-  if (is_node()) RETURN_IF_ERROR(add_node_parts(*set, texts, node_directory_));
+  if (is_node()) RETURN_IF_ERROR(add_node_parts(*set, texts, node_directory_, required_host_));
   if (!texts_by_name_.empty()) log_info("credentials_reloaded");
   texts_by_name_ = std::move(texts);
   const std::lock_guard lock(set_mutex_);
@@ -182,16 +197,10 @@ Result<Identity> Credentials::verify_token(std::string_view token) {
 }
 
 Status Credentials::check_certificate_host(std::string host) {
-  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-  const std::shared_ptr<const CredentialSet> set = get_current_set();
-  X509* certificate = SSL_CTX_get0_certificate(set->server_context.get());
-  if (X509_check_ip_asc(certificate, host.c_str(), 0) == 1 ||
-      X509_check_host(certificate, host.data(), host.size(), kHostCheckFlags, nullptr) == 1) {
-    return {};
-  }
-  return make_error(ErrorCode::kInvalidArgument,
-                    "{}/{} is not valid for the advertised host {}: issue one with --host {}",
-                    node_directory_, kCertificateFileName, host, host);
+  const std::lock_guard lock(reload_mutex_);
+  RETURN_IF_ERROR(check_host(*set_, node_directory_, host));
+  required_host_ = std::move(host);
+  return {};
 }
 
 TlsFiles Credentials::get_etcd_files() const {
@@ -203,7 +212,7 @@ TlsFiles Credentials::get_etcd_files() const {
   };
   return {select_file("etcd-ca.crt", kCaFileName),
           select_file("etcd-client.crt", kCertificateFileName),
-          select_file("etcd-client.key", kKeyFileName)};
+          select_file(kEtcdKeyFileName, kKeyFileName)};
 }
 
 }  // namespace pagestore

@@ -61,7 +61,8 @@ class Credentials {
   Result<Identity> verify_token(std::string_view token);
 
   [[nodiscard]] bool is_node() const { return !node_directory_.empty(); }
-  // Fails unless this node's certificate is valid for host, a DNS name or an IP address.
+  // Fails unless this node's certificate is valid for host, a DNS name or an IP address. After a
+  // success, a reloaded certificate must be valid for it too.
   Status check_certificate_host(std::string host);
   // Returns etcd-ca.crt, etcd-client.crt and etcd-client.key of a node's directory, each of which
   // defaults to the node's own file.
@@ -80,6 +81,7 @@ class Credentials {
   std::chrono::steady_clock::time_point next_reload_time_;
   std::map<std::string, std::string> texts_by_name_;  // From which set_ was built.
   std::string last_reload_error_;
+  std::string required_host_;
   std::mutex set_mutex_;
   std::shared_ptr<const CredentialSet> set_;
 };
