@@ -124,6 +124,10 @@ class ServerCommand final : public Command {
 
   [[nodiscard]] bool accepts_config_file() const override { return true; }
 
+  Status check_usage(const GlobalOptions& /*options*/) override {
+    return check_node_options(options_);
+  }
+
   Status run(const GlobalOptions& options) override {
     ASSIGN_OR_RETURN(options_.credentials, load_node_credentials(options, options_.etcd_endpoints));
     return run_node(options_);

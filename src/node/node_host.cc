@@ -14,6 +14,7 @@
 #include "node/heap_prefaulter.h"
 #include "node/termination.h"
 #include "node/worker_thread.h"
+#include "object_store/s3_store.h"
 
 namespace pagestore {
 namespace {
@@ -66,7 +67,7 @@ Result<uint32_t> choose_worker_count(SystemRuntime& runtime, const NodeOptions& 
   return options.worker_count.value_or(stored_count.value_or(default_count));
 }
 
-Status divide_budgets(NodeOptions& options, uint32_t worker_count) {
+Status check_memory_budget(const NodeOptions& options, uint32_t worker_count) {
   const uint64_t min_mib = kMinWorkerMemoryMib * worker_count;
   const uint64_t memory_mib = get_memory_mib(options);
   if (memory_mib < min_mib || memory_mib > kMaxBudgetMib) {
@@ -74,6 +75,12 @@ Status divide_budgets(NodeOptions& options, uint32_t worker_count) {
                       "--memory-mib {} is not between {} (for {} workers) and {}", memory_mib,
                       min_mib, worker_count, kMaxBudgetMib);
   }
+  return {};
+}
+
+Status divide_budgets(NodeOptions& options, uint32_t worker_count) {
+  RETURN_IF_ERROR(check_memory_budget(options, worker_count));
+  const uint64_t memory_mib = get_memory_mib(options);
   ASSIGN_OR_RETURN(const uint64_t disk_bytes, measure_usable_disk_bytes(options.data_directory));
   log_info("budgets_chosen", {{"memory_mib", memory_mib}, {"usable_disk_mib", disk_bytes / kMiB}});
   WorkerResources resources{memory_mib * kMiB / worker_count, disk_bytes / worker_count};
@@ -180,6 +187,15 @@ Result<ListenAddress> parse_listen_address(std::string_view text) {
                       "{:?} is not HOST:PORT with a port of at most 65535", text);
   }
   return address;
+}
+
+Status check_node_options(const NodeOptions& options) {
+  const uint32_t worker_count = options.worker_count.value_or(1);
+  RETURN_IF_ERROR(plan_listeners(options, worker_count));
+  if (options.memory_mib) RETURN_IF_ERROR(check_memory_budget(options, worker_count));
+  if (!options.zone.empty()) RETURN_IF_ERROR(validate_identifier("zone", options.zone));
+  const std::string& location = options.object_store_location;
+  return location.find("://") == std::string::npos ? Status() : check_s3_url(location);
 }
 
 Status run_node(NodeOptions options) {

@@ -38,6 +38,9 @@ struct NodeOptions {
   RoleOptions role_options;
 };
 
+// The checks of run_node that depend on neither the machine nor the data directory.
+Status check_node_options(const NodeOptions& options);
+
 // Returns only if the node cannot start. termination.h describes how the process ends.
 Status run_node(NodeOptions options);
 

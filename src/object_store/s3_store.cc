@@ -336,9 +336,16 @@ class S3Store final : public ObjectStore {
 
 }  // namespace
 
-Result<std::unique_ptr<ObjectStore>> open_s3_store(Runtime& runtime, S3Options options) {
-  RETURN_IF_ERROR(check_url_has_no_secret(options.url));
-  const std::string url = options.url.ends_with('/') ? options.url : options.url + "/";
+namespace {
+
+struct S3Url {
+  std::string bucket_url;
+  std::string key_prefix;
+};
+
+Result<S3Url> parse_s3_url(const std::string& location) {
+  RETURN_IF_ERROR(check_url_has_no_secret(location));
+  const std::string url = location.ends_with('/') ? location : location + "/";
   const size_t host_index = url.find("://") + 3;
   const size_t bucket_index = url.find('/', host_index) + 1;
   const size_t bucket_end_index = url.find('/', bucket_index);
@@ -347,12 +354,23 @@ Result<std::unique_ptr<ObjectStore>> open_s3_store(Runtime& runtime, S3Options o
       !validate_object_name(url.substr(bucket_index, bucket_end_index - bucket_index))) {
     return make_error(ErrorCode::kInvalidArgument,
                       "an object store URL must be http(s)://HOST[:PORT]/BUCKET[/PREFIX]: url={}",
-                      options.url);
+                      location);
   }
+  return S3Url{url.substr(0, bucket_end_index), url.substr(bucket_end_index + 1)};
+}
+
+}  // namespace
+
+Status check_s3_url(const std::string& url) {
+  RETURN_IF_ERROR(parse_s3_url(url));
+  return {};
+}
+
+Result<std::unique_ptr<ObjectStore>> open_s3_store(Runtime& runtime, S3Options options) {
+  ASSIGN_OR_RETURN(S3Url url, parse_s3_url(options.url));
   ASSIGN_OR_RETURN(std::unique_ptr<HttpClient> client, HttpClient::create(runtime));
   return std::make_unique<S3Store>(runtime, std::move(client), std::move(options),
-                                   url.substr(0, bucket_end_index),
-                                   url.substr(bucket_end_index + 1));
+                                   std::move(url.bucket_url), std::move(url.key_prefix));
 }
 
 }  // namespace pagestore

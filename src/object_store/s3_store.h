@@ -13,7 +13,8 @@ struct S3Options {
   std::string ca_file;  // Empty selects the system's authorities.
 };
 
-// Returns kInvalidArgument for a malformed URL. Does not contact the server.
+// Both return kInvalidArgument for a malformed URL, and do not contact the server.
+Status check_s3_url(const std::string& url);
 Result<std::unique_ptr<ObjectStore>> open_s3_store(Runtime& runtime, S3Options options);
 
 }  // namespace pagestore
