@@ -146,7 +146,12 @@ class CommandLine {
       options_.print_result({{"is_valid", true}}, "the configuration is valid");
       return 0;
     }
-    const Status status = command.run(options_);
+    Status status = command.run(options_);
+    if (status && (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)) {
+      status =
+          make_error(ErrorCode::kIoError,
+                     "the command has run, but its result could not be written to standard output");
+    }
     if (!status) print_failure(options_, status.error());
     return status ? 0 : kFailureStatus;
   }

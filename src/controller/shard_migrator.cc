@@ -67,6 +67,13 @@ Task<Result<DatabaseRoute>> ShardMigrator::migrate_until(MigrateShardRequest req
     CO_ASSIGN_OR_RETURN(const ShardRecord* shard,
                         find_shard(request.database_id, request.shard_id));
     if (has_left_source(context_.catalog, *shard, request.source_node_name)) {
+      // Another migration, or a failover, may have moved the shard.
+      if (!request.target_node_name.empty() &&
+          shard->find_replica(request.target_node_name) == nullptr) {
+        co_return make_error(ErrorCode::kConflict, "shard_id={} has moved to {} instead of {}",
+                             request.shard_id, shard->replicas.front().node_name,
+                             request.target_node_name);
+      }
       co_return context_.catalog.get_route(request.database_id);
     }
     if (shard->leaving_node_name != request.source_node_name) {

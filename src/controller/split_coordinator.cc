@@ -146,6 +146,7 @@ Status SplitCoordinator::record_split(DatabaseRecord& database, const SplitShard
                                       std::optional<WorkerId> right, bool is_for_load) const {
   if (database.split || find_finished_split(database, request.request_token) != nullptr) return {};
   ASSIGN_OR_RETURN(const ShardRecord* parent, find_active_shard(database, request.shard_id));
+  RETURN_IF_ERROR(check_cut_hash(*database.map.find_shard(request.shard_id), *request.cut_hash));
   // A merge can take minutes, and is never urgent.
   if (database.merge) {
     database.merge->is_cancelled = true;

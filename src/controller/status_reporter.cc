@@ -36,9 +36,10 @@ Gauge& database_gauge = get_gauge("controller_databases", "Databases in the cata
 Gauge& shard_gauge = get_gauge("controller_shards", "Shards that have a placement");
 Gauge& split_gauge = get_gauge("controller_running_splits", "Splits that have not finished");
 
-size_t get_state_index(const ServerRecord& server, bool is_up) {
-  if (server.is_lost) return 0;
-  if (server.is_draining) return 1;
+size_t get_state_index(const CatalogServer& server, bool is_up) {
+  if (server.record.is_lost) return 0;
+  // A stopped server counts as down until its drain has finished.
+  if (server.record.is_draining && (is_up || server.database_ids.empty())) return 1;
   return is_up ? 2 : 3;
 }
 
@@ -90,8 +91,7 @@ void StatusReporter::update_gauges() const {
     std::array<double, 4> counts{};
     for (const CatalogServer* server : context_.catalog.get_servers(gauges.role)) {
       if (!is_listed_server(*server, context_.monitor)) continue;
-      ++counts.at(
-          get_state_index(server->record, context_.monitor.is_up(server->record.node.name)));
+      ++counts.at(get_state_index(*server, context_.monitor.is_up(server->record.node.name)));
     }
     gauges.set_counts(counts);
   }

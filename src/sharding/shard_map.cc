@@ -69,11 +69,7 @@ Status apply_step(ShardMap& map, const StageSplit& stage, Lsn /*end_lsn*/) {
   }
   ASSIGN_OR_RETURN(const ShardInfo* parent, find_stable_shard(map, stage.parent_id, "split"));
   const HashRange range = parent->range;
-  if (stage.cut_hash <= range.first || stage.cut_hash > range.last) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "cut_hash={:08x} does not divide shard_id={} with range={}", stage.cut_hash,
-                      parent->id, range);
-  }
+  RETURN_IF_ERROR(check_cut_hash(*parent, stage.cut_hash));
   if (stage.split_id != map.get_next_shard_id()) {
     return make_error(ErrorCode::kConflict, "split_id={} is not next_shard_id={}", stage.split_id,
                       map.get_next_shard_id());
@@ -270,6 +266,13 @@ void reopen_last_decision(ShardMap& map) {
   const ShardInfo& child = map.is_merged(last) ? last : map.shards[map.shards.size() - 2];
   set_child_state(map, get_family(map, child), ShardState::kStaged, {});
   --map.version;
+}
+
+Status check_cut_hash(const ShardInfo& shard, StripeHash cut_hash) {
+  if (cut_hash > shard.range.first && cut_hash <= shard.range.last) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "cut_hash={:08x} does not divide shard_id={} with range={}", cut_hash, shard.id,
+                    shard.range);
 }
 
 }  // namespace pagestore

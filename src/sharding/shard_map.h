@@ -115,6 +115,9 @@ Result<ShardMap> apply_map_change(ShardMap map, const MapChange& change, Lsn end
 // Takes back the decision of the map's last split or merge, if it has one.
 void reopen_last_decision(ShardMap& map);
 
+// Returns kInvalidArgument unless both sides of the cut have a hash of the shard's range.
+Status check_cut_hash(const ShardInfo& shard, StripeHash cut_hash);
+
 }  // namespace pagestore
 
 PAGESTORE_FORMAT_WITH_TO_STRING(pagestore::ShardId);
