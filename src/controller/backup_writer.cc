@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "controller/manifest_repair.h"
 #include "integrity/finding_log.h"
 #include "metadata/history_guard.h"
 #include "metadata/store_identity.h"
@@ -123,6 +124,9 @@ Task<Result<std::vector<ShardPointer>>> BackupWriter::save_database(DatabaseId d
     saving_ids_.erase(database_id);
     save_signal_.notify_all();
   };
+  Result<std::vector<ShardPointer>> pointers = co_await save_current_state(database_id);
+  if (pointers || !is_damage(pointers.error())) co_return pointers;
+  CO_RETURN_IF_ERROR(co_await repair_manifests(context_, database_id));
   co_return co_await save_current_state(database_id);
 }
 

@@ -2,8 +2,10 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "controller/manifest_repair.h"
 #include "controller/map_adoption.h"
 #include "controller/retention_rules.h"
+#include "integrity/finding_log.h"
 #include "protocol/status_messages.h"
 
 namespace pagestore {
@@ -178,6 +180,7 @@ Task<Status> MergeCoordinator::prepare_merge(DatabaseId database_id, const Stage
 
 Task<Status> MergeCoordinator::place_merged_shard(DatabaseId database_id, const StageMerge& stage,
                                                   const ShardMap& map) {
+  CO_RETURN_IF_ERROR(co_await repair_manifests(context_, database_id));
   CO_ASSIGN_OR_RETURN(MergePlan plan, co_await make_plan(database_id, stage, map));
   CO_ASSIGN_OR_RETURN(const DatabaseRecord* database, find_merging_database(database_id));
   const WorkerId worker = database->find_shard(stage.left_id)->replicas.front();

@@ -2,7 +2,9 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "controller/manifest_repair.h"
 #include "controller/retention_rules.h"
+#include "integrity/finding_log.h"
 #include "storage/shard_store.h"
 
 namespace pagestore {
@@ -37,6 +39,21 @@ Task<Result<CollectionRoots>> load_roots(const TermContext& context, BackupWrite
     roots.pointers.emplace_back(entry.shard_id, std::move(entry.pointer));
   }
   co_return roots;
+}
+
+// Returns the pointers for advance_retention. They move the retention LSN only if the backup has
+// their manifests, because the log cannot reproduce the images that these name.
+Task<Result<std::vector<ShardPointer>>> save_prepared_pointers(const TermContext& context,
+                                                               BackupWriter& backups,
+                                                               DatabaseId database_id,
+                                                               std::vector<ShardPointer> pointers) {
+  const DatabaseRecord* database = context.catalog.find_database(database_id);
+  if (database == nullptr) co_return make_missing_database_error(database_id);
+  if (database->retention.lsn == database->retention.target_lsn) co_return pointers;
+  DatabaseRecord next = *database;
+  advance_retention(next, pointers, context.runtime.get_unix_time_ms());
+  if (next.retention.lsn == database->retention.lsn) co_return std::vector<ShardPointer>();
+  co_return co_await backups.save_database(database_id);
 }
 
 }  // namespace
@@ -179,6 +196,7 @@ Task<> RetentionManager::run_round(DatabaseId database_id, Semaphore::Permit /*p
   state.is_running = true;
   state.requested_delay = Duration::max();
   const Status status = co_await maintain_database(database_id, state);
+  if (!status && is_damage(status.error())) (void)co_await repair_manifests(context_, database_id);
   state.is_running = false;
   if (!status && context_.catalog.find_database(database_id) != nullptr) {
     log_warning("retention_failed", {{"database_id", database_id}, {"error", status.error()}});
@@ -226,11 +244,13 @@ Task<Status> RetentionManager::maintain_database(DatabaseId database_id, Databas
   state.commit_lsn = log.commit_position.lsn;
   CO_ASSIGN_OR_RETURN(const std::vector<ShardPointer> pointers,
                       co_await load_manifest_pointers(context_.metadata_store, database_id));
+  CO_ASSIGN_OR_RETURN(const std::vector<ShardPointer> saved_pointers,
+                      co_await save_prepared_pointers(context_, backups_, database_id, pointers));
   CO_RETURN_IF_ERROR(co_await context_.writer.update_database(
-      database_id, [this, pointers, commit_lsn = state.commit_lsn](auto& edit) -> Status {
+      database_id, [this, saved_pointers, commit_lsn = state.commit_lsn](auto& edit) -> Status {
         const uint64_t now_ms = context_.runtime.get_unix_time_ms();
         add_sample(edit.record.retention, {now_ms, commit_lsn});
-        advance_retention(edit.record, pointers, now_ms);
+        advance_retention(edit.record, saved_pointers, now_ms);
         for (const ShardId shard_id :
              retire_sealed_shards(edit.record, CatalogWriter::kMaxExtraWriteCount)) {
           edit.extra_writes.push_back({make_pointer_key(edit.record.id, shard_id)});
