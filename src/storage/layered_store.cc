@@ -243,7 +243,11 @@ Task<Result<std::vector<ForkId>>> LayeredStore::list_forks(Lsn lsn) {
       });
 }
 
-Task<Status> LayeredStore::scrub(ScrubPacer& pacer) { return scrub_store(state_, pacer); }
+Task<Status> LayeredStore::scrub(ScrubPacer& pacer) {
+  CO_RETURN_IF_ERROR(co_await scrub_store(state_, pacer));
+  maintenance_.reclaim_overdue_barriers();  // Nothing else visits a shard without writes.
+  co_return {};
+}
 
 Task<Result<Buffer>> LayeredStore::read_cached_copy(ObjectPart part) {
   if (part.name != state_.get_pointer().object_name) {

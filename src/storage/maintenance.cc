@@ -258,14 +258,35 @@ Lsn Maintenance::get_cutoff_lsn() const {
                             std::min(state_.retention_lsn, state_.get_pointer().prepared_lsn));
 }
 
+std::vector<LayerSummary> Maintenance::summarize_current_layers(
+    bool reclaims_barriers_early) const {
+  const StorageOptions& options = state_.context.options;
+  const Duration time_offset = reclaims_barriers_early ? options.barrier_reclaim_interval : 0s;
+  return summarize_layers(*state_.get_layers(), state_.identity.range, get_cutoff_lsn(),
+                          state_.context.runtime.get_unix_time_ms() + time_offset / 1ms, options);
+}
+
+void Maintenance::reclaim_overdue_barriers() {
+  const bool is_all_expired = std::ranges::all_of(
+      state_.get_layers()->layers, [lsn = get_cutoff_lsn()](const StoredLayerEntry& entry) {
+        return entry.layer->info.max_lsn <= lsn;
+      });
+  if (std::ranges::none_of(summarize_current_layers(is_all_expired),
+                           &LayerSummary::has_overdue_barrier)) {
+    return;
+  }
+  reclaims_barriers_early_ = is_all_expired;
+  request_compaction_check();
+  start_tasks();
+}
+
 Task<Status> Maintenance::start_compactions() {
   CO_RETURN_IF_ERROR(co_await state_.load_layers());
   needs_compaction_check_ = false;
   const StorageOptions& options = state_.context.options;
   const LayerSetPtr layers = state_.get_layers();
   std::vector<LayerSummary> summaries =
-      summarize_layers(*layers, state_.identity.range, get_cutoff_lsn(),
-                       state_.context.runtime.get_unix_time_ms(), options);
+      summarize_current_layers(std::exchange(reclaims_barriers_early_, false));
   SpaceUsage usage{.stored_bytes = static_cast<double>(state_.get_stored_bytes())};
   for (const LayerSummary& summary : summaries) {
     usage.retained_bytes += std::round(summary.get_byte_count() - summary.expired_bytes);

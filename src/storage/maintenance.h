@@ -23,6 +23,9 @@ class Maintenance {
   void request_compaction_check() {
     needs_compaction_check_ = !state_.is_settled && !state_.get_pointer().object_name.empty();
   }
+  // For the end of a scrub. Starts a compaction if a barrier is overdue, or if it has expired with
+  // all other history, so that no later check is certain. Otherwise claims no term.
+  void reclaim_overdue_barriers();
   // Requests a flush if the position is far beyond the published one.
   void limit_unflushed_log();
   [[nodiscard]] bool has_tasks() const { return tasks_.get_task_count() > 0; }
@@ -85,6 +88,8 @@ class Maintenance {
   [[nodiscard]] absl::AnyInvocable<Duration(uint64_t)> make_merge_pacer(const Layer& oldest_input,
                                                                         double byte_count) const;
   [[nodiscard]] Lsn get_cutoff_lsn() const;
+  [[nodiscard]] std::vector<LayerSummary> summarize_current_layers(
+      bool reclaims_barriers_early) const;
   [[nodiscard]] bool has_repair_work() const;
   [[nodiscard]] bool needs_repair() const { return has_term() && has_repair_work(); }
   Task<Status> run_repairs();
@@ -97,6 +102,7 @@ class Maintenance {
   std::unique_ptr<Repairer> repairer_;  // Null until the first repair.
   std::array<bool, kActivityCount> is_running_{};
   bool needs_compaction_check_ = false;
+  bool reclaims_barriers_early_ = false;  // In the next check.
   bool is_age_timer_running_ = false;
   uint8_t deferred_flush_count_ = 0;  // Expirations of the age timer since the last flush.
   Lsn first_lsn_;                     // Stands for the LSN of a pointer that has none.

@@ -517,6 +517,20 @@ TEST(StorageModelTest, MatchesModelWithFaults) { run_seeds(FaultLevel::kFaults);
 
 TEST(StorageModelTest, MatchesModelWithOutages) { run_seeds(FaultLevel::kOutages); }
 
+// Their traces change with the code. stale_state_test.cc has a scripted test of each cause.
+TEST(StorageModelTest, SeedsThatOnceFailedMatchModel) {
+  using enum FaultLevel;
+  for (const auto& [seed, level] : {std::pair(11383, kNone),
+                                    {14838, kNone},
+                                    {10463, kFaults},
+                                    {12386, kFaults},
+                                    {14533, kFaults},
+                                    {11615, kOutages}}) {
+    const Status status = RandomRun(seed, level).run();
+    EXPECT_TRUE(status) << "seed=" << seed << ": " << to_string(status.error());
+  }
+}
+
 TEST(StorageModelTest, RepairsDamagedObjects) { run_seeds(FaultLevel::kObjectDamage); }
 
 TEST(StorageModelTest, LostObjectsGiveNoWrongValue) { run_seeds(FaultLevel::kObjectLoss); }

@@ -86,6 +86,26 @@ TEST_F(StaleStateTest, ScrubOfReplacedPrimaryReportsNoCollectedObject) {
   EXPECT_EQ(primary.engine->get_findings().get_findings(kDatabaseId).size(), 0);
 }
 
+TEST_F(StaleStateTest, ScrubOfIdleShardReclaimsDroppedRelation) {
+  PageKey key = make_key(0);
+  ++key.relation.relation_number;
+  write_pages(4 * kPageCount, 1);
+  append({make_base(key, 1)});
+  advance_retention(get_last_lsn());
+  // The oldest layer is younger than barrier_reclaim_interval when retention passes the drop.
+  primary.node.set_clock_offset(-1h);
+  advance_retention(append({{PieceKind::kDropRelation, key}}));
+  primary.node.set_clock_offset(0s);
+  run_for(10 * cluster.options.idle_timeout);
+  collect();
+  const size_t object_bytes = get_object_bytes();
+  ScrubPacer pacer(primary.node.get_runtime(), kGiB);
+  ASSERT_TRUE(cluster.simulator.run_task(primary.store->scrub(pacer)));
+  run_for(2s);
+  collect();
+  EXPECT_LT(get_object_bytes(), object_bytes);
+}
+
 TEST_F(StaleStateTest, SecondaryAdoptsImagesOfRetentionBeforeAnOutageOfEtcd) {
   append({make_candidate(kFsmKey, 1, 0), make_base(make_key(0), 1)});
   const Lsn lsn = flush(primary).position.lsn;

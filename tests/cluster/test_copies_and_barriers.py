@@ -4,7 +4,7 @@ import contextlib
 
 from pagestore import Fork, ForkId, PageKey, PagestoreError, Relation
 
-from tests.support.cluster import MEMORY_CAP_FACTOR, read_peak_memory_ratio
+from tests.support.cluster import MEMORY_CAP_FACTOR, read_peak_memory_ratio, wait_until
 from tests.support.postgres import format_lsn
 from tests.support.wal_generator import RELATION, TABLESPACE_OID, WalGenerator, make_key
 
@@ -12,7 +12,9 @@ SIZE_OPTIONS = ("--controllers=1", "--shard-servers=2", "--workers=1")
 
 
 def get_peak_memory_ratio(cluster):
-    return max(read_peak_memory_ratio(node.pid) for node in cluster.list_nodes("shard-server"))
+    ratios = [read_peak_memory_ratio(node.pid) for node in cluster.list_nodes("shard-server")]
+    print(f"peak memory over budget: {ratios}")
+    return max(ratios)
 
 
 def test_timed_out_read_of_a_chain_of_copies_stops_no_server(start_cluster, create_client):
@@ -84,3 +86,30 @@ def test_day_of_broadcast_drops_fits_the_memory_budget(start_cluster, create_cli
     cluster.stop()
     cluster.start()
     check_all_shards()
+
+
+def test_scrub_reclaims_dropped_relation_of_idle_database(start_cluster, create_client):
+    def get_stored_bytes():
+        return cluster.run_json("shard", "status", "db")["replicas"][0]["stored_bytes"]
+
+    def expire_chunk(chunk):
+        lsn = format_lsn(writer.append(chunk))
+        wait_until(
+            lambda: cluster.show_database("db")["retention_lsn"] == lsn, "retention advances"
+        )
+
+    cluster = start_cluster(
+        *SIZE_OPTIONS, "--memory-mib=256", "--controller-options=collection-interval=0.5"
+    )
+    cluster.run("database", "create", "db", "--shards=1", "--retention=0")
+    generator, writer = WalGenerator(), create_client(cluster).open_database("db").open_writer()
+    expire_chunk(generator.make_chunk(200, 200))
+    wait_until(
+        lambda: cluster.sum_metric("pagestore_storage_compacted_bytes_total"), "a compaction"
+    )
+    generator.append_commit(1000, [RELATION])
+    expire_chunk(generator.take_chunk())
+    assert get_stored_bytes() > 500_000
+
+    cluster.run("scrub")  # As each worker does every 24 h.
+    wait_until(lambda: (get_stored_bytes() or 0) < 100_000, "the relation is reclaimed")

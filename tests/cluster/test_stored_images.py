@@ -13,7 +13,7 @@ def test_warm_replica_serves_fsm_images_of_retention(start_cluster, create_clien
     def has_warm_replica():
         database.get_block_counts([ForkId(RELATION)], lsn)
         replicas = cluster.run_json("shard", "status", "db")["replicas"]
-        return sum(bool(replica.get("is_warm")) for replica in replicas) == 2
+        return sum(replica["replayed_lsn"] == format_lsn(lsn) for replica in replicas) == 2
 
     def has_passed_retention():
         return has_warm_replica() and cluster.show_database("db")["retention_lsn"] == format_lsn(

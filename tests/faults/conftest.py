@@ -1,9 +1,19 @@
 import contextlib
+import shutil
 
 import pytest
 
 from tests.faults.checker import Checker
+from tests.faults.minio import MinioServer
 from tests.support.cluster import Cluster
+
+
+@pytest.fixture
+def minio(tmp_path):
+    with contextlib.closing(MinioServer(tmp_path)) as server:
+        server.wait_until_ready()
+        yield server
+    shutil.rmtree(tmp_path)
 
 
 @pytest.fixture

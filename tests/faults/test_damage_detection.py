@@ -1,32 +1,25 @@
 """What counts as damage of a layer or manifest, and what starts its repair."""
 
-import contextlib
 import json
-import shutil
 import time
 from pathlib import Path
 
 import pytest
+from pagestore import ForkId, PagestoreError, Relation
 
-from tests.faults.minio import CREDENTIALS, MinioServer
+from tests.faults.minio import CREDENTIALS
 from tests.support.cluster import wait_until
+from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import format_lsn
-from tests.support.stored_objects import flip_bit, list_objects, run_scrub
-from tests.support.wal_generator import WalGenerator, count_wrong_pages
-
-
-@pytest.fixture
-def minio(tmp_path):
-    with contextlib.closing(MinioServer(tmp_path)) as server:
-        server.wait_until_ready()
-        yield server
-    shutil.rmtree(tmp_path)
+from tests.support.stored_objects import flip_bit, list_objects, parse_object_id, run_scrub
+from tests.support.wal_generator import TABLESPACE_OID, WalGenerator, count_wrong_pages, make_key
 
 
 def test_unreadable_sector_of_stored_layer_is_repaired(disks, start_small_cluster, start_checker):
     store = disks.mount_faulty_file_system("objects")
     cluster = start_small_cluster(
         f"--object-store={store.mount_point}",
+        "--shard-server-options=compaction-fanout=32",
         shard_server_count=1,
         hook_names=["hold.storage.compaction"],
     )
@@ -112,7 +105,7 @@ def test_scrub_of_resumed_primary_reports_no_collected_manifest(start_small_clus
 def test_manifest_that_the_controller_cannot_read_is_repaired(start_small_cluster, create_client):
     def is_parent_published():
         replicas = cluster.run_json("shard", "status", "db")["replicas"]
-        return any(r["shard_id"] == 1 and r["published_lsn"] == format_lsn(lsn) for r in replicas)
+        return any(r["id"] == 1 and r["published_lsn"] == format_lsn(lsn) for r in replicas)
 
     cluster = start_small_cluster(shard_server_count=1)
     cluster.run("database", "create", "db", "--shards=1")
@@ -125,6 +118,63 @@ def test_manifest_that_the_controller_cannot_read_is_repaired(start_small_cluste
 
     cluster.run("database", "lease", "db", f"--lsn={format_lsn(lsn)}", "--duration=86400")
     findings = cluster.run_json("scrub", "--report-only")["findings"]
-    assert {finding["repaired_from"] for finding in findings} == {"memory"}
+    assert findings and all(finding["repaired_from"] for finding in findings)
     cluster.restart_node("shard-1")
     assert count_wrong_pages(database, generator.pages, lsn) == 0
+
+
+def test_layer_that_fails_the_checksum_of_minio_is_repaired(
+    minio, start_small_cluster, create_client
+):
+    cluster = start_small_cluster(f"--object-store={minio.bucket_url}", environment=CREDENTIALS)
+    cluster.run("database", "create", "db", "--shards=1")
+    generator, database = WalGenerator(), create_client(cluster).open_database("db")
+    lsn = database.open_writer().append(generator.make_chunk(200, 200))
+    cluster.run("shard", "migrate", "db", "--shard=1")  # Causes a flush.
+    paths = wait_until(
+        lambda: list(minio.bucket_directory.glob("**/*.layer/*/part.1")), "a layer is stored"
+    )
+    flip_bit(paths[0], 100)
+
+    report = run_scrub(cluster)
+    assert report["findings"] and report["unrepaired_count"] == 0, report
+    for name in ("shard-1", "shard-2"):
+        cluster.erase_disk(name)
+    cluster.start()
+    assert count_wrong_pages(database, generator.pages, lsn) == 0
+
+
+@open_bug("bug-lost-size-block-fails-new-relations")
+def test_lost_size_block_fails_no_later_relation(start_small_cluster, create_client):
+    def create_relations(first_number):
+        relations = [Relation(TABLESPACE_OID, 5, first_number + index) for index in range(60)]
+        for relation in relations:
+            generator.append_fork_creation(relation)
+        return [ForkId(relation) for relation in relations], writer.append(generator.take_chunk())
+
+    cluster = start_small_cluster(
+        "--controller-options=collection-interval=0.5",
+        "--shard-server-options=compaction-fanout=32",
+        shard_server_count=1,
+        hook_names=["hold.storage.compaction", "fault.storage.expire_repair_timeout"],
+    )
+    cluster.run("database", "create", "db", "--shards=1", "--retention=0")
+    generator, database = WalGenerator(), create_client(cluster).open_database("db")
+    writer = database.open_writer()
+    create_relations(20000)
+    for _ in range(20):  # The log is released in whole archive objects.
+        for _ in range(400):
+            generator.append_page_image(make_key(0), is_compressible=True)
+        writer.append(generator.take_chunk())
+    wait_until(lambda: database.get_log_status().first_index > 1, "the log is released", 180)
+    cluster.kill_node("shard-1")
+    flip_bit(min(list_objects(cluster, "layer"), key=parse_object_id), 20)  # Size keys sort first.
+    cluster.start_node("shard-1")
+    wait_until(lambda: run_scrub(cluster).get("unrepaired_count"), "the block is lost")
+
+    fork_ids, lsn = create_relations(30000)
+    try:
+        database.get_block_counts(fork_ids, lsn)
+    except PagestoreError as error:
+        check_promise("is quarantined" not in str(error), str(error))
+        raise

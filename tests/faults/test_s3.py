@@ -1,7 +1,6 @@
 """A cluster under load on a real S3 server."""
 
 import contextlib
-import shutil
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -9,16 +8,8 @@ import pytest
 
 from tests.faults import actions
 from tests.faults.http_proxies import DamagingUploadProxy, DelayingProxy
-from tests.faults.minio import CREDENTIALS, MinioServer
+from tests.faults.minio import CREDENTIALS
 from tests.support.cluster import REPOSITORY_DIRECTORY, wait_until
-
-
-@pytest.fixture
-def minio(tmp_path):
-    with contextlib.closing(MinioServer(tmp_path)) as server:
-        server.wait_until_ready()
-        yield server
-    shutil.rmtree(tmp_path)
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])

@@ -1,6 +1,6 @@
 """Damage to layers with images that retention relies on, compared with stock recovery."""
 
-import re
+import contextlib
 import time
 
 import pytest
@@ -45,9 +45,12 @@ class RepairedDatabase(OracleDatabase):
     def set_retention(self, seconds):
         self.run_command("database", "set-retention", f"--retention={seconds}")
 
+    def get_retention_lsn(self):
+        return parse_lsn(self.cluster.show_database(self.name)["retention_lsn"])
+
     def wait_for_retention_lsn(self, lsn):
         wait_until(
-            lambda: parse_lsn(self.cluster.show_database(self.name)["retention_lsn"]) >= lsn,
+            lambda: self.get_retention_lsn() >= lsn,
             f"retention has passed lsn={format_lsn(lsn)}",
             180,
         )
@@ -68,7 +71,8 @@ class RepairedDatabase(OracleDatabase):
     def remove_layer(self, layer):
         layer.unlink()
         self.cluster.restart_node("shard-1")  # Drops open descriptors and cached pages.
-        self.get_page("1663/5/1259", "main", 0, self.get_commit_lsn())
+        with contextlib.suppress(RuntimeError):  # Waits for the shard, but not for a slow repair.
+            self.get_page("1663/5/1259", "main", 0, self.get_commit_lsn())
 
 
 def get_size(path):
@@ -87,7 +91,7 @@ def import_server(start_cluster, server):
     def run_import(shard_count=1, shard_options="idle-timeout=1", memory_mib=512):
         cluster = start_cluster(
             *("--controllers=1", "--shard-servers=1", "--workers=1", f"--memory-mib={memory_mib}"),
-            f"--shard-server-options={shard_options}",
+            f"--shard-server-options=compaction-fanout=32,{shard_options}",
             "--controller-options=collection-interval=1",
             has_hooks=True,
         )
@@ -138,10 +142,18 @@ def test_repair_during_materialization_keeps_copied_pages(server, import_server)
     earlier_layers = database.list_layers()
     database.lease_commit_lsn()
     database.set_retention(0)
-    wait_until(lambda: len(database.list_layers() - earlier_layers) > 2, "images are stored", 180)
 
+    def find_published_layer():
+        layers = sorted(database.list_layers() - earlier_layers, key=parse_object_id)
+        if len(layers) < 2:
+            return None
+        manifest_ids = map(parse_object_id, list_objects(cluster, "manifest"))
+        later_count = sum(manifest_id > parse_object_id(layers[1]) for manifest_id in manifest_ids)
+        return (later_count >= 2 or database.get_retention_lsn() >= lsn) and layers[1]
+
+    layer = wait_until(find_published_layer, "a layer of images is published", 180)
     with cluster.hold_at_hook("hold.storage.flush"):
-        flip_bit(sorted(database.list_layers() - earlier_layers, key=parse_object_id)[1], 2000)
+        flip_bit(layer, 2000)
         database.assert_repair_from_log()
     database.wait_for_retention_lsn(lsn)
     database.set_retention(86400)
@@ -198,13 +210,16 @@ def test_layer_after_expired_database_copy_is_repaired(server, import_server):
     database.compare_with_recovery(lsn)
 
 
-def test_lost_control_page_fails_no_other_page(server, import_server):
+def test_lost_control_page_fails_no_other_page(server, import_server, create_client):
     server.run_sql("CREATE TABLE t AS SELECT repeat('x', 900) FROM generate_series(1, 60000)")
     database = import_server(shard_count=8, shard_options="layer-compression=none")
     cluster = database.cluster
     cluster.activate_hook("hold.storage.compaction")
     database.set_retention(0)
     server.run_sql("CHECKPOINT")
+    database.wait_for_retention_lsn(database.append_all_wal())
+    log = create_client(cluster).open_database("db")
+    last_change_index = log.get_log_status().commit_position.index
     for _ in range(2):  # Enough log for the release of the last change to the control page.
         server.run_sql(
             "SELECT pg_logical_emit_message(false, '', repeat('x', 100000)) "
@@ -212,11 +227,10 @@ def test_lost_control_page_fails_no_other_page(server, import_server):
         )
         database.wait_for_retention_lsn(database.append_all_wal())
 
-    def is_import_released():
-        names = [path.name for path in cluster.directory.glob("objects/databases/*/log/*/[!.]*")]
-        return not any(re.match("0*1-", name) for name in names)
-
-    wait_until(is_import_released, "the log has released the import")
+    wait_until(
+        lambda: log.get_log_status().first_index > last_change_index,
+        "the log has released the import",
+    )
     history = database.run_json_command("page", "explain", "--relation=0/1/1", "--block=0")
     layer = cluster.directory / "objects" / history["versions"][0]["source"]
     cluster.kill_node("shard-1")

@@ -306,6 +306,12 @@ Task<Result<Buffer>> DiskCache::fetch_blocks(LayerFile& file, std::span<const In
                            fetch_count_);
     }
     while (!fetch->chunks) co_await fetch->finished.wait();
+    if (!*fetch->chunks && fetch->chunks->error().code == ErrorCode::kCorruption) {
+      // The unreadable sector can be in another part of the chunks.
+      CO_ASSIGN_OR_RETURN(Buffer bytes, co_await object_store_.get_range(
+                                            file.name_, extent.offset, extent.end - extent.offset));
+      if (are_blocks_intact(blocks, bytes)) co_return bytes;
+    }
     CO_ASSIGN_OR_RETURN(const Buffer chunks, Result<Buffer>(*fetch->chunks));
     const Buffer bytes =
         get_available_slice(chunks, extent.offset - fetch->offset, extent.end - extent.offset);

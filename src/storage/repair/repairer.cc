@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/test_hook.h"
 #include "storage/repair/layer_salvager.h"
 #include "storage/repair/required_images.h"
 #include "storage/verification/version_check.h"
@@ -88,7 +89,8 @@ Task<Status> Repairer::repair_layer(LayerPtr layer, uint64_t term) {
                                    file->get_damage()->cause);
   }
   const bool accepts_loss =
-      context.runtime.get_time() >= damage_time + context.options.repair_timeout;
+      context.runtime.get_time() >= damage_time + context.options.repair_timeout ||
+      is_test_hook_active("fault.storage.expire_repair_timeout");
   LayerRebuilder rebuilder(state_, publisher_);
   CO_ASSIGN_OR_RETURN(const RebuiltLayer rebuilt,
                       co_await rebuilder.repair_layer(layer, accepts_loss));
