@@ -6,6 +6,7 @@ from pagestore import Fork, ForkId, PageKey, PagestoreError, Relation
 
 from tests.support.cluster import MEMORY_CAP_FACTOR, read_peak_memory_ratio, wait_until
 from tests.support.postgres import format_lsn
+from tests.support.stored_objects import list_objects, parse_object_id
 from tests.support.wal_generator import RELATION, TABLESPACE_OID, WalGenerator, make_key
 
 SIZE_OPTIONS = ("--controllers=1", "--shard-servers=2", "--workers=1")
@@ -92,6 +93,9 @@ def test_scrub_reclaims_dropped_relation_of_idle_database(start_cluster, create_
     def get_stored_bytes():
         return cluster.run_json("shard", "status", "db")["replicas"][0]["stored_bytes"]
 
+    def is_compacted():
+        return all(parse_object_id(path)[2] > 0 for path in list_objects(cluster, "layer"))
+
     def expire_chunk(chunk):
         lsn = format_lsn(writer.append(chunk))
         wait_until(
@@ -104,9 +108,7 @@ def test_scrub_reclaims_dropped_relation_of_idle_database(start_cluster, create_
     cluster.run("database", "create", "db", "--shards=1", "--retention=0")
     generator, writer = WalGenerator(), create_client(cluster).open_database("db").open_writer()
     expire_chunk(generator.make_chunk(200, 200))
-    wait_until(
-        lambda: cluster.sum_metric("pagestore_storage_compacted_bytes_total"), "a compaction"
-    )
+    wait_until(is_compacted, "the first layer is replaced")
     generator.append_commit(1000, [RELATION])
     expire_chunk(generator.take_chunk())
     assert get_stored_bytes() > 500_000

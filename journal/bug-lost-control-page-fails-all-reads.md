@@ -1,0 +1,23 @@
+# One lost block with the control page failed every read of a database
+
+## How it showed
+
+An independent test of storage, by a model, found it in 0.2.0. After a bit flip in that block and a restart, 20 of 20 intact pages
+on eight shards failed with `corruption`.
+
+## Cause
+
+The first read of each worker looks up the consistency point in the control page, and returned that lookup's error.
+
+## Fix
+
+If the page is corrupt, the worker takes the end of the base backup from the log's leader, and waits for the leader if necessary.
+Skipping the check would serve pages from inside the backup.
+
+The leader does not know that LSN for a backup without a manifest, so such a database still refuses. For a database from 0.1.0,
+the page is also the only record of a period with `wal_level=minimal`, which page reads then do not refuse. `restore` needs the
+page, and fails.
+
+## Tests
+
+`test_lost_control_page_fails_no_other_page`.

@@ -1,0 +1,28 @@
+# Open: a lost block of sizes also fails relations that are created later
+
+## How it showed
+
+A second independent test of the core, by a model, found it in 0.2.0. A block of size keys was lost after the log had released its
+range. An hour later, the sizes of 8 of 60 new tables failed with `corruption`, and `restore` could not list the forks even after
+`VACUUM FULL`. No answer was wrong.
+
+## Cause
+
+A lost range is an interval of hashed keys, and ends for a key at its next base. The creation of a fork is no base, because
+recovery also accepts it for a fork that exists. Nothing records which keys the block had, so nothing can show that all of them
+have been dropped, and the entry is never removed. It also keeps merges refused and later database copies from being materialized.
+
+## Options
+
+None was implemented.
+
+| Option | Objection |
+|---|---|
+| Treat a creation as a base | A lost size could then be served too small |
+| Keep the Bloom filter of the block's index leaf in the lost range | Serves nearly all new relations, but not after the loss of the leaf or the file. The list of forks still fails |
+| Store all size keys twice | Prevents most cases, and ends none that exists |
+| A command with which the operator accepts the loss | The only one that ends the entry. It must be a decision, because the result lacks relations |
+
+## Tests
+
+`test_lost_size_block_fails_no_later_relation` is expected to fail.
