@@ -120,8 +120,9 @@ def test_repair_keeps_ordinary_image_that_is_the_base_of_a_copied_key(server, im
     database.publish_all_wal()
     earlier_layers = database.list_layers()
     server.run_sql("DELETE FROM t WHERE id <= 300", "copy")  # An image follows 256 changes.
-    lsn = database.publish_all_wal()
+    database.publish_all_wal()
     layer = max(database.list_layers() - earlier_layers, key=get_size)
+    lsn = database.append_all_wal()
     database.set_retention(0)
     database.wait_for_retention_lsn(lsn)
     database.set_retention(86400)
@@ -133,7 +134,7 @@ def test_repair_keeps_ordinary_image_that_is_the_base_of_a_copied_key(server, im
 
 
 def test_repair_during_materialization_keeps_copied_pages(server, import_server):
-    create_original_database(server, 20000)
+    create_original_database(server, 60000)
     database = import_server(memory_mib=128)  # Gives many layers of images.
     cluster = database.cluster
     cluster.activate_hook("hold.storage.compaction")
@@ -145,11 +146,11 @@ def test_repair_during_materialization_keeps_copied_pages(server, import_server)
 
     def find_published_layer():
         layers = sorted(database.list_layers() - earlier_layers, key=parse_object_id)
-        if len(layers) < 2:
+        if len(layers) < 3:
             return None
         manifest_ids = map(parse_object_id, list_objects(cluster, "manifest"))
-        later_count = sum(manifest_id > parse_object_id(layers[1]) for manifest_id in manifest_ids)
-        return (later_count >= 2 or database.get_retention_lsn() >= lsn) and layers[1]
+        later_count = sum(manifest_id > parse_object_id(layers[2]) for manifest_id in manifest_ids)
+        return (later_count >= 2 or database.get_retention_lsn() >= lsn) and layers[2]
 
     layer = wait_until(find_published_layer, "a layer of images is published", 180)
     with cluster.hold_at_hook("hold.storage.flush"):
