@@ -27,6 +27,8 @@ constexpr size_t kMaxConcurrentRequestCount = 32;
 constexpr Duration kSmallRequestTimeout = 5s;
 constexpr Duration kLargeRequestTimeout = 10min;
 constexpr size_t kMaxSmallRequestBytes = kMiB;
+constexpr int kBrokenTransfersBeforeProbe = 2;
+constexpr int kUnreadableByteConfirmationCount = 3;
 // The loop is held for the checksum of at most this much.
 constexpr size_t kChecksumStepBytes = kMiB;
 
@@ -48,8 +50,17 @@ std::string make_receipt_name(std::string_view name, uint64_t random_id) {
   return fmt::format("{}{}{:016x}", name, kReceiptSeparator, random_id);
 }
 
+struct ByteRange {
+  uint64_t first_offset = 0;
+  uint64_t last_offset = 0;
+};
+
 Duration get_timeout(size_t byte_count) {
   return byte_count <= kMaxSmallRequestBytes ? kSmallRequestTimeout : kLargeRequestTimeout;
+}
+
+bool is_broken_transfer(const Result<HttpResponse>& response) {
+  return !response && response.error().code == ErrorCode::kUnavailable;
 }
 
 // Encodes each component and keeps the slashes.
@@ -147,8 +158,9 @@ class S3Store final : public ObjectStore {
   }
 
   Task<Result<Buffer>> get(std::string name) override {
-    CO_ASSIGN_OR_RETURN(const HttpResponse response,
-                        co_await send_object_request(name, {.timeout = kLargeRequestTimeout}));
+    CO_ASSIGN_OR_RETURN(
+        const HttpResponse response,
+        co_await send_object_request(name, {.timeout = kLargeRequestTimeout}, ByteRange{0, kGiB}));
     co_return response.body;
   }
 
@@ -158,7 +170,9 @@ class S3Store final : public ObjectStore {
     const uint64_t last_offset = offset + std::clamp<uint64_t>(byte_count, 1, kMaxOffset) - 1;
     const HttpRequest request{.headers = {fmt::format("Range: bytes={}-{}", offset, last_offset)},
                               .timeout = get_timeout(byte_count)};
-    CO_ASSIGN_OR_RETURN(const HttpResponse response, co_await send_object_request(name, request));
+    CO_ASSIGN_OR_RETURN(
+        const HttpResponse response,
+        co_await send_object_request(name, request, ByteRange{offset, last_offset}));
     if (response.status_code == kRangeNotSatisfiable) co_return Buffer();
     // HTTP allows a server to ignore the range.
     const Buffer& body = response.body;
@@ -284,14 +298,47 @@ class S3Store final : public ObjectStore {
     co_return co_await confirm_upload(std::move(name));
   }
 
-  Task<Result<HttpResponse>> send_object_request(std::string name, HttpRequest request) {
+  Task<Result<HttpResponse>> send_object_request(std::string name, HttpRequest request,
+                                                 std::optional<ByteRange> read_range = {}) {
     CO_RETURN_IF_ERROR(validate_object_name(name));
     request.url = make_object_url(name);
-    co_return co_await send_with_retries(std::move(request));
+    co_return co_await send_with_retries(std::move(request), read_range);
+  }
+
+  // Returns true if the transfer of range breaks although the server returns the identity object.
+  Task<bool> is_unreadable(std::string url, ByteRange range) {
+    HttpRequest request{
+        .url = std::move(url),
+        .headers = {fmt::format("Range: bytes={}-{}", range.first_offset, range.last_offset)},
+        .timeout = kSmallRequestTimeout};
+    add_credentials(request);
+    if (!is_broken_transfer(co_await send_attempt(request))) co_return false;
+    co_return (co_await fetch_identity(nullptr)).has_value();
+  }
+
+  // MinIO closes the connection at a block that fails its own checksum. Returns kCorruption if a
+  // bisection of range ends at one such byte, which no limit of a proxy or link explains.
+  Task<Status> check_readable(std::string url, ByteRange range) {
+    if (identity_url_.empty() || !co_await is_unreadable(url, range)) co_return {};
+    for (uint64_t middle_offset = range.first_offset; range.first_offset < range.last_offset;
+         middle_offset = (range.first_offset + range.last_offset) / 2) {
+      if (co_await is_unreadable(url, {range.first_offset, middle_offset})) {
+        range.last_offset = middle_offset;
+      } else {
+        range.first_offset = middle_offset + 1;
+        if (!co_await is_unreadable(url, range)) co_return {};
+      }
+    }
+    for (int count = 0; count < kUnreadableByteConfirmationCount; ++count) {
+      if (!co_await is_unreadable(url, range)) co_return {};
+    }
+    co_return make_error(ErrorCode::kCorruption, "the S3 server cannot read object={} at offset={}",
+                         url.substr(bucket_url_.size() + 1), range.first_offset);
   }
 
   // Returns a response with a status of 2xx or 416.
-  Task<Result<HttpResponse>> send_with_retries(HttpRequest request) {
+  Task<Result<HttpResponse>> send_with_retries(HttpRequest request,
+                                               std::optional<ByteRange> read_range = {}) {
     const bool is_ranged = !request.headers.empty() && request.headers[0].starts_with("Range:");
     add_credentials(request);
     const TimePoint deadline = runtime_.get_time() + options_.retry_duration;
@@ -302,9 +349,14 @@ class S3Store final : public ObjectStore {
     Retrier retrier(runtime_, {20ms, 1s, deadline});
     Result<HttpResponse> response = make_error(
         ErrorCode::kTimeout, "{} {}: too many concurrent requests", request.method, request.url);
+    int broken_transfer_count = 0;
     while (co_await pacer.wait_for_slot(deadline)) {
       const TimePoint send_time = runtime_.get_time();
       response = co_await send_attempt(request);
+      if (read_range && is_broken_transfer(response) &&
+          ++broken_transfer_count == kBrokenTransfersBeforeProbe) {
+        CO_RETURN_IF_ERROR(co_await check_readable(request.url, *read_range));
+      }
       if (response && response->status_code >= kMultipleChoices &&
           response->status_code != kRangeNotSatisfiable) {
         response = make_response_error(request, *response);
