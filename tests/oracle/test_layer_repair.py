@@ -32,7 +32,11 @@ class RepairedDatabase(OracleDatabase):
         def is_published():
             time.sleep(3)
             replicas = self.run_json_command("shard", "status")["replicas"]
-            return all(parse_lsn(replica["published_lsn"]) >= lsn for replica in replicas)
+            if all(parse_lsn(replica["published_lsn"]) >= lsn for replica in replicas):
+                return True
+            self.server.run_sql(FILLER_STATEMENT)  # A flush by size can have left a short tail.
+            self.append_all_wal()
+            return False
 
         self.server.run_sql(FILLER_STATEMENT)
         lsn = self.append_all_wal()
@@ -112,13 +116,17 @@ def create_original_database(server, page_count):
     )
 
 
-def test_repair_keeps_ordinary_image_that_is_the_base_of_a_copied_key(server, import_server):
+def test_repair_keeps_ordinary_image_that_is_the_base_of_a_copied_key(
+    server, import_server, create_client
+):
     create_original_database(server, 1000)
     database = import_server()
     database.cluster.activate_hook("hold.storage.compaction")
     server.run_sql(COPY_STATEMENT)
     database.publish_all_wal()
     earlier_layers = database.list_layers()
+    log = create_client(database.cluster).open_database("db")
+    start_index = log.get_log_status().commit_position.index
     server.run_sql("DELETE FROM t WHERE id <= 300", "copy")  # An image follows 256 changes.
     database.publish_all_wal()
     layer = max(database.list_layers() - earlier_layers, key=get_size)
@@ -129,6 +137,8 @@ def test_repair_keeps_ordinary_image_that_is_the_base_of_a_copied_key(server, im
     lsn = database.append_all_wal()
 
     database.remove_layer(layer)
+    if log.get_log_status().first_index > start_index:
+        pytest.skip("a change of the log's leader has archived and released the layer's range")
     database.assert_repair_from_log()
     database.compare_with_recovery(lsn)
 
@@ -137,9 +147,9 @@ def test_repair_during_materialization_keeps_copied_pages(server, import_server)
     create_original_database(server, 60000)
     database = import_server(memory_mib=128)  # Gives many layers of images.
     cluster = database.cluster
-    cluster.activate_hook("hold.storage.compaction")
     server.run_sql(COPY_STATEMENT)
     lsn = database.publish_all_wal()
+    cluster.activate_hook("hold.storage.compaction")
     earlier_layers = database.list_layers()
     database.lease_commit_lsn()
     database.set_retention(0)
@@ -156,6 +166,7 @@ def test_repair_during_materialization_keeps_copied_pages(server, import_server)
     with cluster.hold_at_hook("hold.storage.flush"):
         flip_bit(layer, 2000)
         database.assert_repair_from_log()
+    cluster.deactivate_hook("hold.storage.compaction")
     database.wait_for_retention_lsn(lsn)
     database.set_retention(86400)
     cluster.restart_node("shard-1")
