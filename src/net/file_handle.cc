@@ -48,6 +48,10 @@ Result<std::shared_ptr<FileHandle>> FileHandle::open(std::string path, OpenOptio
   if (descriptor < 0 && !options.creates_file && (errno == EACCES || errno == EROFS)) {
     descriptor = ::open(path.c_str(), flags | O_RDONLY);
   }
+  if (descriptor < 0 && errno == EINVAL && options.is_direct) {
+    options.is_direct = false;  // The file system has no direct I/O. Writes are synced either way.
+    return open(std::move(path), options);
+  }
   if (descriptor < 0) return make_io_error("open", path, errno);
   struct stat attributes{};
   ::fstat(descriptor, &attributes);

@@ -86,7 +86,11 @@ class SystemFile final : public File {
       const ssize_t result =
           ::preadv2(file_->get_descriptor(), &segment, 1, offset + read_bytes, RWF_NOWAIT);
       if (result < 0) return std::nullopt;
-      if (result == 0) break;
+      if (result == 0) {
+        // Linux 5.9 and 5.10 also return 0 before the end of the file; see readv(2).
+        if (offset + read_bytes < file_->get_size().value_or(UINT64_MAX)) return std::nullopt;
+        break;
+      }
       read_bytes += result;
     }
     return read_bytes;
