@@ -32,12 +32,19 @@ Task<bool> is_holder_gone(WorkerContext& context, const ControllerOptions& optio
   co_return is_refused || silence >= options.takeover_timeout;
 }
 
+void report_write_failure(Runtime& runtime, const Error& error, TimePoint& next_report_time) {
+  if (error.code == ErrorCode::kConflict || runtime.get_time() < next_report_time) return;
+  next_report_time = runtime.get_time() + 10s;
+  log_warning("etcd_write_failed", {{"error", error}});
+}
+
 }  // namespace
 
 Task<Term> Term::acquire(WorkerContext& context, const ControllerOptions& options) {
   Runtime& runtime = context.runtime;
   uint64_t seen_revision = 0;
   TimePoint change_time = runtime.get_time();
+  TimePoint report_time = runtime.get_time();
   for (;; co_await sleep_for(runtime, options.renewal_interval / 2)) {
     const auto current = co_await load_record<TermRecord>(context.metadata_store, kTermKey);
     // Nobody can write while etcd is unavailable, so that time does not count as silence.
@@ -56,6 +63,7 @@ Task<Term> Term::acquire(WorkerContext& context, const ControllerOptions& option
          {{kTermKey, encode_record(record)},
           {make_ended_term_key(current->record.term), encode_record(current->record)}}});
     if (revision) co_return Term(context, record, *revision);
+    report_write_failure(runtime, revision.error(), report_time);
   }
 }
 
@@ -67,6 +75,7 @@ Task<Result<uint64_t>> Term::commit(Transaction transaction) {
   }
   transaction.writes.push_back({kTermKey, encode_record(proposed)});
   Backoff backoff(context_.runtime, 10ms, 200ms);
+  TimePoint report_time = context_.runtime.get_time() + 1s;
   while (true) {
     // All attempts compare the same value, so at most one of them takes effect.
     Result<uint64_t> revision = co_await context_.metadata_store.commit(transaction);
@@ -81,7 +90,7 @@ Task<Result<uint64_t>> Term::commit(Transaction transaction) {
       commit_time_ = context_.runtime.get_time();
     }
     if (revision || !is_transient(revision.error().code)) co_return revision;
-    log_debug("transaction_retried", {{"term", record_.term}, {"error", revision.error()}});
+    report_write_failure(context_.runtime, revision.error(), report_time);
     co_await backoff.sleep();
   }
 }

@@ -93,9 +93,12 @@ Result<std::vector<OperationReply>> decode_batch(const HttpResponse& response,
                                                  size_t operation_count, bool is_write) try {
   const json document = json::parse(response.body.begin(), response.body.end());
   if (response.status_code != 200) {
+    const std::string message = document.value("message", "no message");
+    const bool is_full = message.find("database space exceeded") != std::string::npos;
     const bool is_permanent = document.value("code", 0) == kGrpcInvalidArgument;
-    return make_error(is_permanent ? ErrorCode::kInvalidArgument : ErrorCode::kUnavailable, "{}",
-                      document.value("message", "no message"));
+    return make_error(
+        is_permanent ? ErrorCode::kInvalidArgument : ErrorCode::kUnavailable, "{}{}", message,
+        is_full ? "; etcd's quota is full, so run etcdctl compact, defrag and alarm disarm" : "");
   }
   std::vector<OperationReply> replies(operation_count);
   for (size_t index = 0; index < operation_count; ++index) {

@@ -21,7 +21,7 @@ constexpr Duration kHealthLifetime = 200ms;
 Gauge& heap_gauge = get_gauge("heap_allocated_bytes", "Size of all live heap allocations");
 Gauge& resident_gauge = get_gauge("resident_bytes", "Private resident memory of the process");
 Gauge& ready_gauge = get_gauge("ready", "1 if /health/ready succeeds");
-Gauge& etcd_gauge = get_gauge("etcd_reachable", "1 if etcd answers a read");
+Gauge& etcd_gauge = get_gauge("etcd_reachable", "1 if etcd accepts writes");
 Gauge& object_store_gauge =
     get_gauge("object_store_reachable", "1 if the object store answers and is the cluster's");
 Gauge& start_gauge = get_gauge("start_time_seconds", "Unix time at which the node started");

@@ -8,6 +8,7 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kCheckTimeout = 2s;
+constexpr const char* kProbeKey = "pagestore/health-probe";
 
 Task<> check_workers(RpcEndpoint& endpoint, const NodeRegistration& node, NodeHealth& health) {
   const Result<NodeProbe> probe =
@@ -22,8 +23,10 @@ Task<> check_workers(RpcEndpoint& endpoint, const NodeRegistration& node, NodeHe
 
 Task<> check_metadata(RpcEndpoint& endpoint, MetadataStore& store, NodeRole role,
                       NodeHealth& health) {
-  const auto marker = co_await store.get(kClusterKey);
-  health.etcd = marker ? Status() : Failure(marker.error());
+  // The condition never holds. An etcd with a full quota refuses the transaction nevertheless.
+  const auto revision = co_await store.commit({{{kProbeKey, 1}}, {{kProbeKey, "unused"}}});
+  const bool is_writable = revision || revision.error().code == ErrorCode::kConflict;
+  health.etcd = is_writable ? Status() : Failure(revision.error());
   if (role != NodeRole::kController) co_return;
   const auto active = co_await find_active_controller(store, endpoint);
   health.leadership = active ? Status() : Failure(active.error());

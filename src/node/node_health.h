@@ -9,7 +9,7 @@ namespace pagestore {
 struct NodeHealth {
   Status workers;       // Every worker has loaded its routes, and its disk works.
   Status recovery;      // Every log replica counts in its quorum.
-  Status etcd;          // etcd answers a linearizable read.
+  Status etcd;          // etcd accepts writes.
   Status leadership;    // This controller, or the one that it is the standby of, is active.
   Status object_store;  // The object store answers, and is the cluster's.
 
