@@ -49,8 +49,14 @@ void DatabaseStreams::apply_progress(const RpcChannel& channel, const StreamProg
   const LogStatus* status = context_.source.find_status(context_.database_id);
   if (status == nullptr) return;
   appended_end_.lsn = std::max(appended_end_.lsn, status->commit_position.lsn);
+  const TimePoint now = context_.scheduler.get_time();
+  if (const auto previous = std::exchange(rate_sample_, std::pair(now, appended_end_.lsn));
+      previous && previous->second <= appended_end_.lsn) {
+    log_rate_.add_sample(appended_end_.lsn - previous->second, now - previous->first);
+    appended_end_.bytes_per_second = log_rate_.get_rate();
+  }
   writer_limits_[{channel.get_id(), report.shard_id}].apply_report(
-      report, appended_end_, context_.scheduler.get_time(), context_.options.min_lag_limit_bytes);
+      report, appended_end_, now, context_.options.min_lag_limit_bytes);
 }
 
 void DatabaseStreams::remove_channel(const RpcChannel& channel) {

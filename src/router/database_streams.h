@@ -60,6 +60,8 @@ class DatabaseStreams : private CatchUpObserver {
 
   std::vector<SubscriberPtr> subscribers_;
   AppendedEnd appended_end_;
+  RateMeter log_rate_{WriterLimit::kMaxLagDuration};
+  std::optional<std::pair<TimePoint, Lsn>> rate_sample_;  // Of the last report of any shard.
   absl::btree_map<std::pair<uint64_t, ShardId>, WriterLimit> writer_limits_;  // By channel ID.
 
   // Derived from subscribers_ by update_live_targets.

@@ -36,7 +36,7 @@ double compute_growth(Duration duration) {
 
 }  // namespace
 
-void WriterLimit::RateMeter::add_sample(uint64_t byte_count, Duration duration) {
+void RateMeter::add_sample(uint64_t byte_count, Duration duration) {
   const double weight = 1 / (1 + to_seconds(duration) / to_seconds(time_constant_));
   bytes_ = bytes_ * weight + static_cast<double>(byte_count);
   seconds_ = seconds_ * weight + to_seconds(duration);
@@ -67,7 +67,10 @@ void WriterLimit::apply_report(const StreamProgress& report, const AppendedEnd& 
     *this = {};
     first_report_time_ = now;
     // The lag of a shard that returns is accepted, so that it does not stop the writer.
-    allowed_lag_bytes_ = compute_distance(report.lsn, end.lsn) + min_lag_bytes;
+    // Its own rate is not known yet, so that of the log stands in.
+    recent_bytes_ = end.bytes_per_second * to_seconds(kMaxLagDuration);
+    allowed_lag_bytes_ = compute_distance(report.lsn, end.lsn) +
+                         std::max(static_cast<uint64_t>(recent_bytes_), min_lag_bytes);
   }
   allowed_lag_bytes_ =
       std::max({allowed_lag_bytes_, static_cast<uint64_t>(recent_bytes_), min_lag_bytes});

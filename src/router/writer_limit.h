@@ -6,10 +6,25 @@
 
 namespace pagestore {
 
+// Bytes per second, with exponentially decreasing weights for older samples.
+class RateMeter {
+ public:
+  explicit RateMeter(Duration time_constant) : time_constant_(time_constant) {}
+
+  void add_sample(uint64_t byte_count, Duration duration);
+  [[nodiscard]] double get_rate() const { return seconds_ > 0 ? bytes_ / seconds_ : 0; }
+
+ private:
+  Duration time_constant_;
+  double bytes_ = 0;
+  double seconds_ = 0;
+};
+
 // The end of the leader's log, uncommitted entries included.
 struct AppendedEnd {
   Lsn lsn;
-  uint64_t byte_count = 0;  // Counted from an arbitrary origin. Imports advance only this.
+  uint64_t byte_count = 0;      // Counted from an arbitrary origin. Imports advance only this.
+  double bytes_per_second = 0;  // The recent growth of lsn.
 };
 
 // How far the progress reports of one serving shard let the writer go. There are three limits: a
@@ -30,20 +45,6 @@ class WriterLimit {
   [[nodiscard]] bool is_exceeded(const AppendedEnd& end, TimePoint now) const;
 
  private:
-  // Bytes per second, with exponentially decreasing weights for older samples.
-  class RateMeter {
-   public:
-    explicit RateMeter(Duration time_constant) : time_constant_(time_constant) {}
-
-    void add_sample(uint64_t byte_count, Duration duration);
-    [[nodiscard]] double get_rate() const { return seconds_ > 0 ? bytes_ / seconds_ : 0; }
-
-   private:
-    Duration time_constant_;
-    double bytes_ = 0;
-    double seconds_ = 0;
-  };
-
   // A token bucket for a position in the log. The excess of a large append is a debt.
   struct RateLimit {
     double bytes_per_second = 0;

@@ -47,6 +47,15 @@ TEST_F(WriterLimitTest, StoppedShardNeverThrottlesConstantWriter) {
   EXPECT_EQ(run_for(3s, 100'000, 0), 0);
 }
 
+// As the primary of a split child does when the child moves.
+TEST_F(WriterLimitTest, ShardThatStopsAfterFewReportsNeverThrottlesConstantWriter) {
+  end.bytes_per_second = 100e6;
+  for (const Duration duration : {100ms, 200ms, 300ms}) {
+    EXPECT_EQ(run_for(duration, 100'000, 400'000), 0);
+    EXPECT_EQ(run_for(1s, 100'000, 0), 0);
+  }
+}
+
 TEST_F(WriterLimitTest, ReturningShardLeavesWriterMostOfItsRate) {
   run_for(5s, 100'000, 0);
   const Lsn start_lsn = end.lsn;
