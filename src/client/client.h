@@ -8,6 +8,7 @@
 
 #include "client/controller_call.h"
 #include "client/database.h"
+#include "client/route_fetcher.h"
 #include "protocol/controller_messages.h"
 
 namespace pagestore {
@@ -49,14 +50,13 @@ class Client {
 
  private:
   std::unique_ptr<Database> make_database(DatabaseRoute route);
-  Task<Result<DatabaseRoute>> fetch_route(GetRouteRequest request,
-                                          DatabaseRoute::Version known_version);
 
   Runtime& runtime_;
   RpcEndpoint& endpoint_;
   const Duration timeout_;
   ControllerCall::Seeds seeds_;
   PeerMonitor peers_;
+  RouteFetcher route_fetcher_{runtime_, endpoint_, seeds_.addresses};
 };
 
 }  // namespace pagestore

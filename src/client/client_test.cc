@@ -26,8 +26,13 @@ class ScriptedServer {
     CHECK(endpoint_->listen(address));
     endpoint_->handle_request<GetSizesRequest>(
         tasks_, [this](const auto& request, const auto&) { return read_sizes(request.target); });
-    endpoint_->handle_request<GetRouteRequest>(
-        tasks_, [this](auto, const auto&) { return reply_with<DatabaseRoute>(route_); });
+    endpoint_->handle_request<GetRouteRequest>(tasks_, [this](auto, const auto&) {
+      ++route_request_count;
+      return reply_with<DatabaseRoute>(route_);
+    });
+    endpoint_->handle_request<AwaitRouteRequest>(tasks_, [this](const auto& request, const auto&) {
+      return await_route(request.known_revision);
+    });
     endpoint_->handle_request<GetLogStatusRequest>(
         tasks_, [](auto, const auto&) { return reply_with<LogStatus>(LogStatus{}); });
   }
@@ -53,11 +58,22 @@ class ScriptedServer {
   size_t max_running_count = SIZE_MAX;  // Further reads are refused with kOverloaded.
   size_t request_count = 0;
   size_t executed_count = 0;
+  size_t route_request_count = 0;
 
  private:
   template <typename T>
   static Task<Result<T>> reply_with(Result<T> result) {
     co_return result;
+  }
+
+  Task<Result<DatabaseRoute>> await_route(uint64_t known_revision) {
+    ++route_request_count;
+    Runtime& runtime = node.get_runtime();
+    const TimePoint deadline = runtime.get_time() + AwaitRouteRequest::kMaxWait;
+    while (route_.revision == known_revision && runtime.get_time() < deadline) {
+      co_await sleep_for(runtime, 20ms);
+    }
+    co_return route_;
   }
 
   Task<Result<GetSizesRequest::Response>> read_sizes(ReadTarget target) {
@@ -231,11 +247,27 @@ TEST_P(FailoverTest, LeaderCallFollowsNewAppointment) {
   simulator_.run_for(300ms);
   route_.log.leader_name = "secondary";
   ++route_.log.epoch;
+  ++route_.revision;
   EXPECT_TRUE(simulator_.run_task(std::move(status), 50ms));
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, FailoverTest, testing::Values("Kill", "Pause", "Isolate"),
                          [](const auto& info) { return info.param; });
+
+TEST_F(ClientTest, OutageCausesFewRouteRequestsAndPausedControllerIsBypassed) {
+  route_.shards.front().replicas.pop_back();
+  open_database(30s);
+  primary_.kill();
+  start_reads(1, 500ms);
+  EXPECT_LE(controller_.route_request_count, 6);
+  EXPECT_LE(secondary_.route_request_count, 3);
+  controller_.node.pause();
+  route_.shards.front().replicas = {{"secondary", 0, secondary_.address}};
+  ++route_.revision;
+  finish_reads();
+  EXPECT_TRUE(errors_.empty());
+  EXPECT_LT(get_max_duration_ms(), 850);
+}
 
 TEST_F(ClientTest, ReadsReturnToPrimaryAfterPause) {
   primary_.node.pause();
@@ -287,6 +319,15 @@ TEST_F(ClientTest, ReadOfRetiredShardEndsWhenRouteShowsThatItsLsnHasExpired) {
   ASSERT_EQ(errors_.size(), 3);
   EXPECT_THAT(errors_, testing::Each(testing::Field(&Error::code, ErrorCode::kLsnTooOld)));
   EXPECT_LT(get_max_duration_ms(), 200);
+}
+
+TEST_F(ClientTest, ReadsSucceedOnceARecoveryHasLoweredTheRetentionLsn) {
+  route_.retention_lsn = kReplayedLsn + 1;
+  open_database(30s);
+  route_.retention_lsn = {};
+  ++route_.log.epoch;
+  run_reads(10, 0s);
+  EXPECT_TRUE(errors_.empty());
 }
 
 TEST_F(ClientTest, OutageUntilDeadlineReturnsItsCause) {

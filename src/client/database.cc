@@ -107,8 +107,11 @@ Task<Result<Output>> Database::read_from_shard(Request request, ReadDeadlines& d
   context_.budget.count_request();
   Retrier retrier(runtime_, {1ms, 50ms, deadlines.call, can_retry_at_same_shard});
   const ShardId shard_id = request.target.shard_id;
-  if (!throttle_.take_credit(shard_id) &&
-      !co_await throttle_.wait_for_credit(shard_id, deadlines.call)) [[unlikely]] {
+  bool is_fsm_read = false;
+  if constexpr (requires { request.keys; }) is_fsm_read = has_fsm_key(request.keys);
+  OverloadThrottle& throttle = is_fsm_read ? fsm_throttle_ : throttle_;
+  if (!throttle.take_credit(shard_id) &&
+      !co_await throttle.wait_for_credit(shard_id, deadlines.call)) [[unlikely]] {
     co_return make_error(ErrorCode::kOverloaded, "shard_id={} is refusing reads", shard_id);
   }
   const PageKey* key = nullptr;
@@ -119,7 +122,7 @@ Task<Result<Output>> Database::read_from_shard(Request request, ReadDeadlines& d
     Result<Output> output =
         co_await ShardCall(shard_caller_, request.target, key, deadlines).run(request, convert);
     if (output) [[likely]] {
-      throttle_.record_answer(shard_id);
+      throttle.record_answer(shard_id);
       if (retry_count > 0) context_.budget.return_token();
       co_return output;
     }
@@ -130,11 +133,11 @@ Task<Result<Output>> Database::read_from_shard(Request request, ReadDeadlines& d
     if (code == ErrorCode::kOverloaded ||
         (has_expired && !context_.is_nested && !context_.peers.has_outage())) {
       // Credits bound these retries, in place of the budget.
-      throttle_.record_refusal(shard_id);
-      if (co_await throttle_.wait_for_credit(shard_id, deadlines.call)) continue;
+      throttle.record_refusal(shard_id);
+      if (co_await throttle.wait_for_credit(shard_id, deadlines.call)) continue;
       co_return output;
     }
-    if (retry_count == 0) throttle_.record_answer(shard_id);
+    if (retry_count == 0) throttle.record_answer(shard_id);
     // A replica that has found damage may have repaired it by now.
     const bool may_be_repaired = code == ErrorCode::kCorruption && retry_count == 0;
     if (!(may_be_repaired ? co_await retrier.wait_for_next_attempt()
@@ -152,6 +155,7 @@ Task<Status> Database::read_missing_items(const Request& request, size_t max_key
                                           std::vector<size_t>& missing_indexes,
                                           Items<Request>& items, ReadDeadlines& deadlines) {
   const Lsn lsn = request.target.lsn;
+  if (lsn < get_route().retention_lsn) co_await routes_.confirm_route(deadlines.call);
   CO_RETURN_IF_ERROR(routes_.check_readable(lsn));
   struct Group {
     const ShardInfo* owner;
@@ -292,13 +296,16 @@ Task<Result<std::vector<VersionDescription>>> Database::explain(PageKey key, Lsn
 
 Task<Result<std::vector<GetFsmUpdatesRequest::Item>>> Database::get_fsm_updates(
     std::vector<PageKey> keys, FsmUpdateFilter filter, Lsn lsn, TimePoint deadline) {
+  // A server limits the total size of the histories of several keys.
+  const size_t max_key_count = filter.includes_overwritten ? 1 : kMaxPagesPerRead;
   return read_keys(GetFsmUpdatesRequest{{.lsn = lsn}, std::move(keys), std::move(filter)},
-                   kMaxPagesPerRead, deadline);
+                   max_key_count, deadline);
 }
 
 // The owners at lsn according to one map cover the hash space, and each one confirms its part.
 Task<Result<std::vector<ForkId>>> Database::list_candidate_forks(Lsn lsn,
                                                                  ReadDeadlines& deadlines) {
+  if (lsn < get_route().retention_lsn) co_await routes_.confirm_route(deadlines.call);
   CO_RETURN_IF_ERROR(routes_.check_readable(lsn));
   if (!get_route().map.covers_lsn(lsn)) {
     co_return make_error(ErrorCode::kLsnTooOld, "an owner of lsn={} has been retired", lsn);

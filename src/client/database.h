@@ -23,6 +23,11 @@ struct ForkListing {
   BlockNumber block_count = 0;
 };
 
+// Returns true if a read of keys makes its shard read from other shards.
+[[nodiscard]] inline bool has_fsm_key(std::span<const PageKey> keys) {
+  return std::ranges::find(keys, Fork::kFsm, &PageKey::fork) != keys.end();
+}
+
 // Reads and writes one database. Any number of calls may run concurrently; they are pipelined.
 // Calls follow refusals, splits and failovers by themselves. A read fails with kLsnTooOld below the
 // retention LSN, kTimeout if its LSN is not replayed within kMaxReplayWait, and kCorruption if the
@@ -108,6 +113,8 @@ class Database {
   CallContext context_;
   ShardCaller shard_caller_;
   OverloadThrottle throttle_{runtime_};
+  // A shard refuses FSM reads while another shard is slow, which must not slow its other reads.
+  OverloadThrottle fsm_throttle_{runtime_};
   uint64_t refusal_count_ = 0;
   bool skips_range_check_ = false;
 };

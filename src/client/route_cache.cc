@@ -11,6 +11,12 @@ constexpr Duration kMinRefreshInterval = 25ms;
 constexpr int kRefreshIntervalDivisor = 8;
 constexpr Duration kMaxRefreshInterval = 250ms;
 constexpr size_t kMaxRefreshCount = 32;
+constexpr Duration kConfirmationTimeout = 2s;
+
+Task<> notify_when_ready(Future<Status> future, Signal& finished) {
+  std::ignore = co_await future;
+  finished.notify_all();
+}
 
 }  // namespace
 
@@ -71,7 +77,27 @@ void RouteCache::request_refresh() {
 Task<> RouteCache::refresh() {
   // Callers may hold references into the route, so it must not change within their call.
   co_await yield_to_io(runtime_);
-  Result<DatabaseRoute> route = co_await fetch_route_(route_.get_version());
+  apply_fetched_route(co_await fetch_route_(route_.get_version()));
+}
+
+Task<Status> RouteCache::fetch_current_route() {
+  co_await yield_to_io(runtime_);
+  apply_fetched_route(co_await fetch_route_({}));
+  co_return {};
+}
+
+Task<> RouteCache::confirm_route(TimePoint deadline) {
+  if (!confirmation_) {
+    confirmation_ =
+        std::make_unique<CoalescedOperation>(runtime_, [this] { return fetch_current_route(); });
+  }
+  Signal finished(runtime_);
+  TaskGroup tasks;
+  tasks.spawn(notify_when_ready(confirmation_->request_execution(), finished));
+  co_await finished.wait_until(std::min(deadline, runtime_.get_time() + kConfirmationTimeout));
+}
+
+void RouteCache::apply_fetched_route(Result<DatabaseRoute> route) {
   if (route && route->database_id == route_.database_id) {
     update_route(std::move(*route));
   } else if (route ? route->database_id > route_.database_id

@@ -6,6 +6,7 @@
 
 #include "net/rpc.h"
 #include "protocol/route.h"
+#include "runtime/coalesced_operation.h"
 
 namespace pagestore {
 
@@ -29,6 +30,9 @@ class RouteCache {
   [[nodiscard]] Status check_exists() const;
   // Like check_exists, and returns kLsnTooOld if lsn is below the retention LSN.
   [[nodiscard]] Status check_readable(Lsn lsn) const;
+  // Fetches the route, and waits for it briefly and at most until deadline. Call it before refusing
+  // a new read as too old, because a recovery of the metadata can lower the retention LSN.
+  Task<> confirm_route(TimePoint deadline);
 
   // Returns when the map last got a higher version, or TimePoint::min().
   [[nodiscard]] TimePoint get_map_change_time() const { return map_change_time_; }
@@ -45,6 +49,8 @@ class RouteCache {
 
  private:
   Task<> refresh();
+  void apply_fetched_route(Result<DatabaseRoute> route);
+  Task<Status> fetch_current_route();
   void connect_to_staged_shards();
 
   Runtime& runtime_;
@@ -56,6 +62,7 @@ class RouteCache {
   TimePoint next_refresh_time_ = TimePoint::min();
   TimePoint refresh_series_time_;  // Since then, refreshes have been requested without a pause.
   TaskGroup refresh_tasks_;
+  std::unique_ptr<CoalescedOperation> confirmation_;  // Null until the first confirm_route.
 };
 
 }  // namespace pagestore

@@ -170,10 +170,10 @@ Call::Step ShardCall::start_attempt(const Address& address, Purpose purpose, Tim
 Call::Step ShardCall::wait_in_queue(TimePoint now) {
   if (!queue_) {
     queue_ = caller_.get_blocked_calls(target_.shard_id);
-    queue_entry_ = queue_->insert(queue_->end(), this);
+    queue_entry_ = queue_->emplace(deadlines_.call, this);
   }
   last_blocked_time_ = now;
-  if (queue_->front() != this) return {deadlines_.call};
+  if (queue_entry_ != queue_->begin()) return {deadlines_.call};
   context_.routes.request_refresh();
   return {
       std::min(deadlines_.call, now + std::clamp<Duration>((now - *start_time_) / 4, 1ms, 20ms))};
@@ -181,9 +181,9 @@ Call::Step ShardCall::wait_in_queue(TimePoint now) {
 
 void ShardCall::leave_queue() {
   if (!queue_) return;
-  const bool was_first = queue_->front() == this;
+  const bool was_first = queue_entry_ == queue_->begin();
   queue_->erase(queue_entry_);
-  if (was_first && !queue_->empty()) queue_->front()->wake();
+  if (was_first && !queue_->empty()) queue_->begin()->second->wake();
   queue_.reset();
 }
 
@@ -243,6 +243,12 @@ Failure ShardCall::make_deadline_error() const {
   if (error_) return Failure(*error_);
   const auto* attempt = std::ranges::find(attempts_, Outcome::kPending, &Attempt::outcome);
   if (attempt != attempts_.end()) {
+    // The deadline can fall within the round trip of one of many refusals.
+    const ShardCaller::Replica* replica = caller_.find_replica(target_.shard_id, attempt->address);
+    if (replica != nullptr && replica->refusal &&
+        deadlines_.call < attempt->send_time + context_.get_overdue_delay()) {
+      return Failure(*replica->refusal);
+    }
     return make_error(ErrorCode::kTimeout, "no reply before the deadline: shard_id={} address={}",
                       target_.shard_id, attempt->address);
   }

@@ -2,7 +2,7 @@
 
 #include <absl/container/node_hash_map.h>
 
-#include <list>
+#include <map>
 
 #include "client/call_context.h"
 #include "client/read_sharing.h"
@@ -45,9 +45,9 @@ class ShardCaller {
     size_t lost_race_count = 0;  // Consecutive ones.
   };
 
-  // The reads that no replica can take. Only the first looks for one, and wakes the next when it
-  // leaves.
-  using BlockedCalls = std::list<ShardCall*>;
+  // The reads that no replica can take, by deadline. Only the first looks for one, and wakes the
+  // next when it leaves.
+  using BlockedCalls = std::multimap<TimePoint, ShardCall*>;
 
   explicit ShardCaller(CallContext& context) : context_(context) {}
 

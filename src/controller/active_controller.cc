@@ -242,6 +242,15 @@ Task<Result<DatabaseRoute>> ActiveController::handle_request(GetRouteRequest req
   co_return route;
 }
 
+Task<Result<DatabaseRoute>> ActiveController::handle_request(AwaitRouteRequest request) {
+  CO_ASSIGN_OR_RETURN(DatabaseRoute route,
+                      co_await handle_request(GetRouteRequest{request.name, request.database_id}));
+  if (route.revision != request.known_revision) co_return route;
+  const TimePoint deadline = context_.runtime.get_time() + AwaitRouteRequest::kMaxWait;
+  if (!co_await publisher_.wait_for_publication(route.database_id, deadline)) co_return route;
+  co_return catalog_.get_route(route.database_id);
+}
+
 Task<Result<std::vector<DatabaseRoute>>> ActiveController::handle_request(
     GetWorkerRoutesRequest request) {
   if (request.after_id == DatabaseId::kNone) CO_RETURN_IF_ERROR(co_await writer_.confirm_term());

@@ -36,6 +36,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   Task<Result<DatabaseRoute>> handle_request(CreateDatabaseRequest request);
   Task<Result<DatabaseRoute>> handle_request(CreateDatabaseForImportRequest request);
   Task<Result<DatabaseRoute>> handle_request(GetRouteRequest request);
+  Task<Result<DatabaseRoute>> handle_request(AwaitRouteRequest request);
   Task<Result<SplitShardRequest::Response>> handle_request(SplitShardRequest request);
   Task<Result<MergeShardsRequest::Response>> handle_request(MergeShardsRequest request);
   Task<Result<EmptyResponse>> handle_request(DeleteDatabaseRequest request);

@@ -9,7 +9,7 @@ namespace pagestore {
 namespace {
 
 // Bounds the requests that wait for etcd or for workers.
-constexpr size_t kMaxPendingRequestCount = 16384;
+constexpr size_t kMaxPendingRequestCount = 65536;  // Each database can await its route.
 
 // Answers kNotLeader if the end of the term cancels task.
 template <typename Response>
@@ -34,7 +34,8 @@ class ElectedController final : public Controller {
                      MigrateShardRequest>();
     forward_requests<CreateDatabaseForImportRequest>();
     forward_requests<MergeShardsRequest, GetClusterActivityRequest, ListDatabaseActivityRequest>();
-    forward_requests<GetRetentionRequest, SetRetentionRequest, ReleaseLeaseRequest>();
+    forward_requests<AwaitRouteRequest, GetRetentionRequest, SetRetentionRequest,
+                     ReleaseLeaseRequest>();
     forward_requests<HoldLeaseRequest, ReleaseHeldLeaseRequest, ListLeasesRequest>();
     forward_requests<GetWriterStatusRequest, VerifyBackupsRequest>();
     handlers_.handle_request<GetControllerStatusRequest>(

@@ -20,6 +20,12 @@ void RoutePublisher::publish_route(const DatabaseRecord& database) {
   for (const WorkerId& worker : database.list_workers()) {
     publish_route_to(worker, database.id);
   }
+  if (const auto entry = publication_signals_.extract(database.id)) entry.mapped().notify_all();
+}
+
+Task<bool> RoutePublisher::wait_for_publication(DatabaseId database_id, TimePoint deadline) {
+  Signal& signal = publication_signals_.try_emplace(database_id, context_.runtime).first->second;
+  co_return co_await signal.wait_until(deadline);
 }
 
 void RoutePublisher::defer_route(const DatabaseRecord& previous, const DatabaseRecord& current) {

@@ -23,6 +23,8 @@ class RoutePublisher {
   Task<> publish_all_routes();
   // Continues with a worker that may have become reachable.
   void resume_worker(const WorkerId& worker);
+  // Waits for the next publish_route of the database. Returns false if deadline passes first.
+  Task<bool> wait_for_publication(DatabaseId database_id, TimePoint deadline);
 
  private:
   struct Queue {
@@ -39,6 +41,7 @@ class RoutePublisher {
   std::map<WorkerId, Queue> queues_;  // Only workers with unacknowledged routes.
   std::map<WorkerId, std::vector<DatabaseId>> deferred_ids_by_worker_;
   absl::btree_set<DatabaseId> deferred_ids_;
+  std::map<DatabaseId, Signal> publication_signals_;
   TimePoint last_deferral_time_;
   TaskGroup release_task_;
   TaskGroup tasks_;

@@ -124,7 +124,9 @@ def _exchange_frames(connection: socket.socket, request: Frame, limits: AttemptL
 
 def _rank_error(error: PagestoreError) -> int:
     """Returns a lower number for an error that says more about the request."""
-    if isinstance(error, UnansweredError) or error.code == ErrorCode.NOT_LEADER:
+    if error.code == ErrorCode.NOT_LEADER:
+        return 3
+    if isinstance(error, UnansweredError):
         return 2
     return 1 if error.code == ErrorCode.UNAVAILABLE else 0
 

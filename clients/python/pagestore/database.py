@@ -162,6 +162,8 @@ class Database:
 
         def read_missing_keys(limits: AttemptLimits) -> None:
             self._routes.refresh_if_avoided(limits)
+            if lsn < self.get_route().retention_lsn:
+                self._routes.refresh_route(limits)  # A metadata recovery can have lowered it.
             missing_keys = [key for key in dict.fromkeys(keys) if key not in results]
             for shard, batch in self._group_keys(missing_keys, lsn):
                 route = self.get_route()
