@@ -31,6 +31,7 @@ constexpr Duration kMaxIoDurationBeforeTimers = 200us;
 // After more I/O and deferred callbacks, timers get a fraction of the time of those.
 constexpr Duration kMinTimerBatchDuration = 50us;
 constexpr int kTimerShareDivisor = 3;
+constexpr int kMaxRoundsBetweenPolls = 4;
 constexpr Duration kWakeupLatency = 60us;
 constexpr Duration kMaxTimerDelay = 24h * 365 * 10;
 
@@ -181,7 +182,8 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
       has_handled_event_ = true;
     } else if (handle_one_event()) {
       has_handled_event_ = true;
-    } else if (!should_poll && now < get_wakeup_deadline() && !has_refused_submission_) {
+    } else if (!should_poll && now < get_wakeup_deadline() && !has_refused_submission_ &&
+               posted_callbacks_.empty()) {
       arm_wakeup_timer();
       is_sleeping_ = true;
       has_handled_event_ = inbox_.is_empty() && context_.run_one() != 0;
@@ -195,7 +197,7 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
   // Returns false if no I/O is pending.
   bool handle_one_event() {
     if (context_.poll_one() != 0) return true;
-    if (deferred_callbacks_.empty()) backlog_start_time_.reset();
+    if (deferred_callbacks_.empty() && posted_callbacks_.empty()) backlog_start_time_.reset();
     return false;
   }
 
@@ -228,13 +230,15 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
 
   // Runs everything that needs no poll. Sockets are written before the disk, so that a replica
   // starts its own write as early as possible.
+  // The rounds are limited, because a deep device queue has new completions after each.
   void run_ready_work() {
+    int round_count = 0;
     do {
       do {
         run_posted_callbacks();
       } while (network_.flush_connections());
       if (ring_ != nullptr) has_refused_submission_ = !ring_->process_operations();
-    } while (!posted_callbacks_.empty());
+    } while (!posted_callbacks_.empty() && ++round_count < kMaxRoundsBetweenPolls);
     network_.start_reads();
   }
 

@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kMinReserveBytes = 128 * kMiB;
 // Of a log replica's index, for each entry that the leader may have in its journal.
 constexpr size_t kIndexedEntryBytes = 440;
+constexpr size_t kRunningReadBytes = 8 * kKiB;  // Coroutine frames.
 constexpr size_t kMinJournalSegmentCount = 8;
 
 void lower_limit(size_t& limit, size_t maximum) { limit = std::min(limit, maximum); }
@@ -25,6 +26,8 @@ void set_shard_budgets(const WorkerResources& resources, ShardWorkerOptions& opt
   storage.block_cache_bytes = 3 * share_bytes;
   storage.write_buffer_bytes = 5 * share_bytes;
   storage.reply_buffer_bytes = reserve_bytes / 8;
+  storage.chain_buffer_bytes = reserve_bytes / 8;
+  lower_limit(storage.max_running_read_count, reserve_bytes / 8 / kRunningReadBytes);
   // About 8 merges can run at once, and each holds several steps of input and output.
   lower_limit(storage.merge_step_bytes, reserve_bytes / 256);
   lower_limit(storage.flush_threshold_bytes, storage.write_buffer_bytes / 4);

@@ -1,39 +1,59 @@
 #include "shard/activity_meter.h"
 
 namespace pagestore {
+namespace {
+
+// Each replica costs several cache misses, and a worker can have 30,000.
+constexpr size_t kReplicasPerYield = 256;
+
+// A counter restarts when its replica is opened again.
+uint64_t compute_rate(uint64_t current, uint64_t previous, Duration interval) {
+  return (current >= previous ? current - previous : current) * 1000 / (interval / 1ms);
+}
+
+}  // namespace
 
 const std::vector<ShardActivity>& ActivityMeter::get_activity(const ShardReplicaTable& replicas,
                                                               TimePoint now) {
   const Duration interval = now - sample_time_.value_or(now - 1s);
-  if (interval < 1s) return activity_;
-  const auto get_rate = [&](uint64_t current, uint64_t previous) {
-    // A counter restarts when its replica is attached again.
-    return (current >= previous ? current - previous : current) * 1000 / (interval / 1ms);
-  };
-  auto previous_samples = std::exchange(samples_, {});
-  sample_time_ = now;
-  activity_.clear();
-  for (const auto& [key, replica] : replicas.get_open_replicas()) {
-    const Sample sample{replica->get_read_count(), replica->get_ingested_bytes(),
-                        replica->get_publication_count()};
-    const bool is_starting = replica->is_starting_secondary();
-    if (sample == Sample() && !is_starting) continue;
-    samples_[key] = sample;
-    const Sample previous = previous_samples[key];
-    const ShardActivity activity{
-        key.first,
-        key.second,
-        static_cast<uint32_t>(get_rate(sample.read_count, previous.read_count)),
-        get_rate(sample.ingested_bytes, previous.ingested_bytes),
-        replica->get_store()->get_stored_bytes(),
-        is_starting,
-        sample.publication_count != previous.publication_count};
-    if (activity.reads_per_second > 0 || activity.ingested_bytes_per_second > 0 || is_starting ||
-        activity.has_published) {
-      activity_.push_back(activity);
-    }
+  if (interval >= 1s && sample_task_.get_task_count() == 0) {
+    sample_time_ = now;
+    sample_task_.spawn(sample_replicas(replicas, interval));
   }
   return activity_;
+}
+
+Task<> ActivityMeter::sample_replicas(const ShardReplicaTable& replicas, Duration interval) {
+  const auto previous_counters = std::exchange(counters_, {});
+  auto previous_entry = previous_counters.begin();
+  std::vector<ShardActivity> activities;
+  const auto& open_replicas = replicas.get_open_replicas();
+  counters_.reserve(open_replicas.size());
+  for (auto entry = open_replicas.begin(); entry != open_replicas.end();) {
+    const ShardReplicaTable::ReplicaKey key = entry->first;
+    const ShardReplica& replica = *(entry++)->second;
+    const Counters current{replica.get_read_count(), replica.get_ingested_bytes(),
+                           replica.get_publication_count()};
+    counters_.emplace_back(key, current);
+    Counters previous;
+    for (; previous_entry != previous_counters.end() && previous_entry->first <= key;
+         ++previous_entry) {
+      if (previous_entry->first == key) previous = previous_entry->second;
+    }
+    if (const bool is_starting = replica.is_starting_secondary();
+        is_starting || current != previous) {
+      activities.push_back(
+          {key.first, key.second,
+           static_cast<uint32_t>(compute_rate(current.read_count, previous.read_count, interval)),
+           compute_rate(current.ingested_bytes, previous.ingested_bytes, interval),
+           replica.get_store()->get_stored_bytes(), is_starting,
+           current.publication_count != previous.publication_count});
+    }
+    if (counters_.size() % kReplicasPerYield != 0) continue;
+    co_await yield_to_io(replicas.get_scheduler());
+    entry = open_replicas.upper_bound(key);
+  }
+  activity_ = std::move(activities);
 }
 
 }  // namespace pagestore

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "protocol/node_messages.h"
 #include "shard/replica_table.h"
 
@@ -10,21 +8,25 @@ namespace pagestore {
 // Turns the counters of a worker's replicas into rates.
 class ActivityMeter {
  public:
-  // Returns the replicas that were active in the last completed interval of at least one second.
+  // Returns the replicas that were active in the last sampled interval of at least one second. A
+  // sample of many replicas is completed in the background, so replicas outlives the meter.
   const std::vector<ShardActivity>& get_activity(const ShardReplicaTable& replicas, TimePoint now);
 
  private:
-  struct Sample {
+  struct Counters {
     uint64_t read_count = 0;
     uint64_t ingested_bytes = 0;
     uint64_t publication_count = 0;
 
-    friend bool operator==(const Sample&, const Sample&) = default;
+    friend bool operator==(const Counters&, const Counters&) = default;
   };
 
+  Task<> sample_replicas(const ShardReplicaTable& replicas, Duration interval);
+
   std::optional<TimePoint> sample_time_;
-  absl::flat_hash_map<ShardReplicaTable::ReplicaKey, Sample> samples_;  // Of replicas ever active.
+  std::vector<std::pair<ShardReplicaTable::ReplicaKey, Counters>> counters_;  // Ascending.
   std::vector<ShardActivity> activity_;
+  TaskGroup sample_task_;
 };
 
 }  // namespace pagestore

@@ -2,6 +2,7 @@
 
 #include "client/database.h"
 #include "metadata/worker_context.h"
+#include "shard/fsm_read_limiter.h"
 #include "shard/readable_range.h"
 
 namespace pagestore {
@@ -13,12 +14,18 @@ class HostedDatabase {
   HostedDatabase(const WorkerContext& context, DatabaseRoute route)
       : client_(context.runtime, context.endpoint, std::move(route), report_no_route,
                 kMaxReplayWait),
-        readable_range_(context.runtime, client_) {
+        readable_range_(context.runtime, client_),
+        fsm_read_limiter_(context.runtime, FsmReadLimiter::kMaxRequestCount),
+        delayed_fsm_read_limiter_(context.runtime, FsmReadLimiter::kMaxDelayedRequestCount) {
     client_.skip_range_check();
   }
 
   [[nodiscard]] Database& get_client() { return client_; }
   [[nodiscard]] ReadableRange& get_readable_range() { return readable_range_; }
+  // See ReadScheduler::FlowId for is_delayed.
+  [[nodiscard]] FsmReadLimiter& get_fsm_read_limiter(bool is_delayed) {
+    return is_delayed ? delayed_fsm_read_limiter_ : fsm_read_limiter_;
+  }
   // Valid until the caller next suspends.
   [[nodiscard]] const DatabaseRoute& get_route() const { return client_.get_route(); }
   [[nodiscard]] const ShardMap& get_map() const { return get_route().map; }
@@ -36,6 +43,8 @@ class HostedDatabase {
 
   Database client_;
   ReadableRange readable_range_;
+  FsmReadLimiter fsm_read_limiter_;
+  FsmReadLimiter delayed_fsm_read_limiter_;
 };
 
 }  // namespace pagestore

@@ -138,6 +138,7 @@ void IdleShardManager::apply_tail_length(const WatchLogsRequest::Item& item, Tai
 // A later sweep closes the replica, or repeats the flush.
 Task<> IdleShardManager::flush_replica(ShardReplicaTable::ReplicaPtr replica) {
   const Semaphore::Permit permit = co_await flush_permits_.acquire();
+  if (!is_idle(*replica)) co_return;
   const std::shared_ptr<ShardStore> store = replica->get_store();
   std::ignore = co_await store->flush();
 }

@@ -11,6 +11,10 @@ constexpr int kSparseShareDivisor = 2;
 constexpr int kBacklogShareDivisor = 2;
 constexpr Duration kMaxBacklogTurnDuration = 10ms;
 constexpr size_t kMinSweepFlowCount = 64;
+// Slots expire, and a cold read uses most of its CPU time after its turn. So on a loop that has
+// been saturated for kMinSaturationDuration, a delayed flow also has a limit that does not expire.
+constexpr size_t kMaxDelayedReadCount = 16;
+constexpr Duration kMinSaturationDuration = 10ms;
 
 }  // namespace
 
@@ -25,17 +29,20 @@ struct ReadScheduler::Flow {
   AdmissionQueue admission_queue;
   State state = State::kIdle;
   bool is_batch = false;
+  bool is_delayed = false;
   bool is_in_blocked_list = false;
   Duration balance{};
   TimePoint run_end_time;
   // The slots that were taken in period_index, and in the period before it.
   std::array<size_t, 2> slot_counts{};
   int64_t period_index = 0;
+  size_t running_read_count = 0;
 };
 
 ReadScheduler::Slot::Slot(ReadScheduler& scheduler, FlowPtr flow)
     : scheduler_(&scheduler), flow_(std::move(flow)), period_index_(flow_->period_index) {
   ++flow_->slot_counts[0];
+  ++flow_->running_read_count;
 }
 
 void ReadScheduler::Slot::set_weight(size_t weight) {
@@ -44,6 +51,7 @@ void ReadScheduler::Slot::set_weight(size_t weight) {
 
 ReadScheduler::Slot::~Slot() {
   if (flow_ == nullptr) return;
+  --flow_->running_read_count;
   const int64_t age = flow_->period_index - period_index_;
   if (age >= std::ssize(flow_->slot_counts)) return;
   flow_->slot_counts[age] -= weight_;
@@ -80,10 +88,11 @@ ReadScheduler::FlowPtr ReadScheduler::find_or_add_flow(FlowId flow_id) {
     });
     sweep_flow_count_ = 2 * flows_.size();
   }
-  FlowPtr& flow = flows_[{flow_id.database_id, flow_id.is_batch}];
+  FlowPtr& flow = flows_[{flow_id.database_id, flow_id.is_batch, flow_id.is_delayed}];
   if (flow == nullptr) {
     flow = std::make_shared<Flow>();
     flow->is_batch = flow_id.is_batch;
+    flow->is_delayed = flow_id.is_delayed;
     flow->balance = options_.shared_limits.quantum;
   }
   return flow;
@@ -170,6 +179,10 @@ bool ReadScheduler::has_free_slot(Flow& flow) const {
   if (period_index != flow.period_index) {
     flow.slot_counts = {0, period_index == flow.period_index + 1 ? flow.slot_counts[0] : 0};
     flow.period_index = period_index;
+  }
+  if (flow.is_delayed && flow.running_read_count >= kMaxDelayedReadCount &&
+      scheduler_.get_backlog_duration() > kMinSaturationDuration) {
+    return false;
   }
   return flow.slot_counts[0] + flow.slot_counts[1] < get_limits(flow).slot_count;
 }

@@ -48,6 +48,9 @@ class ReadScheduler {
   struct FlowId {
     DatabaseId database_id = DatabaseId::kNone;
     bool is_batch = false;
+    // The reads that have queued in their clients. That backlog keeps its queue as long as
+    // admission allows, so a new read in the same queue would be refused and join the backlog.
+    bool is_delayed = false;
 
     friend bool operator==(const FlowId&, const FlowId&) = default;
   };
@@ -92,7 +95,7 @@ class ReadScheduler {
 
   Scheduler& scheduler_;
   const Options options_;
-  absl::flat_hash_map<std::pair<DatabaseId, bool>, FlowPtr> flows_;
+  absl::flat_hash_map<std::tuple<DatabaseId, bool, bool>, FlowPtr> flows_;
   size_t sweep_flow_count_ = 0;  // At which the unused flows are removed.
   FlowPtr last_flow_;
   FlowId last_flow_id_;

@@ -27,6 +27,9 @@ class ModelLoop final : public Scheduler {
     std::erase_if(timers_, [&](const auto& timer) { return TimerId{timer.first.second} == id; });
   }
   void offload(Callback /*work*/, Callback /*completion*/) override { FAIL(); }
+  Duration get_backlog_duration() override { return backlog_duration; }
+
+  Duration backlog_duration{};
 
   void use_cpu(Duration duration) { time_ += duration; }
   void run_for(Duration duration) {
@@ -112,6 +115,27 @@ TEST_F(ReadSchedulerTest, TransportOfBacklogDoesNotLengthenItsTurns) {
   loop.run_for(100ms);
   EXPECT_LT(other.max_wait, 100us);
   EXPECT_GT(busy.read_count * (busy.cpu_time + busy.transport_time), 130ms);
+}
+
+TEST_F(ReadSchedulerTest, FullQueueOfDelayedReadsRefusesNoNewRead) {
+  std::vector<AdmissionQueue::Entry> entries;
+  while (auto entry = scheduler.admit_request(
+             {.database_id = kBusyFlow.database_id, .is_delayed = true}, kNoDeadline)) {
+    entries.push_back(std::move(*entry));
+  }
+  EXPECT_TRUE(scheduler.admit_request(kBusyFlow, kNoDeadline));
+}
+
+TEST_F(ReadSchedulerTest, DelayedReadsInProgressAreLimitedOnlyOnSaturatedLoop) {
+  busy.flow_id.is_delayed = true;
+  busy.device_time = 30ms;
+  loop.backlog_duration = 1s;
+  start_load(busy, 500);
+  loop.run_for(100ms);
+  EXPECT_EQ(busy.max_pending_count, 16);
+  loop.backlog_duration = 0s;
+  loop.run_for(100ms);
+  EXPECT_EQ(busy.max_pending_count, 500);
 }
 
 TEST_F(ReadSchedulerTest, ScanYieldsToSingleReadsOfItsOwnDatabase) {

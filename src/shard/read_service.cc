@@ -11,6 +11,9 @@ namespace {
 // Keys of one request whose reads overlap.
 constexpr size_t kMaxConcurrentKeyCount = 32;
 constexpr size_t kMaxReplyBytesPerConnection = 8 * kMiB;
+// Of all results of one request of several keys, if they grow with the history of a key.
+constexpr size_t kMaxHistoryBytes = 4 * kMiB;
+constexpr size_t kMaxKeyErrorBytes = 2 * kKiB;
 // Beyond this many requests in progress, a server that is short of memory lets no more wait.
 constexpr size_t kMinSheddingRequestCount = 1024;
 // Requests of more keys, such as scans and FSM resolution, are a flow of their own.
@@ -18,6 +21,10 @@ constexpr size_t kMaxPointKeyCount = 4;
 constexpr size_t kReadAheadKeyCount = 32;
 // The device needs about as long for this many adjacent pages as for one random read.
 constexpr size_t kReadAheadKeysPerSlot = 5;
+// Clients start with a wait of up to 500 ms less than kMaxReplayWait, and end it up to 50 ms before
+// the deadline.
+constexpr Duration kMinClientDelay = 700ms;
+constexpr Duration kMaxReplyMargin = 60ms;
 
 struct Metrics {
   Counter& keys = get_counter("shard_read_keys_total", "Keys read");
@@ -69,6 +76,22 @@ Lsn get_replay_lsn(const ShardReplica& replica, const ReadTarget& target,
   return std::min(target.lsn, std::max(target.not_modified_since, retention_lsn));
 }
 
+Duration get_max_replay_wait(const ShardReplica& replica, const ReadTarget& target) {
+  // The client repeats such a read with no wait left, and would otherwise poll.
+  if (target.max_replay_wait_ms == 0 && !target.is_hedge && replica.is_recovering_to(target.lsn)) {
+    return 1s;
+  }
+  return std::min<Duration>(kMaxReplayWait, target.max_replay_wait_ms * 1ms);
+}
+
+// Returns true if the read has spent kMinClientDelay in its client, as the backlog of an overload
+// has. A client deducts that time from the wait for replay, unless the deadline limits the wait.
+bool was_delayed(Scheduler& scheduler, const ReadTarget& target, TimePoint deadline) {
+  const Duration replay_wait = target.max_replay_wait_ms * 1ms;
+  return replay_wait < kMaxReplayWait - kMinClientDelay &&
+         scheduler.get_time() + replay_wait + kMaxReplyMargin < deadline;
+}
+
 // What the reads of one request's keys share.
 struct ReadSource {
   ShardReplica& replica;
@@ -78,6 +101,7 @@ struct ReadSource {
   // Below the request's LSN if its hint allows that. The store never learns of the higher LSN, so a
   // wrong hint cannot reach its cache.
   Lsn lsn;
+  bool is_delayed = false;  // See was_delayed.
 };
 
 // Call it after each wait in a queue, so that no work is spent on an answer that nobody receives.
@@ -128,16 +152,26 @@ auto read_item(const ReadSource& source, const ExplainRequest& /*request*/, Page
   return source.store->explain(key, source.lsn);
 }
 
+// A client takes kTimeout for an LSN that is not replayed, and would not retry.
+Error make_read_error(Error store_error) {
+  if (store_error.code == ErrorCode::kTimeout) store_error.code = ErrorCode::kUnavailable;
+  if (store_error.message.size() > kMaxKeyErrorBytes) {
+    store_error.message.resize(kMaxKeyErrorBytes);
+    store_error.message.shrink_to_fit();
+  }
+  return store_error;
+}
+
 template <typename Item>
 KeyResult<Item> make_key_result(Result<Item> result) {
   if (result) return KeyResult<Item>(std::in_place_index<0>, std::move(*result));
   get_metrics().failed_keys.Increment();
-  return std::move(result.error());
+  return make_read_error(std::move(result.error()));
 }
 
 template <typename Request>
-ReadScheduler::FlowId get_flow_id(const Request& request) {
-  return {request.target.database_id, request.keys.size() > kMaxPointKeyCount};
+ReadScheduler::FlowId get_flow_id(const Request& request, const ReadSource& source) {
+  return {request.target.database_id, request.keys.size() > kMaxPointKeyCount, source.is_delayed};
 }
 
 template <typename T>
@@ -155,20 +189,44 @@ bool is_scan(std::span<const PageKey> keys) {
   return 2 * adjacent_count >= keys.size();
 }
 
+// Returns true if the size of a key's result is proportional to the key's history.
+template <typename Request>
+bool lists_history(const Request& request) {
+  if constexpr (requires { request.filter; }) return request.filter.includes_overwritten;
+  return std::is_same_v<Request, ExplainRequest>;
+}
+
+// Adds the size of result to list_bytes if it is a list, and checks the sum.
+template <typename Item>
+Status count_list_bytes(const KeyResult<Item>& result, size_t key_count, size_t& list_bytes) {
+  if constexpr (std::ranges::range<Item>) {
+    if (const Item* list = std::get_if<Item>(&result)) list_bytes += std::span(*list).size_bytes();
+  }
+  if (list_bytes <= kMaxHistoryBytes) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the results of key_count={} keys exceed the limit of {} bytes; request one "
+                    "key at a time",
+                    key_count, kMaxHistoryBytes);
+}
+
 // Reads the keys of one request, each in its own turn.
 template <typename Request, typename Item = typename Request::Item>
 Task<Result<std::vector<KeyResult<Item>>>> read_each_key(Runtime& runtime, ReadScheduler& scheduler,
                                                          const ReadSource& source,
                                                          const Request& request) {
   const std::span<const PageKey> keys = request.keys;
-  const ReadScheduler::FlowId flow_id = get_flow_id(request);
+  const ReadScheduler::FlowId flow_id = get_flow_id(request, source);
   std::unique_ptr<ValueBatch> batch;
   std::vector<KeyResult<Item>> results(keys.size());
   std::deque<std::pair<size_t, Future<Result<Item>>>> pending_reads;
+  const size_t max_pending_count = lists_history(request) ? 1 : kMaxConcurrentKeyCount;
+  size_t list_bytes = 0;
   TaskGroup tasks;
   for (size_t index = 0; index < keys.size() || !pending_reads.empty();) {
-    if (index == keys.size() || pending_reads.size() == kMaxConcurrentKeyCount) {
-      results[pending_reads.front().first] = make_key_result(co_await pending_reads.front().second);
+    if (index == keys.size() || pending_reads.size() == max_pending_count) {
+      KeyResult<Item>& result = results[pending_reads.front().first];
+      result = make_key_result(co_await pending_reads.front().second);
+      CO_RETURN_IF_ERROR(count_list_bytes<Item>(result, keys.size(), list_bytes));
       pending_reads.pop_front();
       continue;
     }
@@ -211,6 +269,7 @@ ReadService::ReadService(const WorkerContext& context, ShardReplicaTable& replic
       scheduler_(context.runtime, {}),
       serves_above_cutover_(is_test_hook_active("defect.shard.serve_above_cutover")),
       reply_limiter_(context.runtime, kMaxReplyBytesPerConnection, options.reply_buffer_bytes),
+      canceller_(context.runtime, options.max_running_read_count),
       is_short_of_memory_(options.is_short_of_memory) {
   const auto handle_keys = [&]<typename Request>(std::type_identity<Request>) {
     handlers_.handle_request<Request>(tasks_,
@@ -264,10 +323,15 @@ Task<Result<ReadService::Admission>> ReadService::admit(const ReadTarget& target
   }
   ReadableRange& range = replica->get_database().get_readable_range();
   bool is_range_checked = false;
+  std::optional<TimePoint> deadline;
+  const auto start_wait = [&] {
+    if (!deadline) deadline = context_.runtime.get_time() + get_max_replay_wait(*replica, target);
+  };
   // Retention can advance during a wait, and the replay LSN with it.
-  for (std::optional<TimePoint> deadline; !refusal;) {
+  while (!refusal) {
     if (!range.is_known_readable(target.lsn) && !target.skips_range_check &&
         !std::exchange(is_range_checked, true)) [[unlikely]] {
+      start_wait();
       const Lsn replayed_lsn = replica->get_store()->get_position().lsn;
       CO_RETURN_IF_ERROR(co_await range.check_lsn(target.lsn, replayed_lsn));
       refusal = check_ownership(*replica, target, keys);
@@ -280,10 +344,7 @@ Task<Result<ReadService::Admission>> ReadService::admit(const ReadTarget& target
                            "the memory budget is exceeded with request_count={} in progress",
                            tasks_.get_task_count());
     }
-    Duration max_wait = std::min<Duration>(kMaxReplayWait, target.max_replay_wait_ms * 1ms);
-    // The client repeats such a read with no wait left, and would otherwise poll.
-    if (max_wait == 0s && !target.is_hedge && replica->is_in_first_catch_up()) max_wait = 1s;
-    if (!deadline) deadline = context_.runtime.get_time() + max_wait;
+    start_wait();
     get_metrics().waits.Increment();
     CO_RETURN_IF_ERROR(co_await replica->wait_until_decidable(target.lsn, replay_lsn, *deadline));
     is_range_checked = false;
@@ -310,6 +371,7 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   ShardReplica& replica = *std::get<ShardReplicaTable::ReplicaPtr>(admission);
   ReadSource source{replica, replica.get_store(), *channel, deadline};
   source.lsn = std::min(request.target.lsn, source.store->get_position().lsn);
+  source.is_delayed = was_delayed(context_.runtime, request.target, deadline);
   // The controller splits and replicates for the counted reads, which omit those of replay.
   if (!request.target.skips_range_check) replica.count_reads(request.keys.size());
   get_metrics().keys.Increment(static_cast<double>(request.keys.size()));
@@ -319,12 +381,19 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
     CO_RETURN_IF_ERROR(co_await replica.fetch_failures(request.keys));
   }
   const bool is_single = request.keys.size() == 1;
+  std::optional<Semaphore::Permit> fsm_permit;
+  if (has_fsm_key(request.keys) && !request.target.skips_range_check) [[unlikely]] {
+    CO_ASSIGN_OR_RETURN(Semaphore::Permit permit, co_await replica.get_database()
+                                                      .get_fsm_read_limiter(source.is_delayed)
+                                                      .acquire_permit(deadline));
+    fsm_permit.emplace(std::move(permit));
+  }
   ReplyLimiter::Reservation reservation;
   if (kReadsPages && !is_single) {
     CO_ASSIGN_OR_RETURN(reservation, co_await reply_limiter_.reserve_bytes(
                                          channel, request.keys.size() * kPageSize, deadline));
   }
-  const ReadScheduler::FlowId flow_id = get_flow_id(request);
+  const ReadScheduler::FlowId flow_id = get_flow_id(request, source);
   CO_ASSIGN_OR_RETURN(AdmissionQueue::Entry entry, scheduler_.admit_request(flow_id, deadline));
   std::optional slot =
       co_await scheduler_.wait_for_turn(flow_id, [&source, &request](size_t distance) {
@@ -340,10 +409,13 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   CO_RETURN_IF_ERROR(check_caller_waits(source, context_.runtime.get_time()));
   if (!is_single) {
     slot.reset();
-    CO_ASSIGN_OR_RETURN(
-        auto results, co_await canceller_.run_until(
-                          deadline, read_each_key(context_.runtime, scheduler_, source, request)));
-    co_return Response(std::move(results));
+    auto results = co_await canceller_.run_until(
+        deadline, read_each_key(context_.runtime, scheduler_, source, request));
+    if (results) co_return Response(std::move(*results));
+    if (results.error().code != ErrorCode::kUnavailable) co_return Failure(results.error());
+    // As the error of the request, this would tell the client to avoid the replica.
+    co_return Response(
+        std::vector<KeyResult<typename Request::Item>>(request.keys.size(), results.error()));
   }
   const PageKey& key = request.keys.front();
   std::vector<KeyResult<typename Request::Item>> results;
@@ -359,8 +431,9 @@ Task<Result<ListForksRequest::Response>> ReadService::list_forks(ListForksReques
   if (auto* refusal = std::get_if<Refusal>(&admission)) co_return Response(std::move(*refusal));
   const std::shared_ptr<ShardStore> store =
       std::get<ShardReplicaTable::ReplicaPtr>(admission)->get_store();
-  CO_ASSIGN_OR_RETURN(std::vector<ForkId> fork_ids, co_await store->list_forks(request.target.lsn));
-  co_return Response(std::move(fork_ids));
+  Result<std::vector<ForkId>> fork_ids = co_await store->list_forks(request.target.lsn);
+  if (!fork_ids) co_return Failure(make_read_error(std::move(fork_ids.error())));
+  co_return Response(std::move(*fork_ids));
 }
 
 }  // namespace pagestore

@@ -34,7 +34,7 @@ class ReadService {
   ReadScheduler scheduler_;
   const bool serves_above_cutover_;
   ReplyLimiter reply_limiter_;
-  ReadCanceller canceller_{context_.runtime};
+  ReadCanceller canceller_;
   bool (*is_short_of_memory_)();
   RpcHandlers handlers_{context_.endpoint};
   TaskGroup tasks_;

@@ -53,6 +53,7 @@ class ShardReplicaTable {
   [[nodiscard]] const absl::btree_map<ReplicaKey, ManifestPointer>& get_closed_shards() const {
     return closed_shards_;
   }
+  [[nodiscard]] Scheduler& get_scheduler() const { return context_.worker.runtime; }
 
  private:
   struct PackedRoute {

@@ -137,6 +137,12 @@ bool ShardReplica::can_decide(Lsn lsn, Lsn replay_lsn) const {
          (has_replayed(replay_lsn) && map_confirmer_.get_confirmed_lsn() >= lsn);
 }
 
+bool ShardReplica::is_in_first_catch_up() const {
+  if (!awaits_parent_) return !has_been_live_ && !source_address_.empty();
+  const ShardReplica* parent = find_local_parent();
+  return parent != nullptr && parent->is_in_first_catch_up();
+}
+
 void ShardReplica::wake_readers() {
   const uint64_t map_version = database_->get_map().version;
   const bool has_new_map = std::exchange(announced_map_version_, map_version) != map_version;
@@ -146,6 +152,8 @@ void ShardReplica::wake_readers() {
 }
 
 Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoint deadline) {
+  std::optional<Future<bool>> is_beyond_log;
+  TaskGroup tasks;
   while (!can_decide(lsn, replay_lsn)) {
     if (is_stopped_) {
       co_return make_error(ErrorCode::kUnavailable, "shard_id={} has left this server", shard_id_);
@@ -155,6 +163,10 @@ Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoi
                            "this secondary of shard_id={} has dropped its tail for lack of memory",
                            shard_id_);
     }
+    if (!has_been_live_ && !is_beyond_log) {
+      is_beyond_log =
+          start_task(context_.worker.runtime, tasks, map_confirmer_.is_beyond_log(lsn, deadline));
+    }
     ++waiting_read_count_;
     const absl::Cleanup end_wait = [this] { --waiting_read_count_; };
     sources_.record_waiting_read();
@@ -162,10 +174,9 @@ Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoi
         co_await (has_replayed(replay_lsn) ? map_confirmer_.wait_until(lsn, deadline)
                                            : waiters_.wait_until(replay_lsn, deadline));
     if (!is_notified && !can_decide(lsn, replay_lsn)) {
-      // A replica that is still starting cannot tell whether the log has lsn, so the client
-      // retries.
+      const bool is_outage = is_in_first_catch_up() && !(is_beyond_log && co_await *is_beyond_log);
       co_return make_error(
-          is_in_first_catch_up() ? ErrorCode::kUnavailable : ErrorCode::kTimeout,
+          is_outage ? ErrorCode::kUnavailable : ErrorCode::kTimeout,
           "shard_id={} has replayed up to lsn={}, and did not reach lsn={} in time", shard_id_,
           store_->get_position().lsn, lsn);
     }
@@ -462,13 +473,7 @@ ShardStatus ShardReplica::get_status() const {
 
 Task<Status> ShardReplica::apply_dependent_pieces(PageKey key, std::span<const Piece> pieces,
                                                   Lsn lsn, ReadOptions options, Value& value) {
-  Status status =
-      co_await apply_fsm_pieces({database_->get_client(), options}, key, pieces, lsn, value);
-  // This shard has replayed lsn, so a slow heap owner will reach it too, and the client can retry.
-  if (!status && status.error().code == ErrorCode::kTimeout) {
-    status.error().code = ErrorCode::kUnavailable;
-  }
-  co_return status;
+  return apply_fsm_pieces({database_->get_client(), options}, key, pieces, lsn, value);
 }
 
 Task<Status> ShardReplica::replay_log(uint64_t first_index, uint64_t last_index,

@@ -56,7 +56,8 @@ class ShardReplica : private ShardStoreHost {
   // shard can never own lsn. Only then does get_info().owns_lsn(lsn) decide between answering and
   // refusing.
   [[nodiscard]] bool can_decide(Lsn lsn, Lsn replay_lsn) const;
-  // Returns kTimeout at deadline.
+  // Returns kTimeout at deadline. A replica is not in service before its first catch-up has ended,
+  // so it returns kUnavailable instead, unless the log ends below lsn.
   Task<Status> wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoint deadline);
 
   // As in QuarantineExchange.
@@ -89,8 +90,10 @@ class ShardReplica : private ShardStoreHost {
   [[nodiscard]] uint64_t get_read_count() const { return read_count_; }
   [[nodiscard]] uint64_t get_ingested_bytes() const { return ingested_bytes_; }
   [[nodiscard]] uint64_t get_publication_count() const { return publication_count_; }
-  [[nodiscard]] bool is_in_first_catch_up() const {
-    return !has_been_live_ && !source_address_.empty();
+  [[nodiscard]] bool is_in_first_catch_up() const;
+  // Returns true during the first catch-up, if the log is known to have lsn.
+  [[nodiscard]] bool is_recovering_to(Lsn lsn) const {
+    return is_in_first_catch_up() && lsn <= map_confirmer_.get_confirmed_lsn();
   }
 
  private:

@@ -103,6 +103,8 @@ bool SourceSelector::accepts_referral(const LogMember& source) {
 }
 
 void SourceSelector::record_failure(const Address& address) {
+  // Every member of a new log refuses until the first commit, of which the leader learns first.
+  if (!database_.get_route().log.is_created && is_leader(address)) return;
   avoid_address(address, kFailureAvoidanceDuration);
 }
 

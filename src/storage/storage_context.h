@@ -7,6 +7,7 @@
 #include "storage/cache/cache_trimmer.h"
 #include "storage/cache/disk_cache.h"
 #include "storage/fsm/fsm_resolver.h"
+#include "storage/read/chain_budget.h"
 #include "storage/read/device_read_budget.h"
 #include "storage/read/mutex_table.h"
 #include "storage/read/recent_reads.h"
@@ -85,6 +86,7 @@ class StorageContext {
   using StoreKeyMutexes = MutexTable<std::pair<uint64_t, PageKey>>;
   StoreKeyMutexes replay_mutexes{runtime};
   StoreKeyMutexes slot_group_mutexes{runtime};
+  ChainBudget chain_budget{runtime, options.chain_buffer_bytes};
   // Each is held for one batch of heap pages. A background batch holds both.
   Semaphore fsm_replay_permits{runtime, 4};
   Semaphore background_replay_permits{runtime, 1};

@@ -66,8 +66,10 @@ class LayeredEngine final : public StorageEngine {
   [[nodiscard]] double get_compaction_pressure(const ShardStore& store) const override {
     const double factor = static_cast<double>(get_state(store).get_layers()->layers.size()) /
                           context_.options.max_layer_count;
-    return kMaxCompactionPressure *
-           std::clamp((factor - kMinDebtFactor) / (kMaxDebtFactor - kMinDebtFactor), 0.0, 1.0);
+    const double debt =
+        std::clamp((factor - kMinDebtFactor) / (kMaxDebtFactor - kMinDebtFactor), 0.0, 1.0);
+    const auto& miss_queue = get_state(store).reader.miss_queue;
+    return kMaxCompactionPressure * std::max(debt, miss_queue ? miss_queue->get_pressure() : 0);
   }
 
  private:

@@ -45,6 +45,8 @@ struct StorageMetrics {
   Counter& publications = get_counter("storage_publications_total", "Published pointers.");
   Counter& dropped_tails = get_counter("storage_dropped_tails_total",
                                        "Rewinds of secondaries whose memory a primary needed.");
+  Counter& write_buffer_visits = get_counter("storage_write_buffer_visits_total",
+                                             "Stores examined for a flush under memory pressure.");
   Counter& background_failures =
       get_counter("storage_background_failures_total", "Failed flushes, merges and publications.");
   Gauge& quarantine_entries = get_gauge("storage_quarantine_entries",

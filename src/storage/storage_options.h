@@ -18,6 +18,9 @@ struct StorageOptions {
   size_t fsm_index_bytes = 64 * kMiB;     // Outlines of heap pages.
   size_t write_buffer_bytes = 256 * kMiB;
   size_t reply_buffer_bytes = 64 * kMiB;  // Replies of several pages that are being built or sent.
+  size_t chain_buffer_bytes = 64 * kMiB;  // Blocks and pieces that reads are gathering.
+  // Requests whose reads have started. Below the limit of one connection, which would stop reading.
+  size_t max_running_read_count = 8192;
   // Returns true while the process is about to exceed its memory budget.
   bool (*is_short_of_memory)() = [] { return false; };
   uint64_t disk_cache_bytes = 32 * kGiB;

@@ -9,8 +9,11 @@
 namespace pagestore::storage {
 namespace {
 
-constexpr Duration kMaxDroppedTailDuration = 30s;
 constexpr Duration kReingestionPollInterval = 5ms;
+// A secondary whose tail does not fit would otherwise read the log again after each manifest.
+constexpr Duration kFirstResumeBackoff = 500ms;
+constexpr int kMaxRepeatedDropCount = 4;
+constexpr Duration kMinUsefulTailLifetime = 3s;
 constexpr int kLoadAttemptCount = 4;
 
 template <typename Entry>
@@ -312,6 +315,27 @@ Task<Result<ValuePtr>> StoreState::read_value(PageKey key, Lsn lsn, TimePoint de
       return return_value(std::move(value));
     }
   }
+  const MissQueue* const queue = reader.miss_queue.get();
+  if (queue != nullptr && queue->must_wait() && !is_dependent(key) &&
+      needs_stored_layers(key, lsn)) {
+    return reconstruct_in_turn(key, lsn, deadline);
+  }
+  return reconstruct_value(key, lsn, deadline);
+}
+
+bool StoreState::needs_stored_layers(const PageKey& key, Lsn lsn) {
+  const Lsn cached_lsn = reader.find_cached_lsn(*get_layers(), key, lsn);
+  return std::ranges::any_of(get_layers()->layers, [&](const StoredLayerEntry& entry) {
+    return entry.overlaps(cached_lsn, lsn);
+  });
+}
+
+Task<Result<ValuePtr>> StoreState::reconstruct_in_turn(PageKey key, Lsn lsn, TimePoint deadline) {
+  CO_RETURN_IF_ERROR(co_await reader.miss_queue->wait_for_turn(deadline));
+  co_return co_await reconstruct_value(key, lsn, deadline);
+}
+
+Task<Result<ValuePtr>> StoreState::reconstruct_value(PageKey key, Lsn lsn, TimePoint deadline) {
   return read_layers<ValuePtr>(
       [this, key, lsn, deadline](const LayerSet& layers) {
         if (lsn > get_position().lsn) return refuse_future_lsn<ValuePtr>(lsn);
@@ -394,8 +418,9 @@ Task<Status> StoreState::adopt_pointer(ManifestPointer newer) {
     CO_ASSIGN_OR_RETURN(layers, std::move(loaded));
     if (!versions.is_outdated_by(newer)) co_return {};
   }
-  if (newer.position.index > get_position().index && !context.write_buffer.is_nearly_full()) {
-    resume_time_ = {};
+  if (newer.position.index > get_position().index && !context.write_buffer.is_nearly_full() &&
+      context.runtime.get_time() >= get_earliest_resume_time()) {
+    awaits_manifest_ = false;
   }
   if (versions.adopt_pointer(std::move(newer), std::move(layers))) {
     finish_rewind("the published position has decreased");
@@ -421,12 +446,21 @@ void StoreState::rewind_to_pointer() {
   finish_rewind("unpublished data is damaged");
 }
 
+TimePoint StoreState::get_earliest_resume_time() const {
+  return drop_time_ + kFirstResumeBackoff * ((1 << repeated_drop_count_) - 1);
+}
+
 void StoreState::drop_tail() {
   log_info("secondary_tail_dropped", {{"database_id", static_cast<uint64_t>(identity.database_id)},
                                       {"shard_id", static_cast<uint64_t>(identity.shard_id)},
                                       {"byte_count", buffered_bytes_}});
   context.metrics.dropped_tails.Increment();
-  resume_time_ = context.runtime.get_time() + kMaxDroppedTailDuration;
+  const TimePoint now = context.runtime.get_time();
+  const bool is_repeated = now < get_earliest_resume_time() + kMinUsefulTailLifetime;
+  repeated_drop_count_ =
+      is_repeated ? std::min(repeated_drop_count_ + 1, kMaxRepeatedDropCount) : 0;
+  drop_time_ = now;
+  awaits_manifest_ = true;
   versions.drop_tail();
   notify_change();
   host.on_rewind();

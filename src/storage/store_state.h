@@ -34,6 +34,8 @@ class StoreState {
   template <typename T, typename Read>
   Task<Result<T>> read_layers(Read read, bool omits_memory_layers = false);
   Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn, TimePoint deadline = kNoDeadline);
+  // Returns false if the page cache and the in-memory layers suffice for read_value.
+  [[nodiscard]] bool needs_stored_layers(const PageKey& key, Lsn lsn);
   template <typename T>
   Task<Result<T>> refuse_future_lsn(Lsn lsn) const {
     co_return make_error(ErrorCode::kUnavailable, "LSN is not ingested: lsn={} position={}", lsn,
@@ -80,8 +82,8 @@ class StoreState {
   void drop_tail();
   // As in ShardStore.
   [[nodiscard]] bool is_tail_dropped() const {
-    return resume_time_ != TimePoint() && !versions.is_primary() &&
-           context.runtime.get_time() < resume_time_;
+    return awaits_manifest_ && !versions.is_primary() &&
+           context.runtime.get_time() < drop_time_ + kMaxDroppedTailDuration;
   }
   // Wakes the waiters of `changed` and lets the store start background tasks.
   void notify_change();
@@ -112,6 +114,12 @@ class StoreState {
   size_t running_job_count = 0;      // Of tasks that need the manifest to stay loaded.
 
  private:
+  static constexpr Duration kMaxDroppedTailDuration = 30s;
+
+  // Returns the time from which a new manifest ends the effect of drop_tail.
+  [[nodiscard]] TimePoint get_earliest_resume_time() const;
+  Task<Result<ValuePtr>> reconstruct_value(PageKey key, Lsn lsn, TimePoint deadline);
+  Task<Result<ValuePtr>> reconstruct_in_turn(PageKey key, Lsn lsn, TimePoint deadline);
   // Returns true if a read of `layers` that has failed with error should run again.
   Task<Result<bool>> prepare_retry(LayerSetPtr layers, Error error, TimePoint repair_deadline);
   // A client retries kUnavailable until its deadline, and then reports no cause.
@@ -141,7 +149,9 @@ class StoreState {
   uint64_t store_id_;
   size_t buffered_bytes_ = 0;
   uint64_t stored_bytes_ = 0;
-  TimePoint resume_time_;  // Ends the effect of drop_tail, unless a new manifest does so earlier.
+  TimePoint drop_time_ = TimePoint::min();
+  bool awaits_manifest_ = false;  // To end the effect of drop_tail before kMaxDroppedTailDuration.
+  uint8_t repeated_drop_count_ = 0;
   bool is_idle_timer_running_ = false;
   Semaphore load_mutex_;
   Timer idle_timer_;

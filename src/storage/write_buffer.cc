@@ -10,6 +10,8 @@ namespace {
 // Between two passes over the stores. Up to kMaxUnpacedStoreCount are checked after each batch.
 constexpr Duration kCheckInterval = 5ms;
 constexpr size_t kMaxUnpacedStoreCount = 16;
+// Added for each store. A pass takes about a twentieth of this, so it cannot saturate the loop.
+constexpr Duration kCheckIntervalPerStore = 10us;
 
 struct StoreBytes {
   StoreState* store = nullptr;
@@ -63,19 +65,21 @@ double WriteBuffer::get_pressure() const {
 void WriteBuffer::relieve_pressure(const StoreState& store) {
   if (!is_nearly_full()) return;
   const TimePoint now = scheduler_.get_time();
+  const Duration interval = kCheckInterval + kCheckIntervalPerStore * std::ssize(stores_);
   if (now >= next_freeze_time_ || stores_.size() <= kMaxUnpacedStoreCount) {
-    next_freeze_time_ = now + kCheckInterval;
+    next_freeze_time_ = now + interval;
     freeze_layers();
   }
   // A rewind restarts its replica's stream, so it does not run within the dispatch of a frame.
   if (store.versions.is_primary() && used_bytes_ > options_.write_buffer_bytes / 16 * 15 &&
       now >= next_drop_time_) {
-    next_drop_time_ = now + kCheckInterval;
+    next_drop_time_ = now + interval;
     drop_timer_.start(0s, [this] { drop_secondary_tails(); });
   }
 }
 
 void WriteBuffer::freeze_layers() {
+  metrics_.write_buffer_visits.Increment(static_cast<double>(stores_.size()));
   std::vector<StoreBytes> active_layers;
   size_t unflushable_bytes = get_retired_bytes();
   for (const auto& [store_id, store] : stores_) {

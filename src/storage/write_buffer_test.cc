@@ -76,6 +76,20 @@ TEST_F(WriteBufferTest, SecondaryDropsItsTailBeforePrimaryIsSlowedAndThenFollows
   expect_values(secondary, kPageCount);
 }
 
+TEST_F(WriteBufferTest, SecondaryWhoseTailNeverFitsRetriesWithBackoff) {
+  const TestReplica& primary = cluster.add_primary();
+  const TestReplica& secondary = cluster.add_replica();
+  auto& state = const_cast<StoreState&>(static_cast<LayeredStore&>(*secondary.store).get_state());
+  write_pages(kPageCount, 1);
+  for (int round = 0; round < 200; ++round) {
+    append_without_waiting(1);
+    if (!state.is_tail_dropped()) state.drop_tail();
+  }
+  ASSERT_GT(primary.store->get_pointer().position.index, 190);
+  EXPECT_GE(dropped_tails.get_value(), 4);
+  EXPECT_LE(dropped_tails.get_value(), 7);
+}
+
 TEST_F(WriteBufferTest, PromotedSecondaryIngestsItsDroppedTailAgain) {
   const TestReplica& primary = cluster.add_primary(1, kLeftRange);
   TestReplica& secondary = cluster.add_replica(2, kRightRange, &primary.node);
@@ -157,6 +171,17 @@ TEST_F(WriteBufferTest, CompactionPressureRisesWithLayerCountAndEndsAfterCompact
   hook.reset();
   run_for(10s);
   EXPECT_EQ(replica.engine->get_compaction_pressure(*replica.store), 0);
+}
+
+TEST_F(WriteBufferTest, PassesOverManyStoresHaveBoundedRate) {
+  const ScopedTestHook hook("hold.storage.flush");
+  TestReplica& first = cluster.add_primary(1);
+  for (uint32_t number = 2; number <= 2000; ++number) cluster.add_primary(number, {}, &first.node);
+  write_pages(1, 1);
+  const CounterIncrease visits(metrics.write_buffer_visits);
+  write_deltas(make_key(0), 100);  // In 100 ms.
+  EXPECT_GT(visits.get_value(), 0);
+  EXPECT_LE(visits.get_value(), 12'000);
 }
 
 bool is_short_of_memory = false;

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import pytest
 from pagestore import Client, Credentials, Fork, PageKey, PagestoreError, Relation, parse_lsn
+from pagestore.messages import WalChunk
 
 from tests.support.cluster import BUILD_DIRECTORY, wait_until
 
@@ -126,6 +127,38 @@ def test_calls_end_by_their_deadline(replicated, open_reader):
             time.sleep(1)
             cluster.resume_node(*names)
             assert pending_read.result() == "ok"
+
+
+def test_future_lsn_is_refused_in_time_when_secondary_is_down(replicated, open_reader):
+    cluster, names, lsn = replicated
+    with open_reader(cluster, 30) as read_page:
+        assert read_page(lsn) == "ok"
+        cluster.kill_node(names[1])
+        outcome, seconds = measure_call(read_page, lsn + 8)
+        assert "did not reach" in outcome
+        assert seconds < 5 + SLACK_SECONDS
+
+
+def test_other_python_calls_end_by_their_deadline_with_their_cause(replicated):
+    cluster, _, lsn = replicated
+    credentials = Credentials.load_directory(cluster.directory / "credentials")
+    with Client(list_seeds(cluster), credentials, retry_seconds=2) as client:
+        database = client.open_database("db")
+        writer = database.open_writer()
+        leader_address = database.get_route().get_leader_address()
+        (controller,) = cluster.list_nodes("controller")
+        log_names = [node.name for node in cluster.list_nodes("log-server")]
+        pause_nodes(cluster, controller.name, *log_names)
+        for call, address in [
+            (lambda: writer.append(WalChunk(lsn, bytes(8), b"")), leader_address),
+            (database.get_commit_lsn, leader_address),
+            # The shard servers among the seeds answer that they lack the role for this.
+            (client.list_databases, controller.address),
+        ]:
+            start_time = time.monotonic()
+            with pytest.raises(PagestoreError, match=address):
+                call()
+            assert time.monotonic() - start_time < 2 + SLACK_SECONDS
 
 
 def test_silent_servers_are_passed_over(replicated, open_reader):

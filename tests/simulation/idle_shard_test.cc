@@ -20,11 +20,12 @@ class IdleShardTest : public SmallClusterFixture {
  protected:
   IdleShardTest() { start_cluster(); }
 
-  void create_closed_database(uint64_t retention_seconds = 86'400) {
+  void create_closed_database(uint64_t retention_seconds = 86'400,
+                              uint32_t shard_count = kShardCount) {
     database =
         simulator
             .run_task(client->create_database(
-                {.name = "a", .shard_count = kShardCount, .retention_seconds = retention_seconds}))
+                {.name = "a", .shard_count = shard_count, .retention_seconds = retention_seconds}))
             .value();
     writer = simulator.run_task(database->open_writer()).value();
     ASSERT_TRUE(simulator.run_task(writer->append(ImportEnd{wal_writer.get_cursor()})));
@@ -92,6 +93,22 @@ TEST_F(IdleShardTest, LongTailOpensShardsWhichFlushBeforeTheyClose) {
     if (server.get_node().get_name().starts_with("log")) server.crash(CrashKind::kProcessKill);
   }
   expect_current_size();
+}
+
+TEST_F(IdleShardTest, QueuedFlushIsDroppedWhenDatabaseResumes) {
+  create_closed_database(86'400, /*shard_count=*/64);
+  append_entries(kLongTailEntryCount);
+  ASSERT_TRUE(simulator.run_until([&] { return count_pointers() > 0; }));
+  append_entries(1);
+  simulator.run_for(10s);
+  EXPECT_LE(count_pointers(), 16);  // Eight flushes run at a time.
+}
+
+TEST_F(IdleShardTest, StreamsOfNewDatabaseStartAtLogLeader) {
+  const Counter& moves = get_counter("shard_stream_moves_total", "");
+  const double initial_move_count = moves.Value();
+  create_closed_database();
+  EXPECT_EQ(moves.Value(), initial_move_count);
 }
 
 TEST_F(IdleShardTest, WatchFollowsNewLogLeader) {

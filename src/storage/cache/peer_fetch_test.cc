@@ -13,11 +13,16 @@ struct EnginePeer final : PeerSource {
   Task<Result<Buffer>> read_range(ReadCachedRangeRequest request, bool /*is_urgent*/) override {
     CO_ASSIGN_OR_RETURN(Buffer bytes, co_await engine->read_cached_range(std::move(request)));
     if (is_corrupt) bytes = Buffer::copy_from(std::vector<uint8_t>(bytes.size(), 1));
+    if (delay > 0s) co_await sleep_for(*scheduler, delay);
+    total_delay += delay;
     co_return bytes;
   }
 
   StorageEngine* engine = nullptr;
   bool is_corrupt = false;
+  Scheduler* scheduler = nullptr;
+  Duration delay{};
+  Duration total_delay{};
 };
 
 class PeerFetchTest : public StoreFixture {
@@ -44,6 +49,17 @@ TEST_F(PeerFetchTest, BlocksOfPeerNeedNoObjectStore) {
   expect_values(add_secondary(), kPageCount);
   ASSERT_TRUE(cluster.simulator.run_task(add_secondary().store->prefetch_layers()));
   EXPECT_EQ(fetched_bytes.get_value(), 0);
+}
+
+TEST_F(PeerFetchTest, PrefetchLeavesMostOfASlowLinkIdle) {
+  TestReplica& secondary = add_secondary();
+  peer.scheduler = &secondary.node.get_runtime();
+  peer.delay = 20ms;
+  const TimePoint start_time = peer.scheduler->get_time();
+
+  ASSERT_TRUE(cluster.simulator.run_task(secondary.store->prefetch_layers()));
+  EXPECT_GT(peer.total_delay, 0s);
+  EXPECT_LE(4 * peer.total_delay, peer.scheduler->get_time() - start_time);
 }
 
 TEST_F(PeerFetchTest, ObjectStoreSuppliesWhatPeerLacks) {

@@ -249,6 +249,25 @@ TEST_F(FsmEntriesTest, BackgroundLoadsOutlinesAfterRestart) {
   EXPECT_EQ(check_all_groups(primary), 0);
 }
 
+TEST_F(FsmEntriesTest, ReplaysBelowTheLastFlushLoadOutlinesToo) {
+  TestReplica& primary = cluster.add_primary();
+  append_wal_gradually(100);
+  flush(primary);
+  restart(primary);
+  append_wal(30);
+  flush(primary);
+  ASSERT_GT(count_unresolved_entries(), 0);
+  restart(primary);
+  append_wal(1);
+  const double old_replay_count = check_all_groups(primary);
+  run_for(1s);
+  const CounterIncrease replays(metrics.replayed_fsm_lookups);
+  append_wal(30);
+  run_for(1s);
+  EXPECT_LT(replays.get_value(), old_replay_count / 4);  // A few pages change for the first time.
+  EXPECT_EQ(check_all_groups(primary), 0);
+}
+
 TEST_F(FsmEntriesTest, RetentionDropsEntriesAndKeepsLaterOnes) {
   TestReplica& primary = cluster.add_primary();
   append_wal_gradually(300);

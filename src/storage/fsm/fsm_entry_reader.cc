@@ -48,6 +48,8 @@ Task<Status> collect_from_files(StorageContext& context, const LayerSet& layers,
   std::vector<Task<Result<LayerVersions>>> reads;
   for (auto entry = layers.layers.rbegin(); entry != layers.layers.rend(); ++entry) {
     if (!entry->overlaps(window.range.after_lsn, query.lsn)) continue;
+    if (std::ranges::count(window.read_layers, entry->layer.get()) > 0) continue;
+    window.read_layers.push_back(entry->layer.get());
     context.metrics.layer_probes.Increment();
     if (!find_cached_leaf(context, *entry->layer, query).may_have_key(query)) continue;
     query.after_lsn = std::max(window.range.after_lsn, entry->covered_lsn);
@@ -83,7 +85,8 @@ void finish_window(const LayerSet& layers, EntryWindow& window) {
 }
 
 Task<Result<EntryWindow>> collect_window(StoreState& state, const LayerSet& layers,
-                                         GroupRange range) {
+                                         GroupRange range,
+                                         std::span<const Layer* const> skipped_layers) {
   const KeyQuery query{
       .key = make_group_layer_key(range.group, state.identity.stripe_size_pages),
       .key_hash = compute_key_hash(range.group),
@@ -94,34 +97,44 @@ Task<Result<EntryWindow>> collect_window(StoreState& state, const LayerSet& laye
   EntryWindow window{.range = range, .is_listed = range.lsn > unlisted_lsn};
   if (!window.is_listed) co_return window;
   window.range.after_lsn = std::max(range.after_lsn, unlisted_lsn);
+  window.read_layers.assign(skipped_layers.begin(), skipped_layers.end());
   collect_from_memory(layers, query.max_piece_count, window);
   CO_RETURN_IF_ERROR(co_await collect_from_files(state.context, layers, query, window));
   finish_window(layers, window);
   co_return window;
 }
 
-}  // namespace
-
-Task<Result<EntryWindow>> read_entry_window(StoreState& state, GroupRange range) {
-  return state.read_layers<EntryWindow>([&state, range](const LayerSet& layers) {
+Task<Result<EntryWindow>> read_window(StoreState& state, GroupRange range,
+                                      std::span<const Layer* const> skipped_layers) {
+  return state.read_layers<EntryWindow>([&state, range, skipped_layers](const LayerSet& layers) {
     if (range.lsn > state.get_position().lsn) {
       return state.refuse_future_lsn<EntryWindow>(range.lsn);
     }
-    return collect_window(state, layers, range);
+    return collect_window(state, layers, range, skipped_layers);
   });
+}
+
+}  // namespace
+
+Task<Result<EntryWindow>> read_entry_window(StoreState& state, GroupRange range) {
+  return read_window(state, range, {});
 }
 
 Task<Status> refresh_entry_window(StoreState& state, EntryWindow& window) {
   // A merge can have joined entries that are too many for one window.
   GroupRange range = window.range;
   for (auto entry = window.entries.begin(); range.lsn > range.after_lsn;) {
-    CO_ASSIGN_OR_RETURN(const EntryWindow current, co_await read_entry_window(state, range));
+    CO_ASSIGN_OR_RETURN(const EntryWindow current,
+                        co_await read_window(state, range, window.read_layers));
     for (const FsmEntry& current_entry : current.entries) {
       while (entry != window.entries.end() && entry->lsn > current_entry.lsn) ++entry;
       if (entry != window.entries.end() && entry->lsn == current_entry.lsn &&
           !entry->is_resolved()) {
         entry->outcome = current_entry.outcome;
       }
+    }
+    if (range.lsn == window.range.lsn && current.range.after_lsn == range.after_lsn) {
+      window.read_layers = current.read_layers;
     }
     range.lsn = current.range.after_lsn;
   }

@@ -13,13 +13,15 @@ struct EntryWindow {
   // All those of range, newest first. The entries of a page that has failed a check are unresolved
   // from the failure onwards, so that replay decides whether they may be used.
   std::vector<FsmEntry> entries;
+  // The stored layers that entries reflect. They may have been destroyed.
+  std::vector<const Layer*> read_layers;
 };
 
 // Returns a window that ends at range.lsn. It starts above range.after_lsn if the range has many
 // entries or is only partly listed.
 Task<Result<EntryWindow>> read_entry_window(StoreState& state, GroupRange range);
 
-// Adds to window the outcomes that have been resolved since it was read.
+// Adds to window the outcomes that have been resolved since it was read. Reads only new layers.
 Task<Status> refresh_entry_window(StoreState& state, EntryWindow& window);
 
 // Returns true if a version of key up to lsn has failed a check, even if a later one is readable.

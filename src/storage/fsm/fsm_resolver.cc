@@ -13,6 +13,8 @@ constexpr Duration kMaxQueueDuration = 500ms;
 constexpr size_t kMinChangeBytes = 2 * kKiB;
 // If the thread pool falls this far behind, and by half the table's capacity, the table is emptied.
 constexpr size_t kMinQueueLimitBytes = 32 * kMiB;
+constexpr size_t kRequestTagCount = 65536;
+constexpr Duration kRequestInterval = 20s;
 
 Counter& overflow_counter =
     get_counter("storage_fsm_index_overflows_total",
@@ -82,6 +84,14 @@ void FsmResolver::add_page(uint64_t store_id, const LogPosition& position, Repla
     if (!table.add_page(store_id, page.key, std::move(page.outline))) return;
     for (const Piece& piece : page.copy_later_pieces()) table.apply_piece(store_id, piece);
   });
+}
+
+bool FsmResolver::take_outline_request(uint64_t store_id, const PageKey& key) {
+  request_tags_.resize(kRequestTagCount);
+  const uint64_t hash = mix_bits(compute_key_hash(key) + store_id);
+  const auto tag = static_cast<uint32_t>((hash >> 32) + scheduler_.get_time().time_since_epoch() /
+                                                            kRequestInterval);
+  return std::exchange(request_tags_[hash % kRequestTagCount], tag) != tag;
 }
 
 void FsmResolver::remove_page(uint64_t store_id, const PageKey& key) {

@@ -49,6 +49,8 @@ class FsmResolver {
 
   // Returns when the store's pieces up to lsn are applied. That needs neither I/O nor other shards.
   Task<> wait_until_applied(uint64_t store_id, Lsn lsn);
+  // Returns false if it has returned true for this page in the last few seconds.
+  [[nodiscard]] bool take_outline_request(uint64_t store_id, const PageKey& key);
 
  private:
   // The lowest and highest LSN of the unresolved entries, by store ID and group.
@@ -74,6 +76,7 @@ class FsmResolver {
   absl::flat_hash_map<uint64_t, Listener> listeners_;
   uint64_t started_job_count_ = 0;
   uint64_t finished_job_count_ = 0;
+  std::vector<uint32_t> request_tags_;  // Direct-mapped, and empty until the first request.
   Signal job_finished_;
   Timer job_timer_;
   TaskGroup tasks_;

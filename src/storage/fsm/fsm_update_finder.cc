@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kPagesPerReplay = 64;
 // Limits a worker's background replay to about 10,000 pages a second.
 constexpr Duration kPausePerBackgroundPage = 50us;
+constexpr Duration kLongTurnWait = 50ms;
 
 using SlotSet = std::bitset<postgres::kSlotsPerFsmPage>;
 
@@ -110,10 +111,18 @@ class GroupSearch {
     co_await state_.context.fsm_resolver.wait_until_applied(state_.get_store_id(),
                                                             window.range.lsn);
     CO_RETURN_IF_ERROR(co_await refresh_entry_window(state_, window));
-    while (!find_unresolved_versions(window).empty()) {
+    for (bool has_yielded = false; !find_unresolved_versions(window).empty();) {
       ReplayTurn turn;
+      const TimePoint wait_start_time = state_.context.runtime.get_time();
       co_await begin_turn(turn);
+      // After a long wait the refresh reads new layers. Under the lock, that would keep the wait of
+      // every later search as long.
+      const bool yields_turn = !has_yielded && !is_background_ &&
+                               state_.context.runtime.get_time() - wait_start_time > kLongTurnWait;
+      if (yields_turn) turn.lock.reset();
       CO_RETURN_IF_ERROR(co_await refresh_entry_window(state_, window));
+      has_yielded = yields_turn;
+      if (yields_turn) continue;
       const std::vector<PageVersion> versions = find_unresolved_versions(window);
       if (versions.empty()) break;
       const auto results = co_await replay_versions(versions);

@@ -17,9 +17,11 @@ struct ReplayJob {
   std::vector<MemoryLayerEntry> payload_owners;
   QuarantinePtr quarantine;
   std::optional<FsmResolver::ReplayedPage> continuation;
+  bool is_for_outline = false;  // Its LSN is the store's position when it is loaded.
   bool is_loaded = false;
   std::optional<ReplayedUpdates> result;
   postgres::HeapOutline outline;
+  Lsn outline_lsn = version.lsn;
   std::vector<FsmEntry> entries;  // Of the chain and of the continuation.
 };
 
@@ -35,13 +37,17 @@ ReplayedUpdates make_result(std::vector<FsmUpdate> updates, Lsn base_lsn, const 
 void resolve_later_entries(ReplayJob& job, OutlineTable& table) {
   constexpr uint64_t kStoreId = 0;
   if (!job.continuation || !table.add_page(kStoreId, job.version.key, job.outline)) return;
-  for (const Piece& piece : job.continuation->copy_later_pieces()) {
+  const std::vector<Piece> pieces = job.continuation->copy_later_pieces();
+  for (const Piece& piece : pieces) {
     const FsmOutcome outcome = table.apply_piece(kStoreId, piece);
     if (outcome != FsmOutcome::kUnresolved && has_fsm_entry(piece)) {
       job.entries.push_back({piece.lsn, piece.key.block, outcome});
     }
   }
-  table.remove_page(kStoreId, job.version.key);
+  postgres::HeapOutline outline = table.remove_page(kStoreId, job.version.key);
+  if (outline.is_empty() || pieces.empty()) return;
+  job.outline = std::move(outline);
+  job.outline_lsn = pieces.back().lsn;
 }
 
 Status run_job(ReplayJob& job, OutlineTable& table) {
@@ -84,6 +90,7 @@ std::optional<FsmResolver::ReplayedPage> find_continuation(const StoreState& sta
 
 Task<Status> load_job(StoreState& state, ReplayJob& job) {
   co_await state.context.background_slicer.wait_for_turn();
+  if (job.is_for_outline) job.version.lsn = job.outline_lsn = state.get_position().lsn;
   const LayerSetPtr layers = state.get_layers();
   const auto& [key, lsn] = job.version;
   if (!layers->is_loaded || lsn > state.get_position().lsn) co_return {};
@@ -99,12 +106,26 @@ Task<Status> load_job(StoreState& state, ReplayJob& job) {
   co_return {};
 }
 
+// A version below the last flush leaves no outline. Lookups that lag by more than a flush would so
+// have to replay the page for each of its later changes too, and would never catch up.
+void add_outline_jobs(StoreState& state, std::span<const PageVersion> versions,
+                      std::vector<ReplayJob>& jobs) {
+  if (state.is_sealed || state.get_layers()->memory_layers.empty()) return;
+  for (const PageVersion& version : versions) {
+    if (!find_continuation(state, version) &&
+        state.context.fsm_resolver.take_outline_request(state.get_store_id(), version.key)) {
+      jobs.push_back({.version = version, .is_for_outline = true});
+    }
+  }
+}
+
 void keep_results(StoreState& state, ReplayJob& job) {
   const LayerSet& layers = *state.get_layers();
   if (has_failed_by(layers, job.version.key, kMaxLsn)) return;
   const PageKey group = get_slot_group(job.version.key, state.identity.stripe_size_pages);
   for (const FsmEntry& entry : job.entries) resolve_in_memory(layers, group, entry);
-  if (auto page = find_continuation(state, job.version); page && !job.outline.is_empty()) {
+  if (auto page = find_continuation(state, {job.version.key, job.outline_lsn});
+      page && !job.outline.is_empty()) {
     page->outline = std::move(job.outline);
     state.context.fsm_resolver.add_page(state.get_store_id(), state.get_position(),
                                         std::move(*page));
@@ -173,6 +194,7 @@ Task<std::vector<Result<ReplayedUpdates>>> replay_heap_pages(
   context.metrics.replayed_fsm_lookups.Increment(static_cast<double>(versions.size()));
   std::vector<ReplayJob> jobs;
   for (const PageVersion& version : versions) jobs.push_back({version});
+  add_outline_jobs(state, versions, jobs);
   {
     const Semaphore::Permit permit = co_await context.fsm_replay_permits.acquire();
     (void)co_await run_concurrently(context.runtime, jobs.size(), kConcurrentLoadCount,
@@ -188,8 +210,9 @@ Task<std::vector<Result<ReplayedUpdates>>> replay_heap_pages(
   std::vector<Result<ReplayedUpdates>> results;
   std::optional<Error> outage;  // Every further read would wait for it too.
   for (ReplayJob& job : jobs) {
+    if (job.result) keep_results(state, job);
+    if (job.is_for_outline) continue;
     if (job.result) {
-      keep_results(state, job);
       results.emplace_back(std::move(*job.result));
     } else if (outage) {
       results.emplace_back(Failure(*outage));

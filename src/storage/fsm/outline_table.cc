@@ -114,14 +114,15 @@ bool OutlineTable::add_page(uint64_t store_id, const PageKey& key, postgres::Hea
   return is_new;
 }
 
-void OutlineTable::remove_page(uint64_t store_id, const PageKey& key) {
+postgres::HeapOutline OutlineTable::remove_page(uint64_t store_id, const PageKey& key) {
   const auto store = stores_.find(store_id);
-  if (store == stores_.end()) return;
+  if (store == stores_.end()) return {};
   const auto relation = store->second.find(key.relation);
-  if (relation == store->second.end()) return;
-  if (const auto node = relation->second.extract(key.block)) {
-    byte_count_ -= node.mapped().get_byte_count();
-  }
+  if (relation == store->second.end()) return {};
+  const auto node = relation->second.extract(key.block);
+  if (!node) return {};
+  byte_count_ -= node.mapped().get_byte_count();
+  return std::move(node.mapped().outline);
 }
 
 void OutlineTable::remove_store(uint64_t store_id) {

@@ -20,7 +20,8 @@ class OutlineTable {
   // outline is the state of key before its next piece. Returns false, having changed nothing, if it
   // is empty or the table has the page.
   bool add_page(uint64_t store_id, const PageKey& key, postgres::HeapOutline outline);
-  void remove_page(uint64_t store_id, const PageKey& key);
+  // Returns the outline, which is empty if the table lacks the page.
+  postgres::HeapOutline remove_page(uint64_t store_id, const PageKey& key);
   void remove_store(uint64_t store_id);
   // Gives the parent's pages in range to the child.
   void move_pages(uint64_t parent_id, uint64_t child_id, HashRange range,

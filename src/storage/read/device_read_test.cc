@@ -1,8 +1,11 @@
 // The device reads that read-ahead, cached blocks and merges save.
 #include <numeric>
 
+#include "runtime/concurrency.h"
 #include "storage/read/device_read_budget.h"
+#include "storage/read/miss_queue.h"
 #include "storage/testing/store_fixture.h"
+#include "tests/hooks/hooks.h"
 
 namespace pagestore::storage::testing {
 namespace {
@@ -113,6 +116,66 @@ TEST_F(DeviceReadTest, LayersAreMergedOnceReadsHaveCostAsMuch) {
   const CounterIncrease probes(metrics.layer_probes);
   expect_values(replica, kPageCount);
   EXPECT_LE(probes.get_value(), kPageCount);
+}
+
+// Each page has a block of its own in each layer, and the cache holds almost nothing.
+class MissQueueTest : public StoreFixture {
+ protected:
+  static constexpr BlockNumber kMissCount = 1000;
+  static constexpr int kLayerCount = 4;
+
+  MissQueueTest()
+      : StoreFixture({.cache_directory = make_tiny_options().cache_directory,
+                      .page_cache_bytes = 4 * kPageSize,
+                      .uses_direct_io = true,
+                      .target_block_bytes = 1}) {
+    for (int layer_index = 0; layer_index < kLayerCount; ++layer_index) {
+      write_pages(kMissCount, 1);
+      flush(replica);
+    }
+    read(replica, make_key(0), get_last_lsn());
+    run_for(30s);  // For the reads of the verifier.
+  }
+
+  Task<Status> check_page(PageKey key) {
+    CO_ASSIGN_OR_RETURN(const ValuePtr value,
+                        co_await replica.store->read_value(key, get_last_lsn()));
+    co_return cluster.compare_with_model(key, get_last_lsn(), *value);
+  }
+  Future<Status> start_misses(Duration device_latency) {
+    replica.node.get_disk().get_faults() = {device_latency, device_latency};
+    return start_task(runtime, tasks,
+                      run_concurrently(runtime, kMissCount, kMissCount, [this](size_t block) {
+                        return check_page(make_key(block));
+                      }));
+  }
+  double get_pressure() { return replica.engine->get_compaction_pressure(*replica.store); }
+
+  const ScopedTestHook compaction_hold{"hold.storage.compaction"};
+  TestReplica& replica = cluster.add_primary();
+  Runtime& runtime = replica.node.get_runtime();
+  TaskGroup tasks;
+};
+
+TEST_F(MissQueueTest, BacklogBoundsDeviceReadsAndSlowsWriterUntilItEnds) {
+  const CounterIncrease block_reads(metrics.block_reads);
+  const Future<Status> misses = start_misses(5ms);
+  run_for(1ms);
+  EXPECT_NEAR(block_reads.get_value(), MissQueue::kMaxDeviceReadCount, kLayerCount);
+  EXPECT_EQ(get_pressure(), 0);
+  ASSERT_TRUE(cluster.simulator.run_until([&] { return misses.is_ready(); }));
+  EXPECT_TRUE(misses.operator co_await().await_resume());
+  EXPECT_GT(get_pressure(), 0.5);
+  run_for(2s);
+  EXPECT_EQ(get_pressure(), 0);
+}
+
+TEST_F(MissQueueTest, LongBacklogRefusesFurtherMisses) {
+  const Future<Status> misses = start_misses(1s);
+  run_for(MissQueue::kMaxDelay + 1ms);
+  const Result<ValuePtr> value = try_read(replica, make_key(kMissCount - 1), get_last_lsn());
+  ASSERT_FALSE(value);
+  EXPECT_EQ(value.error().code, ErrorCode::kOverloaded);
 }
 
 TEST(DeviceReadBudgetTest, DelaysOnlyTheReadsBeyondItsBurst) {

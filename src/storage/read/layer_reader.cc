@@ -6,11 +6,21 @@ namespace pagestore::storage {
 namespace {
 
 constexpr size_t kMaxBlocksPerRead = 8;
+// A query for fewer pieces reads one block at a time.
+constexpr size_t kMinMultiBlockPieceCount = 1024;
 // A read of blocks that takes less has come from the kernel's cache.
 constexpr Duration kMinDeviceReadDuration = 40us;
 // Decoding a cached block costs about this fraction of reading it from the device.
 constexpr size_t kCachedBlockCostDivisor = 4;
 constexpr double kMaxPrefetchedDiskShare = 0.9;
+// On a link below prefetch_bytes_per_second, these pauses leave 3/4 of the time to reads and
+// streams.
+constexpr int kPrefetchPauseFactor = 3;
+constexpr Duration kMaxPrefetchPause = 1s;
+
+bool charge_bytes(const KeyQuery& query, size_t byte_count) {
+  return query.account == nullptr || query.account->charge_bytes(byte_count);
+}
 
 // Returns the index of the file that would hold the key's last piece at or below query.lsn.
 std::optional<size_t> find_file(const Layer& layer, const KeyQuery& query) {
@@ -85,7 +95,9 @@ void skip_unselected(std::span<const IndexEntry>& entries, const KeySelection& s
 std::span<const IndexEntry> find_blocks(const IndexBlock& leaf, const KeyQuery& query) {
   const IndexEntry* const last = &leaf.find_entry(query.key, query.lsn);
   const IndexEntry* first = last;
-  while (query.max_piece_count == 0 && first != leaf.get_entries().data() &&
+  const bool needs_many_pieces =
+      query.max_piece_count == 0 || query.max_piece_count >= kMinMultiBlockPieceCount;
+  while (needs_many_pieces && first != leaf.get_entries().data() &&
          continues_chain(*first, query) &&
          static_cast<size_t>(last - first) + 1 < kMaxBlocksPerRead) {
     --first;
@@ -156,12 +168,19 @@ Task<Result<LayerVersions>> read_layer(StorageContext& context, const Layer& lay
     }
     Buffer stored = caches_blocks ? find_cached_blocks(context, file, blocks) : Buffer();
     if (stored.empty()) {
+      // A fetch can take as long as an outage, and max_fetch_count limits its memory.
+      std::optional<MissQueue::Ticket> ticket;
+      if (context.disk_cache.has_blocks(file, blocks)) {
+        if (!charge_bytes(query, get_block_extent(blocks).byte_count)) co_return LayerVersions();
+        if (query.miss_queue != nullptr) ticket.emplace(*query.miss_queue);
+      }
       context.metrics.block_reads.Increment();
       ++versions.block_read_count;
       const bool is_direct = context.options.uses_direct_io;
       const TimePoint start_time = is_direct ? TimePoint() : context.runtime.get_time();
       CO_ASSIGN_OR_RETURN(
           stored, co_await context.disk_cache.read_blocks(file, blocks, ReadPattern::kPoint));
+      if (ticket) ticket->record_completion();
       if (is_direct || context.runtime.get_time() - start_time >= kMinDeviceReadDuration) {
         ++versions.device_read_count;
         versions.cost_bytes = kDeviceReadCostBytes;
@@ -173,10 +192,15 @@ Task<Result<LayerVersions>> read_layer(StorageContext& context, const Layer& lay
     } else if (versions.cost_bytes == 0) {
       versions.cost_bytes = kDeviceReadCostBytes / kCachedBlockCostDivisor;
     }
+    if (!charge_bytes(query, 0)) co_return LayerVersions();
     CO_ASSIGN_OR_RETURN(Buffer content, decompress_blocks(stored));
+    const size_t previous_capacity = versions.pieces.capacity();
     PieceCursor cursor(std::move(content));
     CO_RETURN_IF_ERROR(cursor.extract_pieces(query, versions.pieces));
     versions.buffers.push_back(cursor.take_content());
+    const size_t piece_bytes = (versions.pieces.capacity() - previous_capacity) * sizeof(Piece);
+    if (!charge_bytes(query, versions.buffers.back().size() + piece_bytes))
+      co_return LayerVersions();
     if (!continues_chain(blocks.front(), query) ||
         (!versions.pieces.empty() && is_base(versions.pieces.back().kind))) {
       break;
@@ -239,16 +263,21 @@ Task<Status> LayerScanner::prefetch_blocks() {
       Duration(1s) * context_.options.scan_fetch_bytes / context_.options.prefetch_bytes_per_second;
   IndexBlockPtr previous_leaf;
   while (true) {
+    // The read of an index leaf can also fetch the blocks after it.
+    const TimePoint start_time = context_.runtime.get_time();
     CO_ASSIGN_OR_RETURN(const auto entries, co_await find_next_blocks());
     if (entries.empty()) co_return {};
+    Duration min_duration{};
     if (!disk_cache.has_blocks(get_file(), entries) && disk_cache.get_used_bytes() < max_bytes) {
-      const TimePoint end_time = context_.runtime.get_time() + fetch_interval;
       CO_RETURN_IF_ERROR(co_await disk_cache.read_blocks(get_file(), entries, ReadPattern::kScan));
-      co_await sleep_for(context_.runtime,
-                         std::max<Duration>(end_time - context_.runtime.get_time(), 0s));
+      min_duration = fetch_interval;
     } else if (std::exchange(previous_leaf, leaf_) == leaf_) {
       continue;
     }
+    const Duration duration = context_.runtime.get_time() - start_time;
+    co_await sleep_for(context_.runtime,
+                       std::max(min_duration - duration,
+                                std::min(kPrefetchPauseFactor * duration, kMaxPrefetchPause)));
     co_await yield_to_io(context_.runtime);
   }
 }

@@ -1,6 +1,8 @@
 // Point lookups and scans of one stored layer.
 #pragma once
 
+#include "storage/read/chain_budget.h"
+#include "storage/read/miss_queue.h"
 #include "storage/version/layer_set.h"
 
 namespace pagestore::storage {
@@ -17,6 +19,9 @@ struct KeyQuery {
   // If not 0, read_layer may omit the older pieces once it has more than this many.
   size_t max_piece_count = 0;
   DatabaseId database_id = DatabaseId::kNone;  // Whose share of the cache holds the blocks.
+  // If not null, read_layer charges its memory here, and returns no pieces after a refusal.
+  ChainBudget::Account* account = nullptr;
+  MissQueue* miss_queue = nullptr;  // If not null, counts the reads of local blocks.
 };
 
 // Valid until the index cache next changes.

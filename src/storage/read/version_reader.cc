@@ -32,7 +32,7 @@ Status check_history(const LayerSet& layers, const PageKey& key, Lsn lsn) {
 
 KeyQuery limit_query(KeyQuery query, const StoredLayerEntry& entry, const Chain& chain) {
   query.after_lsn = std::max(chain.after_lsn, entry.covered_lsn);
-  if (chain.max_piece_count < kStepPieceCount) query.max_piece_count = chain.max_piece_count;
+  if (chain.max_piece_count != SIZE_MAX) query.max_piece_count = chain.max_piece_count;
   return query;
 }
 
@@ -343,8 +343,11 @@ void VersionReader::collect_from_memory(const LayerSet& layers, const PageKey& k
 }
 
 Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, Lsn lsn,
-                                           Chain& chain, std::vector<const Layer*>* buffer_layers) {
-  const KeyQuery query = make_query(key, lsn);
+                                           Chain& chain, std::vector<const Layer*>* buffer_layers,
+                                           bool is_metered) {
+  ChainBudget::Account account(context_.chain_budget);
+  KeyQuery query = make_query(key, lsn);
+  if (is_metered) query.account = &account;
   collect_from_memory(layers, key, query.key_hash, lsn, chain);
   uint32_t newer_cost_bytes = 0;  // The highest of the layers that have been read.
   // Each round concurrently reads the layers down to the first that probably has a base.
@@ -358,6 +361,8 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
       ++probe_count;
       const LeafLookup lookup = find_cached_leaf(context_, *entry.layer, query);
       if (!lookup.may_have_key(query)) continue;
+      if (!miss_queue) miss_queue = std::make_unique<MissQueue>(context_.runtime);
+      query.miss_queue = miss_queue.get();
       IndexBlockPtr leaf = lookup.leaf != nullptr ? *lookup.leaf : nullptr;
       has_base = leaf && leaf->may_have_base(query.key_hash);
       if (leaf) leaf->prefetch_lookup(query.key_hash);
@@ -368,7 +373,14 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
     }
     if (probe_count > 0) context_.metrics.layer_probes.Increment(probe_count);
     if (reads.empty()) break;
-    auto results = co_await wait_for_all(context_.runtime, std::move(reads));
+    std::vector<Result<LayerVersions>> results;
+    if (!is_metered || account.charge_bytes(chain.pieces.size() * sizeof(Piece))) {
+      results = co_await wait_for_all(context_.runtime, std::move(reads));
+    }
+    if (account.is_refused()) [[unlikely]] {
+      chain = {.is_partial = true};
+      co_return {};
+    }
     for (size_t index = 0; index < results.size(); ++index) {
       // A newer layer's base can make the failure of an older layer irrelevant.
       if (read_layers[index]->info.max_lsn <= chain.after_lsn) continue;
@@ -386,6 +398,7 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
       if (buffer_layers != nullptr) buffer_layers->resize(chain.buffers.size(), read_layers[index]);
     }
   }
+  if (chain.device_read_count > 0) miss_queue->record_miss(chain.device_read_count);
   finish_chain(chain);
   if (layers.quarantine) co_return check_lost_ranges(layers, query.key, lsn, chain);
   co_return {};
@@ -412,6 +425,7 @@ Task<Status> VersionReader::complete_chain_in_steps(const LayerSet& layers, Page
   for (parts.pop_back(); !parts.empty(); parts.pop_back()) {
     chain.pieces.insert(chain.pieces.end(), parts.back().pieces.begin(), parts.back().pieces.end());
     chain.block_read_count += parts.back().block_read_count;
+    chain.device_read_count += parts.back().device_read_count;
     std::ranges::move(parts.back().buffers, std::back_inserter(chain.buffers));
   }
   co_return {};
@@ -498,11 +512,16 @@ Task<Status> VersionReader::resolve_copy(const LayerSet& layers, PageKey key, Ch
 
 Task<Result<Chain>> VersionReader::load_chain(const LayerSet& layers, PageKey key, Lsn lsn) {
   CO_RETURN_IF_ERROR(check_history(layers, key, lsn));
-  Chain chain;
-  const CachedValue* const cached =
-      find_cached_base(layers, make_cache_key(key, compute_key_hash(key)), lsn);
-  if (cached != nullptr) chain.set_base_value(cached->value, std::min(cached->last_lsn, lsn));
-  CO_RETURN_IF_ERROR(co_await complete_chain(layers, key, lsn, chain, nullptr));
+  CachedValue cached;
+  Chain chain = start_chain(layers, key, lsn, cached);
+  chain.max_piece_count = SIZE_MAX;
+  CO_RETURN_IF_ERROR(
+      co_await complete_chain(layers, key, lsn, chain, nullptr, /*is_metered=*/true));
+  if (chain.is_partial) [[unlikely]] {
+    const auto permit = co_await context_.chain_budget.acquire_permit();
+    chain = start_chain(layers, key, lsn, cached);
+    CO_RETURN_IF_ERROR(co_await complete_chain_in_steps(layers, key, lsn, chain));
+  }
   convert_materialized_copy_to_drop(layers, lsn, chain);
   CO_RETURN_IF_ERROR(co_await resolve_copy(layers, key, chain));
   co_return chain;
@@ -558,6 +577,9 @@ Chain VersionReader::start_chain(const LayerSet& layers, const PageKey& key, Lsn
 Task<Status> VersionReader::load_dependent_chain(const LayerSet& layers, PageKey key, Lsn lsn,
                                                  bool is_long, Chain& chain, CachedValue& cached) {
   const TimePoint start_time = context_.runtime.get_time();
+  // The replay of this chain needs other reads, so the permit ends before it.
+  std::unique_ptr<ChainBudget::Permit> permit;
+  if (is_long) permit = co_await context_.chain_budget.acquire_permit();
   while (true) {
     // A long chain has waited for its lock, whose previous holder can have added images to a new
     // layer.
@@ -570,8 +592,9 @@ Task<Status> VersionReader::load_dependent_chain(const LayerSet& layers, PageKey
     }
     CO_RETURN_IF_ERROR(check_history(source, key, lsn));
     chain = start_chain(source, key, lsn, cached);
-    Task<Status> completion = is_long ? complete_chain_in_steps(source, key, lsn, chain)
-                                      : complete_chain(source, key, lsn, chain, nullptr);
+    Task<Status> completion =
+        is_long ? complete_chain_in_steps(source, key, lsn, chain)
+                : complete_chain(source, key, lsn, chain, nullptr, /*is_metered=*/true);
     const std::optional<Status> status =
         co_await context_.snapshots.run_read(source, start_time, std::move(completion));
     if (!status) continue;
@@ -611,9 +634,11 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
         co_await load_dependent_chain(layers, key, lsn, /*is_long=*/false, chain, cached));
   } else {
     chain = start_chain(layers, key, lsn, cached);
-    CO_RETURN_IF_ERROR(co_await complete_chain(layers, key, lsn, chain, nullptr));
+    CO_RETURN_IF_ERROR(
+        co_await complete_chain(layers, key, lsn, chain, nullptr, /*is_metered=*/true));
   }
   std::optional<StorageContext::StoreKeyMutexes::Lock> lock;
+  std::unique_ptr<ChainBudget::Permit> permit;
   if (chain.is_partial || (is_dependent(key) && std::ranges::any_of(chain.pieces, is_truncation,
                                                                     &Piece::kind))) [[unlikely]] {
     // Concurrent readers of one page would each replay it, and delay the images that they lack.
@@ -623,11 +648,15 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
       CO_RETURN_IF_ERROR(
           co_await load_dependent_chain(layers, key, lsn, /*is_long=*/true, chain, cached));
     } else {
+      permit = co_await context_.chain_budget.acquire_permit();
       chain = start_chain(layers, key, lsn, cached);
       CO_RETURN_IF_ERROR(co_await complete_chain_in_steps(layers, key, lsn, chain));
     }
     // The source can in turn be a copy of an earlier version of this key.
-    if (chain.barrier && chain.barrier->is_copy()) lock.reset();
+    if (chain.barrier && chain.barrier->is_copy()) {
+      permit.reset();
+      lock.reset();
+    }
   }
   const bool has_cached_base = cached.value && chain.base_value == cached.value;
   (has_cached_base ? context_.metrics.update_blocks : context_.metrics.miss_blocks)
@@ -661,6 +690,7 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
   } else {
     value = replay_chain(key, chain);
   }
+  permit.reset();
   lock.reset();
   if (!value && base_value && !is_intact(*base_value)) [[unlikely]] {
     evict_corrupt_value(key);

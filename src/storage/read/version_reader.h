@@ -52,6 +52,7 @@ class VersionReader {
   void record_read(const PageKey& key) { context_.recent_reads.add_read(cache_id_, key); }
   [[nodiscard]] std::vector<PageKey> list_read_keys(HashRange range, size_t max_count) const;
 
+  std::unique_ptr<MissQueue> miss_queue;      // Null until the first read of a stored layer.
   std::unique_ptr<CacheRoller> cache_roller;  // Null until it has a key.
   // Called when a read replays at least dependent_image_piece_count pieces of a dependent key.
   absl::AnyInvocable<void(const PageKey&)> on_long_dependent_chain;
@@ -84,9 +85,10 @@ class VersionReader {
   void insert_cached_value(const PageCacheKey& cache_key, CachedValue entry);
   void collect_from_memory(const LayerSet& layers, const PageKey& key, uint64_t key_hash, Lsn lsn,
                            Chain& chain) const;
-  // Adds every version above chain.after_lsn, and finishes the chain.
+  // Adds every version above chain.after_lsn, and finishes the chain. With is_metered, it
+  // instead sets chain.is_partial if the ChainBudget refuses, and the caller must start again.
   Task<Status> complete_chain(const LayerSet& layers, PageKey key, Lsn lsn, Chain& chain,
-                              std::vector<const Layer*>* buffer_layers);
+                              std::vector<const Layer*>* buffer_layers, bool is_metered = false);
   // Adds to layer what a read would have saved if it had found all newer pieces there.
   void add_merge_savings(const Layer& layer, uint32_t byte_count);
   // As complete_chain in short steps, for a chain of any length.

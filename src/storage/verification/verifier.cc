@@ -41,7 +41,14 @@ void Verifier::queue_sample(const Piece& piece) {
   const bool has_space = state_.context.queued_verification_count < kMaxQueuedSampleCount;
   if (piece.digests) {
     // Digests are checked by every read and image, so a sample of them suffices.
-    if (!is_primary || !has_space || charged_count_ >= kRoundSize) return;
+    // A longer queue verifies no more, but delays suspects and keeps idle stores open.
+    constexpr size_t kMaxQueueSeconds = 2;
+    const size_t max_queued_count =
+        std::clamp(kMaxQueueSeconds * state_.context.options.verified_versions_per_second,
+                   2 * kRoundSize, kMaxQueuedSampleCount);
+    if (!is_primary || state_.context.queued_verification_count >= max_queued_count ||
+        charged_count_ >= kRoundSize + round_size_)
+      return;
     digest_samples_.push_back({piece.key, piece.lsn});
   } else {
     if (!has_image_evidence(piece)) return;
@@ -159,8 +166,8 @@ Task<Status> Verifier::verify_pending_versions(std::vector<PendingVersion> versi
 bool Verifier::has_background_work() const { return !suspects_.empty() || charged_count_ > 0; }
 
 void Verifier::update_task() {
-  const size_t count =
-      digest_samples_.size() + (state_.versions.is_primary() ? pending_versions_.size() : 0);
+  const size_t count = round_size_ + digest_samples_.size() +
+                       (state_.versions.is_primary() ? pending_versions_.size() : 0);
   state_.context.queued_verification_count += count - std::exchange(charged_count_, count);
   if (has_background_work() && !std::exchange(has_task_, true)) tasks_.spawn(run_rounds());
 }
@@ -191,12 +198,15 @@ Task<> Verifier::run_rounds() {
   co_await yield_to_io(runtime);
   while (has_background_work()) {
     std::vector<PendingVersion> versions = take_round();
+    round_size_ = versions.size();
     update_task();
     const TimePoint now = runtime.get_time();
     context.next_verification_time =
         std::max(context.next_verification_time, now) + version_interval * std::ssize(versions);
     co_await sleep_for(runtime, std::max<Duration>(context.next_verification_time - now,
                                                    context.verification_budget.get_delay(now)));
+    round_size_ = 0;
+    update_task();
     std::ignore = co_await verify_round(versions);
     const auto is_pending = [this](const auto& version) {
       return pending_versions_.contains(version);

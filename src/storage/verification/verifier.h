@@ -81,6 +81,7 @@ class Verifier {
   std::vector<PendingVersion> digest_samples_;
   PendingVersion cursor_;  // The next round starts after it.
   std::weak_ptr<const std::vector<PendingVersion>> restored_versions_;
+  size_t round_size_ = 0;     // Of the round that waits for its turn.
   size_t charged_count_ = 0;  // The store's part of StorageContext::queued_verification_count.
   bool has_task_ = false;
   TaskGroup tasks_;

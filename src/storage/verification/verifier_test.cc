@@ -369,6 +369,21 @@ TEST_F(PendingVerificationTest, PromotedSecondaryHasTheEvidenceOfItsTail) {
   expect_refusal(secondary);
 }
 
+// No store flushes, so only the verifier can have tasks.
+class DefaultOptionsVerifierTest : public VerifierTest {
+ protected:
+  DefaultOptionsVerifierTest() : VerifierTest(StorageOptions{.cache_directory = "cache"}) {}
+};
+
+TEST_F(DefaultOptionsVerifierTest, SamplesOfManyStoresDoNotKeepThemOpen) {
+  for (uint32_t number = 2; number <= 2000; ++number)
+    cluster.add_primary(number, {}, &replica.node);
+  Page page = *read(replica, kVmKey, append({make_base(kVmKey, UINT64_MAX)}))->page;
+  append({make_vm_clear(0, page)});
+  run_for(3s);
+  for (const auto& other : cluster.replicas) ASSERT_TRUE(other->store->is_quiescent());
+}
+
 TEST_F(VerifierTest, KeepsToItsRate) {
   const CounterIncrease verified_versions(metrics.verified_versions);
   const uint32_t rate = cluster.options.verified_versions_per_second;

@@ -1,0 +1,46 @@
+# Queued reads exhaust a shard server's memory
+
+Found by an independent stress test, by a model. Unreleased work after 0.2.0 had met the second cause below.
+
+## How it showed
+
+One of two shard servers of 256 MiB is killed at the start of a 20 s outage of S3, under 4 MB/s of log, 100 page reads/s and 50 FSM
+reads/s. The other had 158 MiB when the outage ended, and over 1,536 MiB 6 s later. With 200 FSM reads/s it reached 12,253 MiB, and without
+any 726 MiB. With erased caches and 2,000 reads/s during an outage, a server of 128 MiB reached 11,298 MiB.
+
+## Causes
+
+1. Layers that are flushed in an outage have no images, so chains are long. A read's first attempt is meant to stop after 1,024 pieces, or
+   4,096 for an FSM key, but the limit reached the layers only if it was *below* 1,024. Each waiting read thus extracted the whole chain
+   from all layers, before the lock that serializes the readers of a key. A profile had 890 MB of pieces and 200 MB of blocks.
+2. Nothing limited the reads in progress. A slot of the scheduler expires after 2 ms, and a read that waits holds 5 KB of coroutine frames.
+
+## Fix
+
+| Option | Outcome |
+|---|---|
+| Pass the limit to the layers | Done. By calculation it is not enough: 4,096 pieces, times the layers, times thousands of reads |
+| A semaphore around every gathering of a chain | Rejected: reads that wait for the object store would hold all permits, and block those of cached layers |
+| Fewer reads while memory is short | Tried in the unreleased work: 150 to 137 MiB of 128. It misses the chains of flushes, merges and images |
+| **Charge the bytes as they are read** | Chosen |
+
+`ChainBudget` has an eighth of the worker's reserve. A first attempt charges its blocks and pieces. After a refusal it frees them, and is
+repeated in short steps under one of four permits. Half of the budget is only for chains up to 128 KiB. The bases of images and the replays of
+heap pages use the same budget. A permit expires after 1 s, so that four stalled fetches do not block all long chains.
+
+A worker also limits its running requests, to 2,048 at 256 MiB. The error for the excess matters. After `overloaded` a client holds back its cached
+reads too, and `unavailable` for a request makes it avoid the replica. Once the oldest reads or all fetches have stalled, the server therefore
+answers `unavailable` for each key. A database has at most 80 FSM requests in progress on a worker ([why](bug-slow-recovery-after-overload.md)).
+
+The scenario then peaked at 227 MiB.
+
+## Cost and limits
+
+- At most four long chains of a worker are gathered at once, plus four for each second that those take. In an outage, a long chain of local layers can
+  wait behind others that need the object store.
+- One chain is still held whole, and a finished chain is not charged while it waits for its replay.
+- The effect on the speed of cold reads was not measured.
+
+## Tests
+
+`tests/faults/test_queued_reads.py`, `ChainBudgetTest`, `EmptyChainBudgetTest`, `ReadLimitTest` and `UncachedReadTest`.

@@ -1,0 +1,71 @@
+// Bounds the memory of the chains that one worker gathers from stored layers. See
+// journal/bug-queued-reads-exhaust-memory.md.
+#pragma once
+
+#include "runtime/synchronization.h"
+
+namespace pagestore::storage {
+
+// The size of a chain is unknown until it has been read. A first attempt therefore charges an
+// Account as it goes. If a charge is refused, the attempt frees its memory and is repeated with a
+// Permit. Must outlive its accounts and permits.
+class ChainBudget {
+ public:
+  static constexpr size_t kPermitCount = 4;
+  // A holder that takes longer probably waits for the object store, and must not block the others.
+  static constexpr Duration kPermitLifetime = 1s;
+  // Half of max_bytes is reserved for accounts up to this size.
+  static constexpr size_t kShortChainBytes = 128 * 1024UL;
+
+  class Account {
+   public:
+    explicit Account(ChainBudget& budget) : budget_(budget) {}
+    Account(const Account&) = delete;
+    ~Account() { budget_.used_bytes_ -= byte_count_; }
+
+    // After it has returned false once, it always does.
+    [[nodiscard]] bool charge_bytes(size_t byte_count) {
+      const size_t max_bytes =
+          budget_.max_bytes_ / (byte_count_ + byte_count > kShortChainBytes ? 2 : 1);
+      is_refused_ = is_refused_ || budget_.used_bytes_ + byte_count > max_bytes;
+      if (is_refused_) return false;
+      byte_count_ += byte_count;
+      budget_.used_bytes_ += byte_count;
+      return true;
+    }
+    [[nodiscard]] bool is_refused() const { return is_refused_; }
+
+   private:
+    ChainBudget& budget_;
+    size_t byte_count_ = 0;
+    bool is_refused_ = false;
+  };
+
+  class Permit {
+   public:
+    Permit(Scheduler& scheduler, Semaphore::Permit permit)
+        : permit_(std::move(permit)), expiry_timer_(scheduler) {
+      expiry_timer_.start(kPermitLifetime, [this] { permit_.reset(); });
+    }
+
+   private:
+    std::optional<Semaphore::Permit> permit_;
+    Timer expiry_timer_;
+  };
+
+  ChainBudget(Scheduler& scheduler, size_t max_bytes)
+      : scheduler_(scheduler), max_bytes_(max_bytes), permits_(scheduler, kPermitCount) {}
+
+  Task<std::unique_ptr<Permit>> acquire_permit() {
+    Semaphore::Permit permit = co_await permits_.acquire();
+    co_return std::make_unique<Permit>(scheduler_, std::move(permit));
+  }
+
+ private:
+  Scheduler& scheduler_;
+  const size_t max_bytes_;
+  size_t used_bytes_ = 0;
+  Semaphore permits_;
+};
+
+}  // namespace pagestore::storage
