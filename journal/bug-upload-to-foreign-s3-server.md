@@ -1,0 +1,44 @@
+# Uploads that reached a foreign S3 server counted as stored
+
+Found by an independent test of faults under load, by a model.
+
+## How it showed
+
+For 15 s a TCP load balancer sent new connections to a second, empty MinIO with the same bucket and keys. Up to 7 archive
+objects and 42 layers went there. Journals were released and manifests published, so acknowledged WAL and pages were lost.
+
+## Cause
+
+The identity object was read before and after each upload, but all requests shared a pool of connections. Both checks could
+take an old connection, and the upload a new one. A listing and a "not found" were believed on the same evidence. A directory
+store had the same gap if it was unmounted and mounted again within one upload.
+
+## Fix
+
+| Option | Result |
+|---|---|
+| Read the object back | That request can reach the foreign server too |
+| Compare response headers or addresses | A balancer has one address, and no header names a store on every server |
+| **Read the identity on each connection before its first request** | Built first. It covers reads, listings and removals, and nothing reaches the foreign server. It misses an HTTP balancer, which routes each request by itself |
+| A multipart upload with a part copied from the identity | Not built: interrupted uploads need a lifecycle rule, and I could not try an empty part on Amazon S3 |
+| **A receipt** | Added for HTTP balancers. The server copies the identity object to `NAME~RANDOM`, which only the cluster's store can do. One listing must then show both keys |
+
+libcurl cannot be told which connection to use. Each verified connection therefore has a connection cache of its own, and its
+later requests refuse to open a socket. A directory store looks up the new object and the identity through one descriptor of
+its root.
+
+What remains: behind a balancer of single requests, or with a server that closes each connection after one response, a read,
+listing or removal can still reach the foreign server. Only the separate checks around it apply then. A receipt for those
+would make reads need a writable store. No such request releases data.
+
+## Tests
+
+`tests/faults/test_foreign_s3_server.py`, for both kinds of balancer. My first balancer closed the connection of every
+upload, so the fixed program correctly stored nothing and the test timed out. It now does so once for each object. The check
+of the directory store has no test of its own.
+
+## Cost
+
+One GET for each new connection. Each S3 upload takes three more requests in sequence, a copy, a listing and a removal, which
+triples the requests that are billed as writes. Their latency was not measured. The server must support `CopyObject`. A crash
+can leave an empty receipt, which a listing removes once its object is gone.
