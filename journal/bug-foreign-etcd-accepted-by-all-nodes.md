@@ -13,7 +13,9 @@ Inferred: the controller renewed its term by revision, which two clusters that s
 ## Fix
 
 Since 505ccf0 the renewal compares the term's value, with its random ID, and every transaction of a worker compares the
-cluster's UUID. I found no other write of the term. R44RUNS That alone would not exclude a rate of 1 in 51; the directed test
+cluster's UUID. I found no other write of the term. The test with real processes passed 47 of 48 runs. The other
+failed after 98 s, and I did not keep its output. That duration fits the 90 s of its final recovery, not the 60 s for
+which it waits for the nodes to stop; see [the probable cause](bug-recovery-into-wrong-etcd-stops-cluster.md). That alone would not exclude a rate of 1 in 51; the directed test
 does.
 
 ## Tests

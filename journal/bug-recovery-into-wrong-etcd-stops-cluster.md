@@ -21,6 +21,10 @@ erased etcd without a condition, even after another run had finished. The erasur
 each recovery changes. My first condition, the revision of the `cluster` key, failed the test: a new etcd gave that key the
 same revision.
 
+Several nodes now replace the cluster's backup at once. The listing of a directory is not atomic, and can miss both the old
+and the new object, after which a node exited with `not found`. I infer this from one recovery in 48 that timed out, and did
+not reproduce it. An empty listing of backups is now repeated before it is believed.
+
 ## Tests
 
 `tests/faults/test_recovery_procedure.py`; `RecoverySafetyTest.PausedRecoveryDoesNotEraseTheResultOfAnother`.

@@ -223,6 +223,11 @@ Task<Result<std::optional<Finding>>> BackupWriter::repair_backup(DatabaseId data
   }
   if (status) co_return std::nullopt;
   if (!is_damage(status.error())) co_return Failure(status.error());
+  // After an upgrade from release 0.1.0, the first backup can still be due.
+  if (!is_cluster && !has_saved(database_id) && status.error().code == ErrorCode::kNotFound &&
+      co_await save_database(database_id)) {
+    co_return std::nullopt;
+  }
   log_error("backup_damaged", {{"database_id", database_id}, {"error", status.error()}});
   Finding finding{FindingTarget::kBackup,
                   database_id,

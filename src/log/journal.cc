@@ -129,7 +129,8 @@ Task<Status> Journal::complete_written_frames() {
   size_t frame_count = 0;
   do {
     status = co_await frames_[frame_count].write;
-  } while (status && ++frame_count < frames_.size() && frames_[frame_count].write.is_ready());
+    if (status) ++frame_count;
+  } while (status && frame_count < frames_.size() && frames_[frame_count].write.is_ready());
   if (frame_count == 0) co_return status;
   // A failed write of the end may have taken effect, so these frames cannot be abandoned.
   const SegmentEnd end{sequence_, frames_[frame_count - 1].end_offset};
