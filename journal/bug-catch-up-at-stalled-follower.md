@@ -20,7 +20,8 @@ while the log is idle.
 
 ## Tests
 
-`test_catch_up_leaves_a_follower_whose_disk_is_stalled` in `tests/faults/test_log_elections.py`.
+`tests/simulation/stalled_catch_up_test.cc`. Two tests on real processes, with a stalled FUSE file system and with a loop device on a frozen
+one, were discarded because they also passed without the fix; the reason is unknown.
 
 ## Cost
 

@@ -7,14 +7,12 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from pagestore import PagestoreError
 
 from tests.support.cluster import wait_until
 from tests.support.log_servers import SIZE_OPTIONS, move_data_directory, wait_for_log_servers
-from tests.support.wal_generator import XLOG_MANAGER, WalGenerator, count_wrong_pages
+from tests.support.wal_generator import WalGenerator
 
 LOG_SERVER_NAMES = ("log-1", "log-2", "log-3")
-XLOG_NOOP = 0x20
 
 
 def get_placement(create_client, cluster, name="db"):
@@ -94,37 +92,6 @@ def test_rebalancer_appoints_no_server_without_etcd(network, start_cluster, crea
     wait_until(lambda: "cannot lead" in log_file.read_text()[offset:], "a move is refused")
     for name in names:
         create_client(cluster).open_database(name).open_writer()
-
-
-def test_catch_up_leaves_a_follower_whose_disk_is_stalled(disks, start_cluster, create_client):
-    cluster = start_cluster("--controllers=1", "--shard-servers=2", "--workers=1")
-    file_systems = {name: disks.mount_faulty_file_system(name) for name in LOG_SERVER_NAMES}
-    for name, file_system in file_systems.items():
-        move_data_directory(cluster, name, file_system.mount_point)
-    wait_for_log_servers(cluster)
-    cluster.run("database", "create", "db", "--shards=1")
-    database = create_client(cluster, 60).open_database("db")
-    writer, wal = database.open_writer(), WalGenerator()
-    # More than the log's cache, and too few pages for a flush of the shard.
-    for _ in range(100):
-        wal.append_main_data(XLOG_MANAGER, XLOG_NOOP, bytes(900 << 10))
-        writer.append(wal.make_chunk(16))
-
-    file_system = file_systems[list_followers(cluster)[0]]
-    file_system.add_fault("stall")
-    try:
-        lsn = writer.append(wal.make_chunk())
-        cluster.kill_node(database.get_route().shards[0].replicas[0].node_name)
-
-        def is_readable():
-            with contextlib.suppress(PagestoreError):
-                assert count_wrong_pages(database, wal.pages, lsn) == 0
-                return True
-            return False
-
-        wait_until(is_readable, "the new replica has caught up")
-    finally:
-        file_system.remove_faults()
 
 
 @pytest.mark.parametrize("has_damage", [False, True])
