@@ -117,9 +117,9 @@ These failures are open. None gave a wrong answer.
 |---|---|---|
 | Cluster 34,403, 42,619, 300,243, 300,288 | Reading every key 5 s after an overload took 5.1 to 9.0 s | Probably that of seed 3,773 below |
 | Cluster 9,872 | A shard server had another `cluster_uuid` after `metadata recover`, and refused to start | By reading, not reproduced: with an empty disk, it read the term just before the recovery erased it, and then created a UUID. Its old node record let it skip the check of the object store |
-| Model 10,463, 12,386, 14,533 | Retention was not prepared in 20 s; the first took 21 s | Write errors had reduced the disk cache to 3 to 57 KiB for a minute, and each index leaf had one entry |
-| Model 11,615 | A secondary retries an FSM image forever | The read outlasts `idle_timeout`, at most 1 s here and 5 min by default, and the store unloads its manifest during it |
-| Model 11,383, 14,838 | A read got `unavailable` without any fault | The store rewound, probably because a parent's collector had deleted an inherited layer |
+
+The model's seeds are fixed: [10,463, 12,386 and 14,533](bug-disk-cache-stays-empty-after-errors.md),
+[11,615](bug-manifest-unloaded-during-read.md), and [11,383 and 14,838](bug-read-fails-at-rewind.md).
 
 ### Slow reads after an overload
 
