@@ -4,25 +4,24 @@ Found by a model while it added the checks of the input. Open.
 
 ## How it showed
 
-It follows from the code, and was not reproduced. 0.1.0 accepted the change to `wal_level=minimal`. Once its retention has
-folded that record into an image of the control page and released the log, restores can silently lack the rows that were
-never logged.
+0.1.0 accepted the change to `wal_level=minimal`. After 600 checkpoints and a pass of its retention, this release serves a
+table of 100,000 rows from that period with 0 blocks. Without the checkpoints the read is refused, because the control page
+has no image yet.
 
 ## Cause
 
-The control page of 0.1.0 has only the present `wal_level`. Its imports were not checked either.
+An image of the control page by 0.1.0 has only the present `wal_level`, and retention drops the versions before it.
 
 ## Fix
 
-None is possible from the stored data: after the source has returned to `replica`, the control page and the retained log are
-those of a healthy database, and a table that was filled without WAL looks like an empty one. Refusing every database of
-0.1.0 whose log has been released would make the healthy ones unreadable. Only the source knows, so the operator must import
-such a database again.
+None is possible once the log is released: the control page and the retained log are those of a healthy database, and a table
+that was filled without WAL looks like an empty one. Refusing every database of 0.1.0 whose log has been released would make
+the healthy ones unreadable. Only the source knows, so the operator must import such a database again.
 
 ## Tests
 
-None, since no observable state tells the two cases apart. [input-checks.md](input-checks.md) describes the detection while
-the record is retained.
+`tests/compatibility/test_minimal_wal.py` is expected to fail. [input-checks.md](input-checks.md) describes the detection
+while the record is retained.
 
 ## Cost
 

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "base/machine.h"
 #include "base/metrics.h"
 #include "cli/client_command.h"
 #include "cli/follower_configuration.h"
@@ -45,9 +46,8 @@ class SupervisedFollower final : private ClientCommand {
   void declare_arguments(ArgumentList& /*arguments*/) override {}
 
   Task<Status> run_with_client(ClientContext& context) override {
-    CO_ASSIGN_OR_RETURN(const auto database, co_await context.client.open_database(database_.name));
     WalFollower follower(
-        context.system_runtime, *database, database_.source,
+        context.system_runtime, context.client, database_.name, database_.source,
         [this](const WalFollower::Progress& progress) {
           streaming_gauge_.Set(progress.is_streaming ? 1 : 0);
           lag_gauge_.Set(static_cast<double>(progress.lag_bytes));
@@ -95,6 +95,7 @@ class FollowerCommand final : public Command {
       return {};
     }
     install_stop_handlers();
+    raise_descriptor_limit();  // Each database has an event loop and its connections.
     ASSIGN_OR_RETURN(const auto server,
                      HttpServer::start(configuration_.metrics_host, configuration_.metrics_port,
                                        nullptr, answer_request));

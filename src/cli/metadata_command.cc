@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/client_command.h"
+#include "cli/print_text.h"
 #include "cli/text_table.h"
 #include "metadata/etcd_store.h"
 #include "metadata/records.h"
@@ -117,7 +118,7 @@ class RecoverCommand final : public Command {
 
   [[nodiscard]] Result<recovery::RecoveryReport> recover_remote_cluster() const {
     RETURN_IF_ERROR(run_step(recovery::begin_recovery));
-    fmt::print(stderr, "etcd is ready; start every node that is not running\n");
+    print_text(stderr, "etcd is ready; start every node that is not running\n");
     return run_step(recovery::finish_recovery);
   }
 

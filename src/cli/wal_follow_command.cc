@@ -1,7 +1,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cli/database_command.h"
+#include "cli/client_command.h"
 #include "cli/progress.h"
 #include "cli/stop_signal.h"
 #include "cli/wal_follower.h"
@@ -11,9 +11,10 @@ namespace {
 
 constexpr Duration kBusyPollDuration = 2ms;
 
-class WalFollowCommand : public DatabaseCommand {
+class WalFollowCommand : public ClientCommand {
  public:
-  void declare_options(ArgumentList& arguments) override {
+  void declare_arguments(ArgumentList& arguments) override {
+    arguments.add_positional("NAME", database_name_, "The database");
     arguments.add_required_option("--source", "CONNINFO", source_.conninfo,
                                   "The libpq connection string of a PostgreSQL server");
     arguments.add_option("--slot", "SLOT", slot_name_,
@@ -37,17 +38,19 @@ class WalFollowCommand : public DatabaseCommand {
   }
 
  protected:
-  Task<Status> run_with_database(ClientContext& context, Database& database) override {
+  Task<Status> run_with_client(ClientContext& context) override {
     if (!uses_no_slot_) {
-      source_.slot_name = slot_name_.value_or(wal_source::make_slot_name(get_database_name()));
+      source_.slot_name = slot_name_.value_or(wal_source::make_slot_name(database_name_));
     }
     SystemRuntime& runtime = context.system_runtime;
     runtime.set_busy_poll_duration(kBusyPollDuration);
     install_stop_handlers();
     ProgressReporter reporter("Following", ProgressReporter::Unit::kBytes);
-    WalFollower follower(runtime, database, source_, [&](const WalFollower::Progress& progress) {
-      if (progress.appended_bytes != 0) reporter.add_completed(progress.appended_bytes);
-    });
+    WalFollower follower(runtime, context.client, database_name_, source_,
+                         [&](const WalFollower::Progress& progress) {
+                           if (progress.appended_bytes != 0)
+                             reporter.add_completed(progress.appended_bytes);
+                         });
     CO_RETURN_IF_ERROR(co_await follower.follow_source(startup_timeout_seconds_ * 1s));
     const Lsn end_lsn = follower.get_acknowledged_lsn();
     context.options.print_result({{"end_lsn", to_string(end_lsn)}},
@@ -56,6 +59,7 @@ class WalFollowCommand : public DatabaseCommand {
   }
 
  private:
+  std::string database_name_;
   wal_source::WalReceiver::Options source_;
   std::optional<std::string> slot_name_;
   bool uses_no_slot_ = false;

@@ -13,6 +13,8 @@ using Chunks = std::vector<postgres::WalChunk>;
 
 // Bounds the time until a stop request or a failed append is noticed.
 constexpr auto kReceiveTimeout = 100ms;
+// Of an attempt to reach the cluster, whatever the startup timeout.
+constexpr Duration kMinAttemptDuration = 5s;
 
 // Synchronous commits wait for a receiver that is caught up, so it runs on the event loop, without
 // two thread wakeups. A backlog is parsed on the thread pool, which all followers of a process
@@ -31,6 +33,11 @@ Status check_stop_request() {
   return make_error(ErrorCode::kUnavailable, "the check of the source was interrupted by a signal");
 }
 
+Task<> store_result(Task<Status> task, std::optional<Status>& result, Signal& completed) {
+  result = co_await task;
+  completed.notify_all();
+}
+
 // Lets `database delete` find a follower that has nothing to append.
 Task<> announce_periodically(Runtime& runtime, Database& database) {
   constexpr Duration kAnnouncementInterval = 250ms;
@@ -43,22 +50,21 @@ Task<> announce_periodically(Runtime& runtime, Database& database) {
 }  // namespace
 
 Task<Status> WalFollower::follow_source(Duration startup_timeout) {
-  const TimePoint deadline = runtime_.get_time() + startup_timeout;
-  TaskGroup announcements;
-  announcements.spawn(announce_periodically(runtime_, database_));
+  startup_deadline_ = runtime_.get_time() + startup_timeout;
   Backoff backoff(runtime_, 10ms, 500ms);
   while (!is_stop_requested()) {
     const Lsn previous_lsn = acknowledged_lsn_;
     const Status status = co_await follow_once();
     report_progress(/*is_streaming=*/false);
     if (status) break;
-    if (!is_transient(status.error().code) || (!has_streamed_ && runtime_.get_time() > deadline)) {
+    if (!is_transient(status.error().code) ||
+        (!has_streamed_ && runtime_.get_time() > startup_deadline_)) {
       co_return status;
     }
     if (std::exchange(last_warning_, status.error().message) != status.error().message) {
-      log_warning("streaming_retried", {{"database", database_.get_route().name},
-                                        {"lsn", acknowledged_lsn_},
-                                        {"error", status.error()}});
+      log_warning(
+          "streaming_retried",
+          {{"database", database_name_}, {"lsn", acknowledged_lsn_}, {"error", status.error()}});
     }
     if (acknowledged_lsn_ != previous_lsn) backoff.reset();
     co_await backoff.sleep();
@@ -70,13 +76,17 @@ Task<Status> WalFollower::follow_source(Duration startup_timeout) {
 // null, opens it once the source has sent a valid record that the log lacks, so that a wrong
 // source fences nobody. Resets writer_ if it fails.
 Task<Status> WalFollower::follow_once() {
-  if (writer_ == nullptr || pending_backup_) CO_RETURN_IF_ERROR(co_await load_log_position());
+  if (writer_ == nullptr || pending_backup_) {
+    const Status status = co_await run_until_stop_or_deadline(load_log_position());
+    if (is_stop_requested()) co_return {};
+    CO_RETURN_IF_ERROR(status);
+  }
   const auto opened_receiver = co_await open_receiver();
   if (is_stop_requested()) co_return {};
   CO_RETURN_IF_ERROR(opened_receiver);
   const std::shared_ptr<WalReceiver>& receiver = *opened_receiver;
   has_streamed_ = true;
-  log_info("streaming_started", {{"database", database_.get_route().name},
+  log_info("streaming_started", {{"database", database_name_},
                                  {"lsn", cursor_.end_lsn},
                                  {"slot", source_.slot_name.empty() ? "none" : source_.slot_name}});
   receiver->report_flushed(acknowledged_lsn_);
@@ -97,10 +107,36 @@ Task<Status> WalFollower::follow_once() {
   co_return source_status;
 }
 
+// A call to an unavailable cluster would otherwise take its own timeout.
+Task<Status> WalFollower::run_until_stop_or_deadline(Task<Status> task) {
+  const TimePoint deadline = std::max(startup_deadline_, runtime_.get_time() + kMinAttemptDuration);
+  std::optional<Status> result;
+  Signal completed(runtime_);
+  TaskGroup tasks;
+  tasks.spawn(store_result(std::move(task), result, completed));
+  while (!result) {
+    if (is_stop_requested() || (!has_streamed_ && runtime_.get_time() > deadline)) {
+      co_return make_error(ErrorCode::kTimeout, "the cluster has not returned the end of the log");
+    }
+    co_await completed.wait_until(runtime_.get_time() + kReceiveTimeout);
+  }
+  co_return *result;
+}
+
 Task<Status> WalFollower::load_log_position() {
-  CO_ASSIGN_OR_RETURN(const WalPosition position, co_await database_.get_wal_position());
+  if (database_ == nullptr) {
+    CO_ASSIGN_OR_RETURN(database_, co_await client_.open_database(database_name_));
+    announcements_.spawn(announce_periodically(runtime_, *database_));
+  }
+  CO_ASSIGN_OR_RETURN(const WalPosition position, co_await database_->get_wal_position());
   if (position.is_importing) {
     co_return make_error(ErrorCode::kUnavailable, "the import of the base backup is unfinished");
+  }
+  // After a timeout, no append has shown this. An epoch without an append may be from an attempt of
+  // open_writer whose response was lost.
+  if (writer_epoch_ != 0 && position.active_writer_epoch > writer_epoch_) {
+    co_return make_error(ErrorCode::kFenced, "writer_epoch={} has been replaced by writer_epoch={}",
+                         writer_epoch_, position.active_writer_epoch);
   }
   start_at(position.cursor);
   pending_backup_ = position.pending_backup;
@@ -128,9 +164,10 @@ void WalFollower::start_at(const postgres::WalCursor& cursor) {
 Task<Status> WalFollower::open_writer() {
   const Failure has_advanced = make_error(
       ErrorCode::kUnavailable, "another writer has advanced the log; checking the source again");
-  CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database_.get_log_status());
+  CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database_->get_log_status());
   if (log.cursor != cursor_) co_return has_advanced;
-  CO_ASSIGN_OR_RETURN(writer_, co_await database_.open_writer());
+  CO_ASSIGN_OR_RETURN(writer_, co_await database_->open_writer());
+  writer_epoch_ = writer_->get_epoch();
   if (writer_->get_initial_cursor() == cursor_) co_return {};
   // Only the log knows the state of the base backup at its new end.
   if (const Status status = co_await load_log_position(); !status) {

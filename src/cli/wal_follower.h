@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/append_pipeline.h"
-#include "client/database.h"
+#include "client/client.h"
 #include "net/system_runtime.h"
 #include "wal_source/wal_receiver.h"
 
@@ -17,10 +17,11 @@ class WalFollower {
   };
   using ProgressHandler = std::function<void(const Progress&)>;
 
-  WalFollower(SystemRuntime& runtime, Database& database, wal_source::WalReceiver::Options source,
-              ProgressHandler on_progress)
+  WalFollower(SystemRuntime& runtime, Client& client, std::string database_name,
+              wal_source::WalReceiver::Options source, ProgressHandler on_progress)
       : runtime_(runtime),
-        database_(database),
+        client_(client),
+        database_name_(std::move(database_name)),
         source_(std::move(source)),
         on_progress_(std::move(on_progress)) {}
 
@@ -33,6 +34,7 @@ class WalFollower {
  private:
   Task<Status> follow_once();
   Task<Status> load_log_position();
+  Task<Status> run_until_stop_or_deadline(Task<Status> task);
   Task<Result<std::shared_ptr<wal_source::WalReceiver>>> open_receiver();
   void start_at(const postgres::WalCursor& cursor);
   Task<Status> open_writer();
@@ -43,11 +45,16 @@ class WalFollower {
   void report_progress(bool is_streaming, uint64_t appended_bytes = 0) const;
 
   SystemRuntime& runtime_;
-  Database& database_;
+  Client& client_;
+  std::string database_name_;
   wal_source::WalReceiver::Options source_;
   ProgressHandler on_progress_;
 
+  TimePoint startup_deadline_;
+  std::unique_ptr<Database> database_;
+  TaskGroup announcements_;
   std::unique_ptr<Writer> writer_;
+  uint64_t writer_epoch_ = 0;   // Of the last writer_.
   postgres::WalCursor cursor_;  // After the last chunk that was sent.
   // Known to be absent at cursor_, or else loaded anew for each connection.
   std::optional<postgres::PendingBackup> pending_backup_;

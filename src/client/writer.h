@@ -15,6 +15,7 @@ class Writer {
   Writer(Runtime& runtime, RpcEndpoint& endpoint, RouteCache& routes, uint64_t writer_epoch,
          const postgres::WalCursor& initial_cursor, Duration retry_timeout);
 
+  [[nodiscard]] uint64_t get_epoch() const { return writer_epoch_; }
   // Returns the end of the log when the writer was opened.
   [[nodiscard]] const postgres::WalCursor& get_initial_cursor() const { return initial_cursor_; }
 

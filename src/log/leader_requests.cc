@@ -254,7 +254,8 @@ Task<Result<LogStatus>> Leader::get_status() {
 Task<Result<WalPosition>> Leader::get_wal_position() {
   CO_RETURN_IF_ERROR(co_await get_status());
   const LogTail& tail = replica_->get_committed_state().tail;
-  co_return WalPosition{tail.cursor, tail.pending_backup, tail.import_lsn != Lsn{}};
+  co_return WalPosition{tail.cursor, tail.pending_backup, tail.import_lsn != Lsn{},
+                        tail.sequence != 0 ? tail.writer_epoch : 0};
 }
 
 // The first release of each leader lists everything, which also finds what a crash left behind.

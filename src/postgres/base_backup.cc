@@ -312,7 +312,8 @@ Status BaseBackupReader::finish_files() {
     const BlockNumber block = end_key.get_fork_id() == fork_id ? end_key.block : 0;
     end_key = make_page_key(fork_id, first_block + file.entry.size / kPageSize);
     if (block == first_block || !file.starts_with_old_page || is_map_fork(fork_id.fork)) continue;
-    invalid_pages_[make_page_key(fork_id, block)] = {
+    gap_keys_.push_back(make_page_key(fork_id, block));
+    invalid_pages_[gap_keys_.back()] = {
         fmt::format("{} is missing or truncated: block={} is absent although {} exists",
                     (directory_ / get_segment_path({fork_id, block / kBlocksPerSegment})).string(),
                     block, get_segment_path(segment)),
@@ -375,7 +376,13 @@ Status BaseBackupReader::verify_checksum(const ForkSegment& segment, SourceFile&
 
 Result<std::optional<BaseBackupReader::PageRun>> BaseBackupReader::read_run(size_t max_page_count) {
   if (!open_segment_) RETURN_IF_ERROR(open_next_file());
-  if (!open_segment_) return std::nullopt;
+  if (!open_segment_) {
+    if (gap_keys_.empty()) return std::nullopt;
+    // Unless the WAL truncates the relation there, a restore fails instead of writing zeros.
+    PageRun marker{gap_keys_.back(), Buffer::copy_from(make_invalid_page_marker())};
+    gap_keys_.pop_back();
+    return marker;
+  }
   const ForkSegment segment = *open_segment_;
   SourceFile& file = files_.at(segment);
   const uint64_t remaining_size = file.entry.size - file.read_size;

@@ -121,6 +121,7 @@ class BaseBackupReader {
   std::optional<ForkSegment> open_segment_;
   bool has_finished_ = false;
   InvalidPages invalid_pages_;
+  std::vector<PageKey> gap_keys_;  // Of the markers that follow the last file.
 };
 
 }  // namespace pagestore::postgres

@@ -23,6 +23,7 @@ struct WalPosition {
   postgres::WalCursor cursor;
   std::optional<postgres::PendingBackup> pending_backup;
   bool is_importing = false;
+  uint64_t active_writer_epoch = 0;  // Of the last writer if it has appended; otherwise 0.
 };
 
 // Log leader only. Includes every append acknowledged before the request was sent.

@@ -115,10 +115,8 @@ Status BackupSlot::create_slot() {
   ASSIGN_OR_RETURN(const auto connection, ReplicationConnection::connect(conninfo_));
   ASSIGN_OR_RETURN(is_created_, create_slot_if_missing(*connection, name_));
   if (is_created_) return {};
-  // The columns are the slot's type and its restart LSN, which an invalidated slot lacks.
-  ASSIGN_OR_RETURN(const auto slot,
-                   connection->run_command(fmt::format(R"(READ_REPLICATION_SLOT "{}")", name_), 2));
-  if (!slot[1].empty()) return {};
+  ASSIGN_OR_RETURN(const std::optional<Lsn> slot_lsn, read_slot_lsn(*connection, name_));
+  if (slot_lsn) return {};
   RETURN_IF_ERROR(drop_slot(*connection, name_));
   ASSIGN_OR_RETURN(is_created_, create_slot_if_missing(*connection, name_));
   return {};

@@ -98,9 +98,11 @@ Result<bool> check_source(ReplicationConnection& connection, const SourceState& 
                       "lsn={}: the source is another cluster: system_identifier={} expected={}",
                       cursor.end_lsn, source.system_identifier, cursor.system_identifier);
   }
-  if (source.is_standby && source.flushed_lsn < cursor.end_lsn) {
-    return make_error(ErrorCode::kUnavailable, "the source is a standby that has not reached {}",
-                      cursor.end_lsn);
+  if (source.is_standby &&
+      (source.flushed_lsn < cursor.end_lsn || source.history.back().timeline < cursor.timeline)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the source is a standby that has not reached {} on timeline {}",
+                      cursor.end_lsn, cursor.timeline);
   }
   RETURN_IF_ERROR(postgres::check_history_contains(source.history, cursor));
   // A standby on an older timeline may still switch to that of the backup's end.

@@ -33,10 +33,14 @@ Result<std::shared_ptr<WalReceiver>> WalReceiver::open(
   if (cursor.end_lsn != Lsn{}) {
     ASSIGN_OR_RETURN(has_last_record, check_source(*connection, source, cursor, pending_backup));
   }
+  std::optional<Lsn> slot_lsn;
   if (!options.slot_name.empty()) {
     RETURN_IF_ERROR(create_slot_if_missing(*connection, options.slot_name));
+    ASSIGN_OR_RETURN(slot_lsn, read_slot_lsn(*connection, options.slot_name));
   }
   auto receiver = std::make_shared<WalReceiver>(std::move(connection), std::move(source));
+  // The first flush report covers all earlier WAL, so an empty log starts as early as it can.
+  if (slot_lsn) receiver->unbound_start_lsn_ = *slot_lsn;
   if (pending_backup) {
     RETURN_IF_ERROR(receiver->read_to_backup_end(cursor, *pending_backup, check_wait));
   }
@@ -49,7 +53,7 @@ Status WalReceiver::start_stream(const WalCursor& cursor,
                                  const std::optional<postgres::PendingBackup>& pending_backup,
                                  const std::string& slot_name) {
   stream_lsn_ =
-      cursor.end_lsn == Lsn{} ? source_.get_segment_start(source_.flushed_lsn) : cursor.end_lsn;
+      cursor.end_lsn == Lsn{} ? source_.get_segment_start(unbound_start_lsn_) : cursor.end_lsn;
   ASSIGN_OR_RETURN(timeline_end_lsn_,
                    start_replication(*connection_, source_, stream_lsn_, slot_name));
   readable_lsn_ = pending_backup ? kMaxLsn : Lsn{};
@@ -191,6 +195,16 @@ Result<bool> create_slot_if_missing(ReplicationConnection& connection, const std
   if (!created && created.error().code != ErrorCode::kAlreadyExists)
     return Failure(created.error());
   return created.has_value();
+}
+
+Result<std::optional<Lsn>> read_slot_lsn(ReplicationConnection& connection,
+                                         const std::string& name) {
+  // The columns are the slot's type and its restart LSN.
+  ASSIGN_OR_RETURN(const auto row,
+                   connection.run_command(fmt::format(R"(READ_REPLICATION_SLOT "{}")", name), 2));
+  if (row[1].empty()) return std::nullopt;
+  ASSIGN_OR_RETURN(const Lsn lsn, parse_lsn(row[1]));
+  return lsn;
 }
 
 bool is_valid_slot_name(std::string_view name) {

@@ -17,9 +17,10 @@ class WalReceiver {
     std::string slot_name;  // A physical slot, created if it is missing; empty for none.
   };
 
-  // Starts at cursor, or at the server's current segment if cursor is unbound. Returns kInvalidWal
-  // if the server is another cluster, or its history does not contain cursor. With pending_backup,
-  // it first reads the WAL up to the backup's end, and returns kInvalidWal if that is other WAL.
+  // Starts at cursor, or at the segment of the slot, or else the current one, if cursor is unbound.
+  // Returns kInvalidWal if the server is another cluster, or its history does not contain cursor.
+  // With pending_backup, it first reads the WAL up to the backup's end, and returns kInvalidWal if
+  // that is other WAL.
   static Result<std::shared_ptr<WalReceiver>> open(
       const Options& options, const postgres::WalCursor& cursor,
       const std::optional<postgres::PendingBackup>& pending_backup,
@@ -64,8 +65,9 @@ class WalReceiver {
   std::unique_ptr<ReplicationConnection> connection_;
   SourceState source_;
   std::unique_ptr<postgres::WalChunker> chunker_;
-  Lsn stream_lsn_;        // The next byte from the server.
-  Lsn parsed_lsn_;        // Every whole record below this is in a chunk.
+  Lsn unbound_start_lsn_ = source_.flushed_lsn;  // In the first segment of an empty log.
+  Lsn stream_lsn_;                               // The next byte from the server.
+  Lsn parsed_lsn_;                               // Every whole record below this is in a chunk.
   Lsn timeline_end_lsn_;  // Where the source's history leaves the timeline of the stream.
   // Nothing is reported to a server that may have a different history.
   std::atomic<bool> is_history_checked_ = false;
@@ -81,6 +83,10 @@ class WalReceiver {
 
 // Returns true if it has created the physical slot, which then retains the WAL from now on.
 Result<bool> create_slot_if_missing(ReplicationConnection& connection, const std::string& name);
+
+// Returns nullopt if the slot retains no WAL, as after its invalidation.
+Result<std::optional<Lsn>> read_slot_lsn(ReplicationConnection& connection,
+                                         const std::string& name);
 
 // Returns whether name is valid for a replication slot.
 [[nodiscard]] bool is_valid_slot_name(std::string_view name);

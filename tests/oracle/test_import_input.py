@@ -5,8 +5,8 @@ import subprocess
 
 import pytest
 
-from tests.oracle.sources import get_flush_lsn, read_failure, wait_for_result
-from tests.support.postgres import format_lsn, parse_lsn
+from tests.oracle.sources import get_flush_lsn, insert_note, read_failure, wait_for_result
+from tests.support.postgres import format_lsn, grant_to_server_user, parse_lsn
 
 PASSWORD = "example-replication-password"
 
@@ -160,6 +160,21 @@ def test_backup_may_have_a_torn_page_of_an_index_build_that_spans_it(sources):
     sources.append_wal(primary.wal_directory)
     query = "SET enable_seqscan = off; SELECT count(*) FROM item WHERE make_range(id) && '[0,)'"
     assert sources.query_restore(query) == "5000"
+
+
+def test_segment_that_the_source_has_lost_is_not_restored_as_zeros(sources):
+    primary = sources.start_primary()
+    insert_note(primary, "first")
+    path = primary.data_directory / primary.run_sql(
+        "CHECKPOINT; SELECT pg_relation_filepath('event')"
+    )
+    shutil.copy(path, f"{path}.1")
+    grant_to_server_user(path.parent)
+    sources.import_server(primary)
+    sources.append_wal(primary.wal_directory)
+    assert "corruption" in sources.read_refusal(
+        "page get", f"--relation=1663/5/{path.name}", "--block=1"
+    )
 
 
 def test_page_is_readable_at_the_insert_lsn_after_a_segment_switch(sources):

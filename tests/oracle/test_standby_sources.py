@@ -11,6 +11,7 @@ from tests.oracle.sources import (
     insert_note,
     make_recovery_target,
     promote_server,
+    read_failure,
     wait_for_replay,
     wait_for_result,
 )
@@ -74,6 +75,24 @@ def test_follow_retries_while_a_standby_replays_a_timeline_switch_from_the_archi
     source.run_sql("ALTER SYSTEM SET recovery_min_apply_delay = 0; SELECT pg_reload_conf()")
     sources.wait_for_log(follower, lsn)
     assert sources.query_restore() == "first,second"
+
+
+def test_follow_waits_for_a_standby_that_has_not_followed_the_promotion(sources):
+    primary = sources.start_primary()
+    backup_directory = sources.take_backup(primary)
+    lsn = insert_note(primary, "first")
+    successor = sources.start_standby(backup_directory, primary, make_recovery_target(lsn))
+    proxy = sources.start_proxy(primary, pause_byte_count=2_000_000)
+    source = sources.start_standby(backup_directory, proxy)
+    primary.run_sql("SELECT pg_logical_emit_message(true, '', repeat('x', 4000000))")
+    wait_for_result(source, f"SELECT pg_last_wal_receive_lsn() - '{lsn}' > 1000000", "t")
+    wait_for_result(successor, "SELECT pg_get_wal_replay_pause_state()", "paused")
+    promote_server(successor)
+    insert_note(successor, "second")
+    sources.import_backup(backup_directory)
+    sources.append_wal(successor.wal_directory)
+    errors = read_failure(sources.start_follower(source, "--startup-timeout=0"))
+    assert "unavailable: the source is a standby that has not reached" in errors
 
 
 def test_standby_shuts_down_while_its_wal_ends_within_a_record(sources):
