@@ -20,6 +20,10 @@ the value after a reload, so lines that quote it with a password go too.
 refused, and any other file is skipped with a warning. Refusing every link was simpler, but a copy of a data directory often
 links its certificate or configuration. Only `pg_tblspc/OID` may lead elsewhere, and nothing is stored from `pg_wal`.
 
+A review by a model found two mistakes in the first version. It dropped a rule of `pg_hba.conf` whose comment named the setting,
+and it recognized a linked private key only by its extension, so that `ssl` stayed on without `privkey.pem`.
+`test_removal_of_secrets_keeps_the_configuration_usable` covers both.
+
 ## Tests
 
 `tests/oracle/test_import_input.py`: `test_import_stores_no_password_and_no_file_outside_the_backup` and

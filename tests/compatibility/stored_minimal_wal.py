@@ -42,7 +42,7 @@ def write_stored_cluster(program: Path, output_file: Path) -> None:
         cluster.run("database", "create", DATABASE_NAME, *options)
         append_wal(cluster, server.wal_directory, lsn)
         wait_until(
-            lambda: cluster.show_database(DATABASE_NAME)["retention_lsn"] == lsn,
+            lambda: bool(cluster.show_database(DATABASE_NAME)["retention_lsn"] == lsn),
             f"retention reaches lsn={lsn}",
             900,
         )

@@ -39,6 +39,20 @@ def test_import_stores_no_password_and_no_file_outside_the_backup(sources):
     assert (directory / "version.txt").read_text() == "15\n"
 
 
+def test_removal_of_secrets_keeps_the_configuration_usable(sources):
+    backup_directory = sources.take_backup(sources.start_primary(), "--no-manifest")
+    key_path = sources.make_path()
+    key_path.write_text("-----BEGIN PRIVATE KEY-----\n")
+    (backup_directory / "privkey.pem").symlink_to(key_path)
+    rule = "host all replicator all reject  # Its primary_conninfo has a password.\n"
+    (backup_directory / "pg_hba.conf").write_text(rule)
+    sources.import_backup(backup_directory)
+    sources.append_wal(backup_directory / "pg_wal")
+    directory = sources.restore_database()
+    assert (directory / "pg_hba.conf").read_text() == rule
+    assert "ssl = off" in (directory / "postgresql.auto.conf").read_text()
+
+
 def test_import_refuses_data_behind_a_link_out_of_the_backup(sources):
     backup_directory = sources.take_backup(sources.start_primary())
     target = sources.make_path()

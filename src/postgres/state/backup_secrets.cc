@@ -12,22 +12,26 @@ constexpr size_t kInspectedBytes = 256 * kKiB;
 
 bool has_primary_conninfo(const std::string& line) {
   const size_t index = line.find("primary_conninfo");
-  return index != std::string::npos && (index == line.find_first_not_of(" \t\r#") ||
-                                        line.find("password", index) != std::string::npos ||
-                                        line.find('@', index) != std::string::npos);
+  if (index == std::string::npos) return false;
+  if (index == line.find_first_not_of(" \t\r#")) return true;
+  // A comment after another setting or after a rule of pg_hba.conf must not remove that.
+  if (const size_t comment_index = line.find('#');
+      comment_index < index && comment_index != line.find_first_not_of(" \t\r")) {
+    return false;
+  }
+  return line.find("password", index) != std::string::npos ||
+         line.find('@', index) != std::string::npos;
 }
 
 }  // namespace
 
-bool has_private_key_extension(const std::filesystem::path& path) {
-  const std::string extension = path.extension();
-  return extension == ".key" || extension == ".p12" || extension == ".pfx";
-}
-
 Result<SecretKind> classify_secret_file(const std::filesystem::path& path) {
   const std::string name = path.filename();
-  if (path.extension() == ".keytab" || name.ends_with("pgpass")) return SecretKind::kOther;
-  if (has_private_key_extension(path)) return SecretKind::kPrivateKey;
+  const std::string extension = path.extension();
+  if (extension == ".keytab" || name.ends_with("pgpass")) return SecretKind::kOther;
+  if (extension == ".key" || extension == ".p12" || extension == ".pfx") {
+    return SecretKind::kPrivateKey;
+  }
   ASSIGN_OR_RETURN(const BlockingFile file, BlockingFile::open(path));
   Bytes content(kInspectedBytes);
   ASSIGN_OR_RETURN(const size_t byte_count, file.read_at(0, content));

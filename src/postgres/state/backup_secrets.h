@@ -13,7 +13,6 @@ enum class SecretKind : uint8_t {
   kOther,       // A Kerberos keytab or a password file, by its name.
 };
 
-[[nodiscard]] bool has_private_key_extension(const std::filesystem::path& path);
 Result<SecretKind> classify_secret_file(const std::filesystem::path& path);
 
 // Returns a file without the lines that set primary_conninfo, which can hold a password, or that

@@ -178,7 +178,9 @@ Status BackupStateReader::add_other_files(const std::string& prefix, uint32_t& f
     if (const Status status = check_inside_backup(directory_, path); !status) {
       if (status.error().code != ErrorCode::kInvalidArgument) return status;
       log_warning("linked_file_not_imported", {{"cause", status.error().message}});
-      *omits_private_key_ |= has_private_key_extension(path);
+      *omits_private_key_ |=
+          classify_secret_file(directory_ / path).value_or(SecretKind::kPrivateKey) ==
+          SecretKind::kPrivateKey;
       continue;
     }
     ASSIGN_OR_RETURN(const SecretKind secret_kind,
