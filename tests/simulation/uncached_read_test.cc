@@ -78,6 +78,11 @@ class UncachedReadTest : public SmallClusterFixture {
   size_t late_count = 0;
 };
 
+TEST_F(UncachedReadTest, ReadsAboveTheFetchLimitOutlastOutageAndDelayNoCachedRead) {
+  options.shard.storage.max_fetch_count = 16;
+  expect_only_uncached_reads_wait();
+}
+
 TEST_F(UncachedReadTest, ReadsAboveTheRunningLimitOutlastOutageAndDelayNoCachedRead) {
   options.shard.storage.max_running_read_count = 64;
   expect_only_uncached_reads_wait();

@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kMaxPendingStoreCount = 256;
 constexpr int kFetchAttemptCount = 2;
+constexpr Duration kFetchStallDuration = 500ms;
 // The only copy of a file is given up after this many failed reads of one extent in a row.
 constexpr int kSoleCopyReadCount = 4;
 // An object store can report an unreadable source as its own outage.
@@ -268,7 +269,7 @@ std::shared_ptr<RangeFetch> DiskCache::find_or_start_fetch(LayerFile& file, Exte
   auto fetch =
       std::make_shared<RangeFetch>(fetched.offset, fetched.end, Signal(runtime_), asks_peer);
   file.fetches_.push_back(fetch);
-  ++fetch_count_;
+  if (fetch_count_++ == 0) fetch_progress_time_ = runtime_.get_time();
   tasks_.spawn(run_fetch(get_reference(file), fetch, extent.end, pattern));
   return fetch;
 }
@@ -280,7 +281,10 @@ Task<> DiskCache::run_fetch(LayerFilePtr file, std::shared_ptr<RangeFetch> fetch
   if (!fetch->is_from_peer) {
     chunks =
         co_await object_store_.get_range(file->name_, fetch->offset, fetch->end - fetch->offset);
-    if (chunks) metrics_.fetched_bytes.Increment(chunks->size());
+    if (chunks) {
+      metrics_.fetched_bytes.Increment(chunks->size());
+      fetch_progress_time_ = runtime_.get_time();
+    }
   }
   // A scan waits for the disk, which limits the bytes that are on their way to it.
   if (chunks && pattern == ReadPattern::kScan) {
@@ -302,8 +306,11 @@ Task<Result<Buffer>> DiskCache::fetch_blocks(LayerFile& file, std::span<const In
   for (int attempt = 0; attempt < kFetchAttemptCount;) {
     const std::shared_ptr<RangeFetch> fetch = find_or_start_fetch(file, extent, pattern, asks_peer);
     if (!fetch) {
-      co_return make_error(ErrorCode::kOverloaded, "fetch_count={} ranges are being fetched",
-                           fetch_count_);
+      // kOverloaded makes a client hold back its cached reads too, which an outage does not
+      // justify.
+      const bool is_stalled = runtime_.get_time() >= fetch_progress_time_ + kFetchStallDuration;
+      co_return make_error(is_stalled ? ErrorCode::kUnavailable : ErrorCode::kOverloaded,
+                           "fetch_count={} ranges are being fetched", fetch_count_);
     }
     while (!fetch->chunks) co_await fetch->finished.wait();
     if (!*fetch->chunks && fetch->chunks->error().code == ErrorCode::kCorruption) {

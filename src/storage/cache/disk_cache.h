@@ -214,6 +214,7 @@ class DiskCache {
   TimePoint reduction_end_time_;
   size_t pending_store_count_ = 0;
   size_t fetch_count_ = 0;
+  TimePoint fetch_progress_time_;  // Since then, fetches have waited and the store has served none.
   bool reads_in_place_ = false;
   bool is_directory_listed_ = false;
   Signal directory_listed_;
