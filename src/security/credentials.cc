@@ -86,7 +86,8 @@ Status add_node_parts(CredentialSet& set, const TextsByName& texts, const std::s
   ASSIGN_OR_RETURN(const Key key, parse_file(kKeyFileName, parse_private_key));
   ASSIGN_OR_RETURN(set.verifier, parse_file(kTokenKeysFileName, TokenVerifier::parse));
   const std::string certificate_path = directory + "/" + kCertificateFileName;
-  RETURN_IF_ERROR(add_path_to_error(verify_chain(*set.client_context, chain), certificate_path));
+  ASSIGN_OR_RETURN(const uint64_t chain_expiry_unix_seconds,
+                   add_path_to_error(verify_chain(*set.client_context, chain), certificate_path));
   ASSIGN_OR_RETURN(set.server_context,
                    add_path_to_error(create_server_context(chain, key), certificate_path));
   if (!required_host.empty()) RETURN_IF_ERROR(check_host(set, directory, required_host));
@@ -95,11 +96,9 @@ Status add_node_parts(CredentialSet& set, const TextsByName& texts, const std::s
       const Identity identity,
       add_path_to_error(set.verifier.verify(set.token, get_unix_seconds()), token_path));
   RETURN_IF_ERROR(add_path_to_error(check_scope(identity, {Scope::kNode}), token_path));
-  std::tm certificate_expiry{};
-  ASN1_TIME_to_tm(X509_get0_notAfter(chain.front().get()), &certificate_expiry);
-  get_gauge("credentials_expiry_unix_seconds", "When the node's certificate or token expires")
+  get_gauge("credentials_expiry_unix_seconds", "When the node's certificate, CA or token expires")
       .Set(static_cast<double>(
-          std::min<uint64_t>(identity.expiry_unix_seconds, timegm(&certificate_expiry))));
+          std::min<uint64_t>(identity.expiry_unix_seconds, chain_expiry_unix_seconds)));
   return {};
 }
 

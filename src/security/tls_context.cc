@@ -2,6 +2,8 @@
 
 #include <openssl/ssl.h>
 
+#include <ctime>
+
 #include "security/vector_aes.h"
 
 namespace pagestore {
@@ -49,7 +51,7 @@ Result<OpenSslPtr<SSL_CTX>> create_server_context(const Certificates& chain, con
   return context;
 }
 
-Status verify_chain(const SSL_CTX& client_context, const Certificates& chain) {
+Result<uint64_t> verify_chain(const SSL_CTX& client_context, const Certificates& chain) {
   STACK_OF(X509)* untrusted = sk_X509_new_null();
   for (const auto& certificate : chain) sk_X509_push(untrusted, certificate.get());
   X509_STORE_CTX* context = X509_STORE_CTX_new();
@@ -58,9 +60,16 @@ Status verify_chain(const SSL_CTX& client_context, const Certificates& chain) {
   X509_STORE_CTX_set_default(context, "ssl_server");
   const bool is_valid = X509_verify_cert(context) == 1;
   const char* reason = X509_verify_cert_error_string(X509_STORE_CTX_get_error(context));
+  uint64_t expiry_unix_seconds = UINT64_MAX;
+  const STACK_OF(X509)* verified_chain = X509_STORE_CTX_get0_chain(context);
+  for (int index = 0; index < sk_X509_num(verified_chain); ++index) {
+    std::tm expiry{};
+    ASN1_TIME_to_tm(X509_get0_notAfter(sk_X509_value(verified_chain, index)), &expiry);
+    expiry_unix_seconds = std::min<uint64_t>(expiry_unix_seconds, timegm(&expiry));
+  }
   X509_STORE_CTX_free(context);
   sk_X509_free(untrusted);
-  if (is_valid) return {};
+  if (is_valid) return expiry_unix_seconds;
   return make_error(ErrorCode::kInvalidArgument, "not valid under the CA certificate: {}", reason);
 }
 

@@ -17,7 +17,8 @@ using Certificates = std::vector<OpenSslPtr<X509>>;
 [[nodiscard]] OpenSslPtr<SSL_CTX> create_client_context(const Certificates& authorities);
 // chain is the server's certificate followed by intermediate ones.
 Result<OpenSslPtr<SSL_CTX>> create_server_context(const Certificates& chain, const Key& key);
-// Verifies chain as a client with client_context would, except for the host.
-Status verify_chain(const SSL_CTX& client_context, const Certificates& chain);
+// Verifies chain as a client with client_context would, except for the host. Returns the Unix time
+// at which the first of its certificates, or that of the CA, expires.
+Result<uint64_t> verify_chain(const SSL_CTX& client_context, const Certificates& chain);
 
 }  // namespace pagestore

@@ -6,6 +6,7 @@ import json
 import socket
 import ssl
 import stat
+import time
 from pathlib import Path
 
 import pytest
@@ -36,6 +37,19 @@ def test_workers_accept_only_tls_1_3(secured):
     secured.context.maximum_version = ssl.TLSVersion.TLSv1_2
     with pytest.raises(ssl.SSLError, match="PROTOCOL_VERSION"):
         secured.connect("controller", None)
+
+
+def test_expiry_metric_includes_the_ca(start_cluster):
+    cluster = start_cluster(*SMALL)
+    max_ca_expiry_time = time.time() + 3650 * 86400
+    time.sleep(2)  # The new certificate and token outlast the CA.
+    output_option = f"--output-directory={cluster.directory}/credentials/node"
+    cluster.run(
+        "credentials", "issue", "node", "--host=127.0.0.1", "--valid-days=3650", output_option
+    )
+    cluster.restart_node("shard-1")
+    expiry_time = cluster.read_metrics("shard-1")["pagestore_credentials_expiry_unix_seconds"]
+    assert max_ca_expiry_time - 3600 < expiry_time <= max_ca_expiry_time
 
 
 def test_metrics_need_a_token_over_tls_and_none_on_plain_loopback(secured):
