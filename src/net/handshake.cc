@@ -9,9 +9,9 @@ namespace {
 // A ClientHello with a post-quantum key share has about 2 KiB.
 constexpr size_t kMaxClientHelloBytes = 4 * kKiB;
 
-Bytes serialize_frame(const Frame& frame) {
+Bytes serialize_frame(const Frame& frame, uint16_t protocol_version = kProtocolVersion) {
   Bytes bytes;
-  append_fixed(bytes, make_frame_header(frame));
+  append_fixed(bytes, make_frame_header(frame, protocol_version));
   bytes.append(frame.payload);
   return bytes;
 }
@@ -148,6 +148,13 @@ Status Handshake::handle_frame() {
   if (is_server()) {
     const std::string_view token = header.type == kTokenFrameType ? to_text(payload) : "";
     ASSIGN_OR_RETURN(peer_identity_, credential_set_->verifier.verify(token, get_unix_seconds()));
+    if (header.protocol_version != kProtocolVersion &&
+        check_scope(peer_identity_, {Scope::kNode})) {
+      return make_error(
+          ErrorCode::kUnavailable,
+          "a node with protocol_version={} cannot join nodes with protocol_version={}",
+          header.protocol_version, kProtocolVersion);
+    }
     return {};
   }
   if (header.type == kReplyFrameType) return {};
@@ -162,7 +169,11 @@ void Handshake::finish_step() {
   if (is_server() && is_last_step && is_tls_established_) {
     if (status) status = admit_peer_(peer_identity_);
     const Frame verdict = status ? Frame{kReplyFrameType} : make_closing_frame(status.error());
-    if (!session_->encrypt(serialize_frame(verdict)) && status) {
+    const bool is_older_client =
+        frame_.size() >= sizeof(WireHeader) &&
+        load<WireHeader>(frame_.data()).protocol_version == kMinClientProtocolVersion;
+    const uint16_t version = is_older_client ? kMinClientProtocolVersion : kProtocolVersion;
+    if (!session_->encrypt(serialize_frame(verdict, version)) && status) {
       status = make_handshake_error("encryption failed");
     }
   }

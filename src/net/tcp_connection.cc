@@ -128,6 +128,7 @@ void TcpConnection::close_socket() {
 
 void TcpConnection::send(Frame frame) {
   if (is_closed_) return;
+  writer_.set_protocol_version(parser_.get_peer_version());
   writer_.add_frame(std::move(frame));
   schedule_flush();
 }
