@@ -27,3 +27,7 @@ generated WAL the controller won the race; it now also starts the shard servers 
 
 **Not covered.** Two unrelated `--plaintext` clusters still do not identify each other if one takes a port of the other's
 stopped node. The allocator takes only wholly free blocks of 64 ports, and this was not reproduced.
+
+**Second attempt.** An independent test of this fix, by a model, started the copy first. It kept the ports, and the original's
+running `wal follow` appended a synchronous commit to it. `cluster.json` (version 3) now has its directory's inode number, and a
+cluster in another directory gets new ports. A move within a file system keeps them. A copy of a version 2 file cannot be recognized.

@@ -1,6 +1,7 @@
 #include "node/cluster_layout.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <cstring>
 #include <filesystem>
@@ -23,7 +24,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kLayoutVersion = 2;
+constexpr int kLayoutVersion = 3;
 constexpr uint32_t kMaxNodeCount = 2000;
 constexpr uint64_t kMaxDefaultMemoryMib = 8192;
 
@@ -69,6 +70,11 @@ Status add_nodes(std::vector<LocalNode>& nodes, const NodeGroup& group) {
     nodes.push_back({fmt::format("{}-{}", group.name_prefix, number), group.role, worker_count});
   }
   return {};
+}
+
+uint64_t get_inode_number(const std::string& path) {
+  struct stat attributes{};
+  return ::stat(path.c_str(), &attributes) == 0 ? attributes.st_ino : 0;
 }
 
 bool is_url(std::string_view location) { return location.find("://") != std::string_view::npos; }
@@ -141,13 +147,15 @@ Result<ClusterLayout> ClusterLayout::load(const std::string& directory) {
     const bool is_outdated = document.at("version") == 1;
     if (is_outdated) {
       document["uses_tls"] = false;
-    } else if (document.at("version") != kLayoutVersion) {
+    } else if (document.at("version") != 2 && document.at("version") != kLayoutVersion) {
       return make_error(ErrorCode::kUnsupportedFormat, "{} has version={}, expected {}", path,
                         document.at("version").dump(), kLayoutVersion);
     }
     auto layout = document.get<ClusterLayout>();
     layout.directory = directory;
     layout.is_outdated = is_outdated;
+    layout.is_copy = document.contains("directory_inode") &&
+                     document.at("directory_inode") != get_inode_number(directory);
     return layout;
   } catch (const nlohmann::json::exception& error) {
     return make_error(ErrorCode::kCorruption, "{}: {}", path, error.what());
@@ -157,6 +165,7 @@ Result<ClusterLayout> ClusterLayout::load(const std::string& directory) {
 Status ClusterLayout::save() const try {
   nlohmann::json document = *this;
   document["version"] = kLayoutVersion;
+  document["directory_inode"] = is_copy ? 0 : get_inode_number(directory);
   const std::string text = document.dump(2) + "\n";
   const std::string path = directory + "/cluster.json";
   const std::string temporary_path = path + ".new";

@@ -30,6 +30,8 @@ struct ClusterLayout {
   bool uses_tls = true;
   // The file has version 1, from before TLS, in which etcd has no metrics port. Not stored.
   bool is_outdated = false;
+  // The file was saved in another directory, whose clients may still use its ports. Not stored.
+  bool is_copy = false;
 
   // Returns kNotFound if directory has no cluster.
   static Result<ClusterLayout> load(const std::string& directory);

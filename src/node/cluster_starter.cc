@@ -143,8 +143,9 @@ class ClusterStarter {
                !ports_.reserve_blocks(node.first_port, node.get_port_count());
       });
       for (LocalNode& node : layout_.nodes) {
-        if (node.first_port == 0 || has_conflict) moving.push_back(&node);
+        if (node.first_port == 0 || has_conflict || layout_.is_copy) moving.push_back(&node);
       }
+      layout_.is_copy = false;
     }
     for (LocalNode* node : is_any_running ? missing : std::vector<LocalNode*>()) {
       if (node->first_port != 0 &&

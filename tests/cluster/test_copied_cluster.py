@@ -87,3 +87,17 @@ def test_partly_started_copy_does_not_append_to_the_original(
     original.start()
     for database in map(create_client(original).open_database, DATABASE_NAMES):
         assert database.get_commit_lsn() == expected_lsn
+
+
+def test_client_of_the_original_does_not_reach_a_copy_that_starts_first(
+    original, generator, create_client, tmp_path
+):
+    writer = create_client(original, retry_seconds=5).open_database("db0").open_writer()
+    original.stop()
+    subprocess.run(["cp", "-a", original.directory, tmp_path / "copy"], check=True)
+    expected_lsn = generator.end_lsn
+    with Cluster(tmp_path / "copy") as cluster:
+        cluster.start()
+        with pytest.raises(PagestoreError):
+            writer.append(generator.make_chunk())
+        assert create_client(cluster).open_database("db0").get_commit_lsn() == expected_lsn
