@@ -18,3 +18,8 @@ record, may follow. Anything else is `kInvalidWal`, after the earlier records ar
 **Tests.** `tests/clients/test_wal_stream_end.py`.
 
 **Cost.** The unused tail of a segment is read once. A copy of a segment that PostgreSQL wrote during the copying can have a gap, and now gets the error.
+
+**Second attempt.** An independent test of this fix, by a model, found three faults (`tests/oracle/test_library_wal_tail.py`).
+The fix refused a promoted server's healthy segment, whose recycled pages are of the former timeline but not below the end; a lower
+timeline now also marks a page as recycled. Both libraries skipped the padding after a segment switch unread, and so dropped WAL that
+a caller sent in its place. Python ignored records after zeros in the last page.

@@ -15,6 +15,7 @@ struct WalChunker::State {
   // Drops the buffered part of the padding after a segment switch.
   void drop_padding() {
     const size_t dropped_size = std::min(padding_size, get_buffered().size());
+    check_tail(get_buffered().first(dropped_size));
     buffer_offset += dropped_size;
     padding_size -= dropped_size;
   }
@@ -53,6 +54,10 @@ struct WalChunker::State {
     return status;
   }
 
+  void start_tail_check() {
+    if (options.checks_tail) tail_checker.emplace(cursor, reader.get_unread_lsn());
+  }
+
   void check_tail(ByteSpan bytes) {
     if (!tail_checker || error) return;
     if (const Status status = tail_checker->check_bytes(bytes); !status) error = status.error();
@@ -76,7 +81,7 @@ struct WalChunker::State {
         break;
       case RecordReader::Outcome::kEndOfWal:
         stop_reason = StopReason::kEndOfWal;
-        if (options.checks_tail) tail_checker.emplace(cursor, reader.get_unread_lsn());
+        start_tail_check();
         check_tail(reader.get_unread());
         break;
       case RecordReader::Outcome::kInvalid:
@@ -120,6 +125,7 @@ void WalChunker::append_bytes(ByteSpan bytes) {
     state.buffer_offset = 0;
   }
   const size_t dropped_size = std::min(state.padding_size, bytes.size());
+  state.check_tail(bytes.first(dropped_size));
   state.padding_size -= dropped_size;
   state.buffer.append(bytes.subspan(dropped_size));
 }
@@ -136,6 +142,7 @@ Result<std::optional<WalChunk>> WalChunker::read_chunk() {
     state.reader.release_large_record();
     if (state.reader.has_switched_segment()) {
       state.padding_size = state.reader.get_padding_size();
+      state.start_tail_check();
       break;
     }
     if (chunk_size >= state.options.target_chunk_size) break;

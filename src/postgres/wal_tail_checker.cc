@@ -9,9 +9,13 @@ namespace pagestore::postgres {
 bool WalTailChecker::is_page_outdated(Lsn page_lsn) const {
   const auto header = load<WalPageHeader>(page_header_.data());
   const Lsn stated_lsn{header.page_lsn};
-  return header.magic != 0 && stated_lsn < cursor_.end_lsn &&
-         cursor_.end_lsn - stated_lsn >= kWalPageSize &&
-         (page_lsn - stated_lsn) % cursor_.segment_size == 0;
+  if (header.magic == 0 || cursor_.end_lsn == Lsn{} ||
+      page_lsn.value % cursor_.segment_size != stated_lsn.value % cursor_.segment_size) {
+    return false;
+  }
+  // A promotion recycles the segments of the former timeline that it has not replayed.
+  return header.timeline < cursor_.timeline ||
+         (stated_lsn < cursor_.end_lsn && cursor_.end_lsn - stated_lsn >= kWalPageSize);
 }
 
 Status WalTailChecker::check_bytes(ByteSpan bytes) {
@@ -26,10 +30,11 @@ Status WalTailChecker::check_bytes(ByteSpan bytes) {
     has_nonzero_byte_ = (offset > 0 && has_nonzero_byte_) || !is_all_zeros(fragment);
     const bool has_header = offset + fragment.size() >= page_header_.size();
     if (has_nonzero_byte_ && has_header && !is_page_outdated(page_lsn)) {
-      return make_error(ErrorCode::kInvalidWal,
-                        "lsn={}: the stream has zeros or a page of an older segment, and other "
-                        "content after that at lsn={}",
-                        tail_lsn_, position_);
+      return make_error(
+          ErrorCode::kInvalidWal,
+          "lsn={}: the stream has a segment switch, zeros or a recycled page, and other "
+          "content after that at lsn={}",
+          tail_lsn_, position_);
     }
     position_ = position_ + fragment.size();
     bytes = bytes.subspan(fragment.size());

@@ -28,6 +28,7 @@ class _WalReader:
         self._content = content
         self._start_lsn = start_lsn
         self._segment_size = segment_size
+        self._timeline = 0
 
     def _take_bytes(self, byte_count: int) -> bytes:
         offset = self.lsn - self._start_lsn
@@ -40,10 +41,12 @@ class _WalReader:
         """Returns the flags, and the remaining bytes of the record that the page continues."""
         page_lsn = self.lsn
         size = _SHORT_HEADER_BYTES if page_lsn % self._segment_size else _LONG_HEADER_BYTES
-        _, flags, _, stated_lsn, remaining_bytes = _PAGE_HEADER.unpack_from(self._take_bytes(size))
+        header = self._take_bytes(size)
+        _, flags, timeline, stated_lsn, remaining_bytes = _PAGE_HEADER.unpack_from(header)
         if stated_lsn != page_lsn:  # Zeros, or a page of a recycled segment.
             self.lsn = page_lsn
             raise _EndOfWalError
+        self._timeline = timeline
         return flags, remaining_bytes
 
     def _read_continuation_header(self) -> None:
@@ -77,6 +80,7 @@ class _WalReader:
                 return self.skip_record()
         header = self._take_bytes(8)
         if int.from_bytes(header[:4], "little") == 0:
+            self.lsn -= len(header)
             raise _EndOfWalError
         header += b"".join(self._read_fragments(_RECORD_HEADER.size - 8))
         total_bytes, info, manager = _RECORD_HEADER.unpack(header)
@@ -84,18 +88,27 @@ class _WalReader:
         self._take_bytes(-self.lsn % 8)
         return (manager, info & 0xF0) == _SWITCH_RECORD
 
-
-def _check_tail(content: bytes, start_lsn: int, tail_lsn: int, end_lsn: int) -> None:
-    """Raises unless every page from tail_lsn on is zeroed or older than end_lsn."""
-    first_offset = tail_lsn + -tail_lsn % PAGE_SIZE - start_lsn
-    for offset in range(first_offset, len(content) - _PAGE_HEADER.size + 1, PAGE_SIZE):
-        magic, _, _, stated_lsn, _ = _PAGE_HEADER.unpack_from(content, offset)
-        if magic and stated_lsn + PAGE_SIZE > end_lsn:
-            message = (
-                f"the WAL has a gap after lsn={format_lsn(end_lsn)}: the page at "
-                f"lsn={format_lsn(start_lsn + offset)} has page_lsn={format_lsn(stated_lsn)}"
-            )
-            raise PagestoreError(ErrorCode.INVALID_WAL, message)
+    def check_unused(self, limit_lsn: int, end_lsn: int) -> None:
+        """Raises unless only zeros and recycled pages precede limit_lsn. end_lsn ends the WAL."""
+        limit_offset = min(limit_lsn - self._start_lsn, len(self._content))
+        offset = self.lsn - self._start_lsn
+        while offset < limit_offset:
+            lsn = self._start_lsn + offset
+            fragment = self._content[offset : offset + PAGE_SIZE - lsn % PAGE_SIZE]
+            offset += len(fragment)
+            if lsn % PAGE_SIZE == 0:
+                if len(fragment) < _PAGE_HEADER.size:
+                    break
+                magic, _, timeline, stated_lsn, _ = _PAGE_HEADER.unpack_from(fragment)
+                # A promotion recycles the segments of the former timeline that it has not replayed.
+                if magic and (timeline < self._timeline or stated_lsn + PAGE_SIZE <= end_lsn):
+                    continue
+            if fragment != bytes(len(fragment)):
+                message = (
+                    f"the WAL has a gap after lsn={format_lsn(end_lsn)}: "
+                    f"other content follows at lsn={format_lsn(lsn)}"
+                )
+                raise PagestoreError(ErrorCode.INVALID_WAL, message)
 
 
 def cut_wal_chunks(
@@ -124,8 +137,10 @@ def cut_wal_chunks(
         if is_switch or end_lsn - chunk_lsn >= chunk_bytes:
             yield make_chunk()
             if is_switch:
-                reader.lsn += -reader.lsn % segment_size
+                next_segment_lsn = end_lsn + -end_lsn % segment_size
+                reader.check_unused(next_segment_lsn, end_lsn)
+                reader.lsn = next_segment_lsn
             chunk_lsn = end_lsn = reader.lsn
     if end_lsn > chunk_lsn:
         yield make_chunk()
-    _check_tail(content, start_lsn, reader.lsn, end_lsn)
+    reader.check_unused(start_lsn + len(content), end_lsn)
