@@ -19,6 +19,11 @@ and its redo LSN, is too weak here: a backup starts a new segment, so two copies
 and end record at the same LSNs. The checkpoint's time and counters must therefore equal those in `pg_control`, unless a
 later checkpoint has replaced them there.
 
+A review by a model showed that this exception covers every backup that outlasts `checkpoint_timeout`. The log now requires
+the checkpoint of `pg_control` at its own LSN, whichever it is, and a `BACKUP_END` exactly at the manifest's end. A copy
+whose `pg_control` is from after `pg_backup_stop` is therefore refused. `tests/oracle/test_similar_histories.py` has the
+test.
+
 ## Tests
 
 `tests/oracle/test_source_history.py`: `test_first_wal_of_a_diverged_copy_is_refused`.

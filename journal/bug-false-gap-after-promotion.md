@@ -15,6 +15,9 @@ expected addresses, which was all that was compared.
 
 A page of an older timeline than the last record counts as recycled, in the search for later WAL and in the record reader.
 
+A review by a model found that several such segments get lower numbers, so the timeline is compared before the address.
+`tests/oracle/test_similar_histories.py` has that test.
+
 ## Tests
 
 `tests/oracle/test_standby_sources.py`: `test_append_ignores_segments_that_a_promotion_has_recycled`.

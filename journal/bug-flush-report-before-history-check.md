@@ -23,6 +23,11 @@ Starting the main stream in the earlier segment would resend up to 1 GB of paddi
 gone. Waiting for a link in every case would block a commit that the log already has, on an idle server. A withheld report is
 sent with LSN 0, so that `wal_sender_timeout` does not expire.
 
+A review by a model showed that the CRC of a switch record depends only on its link, so two histories with records of equal
+sizes passed. The log now also keeps the LSN and CRC of its last record with a timestamp in microseconds, and both connectors
+compare that. The last record with any content would not do, since an idle server's `RUNNING_XACTS` records can be equal too.
+That costs 16 bytes for each indexed entry, and one more short stream. `tests/oracle/test_similar_histories.py` has the test.
+
 ## Tests
 
 `tests/oracle/test_source_history.py`: `test_diverged_source_gets_no_flush_report_after_segment_switch`, with and without the

@@ -24,6 +24,10 @@ A review by a model found two mistakes in the first version. It dropped a rule o
 and it recognized a linked private key only by its extension, so that `ssl` stayed on without `privkey.pem`.
 `test_removal_of_secrets_keeps_the_configuration_usable` covers both.
 
+It also found a password file under another name, and a logged `ALTER SYSTEM` with the value on its second line. Password
+files are now recognized by their first entry, and the filter covers the indented lines of a logged statement. Both remain
+heuristics.
+
 ## Tests
 
 `tests/oracle/test_import_input.py`: `test_import_stores_no_password_and_no_file_outside_the_backup` and

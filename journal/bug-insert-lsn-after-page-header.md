@@ -17,6 +17,9 @@ If a record ends with a page, the insert LSN is after the next page header, whic
 The `page` commands read at the end of the log if their LSN is just after a page header there. A fix in the shard would also
 serve the libraries, but a shard that answers above its replayed LSN could answer beyond a cutover.
 
+A review by a model found that one look at a log that still lags is not enough. The command first reads at the start of that
+WAL page, which waits for the log. `tests/oracle/test_similar_histories.py` has that test.
+
 ## Tests
 
 `tests/oracle/test_import_input.py`: `test_page_is_readable_at_the_insert_lsn_after_a_segment_switch`.

@@ -21,13 +21,18 @@ backup of a standby may still span a promotion.
 | Where to keep it | Outcome |
 |---|---|
 | In `WalCursor` | Released clients decode the cursor |
-| Nowhere: allow no timeline switch below the end | Refuses a valid backup of a standby, and misses a fork on the same timeline. It remains the rule for imports by older releases |
+| Nowhere: allow no timeline switch below the end | Refuses a valid backup of a standby, and misses a fork on the same timeline. It is the fallback for imports by older releases |
 | In etcd | A second source of truth that the leader must wait for, and that a recovery can lose |
 | Only in the control page | A `write` token cannot read it, and appends would depend on a shard |
 | In the log's state | Chosen. The leader takes it from the imported control page, so no entry changes its encoding |
 
 A check of each record comes too late for the records before the wrong one, and no record can be removed. So the connectors
 first read ahead to the end of the backup, and append nothing from a wrong source. The right one still works afterwards.
+
+A review by a model showed that the rule for older imports left a standby's backup across a promotion without its WAL after
+the upgrade. The leader now reads the imported control page from its own log when a connector first asks for the position,
+and commits the end timeline that it finds there. The rule remains only if that entry has been released, or for a connector
+of an older release. `tests/compatibility/test_pending_backup.py` has the test.
 
 ## Tests
 

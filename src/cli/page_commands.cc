@@ -43,6 +43,8 @@ class ForkCommand : public DatabaseCommand {
                *lsn_ == page_lsn + sizeof(postgres::WalPageHeader) ||
                *lsn_ == page_lsn + sizeof(postgres::WalSegmentHeader)) {
       // If its last record ends with a page, PostgreSQL reports the LSN after the next page header.
+      // The first read waits until the log has reached that page.
+      std::ignore = co_await database.get_page(key_, page_lsn, get_hint());
       const Result<LogStatus> log = co_await database.get_log_status();
       if (log && log->commit_position.lsn == page_lsn) lsn_ = page_lsn;
     }

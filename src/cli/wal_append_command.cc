@@ -68,7 +68,8 @@ class WalAppendCommand : public DatabaseCommand {
     co_return SegmentReader::open(directory_, position.cursor,
                                   {.chunker = {.until_lsn = until_lsn_.value_or(kMaxLsn),
                                                .pending_backup = position.pending_backup},
-                                   .timeline = timeline_});
+                                   .timeline = timeline_,
+                                   .earlier_record = position.last_timed_record});
   }
 
   // Only a directory with a valid record that the log lacks fences the current writer.

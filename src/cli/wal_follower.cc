@@ -76,11 +76,9 @@ Task<Status> WalFollower::follow_source(Duration startup_timeout) {
 // null, opens it once the source has sent a valid record that the log lacks, so that a wrong
 // source fences nobody. Resets writer_ if it fails.
 Task<Status> WalFollower::follow_once() {
-  if (writer_ == nullptr || pending_backup_) {
-    const Status status = co_await run_until_stop_or_deadline(load_log_position());
-    if (is_stop_requested()) co_return {};
-    CO_RETURN_IF_ERROR(status);
-  }
+  const Status load_status = co_await run_until_stop_or_deadline(load_log_position());
+  if (is_stop_requested()) co_return {};
+  CO_RETURN_IF_ERROR(load_status);
   const auto opened_receiver = co_await open_receiver();
   if (is_stop_requested()) co_return {};
   CO_RETURN_IF_ERROR(opened_receiver);
@@ -140,6 +138,7 @@ Task<Status> WalFollower::load_log_position() {
   }
   start_at(position.cursor);
   pending_backup_ = position.pending_backup;
+  last_timed_record_ = position.last_timed_record;
   co_return {};
 }
 
@@ -148,7 +147,8 @@ Task<Result<std::shared_ptr<WalReceiver>>> WalFollower::open_receiver() {
   Result<std::shared_ptr<WalReceiver>> receiver;
   const Promise<bool> completion(runtime_);
   const std::jthread thread([&] {
-    receiver = WalReceiver::open(source_, cursor_, pending_backup_, check_stop_request);
+    receiver = WalReceiver::open(source_, cursor_, pending_backup_, check_stop_request,
+                                 last_timed_record_);
     runtime_.post_from_any_thread([&completion] { completion.set_value(true); });
   });
   co_await completion.get_future();

@@ -56,8 +56,9 @@ class WalFollower {
   std::unique_ptr<Writer> writer_;
   uint64_t writer_epoch_ = 0;   // Of the last writer_.
   postgres::WalCursor cursor_;  // After the last chunk that was sent.
-  // Known to be absent at cursor_, or else loaded anew for each connection.
+  // These two are loaded anew for each connection.
   std::optional<postgres::PendingBackup> pending_backup_;
+  postgres::RecordIdentity last_timed_record_;
   Lsn acknowledged_lsn_;
   Lsn source_end_lsn_;
   bool has_streamed_ = false;

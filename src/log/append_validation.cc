@@ -84,6 +84,18 @@ size_t count_state_change_bytes(const postgres::StateEffects& state) {
   return byte_count;
 }
 
+bool has_timestamp(const postgres::WalRecord& record) {
+  if (record.resource_manager == postgres::kTransactionId) {
+    // The lower operations commit, prepare or abort.
+    constexpr uint8_t kOperationMask = 0x70;
+    constexpr uint8_t kAssignmentOperation = 0x50;
+    return (record.info & kOperationMask) < kAssignmentOperation;
+  }
+  // A checkpoint has only whole seconds, which two histories can share.
+  return record.resource_manager == postgres::kXlogId &&
+         record.info == postgres::kXlogEndOfRecovery;
+}
+
 Status apply_content(LogTail& tail, const WalChunk& chunk) {
   RETURN_IF_ERROR(check_chunk_start(tail, chunk));
   thread_local postgres::WalDecoder decoder;
@@ -97,6 +109,9 @@ Status apply_content(LogTail& tail, const WalChunk& chunk) {
     ASSIGN_OR_RETURN(const postgres::DecodedRecord* decoded, decoder.read_record());
     if (decoded == nullptr) break;
     RETURN_IF_ERROR(postgres::check_recoverable(decoded->record, timeline, decoder.get_cursor()));
+    if (has_timestamp(decoded->record)) {
+      tail.last_timed_record = {decoded->record.start_lsn, decoder.get_cursor().last_record_crc};
+    }
     if (tail.pending_backup) {
       RETURN_IF_ERROR(postgres::advance_pending_backup(tail.pending_backup, decoded->record,
                                                        decoder.get_cursor()));

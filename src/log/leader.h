@@ -97,6 +97,7 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
 
   // leader_requests.cc
   Task<Status> wait_until_ready();
+  Task<Status> complete_inferred_backup();
   // Precedes each final refusal, which may depend on entries that are uncommitted or outdated.
   Task<Status> confirm_tail();
   Task<Status> wait_for_capacity(TimePoint deadline);

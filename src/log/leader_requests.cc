@@ -4,6 +4,7 @@
 #include "base/metrics.h"
 #include "log/append_validation.h"
 #include "log/leader.h"
+#include "log/legacy_backup.h"
 #include "postgres/abridged_chunk.h"
 
 namespace pagestore {
@@ -251,11 +252,31 @@ Task<Result<LogStatus>> Leader::get_status() {
   co_return *replica_->find_status();
 }
 
+// An import by an older release has not told the log on which timeline its backup ends.
+Task<Status> Leader::complete_inferred_backup() {
+  const auto is_inferred = [](const LogTail& tail) {
+    return tail.pending_backup && tail.pending_backup->start_lsn == Lsn{};
+  };
+  if (!is_inferred(replica_->get_committed_state().tail)) co_return {};
+  CO_ASSIGN_OR_RETURN(const auto backup, co_await read_legacy_backup(replica_));
+  if (!backup) co_return {};
+  {
+    const Semaphore::Permit permit = co_await proposal_mutex_.acquire();
+    CO_RETURN_IF_ERROR(check_leading());
+    if (LogState state = make_next_state(); is_inferred(state.tail)) {
+      state.tail.pending_backup = backup;
+      propose(state, MembershipEntry{get_voters()});
+    }
+  }
+  co_return co_await wait_for_commit(replica_->get_last_index());
+}
+
 Task<Result<WalPosition>> Leader::get_wal_position() {
   CO_RETURN_IF_ERROR(co_await get_status());
+  CO_RETURN_IF_ERROR(co_await complete_inferred_backup());
   const LogTail& tail = replica_->get_committed_state().tail;
   co_return WalPosition{tail.cursor, tail.pending_backup, tail.import_lsn != Lsn{},
-                        tail.sequence != 0 ? tail.writer_epoch : 0};
+                        tail.sequence != 0 ? tail.writer_epoch : 0, tail.last_timed_record};
 }
 
 // The first release of each leader lists everything, which also finds what a crash left behind.

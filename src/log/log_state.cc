@@ -45,8 +45,10 @@ Result<ReplicaRecord> decode_replica_record(const Buffer& bytes) {
   };
   const bool is_old_entry = has_index_of(EntryRecordV1{});
   if (!is_old_entry && !has_index_of(CheckpointRecordV1{})) return decode<ReplicaRecord>(bytes);
-  Bytes fields{ByteSpan(bytes)};
-  *fields.data() = 0;  // An absent pending_backup replaces the index.
+  Bytes fields;
+  append_encoded(fields, LogTail{}.pending_backup);
+  append_encoded(fields, LogTail{}.last_timed_record);
+  fields.append(ByteSpan(bytes).subspan(1));
   if (is_old_entry) {
     ASSIGN_OR_RETURN(EntryRecord entry, decode<EntryRecord>(std::move(fields)));
     LogTail& tail = entry.summary.change.tail;

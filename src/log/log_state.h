@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "postgres/pending_backup.h"
+#include "postgres/record_identity.h"
 #include "protocol/log_entry.h"
 
 namespace pagestore {
@@ -30,9 +31,9 @@ constexpr Lsn kUnknownImportLsn = kMaxLsn;
 
 // The fixed-size part of a log's state after one entry.
 struct LogTail {
-  // Until the WAL has reached the end of the imported base backup. decode_replica_record needs
-  // this to be the first field of a record.
-  std::optional<postgres::PendingBackup> pending_backup;
+  // decode_replica_record needs these two to be the first fields of a record.
+  std::optional<postgres::PendingBackup> pending_backup;  // Until the WAL has reached its end.
+  postgres::RecordIdentity last_timed_record;             // As in WalPosition.
   LogPosition position;
   postgres::WalCursor cursor;
   uint64_t writer_epoch = 0;
@@ -104,7 +105,7 @@ struct CheckpointRecord {
 
 struct DeletionRecord {};
 
-// Reserve the indexes of the records of journal version 1, which lack LogTail::pending_backup.
+// Reserve the indexes of the records of journal version 1, which lack two fields of LogTail.
 struct EntryRecordV1 {};
 struct CheckpointRecordV1 {};
 

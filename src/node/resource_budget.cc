@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kMinReserveBytes = 128 * kMiB;
 // Of a log replica's index, for each entry that the leader may have in its journal.
-constexpr size_t kIndexedEntryBytes = 440;
+constexpr size_t kIndexedEntryBytes = 456;
 constexpr size_t kRunningReadBytes = 8 * kKiB;  // Coroutine frames.
 constexpr size_t kMinJournalSegmentCount = 8;
 

@@ -26,9 +26,9 @@ Status check_checkpoint(const PendingBackup& backup, const WalRecord& record) {
   auto checkpoint = find_xlog_data<Checkpoint>(record, kXlogOnlineCheckpoint);
   if (!checkpoint) checkpoint = find_xlog_data<Checkpoint>(record, kXlogShutdownCheckpoint);
   if (!checkpoint || record.start_lsn != backup.checkpoint_lsn ||
-      checkpoint->redo_lsn != backup.start_lsn) {
+      checkpoint->redo_lsn < backup.start_lsn) {
     return make_mismatch_error(record.start_lsn,
-                               fmt::format("it has no checkpoint record at {} with redo_lsn={}",
+                               fmt::format("it has no checkpoint record at {} with redo_lsn>={}",
                                            backup.checkpoint_lsn, backup.start_lsn));
   }
   if (backup.checkpoint_crc != 0 && backup.checkpoint_crc != compute_checkpoint_crc(*checkpoint)) {
@@ -50,7 +50,14 @@ Result<bool> check_end(const PendingBackup& backup, const WalRecord& record,
                                       cursor.timeline, backup.end_timeline));
   }
   if (backup.has_end_record == 0) return has_reached_end_lsn;
-  if (find_xlog_data<Lsn>(record, kXlogBackupEnd) == backup.start_lsn) return true;
+  if (find_xlog_data<Lsn>(record, kXlogBackupEnd) == backup.start_lsn) {
+    const bool may_end =
+        cursor.end_lsn == cursor.consistent_lsn || cursor.consistent_lsn == kMaxLsn;
+    if (may_end && backup.checkpoint_lsn == Lsn{}) return true;
+    return make_mismatch_error(record.start_lsn,
+                               "this BACKUP_END record precedes the checkpoint in pg_control, or "
+                               "is not at the end in backup_manifest");
+  }
   if (has_reached_end_lsn) {
     return make_mismatch_error(
         record.start_lsn, fmt::format("no BACKUP_END record ends at {}", cursor.consistent_lsn));
@@ -65,6 +72,7 @@ Result<bool> check_end(const PendingBackup& backup, const WalRecord& record,
 
 uint32_t compute_checkpoint_crc(const Checkpoint& checkpoint) {
   Bytes fields;
+  append_fixed(fields, checkpoint.redo_lsn);
   append_fixed(fields, checkpoint.unix_time);
   append_fixed(fields, checkpoint.next_transaction_id);
   append_fixed(fields, checkpoint.next_oid);

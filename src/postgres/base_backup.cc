@@ -201,12 +201,13 @@ Status BaseBackupReader::read_start_position() {
              .consistent_lsn = label_.is_from_standby
                                    ? std::max(control_file_.min_recovery_lsn, label_.start_lsn)
                                    : kMaxLsn};
-  // pg_control is copied last, so it can have a later checkpoint than the label.
-  const bool has_start_checkpoint = control_file_.checkpoint_lsn == label_.checkpoint_lsn;
+  // pg_control is copied last, so it can have a later checkpoint than the label. Its content
+  // identifies the history, which the label's LSNs do not.
+  const bool has_checkpoint = control_file_.checkpoint_lsn >= label_.checkpoint_lsn;
   pending_backup_ = {
       .start_lsn = label_.start_lsn,
-      .checkpoint_lsn = label_.checkpoint_lsn,
-      .checkpoint_crc = has_start_checkpoint ? compute_checkpoint_crc(control_file_.checkpoint) : 0,
+      .checkpoint_lsn = std::max(label_.checkpoint_lsn, control_file_.checkpoint_lsn),
+      .checkpoint_crc = has_checkpoint ? compute_checkpoint_crc(control_file_.checkpoint) : 0,
       .end_timeline = label_.is_from_standby
                           ? std::max(label_.timeline, control_file_.min_recovery_timeline)
                           : label_.timeline,

@@ -111,6 +111,11 @@ RecordReader::Stop RecordReader::check_page_header(const WalPageHeader& header) 
     return report(Outcome::kEndOfWal, position_,
                   fmt::format("page is from an older segment: page_lsn={}", page_lsn));
   }
+  if (header.timeline < page_timeline_) {
+    // A promotion recycles the segments that were not replayed, under their own or lower numbers.
+    return report(Outcome::kEndOfWal, position_,
+                  fmt::format("timeline decreases from {} to {}", page_timeline_, header.timeline));
+  }
   if (page_lsn != position_) {
     return report(Outcome::kInvalid, position_,
                   fmt::format("gap or overlap in the stream: page_lsn={}", page_lsn));
@@ -119,11 +124,6 @@ RecordReader::Stop RecordReader::check_page_header(const WalPageHeader& header) 
       starts_segment != ((header.flags & kPageHasSegmentHeader) != 0)) {
     return report(Outcome::kInvalid, position_,
                   fmt::format("invalid page flags={:#06x}", header.flags));
-  }
-  if (header.timeline < page_timeline_) {
-    // A promotion recycles the segments that were not replayed, possibly under their own numbers.
-    return report(Outcome::kEndOfWal, position_,
-                  fmt::format("timeline decreases from {} to {}", page_timeline_, header.timeline));
   }
   return std::nullopt;
 }

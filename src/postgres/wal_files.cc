@@ -100,6 +100,12 @@ Lsn get_last_equivalent_lsn(const WalCursor& cursor) {
   return lsn + get_wal_page_header_size(page_lsn, cursor.segment_size);
 }
 
+WalCursor replace_last_record(WalCursor cursor, const RecordIdentity& record) {
+  cursor.last_record_lsn = record.start_lsn;
+  cursor.last_record_crc = record.crc;
+  return cursor;
+}
+
 std::optional<Lsn> find_last_crc_lsn(const WalCursor& cursor) {
   if (cursor.last_record_lsn == Lsn{}) return std::nullopt;
   const Lsn crc_lsn = cursor.last_record_lsn + offsetof(RecordHeader, crc);
@@ -111,7 +117,7 @@ std::optional<Lsn> find_last_crc_lsn(const WalCursor& cursor) {
 Status check_last_record_crc(const WalCursor& cursor, uint32_t source_crc) {
   if (source_crc == cursor.last_record_crc) return {};
   return make_error(ErrorCode::kInvalidWal,
-                    "lsn={}: diverged history: the log's last record has CRC={:#010x}, but the "
+                    "lsn={}: diverged history: the log's record has CRC={:#010x}, but the "
                     "source has {:#010x} there",
                     cursor.last_record_lsn, cursor.last_record_crc, source_crc);
 }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/lsn.h"
+#include "postgres/record_identity.h"
 #include "postgres/wal_cursor.h"
 
 namespace pagestore::postgres {
@@ -54,6 +55,9 @@ Status check_history_contains(const TimelineHistory& history, const WalCursor& c
 // Returns the highest LSN at which no page can differ from its state at the cursor, whatever record
 // follows. The server's functions return such LSNs after a page header and for a segment switch.
 [[nodiscard]] Lsn get_last_equivalent_lsn(const WalCursor& cursor);
+
+// Returns a cursor with which the next two functions check an earlier record.
+[[nodiscard]] WalCursor replace_last_record(WalCursor cursor, const RecordIdentity& record);
 
 // Returns the position of the stored CRC of the cursor's last record, if that record is known.
 [[nodiscard]] std::optional<Lsn> find_last_crc_lsn(const WalCursor& cursor);

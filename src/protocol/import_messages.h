@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "postgres/pending_backup.h"
+#include "postgres/record_identity.h"
 #include "postgres/wal_cursor.h"
 #include "protocol/controller_messages.h"
 
@@ -24,6 +25,9 @@ struct WalPosition {
   std::optional<postgres::PendingBackup> pending_backup;
   bool is_importing = false;
   uint64_t active_writer_epoch = 0;  // Of the last writer if it has appended; otherwise 0.
+  // The last record with a timestamp. Two histories can end with equal records of other types, such
+  // as a segment switch.
+  postgres::RecordIdentity last_timed_record;
 };
 
 // Log leader only. Includes every append acknowledged before the request was sent.

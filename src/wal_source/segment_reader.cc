@@ -21,7 +21,8 @@ Result<SegmentReader> SegmentReader::open(const std::filesystem::path& directory
   ASSIGN_OR_RETURN(SegmentDirectory segments,
                    SegmentDirectory::open(directory, cursor, options.timeline));
   SegmentReader reader(std::move(segments), cursor, options);
-  RETURN_IF_ERROR(reader.check_last_record());
+  ASSIGN_OR_RETURN(reader.has_start_record_, reader.check_last_record(cursor));
+  RETURN_IF_ERROR(reader.check_last_record(replace_last_record(cursor, options.earlier_record)));
   if (options.chunker.pending_backup) RETURN_IF_ERROR(reader.check_pending_backup());
   return reader;
 }
@@ -40,19 +41,19 @@ void SegmentReader::restart_at(const postgres::WalCursor& cursor,
   chunker_ = std::make_unique<postgres::WalChunker>(cursor, options_.chunker);
 }
 
-// If the directory lacks the record, only the next record's link to it can be checked.
-Status SegmentReader::check_last_record() {
-  const std::optional<Lsn> crc_lsn = postgres::find_last_crc_lsn(get_cursor());
-  if (!crc_lsn) return {};
+// Returns false if the directory lacks the record. Only the next record's link can then be checked.
+Result<bool> SegmentReader::check_last_record(const postgres::WalCursor& cursor) {
+  const std::optional<Lsn> crc_lsn = postgres::find_last_crc_lsn(cursor);
+  if (!crc_lsn) return false;
   std::array<uint8_t, sizeof(uint32_t)> bytes{};
   RETURN_IF_ERROR(directory_.read_at(*crc_lsn, bytes));
   ASSIGN_OR_RETURN(const bool is_written,
                    directory_.is_page_written(*crc_lsn - crc_lsn->value % kWalPageSize));
   // An older copy of the segment has zeros there.
   const auto crc = load<uint32_t>(bytes.data());
-  if (!is_written || crc == 0) return {};
-  has_start_record_ = true;
-  return postgres::check_last_record_crc(get_cursor(), crc);
+  if (!is_written || crc == 0) return false;
+  RETURN_IF_ERROR(postgres::check_last_record_crc(cursor, crc));
+  return true;
 }
 
 // Reads ahead, since only the checkpoint and the end of the backup show whose WAL precedes them,

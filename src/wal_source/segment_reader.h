@@ -15,7 +15,8 @@ class SegmentReader {
  public:
   struct Options {
     postgres::WalChunker::Options chunker;
-    std::optional<uint32_t> timeline;  // See SegmentDirectory::open.
+    std::optional<uint32_t> timeline;         // See SegmentDirectory::open.
+    postgres::RecordIdentity earlier_record;  // Is compared like the last record of the cursor.
   };
 
   // Starts at cursor, or at the first segment if cursor is unbound. Returns kInvalidWal if the
@@ -47,7 +48,7 @@ class SegmentReader {
                 const Options& options);
   void restart_at(const postgres::WalCursor& cursor,
                   const std::optional<postgres::PendingBackup>& pending_backup);
-  Status check_last_record();
+  Result<bool> check_last_record(const postgres::WalCursor& cursor);
   Status check_pending_backup();
   Result<bool> is_at_recycled_bytes();
   Result<std::optional<postgres::WalChunk>> read_contiguous_chunk();

@@ -92,7 +92,8 @@ Result<Lsn> start_replication(ReplicationConnection& connection, const SourceSta
 
 Result<bool> check_source(ReplicationConnection& connection, const SourceState& source,
                           const postgres::WalCursor& cursor,
-                          const std::optional<postgres::PendingBackup>& pending_backup) {
+                          const std::optional<postgres::PendingBackup>& pending_backup,
+                          const postgres::RecordIdentity& earlier_record) {
   if (source.system_identifier != cursor.system_identifier) {
     return make_error(ErrorCode::kInvalidWal,
                       "lsn={}: the source is another cluster: system_identifier={} expected={}",
@@ -111,6 +112,10 @@ Result<bool> check_source(ReplicationConnection& connection, const SourceState& 
     RETURN_IF_ERROR(postgres::check_history_contains_end(source.history, cursor, *pending_backup));
   }
   ASSIGN_OR_RETURN(const bool has_last_record, check_last_record(connection, source, cursor));
+  if (earlier_record.start_lsn != cursor.last_record_lsn) {
+    RETURN_IF_ERROR(
+        check_last_record(connection, source, replace_last_record(cursor, earlier_record)));
+  }
   if (source.flushed_lsn >= cursor.end_lsn) return has_last_record;
   if (has_last_record && cursor.end_lsn == source.get_segment_start(cursor.end_lsn)) {
     return make_error(ErrorCode::kUnavailable,

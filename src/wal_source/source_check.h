@@ -30,10 +30,12 @@ Result<Lsn> start_replication(ReplicationConnection& connection, const SourceSta
                               Lsn start_lsn, const std::string& slot_name);
 
 // Returns kInvalidWal if the source is another cluster, or its history does not contain the bound
-// cursor or the end of pending_backup. Returns true if it has the cursor's last record, and false
-// if that is unknown, so that only the link of the next record can show its history.
+// cursor, earlier_record or the end of pending_backup. Returns true if it has the cursor's last
+// record, and false if that is unknown, so that only the link of the next record can show its
+// history.
 Result<bool> check_source(ReplicationConnection& connection, const SourceState& source,
                           const postgres::WalCursor& cursor,
-                          const std::optional<postgres::PendingBackup>& pending_backup);
+                          const std::optional<postgres::PendingBackup>& pending_backup,
+                          const postgres::RecordIdentity& earlier_record);
 
 }  // namespace pagestore::wal_source

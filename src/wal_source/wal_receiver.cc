@@ -26,12 +26,14 @@ bool is_slot_name_character(char character) {
 Result<std::shared_ptr<WalReceiver>> WalReceiver::open(
     const Options& options, const WalCursor& cursor,
     const std::optional<postgres::PendingBackup>& pending_backup,
-    const ReplicationConnection::WaitCheck& check_wait) {
+    const ReplicationConnection::WaitCheck& check_wait,
+    const postgres::RecordIdentity& earlier_record) {
   ASSIGN_OR_RETURN(auto connection, ReplicationConnection::connect(options.conninfo));
   ASSIGN_OR_RETURN(SourceState source, read_source_state(*connection));
   bool has_last_record = false;
   if (cursor.end_lsn != Lsn{}) {
-    ASSIGN_OR_RETURN(has_last_record, check_source(*connection, source, cursor, pending_backup));
+    ASSIGN_OR_RETURN(has_last_record,
+                     check_source(*connection, source, cursor, pending_backup, earlier_record));
   }
   std::optional<Lsn> slot_lsn;
   if (!options.slot_name.empty()) {

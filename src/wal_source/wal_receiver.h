@@ -24,7 +24,8 @@ class WalReceiver {
   static Result<std::shared_ptr<WalReceiver>> open(
       const Options& options, const postgres::WalCursor& cursor,
       const std::optional<postgres::PendingBackup>& pending_backup,
-      const ReplicationConnection::WaitCheck& check_wait);
+      const ReplicationConnection::WaitCheck& check_wait,
+      const postgres::RecordIdentity& earlier_record = {});
 
   WalReceiver(std::unique_ptr<ReplicationConnection> connection, SourceState source)
       : connection_(std::move(connection)), source_(std::move(source)) {}

@@ -39,6 +39,21 @@ def test_import_stores_no_password_and_no_file_outside_the_backup(sources):
     assert (directory / "version.txt").read_text() == "15\n"
 
 
+def test_import_stores_no_password_file_and_no_logged_statement_with_a_password(sources):
+    primary = sources.start_primary({"log_statement": "ddl"})
+    for name in ("pgpass.conf", ".pgpass.bak", "replication.pass"):
+        (primary.data_directory / name).write_text(f"127.0.0.1:5432:*:replicator:{PASSWORD}\n")
+    primary.run_sql(f"ALTER SYSTEM SET primary_conninfo =\n'host=127.0.0.1 password={PASSWORD}'")
+    shutil.copy(primary.log_path, primary.data_directory / "server.log")
+    sources.import_server(primary)
+    sources.append_wal(primary.wal_directory)
+    directory = sources.restore_database()
+    assert not [
+        p for p in directory.iterdir() if p.is_file() and PASSWORD.encode() in p.read_bytes()
+    ]
+    assert "ready to accept" in (directory / "server.log").read_text()
+
+
 def test_removal_of_secrets_keeps_the_configuration_usable(sources):
     backup_directory = sources.take_backup(sources.start_primary(), "--no-manifest")
     key_path = sources.make_path()
