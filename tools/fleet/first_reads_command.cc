@@ -20,9 +20,8 @@ Task<Result<PlannedRead>> plan_read(ClientContext& context, std::string name) {
   CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database->get_log_status());
   const auto [epoch, index, lsn] = log.commit_position;
   reference::ReferenceReplayer replayer;
-  CO_RETURN_IF_ERROR(co_await replay_log(
-      context.runtime, *database,
-      {.last_index = index, .until_lsn = lsn, .max_page_count = SIZE_MAX}, replayer));
+  CO_RETURN_IF_ERROR(co_await replay_log(context.runtime, *database,
+                                         {.last_index = index, .until_lsn = lsn}, replayer));
   const std::vector<ForkId> fork_ids = replayer.list_forks();
   const auto get_size = [&](const ForkId& id) { return replayer.get_fork_size(id).value_or(0); };
   const auto largest = std::ranges::max_element(fork_ids, {}, get_size);
