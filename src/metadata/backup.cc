@@ -17,8 +17,6 @@ Task<Result<Backup>> load_newest_backup(ObjectStore& object_store, std::string p
     CO_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects,
                         co_await list_backups(object_store, prefix));
     if (objects.empty()) {
-      // The listing of a directory can miss both a backup and its concurrent replacement.
-      if (attempt + 1 < kLoadAttemptCount) continue;
       co_return make_error(ErrorCode::kNotFound, "the object store has no backup under {}", prefix);
     }
     const Result<Buffer> bytes = co_await object_store.get(objects.back().name);

@@ -29,7 +29,8 @@ constexpr std::string_view kTemporaryPrefix = ".upload-";
 constexpr auto kAbandonedUploadAge = 1h;
 
 // Removes abandoned uploads on the way. Files may disappear concurrently.
-Result<std::vector<ObjectInfo>> list_files(const std::string& root, const std::string& prefix) {
+Result<std::vector<ObjectInfo>> scan_files(const std::string& root, const std::string& prefix,
+                                           bool& has_removed_entry) {
   std::vector<ObjectInfo> objects;
   std::error_code error;
   fs::recursive_directory_iterator entry(root + "/" + prefix, error);
@@ -47,6 +48,8 @@ Result<std::vector<ObjectInfo>> list_files(const std::string& root, const std::s
       const uint64_t byte_count = entry->file_size(entry_error);
       if (!entry_error) objects.push_back({std::move(name), byte_count});
     }
+    std::error_code link_error;  // A dangling link gives the same error in every scan.
+    has_removed_entry |= entry_error && !fs::is_symlink(entry->path(), link_error);
     if (entry_error && entry_error != std::errc::no_such_file_or_directory) {
       return make_io_error("stat", entry->path(), entry_error.value());
     }
@@ -54,6 +57,15 @@ Result<std::vector<ObjectInfo>> list_files(const std::string& root, const std::s
   if (error) return make_io_error("list directory", root + "/" + prefix, error.value());
   std::ranges::sort(objects, {}, &ObjectInfo::name);
   return objects;
+}
+
+// A scan can miss both a removed object and its successor, which would look like an empty prefix.
+Result<std::vector<ObjectInfo>> list_files(const std::string& root, const std::string& prefix) {
+  while (true) {
+    bool has_removed_entry = false;
+    Result<std::vector<ObjectInfo>> objects = scan_files(root, prefix, has_removed_entry);
+    if (!objects || !objects->empty() || !has_removed_entry) return objects;
+  }
 }
 
 // Returns the device of path, or of its nearest ancestor that exists.
