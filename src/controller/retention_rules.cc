@@ -71,6 +71,18 @@ void remove_backdated_samples(RetentionRecord& retention, uint64_t now_ms) {
   }
 }
 
+// Thins out the older half. Retention can advance only to a sample below the oldest lease.
+void remove_densest_sample(std::vector<TimedLsn>& samples) {
+  const auto get_gap_ms = [](auto sample) {
+    return sample[1].unix_time_ms - sample[-1].unix_time_ms;
+  };
+  auto densest = samples.begin() + 1;
+  for (auto sample = densest; sample < samples.begin() + std::ssize(samples) / 2; ++sample) {
+    if (get_gap_ms(sample) < get_gap_ms(densest)) densest = sample;
+  }
+  samples.erase(densest);
+}
+
 }  // namespace
 
 ManifestPointer find_pointer(const std::vector<ShardPointer>& pointers, ShardId shard_id) {
@@ -105,7 +117,7 @@ void add_sample(RetentionRecord& retention, TimedLsn sample) {
     return;
   }
   // Samples accumulate behind a lease or a slow shard. Dropping one only keeps history longer.
-  if (samples.size() == kMaxSampleCount) samples.erase(samples.begin());
+  if (samples.size() == kMaxSampleCount) remove_densest_sample(samples);
   samples.push_back(sample);
 }
 

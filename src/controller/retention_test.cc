@@ -48,6 +48,27 @@ TEST(RetentionRulesTest, LeaseBelowPendingTargetHoldsRetentionUntilItExpires) {
             ErrorCode::kLsnTooOld);
 }
 
+TEST(RetentionRulesTest, RetentionFollowsOverlappingLeases) {
+  constexpr uint64_t kHourMs = 3'600'000;
+  for (const uint64_t lease_hours : {7 * 24, 30 * 24}) {
+    DatabaseRecord database = make_two_shard_database();
+    database.retention = {};
+    database.retention.window_seconds = 24 * kHourMs / 1000;
+    for (uint64_t hour = 1; hour <= 5 * lease_hours; ++hour) {  // The LSN equals the hour.
+      const uint64_t now_ms = hour * kHourMs;
+      if (hour % 24 == 1) {
+        EXPECT_SUCCESS(
+            add_lease(database, {Lsn{hour}, "", now_ms + lease_hours * kHourMs}, now_ms));
+      }
+      add_sample(database.retention, {now_ms, Lsn{hour}});
+      const uint64_t prepared_lsn = database.retention.target_lsn.value;
+      advance_retention(database, make_pointers(prepared_lsn, prepared_lsn), now_ms);
+      ASSERT_LE(database.retention.lsn, database.leases.front().lsn);
+      ASSERT_LE(hour - database.retention.lsn.value, lease_hours * 5 / 4);
+    }
+  }
+}
+
 TEST(RetentionRulesTest, EndOfLeaseKeepsOtherHoldersOfSameLsn) {
   DatabaseRecord database;
   for (const char* holder : {"", "first", "second"}) {
