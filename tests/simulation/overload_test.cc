@@ -55,9 +55,9 @@ class OverloadTest : public SmallClusterFixture {
     simulator.run_task(append_once(kKiB));
     tasks.spawn(append_repeatedly());
     tasks.spawn(read_repeatedly());
-    // Without any overload, the p99 of 5 s varies from 0.8 to 1.5 ms, so the reference is longer.
-    measure_load(kNormalLoad, 1s);
-    normal = measure_load(kNormalLoad, 20s);
+    // Under this load the p99 of a new store rises for 15 s, from 0.8 to about 1.3 ms.
+    measure_load(kNormalLoad, 16s);
+    normal = measure_load(kNormalLoad, 5s);
   }
 
   Task<> append_once(size_t byte_count) {
