@@ -7,6 +7,8 @@
 #include <fstream>
 #include <random>
 
+#include "security/local_registry.h"
+
 namespace pagestore {
 namespace {
 
@@ -32,6 +34,16 @@ bool is_port_free(uint32_t port) {
                             .sin_addr = {htonl(INADDR_LOOPBACK)}};
   return bind(probe.get_number(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) ==
          0;
+}
+
+// A cluster whose nodes have all been killed still has clients that know its ports.
+bool has_registered_port(uint32_t first_port, uint32_t port_count) {
+  std::vector<std::string> addresses;
+  for (uint32_t port = first_port; port < first_port + port_count || port % kBlockPortCount != 0;
+       ++port) {
+    addresses.push_back(fmt::format("127.0.0.1:{}", port));
+  }
+  return !find_local_authority(addresses).empty();
 }
 
 }  // namespace
@@ -70,6 +82,7 @@ Result<uint32_t> PortAllocator::allocate_ports(uint32_t port_count) {
     const bool overlaps_held_block = held_block != reservations_.end() &&
                                      held_block->first * kBlockPortCount < first_port + port_count;
     if (first_port + port_count <= end_port && !overlaps_held_block &&
+        (attempt >= kMaxAttemptCount / 2 || !has_registered_port(first_port, port_count)) &&
         reserve_blocks(first_port, port_count)) {
       return first_port;
     }

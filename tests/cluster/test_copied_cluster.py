@@ -3,6 +3,7 @@
 import contextlib
 import copy
 import subprocess
+from pathlib import Path
 
 import pytest
 from pagestore import PagestoreError
@@ -101,3 +102,14 @@ def test_client_of_the_original_does_not_reach_a_copy_that_starts_first(
         with pytest.raises(PagestoreError):
             writer.append(generator.make_chunk())
         assert create_client(cluster).open_database("db0").get_commit_lsn() == expected_lsn
+
+
+def test_new_cluster_avoids_the_ports_of_a_killed_one(network, start_cluster):
+    # Leaves 32 blocks of 64 ports to the allocator.
+    Path("/proc/sys/net/ipv4/ip_local_port_range").write_text(f"{32768 + 32 * 64} 65535")
+    addresses = []
+    for _ in range(16):
+        cluster = start_cluster("--controllers=1", "--shard-servers=1", "--workers=1")
+        addresses.append(cluster.get_node("etcd-1").address)
+        cluster.kill_all_nodes()
+    assert len(set(addresses)) == len(addresses)

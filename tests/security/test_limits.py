@@ -4,6 +4,7 @@ import contextlib
 import random
 import re
 import resource
+import select
 import ssl
 from pathlib import Path
 
@@ -69,7 +70,12 @@ def test_announced_frames_of_one_database_share_a_budget(capped):
     connections = [capped.connect("log-server", token) for _ in range(20)]
     for connection in connections:
         connection.socket.sendall(wire.make_header(APPEND, 300 * MIB))
-    for connection in connections[1:]:
+    # A busy server may read the headers in any order, and admits the first that it reads.
+    while len(connections) > 1:
+        readable = select.select([connection.socket for connection in connections], [], [], 30)[0]
+        assert readable, f"{len(connections)} frames were admitted"
+        connection = next(c for c in connections if c.socket is readable[0])
+        connections.remove(connection)
         with pytest.raises(wire.RemoteError, match="too many large frames"):
             connection.receive_reply()
 
