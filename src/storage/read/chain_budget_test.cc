@@ -27,7 +27,6 @@ class ChainBudgetTest : public StoreFixture, public ::testing::WithParamInterfac
   Task<Status> check_page(PageKey key) {
     CO_ASSIGN_OR_RETURN(const ValuePtr value,
                         co_await replica.store->read_value(key, get_last_lsn()));
-    peak_heap_bytes = std::max(peak_heap_bytes, get_heap_bytes());
     const auto [entry, is_first] = page_crcs.emplace(key.block, value->page_crc);
     EXPECT_EQ(value->page_crc, entry->second);
     co_return is_first ? cluster.compare_with_model(key, get_last_lsn(), *value) : Status();
@@ -36,7 +35,8 @@ class ChainBudgetTest : public StoreFixture, public ::testing::WithParamInterfac
   const ScopedTestHook compaction_hold{"hold.storage.compaction"};
   TestReplica& replica = cluster.add_primary();
   std::map<BlockNumber, uint32_t> page_crcs;
-  int64_t peak_heap_bytes = 0;
+  Runtime& runtime = replica.node.get_runtime();
+  TaskGroup tasks;
 };
 
 TEST_P(ChainBudgetTest, ConcurrentReadsSucceedWithBoundedMemory) {
@@ -45,11 +45,18 @@ TEST_P(ChainBudgetTest, ConcurrentReadsSucceedWithBoundedMemory) {
     flush(replica);
   }
   const int64_t initial_heap_bytes = get_heap_bytes();
-  const Status status = cluster.simulator.run_task(
-      run_concurrently(replica.node.get_runtime(), kReadCount, kReadCount,
-                       [this](size_t index) { return check_page(make_key(index % kPageCount)); }));
+  int64_t peak_heap_bytes = 0;
+  Future<Status> reads = start_task(
+      runtime, tasks, run_concurrently(runtime, kReadCount, kReadCount, [this](size_t index) {
+        return check_page(make_key(index % kPageCount));
+      }));
+  ASSERT_TRUE(cluster.simulator.run_until([&] {
+    peak_heap_bytes = std::max(peak_heap_bytes, get_heap_bytes());
+    return reads.is_ready();
+  }));
+  const Status status = cluster.simulator.run_task(std::move(reads));
   ASSERT_TRUE(status) << to_string(status.error());
-  EXPECT_LT(peak_heap_bytes - initial_heap_bytes, static_cast<int64_t>(16 * kMiB));
+  EXPECT_LT(peak_heap_bytes - initial_heap_bytes, static_cast<int64_t>(10 * kMiB));
 }
 
 INSTANTIATE_TEST_SUITE_P(DeltaCounts, ChainBudgetTest, ::testing::Values(250, 1000));
