@@ -18,7 +18,15 @@ An invalid page is accepted if its file has valid index pages without an LSN, an
 is stored as a marker, so reads fail until a record replaces it. Accepting every half-zero page would also accept a zeroed
 sector in a table.
 
+## A page's first write
+
+Unreleased work after 0.2.0 showed that the random workload had another cause. It takes its backups with `--wal-method=none`. Without WAL, a torn page was
+accepted only with an LSN within the backup, but a page that is read during its first write has the zeros of the extension as its header.
+Such a page now becomes a marker too. In a backup without WAL, a zeroed first sector therefore fails reads instead of the import.
+
 ## Tests
+
+`tests/oracle/test_backup_verification.py`: `test_page_that_is_read_during_its_first_write_is_accepted_without_wal`.
 
 `tests/oracle/test_import_input.py`: `test_backup_may_have_a_torn_page_of_an_index_build_that_spans_it`.
 

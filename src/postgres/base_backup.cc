@@ -347,8 +347,11 @@ Status BaseBackupReader::check_pages(PageKey key, MutableByteSpan pages) {
       return make_error(ErrorCode::kCorruption, "{}; invalid_page_count={}", description,
                         invalid_pages_.size());
     }
-    invalid_pages_[key] = {description, lsn >= label_.start_lsn && lsn <= cursor_.consistent_lsn,
-                           lsn};
+    // A relation is extended with zeros, so a read during a page's first write can see no header.
+    const bool can_be_first_write = is_page_new(page) && lsn == Lsn{};
+    invalid_pages_[key] = {
+        description,
+        can_be_first_write || (lsn >= label_.start_lsn && lsn <= cursor_.consistent_lsn), lsn};
     page = make_invalid_page_marker();
   }
   return {};

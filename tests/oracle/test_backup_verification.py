@@ -223,3 +223,19 @@ def test_torn_page_of_a_new_relation_can_be_logged_after_the_backup(
     database.verify(lsn)
     page = database.get_page("1663/" + table.removeprefix("base/"), "main", 0, lsn)
     assert page[-8:] == struct.pack("<Q", 1)
+
+
+def test_page_that_is_read_during_its_first_write_is_accepted_without_wal(
+    start_server, create_database
+):
+    server = start_server()
+    server.run_sql("CREATE TABLE growing (id int)")
+    table = server.run_sql("SELECT pg_relation_filepath('growing')")
+    recording = Recording.start(server, "--no-manifest")
+    (recording.backup_directory / table).write_bytes(bytes(4096) + b"?" * 4096)
+    server.run_sql("INSERT INTO growing VALUES (1)")
+    lsn = server.mark_lsn()
+    database = create_database(recording, 2, 4)
+    database.append()
+    page = database.get_page("1663/" + table.removeprefix("base/"), "main", 0, lsn)
+    assert page[-8:] == struct.pack("<Q", 1)
