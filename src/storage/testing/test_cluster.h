@@ -133,26 +133,32 @@ class TestCluster {
       return make_error(ErrorCode::kConflict, "stale revision={}", pointer.revision);
     }
     CHECK(pointer.position.index >= shard->second.pointer.position.index);
-    // Only the rebuild of a manifest from the log can lower it.
+    // Only the rebuild of a damaged manifest can lower it.
     CHECK(pointer.prepared_lsn >=
-          (first_log_index == UINT64_MAX
+          (find_intact_manifest(shard->second.pointer) != nullptr
                ? shard->second.pointer.prepared_lsn
                : std::min(retention_lsn, shard->second.pointer.prepared_lsn)));
     pointer.revision = ++revision;
     return shard->second.pointer = pointer;
   }
 
+  const Buffer* find_intact_manifest(const ManifestPointer& pointer) {
+    const auto& objects = simulator.get_object_store_state().objects;
+    const auto object = objects.find(pointer.object_name);
+    return object != objects.end() && compute_crc32c(object->second) == pointer.crc
+               ? &object->second
+               : nullptr;
+  }
+
   // Returns false, having changed nothing, if a manifest is damaged.
   bool save_backup() {
-    const auto& objects = simulator.get_object_store_state().objects;
     std::map<ShardId, ShardRecord> saved_shards = shards;
     for (auto& [shard_id, shard] : saved_shards) {
       shard.saved_manifest = {shard.pointer.position, {}, shard.pointer.prepared_lsn};
       if (shard.pointer.object_name.empty()) continue;
-      const auto object = objects.find(shard.pointer.object_name);
-      if (object == objects.end() || compute_crc32c(object->second) != shard.pointer.crc)
-        return false;
-      shard.saved_manifest->content = object->second;
+      const Buffer* content = find_intact_manifest(shard.pointer);
+      if (content == nullptr) return false;
+      shard.saved_manifest->content = *content;
     }
     for (auto& [shard_id, shard] : shards) shard = saved_shards.at(shard_id);
     return true;
