@@ -33,7 +33,8 @@ revision falls, and works after its restart.
 
 The change shifted the simulator's random sequence, and three cases of `OverloadTest` failed. Their reference was the p99 of
 5 s. Fourteen such windows without any overload gave 0.83 to 1.45 ms, a wider range than the factor of 1.5 that they allow.
-The reference now covers 20 s; the factor is unchanged.
+A reference of 20 s raised the threshold, and was taken back. The unchanged tests pass after the fixes of the recovery from overload,
+but their margin is still small.
 
 ## Cost
 

@@ -76,7 +76,7 @@ def enter_network_namespace() -> Iterator[Network]:
             Path("/proc/sys/net/ipv4/ip_local_port_range").write_text("50000 65535")
             for first_port in HOST_PORT_BLOCKS:
                 reservation = stack.enter_context(socket.socket(socket.AF_UNIX))
-                reservation.bind(f"\0pagestore-ports-{first_port}")
+                reservation.bind(f"\0pagestore-ports-{first_port}".ljust(108, "\0"))
             yield Network()
         finally:
             if libc.setns(original_namespace.fileno(), CLONE_NEWNET) != 0:
