@@ -1,6 +1,7 @@
 # One page had two values of `pd_lsn` after the upgrade from 0.1.0
 
-Found by an independent test of the upgrade, by a model. Fixed.
+Found by an independent test of the upgrade, by a model. The page now has one value, but that is not the value of stock
+recovery, which remains open.
 
 ## How it showed
 

@@ -55,6 +55,7 @@ Task<Result<TimeRange>> find_restorable_times(ClientContext& context, Database& 
   const Lsn end_lsn = status.cursor.end_lsn;
   CO_ASSIGN_OR_RETURN(const auto state, co_await read_consistent_state(context, database, end_lsn));
   co_return co_await run_from_retention_lsn(
+      // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): the callee owns it.
       context, database, [&](Lsn retention_lsn) -> Task<Result<TimeRange>> {
         const Lsn first_lsn = std::max(state.consistent_lsn, retention_lsn);
         const SnapshotReader lease_holder(context, database, first_lsn);
@@ -115,6 +116,7 @@ Task<Result<Lsn>> RestoreTarget::resolve_lsn(ClientContext& context, Database& d
                          state.consistent_lsn);
   }
   co_return co_await run_from_retention_lsn(
+      // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): the callee owns it.
       context, database, [&](Lsn retention_lsn) -> Task<Result<Lsn>> {
         const Lsn first_lsn = std::max(state.consistent_lsn, retention_lsn);
         // One lease covers every LSN of the search.
