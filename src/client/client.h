@@ -10,6 +10,7 @@
 #include "client/database.h"
 #include "client/route_fetcher.h"
 #include "protocol/controller_messages.h"
+#include "protocol/ordered_messages.h"
 
 namespace pagestore {
 
@@ -43,12 +44,32 @@ class Client {
   template <typename Request>
   Task<Result<typename Request::Response>> call_controller(Request request,
                                                            Duration operation_timeout = {}) {
+    if constexpr (OrderedChange<Request>) {
+      if (needs_sequence(request)) {
+        co_return co_await send_ordered_change(std::move(request), operation_timeout);
+      }
+    }
     ControllerCall call(runtime_, endpoint_, peers_, seeds_,
                         {timeout_, operation_timeout, std::is_same_v<Request, GetRouteRequest>});
     co_return co_await call.run(request);
   }
 
  private:
+  template <OrderedChange Request>
+  Task<Result<typename Request::Response>> send_ordered_change(Request change,
+                                                               Duration operation_timeout) {
+    OrderedRequest<Request> request{std::move(change)};
+    const TimePoint deadline = runtime_.get_time() + std::max(timeout_, operation_timeout);
+    while (true) {
+      const Duration remaining_time = deadline - runtime_.get_time();
+      ControllerCall call(runtime_, endpoint_, peers_, seeds_,
+                          {std::min(timeout_, remaining_time), remaining_time});
+      CO_ASSIGN_OR_RETURN(auto response, co_await call.run(request));
+      if (response.index() == 1) co_return std::get<1>(std::move(response));
+      request.sequence = std::get<ChangeSequence>(response);
+    }
+  }
+
   std::unique_ptr<Database> make_database(DatabaseRoute route);
 
   Runtime& runtime_;

@@ -294,6 +294,9 @@ Task<Result<DatabaseRoute>> ActiveController::handle_request(
 }
 
 Task<Result<EmptyResponse>> ActiveController::handle_request(DeleteDatabaseRequest request) {
+  if (const DatabaseRecord* database = catalog_.find_database(request.database_id)) {
+    sequencer_.invalidate_sequences(make_name_subject(database->name));
+  }
   return lifecycle_.delete_database(request);
 }
 
@@ -315,6 +318,7 @@ Task<Result<EmptyResponse>> ActiveController::handle_request(LeaseLsnRequest req
 }
 
 Task<Result<EmptyResponse>> ActiveController::handle_request(HoldLeaseRequest request) {
+  sequencer_.invalidate_sequences(make_change_subject(request));
   CO_RETURN_IF_ERROR(co_await writer_.confirm_term());
   co_return co_await retention_.lease_lsn(request);
 }

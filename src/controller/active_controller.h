@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/backup_scrubber.h"
+#include "controller/change_sequencer.h"
 #include "controller/cold_shard_policy.h"
 #include "controller/database_lifecycle.h"
 #include "controller/load_balancer.h"
@@ -61,6 +62,17 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   Task<Result<ClusterActivity>> handle_request(GetClusterActivityRequest request);
   Task<Result<std::vector<DatabaseActivity>>> handle_request(ListDatabaseActivityRequest request);
 
+  template <OrderedChange Request, typename Response = typename OrderedRequest<Request>::Response>
+  Task<Result<Response>> handle_request(OrderedRequest<Request> request) {
+    const std::string subject = make_change_subject(request.change);
+    if (!sequencer_.admit_change(subject, request.sequence)) {
+      co_return Response(sequencer_.issue_sequence());
+    }
+    CO_ASSIGN_OR_RETURN(auto response, co_await handle_request(std::move(request.change)));
+    sequencer_.invalidate_sequences(subject);
+    co_return Response(std::move(response));
+  }
+
  private:
   Task<> load_and_poll();
   Task<Status> load_catalog();
@@ -87,6 +99,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   ServerMonitor monitor_;
   Placer placer_;
   TermContext context_;
+  ChangeSequencer sequencer_{context_.runtime.get_random()};
   BackupWriter backups_;
   BackupScrubber backup_scrubber_{context_, backups_};
   ServerRegistry registry_{context_, monitor_};

@@ -37,6 +37,10 @@ class ElectedController final : public Controller {
     forward_requests<AwaitRouteRequest, GetRetentionRequest, SetRetentionRequest,
                      ReleaseLeaseRequest>();
     forward_requests<HoldLeaseRequest, ReleaseHeldLeaseRequest, ListLeasesRequest>();
+    forward_requests<
+        OrderedRequest<CreateDatabaseRequest>, OrderedRequest<CreateDatabaseForImportRequest>,
+        OrderedRequest<ChangeServerRequest>, OrderedRequest<SetRetentionRequest>,
+        OrderedRequest<ReleaseLeaseRequest>, OrderedRequest<ReleaseHeldLeaseRequest>>();
     forward_requests<GetWriterStatusRequest, VerifyBackupsRequest>();
     handlers_.handle_request<GetControllerStatusRequest>(
         tasks_,

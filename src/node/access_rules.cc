@@ -14,6 +14,7 @@
 #include "protocol/log_messages.h"
 #include "protocol/merge_messages.h"
 #include "protocol/node_messages.h"
+#include "protocol/ordered_messages.h"
 #include "protocol/retention_messages.h"
 #include "protocol/scrub_messages.h"
 #include "protocol/shard_messages.h"
@@ -58,6 +59,8 @@ DatabaseId get_database_id(const Request& request) {
     return request.target.database_id;
   } else if constexpr (requires { request.database_id; }) {
     return request.database_id;
+  } else if constexpr (requires { request.change.database_id; }) {
+    return request.change.database_id;
   }
   return DatabaseId::kNone;
 }
@@ -124,6 +127,10 @@ AccessRules create_rules() {
   add_rules<CheckCandidateRequest, BuildMergedShardRequest>(rules, {kNode});
   add_rules<AnnounceWriterRequest>(rules, {kWrite});
   add_rules<VerifyBackupsRequest>(rules, {kClusterAdmin});
+  add_rules<OrderedRequest<CreateDatabaseRequest>, OrderedRequest<CreateDatabaseForImportRequest>,
+            OrderedRequest<ChangeServerRequest>>(rules, {kClusterAdmin});
+  add_rules<OrderedRequest<SetRetentionRequest>, OrderedRequest<ReleaseLeaseRequest>,
+            OrderedRequest<ReleaseHeldLeaseRequest>>(rules, {kAdmin});
   return rules;
 }
 

@@ -11,6 +11,7 @@ from tests.support.cluster import REPOSITORY_DIRECTORY, wait_until
 
 ROLES = ["controller", "log-server", "shard-server"]
 GET_ROUTE, SPLIT_SHARD = 51, 52
+ORDERED_REQUESTS = [1050, 1058, 1074, 1081, 1082, 1084]
 PAGE = ["--relation=1663/5/1259", "--block=0"]
 # The requests that start with a database ID, by type: the server and the scopes that allow them.
 DATABASE_REQUESTS = {
@@ -36,6 +37,9 @@ DATABASE_REQUESTS = {
     310: ("shard-server", {"read", "write", "admin"}),
     311: ("shard-server", {"admin"}),
     330: ("shard-server", {"admin"}),
+    1081: ("controller", {"admin"}),
+    1082: ("controller", {"admin"}),
+    1084: ("controller", {"admin"}),
 }
 DENIED, MALFORMED, SERVED = "denied", "malformed", "served"
 
@@ -71,7 +75,7 @@ def test_no_request_reaches_another_database(secured):
     token = secured.create_token("read,write,admin", "a")
     for role in ROLES:
         connection = secured.connect(role, token)
-        for frame_type in [*list_messages().values(), 999]:
+        for frame_type in [*list_messages().values(), *ORDERED_REQUESTS, 999]:
             for prefix in (wire.encode(secured.ids["b"]), wire.encode(b"b"), wire.encode(1, b"b")):
                 # Each prefix could also be read as the ID of the token's own database.
                 if prefix[0] != secured.ids["a"] or frame_type not in DATABASE_REQUESTS:
