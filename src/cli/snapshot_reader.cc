@@ -10,6 +10,8 @@ namespace {
 
 constexpr size_t kPagesPerBatch = kMaxPagesPerRead;
 constexpr size_t kConcurrentBatchCount = 16;
+// Concurrent batches share the link, so their number adapts to keep each far below its deadline.
+constexpr Duration kTargetBatchDuration = 5s;
 // Reads do not depend on the controller: without a lease they fail only if retention passes them.
 constexpr Duration kMaxLeaseWait = 1s;
 constexpr int kRenewalsPerLease = 4;
@@ -52,10 +54,21 @@ struct SnapshotReader::Scan {
     return keys;
   }
 
+  void adjust_batch_limit(Duration read_duration) {
+    if (read_duration < kTargetBatchDuration) {
+      batch_limit = std::min(batch_limit + 1, kConcurrentBatchCount);
+    } else if (read_duration > 2 * kTargetBatchDuration && batch_limit > 1) {
+      --batch_limit;
+    }
+  }
+
   std::span<const ForkListing> forks;  // Those that are not finished.
   BlockNumber next_block = 0;
   BatchConsumer consume_batch;
   ProgressReporter& progress;
+  size_t batch_limit = 1;
+  size_t running_batch_count = 0;
+  Signal batch_signal;
 };
 
 SnapshotReader::SnapshotReader(ClientContext& context, Database& database, Lsn lsn, Lease lease,
@@ -123,7 +136,10 @@ Task<Result<std::vector<PageData>>> SnapshotReader::get_pages(std::span<const Pa
 
 Task<Status> SnapshotReader::read_pages(std::span<const ForkListing> forks,
                                         BatchConsumer consume_batch, ProgressReporter& progress) {
-  Scan scan{.forks = forks, .consume_batch = std::move(consume_batch), .progress = progress};
+  Scan scan{.forks = forks,
+            .consume_batch = std::move(consume_batch),
+            .progress = progress,
+            .batch_signal = Signal(context_.runtime)};
   std::vector<Task<Status>> tasks;
   while (tasks.size() < kConcurrentBatchCount) tasks.push_back(read_batches(scan));
   for (const Status& status : co_await wait_for_all(context_.runtime, std::move(tasks))) {
@@ -133,21 +149,28 @@ Task<Status> SnapshotReader::read_pages(std::span<const ForkListing> forks,
 }
 
 Task<Status> SnapshotReader::read_batches(Scan& scan) {
-  for (auto keys = scan.take_keys(); !keys.empty(); keys = scan.take_keys()) {
+  while (true) {
+    while (scan.running_batch_count >= scan.batch_limit) co_await scan.batch_signal.wait();
+    const std::vector<PageKey> keys = scan.take_keys();
+    if (keys.empty()) co_return {};
+    ++scan.running_batch_count;
+    const TimePoint start_time = context_.runtime.get_time();
     const auto pages = co_await get_pages(keys);
+    scan.adjust_batch_limit(context_.runtime.get_time() - start_time);
     Status status = pages.map([](const auto& /*value*/) {});
     if (status) {
       // This task is never cancelled, so the work may borrow from it.
       status = co_await run_offloaded(context_.runtime,
                                       [&] { return scan.consume_batch(keys, *pages); });
     }
+    --scan.running_batch_count;
+    scan.batch_signal.notify_all();
     if (!status) {
       scan.forks = {};
       co_return status;
     }
     scan.progress.add_completed(keys.size());
   }
-  co_return {};
 }
 
 uint64_t count_pages(std::span<const ForkListing> forks) {

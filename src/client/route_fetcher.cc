@@ -5,7 +5,8 @@
 namespace pagestore {
 namespace {
 
-constexpr Duration kReplyTimeout = 500ms;
+constexpr Duration kMinReplyTimeout = 500ms;
+constexpr Duration kConnectionTimeout = 10s;
 // The least pause after a request to all seeds, unless it has brought a newer route.
 constexpr Duration kBroadcastInterval = 200ms;
 
@@ -21,9 +22,9 @@ bool is_answer(const Result<DatabaseRoute>& route) {
   return route || route.error().code == ErrorCode::kNotFound;
 }
 
-Task<> forward_newer_route(Future<Result<DatabaseRoute>> future, size_t seed_index,
+Task<> forward_newer_route(Task<Result<DatabaseRoute>> request, size_t seed_index,
                            Broadcast& broadcast) {
-  Result<DatabaseRoute> route = co_await future;
+  Result<DatabaseRoute> route = co_await request;
   if (route && seed_index < broadcast.lowest_answering_index.value_or(SIZE_MAX)) {
     broadcast.lowest_answering_index = seed_index;
   }
@@ -56,9 +57,10 @@ Task<Result<DatabaseRoute>> RouteFetcher::await_change(GetRouteRequest request,
                                   entry = awaited_ids_->insert(request.database_id)] {
     ids->erase(entry);
   };
-  Result<DatabaseRoute> route = co_await endpoint_.call(
-      seed_addresses_[index], AwaitRouteRequest{request.name, request.database_id, known_revision},
-      AwaitRouteRequest::kMaxWait + kReplyTimeout);
+  Result<DatabaseRoute> route = co_await receive_route(
+      index, endpoint_.call(seed_addresses_[index],
+                            AwaitRouteRequest{request.name, request.database_id, known_revision},
+                            AwaitRouteRequest::kMaxWait + get_reply_timeout(index)));
   if (!is_answer(route) && controller_index_ == index) controller_index_.reset();
   co_return route;
 }
@@ -72,8 +74,9 @@ Task<Result<DatabaseRoute>> RouteFetcher::ask_all_seeds(GetRouteRequest request,
                       Promise<Result<DatabaseRoute>>(scheduler_)};
   TaskGroup tasks;
   for (size_t index = 0; const Address& address : seed_addresses_) {
-    tasks.spawn(
-        forward_newer_route(endpoint_.call(address, request, kReplyTimeout), index++, broadcast));
+    auto future = endpoint_.call(address, request, get_reply_timeout(index));
+    tasks.spawn(forward_newer_route(receive_route(index, std::move(future)), index, broadcast));
+    ++index;
   }
   Result<DatabaseRoute> route = co_await broadcast.promise.get_future();
   if (broadcast.is_decided) next_broadcast_time_ = TimePoint::min();
@@ -82,6 +85,34 @@ Task<Result<DatabaseRoute>> RouteFetcher::ask_all_seeds(GetRouteRequest request,
     controller_index_ = broadcast.lowest_answering_index;
   }
   co_return route;
+}
+
+Task<Result<DatabaseRoute>> RouteFetcher::receive_route(size_t seed_index,
+                                                        Future<Result<DatabaseRoute>> future) {
+  const TimePoint send_time = scheduler_.get_time();
+  Result<DatabaseRoute> route = co_await future;
+  if (!route && scheduler_.get_time() >= send_time + kMinReplyTimeout / 2 &&
+      !std::exchange(links_[seed_index].is_measuring, true)) {
+    measurement_tasks_.spawn(measure_round_trip(seed_index));
+  }
+  co_return route;
+}
+
+// The channel is private, because the expiry of another call closes the shared one.
+Task<> RouteFetcher::measure_round_trip(size_t seed_index) {
+  const RpcChannelPtr channel = endpoint_.open_channel(seed_addresses_[seed_index]);
+  const absl::Cleanup close_channel = [&channel] { channel->close(); };
+  if (co_await channel->call(ProbeRequest{}, kConnectionTimeout)) {
+    const TimePoint send_time = scheduler_.get_time();
+    if (co_await channel->call(ProbeRequest{}, kControllerAttemptTimeout)) {
+      links_[seed_index].round_trip_time = scheduler_.get_time() - send_time;
+    }
+  }
+  links_[seed_index].is_measuring = false;
+}
+
+Duration RouteFetcher::get_reply_timeout(size_t seed_index) const {
+  return kMinReplyTimeout + 2 * links_[seed_index].round_trip_time;
 }
 
 }  // namespace pagestore

@@ -25,6 +25,16 @@ class RouteFetcher {
   Task<Result<DatabaseRoute>> await_change(GetRouteRequest request, uint64_t known_revision);
   Task<Result<DatabaseRoute>> ask_all_seeds(GetRouteRequest request,
                                             DatabaseRoute::Version known_version);
+  // Reacts to a timeout with a measurement, because the seed may be distant and not silent.
+  Task<Result<DatabaseRoute>> receive_route(size_t seed_index,
+                                            Future<Result<DatabaseRoute>> future);
+  Task<> measure_round_trip(size_t seed_index);
+  [[nodiscard]] Duration get_reply_timeout(size_t seed_index) const;
+
+  struct SeedLink {
+    Duration round_trip_time{};
+    bool is_measuring = false;
+  };
 
   Scheduler& scheduler_;
   RpcEndpoint& endpoint_;
@@ -34,6 +44,8 @@ class RouteFetcher {
   const std::shared_ptr<std::multiset<DatabaseId>> awaited_ids_ =
       std::make_shared<std::multiset<DatabaseId>>();
   TimePoint next_broadcast_time_ = TimePoint::min();
+  std::vector<SeedLink> links_ = std::vector<SeedLink>(seed_addresses_.size());
+  TaskGroup measurement_tasks_;
 };
 
 }  // namespace pagestore

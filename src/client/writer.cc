@@ -3,9 +3,11 @@
 namespace pagestore {
 namespace {
 
+// An attempt ends if its first pending append takes this long, plus its transfer at the minimum
+// rate. The others are not timed, because they wait behind it on the link.
 constexpr Duration kAppendTimeout = 5s;
-// Later appends wait here. On the connection they would time out behind the earlier ones, and their
-// repetitions would then take the bandwidth. See journal/scale-out.md.
+constexpr size_t kMinBytesPerSecond = 128 * kKiB;
+// Later appends wait here, which bounds what a new attempt sends again.
 constexpr size_t kMaxSentBytes = 16 * kMiB;
 constexpr Duration kMonitorInterval = 10ms;
 // Without an acknowledgement for this long, the writer looks for a new leader.
@@ -58,7 +60,7 @@ Future<Result<Lsn>> Writer::append(AppendContent content) {
         ErrorCode::kOverloaded, "unacknowledged_bytes={} leave no room for byte_count={}",
         pending_bytes_, byte_count));
   }
-  if (pending_.empty()) progress_time_ = runtime_.get_time();
+  if (pending_.empty()) record_progress();
   pending_bytes_ += byte_count;
   pending_.push_back({.entry = {writer_epoch_, next_sequence_++, std::move(content)},
                       .byte_count = byte_count,
@@ -90,7 +92,7 @@ void Writer::send_waiting_appends() {
       if (auto frames = compress_entry(encode(pending.entry))) request.entry = std::move(*frames);
     }
     response_tasks_.spawn(receive_response(pending.entry.sequence, attempt_,
-                                           channel_->call(request, kAppendTimeout)));
+                                           channel_->call(request, kMaxRequestTimeout)));
   }
 }
 
@@ -102,7 +104,7 @@ Task<> Writer::send_parts(AppendEntry entry, size_t offset, uint64_t attempt,
   for (size_t sent_offset = offset;; offset += kPartBytes) {
     for (; sent_offset < std::min(chunk_bytes, offset + kMaxSentBytes); sent_offset += kPartBytes) {
       responses.push_back(
-          channel->call(make_part(routes_.get_route(), entry, sent_offset), kAppendTimeout));
+          channel->call(make_part(routes_.get_route(), entry, sent_offset), kMaxRequestTimeout));
     }
     Result<AppendRequest::Response> response = co_await responses.front();
     responses.pop_front();
@@ -116,7 +118,7 @@ Task<> Writer::send_parts(AppendEntry entry, size_t offset, uint64_t attempt,
     }
     if (!is_current) co_return;
     pending_.front().staged_bytes = offset + kPartBytes;
-    progress_time_ = runtime_.get_time();
+    record_progress();
   }
 }
 
@@ -129,6 +131,7 @@ void Writer::resend_all() {
   channel_ = address ? endpoint_.get_channel(*address) : nullptr;
   if (channel_) channel_->allow_parallel_writes();
   sent_count_ = sent_bytes_ = 0;
+  restart_attempt_timer();
   send_waiting_appends();
 }
 
@@ -170,7 +173,7 @@ void Writer::acknowledge(uint64_t last_sequence, Lsn end_lsn) {
       sent_bytes_ -= pending_.front().byte_count;
     }
     pending_.pop_front();
-    progress_time_ = runtime_.get_time();
+    record_progress();
   }
   send_waiting_appends();
   capacity_signal_.notify_all();
@@ -191,6 +194,27 @@ void Writer::fail(uint64_t first_sequence, const Error& error) {
   capacity_signal_.notify_all();
 }
 
+void Writer::record_progress() {
+  progress_time_ = runtime_.get_time();
+  restart_attempt_timer();
+}
+
+void Writer::restart_attempt_timer() {
+  timer_start_time_ = runtime_.get_time();
+  if (channel_) received_frame_count_ = channel_->get_received_frame_count();
+}
+
+Duration Writer::get_attempt_timeout() const {
+  const PendingAppend& first = pending_.front();
+  const size_t byte_count = needs_parts(first.entry.content) ? kPartBytes : first.byte_count;
+  return kAppendTimeout + std::chrono::seconds(byte_count / kMinBytesPerSecond);
+}
+
+void Writer::expire_attempt() {
+  const RpcChannelPtr channel = std::exchange(channel_, nullptr);
+  if (channel->get_received_frame_count() == received_frame_count_) channel->close();
+}
+
 Task<> Writer::monitor_progress() {
   Backoff backoff(runtime_, kMonitorInterval, 200ms);
   TimePoint retry_time;
@@ -204,6 +228,7 @@ Task<> Writer::monitor_progress() {
     } else {
       routes_.request_refresh();
     }
+    if (channel_ && now >= timer_start_time_ + get_attempt_timeout()) expire_attempt();
     if (const Status status = routes_.check_exists(); !status) {
       fail(0, status.error());
     } else if (stall_duration >= retry_timeout_) {

@@ -47,6 +47,10 @@ class Writer {
                        Result<AppendRequest::Response> response);
   void acknowledge(uint64_t last_sequence, Lsn end_lsn);
   void fail(uint64_t first_sequence, const Error& error);
+  void record_progress();
+  void restart_attempt_timer();
+  [[nodiscard]] Duration get_attempt_timeout() const;
+  void expire_attempt();
   Task<> monitor_progress();
 
   Runtime& runtime_;
@@ -70,6 +74,8 @@ class Writer {
   size_t sent_count_ = 0;    // The first pending appends, which this attempt has sent.
   size_t sent_bytes_ = 0;
   TimePoint progress_time_;
+  TimePoint timer_start_time_;         // The later of progress_time_ and the start of the attempt.
+  uint64_t received_frame_count_ = 0;  // Of channel_ at timer_start_time_.
   Error last_error_;
   TaskGroup monitor_task_;
   TaskGroup response_tasks_;

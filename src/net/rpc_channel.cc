@@ -1,5 +1,7 @@
 #include "net/rpc_channel.h"
 
+#include "net/byte_stream.h"
+
 namespace pagestore {
 
 namespace {
@@ -115,6 +117,8 @@ void ConnectionChannel::expire_call(uint64_t request_id) {
                            peer_address_, call.type, call.timeout / 1ms));
   if (is_shared_ && call.timeout >= kMinSilenceDuration &&
       call.received_frame_count == received_frame_count_) {
+    auto* const stream = dynamic_cast<ByteStream*>(connection_.get());
+    if (stream != nullptr && stream->has_received_within(call.timeout)) return;
     close_with_reason("a call timed out on a silent connection");
   }
 }

@@ -202,6 +202,16 @@ void TcpConnection::set_reading_paused(bool is_paused) {
   if (std::exchange(is_reading_paused_, is_paused) && !is_paused) schedule_delivery();
 }
 
+bool TcpConnection::has_received_within(Duration duration) {
+  // The kernel measures in ticks of up to 10 ms.
+  constexpr Duration kMaxClockError = 20ms;
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  return ::getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+         info.tcpi_state == TCP_ESTABLISHED &&
+         std::chrono::milliseconds(info.tcpi_last_data_recv) + kMaxClockError < duration;
+}
+
 void TcpConnection::schedule_delivery() {
   if (handlers_ == nullptr) return;
   network_.scheduler_.post([self = shared_from_this()] { self->deliver_frames(); });

@@ -3,6 +3,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <deque>
 
+#include "net/byte_stream.h"
 #include "net/client_quota.h"
 #include "net/frame_format.h"
 #include "net/frame_writer.h"
@@ -20,7 +21,9 @@ void disable_pacing(int descriptor);
 void configure_socket(int descriptor);
 
 // Outlives the user's handle while asynchronous operations refer to it.
-class TcpConnection final : public Connection, public std::enable_shared_from_this<TcpConnection> {
+class TcpConnection final : public Connection,
+                            public ByteStream,
+                            public std::enable_shared_from_this<TcpConnection> {
  public:
   using Endpoint = boost::asio::ip::tcp::endpoint;
 
@@ -60,6 +63,7 @@ class TcpConnection final : public Connection, public std::enable_shared_from_th
   void set_reading_paused(bool is_paused) override;
   void close() override;
   [[nodiscard]] const Identity& get_peer_identity() const override { return peer_identity_; }
+  [[nodiscard]] bool has_received_within(Duration duration) override;
 
  private:
   void schedule_flush();

@@ -25,6 +25,9 @@ class AttemptLimits:
     def get_remaining_seconds(self) -> float:
         return self.deadline - time.monotonic()
 
+    def extend_silence(self) -> "AttemptLimits":
+        return AttemptLimits(self.deadline, min(1.5 * self.silence_seconds, _MAX_SILENCE_SECONDS))
+
 
 def call_with_retries(
     attempt: Callable[[AttemptLimits], T],
@@ -36,8 +39,8 @@ def call_with_retries(
     limits = AttemptLimits(time.monotonic() + timeout_seconds)
     delay_seconds = 0.002
     cause: PagestoreError | None = None
+    start_time = time.monotonic()
     while True:
-        start_time = time.monotonic()
         try:
             return attempt(limits)
         except PagestoreError as error:
@@ -48,8 +51,8 @@ def call_with_retries(
                 raise
             cause = error
         if time.monotonic() - start_time >= limits.silence_seconds:
-            silence_seconds = min(1.5 * limits.silence_seconds, _MAX_SILENCE_SECONDS)
-            limits = AttemptLimits(limits.deadline, silence_seconds)
+            limits = limits.extend_silence()
         time.sleep(random.uniform(0.5, 1) * delay_seconds)
         delay_seconds = min(2 * delay_seconds, _MAX_DELAY_SECONDS)
+        start_time = time.monotonic()  # The distant node can be the one that before_retry asks.
         before_retry(limits)
