@@ -106,6 +106,9 @@ Result<Identity> parse_claims(const json& claims, uint64_t unix_seconds) {
                     .database_id = claims.value("database_id", uint64_t{0}),
                     .database_name = claims.value("database", ""),
                     .expiry_unix_seconds = static_cast<uint64_t>(expiry_time)};
+  if (claims.contains("database_base64")) {
+    identity.database_name = decode_part(claims.at("database_base64").get<std::string>());
+  }
   const std::vector<std::string> names = absl::StrSplit(claims.at("scope").get<std::string>(), ' ');
   for (const std::string& name : names) {
     ASSIGN_OR_RETURN(const Scope scope, parse_scope(name));
@@ -146,6 +149,10 @@ Result<std::string> TokenSigner::sign(const Identity& identity) const {
   if (identity.database_id != 0) {
     claims["database_id"] = identity.database_id;
     claims["database"] = identity.database_name;
+    // JSON cannot represent a name that is not UTF-8.
+    if (json::parse(decode_part(encode_part(claims["database"]))) != claims["database"]) {
+      claims["database_base64"] = absl::WebSafeBase64Escape(identity.database_name);
+    }
   }
   const json header{{"alg", kAlgorithm}, {"typ", "JWT"}, {"kid", compute_key_id(key_)}};
   std::string token = encode_part(header) + "." + encode_part(claims);

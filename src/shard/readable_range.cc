@@ -70,7 +70,9 @@ Task<Status> ReadableRange::check_lsn(Lsn lsn, Lsn replayed_lsn) {
     }
     CO_RETURN_IF_ERROR(status);
   }
-  if (lsn >= minimal_wal_lsn_) co_return postgres::make_minimal_wal_error(minimal_wal_lsn_);
+  if (minimal_wal_lsn_ != kMaxLsn && lsn >= minimal_wal_lsn_) {
+    co_return postgres::make_minimal_wal_error(minimal_wal_lsn_);
+  }
   if (!is_decided() || lsn >= first_lsn_) co_return {};
   if (first_lsn_ == kMaxLsn) {
     co_return make_error(ErrorCode::kLsnTooOld,

@@ -24,6 +24,23 @@ std::string_view remove_newline(std::string_view message) {
   return message.substr(0, message.find_last_not_of('\n') + 1);
 }
 
+// Returns true if libpq may take a part of the password for another option, which errors quote.
+// That happens after an empty value, and in a URI whose password has an unescaped "/" or "@".
+bool has_misparsed_password(const std::string& conninfo) {
+  const std::unique_ptr<PQconninfoOption, void (*)(PQconninfoOption*)> options(
+      PQconninfoParse(conninfo.c_str(), nullptr), PQconninfoFree);
+  const bool is_uri = conninfo.starts_with("postgres");
+  for (const auto* option = options.get(); option != nullptr && option->keyword != nullptr;
+       ++option) {
+    const std::string_view keyword = option->keyword;
+    if (option->val == nullptr || keyword.ends_with("password")) continue;
+    const std::string_view value = option->val;
+    if (value.find("password=") != std::string_view::npos) return true;
+    if (is_uri && keyword != "user" && value.find('@') != std::string_view::npos) return true;
+  }
+  return false;
+}
+
 ErrorCode classify_sql_state(std::string_view state) {
   if (state == "42710") return ErrorCode::kAlreadyExists;
   if (state == "58P01") return ErrorCode::kInvalidWal;  // undefined_file
@@ -72,7 +89,10 @@ Result<std::unique_ptr<ReplicationConnection>> ReplicationConnection::connect(
       PQconnectdbParams(keywords.data(), values.data(), /*expand_dbname=*/1));
   if (PQstatus(connection->connection_) != CONNECTION_OK ||
       PQsetnonblocking(connection->connection_, 1) != 0) {
-    return connection->make_connection_error();
+    if (!has_misparsed_password(conninfo)) return connection->make_connection_error();
+    return make_error(ErrorCode::kUnavailable,
+                      "source: the connection failed; the cause is not shown, because it can quote "
+                      "the password: look for an empty value, or an unescaped / or @ in a URI");
   }
   return connection;
 }

@@ -1,5 +1,8 @@
 // Makes one call of pagestore/client.h for each line of standard input, and prints its result.
 // Arguments: SEED_ADDRESSES CA_FILE TOKEN_FILE DATABASE RETRY_TIMEOUT_MS
+#include <sys/wait.h>
+#include <unistd.h>
+
 #include <iostream>
 #include <sstream>
 
@@ -58,6 +61,19 @@ void run_command(sdk::Database& database, std::optional<sdk::Writer>& writer,
   }
 }
 
+// The child opens a database of its own, and prints its commit LSN.
+void run_child_process(const sdk::Options& options, const std::string& name) {
+  if (::fork() == 0) {
+    ::alarm(2 * std::chrono::ceil<std::chrono::seconds>(options.retry_timeout).count());
+    auto database = sdk::Database::open(options, name);
+    print_result(database ? database->get_commit_lsn() : database.get_error(), print_lsn);
+    ::_exit(0);
+  }
+  int status = 0;
+  ::wait(&status);
+  if (status != 0) std::cout << "the child has ended with status=" << status << '\n' << std::flush;
+}
+
 }  // namespace
 
 int main(int /*argument_count*/, char** arguments) {
@@ -74,6 +90,10 @@ int main(int /*argument_count*/, char** arguments) {
   print_result(sdk::Database::open(options, arguments[4]),
                [&](auto& value) { database = std::move(value); });
   for (std::string line; database && std::getline(std::cin, line);) {
-    run_command(*database, writer, line);
+    if (line == "fork") {
+      run_child_process(options, arguments[4]);
+    } else {
+      run_command(*database, writer, line);
+    }
   }
 }

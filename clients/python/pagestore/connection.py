@@ -1,12 +1,15 @@
 """Credentials, and connections that carry one request at a time."""
 
+import contextlib
 import ipaddress
 import os
 import socket
 import ssl
+import sys
 import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import TypeVar, cast
 
@@ -26,6 +29,10 @@ from .frames import (
 from .messages import Error, ReplyT, Request
 from .retry import AttemptLimits
 
+if sys.platform == "linux":
+    import fcntl
+    import termios
+
 T = TypeVar("T")
 
 _PROBE_FRAME = encode_header(PROBE_TYPE, 0, PROBE_REQUEST_ID, 0)
@@ -34,16 +41,29 @@ _MAX_TIMEOUT_SECONDS = 86400
 _SEND_SLICE_BYTES = 256 << 10
 # A server that was silent or behind is asked last for this long.
 _AVOIDANCE_SECONDS = 5.0
+# More than a probe, which the kernel of a paused server acknowledges too.
+_MIN_PROGRESS_BYTES = 1024
+# Each server has its own copy of a page that fails verification, and its own credential files.
+_SERVER_SPECIFIC_CODES = TRANSIENT_CODES | {ErrorCode.CORRUPTION, ErrorCode.UNAUTHENTICATED}
 
 
 @dataclass(frozen=True)
 class Credentials:
+    """Each new connection reads the files again. A readable token_file overrides token."""
+
     ca_file: str | os.PathLike[str]
     token: str = field(repr=False)
+    token_file: str | os.PathLike[str] | None = None
+
+    @classmethod
+    def load_files(
+        cls, ca_file: str | os.PathLike[str], token_file: str | os.PathLike[str]
+    ) -> "Credentials":
+        return cls(ca_file, Path(token_file).read_text(), token_file)
 
     @classmethod
     def load_directory(cls, directory: str | os.PathLike[str]) -> "Credentials":
-        return cls(Path(directory, "ca.crt"), Path(directory, "token").read_text())
+        return cls.load_files(Path(directory, "ca.crt"), Path(directory, "token"))
 
 
 def parse_address(address: str) -> tuple[str, int]:
@@ -70,11 +90,31 @@ def _get_timeout(limits: AttemptLimits, max_seconds: float) -> float:
     return min(max_seconds, remaining_seconds)
 
 
+def _count_unacknowledged_bytes(connection: socket.socket) -> int:
+    if sys.platform != "linux":
+        return 0
+    return int.from_bytes(fcntl.ioctl(connection, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
+
+
+def _call_until_silent(
+    connection: socket.socket, call: Callable[[], T], limits: AttemptLimits, silence_seconds: float
+) -> T:
+    """A server is not silent while the socket's send buffer drains over a slow link."""
+    while True:
+        byte_count = _count_unacknowledged_bytes(connection)
+        connection.settimeout(_get_timeout(limits, silence_seconds))
+        try:
+            return call()
+        except TimeoutError:
+            if byte_count - _count_unacknowledged_bytes(connection) < _MIN_PROGRESS_BYTES:
+                raise
+
+
 def _send_bytes(connection: socket.socket, content: bytes, limits: AttemptLimits) -> None:
     view = memoryview(content)
     while view:
-        connection.settimeout(_get_timeout(limits, limits.silence_seconds))
-        view = view[connection.send(view[:_SEND_SLICE_BYTES]) :]
+        send_slice = partial(connection.send, view[:_SEND_SLICE_BYTES])
+        view = view[_call_until_silent(connection, send_slice, limits, limits.silence_seconds) :]
 
 
 def _receive_part(
@@ -89,8 +129,8 @@ def _receive_part(
         except TimeoutError:
             _send_bytes(connection, _PROBE_FRAME, limits)
             silence_seconds -= _PROBE_DELAY_SECONDS
-    connection.settimeout(_get_timeout(limits, silence_seconds))
-    return connection.recv(max_bytes)
+    receive_bytes = partial(connection.recv, max_bytes)
+    return _call_until_silent(connection, receive_bytes, limits, silence_seconds)
 
 
 def _exchange_frames(connection: socket.socket, request: Frame, limits: AttemptLimits) -> bytes:
@@ -131,6 +171,12 @@ def _rank_error(error: PagestoreError) -> int:
     return 1 if error.code == ErrorCode.UNAVAILABLE else 0
 
 
+def _create_tls_context(credentials: Credentials) -> ssl.SSLContext:
+    context = ssl.create_default_context(cafile=credentials.ca_file)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    return context
+
+
 class ConnectionPool:
     """Keeps one connection for each address, and knows which servers to ask last."""
 
@@ -138,11 +184,21 @@ class ConnectionPool:
         self._connections: dict[str, socket.socket] = {}
         self._failure_times: dict[str, float] = {}
         self._request_count = 0
+        self._credentials = credentials
         self._tls_context = None
         if credentials:
             self._token = credentials.token.strip().encode()
-            self._tls_context = ssl.create_default_context(cafile=credentials.ca_file)
-            self._tls_context.minimum_version = ssl.TLSVersion.TLSv1_3
+            self._tls_context = _create_tls_context(credentials)
+
+    def _reload_credentials(self, credentials: Credentials) -> None:
+        """The previous values stay while a file is invalid."""
+        with contextlib.suppress(OSError):
+            self._tls_context = _create_tls_context(credentials)
+        with contextlib.suppress(OSError):
+            if credentials.token_file:
+                token = Path(credentials.token_file).read_bytes().strip()
+                if token.count(b".") == 2:
+                    self._token = token
 
     def close(self) -> None:
         while self._connections:
@@ -165,10 +221,8 @@ class ConnectionPool:
             try:
                 result = attempt(address)
             except PagestoreError as error:
-                # Another replica has its own copy of a page that fails verification.
-                can_differ = error.code in TRANSIENT_CODES or error.code == ErrorCode.CORRUPTION
                 # The retry waits, so that a refusal does not multiply the load.
-                if not can_differ or error.code == ErrorCode.OVERLOADED:
+                if error.code not in _SERVER_SPECIFIC_CODES or error.code == ErrorCode.OVERLOADED:
                     raise
                 errors[address] = error
                 continue
@@ -176,6 +230,17 @@ class ConnectionPool:
                 if failure.code == ErrorCode.TIMEOUT:
                     self._failure_times[failed_address] = time.monotonic()
             return result
+        other_errors = {
+            address: error
+            for address, error in errors.items()
+            if error.code != ErrorCode.UNAUTHENTICATED
+        }
+        # A refusal of the credentials is final only if it comes from every server that is up.
+        if any(
+            not isinstance(error, UnansweredError) or self.is_avoided(address)
+            for address, error in other_errors.items()
+        ):
+            errors = other_errors
         no_server = PagestoreError(ErrorCode.UNAVAILABLE, "the route names no server")
         raise min(errors.values(), key=_rank_error, default=no_server)
 
@@ -219,6 +284,8 @@ class ConnectionPool:
         if not self._tls_context and not _is_loopback(host):
             message = f"{address} is not a loopback address, so credentials are required"
             raise PagestoreError(ErrorCode.INVALID_ARGUMENT, message)
+        if self._credentials:
+            self._reload_credentials(self._credentials)
         connection = socket.create_connection(
             (host, port), _get_timeout(limits, limits.silence_seconds)
         )

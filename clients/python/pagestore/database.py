@@ -70,6 +70,13 @@ def verify_page(target: ReadTarget, key: PageKey, reply: PageReply) -> Page:
     return Page(reply.page or bytes(PAGE_SIZE), bool(reply.page))
 
 
+def _validate_key(key: PageKey) -> None:
+    relation = key.relation
+    numbers = (relation.tablespace_oid, relation.database_oid, relation.relation_number, key.block)
+    if min(numbers) < 0 or max(numbers) >= 1 << 32 or not 0 <= key.fork < 1 << 8:
+        raise PagestoreError(ErrorCode.INVALID_ARGUMENT, f"a field of key={key} is out of range")
+
+
 def _convert_size(_target: ReadTarget, _key: PageKey, size: ForkSize) -> int | None:
     return size.block_count if size.exists else None
 
@@ -157,6 +164,8 @@ class Database:
         make_request: _RequestFactory[ItemT],
         convert_item: _ItemConverter[ItemT, ResultT],
     ) -> list[ResultT]:
+        for key in keys:
+            _validate_key(key)
         results: dict[PageKey, ResultT] = {}
         replay_wait = _ReplayWait()
 

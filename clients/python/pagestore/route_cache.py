@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 
-from .connection import ConnectionPool
+from .connection import ConnectionPool, UnansweredError
 from .errors import TRANSIENT_CODES, ErrorCode, PagestoreError
 from .messages import GetRoute, ReplyT, Request
 from .retry import AttemptLimits, call_with_retries
@@ -16,6 +16,10 @@ T = TypeVar("T")
 # A seed that was silent is not asked for a route for this long.
 _SEED_PAUSE_SECONDS = 1.0
 _MIN_REFRESH_INTERVAL_SECONDS = 1.0
+# A server that has been replaced without learning of it can fail a call with one of these.
+_STALE_ROUTE_CODES = frozenset({ErrorCode.TIMEOUT, ErrorCode.UNAUTHENTICATED})
+# Of the refresh before such a failure. Keeps a read that has waited for its LSN within 5 s.
+_FINAL_REFRESH_SECONDS = 0.2
 
 
 class RouteCache:
@@ -29,8 +33,10 @@ class RouteCache:
         self.pool = pool
         self.route = route
         self._seed_addresses = seed_addresses
-        self._retry_seconds = retry_seconds
+        self.retry_seconds = retry_seconds
         self._refresh_time = time.monotonic()
+        # Set while a final refresh has run out of time, so that the next call repeats it.
+        self._pending_refresh_limits: AttemptLimits | None = None
 
     def update_map(self, shard_map: ShardMap | None) -> None:
         if shard_map and shard_map.version > self.route.map.version:
@@ -46,28 +52,56 @@ class RouteCache:
         ):
             self.refresh_route(limits)
 
-    def refresh_route(self, limits: AttemptLimits) -> None:
-        """Asks the seeds until one has a newer route. Raises NOT_FOUND after a deletion."""
+    def refresh_route(self, limits: AttemptLimits) -> bool:
+        """Asks the seeds until one has a newer route. Raises NOT_FOUND after a deletion.
+
+        Returns false if there is none, but a seed was silent.
+        """
+        is_complete = True
         request = GetRoute(self.route.name, self.route.database_id)
         self._refresh_time = time.monotonic()
         for address in sorted(self._seed_addresses, key=self.pool.get_failure_age, reverse=True):
             if self.pool.get_failure_age(address) < _SEED_PAUSE_SECONDS:
+                is_complete = False
                 continue
             try:
                 route = self.pool.send_request(address, request, limits)
             except PagestoreError as error:
-                if error.code not in TRANSIENT_CODES:
+                if error.code not in TRANSIENT_CODES | {ErrorCode.UNAUTHENTICATED}:
                     raise
+                if isinstance(error, UnansweredError) and (
+                    error.code == ErrorCode.TIMEOUT or self.pool.is_avoided(address)
+                ):
+                    is_complete = False
                 continue
             self.update_map(route.map)
             if route.get_version() > self.route.get_version():
                 self.route = dataclasses.replace(route, map=self.route.map)
-                return
+                return True
+        return is_complete
+
+    def _list_servers(self) -> list[object]:
+        return [self.route.log, *(placement.replicas for placement in self.route.shards)]
+
+    def _find_replacement(self, limits: AttemptLimits) -> bool:
+        """Refreshes the route briefly, and returns true if it then names other servers."""
+        previous_servers = self._list_servers()
+        deadline = min(limits.deadline, time.monotonic() + _FINAL_REFRESH_SECONDS)
+        if not self.refresh_route(AttemptLimits(deadline)):
+            self._pending_refresh_limits = self._pending_refresh_limits or limits
+        return self._list_servers() != previous_servers
+
+    def _repeat_pending_refresh(self, deadline: float) -> None:
+        if self._pending_refresh_limits:
+            limits = dataclasses.replace(self._pending_refresh_limits, deadline=deadline)
+            is_last = self.refresh_route(limits) or limits.extend_silence() == limits
+            self._pending_refresh_limits = None if is_last else limits.extend_silence()
 
     def call_with_refresh(
         self,
         attempt: Callable[[AttemptLimits], T],
         retried_codes: frozenset[ErrorCode] = TRANSIENT_CODES,
+        deadline: float | None = None,
     ) -> T:
         """Retries attempt, with a refresh unless it has learned a newer map."""
         map_version = self.route.map.version
@@ -78,12 +112,23 @@ class RouteCache:
                 self.refresh_route(limits)
             map_version = self.route.map.version
 
+        def follow_replacements(limits: AttemptLimits) -> T:
+            self._repeat_pending_refresh(limits.deadline)
+            while True:
+                try:
+                    return attempt(limits)
+                except PagestoreError as error:
+                    is_suspicious = error.code in _STALE_ROUTE_CODES - retried_codes
+                    if not is_suspicious or not self._find_replacement(limits):
+                        raise
+
+        timeout_seconds = self.retry_seconds if deadline is None else deadline - time.monotonic()
         return call_with_retries(
-            attempt, self._retry_seconds, retried_codes, refresh_unless_updated
+            follow_replacements, timeout_seconds, retried_codes, refresh_unless_updated
         )
 
-    def call_leader(self, request: Request[ReplyT]) -> ReplyT:
+    def call_leader(self, request: Request[ReplyT], deadline: float | None = None) -> ReplyT:
         def attempt(limits: AttemptLimits) -> ReplyT:
             return self.pool.send_request(self.route.get_leader_address(), request, limits)
 
-        return self.call_with_refresh(attempt)
+        return self.call_with_refresh(attempt, deadline=deadline)

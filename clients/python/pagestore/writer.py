@@ -1,6 +1,8 @@
 """The one writer of a database's log."""
 
-from .errors import ErrorCode, PagestoreError
+import time
+
+from .errors import TRANSIENT_CODES, ErrorCode, PagestoreError
 from .messages import Append, AppendPart, AppendReply, OpenWriterReply, WalChunk
 from .route_cache import RouteCache
 
@@ -33,8 +35,13 @@ class Writer:
         try:
             reply = self._send_chunk(chunk)
         except PagestoreError as error:
-            self._failure = error
-            raise
+            if error.code not in TRANSIENT_CODES:
+                self._failure = error
+                raise
+            # The leader may have received one of the attempts, and may still commit it.
+            message = f"append was not acknowledged within {self._routes.retry_seconds} s: {error}"
+            self._failure = PagestoreError(ErrorCode.TIMEOUT, message)
+            raise self._failure from error
         self._failure = None
         self._routes.update_map(reply.map)
         return reply.end_lsn
@@ -45,13 +52,15 @@ class Writer:
         if len(chunk.content) <= _MAX_WHOLE_CHUNK_BYTES:
             return self._routes.call_leader(Append(*header, 0, chunk))
         offset = restart_count = 0
+        deadline = time.monotonic() + self._routes.retry_seconds
         while True:
             end_offset = offset + _PART_BYTES
             is_last = end_offset >= len(chunk.content)
             digests = chunk.digests if is_last else b""
             part = WalChunk(chunk.start_lsn, chunk.content[offset:end_offset], digests)
+            request = AppendPart(*header, offset, is_last, part)
             try:
-                reply = self._routes.call_leader(AppendPart(*header, offset, is_last, part))
+                reply = self._routes.call_leader(request, deadline)
             except PagestoreError as error:
                 # After a conflict the leader, which may be a new one, lacks the earlier parts.
                 restart_count += 1
