@@ -11,6 +11,9 @@ Found by an independent test of the clients, by a model. Fixed. Each has a test 
 | A Python append in parts outlasted `retry_seconds` | Each part had its own deadline | The parts share one |
 | After a key rotation, Python got `UNAUTHENTICATED` | It read the files once | Each new connection reads them, and keeps the previous values if they are invalid |
 
+The token's file was at first an ordinary field of `Credentials`. An existing test showed that a copy with a weaker token then
+used the file's token, so only `load_files` sets it.
+
 ## Cost
 
 A very large Python append needs a `retry_seconds` that covers all of it. A new Python connection parses the CA file.

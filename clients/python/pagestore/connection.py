@@ -49,17 +49,20 @@ _SERVER_SPECIFIC_CODES = TRANSIENT_CODES | {ErrorCode.CORRUPTION, ErrorCode.UNAU
 
 @dataclass(frozen=True)
 class Credentials:
-    """Each new connection reads the files again. A readable token_file overrides token."""
+    """Each new connection reads the files again."""
 
     ca_file: str | os.PathLike[str]
     token: str = field(repr=False)
-    token_file: str | os.PathLike[str] | None = None
+    # Not an argument, so that a copy with another token does not fall back to this file.
+    token_file: str | os.PathLike[str] | None = field(default=None, init=False)
 
     @classmethod
     def load_files(
         cls, ca_file: str | os.PathLike[str], token_file: str | os.PathLike[str]
     ) -> "Credentials":
-        return cls(ca_file, Path(token_file).read_text(), token_file)
+        credentials = cls(ca_file, Path(token_file).read_text())
+        object.__setattr__(credentials, "token_file", token_file)
+        return credentials
 
     @classmethod
     def load_directory(cls, directory: str | os.PathLike[str]) -> "Credentials":
