@@ -12,7 +12,10 @@ from pagestore.messages import Error, GetPages, Refusal, Request
 
 from tests.compatibility.recorded_frames import FRAMES_FILE
 
-REQUEST_CLASSES = {cls.frame_type: cls for cls in Request.__subclasses__()}
+# Other test modules define requests that the client does not have.
+REQUEST_CLASSES = {
+    cls.frame_type: cls for cls in Request.__subclasses__() if cls.__module__ == Request.__module__
+}
 
 
 def list_frames():
