@@ -211,6 +211,14 @@ Task<Status> BackupWriter::remove_database(DatabaseId database_id) {
   co_return {};
 }
 
+Task<Status> BackupWriter::discard_database(DatabaseId database_id) {
+  CO_ASSIGN_OR_RETURN(
+      auto backups, co_await check_cluster_backup(context_.metadata_store, context_.object_store));
+  CO_RETURN_IF_ERROR(co_await check_store_is_current(std::move(backups)));
+  CO_RETURN_IF_ERROR(co_await context_.writer.confirm_term());
+  co_return co_await remove_database(database_id);
+}
+
 Task<Result<std::optional<Finding>>> BackupWriter::repair_backup(DatabaseId database_id) {
   const bool is_cluster = database_id == DatabaseId::kNone;
   const auto discard_value = [](const auto& /*value*/) {};

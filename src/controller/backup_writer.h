@@ -28,6 +28,9 @@ class BackupWriter {
   [[nodiscard]] bool has_saved(DatabaseId id) const { return saved_digests_.contains(id); }
   // For a deleted database whose data is gone.
   Task<Status> remove_database(DatabaseId database_id);
+  // Like remove_database, for a deletion that cannot be saved. Checks first, as a backup does, that
+  // the object store belongs to this history of etcd.
+  Task<Status> discard_database(DatabaseId database_id);
 
   // Stores a backup again if it is damaged or missing, and returns a finding for that.
   // DatabaseId::kNone selects the cluster's backup.

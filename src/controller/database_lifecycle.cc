@@ -15,9 +15,10 @@ constexpr size_t kMaxDatabaseNameBytes = 255;
 constexpr size_t kConcurrentRemovalCount = 16;
 
 Task<Status> delete_objects(const TermContext& context, DatabaseId database_id) {
-  CO_ASSIGN_OR_RETURN(
-      const std::vector<ObjectInfo> objects,
-      co_await context.object_store.list(fmt::format("databases/{}/", database_id)));
+  const std::string prefix = fmt::format("databases/{}/", database_id);
+  CO_RETURN_IF_ERROR(co_await context.object_store.remove_partial_uploads(prefix));
+  CO_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects,
+                      co_await context.object_store.list(prefix));
   co_return co_await run_concurrently(
       context.runtime, objects.size(), kConcurrentRemovalCount,
       [&](size_t index) { return context.object_store.remove(objects[index].name); });
@@ -153,13 +154,26 @@ Task<Result<EmptyResponse>> DatabaseLifecycle::delete_database(DeleteDatabaseReq
     status = co_await context_.writer.confirm_term();
   }
   CO_RETURN_IF_ERROR(status);
-  // Otherwise a recovery of the metadata would bring the database back.
-  const auto saved = co_await backups_.save_database(request.database_id);
+  const Status saved = co_await persist_deletion(request.database_id);
   if (!saved && saved.error().code != ErrorCode::kNotFound) {
     co_return make_error(ErrorCode::kUnavailable, "the deletion is not in the backup yet: {}",
                          saved.error());
   }
   co_return EmptyResponse{};
+}
+
+// Keeps a recovery of the metadata from bringing the database back. A full store has no room for
+// the record of the deletion, so it gets the final state at once: no backup, and no log quorum.
+Task<Status> DatabaseLifecycle::persist_deletion(DatabaseId database_id) {
+  const auto saved = co_await backups_.save_database(database_id);
+  if (saved) co_return {};
+  const auto entry = context_.catalog.get_databases().find(database_id);
+  if (!is_store_full(saved.error()) || entry == context_.catalog.get_databases().end() ||
+      !entry->second.record.is_deleted ||
+      unstopped_logs_.contains({entry->second.record.name, database_id})) {
+    co_return Failure(saved.error());
+  }
+  co_return co_await backups_.discard_database(database_id);
 }
 
 void DatabaseLifecycle::on_database_change(const DatabaseRecord* previous,
@@ -206,7 +220,7 @@ Task<> DatabaseLifecycle::confirm_log_start(DatabaseId database_id) {
 
 Task<Status> DatabaseLifecycle::delete_stored_data(DatabaseId database_id) {
   const Semaphore::Permit permit = co_await purge_permits_.acquire();
-  CO_RETURN_IF_ERROR(co_await backups_.save_database(database_id));
+  CO_RETURN_IF_ERROR(co_await persist_deletion(database_id));
   CO_RETURN_IF_ERROR(co_await delete_pointers(context_, database_id));
   co_return co_await delete_objects(context_, database_id);
 }

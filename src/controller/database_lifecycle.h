@@ -29,6 +29,7 @@ class DatabaseLifecycle {
   Status check_name_reusable(const std::string& name) const;
   Task<bool> remove_log_replica(DatabaseId database_id, LogMemberRecord member) const;
   Task<> stop_deleted_log(std::string name, DatabaseId database_id, LogRecord log);
+  Task<Status> persist_deletion(DatabaseId database_id);
   Task<Status> save_deletions(std::string name);
   Task<> purge_database(std::string name, DatabaseId database_id);
   Task<Status> delete_stored_data(DatabaseId database_id);

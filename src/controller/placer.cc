@@ -24,6 +24,10 @@ double get_log_cost(const CatalogServer& server, uint32_t worker_index) {
 }  // namespace
 
 bool Placer::accepts_replicas(const std::string& node_name) const {
+  return is_in_service(node_name) && !monitor_.is_degraded(node_name);
+}
+
+bool Placer::is_in_service(const std::string& node_name) const {
   const CatalogServer* server = catalog_.find_server(node_name);
   return server != nullptr && !server->record.is_draining && !server->record.is_lost &&
          monitor_.is_up(node_name);
@@ -52,6 +56,7 @@ std::vector<const CatalogServer*> Placer::sample_candidates(
     NodeRole role, const std::vector<WorkerId>& other_replicas) const {
   std::vector<const CatalogServer*> servers = catalog_.get_servers(role);
   std::vector<const CatalogServer*> candidates;
+  std::vector<const CatalogServer*> degraded_candidates;
   // A partial Fisher-Yates shuffle.
   for (size_t index = 0; index < servers.size() && candidates.size() < kSampleCount; ++index) {
     if (servers.size() > kSampleCount) {
@@ -59,11 +64,12 @@ std::vector<const CatalogServer*> Placer::sample_candidates(
     }
     const std::string& name = servers[index]->record.node.name;
     if (std::ranges::count(other_replicas, name, &WorkerId::node_name) == 0 &&
-        accepts_replicas(name)) {
-      candidates.push_back(servers[index]);
+        is_in_service(name)) {
+      (monitor_.is_degraded(name) ? degraded_candidates : candidates).push_back(servers[index]);
     }
   }
-  return candidates;
+  degraded_candidates.resize(std::min(degraded_candidates.size(), kSampleCount));
+  return candidates.empty() ? degraded_candidates : candidates;
 }
 
 std::optional<WorkerId> Placer::choose_worker(const std::vector<const CatalogServer*>& candidates,

@@ -13,7 +13,7 @@ class Placer {
   Placer(Runtime& runtime, const Catalog& catalog, const ServerMonitor& monitor)
       : runtime_(runtime), catalog_(catalog), monitor_(monitor) {}
 
-  // Returns true if the server is up, and neither draining nor lost.
+  // Returns true if the server is up, and not draining, lost or degraded.
   [[nodiscard]] bool accepts_replicas(const std::string& node_name) const;
 
   // Returns how many of replicas, except the one on excluded_name, are in the zone of node_name.
@@ -46,6 +46,8 @@ class Placer {
 
   // Returns how often the worker has been chosen in the last seconds, with exponential decay.
   [[nodiscard]] double count_recent_choices(const WorkerId& worker) const;
+  // Like accepts_replicas, but the server may be degraded.
+  [[nodiscard]] bool is_in_service(const std::string& node_name) const;
   [[nodiscard]] CostFunction make_log_cost() const;
   [[nodiscard]] CostFunction make_shard_cost(const DatabaseRecord& database) const;
   [[nodiscard]] std::vector<const CatalogServer*> sample_candidates(

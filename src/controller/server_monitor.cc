@@ -124,7 +124,9 @@ Task<> ServerMonitor::ping_worker(ServerState& server, uint32_t worker_index) {
              response->incarnation != server.node.incarnation) {
     worker.outcome = PingOutcome::kRefused;
   } else {
-    worker.outcome = response->is_healthy ? PingOutcome::kHealthy : PingOutcome::kUnhealthy;
+    worker.is_degraded = !response->is_healthy && server.node.role == NodeRole::kShardServer;
+    worker.outcome = response->is_healthy || worker.is_degraded ? PingOutcome::kHealthy
+                                                                : PingOutcome::kUnhealthy;
     worker.shards = response->shards;
     worker.load = 0;
     for (const ShardActivity& shard : worker.shards) {
@@ -258,6 +260,12 @@ bool ServerMonitor::is_reachable(const WorkerId& worker) const {
   const WorkerState* state = find_worker(worker);
   return state != nullptr &&
          (state->outcome == PingOutcome::kHealthy || state->outcome == PingOutcome::kUnhealthy);
+}
+
+bool ServerMonitor::is_degraded(const std::string& node_name) const {
+  const auto entry = servers_.find(node_name);
+  return entry != servers_.end() &&
+         std::ranges::any_of(entry->second.workers, &WorkerState::is_degraded);
 }
 
 bool ServerMonitor::is_cut_off(const WorkerId& worker, const LogRecord& log) const {

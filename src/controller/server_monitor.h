@@ -52,6 +52,9 @@ class ServerMonitor {
   [[nodiscard]] Duration get_uptime(const std::string& node_name) const;
   // Returns true if the expected incarnation answered the last ping, healthy or not.
   [[nodiscard]] bool is_reachable(const WorkerId& worker) const;
+  // Returns true if a worker of the shard server cannot use etcd, the object store or its disk.
+  // The server can be up nevertheless, and serves what it has cached.
+  [[nodiscard]] bool is_degraded(const std::string& node_name) const;
   // Returns true if the shard worker reaches no member of log, although the controller does.
   [[nodiscard]] bool is_cut_off(const WorkerId& worker, const LogRecord& log) const;
   // Returns the worker's last report, or nothing if its server is down. Valid until a suspension.
@@ -67,6 +70,7 @@ class ServerMonitor {
   struct WorkerState {
     PingOutcome outcome = PingOutcome::kNone;
     Duration silence{};
+    bool is_degraded = false;
     double load = 0;
     std::vector<ShardActivity> shards;
     std::vector<WorkerId> unreachable_log_workers;  // Those that answer the controller; sorted.

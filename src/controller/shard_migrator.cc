@@ -4,12 +4,16 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "metadata/store_identity.h"
 
 namespace pagestore {
 namespace {
 
 Counter& migrations_counter =
     get_counter("controller_migrations_total", "Finished migrations of replicas");
+
+// After a common outage, servers need this long to report that they are healthy again.
+constexpr Duration kRecoveryReportDelay = 3s;
 
 Failure make_missing_shard_error(const DatabaseRecord& database, ShardId shard_id) {
   return make_error(ErrorCode::kInvalidArgument, "database {:?} has no placed shard_id={}",
@@ -38,6 +42,10 @@ void begin_migration(ShardRecord& shard, std::string source_name, std::optional<
     shard.replicas.insert(shard.replicas.begin() + 1, *target);
   }
   shard.leaving_node_name = std::move(source_name);
+}
+
+ShardMigrator::ShardMigrator(const TermContext& context) : context_(context) {
+  tasks_.spawn(drain_degraded_servers());
 }
 
 Result<const ShardRecord*> ShardMigrator::find_shard(DatabaseId database_id,
@@ -114,7 +122,10 @@ Status ShardMigrator::record_migration(DatabaseRecord& database,
                         target_name, source_name);
     }
     if (!context_.placer.accepts_replicas(target_name)) {
-      return make_error(ErrorCode::kConflict, "shard server {} is down or draining", target_name);
+      return make_error(
+          ErrorCode::kConflict,
+          "shard server {} is down or draining, or cannot use etcd, the object store or its disk",
+          target_name);
     }
     const WorkerId* existing = shard->find_replica(target_name);
     target = existing ? *existing : context_.placer.choose_shard_worker_on(database, *server);
@@ -159,12 +170,23 @@ Task<> ShardMigrator::drive_migration(DatabaseId database_id, ShardId shard_id) 
 Task<Status> ShardMigrator::wait_for_successors(DatabaseId database_id, ShardId shard_id,
                                                 std::string source_name, size_t max_count) const {
   return context_.wait_until_replicas_ready(
-      database_id, [=, source_name = std::move(source_name)](const DatabaseRecord& database) {
+      database_id, [=, this, source_name = std::move(source_name)](const DatabaseRecord& database) {
         std::vector<TermContext::ShardReplica> successors;
         if (const ShardRecord* shard = database.find_shard(shard_id)) {
           for (const WorkerId& replica : shard->replicas) {
             if (replica.node_name == source_name || successors.size() == max_count) continue;
             successors.push_back({shard_id, replica});
+          }
+          // Neither replica may be able to serve, so another target has to be tried.
+          if (!successors.empty() && shard->replicas.front().node_name == source_name &&
+              context_.monitor.is_degraded(source_name) &&
+              context_.monitor.is_degraded(successors.front().worker.node_name) &&
+              std::ranges::any_of(context_.catalog.get_servers(NodeRole::kShardServer),
+                                  [this](const CatalogServer* server) {
+                                    return context_.placer.accepts_replicas(
+                                        server->record.node.name);
+                                  })) {
+            successors.clear();
           }
         }
         return successors;
@@ -230,6 +252,55 @@ Task<> ShardMigrator::drain_server(std::string node_name) {
     }
   }
   running_drains_.erase(node_name);
+}
+
+std::vector<MigrateShardRequest> ShardMigrator::list_degraded_primaries() const {
+  std::vector<MigrateShardRequest> requests;
+  for (const CatalogServer* server : context_.catalog.get_servers(NodeRole::kShardServer)) {
+    const std::string& name = server->record.node.name;
+    if (!context_.monitor.is_degraded(name) || !context_.monitor.is_up(name)) continue;
+    for (const DatabaseId database_id : server->database_ids) {
+      for (const ShardRecord& shard : context_.catalog.find_database(database_id)->shards) {
+        if (shard.replicas.front().node_name == name && shard.leaving_node_name.empty()) {
+          requests.push_back({database_id, shard.shard_id, name});
+        }
+      }
+    }
+  }
+  return requests;
+}
+
+std::optional<std::string> ShardMigrator::choose_healthy_target(
+    const MigrateShardRequest& request) const {
+  const Result<const ShardRecord*> shard = find_shard(request.database_id, request.shard_id);
+  if (!shard || !context_.monitor.is_degraded(request.source_node_name)) return std::nullopt;
+  for (const WorkerId& replica : (*shard)->replicas) {
+    if (context_.placer.accepts_replicas(replica.node_name)) return replica.node_name;
+  }
+  const std::optional<WorkerId> worker = context_.placer.choose_shard_worker(
+      *context_.catalog.find_database(request.database_id), (*shard)->replicas);
+  if (!worker || !context_.placer.accepts_replicas(worker->node_name)) return std::nullopt;
+  return worker->node_name;
+}
+
+Task<> ShardMigrator::drain_degraded_servers() {
+  while (true) {
+    co_await sleep_for(context_.runtime, 1s);
+    std::vector<MigrateShardRequest> requests = list_degraded_primaries();
+    if (requests.empty() || !co_await context_.object_store.list(kIdentityPrefix) ||
+        !co_await context_.writer.confirm_term()) {
+      continue;
+    }
+    co_await sleep_for(context_.runtime, kRecoveryReportDelay);
+    for (MigrateShardRequest& request : requests) {
+      Semaphore::Permit permit = co_await drain_permits_.acquire();
+      if (std::optional<std::string> target_name = choose_healthy_target(request)) {
+        request.target_node_name = std::move(*target_name);
+        tasks_.spawn(drain_replica(std::move(request), std::move(permit)));
+      }
+      co_await yield_to_io(context_.runtime);
+    }
+  }
 }
 
 Task<> ShardMigrator::drain_replica(MigrateShardRequest request, Semaphore::Permit /*permit*/) {

@@ -16,7 +16,7 @@ void begin_migration(ShardRecord& shard, std::string source_name, std::optional<
 // recorded as ShardRecord::leaving_node_name, so any controller completes it.
 class ShardMigrator {
  public:
-  explicit ShardMigrator(const TermContext& context) : context_(context) {}
+  explicit ShardMigrator(const TermContext& context);
 
   Task<Result<DatabaseRoute>> migrate_shard(MigrateShardRequest request);
   // The same, but waits for up to kMaxShardOperationTime.
@@ -37,6 +37,12 @@ class ShardMigrator {
                                    std::string source_name, size_t max_count) const;
   Future<Status> update_shard(DatabaseId database_id, ShardId shard_id,
                               absl::AnyInvocable<void(ShardRecord&)> editor) const;
+  // Migrates the primaries of degraded shard servers, unless the object store is down for all.
+  Task<> drain_degraded_servers();
+  [[nodiscard]] std::vector<MigrateShardRequest> list_degraded_primaries() const;
+  // Returns the server to which the primary of request should move, or nullopt.
+  [[nodiscard]] std::optional<std::string> choose_healthy_target(
+      const MigrateShardRequest& request) const;
   Task<> drain_server(std::string node_name);
   Task<> drain_replica(MigrateShardRequest request, Semaphore::Permit permit);
 

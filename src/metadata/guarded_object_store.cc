@@ -69,6 +69,11 @@ Task<Status> GuardedObjectStore::remove(std::string name) {
   co_return co_await object_store_.remove(std::move(name));
 }
 
+Task<Status> GuardedObjectStore::remove_partial_uploads(std::string prefix) {
+  CO_RETURN_IF_ERROR(co_await verification_.request_execution());
+  co_return co_await object_store_.remove_partial_uploads(std::move(prefix));
+}
+
 Task<Result<Buffer>> GuardedObjectStore::get(std::string name) {
   return guard_read(object_store_.get(std::move(name)));
 }

@@ -30,6 +30,7 @@ class GuardedObjectStore final : public ObjectStore {
   Task<Status> put_file(std::string name, std::string path) override;
   Task<Status> link_file(std::string name, std::string path) override;
   Task<Status> remove(std::string name) override;
+  Task<Status> remove_partial_uploads(std::string prefix) override;
   Task<Result<Buffer>> get(std::string name) override;
   Task<Result<Buffer>> get_range(std::string name, uint64_t offset, size_t byte_count) override;
   Task<Result<std::shared_ptr<File>>> open_object(std::string name, bool is_direct) override;

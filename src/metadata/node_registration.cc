@@ -130,11 +130,18 @@ Task<Status> join_recovery(MetadataStore& store, ObjectStore& object_store, Term
 }
 
 Task<Status> verify_object_store(Runtime& runtime, MetadataStore& store, ObjectStore& object_store,
-                                 std::string cluster_uuid) {
+                                 std::string cluster_uuid, bool is_restart) {
   CO_ASSIGN_OR_RETURN(
       const std::string identity_name,
       co_await establish_store_identity(runtime, store, object_store, cluster_uuid));
-  CO_RETURN_IF_ERROR(co_await check_store_identity(object_store, identity_name));
+  if (const Result<Buffer> content = co_await object_store.get(identity_name); !content) {
+    // A refusal, as during a key rotation, is an outage for a node that has worked before.
+    if (is_restart && content.error().code != ErrorCode::kNotFound) {
+      log_warning("object_store_unavailable", {{"error", content.error()}});
+      co_return {};
+    }
+    CO_RETURN_IF_ERROR(co_await check_store_identity(object_store, identity_name));
+  }
   CO_RETURN_IF_ERROR(co_await check_cluster_backup(store, object_store));
   co_return {};
 }
@@ -147,8 +154,9 @@ Task<Status> verify_object_store_if_available(Runtime& runtime, MetadataStore& s
   Timer timer(runtime);
   timer.start(kRestartStoreTimeout, [outcome] { outcome.set_value({}); });
   TaskGroup verification;
-  verification.spawn(
-      forward_result(verify_object_store(runtime, store, object_store, cluster_uuid), outcome));
+  verification.spawn(forward_result(
+      verify_object_store(runtime, store, object_store, cluster_uuid, /*is_restart=*/true),
+      outcome));
   const Status status = co_await outcome.get_future();
   co_return status || is_transient(status.error().code) ? Status() : status;
 }
@@ -158,8 +166,13 @@ Task<Result<std::string>> check_object_store(Runtime& runtime, MetadataStore& st
                                              ObjectStore* object_store, std::string cluster_uuid,
                                              bool is_restart) {
   if (object_store == nullptr) co_return std::string();
-  const auto verify = is_restart ? verify_object_store_if_available : verify_object_store;
-  CO_RETURN_IF_ERROR(co_await verify(runtime, store, *object_store, std::move(cluster_uuid)));
+  if (is_restart) {
+    CO_RETURN_IF_ERROR(
+        co_await verify_object_store_if_available(runtime, store, *object_store, cluster_uuid));
+  } else {
+    CO_RETURN_IF_ERROR(
+        co_await verify_object_store(runtime, store, *object_store, cluster_uuid, is_restart));
+  }
   CO_ASSIGN_OR_RETURN(const auto stored,
                       co_await load_record<StoreIdentityRecord>(store, kStoreIdentityKey));
   co_return stored.record.object_name;

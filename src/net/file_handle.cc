@@ -60,7 +60,7 @@ Result<std::shared_ptr<FileHandle>> FileHandle::open(std::string path, OpenOptio
 }
 
 FileHandle::~FileHandle() {
-  ThreadPool::get_io_pool().submit([descriptor = descriptor_] { close_and_reclaim(descriptor); });
+  close_pool_->submit([descriptor = descriptor_] { close_and_reclaim(descriptor); });
 }
 
 Result<Buffer> FileHandle::read(uint64_t offset, size_t byte_count) const {

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "net/device_budget.h"
+#include "net/thread_pool.h"
 #include "runtime/disk.h"
 
 namespace pagestore {
@@ -43,6 +44,9 @@ class FileHandle {
   // Does not block: the last close of a removed file frees its blocks, so the pool closes it.
   ~FileHandle();
 
+  // Replaces the I/O pool for that purpose. Call before the handle is shared.
+  void set_close_pool(ThreadPool& pool) { close_pool_ = &pool; }
+
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
   [[nodiscard]] const std::string& get_path() const { return path_; }
   [[nodiscard]] bool is_direct() const { return is_direct_; }
@@ -64,6 +68,7 @@ class FileHandle {
   const bool writes_through_;
   const bool paces_writes_;
   DeviceBudget& budget_;
+  ThreadPool* close_pool_ = &ThreadPool::get_io_pool();
 };
 
 // These have the contracts of Disk.

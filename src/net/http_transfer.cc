@@ -94,6 +94,9 @@ void HttpTransfer::set_connection_options() {
   set_option(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
   set_option(CURLOPT_PROXY, "");
   set_option(CURLOPT_NOSIGNAL, 1L);
+  // Otherwise a timeout during name resolution joins the resolver's thread, and so blocks all
+  // transfers of the process. A detached resolver thread frees its own state.
+  set_option(CURLOPT_QUICK_EXIT, 1L);
   set_option(CURLOPT_TIMEOUT_MS, std::max<long>(request_.timeout / 1ms, 1));
   set_option(CURLOPT_CONNECTTIMEOUT_MS, kConnectTimeoutMs);
   set_option(CURLOPT_LOW_SPEED_TIME, kStallSeconds);

@@ -65,6 +65,12 @@ ThreadPool& ThreadPool::get_io_pool() {
   return *pool;
 }
 
+ThreadPool& ThreadPool::get_object_store_pool() {
+  static auto* const pool =
+      new ThreadPool("object-store-io", ThreadRole::kBlockingIo, kMaxIoThreadCount);
+  return *pool;
+}
+
 ThreadPool& ThreadPool::get_foreground_pool() {
   static auto* const pool = drain_at_exit<get_foreground_pool>(new ThreadPool(
       "foreground", ThreadRole::kForeground, std::max(2U, std::thread::hardware_concurrency())));

@@ -18,6 +18,8 @@ class ThreadPool {
  public:
   // For system calls that block, which a request may be waiting for.
   static ThreadPool& get_io_pool();
+  // For the system calls of a directory object store, which can block for any time.
+  static ThreadPool& get_object_store_pool();
   // For computation that a request is about to wait for. Its busy threads poll for jobs.
   static ThreadPool& get_foreground_pool();
   // For the public key operations of new connections. Few threads, because anyone can ask for them.

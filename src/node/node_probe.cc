@@ -19,7 +19,8 @@ Task<Result<NodeProbe>> probe_node(RpcEndpoint& endpoint, NodeRole role, std::st
       CO_ASSIGN_OR_RETURN(
           const auto ping,
           co_await endpoint.call(address, PingRequest{.counts_recovering_logs = true}, timeout));
-      if (!ping.is_healthy) {
+      // A degraded shard server still serves what it has cached.
+      if (!ping.is_healthy && role == NodeRole::kLogServer) {
         co_return make_error(ErrorCode::kIoError, "the disk of {} is full or failing", name);
       }
       actual_name = ping.node_name;

@@ -6,10 +6,12 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <future>
 #include <map>
 #include <set>
 
 #include "net/file_handle.h"
+#include "object_store/directory_job_runner.h"
 #include "runtime/synchronization.h"
 
 namespace pagestore {
@@ -27,10 +29,14 @@ constexpr size_t kMaxKnownDirectoryCount = 4096;
 // No object name starts with '.'.
 constexpr std::string_view kTemporaryPrefix = ".upload-";
 constexpr auto kAbandonedUploadAge = 1h;
+// How long the start of a worker waits for a file system that does not respond.
+constexpr Duration kStartTimeout = 3s;
 
-// Removes abandoned uploads on the way. Files may disappear concurrently.
+using FileHandlePtr = std::shared_ptr<FileHandle>;
+
+// Removes abandoned uploads on the way, or all uploads. Files may disappear concurrently.
 Result<std::vector<ObjectInfo>> scan_files(const std::string& root, const std::string& prefix,
-                                           bool& has_removed_entry) {
+                                           bool removes_all_uploads, bool& has_removed_entry) {
   std::vector<ObjectInfo> objects;
   std::error_code error;
   fs::recursive_directory_iterator entry(root + "/" + prefix, error);
@@ -41,7 +47,8 @@ Result<std::vector<ObjectInfo>> scan_files(const std::string& root, const std::s
     std::string name = entry->path().string().substr(root.size() + 1);
     if (entry->path().filename().string().starts_with(kTemporaryPrefix)) {
       const auto write_time = entry->last_write_time(entry_error);
-      if (!entry_error && fs::file_time_type::clock::now() - write_time > kAbandonedUploadAge) {
+      if (!entry_error && (removes_all_uploads ||
+                           fs::file_time_type::clock::now() - write_time > kAbandonedUploadAge)) {
         fs::remove(entry->path(), entry_error);
       }
     } else if (entry->is_regular_file(entry_error) && validate_object_name(name)) {
@@ -60,10 +67,12 @@ Result<std::vector<ObjectInfo>> scan_files(const std::string& root, const std::s
 }
 
 // A scan can miss both a removed object and its successor, which would look like an empty prefix.
-Result<std::vector<ObjectInfo>> list_files(const std::string& root, const std::string& prefix) {
+Result<std::vector<ObjectInfo>> list_files(const std::string& root, const std::string& prefix,
+                                           bool removes_all_uploads) {
   while (true) {
     bool has_removed_entry = false;
-    Result<std::vector<ObjectInfo>> objects = scan_files(root, prefix, has_removed_entry);
+    Result<std::vector<ObjectInfo>> objects =
+        scan_files(root, prefix, removes_all_uploads, has_removed_entry);
     if (!objects || !objects->empty() || !has_removed_entry) return objects;
   }
 }
@@ -106,11 +115,27 @@ std::vector<Buffer> pad_chunk(const Buffer& chunk) {
   return {chunk, Buffer(nullptr, ByteSpan(kZeros).first(-chunk.size() % kDirectIoAlignment))};
 }
 
+Result<FileHandlePtr> open_handle(const std::string& path, OpenOptions options) {
+  ASSIGN_OR_RETURN(FileHandlePtr file, FileHandle::open(path, options));
+  file->set_close_pool(ThreadPool::get_object_store_pool());
+  return file;
+}
+
+Result<std::string> create_root(const std::string& root_directory) {
+  std::error_code error;
+  fs::create_directories(root_directory, error);
+  const fs::path root = error ? fs::path() : fs::canonical(root_directory, error);
+  if (error) return make_io_error("open object store", root_directory, error.value());
+  return root.string();
+}
+
+// Only local files, and objects on the local file system, are accessed through the worker's Disk.
 class DirectoryStore final : public ObjectStore {
  public:
-  DirectoryStore(Runtime& runtime, std::string root)
+  DirectoryStore(SystemRuntime& runtime, std::string root)
       : runtime_(runtime),
         disk_(runtime.get_disk()),
+        jobs_(runtime),
         root_(std::move(root)),
         close_timer_(runtime) {}
 
@@ -129,15 +154,15 @@ class DirectoryStore final : public ObjectStore {
   }
 
   Task<Result<Buffer>> get(std::string name) override {
-    CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, co_await open_object(name, false));
+    CO_ASSIGN_OR_RETURN(const FileHandlePtr file, co_await open_for_reading(name));
     co_return co_await read_object(std::move(name), file, 0, std::numeric_limits<size_t>::max());
   }
 
   Task<Result<Buffer>> get_range(std::string name, uint64_t offset, size_t byte_count) override {
     const auto entry = open_files_.find(name);
-    std::shared_ptr<File> file = entry == open_files_.end() ? nullptr : entry->second;
+    FileHandlePtr file = entry == open_files_.end() ? nullptr : entry->second;
     if (file == nullptr) {
-      CO_ASSIGN_OR_RETURN(file, co_await open_object(name, false));
+      CO_ASSIGN_OR_RETURN(file, co_await open_for_reading(name));
       keep_file_open(name, file);
     }
     co_return co_await read_object(std::move(name), std::move(file), offset, byte_count);
@@ -145,8 +170,17 @@ class DirectoryStore final : public ObjectStore {
 
   Task<Result<std::vector<ObjectInfo>>> list(std::string prefix) override {
     CO_RETURN_IF_ERROR(validate_object_prefix(prefix));
-    co_return convert_to_store_error(co_await run_offloaded(
-        runtime_, [root = root_, prefix] { return list_files(root, prefix); }));
+    co_return convert_to_store_error(co_await jobs_.run_job([root = root_, prefix] {
+      return list_files(root, prefix, /*removes_all_uploads=*/false);
+    }));
+  }
+
+  Task<Status> remove_partial_uploads(std::string prefix) override {
+    CO_RETURN_IF_ERROR(validate_object_prefix(prefix));
+    co_return convert_to_store_error(co_await jobs_.run_job([root = root_, prefix]() -> Status {
+      RETURN_IF_ERROR(list_files(root, prefix, /*removes_all_uploads=*/true));
+      return {};
+    }));
   }
 
   void close_object(const std::string& name) override { open_files_.erase(name); }
@@ -158,27 +192,25 @@ class DirectoryStore final : public ObjectStore {
   // Not synced: an object that returns after a power loss is garbage again.
   Task<Status> remove(std::string name) override {
     CO_RETURN_IF_ERROR(validate_object_name(name));
-    Status status = co_await disk_.remove(get_path(name));
+    Status status = co_await remove_file(get_path(name));
     open_files_.erase(name);
     co_return convert_to_store_error(std::move(status));
   }
 
   Task<bool> shares_file_system(std::string directory) override {
-    co_return co_await run_offloaded(runtime_, [root = root_, directory] {
-      return find_device(root) == find_device(directory);
-    });
+    const Result<bool> is_shared = co_await jobs_.run_job(
+        [root = root_, directory]() -> Result<bool> {
+          return find_device(root) == find_device(directory);
+        },
+        kStartTimeout);
+    co_return is_shared.value_or(false);
   }
 
   Task<Result<std::shared_ptr<File>>> open_object(std::string name, bool is_direct) override {
-    CO_RETURN_IF_ERROR(validate_object_name(name));
-    Result<std::shared_ptr<File>> file =
-        co_await disk_.open(get_path(name), {.is_direct = is_direct});
-    if (file || file.error().code != ErrorCode::kNotFound) co_return convert_to_store_error(file);
-    CO_RETURN_IF_ERROR(co_await check_root());
-    // An outage can have ended just before that check.
-    file = co_await disk_.open(get_path(name), {.is_direct = is_direct});
-    if (file || file.error().code != ErrorCode::kNotFound) co_return convert_to_store_error(file);
-    co_return file;
+    return open_existing<std::shared_ptr<File>>(std::move(name),
+                                                [this, is_direct](const std::string& path) {
+                                                  return disk_.open(path, {.is_direct = is_direct});
+                                                });
   }
 
  private:
@@ -191,21 +223,47 @@ class DirectoryStore final : public ObjectStore {
 
   [[nodiscard]] std::string get_path(const std::string& name) const { return root_ + "/" + name; }
 
-  // A missing root is an outage, and says nothing about the objects.
-  Task<Status> check_root() {
-    co_return convert_to_store_error(co_await disk_.sync_directory(root_));
+  // Returns kNotFound only if the root exists.
+  template <typename Handle, typename Opener>
+  Task<Result<Handle>> open_existing(std::string name, Opener open_path) {
+    CO_RETURN_IF_ERROR(validate_object_name(name));
+    Result<Handle> file = co_await open_path(get_path(name));
+    if (file || file.error().code != ErrorCode::kNotFound) co_return convert_to_store_error(file);
+    CO_RETURN_IF_ERROR(co_await check_root());
+    // An outage can have ended just before that check.
+    file = co_await open_path(get_path(name));
+    if (file || file.error().code != ErrorCode::kNotFound) co_return convert_to_store_error(file);
+    co_return file;
   }
+
+  Task<Result<FileHandlePtr>> open_for_reading(std::string name) {
+    return open_existing<FileHandlePtr>(std::move(name), [this](const std::string& path) {
+      return jobs_.run_job(std::bind_front(open_handle, path, OpenOptions{}));
+    });
+  }
+
+  Task<Status> remove_file(std::string path) {
+    return jobs_.run_job(std::bind_front(remove_blocking, std::move(path)));
+  }
+
+  Task<Status> sync_directory(std::string directory) {
+    return jobs_.run_job(std::bind_front(sync_directory_blocking, std::move(directory)));
+  }
+
+  // A missing root is an outage, and says nothing about the objects.
+  Task<Status> check_root() { co_return convert_to_store_error(co_await sync_directory(root_)); }
 
   // Returns kCorruption if the range stays unreadable through a new descriptor while writes
   // succeed, as with a bad sector. Any other error is an outage.
-  Task<Result<Buffer>> read_object(std::string name, std::shared_ptr<File> file, uint64_t offset,
+  Task<Result<Buffer>> read_object(std::string name, FileHandlePtr file, uint64_t offset,
                                    size_t byte_count) {
-    Result<Buffer> bytes = co_await file->read(offset, byte_count);
+    Result<Buffer> bytes =
+        co_await jobs_.run_job(std::bind_front(&FileHandle::read, file, offset, byte_count));
     if (bytes) co_return bytes;
     open_files_.erase(name);
     CO_RETURN_IF_ERROR(co_await check_writable());
-    CO_ASSIGN_OR_RETURN(file, co_await open_object(name, false));
-    bytes = co_await file->read(offset, byte_count);
+    CO_ASSIGN_OR_RETURN(file, co_await open_for_reading(name));
+    bytes = co_await jobs_.run_job(std::bind_front(&FileHandle::read, file, offset, byte_count));
     if (bytes) co_return bytes;
     CO_RETURN_IF_ERROR(co_await check_writable());
     co_return make_error(ErrorCode::kCorruption, "object={} is unreadable at offset={}: {}", name,
@@ -221,11 +279,11 @@ class DirectoryStore final : public ObjectStore {
     const std::string path = make_temporary_path(root_);
     const Status status =
         co_await create_file(path, {.content = Buffer::copy_from(to_bytes(path))});
-    (void)co_await disk_.remove(path);
+    (void)co_await remove_file(path);
     co_return convert_to_store_error(status);
   }
 
-  void keep_file_open(const std::string& name, std::shared_ptr<File> file) {
+  void keep_file_open(const std::string& name, FileHandlePtr file) {
     if (open_files_.size() == kMaxOpenFileCount) {
       open_files_.erase(std::next(open_files_.begin(), runtime_.get_random() % kMaxOpenFileCount));
     }
@@ -239,24 +297,27 @@ class DirectoryStore final : public ObjectStore {
     const std::string temporary_path = make_temporary_path(directory);
     Status status = co_await prepare_directory(directory);
     if (status) status = co_await create_file(temporary_path, source);
-    if (status) status = co_await disk_.rename(temporary_path, get_path(name));
-    if (status) status = co_await disk_.sync_directory(directory);
+    if (status)
+      status =
+          co_await jobs_.run_job(std::bind_front(rename_blocking, temporary_path, get_path(name)));
+    if (status) status = co_await sync_directory(directory);
     if (status && !identity_name_.empty()) {
-      status = co_await run_offloaded(runtime_, [root = root_, identity = identity_name_, name] {
+      status = co_await jobs_.run_job([root = root_, identity = identity_name_, name] {
         return check_objects_exist(root, {name, identity});
       });
     }
     open_files_.erase(name);
     if (!status) known_directories_.erase(directory);
     // A rename keeps both names if they are links to one file, as in a repeated upload.
-    if (!status || !source.link_target.empty()) std::ignore = co_await disk_.remove(temporary_path);
+    if (!status || !source.link_target.empty()) std::ignore = co_await remove_file(temporary_path);
     co_return convert_to_store_error(std::move(status));
   }
 
   Task<Status> prepare_directory(std::string directory) {
     if (known_directories_.contains(directory)) co_return Status();
     CO_RETURN_IF_ERROR(co_await check_root());
-    CO_RETURN_IF_ERROR(co_await disk_.create_directories(directory));
+    CO_RETURN_IF_ERROR(
+        co_await jobs_.run_job(std::bind_front(create_directories_blocking, directory)));
     if (known_directories_.size() == kMaxKnownDirectoryCount) known_directories_.clear();
     known_directories_.insert(std::move(directory));
     co_return Status();
@@ -264,19 +325,20 @@ class DirectoryStore final : public ObjectStore {
 
   // Copies source if the file system refuses a hard link.
   Task<Status> create_file(std::string path, UploadSource source) {
-    if (!source.link_target.empty() &&
-        co_await run_offloaded(runtime_, [old_path = source.link_target, path] {
-          return ::link(old_path.c_str(), path.c_str()) == 0;
-        })) {
-      co_return co_await source.file->sync();
+    if (!source.link_target.empty()) {
+      const auto create_link = [old_path = source.link_target, path]() -> Result<bool> {
+        return ::link(old_path.c_str(), path.c_str()) == 0;
+      };
+      CO_ASSIGN_OR_RETURN(const bool is_linked, co_await jobs_.run_job(create_link));
+      if (is_linked) co_return co_await source.file->sync();
     }
     co_return co_await write_file(std::move(path), std::move(source.content), source.file);
   }
 
   Task<Status> write_file(std::string path, Buffer content, std::shared_ptr<File> source) {
-    CO_ASSIGN_OR_RETURN(
-        const std::shared_ptr<File> file,
-        co_await disk_.open(path, {.creates_file = true, .is_direct = true, .paces_writes = true}));
+    const OpenOptions options{.creates_file = true, .is_direct = true, .paces_writes = true};
+    CO_ASSIGN_OR_RETURN(const FileHandlePtr file,
+                        co_await jobs_.run_job(std::bind_front(open_handle, path, options)));
     uint64_t byte_count = content.size();
     if (source != nullptr) {
       CO_ASSIGN_OR_RETURN(byte_count, co_await source->get_size());
@@ -289,18 +351,21 @@ class DirectoryStore final : public ObjectStore {
       } else {
         chunk = content.get_slice(offset, chunk_bytes);
       }
-      CO_RETURN_IF_ERROR(co_await file->write(offset, pad_chunk(chunk)));
+      CO_RETURN_IF_ERROR(co_await jobs_.run_job(
+          std::bind_front(&FileHandle::write_paced, file, offset, pad_chunk(chunk))));
     }
-    CO_RETURN_IF_ERROR(co_await file->resize(byte_count));
-    co_return co_await file->sync();
+    CO_RETURN_IF_ERROR(
+        co_await jobs_.run_job(std::bind_front(&FileHandle::resize, file, byte_count)));
+    co_return co_await jobs_.run_job(std::bind_front(&FileHandle::sync, file));
   }
 
   Runtime& runtime_;
   Disk& disk_;
+  DirectoryJobRunner jobs_;
   const std::string root_;
   std::string identity_name_;  // Empty if any file system is accepted.
   std::set<std::string> known_directories_;
-  std::map<std::string, std::shared_ptr<File>> open_files_;
+  std::map<std::string, FileHandlePtr> open_files_;
   Timer close_timer_;
 };
 
@@ -308,11 +373,19 @@ class DirectoryStore final : public ObjectStore {
 
 Result<std::unique_ptr<ObjectStore>> open_directory_store(Runtime& runtime,
                                                           const std::string& root_directory) {
-  std::error_code error;
-  fs::create_directories(root_directory, error);
-  const fs::path root = error ? fs::path() : fs::canonical(root_directory, error);
-  if (error) return make_io_error("open object store", root_directory, error.value());
-  return std::make_unique<DirectoryStore>(runtime, root);
+  auto* system_runtime = dynamic_cast<SystemRuntime*>(&runtime);
+  if (system_runtime == nullptr) {
+    return make_error(ErrorCode::kInvalidArgument, "a directory store requires a SystemRuntime");
+  }
+  std::packaged_task<Result<std::string>()> creation(std::bind_front(create_root, root_directory));
+  std::future<Result<std::string>> canonical_root = creation.get_future();
+  ThreadPool::get_object_store_pool().submit(std::move(creation));
+  // A node must be able to restart while the file system does not respond.
+  std::string root = root_directory;
+  if (canonical_root.wait_for(kStartTimeout) == std::future_status::ready) {
+    ASSIGN_OR_RETURN(root, canonical_root.get());
+  }
+  return std::make_unique<DirectoryStore>(*system_runtime, std::move(root));
 }
 
 }  // namespace pagestore

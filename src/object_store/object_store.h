@@ -32,6 +32,8 @@ class ObjectStore {
   virtual Task<Result<std::vector<ObjectInfo>>> list(std::string prefix) = 0;
   // Succeeds if the object does not exist.
   virtual Task<Status> remove(std::string name) = 0;
+  // Removes the temporary files under prefix, whatever their age. Running uploads there may fail.
+  virtual Task<Status> remove_partial_uploads(std::string /*prefix*/) { co_return {}; }
   // Makes the next get_range notice that the object has been removed or replaced by others.
   virtual void close_object(const std::string& /*name*/) {}
   // From now on, calls fail with kUnavailable if they reach a server or a file system that lacks
@@ -55,6 +57,9 @@ class ObjectStore {
 // with '.'. A prefix is empty or a valid name followed by '/'.
 Status validate_object_name(std::string_view name);
 Status validate_object_prefix(std::string_view prefix);
+
+// Returns true if an upload has failed because the store's disk or quota is full.
+[[nodiscard]] bool is_store_full(const Error& error);
 
 // location is a directory, or http(s)://HOST:PORT/BUCKET[/PREFIX] for the S3 API with credentials
 // in AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and, optionally, AWS_REGION.

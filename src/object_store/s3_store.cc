@@ -90,7 +90,7 @@ Failure make_response_error(const HttpRequest& request, const HttpResponse& resp
   } else if (status >= kInternalServerError || status == kRequestTimeout || status == kConflict ||
              s3_code == "RequestTimeout" || s3_code == "IncompleteBody" ||
              s3_code == "TemporaryRedirect" || s3_code == "BadDigest" ||
-             s3_code == "XAmzContentChecksumMismatch") {
+             s3_code == "XAmzContentChecksumMismatch" || s3_code == "RequestTimeTooSkewed") {
     code = ErrorCode::kUnavailable;
   }
   return make_error(code, "{} {}: status_code={} {}: {}", request.method, request.url, status,
@@ -369,6 +369,11 @@ class S3Store final : public ObjectStore {
         response.error().code = ErrorCode::kUnavailable;
       }
       if (response || !co_await retrier.wait_for_retry(response.error().code)) break;
+    }
+    // For a member of a cluster, a refused key, certificate or bucket is an outage.
+    if (!response && response.error().code == ErrorCode::kInvalidArgument &&
+        !identity_url_.empty()) {
+      response.error().code = ErrorCode::kUnavailable;
     }
     co_return response;
   }

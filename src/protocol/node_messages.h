@@ -54,7 +54,9 @@ struct PingRequest {
   struct Response {
     std::string node_name;
     uint64_t incarnation = 0;
-    bool is_healthy = true;  // False while the worker's disk is full or failing.
+    // False while the worker's disk is full or failing, or a shard worker cannot reach etcd or the
+    // object store.
+    bool is_healthy = true;
     // Logs that this worker is appointed to lead and whose activity changed in the last few
     // seconds, or that need a new leader or have leaving members.
     std::vector<LogActivity> logs;

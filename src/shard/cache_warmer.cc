@@ -48,12 +48,21 @@ Task<> CacheWarmer::run() {
     co_await sleep_for(context_.runtime, kPollInterval);
   }
   if (!is_warm_) {
-    co_await prefetch_layers(get_state_().store);
+    co_await prefetch_until_available();
     co_await load_pages(co_await fetch_read_keys(kWarmUpReadCount), kMaxWarmUpDuration);
     is_warm_ = true;
   }
   if (get_state_().is_standby && !is_test_hook_active("defect.shard.ignore_hot_keys")) {
     co_await follow_primary();
+  }
+}
+
+Task<> CacheWarmer::prefetch_until_available() {
+  for (Backoff backoff(context_.runtime, 50ms, 1s);; co_await backoff.sleep()) {
+    const std::shared_ptr<ShardStore> store = get_state_().store;
+    const Status status = co_await store->prefetch_layers();
+    is_prefetch_failing_ = !status && is_transient(status.error().code);
+    if (!is_prefetch_failing_) co_return;
   }
 }
 

@@ -8,7 +8,7 @@ namespace pagestore {
 // Fills the caches of one replica with the shard's layers and with the pages that its primary has
 // read last. While the replica is a secondary, it then follows the primary's hot keys and new
 // layers. The pages are replayed here, so a wrong page in the primary's memory does not spread.
-// Warm caches only reduce latency, so failures are ignored.
+// A replica is not warm while the layers are unavailable; other failures are ignored.
 class CacheWarmer {
  public:
   struct ReplicaState {
@@ -35,9 +35,11 @@ class CacheWarmer {
 
   [[nodiscard]] bool is_warm() const { return is_warm_; }
   [[nodiscard]] bool is_warming_up() const { return !is_warm_ && task_.get_task_count() > 0; }
+  [[nodiscard]] bool is_prefetch_failing() const { return is_prefetch_failing_; }
 
  private:
   Task<> run();
+  Task<> prefetch_until_available();
   Task<> follow_primary();
   // Returns the distinct keys of up to max_read_count reads since the last call.
   Task<std::vector<PageKey>> fetch_read_keys(uint64_t max_read_count);
@@ -48,6 +50,7 @@ class CacheWarmer {
   const ShardId shard_id_;
   StateGetter get_state_;
   bool is_warm_ = false;
+  bool is_prefetch_failing_ = false;
   uint64_t known_read_count_ = 0;
   TaskGroup task_;
 };

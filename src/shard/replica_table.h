@@ -53,6 +53,8 @@ class ShardReplicaTable {
   [[nodiscard]] const absl::btree_map<ReplicaKey, ManifestPointer>& get_closed_shards() const {
     return closed_shards_;
   }
+  // Returns true while a shard that is placed here waits for its manifest pointer.
+  [[nodiscard]] bool is_attaching() const { return tasks_.get_task_count() > 0; }
   [[nodiscard]] Scheduler& get_scheduler() const { return context_.worker.runtime; }
 
  private:

@@ -85,6 +85,7 @@ class ShardReplica : private ShardStoreHost {
   [[nodiscard]] bool is_caught_up() const { return is_live_ || has_reached_end(); }
   // See ReadTarget::is_hedge.
   [[nodiscard]] bool accepts_hedges() const { return is_caught_up() && !warmer_.is_warming_up(); }
+  [[nodiscard]] bool is_prefetch_failing() const { return warmer_.is_prefetch_failing(); }
 
   void count_reads(size_t count) { read_count_ += count; }
   [[nodiscard]] uint64_t get_read_count() const { return read_count_; }

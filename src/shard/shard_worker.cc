@@ -8,6 +8,7 @@
 #include "protocol/controller_messages.h"
 #include "router/frame_transfer.h"
 #include "shard/activity_meter.h"
+#include "shard/dependency_monitor.h"
 #include "shard/idle_shard_manager.h"
 #include "shard/merge_service.h"
 #include "shard/quarantine_messages.h"
@@ -113,9 +114,12 @@ class DefaultShardWorker : public ShardWorker {
 
   Task<Result<PingRequest::Response>> answer_ping(PingRequest /*request*/) {
     CO_RETURN_IF_ERROR(check_routes_loaded());
+    dependencies_.record_symptoms(engine_->get_io_failure_count(), replicas_.is_attaching());
+    dependencies_.record_append_failures(engine_->get_append_failure_count());
     co_return PingRequest::Response{
         .node_name = context_.node.name,
         .incarnation = context_.node.incarnation,
+        .is_healthy = !dependencies_.is_degraded(),
         .shards = activity_meter_.get_activity(replicas_, context_.runtime.get_time()),
         .unreachable_log_addresses =
             channels_.list_unreachable_addresses(PingRequest::kMinOutageDuration)};
@@ -150,7 +154,15 @@ class DefaultShardWorker : public ShardWorker {
     CO_ASSIGN_OR_RETURN(const auto replica,
                         co_await get_current_replica(request.database_id, request.shard_id));
     if (request.starts_warm_up) replica->start_warm_up();
-    co_return replica->get_status();
+    const ShardStatus status = replica->get_status();
+    // The controller promotes a replica that is still warming up, if it gets its status.
+    const bool has_manifest = status.manifest.object_name.empty() || status.stored_bytes > 0;
+    if (request.starts_warm_up && !status.is_warm &&
+        (!has_manifest || replica->is_prefetch_failing() || dependencies_.is_degraded())) {
+      co_return make_error(ErrorCode::kUnavailable, "{} cannot read the layers of shard_id={} yet",
+                           context_.node.name, request.shard_id);
+    }
+    co_return status;
   }
 
   Task<Result<ManifestPointer>> flush_shard(FlushShardRequest request) {
@@ -324,6 +336,7 @@ class DefaultShardWorker : public ShardWorker {
   audit::BackgroundAuditor auditor_;
   Scrubber scrubber_;
   ActivityMeter activity_meter_;
+  DependencyMonitor dependencies_{context_};
   RpcHandlers handlers_{context_.endpoint};
   bool has_loaded_routes_ = false;
   TaskGroup tasks_;

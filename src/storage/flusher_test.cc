@@ -89,6 +89,10 @@ TEST_F(FlusherTest, FlushWithoutManifestDoesNotRollCachedPagePastStoredPiece) {
   run_for(1min);
   ASSERT_EQ(replica.store->get_pointer().position, cluster.log.get_position());
 
+  // The local copy of the manifest is damaged, so it cannot replace the object.
+  for (const std::string& path : replica.node.get_disk().get_file_paths()) {
+    if (path.find("-manifests/") != std::string::npos) replica.node.get_disk().flip_bit(path, 100);
+  }
   get_object_faults().is_unavailable = true;
   cluster.promote(replica);
   for (int round = 0; round < 1200 && !state.versions.has_orphan_layer(); ++round) {

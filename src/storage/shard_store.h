@@ -220,6 +220,10 @@ class StorageEngine {
   // Follows a complete scrub of all shards that began at start_time. Deletes the cached files that
   // it has not verified, which remain of shards that have left the worker.
   virtual void evict_unscrubbed_files(TimePoint start_time) = 0;
+  // Returns the number of failed local writes, fetches and uploads since the engine's creation.
+  [[nodiscard]] virtual uint64_t get_io_failure_count() const = 0;
+  // Returns how many of those were writes of a flush or a compaction.
+  [[nodiscard]] virtual uint64_t get_append_failure_count() const = 0;
 
   // peers is asked for each missing block before the object store, and outlives the engine.
   virtual void set_peer_source(PeerSource& peers) = 0;

@@ -6,6 +6,7 @@
 #include "storage/cache/cache.h"
 #include "storage/cache/cache_trimmer.h"
 #include "storage/cache/disk_cache.h"
+#include "storage/cache/manifest_cache.h"
 #include "storage/fsm/fsm_resolver.h"
 #include "storage/read/chain_budget.h"
 #include "storage/read/device_read_budget.h"
@@ -65,6 +66,8 @@ class StorageContext {
   StorageMetrics metrics;
   FindingLog findings{runtime};
   DiskCache disk_cache;
+  ManifestCache manifest_cache{runtime, object_store, disk_cache,
+                               options.cache_directory + "-manifests"};
   Cache<IndexCacheKey, IndexBlockPtr> index_cache;
   Cache<PageCacheKey, CachedValue> page_cache;
   uint64_t page_use_count = 0;  // Reads that have found a version of their key in it.

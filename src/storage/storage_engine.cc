@@ -48,6 +48,15 @@ class LayeredEngine final : public StorageEngine {
 
   void evict_unscrubbed_files(TimePoint start_time) override {
     context_.disk_cache.evict_unscrubbed_files(start_time);
+    context_.manifest_cache.remove_unused_copies(start_time);
+  }
+
+  [[nodiscard]] uint64_t get_io_failure_count() const override {
+    return context_.disk_cache.get_io_failure_count();
+  }
+
+  [[nodiscard]] uint64_t get_append_failure_count() const override {
+    return context_.disk_cache.get_append_failure_count();
   }
 
   void set_peer_source(PeerSource& peers) override { context_.disk_cache.set_peer_source(peers); }

@@ -37,6 +37,20 @@ double count_quarantine_entries(const LayerSet& layers) {
 
 Task<Result<ValuePtr>> return_value(ValuePtr value) { co_return value; }
 
+// Like load_layer_set, through the manifest cache.
+Task<Result<LayerSet>> load_shard_layers(StoreState& state, ManifestPointer pointer) {
+  StorageContext& context = state.context;
+  const LayerSetPtr previous = state.get_layers();
+  Manifest manifest;
+  if (!pointer.object_name.empty()) {
+    const ManifestCache::ShardKey shard{state.identity.database_id, state.identity.shard_id};
+    CO_ASSIGN_OR_RETURN(const Buffer bytes,
+                        co_await context.manifest_cache.read_manifest(shard, pointer));
+    CO_ASSIGN_OR_RETURN(manifest, co_await parse_manifest(context.runtime, pointer, bytes));
+  }
+  co_return co_await open_layer_set(context, std::move(manifest), previous);
+}
+
 }  // namespace
 
 StoreState::StoreState(StorageContext& context, const ShardIdentity& identity,
@@ -288,7 +302,7 @@ Task<Status> StoreState::load_layers() {
   is_recently_used = true;
   for (int attempt = 0; attempt < kLoadAttemptCount && !get_layers()->is_loaded; ++attempt) {
     const std::string name = get_pointer().object_name;
-    Result<LayerSet> layers = co_await load_layer_set(context, get_pointer(), get_layers());
+    Result<LayerSet> layers = co_await load_shard_layers(*this, get_pointer());
     if (get_layers()->is_loaded || name != get_pointer().object_name) continue;
     if (layers) {
       versions.install_manifest(std::move(*layers));
@@ -411,7 +425,7 @@ Task<Status> StoreState::try_refresh_pointer() {
 Task<Status> StoreState::adopt_pointer(ManifestPointer newer) {
   std::optional<LayerSet> layers;
   if (versions.needs_manifest(newer)) {
-    Result<LayerSet> loaded = co_await load_layer_set(context, newer, get_layers());
+    Result<LayerSet> loaded = co_await load_shard_layers(*this, newer);
     if (!loaded && versions.is_primary() && is_damage(loaded.error())) {
       co_return co_await adopt_damaged_pointer(std::move(newer), loaded.error());
     }

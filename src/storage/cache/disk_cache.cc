@@ -284,6 +284,8 @@ Task<> DiskCache::run_fetch(LayerFilePtr file, std::shared_ptr<RangeFetch> fetch
     if (chunks) {
       metrics_.fetched_bytes.Increment(chunks->size());
       fetch_progress_time_ = runtime_.get_time();
+    } else {
+      record_io_failure();
     }
   }
   // A scan waits for the disk, which limits the bytes that are on their way to it.
@@ -360,6 +362,7 @@ Task<Status> DiskCache::write_local(LayerFile& file, uint64_t offset, Buffer byt
       handle ? co_await (*handle)->write(offset, {bytes}) : Failure(handle.error());
   if (!status) {
     metrics_.disk_errors.Increment();
+    record_io_failure();
     reduce_capacity();
   }
   if (file.eviction_count_ != eviction_count) {
@@ -388,13 +391,16 @@ Task<Status> DiskCache::append_to_file(LayerFile& file, Buffer bytes, uint32_t f
   make_space(bytes.size());
   const uint64_t offset = std::exchange(file.byte_count_, file.byte_count_ + bytes.size());
   file.crc_ = file_crc;
-  co_return co_await write_local(file, offset, std::move(bytes));
+  const Status status = co_await write_local(file, offset, std::move(bytes));
+  if (!status) ++append_failure_count_;
+  co_return status;
 }
 
 Task<Status> DiskCache::upload_file(LayerFile& file) {
   if (file.is_uploaded_) co_return {};
   const Status status = co_await (reads_in_place_ ? object_store_.link_file(file.name_, file.path_)
                                                   : object_store_.put_file(file.name_, file.path_));
+  if (!status) record_io_failure();
   if (!status && is_transient(status.error().code) &&
       ++file.failed_upload_count_ % kFailedUploadsPerVerification != 0) {
     co_return status;

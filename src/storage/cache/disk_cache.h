@@ -144,6 +144,11 @@ class DiskCache {
   // it should be called again.
   bool remove_unused_files();
 
+  // Counts a failed local write or a failed request to the object store.
+  void record_io_failure() { ++io_failure_count_; }
+  [[nodiscard]] uint64_t get_io_failure_count() const { return io_failure_count_; }
+  [[nodiscard]] uint64_t get_append_failure_count() const { return append_failure_count_; }
+  [[nodiscard]] bool reads_in_place() const { return reads_in_place_; }
   [[nodiscard]] uint64_t get_used_bytes() const { return used_bytes_; }
   [[nodiscard]] uint64_t get_pinned_bytes() const { return pinned_bytes_; }
 
@@ -208,6 +213,8 @@ class DiskCache {
   std::list<LayerFile*> local_files_;          // Least recently used first.
   std::list<LayerFile*> open_files_;           // Likewise.
   uint64_t last_file_id_ = 0;
+  uint64_t io_failure_count_ = 0;
+  uint64_t append_failure_count_ = 0;
   uint64_t used_bytes_ = 0;
   uint64_t pinned_bytes_ = 0;
   uint64_t reduced_capacity_bytes_ = 0;  // Replaces disk_cache_bytes until reduction_end_time_.

@@ -99,8 +99,9 @@ TEST_F(LayerFetchTest, DiskCacheSurvivesRestartAndRepairsCorruptBlocks) {
   EXPECT_EQ(fetched_bytes.get_value(), 0);
 
   SimulatedDisk& disk = replica.node.get_disk();
-  const std::vector<std::string> paths = disk.get_file_paths();
+  std::vector<std::string> paths = disk.get_file_paths();
   for (const std::string& path : paths) disk.flip_bit(path, 100);
+  ASSERT_EQ(std::erase_if(paths, [](const auto& path) { return !path.ends_with(".layer"); }), 1);
   for (int round = 0; round < 2; ++round) {
     restart(replica, false);
     expect_values(replica, 200);

@@ -127,12 +127,16 @@ Result<Manifest> decode_manifest(const Buffer& bytes) {
   return decode_versioned<Manifest>(kManifestFormat, bytes);
 }
 
+Future<Result<Manifest>> parse_manifest(Scheduler& scheduler, const ManifestPointer& pointer,
+                                        const Buffer& bytes) {
+  return run_offloaded(scheduler, [pointer, bytes] { return verify_manifest(pointer, bytes); });
+}
+
 Task<Result<Manifest>> load_manifest(Scheduler& scheduler, ObjectStore& object_store,
                                      ManifestPointer pointer) {
   if (pointer.object_name.empty()) co_return Manifest{};
   CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await object_store.get(pointer.object_name));
-  co_return co_await run_offloaded(scheduler,
-                                   [pointer, bytes] { return verify_manifest(pointer, bytes); });
+  co_return co_await parse_manifest(scheduler, pointer, bytes);
 }
 
 ManifestPointer make_duplicate_pointer(ManifestPointer pointer) {

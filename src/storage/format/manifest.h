@@ -107,6 +107,9 @@ constexpr Format kLayerFileFormat{"PSLY", 4};
 // Accepts every version.
 Result<Manifest> decode_manifest(const Buffer& bytes);
 
+// Checks bytes against pointer.crc, and decodes them on the thread pool.
+Future<Result<Manifest>> parse_manifest(Scheduler& scheduler, const ManifestPointer& pointer,
+                                        const Buffer& bytes);
 // Returns the manifest that pointer names, after checking its CRC.
 Task<Result<Manifest>> load_manifest(Scheduler& scheduler, ObjectStore& object_store,
                                      ManifestPointer pointer);

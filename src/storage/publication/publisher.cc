@@ -61,7 +61,7 @@ Task<Status> Publisher::claim_term() {
   co_return {};
 }
 
-Task<Status> Publisher::upload_manifest(const LayerSet& layers, ManifestPointer& pointer) {
+Task<Result<Buffer>> Publisher::upload_manifest(const LayerSet& layers, ManifestPointer& pointer) {
   StorageContext& context = state_.context;
   std::vector<LayerFile*> files;
   for (const StoredLayerEntry& entry : layers.layers) {
@@ -75,8 +75,9 @@ Task<Status> Publisher::upload_manifest(const LayerSet& layers, ManifestPointer&
   const Buffer bytes = co_await run_offloaded(context.runtime, [manifest = make_manifest(layers)] {
     return encode_versioned(kManifestFormat, manifest);
   });
-  co_return co_await store_manifest(context.object_store, bytes, layers.quarantine != nullptr,
-                                    pointer);
+  CO_RETURN_IF_ERROR(
+      co_await store_manifest(context.object_store, bytes, layers.quarantine != nullptr, pointer));
+  co_return bytes;
 }
 
 Task<Status> Publisher::publish_layers() {
@@ -96,9 +97,16 @@ Task<Status> Publisher::publish_layers() {
   pointer.first_pending_sequence =
       reserved_sequences_.empty() ? next_sequence_ : *reserved_sequences_.begin();
 
-  if (publication.has_new_manifest) CO_RETURN_IF_ERROR(co_await upload_manifest(layers, pointer));
+  Buffer manifest;
+  if (publication.has_new_manifest) {
+    CO_ASSIGN_OR_RETURN(manifest, co_await upload_manifest(layers, pointer));
+  }
   if (!versions.is_writer(term)) co_return {};
   CO_ASSIGN_OR_RETURN(pointer, co_await publish_pointer(std::move(pointer)));
+  if (publication.has_new_manifest) {
+    state_.context.manifest_cache.store_copy(
+        {state_.identity.database_id, state_.identity.shard_id}, pointer, manifest);
+  }
   if (!versions.complete_publication(publication, std::move(pointer))) co_return {};
   for (const StoredLayerEntry& entry : layers.layers) {
     for (const LayerFilePtr& file : entry.layer->files) state_.context.disk_cache.unpin_file(*file);

@@ -35,7 +35,8 @@ class Publisher {
   Task<Status> publish_layers();
 
  private:
-  Task<Status> upload_manifest(const LayerSet& layers, ManifestPointer& pointer);
+  // Returns the manifest's content.
+  Task<Result<Buffer>> upload_manifest(const LayerSet& layers, ManifestPointer& pointer);
   Task<Result<ManifestPointer>> publish_pointer(ManifestPointer pointer);
 
   StoreState& state_;

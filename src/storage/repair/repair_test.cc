@@ -116,7 +116,8 @@ TEST_F(RepairTest, LayerThatIsReadInPlaceHasNoLocalCopyAndIsRebuiltFromTheLog) {
 TEST_F(RepairTest, ScrubRefetchesCorruptCachedLayer) {
   const std::string name = write_layer();
   SimulatedDisk& disk = primary.node.get_disk();
-  const std::string path = disk.get_file_paths().at(0);
+  const std::string path = disk.get_file_paths().back();
+  ASSERT_TRUE(path.ends_with(".layer"));
   disk.flip_bit(path, 100);
   scrub(primary);
   EXPECT_EQ(disk.read_file(path).value(), get_objects().at(name));

@@ -177,6 +177,7 @@ void report_quarantine(StoreState& state) {
 }  // namespace
 
 Task<Status> scrub_store(StoreState& state, ScrubPacer& pacer) {
+  state.context.manifest_cache.mark_used({state.identity.database_id, state.identity.shard_id});
   CO_RETURN_IF_ERROR(co_await scrub_manifest(state, pacer));
   Status status = co_await state.load_layers();
   co_await wait_for_repairs(state);
