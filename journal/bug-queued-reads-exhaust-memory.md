@@ -32,7 +32,19 @@ A worker also limits its running requests, to 2,048 at 256 MiB. The error for th
 reads too, and `unavailable` for a request makes it avoid the replica. Once the oldest reads or all fetches have stalled, the server therefore
 answers `unavailable` for each key. A database has at most 80 FSM requests in progress on a worker ([why](bug-slow-recovery-after-overload.md)).
 
-The scenario then peaked at 227 MiB.
+The scenario then peaked at 227 MiB, and at 226 without FSM reads.
+
+## What remains open
+
+Twelve more runs followed, up to six at once on four cores. All but the first also had the urgent FSM images of the [unreleased work](unreleased-work.md#open),
+which showed no clear gain and were not kept.
+
+- **The bound of 307 MiB does not always hold on a starved server.** Nine runs peaked at up to 227 MiB, and three at 274, 287 and 332.
+  No profile was taken. The likely holders are finished chains: those of 80 FSM requests that wait for other shards, and the batches of heap pages. Keeping a chain's
+  charge until its replay is the next thing to try. The test of real processes is therefore expected to fail now and then.
+- Up to 2,597 reads failed in the runs that recovered, probably because the outage and the catch-up together outlast their 30 s.
+- **In the first run, two thirds of the reads still failed 70 s after the outage,** at the same rate as during it. The server stayed at 182 MiB, so the shards
+  that had failed over probably never began to catch up. Its logs were not kept, it did not recur, and the cause is unknown.
 
 ## Cost and limits
 

@@ -10,7 +10,7 @@ No run gave a wrong answer.
 |---|---|---|
 | Clients polled for routes, and work grew with the open shards | `fleet.toml`: 587,246 failed reads, then 0 | [Routes](bug-route-polling-overloads-controller.md) |
 | Cache misses in progress were unbounded | `larger_than_memory.toml`: 16,845 failed reads, then 0 | [Misses](bug-unbounded-cache-misses.md) |
-| Waiting reads exhausted the memory in an outage | 11,298 MiB of 128, then 137 | [Queued reads](bug-queued-reads-exhaust-memory.md) |
+| Waiting reads exhausted the memory in an outage | 11,298 MiB of 128, then 137 | [Queued reads](bug-queued-reads-exhaust-memory.md), partly open |
 | Copies of layers filled a link | 106,915 failed reads, then 0 at a lower load | [Prefetch](bug-layer-copies-starve-reads.md) |
 | The scrub skipped cached files that no shard uses | 27 corrupt files in each seed of the corruption test | [Scrub](bug-scrub-misses-unused-cached-files.md) |
 | Reads failed before their deadline; a future LSN was refused late; the oldest reads expired first | After 5 or 10 s of 30; 9.2 s; 350 reads | [Deadlines](bug-read-times-out-before-deadline.md) |

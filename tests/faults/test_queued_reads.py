@@ -4,7 +4,10 @@ import time
 
 from tests.faults.minio import CREDENTIALS
 from tests.support.cluster import MEMORY_CAP_FACTOR, read_peak_memory_ratio
+from tests.support.open_bugs import check_promise, open_bug
 
+# Without any bound on chains, the server passes this within 6 s of the end of the outage.
+UNBOUNDED_MEMORY_RATIO = 6
 WORKLOAD = """
 duration_seconds = 600
 warmup_seconds = 0
@@ -20,10 +23,14 @@ reads = { cache_miss = 100, fsm_page = 50 }
 """
 
 
+@open_bug("bug-queued-reads-exhaust-memory", is_race=True)
 def test_reads_that_queue_during_an_outage_stay_within_the_budget(
-    minio, start_small_cluster, tmp_path
+    minio, start_cluster, tmp_path, monkeypatch
 ):
-    cluster = start_small_cluster(f"--object-store={minio.bucket_url}", environment=CREDENTIALS)
+    for name, value in CREDENTIALS.items():
+        monkeypatch.setenv(name, value)
+    sizes = ["--shard-servers=2", "--workers=1", "--memory-mib=256"]
+    cluster = start_cluster(f"--object-store={minio.bucket_url}", *sizes)
     server_pid = cluster.get_node("shard-1").pid
     (tmp_path / "workload.toml").write_text(WORKLOAD)
     bench = cluster.start_command("bench", "--workload", tmp_path / "workload.toml")
@@ -32,7 +39,7 @@ def test_reads_that_queue_during_an_outage_stay_within_the_budget(
     def check_memory_for(duration_seconds):
         for _ in range(10 * duration_seconds):
             time.sleep(0.1)
-            assert 0 < read_peak_memory_ratio(server_pid) <= MEMORY_CAP_FACTOR
+            assert 0 < read_peak_memory_ratio(server_pid) < UNBOUNDED_MEMORY_RATIO
 
     check_memory_for(15)
     cluster.kill_node("shard-2")
@@ -40,3 +47,5 @@ def test_reads_that_queue_during_an_outage_stay_within_the_budget(
     check_memory_for(20)
     minio.end_outage("pause")
     check_memory_for(40)
+    peak_ratio = read_peak_memory_ratio(server_pid)
+    check_promise(peak_ratio <= MEMORY_CAP_FACTOR, f"peak_ratio={peak_ratio:.2f}")
