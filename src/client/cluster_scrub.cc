@@ -1,12 +1,51 @@
 #include "client/cluster_scrub.h"
 
+#include <map>
+#include <set>
+
 #include "protocol/admin_messages.h"
+#include "runtime/concurrency.h"
 
 namespace pagestore {
 namespace {
 
 constexpr Duration kCallTimeout = 10s;
 constexpr int kPollAttemptCount = 3;
+constexpr int kMaxRepetitionCount = 8;
+constexpr size_t kMaxConcurrentRouteCount = 64;
+
+// The worker that scrubs the stored objects of each shard. ShardId::kNone stands for the log.
+using ScrubOwners = std::map<std::pair<DatabaseId, ShardId>, WorkerLocation>;
+
+Task<Status> add_owners(Client& client, GetRouteRequest request, ScrubOwners& owners) {
+  const Result<DatabaseRoute> route = co_await client.call_controller(std::move(request));
+  if (!route && route.error().code == ErrorCode::kNotFound) co_return {};
+  if (!route) co_return Failure(route.error());
+  if (const LogMember* leader = route->find_log_leader()) {
+    owners[{route->database_id, ShardId::kNone}] = leader->location;
+  }
+  for (const ShardPlacement& shard : route->shards) {
+    if (!shard.replicas.empty()) owners[{route->database_id, shard.shard_id}] = shard.replicas[0];
+  }
+  co_return {};
+}
+
+Task<Result<ScrubOwners>> fetch_owners(Runtime& runtime, Client& client, DatabaseId database_id) {
+  ScrubOwners owners;
+  for (ListDatabasesRequest request;;) {
+    CO_ASSIGN_OR_RETURN(auto databases, co_await client.call_controller(request));
+    if (databases.empty()) co_return owners;
+    request.after_name = databases.back().name;
+    std::erase_if(databases, [&](const DatabaseSummary& database) {
+      return database_id != DatabaseId::kNone && database.database_id != database_id;
+    });
+    const auto add_database = [&](size_t index) {
+      return add_owners(client, {databases[index].name, databases[index].database_id}, owners);
+    };
+    CO_RETURN_IF_ERROR(co_await run_concurrently(runtime, databases.size(),
+                                                 kMaxConcurrentRouteCount, add_database));
+  }
+}
 
 Task<WorkerScrubResult> scrub_worker(Runtime& runtime, RpcEndpoint& endpoint, WorkerLocation worker,
                                      ScrubRequest request, bool waits_for_pass) {
@@ -24,6 +63,53 @@ Task<WorkerScrubResult> scrub_worker(Runtime& runtime, RpcEndpoint& endpoint, Wo
     }
   }
   co_return WorkerScrubResult{std::move(worker), std::move(report)};
+}
+
+// Merges `repetition`, a further pass over database_id, into the result of its worker.
+void merge_result(std::vector<WorkerScrubResult>& results, DatabaseId database_id,
+                  WorkerScrubResult repetition) {
+  const auto result = std::ranges::find(results, repetition.worker, &WorkerScrubResult::worker);
+  if (result == results.end()) return results.push_back(std::move(repetition));
+  if (!result->report) return;
+  if (Result<ScrubReport>& report = repetition.report) {
+    report->verified_bytes += result->report->verified_bytes;
+    if (!result->report->error.empty()) report->error = result->report->error;
+    std::ranges::copy_if(result->report->findings, std::back_inserter(report->findings),
+                         [&](const Finding& finding) {
+                           return finding.database_id != database_id &&
+                                  finding.database_id != DatabaseId::kNone;
+                         });
+  }
+  *result = std::move(repetition);
+}
+
+// A shard or log that has moved since `owners` was fetched can have been skipped by both workers.
+// Repeats the pass over its database on its new worker.
+Task<Status> scrub_moved_data(Runtime& runtime, RpcEndpoint& endpoint, Client& client,
+                              ScrubRequest request, ScrubOwners owners,
+                              std::vector<WorkerScrubResult>& results) {
+  for (int repetition_count = 0;; ++repetition_count) {
+    CO_ASSIGN_OR_RETURN(ScrubOwners new_owners,
+                        co_await fetch_owners(runtime, client, request.database_id));
+    std::set<std::tuple<DatabaseId, std::string, uint32_t>> repeated_passes;
+    for (const auto& [id, worker] : new_owners) {
+      if (owners[id] == worker ||
+          !repeated_passes.emplace(id.first, worker.node_name, worker.worker_index).second) {
+        continue;
+      }
+      if (repetition_count == kMaxRepetitionCount) {
+        co_return make_error(ErrorCode::kUnavailable,
+                             "data of database_id={} is still moving after repetition_count={}",
+                             id.first, repetition_count);
+      }
+      ScrubRequest repetition = request;
+      repetition.database_id = id.first;
+      merge_result(results, id.first,
+                   co_await scrub_worker(runtime, endpoint, worker, repetition, true));
+    }
+    if (repeated_passes.empty()) co_return {};
+    owners = std::move(new_owners);
+  }
 }
 
 Task<ScrubReport> scrub_backups(Runtime& runtime, Client& client, DatabaseId database_id) {
@@ -48,6 +134,10 @@ Task<ScrubReport> scrub_backups(Runtime& runtime, Client& client, DatabaseId dat
 Task<Result<std::vector<WorkerScrubResult>>> scrub_cluster(Runtime& runtime, RpcEndpoint& endpoint,
                                                            Client& client, ScrubRequest request,
                                                            bool waits_for_pass) {
+  ScrubOwners owners;
+  if (request.starts_pass && waits_for_pass) {
+    CO_ASSIGN_OR_RETURN(owners, co_await fetch_owners(runtime, client, request.database_id));
+  }
   CO_ASSIGN_OR_RETURN(const std::vector<ServerSummary> servers,
                       co_await client.call_controller(ListServersRequest{}));
   std::vector<Task<WorkerScrubResult>> tasks;
@@ -61,7 +151,10 @@ Task<Result<std::vector<WorkerScrubResult>>> scrub_cluster(Runtime& runtime, Rpc
   }
   std::vector<WorkerScrubResult> results = co_await wait_for_all(runtime, std::move(tasks));
   if (!request.starts_pass || !waits_for_pass) co_return results;
+  const Status coverage =
+      co_await scrub_moved_data(runtime, endpoint, client, request, std::move(owners), results);
   ScrubReport backups = co_await scrub_backups(runtime, client, request.database_id);
+  if (!coverage) backups.error = to_string(coverage.error());
   if (!backups.findings.empty() || !backups.error.empty()) {
     results.push_back({{.node_name = "controller"}, std::move(backups)});
   }

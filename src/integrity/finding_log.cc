@@ -81,8 +81,7 @@ void FindingLog::report_repair(FindingTarget target, DatabaseId database_id,
 
 void FindingLog::close_stale_findings(DatabaseId database_id, TimePoint start_time) {
   for (Entry& entry : findings_) {
-    if (entry.repair_source.empty() && entry.target != FindingTarget::kPage &&
-        entry.confirmation_time < start_time &&
+    if (entry.repair_source.empty() && entry.confirmation_time < start_time &&
         (database_id == DatabaseId::kNone || entry.database_id == database_id)) {
       entry.repair_source = "superseded";
     }

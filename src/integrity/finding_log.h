@@ -32,8 +32,8 @@ class FindingLog {
     report_repair(target, database_id, name, std::move(repair_source));
   }
 
-  // A complete pass over database_id has not confirmed the findings about stored bytes that were
-  // last reported before start_time. Another server has repaired those, or they have been deleted.
+  // A complete pass over database_id has not confirmed the findings that were last reported before
+  // start_time. Another server has repaired those, or they have been deleted.
   void close_stale_findings(DatabaseId database_id, TimePoint start_time);
 
   // DatabaseId::kNone selects every database.

@@ -53,30 +53,43 @@ Task<Result<ScrubReport>> Scrubber::answer_request(ScrubRequest request) {
 }
 
 Task<> Scrubber::run_requested_passes() {
-  periodic_task_.cancel_all();
   while (!requests_.empty()) {
     const ScrubRequest request = requests_.front();
-    co_await run_pass(request.database_id, request.bytes_per_second != 0
-                                               ? request.bytes_per_second
-                                               : options_.mib_per_second * kMiB);
+    if (periodic_pacer_ && request.database_id != DatabaseId::kNone) {
+      periodic_pacer_->set_paused(true);
+    } else {
+      periodic_task_.cancel_all();
+      periodic_pacer_.reset();
+    }
+    ScrubPacer pacer(scheduler_, request.bytes_per_second != 0 ? request.bytes_per_second
+                                                               : options_.mib_per_second * kMiB);
+    co_await run_pass(request.database_id, pacer);
     requests_.pop_front();
   }
-  periodic_task_.spawn(run_periodic_passes());
+  if (periodic_pacer_) {
+    report_.is_running = true;
+    periodic_pacer_->set_paused(false);
+  } else {
+    periodic_task_.spawn(run_periodic_passes());
+  }
 }
 
 Task<> Scrubber::run_periodic_passes() {
   while (true) {
     co_await sleep_for(scheduler_,
                        std::max<Duration>(periodic_pass_time_ - scheduler_.get_time(), 0s));
-    co_await run_pass(DatabaseId::kNone, options_.mib_per_second * kMiB);
+    co_await run_pass(DatabaseId::kNone,
+                      periodic_pacer_.emplace(scheduler_, options_.mib_per_second * kMiB));
+    periodic_pacer_.reset();
   }
 }
 
-Task<> Scrubber::run_pass(DatabaseId database_id, uint64_t bytes_per_second) {
+Task<> Scrubber::run_pass(DatabaseId database_id, ScrubPacer& pacer) {
   report_.is_running = true;
-  ScrubPacer pacer(scheduler_, bytes_per_second);
   const TimePoint start_time = scheduler_.get_time();
   const Status status = co_await pass_(database_id, pacer);
+  // The next pass numbers belong to the requests that have paused this pass.
+  co_await pacer.wait_until_resumed();
   if (status) findings_.close_stale_findings(database_id, start_time);
   if (!status) log_warning("scrub_incomplete", {{"error", status.error()}});
   report_.is_running = false;

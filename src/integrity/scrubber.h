@@ -8,7 +8,7 @@
 namespace pagestore {
 
 // Runs the scrub passes of one worker, one at a time, and answers ScrubRequest. Between passes it
-// holds one timer.
+// holds one timer. A pass over one database pauses the periodic pass; one over all replaces it.
 class Scrubber {
  public:
   // Verifies and repairs what the worker stores of one database, or of all for DatabaseId::kNone.
@@ -21,7 +21,7 @@ class Scrubber {
  private:
   Task<Result<ScrubReport>> answer_request(ScrubRequest request);
   Task<> run_periodic_passes();
-  Task<> run_pass(DatabaseId database_id, uint64_t bytes_per_second);
+  Task<> run_pass(DatabaseId database_id, ScrubPacer& pacer);
   Task<> run_requested_passes();
 
   Scheduler& scheduler_;
@@ -31,7 +31,8 @@ class Scrubber {
   Pass pass_;
   ScrubReport report_;
   TimePoint periodic_pass_time_;
-  std::deque<ScrubRequest> requests_;  // The first one is running.
+  std::deque<ScrubRequest> requests_;         // The first one is running.
+  std::optional<ScrubPacer> periodic_pacer_;  // Set while a periodic pass is unfinished.
   TaskGroup periodic_task_;
   TaskGroup tasks_;
 };

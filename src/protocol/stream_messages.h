@@ -15,10 +15,11 @@ namespace pagestore {
 // StreamEnd, or with the entry that seals or aborts the shard. After a seal, the streams of both
 // children start on the same channel without a request; the receiver confirms or ends each.
 struct SubscribeRequest {
-  static constexpr uint16_t kType = 200;
+  static constexpr uint16_t kType = 207;
   struct Response {
     ShardMap map;  // At least as new as position, so the shard has missed no change of the map.
-    bool is_referred = false;  // No stream has started; the shard catches up at a follower first.
+    bool is_referred = false;   // No stream has started; the shard catches up at a follower first.
+    uint64_t commit_index = 0;  // Of the responding replica.
   };
 
   DatabaseId database_id = DatabaseId::kNone;

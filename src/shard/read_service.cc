@@ -365,8 +365,15 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
                                                                 TimePoint deadline) {
   using Response = typename Request::Response;
   const DurationObserver observer(read_durations, context_.runtime);
+  constexpr bool kReadsPages = std::is_same_v<Request, GetPagesRequest>;
   CO_RETURN_IF_ERROR(check_keys(request));
   CO_ASSIGN_OR_RETURN(Admission admission, co_await admit(request.target, request.keys));
+  if (const auto* admitted = std::get_if<ShardReplicaTable::ReplicaPtr>(&admission);
+      kReadsPages && admitted != nullptr && !(*admitted)->has_earlier_evidence()) [[unlikely]] {
+    CO_RETURN_IF_ERROR(co_await (*admitted)->wait_for_earlier_evidence());
+    // The store can have rewound during the wait, or retention can have advanced.
+    CO_ASSIGN_OR_RETURN(admission, co_await admit(request.target, request.keys));
+  }
   if (auto* refusal = std::get_if<Refusal>(&admission)) co_return Response(std::move(*refusal));
   ShardReplica& replica = *std::get<ShardReplicaTable::ReplicaPtr>(admission);
   ReadSource source{replica, replica.get_store(), *channel, deadline};
@@ -375,7 +382,6 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   // The controller splits and replicates for the counted reads, which omit those of replay.
   if (!request.target.skips_range_check) replica.count_reads(request.keys.size());
   get_metrics().keys.Increment(static_cast<double>(request.keys.size()));
-  constexpr bool kReadsPages = std::is_same_v<Request, GetPagesRequest>;
   // The evidence against a sealed shard's versions can be in later shards.
   if (kReadsPages && replica.get_info().state == ShardState::kSealed) {
     CO_RETURN_IF_ERROR(co_await replica.fetch_failures(request.keys));

@@ -83,6 +83,8 @@ class ShardReplicaTable {
   absl::flat_hash_map<DatabaseId, uint64_t> final_revisions_;
   absl::btree_map<ReplicaKey, ReplicaPtr> replicas_;
   absl::btree_map<ReplicaKey, ManifestPointer> closed_shards_;
+  // Those of closed_shards_ that have been open, and so have verified their whole log.
+  absl::btree_set<ReplicaKey> verified_keys_;
   WatchHandler request_watch_;
   // The databases that wait for an attach; those that a request needs go first.
   absl::btree_set<DatabaseId> queued_ids_;

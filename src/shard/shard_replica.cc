@@ -8,6 +8,7 @@
 #include "base/test_hook.h"
 #include "shard/fsm_replay.h"
 #include "shard/repair_sources.h"
+#include "storage/format/manifest.h"
 
 namespace pagestore {
 namespace {
@@ -15,6 +16,7 @@ namespace {
 constexpr Duration kSubscribeTimeout = 2s;
 constexpr Duration kPrimaryFlushTimeout = 3s;
 constexpr Duration kPollInterval = 5ms;
+constexpr Duration kMaxEvidenceWait = 1s;
 // A replica that needs more than this to become live again is behind because of a fault. Its
 // pressure is then limited, which leaves the writer about 3/4 of its rate.
 constexpr uint64_t kMaxShortCatchUpBytes = 32 * kMiB;
@@ -184,6 +186,22 @@ Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoi
   co_return {};
 }
 
+Task<Status> ShardReplica::wait_for_earlier_evidence() {
+  const TimePoint deadline = context_.worker.runtime.get_time() + kMaxEvidenceWait;
+  ++waiting_read_count_;
+  const absl::Cleanup end_wait = [this] { --waiting_read_count_; };
+  while (!has_earlier_evidence()) {
+    sources_.record_waiting_read();
+    // Each call of wake_readers ends a wait for LSN 0.
+    if (!is_stopped_ && co_await waiters_.wait_until(Lsn{}, deadline)) continue;
+    co_return make_error(ErrorCode::kUnavailable,
+                         "shard_id={} is catching up at lsn={}, and needs the later log to verify "
+                         "its pages",
+                         shard_id_, store_->get_position().lsn);
+  }
+  co_return {};
+}
+
 Task<> ShardReplica::follow_log() {
   Runtime& runtime = context_.worker.runtime;
   Backoff backoff(runtime, 5ms, 200ms);
@@ -241,6 +259,7 @@ void ShardReplica::start_from_parent(const ShardReplica* parent) {
   if (has_inherited) {
     has_asked_primary_ = true;
     has_been_live_ = parent->has_been_live_;
+    if (has_been_live_) skip_earlier_evidence();
     warmer_.inherit_state(parent->warmer_);
     sources_.inherit_state(parent->sources_);
   }
@@ -311,6 +330,7 @@ Task<> ShardReplica::request_stream(SubscribeRequest request) {
     co_return close_stream(/*is_temporary=*/false);
   }
   database_->update_map(std::move(response->map));
+  evidence_end_index_ = std::min(evidence_end_index_, response->commit_index);
   wake_readers();
   is_referred_ = response->is_referred;
   if (is_referred_) sources_.record_referral();
@@ -363,6 +383,7 @@ void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
     if (!is_primary_) start_warm_up();
   }
   has_been_live_ |= is_live_;
+  if (is_live_) skip_earlier_evidence();
   if (is_live_) last_live_bytes_ = ingested_bytes_;
   wake_readers();
   if (has_reached_end()) {
@@ -513,7 +534,8 @@ bool must_stay_open(const DatabaseRoute& route, ShardId shard_id, const Manifest
   const bool is_splitting =
       shard.state == ShardState::kActive && route.map.find_left_child(shard_id) != nullptr;
   return (shard.state != ShardState::kActive && shard.state != ShardState::kSealed) ||
-         is_splitting || route.find_placement(shard_id)->replicas.size() > 1 ||
+         is_splitting || storage::has_quarantine_mark(pointer) ||
+         route.find_placement(shard_id)->replicas.size() > 1 ||
          (pointer.prepared_lsn < target_lsn && target_lsn <= shard.end_lsn);
 }
 

@@ -208,6 +208,7 @@ class DefaultShardWorker : public ShardWorker {
   Task<Result<GetFailuresRequest::Response>> get_failures(GetFailuresRequest request) {
     CO_ASSIGN_OR_RETURN(const auto replica,
                         co_await get_current_replica(request.database_id, request.shard_id));
+    CO_RETURN_IF_ERROR(co_await replica->wait_for_earlier_evidence());
     const std::shared_ptr<ShardStore> store = replica->get_store();
     CO_RETURN_IF_ERROR(co_await store->verify_keys(request.keys));
     GetFailuresRequest::Response response{store->list_failures()};

@@ -210,6 +210,7 @@ Task<Status> LayeredStore::verify_keys(std::vector<PageKey> keys) {
   }
   CO_RETURN_IF_ERROR(co_await state_.get_verifier().verify_keys(keys));
   state_.notify_change();
+  CO_RETURN_IF_ERROR(co_await confirm_failures(state_));
   const TimePoint deadline = state_.context.runtime.get_time() + state_.context.options.repair_wait;
   while (has_unconfirmed_failures(state_)) {
     if (co_await state_.changed.wait_until(deadline)) continue;

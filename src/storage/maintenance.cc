@@ -58,6 +58,7 @@ const std::array<Maintenance::Activity, Maintenance::kActivityCount> Maintenance
     {"retention", &Maintenance::needs_preparation, &Maintenance::prepare_target},
     {"compaction", &Maintenance::needs_compaction_check, &Maintenance::start_compactions},
     {"repair", &Maintenance::needs_repair, &Maintenance::run_repairs},
+    {"quarantine load", &Maintenance::needs_quarantine, &Maintenance::load_quarantine},
     {"pointer poll", &Maintenance::needs_polling, &Maintenance::poll_pointer},
 }};
 
@@ -406,6 +407,12 @@ Task<Status> Maintenance::run_repairs() {
   if (!repairer_)
     repairer_ = std::make_unique<Repairer>(state_, publisher_, [this] { return flush(); });
   co_return repairer_->needs_repair() ? co_await repairer_->run_repairs() : Status();
+}
+
+// The gauge and the API report only the entries of a loaded manifest.
+bool Maintenance::needs_quarantine() const {
+  return !state_.get_layers()->is_loaded && state_.versions.is_primary() &&
+         !state_.is_manifest_damaged && has_quarantine_mark(state_.get_pointer());
 }
 
 bool Maintenance::needs_polling() const {

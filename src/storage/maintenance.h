@@ -52,7 +52,7 @@ class Maintenance {
     std::vector<const Layer*> compaction_inputs;
     std::string last_failure;
   };
-  static constexpr size_t kActivityCount = 7;
+  static constexpr size_t kActivityCount = 8;
   static const std::array<Activity, kActivityCount> kActivities;
 
   ActiveState& get_active_state() {
@@ -93,6 +93,8 @@ class Maintenance {
   [[nodiscard]] bool has_repair_work() const;
   [[nodiscard]] bool needs_repair() const { return has_term() && has_repair_work(); }
   Task<Status> run_repairs();
+  [[nodiscard]] bool needs_quarantine() const;
+  Task<Status> load_quarantine() { return state_.load_layers(); }
   [[nodiscard]] bool needs_polling() const;
   Task<Status> poll_pointer();
 

@@ -498,7 +498,7 @@ void StoreState::unload_if_idle() {
   if (get_layers()->layers.empty()) return;
   if (std::exchange(is_recently_used, false) || running_job_count > 0 || buffered_bytes_ > 0 ||
       (has_damage && versions.is_primary()) || versions.has_orphan_layer() ||
-      versions.has_unpublished_edits()) {
+      versions.has_unpublished_edits() || get_layers()->quarantine) {
     start_idle_timer();
     return;
   }

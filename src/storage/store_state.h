@@ -109,9 +109,11 @@ class StoreState {
   bool is_repair_failing = false;
   bool is_repair_impossible = false;  // That attempt has found no source of the data.
   bool is_quarantine_rechecked = false;
-  Lsn rechecked_oldest_lsn;          // LayerSet::oldest_lsn at the last recheck.
-  uint32_t image_discard_count = 0;  // Each such repair restarts a running prepare_retention.
-  size_t running_job_count = 0;      // Of tasks that need the manifest to stay loaded.
+  bool are_failures_confirmed = false;  // See confirm_failures.
+  Lsn rechecked_expired_lsn;            // The history below it had expired at the last recheck.
+  Lsn rechecked_folded_lsn;             // Of the oldest layer at the last recheck.
+  uint32_t image_discard_count = 0;     // Each such repair restarts a running prepare_retention.
+  size_t running_job_count = 0;         // Of tasks that need the manifest to stay loaded.
 
  private:
   static constexpr Duration kMaxDroppedTailDuration = 30s;

@@ -140,7 +140,7 @@ def test_cluster_scopes_exclude_data_and_node_requests(secured):
     for arguments in [["page", "get", "a", *PAGE], ["database", "delete", "a"]]:
         assert "permission denied" in secured.run_with_token(token, *arguments)
     connection = secured.connect("log-server", secured.create_token("cluster-admin"))
-    for frame_type in (1, 102, 105, 150, 151, 200):
+    for frame_type in (1, 102, 105, 150, 151, 207):
         assert list_outcomes(connection, frame_type, b"") == {DENIED}
 
 

@@ -1,6 +1,7 @@
 // Reads with the not_modified_since hint from a shard whose replay is held.
 #include <gtest/gtest.h>
 
+#include "base/metrics.h"
 #include "client/client.h"
 #include "metadata/records.h"
 #include "postgres/wal_test_support.h"
@@ -29,10 +30,17 @@ class ReadHintTest : public SmallClusterFixture {
     old_page = read_page(kChangedKey, replayed_lsn).value().bytes;
     wait_for(endpoint->call(shard.get_address(),
                             FlushShardRequest{database->get_route().database_id, ShardId{1}}, 10s));
-    replay_hold.emplace("hold.shard.replay.1");
-    shard.crash(CrashKind::kProcessKill);
-    shard.start();
+    hold_replay_at_pointer();
     end_lsn = insert_row(kChangedKey, 2);
+  }
+
+  // The idle replica closes, and the next read opens it at its pointer. After a restart it would
+  // serve no page until it has caught up.
+  void hold_replay_at_pointer() {
+    const Gauge& open_replicas =
+        get_gauge("shard_open_replicas", "Replicas that follow their logs");
+    CHECK(simulator.run_until([&] { return open_replicas.Value() == 0; }, 600s));
+    replay_hold.emplace("hold.shard.replay.1");
   }
 
   template <typename T>
@@ -114,10 +122,7 @@ TEST_F(ReadHintTest, RewindAfterAdmissionServesNoOlderPage) {
   const Buffer new_page = read_page(kChangedKey, end_lsn).value().bytes;
   const ManifestPointer newer_pointer = wait_for(
       endpoint->call(shard.get_address(), FlushShardRequest{database_id, ShardId{1}}, 10s));
-  replay_hold.emplace("hold.shard.replay.1");
-  shard.crash(CrashKind::kProcessKill);
-  shard.start();
-  simulator.run_for(5s);
+  hold_replay_at_pointer();
   // The read is admitted at the newer pointer's position, and its missing manifest rewinds the
   // store.
   simulator.get_object_store_state().objects.erase(newer_pointer.object_name);

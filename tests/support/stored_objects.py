@@ -13,7 +13,7 @@ def list_objects(cluster: Cluster, extension: str) -> set[Path]:
 
 def parse_object_id(path: Path) -> tuple[int, ...]:
     """Returns the shard ID, the writer term and the sequence number."""
-    return tuple(map(int, path.stem.split("-")))
+    return tuple(map(int, path.name.partition(".")[0].split("-")))
 
 
 def flip_bit(path: Path, offset: int) -> None:

@@ -157,8 +157,13 @@ class Preparation {
     co_return check_role();
   }
 
-  // Returns true if chain has a piece that the image of an earlier preparation should replace.
+  // Returns true if chain has a piece or a copy barrier that the image of an earlier preparation
+  // should replace.
   [[nodiscard]] bool has_expired_piece(const Chain& chain) const {
+    if (chain.barrier && chain.barrier->is_copy() && chain.barrier->lsn < state_.retention_lsn &&
+        !state_.get_layers()->is_materialized(*chain.barrier, target_lsn_)) {
+      return true;
+    }
     return std::ranges::any_of(chain.pieces, [&](const Piece& piece) {
       return piece.kind != PieceKind::kImage && piece.lsn <= state_.retention_lsn;
     });
@@ -212,7 +217,9 @@ class Preparation {
       log_error("image_failed", {{"key", key}, {"lsn", target_lsn_}, {"error", value.error()}});
       state_.context.metrics.image_failures.Increment();
       if (inherits) failed_copy_lsns_.insert(chain.barrier->lsn);
-    } else if (has_pieces || !is_empty(**value)) {
+    } else if (has_pieces || is_dependent(key) || !is_empty(**value)) {
+      // If another key keeps the copy from being materialized, a dependent key without an image
+      // would need the expired history of other shards, even for an empty value.
       state_.add_image(key, target_lsn_, std::move(*value));
       state_.context.metrics.retention_images.Increment();
       needs_flush_ = true;

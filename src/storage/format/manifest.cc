@@ -7,6 +7,8 @@
 namespace pagestore::storage {
 namespace {
 
+constexpr std::string_view kQuarantineMark = ".quarantine";
+
 Result<Manifest> verify_manifest(const ManifestPointer& pointer, const Buffer& bytes) {
   const uint32_t crc = compute_crc32c(bytes);
   if (crc != pointer.crc) {
@@ -144,10 +146,15 @@ ManifestPointer make_duplicate_pointer(ManifestPointer pointer) {
   return pointer;
 }
 
+bool has_quarantine_mark(const ManifestPointer& pointer) {
+  return pointer.object_name.find(kQuarantineMark) != std::string::npos;
+}
+
 Task<Status> store_manifest(ObjectStore& object_store, Buffer content, bool has_quarantine,
                             ManifestPointer& pointer) {
   pointer.crc = compute_crc32c(content);
   if (has_quarantine) {
+    pointer.object_name.insert(pointer.object_name.rfind('.'), kQuarantineMark);
     CO_RETURN_IF_ERROR(
         co_await object_store.put(make_duplicate_pointer(pointer).object_name, content));
   }

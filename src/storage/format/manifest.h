@@ -76,6 +76,7 @@ struct DirectoryCopy {
   DirectoryId source;
   DirectoryId destination;
   Lsn lsn;
+  bool is_dropped = false;  // The destination has been dropped since. Set only in expired_copies.
 
   friend bool operator==(const DirectoryCopy&, const DirectoryCopy&) = default;
 };
@@ -117,7 +118,10 @@ Task<Result<Manifest>> load_manifest(Scheduler& scheduler, ObjectStore& object_s
 // A manifest with a quarantine is stored twice, because the log cannot reproduce every entry.
 // Returns the pointer to the second object.
 [[nodiscard]] ManifestPointer make_duplicate_pointer(ManifestPointer pointer);
-// Stores content as pointer.object_name, after its duplicate if it needs one. Sets pointer.crc.
+// Returns true if store_manifest has marked pointer.object_name.
+[[nodiscard]] bool has_quarantine_mark(const ManifestPointer& pointer);
+// Stores content as pointer.object_name, and sets pointer.crc. If has_quarantine, first marks that
+// name and stores the duplicate.
 Task<Status> store_manifest(ObjectStore& object_store, Buffer content, bool has_quarantine,
                             ManifestPointer& pointer);
 

@@ -7,6 +7,9 @@
 namespace pagestore::storage {
 namespace {
 
+// Each edit copies and compares the whole quarantine.
+constexpr size_t kMaxKeysPerEdit = 128;
+
 // Entries without a piece for the shard lie between layers, and one of them may lack its piece by
 // mistake. Returns the layer at index, extended over the adjacent such entries from first_lsn on.
 LayerPtr extend_over_gaps(std::span<const StoredLayerEntry> entries, size_t index, Lsn first_lsn,
@@ -53,16 +56,21 @@ Task<Status> Repairer::rebuild_keys(uint64_t term) {
   const Status status = co_await replace_keys(failures, term);
   is_rebuilding_keys_ = false;
   if (!status && status.error().code != ErrorCode::kLsnTooOld) co_return status;
+  VersionEdit edit;
   for (size_t index = 0; index < failures.size(); ++index) {
     CO_ASSIGN_OR_RETURN(const auto value, co_await replay_failed_key(failures[index]));
     // An equal value would fail the same check again, and a copy can keep the previous one.
     const bool is_repaired = status && value && value != previous_values[index] &&
                              !state_.get_layers()->is_copy_source(
                                  failures[index].key, failures[index].first_lsn, kMaxLsn);
-    if (!state_.apply_edit(term, {.key_rebuild = {{failures[index], is_repaired}}})) co_return {};
-    if (!is_repaired) continue;
-    state_.context.findings.report_repair(FindingTarget::kPage, state_.identity.database_id,
-                                          to_string(failures[index].key), "log");
+    edit.key_rebuilds.push_back({failures[index], is_repaired});
+    if (edit.key_rebuilds.size() < kMaxKeysPerEdit && index + 1 < failures.size()) continue;
+    if (!state_.apply_edit(term, edit)) co_return {};
+    for (const VersionEdit::KeyRebuild& rebuild : std::exchange(edit.key_rebuilds, {})) {
+      if (!rebuild.is_repaired) continue;
+      state_.context.findings.report_repair(FindingTarget::kPage, state_.identity.database_id,
+                                            to_string(rebuild.failure.key), "log");
+    }
   }
   next_key_rebuild_time_ = runtime.get_time() + state_.context.options.key_rebuild_interval;
   co_return {};
@@ -97,11 +105,11 @@ Task<Status> Repairer::replace_keys(std::vector<FailedKey> failures, uint64_t te
 }
 
 Task<Result<std::optional<std::string>>> Repairer::replay_failed_key(FailedKey failure) {
+  co_await yield_to_io(state_.context.runtime);
   LayerSet layers = *state_.get_layers();
-  Quarantine quarantine = copy_quarantine(layers.quarantine);
-  quarantine.failed_keys.clear();
-  quarantine.failed_ranges.clear();
-  layers.quarantine = share_quarantine(std::move(quarantine));
+  if (layers.quarantine) {
+    layers.quarantine = share_quarantine({.lost_ranges = layers.quarantine->lost_ranges});
+  }
   const Lsn lsn =
       std::min(std::max(failure.last_lsn, layers.oldest_lsn), state_.get_position().lsn);
   state_.reader.erase_cached_value(failure.key);
@@ -113,9 +121,12 @@ Task<Result<std::optional<std::string>>> Repairer::replay_failed_key(FailedKey f
     co_return std::optional<std::string>();
   }
   Bytes image;
-  // Replay from a stored image gives only an upper bound of visible_lsn.
-  const auto comparable_value = std::make_unique<Value>(**value);
-  comparable_value->visible_lsn = {};
+  // The other fields depend on whether replay starts from an image, and on that image's version.
+  const auto comparable_value = std::make_unique<Value>();
+  comparable_value->page = (*value)->page;
+  comparable_value->orphan_delta_lsn = (*value)->orphan_delta_lsn;
+  comparable_value->size = (*value)->size;
+  comparable_value->candidate_block_count = (*value)->candidate_block_count;
   append_image(image, *comparable_value);
   co_return std::optional<std::string>(to_text(image));
 }

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "storage/verification/recheck.h"
+
 namespace pagestore::storage {
 namespace {
 
@@ -153,6 +155,13 @@ Task<> wait_for_repairs(StoreState& state) {
   }
 }
 
+// Returns when the expired quarantine entries have been removed, or after repair_wait.
+Task<> wait_for_recheck(StoreState& state) {
+  const TimePoint deadline = state.context.runtime.get_time() + state.context.options.repair_wait;
+  while (needs_quarantine_recheck(state) && co_await state.changed.wait_until(deadline)) {
+  }
+}
+
 // Lists the entries that an earlier primary or process has published too.
 void report_quarantine(StoreState& state) {
   const Quarantine quarantine = copy_quarantine(state.get_layers()->quarantine);
@@ -193,6 +202,7 @@ Task<Status> scrub_store(StoreState& state, ScrubPacer& pacer) {
     }
   }
   co_await wait_for_repairs(state);
+  co_await wait_for_recheck(state);
   if (state.versions.is_primary()) report_quarantine(state);
   co_return {};
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/compaction/compaction_policy.h"
 #include "storage/compaction/retention.h"
 #include "storage/verification/evidence.h"
 
@@ -37,11 +38,19 @@ Task<Result<bool>> is_false_alarm(StoreState& state, LayerSetPtr layers, FailedK
       });
 }
 
-// Returns true if the quarantine has ended at or below the oldest readable LSN, for the key and for
-// its copies.
-Task<Result<bool>> has_expired(StoreState& state, LayerSetPtr layers, FailedKey failure) {
+// A compaction of the oldest layer can remove the database copies that have kept an entry.
+Lsn get_folded_lsn(const LayerSet& layers) {
+  return layers.layers.empty() ? Lsn{} : layers.layers.front().layer->info.folded_lsn;
+}
+
+Lsn get_expired_lsn(const StoreState& state) {
+  return std::max(state.get_layers()->oldest_lsn,
+                  std::min(state.retention_lsn, state.get_pointer().prepared_lsn));
+}
+
+// Returns true if the quarantine has ended at or below lsn, for the key and for its copies.
+Task<Result<bool>> has_expired(StoreState& state, LayerSetPtr layers, FailedKey failure, Lsn lsn) {
   const PageKey key = failure.key;
-  const Lsn lsn = layers->oldest_lsn;
   if (failure.last_lsn >= lsn || lsn > state.get_position().lsn || is_dependent(key))
     co_return false;
   CO_ASSIGN_OR_RETURN(Chain chain, co_await state.reader.load_chain(*layers, key, lsn));
@@ -62,15 +71,19 @@ Task<Result<bool>> has_expired(StoreState& state, LayerSetPtr layers, FailedKey 
 Task<Result<size_t>> remove_false_alarms(StoreState& state, uint64_t term) {
   size_t removed_count = 0;
   const Quarantine quarantine = copy_quarantine(state.get_layers()->quarantine);
+  const Lsn cutoff_lsn = compute_cutoff_lsn(*state.get_layers(), get_expired_lsn(state));
   for (const FailedKey& failure : quarantine.failed_keys) {
-    Result<bool> has_ended = co_await has_expired(state, state.get_layers(), failure);
+    Result<bool> has_ended = co_await has_expired(state, state.get_layers(), failure, cutoff_lsn);
+    // The failed versions are stored until a compaction, and the manifest must refuse their LSNs.
+    const VersionEdit edit{.oldest_lsn = has_ended.value_or(false) ? cutoff_lsn : Lsn{},
+                           .key_rebuilds = {{failure, true}}};
     if (has_ended && !*has_ended && !state.is_quarantine_rechecked &&
         is_image_failure(failure.cause)) {
       has_ended = co_await is_false_alarm(state, state.get_layers(), failure);
     }
     if (!has_ended && is_transient(has_ended.error().code)) co_return Failure(has_ended.error());
     if (!has_ended.value_or(false)) continue;
-    CO_RETURN_IF_ERROR(state.apply_edit(term, {.key_rebuild = {{failure, true}}}));
+    CO_RETURN_IF_ERROR(state.apply_edit(term, edit));
     state.context.findings.report_repair(FindingTarget::kPage, state.identity.database_id,
                                          to_string(failure.key), "superseded");
     ++removed_count;
@@ -82,30 +95,48 @@ Task<Result<size_t>> remove_false_alarms(StoreState& state, uint64_t term) {
 
 bool has_unconfirmed_failures(const StoreState& state) {
   const QuarantinePtr& quarantine = state.get_layers()->quarantine;
-  return quarantine && !state.is_quarantine_rechecked &&
+  return quarantine && !state.is_quarantine_rechecked && !state.are_failures_confirmed &&
          std::ranges::any_of(quarantine->failed_keys, [&](const FailedKey& failure) {
            return is_image_failure(failure.cause) &&
                   !state.versions.get_unpublished_failures().includes(failure);
          });
 }
 
+Task<Status> confirm_failures(StoreState& state) {
+  if (!has_unconfirmed_failures(state)) co_return {};
+  const QuarantinePtr quarantine = state.get_layers()->quarantine;
+  for (const FailedKey& failure : quarantine->failed_keys) {
+    if (state.is_quarantine_rechecked || state.are_failures_confirmed) co_return {};
+    if (!is_image_failure(failure.cause)) continue;
+    const Result<bool> is_false = co_await is_false_alarm(state, state.get_layers(), failure);
+    if (!is_false && is_transient(is_false.error().code)) co_return Failure(is_false.error());
+    if (is_false.value_or(false)) co_return {};
+  }
+  state.are_failures_confirmed = true;
+  state.host.on_failures_changed();
+  co_return {};
+}
+
 bool needs_quarantine_recheck(const StoreState& state) {
   const LayerSet& layers = *state.get_layers();
   if (!layers.quarantine || !state.versions.is_primary()) return false;
   return !layers.quarantine->failed_keys.empty() &&
-         (!state.is_quarantine_rechecked || state.rechecked_oldest_lsn < layers.oldest_lsn);
+         (!state.is_quarantine_rechecked || state.rechecked_expired_lsn < get_expired_lsn(state) ||
+          state.rechecked_folded_lsn < get_folded_lsn(layers));
 }
 
 Task<Status> recheck_quarantine(StoreState& state, uint64_t term) {
   CO_RETURN_IF_ERROR(co_await state.load_layers());
   const QuarantinePtr previous = state.get_layers()->quarantine;
-  const Lsn oldest_lsn = state.get_layers()->oldest_lsn;
+  const Lsn expired_lsn = get_expired_lsn(state);
+  const Lsn folded_lsn = get_folded_lsn(*state.get_layers());
   // A page of a copied database is unreadable until the entry of its source has been removed.
   for (size_t removed_count = 1; removed_count > 0;) {
     CO_ASSIGN_OR_RETURN(removed_count, co_await remove_false_alarms(state, term));
   }
   if (!std::exchange(state.is_quarantine_rechecked, true)) state.host.on_failures_changed();
-  state.rechecked_oldest_lsn = oldest_lsn;
+  state.rechecked_expired_lsn = expired_lsn;
+  state.rechecked_folded_lsn = folded_lsn;
   if (previous == state.get_layers()->quarantine) co_return {};
   state.notify_change();
   co_return co_await restore_dependent_images(state, term);

@@ -10,8 +10,12 @@ namespace pagestore::storage {
 // they have failed.
 [[nodiscard]] bool has_unconfirmed_failures(const StoreState& state);
 
-// Returns true if the store is a primary that has not made that comparison, or that has since
-// dropped the history of a failed key.
+// Makes that comparison without a writer term. If no entry is a false alarm, ends
+// has_unconfirmed_failures.
+Task<Status> confirm_failures(StoreState& state);
+
+// Returns true if the store is a primary with failed keys that has not run recheck_quarantine since
+// retention last advanced.
 [[nodiscard]] bool needs_quarantine_recheck(const StoreState& state);
 
 // Removes each entry whose versions match all their images or have expired.

@@ -139,7 +139,9 @@ Task<Status> Verifier::verify_value(const PageKey& key, const Value& value) {
   std::vector<PendingVersion> versions = find_versions(key);
   std::erase_if(versions, [&](const PendingVersion& version) {
     return std::ranges::none_of(histories, [&](const CopySource& history) {
-      return history.key == version.key && can_affect_history(version, history.history_start_lsn);
+      return history.key == version.key ? can_affect_history(version, history.history_start_lsn)
+                                        : state_.get_layers()->is_copy_source(
+                                              history.key, history.history_start_lsn, version.lsn);
     });
   });
   return verify_pending_versions(std::move(versions));

@@ -1,5 +1,6 @@
 #include "storage/verification/version_check.h"
 
+#include "postgres/page.h"
 #include "storage/verification/evidence.h"
 
 namespace pagestore::storage {
@@ -12,14 +13,33 @@ Task<Result<Chain>> load_stored_chain(StoreState& state, const LayerSet& layers,
   co_return co_await state.reader.load_chain(layers, key, lsn);
 }
 
-std::vector<FailedKey> find_failures(const std::vector<VersionCheck>& checks) {
-  std::vector<FailedKey> failures;
+struct FailedVersion {
+  FailedKey failure;
+  ValuePtr value;  // Null unless an image of the page before its record contradicts it.
+};
+
+// A page that has not changed since a database copy is the same version in the copy's source.
+void quarantine_copy_sources(StoreState& state, const LayerSet& layers,
+                             const FailedVersion& version) {
+  const auto& [failure, value] = version;
+  if (!value || !value->page) return;
+  for (const CopySource& source : layers.list_copy_sources(failure.key, *value)) {
+    if (postgres::get_page_lsn(*value->page) > source.lsn) return;
+    state.quarantine_key({source.key, source.history_start_lsn + 1, source.lsn, failure.cause});
+  }
+}
+
+std::vector<FailedVersion> find_failures(const std::vector<VersionCheck>& checks) {
+  std::vector<FailedVersion> failures;
   for (const VersionCheck& check : checks) {
     const std::optional<Piece>& base = check.next_chain.base_piece;
     auto failure = verify_chain(check.key, check.chain, base ? &*base : nullptr);
     if (base && !failure) failure = verify_chain(check.key, check.next_chain, nullptr);
     if (!failure) continue;
-    failures.push_back({check.key, failure->first_lsn, failure->last_lsn, failure->cause});
+    failures.push_back({{check.key, failure->first_lsn, failure->last_lsn, failure->cause}});
+    if (base && failure->last_lsn == base->lsn - 1 && is_image_failure(failure->cause)) {
+      failures.back().value = replay_chain(check.key, check.chain).value_or(nullptr);
+    }
   }
   return failures;
 }
@@ -55,13 +75,17 @@ Task<Result<VersionCheck>> load_version_check(StoreState& state, const LayerSet&
   co_return check;
 }
 
-Task<> run_version_checks(StoreState& state, std::vector<VersionCheck> checks) {
+Task<> run_version_checks(StoreState& state, std::vector<VersionCheck> checks,
+                          const LayerSet* layers) {
   const size_t check_count = checks.size();
   if (check_count == 0) co_return;
-  std::vector<FailedKey> failures = co_await run_offloaded(
+  const std::vector<FailedVersion> failures = co_await run_offloaded(
       state.context.runtime, std::bind_front(find_failures, std::move(checks)));
   state.context.metrics.verified_versions.Increment(check_count);
-  for (FailedKey& failure : failures) state.quarantine_key(std::move(failure));
+  for (const FailedVersion& version : failures) {
+    state.quarantine_key(version.failure);
+    quarantine_copy_sources(state, layers != nullptr ? *layers : *state.get_layers(), version);
+  }
 }
 
 Task<Status> verify_layer(StoreState& state, const LayerSet& layers, LayerPtr layer) {
@@ -84,7 +108,7 @@ Task<Status> verify_layer(StoreState& state, const LayerSet& layers, LayerPtr la
         state.reader.on_suspect_version(version.key, version.lsn);
       }
     }
-    co_await run_version_checks(state, std::move(checks));
+    co_await run_version_checks(state, std::move(checks), &layers);
   }
 }
 

@@ -15,7 +15,9 @@ struct VersionCheck {
 
 Task<Result<VersionCheck>> load_version_check(StoreState& state, const LayerSet& layers,
                                               PageKey key, Lsn lsn);
-Task<> run_version_checks(StoreState& state, std::vector<VersionCheck> checks);
+// layers supplies the database copies. If it is null, those of the store do.
+Task<> run_version_checks(StoreState& state, std::vector<VersionCheck> checks,
+                          const LayerSet* layers = nullptr);
 
 // Checks every image in `layer` that is evidence, at no limited rate. `layers` include it, and need
 // not be those of the store.

@@ -1,6 +1,7 @@
 #include "storage/version/version_set.h"
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "base/test_hook.h"
 
@@ -50,7 +51,7 @@ LayerSet copy_published_layers(LayerSet layers) {
 
 bool changes_manifest(const VersionEdit& edit) {
   return edit.flushed_layer || !edit.replaced_layers.empty() || !edit.materialized_copies.empty() ||
-         !edit.lost_ranges.empty() || edit.key_rebuild || edit.rewrites_manifest;
+         !edit.lost_ranges.empty() || !edit.key_rebuilds.empty() || edit.rewrites_manifest;
 }
 
 // Returns false, having changed nothing, if `layers` no longer has the inputs of edit.
@@ -79,27 +80,40 @@ void update_expired_copies(std::vector<DirectoryCopy>& copies, const VersionEdit
       (copies.empty() && std::ranges::none_of(edit.replaced_layers, has_copies))) {
     return;
   }
-  absl::btree_map<std::pair<DirectoryId, Lsn>, DirectoryId> sources_by_destination;
-  absl::flat_hash_map<DirectoryId, size_t> copy_counts_by_source;
+  absl::btree_map<std::pair<DirectoryId, Lsn>, DirectoryCopy> copies_by_destination;
   const auto add_copy = [&](const DirectoryCopy& copy) {
-    copy_counts_by_source[copy.source] +=
-        sources_by_destination.insert({{copy.destination, copy.lsn}, copy.source}).second;
+    copies_by_destination.insert({{copy.destination, copy.lsn}, copy});
   };
   std::ranges::for_each(std::exchange(copies, {}), add_copy);
   for (const StoredLayerEntry& entry : edit.replaced_layers) {
     for (const Barrier& barrier : entry.layer->barriers->list_barriers(edit.oldest_lsn - 1)) {
       const DirectoryId& directory = barrier.key.relation.directory;
       if (barrier.is_copy()) add_copy({barrier.source, directory, barrier.lsn});
-      if (barrier.kind != PieceKind::kDropDirectory || copy_counts_by_source[directory] > 0)
-        continue;
-      const auto first = sources_by_destination.lower_bound({directory, Lsn{}});
-      const auto end = sources_by_destination.lower_bound({directory, barrier.lsn});
-      for (auto copy = first; copy != end; ++copy) --copy_counts_by_source[copy->second];
-      sources_by_destination.erase(first, end);
+      if (barrier.kind != PieceKind::kDropDirectory) continue;
+      const auto first = copies_by_destination.lower_bound({directory, Lsn{}});
+      for (auto copy = copies_by_destination.lower_bound({directory, barrier.lsn});
+           copy != first;) {
+        if (std::exchange((--copy)->second.is_dropped, true)) break;
+      }
     }
   }
-  for (const auto& [id, source] : sources_by_destination)
-    copies.push_back({source, id.first, id.second});
+  // The next compaction adds these again, and can lack the barrier of their drop.
+  absl::flat_hash_set<uint64_t> remaining_lsns;
+  if (edit.output) {
+    for (const Barrier& copy : edit.output->barriers->get_copies()) {
+      remaining_lsns.insert(copy.lsn.value);
+    }
+  }
+  std::vector<DirectoryCopy> candidates;
+  for (const auto& [id, copy] : copies_by_destination) candidates.push_back(copy);
+  std::ranges::sort(candidates, std::greater(), &DirectoryCopy::lsn);
+  absl::flat_hash_set<DirectoryId> required_sources;
+  for (const DirectoryCopy& copy : candidates) {
+    const bool is_required = required_sources.erase(copy.destination) > 0;
+    if (copy.is_dropped && !is_required && !remaining_lsns.contains(copy.lsn.value)) continue;
+    required_sources.insert(copy.source);
+    copies.push_back(copy);
+  }
 }
 
 QuarantinePtr add_released_failure(const QuarantinePtr& previous, const FailedKey& failure) {
@@ -196,15 +210,14 @@ Status ShardVersionSet::apply_edit(uint64_t term, const VersionEdit& edit) {
         edit.replaced_layers.front().layer == layers_->layers.front().layer) {
       update_expired_copies(layers.expired_copies, edit);
     }
-    if (edit.key_rebuild || !edit.lost_ranges.empty()) {
+    if (!edit.key_rebuilds.empty() || !edit.lost_ranges.empty()) {
       Quarantine quarantine = copy_quarantine(layers.quarantine);
       std::ranges::copy(edit.lost_ranges, std::back_inserter(quarantine.lost_ranges));
-      if (const auto& rebuild = edit.key_rebuild) {
-        quarantine.finish_rebuild(rebuild->failure, rebuild->is_repaired);
-        reported_failures_.finish_rebuild(rebuild->failure, rebuild->is_repaired);
-        if (rebuild->is_repaired) {
-          layers.released_failures =
-              add_released_failure(layers.released_failures, rebuild->failure);
+      for (const auto& [failure, is_repaired] : edit.key_rebuilds) {
+        quarantine.finish_rebuild(failure, is_repaired);
+        reported_failures_.finish_rebuild(failure, is_repaired);
+        if (is_repaired) {
+          layers.released_failures = add_released_failure(layers.released_failures, failure);
         }
       }
       layers.quarantine = share_quarantine(std::move(quarantine));

@@ -23,7 +23,7 @@ struct VersionEdit {
   Lsn prepared_lsn;
   std::vector<MaterializedCopy> materialized_copies;
   std::vector<LostRange> lost_ranges;
-  std::optional<KeyRebuild> key_rebuild;
+  std::vector<KeyRebuild> key_rebuilds;
   bool rewrites_manifest = false;  // Even if its content is unchanged.
   // Reported for the damaged files among replaced_layers.
   std::string repair_source = "compaction";
