@@ -23,8 +23,10 @@ server can take them, and its primaries migrate to healthy servers.
 - Treating it as down, like a log server, would turn an outage of the store into a failover of every shard, and discard the caches
   that still serve. A migration [keeps the source](bug-move-during-store-outage.md) until the target can serve.
 - The controller starts those migrations only if it reaches the store and etcd itself, and the report lasts 3 s more.
-- The first attempt relied on the probe alone, and failed the test of the full disk: its 1 MiB could still be written while every flush
-  failed. So writes of layers that keep failing for 3 s also count.
+- Two attempts failed the test of the full disk. The first guess was that the probe's 1 MiB still fitted, so writes of layers that keep
+  failing for 3 s now count too. That did not help: a secondary cannot catch up if the log since the last manifest exceeds its memory,
+  and this primary publishes none. Such a target is promoted after 4 s. The source stays until the target is ready, and becomes the
+  primary again if the target is degraded too.
 - Periodic probes would cost an idle fleet thousands of requests each second.
 
 ## Tests and cost

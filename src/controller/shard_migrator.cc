@@ -34,6 +34,53 @@ bool has_left_source(const Catalog& catalog, const ShardRecord& shard,
          !catalog.find_server(source_name)->record.is_draining;
 }
 
+// Otherwise a degraded server is no worse than the others.
+Task<bool> are_dependencies_available(const TermContext& context) {
+  if (!co_await context.object_store.list(kIdentityPrefix)) co_return false;
+  co_return (co_await context.writer.confirm_term()).has_value();
+}
+
+// Returns true if the primary is degraded, and its healthy successor is attached but behind.
+Task<bool> is_successor_stalled(const TermContext& context, DatabaseId database_id,
+                                ShardId shard_id) {
+  const DatabaseRecord* database = context.catalog.find_database(database_id);
+  const ShardRecord* shard = database != nullptr ? database->find_shard(shard_id) : nullptr;
+  if (shard == nullptr || shard->replicas.size() < 2 ||
+      shard->replicas.front().node_name != shard->leaving_node_name ||
+      !context.monitor.is_degraded(shard->leaving_node_name) ||
+      !context.placer.accepts_replicas(shard->replicas[1].node_name)) {
+    co_return false;
+  }
+  const Result<ShardStatus> status = co_await context.call_worker(
+      shard->replicas[1], GetShardStatusRequest{database_id, shard_id}, 1s);
+  if (!status || status->is_caught_up) co_return false;
+  co_return co_await are_dependencies_available(context);
+}
+
+// A secondary keeps the log since the last manifest in memory. If a degraded primary publishes no
+// newer one, only a promotion lets the secondary flush and catch up.
+Task<Status> wait_for_stalled_successor(const TermContext& context, DatabaseId database_id,
+                                        ShardId shard_id) {
+  for (Duration duration{}; duration <= kRecoveryReportDelay;) {
+    co_await sleep_for(context.runtime, 1s);
+    const bool is_stalled = co_await is_successor_stalled(context, database_id, shard_id);
+    duration = is_stalled ? duration + 1s : Duration();
+  }
+  co_return {};
+}
+
+// The reconciler then removes the last replica, which must not be the only one that can serve.
+void abandon_migration(const ServerMonitor& monitor, ShardRecord& shard,
+                       const std::string& source_name) {
+  if (shard.leaving_node_name != source_name) return;
+  shard.leaving_node_name.clear();
+  const auto source = std::ranges::find(shard.replicas, source_name, &WorkerId::node_name);
+  if (source != shard.replicas.end() && monitor.is_up(source_name) &&
+      monitor.is_degraded(shard.replicas.front().node_name)) {
+    std::iter_swap(shard.replicas.begin(), source);
+  }
+}
+
 }  // namespace
 
 void begin_migration(ShardRecord& shard, std::string source_name, std::optional<WorkerId> target) {
@@ -159,9 +206,10 @@ Task<> ShardMigrator::drive_migration(DatabaseId database_id, ShardId shard_id) 
                                         {"shard_id", shard_id},
                                         {"source", source_name},
                                         {"error", status.error()}});
-    static_cast<void>(co_await update_shard(database_id, shard_id, [source_name](auto& record) {
-      if (record.leaving_node_name == source_name) record.leaving_node_name.clear();
-    }));
+    static_cast<void>(
+        co_await update_shard(database_id, shard_id, [this, source_name](auto& record) {
+          abandon_migration(context_.monitor, record, source_name);
+        }));
     co_await sleep_for(context_.runtime, 10ms);
   }
   running_migrations_.erase({database_id, shard_id});
@@ -178,8 +226,7 @@ Task<Status> ShardMigrator::wait_for_successors(DatabaseId database_id, ShardId 
             successors.push_back({shard_id, replica});
           }
           // Neither replica may be able to serve, so another target has to be tried.
-          if (!successors.empty() && shard->replicas.front().node_name == source_name &&
-              context_.monitor.is_degraded(source_name) &&
+          if (!successors.empty() && context_.monitor.is_degraded(source_name) &&
               context_.monitor.is_degraded(successors.front().worker.node_name) &&
               std::ranges::any_of(context_.catalog.get_servers(NodeRole::kShardServer),
                                   [this](const CatalogServer* server) {
@@ -196,7 +243,14 @@ Task<Status> ShardMigrator::wait_for_successors(DatabaseId database_id, ShardId 
 // The source stays as a secondary until the replica that replaces a promoted one is ready too.
 Task<Status> ShardMigrator::replace_replica(DatabaseId database_id, ShardId shard_id,
                                             std::string source_name) {
-  CO_RETURN_IF_ERROR(co_await wait_for_successors(database_id, shard_id, source_name, 1));
+  const Promise<Status> readiness(context_.runtime);
+  TaskGroup waits;
+  waits.spawn(
+      forward_result(wait_for_successors(database_id, shard_id, source_name, 1), readiness));
+  waits.spawn(
+      forward_result(wait_for_stalled_successor(context_, database_id, shard_id), readiness));
+  CO_RETURN_IF_ERROR(co_await readiness.get_future());
+  waits.cancel_all();
   co_await context_.hold_at_hook("hold.migration.ready");
   CO_RETURN_IF_ERROR(co_await update_shard(database_id, shard_id, [source_name](auto& shard) {
     if (shard.leaving_node_name != source_name) return;
@@ -287,10 +341,7 @@ Task<> ShardMigrator::drain_degraded_servers() {
   while (true) {
     co_await sleep_for(context_.runtime, 1s);
     std::vector<MigrateShardRequest> requests = list_degraded_primaries();
-    if (requests.empty() || !co_await context_.object_store.list(kIdentityPrefix) ||
-        !co_await context_.writer.confirm_term()) {
-      continue;
-    }
+    if (requests.empty() || !co_await are_dependencies_available(context_)) continue;
     co_await sleep_for(context_.runtime, kRecoveryReportDelay);
     for (MigrateShardRequest& request : requests) {
       Semaphore::Permit permit = co_await drain_permits_.acquire();

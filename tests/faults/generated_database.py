@@ -58,4 +58,4 @@ class GeneratedDatabase:
                 return False
             return True
 
-        wait_until(is_readable, "all pages are readable", 45)
+        wait_until(is_readable, "all pages are readable")
