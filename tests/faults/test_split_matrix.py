@@ -74,6 +74,17 @@ def split_with_fault(checker, step, participant, fault):
     return cutover_lsns
 
 
+def check_each_step(checker, participant, fault):
+    cutover_lsns = {}
+    for step in SPLIT_STEPS:
+        cutover_lsns |= split_with_fault(checker, step, participant, fault)
+    sealed_shards = actions.list_shards(checker, "sealed")
+    assert {shard["id"]: shard["end_lsn"] for shard in sealed_shards} == cutover_lsns
+    assert (
+        checker.assert_promises_kept()["split_count"] == len(cutover_lsns) == len(SPLIT_STEPS) + 1
+    )
+
+
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 @pytest.mark.parametrize("participant", ["primary", "secondary", "log_leader", "controller", "all"])
 def test_split_survives_fault_at_each_step(start_small_cluster, start_checker, participant, fault):
@@ -83,11 +94,14 @@ def test_split_survives_fault_at_each_step(start_small_cluster, start_checker, p
         lambda: len(actions.list_shards(checker, "active")[0]["replicas"]) == 2,
         "a warm replica is placed",
     )
-    cutover_lsns = {}
-    for step in SPLIT_STEPS:
-        cutover_lsns |= split_with_fault(checker, step, participant, fault)
-    sealed_shards = actions.list_shards(checker, "sealed")
-    assert {shard["id"]: shard["end_lsn"] for shard in sealed_shards} == cutover_lsns
-    assert (
-        checker.assert_promises_kept()["split_count"] == len(cutover_lsns) == len(SPLIT_STEPS) + 1
-    )
+    check_each_step(checker, participant, fault)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+@pytest.mark.parametrize("participant", ["primary", "secondary", "log_leader", "controller", "all"])
+def test_split_without_warm_replica_survives_fault_at_each_step(
+    start_small_cluster, start_checker, participant, fault
+):
+    checker = start_checker(start_small_cluster("--controller-options=warm-replica-reads=0"))
+    assert len(actions.list_shards(checker, "active")[0]["replicas"]) == 1
+    check_each_step(checker, participant, fault)
