@@ -32,3 +32,9 @@ them take 100 MiB. A copy also keeps 40 bytes.
 
 A lookup in such a layer decodes up to two blocks for each kind of barrier, in place of a hash probe. This was not measured. The
 stored format is unchanged.
+
+## Still open
+
+One server with 128 MiB and 64 shards passes 1.2 times its budget after about 150,000 drops, in commits of 2,000. With one
+drop in each commit it stays below. The peak includes the ingestion, and was not attributed further.
+`tests/faults/test_memory_outside_budget.py` has the expected failure.

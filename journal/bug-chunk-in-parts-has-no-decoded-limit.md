@@ -1,6 +1,6 @@
 # A chunk in parts had no limit on its decoded size
 
-Found by an independent test of the log, by a model. Fixed.
+Found by an independent test of the log, by a model. Partly fixed.
 
 ## How it showed
 
@@ -27,3 +27,8 @@ of its size, outside the budget.
 ## Cost
 
 Compressible chunks above 16 MiB of different databases now wait for each other on one worker.
+
+## Still open
+
+160 records of 1 MiB in one chunk take a log server with 128 MiB to 1.7 times its budget. As 160 chunks they stay below 1.2
+times. `tests/faults/test_memory_outside_budget.py` has the expected failure.

@@ -32,3 +32,8 @@ after the deletion.
 
 Two lookups for each append, and four small requests a second for each follower. A follower blocks an unforced deletion even
 while its source is down.
+
+## Still open
+
+With an open Python writer, a restart of the leader, and no append after it, `database delete` succeeds without `--force`.
+`tests/admin/test_command_guards.py` has the expected failure.

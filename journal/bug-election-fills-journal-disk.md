@@ -1,6 +1,6 @@
 # An election filled a journal's disk
 
-Found by an independent stress test, by a model. Fixed.
+Found by an independent stress test, by a model. Partly fixed.
 
 ## How it showed
 
@@ -27,3 +27,9 @@ then. A reserved segment alone would not change that: records become durable in 
 ## Cost
 
 Such a failover takes 3 s more.
+
+## Still open
+
+Other data fills a follower's disk of 128 MiB while archive uploads fail and appends continue. In the 12 s after uploads work
+again, it releases no segment. If the other data is removed, it does. `tests/faults/test_unusable_journal.py` has the
+expected failure.

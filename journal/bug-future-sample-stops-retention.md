@@ -28,3 +28,8 @@ A lease that was granted during the error still lasts until its wrong time. `dat
 ## Cost
 
 None.
+
+## Still open
+
+A lease of 2 s, granted while the clock was a day ahead, still holds retention 15 s after the correction. Without the offset
+it expires. `tests/faults/test_state_after_faults.py` has the expected failure.

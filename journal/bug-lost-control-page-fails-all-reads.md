@@ -21,3 +21,8 @@ page, and fails.
 ## Tests
 
 `test_lost_control_page_fails_no_other_page`.
+
+## Still open
+
+After an import from `pg_basebackup --no-manifest`, the first intact page of that test fails with `corruption`. Its case
+`no_manifest` is expected to fail.

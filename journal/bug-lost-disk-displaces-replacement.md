@@ -25,3 +25,8 @@ old one.
 ## Cost
 
 One etcd key for each replaced disk.
+
+## Still open
+
+After `metadata recover`, the former machine registers and takes the name from its replacement.
+`tests/faults/test_state_after_faults.py` has the expected failure.

@@ -1,6 +1,6 @@
 # A running mount served the pages of another cluster
 
-Found by reading the code, and then reproduced, both by models. Fixed.
+Found by reading the code, and then reproduced, both by models. Partly fixed.
 
 ## Symptom
 
@@ -27,3 +27,16 @@ therefore still exposed.
 
 A second round trip for a fetch that follows no other within 100 ms. Fetches wait while the shard of the control page is
 unavailable.
+
+## Still open
+
+A later test, by a model, reproduced this for other clients. A Python client that had opened "db" read a page of the new
+cluster's database "other", which had the same ID. Its writer appended to "other"; in that test both logs had the same end
+LSN, system identifier and writer history. The C++ library was not tried.
+
+`wal follow` is harder to mislead. It exited in 4 of 5 runs in which it ran during the replacement, and was still waiting
+after 15 s in the fifth. Paused during the replacement, it refused a database with another name, and one imported from
+another server. After a timeout of 30 s, it did continue with a database of the same name and ID that was empty or imported
+from its own source.
+
+`tests/oracle/test_replaced_cluster.py` has three expected failures. No fix was attempted.

@@ -31,3 +31,9 @@ is unreadable.
 
 A server's first upload waits until an active controller has stored a backup, normally within 1 s of the server's start. One
 etcd write for each term. A cluster whose store was restored from an earlier term needs `metadata recover --force`.
+
+## Still open
+
+A server checks the backup only before its first upload. When an older copy then replaces the store's directory, the server
+uploads its next layer there, so neither copy is complete. `tests/faults/test_undetected_wrong_store.py` has the expected
+failure.

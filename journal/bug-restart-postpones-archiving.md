@@ -1,6 +1,6 @@
 # A restart reset the deadline of the archive
 
-Found by an independent test of the log, by a model. Fixed.
+Found by an independent test of the log, by a model. Partly fixed.
 
 ## How it showed
 
@@ -23,3 +23,8 @@ which shows only while uploads fail.
 ## Cost
 
 Each change of leader costs one small object if the log has unarchived records.
+
+## Still open
+
+While uploads fail, a restart takes a follower's `log_archive_lag_seconds` from over 12 s to 5 s. The manual says so, but the
+gauge then understates the age of the unarchived records. `tests/faults/test_state_after_faults.py` has the expected failure.

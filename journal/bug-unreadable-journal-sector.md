@@ -1,6 +1,6 @@
 # One unreadable sector kept a log server from starting
 
-Found by an independent test of the log's leads, by a model. Fixed.
+Found by an independent test of the log's leads, by a model. Partly fixed.
 
 ## How it showed
 
@@ -27,3 +27,9 @@ replacement of the disk applies.
 ## Cost
 
 A bad block delays the start by about 3 s, and by the time of the failing reads.
+
+## Still open
+
+If every read of one segment returns EIO, the server does not replace it at its start, although its other files are readable
+and a peer has the entries. With only the first block unreadable, the same test passes.
+`tests/faults/test_unusable_journal.py` has the expected failure.

@@ -42,3 +42,9 @@ of the directory store has no test of its own.
 One GET for each new connection. Each S3 upload takes three more requests in sequence, a copy, a listing and a removal, which
 triples the requests that are billed as writes. Their latency was not measured. The server must support `CopyObject`. A crash
 can leave an empty receipt, which a listing removes once its object is gone.
+
+## Still open
+
+A proxy that answers reads of layers with `NoSuchKey`, as an empty server would, and forwards all other requests makes
+`scrub` report intact layers as lost. Without the diversion it finds nothing. `tests/faults/test_undetected_wrong_store.py`
+has the expected failure. Diverted listings and removals were not tried.

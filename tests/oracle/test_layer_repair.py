@@ -8,6 +8,7 @@ import pytest
 from tests.oracle.database import OracleDatabase
 from tests.oracle.recording import Recording
 from tests.support.cluster import wait_until
+from tests.support.open_bugs import BrokenPromiseError, open_bug
 from tests.support.postgres import format_lsn, parse_lsn
 from tests.support.stored_objects import flip_bit, list_objects, parse_object_id, run_scrub
 
@@ -17,8 +18,8 @@ FILLER_STATEMENT = "INSERT INTO filler SELECT generate_series(1, 10000)"
 
 
 class RepairedDatabase(OracleDatabase):
-    def __init__(self, cluster, server):
-        super().__init__(cluster, "db", Recording.start(server))
+    def __init__(self, cluster, server, backup_options):
+        super().__init__(cluster, "db", Recording.start(server, *backup_options))
         self.server = server
 
     def append_all_wal(self):
@@ -92,14 +93,16 @@ def server(start_server):
 
 @pytest.fixture
 def import_server(start_cluster, server):
-    def run_import(shard_count=1, shard_options="idle-timeout=1", memory_mib=512):
+    def run_import(
+        shard_count=1, shard_options="idle-timeout=1", memory_mib=512, backup_options=()
+    ):
         cluster = start_cluster(
             *("--controllers=1", "--shard-servers=1", "--workers=1", f"--memory-mib={memory_mib}"),
             f"--shard-server-options=compaction-fanout=32,{shard_options}",
             "--controller-options=collection-interval=1",
             has_hooks=True,
         )
-        database = RepairedDatabase(cluster, server)
+        database = RepairedDatabase(cluster, server, backup_options)
         backup_option = f"--from-base-backup={database.recording.backup_directory}"
         database.run_command("database", "create", f"--shards={shard_count}", backup_option)
         return database
@@ -222,9 +225,23 @@ def test_layer_after_expired_database_copy_is_repaired(server, import_server):
     database.compare_with_recovery(lsn)
 
 
-def test_lost_control_page_fails_no_other_page(server, import_server, create_client):
+@pytest.mark.parametrize(
+    "backup_options",
+    [
+        [],
+        pytest.param(
+            ["--no-manifest"], marks=open_bug("bug-lost-control-page-fails-all-reads", is_race=True)
+        ),
+    ],
+    ids=["manifest", "no_manifest"],
+)
+def test_lost_control_page_fails_no_other_page(
+    server, import_server, create_client, backup_options
+):
     server.run_sql("CREATE TABLE t AS SELECT repeat('x', 900) FROM generate_series(1, 60000)")
-    database = import_server(shard_count=8, shard_options="layer-compression=none")
+    database = import_server(
+        shard_count=8, shard_options="layer-compression=none", backup_options=backup_options
+    )
     cluster = database.cluster
     cluster.activate_hook("hold.storage.compaction")
     database.set_retention(0)
@@ -253,6 +270,9 @@ def test_lost_control_page_fails_no_other_page(server, import_server, create_cli
     lsn = database.get_commit_lsn()
     for database_oid in (1, 5):
         for number in (1247, 1249, 1255, 1259, 2608, 2609, 2610, 2615, 2617, 2618):
-            database.get_page(f"1663/{database_oid}/{number}", "main", 0, lsn)
+            try:
+                database.get_page(f"1663/{database_oid}/{number}", "main", 0, lsn)
+            except RuntimeError as error:
+                raise BrokenPromiseError(f"an intact page is refused: {error}") from error
     with pytest.raises(RuntimeError, match="corruption"):
         database.get_page("0/1/1", "main", 0, lsn)

@@ -22,3 +22,11 @@ def move_data_directory(cluster: Cluster, name: str, mount_point: Path) -> None:
     shutil.rmtree(directory)
     directory.symlink_to(mount_point / "data")
     cluster.start_node(name)
+
+
+def block_archive_uploads(cluster: Cluster) -> Path:
+    """Creates and returns a file at the path of the archive directory of database_id=1."""
+    path = cluster.directory / "objects/databases/1/log"
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.touch()
+    return path

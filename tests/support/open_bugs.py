@@ -1,6 +1,10 @@
 """Marks the tests of the bugs that the README lists under "Known issues"."""
 
+from collections.abc import Callable
+
 import pytest
+
+from tests.support.cluster import wait_until
 
 
 class BrokenPromiseError(AssertionError):
@@ -10,6 +14,16 @@ class BrokenPromiseError(AssertionError):
 def check_promise(condition: object, message: str) -> None:
     if not condition:
         raise BrokenPromiseError(message)
+
+
+def wait_for_promise(
+    condition: Callable[[], object], description: str, timeout_seconds: float
+) -> None:
+    """Like wait_until, but a timeout is the failure that open_bug expects."""
+    try:
+        wait_until(condition, description, timeout_seconds)
+    except TimeoutError as error:
+        raise BrokenPromiseError(error) from error
 
 
 def open_bug(journal_name: str, is_race: bool = False) -> pytest.MarkDecorator:

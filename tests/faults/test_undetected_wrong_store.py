@@ -1,0 +1,64 @@
+"""Requests that reach a wrong object store while the identity checks pass."""
+
+import contextlib
+import shutil
+
+from tests.faults.http_proxies import HttpProxy
+from tests.faults.minio import CREDENTIALS
+from tests.faults.recovering import create_loaded_database
+from tests.support.cluster import Cluster, wait_until
+from tests.support.log_servers import SIZE_OPTIONS
+from tests.support.open_bugs import check_promise, open_bug
+from tests.support.stored_objects import list_objects
+
+
+@open_bug("bug-nodes-on-two-copies-of-the-store", is_race=True)
+def test_older_copy_at_the_same_address_gets_no_layer(start_cluster):
+    cluster = start_cluster(*SIZE_OPTIONS)
+    store_directory = cluster.directory / "objects"
+    cluster.stop()
+    copy_directory = shutil.copytree(store_directory, cluster.directory / "copy")
+    cluster.start()
+    for name in ("first", "second"):
+        create_loaded_database(cluster, name, "--stripe-size=4")
+    cluster.run("shard", "split", "first", "--shard=1")  # Flushes the parent.
+    wait_until(lambda: list_objects(cluster, "manifest"), "the server has uploaded a manifest")
+
+    store_directory.rename(cluster.directory / "current")
+    copy_directory.rename(store_directory)
+    cluster.start_command("shard", "split", "second", "--shard=1")
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: list_objects(cluster, "layer"), "the server uploads a layer", 20)
+    check_promise(not list_objects(cluster, "layer"), "the older copy has received a layer")
+
+
+class ReadDivertingProxy(HttpProxy):
+    """As a balancer of single requests: it answers reads of layers as an empty server would."""
+
+    is_faulty = False
+
+    def forward_request(self, path, body, send):
+        if self.is_faulty and not body and path.endswith(".layer"):
+            return 404, b"<Error><Code>NoSuchKey</Code></Error>"
+        return send(body)
+
+
+@open_bug("bug-upload-to-foreign-s3-server", is_race=True)
+def test_diverted_read_is_not_taken_for_a_lost_object(minio, tmp_path):
+    with (
+        contextlib.closing(ReadDivertingProxy(minio.bucket_url.split("/")[2])) as proxy,
+        Cluster(tmp_path / "cluster") as cluster,
+    ):
+        cluster.environment |= CREDENTIALS
+        cluster.start(*SIZE_OPTIONS, f"--object-store=http://{proxy.address}/pages")
+        create_loaded_database(cluster, "db", "--stripe-size=4")
+        lsn = cluster.run_json("shard", "split", "db", "--shard=1")["cutover_lsn"]
+
+        def is_published():
+            replicas = cluster.run_json("shard", "status", "db")["replicas"]
+            return any(replica["published_lsn"] == lsn for replica in replicas)
+
+        wait_until(is_published, "a layer is published")
+        proxy.is_faulty = True
+        report = cluster.run("--json", "scrub", check=False).stdout.decode()
+        check_promise("stored_layer" not in report, f"intact layers are reported as lost: {report}")
