@@ -42,12 +42,21 @@ void start_service_thread(const char* name, ThreadRole role, Callback body) {
 }
 
 template <ThreadPool& (*GetPool)()>
+ThreadPool* ThreadPool::create_pool(const char* name, ThreadRole role, size_t max_thread_count) {
+  static auto* const pool = new ThreadPool(name, role, max_thread_count);
+  // Nothing is destroyed: the jobs belong to the parent, and one of its threads may hold the mutex.
+  ::pthread_atfork(nullptr, nullptr, [] {
+    new (pool) ThreadPool(pool->name_, pool->role_, pool->max_thread_count_);
+  });
+  return pool;
+}
+
+template <ThreadPool& (*GetPool)()>
 ThreadPool* ThreadPool::drain_at_exit(ThreadPool* pool) {
   std::atexit([] { GetPool().wait_until_idle(); });
   return pool;
 }
 
-// The wait is bounded, because a forked child has the state of the pool but not its threads.
 void ThreadPool::wait_until_idle() {
   const auto deadline = std::chrono::steady_clock::now() + kMaxDrainDuration;
   while (std::chrono::steady_clock::now() < deadline) {
@@ -61,31 +70,31 @@ void ThreadPool::wait_until_idle() {
 
 ThreadPool& ThreadPool::get_io_pool() {
   static auto* const pool =
-      new ThreadPool("blocking-io", ThreadRole::kBlockingIo, kMaxIoThreadCount);
+      create_pool<get_io_pool>("blocking-io", ThreadRole::kBlockingIo, kMaxIoThreadCount);
   return *pool;
 }
 
 ThreadPool& ThreadPool::get_object_store_pool() {
-  static auto* const pool =
-      new ThreadPool("object-store-io", ThreadRole::kBlockingIo, kMaxIoThreadCount);
+  static auto* const pool = create_pool<get_object_store_pool>(
+      "object-store-io", ThreadRole::kBlockingIo, kMaxIoThreadCount);
   return *pool;
 }
 
 ThreadPool& ThreadPool::get_foreground_pool() {
-  static auto* const pool = drain_at_exit<get_foreground_pool>(new ThreadPool(
+  static auto* const pool = drain_at_exit<get_foreground_pool>(create_pool<get_foreground_pool>(
       "foreground", ThreadRole::kForeground, std::max(2U, std::thread::hardware_concurrency())));
   return *pool;
 }
 
 ThreadPool& ThreadPool::get_handshake_pool() {
-  static auto* const pool = drain_at_exit<get_handshake_pool>(
-      new ThreadPool("handshake", ThreadRole::kBlockingIo, kMaxHandshakeThreadCount));
+  static auto* const pool = drain_at_exit<get_handshake_pool>(create_pool<get_handshake_pool>(
+      "handshake", ThreadRole::kBlockingIo, kMaxHandshakeThreadCount));
   return *pool;
 }
 
 ThreadPool& ThreadPool::get_background_pool() {
-  static auto* const pool = new ThreadPool("background", ThreadRole::kBackground,
-                                           std::max(2U, std::thread::hardware_concurrency()));
+  static auto* const pool = create_pool<get_background_pool>(
+      "background", ThreadRole::kBackground, std::max(2U, std::thread::hardware_concurrency()));
   return *pool;
 }
 

@@ -37,6 +37,9 @@ class ThreadPool {
   ThreadPool(const char* name, ThreadRole role, size_t max_thread_count)
       : name_(name), role_(role), max_thread_count_(max_thread_count) {}
 
+  // A forked child has the state of the pool but not its threads, so it gets an empty pool.
+  template <ThreadPool& (*GetPool)()>
+  static ThreadPool* create_pool(const char* name, ThreadRole role, size_t max_thread_count);
   // OpenSSL's exit handler frees what a running job uses. Call once, after OpenSSL's
   // initialization, so that this handler runs first.
   template <ThreadPool& (*GetPool)()>

@@ -13,6 +13,7 @@ from pagestore.retry import AttemptLimits
 
 from tests.support.client_network import ClientNetwork
 from tests.support.cluster import wait_until
+from tests.support.sdk_driver import SdkDriver
 from tests.support.wal_generator import WalGenerator, make_key
 
 CLUSTER_OPTIONS = ["--controllers=1", "--shard-servers=2", "--workers=1"]
@@ -81,6 +82,13 @@ def test_parts_of_python_append_share_one_deadline(cluster, create_client):
         client_network.set_round_trip(0.1)
         code = client_network.call_function(get_error_code, writer.append, chunk)
     assert code == ErrorCode.TIMEOUT
+
+
+def test_cpp_library_works_in_forked_child(cluster):
+    with SdkDriver(cluster, "db", retry_seconds=15) as driver:
+        expected_result = driver.run_command("get_commit_lsn")
+        assert driver.run_command("fork") == expected_result
+        assert driver.run_command("get_commit_lsn") == expected_result
 
 
 def test_read_at_highest_lsn_is_a_timeout(cluster, create_client):
