@@ -70,11 +70,11 @@ Result<bool> check_end(const PendingBackup& backup, const WalRecord& record,
 
 }  // namespace
 
+// Omits next_transaction_id, which recovery overwrites in pg_control at each later checkpoint.
 uint32_t compute_checkpoint_crc(const Checkpoint& checkpoint) {
   Bytes fields;
   append_fixed(fields, checkpoint.redo_lsn);
   append_fixed(fields, checkpoint.unix_time);
-  append_fixed(fields, checkpoint.next_transaction_id);
   append_fixed(fields, checkpoint.next_oid);
   append_fixed(fields, checkpoint.next_multixact_id);
   return compute_crc32c(fields);
