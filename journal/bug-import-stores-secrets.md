@@ -38,3 +38,6 @@ heuristics.
 One path resolution for each file. Whoever can change the backup during the import can still swap a file after its check, and
 a tablespace link can name any tablespace that the operator may read. Secrets in other settings, such as `ldapbindpasswd`,
 are stored.
+
+A further independent test, by a model, found that keeping a line with an earlier `#` also kept a logged password if
+`log_line_prefix` has that character. Such a line is now cut before the setting's name (`tests/oracle/test_secrets_after_hash_sign.py`).

@@ -18,16 +18,17 @@ bool may_have_password(std::string_view text) {
          text.find('@') != std::string_view::npos;
 }
 
-bool has_primary_conninfo(const std::string& line) {
+// Returns how many of the first bytes of line to keep.
+size_t count_kept_bytes(const std::string& line) {
   const size_t index = line.find("primary_conninfo");
-  if (index == std::string::npos) return false;
-  if (index == line.find_first_not_of(" \t\r#")) return true;
+  if (index == std::string::npos) return line.size();
+  if (index == line.find_first_not_of(" \t\r#")) return 0;
+  if (!may_have_password(std::string_view(line).substr(index))) return line.size();
   // A comment after another setting or after a rule of pg_hba.conf must not remove that.
-  if (const size_t comment_index = line.find('#');
-      comment_index < index && comment_index != line.find_first_not_of(" \t\r")) {
-    return false;
-  }
-  return may_have_password(std::string_view(line).substr(index));
+  const size_t comment_index = line.find('#');
+  if (comment_index > index || comment_index == line.find_first_not_of(" \t\r")) return 0;
+  const bool has_value = line.find_first_of("='", index) != std::string::npos;
+  return has_value ? index : line.size();
 }
 
 // The option passfile can name any file. Its lines are host:port:database:user:password.
@@ -72,7 +73,9 @@ Bytes remove_primary_conninfo(ByteSpan content) {
     const std::string lower_line = absl::AsciiStrToLower(line);
     is_in_statement &= line.starts_with('\t');
     const bool continues_value = is_in_statement && may_have_password(lower_line);
-    if (!continues_value && !has_primary_conninfo(lower_line)) result.append(to_bytes(line));
+    const size_t kept_bytes = continues_value ? 0 : count_kept_bytes(lower_line);
+    result.append(to_bytes(line).first(kept_bytes));
+    if (kept_bytes != 0 && kept_bytes != line.size()) result.append(to_bytes("\n"));
     const size_t name_index = lower_line.find("primary_conninfo");
     is_in_statement |= name_index != 0 && name_index < lower_line.find('#');
   }
