@@ -29,5 +29,8 @@ generated WAL the controller won the race; it now also starts the shard servers 
 stopped node. The allocator takes only wholly free blocks of 64 ports, and this was not reproduced.
 
 **Second attempt.** An independent test of this fix, by a model, started the copy first. It kept the ports, and the original's
-running `wal follow` appended a synchronous commit to it. `cluster.json` (version 3) now has its directory's inode number, and a
-cluster in another directory gets new ports. A move within a file system keeps them. A copy of a version 2 file cannot be recognized.
+running `wal follow` appended a synchronous commit to it. `cluster.json` now identifies its directory, and a
+cluster in another directory gets new ports. A move within a file system keeps them. A copy of a file that 0.2.0 saved last cannot be recognized.
+A further test found that the inode number alone is equal for two mount points, so the file system's ID is part of it, and that a new
+version of the file made the commands of 0.2.0 refuse `--cluster`, so the key is optional in version 2.
+A block-level snapshot keeps both numbers, and by reading is not recognized.

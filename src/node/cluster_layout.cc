@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <cstring>
 #include <filesystem>
@@ -24,7 +25,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kLayoutVersion = 3;
+constexpr int kLayoutVersion = 2;
 constexpr uint32_t kMaxNodeCount = 2000;
 constexpr uint64_t kMaxDefaultMemoryMib = 8192;
 
@@ -72,9 +73,13 @@ Status add_nodes(std::vector<LocalNode>& nodes, const NodeGroup& group) {
   return {};
 }
 
-uint64_t get_inode_number(const std::string& path) {
+// The roots of all ext4 file systems have the same inode number.
+std::string get_directory_identity(const std::string& path) {
   struct stat attributes{};
-  return ::stat(path.c_str(), &attributes) == 0 ? attributes.st_ino : 0;
+  struct statvfs file_system{};
+  if (::stat(path.c_str(), &attributes) != 0 || ::statvfs(path.c_str(), &file_system) != 0)
+    return "";
+  return fmt::format("{:x}:{}", file_system.f_fsid, attributes.st_ino);
 }
 
 bool is_url(std::string_view location) { return location.find("://") != std::string_view::npos; }
@@ -147,15 +152,15 @@ Result<ClusterLayout> ClusterLayout::load(const std::string& directory) {
     const bool is_outdated = document.at("version") == 1;
     if (is_outdated) {
       document["uses_tls"] = false;
-    } else if (document.at("version") != 2 && document.at("version") != kLayoutVersion) {
+    } else if (document.at("version") != kLayoutVersion) {
       return make_error(ErrorCode::kUnsupportedFormat, "{} has version={}, expected {}", path,
                         document.at("version").dump(), kLayoutVersion);
     }
     auto layout = document.get<ClusterLayout>();
     layout.directory = directory;
     layout.is_outdated = is_outdated;
-    layout.is_copy = document.contains("directory_inode") &&
-                     document.at("directory_inode") != get_inode_number(directory);
+    layout.is_copy = document.contains("directory_identity") &&
+                     document.at("directory_identity") != get_directory_identity(directory);
     return layout;
   } catch (const nlohmann::json::exception& error) {
     return make_error(ErrorCode::kCorruption, "{}: {}", path, error.what());
@@ -165,7 +170,7 @@ Result<ClusterLayout> ClusterLayout::load(const std::string& directory) {
 Status ClusterLayout::save() const try {
   nlohmann::json document = *this;
   document["version"] = kLayoutVersion;
-  document["directory_inode"] = is_copy ? 0 : get_inode_number(directory);
+  document["directory_identity"] = is_copy ? "" : get_directory_identity(directory);
   const std::string text = document.dump(2) + "\n";
   const std::string path = directory + "/cluster.json";
   const std::string temporary_path = path + ".new";

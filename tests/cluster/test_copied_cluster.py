@@ -113,3 +113,13 @@ def test_new_cluster_avoids_the_ports_of_a_killed_one(network, start_cluster):
         addresses.append(cluster.get_node("etcd-1").address)
         cluster.kill_all_nodes()
     assert len(set(addresses)) == len(addresses)
+
+
+def test_copy_between_mount_points_gets_new_ports(disks):
+    directories = [disks.mount_ext4(name, 2048) for name in ("original", "copy")]
+    with Cluster(directories[0]) as original, Cluster(directories[1]) as cluster:
+        original.start("--controllers=1", "--shard-servers=1", "--workers=1")
+        original.stop()
+        subprocess.run(["cp", "-aT", *directories], check=True)
+        cluster.start()
+        assert not set(cluster.list_seed_addresses()) & set(original.list_seed_addresses())
