@@ -26,6 +26,10 @@ Removing duplicate keys would have ended only this input. Paged replies would ch
 The history of one key is still built whole. A client's connection has at most eight such requests in progress. An FSM leaf that a backup copied in
 mid-write needs one request for each stripe instead of each shard.
 
+The first fix missed `GetFsmUpdates` without `includes_overwritten`, whose results are small but whose searches are not. An independent test, by a model, reached
+2.4 times the budget with four connections. Such a request now searches 3 keys at a time instead of 32, which slows cold FSM reads with very small stripes.
+The bound is for each connection, so many connections can still exceed the budget.
+
 ## Tests
 
 `tests/clients/test_history_requests.py`. The cut of errors and the quota have no test.

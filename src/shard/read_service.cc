@@ -10,6 +10,7 @@ namespace {
 
 // Keys of one request whose reads overlap.
 constexpr size_t kMaxConcurrentKeyCount = 32;
+constexpr size_t kMaxConcurrentSearchCount = 3;  // The most stripes of default size in an FSM leaf.
 constexpr size_t kMaxReplyBytesPerConnection = 8 * kMiB;
 // Of all results of one request of several keys, if they grow with the history of a key.
 constexpr size_t kMaxHistoryBytes = 4 * kMiB;
@@ -174,6 +175,24 @@ ReadScheduler::FlowId get_flow_id(const Request& request, const ReadSource& sour
   return {request.target.database_id, request.keys.size() > kMaxPointKeyCount, source.is_delayed};
 }
 
+// Cached pages need none, because reads that wait for the object store can hold all permits.
+template <typename Request>
+bool needs_fsm_permit(const ReadSource& source, const Request& request) {
+  return !request.target.skips_range_check &&
+         std::ranges::any_of(request.keys, [&](const PageKey& key) {
+           return key.fork == Fork::kFsm &&
+                  (key.is_size_key() || !source.store->has_cached_value(key, source.lsn));
+         });
+}
+
+Task<Status> acquire_fsm_permit(const ReadSource& source,
+                                std::optional<Semaphore::Permit>& output) {
+  FsmReadLimiter& limiter = source.replica.get_database().get_fsm_read_limiter(source.is_delayed);
+  CO_ASSIGN_OR_RETURN(Semaphore::Permit permit, co_await limiter.acquire_permit(source.deadline));
+  output.emplace(std::move(permit));
+  co_return {};
+}
+
 template <typename T>
 Task<T> run_in_slot(ReadScheduler::Slot slot, Task<T> task) {
   const ReadScheduler::Slot held_slot = std::move(slot);
@@ -189,11 +208,13 @@ bool is_scan(std::span<const PageKey> keys) {
   return 2 * adjacent_count >= keys.size();
 }
 
-// Returns true if the size of a key's result is proportional to the key's history.
+// A history has any size, and a search for FSM updates holds thousands of entries of each layer.
 template <typename Request>
-bool lists_history(const Request& request) {
-  if constexpr (requires { request.filter; }) return request.filter.includes_overwritten;
-  return std::is_same_v<Request, ExplainRequest>;
+size_t get_max_concurrent_key_count(const Request& request) {
+  if constexpr (requires { request.filter; }) {
+    return request.filter.includes_overwritten ? 1 : kMaxConcurrentSearchCount;
+  }
+  return std::is_same_v<Request, ExplainRequest> ? 1 : kMaxConcurrentKeyCount;
 }
 
 // Adds the size of result to list_bytes if it is a list, and checks the sum.
@@ -219,7 +240,7 @@ Task<Result<std::vector<KeyResult<Item>>>> read_each_key(Runtime& runtime, ReadS
   std::unique_ptr<ValueBatch> batch;
   std::vector<KeyResult<Item>> results(keys.size());
   std::deque<std::pair<size_t, Future<Result<Item>>>> pending_reads;
-  const size_t max_pending_count = lists_history(request) ? 1 : kMaxConcurrentKeyCount;
+  const size_t max_pending_count = get_max_concurrent_key_count(request);
   size_t list_bytes = 0;
   TaskGroup tasks;
   for (size_t index = 0; index < keys.size() || !pending_reads.empty();) {
@@ -387,17 +408,15 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
     CO_RETURN_IF_ERROR(co_await replica.fetch_failures(request.keys));
   }
   const bool is_single = request.keys.size() == 1;
-  std::optional<Semaphore::Permit> fsm_permit;
-  if (has_fsm_key(request.keys) && !request.target.skips_range_check) [[unlikely]] {
-    CO_ASSIGN_OR_RETURN(Semaphore::Permit permit, co_await replica.get_database()
-                                                      .get_fsm_read_limiter(source.is_delayed)
-                                                      .acquire_permit(deadline));
-    fsm_permit.emplace(std::move(permit));
-  }
   ReplyLimiter::Reservation reservation;
   if (kReadsPages && !is_single) {
     CO_ASSIGN_OR_RETURN(reservation, co_await reply_limiter_.reserve_bytes(
                                          channel, request.keys.size() * kPageSize, deadline));
+  }
+  // Other clients need this permit, so it is never held during a wait for the connection.
+  std::optional<Semaphore::Permit> fsm_permit;
+  if (needs_fsm_permit(source, request)) [[unlikely]] {
+    CO_RETURN_IF_ERROR(co_await acquire_fsm_permit(source, fsm_permit));
   }
   const ReadScheduler::FlowId flow_id = get_flow_id(request, source);
   CO_ASSIGN_OR_RETURN(AdmissionQueue::Entry entry, scheduler_.admit_request(flow_id, deadline));
@@ -408,8 +427,12 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   entry.reset();
   if (kReadsPages && is_single && reply_limiter_.is_queue_full(*channel)) [[unlikely]] {
     slot.reset();
+    fsm_permit.reset();
     CO_ASSIGN_OR_RETURN(reservation,
                         co_await reply_limiter_.reserve_bytes(channel, kPageSize, deadline));
+    if (needs_fsm_permit(source, request)) {
+      CO_RETURN_IF_ERROR(co_await acquire_fsm_permit(source, fsm_permit));
+    }
     slot.emplace(co_await scheduler_.wait_for_turn(flow_id));
   }
   CO_RETURN_IF_ERROR(check_caller_waits(source, context_.runtime.get_time()));

@@ -187,6 +187,12 @@ Task<std::unique_ptr<ValueBatch>> LayeredStore::read_ahead(std::span<const PageK
   co_return batch;
 }
 
+bool LayeredStore::has_cached_value(const PageKey& key, Lsn lsn) {
+  const LayerSet& layers = *state_.get_layers();
+  return layers.is_loaded && lsn <= state_.get_position().lsn &&
+         state_.reader.find_current_value(layers, key, lsn) != nullptr;
+}
+
 Task<Result<ValuePtr>> LayeredStore::read_value(PageKey key, Lsn lsn, TimePoint deadline) {
   record_read(key);
   if (!state_.get_layers()->is_loaded || awaits_verification(key, lsn)) [[unlikely]] {

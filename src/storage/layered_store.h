@@ -26,6 +26,7 @@ class LayeredStore final : public ShardStore {
   bool inherit_versions(ShardStore& parent) override;
   void seal() override { maintenance_.seal(); }
   Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn, TimePoint deadline) override;
+  [[nodiscard]] bool has_cached_value(const PageKey& key, Lsn lsn) override;
   Task<Result<std::vector<FsmSlotUpdate>>> find_fsm_updates(PageKey heap_key,
                                                             FsmUpdateFilter filter,
                                                             Lsn lsn) override {

@@ -122,6 +122,8 @@ class ShardStore {
   Task<Result<ValuePtr>> read_value(PageKey key, Lsn lsn) {
     return read_value(key, lsn, kNoDeadline);
   }
+  // Returns true if the page cache has the value of key at lsn.
+  [[nodiscard]] virtual bool has_cached_value(const PageKey& key, Lsn lsn) = 0;
   // Returns what GetFsmUpdatesRequest returns for one key.
   virtual Task<Result<std::vector<FsmSlotUpdate>>> find_fsm_updates(PageKey heap_key,
                                                                     FsmUpdateFilter filter,

@@ -6,7 +6,9 @@ from dataclasses import dataclass
 
 import pytest
 from pagestore import Credentials, ErrorCode, PageKey, PagestoreError
+from pagestore.codec import encode_payload
 from pagestore.connection import ConnectionPool
+from pagestore.frames import Frame, encode_frame
 from pagestore.messages import Error, ReadTarget, Refusal, Request
 from pagestore.retry import AttemptLimits
 
@@ -82,3 +84,34 @@ def test_histories_of_many_keys_are_refused_within_the_memory_budget(
             send_request(4096)
     assert refusal.value.code == ErrorCode.INVALID_ARGUMENT
     assert read_peak_memory_ratio(node.pid) <= MEMORY_CAP_FACTOR
+
+
+def test_fsm_updates_stay_within_the_memory_budget(start_cluster, create_client):
+    cluster = start_cluster(
+        "--controllers=1", "--shard-servers=1", "--workers=1", "--memory-mib=256"
+    )
+    cluster.run("database", "create", "db", "--shards=1")
+    database, generator = create_client(cluster).open_database("db"), WalGenerator()
+    for block in range(2000):
+        generator.append_heap_insert(RELATION, block, 1, bytes(6600))
+        for item_number in range(2, 40):
+            generator.append_heap_insert(RELATION, block, item_number)
+    lsn = database.open_writer().append(generator.take_chunk())
+    assert database.get_page(make_key(0), lsn).is_present
+    route, node = database.get_route(), cluster.get_node("shard-1")
+    shard = route.map.find_owner(make_key(0), lsn)
+    target = ReadTarget(route.database_id, shard.id, shard.range, route.map.version, lsn)
+    request = GetFsmUpdates(
+        target, [make_key(0)] * 64, 0, list(range(2048)), includes_overwritten=False
+    )
+    payload = encode_payload(GetFsmUpdates, request)
+    frames = (Frame(request.frame_type, index, payload, 30_000_000) for index in range(1, 9))
+    content = b"".join(map(encode_frame, frames))
+    pool = ConnectionPool(Credentials.load_directory(cluster.directory / "credentials"))
+
+    with contextlib.ExitStack() as stack:
+        for _ in range(4):
+            limits = AttemptLimits(time.monotonic() + 30, 30)
+            stack.enter_context(pool._open_connection(node.address, limits)).sendall(content)
+        time.sleep(10)
+        assert 0 < read_peak_memory_ratio(node.pid) <= MEMORY_CAP_FACTOR
