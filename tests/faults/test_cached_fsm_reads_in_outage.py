@@ -39,7 +39,7 @@ def test_cached_fsm_page_is_readable_in_an_outage(minio, start_cluster, create_c
     cluster.start_node("shard-1")
     expected_page = database.get_page(CACHED_KEY, lsn)
     readers = [create_client(cluster).open_database("db") for _ in range(reader_count)]
-    database = create_client(cluster, retry_seconds=5).open_database("db")
+    database = create_client(cluster, retry_seconds=3).open_database("db")
 
     with ThreadPoolExecutor(reader_count) as executor, contextlib.ExitStack() as stack:
         minio.begin_outage("pause")
