@@ -17,9 +17,12 @@ added `source_start_lsn` to them. An image of layer version 3 lacks it, and a re
 The comparison takes only what a read returns: the page, the size, and an orphan delta. Resetting the new field, as was already done
 for `visible_lsn`, would have let the next new field cause the same bug.
 
+The same test suspected a sibling, which a unit test confirmed: the two replays used different LSNs if the store was catching up
+below the failure, so ingest counted as a repair. The LSN is now chosen once.
+
 ## Tests
 
-`KeyRebuildTest.ReplacingAnImageOfVersion3IsNoRepair`.
+`KeyRebuildTest.ReplacingAnImageOfVersion3IsNoRepair` and `KeyRebuildTest.IngestDuringTheRebuildIsNoRepair`.
 
 ## Cost
 

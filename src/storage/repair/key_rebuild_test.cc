@@ -35,6 +35,15 @@ TEST_F(KeyRebuildTest, ReplacingAnImageOfVersion3IsNoRepair) {
   EXPECT_TRUE(get_state().get_layers()->quarantine->failed_keys.at(0).is_rebuild_attempted);
 }
 
+TEST_F(KeyRebuildTest, IngestDuringTheRebuildIsNoRepair) {
+  const Lsn lsn = append({make_base(make_key(0), 1)}, 0);
+  // As in a catch-up, last_lsn is above the store's position.
+  primary.store->quarantine_key(make_key(0), lsn, lsn + kGiB, "planted");
+  write_deltas(make_key(0), 500);
+  run_for(5s);
+  EXPECT_FALSE(try_read(primary, make_key(0), get_last_lsn()));
+}
+
 TEST_F(KeyRebuildTest, RebuildOfManyKeysBatchesItsEdits) {
   write_pages(kMaxFailedKeyCount, 1);
   flush(primary);

@@ -49,9 +49,9 @@ class Repairer {
   [[nodiscard]] bool has_key_to_rebuild() const;
   Task<Status> rebuild_keys(uint64_t term);
   Task<Status> replace_keys(std::vector<FailedKey> failures, uint64_t term);
-  // Returns the encoded value of the key at last_lsn, regardless of its quarantine, or nothing if
+  // Returns the encoded value of the key at lsn, regardless of its quarantine, or nothing if
   // its replay fails.
-  Task<Result<std::optional<std::string>>> replay_failed_key(FailedKey failure);
+  Task<Result<std::optional<std::string>>> replay_failed_key(FailedKey failure, Lsn lsn);
 
   StoreState& state_;
   Publisher& publisher_;

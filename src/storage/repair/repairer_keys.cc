@@ -48,9 +48,15 @@ Task<Status> Repairer::rebuild_keys(uint64_t term) {
   std::erase_if(failures, [](const FailedKey& failure) { return failure.is_rebuild_attempted; });
   // Every suspect piece and image is then in a stored layer, and the quarantine is published.
   CO_RETURN_IF_ERROR(co_await flush_store_());
+  // Both replays use the same LSN, although ingest and retention continue between them.
+  const auto get_replay_lsn = [oldest_lsn = state_.get_layers()->oldest_lsn,
+                               end_lsn = state_.get_position().lsn](const FailedKey& failure) {
+    return std::min(std::max(failure.last_lsn, oldest_lsn), end_lsn);
+  };
   std::vector<std::optional<std::string>> previous_values;
   for (const FailedKey& failure : failures) {
-    CO_ASSIGN_OR_RETURN(previous_values.emplace_back(), co_await replay_failed_key(failure));
+    CO_ASSIGN_OR_RETURN(previous_values.emplace_back(),
+                        co_await replay_failed_key(failure, get_replay_lsn(failure)));
   }
   is_rebuilding_keys_ = true;
   const Status status = co_await replace_keys(failures, term);
@@ -58,7 +64,8 @@ Task<Status> Repairer::rebuild_keys(uint64_t term) {
   if (!status && status.error().code != ErrorCode::kLsnTooOld) co_return status;
   VersionEdit edit;
   for (size_t index = 0; index < failures.size(); ++index) {
-    CO_ASSIGN_OR_RETURN(const auto value, co_await replay_failed_key(failures[index]));
+    CO_ASSIGN_OR_RETURN(const auto value, co_await replay_failed_key(
+                                              failures[index], get_replay_lsn(failures[index])));
     // An equal value would fail the same check again, and a copy can keep the previous one.
     const bool is_repaired = status && value && value != previous_values[index] &&
                              !state_.get_layers()->is_copy_source(
@@ -104,14 +111,12 @@ Task<Status> Repairer::replace_keys(std::vector<FailedKey> failures, uint64_t te
   co_return state_.versions.check_writer(term);
 }
 
-Task<Result<std::optional<std::string>>> Repairer::replay_failed_key(FailedKey failure) {
+Task<Result<std::optional<std::string>>> Repairer::replay_failed_key(FailedKey failure, Lsn lsn) {
   co_await yield_to_io(state_.context.runtime);
   LayerSet layers = *state_.get_layers();
   if (layers.quarantine) {
     layers.quarantine = share_quarantine({.lost_ranges = layers.quarantine->lost_ranges});
   }
-  const Lsn lsn =
-      std::min(std::max(failure.last_lsn, layers.oldest_lsn), state_.get_position().lsn);
   state_.reader.erase_cached_value(failure.key);
   const Result<ValuePtr> value = co_await state_.reader.read_value(layers, failure.key, lsn, false);
   state_.reader.erase_cached_value(failure.key);
