@@ -149,7 +149,11 @@ Task<Status> Journal::complete_written_frames() {
 
 Task<Status> Journal::start_segment() {
   file_ = nullptr;
-  if (!end_file_.is_open()) CO_RETURN_IF_ERROR(co_await end_file_.store_end(durable_end_));
+  if (!end_file_.is_open()) {
+    const Status status = co_await end_file_.store_end(durable_end_);
+    if (!status) pool_.remove_spare_file();  // Frees space for the next attempt.
+    CO_RETURN_IF_ERROR(status);
+  }
   CO_ASSIGN_OR_RETURN(SegmentFile storage, co_await pool_.take_file());
   file_ = storage.file;
   nonce_ = runtime_.get_random();

@@ -80,7 +80,12 @@ Task<Status> Journal::recover_durable_end(Result<SegmentEnd> stored_end, Journal
   }
   // Frames above stored_end can be acknowledged from now on.
   if (sequence_ == 0 || (end_file_.is_open() && durable_end_ == *stored_end)) co_return {};
-  co_return co_await end_file_.store_end(durable_end_);
+  const bool needs_free_space = !end_file_.is_open();
+  const Status status = co_await end_file_.store_end(durable_end_);
+  if (status || !needs_free_space) co_return status;
+  // A full disk must stay readable. start_segment creates the file before any new frame.
+  log_warning("journal_end_not_created", {{"error", status.error()}});
+  co_return {};
 }
 
 Task<Result<Journal::RecoveredFile>> Journal::identify_file(SegmentFile storage) {

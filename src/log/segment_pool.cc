@@ -55,10 +55,15 @@ void SegmentPool::recycle_file(SegmentFile segment) {
   if (removal_.get_task_count() == 0) removal_.spawn(remove_surplus_files());
 }
 
+void SegmentPool::remove_spare_file() {
+  if (spare_files_.empty()) return;
+  remove_file(std::move(spare_files_.back()));
+  spare_files_.pop_back();
+}
+
 Task<> SegmentPool::remove_surplus_files() {
   while (spare_files_.size() > options_.max_spare_segment_count) {
-    remove_file(std::move(spare_files_.back()));
-    spare_files_.pop_back();
+    remove_spare_file();
     co_await sleep_for(runtime_,
                        count_recent_takes() > 0 ? kBusyRemovalInterval : kIdleRemovalInterval);
   }

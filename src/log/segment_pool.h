@@ -29,6 +29,8 @@ class SegmentPool {
   Task<Result<SegmentFile>> take_file();
   void recycle_file(SegmentFile segment);
   void remove_file(SegmentFile segment);
+  // Has no effect if there is no spare file.
+  void remove_spare_file();
 
  private:
   Task<Result<SegmentFile>> create_file();
