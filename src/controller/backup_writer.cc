@@ -7,6 +7,7 @@
 #include "controller/manifest_repair.h"
 #include "integrity/finding_log.h"
 #include "metadata/history_guard.h"
+#include "metadata/lost_disks.h"
 #include "metadata/store_identity.h"
 #include "runtime/concurrency.h"
 
@@ -95,6 +96,7 @@ Task<Status> BackupWriter::store_cluster() {
   for (const auto& [name, server] : context_.catalog.get_servers()) {
     backup.servers.push_back(server.record);
   }
+  CO_RETURN_IF_ERROR(co_await save_lost_disks(store, context_.object_store));
   CO_RETURN_IF_ERROR(
       co_await store_cluster_backup(context_.object_store, backup, std::move(previous)));
   // The object then existed before any rollback of etcd, so each later check finds it.

@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "metadata/backup.h"
+#include "metadata/lost_disks.h"
 #include "metadata/record_file.h"
 #include "metadata/recovery_records.h"
 #include "metadata/store_identity.h"
@@ -101,7 +102,6 @@ Task<Status> check_name_is_free(MetadataStore& store, NodeRecord previous, NodeR
 // The server record knows only the current disk of a name. So the registration that replaces a
 // lost disk records it, and that disk can then not displace its replacement.
 Task<Status> exclude_lost_disks(MetadataStore& store, NodeRecord node, Transaction& transaction) {
-  constexpr const char* kLostDiskPrefix = "pagestore/lost-disks/";
   CO_ASSIGN_OR_RETURN(const auto marker, co_await store.get(kLostDiskPrefix + node.disk_uuid));
   if (marker) {
     co_return make_error(ErrorCode::kInvalidArgument,

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/log.h"
+#include "metadata/lost_disks.h"
 #include "metadata/store_identity.h"
 #include "recovery/backup_sources.h"
 #include "recovery/backup_validation.h"
@@ -69,6 +70,35 @@ Task<Result<bool>> check_target(MetadataStore& store, const ClusterBackup& backu
                        "etcd is at term={} transaction_count={}, and has every change that the "
                        "backup has; if nodes refuse it nevertheless, add --force",
                        position->term, position->transaction_count);
+}
+
+// Returns false if the unfinished recovery began with another object store, and must begin again.
+Task<Result<bool>> check_recovery_store(MetadataStore& store, ObjectStore& object_store,
+                                        const RecoveryOptions& options) {
+  CO_ASSIGN_OR_RETURN(const auto identity,
+                      co_await load_record<StoreIdentityRecord>(store, kStoreIdentityKey));
+  if (identity.revision == 0) co_return true;
+  const Status status = co_await check_store_identity(object_store, identity.record.object_name);
+  if (status) co_return true;
+  if (status.error().code != ErrorCode::kInvalidArgument) co_return Failure(status.error());
+  CO_ASSIGN_OR_RETURN(const Snapshot nodes, co_await store.list(kNodePrefix));
+  if (nodes.entries.empty() || options.replaces_current_etcd) co_return false;
+  co_return make_error(ErrorCode::kConflict,
+                       "node_count={} have joined a recovery from another object store; check "
+                       "--object-store, or add --force to begin again with this one",
+                       nodes.entries.size());
+}
+
+// A disk that registers during a recovery finds no server record that names its lost predecessor.
+Writes mark_replaced_disks(const ClusterBackup& backup, const ServerTable& servers) {
+  Writes writes;
+  for (const ServerRecord& saved : backup.servers) {
+    if (saved.is_lost && servers.at(saved.node.name).node.disk_uuid != saved.node.disk_uuid &&
+        !saved.node.disk_uuid.empty()) {
+      writes.push_back({kLostDiskPrefix + saved.node.disk_uuid, saved.node.name});
+    }
+  }
+  return writes;
 }
 
 // Of databases with one name, the newest keeps it. The others were probably deleted or abandoned,
@@ -139,6 +169,8 @@ Task<Result<ClusterInventory>> collect_sources(Runtime& runtime, MetadataStore& 
     // No former controller deletes after this. Normally a node has done it.
     CO_RETURN_IF_ERROR(co_await advance_backup_generation(object_store, term.record));
     CO_RETURN_IF_ERROR(co_await check_cluster_backup(store, object_store));
+    CO_RETURN_IF_ERROR(
+        co_await commit_writes(store, mark_replaced_disks(backup, inventory.servers)));
     CO_RETURN_IF_ERROR(co_await add_backups(runtime, object_store, inventory));
     const Status status = is_rebuilt(backup) ? check_logs_are_found(inventory, options) : Status();
     if (status) co_return inventory;
@@ -197,7 +229,10 @@ Task<Status> begin_recovery(Runtime& runtime, MetadataStore& store, ObjectStore&
         "{}, so etcd cannot be compared with it; check --object-store, or add --force",
         damage->message);
   }
-  CO_ASSIGN_OR_RETURN(const bool is_running, co_await check_target(store, backup, options));
+  CO_ASSIGN_OR_RETURN(bool is_running, co_await check_target(store, backup, options));
+  if (is_running) {
+    CO_ASSIGN_OR_RETURN(is_running, co_await check_recovery_store(store, object_store, options));
+  }
   if (damage) {
     log_warning("cluster_backup_rebuilt",
                 {{"error", *damage}, {"lost", "the draining and lost flags of servers"}});
@@ -209,9 +244,11 @@ Task<Status> begin_recovery(Runtime& runtime, MetadataStore& store, ObjectStore&
       .term = base, .last_database_id = base, .term_id = runtime.get_random() | 1};
   CO_ASSIGN_OR_RETURN(const StoreIdentityRecord store_identity,
                       co_await write_store_identity(runtime, object_store, backup.cluster_uuid));
+  CO_ASSIGN_OR_RETURN(Writes lost_disks, co_await load_lost_disks(object_store));
   // Running nodes stop, and no former node registers, from here until the last transaction.
   CO_RETURN_IF_ERROR(co_await store.commit({{is_unchanged}, {{kTermKey}, {kClusterKey}}}));
   CO_RETURN_IF_ERROR(co_await erase_keys(store, kRootPrefix, {{kClusterKey, 0}}));
+  CO_RETURN_IF_ERROR(co_await commit_writes(store, std::move(lost_disks), {{kClusterKey, 0}}));
   CO_RETURN_IF_ERROR(co_await store.commit(
       {.conditions = {{kClusterKey, 0}},
        .writes = {{kClusterKey, encode_record(ClusterRecord{backup.cluster_uuid})},

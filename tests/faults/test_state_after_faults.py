@@ -13,7 +13,6 @@ from tests.support.open_bugs import check_promise, open_bug, wait_for_promise
 from tests.support.wal_generator import WalGenerator
 
 
-@open_bug("bug-lost-disk-displaces-replacement", is_race=True)
 def test_replaced_lost_disk_is_refused_after_a_recovery(start_cluster):
     cluster = start_cluster(*SIZE_OPTIONS)
     create_loaded_database(cluster, "db")
