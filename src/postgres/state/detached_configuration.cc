@@ -1,5 +1,7 @@
 #include "postgres/state/detached_configuration.h"
 
+#include <absl/strings/str_split.h>
+
 #include <set>
 
 #include "base/log.h"
@@ -22,6 +24,26 @@ bool is_external_location(const ConfigurationLine& line) {
          line.name == "ident_file" || line.name == "external_pid_file";
 }
 
+// Returns the value that replaces that of line, if line names a socket directory that may be within
+// the source's data directory. The default is no substitute, since the user may be unable to write
+// it.
+std::optional<std::string> replace_socket_directories(const ConfigurationLine& line) {
+  if (line.name != "unix_socket_directories") return std::nullopt;
+  std::string shared_directories;
+  bool has_external_directory = false;
+  for (const auto& element :
+       absl::StrSplit(line.value, absl::ByAnyChar(", \t\""), absl::SkipEmpty())) {
+    const fs::path path = (fs::path(std::string(element)) / "").parent_path();
+    if (path == "/tmp" || path == "/run/postgresql" || path == "/var/run/postgresql") {
+      shared_directories += path.string() + ",";
+    } else {
+      has_external_directory |= leaves_directory(path);
+    }
+  }
+  if (!has_external_directory) return std::nullopt;
+  return shared_directories + ".";
+}
+
 struct Traversal {
   const DataDirectoryWriter& writer;
   std::set<fs::path> visited_paths;
@@ -36,7 +58,9 @@ Status detach_file(Traversal& traversal, const fs::path& path, int depth) {
   std::string result;
   for (const ConfigurationLine& line : parse_configuration_lines(to_text(content))) {
     ASSIGN_OR_RETURN(const auto included_paths, list_included_files(root, path, line));
-    if (!included_paths || is_external_location(line)) {
+    const std::optional<std::string> new_value = replace_socket_directories(line);
+    if (new_value) result += fmt::format("{} = '{}'\n", line.name, *new_value);
+    if (!included_paths || new_value || is_external_location(line)) {
       log_warning("setting_disabled",
                   {{"file", path.string()}, {"name", line.name}, {"value", line.value}});
       result += kDisabledPrefix;
