@@ -1,22 +1,20 @@
-# A flipped bit in an overlay's bitmap gives a wrong page
+# A flipped bit in an overlay's bitmap gave a wrong page
 
-Found by reading the code, and then reproduced, both by models. Open.
+**Found by** reading the format.
 
-## How it shows
+**Symptom.** A cleared bit reverted a synced write to the store's page. A set bit made an unfetched page read as zeros.
 
-One bit of the file `bitmap` is flipped between two mounts. If it was set, the mount returns the store's page instead of a
-synced local write. If it was clear, the mount returns the local file's hole instead of the page. Neither gives an error.
-Without the flip, both pages are right.
+**Cause.** `bitmap` had no checksum.
 
-## Cause
+**Fix.** In version 2 of the overlay, each byte of the bitmap is an aligned cell of 4 bytes with a checksum of the byte and
+its offset. A torn write of whole sectors leaves every cell valid, so the order of syncs is unchanged. One checksum for a
+segment would need two copies, and one for a sector a read before each write, since segments share sectors. Zeros are
+invalid, so the creation writes all cells. A relation file with a damaged cell fails with `EIO`: nothing else records which
+blocks were written.
 
-The bitmap has no checksum, and alone decides whether a block is local.
+Overlays of version 1 keep their format, and have no protection. A conversion would need free space before a mount.
 
-## Fix
+**Test.** `tests/mount/test_damaged_bitmap.py`.
 
-None was attempted. Bits are only ever set, so a torn write leaves a valid bitmap. A checksum has to keep that property, for
-example with one for each sector, and needs a new version of the overlay's format.
-
-## Tests
-
-`tests/mount/test_damaged_bitmap.py` is expected to fail, for both directions.
+**Cost.** The bitmap has 64 KiB instead of 16 KiB for each GiB of relations, and is no longer sparse. The time was not
+measured.

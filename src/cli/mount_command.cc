@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "cli/blocking_page_reader.h"
 #include "cli/database_command.h"
+#include "cli/overlay_origin.h"
 #include "cli/restore_content.h"
 #include "cli/restore_target.h"
 #include "cli/stop_signal.h"
@@ -80,8 +81,11 @@ class MountCommand : public DatabaseCommand {
     if (stored_description_) {
       RETURN_IF_ERROR(check_same_target(*stored_description_));
       ASSIGN_OR_RETURN(const bool is_complete, directory_->is_complete());
-      if (is_complete || is_local_only_)
+      if (is_complete || is_local_only_) {
+        RETURN_IF_ERROR(check_overlay_origin(options, *stored_description_, get_database_name(),
+                                             is_local_only_));
         return serve_local_pages(options, *directory_, *stored_description_);
+      }
     } else if (is_local_only_) {
       return make_error(ErrorCode::kNotFound,
                         "--local-only needs an existing overlay, but overlay_directory={} has none",
@@ -107,7 +111,8 @@ class MountCommand : public DatabaseCommand {
       description = {.database = get_identity(database, content),
                      .target_option = target_.format_option(),
                      .lsn = point.lsn,
-                     .timeline = point.new_timeline};
+                     .timeline = point.new_timeline,
+                     .database_name = get_database_name()};
       CO_RETURN_IF_ERROR(co_await create_overlay(reader, directory, content, point, *description));
     } else if (description->database != get_identity(database, content)) {
       co_return make_error(ErrorCode::kConflict,

@@ -6,30 +6,28 @@
 
 namespace pagestore::mount {
 
+// Returns a cell of 4 bytes for each byte of bitmap: that byte, and a checksum of it and its
+// offset. No cell spans two sectors.
+[[nodiscard]] Bytes encode_bitmap_cells(uint64_t offset, ByteSpan bitmap);
+
 // Stores the bitmaps of all inherited segments. Bits are only ever set, so a torn write leaves a
 // valid bitmap. Thread-safe.
 class BitmapFile {
  public:
-  // The content of file must be durable.
-  explicit BitmapFile(std::shared_ptr<LocalFile> file) : file_(std::move(file)) {}
+  // The content of file must be durable. It consists of cells if has_checksums is true.
+  explicit BitmapFile(std::shared_ptr<LocalFile> file, bool has_checksums = false)
+      : file_(std::move(file)), has_checksums_(has_checksums) {}
 
-  [[nodiscard]] std::error_code load_bitmap(uint64_t offset, MutableByteSpan bitmap) {
-    const SystemResult<size_t> size = file_->read_at(offset, bitmap);
-    if (!size) return size.error();
-    return *size == bitmap.size() ? std::error_code() : make_error_code(std::errc::io_error);
-  }
+  // EIO if the stored bitmap is truncated or fails a checksum.
+  [[nodiscard]] std::error_code load_bitmap(uint64_t offset, MutableByteSpan bitmap);
 
   // Returns when bitmap is durable. After a failed sync every call fails, because the kernel may
   // have discarded the write, and reports that only once.
-  [[nodiscard]] std::error_code store_bitmap(uint64_t offset, ByteSpan bitmap) {
-    const std::lock_guard lock(mutex_);
-    if (error_) return error_;
-    if (const auto error = file_->write_at(offset, bitmap)) return error;
-    return error_ = file_->sync_data();
-  }
+  [[nodiscard]] std::error_code store_bitmap(uint64_t offset, ByteSpan bitmap);
 
  private:
   const std::shared_ptr<LocalFile> file_;
+  const bool has_checksums_;
   std::mutex mutex_;
   std::error_code error_;
 };

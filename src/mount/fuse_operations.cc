@@ -150,9 +150,9 @@ int open_directory(const char* path, fuse_file_info* info) {
       get_state().overlay.find_external_entry(get_relative_path(path));
   if (!get_relative_path(path).empty()) return 0;
   // The kernel does not pass syncfs(2) on. PostgreSQL and `sync -f` open the root just before it.
-  const int reply = make_reply(::syncfs(get_descriptor(info)));
-  if (reply != 0) close_handle(path, info);
-  return reply;
+  if (get_state().overlay.sync_file_system()) return 0;
+  close_handle(path, info);
+  return -EIO;
 }
 
 // The kernel takes a short reply for the end of the file. libfuse sends one if it splices from a

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/log.h"
 #include "postgres/control_file.h"
 
 namespace pagestore::mount {
@@ -19,11 +20,11 @@ bool is_missing_file(std::error_code error) {
 }  // namespace
 
 Overlay::Overlay(OverlayDirectory directory, PageSource source,
-                 std::shared_ptr<LocalFile> bitmap_file)
+                 std::shared_ptr<LocalFile> bitmap_file, bool has_bitmap_checksums)
     : directory_(std::move(directory)),
       data_path_(directory_.get_data_path()),
       source_(std::move(source)),
-      bitmap_file_(std::move(bitmap_file)) {}
+      bitmap_file_(std::move(bitmap_file), has_bitmap_checksums) {}
 
 Result<std::unique_ptr<Overlay>> Overlay::open(OverlayDirectory directory,
                                                const OverlayDescription& description,
@@ -35,7 +36,8 @@ Result<std::unique_ptr<Overlay>> Overlay::open(OverlayDirectory directory,
   // A write to a local page must not need space for its bit. A full disk still mounts.
   std::ignore = ::posix_fallocate((*bitmap_file)->get_descriptor(), 0,
                                   static_cast<off_t>((*bitmap_file)->get_size().value_or(0)));
-  std::unique_ptr<Overlay> overlay(new Overlay(directory, std::move(source), *bitmap_file));
+  std::unique_ptr<Overlay> overlay(
+      new Overlay(directory, std::move(source), *bitmap_file, description.has_bitmap_checksums));
   ASSIGN_OR_RETURN(overlay->is_complete_, directory.is_complete());
   if (overlay->is_complete_) return overlay;
   for (const SegmentOrigin& origin : description.list_segments()) {
@@ -156,7 +158,7 @@ Status Overlay::copy_remaining_pages(const std::stop_token& stop_token) {
     }
   }
   RETURN_IF_ERROR(status);
-  RETURN_IF_ERROR(directory_.sync_file_system());  // Makes the removals durable.
+  RETURN_IF_ERROR(sync_file_system());  // Makes the removals durable.
   const fs::path control_path = fs::path(data_path_) / kControlFilePath;
   const auto error =
       check_system_call(::link(directory_.get_control_path().c_str(), control_path.c_str()));
@@ -166,8 +168,18 @@ Status Overlay::copy_remaining_pages(const std::stop_token& stop_token) {
   return {};
 }
 
+Status Overlay::sync_file_system() {
+  const std::lock_guard lock(sync_mutex_);
+  if (const Status status = directory_.sync_file_system(); !status) {
+    log_error("overlay_sync_failed", {{"error", status.error()},
+                                      {"effect", "the root directory fails until the next mount"}});
+    sync_status_ = status;
+  }
+  return sync_status_;
+}
+
 Status Overlay::sync_all_files() {
-  RETURN_IF_ERROR(directory_.sync_file_system());
+  RETURN_IF_ERROR(sync_file_system());
   for (auto& [path, entry] : entries_) {
     if (entry.is_independent || !entry.segment || !entry.segment->has_unsynced_bits()) continue;
     const SystemResult<OverlayFile> file = open_file(path, O_RDONLY);

@@ -38,6 +38,10 @@ class Overlay {
   Status copy_remaining_pages(const std::stop_token& stop_token);
   [[nodiscard]] bool is_complete() const { return is_complete_; }
 
+  // Syncs the local file system. After a failure every call fails, because the kernel reports a
+  // lost write only once.
+  Status sync_file_system();
+
   // Makes all writes durable. No other operation may be running.
   Status sync_all_files();
 
@@ -49,7 +53,8 @@ class Overlay {
     bool is_independent = false;                // All bits are set and durable.
   };
 
-  Overlay(OverlayDirectory directory, PageSource source, std::shared_ptr<LocalFile> bitmap_file);
+  Overlay(OverlayDirectory directory, PageSource source, std::shared_ptr<LocalFile> bitmap_file,
+          bool has_bitmap_checksums);
 
   [[nodiscard]] std::error_code release_path_if_removed(std::string_view path, Entry& entry);
   [[nodiscard]] std::error_code sync_parent_directories(std::string_view path) const;
@@ -61,6 +66,8 @@ class Overlay {
   BitmapFile bitmap_file_;
   std::map<std::string, Entry, std::less<>> entries_;  // By path. The keys never change.
   std::atomic<bool> is_complete_ = false;
+  std::mutex sync_mutex_;
+  Status sync_status_;  // Guarded by sync_mutex_.
 };
 
 }  // namespace pagestore::mount

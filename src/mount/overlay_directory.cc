@@ -12,7 +12,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Format kDescriptionFormat{"PSOV", 1};
+constexpr Format kDescriptionFormat{"PSOV", 2};
 constexpr std::string_view kDescriptionName = "description";
 // Is created before anything else, and becomes the description by a rename.
 constexpr std::string_view kCreationMarkerName = "pagestore-overlay.incomplete";
@@ -22,6 +22,14 @@ Status write_new_file(const fs::path& path, ByteSpan content, uint64_t size) {
                    BlockingFile::open(path, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW));
   RETURN_IF_ERROR(file.write_at(0, content));
   return file.set_size(size);
+}
+
+Result<OverlayDescription> decode_description(const Buffer& stored) {
+  const Result<Buffer> content = remove_envelope({kDescriptionFormat.magic, 1}, stored);
+  if (!content) return decode_versioned<OverlayDescription>(kDescriptionFormat, stored);
+  // A zero byte encodes the empty value of each of the 2 fields that version 1 lacks.
+  const std::string extended = std::string(to_text(*content)).append(2, '\0');
+  return decode<OverlayDescription>(Buffer::copy_from(to_bytes(extended)));
 }
 
 }  // namespace
@@ -62,7 +70,7 @@ Result<std::optional<OverlayDescription>> OverlayDirectory::read_description() c
   Result<Bytes> stored = read_whole_file(path);
   if (!stored && stored.error().code == ErrorCode::kNotFound) return std::nullopt;
   if (!stored) return Failure(stored.error());
-  auto description = decode_versioned<OverlayDescription>(kDescriptionFormat, std::move(*stored));
+  auto description = decode_description(std::move(*stored));
   if (description) return std::move(*description);
   return make_error(description.error().code, "{}: {}", path.string(), description.error().message);
 }
@@ -91,7 +99,8 @@ Status OverlayDirectory::finish_creation(const OverlayDescription& description,
                                          ByteSpan control_file, const FileOwner& owner) const {
   uint64_t bitmap_size = 0;
   for (const auto& segment : description.list_segments()) bitmap_size += segment.get_bitmap_size();
-  RETURN_IF_ERROR(write_new_file(get_bitmap_path(), {}, bitmap_size));
+  const Bytes cells = encode_bitmap_cells(0, std::vector<uint8_t>(bitmap_size));
+  RETURN_IF_ERROR(write_new_file(get_bitmap_path(), cells, cells.size()));
   RETURN_IF_ERROR(write_new_file(get_control_path(), control_file, control_file.size()));
   const Buffer stored = encode_versioned(kDescriptionFormat, description);
   RETURN_IF_ERROR(write_new_file(path_ / kCreationMarkerName, stored, stored.size()));

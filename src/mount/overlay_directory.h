@@ -32,6 +32,8 @@ struct OverlayDescription {
   Lsn lsn;
   uint32_t timeline = 0;
   std::vector<InheritedFork> forks;
+  std::string database_name;         // Empty in version 1.
+  bool has_bitmap_checksums = true;  // False in version 1.
 };
 
 class OverlayDirectory {

@@ -1,0 +1,68 @@
+#include "cli/overlay_origin.h"
+
+#include "runtime/concurrency.h"
+
+namespace pagestore {
+namespace {
+
+constexpr Duration kIdentityTimeout = 5s;
+
+// run returns kConflict if the cluster's database of that name has another identity.
+class IdentityCheck : public ClientCommand {
+ public:
+  IdentityCheck(std::string name, mount::DatabaseIdentity expected)
+      : name_(std::move(name)), expected_(expected) {}
+
+  void declare_arguments(ArgumentList& /*arguments*/) override {}
+
+ private:
+  Task<Status> run_with_client(ClientContext& context) override {
+    const Promise<Status> outcome(context.runtime);
+    Timer timer(context.runtime);
+    timer.start(kIdentityTimeout, [outcome] {
+      outcome.set_value(make_error(ErrorCode::kTimeout, "the cluster does not answer"));
+    });
+    TaskGroup comparison;
+    comparison.spawn(forward_result(compare_identity(context.client), outcome));
+    co_return co_await outcome.get_future();
+  }
+
+  Task<Status> compare_identity(Client& client) const {
+    CO_ASSIGN_OR_RETURN(const auto database, co_await client.open_database(name_));
+    if (static_cast<uint64_t>(database->get_route().database_id) == expected_.database_id) {
+      CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database->get_log_status());
+      if (status.cursor.system_identifier == expected_.system_identifier) co_return {};
+      if (status.cursor.system_identifier == 0)
+        co_return make_error(ErrorCode::kUnavailable, "the log has no system identifier");
+    }
+    co_return make_error(ErrorCode::kConflict,
+                         "the overlay was created from another database than '{}'", name_);
+  }
+
+  std::string name_;
+  mount::DatabaseIdentity expected_;
+};
+
+}  // namespace
+
+Status check_overlay_origin(const GlobalOptions& options,
+                            const mount::OverlayDescription& description,
+                            const std::string& database_name, bool is_local_only) {
+  const std::string& stored_name = description.database_name;
+  if (!is_local_only) {
+    Status status = IdentityCheck(database_name, description.database).run(options);
+    if (status || status.error().code == ErrorCode::kConflict) return status;
+    if (stored_name.empty()) {
+      return make_error(status.error().code,
+                        "cannot verify that the overlay, which stores no name, is of '{}': {}; add "
+                        "--local-only to mount it nevertheless",
+                        database_name, status.error().message);
+    }
+  }
+  if (stored_name.empty() || stored_name == database_name) return {};
+  return make_error(ErrorCode::kConflict,
+                    "the overlay was created from '{}', another database than '{}'", stored_name,
+                    database_name);
+}
+
+}  // namespace pagestore
