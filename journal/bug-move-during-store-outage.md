@@ -22,5 +22,6 @@ Without `warm_up_timeout`, a shard that is slow to copy could never move.
 ## Tests and cost
 
 `test_move_keeps_the_replica_with_cached_layers` in `tests/faults/test_store_outages.py`. A move waits for the store, and is abandoned
-after `--catch-up-timeout`. A prefetch that takes over 20 s and has not failed yet still loses its source, so an outage that begins
+after `--catch-up-timeout`, or when both servers are degraded and a third is not. `shard migrate` stops waiting with an error
+that names the target. A prefetch that takes over 20 s and has not failed yet still loses its source, so an outage that begins
 then finds an incomplete cache.

@@ -137,6 +137,17 @@ Task<Result<DatabaseRoute>> ShardMigrator::migrate_until(MigrateShardRequest req
                            request.shard_id, request.source_node_name);
     }
   } while (co_await context_.writer.wait_for_change(deadline));
+  // Unlike kTimeout, this does not extend the client's wait.
+  CO_ASSIGN_OR_RETURN(const ShardRecord* shard, find_shard(request.database_id, request.shard_id));
+  for (const WorkerId& replica : shard->replicas) {
+    if (replica.node_name != request.source_node_name &&
+        context_.monitor.is_degraded(replica.node_name)) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "the migration of shard_id={} continues when {} can use etcd, the "
+                           "object store and its disk",
+                           request.shard_id, replica.node_name);
+    }
+  }
   co_return make_error(ErrorCode::kTimeout, "the migration of shard_id={} is still running",
                        request.shard_id);
 }
