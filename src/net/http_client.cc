@@ -1,6 +1,7 @@
 #include "net/http_client.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/strings/match.h>
 #include <curl/curl.h>
 
 #include <atomic>
@@ -134,6 +135,18 @@ Status check_url_has_no_secret(std::string_view url) {
   return make_error(ErrorCode::kInvalidArgument,
                     "a URL must not contain a user or a password; S3 keys belong in "
                     "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+}
+
+Status check_http_url(const std::string& url) {
+  RETURN_IF_ERROR(check_url_has_no_secret(url));
+  if (!absl::StartsWithIgnoreCase(url, "http://") && !absl::StartsWithIgnoreCase(url, "https://")) {
+    return make_error(ErrorCode::kInvalidArgument, "url={:?} needs the scheme http or https", url);
+  }
+  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parser(curl_url(), curl_url_cleanup);
+  const CURLUcode code = curl_url_set(parser.get(), CURLUPART_URL, url.c_str(), 0);
+  if (code == CURLUE_OK) return {};
+  return make_error(ErrorCode::kInvalidArgument, "url={:?} is invalid: {}", url,
+                    curl_url_strerror(code));
 }
 
 std::string percent_encode(std::string_view text) {

@@ -63,6 +63,8 @@ class HttpClient {
 
 // Refuses a URL with a user or a password, which logs and process arguments would show.
 Status check_url_has_no_secret(std::string_view url);
+// Also requires the scheme http or https, and a valid host and port. Resolves no name.
+Status check_http_url(const std::string& url);
 
 // Encodes every byte other than A-Z, a-z, 0-9, '-', '.', '_' and '~'.
 [[nodiscard]] std::string percent_encode(std::string_view text);

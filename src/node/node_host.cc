@@ -1,11 +1,13 @@
 #include "node/node_host.h"
 
+#include <boost/asio/ip/address.hpp>
 #include <charconv>
 
 #include "base/log.h"
 #include "base/machine.h"
 #include "metadata/etcd_store.h"
 #include "metadata/node_registration.h"
+#include "net/http_client.h"
 #include "net/system_runtime.h"
 #include "net/thread_pool.h"
 #include "node/admin_server.h"
@@ -31,6 +33,23 @@ struct ListenPlan {
   }
 };
 
+Status check_advertised_host(const std::string& host) {
+  const bool has_brackets = host.starts_with('[') && host.ends_with(']');
+  boost::system::error_code parse_error;
+  const auto address = boost::asio::ip::make_address(
+      has_brackets ? host.substr(1, host.size() - 2) : host, parse_error);
+  if (!parse_error && address.is_unspecified()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "other nodes cannot connect to {}: give --advertise-host", host);
+  }
+  if (parse_error &&
+      (host.find_first_of(":/?#") != std::string::npos || !check_http_url("http://" + host))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the advertised host {:?} is not a host name or an IP address", host);
+  }
+  return {};
+}
+
 Result<ListenPlan> plan_listeners(const NodeOptions& options, uint32_t worker_count) {
   ASSIGN_OR_RETURN(const ListenAddress address, parse_listen_address(options.listen_address));
   ListenPlan plan{.host = address.host, .first_port = address.port};
@@ -40,11 +59,7 @@ Result<ListenPlan> plan_listeners(const NodeOptions& options, uint32_t worker_co
                       options.listen_address, 65535 - worker_count, worker_count);
   }
   plan.advertised_host = options.advertised_host.empty() ? plan.host : options.advertised_host;
-  if (plan.advertised_host == "0.0.0.0" || plan.advertised_host == "[::]") {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "other nodes cannot connect to {}: give --advertise-host",
-                      plan.advertised_host);
-  }
+  RETURN_IF_ERROR(check_advertised_host(plan.advertised_host));
   if (options.credentials != nullptr) {
     RETURN_IF_ERROR(options.credentials->check_certificate_host(plan.advertised_host));
   }
@@ -194,6 +209,10 @@ Status check_node_options(const NodeOptions& options) {
   RETURN_IF_ERROR(plan_listeners(options, worker_count));
   if (options.memory_mib) RETURN_IF_ERROR(check_memory_budget(options, worker_count));
   if (!options.zone.empty()) RETURN_IF_ERROR(validate_identifier("zone", options.zone));
+  for (const std::string& endpoint : options.etcd_endpoints) {
+    const bool has_scheme = endpoint.find("://") != std::string::npos;
+    RETURN_IF_ERROR(check_http_url(has_scheme ? endpoint : "https://" + endpoint));
+  }
   const std::string& location = options.object_store_location;
   return location.find("://") == std::string::npos ? Status() : check_s3_url(location);
 }

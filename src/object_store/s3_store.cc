@@ -413,6 +413,7 @@ Result<S3Url> parse_s3_url(const std::string& location) {
                       "an object store URL must be http(s)://HOST[:PORT]/BUCKET[/PREFIX]: url={}",
                       location);
   }
+  RETURN_IF_ERROR(check_http_url(url.substr(0, bucket_index)));
   return S3Url{url.substr(0, bucket_end_index), url.substr(bucket_end_index + 1)};
 }
 
