@@ -11,6 +11,13 @@ class ByteStream {
   virtual ~ByteStream() = default;
 
   [[nodiscard]] virtual bool has_received_within(Duration duration) = 0;
+  // Returns the whole size of the frame that has arrived in part, or 0.
+  [[nodiscard]] virtual size_t get_incomplete_frame_bytes() const = 0;
 };
+
+class RpcChannel;
+
+// Returns nullptr if channel is closed or simulated.
+[[nodiscard]] ByteStream* find_byte_stream(const RpcChannel& channel);
 
 }  // namespace pagestore

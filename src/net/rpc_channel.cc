@@ -17,6 +17,11 @@ Frame make_frame(uint16_t type, SplitBuffer payload) {
 
 }  // namespace
 
+ByteStream* find_byte_stream(const RpcChannel& channel) {
+  return dynamic_cast<ByteStream*>(
+      dynamic_cast<const ConnectionChannel&>(channel).get_connection());
+}
+
 ConnectionChannel::ConnectionChannel(Scheduler& scheduler, Owner& owner, uint64_t id,
                                      Address peer_address, bool is_shared)
     : scheduler_(scheduler),
@@ -117,7 +122,7 @@ void ConnectionChannel::expire_call(uint64_t request_id) {
                            peer_address_, call.type, call.timeout / 1ms));
   if (is_shared_ && call.timeout >= kMinSilenceDuration &&
       call.received_frame_count == received_frame_count_) {
-    auto* const stream = dynamic_cast<ByteStream*>(connection_.get());
+    ByteStream* const stream = find_byte_stream(*this);
     if (stream != nullptr && stream->has_received_within(call.timeout)) return;
     close_with_reason("a call timed out on a silent connection");
   }

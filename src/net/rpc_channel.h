@@ -40,6 +40,8 @@ class ConnectionChannel final : public RpcChannel,
   }
   [[nodiscard]] const Address& get_peer_address() const { return peer_address_; }
   [[nodiscard]] bool is_shared() const { return is_shared_; }
+  // Returns nullptr if the channel is closed.
+  [[nodiscard]] Connection* get_connection() const { return connection_.get(); }
 
   [[nodiscard]] uint64_t get_id() const override { return id_; }
   [[nodiscard]] bool is_closed() const override { return connection_ == nullptr; }

@@ -16,6 +16,9 @@ class FrameAssembler {
   // Returns the frame after its last part, nullopt before it, or kCorruption.
   Result<std::optional<StreamFrame>> add_part(const RpcChannel& channel,
                                               const StreamFramePart& part);
+  [[nodiscard]] bool has_partial_frame(const RpcChannel& channel) const {
+    return partial_frames_.contains(channel.get_id());
+  }
   void remove_channel(const RpcChannel& channel) { partial_frames_.erase(channel.get_id()); }
 
  private:

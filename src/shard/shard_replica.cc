@@ -14,6 +14,8 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kSubscribeTimeout = 2s;
+// For a reply that is queued behind a large frame. SourceSelector ends the wait if that stalls.
+constexpr Duration kQueuedSubscribeTimeout = 60s;
 constexpr Duration kPrimaryFlushTimeout = 3s;
 constexpr Duration kPollInterval = 5ms;
 constexpr Duration kMaxEvidenceWait = 1s;
@@ -321,11 +323,18 @@ Task<> ShardReplica::subscribe() {
 }
 
 Task<> ShardReplica::request_stream(SubscribeRequest request) {
-  Result<SubscribeRequest::Response> response = co_await channel_->call(request, kSubscribeTimeout);
+  const auto is_reply_queued = [this] {
+    return context_.channels.is_transferring_frame(source_address_);
+  };
+  Result<SubscribeRequest::Response> response = co_await channel_->call(
+      request, is_reply_queued() ? kQueuedSubscribeTimeout : kSubscribeTimeout);
   if (!response) {
     log_debug("subscription_failed", {{"database_id", database_->get_id()},
                                       {"shard_id", shard_id_},
                                       {"error", response.error()}});
+    if (response.error().code == ErrorCode::kTimeout && is_reply_queued()) {
+      co_return close_stream(/*is_temporary=*/true);
+    }
     sources_.record_failure(source_address_);
     co_return close_stream(/*is_temporary=*/false);
   }

@@ -295,7 +295,8 @@ class DefaultShardWorker : public ShardWorker {
   }
 
   void on_frame_part(const StreamFramePart& part, const RpcChannelPtr& channel) {
-    const Result<std::optional<StreamFrame>> frame = frame_assembler_.add_part(*channel, part);
+    const Result<std::optional<StreamFrame>> frame =
+        channels_.get_frame_assembler().add_part(*channel, part);
     if (!frame) {
       log_error("stream_frame_malformed", {{"error", frame.error()}});
       channel->close();
@@ -317,7 +318,7 @@ class DefaultShardWorker : public ShardWorker {
 
   void on_channel_closed(const Address& address, const RpcChannel& channel) {
     idle_shards_.on_channel_closed(address);
-    frame_assembler_.remove_channel(channel);
+    channels_.get_frame_assembler().remove_channel(channel);
     const Error cause{ErrorCode::kUnavailable, "the channel is closed"};
     for (const auto& [key, replica] : replicas_.get_open_replicas())
       replica->on_stream_end(channel, cause);
@@ -326,7 +327,6 @@ class DefaultShardWorker : public ShardWorker {
   const WorkerContext& context_;
   ReplicaPeers peers_{context_};
   const std::unique_ptr<StorageEngine> engine_;
-  FrameAssembler frame_assembler_;
   StreamChannels channels_;
   IngestMeter ingest_meter_;
   const ReplicaContext replica_context_;

@@ -185,7 +185,9 @@ Task<> SourceSelector::wait_for_better_source(Address address) {
     if (was_live || state.is_live || state.index != previous_index) {
       progress_time = scheduler_.get_time();
       if (state.index != previous_index) catch_up_timeout_ = kMinCatchUpTimeout;
-    } else if (scheduler_.get_time() >= progress_time + catch_up_timeout_) {
+    } else if (scheduler_.get_time() >= progress_time + catch_up_timeout_ &&
+               !channels_.is_transferring_frame(address)) {
+      // A transfer only defers the timeout, because the frame may belong to another stream.
       catch_up_timeout_ *= 2;
       // Outlasts the attempt at the next source, so that the third one is also tried.
       avoid_address(address, 2 * catch_up_timeout_);

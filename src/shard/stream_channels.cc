@@ -1,5 +1,7 @@
 #include "shard/stream_channels.h"
 
+#include "net/byte_stream.h"
+
 namespace pagestore {
 namespace {
 
@@ -9,6 +11,9 @@ constexpr Duration kReportDuration = 5min;
 // Thousands of waiting streams would otherwise saturate the log servers for which they wait.
 constexpr Duration kProbeTokenInterval = 4ms;
 constexpr int kMaxProbeTokenCount = 128;
+constexpr size_t kMinLargeFrameBytes = kMiB;
+constexpr Duration kMaxReceiveGap =
+    1s;  // Within a frame; above TCP's usual retransmission timeout.
 
 }  // namespace
 
@@ -28,9 +33,20 @@ bool StreamChannels::take_probe_token() {
   return true;
 }
 
+bool StreamChannels::is_transferring_frame(const Address& address) const {
+  const auto entry = channels_.find(address);
+  if (entry == channels_.end()) return false;
+  ByteStream* const stream = find_byte_stream(*entry->second);
+  return stream != nullptr &&
+         (frame_assembler_.has_partial_frame(*entry->second) ||
+          stream->get_incomplete_frame_bytes() >= kMinLargeFrameBytes) &&
+         stream->has_received_within(kMaxReceiveGap);
+}
+
 bool StreamChannels::is_unreachable(const Address& address, Duration min_duration) {
   const PeerMonitor::Outage* outage = monitor_.find_outage(address);
-  return outage != nullptr && runtime_.get_time() - outage->start_time >= min_duration;
+  return outage != nullptr && runtime_.get_time() - outage->start_time >= min_duration &&
+         !is_transferring_frame(address);
 }
 
 std::vector<Address> StreamChannels::list_unreachable_addresses(Duration min_duration) {

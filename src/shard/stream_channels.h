@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "client/peer_monitor.h"
+#include "router/frame_transfer.h"
 
 namespace pagestore {
 
@@ -19,8 +20,11 @@ class StreamChannels {
         monitor_(runtime, endpoint) {}
 
   [[nodiscard]] RpcChannelPtr get_channel(const Address& address);
+  [[nodiscard]] FrameAssembler& get_frame_assembler() { return frame_assembler_; }
   // Probes address now instead of at the next interval.
   void check_silence(const Address& address) { monitor_.check_silence(address); }
+  // Returns true while a large frame from address keeps arriving.
+  [[nodiscard]] bool is_transferring_frame(const Address& address) const;
   // Returns true if address has been silent or has refused connections for min_duration or longer.
   [[nodiscard]] bool is_unreachable(const Address& address, Duration min_duration);
   // Returns the recently used addresses for which is_unreachable holds.
@@ -37,6 +41,7 @@ class StreamChannels {
   CloseHandler on_close_;
   absl::btree_map<Address, RpcChannelPtr> channels_;
   absl::btree_map<Address, TimePoint> close_times_;  // Of the addresses without a channel.
+  FrameAssembler frame_assembler_;
   PeerMonitor monitor_;
   TimePoint probe_token_time_ = TimePoint::min();  // When the token bucket is full again.
   TaskGroup tasks_;
