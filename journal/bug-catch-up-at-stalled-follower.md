@@ -25,4 +25,4 @@ one, were discarded because they also passed without the fix; the reason is unkn
 
 ## Cost
 
-A step of a catch-up that takes more than 3 s is repeated at another replica.
+A step of a catch-up that takes more than 3 s is repeated at another replica, unless [its frame is still arriving](bug-catch-up-abandons-large-entry.md).
