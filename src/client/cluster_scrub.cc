@@ -14,16 +14,17 @@ constexpr int kPollAttemptCount = 3;
 constexpr int kMaxRepetitionCount = 8;
 constexpr size_t kMaxConcurrentRouteCount = 64;
 
-// The worker that scrubs the stored objects of each shard. ShardId::kNone stands for the log.
+// The worker that scrubs the stored objects of each shard. ShardId::kNone stands for the log,
+// which has an entry even without a leader.
 using ScrubOwners = std::map<std::pair<DatabaseId, ShardId>, WorkerLocation>;
 
 Task<Status> add_owners(Client& client, GetRouteRequest request, ScrubOwners& owners) {
   const Result<DatabaseRoute> route = co_await client.call_controller(std::move(request));
   if (!route && route.error().code == ErrorCode::kNotFound) co_return {};
   if (!route) co_return Failure(route.error());
-  if (const LogMember* leader = route->find_log_leader()) {
-    owners[{route->database_id, ShardId::kNone}] = leader->location;
-  }
+  const LogMember* leader = route->find_log_leader();
+  owners[{route->database_id, ShardId::kNone}] =
+      leader != nullptr ? leader->location : WorkerLocation{};
   for (const ShardPlacement& shard : route->shards) {
     if (!shard.replicas.empty()) owners[{route->database_id, shard.shard_id}] = shard.replicas[0];
   }
@@ -76,38 +77,70 @@ void merge_result(std::vector<WorkerScrubResult>& results, DatabaseId database_i
     if (!result->report->error.empty()) report->error = result->report->error;
     std::ranges::copy_if(result->report->findings, std::back_inserter(report->findings),
                          [&](const Finding& finding) {
-                           return finding.database_id != database_id &&
+                           return database_id != DatabaseId::kNone &&
+                                  finding.database_id != database_id &&
                                   finding.database_id != DatabaseId::kNone;
                          });
   }
   *result = std::move(repetition);
 }
 
+struct RepeatedPasses {
+  WorkerLocation worker;
+  std::set<DatabaseId> database_ids;
+};
+
 // A shard or log that has moved since `owners` was fetched can have been skipped by both workers.
-// Repeats the pass over its database on its new worker.
+// Returns the passes that the new workers must repeat.
+std::vector<RepeatedPasses> plan_repeated_passes(const ScrubOwners& owners,
+                                                 const ScrubOwners& new_owners) {
+  std::vector<RepeatedPasses> plan;
+  for (const auto& [id, worker] : new_owners) {
+    const auto owner = owners.find(id);
+    if (worker == WorkerLocation{} || (owner != owners.end() && owner->second == worker)) continue;
+    auto passes = std::ranges::find(plan, worker, &RepeatedPasses::worker);
+    if (passes == plan.end()) passes = plan.insert(passes, RepeatedPasses{worker, {}});
+    passes->database_ids.insert(id.first);
+    // Each pass of a log worker verifies its whole journal, so several logs share one pass.
+    if (id.second == ShardId::kNone && passes->database_ids.size() > 1) {
+      passes->database_ids = {DatabaseId::kNone};
+    }
+  }
+  return plan;
+}
+
+Task<Status> repeat_passes(Runtime& runtime, RpcEndpoint& endpoint, ScrubRequest request,
+                           RepeatedPasses passes, std::vector<WorkerScrubResult>& results) {
+  for (const DatabaseId database_id : passes.database_ids) {
+    request.database_id = database_id;
+    merge_result(results, database_id,
+                 co_await scrub_worker(runtime, endpoint, passes.worker, request, true));
+  }
+  co_return {};
+}
+
+// Repeats passes until no data of the databases in `owners` has moved during the last ones.
 Task<Status> scrub_moved_data(Runtime& runtime, RpcEndpoint& endpoint, Client& client,
                               ScrubRequest request, ScrubOwners owners,
                               std::vector<WorkerScrubResult>& results) {
   for (int repetition_count = 0;; ++repetition_count) {
     CO_ASSIGN_OR_RETURN(ScrubOwners new_owners,
                         co_await fetch_owners(runtime, client, request.database_id));
-    std::set<std::tuple<DatabaseId, std::string, uint32_t>> repeated_passes;
-    for (const auto& [id, worker] : new_owners) {
-      if (owners[id] == worker ||
-          !repeated_passes.emplace(id.first, worker.node_name, worker.worker_index).second) {
-        continue;
-      }
-      if (repetition_count == kMaxRepetitionCount) {
-        co_return make_error(ErrorCode::kUnavailable,
-                             "data of database_id={} is still moving after repetition_count={}",
-                             id.first, repetition_count);
-      }
-      ScrubRequest repetition = request;
-      repetition.database_id = id.first;
-      merge_result(results, id.first,
-                   co_await scrub_worker(runtime, endpoint, worker, repetition, true));
+    std::erase_if(new_owners, [&](const auto& entry) {
+      return !owners.contains({entry.first.first, ShardId::kNone});
+    });
+    const std::vector<RepeatedPasses> plan = plan_repeated_passes(owners, new_owners);
+    if (plan.empty()) co_return {};
+    if (repetition_count == kMaxRepetitionCount) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "data is still moving to server={} after repetition_count={}",
+                           plan.front().worker.node_name, repetition_count);
     }
-    if (repeated_passes.empty()) co_return {};
+    const auto repeat_on_worker = [&](size_t index) {
+      return repeat_passes(runtime, endpoint, request, plan[index], results);
+    };
+    CO_RETURN_IF_ERROR(
+        co_await run_concurrently(runtime, plan.size(), plan.size(), repeat_on_worker));
     owners = std::move(new_owners);
   }
 }
