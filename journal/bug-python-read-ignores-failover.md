@@ -15,7 +15,7 @@ retried, and a shard has one replica by default.
 ## Fix
 
 Before it raises that error, the client refreshes the route for up to 0.2 s, which keeps the call within 5 s, and repeats the
-read if the servers have changed. If that time or the call's deadline is too short, the next call refreshes first. Retrying
+read if the servers have changed. If that time or the call's deadline is too short, the next read refreshes first. Retrying
 every `TIMEOUT` would have made a read beyond the end of the log take 30 s.
 
 ## Tests

@@ -20,6 +20,8 @@ _MIN_REFRESH_INTERVAL_SECONDS = 1.0
 _STALE_ROUTE_CODES = frozenset({ErrorCode.TIMEOUT, ErrorCode.UNAUTHENTICATED})
 # Of the refresh before such a failure. Keeps a read that has waited for its LSN within 5 s.
 _FINAL_REFRESH_SECONDS = 0.2
+# The part of a call's remaining time that a refresh before its attempt may take.
+_PENDING_REFRESH_FRACTION = 0.5
 
 
 class RouteCache:
@@ -35,7 +37,9 @@ class RouteCache:
         self._seed_addresses = seed_addresses
         self.retry_seconds = retry_seconds
         self._refresh_time = time.monotonic()
-        # Set while a final refresh has run out of time, so that the next call repeats it.
+        # The error whose final refresh has run out of time, until a call repeats that refresh.
+        self._pending_refresh_code: ErrorCode | None = None
+        # Set after an incomplete repetition, so that the next one waits longer for a distant seed.
         self._pending_refresh_limits: AttemptLimits | None = None
 
     def update_map(self, shard_map: ShardMap | None) -> None:
@@ -83,19 +87,23 @@ class RouteCache:
     def _list_servers(self) -> list[object]:
         return [self.route.log, *(placement.replicas for placement in self.route.shards)]
 
-    def _find_replacement(self, limits: AttemptLimits) -> bool:
+    def _find_replacement(self, code: ErrorCode, limits: AttemptLimits) -> bool:
         """Refreshes the route briefly, and returns true if it then names other servers."""
         previous_servers = self._list_servers()
         deadline = min(limits.deadline, time.monotonic() + _FINAL_REFRESH_SECONDS)
         if not self.refresh_route(AttemptLimits(deadline)):
-            self._pending_refresh_limits = self._pending_refresh_limits or limits
+            self._pending_refresh_code = code
         return self._list_servers() != previous_servers
 
-    def _repeat_pending_refresh(self, deadline: float) -> None:
-        if self._pending_refresh_limits:
-            limits = dataclasses.replace(self._pending_refresh_limits, deadline=deadline)
-            is_last = self.refresh_route(limits) or limits.extend_silence() == limits
-            self._pending_refresh_limits = None if is_last else limits.extend_silence()
+    def _repeat_pending_refresh(self, call_limits: AttemptLimits) -> None:
+        """Runs once for each failure. A server that has been replaced causes another failure."""
+        self._pending_refresh_code = None
+        timeout_seconds = _PENDING_REFRESH_FRACTION * call_limits.get_remaining_seconds()
+        limits = dataclasses.replace(
+            self._pending_refresh_limits or call_limits, deadline=time.monotonic() + timeout_seconds
+        )
+        is_last = self.refresh_route(limits) or limits.extend_silence() == limits
+        self._pending_refresh_limits = None if is_last else limits.extend_silence()
 
     def call_with_refresh(
         self,
@@ -105,6 +113,7 @@ class RouteCache:
     ) -> T:
         """Retries attempt, with a refresh unless it has learned a newer map."""
         map_version = self.route.map.version
+        suspicious_codes = _STALE_ROUTE_CODES - retried_codes
 
         def refresh_unless_updated(limits: AttemptLimits) -> None:
             nonlocal map_version
@@ -113,13 +122,14 @@ class RouteCache:
             map_version = self.route.map.version
 
         def follow_replacements(limits: AttemptLimits) -> T:
-            self._repeat_pending_refresh(limits.deadline)
+            if self._pending_refresh_code in suspicious_codes:
+                self._repeat_pending_refresh(limits)
             while True:
                 try:
                     return attempt(limits)
                 except PagestoreError as error:
-                    is_suspicious = error.code in _STALE_ROUTE_CODES - retried_codes
-                    if not is_suspicious or not self._find_replacement(limits):
+                    is_suspicious = error.code in suspicious_codes
+                    if not is_suspicious or not self._find_replacement(error.code, limits):
                         raise
 
         timeout_seconds = self.retry_seconds if deadline is None else deadline - time.monotonic()
