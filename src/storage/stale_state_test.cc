@@ -25,6 +25,29 @@ class StaleStateTest : public StoreFixture {
     run_for(200ms);
     ASSERT_GT(collect(), 0);
   }
+  // Leaves the primary with a writer term and a published layer of which it has no local copy.
+  Lsn publish_uncached_layer() {
+    write_pages(kPageCount, 1);
+    const Lsn lsn = flush(primary).position.lsn;
+    restart(primary);
+    append({make_base(make_key(kPageCount), 1)});
+    flush(primary);
+    return lsn;
+  }
+  // Deletes the pointer and the objects, as after the expiry of a sealed shard.
+  void retire_shard() {
+    cluster.shards[ShardId{1}].pointer = {};
+    get_objects().clear();
+  }
+  // The first read starts a repair, and the later ones follow its failure.
+  void expect_unavailable_reads(Lsn lsn, Duration interval) {
+    for (int attempt = 0; attempt < 3; ++attempt) {
+      const Result<ValuePtr> value = try_read(primary, make_key(1), lsn);
+      ASSERT_FALSE(value);
+      EXPECT_EQ(value.error().code, ErrorCode::kUnavailable) << to_string(value.error());
+      run_for(interval);
+    }
+  }
 
   TestReplica& primary = cluster.add_primary();
 };
@@ -84,6 +107,35 @@ TEST_F(StaleStateTest, ScrubOfReplacedPrimaryReportsNoCollectedObject) {
   ScrubPacer pacer(primary.node.get_runtime(), kGiB);
   EXPECT_TRUE(cluster.simulator.run_task(primary.store->scrub(pacer)));
   EXPECT_EQ(primary.engine->get_findings().get_findings(kDatabaseId).size(), 0);
+}
+
+TEST_F(StaleStateTest, ReadOfRetiredShardFailsWithTransientError) {
+  const Lsn lsn = publish_uncached_layer();
+  retire_shard();
+  expect_unavailable_reads(lsn, 10ms);
+}
+
+TEST_F(StaleStateTest, ScrubOfRetiredShardReportsNoCollectedObject) {
+  publish_uncached_layer();
+  retire_shard();
+  ScrubPacer pacer(primary.node.get_runtime(), kGiB);
+  std::ignore = cluster.simulator.run_task(primary.store->scrub(pacer));
+  EXPECT_EQ(primary.engine->get_findings().get_findings(kDatabaseId).size(), 0);
+}
+
+TEST_F(StaleStateTest, RetiredShardWithoutEtcdQuarantinesNoCollectedLayer) {
+  const Lsn lsn = publish_uncached_layer();
+  retire_shard();
+  cluster.pointer_faults.is_unavailable = true;
+  expect_unavailable_reads(lsn, 2 * cluster.options.repair_timeout);
+}
+
+TEST_F(StaleStateTest, MissingLayerOfCurrentPointerFailsWithCorruption) {
+  const Lsn lsn = publish_uncached_layer();
+  std::erase_if(get_objects(), [](const auto& entry) { return entry.first.ends_with(".layer"); });
+  const Result<ValuePtr> value = try_read(primary, make_key(1), lsn);
+  ASSERT_FALSE(value);
+  EXPECT_EQ(value.error().code, ErrorCode::kCorruption) << to_string(value.error());
 }
 
 TEST_F(StaleStateTest, ScrubOfIdleShardReclaimsDroppedRelation) {

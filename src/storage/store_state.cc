@@ -309,16 +309,17 @@ Task<Status> StoreState::load_layers() {
       on_change();
     } else if (layers.error().code == ErrorCode::kNotFound) {
       CO_RETURN_IF_ERROR(co_await refresh_pointer());
-      if (name == get_pointer().object_name && !get_layers()->is_loaded) break;
+      if (get_layers()->is_loaded || name != get_pointer().object_name) continue;
+      report_manifest_damage();
+      co_return make_error(get_missing_object_code(),
+                           "manifest or barrier file is missing: manifest={}", name);
     } else {
       if (is_damage(layers.error())) report_manifest_damage();
       co_return Failure(layers.error());
     }
   }
   if (get_layers()->is_loaded) co_return {};
-  report_manifest_damage();
-  co_return make_error(get_missing_object_code(),
-                       "manifest or barrier file is missing: manifest={}",
+  co_return make_error(ErrorCode::kUnavailable, "the pointer changed during each load: manifest={}",
                        get_pointer().object_name);
 }
 
@@ -409,8 +410,14 @@ Task<Status> StoreState::refresh_pointer() {
 }
 
 Task<Status> StoreState::try_refresh_pointer() {
+  const bool had_pointer = get_pointer().revision != 0;
   Result<ManifestPointer> loaded = co_await host.load_pointer();
   if (!loaded && loaded.error().code != ErrorCode::kNotFound) co_return Failure(loaded.error());
+  // The shard has been retired, so the collector may delete all of its objects.
+  if (had_pointer && (!loaded || loaded->revision == 0)) {
+    co_return make_error(ErrorCode::kUnavailable, "the manifest pointer of shard_id={} is deleted",
+                         identity.shard_id);
+  }
   if (!loaded || !versions.is_outdated_by(*loaded)) {
     versions.drop_covered_layer();  // A layer of nothing but images.
   } else if (versions.is_own_pointer(*loaded)) {

@@ -72,7 +72,7 @@ class StoreState {
   void report_manifest_damage();
 
   // Loads the pointer from etcd. If another writer has published it, gives up the writer term and
-  // adopts its manifest.
+  // adopts its manifest. Returns kUnavailable if the pointer has been deleted.
   Task<Status> refresh_pointer();
   // Returns true if a layer that the pointer does not name has no intact copy.
   [[nodiscard]] bool has_lost_layer() const;
@@ -124,7 +124,8 @@ class StoreState {
   Task<Result<ValuePtr>> reconstruct_in_turn(PageKey key, Lsn lsn, TimePoint deadline);
   // Returns true if a read of `layers` that has failed with error should run again.
   Task<Result<bool>> prepare_retry(LayerSetPtr layers, Error error, TimePoint repair_deadline);
-  // A client retries kUnavailable until its deadline, and then reports no cause.
+  // A client retries kUnavailable until its deadline, and then reports no cause. Requires that
+  // refresh_pointer has succeeded after the miss, and that the store still references the object.
   [[nodiscard]] ErrorCode get_missing_object_code() const {
     return is_repair_impossible && versions.has_term() ? ErrorCode::kCorruption
                                                        : ErrorCode::kUnavailable;
@@ -187,14 +188,16 @@ Task<Result<T>> StoreState::read_layers(Read read, bool omits_memory_layers) {
     const Error& error = status ? result.error() : status.error();
     if (!repair_deadline)
       repair_deadline = context.runtime.get_time() + context.options.repair_wait;
+    ErrorCode missing_object_code = ErrorCode::kUnavailable;
     if (++failure_count < kAttemptCount) {
       if (original_layers.lock() == get_layers()) layers = get_layers();
       CO_ASSIGN_OR_RETURN(const bool retries,
                           co_await prepare_retry(layers, error, *repair_deadline));
       if (co_await wait_for_reingestion(start_index, *repair_deadline) || retries) continue;
+      missing_object_code = get_missing_object_code();
     }
     if (error.code != ErrorCode::kNotFound) co_return Failure(error);
-    co_return make_error(get_missing_object_code(), "layer object is missing: {}", error.message);
+    co_return make_error(missing_object_code, "layer object is missing: {}", error.message);
   }
 }
 

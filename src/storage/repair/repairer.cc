@@ -91,6 +91,11 @@ Task<Status> Repairer::repair_layer(LayerPtr layer, uint64_t term) {
   const bool accepts_loss =
       context.runtime.get_time() >= damage_time + context.options.repair_timeout ||
       is_test_hook_active("fault.storage.expire_repair_timeout");
+  if (accepts_loss) {
+    // The objects of a primary that has been replaced without its knowledge can be collected.
+    CO_RETURN_IF_ERROR(co_await state_.refresh_pointer());
+    CO_RETURN_IF_ERROR(state_.versions.check_writer(term));
+  }
   LayerRebuilder rebuilder(state_, publisher_);
   CO_ASSIGN_OR_RETURN(const RebuiltLayer rebuilt,
                       co_await rebuilder.repair_layer(layer, accepts_loss));
