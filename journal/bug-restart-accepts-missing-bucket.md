@@ -1,6 +1,6 @@
 # A node restarts with a nonexistent bucket
 
-Found by an independent test of the fixes for dependency outages, by a model. Open; no fix was attempted. Version 0.2.0 exits.
+Found by an independent test of the fixes for dependency outages, by a model. Fixed; no release had it.
 
 ## How it shows
 
@@ -12,10 +12,11 @@ can spread the mistake to every node. With a wrong prefix in the right bucket, t
 So that a node can restart during a key rotation, `verify_object_store` in `src/metadata/node_registration.cc` takes every error
 except a missing object for an outage. That includes `NoSuchBucket`.
 
-## Options
+## Fix
 
-The node could exit for that error, or `node wait` could require that the node reaches the store.
+Of the refusals, only status 403 is an outage at a restart. A missing bucket or an untrusted certificate ends the node again, which
+`test_secrets_stay_out_of_logs_arguments_and_metrics` also requires.
 
 ## Tests
 
-`test_restart_with_nonexistent_bucket_exits` in `tests/faults/test_restart_in_outage.py` is expected to fail.
+`test_restart_with_nonexistent_bucket_exits` in `tests/faults/test_restart_in_outage.py`.

@@ -20,5 +20,5 @@ A new node still exits with the cause, and so does any node whose store answers 
 
 ## Tests and cost
 
-`test_refusal_is_an_outage` in `tests/faults/test_store_outages.py`. A known node that restarts with a wrong key or bucket name now runs.
+`test_refusal_is_an_outage` in `tests/faults/test_store_outages.py`. A known node that restarts with a wrong key now runs.
 It logs `object_store_unavailable`, and `/health/ready` names the cause.

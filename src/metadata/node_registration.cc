@@ -9,6 +9,7 @@
 #include "metadata/record_file.h"
 #include "metadata/recovery_records.h"
 #include "metadata/store_identity.h"
+#include "object_store/s3_store.h"
 #include "runtime/retry.h"
 
 namespace pagestore {
@@ -129,6 +130,12 @@ Task<Status> join_recovery(MetadataStore& store, ObjectStore& object_store, Term
   co_return co_await advance_backup_generation(object_store, std::move(term));
 }
 
+// A missing bucket or identity, or an untrusted certificate.
+bool is_configuration_error(const Error& error) {
+  return error.code == ErrorCode::kNotFound ||
+         (error.code == ErrorCode::kInvalidArgument && !is_s3_access_denied(error));
+}
+
 Task<Status> verify_object_store(Runtime& runtime, MetadataStore& store, ObjectStore& object_store,
                                  std::string cluster_uuid, bool is_restart) {
   CO_ASSIGN_OR_RETURN(
@@ -136,7 +143,7 @@ Task<Status> verify_object_store(Runtime& runtime, MetadataStore& store, ObjectS
       co_await establish_store_identity(runtime, store, object_store, cluster_uuid));
   if (const Result<Buffer> content = co_await object_store.get(identity_name); !content) {
     // A refusal, as during a key rotation, is an outage for a node that has worked before.
-    if (is_restart && content.error().code != ErrorCode::kNotFound) {
+    if (is_restart && !is_configuration_error(content.error())) {
       log_warning("object_store_unavailable", {{"error", content.error()}});
       co_return {};
     }

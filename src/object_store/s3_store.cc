@@ -419,6 +419,10 @@ Result<S3Url> parse_s3_url(const std::string& location) {
 
 }  // namespace
 
+bool is_s3_access_denied(const Error& error) {
+  return error.message.find(": status_code=403 ") != std::string::npos;
+}
+
 Status check_s3_url(const std::string& url) {
   RETURN_IF_ERROR(parse_s3_url(url));
   return {};

@@ -54,7 +54,6 @@ def test_server_that_returns_after_failover_serves_cached_layers(
     check_pages_are_readable(database)
 
 
-@open_bug("bug-restart-accepts-missing-bucket", is_race=True)
 def test_restart_with_nonexistent_bucket_exits(minio, start_small_cluster):
     location = f"--object-store={minio.bucket_url}"
     cluster = start_small_cluster(location, shard_server_count=1, environment=CREDENTIALS)

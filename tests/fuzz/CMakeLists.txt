@@ -19,6 +19,7 @@ foreach(header IN LISTS protocol_headers)
   list(TRANSFORM structs REPLACE "struct ([A-Za-z]+) .*" "pagestore::\\1")
   list(APPEND messages ${structs})
 endforeach()
+list(TRANSFORM messages APPEND "<pagestore::SetRetentionRequest>" REGEX "::OrderedRequest$")
 list(JOIN messages ", " messages)
 file(CONFIGURE OUTPUT generated/message_list.h CONTENT
      "#pragma once\n#include <tuple>\n${includes}using MessageList = std::tuple<${messages}>;\n")
