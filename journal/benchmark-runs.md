@@ -160,3 +160,24 @@ stays down; the split starts after 15 s. No read fails in any run. Latencies are
 
 The read floor at 10,000 reads/s from one server is 1.9-2.2 / 8.0-8.2 / 12-14 ms. Measured for 2 s directly after each cluster's
 start, its p99 was 87 to 98 ms. The slowest reads follow the cutover, when the children fetch blocks from S3 on demand.
+
+## The main job after the fixes of 0.2.1
+
+[The manual](../docs/performance.md#main-job) has all six runs, of 7b62e0f alternating with 840ad58. The second durable write of a commit
+costs 0.2 to 0.5 ms at the median. The stall at the split is gone. Steal was at most 0.06 cores, but 0.65 in the third run of 840ad58.
+They replace this comparison of 0.2.0 ("Present") with 0.1.0:
+
+| Measure | Present | Release 0.1.0 | Target |
+|---|---|---|---|
+| **Splitting shard: read p99** | **20; 19; 16** | 0.66; 1.9; 1.5 | 0.75 times the floor |
+| Its longest read | 33; 30; 25 | 2.5; 5.3; 5.3 | 20 |
+| All reads: p50 | 0.25; 0.67; 0.42 | 0.12; 0.16; 0.16 | |
+| All reads: p99 | 8.5; 10; 7.5 | 0.49; 0.95; 1.0 | |
+| Read floor; concurrent floor | 0.38-0.46; 3.4-67 | 0.37-0.46 | |
+| Commit p50 | 5.5; 5.6; 3.4 | 0.86; 0.98; 1.2 | |
+| **Commit p99** | **223; 77; 55** | 1.4; 6.7; 4.5 | 2 times the floor |
+| Commit p99.9 | 231; 141; 128 | 2.8; 16; 8.8 | 3 |
+| Commit floor; concurrent floor | 0.80-1.1; 6.5-94 | 0.69-0.90 | |
+| Split duration | 39; 55; 64 | 2,150; 2,272; 2,268 | 50 |
+| Server cores | 11.5; 12.8; 13.0 | 16.7; 16.1; 16.1 | 8 |
+| Wait for the host's CPUs, s | 0.9; 29; 14 | 0.2; 0.8; 3.8 | |

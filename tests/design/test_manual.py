@@ -40,3 +40,14 @@ def test_broken_links_are_reported(tmp_path):
     path = tmp_path / "page.md"
     path.write_text("# The `a_b` title\n[a](#the-a_b-title) [b](#other) [c](missing.md)\n")
     assert list(list_broken_links(path)) == ["#other", "missing.md"]
+
+
+def test_known_issues_link_the_journal_file_of_every_open_bug():
+    readme = (REPOSITORY_DIRECTORY / "README.md").read_text()
+    known_issues = readme.split("\n## Known issues\n")[1].split("\n## ")[0]
+    journal_names = {
+        name
+        for path in REPOSITORY_DIRECTORY.glob("tests/*/test_*.py")
+        for name in re.findall(r'open_bug\(\s*"([\w-]+)"', path.read_text())
+    }
+    assert [name for name in journal_names if f"(journal/{name}.md" not in known_issues] == []
