@@ -1,6 +1,6 @@
 # A failed page was served after the log servers had restarted with the shard server
 
-Found by an independent test of the quarantine and scrub fixes, by a model. Open.
+Found by an independent test of the quarantine and scrub fixes, by a model. Fixed.
 
 ## How it showed
 
@@ -13,11 +13,7 @@ A restarted shard [waits](bug-unflushed-evidence-after-restart.md) for the commi
 A restarted log replica accepts subscriptions before the election. Its commit index is then the one that its last journal record has,
 which is before the evidence, and its stream is live there.
 
-## Attempted fix
-
-The following change passed the test below, the other quarantine tests and the simulation tests. It is not applied, because it had to pass
-the simulator's seeds too, and seed 222 of 1,000 failed. That seed fails in the same way without it: after an overload, the read of a
-long chain misses its deadline.
+## Fix
 
 The subscription's response has the replica's last entry that may be committed. That is the commit position only on a leader that has
 committed in its epoch, and otherwise the end of its log. The shard waits until it has reached that index or a later epoch, which can have
@@ -34,10 +30,10 @@ Not covered: a log replica that has not received the entry with the evidence. Th
 
 ## Tests
 
-`tests/faults/test_quarantine_log_restart.py` restarts one log server first, so that no election can hide the stale index.
-It is expected to fail.
+`tests/faults/test_quarantine_log_restart.py` restarts one log server first, so that no election can hide the stale index. The replaced
+suffix, the idle close and the split have no test of their own.
 
-## Cost of that fix
+## Cost
 
 While the log has no majority, a restarted shard serves no page if its source has an entry that it does not know to be committed. That
 is the usual state of a restarted log replica. The response to `SubscribeRequest` has a position instead of an index.

@@ -16,6 +16,11 @@ class LogSource {
   // the worker has no such replica yet. Valid until the caller returns to the event loop.
   [[nodiscard]] virtual const LogStatus* find_status(DatabaseId database_id) = 0;
 
+  // Returns the last entry of this replica that may be committed, which is after the commit
+  // position of find_status if the replica has not learned of a commit. find_status must not be
+  // nullptr.
+  [[nodiscard]] virtual LogPosition get_max_commit_position(DatabaseId database_id) = 0;
+
   // Returns what the leader has last told this replica.
   [[nodiscard]] virtual LogDelegation get_delegation(DatabaseId /*database_id*/) { return {}; }
 

@@ -52,6 +52,14 @@ class LogWorkerImpl final : public LogWorker {
     return replica ? replica->find_status() : nullptr;
   }
 
+  LogPosition get_max_commit_position(DatabaseId database_id) override {
+    const ReplicaPtr replica = table_.find_member_replica(database_id);
+    const LogPosition& commit_position = replica->get_committed_state().tail.position;
+    const bool is_exact =
+        table_.find_leader(database_id) && commit_position.epoch == replica->get_promised_epoch();
+    return is_exact ? commit_position : replica->get_last_state().tail.position;
+  }
+
   LogDelegation get_delegation(DatabaseId database_id) override {
     const ReplicaPtr replica = table_.find_member_replica(database_id);
     return replica ? replica->get_delegation() : LogDelegation{};

@@ -18,8 +18,8 @@ struct SubscribeRequest {
   static constexpr uint16_t kType = 207;
   struct Response {
     ShardMap map;  // At least as new as position, so the shard has missed no change of the map.
-    bool is_referred = false;   // No stream has started; the shard catches up at a follower first.
-    uint64_t commit_index = 0;  // Of the responding replica.
+    bool is_referred = false;  // No stream has started; the shard catches up at a follower first.
+    LogPosition max_commit_position;  // The responding replica's last entry that may be committed.
   };
 
   DatabaseId database_id = DatabaseId::kNone;

@@ -23,6 +23,10 @@ class MemoryLog : public LogSource {
  public:
   const LogStatus* find_status(DatabaseId /*database_id*/) override { return &status; }
 
+  LogPosition get_max_commit_position(DatabaseId /*database_id*/) override {
+    return status.commit_position;
+  }
+
   uint64_t count_journal_bytes(DatabaseId /*database_id*/, uint64_t /*after_index*/) override {
     return journal_bytes;
   }

@@ -188,6 +188,13 @@ Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoi
   co_return {};
 }
 
+// A later epoch can have replaced the entry at evidence_end_, which then was never committed.
+bool ShardReplica::has_reached_evidence_end() const {
+  const LogPosition& position = store_->get_position();
+  return evidence_end_ &&
+         (position.index >= evidence_end_->index || position.epoch > evidence_end_->epoch);
+}
+
 Task<Status> ShardReplica::wait_for_earlier_evidence() {
   const TimePoint deadline = context_.worker.runtime.get_time() + kMaxEvidenceWait;
   ++waiting_read_count_;
@@ -261,7 +268,7 @@ void ShardReplica::start_from_parent(const ShardReplica* parent) {
   if (has_inherited) {
     has_asked_primary_ = true;
     has_been_live_ = parent->has_been_live_;
-    if (has_been_live_) skip_earlier_evidence();
+    if (has_been_live_) evidence_end_ = parent->evidence_end_;
     warmer_.inherit_state(parent->warmer_);
     sources_.inherit_state(parent->sources_);
   }
@@ -339,7 +346,7 @@ Task<> ShardReplica::request_stream(SubscribeRequest request) {
     co_return close_stream(/*is_temporary=*/false);
   }
   database_->update_map(std::move(response->map));
-  evidence_end_index_ = std::min(evidence_end_index_, response->commit_index);
+  if (!evidence_end_) evidence_end_ = response->max_commit_position;
   wake_readers();
   is_referred_ = response->is_referred;
   if (is_referred_) sources_.record_referral();
@@ -392,7 +399,7 @@ void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
     if (!is_primary_) start_warm_up();
   }
   has_been_live_ |= is_live_;
-  if (is_live_) skip_earlier_evidence();
+  if (is_live_ && has_reached_evidence_end()) skip_earlier_evidence();
   if (is_live_) last_live_bytes_ = ingested_bytes_;
   wake_readers();
   if (has_reached_end()) {
@@ -488,7 +495,8 @@ Duration ShardReplica::measure_idle_duration() {
 }
 
 bool ShardReplica::can_close() const {
-  return is_caught_up() && !warmer_.is_warming_up() && store_->is_quiescent() &&
+  return is_caught_up() && has_earlier_evidence() && !warmer_.is_warming_up() &&
+         store_->is_quiescent() &&
          !must_stay_open(database_->get_route(), shard_id_, store_->get_pointer());
 }
 

@@ -63,12 +63,12 @@ class ShardReplica : private ShardStoreHost {
   // A previous process can have failed a page by evidence that no manifest covers. Returns true if
   // this replica has ingested the log that was committed when it started, and so has that evidence.
   [[nodiscard]] bool has_earlier_evidence() const {
-    return store_->get_position().index >= evidence_end_index_ || is_caught_up();
+    return has_reached_evidence_end() || has_reached_end();
   }
   // Returns kUnavailable if has_earlier_evidence is still false after 1 s.
   Task<Status> wait_for_earlier_evidence();
   // This process has already ingested that evidence.
-  void skip_earlier_evidence() { evidence_end_index_ = 0; }
+  void skip_earlier_evidence() { evidence_end_ = LogPosition{}; }
 
   // As in QuarantineExchange.
   Task<Status> fetch_failures(std::span<const PageKey> keys) {
@@ -141,6 +141,7 @@ class ShardReplica : private ShardStoreHost {
   [[nodiscard]] ProgressReporter::ReplicaState get_progress_state() const;
   void send_progress(StreamProgress report);
   void restart_stream();
+  [[nodiscard]] bool has_reached_evidence_end() const;
   void wake_readers();
   Task<> follow_log();
   // Returns the parent's replica on this worker, unless it is behind this replica.
@@ -184,8 +185,8 @@ class ShardReplica : private ShardStoreHost {
   uint64_t ingested_bytes_ = 0;
   uint64_t last_live_bytes_ = 0;  // ingested_bytes_ after the last live frame.
   uint64_t publication_count_ = 0;
-  uint64_t evidence_end_index_ = UINT64_MAX;  // See has_earlier_evidence.
-  uint64_t idle_index_ = 0;                   // The position at idle_start_time_.
+  std::optional<LogPosition> evidence_end_;  // See has_earlier_evidence.
+  uint64_t idle_index_ = 0;                  // The position at idle_start_time_.
   TimePoint idle_start_time_;
   uint64_t announced_map_version_ = 0;
   PositionWaiters<Lsn> waiters_;

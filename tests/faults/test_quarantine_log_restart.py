@@ -3,12 +3,10 @@
 from tests.faults.test_quarantine import create_database, source
 from tests.faults.test_quarantine_outages import wait_for_idle_flush
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
 
 __all__ = ["create_database", "source"]
 
 
-@open_bug("bug-stale-commit-index-ends-evidence-wait", is_race=True)
 def test_failure_survives_a_restart_of_the_log(create_database, source):
     database = create_database(
         "--shard-server-options=copy-local-objects=true", "--shard-server-options=idle-timeout=1"
@@ -34,7 +32,7 @@ def test_failure_survives_a_restart_of_the_log(create_database, source):
     # Without a majority, the commit index of log-1 stays before the evidence.
     options = [f"--relation={database.relation}", f"--block={database.block}", f"--lsn={lsn}"]
     result = cluster.run("page", "get", "db", "--shard=1", *options, check=False)
-    check_promise(result.returncode != 0, "the failed page is served again")
+    assert result.returncode != 0, "the failed page is served again"
     for name in ("log-2", "log-3"):
         cluster.start_node(name)
     states = []
@@ -44,4 +42,4 @@ def test_failure_survives_a_restart_of_the_log(create_database, source):
         return states[-1] in ("quarantined", "altered", "intact")
 
     wait_until(has_answer, "the restarted server has answered")
-    check_promise(states[-1] == "quarantined", f"the page has state={states[-1]}")
+    assert states[-1] == "quarantined"
