@@ -57,9 +57,9 @@ TEST_F(BackupValidationTest, RequiresTheCheckpointOfTheBackup) {
   import_backup(kMaxLsn, /*has_end_record=*/true);
   EXPECT_THAT(append_record(postgres::kXlogBackupEnd, pack_values(start_lsn)),
               HasSubstr("no checkpoint record"));
-  ++checkpoint.next_transaction_id;
+  ++checkpoint.next_oid;
   EXPECT_THAT(append_checkpoint(), HasSubstr("checkpoint differs"));
-  --checkpoint.next_transaction_id;
+  --checkpoint.next_oid;
   EXPECT_EQ(append_checkpoint(), "");
 }
 
