@@ -350,6 +350,8 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
   if (is_metered) query.account = &account;
   collect_from_memory(layers, key, query.key_hash, lsn, chain);
   uint32_t newer_cost_bytes = 0;  // The highest of the layers that have been read.
+  // One layer can fill a step of a long chain, so a step reads 1, 2, 4 and so on in its rounds.
+  size_t read_layer_count = 0;
   // Each round concurrently reads the layers down to the first that probably has a base.
   for (size_t remaining_count = layers.layers.size(); remaining_count > 0;) {
     std::vector<Task<Result<LayerVersions>>> reads;
@@ -369,8 +371,9 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
       reads.push_back(
           read_layer(context_, *entry.layer, limit_query(query, entry, chain), std::move(leaf)));
       read_layers.push_back(entry.layer.get());
-      if (chain.max_piece_count < kStepPieceCount) break;
+      if (chain.max_piece_count < kStepPieceCount && reads.size() > read_layer_count) break;
     }
+    read_layer_count += reads.size();
     if (probe_count > 0) context_.metrics.layer_probes.Increment(probe_count);
     if (reads.empty()) break;
     std::vector<Result<LayerVersions>> results;
