@@ -17,6 +17,7 @@ class ScrubberTest : public testing::Test {
   Task<Status> run_pass(DatabaseId /*database_id*/, ScrubPacer& pacer) {
     for (int step = 0; step < 8; ++step) co_await pacer.wait_for_budget(kMiB);
     findings_.report_damage(FindingTarget::kArchive, kDatabaseId, "lasting", "planted");
+    findings_.report_damage(FindingTarget::kPage, kDatabaseId, "quarantined", "planted");
     co_return {};
   }
   ScrubReport call(ScrubRequest request) {
@@ -56,14 +57,16 @@ TEST_F(ScrubberTest, PeriodicPassesFollowTheInterval) {
 TEST_F(ScrubberTest, PassClosesOnlyFindingsThatItDoesNotConfirm) {
   findings_.report_damage(FindingTarget::kArchive, kDatabaseId, "lasting", "planted");
   findings_.report_damage(FindingTarget::kManifest, kDatabaseId, "replaced", "planted");
-  findings_.report_damage(FindingTarget::kPage, kDatabaseId, "key", "planted");
+  findings_.report_damage(FindingTarget::kPage, kDatabaseId, "quarantined", "planted");
+  findings_.report_damage(FindingTarget::kPage, kDatabaseId, "expired", "planted");
   call({.starts_pass = true});
   simulator_.run_for(10s);
   const std::vector<Finding> findings = call({.database_id = kDatabaseId}).findings;
-  ASSERT_EQ(findings.size(), 3);
+  ASSERT_EQ(findings.size(), 4);
   EXPECT_EQ(findings[0].repair_source, "");
   EXPECT_EQ(findings[1].repair_source, "superseded");
   EXPECT_EQ(findings[2].repair_source, "");
+  EXPECT_EQ(findings[3].repair_source, "superseded");
   EXPECT_TRUE(call({.database_id = DatabaseId{8}}).findings.empty());
 }
 
