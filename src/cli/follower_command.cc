@@ -10,6 +10,7 @@
 #include "cli/stop_signal.h"
 #include "cli/wal_follower.h"
 #include "http/http_server.h"
+#include "net/cluster_binding.h"
 
 namespace pagestore {
 namespace {
@@ -46,6 +47,7 @@ class SupervisedFollower final : private ClientCommand {
   void declare_arguments(ArgumentList& /*arguments*/) override {}
 
   Task<Status> run_with_client(ClientContext& context) override {
+    bind_to_cluster(context.endpoint, cluster_uuid_);
     WalFollower follower(
         context.system_runtime, context.client, database_.name, database_.source,
         [this](const WalFollower::Progress& progress) {
@@ -53,10 +55,13 @@ class SupervisedFollower final : private ClientCommand {
           lag_gauge_.Set(static_cast<double>(progress.lag_bytes));
           appended_counter_.Increment(static_cast<double>(progress.appended_bytes));
         });
-    co_return co_await follower.follow_source(kStartupTimeout);
+    const Status status = co_await follower.follow_source(kStartupTimeout);
+    cluster_uuid_ = get_cluster_uuid(context.endpoint);
+    co_return status;
   }
 
   const FollowedDatabase& database_;
+  std::string cluster_uuid_;  // A restart stays in this cluster.
   const MetricLabels labels_{{"database", database_.name}};
   Gauge& streaming_gauge_ =
       get_gauge("follower_streaming", "1 while the source streams WAL to the follower", labels_);

@@ -1,6 +1,17 @@
 #include "client/client.h"
 
+#include "net/cluster_binding.h"
+
 namespace pagestore {
+
+Client::Client(Runtime& runtime, RpcEndpoint& endpoint, ClientOptions options)
+    : runtime_(runtime),
+      endpoint_(endpoint),
+      timeout_(options.retry_timeout),
+      seeds_{std::move(options.seed_addresses)},
+      peers_(runtime, endpoint) {
+  bind_to_cluster(endpoint);
+}
 
 Task<Result<std::unique_ptr<Database>>> Client::create_database(CreateDatabaseRequest request) {
   request.request_token = runtime_.get_random();

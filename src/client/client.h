@@ -23,12 +23,8 @@ struct ClientOptions {
 
 class Client {
  public:
-  Client(Runtime& runtime, RpcEndpoint& endpoint, ClientOptions options)
-      : runtime_(runtime),
-        endpoint_(endpoint),
-        timeout_(options.retry_timeout),
-        seeds_{std::move(options.seed_addresses)},
-        peers_(runtime, endpoint) {}
+  // Binds endpoint to the first cluster that serves it.
+  Client(Runtime& runtime, RpcEndpoint& endpoint, ClientOptions options);
 
   // request_token is set by these calls.
   Task<Result<std::unique_ptr<Database>>> create_database(CreateDatabaseRequest request);

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "net/cluster_binding.h"
 #include "net/rpc_channel.h"
 
 namespace pagestore {
@@ -69,9 +70,23 @@ class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
 
   void remove_handler(uint16_t type) override { handlers_.erase(type); }
 
+  void serve_cluster(std::string cluster_uuid, ErrorCode refusal_code) {
+    cluster_uuid_ = std::move(cluster_uuid);
+    refusal_code_ = refusal_code;
+  }
+
+  void bind_to_cluster(std::string cluster_uuid) override {
+    if (!cluster_uuid_.empty()) return;
+    binds_channels_ = true;
+    cluster_uuid_ = std::move(cluster_uuid);
+    for (const auto& [id, channel] : channels_) bind_channel(*channel);
+  }
+
+  [[nodiscard]] const std::string& get_cluster_uuid() const { return cluster_uuid_; }
+
  private:
   void set_handler(uint16_t type, FrameHandler handler) override {
-    CHECK(type < ProbeRequest::kType, "type={}", type);
+    CHECK(type < BindClusterRequest::kType, "type={}", type);
     handlers_[type] = std::make_shared<FrameHandler>(std::move(handler));
   }
 
@@ -82,7 +97,23 @@ class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
     auto channel = std::make_shared<ConnectionChannel>(runtime_, owner, id, address, is_shared);
     channel->start(std::move(connection));
     channels_.emplace(id, channel);
+    bind_channel(*channel);
     return channel;
+  }
+
+  void bind_channel(ConnectionChannel& channel) const {
+    if (binds_channels_ && !channel.get_peer_address().empty()) channel.send_binding(cluster_uuid_);
+  }
+
+  Result<Buffer> accept_binding(ConnectionChannel& channel, const Buffer& payload) const {
+    if (payload.size() > BindClusterRequest::kMaxPayloadBytes) {
+      return make_error(ErrorCode::kInvalidArgument, "request is too large: byte_count={} limit={}",
+                        payload.size(), BindClusterRequest::kMaxPayloadBytes);
+    }
+    ASSIGN_OR_RETURN(BindClusterRequest request, decode<BindClusterRequest>(payload));
+    const bool is_foreign = !cluster_uuid_.empty() && request.expected_uuid != cluster_uuid_;
+    channel.set_foreign_cluster_uuid(is_foreign ? std::move(request.expected_uuid) : "");
+    return encode(cluster_uuid_);
   }
 
   // Returns the bytes that count towards kMaxHeldRequestBytes.
@@ -100,10 +131,19 @@ class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
     if (frame.type == ProbeRequest::kType && frame.request_id != 0) {
       return PendingReply(channel, frame.request_id, 0)(encode(EmptyResponse{}));
     }
+    if (frame.type == BindClusterRequest::kType && frame.request_id != 0) {
+      return PendingReply(channel, frame.request_id, 0)(accept_binding(*channel, frame.payload));
+    }
     Result<size_t> held_bytes = authorize_frame(peer, frame);
     Responder respond = [](const Result<Buffer>& /*reply*/) {};
     if (frame.request_id != 0) {
       respond = PendingReply(channel, frame.request_id, held_bytes.value_or(0));
+    }
+    if (const std::string& uuid = channel->get_foreign_cluster_uuid(); !uuid.empty()) {
+      return respond(make_error(refusal_code_,
+                                "the node has cluster_uuid={}, and this client has used "
+                                "cluster_uuid={}; restart the client if the cluster was replaced",
+                                cluster_uuid_, uuid));
     }
     if (!held_bytes) return respond(Failure(std::move(held_bytes.error())));
     const auto entry = handlers_.find(frame.type);
@@ -125,16 +165,31 @@ class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
   Runtime& runtime_;
   const Authorizer authorizer_;
   absl::flat_hash_map<uint16_t, std::shared_ptr<FrameHandler>> handlers_;
-  std::map<uint64_t, RpcChannelPtr> channels_;
+  std::map<uint64_t, std::shared_ptr<ConnectionChannel>> channels_;
   absl::flat_hash_map<Address, RpcChannelPtr> shared_channels_;
   std::vector<std::unique_ptr<Listener>> listeners_;
   uint64_t last_channel_id_ = 0;
+  std::string cluster_uuid_;
+  ErrorCode refusal_code_ = ErrorCode::kUnavailable;
+  bool binds_channels_ = false;
 };
 
 }  // namespace
 
 std::unique_ptr<RpcEndpoint> RpcEndpoint::create(Runtime& runtime, Authorizer authorizer) {
   return std::make_unique<Endpoint>(runtime, authorizer);
+}
+
+void serve_cluster(RpcEndpoint& endpoint, std::string cluster_uuid, ErrorCode refusal_code) {
+  dynamic_cast<Endpoint&>(endpoint).serve_cluster(std::move(cluster_uuid), refusal_code);
+}
+
+void bind_to_cluster(RpcEndpoint& endpoint, std::string cluster_uuid) {
+  dynamic_cast<Endpoint&>(endpoint).bind_to_cluster(std::move(cluster_uuid));
+}
+
+std::string get_cluster_uuid(const RpcEndpoint& endpoint) {
+  return dynamic_cast<const Endpoint&>(endpoint).get_cluster_uuid();
 }
 
 }  // namespace pagestore

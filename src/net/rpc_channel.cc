@@ -1,6 +1,7 @@
 #include "net/rpc_channel.h"
 
 #include "net/byte_stream.h"
+#include "net/cluster_binding.h"
 
 namespace pagestore {
 
@@ -63,6 +64,14 @@ void ConnectionChannel::send_request(uint16_t type, SplitBuffer payload, Duratio
   connection_->send(std::move(frame));
 }
 
+void ConnectionChannel::send_binding(const std::string& expected_uuid) {
+  send_request(BindClusterRequest::kType, encode_split(BindClusterRequest{expected_uuid}),
+               kMaxRequestTimeout, [this](const Result<Buffer>& reply) {
+                 // A node of release 0.2.0 answers with an error.
+                 if (reply) unreported_cluster_uuid_ = decode<std::string>(*reply).value_or("");
+               });
+}
+
 void ConnectionChannel::send_notification(uint16_t type, SplitBuffer payload) {
   if (is_closed()) return;
   Frame frame = make_frame(type, std::move(payload));
@@ -111,7 +120,12 @@ void ConnectionChannel::complete_call(Frame frame) {
   PendingCall call = std::move(entry->second);
   pending_calls_.erase(entry);
   scheduler_.cancel_timer(call.timer_id);
-  if (frame.type == kReplyFrameType) return call.on_reply(std::move(frame.payload));
+  if (frame.type == kReplyFrameType) {
+    if (!unreported_cluster_uuid_.empty() && call.type < BindClusterRequest::kType) {
+      owner_.bind_to_cluster(std::exchange(unreported_cluster_uuid_, ""));
+    }
+    return call.on_reply(std::move(frame.payload));
+  }
   Result<Error> error = decode<Error>(frame.payload);
   call.on_reply(Failure(std::move(error ? *error : error.error())));
 }

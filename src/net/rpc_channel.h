@@ -24,6 +24,8 @@ class ConnectionChannel final : public RpcChannel,
     virtual ~Owner() = default;
     virtual void dispatch_frame(const std::shared_ptr<ConnectionChannel>& channel, Frame frame) = 0;
     virtual void remove_channel(const ConnectionChannel& channel) = 0;
+    // A request has succeeded in this cluster.
+    virtual void bind_to_cluster(std::string cluster_uuid) = 0;
   };
 
   // peer_address is empty for an accepted connection.
@@ -34,6 +36,13 @@ class ConnectionChannel final : public RpcChannel,
   // These begin and end a request that dispatch_frame delivered.
   void begin_request(size_t held_bytes);
   void send_reply(uint64_t request_id, size_t held_bytes, Result<Buffer> reply);
+  // Sends a BindClusterRequest.
+  void send_binding(const std::string& expected_uuid);
+  // The cluster that the peer expects, if that is not the owner's; otherwise empty.
+  void set_foreign_cluster_uuid(std::string uuid) { foreign_cluster_uuid_ = std::move(uuid); }
+  [[nodiscard]] const std::string& get_foreign_cluster_uuid() const {
+    return foreign_cluster_uuid_;
+  }
   // Requires an open channel.
   [[nodiscard]] const Identity& get_peer_identity() const {
     return connection_->get_peer_identity();
@@ -84,7 +93,10 @@ class ConnectionChannel final : public RpcChannel,
   std::shared_ptr<Connection> connection_;
   Error close_error_;
   absl::btree_map<uint64_t, PendingCall> pending_calls_;
-  uint64_t last_request_id_ = 0;
+  // Random, so that a frame of another connection matches no pending call.
+  uint64_t last_request_id_ = scheduler_.get_random() >> 2;
+  std::string foreign_cluster_uuid_;
+  std::string unreported_cluster_uuid_;  // The peer's, until a request has succeeded.
   uint64_t received_frame_count_ = 0;
   size_t unanswered_request_count_ = 0;
   size_t held_request_bytes_ = 0;

@@ -4,6 +4,7 @@
 #include "metadata/etcd_store.h"
 #include "metadata/history_guard.h"
 #include "metadata/node_registration.h"
+#include "net/cluster_binding.h"
 #include "net/system_runtime.h"
 #include "node/access_rules.h"
 
@@ -75,6 +76,10 @@ Status WorkerThread::run(const Address& listen_address) {
 
   std::optional<NodeIdentity> identity = identity_.get_future().get();
   if (!identity) return {};
+  // A server's address alone can pass to another cluster, while the client's cluster still runs.
+  const bool is_controller = options_.role == NodeRole::kController;
+  serve_cluster(*endpoint, identity->cluster_uuid,
+                is_controller ? ErrorCode::kNotFound : ErrorCode::kUnavailable);
   const std::string directory = get_worker_directory(options_.data_directory, worker_index_);
   HistoryGuard history_guard(*runtime, *metadata_store, *object_store,
                              {options_.role, *identity, worker_index_, directory, exit_with_error});

@@ -24,13 +24,20 @@ def can_change_state(frame):
     )
 
 
+def receive_frame(connection):
+    """Returns no bytes after the last frame."""
+    header = connection.recv(32, socket.MSG_WAITALL)
+    byte_count = int.from_bytes(header[4:8], "little")
+    return header + (connection.recv(byte_count, socket.MSG_WAITALL) if byte_count else b"")
+
+
 class DelayingHandler(socketserver.BaseRequestHandler):
     def handle(self):
         client, proxy = self.request, self.server
         with socket.create_connection(proxy.target) as server, contextlib.suppress(OSError):
             while True:
                 for sender in select.select([client, server], [], [])[0]:
-                    if not (content := sender.recv(65536)):
+                    if not (content := receive_frame(sender)):
                         return
                     if sender is client and can_change_state(content) and proxy.hold_frame(content):
                         return

@@ -45,8 +45,9 @@ def record_frames(program: Path) -> list[bytearray]:
     frames: list[bytearray] = []
 
     def record_request(frame: Frame) -> bytes:
-        frames.append(bytearray(encode_frame(frame)))
-        return bytes(frames[-1])
+        if frame.request_id < PROBE_REQUEST_ID:
+            frames.append(bytearray(encode_frame(frame)))
+        return encode_frame(frame)
 
     def record_reply(read_bytes: Callable[[int], bytes]) -> Frame:
         def record_bytes(byte_count: int) -> bytes:
@@ -55,7 +56,7 @@ def record_frames(program: Path) -> list[bytearray]:
 
         frames.append(bytearray())
         frame = read_frame(record_bytes)
-        if frame.request_id == PROBE_REQUEST_ID:
+        if frame.request_id >= PROBE_REQUEST_ID:
             frames.pop()
         return frame
 

@@ -5,12 +5,14 @@ import shutil
 import signal
 
 import pytest
-from pagestore import PagestoreError
+from pagestore import ErrorCode, PagestoreError
 
 from tests.support.cluster import wait_until
+from tests.support.follower import FollowerService
 from tests.support.log_servers import SIZE_OPTIONS
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 from tests.support.postgres import parse_lsn
+from tests.support.sdk_driver import SdkDriver
 from tests.support.wal_generator import WalGenerator, count_wrong_pages, make_key
 
 
@@ -25,7 +27,6 @@ def get_commit_lsn(cluster):
     return parse_lsn(cluster.show_database("db")["commit_lsn"] or "0/0")
 
 
-@open_bug("bug-mount-reads-replaced-cluster", is_race=True)
 @pytest.mark.parametrize("operation", ["read", "append"])
 def test_library_client_refuses_a_replaced_cluster(start_cluster, create_client, operation):
     def create_database(name, wal):
@@ -50,7 +51,6 @@ def test_library_client_refuses_a_replaced_cluster(start_cluster, create_client,
     check_promise(other_database.get_commit_lsn() == lsn, 'the writer of "db" has changed "other"')
 
 
-@open_bug("bug-mount-reads-replaced-cluster", is_race=True)
 def test_paused_follower_refuses_a_replaced_cluster(start_cluster, start_server):
     cluster, server = start_cluster(*SIZE_OPTIONS), start_server()
     cluster.run("database", "create", "db", "--shards=1")
@@ -68,3 +68,47 @@ def test_paused_follower_refuses_a_replaced_cluster(start_cluster, start_server)
         lambda: follower.poll() or get_commit_lsn(cluster), "the follower exits or appends", 120
     )
     check_promise(not get_commit_lsn(cluster), "the follower has appended to another cluster")
+
+
+@pytest.mark.parametrize("operation", ["read", "append"])
+def test_cpp_library_refuses_a_replaced_cluster(start_cluster, operation):
+    def create_database(name, wal):
+        cluster.run("database", "create", name, "--shards=1")
+        driver = stack.enter_context(SdkDriver(cluster, name))
+        driver.run_command("open_writer")
+        wal.append_page_image(make_key(0))
+        driver.append_bytes(wal.take_chunk().content)
+        return driver
+
+    cluster, wal = start_cluster(*SIZE_OPTIONS), WalGenerator()
+    with contextlib.ExitStack() as stack:
+        driver, lsn = create_database("db", wal), wal.end_lsn
+        replace_cluster(cluster)
+        other_driver = create_database("other", WalGenerator())
+        content = wal.make_chunk().content if operation == "append" else b""
+        with pytest.raises(PagestoreError) as failure:
+            driver.run_command(
+                f"append {len(content)}" if content else f"get_pages {lsn} 0", content
+            )
+        assert failure.value.code == ErrorCode.NOT_FOUND
+        assert other_driver.run_command("get_commit_lsn") == [lsn]
+
+
+def test_follower_service_refuses_a_replaced_cluster(start_cluster, start_server):
+    def get_failure_count():
+        return service.read_metric("failures_total", "db")
+
+    cluster, server = start_cluster(*SIZE_OPTIONS), start_server()
+    cluster.run("database", "create", "db", "--shards=1")
+    service = FollowerService(cluster, [{"name": "db", "source": server.conninfo}])
+    wait_until(lambda: get_commit_lsn(cluster), "the follower has appended")
+    replace_cluster(cluster)
+    cluster.run("database", "create", "db", "--shards=1")
+    server.run_sql("CREATE TABLE later AS SELECT 1")
+    min_count = get_failure_count() + 2
+    wait_until(
+        lambda: get_failure_count() >= min_count or get_commit_lsn(cluster),
+        "a restart of the follower fails or appends",
+        120,
+    )
+    assert not get_commit_lsn(cluster)

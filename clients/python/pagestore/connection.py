@@ -3,6 +3,7 @@
 import contextlib
 import ipaddress
 import os
+import secrets
 import socket
 import ssl
 import sys
@@ -16,6 +17,8 @@ from typing import TypeVar, cast
 from .codec import decode_payload, encode_payload
 from .errors import TRANSIENT_CODES, ErrorCode, PagestoreError
 from .frames import (
+    BINDING_REQUEST_ID,
+    BINDING_TYPE,
     ERROR_TYPE,
     PROBE_REQUEST_ID,
     PROBE_TYPE,
@@ -136,7 +139,12 @@ def _receive_part(
     return _call_until_silent(connection, receive_bytes, limits, silence_seconds)
 
 
-def _exchange_frames(connection: socket.socket, request: Frame, limits: AttemptLimits) -> bytes:
+def _exchange_frames(
+    connection: socket.socket,
+    request: Frame,
+    limits: AttemptLimits,
+    record_cluster_uuid: Callable[[str], None] = lambda _uuid: None,
+) -> bytes:
     """Returns the payload of the reply, and raises an error frame."""
 
     def read_bytes(byte_count: int) -> bytes:
@@ -151,8 +159,10 @@ def _exchange_frames(connection: socket.socket, request: Frame, limits: AttemptL
 
     _send_bytes(connection, encode_frame(request), limits)
     try:
-        while (reply := read_frame(read_bytes)).request_id == PROBE_REQUEST_ID:
-            pass
+        while (reply := read_frame(read_bytes)).request_id >= PROBE_REQUEST_ID:
+            # A node of release 0.2.0 answers a binding with an error.
+            if (reply.type, reply.request_id) == (REPLY_TYPE, BINDING_REQUEST_ID):
+                record_cluster_uuid(decode_payload(str, reply.payload))
     except PagestoreError as error:
         raise ConnectionError(error.message) from error
     if reply.type == ERROR_TYPE:
@@ -186,7 +196,12 @@ class ConnectionPool:
     def __init__(self, credentials: Credentials | None) -> None:
         self._connections: dict[str, socket.socket] = {}
         self._failure_times: dict[str, float] = {}
-        self._request_count = 0
+        # Random, so that a frame of another client matches no request.
+        self._last_request_id = secrets.randbits(62)
+        # Of the first node that has served a request. Other clusters refuse the pool's requests.
+        self._cluster_uuid = ""
+        # For the connections that have been told _cluster_uuid: the UUID of the reply, if any.
+        self._peer_uuids: dict[str, str] = {}
         self._credentials = credentials
         self._tls_context = None
         if credentials:
@@ -249,7 +264,7 @@ class ConnectionPool:
 
     def send_request(self, address: str, request: Request[ReplyT], limits: AttemptLimits) -> ReplyT:
         """Raises UNAVAILABLE if the connection fails or is silent, and TIMEOUT at the deadline."""
-        self._request_count += 1
+        self._last_request_id += 1
         payload = encode_payload(type(request), request)
         connection = self._connections.pop(address, None)
         try:
@@ -257,9 +272,9 @@ class ConnectionPool:
             timeout_us = max(
                 1, int(min(limits.get_remaining_seconds(), _MAX_TIMEOUT_SECONDS) * 1e6)
             )
-            frame = Frame(request.frame_type, self._request_count, payload, timeout_us)
+            frame = Frame(request.frame_type, self._last_request_id, payload, timeout_us)
             try:
-                reply_payload = _exchange_frames(connection, frame, limits)
+                reply_payload = self._exchange_bound_frames(address, connection, frame, limits)
             except PagestoreError:
                 # A refusal leaves the connection usable, and a new one would cost a handshake.
                 self._connections[address], connection = connection, None
@@ -282,7 +297,24 @@ class ConnectionPool:
                 connection.close()
         return cast(ReplyT, decode_payload(request.reply_type, reply_payload))
 
+    def _exchange_bound_frames(
+        self, address: str, connection: socket.socket, request: Frame, limits: AttemptLimits
+    ) -> bytes:
+        """Like _exchange_frames, but a node of another cluster refuses the request."""
+        if address not in self._peer_uuids:
+            self._peer_uuids[address] = ""
+            payload = encode_payload(str, self._cluster_uuid)
+            binding = Frame(BINDING_TYPE, BINDING_REQUEST_ID, payload)
+            _send_bytes(connection, encode_frame(binding), limits)
+        record_uuid = partial(self._peer_uuids.__setitem__, address)
+        reply_payload = _exchange_frames(connection, request, limits, record_uuid)
+        if not self._cluster_uuid and self._peer_uuids[address]:
+            self._cluster_uuid = self._peer_uuids[address]
+            self._peer_uuids = {address: self._cluster_uuid}
+        return reply_payload
+
     def _open_connection(self, address: str, limits: AttemptLimits) -> socket.socket:
+        self._peer_uuids.pop(address, None)
         host, port = parse_address(address)
         if not self._tls_context and not _is_loopback(host):
             message = f"{address} is not a loopback address, so credentials are required"

@@ -1,0 +1,29 @@
+// Keeps a client from using a cluster that has replaced its own. Both can have the same addresses,
+// credentials and database IDs.
+#pragma once
+
+#include "net/rpc.h"
+
+namespace pagestore {
+
+// The first request on each connection of a client. Every endpoint answers it at once, for any
+// peer, and refuses the later requests of the connection unless it is in the expected cluster.
+struct BindClusterRequest {
+  static constexpr uint16_t kType = 0xFFFB;
+  static constexpr size_t kMaxPayloadBytes = 256;
+  using Response = std::string;  // The UUID of the node's cluster.
+
+  std::string expected_uuid;  // Empty for any cluster.
+};
+
+// Makes endpoint answer the clients of other clusters with refusal_code.
+void serve_cluster(RpcEndpoint& endpoint, std::string cluster_uuid, ErrorCode refusal_code);
+
+// Restricts endpoint to cluster_uuid or, if that is empty, to the first cluster in which one of its
+// requests succeeds. Has no effect once the endpoint has a cluster.
+void bind_to_cluster(RpcEndpoint& endpoint, std::string cluster_uuid = "");
+
+// Returns an empty string until the endpoint has a cluster.
+[[nodiscard]] std::string get_cluster_uuid(const RpcEndpoint& endpoint);
+
+}  // namespace pagestore
