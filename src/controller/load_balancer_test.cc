@@ -203,7 +203,7 @@ TEST_F(LoadBalancerTest, ShortBurstsAndDisabledOperationsSplitNothing) {
   create_database(2);
   for (int count = 0; count < 3; ++count) {
     start_reads(list_keys(1, 40), 1.0);
-    run_for(1400ms);
+    run_for(2s);
     readers_.cancel_all();
     run_for(2s);
   }

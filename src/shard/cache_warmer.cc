@@ -79,6 +79,7 @@ Task<> CacheWarmer::follow_primary() {
   TaskGroup range_task;
   range_task.spawn(look_up_readable_range(database_.get_readable_range(),
                                           get_state_().store->get_position().lsn));
+  Duration idle_duration{};  // A busy shard also has single rounds without reads.
   while (get_state_().is_standby) {
     std::vector<PageKey> keys;
     if (get_state_().is_caught_up) {
@@ -88,7 +89,9 @@ Task<> CacheWarmer::follow_primary() {
       }
       keys = co_await fetch_read_keys(kRoundReadCount);
     }
-    const Duration interval = keys.empty() ? kIdleRoundInterval : kRoundInterval;
+    if (!keys.empty()) idle_duration = {};
+    const Duration interval = std::clamp(idle_duration / 4, kRoundInterval, kIdleRoundInterval);
+    idle_duration += interval;
     std::erase_if(keys, is_first_read);
     if (get_state_().is_standby) co_await load_pages(std::move(keys), kMaxRoundDuration);
     co_await sleep_for(context_.runtime, interval);

@@ -129,11 +129,16 @@ class FailoverTest : public SmallClusterFixture {
     return fetched_bytes.get_value();
   }
   // Returns the page cache misses of the first reads of hot pages after a pause of the first
-  // shard's primary.
-  double pause_primary_with_warm_replica() {
+  // shard's primary. The other reads end idle_duration before the pages become hot, if it is set.
+  double pause_primary_with_warm_replica(std::optional<Duration> idle_duration = {},
+                                         int round_count = 5) {
     options.controller.warm_replica_reads_per_second = 1;
     options.controller.warm_replica_delay = 100ms;
     start_load();
+    if (idle_duration) {
+      reads_per_append = 0;
+      simulator.run_for(*idle_duration);
+    }
     // These pages become hot after the warm-up.
     constexpr BlockNumber kHotPageCount = 600;
     std::vector<PageKey> keys;
@@ -141,7 +146,7 @@ class FailoverTest : public SmallClusterFixture {
     for (BlockNumber block = 0; block < kHotPageCount; ++block)
       keys.push_back(make_page_key(compute.list_forks().front(), 1000 + block));
     const Lsn lsn = compute.get_cursor().end_lsn;
-    for (int round = 0; round < 5; ++round) {
+    for (int round = 0; round < round_count; ++round) {
       EXPECT_TRUE(simulator.run_task(database->get_pages(keys, lsn)));
       simulator.run_for(200ms);
     }
@@ -324,7 +329,7 @@ TEST_F(FailoverTest, SiblingsOfBusyShardGetWarmReplicas) {
 }
 
 TEST_F(FailoverTest, WarmReplicaHasHotPagesOfPausedPrimary) {
-  EXPECT_LT(pause_primary_with_warm_replica(), 25);  // The other reads also cause misses.
+  EXPECT_LT(pause_primary_with_warm_replica(), 10);
   simulator.run_for(3s);
   EXPECT_EQ(failed_read_count, 0);
   EXPECT_LT(max_read_duration, 50ms);
@@ -333,6 +338,10 @@ TEST_F(FailoverTest, WarmReplicaHasHotPagesOfPausedPrimary) {
 TEST_F(FailoverTest, WarmReplicaHasHotPagesWithoutOtherReads) {
   reads_per_append = 0;
   EXPECT_LT(pause_primary_with_warm_replica(), 10);
+}
+
+TEST_F(FailoverTest, WarmReplicaFollowsReadsAfterShortIdlePeriod) {
+  EXPECT_LT(pause_primary_with_warm_replica(150ms, 2), 10);
 }
 
 TEST_F(FailoverTest, DetectsPlantedNeglectOfHotKeys) {
