@@ -6,6 +6,7 @@
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
+#include <map>
 #include <thread>
 
 #include "base/log.h"
@@ -80,6 +81,13 @@ awaitable<void> discard_input(beast::tcp_stream& stream) {
   }
 }
 
+struct HttpConnection {
+  beast::tcp_stream stream;
+  asio::ip::address peer_address;
+  // When it was accepted, or when the handler responded. Has no value while the handler runs.
+  std::optional<std::chrono::steady_clock::time_point> transfer_start_time;
+};
+
 class BeastServer final : public HttpServer {
  public:
   BeastServer(CredentialsPtr credentials, HttpHandler handler, HttpLimits limits)
@@ -115,14 +123,34 @@ class BeastServer final : public HttpServer {
         log_warning("accept_failed", {{"error", error.message()}});
         asio::steady_timer timer(context_, kAcceptRetryDelay);
         co_await timer.async_wait(kAwait);
-      } else if (connection_count_ >= limits_.max_connection_count) {
+      } else if (connections_.size() >= limits_.max_connection_count && !evict_connection()) {
         refuse_connection(socket);
       } else {
-        ++connection_count_;
-        co_spawn(context_, serve_connection(beast::tcp_stream(std::move(socket))),
-                 [this](const std::exception_ptr& /*exception*/) { --connection_count_; });
+        const asio::ip::address peer_address = socket.remote_endpoint(error).address();
+        const auto connection = connections_.emplace_back(std::make_shared<HttpConnection>(
+            beast::tcp_stream(std::move(socket)), peer_address, std::chrono::steady_clock::now()));
+        co_spawn(context_, serve_connection(*connection),
+                 [this, connection](const std::exception_ptr& /*exception*/) {
+                   std::erase(connections_, connection);
+                 });
       }
     }
+  }
+
+  // Closes the longest transfer of the peer address with the most connections. Returns false if
+  // every connection waits for the handler.
+  bool evict_connection() {
+    std::map<asio::ip::address, int> counts_by_address;
+    for (const auto& connection : connections_) ++counts_by_address[connection->peer_address];
+    const auto victim = std::ranges::min_element(connections_, {}, [&](const auto& connection) {
+      return std::tuple(!connection->transfer_start_time,
+                        -counts_by_address[connection->peer_address],
+                        connection->transfer_start_time);
+    });
+    if (!(*victim)->transfer_start_time) return false;
+    (*victim)->stream.close();
+    connections_.erase(victim);
+    return true;
   }
 
   // The response fits in the buffer of a new socket.
@@ -134,7 +162,8 @@ class BeastServer final : public HttpServer {
     http::write(socket, convert_response(make_error_response(cause)), error);
   }
 
-  awaitable<void> serve_connection(beast::tcp_stream stream) {
+  awaitable<void> serve_connection(HttpConnection& connection) {
+    beast::tcp_stream& stream = connection.stream;
     stream.expires_after(limits_.transfer_timeout);
     beast::flat_buffer buffer(limits_.max_header_bytes + kKiB);
     const auto [error, byte_count] = co_await stream.async_read_some(buffer.prepare(1), kAwait);
@@ -143,16 +172,17 @@ class BeastServer final : public HttpServer {
     const bool starts_tls =
         *static_cast<const uint8_t*>(buffer.data().data()) == kTlsHandshakeRecordType;
     if (credentials_ && starts_tls) {
-      co_await serve_tls(stream, buffer);
+      co_await serve_tls(connection, buffer);
     } else if (credentials_ && !is_loopback_peer(stream.socket())) {
       co_await send_response(stream, refuse_request(400, "this port requires https"));
     } else {
-      co_await serve_request(stream, buffer);
+      co_await serve_request(connection, stream, buffer);
     }
     co_await discard_input(stream);
   }
 
-  awaitable<void> serve_tls(beast::tcp_stream& stream, beast::flat_buffer& buffer) {
+  awaitable<void> serve_tls(HttpConnection& connection, beast::flat_buffer& buffer) {
+    beast::tcp_stream& stream = connection.stream;
     const std::shared_ptr<const CredentialSet> credentials = credentials_->get_current_set();
     SSL_CTX_up_ref(credentials->server_context.get());
     asio::ssl::context tls_context(credentials->server_context.get());
@@ -161,13 +191,14 @@ class BeastServer final : public HttpServer {
         co_await tls.async_handshake(TlsStream::server, buffer.data(), kAwait);
     if (error) co_return;
     buffer.consume(byte_count);
-    co_await serve_request(tls, buffer);
+    co_await serve_request(connection, tls, buffer);
     stream.expires_after(kLingerTimeout);
     co_await tls.async_shutdown(kAwait);
   }
 
   template <typename Stream>
-  awaitable<void> serve_request(Stream& stream, beast::flat_buffer& buffer) {
+  awaitable<void> serve_request(HttpConnection& connection, Stream& stream,
+                                beast::flat_buffer& buffer) {
     http::request_parser<http::string_body> parser;
     parser.header_limit(limits_.max_header_bytes);
     parser.body_limit(limits_.max_body_bytes);
@@ -184,7 +215,11 @@ class BeastServer final : public HttpServer {
     if (const Status status = request.set_target(message.target()); !status) {
       co_return co_await send_response(stream, make_error_response(status.error()));
     }
-    co_await send_response(stream, co_await call_handler(std::move(request)));
+    if (!connection.stream.socket().is_open()) co_return;  // It has been evicted.
+    connection.transfer_start_time.reset();
+    HttpServerResponse response = co_await call_handler(std::move(request));
+    connection.transfer_start_time = std::chrono::steady_clock::now();
+    co_await send_response(stream, std::move(response));
   }
 
   awaitable<HttpServerResponse> call_handler(HttpServerRequest request) {
@@ -210,10 +245,10 @@ class BeastServer final : public HttpServer {
   const CredentialsPtr credentials_;
   const HttpHandler handler_;
   const HttpLimits limits_;
-  size_t connection_count_ = 0;
   uint32_t port_ = 0;
   asio::io_context context_;
   tcp::acceptor acceptor_{context_};
+  std::vector<std::shared_ptr<HttpConnection>> connections_;
   std::thread thread_;
 };
 

@@ -11,7 +11,8 @@
 namespace pagestore {
 
 struct HttpLimits {
-  size_t max_connection_count = 256;      // A further one gets 503.
+  // A further one replaces one that waits for its peer, or gets 503 if all wait for the handler.
+  size_t max_connection_count = 256;
   uint32_t max_header_bytes = 16 * kKiB;  // With the request line. More gets 431.
   size_t max_body_bytes = 64 * kKiB;      // More gets 413.
   // For receiving the request, and again for sending the response.

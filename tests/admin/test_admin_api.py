@@ -78,13 +78,10 @@ def test_oversized_and_malformed_requests_are_refused_early(api):
 def test_idle_connections_are_limited_and_time_out(api):
     with contextlib.ExitStack() as stack:
         connections = [stack.enter_context(open_socket(api)) for _ in range(257)]
-        assert b" 503 " in connections[-1].recv(100)
-        connections[0].sendall(b"GET /")
         assert connections[0].recv(100) == b""
-        wait_until(
-            lambda: " 200 " in exchange_bytes(api, b"GET /health HTTP/1.0\r\n\r\n"),
-            "a request succeeds",
-        )
+        connections[-1].sendall(b"GET /")
+        assert connections[-1].recv(100) == b""
+        assert " 200 " in exchange_bytes(api, b"GET /health HTTP/1.0\r\n\r\n")
 
 
 def test_standby_redirects_to_the_active_controller(cluster, api):
