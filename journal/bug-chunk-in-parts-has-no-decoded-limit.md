@@ -28,7 +28,20 @@ of its size, outside the budget.
 
 Compressible chunks above 16 MiB of different databases now wait for each other on one worker.
 
+## Second fix: decoding block by block
+
+160 records of 1 MiB without effects, in one chunk, still took a log server with 128 MiB to 1.7 times its budget. `AbridgedChunkReader` now
+holds one block of 1 MiB and the current record. A caller may stop before the last record, so the content's CRC is verified in a pass of its own,
+and each reader decompresses such a chunk twice. `test_chunk_of_small_records_fits_the_memory_budget` shows it.
+
 ## Still open
 
-160 records of 1 MiB in one chunk take a log server with 128 MiB to 1.7 times its budget. As 160 chunks they stay below 1.2
-times. `tests/faults/test_memory_outside_budget.py` has the expected failure.
+The stored entry and its pieces are held whole, so 80 MiB of page images in one chunk exceed that budget. The same test has this case as an expected failure.
+
+| Option | Why not |
+|---|---|
+| A limit that follows the budget | It refuses valid chunks, and the leader does not know the budgets of the shard servers |
+| The libraries divide a large chunk at record boundaries | An invalid record would leave the earlier ones appended, and released clients would still send it whole |
+| Entries in several journal records and frames | See [large-records.md](large-records.md#options): new formats, and partial entries in every cursor |
+
+`wal append` and `wal follow` cut their chunks far below this size, so only a library writer can send one.

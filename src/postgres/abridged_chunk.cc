@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/codec.h"
 #include "base/compression.h"
 
 namespace pagestore::postgres {
@@ -20,27 +19,55 @@ ByteSpan view_bytes(const T& value) {
 
 }  // namespace
 
-Result<Bytes> expand_abridged_chunk(ByteSpan chunk) {
-  ByteReader reader(chunk);
-  const auto header = reader.read_fixed<AbridgedChunkHeader>();
-  Bytes content;
-  content.reserve(std::min<size_t>(header.content_size, kMaxRecordSize + kBlockSize));
-  while (!reader.is_at_end()) {
-    const Buffer frame(nullptr, reader.read_bytes(reader.read_fixed<uint32_t>()));
-    ASSIGN_OR_RETURN(const Buffer deltas, decode_frames(frame));
-    content.append(deltas);
-    uint8_t* const block = content.end() - deltas.size();
-    const size_t block_size = deltas.size();
-    for (size_t index = kDeltaDistance; index < block_size; ++index) {
-      block[index] += block[index - kDeltaDistance];
-    }
+Result<AbridgedChunkReader> AbridgedChunkReader::open_chunk(ByteSpan chunk) {
+  AbridgedChunkReader reader;
+  reader.frames_ = ByteReader(chunk);
+  const auto header = reader.frames_.read_fixed<AbridgedChunkHeader>();
+  // A caller may stop before the last record, so the CRC is verified in a separate pass.
+  uint32_t content_crc = 0;
+  for (AbridgedChunkReader verifier = reader; !verifier.frames_.is_at_end();) {
+    RETURN_IF_ERROR(verifier.expand_next_block());
+    reader.remaining_size_ += verifier.block_.size();
+    content_crc = compute_crc32c(verifier.block_, content_crc);
   }
-  if (content.size() == header.content_size && compute_crc32c(content) == header.content_crc) {
-    return content;
+  if (reader.remaining_size_ == header.content_size && content_crc == header.content_crc) {
+    return reader;
   }
   return make_error(ErrorCode::kCorruption,
                     "lsn={}: abridged chunk of content_size={} fails its CRC", header.start_lsn,
                     header.content_size);
+}
+
+Status AbridgedChunkReader::expand_next_block() {
+  const Buffer frame(nullptr, frames_.read_bytes(frames_.read_fixed<uint32_t>()));
+  ASSIGN_OR_RETURN(const Buffer deltas, decode_frames(frame));
+  block_.clear();
+  block_.append(deltas);
+  block_offset_ = 0;
+  uint8_t* const block = block_.data();
+  const size_t block_size = block_.size();
+  for (size_t index = kDeltaDistance; index < block_size; ++index) {
+    block[index] += block[index - kDeltaDistance];
+  }
+  return {};
+}
+
+Result<ByteSpan> AbridgedChunkReader::read_bytes(size_t byte_count) {
+  byte_count = std::min<uint64_t>(byte_count, remaining_size_);
+  remaining_size_ -= byte_count;
+  joined_bytes_ = Bytes();
+  if (byte_count <= block_.size() - block_offset_) {
+    block_offset_ += byte_count;
+    return ByteSpan(block_).subspan(block_offset_ - byte_count, byte_count);
+  }
+  joined_bytes_.reserve(byte_count);
+  joined_bytes_.append(ByteSpan(block_).subspan(block_offset_));
+  while (joined_bytes_.size() < byte_count) {
+    RETURN_IF_ERROR(expand_next_block());
+    block_offset_ = std::min(block_.size(), byte_count - joined_bytes_.size());
+    joined_bytes_.append(ByteSpan(block_).first(block_offset_));
+  }
+  return ByteSpan(joined_bytes_);
 }
 
 ChunkAbridger::ChunkAbridger(const WalCursor& cursor)

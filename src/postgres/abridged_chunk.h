@@ -3,6 +3,7 @@
 // reads both forms, and yields the same records. docs/formats.md has the layout.
 #pragma once
 
+#include "base/codec.h"
 #include "postgres/record_reader.h"
 
 namespace pagestore::postgres {
@@ -37,9 +38,26 @@ static_assert(sizeof(AbridgedChunkHeader) == 40);
   return header ? header->content_size : chunk.size();
 }
 
-// Returns the content of an abridged chunk: each record's RecordLocation and bytes. Returns
-// kCorruption if it is malformed or fails its CRC.
-Result<Bytes> expand_abridged_chunk(ByteSpan chunk);
+// Reads the content of an abridged chunk: each record's RecordLocation and bytes. Holds one block,
+// and the result of the last read. Not thread-safe.
+class AbridgedChunkReader {
+ public:
+  // Returns kCorruption if chunk is malformed or fails its CRC. chunk must outlive the reader.
+  static Result<AbridgedChunkReader> open_chunk(ByteSpan chunk);
+
+  [[nodiscard]] bool is_at_end() const { return remaining_size_ == 0; }
+  // Returns the next byte_count bytes, or fewer at the end. They are valid until the next call.
+  Result<ByteSpan> read_bytes(size_t byte_count);
+
+ private:
+  Status expand_next_block();
+
+  ByteReader frames_{ByteSpan()};
+  uint64_t remaining_size_ = 0;
+  Bytes block_;
+  size_t block_offset_ = 0;
+  Bytes joined_bytes_;  // Of a read that spans blocks.
+};
 
 // Is fed a raw chunk in parts of any size, and validates it as WalDecoder does.
 // Is unusable after an error. Not thread-safe.

@@ -11,6 +11,8 @@ struct WalDecoder::State {
   // Records the failure, which read_record then repeats until the next chunk.
   Failure fail(std::string message) {
     error = Error{ErrorCode::kInvalidWal, std::move(message)};
+    abridged_reader = {};
+    reader.release_large_record();
     return Failure(*error);
   }
 
@@ -19,8 +21,7 @@ struct WalDecoder::State {
 
   RecordReader reader;
   size_t chunk_size = 0;  // 0 for an abridged chunk.
-  Bytes abridged_content;
-  ByteReader abridged_reader{ByteSpan()};
+  AbridgedChunkReader abridged_reader;
   std::optional<Error> error;
 };
 
@@ -34,26 +35,26 @@ void WalDecoder::State::start_abridged_chunk(WalCursor cursor, const AbridgedChu
   }
   reader.start_stream(cursor);
   chunk_size = 0;
-  if (Result<Bytes> content = expand_abridged_chunk(chunk)) {
-    abridged_content = std::move(*content);
-    abridged_reader = ByteReader(abridged_content);
+  if (Result<AbridgedChunkReader> opened = AbridgedChunkReader::open_chunk(chunk)) {
+    abridged_reader = std::move(*opened);
   } else {
-    fail(std::move(content.error().message));
+    fail(std::move(opened.error().message));
   }
 }
 
 Result<const DecodedRecord*> WalDecoder::State::read_abridged_record() {
   if (abridged_reader.is_at_end()) {
-    abridged_content = Bytes();
+    abridged_reader = {};
     return nullptr;
   }
-  const auto location = abridged_reader.read_fixed<RecordLocation>();
-  const ByteSpan bytes = abridged_reader.read_bytes(location.kept_size);
-  if (reader.read_abridged_record(location, bytes) == RecordReader::Outcome::kRecord) {
+  Result<ByteSpan> bytes = abridged_reader.read_bytes(sizeof(RecordLocation));
+  if (!bytes) return fail(std::move(bytes.error().message));
+  const auto location = ByteReader(*bytes).read_fixed<RecordLocation>();
+  bytes = abridged_reader.read_bytes(location.kept_size);
+  if (!bytes) return fail(std::move(bytes.error().message));
+  if (reader.read_abridged_record(location, *bytes) == RecordReader::Outcome::kRecord) {
     return &reader.get_record();
   }
-  abridged_content = Bytes();
-  reader.release_large_record();
   return fail(reader.get_error().message);
 }
 
@@ -65,8 +66,7 @@ void WalDecoder::skip_large_state_effects() { state_->reader.skip_large_state_ef
 
 void WalDecoder::start_chunk(const WalCursor& cursor, ByteSpan chunk) {
   state_->error.reset();
-  state_->abridged_reader = ByteReader(ByteSpan());
-  state_->abridged_content = Bytes();
+  state_->abridged_reader = {};
   if (const auto header = find_abridged_header(chunk)) [[unlikely]]
     return state_->start_abridged_chunk(cursor, *header, chunk);
   state_->reader.start_stream(cursor);
