@@ -1,6 +1,6 @@
-# Small records that each create a state page exceed a shard server's memory budget
+# Small records that each create a state page exceeded a shard server's memory budget
 
-Found by an independent test of the log's fixes, by a model. Open; no fix was attempted.
+Found by an independent test of the log's fixes, by a model.
 
 ## How it shows
 
@@ -10,15 +10,22 @@ through `wal append` stay within the budget, since its chunks have 256 KiB.
 
 ## Cause
 
-By reading: `count_state_change_bytes` in `src/log/append_validation.cc` counts a page only for a change without operands, and the log
-does not collect the state effects of a large transaction record. The peak matches 8 KiB for each new key of an entry; the shard's
-allocation was not traced.
+The background auditor. It replays a window of the log for a sample of 32 keys, and a window is at least one entry. Its replayer skipped
+the referenced blocks outside the sample, but allocated 8 KiB for every state page, and for every VM page with a cleared bit. Its limit of
+32 MiB counts WAL, not pages.
 
-## Options
+The first analysis, by reading alone, blamed the log's `count_state_change_bytes` and the shard's ingestion, and proposed to refuse such chunks or to
+ingest them in slices. That was wrong: a piece has a few bytes, and ingestion creates no page.
 
-Counting a page for each distinct key would refuse such chunks, but also valid ones of a library writer, and one large record cannot be
-divided. A bound in the shard, which would ingest such an entry in slices, refuses nothing.
+## Fix
+
+The replayer stores only selected pages, also for state changes, VM clears and truncations. A sample also considers only the first 16,384
+dropped relations of a window, since the plan kept three forks for each.
 
 ## Tests
 
-`tests/faults/test_state_page_memory.py`, expected to fail.
+`tests/faults/test_state_page_memory.py`, with a sixth kind of record, for VM clears.
+
+## Cost
+
+The background audit samples no size of a later drop in such a window. `pagestore audit` still checks all.

@@ -15,6 +15,8 @@ namespace {
 constexpr size_t kMaxBatchKeyCount = 2048;
 constexpr size_t kSampledPageCount = 16;
 constexpr size_t kSampledMapKeyCount = 8;  // Of VM pages, of FSM slots and of sizes.
+// A sample ignores further dropped relations, of which one record can have millions.
+constexpr size_t kMaxSampledDropCount = 16384;
 
 struct TouchedKeys {
   void add_record(const postgres::DecodedRecord& decoded);
@@ -32,6 +34,7 @@ struct TouchedKeys {
   absl::btree_set<PageKey> fsm_heap_pages;
   absl::btree_set<ForkId> forks;
   absl::btree_set<DirectoryId> copied_directories;
+  size_t remaining_drop_count = 0;
 };
 
 void TouchedKeys::add_record(const postgres::DecodedRecord& decoded) {
@@ -48,12 +51,16 @@ void TouchedKeys::add_record(const postgres::DecodedRecord& decoded) {
     add_page({truncation->relation, Fork::kMain, block_count});
     add_page({truncation->relation, Fork::kVm, postgres::get_vm_block(block_count)});
   }
-  for (const RelationId& relation : effects.dropped_relations) add_relation(relation);
+  const size_t drop_count = std::min(effects.dropped_relations.size(), remaining_drop_count);
+  remaining_drop_count -= drop_count;
+  for (const RelationId& relation : std::span(effects.dropped_relations).first(drop_count)) {
+    add_relation(relation);
+  }
   if (effects.directory_copy) copied_directories.insert(effects.directory_copy->destination);
 }
 
-Result<TouchedKeys> find_touched_keys(std::span<const LogEntry> entries) {
-  TouchedKeys touched;
+Result<TouchedKeys> find_touched_keys(std::span<const LogEntry> entries, size_t max_drop_count) {
+  TouchedKeys touched{.remaining_drop_count = max_drop_count};
   postgres::WalDecoder decoder;
   for (const LogEntry& entry : entries) {
     const auto* wal = entry.find_content<WalChunk>();
@@ -104,7 +111,8 @@ PageKey get_fsm_leaf_key(const PageKey& heap_key) {
 
 Result<std::vector<AuditBatch>> plan_audit(std::span<const LogEntry> entries,
                                            const std::optional<SampleOptions>& sample) {
-  ASSIGN_OR_RETURN(TouchedKeys touched, find_touched_keys(entries));
+  ASSIGN_OR_RETURN(TouchedKeys touched,
+                   find_touched_keys(entries, sample ? kMaxSampledDropCount : SIZE_MAX));
   if (sample) reduce_to_sample(touched, *sample);
   touched.pages.merge(touched.vm_pages);
   std::vector<AuditBatch> batches;

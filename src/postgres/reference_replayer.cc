@@ -97,6 +97,18 @@ struct ReferenceReplayer::State {
            });
   }
 
+  [[nodiscard]] bool is_page_selected(const PageKey& key) const {
+    return !options.is_page_selected || options.is_page_selected(key);
+  }
+
+  // Creates the fork and extends it to include the page. Pages that are not selected share one.
+  Page& get_or_create_page(const PageKey& key) {
+    StoredFork& fork = create_fork(key.get_fork_id());
+    if (is_page_selected(key)) return fork.get_or_create_page(key.block).bytes;
+    fork.block_count = std::max(fork.block_count, key.block + 1);
+    return unselected_page;
+  }
+
   Status apply_block(const BlockChange& change, const postgres::BlockEffect& effect,
                      const postgres::RecordEffects& effects);
   Status apply_state(const postgres::StateEffects& state, Lsn end_lsn);
@@ -110,6 +122,7 @@ struct ReferenceReplayer::State {
   Options options;
   postgres::WalDecoder decoder;
   absl::flat_hash_map<ForkId, StoredFork> forks;
+  Page unselected_page{};
   std::optional<RelationId> end_relation;  // Exclusive.
   DirectoryCopies directory_copies;
   Lsn applied_lsn;
@@ -126,7 +139,7 @@ Status ReferenceReplayer::State::apply_block(const BlockChange& change,
   if (!is_selected(key.relation)) return {};
   StoredFork& fork = forks[key.get_fork_id()];
   fork.exists |= effect.extends_fork;
-  if (options.is_page_selected && !options.is_page_selected(key)) {
+  if (!is_page_selected(key)) {
     if (effect.extends_fork) fork.block_count = std::max(fork.block_count, key.block + 1);
     return {};
   }
@@ -159,7 +172,8 @@ Status ReferenceReplayer::State::apply_state(const postgres::StateEffects& state
   for (size_t index = 0; index < state.changes.size(); ++index) {
     const PageKey& key = state.changes[index].key;
     if (!is_selected(key.relation)) continue;
-    Page& page = create_fork(key.get_fork_id()).get_or_create_page(key.block).bytes;
+    Page& page = get_or_create_page(key);
+    if (!is_page_selected(key)) continue;
     RETURN_IF_ERROR(postgres::redo_block(postgres::make_state_change(state, index, end_lsn), page));
   }
   if (state.dropped_relation) forks.erase({*state.dropped_relation, Fork::kMain});
@@ -171,7 +185,8 @@ void ReferenceReplayer::State::truncate_vm(const postgres::Truncation& truncatio
   const BlockNumber heap_block_count = truncation.heap_block_count;
   const BlockNumber tail_block = postgres::get_vm_block(heap_block_count);
   if (fork == nullptr || tail_block >= fork->block_count) return;
-  postgres::clear_vm_tail(fork->get_or_create_page(tail_block).bytes, heap_block_count);
+  postgres::clear_vm_tail(get_or_create_page({truncation.relation, Fork::kVm, tail_block}),
+                          heap_block_count);
   fork->shorten(postgres::get_truncated_vm_length(heap_block_count));
 }
 
@@ -180,14 +195,14 @@ void ReferenceReplayer::State::truncate_fsm(const postgres::Truncation& truncati
   const BlockNumber heap_block_count = truncation.heap_block_count;
   const BlockNumber leaf_block = postgres::get_fsm_leaf_block(heap_block_count);
   if (fork == nullptr || leaf_block >= fork->block_count) return;
-  Page& leaf = fork->get_or_create_page(leaf_block).bytes;
+  Page& leaf = get_or_create_page({truncation.relation, Fork::kFsm, leaf_block});
   postgres::clear_fsm_leaf_tail(leaf, heap_block_count);
   const BlockNumber block_count = postgres::get_truncated_fsm_length(heap_block_count);
   uint8_t child_value = leaf_block < block_count ? postgres::get_fsm_root_value(leaf) : 0;
   fork->shorten(block_count);
   for (const BlockNumber block :
        {postgres::get_fsm_middle_block(heap_block_count), postgres::kFsmRootBlock}) {
-    Page& page = fork->get_or_create_page(block).bytes;
+    Page& page = get_or_create_page({truncation.relation, Fork::kFsm, block});
     postgres::truncate_fsm_upper_page(page, block, heap_block_count, child_value);
     child_value = postgres::get_fsm_root_value(page);
   }
@@ -229,9 +244,8 @@ Status ReferenceReplayer::State::apply_record(const WalCursor& cursor,
   const auto& [record, effects] = decoded;
   for (const postgres::VmClear& clear : effects.vm_clears) {
     if (!is_selected(clear.relation)) continue;
-    StoredFork& fork = create_fork({clear.relation, Fork::kVm});
-    postgres::clear_vm_bits(fork.get_or_create_page(postgres::get_vm_block(clear.heap_block)).bytes,
-                            clear.heap_block, clear.bits);
+    const PageKey key{clear.relation, Fork::kVm, postgres::get_vm_block(clear.heap_block)};
+    postgres::clear_vm_bits(get_or_create_page(key), clear.heap_block, clear.bits);
   }
   bool runs_redo = false;
   for (const postgres::BlockEffect& effect : effects.blocks) {

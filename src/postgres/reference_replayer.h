@@ -33,8 +33,8 @@ class ReferenceReplayer {
     size_t max_page_count = SIZE_MAX;  // See limit_page_count.
     // Those of an earlier replay of the same log. Without them, a range consists of whole numbers.
     std::optional<DirectoryCopies> directory_copies;
-    // If set, a change of a referenced block for which it returns false only extends the fork. Such
-    // a page is unspecified, and so is its slot in the free space map.
+    // If set, a change of a referenced block or state page for which it returns false only extends
+    // the fork. Such a page is unspecified, and so is its slot in the free space map.
     std::function<bool(const PageKey&)> is_page_selected;
   };
 
