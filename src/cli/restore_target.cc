@@ -27,7 +27,7 @@ Task<Result<postgres::ControlState>> read_consistent_state(ClientContext& contex
 }
 
 // Returns the lowest time at or above min_time that is known to follow the commits before the base
-// backup, which are in no status page. The caller holds a lease of first_lsn.
+// backup, which are in no status page.
 Task<Result<postgres::Timestamp>> find_time_after_backup(ClientContext& context, Database& database,
                                                          const postgres::ControlState& state,
                                                          postgres::Timestamp min_time,
@@ -56,9 +56,9 @@ Task<Result<TimeRange>> find_restorable_times(ClientContext& context, Database& 
   CO_ASSIGN_OR_RETURN(const auto state, co_await read_consistent_state(context, database, end_lsn));
   co_return co_await run_from_retention_lsn(
       // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): the callee owns it.
-      context, database, [&](Lsn retention_lsn) -> Task<Result<TimeRange>> {
+      context, database, [&](Lsn retention_lsn, auto lease) -> Task<Result<TimeRange>> {
         const Lsn first_lsn = std::max(state.consistent_lsn, retention_lsn);
-        const SnapshotReader lease_holder(context, database, first_lsn);
+        const SnapshotReader lease_holder(context, database, first_lsn, lease);
         CO_ASSIGN_OR_RETURN(auto start, co_await find_latest_time(context, database, first_lsn));
         CO_ASSIGN_OR_RETURN(start, co_await find_time_after_backup(context, database, state, start,
                                                                    first_lsn, end_lsn));
@@ -117,10 +117,10 @@ Task<Result<Lsn>> RestoreTarget::resolve_lsn(ClientContext& context, Database& d
   }
   co_return co_await run_from_retention_lsn(
       // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): the callee owns it.
-      context, database, [&](Lsn retention_lsn) -> Task<Result<Lsn>> {
+      context, database, [&](Lsn retention_lsn, auto lease) -> Task<Result<Lsn>> {
         const Lsn first_lsn = std::max(state.consistent_lsn, retention_lsn);
         // One lease covers every LSN of the search.
-        const SnapshotReader lease_holder(context, database, first_lsn);
+        const SnapshotReader lease_holder(context, database, first_lsn, lease);
         CO_ASSIGN_OR_RETURN(
             const auto backup_time,
             co_await find_time_after_backup(context, database, state, time_, first_lsn, end.lsn));

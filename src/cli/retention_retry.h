@@ -1,19 +1,27 @@
 // Operations that start at the oldest retained LSN, which can advance until they have leased it.
 #pragma once
 
-#include "cli/client_command.h"
+#include "cli/snapshot_reader.h"
 
 namespace pagestore {
 
 constexpr int kMaxRetentionAttemptCount = 10;
 
-// Awaits operation(retention_lsn), and again if it fails with kLsnTooOld and that LSN has advanced.
-template <typename Operation, typename ResultTask = std::invoke_result_t<Operation, Lsn>>
+// A lease outlasts its command, so repeated commands that each leased the retention LSN would stop
+// retention. A command leases it only after retention has advanced during its first attempt.
+[[nodiscard]] inline SnapshotReader::Lease choose_retention_lease(bool is_first_attempt) {
+  return is_first_attempt ? SnapshotReader::Lease::kNone : SnapshotReader::Lease::kOwn;
+}
+
+// Awaits operation(retention_lsn, lease), and again if it fails with kLsnTooOld and that LSN has
+// advanced.
+template <typename Operation,
+          typename ResultTask = std::invoke_result_t<Operation, Lsn, SnapshotReader::Lease>>
 ResultTask run_from_retention_lsn(ClientContext& context, const Database& database,
                                   Operation operation) {
   Lsn retention_lsn = database.get_route().retention_lsn;
   for (int attempt_count = 1;; ++attempt_count) {
-    auto result = co_await operation(retention_lsn);
+    auto result = co_await operation(retention_lsn, choose_retention_lease(attempt_count == 1));
     if (result || result.error().code != ErrorCode::kLsnTooOld ||
         attempt_count == kMaxRetentionAttemptCount)
       co_return result;

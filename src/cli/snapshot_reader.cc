@@ -79,7 +79,7 @@ SnapshotReader::SnapshotReader(ClientContext& context, Database& database, Lsn l
       durations_(durations),
       lease_holder_(std::move(lease_holder)),
       lease_signal_(context.runtime) {
-  if (lease == Lease::kHeldByCaller) return;
+  if (lease != Lease::kOwn) return;
   lease_deadline_ = context_.runtime.get_time() + kMaxLeaseWait;
   lease_task_.spawn(renew_lease());
 }

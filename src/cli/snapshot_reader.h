@@ -26,7 +26,11 @@ class SnapshotReader {
   using BatchConsumer =
       std::function<Status(std::span<const PageKey> keys, std::span<const PageData> pages)>;
 
-  enum class Lease : uint8_t { kOwn, kHeldByCaller };  // The caller's is at or below the LSN.
+  enum class Lease : uint8_t {
+    kOwn,
+    kHeldByCaller,  // At or below the LSN.
+    kNone,          // The caller starts again after kLsnTooOld.
+  };
 
   SnapshotReader(ClientContext& context, Database& database, Lsn lsn, Lease lease = Lease::kOwn,
                  SnapshotDurations durations = {}, std::string lease_holder = kCommandLeaseHolder);

@@ -124,7 +124,8 @@ class VerifyCommand : public DatabaseCommand {
                  .last_index = status.commit_position.index,
                  .base_lsn = first_index > 1 ? retention_lsn : Lsn{},
                  .until_lsn = read_lsn};
-      SnapshotReader base_reader(context, *base_database, retention_lsn);
+      SnapshotReader base_reader(context, *base_database, retention_lsn,
+                                 choose_retention_lease(attempt_count == 0));
       SnapshotReader reader(context, database, read_lsn);
       result = co_await run_passes(context, database, base_reader, reader);
       if (result || result.error().code != ErrorCode::kLsnTooOld) break;

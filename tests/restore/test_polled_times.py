@@ -1,14 +1,13 @@
-"""`database show --times` does not hold retention back."""
+"""Repeated commands that read the oldest retained LSN do not hold retention back."""
 
-import time
+import pytest
 
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import PostgresServer, create_scratch_directory, parse_lsn
 
 
-@open_bug("bug-polling-times-stops-retention", is_race=True)
-def test_retention_advances_while_a_monitor_polls(start_cluster):
+@pytest.mark.parametrize("command", ["database show db --times", "verify db --lsn={}"])
+def test_retention_advances_while_a_monitor_polls(start_cluster, command):
     cluster = start_cluster("--controllers=1", "--shard-servers=1", "--workers=1")
     with (
         create_scratch_directory() as directory,
@@ -23,10 +22,12 @@ def test_retention_advances_while_a_monitor_polls(start_cluster):
             lambda: parse_lsn(cluster.show_database("db")["commit_lsn"]) > first_lsn,
             "the log has passed the end of the base backup",
         )
-        for index in range(48):
-            if index % 20 == 0:
-                cluster.run("database", "show", "db", "--times")
+
+        def poll_retention_lsn():
             source.mark_lsn()
-            time.sleep(0.5)
-        retention = cluster.run_json("database", "retention", "db")
-        check_promise(parse_lsn(retention["retention_lsn"]) > first_lsn, str(retention))
+            cluster.run(*command.format(cluster.show_database("db")["commit_lsn"]).split())
+            return parse_lsn(cluster.run_json("database", "retention", "db")["retention_lsn"])
+
+        poll_retention_lsn()
+        later_lsn = source.mark_lsn()
+        wait_until(lambda: poll_retention_lsn() > later_lsn, "retention advances", 200)
