@@ -182,6 +182,7 @@ Task<Status> MergeCoordinator::place_merged_shard(DatabaseId database_id, const 
                                                   const ShardMap& map) {
   CO_RETURN_IF_ERROR(co_await repair_manifests(context_, database_id));
   CO_ASSIGN_OR_RETURN(MergePlan plan, co_await make_plan(database_id, stage, map));
+  co_await context_.hold_at_hook("hold.merge.planned");
   CO_ASSIGN_OR_RETURN(const DatabaseRecord* database, find_merging_database(database_id));
   const WorkerId worker = database->find_shard(stage.left_id)->replicas.front();
   CO_ASSIGN_OR_RETURN(ManifestPointer pointer, co_await run_build_job(worker, std::move(plan)));

@@ -35,6 +35,12 @@ Task<Result<CollectionRoots>> load_roots(const TermContext& context, BackupWrite
   }
   CO_ASSIGN_OR_RETURN(std::vector<ShardPointer> pointers,
                       co_await backups.save_database(database_id));
+  // A merge that is recorded after this check reads these pointers or later ones.
+  database = context.catalog.find_database(database_id);
+  if (database == nullptr) co_return make_missing_database_error(database_id);
+  if (has_unplaced_merge(*database)) {
+    co_return make_error(ErrorCode::kConflict, "a merge has started during the collection");
+  }
   for (ShardPointer& entry : pointers) {
     roots.pointers.emplace_back(entry.shard_id, std::move(entry.pointer));
   }
@@ -287,9 +293,11 @@ Task<Status> RetentionManager::collect_garbage(DatabaseId database_id, DatabaseS
   }
   if (version == state.collected_version) co_return {};
   const TimePoint now = context_.runtime.get_time();
-  if (state.collection_time > now - context_.options.collection_interval) {
-    const DatabaseRecord* database = context_.catalog.find_database(database_id);
-    if (database != nullptr) request_round(*database, get_round_interval(*database));
+  const DatabaseRecord* database = context_.catalog.find_database(database_id);
+  if (database == nullptr) co_return make_missing_database_error(database_id);
+  if (state.collection_time > now - context_.options.collection_interval ||
+      has_unplaced_merge(*database)) {
+    request_round(*database, get_round_interval(*database));
     co_return {};
   }
   CO_ASSIGN_OR_RETURN(const size_t deleted_count,

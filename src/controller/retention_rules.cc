@@ -19,11 +19,6 @@ constexpr size_t kMaxLeasedLsnCount = 256;
 constexpr size_t kMaxLeaseCount = 1024;
 constexpr uint64_t kMaxRetentionSeconds = 100ULL * 365 * 24 * 3600;
 
-// A merged shard will start from pointers that its parents have had since the merge was recorded.
-bool has_unplaced_merge(const DatabaseRecord& database) {
-  return database.merge && database.find_shard(database.merge->stage.merge_id) == nullptr;
-}
-
 bool ends_below(const DatabaseRecord& database, const ShardRecord& shard, Lsn lsn) {
   return database.map.find_shard(shard.shard_id)->end_lsn < lsn;
 }
@@ -84,6 +79,10 @@ void remove_densest_sample(std::vector<TimedLsn>& samples) {
 }
 
 }  // namespace
+
+bool has_unplaced_merge(const DatabaseRecord& database) {
+  return database.merge && database.find_shard(database.merge->stage.merge_id) == nullptr;
+}
 
 ManifestPointer find_pointer(const std::vector<ShardPointer>& pointers, ShardId shard_id) {
   const auto entry = std::ranges::find(pointers, shard_id, &ShardPointer::shard_id);

@@ -6,6 +6,10 @@
 
 namespace pagestore {
 
+// A merged shard will start from pointers that its parents have had since the merge was recorded.
+// While this returns true, their history, log and objects must stay.
+[[nodiscard]] bool has_unplaced_merge(const DatabaseRecord& database);
+
 // Returns the pointer of an empty shard if pointers lacks shard_id.
 [[nodiscard]] ManifestPointer find_pointer(const std::vector<ShardPointer>& pointers,
                                            ShardId shard_id);
