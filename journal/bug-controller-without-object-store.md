@@ -1,23 +1,39 @@
-# An active controller that alone cannot reach the object store keeps its term
+# An active controller that alone lacked the object store, or all servers of a role, kept its term
 
-Found by an independent test of the core, by a model. Open.
+Found by an independent test of the core, by a model.
 
-## How it shows
+## How it showed
 
-`database lease --duration 86400` fails after 30 s, although the standby reaches the store. The error can be
-`controller NAME is a standby`, which names the wrong node. Creations, deletions and retention wait too; appends and reads continue.
-Stop the controller whose `/health/ready` reports the object store.
+`database lease --duration 86400` failed after 30 s, although the standby reached the store. Creations, deletions and retention waited too;
+appends and reads continued. A controller that reached no log server, or no shard server, also kept its term, so that role had no failovers.
 
 ## Cause
 
-`ActiveController::run` gives up the term only if no server answers. `ControllerCall::record_error` ranks an expired attempt equal to a
-standby's refusal, and keeps the earlier seed's.
+`ActiveController::run` gave up the term only if no server at all answered.
 
-## Why it is open
+## Fix
 
-A controller that resigns whenever it lacks the store would cause endless changes of term in a common outage, each of which delays
-failovers. It has to learn first that a standby reaches the store, and no message carries that. No attempt was made.
+While the active controller lacks one of the three dependencies, it writes that to the etcd key `reachability` about once a second. After each
+report a standby probes all three. It takes the term after three consecutive reports at which it reached everything that the holder did, and more.
+A proper superset has no cycle, so a lasting partition causes no repeated takeovers. A takeover is safe at any time, because etcd fences the holder.
 
-## Test
+| Rejected option | Reason |
+|---|---|
+| Resign whenever a dependency is missing | Endless changes of term in a common outage, each of which delays failovers |
+| Ask the holder by a request | A partition that separates it from the servers usually separates it from the standby too |
+| Probe the object store every second | This was built first. `IdleDatabaseReachesEndOfLogAndThenCausesNoWork` failed with 120 requests. The holder now probes only during or after a backup, and after a failed probe |
 
-`test_standby_replaces_controller_without_store` in `tests/faults/test_degraded_servers.py` is expected to fail.
+## Tests
+
+`test_standby_replaces_controller_without_store` in `tests/faults/test_degraded_servers.py`, and `tests/faults/test_controller_partition.py`.
+`ReachabilityTest` also checks that a common outage, its end, and different partitions of both controllers change no term.
+
+## Cost
+
+A standby reads one more key twice a second. An active controller that stores backups reads one empty object a second. The takeover needs about
+5 s for servers, and 12 s for a silent object store.
+
+## Limits
+
+A controller that reaches one server of each role keeps its term. While no controller reaches the store, a command's error can still be
+`controller NAME is a standby`: `ControllerCall::record_error` ranks an expired attempt equal to a standby's refusal.

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "controller/reachability.h"
 #include "metadata/name_confirmation.h"
 
 namespace pagestore {
@@ -61,6 +62,8 @@ ActiveController::ActiveController(WorkerContext& worker, const ControllerOption
 
 Task<Error> ActiveController::run() {
   tasks_.spawn(load_and_poll());
+  tasks_.spawn(
+      report_reachability(worker_, monitor_, backups_, term_.get_committed_position().term_id));
   // A controller that reaches no server lets its term lapse, so that a standby can try.
   co_return co_await writer_.run(context_.options.renewal_interval,
                                  [this] { return !monitor_.is_isolated(); });

@@ -80,6 +80,7 @@ Task<> BackupWriter::save_cluster_changes() {
 
 Task<Status> BackupWriter::save_cluster() {
   const Status status = co_await store_cluster();
+  has_ended_backup_ = true;
   co_return history_guard_ != nullptr ? history_guard_->stop_if_fenced(status) : status;
 }
 
@@ -124,6 +125,7 @@ Task<Result<std::vector<ShardPointer>>> BackupWriter::save_database(DatabaseId d
   while (!saving_ids_.insert(database_id).second) co_await save_signal_.wait();
   const absl::Cleanup release = [this, database_id] {
     saving_ids_.erase(database_id);
+    has_ended_backup_ = true;
     save_signal_.notify_all();
   };
   Result<std::vector<ShardPointer>> pointers = co_await save_current_state(database_id);

@@ -36,6 +36,12 @@ class BackupWriter {
   // DatabaseId::kNone selects the cluster's backup.
   Task<Result<std::optional<Finding>>> repair_backup(DatabaseId database_id);
 
+  // Returns true if a backup has been in progress at any time since the previous call.
+  [[nodiscard]] bool poll_activity() {
+    return std::exchange(has_ended_backup_, false) || !saving_ids_.empty() ||
+           tasks_.get_task_count() != 0;
+  }
+
  private:
   Task<> save_cluster_changes();
   Task<Status> save_cluster();
@@ -51,6 +57,7 @@ class BackupWriter {
   HistoryGuard* history_guard_;
   std::string cluster_uuid_;
   bool is_cluster_backup_due_ = false;
+  bool has_ended_backup_ = false;          // Since poll_activity, with any outcome.
   bool has_recorded_backup_name_ = false;  // In this term.
   absl::btree_map<DatabaseId, size_t> saved_digests_;
   absl::btree_set<DatabaseId> saving_ids_;

@@ -262,6 +262,16 @@ bool ServerMonitor::is_reachable(const WorkerId& worker) const {
          (state->outcome == PingOutcome::kHealthy || state->outcome == PingOutcome::kUnhealthy);
 }
 
+bool ServerMonitor::is_role_unreachable(NodeRole role) const {
+  bool has_server = false;
+  for (const auto& [name, server] : servers_) {
+    if (server.node.role != role) continue;
+    if (is_reachable({name, 0})) return false;
+    has_server = true;
+  }
+  return has_server;
+}
+
 bool ServerMonitor::is_degraded(const std::string& node_name) const {
   const auto entry = servers_.find(node_name);
   return entry != servers_.end() &&

@@ -63,6 +63,8 @@ class ServerMonitor {
   [[nodiscard]] double get_load(const WorkerId& worker) const;
   // Returns true if every server has been silent for seconds, so the fault is probably local.
   [[nodiscard]] bool is_isolated() const { return is_isolated_; }
+  // Returns true if role has servers, and the first worker of none of them is reachable.
+  [[nodiscard]] bool is_role_unreachable(NodeRole role) const;
 
  private:
   enum class PingOutcome : uint8_t { kNone, kHealthy, kUnhealthy, kStarting, kRefused, kTimeout };

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/test_hook.h"
+#include "controller/reachability.h"
 #include "metadata/recovery_records.h"
 #include "protocol/admin_messages.h"
 
@@ -45,6 +46,7 @@ Task<Term> Term::acquire(WorkerContext& context, const ControllerOptions& option
   uint64_t seen_revision = 0;
   TimePoint change_time = runtime.get_time();
   TimePoint report_time = runtime.get_time();
+  ReachabilityComparator comparator(context);
   for (;; co_await sleep_for(runtime, options.renewal_interval / 2)) {
     const auto current = co_await load_record<TermRecord>(context.metadata_store, kTermKey);
     // Nobody can write while etcd is unavailable, so that time does not count as silence.
@@ -52,7 +54,10 @@ Task<Term> Term::acquire(WorkerContext& context, const ControllerOptions& option
     if (!current) continue;
     seen_revision = current->revision;
     const Duration silence = runtime.get_time() - change_time;
-    if (!co_await is_holder_gone(context, options, current->record, silence)) continue;
+    if (!comparator.should_replace_holder(current->record) &&
+        !co_await is_holder_gone(context, options, current->record, silence)) {
+      continue;
+    }
     const TermRecord record{.node_name = context.node.name,
                             .incarnation = context.node.incarnation,
                             .term = current->record.term + 1,

@@ -11,7 +11,7 @@ from tests.faults.generated_database import FAST_RETENTION_OPTION, GeneratedData
 from tests.faults.minio import CREDENTIALS
 from tests.support.cluster import wait_until
 from tests.support.log_servers import move_data_directory
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 
 
 def block_object_store(network, cluster, name, minio):
@@ -74,7 +74,6 @@ def test_shard_leaves_server_with_full_disk(disks, start_cluster, create_client,
     database.wait_until_readable()
 
 
-@open_bug("bug-controller-without-object-store", is_race=True)
 def test_standby_replaces_controller_without_store(
     network, minio, start_small_cluster, load_database
 ):

@@ -1,0 +1,128 @@
+#include "controller/reachability.h"
+
+#include "base/log.h"
+#include "controller/server_registry.h"
+#include "metadata/store_identity.h"
+#include "runtime/concurrency.h"
+
+namespace pagestore {
+namespace {
+
+constexpr const char* kReachabilityKey = "pagestore/reachability";
+constexpr Duration kReportInterval = 1s;
+constexpr Duration kStoreProbeTimeout = 3s;
+constexpr Duration kPingTimeout = 1s;
+constexpr Duration kReportLifetime = 2 * (kReportInterval + kStoreProbeTimeout);
+// The end of a common outage can precede one probe of the standby, but not several.
+constexpr int kMinInferiorReportCount = 3;
+constexpr size_t kMaxPingedServerCount = 16;  // Of each role.
+
+// The bits of a set of dependencies.
+constexpr uint32_t kObjectStore = 1;
+constexpr std::array kServerRoles{std::pair(NodeRole::kLogServer, 2U),
+                                  std::pair(NodeRole::kShardServer, 4U)};
+
+struct ReachabilityRecord {
+  static constexpr Format kFormat{"PSRB", 1};
+
+  uint64_t term_id = 0;
+  uint32_t unreachable_mask = 0;
+};
+
+Task<bool> probe_object_store(const WorkerContext& context) {
+  const std::string& object_name = context.node.store_identity_name;
+  if (object_name.empty()) co_return true;
+  std::optional<Status> status;
+  Signal signal(context.runtime);
+  TaskGroup probe;
+  probe.spawn(
+      store_result(check_store_identity(context.object_store, object_name), status, signal));
+  if (!status) co_await signal.wait_until(context.runtime.get_time() + kStoreProbeTimeout);
+  co_return status.has_value() && status->has_value();
+}
+
+// Returns false if role has servers, and none of a random sample answers.
+Task<bool> probe_servers(const WorkerContext& context, std::vector<Stored<ServerRecord>> servers,
+                         NodeRole role) {
+  std::erase_if(servers, [&](const auto& server) { return server.record.node.role != role; });
+  if (servers.empty()) co_return true;
+  std::vector<Future<Result<PingRequest::Response>>> replies;
+  for (size_t index = 0; index < std::min(servers.size(), kMaxPingedServerCount); ++index) {
+    std::swap(servers[index],
+              servers[index + context.runtime.get_random() % (servers.size() - index)]);
+    replies.push_back(context.endpoint.call(servers[index].record.node.worker_addresses.front(),
+                                            PingRequest{}, kPingTimeout));
+  }
+  for (size_t index = 0; index < replies.size(); ++index) {
+    const ServerRecord& server = servers[index].record;
+    const auto reply = co_await replies[index];
+    if (reply && !is_removed(server) && reply->node_name == server.node.name &&
+        reply->incarnation == server.node.incarnation) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
+// Returns true if this controller's unreachable dependencies are a proper subset of holder_mask.
+Task<bool> reaches_more_dependencies(const WorkerContext& context, uint32_t holder_mask) {
+  const auto servers = co_await load_records<ServerRecord>(context.metadata_store, kServerPrefix);
+  if (!servers) co_return false;
+  uint32_t mask = co_await probe_object_store(context) ? 0 : kObjectStore;
+  for (const auto& [role, bit] : kServerRoles) {
+    if (!co_await probe_servers(context, *servers, role)) mask |= bit;
+  }
+  co_return mask != holder_mask && (mask & ~holder_mask) == 0;
+}
+
+}  // namespace
+
+Task<> report_reachability(const WorkerContext& context, const ServerMonitor& monitor,
+                           BackupWriter& backups, uint64_t term_id) {
+  for (bool lacks_store = false;;) {
+    co_await sleep_for(context.runtime, kReportInterval);
+    // An idle cluster sends no requests to the object store.
+    if (backups.poll_activity() || lacks_store) lacks_store = !co_await probe_object_store(context);
+    uint32_t mask = lacks_store ? kObjectStore : 0;
+    for (const auto& [role, bit] : kServerRoles) {
+      if (monitor.is_role_unreachable(role)) mask |= bit;
+    }
+    if (mask == 0) continue;
+    std::ignore = co_await context.metadata_store.commit(
+        {{}, {{kReachabilityKey, encode_record(ReachabilityRecord{term_id, mask})}}});
+  }
+}
+
+ReachabilityComparator::ReachabilityComparator(const WorkerContext& context) : context_(context) {
+  tasks_.spawn(compare_reports());
+}
+
+bool ReachabilityComparator::should_replace_holder(const TermRecord& term) const {
+  return term.term_id == term_id_ && inferior_report_count_ >= kMinInferiorReportCount &&
+         context_.runtime.get_time() < expiry_time_;
+}
+
+Task<> ReachabilityComparator::compare_reports() {
+  for (uint64_t revision = 0;;) {
+    co_await sleep_for(context_.runtime, kReportInterval / 2);
+    const auto report =
+        co_await load_record<ReachabilityRecord>(context_.metadata_store, kReachabilityKey);
+    if (!report || report->revision <= revision) continue;
+    revision = report->revision;
+    const auto [term_id, holder_mask] = report->record;
+    const bool is_inferior = co_await reaches_more_dependencies(context_, holder_mask);
+    const TimePoint now = context_.runtime.get_time();
+    if (std::exchange(term_id_, term_id) != term_id || now >= expiry_time_) {
+      inferior_report_count_ = 0;
+    }
+    inferior_report_count_ = is_inferior ? inferior_report_count_ + 1 : 0;
+    expiry_time_ = now + kReportLifetime;
+    if (inferior_report_count_ == kMinInferiorReportCount) {
+      log_warning("active_controller_cut_off",
+                  {{"lacks_object_store", (holder_mask & kObjectStore) != 0},
+                   {"lacks_servers", (holder_mask & ~kObjectStore) != 0}});
+    }
+  }
+}
+
+}  // namespace pagestore
