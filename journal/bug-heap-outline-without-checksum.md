@@ -1,6 +1,6 @@
 # A bit flip in a heap outline became a stored FSM value
 
-Found by a model's review of the documents. Fixed for outlines.
+Found by a model's review of the documents. Fixed for outlines and unflushed pieces.
 
 ## How it showed
 
@@ -13,9 +13,17 @@ An outline has a CRC-32C, which each redo checks and renews. A damaged one is dr
 entry. The test is `HeapOutlineTest.RedoRefusesAnOutlineWithAFlippedBit`. The cost is two passes over 24 to 1,188 bytes for each heap
 piece, and 8 bytes for each outline; it was not measured.
 
+## Unflushed pieces
+
+A piece stayed in an in-memory layer for minutes without a checksum, and a flush then gave it a valid one. Each now has a CRC-32C of its key,
+LSN, kind, digests and payload, which every read and the flush check. It is folded to 16 bits, which fit the entry's padding, and so misses one
+damage in 65,536. A failure ends the process, whose successor ingests the log again. A rewind of the one shard would have needed an error
+path in every reader of the layer, on a machine whose memory is faulty. The cost is one CRC for each piece and use; it was not measured. The test is
+`MemoryLayerDeathTest.FlippedBitOfAPieceIsNeitherReadNorFlushed`.
+
 ## What remains
 
 A flip between the check of one checksum and the computation of the next gets a valid checksum, as in a
-[log entry that is being routed](log-checksums.md). Wherever bytes are transformed, another check only moves that window.
-The pieces and FSM entries of an in-memory layer have no checksum until their flush, which is a much longer window; only replay
-verification covers them. Both need ECC memory. No test shows them, since no interface of the programs flips a bit there.
+[log entry that is being routed](log-checksums.md). Wherever bytes are transformed, the output exists before its checksum does, so
+another check only moves that window. `test_no_read_returns_a_wrong_page` shows it, and is expected to fail: its hook changes a byte after redo
+and before the page's CRC. The hash tables, barriers and FSM entries of an in-memory layer have no checksum either. All of these need ECC memory.

@@ -1,6 +1,7 @@
 #include "storage/version/memory_layer.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace pagestore::storage {
 namespace {
@@ -11,14 +12,25 @@ constexpr size_t kPrefetchBytes = 1 * kKiB;  // Ahead of the next entry.
 constexpr size_t kBarrierBytes = 128;        // With its share of the index.
 constexpr size_t kPrefetchedSegmentCount = 16;
 
+uint16_t compute_checksum(const Piece& piece, uint64_t key_hash) {
+  const uint64_t digests = piece.digests ? ~std::bit_cast<uint64_t>(*piece.digests) : 0;
+  const std::array fields{key_hash, piece.lsn.value, digests, static_cast<uint64_t>(piece.kind)};
+  const ByteSpan field_bytes(reinterpret_cast<const uint8_t*>(fields.data()), sizeof(fields));
+  const uint32_t crc = compute_crc32c(piece.payload, compute_crc32c(field_bytes));
+  return crc ^ (crc >> 16);
+}
+
 }  // namespace
 
 Piece MemoryLayer::Entry::get_piece(const PageKey& key) const {
-  return {kind,
-          key,
-          lsn,
-          has_digests ? std::optional(digests) : std::nullopt,
-          {reinterpret_cast<const uint8_t*>(this + 1), payload_bytes}};
+  const Piece piece{kind,
+                    key,
+                    lsn,
+                    has_digests ? std::optional(digests) : std::nullopt,
+                    {reinterpret_cast<const uint8_t*>(this + 1), payload_bytes}};
+  CHECK(compute_checksum(piece, compute_key_hash(key)) == checksum,
+        "memory corruption: an unflushed piece fails its checksum: key={} lsn={}", key, lsn);
+  return piece;
 }
 
 MemoryLayer::Slot& MemoryLayer::Table::probe(const PageKey& key, uint64_t key_hash) const {
@@ -94,7 +106,8 @@ uint32_t MemoryLayer::add_piece(const Piece& piece, uint64_t key_hash) {
                                           piece.digests.value_or(PageDigests{}),
                                           static_cast<uint32_t>(piece.payload.size()),
                                           piece.kind,
-                                          piece.digests.has_value()};
+                                          piece.digests.has_value(),
+                                          compute_checksum(piece, key_hash)};
   std::ranges::copy(piece.payload, address + sizeof(Entry));
   if (++slot.entry_count == 0) {
     get_history(slot).checkpoints.push_back({piece.lsn, slot.newest_entry});

@@ -85,7 +85,9 @@ class MemoryLayer {
     uint32_t payload_bytes;
     PieceKind kind;
     bool has_digests;
+    uint16_t checksum;  // Fills the padding.
 
+    // Ends the process if the entry is damaged. The next one ingests it again from the log.
     [[nodiscard]] Piece get_piece(const PageKey& key) const;
   };
   struct Image {
