@@ -1,6 +1,6 @@
 # An FSM slot comes from a version that has failed verification
 
-Found by a model's review of the documents. Open.
+Found by a model's review of the documents. Fixed where an image contradicts the free space, and otherwise open.
 
 ## How it shows
 
@@ -18,10 +18,31 @@ The only exact answer is a refusal until a record updates the slot again, which 
 [it failed](primary-masks.md#the-fsm-leaf-of-a-quarantined-page): one page made every later restore of its database impossible,
 although all data pages were readable. That contradicts the promise that a quarantine ends with the page's next image. The same
 section weighs the substitute values, which are all wrong more often. PostgreSQL treats a slot as a hint and corrects it, so
-the choice stands.
+that choice stood at first.
 
 My first reproduction altered the record's item count by mistake, and showed nothing: a record that cannot be redone keeps the leaf refused.
 
-## Test
+## Fix
 
-`test_fsm_slot_does_not_come_from_a_failed_version` in `tests/faults/test_quarantine.py` is expected to fail.
+A hint image or verification image tells whether the failed page has the right free space, and the failure's cause now records a
+difference. Such a version gives no slot value at any LSN. That alone left a leaf readable if it had been cached or imaged before the
+evidence arrived, possibly in another shard. So the heap page's replicas also send a failure of the leaf to its shards. It ends with
+the leaf's next image, and the entry of an FSM page now expires as others do.
+
+## What remains
+
+A digest, a `previous_lsn`, a `tuple_image`, an audit's finding and a range of failed keys do not say whether the free space was wrong.
+Two logs with the same such evidence can have a right and a wrong slot, and the store cannot tell them apart. Refusing both is the
+behavior of 0.1.0: without hint logging no FSM page ever gets an image, so the refusal would be permanent. Those slots are still served.
+A leaf that another shard has cached is also served until the failure reaches that shard.
+
+## Tests
+
+`test_fsm_slot_does_not_come_from_a_failed_version` in `tests/faults/test_quarantine.py`, and
+`test_cached_fsm_leaf_of_a_failed_version_is_refused_until_its_next_image` in `tests/faults/test_quarantine_evidence.py`. There,
+`test_fsm_slot_does_not_come_from_a_version_that_has_missed_a_record` is expected to fail.
+
+## Cost
+
+After such a failure, `restore` fails and each step of retention waits for an hour, until the leaf has an image or its relation is
+rewritten. A rebuild of the heap page does not end the leaf's entry.

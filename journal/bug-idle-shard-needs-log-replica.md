@@ -1,6 +1,6 @@
 # An idle shard serves no page without a current log replica
 
-Found by an independent test of the quarantine's fixes, by a model. Open; no fix was attempted. Version 0.2.0 serves these reads.
+Found by an independent test of the quarantine's fixes, by a model. Fixed, unless the restart is during the outage or just before it. Version 0.2.0 serves these reads.
 
 ## How it shows
 
@@ -18,6 +18,25 @@ index refuses that subscription.
 
 A watch that finds no later entry could count as the verification. Removing the wait would serve failed pages again.
 
+## Fix
+
+A watch now reports an empty tail, also on a restarted log replica whose last entry is at the pointer, and that counts as the
+verification. That passed the first test, but most idle shards close with a short tail. A worker therefore opens those one at a time, lets
+them ingest the tail, and closes them again. At first one of them stayed open, because its frames started an audit.
+
+## What remains, and why
+
+A server that starts with no log replica in reach sees the same pointer, manifest and disk in two histories. In one, its
+predecessor ingested evidence, refused the page, and died before it could publish. In the other there was no evidence. The first
+requires a refusal, and the second, by the promise that replayed LSNs stay readable, an answer. The server refuses. A local record of
+failures would separate the two for a restart in place, but not after a failover or with an old disk.
+
 ## Tests
 
-`test_idle_shard_serves_pages_without_log_quorum` in `tests/faults/test_restart_in_outage.py` is expected to fail.
+`test_idle_shard_serves_pages_without_log_quorum` in `tests/faults/test_restart_in_outage.py`, and
+`test_shard_with_short_tail_serves_pages_without_the_log` in `tests/faults/test_quarantine_availability.py`, whose case
+`restart_during_outage` is expected to fail.
+
+## Cost
+
+After a restart, each worker replays up to 50 short tails a second, so 10,000 idle shards take at least 200 s.

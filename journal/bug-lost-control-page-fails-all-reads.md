@@ -14,7 +14,8 @@ The first read of each worker looks up the consistency point in the control page
 If the page is corrupt, the worker takes the end of the base backup from the log's leader, and waits for the leader if necessary.
 Skipping the check would serve pages from inside the backup.
 
-The leader does not know that LSN for a backup without a manifest, so such a database still refuses. For a database from 0.1.0,
+At first the leader did not know that LSN for a backup without a manifest. The log's state now keeps the LSN of the record that has
+ended the backup, which extends journal version 2. Using the log's current end instead would have refused all earlier LSNs. For a database from 0.1.0,
 the page is also the only record of a period with `wal_level=minimal`, which page reads then do not refuse. `restore` needs the
 page, and fails.
 
@@ -22,7 +23,7 @@ page, and fails.
 
 `test_lost_control_page_fails_no_other_page`.
 
-## Still open
+## Limit
 
-After an import from `pg_basebackup --no-manifest`, the first intact page of that test fails with `corruption`. Its case
-`no_manifest` is expected to fail.
+A backup without a manifest that release 0.2.0 or earlier has imported has its end only in the control page. Once that page and its
+log are lost, no LSN is known to be consistent, and reads are refused.

@@ -118,17 +118,16 @@ Task<Result<AuditReport>> WindowAuditor::audit_window(std::vector<LogEntry> entr
 Task<Status> WindowAuditor::report_finding(AuditFinding finding) {
   const DatabaseRoute route = database_.get_route();
   const StripeHash hash = compute_stripe_hash(finding.key, route.map.stripe_size_pages);
-  Status status = make_error(ErrorCode::kUnavailable, "no shard has key={}", finding.key);
   for (const ShardPlacement& placement : route.shards) {
     const ShardInfo* const shard = route.map.find_shard(placement.shard_id);
     if (shard == nullptr || !shard->range.contains(hash)) continue;
     const ReportAuditFindingRequest request{route.database_id, placement.shard_id, finding};
     for (const WorkerLocation& replica : placement.replicas) {
-      const auto response = co_await endpoint_.call(replica.address, request, kCallTimeout);
-      if (!status) status = response.map([](const EmptyResponse&) {});
+      std::ignore = co_await endpoint_.call(replica.address, request, kCallTimeout);
     }
   }
-  co_return status;
+  CO_RETURN_IF_ERROR(co_await database_.append_finding(std::move(finding)));
+  co_return {};
 }
 
 }  // namespace pagestore::audit

@@ -20,8 +20,8 @@ class WindowAuditor {
   Task<Result<AuditReport>> audit_window(std::vector<LogEntry> entries,
                                          std::optional<SampleOptions> sample);
 
-  // Asks every replica of every shard whose range has the key to quarantine it. Returns the last
-  // error if none has.
+  // Asks every replica of every shard whose range has the key to quarantine it, and then appends
+  // the finding to the log, from which a replica that restarts or is unreachable gets it.
   Task<Status> report_finding(AuditFinding finding);
 
  private:

@@ -63,6 +63,7 @@ Task<WorkerScrubResult> scrub_worker(Runtime& runtime, RpcEndpoint& endpoint, Wo
       report = make_error(ErrorCode::kUnavailable, "the server has restarted during the pass");
     }
   }
+  if (report && waits_for_pass) report->requested_pass_number = start->requested_pass_number;
   co_return WorkerScrubResult{std::move(worker), std::move(report)};
 }
 
@@ -74,6 +75,9 @@ void merge_result(std::vector<WorkerScrubResult>& results, DatabaseId database_i
   if (!result->report) return;
   if (Result<ScrubReport>& report = repetition.report) {
     report->verified_bytes += result->report->verified_bytes;
+    if (report->incarnation == result->report->incarnation) {
+      report->requested_pass_number = result->report->requested_pass_number;
+    }
     if (!result->report->error.empty()) report->error = result->report->error;
     std::ranges::copy_if(result->report->findings, std::back_inserter(report->findings),
                          [&](const Finding& finding) {
@@ -90,6 +94,12 @@ struct RepeatedPasses {
   std::set<DatabaseId> database_ids;
 };
 
+RepeatedPasses& find_or_add_passes(std::vector<RepeatedPasses>& plan,
+                                   const WorkerLocation& worker) {
+  const auto passes = std::ranges::find(plan, worker, &RepeatedPasses::worker);
+  return passes != plan.end() ? *passes : plan.emplace_back(RepeatedPasses{worker, {}});
+}
+
 // A shard or log that has moved since `owners` was fetched can have been skipped by both workers.
 // Returns the passes that the new workers must repeat.
 std::vector<RepeatedPasses> plan_repeated_passes(const ScrubOwners& owners,
@@ -98,15 +108,39 @@ std::vector<RepeatedPasses> plan_repeated_passes(const ScrubOwners& owners,
   for (const auto& [id, worker] : new_owners) {
     const auto owner = owners.find(id);
     if (worker == WorkerLocation{} || (owner != owners.end() && owner->second == worker)) continue;
-    auto passes = std::ranges::find(plan, worker, &RepeatedPasses::worker);
-    if (passes == plan.end()) passes = plan.insert(passes, RepeatedPasses{worker, {}});
-    passes->database_ids.insert(id.first);
+    std::set<DatabaseId>& database_ids = find_or_add_passes(plan, worker).database_ids;
+    database_ids.insert(id.first);
     // Each pass of a log worker verifies its whole journal, so several logs share one pass.
-    if (id.second == ShardId::kNone && passes->database_ids.size() > 1) {
-      passes->database_ids = {DatabaseId::kNone};
-    }
+    if (id.second == ShardId::kNone && database_ids.size() > 1) database_ids = {DatabaseId::kNone};
   }
   return plan;
+}
+
+// Adds to plan the databases of the shards that result's worker has skipped although it owns them:
+// they have left and returned, or were not attached.
+Task<Status> plan_skipped_shards(RpcEndpoint& endpoint, const ScrubOwners& owners,
+                                 WorkerScrubResult& result, std::vector<RepeatedPasses>& plan) {
+  if (!result.report || !result.report->error.empty()) co_return {};
+  std::vector<ListSkippedDatabasesRequest> requests;
+  for (const auto& [id, worker] : owners) {
+    if (id.second == ShardId::kNone || worker != result.worker) continue;
+    if (requests.empty() ||
+        requests.back().shards.size() == ListSkippedDatabasesRequest::kMaxShardCount) {
+      requests.push_back({result.report->requested_pass_number});
+    }
+    requests.back().shards.push_back({id.first, id.second});
+  }
+  for (const ListSkippedDatabasesRequest& request : requests) {
+    const auto database_ids = co_await endpoint.call(result.worker.address, request, kCallTimeout);
+    if (!database_ids) {
+      result.report->error = to_string(database_ids.error());
+      break;
+    }
+    for (const DatabaseId id : *database_ids) {
+      find_or_add_passes(plan, result.worker).database_ids.insert(id);
+    }
+  }
+  co_return {};
 }
 
 Task<Status> repeat_passes(Runtime& runtime, RpcEndpoint& endpoint, ScrubRequest request,
@@ -129,11 +163,17 @@ Task<Status> scrub_moved_data(Runtime& runtime, RpcEndpoint& endpoint, Client& c
     std::erase_if(new_owners, [&](const auto& entry) {
       return !owners.contains({entry.first.first, ShardId::kNone});
     });
-    const std::vector<RepeatedPasses> plan = plan_repeated_passes(owners, new_owners);
+    std::vector<RepeatedPasses> plan = plan_repeated_passes(owners, new_owners);
+    const auto ask_worker = [&](size_t index) {
+      return plan_skipped_shards(endpoint, new_owners, results[index], plan);
+    };
+    CO_RETURN_IF_ERROR(
+        co_await run_concurrently(runtime, results.size(), kMaxConcurrentRouteCount, ask_worker));
     if (plan.empty()) co_return {};
     if (repetition_count == kMaxRepetitionCount) {
       co_return make_error(ErrorCode::kUnavailable,
-                           "data is still moving to server={} after repetition_count={}",
+                           "data is still moving to server={}, or is not attached there, after "
+                           "repetition_count={}",
                            plan.front().worker.node_name, repetition_count);
     }
     const auto repeat_on_worker = [&](size_t index) {

@@ -5,6 +5,7 @@
 
 #include "client/leader_call.h"
 #include "client/reply_check.h"
+#include "protocol/audit_messages.h"
 #include "protocol/writer_messages.h"
 #include "runtime/retry.h"
 
@@ -379,6 +380,10 @@ Task<Result<LogStatus>> Database::get_log_status() {
 
 Task<Result<WalPosition>> Database::get_wal_position() {
   return call_leader(GetWalPositionRequest{get_route().database_id});
+}
+
+Task<Result<EmptyResponse>> Database::append_finding(AuditFinding finding) {
+  return call_leader(AppendFindingRequest{get_route().database_id, std::move(finding)});
 }
 
 Task<Result<std::vector<LogEntry>>> Database::read_log(uint64_t first_index, size_t max_bytes) {

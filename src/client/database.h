@@ -74,6 +74,8 @@ class Database {
   // Also brings the cached map up to date.
   Task<Result<LogStatus>> get_log_status();
   Task<Result<WalPosition>> get_wal_position();
+  // See AppendFindingRequest.
+  Task<Result<EmptyResponse>> append_finding(AuditFinding finding);
   // See ReadLogRequest.
   Task<Result<std::vector<LogEntry>>> read_log(uint64_t first_index, size_t max_bytes);
 

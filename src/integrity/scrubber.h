@@ -18,6 +18,9 @@ class Scrubber {
   Scrubber(Scheduler& scheduler, RpcEndpoint& endpoint, uint64_t incarnation, FindingLog& findings,
            ScrubOptions options, Pass pass);
 
+  // Returns the number of the pass that is running, or else of the next one.
+  [[nodiscard]] uint64_t get_pass_number() const { return report_.finished_pass_count + 1; }
+
  private:
   Task<Result<ScrubReport>> answer_request(ScrubRequest request);
   Task<> run_periodic_passes();

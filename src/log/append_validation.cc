@@ -115,6 +115,7 @@ Status apply_content(LogTail& tail, const WalChunk& chunk) {
     if (tail.pending_backup) {
       RETURN_IF_ERROR(postgres::advance_pending_backup(tail.pending_backup, decoded->record,
                                                        decoder.get_cursor()));
+      if (!tail.pending_backup) tail.backup_end_lsn = decoded->record.end_lsn;
     }
     RETURN_IF_ERROR(digests.check_record(record_count++, *decoded));
     change_bytes += count_state_change_bytes(decoded->effects.state);

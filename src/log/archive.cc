@@ -12,7 +12,8 @@ namespace pagestore {
 namespace {
 
 constexpr Format kUnframedIndexFormat{"PSLA", 1};
-constexpr Format kIndexFormat{"PSLA", 2};
+constexpr Format kIndexFormatWithoutFindings{"PSLA", 2};
+constexpr Format kIndexFormat{"PSLA", 3};
 constexpr size_t kFirstReadBytes = 16 * kKiB;
 constexpr size_t kMaxRecentObjectCount = 32;
 constexpr size_t kMaxConcurrentRemovals = 16;
@@ -42,7 +43,9 @@ Result<FramedIndex> decode_index(const Buffer& bytes) {
   if (auto index = decode_versioned<ObjectIndex>(kUnframedIndexFormat, bytes)) {
     return FramedIndex{std::move(*index)};
   }
-  ASSIGN_OR_RETURN(FramedIndex index, decode_versioned<FramedIndex>(kIndexFormat, bytes));
+  Result<FramedIndex> decoded = decode_versioned<FramedIndex>(kIndexFormatWithoutFindings, bytes);
+  if (!decoded) decoded = decode_versioned<FramedIndex>(kIndexFormat, bytes);
+  ASSIGN_OR_RETURN(FramedIndex index, std::move(decoded));
   if (index.payload_sizes.size() == index.frames.entries.size()) return index;
   return make_error(ErrorCode::kCorruption, "payload_size_count={} differs from entry_count={}",
                     index.payload_sizes.size(), index.frames.entries.size());

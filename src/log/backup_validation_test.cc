@@ -94,9 +94,9 @@ TEST_F(BackupValidationTest, StandbyReachesItsEndOnlyOnTheEndTimeline) {
 TEST_F(BackupValidationTest, JournalOfVersion1AllowsNoSwitchBelowTheConsistencyPoint) {
   tail.cursor = postgres::make_initial_cursor();
   tail.cursor.consistent_lsn = start_lsn + 100;
-  // The index replaces the three bytes of the fields that version 1 lacks.
+  // The index replaces the four bytes of the fields that version 1 lacks.
   const Buffer record = encode(CheckpointRecord{.base = {tail}});
-  Bytes old_record(ByteSpan(record).subspan(2));
+  Bytes old_record(ByteSpan(record).subspan(3));
   *old_record.data() = 1;
   tail = std::get<CheckpointRecord>(decode_replica_record(std::move(old_record)).value()).base.tail;
   EXPECT_THAT(append_promotion(2), HasSubstr("ends on timeline 1"));

@@ -6,6 +6,7 @@
 #include "log/leader.h"
 #include "log/legacy_backup.h"
 #include "postgres/abridged_chunk.h"
+#include "protocol/audit_messages.h"
 
 namespace pagestore {
 namespace {
@@ -245,6 +246,26 @@ Task<Result<ShardMap>> Leader::change_map(MapChange change) {
   co_return map;
 }
 
+Task<Result<EmptyResponse>> Leader::append_finding(AuditFinding finding) {
+  if (finding.key.fork > Fork::kInit || finding.first_lsn > finding.last_lsn ||
+      finding.cause.size() > AppendFindingRequest::kMaxCauseBytes) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "invalid finding: fork={} first_lsn={} last_lsn={} cause_bytes={}",
+                         static_cast<int>(finding.key.fork), finding.first_lsn, finding.last_lsn,
+                         finding.cause.size());
+  }
+  CO_RETURN_IF_ERROR(co_await wait_until_ready());
+  const TimePoint deadline = environment_.runtime.get_time() + environment_.options.request_timeout;
+  uint64_t index = 0;
+  {
+    const Semaphore::Permit permit = co_await proposal_mutex_.acquire();
+    CO_RETURN_IF_ERROR(co_await wait_for_capacity(deadline));
+    index = propose(make_next_state(), std::move(finding));
+  }
+  CO_RETURN_IF_ERROR(co_await wait_for_commit(index));
+  co_return EmptyResponse{};
+}
+
 Task<Result<LogStatus>> Leader::get_status() {
   CO_RETURN_IF_ERROR(co_await wait_until_ready());
   CO_RETURN_IF_ERROR(co_await confirm_leadership());
@@ -275,8 +296,12 @@ Task<Result<WalPosition>> Leader::get_wal_position() {
   CO_RETURN_IF_ERROR(co_await get_status());
   CO_RETURN_IF_ERROR(co_await complete_inferred_backup());
   const LogTail& tail = replica_->get_committed_state().tail;
-  co_return WalPosition{tail.cursor, tail.pending_backup, tail.import_lsn != Lsn{},
-                        tail.sequence != 0 ? tail.writer_epoch : 0, tail.last_timed_record};
+  co_return WalPosition{tail.cursor,
+                        tail.pending_backup,
+                        tail.import_lsn != Lsn{},
+                        tail.sequence != 0 ? tail.writer_epoch : 0,
+                        tail.last_timed_record,
+                        tail.backup_end_lsn};
 }
 
 // The first release of each leader lists everything, which also finds what a crash left behind.

@@ -66,7 +66,8 @@ class ArchiveScrub {
     for (const LogMember& peer : get_peers(*replica_)) {
       if (!entries.empty()) break;
       auto response = co_await environment_.context.endpoint.call(
-          peer.location.address, request, environment_.get_peer_timeout(request.max_bytes));
+          peer.location.address, ReadStoredLogRequest{request},
+          environment_.get_peer_timeout(request.max_bytes));
       if (response) entries = std::move(*response);
     }
     if (!entries.empty()) co_return entries;

@@ -48,6 +48,7 @@ Result<ReplicaRecord> decode_replica_record(const Buffer& bytes) {
   Bytes fields;
   append_encoded(fields, LogTail{}.pending_backup);
   append_encoded(fields, LogTail{}.last_timed_record);
+  append_encoded(fields, LogTail{}.backup_end_lsn);
   fields.append(ByteSpan(bytes).subspan(1));
   if (is_old_entry) {
     ASSIGN_OR_RETURN(EntryRecord entry, decode<EntryRecord>(std::move(fields)));

@@ -31,9 +31,10 @@ constexpr Lsn kUnknownImportLsn = kMaxLsn;
 
 // The fixed-size part of a log's state after one entry.
 struct LogTail {
-  // decode_replica_record needs these two to be the first fields of a record.
+  // decode_replica_record needs these three to be the first fields of a record.
   std::optional<postgres::PendingBackup> pending_backup;  // Until the WAL has reached its end.
   postgres::RecordIdentity last_timed_record;             // As in WalPosition.
+  Lsn backup_end_lsn;                                     // The same.
   LogPosition position;
   postgres::WalCursor cursor;
   uint64_t writer_epoch = 0;
@@ -105,7 +106,7 @@ struct CheckpointRecord {
 
 struct DeletionRecord {};
 
-// Reserve the indexes of the records of journal version 1, which lack two fields of LogTail.
+// Reserve the indexes of the records of journal version 1, which lack three fields of LogTail.
 struct EntryRecordV1 {};
 struct CheckpointRecordV1 {};
 

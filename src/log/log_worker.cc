@@ -12,6 +12,7 @@
 #include "log/writer_connections.h"
 #include "metadata/history_guard.h"
 #include "net/client_quota.h"
+#include "protocol/audit_messages.h"
 #include "protocol/candidate_messages.h"
 #include "protocol/traffic_messages.h"
 #include "protocol/writer_messages.h"
@@ -38,6 +39,7 @@ class LogWorkerImpl final : public LogWorker {
                       ReplicateRequest, RequestHandshakeRequest, FetchLogRequest,
                       FetchPayloadRequest, GetLogTrafficRequest>();
     register_handlers<CheckCandidateRequest, GetWalPositionRequest>();
+    register_handlers<AppendFindingRequest, ReadStoredLogRequest>();
     register_writer_handlers<OpenWriterRequest, ReplaceWriterRequest, AnnounceWriterRequest,
                              AppendRequest, AppendPartRequest, CompressibleAppendRequest>();
     environment_.tasks.spawn(run());
@@ -242,7 +244,21 @@ class LogWorkerImpl final : public LogWorker {
     co_return co_await leader->release_entries(request);
   }
 
+  Task<Result<EmptyResponse>> handle(AppendFindingRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    co_return co_await leader->append_finding(std::move(request.finding));
+  }
+
   Task<Result<ReadLogRequest::Response>> handle(ReadLogRequest request) {
+    CO_ASSIGN_OR_RETURN(auto entries, co_await handle(ReadStoredLogRequest{request}));
+    for (LogEntry& entry : entries) {
+      if (std::holds_alternative<AuditFinding>(entry.body)) entry.body = MembershipEntry{};
+    }
+    co_return entries;
+  }
+
+  Task<Result<ReadLogRequest::Response>> handle(ReadStoredLogRequest stored_request) {
+    const ReadLogRequest& request = stored_request.range;
     CO_ASSIGN_OR_RETURN(const ReplicaPtr replica, get_replica(request.database_id));
     CO_ASSIGN_OR_RETURN(
         const std::vector<LogEntryPtr> entries,

@@ -118,7 +118,10 @@ AccessRules create_rules() {
             StreamFramePart, StreamEnd, ProbeStreamRequest, StreamProgress, GetHotKeysRequest,
             ReadCachedObjectRequest, ReadCachedRangeRequest, WatchLogsRequest, LongTailNotice>(
       rules, {kNode});
-  add_rules<AddFailuresRequest, GetFailuresRequest>(rules, {kNode});
+  add_rules<AddFailuresRequest, GetFailuresRequest, RelayFailuresRequest, ReadStoredLogRequest>(
+      rules, {kNode});
+  add_rules<AppendFindingRequest>(rules, {kAdmin});
+  add_rules<ListSkippedDatabasesRequest>(rules, {kClusterAdmin});
   add_rules<GetClusterActivityRequest, ListDatabaseActivityRequest, ListQuarantineRequest>(rules,
                                                                                            {kNode});
   add_rules<GetRetentionRequest, ListLeasesRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});

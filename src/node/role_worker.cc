@@ -3,6 +3,7 @@
 #include "controller/controller.h"
 #include "log/log_worker.h"
 #include "router/stream_server.h"
+#include "shard/failure_relay.h"
 
 namespace pagestore {
 namespace {
@@ -33,13 +34,15 @@ class LogServerWorker final : public RoleWorker {
  public:
   LogServerWorker(WorkerContext& context, const RoleOptions& options)
       : log_(LogWorker::create(context, options.log)),
-        streams_(context.runtime, context.endpoint, *log_, options.streams) {
+        streams_(context.runtime, context.endpoint, *log_, options.streams),
+        relay_(context.endpoint) {
     log_->set_observer(streams_);
   }
 
  private:
   std::unique_ptr<LogWorker> log_;
   StreamServer streams_;
+  FailureRelay relay_;
 };
 
 }  // namespace

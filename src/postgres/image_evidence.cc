@@ -1,5 +1,7 @@
 #include "postgres/image_evidence.h"
 
+#include <algorithm>
+
 #include "postgres/block_image.h"
 #include "postgres/redo/consistency_mask.h"
 #include "postgres/redo/heap_format.h"
@@ -12,6 +14,8 @@ namespace {
 constexpr size_t kBtreeSpecialOffset = kPageSize - 16;
 // The other index types keep a higher number in the last two bytes of a page.
 constexpr uint16_t kMaxBtreeCycleId = 0xFF7F;
+// Of t_hoff. Records and hints change only the header fields before it.
+constexpr size_t kImmutableTupleOffset = 22;
 
 bool is_hint_record(const BlockChange& change) {
   return change.resource_manager == kXlogId && change.info == kXlogImageForHint;
@@ -27,6 +31,12 @@ std::optional<uint8_t> find_page_manager(const Page& page) {
     return kBtreeId;
   }
   return std::nullopt;
+}
+
+// Returns an empty span unless the item is a tuple.
+ByteSpan find_tuple(PageView& page, size_t number) {
+  if (page.get_line_pointer(number).state != ItemState::kNormal) return {};
+  return page.get_item(number, kImmutableTupleOffset);
 }
 
 }  // namespace
@@ -61,6 +71,37 @@ Status check_hint_image(const BlockChange& change, const Page& page) {
   if (!has_before_evidence(change) || !is_hint_record(change)) return {};
   const std::optional<uint8_t> manager = find_page_manager(page);
   return manager ? compare_with_image(change, *manager, page) : Status();
+}
+
+Status check_tuple_image(const BlockChange& change, const Page& page) {
+  const uint8_t manager = change.resource_manager;
+  const bool keeps_tuples =
+      manager == kHeap2Id ||
+      (manager == kHeapId && (change.info & heap::kTypeMask) != heap::kInplace);
+  if (!keeps_tuples || !has_before_evidence(change) ||
+      (change.info & heap::kInitializesPage) != 0 || find_page_manager(page) != kHeapId) {
+    return {};
+  }
+  Page image;
+  if (!restore_image(change.block.image, image)) return {};  // Redo reports it.
+  Page replayed_page = page;
+  PageView expected(image);
+  PageView actual(replayed_page);
+  for (size_t number = 1; number <= actual.get_item_count(); ++number) {
+    const ByteSpan tuple = find_tuple(actual, number);
+    const ByteSpan expected_tuple = find_tuple(expected, number);
+    // The first field is xmin, which the abort of a speculative insertion clears.
+    if (tuple.empty() || expected_tuple.empty() ||
+        load<uint32_t>(tuple.data()) != load<uint32_t>(expected_tuple.data()) ||
+        std::ranges::equal(tuple.subspan(kImmutableTupleOffset),
+                           expected_tuple.subspan(kImmutableTupleOffset))) {
+      continue;
+    }
+    return make_error(ErrorCode::kCorruption,
+                      "tuple differs from the primary's image: key={} end_lsn={} item_number={}",
+                      change.block.key, change.end_lsn, number);
+  }
+  return {};
 }
 
 }  // namespace pagestore::postgres

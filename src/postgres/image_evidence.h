@@ -5,7 +5,7 @@
 
 namespace pagestore::postgres {
 
-// Returns true if check_previous_lsn or check_hint_image can fail for change. Only applied images
+// Returns true if one of the following checks can fail for change. Only applied images
 // of main forks qualify, so FSM and VM images are never evidence.
 [[nodiscard]] bool has_before_evidence(const BlockChange& change);
 
@@ -13,7 +13,7 @@ namespace pagestore::postgres {
 // of the server that writes or replays it, so a promoted standby need not agree with its primary.
 [[nodiscard]] bool is_visible_record(const BlockChange& change);
 
-// In both functions, page is the replayed page before change, and does not derive from a base
+// In these functions, page is the replayed page before change, and does not derive from a base
 // backup. They return kCorruption for a mismatch, and succeed if change has no such evidence or
 // page is neither a heap nor a B-tree page.
 
@@ -24,5 +24,9 @@ Status check_previous_lsn(const BlockChange& change, const Page& page, Lsn visib
 
 // An FPI_FOR_HINT record changes nothing, so its image equals page after mask_primary_page.
 Status check_hint_image(const BlockChange& change, const Page& page);
+
+// The image in a Heap or Heap2 record includes that record's change, but only Heap/INPLACE changes
+// the data of a tuple. Compares the data of each tuple that both pages have.
+Status check_tuple_image(const BlockChange& change, const Page& page);
 
 }  // namespace pagestore::postgres

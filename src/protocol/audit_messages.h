@@ -1,20 +1,10 @@
-// The auditor's request to shard servers. Types 330 to 339.
+// The auditor's requests to shard and log servers. Types 330 to 339.
 #pragma once
 
-#include <string>
-
 #include "net/rpc.h"
-#include "protocol/route.h"
+#include "protocol/log_entry.h"
 
 namespace pagestore {
-
-// The store's value of key at last_lsn differs from a replay of the log from first_lsn onwards.
-struct AuditFinding {
-  PageKey key;
-  Lsn first_lsn;
-  Lsn last_lsn;
-  std::string cause;
-};
 
 // Quarantines the key. Returns kUnavailable if the shard is not attached at this worker.
 struct ReportAuditFindingRequest {
@@ -23,6 +13,16 @@ struct ReportAuditFindingRequest {
 
   DatabaseId database_id = DatabaseId::kNone;
   ShardId shard_id = ShardId::kNone;
+  AuditFinding finding;
+};
+
+// To the log's leader. Returns when the finding is a committed entry.
+struct AppendFindingRequest {
+  static constexpr uint16_t kType = 333;
+  static constexpr size_t kMaxCauseBytes = 4096;
+  using Response = EmptyResponse;
+
+  DatabaseId database_id = DatabaseId::kNone;
   AuditFinding finding;
 };
 

@@ -28,6 +28,7 @@ struct WalPosition {
   // The last record with a timestamp. Two histories can end with equal records of other types, such
   // as a segment switch.
   postgres::RecordIdentity last_timed_record;
+  Lsn backup_end_lsn;  // Of the record that has ended pending_backup; 0 if there is none.
 };
 
 // Log leader only. Includes every append acknowledged before the request was sent.

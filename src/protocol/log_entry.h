@@ -100,10 +100,19 @@ struct MembershipEntry {
   std::vector<LogMember> voters;
 };
 
+// The store's value of key at last_lsn differs from a replay of the log from first_lsn onwards. No
+// shard could find that again, so it is an entry of the log.
+struct AuditFinding {
+  PageKey key;
+  Lsn first_lsn;
+  Lsn last_lsn;
+  std::string cause;
+};
+
 struct LogEntry {
   LogPosition position;
   postgres::WalCursor start_cursor;  // Before this entry, so that decoding can start here.
-  std::variant<AppendEntry, WriterEntry, MapEntry, MembershipEntry> body;
+  std::variant<AppendEntry, WriterEntry, MapEntry, MembershipEntry, AuditFinding> body;
 
   // Returns nullptr unless this is an AppendEntry with such content.
   template <typename Content>

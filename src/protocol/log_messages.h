@@ -101,7 +101,8 @@ struct GetLogStatusRequest {
   DatabaseId database_id = DatabaseId::kNone;
 };
 
-// Any replica. Returns what LogSource::read_entries returns.
+// Any replica. Returns what LogSource::read_entries returns, with an empty MembershipEntry for each
+// AuditFinding, which released clients cannot decode.
 struct ReadLogRequest {
   static constexpr uint16_t kType = 104;
   using Response = std::vector<LogEntry>;
@@ -109,6 +110,14 @@ struct ReadLogRequest {
   DatabaseId database_id = DatabaseId::kNone;
   uint64_t first_index = 0;
   uint64_t max_bytes = 0;
+};
+
+// As ReadLogRequest, without that replacement.
+struct ReadStoredLogRequest {
+  static constexpr uint16_t kType = 334;
+  using Response = ReadLogRequest::Response;
+
+  ReadLogRequest range;
 };
 
 // Sent by the controller after it has established that no read and no shard needs the entries

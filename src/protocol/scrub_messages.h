@@ -52,6 +52,21 @@ struct ScrubRequest {
   uint64_t bytes_per_second = 0;               // Of that pass; 0 selects the worker's default.
 };
 
+// To a shard worker. Returns the databases of those shards that it has not scrubbed as their
+// primary, in the pass first_pass_number or later.
+struct ListSkippedDatabasesRequest {
+  static constexpr uint16_t kType = 335;
+  static constexpr size_t kMaxShardCount = 1024;
+  using Response = std::vector<DatabaseId>;
+  struct Shard {
+    DatabaseId database_id = DatabaseId::kNone;
+    ShardId shard_id = ShardId::kNone;
+  };
+
+  uint64_t first_pass_number = 0;
+  std::vector<Shard> shards;
+};
+
 // To the controller. Verifies and repairs the next few backups of the metadata.
 struct VerifyBackupsRequest {
   static constexpr uint16_t kType = 410;

@@ -62,6 +62,7 @@ struct StreamFrame {
   std::vector<Batch> batches;
   std::vector<ShardId> idle_shard_ids;  // Shards without pieces, which only advance.
   LogDelegation delegation;             // Where the leader wants the shards to subscribe.
+  std::optional<AuditFinding> finding;  // Present if it is the last entry.
 };
 
 // A slice of an encoded StreamFrame. The slices of one frame are consecutive on their channel.
@@ -112,6 +113,7 @@ enum class TailLength : uint8_t {
   kUnknown,  // The log replica has not committed the position.
   kShort,    // It can be replayed within a read.
   kLong,
+  kEmpty,  // As kShort, and the log replica has no later entry that may be committed.
 };
 
 // For closed shards, which have no stream. Each short tail is watched until it causes a

@@ -23,15 +23,17 @@ constexpr Duration kMaxAwaitedCongestion = 100ms;
 constexpr size_t kMaxPartCount = 4;
 constexpr size_t kMaxRoutedRangeCount = 16;
 
-// Removes the entries after the first that is large, changes the map or has last_index, or after
-// about LiveCursor::kMaxEntryBytes of records, which compressed entries can exceed.
+// Removes the entries after the first that is large, changes the map, is a finding or has
+// last_index, or after about LiveCursor::kMaxEntryBytes of records, which compressed entries can
+// exceed.
 void truncate_step(std::vector<LogEntryPtr>& entries, uint64_t last_index) {
   size_t total_bytes = 0;
   const auto last = std::ranges::find_if(entries, [&](const LogEntryPtr& entry) {
     const size_t byte_count = count_decoded_wal_bytes(*entry);
     total_bytes += byte_count;
     return byte_count >= kMinLargeEntryBytes || total_bytes >= LiveCursor::kMaxEntryBytes ||
-           std::holds_alternative<MapEntry>(entry->body) || entry->position.index >= last_index;
+           std::holds_alternative<MapEntry>(entry->body) ||
+           std::holds_alternative<AuditFinding>(entry->body) || entry->position.index >= last_index;
   });
   if (last != entries.end()) entries.erase(last + 1, entries.end());
 }
@@ -318,7 +320,7 @@ void CatchUpCursors::finish_part(Cursor& cursor, const SubscriberGroup& group,
                     .from = cursor.position,
                     .to = last_entry.position,
                     .delegation = context_.source.get_delegation(context_.database_id)};
-  if (const auto* map_entry = std::get_if<MapEntry>(&last_entry.body)) frame.map = map_entry->map;
+  add_control_entry(last_entry, frame);
   group.send_frames(frame, batches);
   count_routed_range(frame.from.lsn, frame.to.lsn);
   cursor.position = frame.to;

@@ -191,7 +191,7 @@ void DatabaseStreams::send_live_entry(const LogEntry& entry,
                     .to = entry.position,
                     .is_live = true,
                     .delegation = context_.source.get_delegation(context_.database_id)};
-  if (const auto* map_entry = std::get_if<MapEntry>(&entry.body)) frame.map = map_entry->map;
+  add_control_entry(entry, frame);
   live_position_ = entry.position;
   live_group_.send_frames(frame, batches);
   for (const SubscriberPtr& subscriber : live_group_.get_subscribers()) {

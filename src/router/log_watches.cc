@@ -4,9 +4,9 @@ namespace pagestore {
 
 TailLength LogWatches::measure_tail(DatabaseId database_id, const LogPosition& position) const {
   const LogStatus* status = source_.find_status(database_id);
-  if (status == nullptr || status->commit_position.index < position.index) {
-    return TailLength::kUnknown;
-  }
+  if (status == nullptr) return TailLength::kUnknown;
+  if (source_.get_max_commit_position(database_id) == position) return TailLength::kEmpty;
+  if (status->commit_position.index < position.index) return TailLength::kUnknown;
   const LogPosition end = status->commit_position;
   // The LSNs also cover archived entries, but say nothing before the log's first LSN.
   const uint64_t wal_bytes = position.lsn == Lsn{} ? 0 : end.lsn - position.lsn;
@@ -18,7 +18,7 @@ TailLength LogWatches::measure_tail(DatabaseId database_id, const LogPosition& p
 
 TailLength LogWatches::add_watch(const WatchLogsRequest::Item& item, const RpcChannelPtr& channel) {
   const TailLength length = measure_tail(item.database_id, item.position);
-  if (length != TailLength::kShort) return length;
+  if (length != TailLength::kShort && length != TailLength::kEmpty) return length;
   std::vector<Watch>& watches = watches_[item.database_id];
   std::erase_if(watches, [&](const Watch& watch) {
     return watch.channel->is_closed() ||

@@ -332,8 +332,8 @@ TEST_F(StreamServerTest, WatchNotifiesOnceWhenTailBecomesLong) {
         ->front();
   };
   EXPECT_EQ(watch({.index = 1}), TailLength::kUnknown);
-  EXPECT_EQ(watch(get_position(0)), TailLength::kShort);
-  EXPECT_EQ(watch(get_position(0)), TailLength::kShort);
+  EXPECT_EQ(watch(get_position(0)), TailLength::kEmpty);
+  EXPECT_EQ(watch(get_position(0)), TailLength::kEmpty);
   commit_wal(TailLimits().max_entry_count, 10ms);
   EXPECT_EQ(notice_count, 0);
   commit_wal(2, 10ms);

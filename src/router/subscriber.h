@@ -46,4 +46,7 @@ class SubscriberGroup {
   std::vector<HashRange> ranges_;
 };
 
+// Copies the map or the finding of last_entry, if it has one, to frame.
+void add_control_entry(const LogEntry& last_entry, StreamFrame& frame);
+
 }  // namespace pagestore

@@ -14,6 +14,8 @@ constexpr size_t kMaxItemsPerRequest = 64;
 constexpr Duration kWatchTimeout = 5s;
 // Each flush syncs two objects. Thousands at once would delay the other users of the disk.
 constexpr size_t kMaxConcurrentFlushCount = 8;
+constexpr Duration kTailVerificationInterval = 20ms;
+constexpr Duration kTailVerificationTimeout = 2s;
 
 }  // namespace
 
@@ -122,17 +124,52 @@ Task<> IdleShardManager::send_watches(Address address) {
 
 void IdleShardManager::apply_tail_length(const WatchLogsRequest::Item& item, TailLength length) {
   const ReplicaKey key{item.database_id, item.shard_id};
+  const ManifestPointer* pointer = replicas_.find_pointer(key);
+  if (length == TailLength::kEmpty && pointer != nullptr && pointer->position == item.position) {
+    replicas_.mark_verified(key);
+  }
+  if (length == TailLength::kShort && replicas_.needs_verification(key) &&
+      unverified_keys_.insert(key).second && unverified_keys_.size() == 1) {
+    tasks_.spawn(verify_tails());
+  }
   const auto entry = replicas_.get_open_replicas().find(key);
   if (entry == replicas_.get_open_replicas().end()) {
     if (length == TailLength::kLong) std::ignore = replicas_.get_replica(key.first, key.second);
     if (length == TailLength::kUnknown) queue_watch(key);
   } else if (is_idle(*entry->second) && entry->second.use_count() == 1) {
     if (length == TailLength::kLong) tasks_.spawn(flush_replica(entry->second));
-    if (length == TailLength::kShort) {
+    if (length == TailLength::kShort || length == TailLength::kEmpty) {
       replicas_.close_replica(key);
       has_closed_replica_ = true;
     }
   }
+}
+
+// Opens one shard at a time, so that none depends on the log when its first read arrives. See
+// ShardReplica::has_earlier_evidence.
+Task<> IdleShardManager::verify_tails() {
+  Runtime& runtime = context_.worker.runtime;
+  while (!unverified_keys_.empty()) {
+    const ReplicaKey key = *unverified_keys_.begin();
+    verifying_key_ = key;
+    if (replicas_.needs_verification(key)) {
+      const ShardReplicaTable::ReplicaPtr replica = *replicas_.get_replica(key.first, key.second);
+      const TimePoint deadline = runtime.get_time() + kTailVerificationTimeout;
+      do {
+        co_await sleep_for(runtime, kTailVerificationInterval);
+      } while (replica.use_count() > 1 && replica->get_read_count() == 0 && !replica->can_close() &&
+               runtime.get_time() < deadline);
+      // The table has the other reference. In every other case a sweep closes the replica.
+      if (replicas_.find_open_replica(key.first, key.second) == replica.get() &&
+          replica.use_count() == 2 && replica->get_read_count() == 0 && replica->can_close()) {
+        replicas_.close_replica(key);
+        has_closed_replica_ = true;
+        queue_watch(key);
+      }
+    }
+    unverified_keys_.erase(key);
+  }
+  verifying_key_ = {};
 }
 
 // A later sweep closes the replica, or repeats the flush.

@@ -20,6 +20,10 @@ class IdleShardManager {
 
   // The log server at address has dropped this worker's watches.
   void on_channel_closed(const Address& address);
+  // Returns true while the shard replays its tail, and closes again unless it is used.
+  [[nodiscard]] bool is_verifying_tail(DatabaseId database_id, ShardId shard_id) const {
+    return verifying_key_ == ReplicaKey{database_id, shard_id};
+  }
 
  private:
   using ReplicaKey = ShardReplicaTable::ReplicaKey;
@@ -33,6 +37,7 @@ class IdleShardManager {
   WatchLogsRequest take_request(const Address& address);
   void apply_tail_length(const WatchLogsRequest::Item& item, TailLength length);
   Task<> flush_replica(ShardReplicaTable::ReplicaPtr replica);
+  Task<> verify_tails();
 
   const ReplicaContext& context_;
   ShardReplicaTable& replicas_;
@@ -41,6 +46,8 @@ class IdleShardManager {
   std::map<Address, absl::btree_set<ReplicaKey>> queued_keys_;
   absl::btree_set<Address> watching_addresses_;  // Of the leaders that may hold watches.
   bool has_closed_replica_ = false;              // Since the caches were last swept.
+  absl::btree_set<ReplicaKey> unverified_keys_;  // Not empty while verify_tails runs.
+  ReplicaKey verifying_key_;
   Semaphore flush_permits_;
   TaskGroup tasks_;
 };

@@ -1,14 +1,13 @@
 #include "shard/quarantine_exchange.h"
 
 #include "runtime/concurrency.h"
+#include "storage/verification/evidence.h"
 
 namespace pagestore {
 namespace {
 
 constexpr Duration kDeliveryTimeout = 500ms;
-constexpr Duration kFetchTimeout = 1500ms;
-// A sealed shard that is cut off from a later one serves its keys for this long.
-constexpr Duration kMaxFetchAge = 1s;
+constexpr Duration kRelayDuration = 60s;
 constexpr size_t kMaxConcurrentFetchCount = 64;
 
 bool shares_keys(const ShardInfo& left, const ShardInfo& right) {
@@ -18,12 +17,23 @@ bool shares_keys(const ShardInfo& left, const ShardInfo& right) {
 
 }  // namespace
 
+bool has_earlier_shard(const DatabaseRoute& route, ShardId shard_id) {
+  return std::ranges::any_of(route.shards, [&](const ShardPlacement& placement) {
+    return placement.shard_id < shard_id &&
+           shares_keys(route.map.get_shard(placement.shard_id), route.map.get_shard(shard_id));
+  });
+}
+
 std::vector<QuarantineExchange::Peer> QuarantineExchange::list_peers() const {
   const DatabaseRoute& route = database_.get_route();
   std::vector<Peer> peers;
   for (const ShardPlacement& placement : route.shards) {
     const ShardInfo& shard = route.map.get_shard(placement.shard_id);
-    if (!shares_keys(shard, route.map.get_shard(shard_id_))) continue;
+    if (!shares_keys(shard, route.map.get_shard(shard_id_)) &&
+        (shard.state == ShardState::kAborted ||
+         fsm_failures_.select_failures(shard.range, route.map.stripe_size_pages).is_empty())) {
+      continue;
+    }
     for (const WorkerLocation& location : placement.replicas) {
       if (shard.id == shard_id_ && worker_.is_at(location)) continue;
       peers.push_back({shard.id, location.address, &location == placement.replicas.data()});
@@ -38,7 +48,9 @@ void QuarantineExchange::send_failures() {
 }
 
 void QuarantineExchange::apply_route() {
-  if (list_peers() != recipients_) send_failures();
+  if (list_peers() == recipients_) return;
+  relay_end_times_.clear();
+  send_failures();
 }
 
 Task<> QuarantineExchange::run_deliveries() {
@@ -46,6 +58,8 @@ Task<> QuarantineExchange::run_deliveries() {
   co_await yield_to_io(worker_.runtime);
   while (std::exchange(needs_delivery_, false)) {
     undelivered_failures_.add_failures(store_->list_failures());
+    fsm_failures_ = storage::derive_fsm_failures(undelivered_failures_);
+    store_->add_failures(fsm_failures_);
     recipients_ = list_peers();
     // A secondary that restarts before the publication has lost them.
     const bool is_published = !store_->has_unpublished_failures();
@@ -64,9 +78,12 @@ Task<> QuarantineExchange::run_deliveries() {
 Task<bool> QuarantineExchange::deliver_failures(Peer peer) {
   const ShardMap& map = database_.get_map();
   const ShardInfo& shard = map.get_shard(peer.shard_id);
+  storage::Quarantine failures =
+      shares_keys(shard, map.get_shard(shard_id_)) ? undelivered_failures_ : storage::Quarantine();
+  failures.add_failures(fsm_failures_);
   const AddFailuresRequest request{
       database_.get_id(), peer.shard_id,
-      undelivered_failures_.select_failures(shard.range, map.stripe_size_pages, shard.end_lsn)};
+      failures.select_failures(shard.range, map.stripe_size_pages, shard.end_lsn)};
   if (request.failures.is_empty()) co_return true;
   const auto response = co_await worker_.endpoint.call(peer.address, request, kDeliveryTimeout);
   co_return response.has_value() && !response->awaits_publication;
@@ -75,53 +92,51 @@ Task<bool> QuarantineExchange::deliver_failures(Peer peer) {
 std::vector<GetFailuresRequest> QuarantineExchange::plan_fetches(
     std::span<const PageKey> keys) const {
   const ShardMap& map = database_.get_map();
-  const TimePoint now = worker_.runtime.get_time();
   std::vector<GetFailuresRequest> requests;
   for (const ShardInfo& shard : map.shards) {
     if (shard.id <= shard_id_ || shard.state == ShardState::kStaged ||
         !shares_keys(shard, map.get_shard(shard_id_))) {
       continue;
     }
-    const auto known = later_shards_.find(shard.id);
-    const bool is_first = known == later_shards_.end();
-    GetFailuresRequest request{database_.get_id(), shard.id, is_first};
-    bool has_key = false;
-    for (PageKey key : keys) {
-      if (is_dependent(key) ||
-          !shard.range.contains(compute_stripe_hash(key, map.stripe_size_pages)))
-        continue;
-      has_key = true;
-      key.relation.directory = {};
-      if (is_first || known->second.pending_keys.contains(key)) request.keys.push_back(key);
-    }
-    if (has_key && (!request.keys.empty() || now >= known->second.expiry_time)) {
-      requests.push_back(std::move(request));
-    }
+    GetFailuresRequest request{database_.get_id(), shard.id};
+    std::ranges::copy_if(keys, std::back_inserter(request.keys), [&](const PageKey& key) {
+      return !is_dependent(key) &&
+             shard.range.contains(compute_stripe_hash(key, map.stripe_size_pages));
+    });
+    if (!request.keys.empty()) requests.push_back(std::move(request));
   }
   return requests;
 }
 
 Task<Status> QuarantineExchange::fetch_failures(std::span<const PageKey> keys) {
-  if (plan_fetches(keys).empty()) co_return {};
-  const TimePoint deadline = worker_.runtime.get_time() + kFetchTimeout;
-  // Concurrent reads use the responses to the first.
-  const Semaphore::Permit permit = co_await fetch_mutex_.acquire();
   const std::vector<GetFailuresRequest> requests = plan_fetches(keys);
-  co_return co_await run_concurrently(
-      worker_.runtime, requests.size(), kMaxConcurrentFetchCount,
-      [&](size_t index) { return run_fetch(requests[index], deadline); });
+  co_return co_await run_concurrently(worker_.runtime, requests.size(), kMaxConcurrentFetchCount,
+                                      [&](size_t index) { return run_fetch(requests[index]); });
 }
 
-Task<Status> QuarantineExchange::run_fetch(GetFailuresRequest request, TimePoint deadline) {
+// Each failure switches between the direct path and a relay, for the client's next attempt.
+Task<Result<GetFailuresRequest::Response>> QuarantineExchange::call_later_shard(
+    Address address, GetFailuresRequest request) {
+  Runtime& runtime = worker_.runtime;
+  const std::vector<LogMember>& members = database_.get_route().log.members;
+  const auto relay = relay_end_times_.find(request.shard_id);
+  if (relay == relay_end_times_.end() || runtime.get_time() >= relay->second || members.empty()) {
+    auto response = co_await worker_.endpoint.call(address, request, GetFailuresRequest::kTimeout);
+    if (!response) relay_end_times_[request.shard_id] = runtime.get_time() + kRelayDuration;
+    co_return response;
+  }
+  const Address relay_address = members[runtime.get_random() % members.size()].location.address;
+  const RelayFailuresRequest relayed{std::move(address), request};
+  auto response =
+      co_await worker_.endpoint.call(relay_address, relayed, GetFailuresRequest::kTimeout);
+  if (!response) relay_end_times_.erase(request.shard_id);
+  co_return response;
+}
+
+Task<Status> QuarantineExchange::run_fetch(GetFailuresRequest request) {
   const ShardPlacement* const placement = database_.get_route().find_placement(request.shard_id);
   if (placement == nullptr || placement->replicas.empty()) co_return {};
-  const TimePoint start_time = worker_.runtime.get_time();
-  Result<GetFailuresRequest::Response> response =
-      make_error(ErrorCode::kTimeout, "an earlier request has not been answered in time");
-  if (start_time < deadline) {
-    response = co_await worker_.endpoint.call(placement->replicas.front().address, request,
-                                              deadline - start_time);
-  }
+  const auto response = co_await call_later_shard(placement->replicas.front().address, request);
   if (!response) {
     co_return make_error(ErrorCode::kUnavailable,
                          "shard_id={} needs the verification results of later_shard_id={}: {}",
@@ -131,10 +146,6 @@ Task<Status> QuarantineExchange::run_fetch(GetFailuresRequest request, TimePoint
   const ShardInfo& shard = map.get_shard(shard_id_);
   store_->add_failures(
       response->failures.select_failures(shard.range, map.stripe_size_pages, shard.end_lsn));
-  LaterShard& later_shard = later_shards_[request.shard_id];
-  later_shard.expiry_time = std::max(later_shard.expiry_time, start_time + kMaxFetchAge);
-  later_shard.pending_keys.insert(response->pending_keys.begin(), response->pending_keys.end());
-  for (const PageKey& key : request.keys) later_shard.pending_keys.erase(key);
   co_return {};
 }
 

@@ -3,13 +3,15 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include "shard/hosted_database.h"
 #include "shard/quarantine_messages.h"
 #include "storage/shard_store.h"
 
 namespace pagestore {
+
+// Returns true if an earlier shard with keys of shard_id is still placed.
+[[nodiscard]] bool has_earlier_shard(const DatabaseRoute& route, ShardId shard_id);
 
 // Sends one replica's failures to all other replicas with their keys, and fetches those that a
 // sealed shard has missed while it was down or cut off.
@@ -18,18 +20,14 @@ class QuarantineExchange {
   // store is the replica's current one.
   QuarantineExchange(const WorkerContext& worker, HostedDatabase& database, ShardId shard_id,
                      const std::shared_ptr<ShardStore>& store)
-      : worker_(worker),
-        database_(database),
-        shard_id_(shard_id),
-        store_(store),
-        fetch_mutex_(worker.runtime, 1) {}
+      : worker_(worker), database_(database), shard_id_(shard_id), store_(store) {}
 
   // Repeats the store's failures until every replica has them and every primary has published them.
   void send_failures();
   // The same if the route has other recipients than the last time.
   void apply_route();
 
-  // Precedes a sealed shard's read of pages. Gives the store the recent failures of the later
+  // Precedes a sealed shard's read of pages. Gives the store the current failures of the later
   // shards with those keys. Returns kUnavailable if one of them does not answer.
   Task<Status> fetch_failures(std::span<const PageKey> keys);
 
@@ -41,19 +39,16 @@ class QuarantineExchange {
 
     friend bool operator==(const Peer&, const Peer&) = default;
   };
-  struct LaterShard {
-    TimePoint expiry_time;  // Of its last response.
-    // From its first response. A previous process can have failed these, and lost the result.
-    absl::btree_set<PageKey> pending_keys;
-  };
 
-  // Returns the other replicas whose range overlaps that of this one.
+  // Returns the other replicas whose range overlaps that of this one, or has one of fsm_failures_.
   [[nodiscard]] std::vector<Peer> list_peers() const;
   Task<> run_deliveries();
   // Returns true if peer needs no repetition.
   Task<bool> deliver_failures(Peer peer);
   [[nodiscard]] std::vector<GetFailuresRequest> plan_fetches(std::span<const PageKey> keys) const;
-  Task<Status> run_fetch(GetFailuresRequest request, TimePoint deadline);
+  Task<Result<GetFailuresRequest::Response>> call_later_shard(Address address,
+                                                              GetFailuresRequest request);
+  Task<Status> run_fetch(GetFailuresRequest request);
 
   const WorkerContext& worker_;
   HostedDatabase& database_;
@@ -61,10 +56,11 @@ class QuarantineExchange {
   const std::shared_ptr<ShardStore>& store_;
   // Also has those that the store has released since, by a repair of its own layers.
   storage::Quarantine undelivered_failures_;
+  storage::Quarantine fsm_failures_;  // The FSM leaves that derive from those.
   std::vector<Peer> recipients_;
   bool needs_delivery_ = false;
-  absl::btree_map<ShardId, LaterShard> later_shards_;
-  Semaphore fetch_mutex_;
+  // The later shards whose last direct request has failed, and the time of the next one.
+  absl::btree_map<ShardId, TimePoint> relay_end_times_;
   TaskGroup tasks_;
 };
 

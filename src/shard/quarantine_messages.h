@@ -19,18 +19,27 @@ struct AddFailuresRequest {
   storage::Quarantine failures;
 };
 
-// Returns the failures of a shard's primary, after ShardStore::verify_keys.
+// To a shard's primary. Returns the failures that can affect keys in any directory, after
+// ShardStore::verify_keys.
 struct GetFailuresRequest {
   static constexpr uint16_t kType = 332;
+  static constexpr Duration kTimeout = 1500ms;
   struct Response {
     storage::Quarantine failures;
-    std::vector<PageKey> pending_keys;
   };
 
   DatabaseId database_id = DatabaseId::kNone;
   ShardId shard_id = ShardId::kNone;
-  bool lists_pending_keys = false;
   std::vector<PageKey> keys;
+};
+
+// To a log worker, which sends request to address. For a broken link between two shard servers.
+struct RelayFailuresRequest {
+  static constexpr uint16_t kType = 336;
+  using Response = GetFailuresRequest::Response;
+
+  Address address;
+  GetFailuresRequest request;
 };
 
 }  // namespace pagestore

@@ -125,12 +125,15 @@ Task<Status> ReadableRange::look_up_range() {
   if (page_status && known_through_lsn_ != kMaxLsn)
     page_status = co_await read_range(status.cursor.end_lsn);
   if (!page_status) {
-    if (page_status.error().code != ErrorCode::kCorruption ||
-        status.cursor.consistent_lsn == kMaxLsn) {
-      co_return page_status;
-    }
+    if (page_status.error().code != ErrorCode::kCorruption) co_return page_status;
     // The loss of the control page must not fail the reads of other pages.
-    first_lsn_ = status.cursor.consistent_lsn;
+    Lsn consistent_lsn = status.cursor.consistent_lsn;
+    if (consistent_lsn == kMaxLsn) {  // The backup had no manifest.
+      CO_ASSIGN_OR_RETURN(const WalPosition position, co_await database_.get_wal_position());
+      if (position.backup_end_lsn == Lsn{}) co_return page_status;
+      consistent_lsn = position.backup_end_lsn;
+    }
+    first_lsn_ = consistent_lsn;
   }
   // A writer other than `database create` imports no control page.
   if (first_lsn_ == Lsn{} && status.cursor.consistent_lsn != kMaxLsn) {

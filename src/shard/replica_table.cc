@@ -90,6 +90,14 @@ void ShardReplicaTable::close_replica(const ReplicaKey& key) {
   update_gauges();
 }
 
+void ShardReplicaTable::mark_verified(const ReplicaKey& key) {
+  if (ShardReplica* replica = find_open_replica(key.first, key.second)) {
+    replica->skip_earlier_evidence();
+  } else {
+    verified_keys_.insert(key);
+  }
+}
+
 HostedDatabase* ShardReplicaTable::find_database(DatabaseId database_id) {
   if (const auto entry = databases_.find(database_id); entry != databases_.end()) {
     return entry->second.get();

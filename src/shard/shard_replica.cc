@@ -88,6 +88,7 @@ void ShardReplica::apply_route() {
   configure_store();
   if (quarantine_exchange_) quarantine_exchange_->apply_route();
   const bool is_promoted = is_primary_ && !was_primary;
+  promotion_count_ += is_promoted;
   if (is_primary_ != was_primary) start_warm_up();
   // A promoted replica no longer waits for the former primary.
   if ((database_->get_route().log.epoch != stream_epoch_ || (is_promoted && !channel_)) &&
@@ -451,6 +452,11 @@ Status ShardReplica::ingest(const StreamFrame& frame, const StreamFrame::Batch* 
       !(skips_position_check_ && frame.to.index > store_->get_position().index)) {
     return make_error(ErrorCode::kConflict, "from={} is not position={}", frame.from,
                       store_->get_position());
+  }
+  // First, so that no pointer can pass the entry without a manifest that has the finding.
+  if (frame.finding) {
+    const auto& [key, first_lsn, last_lsn, cause] = *frame.finding;
+    store_->add_failures({.failed_keys = {{key, first_lsn, last_lsn, cause}}});
   }
   if (batch == nullptr) return frame.to == frame.from ? Status() : store_->ingest(frame.to, {});
   const TimePoint start_time = context_.worker.runtime.get_time();

@@ -82,6 +82,7 @@ class ShardReplica : private ShardStoreHost {
   [[nodiscard]] HostedDatabase& get_database() const { return *database_; }
   [[nodiscard]] std::shared_ptr<ShardStore> get_store() const { return store_; }
   [[nodiscard]] bool is_primary() const { return is_primary_; }
+  [[nodiscard]] uint32_t get_promotion_count() const { return promotion_count_; }
   [[nodiscard]] bool is_starting_secondary() const {
     return !is_primary_ && !has_been_live_ && !awaits_parent_ && !has_reached_end();
   }
@@ -122,6 +123,9 @@ class ShardReplica : private ShardStoreHost {
   void on_rewind() override;
   void on_failures_changed() override { get_quarantine_exchange().send_failures(); }
   [[nodiscard]] bool is_catching_up() const override { return !has_been_live_; }
+  [[nodiscard]] bool has_predecessor() const override {
+    return has_earlier_shard(database_->get_route(), shard_id_);
+  }
   Task<Status> replay_log(uint64_t first_index, uint64_t last_index,
                           PieceConsumer consume) override;
   Task<Result<Buffer>> read_peer_copy(ObjectPart part) override;
@@ -177,6 +181,7 @@ class ShardReplica : private ShardStoreHost {
   bool continues_parent_stream_ = false;  // For the next SubscribeRequest.
   bool is_log_released_ = false;  // The log no longer has the entry after the store's position.
   StreamState stream_state_ = StreamState::kNone;
+  uint32_t promotion_count_ = 0;
   uint64_t stream_epoch_ = 0;  // Of the route when the stream was requested.
   Address source_address_;
   RpcChannelPtr channel_;  // To source_address_.

@@ -56,6 +56,7 @@ class DefaultShardWorker : public ShardWorker {
     handle_request<GetFailuresRequest>(&DefaultShardWorker::get_failures);
     handle_request<ReadCachedObjectRequest>(&DefaultShardWorker::read_cached_object);
     handle_request<ListQuarantineRequest>(&DefaultShardWorker::list_quarantine);
+    handle_request<ListSkippedDatabasesRequest>(&DefaultShardWorker::list_skipped_databases);
     handle_notification<StreamFrame>(&DefaultShardWorker::on_frame);
     handle_notification<StreamFramePart>(&DefaultShardWorker::on_frame_part);
     handle_notification<StreamEnd>(&DefaultShardWorker::on_stream_end);
@@ -211,9 +212,7 @@ class DefaultShardWorker : public ShardWorker {
     CO_RETURN_IF_ERROR(co_await replica->wait_for_earlier_evidence());
     const std::shared_ptr<ShardStore> store = replica->get_store();
     CO_RETURN_IF_ERROR(co_await store->verify_keys(request.keys));
-    GetFailuresRequest::Response response{store->list_failures()};
-    if (request.lists_pending_keys) response.pending_keys = store->list_pending_keys();
-    co_return response;
+    co_return GetFailuresRequest::Response{store->list_failures().select_failures(request.keys)};
   }
 
   Task<Result<ListQuarantineRequest::Response>> list_quarantine(ListQuarantineRequest request) {
@@ -231,7 +230,9 @@ class DefaultShardWorker : public ShardWorker {
   }
 
   void start_audit(const StreamFrame& frame) {
-    const auto replica = replicas_.get_replica(frame.database_id, frame.batches.front().shard_id);
+    const ShardId shard_id = frame.batches.front().shard_id;
+    if (idle_shards_.is_verifying_tail(frame.database_id, shard_id)) return;
+    const auto replica = replicas_.get_replica(frame.database_id, shard_id);
     if (!replica || !(*replica)->is_primary()) return;
     auditor_.start_audit({*replica, &(*replica)->get_database().get_client()},
                          frame.from.index + 1);
@@ -253,7 +254,14 @@ class DefaultShardWorker : public ShardWorker {
   Task<Status> scrub_replicas(DatabaseId database_id, ScrubPacer& pacer) {
     const TimePoint start_time = context_.runtime.get_time();
     Status first_failure = check_routes_loaded();
-    bool is_complete = first_failure && database_id == DatabaseId::kNone;
+    while (replicas_.is_attaching() && context_.runtime.get_time() < start_time + kMaxOpeningWait) {
+      co_await sleep_for(context_.runtime, 10ms);
+    }
+    bool is_complete =
+        first_failure && database_id == DatabaseId::kNone && !replicas_.is_attaching();
+    absl::erase_if(scrub_pass_numbers_, [this](const auto& entry) {
+      return replicas_.find_pointer(entry.first) == nullptr;
+    });
     for (ShardReplicaTable::ReplicaKey key{database_id, ShardId::kNone};;) {
       const std::optional next_key = replicas_.find_next_key(key);
       if (!next_key || (database_id != DatabaseId::kNone && next_key->first != database_id)) {
@@ -261,16 +269,36 @@ class DefaultShardWorker : public ShardWorker {
         co_return first_failure;
       }
       key = *next_key;
+      const uint64_t pass_number = scrubber_.get_pass_number();
       const auto closed = replicas_.get_closed_shards().find(key);
-      if (closed != replicas_.get_closed_shards().end() && closed->second.object_name.empty())
+      if (closed != replicas_.get_closed_shards().end() && closed->second.object_name.empty()) {
+        scrub_pass_numbers_[key] = pass_number;
         continue;
+      }
       const ShardReplicaTable::ReplicaPtr replica = *replicas_.get_replica(key.first, key.second);
       const std::shared_ptr<ShardStore> store = replica->get_store();
+      const uint32_t promotion_count = replica->get_promotion_count();
       const Status status = co_await store->scrub(pacer);
+      if (replica->is_primary() && replica->get_promotion_count() == promotion_count &&
+          replica->get_store() == store) {
+        scrub_pass_numbers_[key] = std::max(scrub_pass_numbers_[key], pass_number);
+      }
       is_complete &= status.has_value();
       if (first_failure && replica->is_primary()) first_failure = status;
       co_await yield_to_io(context_.runtime);
     }
+  }
+
+  Task<Result<ListSkippedDatabasesRequest::Response>> list_skipped_databases(
+      ListSkippedDatabasesRequest request) {
+    ListSkippedDatabasesRequest::Response database_ids;
+    for (const auto& [database_id, shard_id] : request.shards) {
+      const auto entry = scrub_pass_numbers_.find({database_id, shard_id});
+      if (entry == scrub_pass_numbers_.end() || entry->second < request.first_pass_number) {
+        database_ids.push_back(database_id);
+      }
+    }
+    co_return database_ids;
   }
 
   void on_frame(const StreamFrame& frame, const RpcChannelPtr& channel) {
@@ -335,6 +363,8 @@ class DefaultShardWorker : public ShardWorker {
   ReadService reads_;
   MergeService merges_{context_, *engine_};
   audit::BackgroundAuditor auditor_;
+  // The last pass in which this worker has scrubbed each shard as its primary.
+  absl::btree_map<ShardReplicaTable::ReplicaKey, uint64_t> scrub_pass_numbers_;
   Scrubber scrubber_;
   ActivityMeter activity_meter_;
   DependencyMonitor dependencies_{context_};

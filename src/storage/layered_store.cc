@@ -210,11 +210,17 @@ Task<Result<ValuePtr>> LayeredStore::read_verified_value(PageKey key, Lsn lsn, T
 }
 
 Task<Status> LayeredStore::verify_keys(std::vector<PageKey> keys) {
-  if (const Status status = co_await state_.load_layers(); !status) {
+  const ManifestPointer& pointer = state_.get_pointer();
+  const std::optional<ObjectId> manifest_id = parse_object_name(pointer.object_name);
+  // The shard that has written an inherited manifest answers for its content.
+  const bool needs_manifest = manifest_id && manifest_id->shard_id == state_.identity.shard_id &&
+                              !has_verified_mark(pointer);
+  if (const Status status = needs_manifest ? co_await state_.load_layers() : Status(); !status) {
     // The loss of this manifest must not make the intact history of other shards unreadable.
     co_return state_.is_manifest_damaged&& state_.is_repair_failing ? Status() : status;
   }
   CO_RETURN_IF_ERROR(co_await state_.get_verifier().verify_keys(keys));
+  if (!has_unconfirmed_failures(state_)) co_return {};
   state_.notify_change();
   CO_RETURN_IF_ERROR(co_await confirm_failures(state_));
   const TimePoint deadline = state_.context.runtime.get_time() + state_.context.options.repair_wait;

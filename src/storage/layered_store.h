@@ -47,10 +47,6 @@ class LayeredStore final : public ShardStore {
     return state_.versions.has_unpublished_failures();
   }
   Task<Status> verify_keys(std::vector<PageKey> keys) override;
-  [[nodiscard]] std::vector<PageKey> list_pending_keys() const override {
-    const Verifier* const verifier = state_.find_verifier();
-    return verifier != nullptr ? verifier->list_pending_keys() : std::vector<PageKey>();
-  }
   Task<Status> scrub(ScrubPacer& pacer) override;
   Task<Result<Buffer>> read_cached_copy(ObjectPart part) override;
   void set_primary(bool is_primary) override;

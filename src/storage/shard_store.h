@@ -45,6 +45,8 @@ class ShardStoreHost {
   virtual void on_failures_changed() {}
   // Returns true while the store ingests entries that an earlier replica can have verified.
   [[nodiscard]] virtual bool is_catching_up() const { return false; }
+  // Returns true if a sealed shard can ask for the store's failures.
+  [[nodiscard]] virtual bool has_predecessor() const { return false; }
 
   // Receives the shard's pieces of the entries up to a position.
   using PieceConsumer = absl::AnyInvocable<Task<Status>(LogPosition, Buffer)>;
@@ -151,11 +153,9 @@ class ShardStore {
   // entries that this shard has released.
   virtual void add_failures(const storage::Quarantine& failures) = 0;
   [[nodiscard]] virtual bool has_unpublished_failures() const = 0;
-  // Loads the manifest, and verifies the queued versions of keys in every directory. Afterwards
-  // list_failures and list_pending_keys are complete.
+  // Verifies the queued versions of keys in every directory. Afterwards list_failures has all
+  // failures of keys, except those that an earlier shard has too.
   virtual Task<Status> verify_keys(std::vector<PageKey> keys) = 0;
-  // Returns the keys that have a queued version, with an empty directory.
-  [[nodiscard]] virtual std::vector<PageKey> list_pending_keys() const = 0;
 
   // Verifies the cached layers and, on a primary, the stored layers and the manifest. Waits for
   // the repair of what is damaged. Returns an error only if it has skipped data.

@@ -106,8 +106,11 @@ void StoreState::add_failures(const Quarantine& reported) {
   for (FailedKey& failure : failures.failed_keys) {
     // A rebuild would take the ingest of the failed version for its repair.
     failure.is_rebuild_attempted = !is_sealed && failure.last_lsn > get_position().lsn;
-    context.findings.report_damage(FindingTarget::kPage, identity.database_id,
-                                   to_string(failure.key), failure.cause);
+    // A manifest that is not loaded can have released the failure.
+    if (get_layers()->is_loaded) {
+      context.findings.report_damage(FindingTarget::kPage, identity.database_id,
+                                     to_string(failure.key), failure.cause);
+    }
     reset_fsm_entries(failure.key, *get_layers());
   }
   versions.add_failures(failures);
@@ -306,6 +309,7 @@ Task<Status> StoreState::load_layers() {
     if (get_layers()->is_loaded || name != get_pointer().object_name) continue;
     if (layers) {
       versions.install_manifest(std::move(*layers));
+      check_damage();
       on_change();
     } else if (layers.error().code == ErrorCode::kNotFound) {
       CO_RETURN_IF_ERROR(co_await refresh_pointer());

@@ -177,7 +177,6 @@ def test_sealed_shard_that_is_cut_off_from_its_child_stops_serving(network, crea
     database.wait_for_quarantine(lsn)
 
 
-@open_bug("bug-quarantine-delivery-delay", is_race=True)
 def test_sealed_shard_that_is_cut_off_stops_serving_at_once(network, create_database):
     database, lsn = fail_page_in_unreachable_child(network, create_database)
     check_promise(not is_served_by_parent(database, lsn), "shard 1 serves the failed page")
@@ -327,10 +326,9 @@ def test_brin_page_that_stock_recovery_rejects_is_quarantined(create_database, s
         )
 
 
-@open_bug("bug-fsm-slot-of-failed-version")
-def test_fsm_slot_does_not_come_from_a_failed_version(create_database, source):
-    database = create_database()
-    cluster = database.cluster
+def append_altered_prune(database):
+    """Returns an LSN at which the selected page has a wrong free space."""
+    source = database.source
     source.run_sql("""
         CREATE TABLE account (note text);
         INSERT INTO account VALUES ('first'), (repeat('x', 1500)), ('third');
@@ -355,10 +353,16 @@ def test_fsm_slot_does_not_come_from_a_failed_version(create_database, source):
         record, header + struct.pack("<I", compute_crc32c(body + header)) + body
     )
     source.run_sql("ALTER TABLE account RESET (fillfactor); INSERT INTO account VALUES ('fourth')")
-    failed_lsn = database.append_wal()
-    lsn = database.append_evidence()
-    assert database.read_page_state(failed_lsn) == "quarantined"
+    return database.append_wal()
 
+
+def read_fsm_leaf(database, lsn, name="db"):
+    options = [f"--relation={database.relation}", "--fork=fsm", "--block=2", f"--lsn={lsn}"]
+    return database.cluster.run("page", "get", name, *options, check=False)
+
+
+def check_fsm_leaf_is_exact_or_refused(database, lsn):
+    cluster, source = database.cluster, database.source
     cluster.run(
         "database",
         "create",
@@ -367,10 +371,19 @@ def test_fsm_slot_does_not_come_from_a_failed_version(create_database, source):
         f"--from-base-backup={database.backup_directory}",
     )
     cluster.run("wal", "append", "expected", f"--wal-directory={source.wal_directory}")
-    options = [f"--relation={database.relation}", "--fork=fsm", "--block=2", f"--lsn={lsn}"]
-    expected_leaf = cluster.run("page", "get", "expected", *options).stdout
-    result = cluster.run("page", "get", "db", *options, check=False)
-    check_promise(result.returncode == 1 or result.stdout == expected_leaf, "the FSM leaf differs")
+    expected, result = read_fsm_leaf(database, lsn, "expected"), read_fsm_leaf(database, lsn)
+    assert expected.returncode == 0
+    check_promise(
+        result.returncode == 1 or result.stdout == expected.stdout, "the FSM leaf differs"
+    )
+
+
+def test_fsm_slot_does_not_come_from_a_failed_version(create_database):
+    database = create_database()
+    failed_lsn = append_altered_prune(database)
+    lsn = database.append_evidence()
+    assert database.read_page_state(failed_lsn) == "quarantined"
+    check_fsm_leaf_is_exact_or_refused(database, lsn)
 
 
 @open_bug("bug-merged-quarantine-ranges")

@@ -21,7 +21,6 @@ def check_pages_are_readable(database):
         check_promise(False, f"a read at a replayed LSN fails: {error}")
 
 
-@open_bug("bug-idle-shard-needs-log-replica", is_race=True)
 def test_idle_shard_serves_pages_without_log_quorum(start_cluster, create_client):
     cluster = start_cluster(*CLUSTER_OPTIONS, "--shard-server-options=idle-timeout=1")
     database = GeneratedDatabase(cluster, create_client(cluster, 20), retention_seconds=3600)

@@ -28,7 +28,6 @@ def test_no_read_returns_a_wrong_page(defective_cluster):
     check_promise(report["wrong_reads"] == 0, f"wrong_reads={report['wrong_reads']}")
 
 
-@open_bug("bug-unpublished-audit-finding", is_race=True)
 def test_audit_finding_during_an_outage_survives_a_restart(defective_cluster):
     cluster = defective_cluster
     run_benchmark(cluster, WORKLOAD + NO_DIGESTS)

@@ -8,7 +8,7 @@ import pytest
 from tests.oracle.database import OracleDatabase
 from tests.oracle.recording import Recording
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import BrokenPromiseError, open_bug
+from tests.support.open_bugs import BrokenPromiseError
 from tests.support.postgres import format_lsn, parse_lsn
 from tests.support.stored_objects import flip_bit, list_objects, parse_object_id, run_scrub
 
@@ -225,16 +225,7 @@ def test_layer_after_expired_database_copy_is_repaired(server, import_server):
     database.compare_with_recovery(lsn)
 
 
-@pytest.mark.parametrize(
-    "backup_options",
-    [
-        [],
-        pytest.param(
-            ["--no-manifest"], marks=open_bug("bug-lost-control-page-fails-all-reads", is_race=True)
-        ),
-    ],
-    ids=["manifest", "no_manifest"],
-)
+@pytest.mark.parametrize("backup_options", [[], ["--no-manifest"]], ids=["manifest", "no_manifest"])
 def test_lost_control_page_fails_no_other_page(
     server, import_server, create_client, backup_options
 ):

@@ -37,6 +37,7 @@ DATABASE_REQUESTS = {
     310: ("shard-server", {"read", "write", "admin"}),
     311: ("shard-server", {"admin"}),
     330: ("shard-server", {"admin"}),
+    333: ("log-server", {"admin"}),
     1081: ("controller", {"admin"}),
     1082: ("controller", {"admin"}),
     1084: ("controller", {"admin"}),

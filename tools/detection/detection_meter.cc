@@ -35,7 +35,8 @@ bool has_evidence(Evidence evidence, const Piece& piece, const Value& value) {
   const auto change = postgres::decode_block_change(piece.payload, piece.key, piece.lsn).value();
   if (evidence == Evidence::kVerificationImage) return postgres::has_verification_image(change);
   return !value.is_imported && postgres::has_before_evidence(change) &&
-         (evidence == Evidence::kPreviousLsn || change.resource_manager == postgres::kXlogId);
+         (evidence == Evidence::kPreviousLsn ||
+          (evidence == Evidence::kHintImage) == (change.resource_manager == postgres::kXlogId));
 }
 
 uint32_t compute_digest(const PageKey& key, const Value& value) {

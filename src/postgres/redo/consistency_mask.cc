@@ -174,22 +174,26 @@ Status compare_with_image(const BlockChange& change, uint8_t resource_manager, c
     return make_failure("malformed image");
   }
   Page actual = page;
+  const bool is_heap = resource_manager == kHeapId || resource_manager == kHeap2Id;
   // pg_surgery removes a tuple without freeing its storage. Redo of the first insertion into the
   // emptied page initializes it, so the tuples have other offsets until the next prune.
-  if ((resource_manager == kHeapId || resource_manager == kHeap2Id) &&
-      PageView(actual).get_upper() > PageView(expected).get_upper() &&
+  if (is_heap && PageView(actual).get_upper() > PageView(expected).get_upper() &&
       has_unreferenced_storage(PageView(expected))) {
     PageView(expected).repair_fragmentation();
     PageView(actual).repair_fragmentation();
   }
+  const auto count_free_bytes = [](PageView view) { return view.get_upper() - view.get_lower(); };
+  const bool has_wrong_free_space =
+      is_heap && count_free_bytes(PageView(actual)) != count_free_bytes(PageView(expected));
   mask_primary_page(resource_manager, change.block.key, expected);
   mask_primary_page(resource_manager, change.block.key, actual);
   if (actual == expected) return {};
   const size_t offset = std::ranges::mismatch(actual, expected).in1 - actual.begin();
-  return make_failure(
-      fmt::format("page differs from the primary's image: offset={} "
-                  "byte={:#04x} expected={:#04x}",
-                  offset, actual[offset], expected[offset]));
+  std::string cause =
+      fmt::format("page differs from the primary's image: offset={} byte={:#04x} expected={:#04x}",
+                  offset, actual[offset], expected[offset]);
+  if (has_wrong_free_space) cause += fmt::format(" {}", kWrongFreeSpaceText);
+  return make_failure(cause);
 }
 
 Status check_verification_image(const BlockChange& change, const Page& page) {

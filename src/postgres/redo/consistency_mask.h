@@ -7,6 +7,9 @@
 
 namespace pagestore::postgres {
 
+// Part of the error for a heap page whose free space differs from that of its image.
+constexpr std::string_view kWrongFreeSpaceText = "has_wrong_free_space=true";
+
 // Hides what a primary changes without WAL in a page of resource_manager: pd_lsn, pd_checksum, the
 // free range, hint bits and command IDs. This is wider than mask_page, and would hide redo errors
 // if it were used between two replays. journal/primary-masks.md derives each mask. Safe for any

@@ -118,6 +118,8 @@ class DiskCache {
 
   // For scrub and repair; in disk_cache_repair.cc.
   void mark_damaged(LayerFile& file, const Error& cause);
+  // The same for damage that has been known for `age`.
+  void restore_damage(LayerFile& file, std::string cause, Duration age);
   // Returns the local chunks in a range that starts at a chunk.
   Task<std::vector<CachedChunk>> read_cached_chunks(LayerFile& file, uint64_t offset,
                                                     size_t byte_count);

@@ -5,8 +5,13 @@
 namespace pagestore::storage {
 
 void DiskCache::mark_damaged(LayerFile& file, const Error& cause) {
+  restore_damage(file, to_string(cause), 0s);
+}
+
+void DiskCache::restore_damage(LayerFile& file, std::string cause, Duration age) {
   if (file.damage_) return;
-  file.damage_ = std::make_unique<FileDamage>(FileDamage{runtime_.get_time(), to_string(cause)});
+  file.damage_ =
+      std::make_unique<FileDamage>(FileDamage{runtime_.get_time() - age, std::move(cause)});
 }
 
 void DiskCache::report_refetch(const LayerFile& file, uint64_t offset) {

@@ -8,6 +8,7 @@ namespace pagestore::storage {
 namespace {
 
 constexpr std::string_view kQuarantineMark = ".quarantine";
+constexpr std::string_view kVerifiedMark = ".verified";
 
 Result<Manifest> verify_manifest(const ManifestPointer& pointer, const Buffer& bytes) {
   const uint32_t crc = compute_crc32c(bytes);
@@ -148,6 +149,14 @@ ManifestPointer make_duplicate_pointer(ManifestPointer pointer) {
 
 bool has_quarantine_mark(const ManifestPointer& pointer) {
   return pointer.object_name.find(kQuarantineMark) != std::string::npos;
+}
+
+void add_verified_mark(ManifestPointer& pointer) {
+  pointer.object_name.insert(pointer.object_name.rfind('.'), kVerifiedMark);
+}
+
+bool has_verified_mark(const ManifestPointer& pointer) {
+  return pointer.object_name.find(kVerifiedMark) != std::string::npos;
 }
 
 Task<Status> store_manifest(ObjectStore& object_store, Buffer content, bool has_quarantine,

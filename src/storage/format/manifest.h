@@ -89,6 +89,13 @@ struct PendingVersion {
   bool affects_only_earlier_lsns = false;
 };
 
+// A file whose repair has failed so far.
+struct DamagedFile {
+  std::string name;
+  std::string cause;
+  uint64_t elapsed_ms = 0;  // Of StorageOptions::repair_timeout.
+};
+
 struct Manifest {
   std::vector<LayerInfo> layers;  // In ascending order of log position.
   Lsn oldest_lsn;                 // History below it has been dropped.
@@ -100,6 +107,7 @@ struct Manifest {
   std::vector<DirectoryCopy> expired_copies;
   // The last failed keys that have left `quarantine`, which other replicas can still report.
   Quarantine released_failures;
+  std::vector<DamagedFile> damaged_files;
 };
 
 constexpr Format kManifestFormat{"PSMF", 4};
@@ -120,6 +128,10 @@ Task<Result<Manifest>> load_manifest(Scheduler& scheduler, ObjectStore& object_s
 [[nodiscard]] ManifestPointer make_duplicate_pointer(ManifestPointer pointer);
 // Returns true if store_manifest has marked pointer.object_name.
 [[nodiscard]] bool has_quarantine_mark(const ManifestPointer& pointer);
+// The mark tells a store that has not loaded the manifest that it has neither a quarantine nor a
+// pending version.
+void add_verified_mark(ManifestPointer& pointer);
+[[nodiscard]] bool has_verified_mark(const ManifestPointer& pointer);
 // Stores content as pointer.object_name, and sets pointer.crc. If has_quarantine, first marks that
 // name and stores the duplicate.
 Task<Status> store_manifest(ObjectStore& object_store, Buffer content, bool has_quarantine,

@@ -147,6 +147,18 @@ Quarantine Quarantine::select_failures(HashRange range, uint32_t stripe_size_pag
   return selection;
 }
 
+Quarantine Quarantine::select_failures(std::span<const PageKey> keys) const {
+  Quarantine selection{.failed_ranges = failed_ranges};
+  for (const FailedKey& failure : failed_keys) {
+    const auto is_same_page = [&](PageKey key) {
+      key.relation.directory = failure.key.relation.directory;
+      return key == failure.key;
+    };
+    if (std::ranges::any_of(keys, is_same_page)) selection.failed_keys.push_back(failure);
+  }
+  return selection;
+}
+
 void Quarantine::finish_rebuild(const FailedKey& failure, bool is_repaired) {
   // An entry that has been extended towards lower LSNs needs another rebuild.
   const auto is_rebuilt = [&](const FailedKey& entry) {

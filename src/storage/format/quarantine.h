@@ -74,6 +74,8 @@ struct Quarantine {
   // Returns the failed keys and failed ranges that can affect `range` up to end_lsn.
   [[nodiscard]] Quarantine select_failures(HashRange range, uint32_t stripe_size_pages,
                                            Lsn end_lsn = kMaxLsn) const;
+  // Returns the failed ranges, and the failed keys that equal one of keys except for the directory.
+  [[nodiscard]] Quarantine select_failures(std::span<const PageKey> keys) const;
   // Removes the entry of failure if is_repaired, and otherwise marks it. A range of one key takes
   // the free slot, so that it is rebuilt too.
   void finish_rebuild(const FailedKey& failure, bool is_repaired);

@@ -4,6 +4,7 @@
 
 #include "runtime/concurrency.h"
 #include "storage/fsm/fsm_entry_reader.h"
+#include "storage/verification/evidence.h"
 
 namespace pagestore::storage {
 namespace {
@@ -146,7 +147,8 @@ bool has_lost_pieces(const StoreState& state, const LayerSet& layers, const Page
   return layers.quarantine && !layers.quarantine->check_pieces(key, base_lsn, version.lsn);
 }
 
-Result<ReplayedUpdates> redo_without_evidence(const PageVersion& version, const Chain& chain) {
+Result<ReplayedUpdates> redo_without_evidence(const PageVersion& version, const Chain& chain,
+                                              const Quarantine& refused_versions) {
   ASSIGN_OR_RETURN(const std::shared_ptr<Value> value, make_initial_value(version.key, chain));
   std::vector<FsmUpdate> updates;
   if (value->fsm_update) updates.push_back(*value->fsm_update);
@@ -155,6 +157,7 @@ Result<ReplayedUpdates> redo_without_evidence(const PageVersion& version, const 
     RETURN_IF_ERROR(redo_piece(piece, *value));
     if (value->fsm_update) updates.push_back(*value->fsm_update);
   }
+  RETURN_IF_ERROR(refused_versions.check_value(version.key, version.lsn, *value));
   ReplayedUpdates result = make_result(std::move(updates), chain.after_lsn, *value, version.lsn);
   result.is_quarantined = true;
   return result;
@@ -173,10 +176,12 @@ Task<Result<ReplayedUpdates>> replay_from_layers(StoreState& state, const LayerS
                          "key={} is quarantined at lsn={}, and its free space is unknown",
                          version.key, version.lsn);
   }
-  co_return co_await run_offloaded(state.context.runtime, [version, chain = std::move(chain),
-                                                           payload_owners = layers.memory_layers] {
-    return redo_without_evidence(version, chain);
-  });
+  co_return co_await run_offloaded(
+      state.context.runtime, [version, chain = std::move(chain), quarantine = layers.quarantine,
+                              payload_owners = layers.memory_layers] {
+        return redo_without_evidence(
+            version, chain, quarantine ? select_wrong_free_space(*quarantine) : Quarantine());
+      });
 }
 
 }  // namespace

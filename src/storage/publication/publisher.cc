@@ -63,16 +63,24 @@ Task<Status> Publisher::claim_term() {
 
 Task<Result<Buffer>> Publisher::upload_manifest(const LayerSet& layers, ManifestPointer& pointer) {
   StorageContext& context = state_.context;
+  Manifest manifest = make_manifest(layers);
   std::vector<LayerFile*> files;
   for (const StoredLayerEntry& entry : layers.layers) {
     for (const LayerFilePtr& file : entry.layer->files) {
       if (!file->is_uploaded()) files.push_back(file.get());
+      if (const FileDamage* const damage = file->get_damage()) {
+        const uint64_t elapsed_ms = (context.runtime.get_time() - damage->time) / 1ms;
+        manifest.damaged_files.push_back({file->get_name(), damage->cause, elapsed_ms});
+      }
     }
   }
   CO_RETURN_IF_ERROR(co_await run_concurrently(
       context.runtime, files.size(), kMaxConcurrentUploadCount,
       [&](size_t index) { return context.disk_cache.upload_file(*files[index]); }));
-  const Buffer bytes = co_await run_offloaded(context.runtime, [manifest = make_manifest(layers)] {
+  if (!layers.quarantine && manifest.pending_versions.empty() && state_.host.has_predecessor()) {
+    add_verified_mark(pointer);
+  }
+  const Buffer bytes = co_await run_offloaded(context.runtime, [manifest = std::move(manifest)] {
     return encode_versioned(kManifestFormat, manifest);
   });
   CO_RETURN_IF_ERROR(

@@ -255,6 +255,17 @@ TEST_F(RepairTest, LayerThatReturnsBeforeRepairTimeoutLosesNothing) {
   expect_values(primary, kPageCount);
 }
 
+TEST_F(RepairTest, RepairTimeoutContinuesAfterRestarts) {
+  flip_bit(write_layer(), 2000);
+  for (int restart_count = 0; restart_count < 6; ++restart_count) {
+    restart(primary);
+    scrub(primary);
+    run_for(cluster.options.repair_timeout / 2);
+    if (restart_count == 0) EXPECT_TRUE(get_manifest().quarantine.is_empty());
+  }
+  EXPECT_FALSE(get_manifest().quarantine.is_empty());
+}
+
 TEST_F(RepairTest, BlockWithoutCopyIsQuarantinedAndCompactionContinues) {
   const std::string name = write_layer();
   flip_bit(name, 2000);

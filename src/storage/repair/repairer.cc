@@ -11,6 +11,7 @@ namespace pagestore::storage {
 namespace {
 
 constexpr Duration kFirstRetryDelay = 100ms;
+constexpr int kMaxDamageRecordCount = 60;  // Manifests within one repair_timeout.
 
 // Returns the manifest from which to rebuild that of pointer; an empty one stands for the whole
 // log. The log is released, and retention advances, only up to the manifests of the database's
@@ -81,7 +82,7 @@ Task<Status> Repairer::repair_layer(LayerPtr layer, uint64_t term) {
     co_return make_error(ErrorCode::kUnavailable, "layer={} is not published",
                          layer->info.get_name());
   }
-  TimePoint damage_time;
+  TimePoint damage_time = TimePoint::min();
   for (const LayerFilePtr& file : layer->files) {
     if (!file->get_damage()) continue;
     damage_time = std::max(damage_time, file->get_damage()->time);
@@ -97,9 +98,16 @@ Task<Status> Repairer::repair_layer(LayerPtr layer, uint64_t term) {
     CO_RETURN_IF_ERROR(state_.versions.check_writer(term));
   }
   LayerRebuilder rebuilder(state_, publisher_);
-  CO_ASSIGN_OR_RETURN(const RebuiltLayer rebuilt,
-                      co_await rebuilder.repair_layer(layer, accepts_loss));
-  co_return install_layer(layer, rebuilt, term);
+  const Result<RebuiltLayer> rebuilt = co_await rebuilder.repair_layer(layer, accepts_loss);
+  if (rebuilt) co_return install_layer(layer, *rebuilt, term);
+  // Each manifest has the age of the damage, from which the next primary continues.
+  const Duration record_interval = context.options.repair_timeout / kMaxDamageRecordCount;
+  if (const TimePoint now = context.runtime.get_time();
+      now >= std::max(damage_time + record_interval, next_damage_record_time_)) {
+    next_damage_record_time_ = now + record_interval;
+    CO_RETURN_IF_ERROR(state_.apply_edit(term, {.rewrites_manifest = true}));
+  }
+  co_return Failure(rebuilt.error());
 }
 
 Status Repairer::install_layer(const LayerPtr& layer, const RebuiltLayer& rebuilt, uint64_t term) {

@@ -61,6 +61,7 @@ class Repairer {
   bool is_rebuilding_keys_ = false;
   Duration retry_delay_{};
   TimePoint next_key_rebuild_time_;
+  TimePoint next_damage_record_time_;
   TimePoint image_loss_time_ = TimePoint::max();  // Of the first failure of check_rebuilt_images.
   Timer retry_timer_;
   Timer key_rebuild_timer_;

@@ -1,6 +1,7 @@
 #include "storage/verification/evidence.h"
 
 #include "base/metrics.h"
+#include "postgres/free_space_map.h"
 #include "postgres/image_evidence.h"
 #include "postgres/page_mask.h"
 #include "postgres/redo/consistency_mask.h"
@@ -8,13 +9,12 @@
 namespace pagestore::storage {
 namespace {
 
-const CounterFamily kFailures("replay_verification_failures_total",
-                              "Checks in which replay contradicted evidence.",
-                              {{"evidence",
-                                {to_string(Evidence::kBeforeDigest),
-                                 to_string(Evidence::kPreviousLsn), to_string(Evidence::kHintImage),
-                                 to_string(Evidence::kAfterDigest),
-                                 to_string(Evidence::kVerificationImage)}}});
+const CounterFamily kFailures(
+    "replay_verification_failures_total", "Checks in which replay contradicted evidence.",
+    {{"evidence",
+      {to_string(Evidence::kBeforeDigest), to_string(Evidence::kPreviousLsn),
+       to_string(Evidence::kHintImage), to_string(Evidence::kTupleImage),
+       to_string(Evidence::kAfterDigest), to_string(Evidence::kVerificationImage)}}});
 
 bool has_block_image(const Piece& piece) {
   return (piece.kind == PieceKind::kBlockDelta || piece.kind == PieceKind::kBlockBase) &&
@@ -40,6 +40,7 @@ Status check_image(Evidence evidence, const Piece& piece, const Value& value) {
     return postgres::check_verification_image(*change, *value.page);
   }
   if (value.is_imported) return {};
+  if (evidence == Evidence::kTupleImage) return postgres::check_tuple_image(*change, *value.page);
   return evidence == Evidence::kHintImage
              ? postgres::check_hint_image(*change, *value.page)
              : postgres::check_previous_lsn(*change, *value.page, value.visible_lsn);
@@ -108,8 +109,8 @@ const bool kVerifiesReplay = true;
 #endif
 
 std::string to_string(Evidence evidence) {
-  constexpr std::array kNames{"before_digest", "previous_lsn", "hint_image", "after_digest",
-                              "verification_image"};
+  constexpr std::array kNames{"before_digest", "previous_lsn", "hint_image",
+                              "tuple_image",   "after_digest", "verification_image"};
   return kNames.at(static_cast<size_t>(evidence));
 }
 
@@ -160,8 +161,31 @@ bool matches_all_evidence(const PageKey& key, const Chain& chain, const Piece* n
 
 bool is_image_failure(std::string_view cause) {
   return std::ranges::any_of(
-      std::array{Evidence::kPreviousLsn, Evidence::kHintImage, Evidence::kVerificationImage},
+      std::array{Evidence::kPreviousLsn, Evidence::kHintImage, Evidence::kTupleImage,
+                 Evidence::kVerificationImage},
       [&](Evidence evidence) { return cause.starts_with("evidence=" + to_string(evidence)); });
+}
+
+Quarantine select_wrong_free_space(const Quarantine& failures) {
+  Quarantine selection;
+  std::ranges::copy_if(failures.failed_keys, std::back_inserter(selection.failed_keys),
+                       [](const FailedKey& failure) {
+                         return failure.cause.find(postgres::kWrongFreeSpaceText) !=
+                                std::string::npos;
+                       });
+  return selection;
+}
+
+Quarantine derive_fsm_failures(const Quarantine& failures) {
+  Quarantine leaves;
+  for (const FailedKey& failure : select_wrong_free_space(failures).failed_keys) {
+    const PageKey& key = failure.key;
+    leaves.add_failure({{key.relation, Fork::kFsm, postgres::get_fsm_leaf_block(key.block)},
+                        failure.first_lsn,
+                        failure.last_lsn,
+                        fmt::format("replay has given heap_key={} a wrong free space", key)});
+  }
+  return leaves;
 }
 
 }  // namespace pagestore::storage

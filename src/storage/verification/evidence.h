@@ -2,6 +2,7 @@
 // All functions are thread-safe. docs/integrity.md describes the sources of evidence.
 #pragma once
 
+#include "storage/format/quarantine.h"
 #include "storage/read/chain.h"
 
 namespace pagestore::storage {
@@ -13,12 +14,13 @@ enum class Evidence : uint8_t {
   kBeforeDigest,
   kPreviousLsn,
   kHintImage,
+  kTupleImage,
   kAfterDigest,
   kVerificationImage,
 };
-// The first three describe the value before their piece.
+// The first four describe the value before their piece.
 constexpr std::array kBeforeEvidence{Evidence::kBeforeDigest, Evidence::kPreviousLsn,
-                                     Evidence::kHintImage};
+                                     Evidence::kHintImage, Evidence::kTupleImage};
 constexpr std::array kAfterEvidence{Evidence::kAfterDigest, Evidence::kVerificationImage};
 
 // Returns the snake_case name.
@@ -62,5 +64,10 @@ struct VerificationFailure {
 
 // Returns true if cause, from a VerificationFailure, names an image as the evidence.
 [[nodiscard]] bool is_image_failure(std::string_view cause);
+
+// Returns the failed heap pages whose free space an image contradicts.
+[[nodiscard]] Quarantine select_wrong_free_space(const Quarantine& failures);
+// Returns a failure for the FSM leaf of each of those pages.
+[[nodiscard]] Quarantine derive_fsm_failures(const Quarantine& failures);
 
 }  // namespace pagestore::storage

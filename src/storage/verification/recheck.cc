@@ -48,11 +48,26 @@ Lsn get_expired_lsn(const StoreState& state) {
                   std::min(state.retention_lsn, state.get_pointer().prepared_lsn));
 }
 
+// Returns a lower bound of the Value::history_start_lsn of key at lsn, without replay of deltas.
+Task<Result<Lsn>> find_history_start(StoreState& state, const LayerSet& layers, PageKey key,
+                                     Lsn lsn) {
+  CO_ASSIGN_OR_RETURN(const Chain chain, co_await state.reader.gather_chain(layers, key, lsn));
+  if (chain.barrier && chain.barrier->is_copy()) co_return Lsn{};
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<Value> value, make_initial_value(key, chain));
+  if (chain.base_piece) CO_RETURN_IF_ERROR(redo_piece(*chain.base_piece, *value));
+  co_return value->history_start_lsn;
+}
+
 // Returns true if the quarantine has ended at or below lsn, for the key and for its copies.
 Task<Result<bool>> has_expired(StoreState& state, LayerSetPtr layers, FailedKey failure, Lsn lsn) {
   const PageKey key = failure.key;
-  if (failure.last_lsn >= lsn || lsn > state.get_position().lsn || is_dependent(key))
-    co_return false;
+  if (failure.last_lsn >= lsn || lsn > state.get_position().lsn) co_return false;
+  if (is_dependent(key)) {
+    // Only a logged image or a barrier ends its quarantine, and replay would need other shards.
+    CO_ASSIGN_OR_RETURN(const Lsn end_lsn, co_await find_history_start(state, *layers, key, lsn));
+    co_return end_lsn >= failure.last_lsn &&
+        !layers->is_copy_source(key, failure.first_lsn, end_lsn);
+  }
   CO_ASSIGN_OR_RETURN(Chain chain, co_await state.reader.load_chain(*layers, key, lsn));
   const ValuePtr value = co_await run_offloaded(
       state.context.runtime,

@@ -117,15 +117,6 @@ std::vector<PendingVersion> Verifier::find_versions(const PageKey& key) const {
   return versions;
 }
 
-std::vector<PageKey> Verifier::list_pending_keys() const {
-  std::vector<PageKey> keys;
-  for (const PendingVersion& version : pending_versions_) {
-    const PageKey key = remove_directory(version.key);
-    if (keys.empty() || keys.back() != key) keys.push_back(key);
-  }
-  return keys;
-}
-
 bool Verifier::can_affect_read(const PageKey& key, Lsn lsn) const {
   return !pending_versions_.empty() &&
          std::ranges::any_of(find_versions(key), [&](const PendingVersion& version) {
@@ -242,7 +233,7 @@ Task<Status> Verifier::verify_round(std::vector<PendingVersion> versions) {
                                    check.error().code == ErrorCode::kLsnTooOld))) {
       // It has expired, is lost or quarantined, or will be ingested again after a rewind.
       pending_versions_.erase(version);
-    } else if (!awaits_repair) {
+    } else {
       status = Failure(check.error());
     }
     co_await yield_to_io(context.runtime);

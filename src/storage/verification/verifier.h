@@ -52,7 +52,6 @@ class Verifier {
   Task<Status> verify_value(const PageKey& key, const Value& value);
   // As in ShardStore.
   Task<Status> verify_keys(std::span<const PageKey> keys);
-  [[nodiscard]] std::vector<PageKey> list_pending_keys() const;
 
  private:
   static constexpr size_t kRoundSize = 16;
@@ -70,7 +69,7 @@ class Verifier {
   [[nodiscard]] bool has_background_work() const;
   [[nodiscard]] std::vector<PendingVersion> take_round();
   Task<> run_rounds();
-  // These two return an error if a version that is not damaged cannot be loaded. It stays pending.
+  // These two return an error if a version cannot be loaded yet. It stays pending.
   Task<Status> verify_round(std::vector<PendingVersion> versions);
   Task<Status> verify_pending_versions(std::vector<PendingVersion> versions);
 

@@ -360,6 +360,21 @@ TEST_F(PendingVerificationTest, ContinuesWithoutReadsAfterARestartAndAnOutage) {
       cluster.simulator.run_until([&] { return !replica.store->list_quarantine().empty(); }, 200s));
 }
 
+TEST_F(SlowVerifierTest, ReadFailsWhileTheLayerWithItsPendingEvidenceIsMissing) {
+  const PageKey key = make_key(60);
+  const Lsn failed_lsn = append({make_base(key, 1)});
+  flush(replica);
+  const auto earlier_objects = get_objects();
+  for (BlockNumber block = 0; block <= key.block; ++block) append({make_image(make_key(block), 2)});
+  flush(replica);
+  std::erase_if(get_objects(), [&](const auto& object) {
+    return object.first.ends_with(".layer") && !earlier_objects.contains(object.first);
+  });
+  restart(replica);
+  cluster.first_log_index = UINT64_MAX;
+  for (int attempt = 0; attempt < 2; ++attempt) EXPECT_FALSE(try_read(replica, key, failed_lsn));
+}
+
 TEST_F(PendingVerificationTest, PromotedSecondaryHasTheEvidenceOfItsTail) {
   TestReplica& secondary = cluster.add_replica();
   ASSERT_TRUE(secondary.ingest_log());

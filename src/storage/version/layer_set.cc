@@ -153,6 +153,12 @@ Task<Result<LayerSet>> open_layer_set(StorageContext& context, Manifest manifest
                .released_failures = share_quarantine(std::move(manifest.released_failures))};
   for (Result<LayerPtr>& layer : co_await wait_for_all(context.runtime, std::move(tasks))) {
     if (!layer) co_return Failure(layer.error());
+    for (const LayerFilePtr& file : (*layer)->files) {
+      const auto damage =
+          std::ranges::find(manifest.damaged_files, file->get_name(), &DamagedFile::name);
+      if (damage == manifest.damaged_files.end()) continue;
+      context.disk_cache.restore_damage(*file, damage->cause, damage->elapsed_ms * 1ms);
+    }
     set.layers.push_back({std::move(*layer)});
   }
   co_return set;

@@ -1,0 +1,44 @@
+// A finding reaches the replicas through the log.
+#include <gtest/gtest.h>
+
+#include "postgres/wal_test_support.h"
+#include "tests/simulation/small_cluster_fixture.h"
+
+namespace pagestore::simulation {
+namespace {
+
+using AuditFindingTest = SmallClusterFixture;
+
+constexpr PageKey kKey{postgres::test_support::kRelation, Fork::kMain, 0};
+
+TEST_F(AuditFindingTest, SurvivesRestartsWithoutPublicationAndIsHiddenFromClients) {
+  SimulatedServer& shard_server = start_cluster();
+  const auto database =
+      simulator.run_task(client->create_database({.name = "a", .shard_count = 1})).value();
+  const auto writer = simulator.run_task(database->open_writer()).value();
+  postgres::WalWriter wal_writer;
+  const auto insert_row = [&](uint16_t item_number) {
+    const Lsn start_lsn = wal_writer.get_cursor().end_lsn;
+    append_record(wal_writer, postgres::test_support::make_insert(0, item_number, "row"));
+    return simulator.run_task(writer->append(WalChunk{start_lsn, wal_writer.take_chunk()})).value();
+  };
+  const Lsn lsn = insert_row(1);
+  ASSERT_TRUE(simulator.run_task(database->get_page(kKey, lsn)));
+  simulator.get_object_store_state().faults.is_unavailable = true;
+  EXPECT_FALSE(simulator.run_task(database->append_finding({kKey, lsn + 1, lsn})));
+  ASSERT_TRUE(simulator.run_task(database->append_finding({kKey, lsn, lsn})));
+  const Lsn last_lsn = insert_row(2);
+  for (const Lsn read_lsn : {last_lsn, lsn}) {
+    const auto page = simulator.run_task(database->get_page(kKey, read_lsn));
+    ASSERT_FALSE(page);
+    EXPECT_EQ(page.error().code, ErrorCode::kCorruption);
+    shard_server.crash(CrashKind::kProcessKill);
+    shard_server.start();
+  }
+  const std::vector<LogEntry> entries = simulator.run_task(database->read_log(1, kMiB)).value();
+  ASSERT_EQ(entries.back().position.lsn, last_lsn);
+  for (const LogEntry& entry : entries) EXPECT_FALSE(std::get_if<AuditFinding>(&entry.body));
+}
+
+}  // namespace
+}  // namespace pagestore::simulation
