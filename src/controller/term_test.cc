@@ -125,7 +125,9 @@ TEST_F(TermTest, DeletionReturnsAllSpaceEvenIfControllerDies) {
   EXPECT_SUCCESS(call_controller(DeleteDatabaseRequest{get_database_id()}));
   kill_node("c1");
   wait_until([&] { return read_database().id == DatabaseId::kNone; });
-  EXPECT_THAT(simulator_.get_object_store_state().objects,
+  auto objects = simulator_.get_object_store_state().objects;
+  std::erase_if(objects, [](auto& entry) { return entry.first.starts_with("metadata/markers/"); });
+  EXPECT_THAT(objects,
               testing::ElementsAre(testing::Key(testing::StartsWith("metadata/cluster/")),
                                    testing::Key(testing::StartsWith("metadata/identity/"))));
   EXPECT_THAT(

@@ -4,6 +4,15 @@
 #include "metadata/store_identity.h"
 
 namespace pagestore {
+namespace {
+
+// The longest pause between two advances, during which a copy without the last upload is accepted.
+constexpr Duration kMarkerInterval = 500ms;
+constexpr Duration kMaxMarkerRetryInterval = 1min;
+// Uploads continue during an outage of etcd, with the last marker that is known.
+constexpr Duration kMaxMarkerLoadWait = 200ms;
+
+}  // namespace
 
 GuardedObjectStore::GuardedObjectStore(Runtime& runtime, MetadataStore& metadata_store,
                                        ObjectStore& object_store, Options options)
@@ -21,10 +30,55 @@ Task<Status> GuardedObjectStore::check_identity() {
                                                           options_.cluster_uuid));
     object_store_.require_identity(options_.identity_name);
   }
-  co_return co_await check_store_identity(object_store_, options_.identity_name);
+  const StoreMarker marker = marker_;
+  CO_RETURN_IF_ERROR(co_await check_store_marker(object_store_, options_.identity_name, marker));
+  checked_marker_ = marker;
+  is_confirmed_ |= first_sequence_ && marker.sequence > *first_sequence_;
+  co_return {};
+}
+
+Task<> GuardedObjectStore::load_marker() {
+  if (const Result<StoreMarker> marker = co_await load_store_marker(metadata_store_)) {
+    marker_ = *marker;
+    first_sequence_ = first_sequence_.value_or(marker->sequence);
+  }
+  marker_signal_.notify_all();
+}
+
+Task<> GuardedObjectStore::refresh_marker() {
+  if (marker_load_task_.get_task_count() == 0) {
+    marker_load_deadline_ = runtime_.get_time() + kMaxMarkerLoadWait;
+    marker_load_task_.spawn(load_marker());
+  }
+  if (marker_load_task_.get_task_count() != 0) {
+    co_await marker_signal_.wait_until(marker_load_deadline_);
+  }
+}
+
+Task<Status> GuardedObjectStore::check_new_marker() {
+  co_await refresh_marker();
+  if (marker_ == checked_marker_) co_return {};
+  co_return co_await check_identity();
+}
+
+Task<> GuardedObjectStore::advance_marker() {
+  Duration interval = kMarkerInterval;
+  while (std::exchange(has_unmarked_upload_, false)) {
+    Status status = co_await verification_.request_execution();
+    if (status)
+      status = co_await advance_store_marker(runtime_, metadata_store_, object_store_,
+                                             options_.identity_name);
+    has_unmarked_upload_ |= !status;
+    const bool has_failed = !status && status.error().code != ErrorCode::kConflict;
+    interval = has_failed ? std::min(2 * interval, kMaxMarkerRetryInterval) : kMarkerInterval;
+    // The jitter separates workers whose transactions have conflicted.
+    co_await sleep_for(runtime_,
+                       interval - Duration(runtime_.get_random() % (interval / 2).count()));
+  }
 }
 
 Task<Status> GuardedObjectStore::verify_identity() {
+  co_await refresh_marker();
   const Status status = co_await check_identity();
   if (status) is_refused_ = false;
   if (status || is_transient(status.error().code)) co_return status;
@@ -38,7 +92,10 @@ Task<Status> GuardedObjectStore::guard_upload(Task<Status> upload) {
   CO_RETURN_IF_ERROR(co_await options_.authorize_upload());
   CO_RETURN_IF_ERROR(co_await verification_.request_execution());
   CO_RETURN_IF_ERROR(co_await upload);
-  co_return co_await verification_.request_execution();
+  const Future<Status> verification = verification_.request_execution();
+  has_unmarked_upload_ = true;
+  if (marker_advance_task_.get_task_count() == 0) marker_advance_task_.spawn(advance_marker());
+  co_return co_await verification;
 }
 
 template <typename T>

@@ -1,19 +1,19 @@
 #pragma once
 
-#include "metadata/metadata_store.h"
+#include "metadata/store_marker.h"
 #include "object_store/object_store.h"
 #include "runtime/coalesced_operation.h"
 
 namespace pagestore {
 
 // A worker's view of the object store, whose directory or bucket can be unmounted or replaced at
-// any time. It looks for the cluster's identity object
+// any time. It looks for the cluster's current marker, or its identity object if it has none,
 //
 //   - before each upload and removal, so that it changes nothing in another store;
 //   - after each upload, so that no caller releases its own copy of data that went elsewhere;
 //   - after each listing and each kNotFound, so that no caller takes an object for lost.
 //
-// Concurrent calls share a check. While the identity object is missing, they fail with
+// Concurrent calls share a check. While that object is missing, they fail with
 // kUnavailable, as in an outage.
 class GuardedObjectStore final : public ObjectStore {
  public:
@@ -40,7 +40,16 @@ class GuardedObjectStore final : public ObjectStore {
     return object_store_.shares_file_system(std::move(directory));
   }
 
+  // Returns true once the store has had a marker that was recorded after this worker's first check.
+  [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
+  // Reads the store only if it has not passed with etcd's marker yet. Returns kFenced for an
+  // outdated copy.
+  Task<Status> check_new_marker();
+
  private:
+  Task<> load_marker();
+  Task<> refresh_marker();
+  Task<> advance_marker();
   Task<Status> check_identity();
   Task<Status> verify_identity();
   Task<Status> guard_upload(Task<Status> upload);
@@ -51,8 +60,17 @@ class GuardedObjectStore final : public ObjectStore {
   MetadataStore& metadata_store_;
   ObjectStore& object_store_;
   Options options_;
-  bool is_refused_ = false;  // The last conclusive check has failed.
+  bool is_refused_ = false;                 // The last conclusive check has failed.
+  StoreMarker marker_;                      // The last one that was read from etcd.
+  std::optional<uint64_t> first_sequence_;  // Of marker_.
+  StoreMarker checked_marker_;
+  bool is_confirmed_ = false;
+  bool has_unmarked_upload_ = false;
+  TimePoint marker_load_deadline_;
+  Signal marker_signal_{runtime_};
+  TaskGroup marker_load_task_;
   CoalescedOperation verification_{runtime_, [this] { return verify_identity(); }};
+  TaskGroup marker_advance_task_;
 };
 
 }  // namespace pagestore

@@ -14,14 +14,16 @@ namespace {
 constexpr Duration kPollInterval = 3s;
 // The controller normally has a registration in its backup within 1 s.
 constexpr Duration kRegistrationBackupTimeout = 10s;
+// The caller repeats a later upload, unless its database has been deleted and purged meanwhile.
+constexpr Duration kMaxUploadDelay = 1s;
 
 // Returns kUnavailable if the cluster's backup predates this start of node.
-Task<Status> check_backup_has_node(ObjectStore& object_store, NodeIdentity node) {
+Task<Status> check_backup_has_node(GuardedObjectStore& object_store, NodeIdentity node) {
+  // The marker that follows the backup's upload also serves if the backup is missing or damaged.
+  if (co_await object_store.check_new_marker() && object_store.is_confirmed()) co_return {};
   const Result<ClusterBackup> backup = co_await load_cluster_backup(object_store);
-  // A missing or unreadable backup shows nothing.
-  if (!backup)
-    co_return is_transient(backup.error().code) ? Status(Failure(backup.error())) : Status();
-  if (std::ranges::any_of(backup->servers, [&](const ServerRecord& server) {
+  if (!backup && is_transient(backup.error().code)) co_return Failure(backup.error());
+  if (backup && std::ranges::any_of(backup->servers, [&](const ServerRecord& server) {
         return server.node.name == node.name && server.node.incarnation >= node.incarnation;
       })) {
     co_return {};
@@ -42,6 +44,7 @@ HistoryGuard::HistoryGuard(Runtime& runtime, MetadataStore& store, ObjectStore& 
                     {options_.node.cluster_uuid, options_.node.store_identity_name,
                      [this] { return authorize_upload(); }}) {
   if (options_.worker_index == 0) poll_task_.spawn(poll_history());
+  poll_task_.spawn(stop_on_outdated_store());
 }
 
 Task<Result<std::optional<KeyValue>>> HistoryGuard::get(std::string key) {
@@ -164,9 +167,17 @@ Task<Status> HistoryGuard::verify_store_is_shared() {
 }
 
 Task<Status> HistoryGuard::authorize_upload() {
-  if (!is_store_shared_) CO_RETURN_IF_ERROR(co_await sharing_check_.request_execution());
-  if (checked_claim_count_ == claim_count_) co_return stop_status_;
-  co_return co_await backup_check_.request_execution();
+  const TimePoint start_time = runtime_.get_time();
+  Status sharing_status;
+  if (!is_store_shared_) sharing_status = co_await sharing_check_.request_execution();
+  if (sharing_status && runtime_.get_time() > start_time + kMaxUploadDelay) {
+    sharing_status =
+        make_error(ErrorCode::kUnavailable, "the upload has waited for the controller's backup");
+  }
+  if (checked_claim_count_ != claim_count_) {
+    CO_RETURN_IF_ERROR(co_await backup_check_.request_execution());
+  }
+  co_return stop_status_ ? sharing_status : stop_status_;
 }
 
 Task<Status> HistoryGuard::write_position_file() {
@@ -175,6 +186,15 @@ Task<Status> HistoryGuard::write_position_file() {
 }
 
 Task<> HistoryGuard::check_backup() { std::ignore = co_await backup_check_.request_execution(); }
+
+// A copy passes the check at the registration if nothing has been uploaded since it was made.
+Task<> HistoryGuard::stop_on_outdated_store() {
+  while (stop_status_ && !object_store_.is_confirmed()) {
+    std::ignore = stop_if_fenced(co_await object_store_.check_new_marker());
+    if (options_.worker_index != 0) break;
+    co_await sleep_for(runtime_, kPollInterval);
+  }
+}
 
 Task<> HistoryGuard::poll_history() {
   while (stop_status_) {

@@ -47,6 +47,7 @@ class HistoryGuard final : public MetadataStore {
   Task<Status> write_position_file();
   Task<Status> verify_backup_position();
   Task<> check_backup();
+  Task<> stop_on_outdated_store();
   Task<> poll_history();
   Task<Status> verify_cluster_uuid();
   Task<Status> check_revision(KeyValue entry, uint64_t known_revision);

@@ -9,6 +9,7 @@
 #include "metadata/record_file.h"
 #include "metadata/recovery_records.h"
 #include "metadata/store_identity.h"
+#include "metadata/store_marker.h"
 #include "object_store/s3_store.h"
 #include "runtime/retry.h"
 
@@ -133,7 +134,7 @@ Task<Status> join_recovery(MetadataStore& store, ObjectStore& object_store, Term
 // A missing bucket or identity, or an untrusted certificate.
 bool is_configuration_error(const Error& error) {
   return error.code == ErrorCode::kNotFound ||
-         (error.code == ErrorCode::kInvalidArgument && !is_s3_access_denied(error));
+         (error.code == ErrorCode::kInvalidArgument && !is_s3_refusal(error));
 }
 
 Task<Status> verify_object_store(Runtime& runtime, MetadataStore& store, ObjectStore& object_store,
@@ -150,7 +151,8 @@ Task<Status> verify_object_store(Runtime& runtime, MetadataStore& store, ObjectS
     CO_RETURN_IF_ERROR(co_await check_store_identity(object_store, identity_name));
   }
   CO_RETURN_IF_ERROR(co_await check_cluster_backup(store, object_store));
-  co_return {};
+  CO_ASSIGN_OR_RETURN(const StoreMarker marker, co_await load_store_marker(store));
+  co_return co_await check_store_marker(object_store, identity_name, marker);
 }
 
 // A known node must be able to return during an outage of the object store. Its workers repeat the
@@ -165,7 +167,9 @@ Task<Status> verify_object_store_if_available(Runtime& runtime, MetadataStore& s
       verify_object_store(runtime, store, object_store, cluster_uuid, /*is_restart=*/true),
       outcome));
   const Status status = co_await outcome.get_future();
-  co_return status || is_transient(status.error().code) ? Status() : status;
+  const bool is_outage =
+      !status && (is_transient(status.error().code) || is_s3_refusal(status.error()));
+  co_return is_outage ? Status() : status;
 }
 
 // Returns NodeIdentity::store_identity_name.

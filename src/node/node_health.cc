@@ -2,6 +2,7 @@
 
 #include "admin/controller_directory.h"
 #include "metadata/store_identity.h"
+#include "metadata/store_marker.h"
 #include "node/node_probe.h"
 
 namespace pagestore {
@@ -43,7 +44,15 @@ Task<Status> check_object_store(MetadataStore& store, ObjectStore& object_store,
   co_return make_error(ErrorCode::kUnavailable, "the cluster has no object store yet");
 }
 
-Task<> store_status(Task<Status> check, Status& status) { status = co_await check; }
+// Sets status before it waits for etcd, whose outage is not one of the object store.
+Task<> update_store_status(MetadataStore& store, ObjectStore& object_store,
+                           std::string& identity_name, Status& status) {
+  status = co_await check_object_store(store, object_store, identity_name);
+  if (!status) co_return;
+  if (const Result<StoreMarker> marker = co_await load_store_marker(store)) {
+    status = co_await check_store_marker(object_store, identity_name, *marker);
+  }
+}
 
 }  // namespace
 
@@ -57,8 +66,8 @@ Task<NodeHealth> check_node_health(Runtime& runtime, RpcEndpoint& endpoint, Meta
   TaskGroup checks;
   checks.spawn(check_workers(endpoint, node, health));
   checks.spawn(check_metadata(endpoint, store, node.role, health));
-  checks.spawn(store_status(check_object_store(store, *node.object_store, store_identity_name),
-                            health.object_store));
+  checks.spawn(
+      update_store_status(store, *node.object_store, store_identity_name, health.object_store));
   while (checks.get_task_count() > 0 && runtime.get_time() < deadline)
     co_await sleep_for(runtime, 2ms);
   co_return health;

@@ -34,6 +34,8 @@ constexpr size_t kChecksumStepBytes = kMiB;
 
 // A receipt is named NAME~RANDOM. No object name has this character.
 constexpr char kReceiptSeparator = '~';
+// Of a read or a listing whose negative result may have come from a foreign server.
+constexpr int kConfirmationAttemptCount = 4;
 
 enum HttpStatus : int {
   kPartialContent = 206,
@@ -48,6 +50,10 @@ enum HttpStatus : int {
 
 std::string make_receipt_name(std::string_view name, uint64_t random_id) {
   return fmt::format("{}{}{:016x}", name, kReceiptSeparator, random_id);
+}
+
+bool has_object(const std::vector<ObjectInfo>& objects, const std::string& name) {
+  return std::ranges::count(objects, name, &ObjectInfo::name) != 0;
 }
 
 struct ByteRange {
@@ -160,7 +166,7 @@ class S3Store final : public ObjectStore {
   Task<Result<Buffer>> get(std::string name) override {
     CO_ASSIGN_OR_RETURN(
         const HttpResponse response,
-        co_await send_object_request(name, {.timeout = kLargeRequestTimeout}, ByteRange{0, kGiB}));
+        co_await read_object(name, {.timeout = kLargeRequestTimeout}, ByteRange{0, kGiB}));
     co_return response.body;
   }
 
@@ -170,9 +176,8 @@ class S3Store final : public ObjectStore {
     const uint64_t last_offset = offset + std::clamp<uint64_t>(byte_count, 1, kMaxOffset) - 1;
     const HttpRequest request{.headers = {fmt::format("Range: bytes={}-{}", offset, last_offset)},
                               .timeout = get_timeout(byte_count)};
-    CO_ASSIGN_OR_RETURN(
-        const HttpResponse response,
-        co_await send_object_request(name, request, ByteRange{offset, last_offset}));
+    CO_ASSIGN_OR_RETURN(const HttpResponse response,
+                        co_await read_object(name, request, ByteRange{offset, last_offset}));
     if (response.status_code == kRangeNotSatisfiable) co_return Buffer();
     // HTTP allows a server to ignore the range.
     const Buffer& body = response.body;
@@ -183,7 +188,10 @@ class S3Store final : public ObjectStore {
 
   Task<Result<std::vector<ObjectInfo>>> list(std::string prefix) override {
     CO_RETURN_IF_ERROR(validate_object_prefix(prefix));
-    CO_ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects, co_await list_keys(std::move(prefix)));
+    CO_ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects, co_await list_keys(prefix));
+    if (objects.empty() && !identity_url_.empty()) {
+      CO_ASSIGN_OR_RETURN(objects, co_await list_confirmed_keys(prefix));
+    }
     // An interrupted upload can leave its receipt, which goes after the object.
     for (const ObjectInfo& object : objects) {
       const std::string name = object.name.substr(0, object.name.find(kReceiptSeparator));
@@ -246,10 +254,14 @@ class S3Store final : public ObjectStore {
           fmt::format("{}?{}list-type=2&prefix={}", bucket_url_,
                       token.empty() ? "" : "continuation-token=" + percent_encode(token) + "&",
                       percent_encode(key_prefix_ + prefix));
-      CO_ASSIGN_OR_RETURN(
-          const HttpResponse response,
-          co_await send_with_retries({.url = url, .timeout = kLargeRequestTimeout}));
-      CO_ASSIGN_OR_RETURN(token, parse_listing(response.body, key_prefix_, objects));
+      Result<HttpResponse> response =
+          co_await send_with_retries({.url = url, .timeout = kLargeRequestTimeout});
+      // The failure of a listing says nothing about an object.
+      if (!response && response.error().code == ErrorCode::kNotFound) {
+        response.error().code = ErrorCode::kUnavailable;
+      }
+      CO_RETURN_IF_ERROR(response);
+      CO_ASSIGN_OR_RETURN(token, parse_listing(response->body, key_prefix_, objects));
     } while (!token.empty());
     std::ranges::sort(objects, {}, &ObjectInfo::name);
     co_return objects;
@@ -263,26 +275,63 @@ class S3Store final : public ObjectStore {
   }
 
   // An HTTP load balancer can send each request of a connection to another server. Only a server
-  // with the identity object can copy it to a receipt, so one response that lists both the receipt
-  // and the object shows that the object is in the cluster's store.
+  // with the identity object can copy it to a receipt, so a response that lists the receipt is from
+  // the cluster's store.
+  [[nodiscard]] HttpRequest make_receipt_request(const std::string& receipt_name) const {
+    return {.method = "PUT",
+            .url = make_object_url(receipt_name),
+            .headers = {"x-amz-copy-source: " + identity_url_.substr(bucket_url_.rfind('/')),
+                        "Content-Type: application/octet-stream"},
+            .timeout = kSmallRequestTimeout};
+  }
+
   Task<Status> confirm_upload(std::string name) {
     const std::string receipt_name = make_receipt_name(name, runtime_.get_random());
-    const Result<HttpResponse> copy = co_await send_with_retries(
-        {.method = "PUT",
-         .url = make_object_url(receipt_name),
-         .headers = {"x-amz-copy-source: " + identity_url_.substr(bucket_url_.rfind('/')),
-                     "Content-Type: application/octet-stream"},
-         .timeout = kSmallRequestTimeout});
+    const Result<HttpResponse> copy =
+        co_await send_with_retries(make_receipt_request(receipt_name));
     if (!copy) co_return Failure(Error{ErrorCode::kUnavailable, copy.error().message});
     const Result<std::vector<ObjectInfo>> objects = co_await list_keys(name);
     std::ignore = co_await remove_key(receipt_name);
     CO_RETURN_IF_ERROR(objects);
-    if (std::ranges::count(*objects, name, &ObjectInfo::name) != 0 &&
-        std::ranges::count(*objects, receipt_name, &ObjectInfo::name) != 0) {
-      co_return Status();
-    }
+    if (has_object(*objects, name) && has_object(*objects, receipt_name)) co_return Status();
     co_return make_error(ErrorCode::kUnavailable, "object={} is not listed by a server that has {}",
                          name, identity_url_);
+  }
+
+  // Like list_keys, but with a receipt, unless the store is full or read-only.
+  Task<Result<std::vector<ObjectInfo>>> list_confirmed_keys(std::string prefix) {
+    for (int attempt = 0; attempt < kConfirmationAttemptCount; ++attempt) {
+      const std::string receipt_name = make_receipt_name(prefix, runtime_.get_random());
+      HttpRequest request = make_receipt_request(receipt_name);
+      add_credentials(request);
+      const Result<HttpResponse> copy = co_await send_attempt(std::move(request));
+      if (!copy || copy->status_code == kNotFound) continue;
+      Result<std::vector<ObjectInfo>> objects = co_await list_keys(prefix);
+      if (copy->status_code >= kMultipleChoices) co_return objects;
+      std::ignore = co_await remove_key(receipt_name);
+      const auto is_receipt = [&](const ObjectInfo& object) { return object.name == receipt_name; };
+      if (!objects || std::erase_if(*objects, is_receipt) != 0) co_return objects;
+    }
+    co_return make_error(ErrorCode::kUnavailable, "prefix={} is not listed by a server that has {}",
+                         prefix, identity_url_);
+  }
+
+  // Returns kNotFound only if the cluster's store does not list the object either.
+  Task<Result<HttpResponse>> read_object(std::string name, HttpRequest request, ByteRange range) {
+    for (int attempt = 0; attempt < kConfirmationAttemptCount; ++attempt) {
+      Result<HttpResponse> response = co_await send_object_request(name, request, range);
+      if (response || response.error().code != ErrorCode::kNotFound || identity_url_.empty() ||
+          make_object_url(name) == identity_url_) {
+        co_return response;
+      }
+      CO_ASSIGN_OR_RETURN(const auto objects, co_await list_confirmed_keys(name));
+      if (!has_object(objects, name)) co_return response;
+    }
+    co_return make_error(
+        ErrorCode::kUnavailable,
+        "object={} is listed, but its reads get NoSuchKey; check that all requests "
+        "reach one S3 store",
+        name);
   }
 
   // The server refuses a body that differs from crc, and the upload is then repeated.
@@ -419,8 +468,10 @@ Result<S3Url> parse_s3_url(const std::string& location) {
 
 }  // namespace
 
-bool is_s3_access_denied(const Error& error) {
-  return error.message.find(": status_code=403 ") != std::string::npos;
+bool is_s3_refusal(const Error& error) {
+  return error.code != ErrorCode::kNotFound &&
+         error.message.find(": status_code=") != std::string::npos &&
+         error.message.find(" NoSuchBucket: ") == std::string::npos;
 }
 
 Status check_s3_url(const std::string& url) {

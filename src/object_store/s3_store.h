@@ -17,7 +17,7 @@ struct S3Options {
 Status check_s3_url(const std::string& url);
 Result<std::unique_ptr<ObjectStore>> open_s3_store(Runtime& runtime, S3Options options);
 
-// Returns true if error is that of a response with status 403.
-[[nodiscard]] bool is_s3_access_denied(const Error& error);
+// Returns true if error is that of a response other than NoSuchKey and NoSuchBucket.
+[[nodiscard]] bool is_s3_refusal(const Error& error);
 
 }  // namespace pagestore

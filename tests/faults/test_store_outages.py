@@ -95,18 +95,27 @@ def test_reopened_shard_serves_cached_layers(
     )
 
 
+REFUSAL_STATUSES = {
+    "RequestTimeTooSkewed": 403,
+    "InvalidAccessKeyId": 403,
+    "ExpiredToken": 400,
+    "NoRoute": 404,
+}
+
+
 class RefusingProxy(HttpProxy):
-    """While error_code is set, it responds with that S3 error and status 403."""
+    """While error_code is set, it responds with that S3 error and its status."""
 
     error_code = ""
 
     def forward_request(self, path, body, send):
         if not self.error_code:
             return send(body)
-        return 403, f"<Error><Code>{self.error_code}</Code></Error>".encode()
+        content = f"<Error><Code>{self.error_code}</Code></Error>".encode()
+        return REFUSAL_STATUSES[self.error_code], content
 
 
-@pytest.mark.parametrize("error_code", ["RequestTimeTooSkewed", "InvalidAccessKeyId"])
+@pytest.mark.parametrize("error_code", REFUSAL_STATUSES)
 def test_refusal_is_an_outage(minio, start_small_cluster, create_client, error_code):
     with contextlib.closing(RefusingProxy(urlsplit(minio.bucket_url).netloc)) as proxy:
         location = f"--object-store=http://{proxy.address}/pages"

@@ -8,11 +8,10 @@ from tests.faults.minio import CREDENTIALS
 from tests.faults.recovering import create_loaded_database
 from tests.support.cluster import Cluster, wait_until
 from tests.support.log_servers import SIZE_OPTIONS
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 from tests.support.stored_objects import list_objects
 
 
-@open_bug("bug-nodes-on-two-copies-of-the-store", is_race=True)
 def test_older_copy_at_the_same_address_gets_no_layer(start_cluster):
     cluster = start_cluster(*SIZE_OPTIONS)
     store_directory = cluster.directory / "objects"
@@ -43,7 +42,6 @@ class ReadDivertingProxy(HttpProxy):
         return send(body)
 
 
-@open_bug("bug-upload-to-foreign-s3-server", is_race=True)
 def test_diverted_read_is_not_taken_for_a_lost_object(minio, tmp_path):
     with (
         contextlib.closing(ReadDivertingProxy(minio.bucket_url.split("/")[2])) as proxy,
@@ -62,3 +60,31 @@ def test_diverted_read_is_not_taken_for_a_lost_object(minio, tmp_path):
         proxy.is_faulty = True
         report = cluster.run("--json", "scrub", check=False).stdout.decode()
         check_promise("stored_layer" not in report, f"intact layers are reported as lost: {report}")
+
+
+class ListingDivertingProxy(HttpProxy):
+    """Answers every other listing of the cluster's backups as an empty server would."""
+
+    is_faulty = False
+    listing_count = 0
+
+    def forward_request(self, path, body, send):
+        if self.is_faulty and path.endswith("prefix=metadata%2Fcluster%2F"):
+            self.listing_count += 1
+            if self.listing_count % 2:
+                return 200, b"<ListBucketResult></ListBucketResult>"
+        return send(body)
+
+
+def test_diverted_listing_is_not_taken_for_a_lost_object(minio, tmp_path):
+    with (
+        contextlib.closing(ListingDivertingProxy(minio.bucket_url.split("/")[2])) as proxy,
+        Cluster(tmp_path / "cluster") as cluster,
+    ):
+        cluster.environment |= CREDENTIALS
+        cluster.start(*SIZE_OPTIONS, f"--object-store=http://{proxy.address}/pages")
+        cluster.run("database", "create", "db", "--shards=1")
+        proxy.is_faulty = True
+        for _ in range(2):
+            assert b"metadata/cluster" not in cluster.run("--json", "scrub").stdout
+        assert proxy.listing_count

@@ -159,6 +159,19 @@ class FailoverTest : public SmallClusterFixture {
     return misses.get_value();
   }
 
+  // Returns the least WAL that any shard has replayed beyond its manifest.
+  Task<uint64_t> find_min_tail_bytes() {
+    const DatabaseRoute route = database->get_route();
+    uint64_t min_bytes = UINT64_MAX;
+    for (const ShardPlacement& shard : route.shards) {
+      const GetShardStatusRequest request{route.database_id, shard.shard_id};
+      const ShardStatus status =
+          (co_await endpoint->call(shard.replicas.front().address, request, 1s)).value();
+      min_bytes = std::min(min_bytes, status.position.lsn - status.manifest.position.lsn);
+    }
+    co_return min_bytes;
+  }
+
   NetworkFabric& network = simulator.get_network();
   generator::Compute compute{{.page_count = 100, .stripe_size_pages = 1}};
   std::unique_ptr<Database> database;
@@ -256,8 +269,14 @@ TEST_F(FailoverTest, PauseOfAllLogServersMovesNoShard) {
 }
 
 TEST_F(FailoverTest, ShardsOfKilledServerShareOnePassAndDelayNoCommit) {
+  const TimePoint start_time = runtime.get_time();
   start_load();
   simulator.run_for(1s);
+  // A shard that has just flushed would catch up at the leader.
+  while (simulator.run_task(find_min_tail_bytes()) <= options.stream.max_leader_catch_up_bytes) {
+    ASSERT_LT(runtime.get_time(), start_time + 1min);
+    simulator.run_for(10ms);
+  }
   const Duration normal_commit_duration = max_commit_duration;
   const CounterIncrease routed_bytes("stream_catch_up_bytes_total");
   const CounterIncrease distinct_bytes("stream_catch_up_distinct_bytes_total");

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "base/metrics.h"
+#include "metadata/store_marker.h"
 #include "postgres/wal_test_support.h"
 #include "tests/simulation/small_cluster_fixture.h"
 
@@ -60,6 +61,11 @@ class SlowDatabaseTest : public SmallClusterFixture {
                                [&](const std::string& name) { return name.ends_with(suffix); });
   }
 
+  uint64_t count_markers() {
+    const KeyValue& entry = simulator.get_metadata_store_state().entries.at(kStoreMarkerKey);
+    return decode_record<StoreMarker>(entry)->record.sequence;
+  }
+
   static double get_lag_seconds() {
     return get_gauge("log_archive_lag_seconds", "", {{"worker", "0"}}).Value();
   }
@@ -72,14 +78,21 @@ TEST_F(SlowDatabaseTest, HourAtThreeKilobytesPerSecondCostsFewRequests) {
   start_cluster();
   Source& source = create_source("slow", 8);
   const uint64_t first_call_count = object_store.call_count;
+  const uint64_t first_write_count = object_store.write_or_list_count;
+  const uint64_t first_marker_count = count_markers();
   for (int second = 0; second < 3600; ++second) {
     append_rows(source, 3);
     simulator.run_for(1s);
   }
-  fmt::print("call_count={} write_or_list_count={}\n", object_store.call_count - first_call_count,
-             object_store.write_or_list_count);
-  EXPECT_LT(object_store.call_count - first_call_count, 250);
-  EXPECT_LT(object_store.write_or_list_count, 100);
+  // All databases of a worker share its markers. Each takes three GETs, a PUT and a DELETE.
+  const uint64_t marker_count = count_markers() - first_marker_count;
+  const uint64_t call_count = object_store.call_count - first_call_count - 5 * marker_count;
+  const uint64_t write_count = object_store.write_or_list_count - first_write_count - marker_count;
+  fmt::print("call_count={} write_or_list_count={} marker_count={}\n", call_count, write_count,
+             marker_count);
+  EXPECT_LT(call_count, 250);
+  EXPECT_LT(write_count, 70);
+  EXPECT_LT(marker_count, 32);
 }
 
 TEST_F(SlowDatabaseTest, RecordIsArchivedWithinTheDelayAndAnOutageShowsAsLag) {

@@ -106,5 +106,25 @@ TEST_F(StoreIdentityTest, ReplacedStoreIsTreatedAsAnOutage) {
   EXPECT_EQ(simulator.run_task(store.get("absent")).error().code, ErrorCode::kNotFound);
 }
 
+TEST_F(StoreIdentityTest, CopyThatLacksAnUploadOfAnotherWorkerIsTreatedAsAnOutage) {
+  const auto identity = decode_record<StoreIdentityRecord>(etcd.entries.at(kStoreIdentityKey));
+  const auto open_store = [&](SimulatedNode& node) {
+    return GuardedObjectStore(
+        node.get_runtime(), node.get_metadata_store(), node.get_object_store(),
+        {"", identity->record.object_name, []() -> Task<Status> { co_return {}; }});
+  };
+  GuardedObjectStore uploader = open_store(simulator.add_node("uploader"));
+  GuardedObjectStore store = open_store(simulator.add_node("worker"));
+  Objects other_store = objects;
+  ASSERT_TRUE(simulator.run_task(uploader.put("first", {})));
+  simulator.run_for(1s);
+  std::swap(objects, other_store);
+  EXPECT_FALSE(simulator.run_task(store.put("second", {})));
+  EXPECT_EQ(simulator.run_task(store.get("first")).error().code, ErrorCode::kUnavailable);
+  EXPECT_FALSE(objects.contains("second"));
+  std::swap(objects, other_store);
+  EXPECT_TRUE(simulator.run_task(store.put("second", {})));
+}
+
 }  // namespace
 }  // namespace pagestore::simulation
