@@ -11,6 +11,9 @@ class ByteStream {
   virtual ~ByteStream() = default;
 
   [[nodiscard]] virtual bool has_received_within(Duration duration) = 0;
+  // Returns true if the kernel holds a backlog to send, of which the peer has acknowledged a part
+  // within duration.
+  [[nodiscard]] virtual bool is_draining_backlog(Duration duration) = 0;
   // Returns the whole size of the frame that has arrived in part, or 0.
   [[nodiscard]] virtual size_t get_incomplete_frame_bytes() const = 0;
 };

@@ -138,6 +138,10 @@ void ConnectionChannel::expire_call(uint64_t request_id) {
       call.received_frame_count == received_frame_count_) {
     ByteStream* const stream = find_byte_stream(*this);
     if (stream != nullptr && stream->has_received_within(call.timeout)) return;
+    // The request may be waiting behind a large one, or may have left only just now.
+    const TimePoint now = scheduler_.get_time();
+    if (stream != nullptr && stream->is_draining_backlog(call.timeout)) backlog_time_ = now;
+    if (backlog_time_ > now - call.timeout * 3 / 2) return;
     close_with_reason("a call timed out on a silent connection");
   }
 }

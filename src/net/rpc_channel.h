@@ -98,6 +98,7 @@ class ConnectionChannel final : public RpcChannel,
   std::string foreign_cluster_uuid_;
   std::string unreported_cluster_uuid_;  // The peer's, until a request has succeeded.
   uint64_t received_frame_count_ = 0;
+  TimePoint backlog_time_ = TimePoint::min();  // When an expired call last found one.
   size_t unanswered_request_count_ = 0;
   size_t held_request_bytes_ = 0;
   bool is_paused_by_user_ = false;

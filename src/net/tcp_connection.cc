@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include "net/authenticator.h"
@@ -17,6 +18,22 @@ constexpr int kKeepaliveIntervalSeconds = 3;
 Error make_socket_error(const boost::system::error_code& error) {
   return {ErrorCode::kUnavailable,
           error == boost::asio::error::eof ? "connection closed by the peer" : error.message()};
+}
+
+std::optional<tcp_info> read_established_info(int descriptor) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  if (::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size) != 0 ||
+      info.tcpi_state != TCP_ESTABLISHED) {
+    return std::nullopt;
+  }
+  return info;
+}
+
+bool is_within(uint32_t age_ms, Duration duration) {
+  // The kernel measures in ticks of up to 10 ms.
+  constexpr Duration kMaxClockError = 20ms;
+  return std::chrono::milliseconds(age_ms) + kMaxClockError < duration;
 }
 
 }  // namespace
@@ -203,13 +220,19 @@ void TcpConnection::set_reading_paused(bool is_paused) {
 }
 
 bool TcpConnection::has_received_within(Duration duration) {
-  // The kernel measures in ticks of up to 10 ms.
-  constexpr Duration kMaxClockError = 20ms;
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  return ::getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
-         info.tcpi_state == TCP_ESTABLISHED &&
-         std::chrono::milliseconds(info.tcpi_last_data_recv) + kMaxClockError < duration;
+  const std::optional<tcp_info> info = read_established_info(socket_.native_handle());
+  return info && is_within(info->tcpi_last_data_recv, duration);
+}
+
+bool TcpConnection::is_draining_backlog(Duration duration) {
+  // More than a few requests, which the kernel of a paused server acknowledges too.
+  constexpr int kMinBacklogBytes = 4096;
+  const std::optional<tcp_info> info = read_established_info(socket_.native_handle());
+  int byte_count = 0;
+  // No segment is in flight while the peer's window is closed.
+  return info && info->tcpi_unacked != 0 && is_within(info->tcpi_last_ack_recv, duration) &&
+         ::ioctl(socket_.native_handle(), TIOCOUTQ, &byte_count) == 0 &&
+         byte_count >= kMinBacklogBytes;
 }
 
 void TcpConnection::schedule_delivery() {

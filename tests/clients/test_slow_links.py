@@ -8,7 +8,8 @@ import pytest
 from pagestore import Client, Credentials
 
 from tests.support.client_network import ClientNetwork
-from tests.support.postgres import parse_lsn
+from tests.support.cluster import wait_until
+from tests.support.postgres import PostgresServer, create_scratch_directory, parse_lsn
 from tests.support.sdk_driver import SdkDriver
 from tests.support.wal_generator import SEGMENT_SIZE, WalGenerator
 
@@ -67,6 +68,37 @@ def test_cpp_writer_sends_wal_once(network, cluster, tmp_path, client_name):
             driver.append_bytes(content)
     assert len(content) < count_uploaded_bytes() < 1.25 * len(content)
     assert parse_lsn(cluster.show_database("db")["commit_lsn"]) == generator.end_lsn
+
+
+@pytest.fixture
+def server(network):
+    with create_scratch_directory() as directory:
+        server = PostgresServer.initialize(directory / "data", {})
+        with server:
+            server.start()
+            yield server
+
+
+def test_probe_behind_a_large_append_keeps_the_connection(network, cluster, server):
+    def get_commit_lsn():
+        return parse_lsn(cluster.show_database("db")["commit_lsn"] or "0/0")
+
+    limit_upload_rate(network, cluster, 16)
+    cluster.start_command("wal", "follow", "db", f"--source={server.conninfo}")
+    start_lsn = server.mark_lsn()
+    wait_until(lambda: get_commit_lsn() >= start_lsn, "the follower has caught up")
+    record_bytes, start_bytes = 12 << 20, count_uploaded_bytes()
+    max_bytes = start_bytes + 1.5 * record_bytes
+    server.run_sql(f"SELECT pg_logical_emit_message(true, '', repeat('x', {record_bytes}))")
+    end_lsn = server.mark_lsn()
+    wait_until(
+        lambda: (
+            (byte_count := count_uploaded_bytes()) > start_bytes + record_bytes
+            and (byte_count > max_bytes or get_commit_lsn() >= end_lsn)
+        ),
+        "the record is appended or sent again",
+    )
+    assert count_uploaded_bytes() < max_bytes
 
 
 def test_python_writer_waits_for_its_send_buffer(network, cluster, create_client):
