@@ -18,6 +18,9 @@ balancer's 404 and an expired certificate took the same path, and repair took th
 returns every refusal as `kUnavailable`, with the server's message, and a restart treats a refused read of the identity as an outage.
 A new node still exits with the cause, and so does any node whose store answers `NoSuchKey` for the identity.
 
+The first version did that at a restart only for status 403, as a model found by reading the code. A 400 for an expired token, or a balancer's
+404, still ended the node, and so did any refusal of the listing that follows. Now only `NoSuchKey`, `NoSuchBucket` and a certificate error do.
+
 ## Tests and cost
 
 `test_refusal_is_an_outage` in `tests/faults/test_store_outages.py`. A known node that restarts with a wrong key now runs.

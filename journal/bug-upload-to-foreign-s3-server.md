@@ -27,8 +27,8 @@ libcurl cannot be told which connection to use. Each verified connection therefo
 later requests refuse to open a socket. A directory store looks up the new object and the identity through one descriptor of
 its root.
 
-What remains: behind a balancer of single requests, or with a server that closes each connection after one response, a read,
-listing or removal can still reach the foreign server. Only the separate checks around it apply then. A receipt for those
+What remained: behind a balancer of single requests, or with a server that closes each connection after one response, a read,
+listing or removal could still reach the foreign server. Only the separate checks around it apply then. A receipt for those
 would make reads need a writable store. No such request releases data.
 
 ## Tests
@@ -43,8 +43,13 @@ One GET for each new connection. Each S3 upload takes three more requests in seq
 triples the requests that are billed as writes. Their latency was not measured. The server must support `CopyObject`. A crash
 can leave an empty receipt, which a listing removes once its object is gone.
 
-## Still open
+## Diverted reads
 
-A proxy that answers reads of layers with `NoSuchKey`, as an empty server would, and forwards all other requests makes
-`scrub` report intact layers as lost. Without the diversion it finds nothing. `tests/faults/test_undetected_wrong_store.py`
-has the expected failure. Diverted listings and removals were not tried.
+A proxy that answered reads of layers with `NoSuchKey`, as an empty server would, made `scrub` report intact layers as lost. `NoSuchKey` and
+an empty listing are now believed only after a listing that shows a new receipt. If that lists the object, the read is repeated, and
+after four attempts it is `kUnavailable`. No read-only request can prove this, because one listing cannot show both the identity and a
+distant key. A store that refuses the receipt, because it is full, read-only or throttling, gets only the second listing.
+
+That costs three more requests for each missing object and empty listing. A listing that is not empty is believed as before, although a
+foreign server can hold diverted uploads; confirming all would add two writes to each. A diverted removal leaves garbage.
+`tests/faults/test_undetected_wrong_store.py` has the tests.
