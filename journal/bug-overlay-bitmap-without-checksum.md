@@ -12,9 +12,12 @@ segment would need two copies, and one for a sector a read before each write, si
 invalid, so the creation writes all cells. A relation file with a damaged cell fails with `EIO`: nothing else records which
 blocks were written.
 
-Overlays of version 1 keep their format, and have no protection. A conversion would need free space before a mount.
+At first, overlays of version 1 kept their format, because a conversion needs free space. Now a mount converts them, and on a full disk
+mounts the old format and tries again the next time. It replaces three files by renames: the description, so that 0.2.0 refuses the
+overlay; the bitmap; and the description again. After a crash between the last two, the bitmap's size tells its format. A conversion by a
+mount that fetches from the cluster also stores the database's name. Damage from before the conversion cannot be detected.
 
-**Test.** `tests/mount/test_damaged_bitmap.py`.
+**Test.** `tests/mount/test_damaged_bitmap.py` and `tests/compatibility/test_overlay_upgrade.py`.
 
 **Cost.** The bitmap has 64 KiB instead of 16 KiB for each GiB of relations, and is no longer sparse. The time was not
 measured.

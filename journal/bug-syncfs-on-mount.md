@@ -1,7 +1,6 @@
 # `syncfs` on a mount was not durable
 
-Found by an independent test of restore and mount, by a model. Fixed for kills, for `sync`, and for PostgreSQL's use of
-`syncfs`. One case of power loss is open.
+Found by an independent test of restore and mount, by a model. Fixed, in two steps.
 
 ## Symptom
 
@@ -13,7 +12,7 @@ mount, an index-only scan returned the deleted rows, because a visibility map pa
 A written block was recorded in `bitmap` only at an `fsync` of its file. Linux answers `sync` and `syncfs` on an ordinary
 FUSE mount itself, with success, and libfuse 3.14 has no such operation.
 
-## Fix
+## First fix
 
 The mount cannot know when a sync happens, so a write must need no later request. A write or truncation now returns only
 after the bits of its blocks are durable. From then on the local file alone defines the block, which covers every kill, and a
@@ -40,17 +39,37 @@ machine with a load average near 80. The last column also has synchronous fetche
 | Cold update of every page, and a checkpoint | 1.03, 1.19, 1.24 | 1.43, 0.99, 0.91 | 39, 40, 39 |
 | Copy of a table, and a checkpoint | 2.75, 1.99, 2.45 | 2.54, 1.42, 1.63 | 70, 71, 26 |
 
-**Still open:** a `syncfs` through any other descriptor, or through one that was opened before the write, followed by a power
+That left one case: a `syncfs` through any other descriptor, or through one that was opened before the write, followed by a power
 loss before the kernel's own writeback, loses that write. Stock PostgreSQL makes no such call before it has opened the root.
+
+## Second fix
+
+Every write, truncation and change of a name or an attribute is now durable before its reply, so no sync call has anything left to confirm.
+
+Getting the call from the kernel would be cheaper. According to the trackers of libfuse and fuser, Linux passes it only to virtiofs and, since
+6.18, to `fuseblk` mounts, which need root and a block device; libfuse 3.14 cannot dispatch it. The opt-in flag `FUSE_HAS_SYNCFS` for privileged
+servers comes with protocol 7.47, and the test machine's Linux 7.3 has 7.46. Either would still need this fix as its fallback.
+
+The same statements, on the machine's own disk, in three alternating runs on 3 cores at a load average of 56 to 74:
+
+| Seconds | First fix | Synchronous |
+|---|---|---|
+| Cold scan, which writes hint bits | 0.67, 0.82, 0.89 | 5.4, 3.9, 6.2 |
+| Update of every page, and a checkpoint | 0.63, 0.98, 1.15 | 3.0, 5.1, 5.9 |
+| Copy of a table, and a checkpoint | 4.0, 3.7, 4.0 | 18, 24, 25 |
+
+A store to a shared mapping reaches the mount only when the kernel writes the page back, so it still needs `msync`. PostgreSQL maps no
+durable file.
 
 ## Tests
 
-`test_recovery_with_syncfs_survives_kill_of_mount` and `test_syncfs_survives_power_loss` in
-`tests/mount/test_disk_faults.py`; one case of the latter is expected to fail.
-`OverlayTest.WriteAndTruncationSurviveKillWithoutSync`.
+`test_recovery_with_syncfs_survives_kill_of_mount`, `test_syncfs_survives_power_loss` and `test_each_change_survives_power_loss_after_syncfs` in
+`tests/mount/test_disk_faults.py`. `OverlayTest.WriteAndTruncationSurviveKillWithoutSync`.
+
+Two tests needed an unsynced write through the mount, which no longer exists. `test_commits_survive_power_loss` now writes its control file
+directly to the disk, and `test_sync_reports_a_failed_writeback` writes to the bind mount of `pg_wal`.
 
 ## Cost
 
-Two syncs for a write to a block whose bit is not durable. The worst case, one such write for each page, is the redo of
-full-page images or a first update with very few buffers; it was not measured. Listing the mount's root syncs the overlay's
-file system.
+Statements that write many pages take 4 to 8 times as long on that disk, and more on one with slower syncs, also with `fsync = off` and for
+temporary files. The WAL of a mount by root is not affected. Listing the mount's root still syncs the overlay's file system, for that WAL.

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "cli/blocking_page_reader.h"
 #include "cli/database_command.h"
+#include "cli/mount_lease.h"
 #include "cli/overlay_origin.h"
 #include "cli/restore_content.h"
 #include "cli/restore_target.h"
@@ -119,9 +120,11 @@ class MountCommand : public DatabaseCommand {
                            "overlay_directory={} was created from another database than '{}'",
                            overlay_path_, get_database_name());
     }
-    if (const Status lease = co_await reader.request_lease(); !lease) {
-      co_return make_error(lease.error().code, "cannot mount without a lease of lsn={}: {}",
-                           point.lsn, lease.error().message);
+    if (description->database_name.empty()) description->database_name = get_database_name();
+    MountLease lease(context.runtime, reader, directory, owner_, durations_.lease);
+    if (const Status status = co_await lease.acquire_lease(); !status) {
+      co_return make_error(status.error().code, "cannot mount without a lease of lsn={}: {}",
+                           point.lsn, status.error().message);
     }
     BlockingPageReader page_reader(dynamic_cast<SystemRuntime&>(context.runtime), reader,
                                    content.checksums, content.state);
@@ -134,10 +137,10 @@ class MountCommand : public DatabaseCommand {
     if (copies_all_pages_) fuse_mount->start_background_copy();
     print_description(context.options, *description);
 
-    co_await wait_for_stop(context, reader, *overlay, *fuse_mount);
+    co_await wait_for_stop(context, lease, *overlay, *fuse_mount);
     co_await page_reader.cancel_reads();
     fuse_mount = nullptr;
-    co_await reader.stop_lease_renewal();
+    co_await lease.stop_renewal();
     const mount::FileOwnerScope scope(owner_);
     co_return overlay->sync_all_files();
   }
@@ -206,12 +209,12 @@ class MountCommand : public DatabaseCommand {
                                      description.lsn, description.timeline));
   }
 
-  static Task<> wait_for_stop(ClientContext& context, SnapshotReader& reader,
+  static Task<> wait_for_stop(ClientContext& context, MountLease& lease,
                               const mount::Overlay& overlay, const mount::FuseMount& fuse_mount) {
     bool needs_cluster = true;
     while (!is_stop_requested() && fuse_mount.is_serving()) {
       if (overlay.is_complete() && std::exchange(needs_cluster, false)) {
-        co_await reader.stop_lease_renewal();
+        co_await lease.stop_renewal();
         log_finished_copy(overlay);
       }
       co_await sleep_for(context.runtime, kPollInterval);

@@ -14,7 +14,7 @@ namespace pagestore::mount {
 // valid bitmap. Thread-safe.
 class BitmapFile {
  public:
-  // The content of file must be durable. It consists of cells if has_checksums is true.
+  // file consists of cells if has_checksums is true.
   explicit BitmapFile(std::shared_ptr<LocalFile> file, bool has_checksums = false)
       : file_(std::move(file)), has_checksums_(has_checksums) {}
 

@@ -14,7 +14,6 @@ constexpr double kCacheTimeoutSeconds = 24 * 3600;
 struct OpenHandle {
   OverlayFile file;
   std::optional<std::string> external_entry;  // Of a directory.
-  bool syncs_writes = false;
   bool has_inherited_path = false;
 };
 
@@ -35,6 +34,27 @@ std::string get_local_path(const char* path) {
 
 int make_reply(std::error_code error) { return -error.value(); }
 int make_reply(ssize_t system_call_result) { return system_call_result < 0 ? -errno : 0; }
+
+int sync_local_path(const std::string& local_path) {
+  const auto file = SystemFile::open(local_path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
+  const int reply = file ? make_reply(::fsync((*file)->get_descriptor())) : -EINVAL;
+  // A link, a special file and an unreadable file have no descriptor that can be synced.
+  if (reply != -EINVAL) return reply;
+  return get_state().overlay.sync_file_system() ? 0 : -EIO;
+}
+
+// The kernel answers syncfs(2) without a request, so every change is durable before its reply.
+// Both take the result of the system call that has made the change, and return the reply.
+int sync_attributes(int system_call_result, const char* path, const fuse_file_info* info) {
+  if (system_call_result < 0) return -errno;
+  return info != nullptr ? make_reply(::fsync(get_descriptor(info)))
+                         : sync_local_path(get_local_path(path));
+}
+
+int sync_directory_entry(int system_call_result, const char* path) {
+  if (system_call_result < 0) return -errno;
+  return sync_local_path(std::filesystem::path(get_local_path(path)).parent_path());
+}
 
 // The writeback cache stays off: with it, a full disk loses writes that have already returned.
 void* initialize_connection(fuse_conn_info* connection, fuse_config* config) {
@@ -63,19 +83,22 @@ int get_attributes(const char* path, struct stat* attributes, fuse_file_info* in
 }
 
 int set_mode(const char* path, mode_t mode, fuse_file_info* info) {
-  return make_reply(info != nullptr ? ::fchmod(get_descriptor(info), mode)
-                                    : ::chmod(get_local_path(path).c_str(), mode));
+  const int result = info != nullptr ? ::fchmod(get_descriptor(info), mode)
+                                     : ::chmod(get_local_path(path).c_str(), mode);
+  return sync_attributes(result, path, info);
 }
 
 int set_owner(const char* path, uid_t user_id, gid_t group_id, fuse_file_info* info) {
-  return make_reply(info != nullptr ? ::fchown(get_descriptor(info), user_id, group_id)
-                                    : ::lchown(get_local_path(path).c_str(), user_id, group_id));
+  const int result = info != nullptr ? ::fchown(get_descriptor(info), user_id, group_id)
+                                     : ::lchown(get_local_path(path).c_str(), user_id, group_id);
+  return sync_attributes(result, path, info);
 }
 
 int set_times(const char* path, const timespec times[2], fuse_file_info* info) {
-  if (info != nullptr) return make_reply(::futimens(get_descriptor(info), times));
-  return make_reply(
-      ::utimensat(AT_FDCWD, get_local_path(path).c_str(), times, AT_SYMLINK_NOFOLLOW));
+  const int result = info != nullptr ? ::futimens(get_descriptor(info), times)
+                                     : ::utimensat(AT_FDCWD, get_local_path(path).c_str(), times,
+                                                   AT_SYMLINK_NOFOLLOW);
+  return sync_attributes(result, path, info);
 }
 
 int set_size(const char* path, off_t size, fuse_file_info* info) {
@@ -89,32 +112,40 @@ int get_file_system_statistics(const char* /*path*/, struct statvfs* statistics)
 }
 
 int create_directory(const char* path, mode_t mode) {
-  return make_reply(::mkdir(get_local_path(path).c_str(), mode));
+  return sync_directory_entry(::mkdir(get_local_path(path).c_str(), mode), path);
 }
 
-int remove_directory(const char* path) { return make_reply(::rmdir(get_local_path(path).c_str())); }
+int remove_directory(const char* path) {
+  return sync_directory_entry(::rmdir(get_local_path(path).c_str()), path);
+}
 
-int remove_file(const char* path) { return make_reply(::unlink(get_local_path(path).c_str())); }
+int remove_file(const char* path) {
+  return sync_directory_entry(::unlink(get_local_path(path).c_str()), path);
+}
 
 int rename_entry(const char* old_path, const char* new_path, unsigned flags) {
   for (const char* path : {old_path, new_path}) {
     const std::error_code error = get_state().overlay.copy_subtree(get_relative_path(path));
     if (error) return make_reply(error);
   }
-  return make_reply(::renameat2(AT_FDCWD, get_local_path(old_path).c_str(), AT_FDCWD,
-                                get_local_path(new_path).c_str(), flags));
+  const int result = ::renameat2(AT_FDCWD, get_local_path(old_path).c_str(), AT_FDCWD,
+                                 get_local_path(new_path).c_str(), flags);
+  const int reply = sync_directory_entry(result, new_path);
+  return reply != 0 ? reply : sync_directory_entry(0, old_path);
 }
 
 int create_symbolic_link(const char* target, const char* path) {
   const std::error_code error = get_state().overlay.copy_subtree(get_relative_path(path));
-  return error ? make_reply(error) : make_reply(::symlink(target, get_local_path(path).c_str()));
+  if (error) return make_reply(error);
+  return sync_directory_entry(::symlink(target, get_local_path(path).c_str()), path);
 }
 
-// libfuse creates regular files with open_with_mode.
+// libfuse creates regular files with create_file.
 int create_special_file(const char* path, mode_t mode, dev_t /*device*/) {
   if (!S_ISSOCK(mode) && !S_ISFIFO(mode)) return -EPERM;
   const std::error_code error = get_state().overlay.copy_subtree(get_relative_path(path));
-  return error ? make_reply(error) : make_reply(::mknod(get_local_path(path).c_str(), mode, 0));
+  if (error) return make_reply(error);
+  return sync_directory_entry(::mknod(get_local_path(path).c_str(), mode, 0), path);
 }
 
 int read_symbolic_link(const char* path, char* target, size_t capacity) {
@@ -123,16 +154,13 @@ int read_symbolic_link(const char* path, char* target, size_t capacity) {
   return make_reply(size);
 }
 
-// The kernel implements the other flags: it resolves O_APPEND to an offset, and follows a buffered
-// write with O_DSYNC by a sync request.
+// The kernel implements the other flags: it resolves O_APPEND to an offset.
 int open_with_mode(const char* path, mode_t mode, fuse_file_info* info) {
   int flags = info->flags & (O_ACCMODE | O_CREAT | O_EXCL | O_DIRECTORY);
   auto file = get_state().overlay.open_file(get_relative_path(path), flags, mode);
   if (!file) return make_reply(file.error());
-  const bool syncs_writes = (info->flags & O_DSYNC) != 0 && (info->flags & O_DIRECT) != 0;
   info->fh = std::bit_cast<uint64_t>(new OpenHandle{
       .file = std::move(*file),
-      .syncs_writes = syncs_writes,
       .has_inherited_path = get_state().overlay.is_inherited_path(get_relative_path(path))});
   return 0;
 }
@@ -144,12 +172,19 @@ int close_handle(const char* /*path*/, fuse_file_info* info) {
   return 0;
 }
 
+int create_file(const char* path, mode_t mode, fuse_file_info* info) {
+  if (const int reply = open_with_mode(path, mode, info); reply != 0) return reply;
+  const int reply = sync_directory_entry(::fsync(get_descriptor(info)), path);
+  if (reply != 0) close_handle(path, info);
+  return reply;
+}
+
 int open_directory(const char* path, fuse_file_info* info) {
   if (const int reply = open_file(path, info); reply != 0) return reply;
   get_handle(info).external_entry =
       get_state().overlay.find_external_entry(get_relative_path(path));
   if (!get_relative_path(path).empty()) return 0;
-  // The kernel does not pass syncfs(2) on. PostgreSQL and `sync -f` open the root just before it.
+  // For a bind mount of pg_wal: PostgreSQL and `sync -f` open the root just before syncfs(2).
   if (get_state().overlay.sync_file_system()) return 0;
   close_handle(path, info);
   return -EIO;
@@ -167,9 +202,7 @@ int read_file(const char* /*path*/, char* bytes, size_t size, off_t offset, fuse
 
 int write_file(const char* /*path*/, const char* bytes, size_t size, off_t offset,
                fuse_file_info* info) {
-  const OpenHandle& handle = get_handle(info);
-  std::error_code error = handle.file.write_at(offset, to_bytes({bytes, size}));
-  if (!error && handle.syncs_writes) error = handle.file.sync_data();
+  const std::error_code error = get_handle(info).file.write_at(offset, to_bytes({bytes, size}));
   return error ? make_reply(error) : static_cast<int>(size);
 }
 
@@ -223,7 +256,7 @@ const fuse_operations& get_fuse_operations() {
       .releasedir = close_handle,
       .fsyncdir = sync_handle,
       .init = initialize_connection,
-      .create = open_with_mode,
+      .create = create_file,
       .utimens = set_times,
   };
   return kOperations;

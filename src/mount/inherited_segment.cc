@@ -38,6 +38,7 @@ InheritedSegment::InheritedSegment(const SegmentOrigin& origin, const PageSource
       source_(source),
       bitmap_file_(&bitmap_file),
       bitmap_(origin.get_bitmap_size()),
+      durable_bitmap_(origin.get_bitmap_size()),
       is_block_in_flight_(origin.block_count),
       is_chunk_planned_(origin.block_count / kMaxBlocksPerFetch + 1) {}
 
@@ -49,7 +50,6 @@ SystemResult<std::shared_ptr<InheritedSegment>> InheritedSegment::load(const Seg
   if (const auto error = bitmap_file.load_bitmap(origin.bitmap_offset, segment->bitmap_)) {
     return tl::unexpected(error);
   }
-  segment->durable_bitmap_ = segment->bitmap_;
   const SystemResult<uint64_t> size = file.get_size();
   if (!size) return tl::unexpected(size.error());
   if (*size < origin.block_count * kPageSize) {

@@ -92,6 +92,7 @@ class InheritedSegment {
   BitmapFile* bitmap_file_;  // Guarded by sync_mutex_; null if detached.
   std::mutex state_mutex_;   // Guards the rest, and is never held during I/O.
   std::vector<uint8_t> bitmap_;
+  // Starts without bits: after a failed sync, the kernel returns bits that the disk lacks.
   std::vector<uint8_t> durable_bitmap_;
   // Nonzero for a fetched block that is neither written nor durable. May be empty if there is none.
   std::vector<uint32_t> fetch_checksums_;

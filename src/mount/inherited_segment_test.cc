@@ -236,6 +236,21 @@ TEST(InheritedSegmentTest, SyncFailureIsPermanent) {
   EXPECT_EQ(test.copy_after_power_loss(random)->read_sectors(), (Sectors{200, 200}));
 }
 
+TEST(InheritedSegmentTest, NextMountStoresBitsWhoseSyncHasFailed) {
+  std::mt19937 random(0);
+  TestSegment first_mount(1);
+  first_mount.write_sectors(0, 2, 7);
+  first_mount.stored_bitmap->fails_next_sync = true;
+  EXPECT_EQ(first_mount.segment->sync_data(first_mount.file), std::errc::io_error);
+
+  TestSegment second_mount(1, first_mount.file, *first_mount.stored_bitmap);
+  second_mount.write_sectors(0, 2, 8);
+  EXPECT_FALSE(second_mount.segment->sync_data(second_mount.file));
+  for (int index = 0; index < 16; ++index) {
+    ASSERT_EQ(second_mount.copy_after_power_loss(random)->read_sectors(), (Sectors{8, 8}));
+  }
+}
+
 TEST(InheritedSegmentTest, FailedWriteOfBitmapIsNotPermanent) {
   std::mt19937 random(0);
   TestSegment test(1);

@@ -29,7 +29,18 @@ Overlay::Overlay(OverlayDirectory directory, PageSource source,
 Result<std::unique_ptr<Overlay>> Overlay::open(OverlayDirectory directory,
                                                const OverlayDescription& description,
                                                PageSource source) {
-  // A killed process can have left bits that are readable but not durable.
+  bool has_bitmap_checksums = description.has_bitmap_checksums;
+  if (!has_bitmap_checksums) {
+    // A full disk still mounts.
+    if (const Status status = directory.upgrade_format(description); !status) {
+      log_warning("overlay_not_upgraded",
+                  {{"error", status.error()}, {"effect", "the next mount tries again"}});
+    }
+    ASSIGN_OR_RETURN(const auto stored_description, directory.read_description());
+    has_bitmap_checksums = stored_description.value_or(description).has_bitmap_checksums;
+  }
+  // A killed process can have left a name or bits that are readable but not durable.
+  RETURN_IF_ERROR(directory.sync_entries());
   const auto bitmap_file = SystemFile::open(directory.get_bitmap_path(), O_RDWR);
   RETURN_IF_ERROR(make_status(bitmap_file ? (*bitmap_file)->sync_data() : bitmap_file.error(),
                               "open, as the owner of the mount,", directory.get_bitmap_path()));
@@ -37,7 +48,7 @@ Result<std::unique_ptr<Overlay>> Overlay::open(OverlayDirectory directory,
   std::ignore = ::posix_fallocate((*bitmap_file)->get_descriptor(), 0,
                                   static_cast<off_t>((*bitmap_file)->get_size().value_or(0)));
   std::unique_ptr<Overlay> overlay(
-      new Overlay(directory, std::move(source), *bitmap_file, description.has_bitmap_checksums));
+      new Overlay(directory, std::move(source), *bitmap_file, has_bitmap_checksums));
   ASSIGN_OR_RETURN(overlay->is_complete_, directory.is_complete());
   if (overlay->is_complete_) return overlay;
   for (const SegmentOrigin& origin : description.list_segments()) {

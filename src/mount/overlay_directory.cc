@@ -14,6 +14,8 @@ namespace fs = std::filesystem;
 
 constexpr Format kDescriptionFormat{"PSOV", 2};
 constexpr std::string_view kDescriptionName = "description";
+constexpr Format kLeaseFormat{"PSOL", 1};
+constexpr std::string_view kLeaseName = "lease";
 // Is created before anything else, and becomes the description by a rename.
 constexpr std::string_view kCreationMarkerName = "pagestore-overlay.incomplete";
 
@@ -48,6 +50,12 @@ std::vector<SegmentOrigin> OverlayDescription::list_segments() const {
   return segments;
 }
 
+uint64_t OverlayDescription::get_bitmap_size() const {
+  uint64_t size = 0;
+  for (const SegmentOrigin& segment : list_segments()) size += segment.get_bitmap_size();
+  return size;
+}
+
 Result<OverlayDirectory> OverlayDirectory::lock(const fs::path& path) {
   std::error_code error;
   fs::create_directories(path, error);
@@ -71,8 +79,16 @@ Result<std::optional<OverlayDescription>> OverlayDirectory::read_description() c
   if (!stored && stored.error().code == ErrorCode::kNotFound) return std::nullopt;
   if (!stored) return Failure(stored.error());
   auto description = decode_description(std::move(*stored));
-  if (description) return std::move(*description);
-  return make_error(description.error().code, "{}: {}", path.string(), description.error().message);
+  if (!description) {
+    return make_error(description.error().code, "{}: {}", path.string(),
+                      description.error().message);
+  }
+  if (!description->has_bitmap_checksums) {  // upgrade_format can have been interrupted.
+    ASSIGN_OR_RETURN(const auto bitmap_file, BlockingFile::open(get_bitmap_path()));
+    ASSIGN_OR_RETURN(const uint64_t size, bitmap_file.get_size());
+    description->has_bitmap_checksums = size > description->get_bitmap_size();
+  }
+  return std::move(*description);
 }
 
 Result<bool> OverlayDirectory::is_complete() const {
@@ -97,9 +113,7 @@ Result<postgres::DataDirectoryWriter> OverlayDirectory::start_creation() const {
 
 Status OverlayDirectory::finish_creation(const OverlayDescription& description,
                                          ByteSpan control_file, const FileOwner& owner) const {
-  uint64_t bitmap_size = 0;
-  for (const auto& segment : description.list_segments()) bitmap_size += segment.get_bitmap_size();
-  const Bytes cells = encode_bitmap_cells(0, std::vector<uint8_t>(bitmap_size));
+  const Bytes cells = encode_bitmap_cells(0, std::vector<uint8_t>(description.get_bitmap_size()));
   RETURN_IF_ERROR(write_new_file(get_bitmap_path(), cells, cells.size()));
   RETURN_IF_ERROR(write_new_file(get_control_path(), control_file, control_file.size()));
   const Buffer stored = encode_versioned(kDescriptionFormat, description);
@@ -110,6 +124,47 @@ Status OverlayDirectory::finish_creation(const OverlayDescription& description,
   fs::rename(path_ / kCreationMarkerName, path_ / kDescriptionName, error);
   if (!error) error = check_system_call(::fsync(handle_->get_descriptor()));
   return make_status(error, "create", path_ / kDescriptionName);
+}
+
+Status OverlayDirectory::replace_file(const fs::path& path, ByteSpan content) const {
+  const fs::path temporary_path = path_ / "replacement";
+  Status status = write_new_file(temporary_path, content, content.size());
+  if (status) status = sync_file_system();
+  if (status) {
+    status = make_status(check_system_call(::rename(temporary_path.c_str(), path.c_str())),
+                         "replace", path);
+  }
+  if (status) return sync_file_system();
+  ::unlink(temporary_path.c_str());
+  return status;
+}
+
+Status OverlayDirectory::upgrade_format(OverlayDescription description) const {
+  // The version changes first, so that no earlier release takes the checksums for bits.
+  RETURN_IF_ERROR(
+      replace_file(path_ / kDescriptionName, encode_versioned(kDescriptionFormat, description)));
+  ASSIGN_OR_RETURN(const Bytes bitmap, read_whole_file(get_bitmap_path()));
+  if (bitmap.size() != description.get_bitmap_size()) {
+    return make_error(ErrorCode::kCorruption, "{} has size={}, expected {}",
+                      get_bitmap_path().string(), bitmap.size(), description.get_bitmap_size());
+  }
+  RETURN_IF_ERROR(replace_file(get_bitmap_path(), encode_bitmap_cells(0, bitmap)));
+  description.has_bitmap_checksums = true;
+  return replace_file(path_ / kDescriptionName, encode_versioned(kDescriptionFormat, description));
+}
+
+Status OverlayDirectory::store_lease_expiry(uint64_t unix_time_ms) const {
+  const Buffer stored = encode_versioned(kLeaseFormat, unix_time_ms);
+  return write_new_file(path_ / kLeaseName, stored, stored.size());
+}
+
+uint64_t OverlayDirectory::read_lease_expiry() const {
+  Result<Bytes> stored = read_whole_file(path_ / kLeaseName);
+  return stored ? decode_versioned<uint64_t>(kLeaseFormat, std::move(*stored)).value_or(0) : 0;
+}
+
+Status OverlayDirectory::sync_entries() const {
+  return make_status(check_system_call(::fsync(handle_->get_descriptor())), "sync", path_);
 }
 
 Status OverlayDirectory::sync_file_system() const {

@@ -22,10 +22,12 @@ struct DatabaseIdentity {
   friend bool operator==(const DatabaseIdentity&, const DatabaseIdentity&) = default;
 };
 
-// What an overlay was created from. Stored once, and never changed.
+// What an overlay was created from. Changes only in upgrade_format.
 struct OverlayDescription {
   // Returns the nonempty segments of forks, with consecutive bitmap offsets.
   [[nodiscard]] std::vector<SegmentOrigin> list_segments() const;
+  // Returns the size without checksums.
+  [[nodiscard]] uint64_t get_bitmap_size() const;
 
   DatabaseIdentity database;
   std::string target_option;  // The option of the command that was resolved to lsn.
@@ -55,6 +57,15 @@ class OverlayDirectory {
   Status finish_creation(const OverlayDescription& description, ByteSpan control_file,
                          const FileOwner& owner) const;
 
+  // Converts an overlay of version 1, and adds the checksums to its bitmap. Afterwards, also after
+  // a failure, only read_description tells the format of the bitmap.
+  Status upgrade_format(OverlayDescription description) const;
+
+  // Records that the cluster has granted a lease until unix_time_ms. A crash can lose the record.
+  Status store_lease_expiry(uint64_t unix_time_ms) const;
+  // Returns 0 if there is no valid record.
+  [[nodiscard]] uint64_t read_lease_expiry() const;
+
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] std::filesystem::path get_data_path() const { return path_ / "data"; }
   [[nodiscard]] std::filesystem::path get_bitmap_path() const { return path_ / "bitmap"; }
@@ -62,11 +73,14 @@ class OverlayDirectory {
   // not start on it directly.
   [[nodiscard]] std::filesystem::path get_control_path() const { return path_ / "pg_control"; }
 
+  Status sync_entries() const;
   Status sync_file_system() const;
 
  private:
   OverlayDirectory(std::filesystem::path path, std::shared_ptr<SystemFile> handle)
       : path_(std::move(path)), handle_(std::move(handle)) {}
+
+  Status replace_file(const std::filesystem::path& path, ByteSpan content) const;
 
   std::filesystem::path path_;
   std::shared_ptr<SystemFile> handle_;

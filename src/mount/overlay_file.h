@@ -13,15 +13,17 @@ struct OverlayFile {
     return segment ? segment->read_at(*local_file, offset, bytes)
                    : local_file->read_at(offset, bytes);
   }
-  // The kernel does not pass sync(2) and syncfs(2) to a FUSE server, so no later request may be
-  // needed to keep the write: from its return on, local_file alone defines the blocks.
+  // The kernel does not pass sync(2) and syncfs(2) to a FUSE server, so both write_at and set_size
+  // return only when the change is durable.
   [[nodiscard]] std::error_code write_at(uint64_t offset, ByteSpan bytes) const {
-    if (!segment) return local_file->write_at(offset, bytes);
-    if (const auto error = segment->write_at(*local_file, offset, bytes)) return error;
-    return segment->store_bits(*local_file, BlockRange::cover_bytes(offset, bytes.size()));
+    const std::error_code error = segment ? segment->write_at(*local_file, offset, bytes)
+                                          : local_file->write_at(offset, bytes);
+    return error ? error : sync_data();
   }
   [[nodiscard]] std::error_code set_size(uint64_t size) const {
-    return segment ? segment->set_size(*local_file, size) : local_file->set_size(size);
+    const std::error_code error =
+        segment ? segment->set_size(*local_file, size) : local_file->set_size(size);
+    return error ? error : sync_data();
   }
   [[nodiscard]] std::error_code sync_data() const {
     return segment ? segment->sync_data(*local_file) : local_file->sync_data();

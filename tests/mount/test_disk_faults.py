@@ -2,6 +2,7 @@
 
 import errno
 import os
+import subprocess
 from contextlib import contextmanager, suppress
 
 import pytest
@@ -16,7 +17,6 @@ from tests.mount.disk_faults import (
 )
 from tests.mount.mounting import Mount, copy_disk_image, create_disk_image, mount_disk_image
 from tests.mount.test_mount import mount, needs_loop_devices, source
-from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import PostgresServer, format_lsn
 
 __all__ = ["mount", "source"]
@@ -139,7 +139,7 @@ def test_recovery_with_syncfs_survives_kill_of_mount(source, scratch_directory, 
     [
         "clone",
         "disk",  # What sync(2) does.
-        pytest.param("clone/PG_VERSION", marks=open_bug("bug-syncfs-on-mount", is_race=True)),
+        "clone/PG_VERSION",
     ],
 )
 def test_syncfs_survives_power_loss(source, mount, scratch_directory, synced_path):
@@ -156,7 +156,34 @@ def test_syncfs_survives_power_loss(source, mount, scratch_directory, synced_pat
         copy_disk_image(image_path, copy_path)
     with use_disk_image(mount, copy_path):
         for path in paths:
-            check_promise(
-                path.exists() and path.read_bytes()[:8192] == NEW_PAGE,
-                f"{path} lacks the synced page",
-            )
+            assert path.read_bytes()[:8192] == NEW_PAGE
+
+
+@needs_loop_devices
+def test_each_change_survives_power_loss_after_syncfs(mount, scratch_directory):
+    image_path, copy_path = scratch_directory / "disk.img", scratch_directory / "copy.img"
+    directory = mount.mount_point / "pg_notify"
+    changes = [
+        (directory / "a").touch,
+        lambda: os.truncate(directory / "a", 100),
+        lambda: (directory / "a").chmod(0o640),
+        lambda: (directory / "a").rename(directory / "b"),
+        lambda: (directory / "c").symlink_to("b"),
+        (directory / "d").mkdir,
+        (directory / "d").rmdir,
+        (directory / "b").unlink,
+    ]
+
+    def describe_entries(parent):
+        return {p.name: (p.lstat().st_mode, p.lstat().st_size) for p in parent.iterdir()}
+
+    subprocess.run(["/sbin/mkfs.ext4", "-q", "-b4096", image_path, "64M"], check=True)
+    with use_disk_image(mount, image_path):
+        for apply_change in changes:
+            apply_change()
+            assert sync_file_system(mount.mount_point / "PG_VERSION")
+            copy_disk_image(image_path, copy_path)
+            with mount_disk_image(copy_path, scratch_directory / "copy"):
+                recovered_directory = scratch_directory / "copy/overlay/data/pg_notify"
+                assert describe_entries(recovered_directory) == describe_entries(directory)
+            copy_path.unlink()

@@ -153,7 +153,7 @@ def test_commits_survive_power_loss(source, mount, scratch_directory):
     image_path, copy_path = scratch_directory / "disk.img", scratch_directory / "copy.img"
     disk_directory = scratch_directory / "disk"
     mount.overlay_directory = disk_directory / "overlay"
-    unsynced_path = mount.mount_point / "unsynced"
+    unsynced_path = disk_directory / "unsynced"  # Every write through the mount is synced.
     create_disk_image(image_path)
     for round_index in range(3):
         with (

@@ -22,7 +22,7 @@ CONTENT = b"n" * (8 << 20)
 def test_sync_reports_a_failed_writeback(mount, scratch_directory, lists_root):
     pool_directory, disk_directory = scratch_directory / "pool", scratch_directory / "disk"
     mount.overlay_directory = disk_directory / "overlay"
-    local_directory = mount.overlay_directory / "data"
+    local_directory = mount.overlay_directory / "data/pg_wal"
     directory = mount.mount_point
     with mount_thin_disk(pool_directory, disk_directory), mount:
         mount.start()
@@ -33,8 +33,21 @@ def test_sync_reports_a_failed_writeback(mount, scratch_directory, lists_root):
             return (local_directory / "new").read_bytes() != CONTENT
 
         with fill_file_system(pool_directory):
-            (directory / "new").write_bytes(CONTENT)
+            # Only writes to this bind mount return before they are durable.
+            (directory / "pg_wal/new").write_bytes(CONTENT)
             wait_until(is_content_lost, "the writeback has failed")
         if lists_root:
             subprocess.call(["ls", directory], stdout=subprocess.DEVNULL)
         assert not sync_file_system(directory), "sync -f has confirmed lost writes"
+
+
+@needs_loop_devices
+def test_write_reports_its_failed_writeback(mount, scratch_directory):
+    pool_directory, disk_directory = scratch_directory / "pool", scratch_directory / "disk"
+    mount.overlay_directory = disk_directory / "overlay"
+    with mount_thin_disk(pool_directory, disk_directory), mount:
+        mount.start()
+        (mount.mount_point / "new").touch()
+        assert sync_file_system(disk_directory)
+        with fill_file_system(pool_directory), pytest.raises(OSError):
+            (mount.mount_point / "new").write_bytes(CONTENT)
