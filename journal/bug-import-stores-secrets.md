@@ -36,8 +36,13 @@ heuristics.
 ## Cost
 
 One path resolution for each file. Whoever can change the backup during the import can still swap a file after its check, and
-a tablespace link can name any tablespace that the operator may read. Secrets in other settings, such as `ldapbindpasswd`,
+a tablespace link can name any tablespace that the operator may read. Secrets in other settings, such as `archive_command`,
 are stored.
 
 A further independent test, by a model, found that keeping a line with an earlier `#` also kept a logged password if
 `log_line_prefix` has that character. Such a line is now cut before the setting's name (`tests/oracle/test_secrets_after_hash_sign.py`).
+
+A review by a model found that `ldapbindpasswd` was stored, and that any file with `pgpass` in its name was skipped, so that an included
+`without_pgpass.conf` lost its settings. The values of `ldapbindpasswd` and `radiussecrets` now become `removed`. Dropping the rule instead would
+let a later, weaker rule match. Only the three usual names count as a password file; a similar name needs an entry in the file
+(`tests/oracle/test_other_backup_files.py`).

@@ -16,7 +16,8 @@ The streamed import calls it after its last file. The check needs the backup's f
 predate a later one in `pg_control`. A long backup usually has a later one, so the import then reads the record from the
 server.
 
-A directory without WAL, during which a checkpoint ran, has no copy of that record, and is still not checked at the import.
+A directory without WAL, during which a checkpoint ran, has no copy of that record, so
+[each restore checks it](bug-slru-check-without-start-checkpoint.md).
 
 ## Tests
 

@@ -78,6 +78,7 @@ Status check_slru_pages(const postgres::BaseBackupReader& reader,
   // pg_control is copied last, so it can have a later checkpoint than the backup's start.
   const postgres::ControlFile& control_file = reader.get_control_file();
   const postgres::Checkpoint checkpoint = start_checkpoint.value_or(control_file.checkpoint);
+  // Then each restore makes the check; see DeferredSlruCheck.
   if (checkpoint.redo_lsn != reader.get_label().start_lsn) return {};
   return postgres::check_current_slru_pages(reader.get_directory(), checkpoint,
                                             control_file.parameters.tracks_commit_timestamps != 0);
@@ -100,6 +101,7 @@ Result<OpenedBackup> open_base_backup(const std::filesystem::path& directory) {
   ASSIGN_OR_RETURN(auto reader, wal_source::open_backup_directory(directory, check_stop_request));
   ASSIGN_OR_RETURN(const auto wal, wal_source::verify_backup_wal(reader));
   if (wal && !reader.has_manifest()) reader.set_consistent_lsn(wal->end_lsn);
+  if (wal) reader.omit_gap_markers();
   RETURN_IF_ERROR(check_slru_pages(reader, wal ? wal->start_checkpoint : std::nullopt));
   return OpenedBackup{std::make_shared<postgres::BaseBackupReader>(std::move(reader)),
                       wal.has_value()};
@@ -125,7 +127,8 @@ Task<Status> import_base_backup(Runtime& runtime, Database& database, OpenedBack
   CO_RETURN_IF_ERROR(co_await import_sizes(pipeline, lsn, state_forks));
   CO_RETURN_IF_ERROR(co_await import_sizes(pipeline, lsn, reader.get_forks()));
   CO_RETURN_IF_ERROR(co_await import_pages(runtime, pipeline, progress, lsn, backup.reader));
-  CO_RETURN_IF_ERROR(co_await run_offloaded(runtime, [backup] {
+  CO_RETURN_IF_ERROR(co_await run_offloaded(runtime, [backup]() -> Status {
+    RETURN_IF_ERROR(wal_source::check_missing_tablespaces(*backup.reader, backup.has_wal));
     return wal_source::check_invalid_pages(*backup.reader, backup.has_wal);
   }));
   CO_RETURN_IF_ERROR(co_await pipeline.append(ImportEnd{cursor}, [] {}));

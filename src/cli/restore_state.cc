@@ -1,6 +1,7 @@
 #include "cli/restore_state.h"
 
 #include "base/log.h"
+#include "postgres/state/backup_slru_check.h"
 #include "postgres/state/restored_directory.h"
 #include "postgres/state/slru_segments.h"
 
@@ -55,6 +56,9 @@ Task<Result<Bytes>> restore_segment(SnapshotReader& reader, const DataDirectoryW
 Task<Status> restore_slrus(SnapshotReader& reader, const DataDirectoryWriter& writer,
                            const ControlState& state) {
   CO_ASSIGN_OR_RETURN(const auto backup, parse_backup_control_file(state));
+  CO_ASSIGN_OR_RETURN(const auto pages, co_await reader.get_pages({&postgres::kControlKey, 1}));
+  CO_RETURN_IF_ERROR(postgres::run_deferred_slru_check(
+      pages.front().bytes, backup.parameters.tracks_commit_timestamps != 0));
   std::optional<uint32_t> oldest_offset;
   for (const SlruSegment& segment : list_offset_segments(state)) {
     CO_ASSIGN_OR_RETURN(const Bytes content,

@@ -21,6 +21,8 @@ namespace fs = std::filesystem;
 
 // Far more than concurrent writes tear; bounds the memory for a backup that is damaged throughout.
 constexpr size_t kMaxInvalidPageCount = 100'000;
+// Bounds the markers that a small file with a high segment number can cause.
+constexpr uint64_t kMaxGapBytes = 1024 * kGiB;
 // A GiST build gives its pages this LSN until it logs them. Other builds leave 0.
 constexpr Lsn kMaxUnloggedLsn{1};
 
@@ -148,6 +150,9 @@ Status BaseBackupReader::read_metadata(bool keeps_unlogged_forks) {
   RETURN_IF_ERROR(check_backup_format(directory_));
   RETURN_IF_ERROR(check_tablespace_links(directory_));
   RETURN_IF_ERROR(read_start_position());
+  if (std::error_code error; fs::exists(directory_ / "tablespace_map", error)) {
+    tablespace_catalog_ = find_tablespace_catalog(directory_);
+  }
   ASSIGN_OR_RETURN(const std::vector<ForkSegment> segments, list_fork_segments(directory_));
   for (const ForkSegment& segment : segments) {
     if (keeps_unlogged_forks || !is_removed_by_recovery(segment, segments)) {
@@ -290,7 +295,10 @@ void BaseBackupReader::accept_pages_of_index_builds() {
   std::erase_if(invalid_pages_, [&](const auto& entry) {
     const auto& [key, page] = entry;
     const SourceFile& file = files_.at({key.get_fork_id(), key.block / kBlocksPerSegment});
-    if (!file.has_unlogged_index_page || file.has_old_logged_page) return false;
+    const bool is_first_written_page = file.has_zero_page && !file.has_initialized_page &&
+                                       page.can_be_concurrent_write && page.page_lsn == Lsn{};
+    if (!(file.has_unlogged_index_page || is_first_written_page) || file.has_old_logged_page)
+      return false;
     log_warning("page_needs_image_from_wal", {{"cause", page.description}});
     return true;
   });
@@ -312,15 +320,44 @@ Status BaseBackupReader::finish_files() {
     const BlockNumber first_block = segment.segment_number * kBlocksPerSegment;
     const BlockNumber block = end_key.get_fork_id() == fork_id ? end_key.block : 0;
     end_key = make_page_key(fork_id, first_block + file.entry.size / kPageSize);
-    if (block == first_block || !file.starts_with_old_page || is_map_fork(fork_id.fork)) continue;
-    gap_keys_.push_back(make_page_key(fork_id, block));
-    invalid_pages_[gap_keys_.back()] = {
-        fmt::format("{} is missing or truncated: block={} is absent although {} exists",
-                    (directory_ / get_segment_path({fork_id, block / kBlocksPerSegment})).string(),
-                    block, get_segment_path(segment)),
-        has_manifest_};
+    const bool has_old_page = file.starts_with_old_page || file.has_old_logged_page;
+    if (block == first_block || !has_old_page || is_map_fork(fork_id.fork)) continue;
+    RETURN_IF_ERROR(add_gap({make_page_key(fork_id, block), first_block - block}, segment));
   }
   return {};
+}
+
+Status BaseBackupReader::add_gap(const Gap& gap, const ForkSegment& next_segment) {
+  const ForkId& fork_id = next_segment.fork_id;
+  const BlockNumber block = gap.first_key.block;
+  const InvalidPage page{
+      fmt::format("{} is missing or truncated: block={} is absent although {} exists",
+                  (directory_ / get_segment_path({fork_id, block / kBlocksPerSegment})).string(),
+                  block, get_segment_path(next_segment)),
+      has_manifest_};
+  invalid_pages_[gap.first_key] = page;
+  invalid_pages_[make_page_key(fork_id, block + gap.block_count - 1)] = page;
+  if (omits_gap_markers_ || !page.can_be_concurrent_write) return {};
+  gaps_.push_back(gap);
+  gap_bytes_ += gap.block_count * kPageSize;
+  if (gap_bytes_ <= kMaxGapBytes) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "{}; gap_bytes={} exceeds the limit of {} for a backup without WAL",
+                    page.description, gap_bytes_, kMaxGapBytes);
+}
+
+// Unless the WAL truncates the relation, a read of these pages fails instead of returning zeros.
+BaseBackupReader::PageRun BaseBackupReader::read_gap_markers(size_t max_page_count) {
+  Gap& gap = gaps_.back();
+  const PageKey first_key = gap.first_key;
+  const Page marker = make_invalid_page_marker();
+  Bytes pages;
+  for (; gap.block_count != 0 && pages.size() < max_page_count * kPageSize; --gap.block_count) {
+    pages.append(marker);
+    ++gap.first_key.block;
+  }
+  if (gap.block_count == 0) gaps_.pop_back();
+  return {first_key, std::move(pages)};
 }
 
 Status BaseBackupReader::check_pages(PageKey key, MutableByteSpan pages) {
@@ -332,7 +369,11 @@ Status BaseBackupReader::check_pages(PageKey key, MutableByteSpan pages) {
     if (defect.empty()) {
       file.has_unlogged_index_page |= lsn <= kMaxUnloggedLsn && !is_page_new(page) &&
                                       load<uint16_t>(&page[kPageSpecialOffset]) < kPageSize;
+      (is_page_new(page) ? file.has_zero_page : file.has_initialized_page) = true;
       file.has_old_logged_page |= lsn > kMaxUnloggedLsn && lsn < label_.start_lsn;
+      if (key.get_fork_id() == tablespace_catalog_) {
+        missing_tablespaces_.merge(find_missing_tablespaces(directory_, page));
+      }
       continue;
     }
     const std::string description =
@@ -381,11 +422,8 @@ Status BaseBackupReader::verify_checksum(const ForkSegment& segment, SourceFile&
 Result<std::optional<BaseBackupReader::PageRun>> BaseBackupReader::read_run(size_t max_page_count) {
   if (!open_segment_) RETURN_IF_ERROR(open_next_file());
   if (!open_segment_) {
-    if (gap_keys_.empty()) return std::nullopt;
-    // Unless the WAL truncates the relation there, a restore fails instead of writing zeros.
-    PageRun marker{gap_keys_.back(), Buffer::copy_from(make_invalid_page_marker())};
-    gap_keys_.pop_back();
-    return marker;
+    if (gaps_.empty()) return std::nullopt;
+    return read_gap_markers(max_page_count);
   }
   const ForkSegment segment = *open_segment_;
   SourceFile& file = files_.at(segment);

@@ -12,6 +12,7 @@
 #include "postgres/data_directory.h"
 #include "postgres/pending_backup.h"
 #include "postgres/relation_file_source.h"
+#include "postgres/tablespace_catalog.h"
 #include "postgres/wal_cursor.h"
 
 namespace pagestore::postgres {
@@ -31,7 +32,8 @@ class BaseBackupReader {
     Buffer pages;  // One or more consecutive pages.
   };
 
-  // A page that PostgreSQL would not read, or the first page of a gap between segment files.
+  // A page that PostgreSQL would not read, or the first or last page of a gap between segment
+  // files.
   struct InvalidPage {
     std::string description;
     bool can_be_concurrent_write = false;  // The source may have changed it during the backup.
@@ -82,6 +84,14 @@ class BaseBackupReader {
 
   // Returns those of the main and init forks in the runs that have been read.
   [[nodiscard]] const InvalidPages& get_invalid_pages() const { return invalid_pages_; }
+  // Is complete after the last run, and empty unless the backup has a tablespace_map.
+  [[nodiscard]] const MissingTablespaces& get_missing_tablespaces() const {
+    return missing_tablespaces_;
+  }
+
+  // Returns no markers for the gaps between segment files. For a caller that checks that the
+  // backup's WAL removes every gap.
+  void omit_gap_markers() { omits_gap_markers_ = true; }
 
  private:
   struct SourceFile {
@@ -92,6 +102,13 @@ class BaseBackupReader {
     bool starts_with_old_page = false;  // The first page was last changed before the backup.
     bool has_unlogged_index_page = false;  // As an index build writes it.
     bool has_old_logged_page = false;
+    bool has_zero_page = false;
+    bool has_initialized_page = false;  // Among the valid ones.
+  };
+
+  struct Gap {
+    PageKey first_key;
+    BlockNumber block_count = 0;
   };
 
   BaseBackupReader() = default;
@@ -103,6 +120,8 @@ class BaseBackupReader {
   Status verify_checksum(const ForkSegment& segment, SourceFile& file) const;
   Status finish_stream();
   Status finish_files();
+  Status add_gap(const Gap& gap, const ForkSegment& next_segment);
+  PageRun read_gap_markers(size_t max_page_count);
   void accept_pages_of_index_builds();
   Status check_pages(PageKey key, MutableByteSpan pages);
 
@@ -121,7 +140,11 @@ class BaseBackupReader {
   std::optional<ForkSegment> open_segment_;
   bool has_finished_ = false;
   InvalidPages invalid_pages_;
-  std::vector<PageKey> gap_keys_;  // Of the markers that follow the last file.
+  std::vector<Gap> gaps_;  // Their markers follow the last file.
+  uint64_t gap_bytes_ = 0;
+  bool omits_gap_markers_ = false;
+  std::optional<ForkId> tablespace_catalog_;
+  MissingTablespaces missing_tablespaces_;
 };
 
 }  // namespace pagestore::postgres

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "postgres/backup_recovery.h"
 #include "postgres/redo/resource_manager.h"
+#include "postgres/state/state_keys.h"
 #include "postgres/wal_decoder.h"
 #include "postgres/wal_format.h"
 #include "wal_source/segment_reader.h"
@@ -160,6 +161,32 @@ Status check_invalid_pages(const BaseBackupReader& backup, bool has_wal) {
                         page.description, pages.size());
     }
     log_warning("page_needs_image_from_wal", {{"cause", page.description}});
+  }
+  return {};
+}
+
+Status check_missing_tablespaces(const BaseBackupReader& backup, bool has_wal) {
+  postgres::MissingTablespaces tablespaces = backup.get_missing_tablespaces();
+  const auto erase_tablespace = [&](const RelationId& relation) {
+    const uint32_t oid = relation.relation_number;
+    if (relation == make_state_relation(postgres::StateKind::kTablespace, oid))
+      tablespaces.erase(oid);
+  };
+  if (has_wal && !tablespaces.empty()) {
+    RETURN_IF_ERROR(visit_records(backup, [&](const DecodedRecord& decoded) {
+      const postgres::StateEffects& state = decoded.effects.state;
+      for (const auto& change : state.changes) erase_tablespace(change.key.relation);
+      if (state.dropped_relation) erase_tablespace(*state.dropped_relation);
+      return Status();
+    }));
+  }
+  for (const auto& [oid, tablespace] : tablespaces) {
+    if (!has_wal && tablespace.page_lsn > backup.get_label().start_lsn) continue;
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the backup lacks pg_tblspc/{} of the tablespace {:?}. PostgreSQL omits "
+        "in-place tablespaces from a tar backup; use pg_basebackup --format=plain, or --source",
+        oid, tablespace.name);
   }
   return {};
 }

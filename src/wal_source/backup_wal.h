@@ -27,4 +27,8 @@ Result<postgres::Checkpoint> receive_start_checkpoint(
 // does not replace or remove. Without that WAL, it accepts a page that a concurrent write explains.
 Status check_invalid_pages(const postgres::BaseBackupReader& backup, bool has_wal);
 
+// Call after the last run of backup. Returns kInvalidArgument if it lacks a tablespace that its WAL
+// neither creates nor drops. Without that WAL, it accepts a row that may be newer than the backup.
+Status check_missing_tablespaces(const postgres::BaseBackupReader& backup, bool has_wal);
+
 }  // namespace pagestore::wal_source

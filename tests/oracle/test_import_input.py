@@ -201,9 +201,9 @@ def test_segment_that_the_source_has_lost_is_not_restored_as_zeros(sources):
     grant_to_server_user(path.parent)
     sources.import_server(primary)
     sources.append_wal(primary.wal_directory)
-    assert "corruption" in sources.read_refusal(
-        "page get", f"--relation=1663/5/{path.name}", "--block=1"
-    )
+    for block in (1, 2, 70_000, 131_071):
+        options = [f"--relation=1663/5/{path.name}", f"--block={block}"]
+        assert "corruption" in sources.read_refusal("page get", *options)
 
 
 def test_page_is_readable_at_the_insert_lsn_after_a_segment_switch(sources):

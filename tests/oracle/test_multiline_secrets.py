@@ -2,12 +2,9 @@
 
 import shutil
 
-from tests.support.open_bugs import check_promise, open_bug
-
 PASSWORD = "example-replication-password"
 
 
-@open_bug("bug-password-on-continuation-line", is_race=True)
 def test_import_stores_no_password_after_prefix_with_number_sign(sources):
     primary = sources.start_primary({"log_statement": "ddl", "log_line_prefix": "%m [%p#%l] "})
     primary.run_sql(f"ALTER SYSTEM SET primary_conninfo =\n 'host=127.0.0.1 password={PASSWORD}'")
@@ -16,4 +13,4 @@ def test_import_stores_no_password_after_prefix_with_number_sign(sources):
     sources.import_server(primary)
     sources.append_wal(primary.wal_directory)
     restored_log = (sources.restore_database() / "server.log").read_text()
-    check_promise(PASSWORD not in restored_log, "the restored server.log has the password")
+    assert PASSWORD not in restored_log

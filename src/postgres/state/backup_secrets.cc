@@ -1,6 +1,7 @@
 #include "postgres/state/backup_secrets.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -12,6 +13,8 @@ namespace {
 
 // A key can follow a certificate chain in one file.
 constexpr size_t kInspectedBytes = 256 * kKiB;
+// A longer line is filtered in parts.
+constexpr size_t kMaxLineSize = 8 * kMiB;
 
 bool may_have_password(std::string_view text) {
   return text.find("password") != std::string_view::npos ||
@@ -31,17 +34,83 @@ size_t count_kept_bytes(const std::string& line) {
   return has_value ? index : line.size();
 }
 
-// The option passfile can name any file. Its lines are host:port:database:user:password.
-bool is_password_file(const std::string& content) {
+// Returns the index at which the value of an option of pg_hba.conf ends. Any part of the token
+// that has the value at value_index can be quoted, and a backslash joins two lines.
+size_t find_value_end(std::string_view line, size_t value_index) {
+  bool is_quoted = false;
+  size_t index = line.find_last_of(" \t", value_index - 1) + 1;
+  for (; index < line.size(); ++index) {
+    const std::string_view rest = line.substr(index);
+    if (rest.starts_with("\\\n") || rest.starts_with("\\\r\n")) {
+      index += rest.find('\n');
+    } else if (rest.front() == '"') {
+      is_quoted = !is_quoted;
+    } else if (index >= value_index &&
+               absl::StrContains(is_quoted ? "\r\n" : " \t\r\n", rest.front())) {
+      break;
+    }
+  }
+  return index;
+}
+
+constexpr std::array<std::string_view, 2> kSecretOptions{"ldapbindpasswd=", "radiussecrets="};
+
+// The rule stays valid, and its logins fail.
+std::string replace_option_values(std::string_view line, std::string_view option) {
+  std::string result;
+  for (size_t index = 0; (index = line.find(option)) != std::string_view::npos;) {
+    const size_t value_index = index + option.size();
+    const bool is_name_quoted = line.substr(0, index).ends_with('"');
+    result.append(line.substr(0, value_index)).append(is_name_quoted ? "removed\"" : "removed");
+    line.remove_prefix(find_value_end(line, value_index));
+  }
+  return result.append(line);
+}
+
+// Returns the size of the first line of text, or npos if it is incomplete. A line with a secret
+// option includes its continuation lines.
+size_t find_line_size(std::string_view text) {
+  bool has_option = false;
+  for (size_t start = 0, end = 0; (end = text.find('\n', start)) != std::string_view::npos;
+       start = end + 1) {
+    const std::string_view line = text.substr(start, end - start);
+    if (!line.ends_with('\\') && !line.ends_with("\\\r")) return end + 1;
+    for (const std::string_view option : kSecretOptions)
+      has_option |= line.find(option) != std::string_view::npos;
+    if (!has_option) return end + 1;
+  }
+  return std::string_view::npos;
+}
+
+// A server log has a severity, such as "LOG:  ", before each message.
+bool has_log_severity(std::string_view text) {
+  for (size_t index = 0; (index = text.find(":  ", index + 1)) != std::string_view::npos;) {
+    if (!absl::ascii_islower(text[index - 1])) return true;
+  }
+  return false;
+}
+
+// An entry is host:port:database:user:password.
+bool is_password_entry(std::string text) {
+  for (size_t index = 0; (index = text.find("\\:", index)) != std::string::npos;)
+    text[++index] = '_';
+  const std::vector<std::string> fields = absl::StrSplit(text, absl::MaxSplits(':', 4));
+  return fields.size() == 5 && fields[0].find_first_of(" \t\"") == std::string::npos &&
+         (fields[1] == "*" ||
+          (fields[1].size() > 2 && std::ranges::all_of(fields[1], absl::ascii_isdigit)));
+}
+
+// The option passfile can name any file. The first entry decides, or any entry if the name is
+// similar to the default.
+bool is_password_file(const std::string& name, const std::string& content) {
+  if (name == ".pgpass" || name == "pgpass" || name == "pgpass.conf") return true;
   for (const auto line : absl::StrSplit(content, '\n', absl::SkipWhitespace())) {
-    if (line.front() == '#') continue;
-    std::string text(line);
-    for (size_t index = 0; (index = text.find("\\:", index)) != std::string::npos;)
-      text[++index] = '_';
-    const std::vector<std::string> fields = absl::StrSplit(text, absl::MaxSplits(':', 4));
-    return fields.size() == 5 && fields[0].find_first_of(" \t\"") == std::string::npos &&
-           (fields[1] == "*" ||
-            (fields[1].size() > 2 && std::ranges::all_of(fields[1], absl::ascii_isdigit)));
+    if (absl::StrContains(name, "pgpass")) {
+      const size_t index = std::min(line.find_first_not_of("# \t"), line.size());
+      if (is_password_entry(std::string(line.substr(index)))) return true;
+    } else if (line.front() != '#') {
+      return is_password_entry(std::string(line));
+    }
   }
   return false;
 }
@@ -49,9 +118,8 @@ bool is_password_file(const std::string& content) {
 }  // namespace
 
 Result<SecretKind> classify_secret_file(const std::filesystem::path& path) {
-  const std::string name = path.filename();
   const std::string extension = path.extension();
-  if (extension == ".keytab" || name.find("pgpass") != std::string::npos) return SecretKind::kOther;
+  if (extension == ".keytab") return SecretKind::kOther;
   if (extension == ".key" || extension == ".p12" || extension == ".pfx") {
     return SecretKind::kPrivateKey;
   }
@@ -61,25 +129,49 @@ Result<SecretKind> classify_secret_file(const std::filesystem::path& path) {
   content.resize(byte_count);
   const bool has_key = to_text(content).find("PRIVATE KEY-----") != std::string_view::npos;
   if (has_key) return SecretKind::kPrivateKey;
-  return is_password_file(std::string(to_text(content))) ? SecretKind::kOther : SecretKind::kNone;
+  return is_password_file(path.filename(), std::string(to_text(content))) ? SecretKind::kOther
+                                                                          : SecretKind::kNone;
 }
 
-Bytes remove_primary_conninfo(ByteSpan content) {
-  Bytes result;
-  bool is_in_statement = false;  // A server log indents the further lines of a statement.
-  for (std::string_view text = to_text(content); !text.empty();) {
-    const std::string line(text.substr(0, std::min(text.find('\n'), text.size() - 1) + 1));
-    text.remove_prefix(line.size());
-    const std::string lower_line = absl::AsciiStrToLower(line);
-    is_in_statement &= line.starts_with('\t');
-    const bool continues_value = is_in_statement && may_have_password(lower_line);
-    const size_t kept_bytes = continues_value ? 0 : count_kept_bytes(lower_line);
-    result.append(to_bytes(line).first(kept_bytes));
-    if (kept_bytes != 0 && kept_bytes != line.size()) result.append(to_bytes("\n"));
-    const size_t name_index = lower_line.find("primary_conninfo");
-    is_in_statement |= name_index != 0 && name_index < lower_line.find('#');
+void SecretFilter::filter_line(std::string_view line, Bytes& output) {
+  const std::string lower_line = absl::AsciiStrToLower(std::string(line));
+  // A server log indents the further lines of a statement, except in CSV format.
+  const size_t text_index = line.find_first_not_of(" =");
+  const bool starts_with_value = text_index != std::string_view::npos && line[text_index] == '\'';
+  if (!line.starts_with('\t') && !starts_with_value) context_ = Context::kNone;
+  const bool continues_value =
+      context_ == Context::kLogEntryWithSetting ||
+      (context_ == Context::kLineWithSetting && may_have_password(lower_line));
+  std::string kept_text(line.substr(0, continues_value ? 0 : count_kept_bytes(lower_line)));
+  if (!kept_text.empty() && kept_text.size() != line.size()) kept_text += '\n';
+  for (const std::string_view option : kSecretOptions)
+    kept_text = replace_option_values(kept_text, option);
+  output.append(to_bytes(kept_text));
+
+  const size_t name_index = lower_line.find("primary_conninfo");
+  if (name_index == std::string::npos || context_ != Context::kNone) return;
+  if (name_index != 0 && name_index < line.find('#')) context_ = Context::kLineWithSetting;
+  const std::string_view prefix = std::string_view(lower_line).substr(0, name_index);
+  if (prefix.find("system") != std::string_view::npos &&
+      has_log_severity(line.substr(0, name_index))) {
+    context_ = Context::kLogEntryWithSetting;
   }
-  return result;
+}
+
+Bytes SecretFilter::filter_bytes(ByteSpan bytes, bool is_last_part) {
+  pending_text_.append(to_text(bytes));
+  Bytes output;
+  std::string_view text = pending_text_;
+  while (!text.empty()) {
+    const size_t size = find_line_size(text);
+    if (size == std::string_view::npos && !is_last_part && text.size() < kMaxLineSize) break;
+    const std::string_view line = text.substr(0, size);
+    filter_line(line, output);
+    text.remove_prefix(line.size());
+  }
+  std::string(text).swap(pending_text_);  // An assignment can keep the capacity.
+  output_size_ += output.size();
+  return output;
 }
 
 }  // namespace pagestore::postgres

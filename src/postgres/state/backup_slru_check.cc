@@ -1,5 +1,9 @@
 #include "postgres/state/backup_slru_check.h"
 
+#include <map>
+
+#include "base/blocking_file.h"
+#include "base/parse_number.h"
 #include "postgres/state/slru_segments.h"
 
 namespace pagestore::postgres {
@@ -7,29 +11,62 @@ namespace {
 
 namespace fs = std::filesystem;
 
-Status check_page(const fs::path& directory, const Slru& slru, BlockNumber page_number) {
+struct BackupSlrus {
+  decltype(DeferredSlruCheck::coverages) coverages;
+  fs::path directory;  // Empty after the import.
+};
+
+size_t get_coverage_index(const Slru& slru) {
+  return static_cast<size_t>(slru.kind) - static_cast<size_t>(kTransactionSlru.kind);
+}
+
+SlruCoverage read_coverage(const fs::path& directory, const Slru& slru) {
+  std::map<uint32_t, uint64_t> sizes;  // By segment number.
+  for (const std::string& name :
+       list_file_names(directory / slru.directory).value_or(std::vector<std::string>())) {
+    const auto number = parse_number<uint32_t>(name, 16);
+    if (!number || *number > (slru.get_page_count() - 1) / kSlruPagesPerSegment) continue;
+    std::error_code error;
+    const uint64_t size = fs::file_size(directory / slru.directory / name, error);
+    if (!error) sizes[*number] = size;
+  }
+  SlruCoverage coverage{};
+  size_t index = 0;
+  for (const auto& [number, size] : sizes) {
+    const BlockNumber first_page = number * kSlruPagesPerSegment;
+    if (coverage[index].end_page != first_page && index + 1 < coverage.size()) {
+      coverage[++index].first_page = first_page;
+    }
+    coverage[index].end_page =
+        first_page + std::min<uint64_t>(size / kPageSize, kSlruPagesPerSegment);
+  }
+  return coverage;
+}
+
+Status check_page(const BackupSlrus& backup, const Slru& slru, BlockNumber page_number) {
+  for (const SlruPageRange& range : backup.coverages[get_coverage_index(slru)]) {
+    if (range.first_page <= page_number && page_number < range.end_page) return {};
+  }
   const fs::path path =
-      directory / SlruSegment{slru, page_number / kSlruPagesPerSegment}.get_path();
-  const uint64_t required_size = (page_number % kSlruPagesPerSegment + 1) * kPageSize;
-  std::error_code error;
-  const uint64_t size = fs::file_size(path, error);
-  if (!error && size >= required_size) return {};
+      backup.directory / SlruSegment{slru, page_number / kSlruPagesPerSegment}.get_path();
+  std::string cause = "the base backup lacked the page";
+  if (std::error_code error; !backup.directory.empty()) {
+    const uint64_t size = fs::file_size(path, error);
+    cause = error ? error.message() : fmt::format("size={}", size);
+  }
   return make_error(ErrorCode::kCorruption,
                     "{} is missing or too short: {}, but the backup's checkpoint needs size={}",
-                    path.string(), error ? error.message() : fmt::format("size={}", size),
-                    required_size);
+                    path.string(), cause, (page_number % kSlruPagesPerSegment + 1) * kPageSize);
 }
 
 // A page is created with its first ID.
-Status check_page_of_next_id(const fs::path& directory, const Slru& slru, uint32_t next_id) {
+Status check_page_of_next_id(const BackupSlrus& backup, const Slru& slru, uint32_t next_id) {
   if (next_id % slru.ids_per_page == 0) return {};
-  return check_page(directory, slru, slru.get_page_number(next_id));
+  return check_page(backup, slru, slru.get_page_number(next_id));
 }
 
-}  // namespace
-
-Status check_current_slru_pages(const fs::path& directory, const Checkpoint& checkpoint,
-                                bool tracks_commit_timestamps) {
+Status check_coverages(const BackupSlrus& backup, const Checkpoint& checkpoint,
+                       bool tracks_commit_timestamps) {
   auto next_id = static_cast<uint32_t>(checkpoint.next_transaction_id);
   if (next_id <= kFirstNormalTransactionId) next_id = 0;  // A wraparound skips the special IDs.
   const uint32_t active_id = checkpoint.oldest_active_transaction_id;
@@ -37,14 +74,43 @@ Status check_current_slru_pages(const fs::path& directory, const Checkpoint& che
     constexpr const Slru& kSlru = kTransactionSlru;
     for (BlockNumber page = kSlru.get_page_number(active_id);
          page != kSlru.get_page_number(next_id); page = (page + 1) % kSlru.get_page_count()) {
-      RETURN_IF_ERROR(check_page(directory, kSlru, page));
+      RETURN_IF_ERROR(check_page(backup, kSlru, page));
     }
   }
-  RETURN_IF_ERROR(check_page_of_next_id(directory, kTransactionSlru, next_id));
-  RETURN_IF_ERROR(check_page_of_next_id(directory, kOffsetSlru, checkpoint.next_multixact_id));
-  RETURN_IF_ERROR(check_page_of_next_id(directory, kMemberSlru, checkpoint.next_member_offset));
+  RETURN_IF_ERROR(check_page_of_next_id(backup, kTransactionSlru, next_id));
+  RETURN_IF_ERROR(check_page_of_next_id(backup, kOffsetSlru, checkpoint.next_multixact_id));
+  RETURN_IF_ERROR(check_page_of_next_id(backup, kMemberSlru, checkpoint.next_member_offset));
   if (!tracks_commit_timestamps || checkpoint.oldest_commit_timestamp_id == 0) return {};
-  return check_page_of_next_id(directory, kCommitTimestampSlru, next_id);
+  return check_page_of_next_id(backup, kCommitTimestampSlru, next_id);
+}
+
+}  // namespace
+
+Status check_current_slru_pages(const fs::path& directory, const Checkpoint& checkpoint,
+                                bool tracks_commit_timestamps) {
+  return check_coverages({make_deferred_slru_check(directory, {}).coverages, directory}, checkpoint,
+                         tracks_commit_timestamps);
+}
+
+DeferredSlruCheck make_deferred_slru_check(const fs::path& directory, Lsn start_lsn) {
+  DeferredSlruCheck check{.start_lsn = start_lsn};
+  for (const Slru& slru : {kTransactionSlru, kOffsetSlru, kMemberSlru, kCommitTimestampSlru}) {
+    check.coverages[get_coverage_index(slru)] = read_coverage(directory, slru);
+  }
+  return check;
+}
+
+void record_start_checkpoint(const Checkpoint& checkpoint, Page& control_page) {
+  auto check = load<DeferredSlruCheck>(&control_page[DeferredSlruCheck::kOffset]);
+  if (check.start_lsn == Lsn{} || check.start_lsn != checkpoint.redo_lsn) return;
+  check.start_checkpoint = checkpoint;
+  store(&control_page[DeferredSlruCheck::kOffset], check);
+}
+
+Status run_deferred_slru_check(ByteSpan control_page, bool tracks_commit_timestamps) {
+  const auto check = load<DeferredSlruCheck>(&control_page[DeferredSlruCheck::kOffset]);
+  if (check.start_checkpoint.redo_lsn == Lsn{}) return {};
+  return check_coverages({check.coverages}, check.start_checkpoint, tracks_commit_timestamps);
 }
 
 }  // namespace pagestore::postgres

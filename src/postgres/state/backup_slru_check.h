@@ -2,7 +2,8 @@
 
 #include <filesystem>
 
-#include "postgres/control_file.h"
+#include "base/page_key.h"
+#include "postgres/state/control_state.h"
 
 namespace pagestore::postgres {
 
@@ -11,5 +12,33 @@ namespace pagestore::postgres {
 // initializing it, which would hide the loss. A restore leaves other missing pages missing.
 Status check_current_slru_pages(const std::filesystem::path& directory,
                                 const Checkpoint& checkpoint, bool tracks_commit_timestamps);
+
+// The pages of one SLRU directory that a backup has. The last range also covers all further ones.
+struct SlruPageRange {
+  BlockNumber first_page = 0;
+  BlockNumber end_page = 0;
+};
+using SlruCoverage = std::array<SlruPageRange, 16>;
+
+// If pg_control of a backup has a later checkpoint than its start, only the WAL has the input of
+// that check. The control page then has this structure at kOffset, and otherwise zeros.
+struct DeferredSlruCheck {
+  static constexpr size_t kOffset = kPageSize / 2;
+
+  Lsn start_lsn;
+  Checkpoint start_checkpoint;              // Zeros until its record has been replayed.
+  std::array<SlruCoverage, 4> coverages{};  // In the order of StateKind.
+};
+static_assert(std::has_unique_object_representations_v<DeferredSlruCheck> &&
+              sizeof(ControlState) <= DeferredSlruCheck::kOffset);
+
+[[nodiscard]] DeferredSlruCheck make_deferred_slru_check(const std::filesystem::path& directory,
+                                                         Lsn start_lsn);
+
+// Stores checkpoint in the DeferredSlruCheck of control_page if it is the backup's first.
+void record_start_checkpoint(const Checkpoint& checkpoint, Page& control_page);
+
+// As check_current_slru_pages. Succeeds if control_page has no DeferredSlruCheck.
+Status run_deferred_slru_check(ByteSpan control_page, bool tracks_commit_timestamps);
 
 }  // namespace pagestore::postgres

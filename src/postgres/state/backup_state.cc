@@ -7,6 +7,7 @@
 #include "base/test_hook.h"
 #include "postgres/backup_paths.h"
 #include "postgres/state/backup_secrets.h"
+#include "postgres/state/backup_slru_check.h"
 #include "postgres/state/control_state.h"
 #include "postgres/state/origin_file.h"
 #include "postgres/state/state_file.h"
@@ -33,6 +34,8 @@ constexpr std::array<std::string_view, 26> kExcludedNames{"backup_label",     "b
                                                           "pg_xact",          "postmaster.opts",
                                                           "recovery.signal",  "standby.signal",
                                                           "tablespace_map",   "tablespace_map.old"};
+
+constexpr uint64_t kFilePartSize = 8 * kMiB;
 
 constexpr std::array kSlrus{kTransactionSlru, kOffsetSlru, kMemberSlru, kCommitTimestampSlru};
 
@@ -97,7 +100,7 @@ Result<BackupStateReader> BackupStateReader::open(const BaseBackupReader& relati
 
 void BackupStateReader::add_control_file(const BaseBackupReader& relations) {
   const auto convert =
-      [backup = relations.get_pending_backup(),
+      [directory = directory_, backup = relations.get_pending_backup(),
        end_lsn = relations.get_cursor().consistent_lsn](const Bytes& content) -> Result<Bytes> {
     ASSIGN_OR_RETURN(const ControlFile file, parse_control_file(content));
     ControlState state{
@@ -111,9 +114,13 @@ void BackupStateReader::add_control_file(const BaseBackupReader& relations) {
         .imported_backup = backup};
     // The checkpoint can precede the start or the end of tracking.
     apply_tracking_state(state);
-    Bytes page;
-    append_fixed(page, state);
-    return page;
+    Page page{};
+    store(page.data(), state);
+    if (file.checkpoint.redo_lsn != backup.start_lsn) {
+      store(&page[DeferredSlruCheck::kOffset],
+            make_deferred_slru_check(directory, backup.start_lsn));
+    }
+    return Bytes(page);
   };
   sources_.push_back({std::string(kControlFilePath), kControlKey, convert});
 }
@@ -190,28 +197,55 @@ Status BackupStateReader::add_other_files(const std::string& prefix, uint32_t& f
       *omits_private_key_ |= secret_kind == SecretKind::kPrivateKey;
       continue;
     }
-    const auto convert = [path, is_directory, omits_key = omits_private_key_](Bytes content) {
-      // An included file, a copy or a server log can have any name.
-      content = remove_primary_conninfo(content);
-      if (*omits_key && path == "postgresql.auto.conf") {
-        content.append(to_bytes("\n# pagestore does not store private keys.\nssl = off\n"));
-      }
-      return encode_state_file(
-          encode_versioned(kBackupFileFormat, BackupFile{path, is_directory, std::move(content)}));
-    };
-    sources_.push_back(
-        {path, {make_state_relation(StateKind::kBackupFile, ++file_count)}, convert, is_directory});
+    RETURN_IF_ERROR(add_other_file(path, is_directory, file_count));
     if (is_directory) RETURN_IF_ERROR(add_other_files(path + "/", file_count));
   }
   return {};
 }
 
-Status BackupStateReader::load_source(const Source& source) {
-  Bytes content;
-  if (!source.is_directory) {
-    RETURN_IF_ERROR(check_inside_backup(directory_, source.path));
-    ASSIGN_OR_RETURN(content, read_whole_file(directory_ / source.path));
+Status BackupStateReader::add_other_file(const std::string& path, bool is_directory,
+                                         uint32_t& file_count) {
+  uint64_t size = 0;
+  // A restore edits a configuration file as a whole.
+  if (!is_directory && fs::path(path).extension() != ".conf") {
+    ASSIGN_OR_RETURN(const auto file, BlockingFile::open(directory_ / path));
+    ASSIGN_OR_RETURN(size, file.get_size());
   }
+  // An included file, a copy or a server log can have any name.
+  const auto filter = std::make_shared<SecretFilter>();
+  for (uint64_t offset = 0; offset == 0 || offset < size; offset += kFilePartSize) {
+    const bool is_last_part = size - offset <= kFilePartSize;
+    const auto convert = [=, omits_key = omits_private_key_](const Bytes& input) {
+      const uint64_t output_offset = filter->get_output_size();
+      Bytes content = filter->filter_bytes(input, is_last_part);
+      if (*omits_key && path == "postgresql.auto.conf") {
+        content.append(to_bytes("\n# pagestore does not store private keys.\nssl = off\n"));
+      }
+      return encode_state_file(
+          encode_backup_file({{path, is_directory, std::move(content)}, output_offset}));
+    };
+    sources_.push_back({.path = path,
+                        .first_key = {make_state_relation(StateKind::kBackupFile, ++file_count)},
+                        .convert = convert,
+                        .is_directory = is_directory});
+    if (size > kFilePartSize) sources_.back().part_offset = offset;
+  }
+  return {};
+}
+
+Result<Bytes> BackupStateReader::read_source(const Source& source) const {
+  if (source.is_directory) return Bytes();
+  RETURN_IF_ERROR(check_inside_backup(directory_, source.path));
+  if (!source.part_offset) return read_whole_file(directory_ / source.path);
+  ASSIGN_OR_RETURN(const auto file, BlockingFile::open(directory_ / source.path));
+  Bytes content(kFilePartSize);
+  ASSIGN_OR_RETURN(const size_t size, file.read_at(*source.part_offset, content));
+  content.resize(size);
+  return content;
+}
+
+Status BackupStateReader::load_source(const Source& source) {
+  ASSIGN_OR_RETURN(Bytes content, read_source(source));
   ASSIGN_OR_RETURN(Bytes pages, source.convert(std::move(content)));
   const size_t padding_size = (kPageSize - pages.size() % kPageSize) % kPageSize;
   std::fill_n(pages.extend(padding_size), padding_size, 0);

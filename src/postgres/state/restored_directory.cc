@@ -28,7 +28,8 @@ bool has_kind(const RelationId& relation, StateKind kind) {
 }
 
 Status write_backup_file(const DataDirectoryWriter& writer, const Buffer& stored) {
-  ASSIGN_OR_RETURN(const auto file, decode_versioned<BackupFile>(kBackupFileFormat, stored));
+  ASSIGN_OR_RETURN(const BackupFilePart part, decode_backup_file(stored));
+  const BackupFile& file = part.file;
   const fs::path path(file.path);
   if (path.empty() || path.is_absolute() || std::ranges::find(path, "..") != path.end() ||
       file.path.find('\0') != std::string::npos || path.lexically_normal() == kControlFilePath) {
@@ -36,7 +37,7 @@ Status write_backup_file(const DataDirectoryWriter& writer, const Buffer& stored
                       file.path);
   }
   if (file.is_directory) return writer.create_directory(file.path);
-  if (path.extension() != ".conf") return writer.write_file(file.path, file.content);
+  if (path.extension() != ".conf") return writer.write_file(file.path, file.content, part.offset);
   return writer.write_file(file.path,
                            to_bytes(disable_data_directory_setting(to_text(file.content))));
 }

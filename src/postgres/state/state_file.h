@@ -29,13 +29,31 @@ inline Result<Buffer> decode_state_file(const Buffer& pages) {
   return pages.get_slice(sizeof(size), size);
 }
 
-// The content of a StateKind::kBackupFile relation, in kBackupFileFormat.
 struct BackupFile {
   std::string path;  // Relative to the data directory.
   bool is_directory = false;
   Buffer content;
 };
 
-constexpr Format kBackupFileFormat{"PSBF", 1};
+// The content of a StateKind::kBackupFile relation. A large file has several.
+struct BackupFilePart {
+  BackupFile file;
+  uint64_t offset = 0;  // Of file.content.
+};
+
+constexpr Format kBackupFileFormat{"PSBF", 1};  // A BackupFile, for a part at offset 0.
+constexpr Format kBackupFilePartFormat{"PSBF", 2};
+
+[[nodiscard]] inline Buffer encode_backup_file(const BackupFilePart& part) {
+  return part.offset == 0 ? encode_versioned(kBackupFileFormat, part.file)
+                          : encode_versioned(kBackupFilePartFormat, part);
+}
+
+inline Result<BackupFilePart> decode_backup_file(const Buffer& stored) {
+  if (auto file = decode_versioned<BackupFile>(kBackupFileFormat, stored)) {
+    return BackupFilePart{std::move(*file)};
+  }
+  return decode_versioned<BackupFilePart>(kBackupFilePartFormat, stored);
+}
 
 }  // namespace pagestore::postgres

@@ -4,8 +4,10 @@
 
 #include "base/codec.h"
 #include "postgres/redo/core_managers.h"
+#include "postgres/state/backup_slru_check.h"
 #include "postgres/state/control_state.h"
 #include "postgres/state/state_pages.h"
+#include "postgres/wal_format.h"
 
 namespace pagestore::postgres {
 namespace {
@@ -78,6 +80,10 @@ void update_control(ByteReader& reader, Lsn end_lsn, Page& page) {
   auto state = load<ControlState>(page.data());
   update_control_state(state, resource_manager, info, data, end_lsn);
   store(page.data(), state);
+  if (resource_manager == kXlogId &&
+      (info == kXlogOnlineCheckpoint || info == kXlogShutdownCheckpoint)) {
+    record_start_checkpoint(load<Checkpoint>(data.data()), page);
+  }
 }
 
 }  // namespace

@@ -1,0 +1,79 @@
+#include "postgres/tablespace_catalog.h"
+
+#include "base/codec.h"
+#include "postgres/data_directory.h"
+#include "postgres/page.h"
+#include "postgres/redo/heap_format.h"
+#include "postgres/state/slru_segments.h"
+
+namespace pagestore::postgres {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint32_t kCatalogOid = 1213;
+constexpr uint32_t kFirstUserOid = 16384;
+
+struct CatalogRow {
+  uint32_t oid = 0;
+  std::array<char, 64> name{};
+};
+
+// is_hinted is the hint bit of a row for this commit.
+bool has_committed(const fs::path& directory, uint32_t transaction_id, bool is_hinted) {
+  if (is_hinted || transaction_id < kFirstNormalTransactionId) return transaction_id != 0;
+  constexpr uint32_t kIdsPerSegment = kTransactionSlru.ids_per_page * kSlruPagesPerSegment;
+  const SlruSegment segment{kTransactionSlru, transaction_id / kIdsPerSegment};
+  const auto file = BlockingFile::open(directory / segment.get_path());
+  uint8_t statuses = 0;
+  return file && file->read_at(transaction_id % kIdsPerSegment / 4, {&statuses, 1}) &&
+         (statuses >> transaction_id % 4 * 2 & 3) == 1;
+}
+
+bool is_row_visible(const fs::path& directory, const heap::TupleHeader& header) {
+  constexpr uint16_t kXminCommitted = 0x100;
+  const auto has_flag = [&](uint16_t flag) { return (header.infomask & flag) != 0; };
+  if (!has_committed(directory, header.xmin, has_flag(kXminCommitted))) return false;
+  if (has_flag(heap::kXmaxInvalid) || has_flag(heap::kXmaxLockOnly)) return true;
+  return !has_flag(heap::kXmaxIsMulti) &&
+         !has_committed(directory, header.xmax, has_flag(heap::kXmaxCommitted));
+}
+
+}  // namespace
+
+std::optional<ForkId> find_tablespace_catalog(const fs::path& directory) {
+  const Result<Bytes> map = read_whole_file(directory / "global" / kRelationMapFileName);
+  if (!map) return std::nullopt;
+  ByteReader reader{ByteSpan(*map)};
+  std::ignore = reader.read_fixed<uint32_t>();  // The magic number.
+  for (auto entry_count = reader.read_fixed<uint32_t>(); entry_count != 0 && !reader.has_failed();
+       --entry_count) {
+    const auto oid = reader.read_fixed<uint32_t>();
+    const auto segment =
+        parse_segment_path(fmt::format("global/{}", reader.read_fixed<uint32_t>()));
+    if (oid == kCatalogOid && segment) return segment->fork_id;
+  }
+  return std::nullopt;
+}
+
+MissingTablespaces find_missing_tablespaces(const fs::path& directory, Page page) {
+  MissingTablespaces tablespaces;
+  PageView view(page);
+  for (size_t number = 1; number <= view.get_item_count(); ++number) {
+    if (view.get_line_pointer(number).state != ItemState::kNormal) continue;
+    const ByteSpan tuple = view.get_item(number, sizeof(heap::TupleHeader));
+    if (tuple.empty()) continue;
+    const auto header = load<heap::TupleHeader>(tuple.data());
+    if (tuple.size() < header.data_offset + sizeof(CatalogRow)) continue;
+    auto row = load<CatalogRow>(&tuple[header.data_offset]);
+    row.name.back() = '\0';
+    std::error_code error;
+    if (row.oid >= kFirstUserOid && is_row_visible(directory, header) &&
+        !fs::exists(directory / get_tablespace_path(row.oid), error)) {
+      tablespaces[row.oid] = {row.name.data(), view.get_lsn()};
+    }
+  }
+  return tablespaces;
+}
+
+}  // namespace pagestore::postgres
