@@ -1,6 +1,6 @@
 # `page get` timed out at the insert LSN of an idle source
 
-Found by a model while it tested reads after a segment switch. Fixed for the commands.
+Found by a model while it tested reads after a segment switch. Fixed.
 
 ## How it showed
 
@@ -20,10 +20,17 @@ serve the libraries, but a shard that answers above its replayed LSN could answe
 A review by a model found that one look at a log that still lags is not enough. The command first reads at the start of that
 WAL page, which waits for the log. `tests/oracle/test_similar_histories.py` has that test.
 
+The libraries read at the start of the page for any LSN just after a page header, because no record can end within one. If that is refused for
+good, as when the LSN is the first retained one, they read at the LSN itself. Only a segment's header is longer, so at 40 bytes after a multiple
+of 1 MiB they ask the log once for the segment size.
+
 ## Tests
+
+`tests/clients/test_wal_page_boundaries.py` covers both libraries and both headers.
 
 `tests/oracle/test_import_input.py`: `test_page_is_readable_at_the_insert_lsn_after_a_segment_switch`.
 
 ## Cost
 
-One request to the log for such an LSN. A library call at it still waits for the next record.
+One request to the log for such an LSN. While the log is down, a library that does not know the segment size waits 1 s for it, and then
+reads at the given LSN.

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "client/client.h"
+#include "client/insert_lsn_reader.h"
 #include "client/wal_content.h"
 #include "net/system_runtime.h"
 #include "pagestore/client.h"
@@ -38,6 +39,7 @@ struct Session {
   std::unique_ptr<RpcEndpoint> endpoint;
   std::unique_ptr<Client> client;
   std::unique_ptr<Database> database;
+  std::unique_ptr<InsertLsnReader> reader;
 
   Status open(const sdk::Options& options, const std::string& name) {
     if (options.retry_timeout <= 0ms) {
@@ -54,6 +56,7 @@ struct Session {
     client = std::make_unique<Client>(*runtime, *endpoint,
                                       ClientOptions{options.seed_addresses, timeout});
     ASSIGN_OR_RETURN(database, runtime->run_task(client->open_database(name)));
+    reader = std::make_unique<InsertLsnReader>(*runtime, *database, timeout);
     return {};
   }
 };
@@ -153,7 +156,7 @@ Result<std::vector<Page>> Database::get_pages(std::span<const PageKey> keys, Lsn
   }
   const Session& session = state_->session;
   const auto replies =
-      session.runtime->run_task(session.database->get_pages(std::move(converted_keys), {lsn}));
+      session.runtime->run_task(session.reader->get_pages(std::move(converted_keys), {lsn}));
   if (!replies) return convert_error(replies.error());
   std::vector<Page> pages(replies->size());
   for (size_t index = 0; index < pages.size(); ++index) {
@@ -166,7 +169,7 @@ Result<std::vector<Page>> Database::get_pages(std::span<const PageKey> keys, Lsn
 Result<std::optional<uint32_t>> Database::get_block_count(const ForkId& fork_id, Lsn lsn) {
   const Session& session = state_->session;
   const auto size =
-      session.runtime->run_task(session.database->get_size(convert_fork_id(fork_id), {lsn}));
+      session.runtime->run_task(session.reader->get_size(convert_fork_id(fork_id), {lsn}));
   if (!size) return convert_error(size.error());
   return size->exists ? std::optional(size->block_count) : std::nullopt;
 }

@@ -28,6 +28,7 @@ from .messages import (
 from .retry import AttemptLimits
 from .route import DatabaseRoute, ShardInfo
 from .route_cache import RouteCache
+from .wal import LONG_HEADER_BYTES, SHORT_HEADER_BYTES
 from .writer import Writer
 
 ItemT = TypeVar("ItemT")
@@ -41,6 +42,9 @@ _KEYS_PER_REQUEST = 32
 _RETRIED_READ_CODES = TRANSIENT_CODES - {ErrorCode.TIMEOUT}
 # The wait of all replicas together. Leaves time for a silent one, within the promised 5 s.
 _REPLAY_WAIT_SECONDS = 4.5
+# Reads must not depend on the log.
+_LOG_STATUS_TIMEOUT_SECONDS = 1.0
+_MIN_SEGMENT_SIZE = 1 << 20
 
 
 @dataclass(frozen=True)
@@ -113,6 +117,7 @@ class Database:
 
     def __init__(self, routes: RouteCache) -> None:
         self._routes = routes
+        self._segment_size = 0  # 0 until the log has reported it.
 
     def get_route(self) -> DatabaseRoute:
         """Returns the newest route and map seen so far, without a request."""
@@ -157,6 +162,17 @@ class Database:
         keys = [PageKey(fork_id.relation, fork_id.fork, SIZE_BLOCK) for fork_id in fork_ids]
         return self._read_keys(keys, lsn, GetSizes, _convert_size)
 
+    def _is_end_of_page_header(self, lsn: int) -> bool:
+        if lsn % _MIN_SEGMENT_SIZE != LONG_HEADER_BYTES:
+            return lsn % PAGE_SIZE == SHORT_HEADER_BYTES
+        if not self._segment_size:
+            timeout_seconds = min(_LOG_STATUS_TIMEOUT_SECONDS, self._routes.retry_seconds / 2)
+            request = GetLogStatus(self.get_route().database_id)
+            with contextlib.suppress(PagestoreError):
+                status = self._routes.call_leader(request, time.monotonic() + timeout_seconds)
+                self._segment_size = status.cursor.segment_size
+        return self._segment_size != 0 and lsn % self._segment_size == LONG_HEADER_BYTES
+
     def _read_keys(
         self,
         keys: Sequence[PageKey],
@@ -166,6 +182,25 @@ class Database:
     ) -> list[ResultT]:
         for key in keys:
             _validate_key(key)
+        deadline = time.monotonic() + self._routes.retry_seconds
+        # PostgreSQL reports such an LSN, which the log reaches only with the next record.
+        if self._is_end_of_page_header(lsn):
+            page_lsn = lsn - lsn % PAGE_SIZE
+            try:
+                return self._read_at_lsn(keys, page_lsn, make_request, convert_item, deadline)
+            except PagestoreError as error:
+                if error.code in TRANSIENT_CODES:  # Otherwise lsn can be the first readable one.
+                    raise
+        return self._read_at_lsn(keys, lsn, make_request, convert_item, deadline)
+
+    def _read_at_lsn(
+        self,
+        keys: Sequence[PageKey],
+        lsn: int,
+        make_request: _RequestFactory[ItemT],
+        convert_item: _ItemConverter[ItemT, ResultT],
+        deadline: float,
+    ) -> list[ResultT]:
         results: dict[PageKey, ResultT] = {}
         replay_wait = _ReplayWait()
 
@@ -197,7 +232,7 @@ class Database:
             self._routes.pool.call_first_available(addresses, read_from_replica)
             replay_wait.reset()
 
-        self._routes.call_with_refresh(read_missing_keys, _RETRIED_READ_CODES)
+        self._routes.call_with_refresh(read_missing_keys, _RETRIED_READ_CODES, deadline)
         return [results[key] for key in keys]
 
     def _group_keys(self, keys: list[PageKey], lsn: int) -> list[tuple[ShardInfo, list[PageKey]]]:

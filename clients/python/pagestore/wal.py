@@ -8,7 +8,7 @@ from .keys import PAGE_SIZE, format_lsn
 from .messages import WalChunk
 
 _PAGE_HEADER = struct.Struct("<HHIQI")  # Magic, flags, timeline, LSN, remaining record bytes.
-_SHORT_HEADER_BYTES, _LONG_HEADER_BYTES = 24, 40
+SHORT_HEADER_BYTES, LONG_HEADER_BYTES = 24, 40
 _CONTINUATION_FLAG, _OVERWRITE_FLAG = 1, 8
 _RECORD_HEADER = struct.Struct("<I12xBB6x")  # Total length, info, resource manager.
 _SWITCH_RECORD = (0, 0x40)  # Resource manager and the high bits of info.
@@ -40,10 +40,11 @@ class _WalReader:
     def _read_page_header(self) -> tuple[int, int]:
         """Returns the flags, and the remaining bytes of the record that the page continues."""
         page_lsn = self.lsn
-        size = _SHORT_HEADER_BYTES if page_lsn % self._segment_size else _LONG_HEADER_BYTES
+        size = SHORT_HEADER_BYTES if page_lsn % self._segment_size else LONG_HEADER_BYTES
         header = self._take_bytes(size)
         _, flags, timeline, stated_lsn, remaining_bytes = _PAGE_HEADER.unpack_from(header)
-        if stated_lsn != page_lsn:  # Zeros, or a page of a recycled segment.
+        # Zeros, or a page of a recycled segment, which a promotion can leave at its own LSN.
+        if stated_lsn != page_lsn or timeline < self._timeline:
             self.lsn = page_lsn
             raise _EndOfWalError
         self._timeline = timeline
