@@ -11,6 +11,8 @@ using StopReason = postgres::WalChunker::StopReason;
 
 constexpr auto kPingInterval = 5s;
 constexpr auto kIdleTimeout = 30s;
+// A standby without new WAL for this time ends the reading to the end of a backup.
+constexpr auto kStandbyStallTimeout = 5s;
 constexpr size_t kMaxBatchSize = kMiB;
 constexpr size_t kMaxSlotNameLength = 63;
 // Of the WAL in one message of a WAL sender.
@@ -73,7 +75,7 @@ Status WalReceiver::read_to_backup_end(const WalCursor& cursor,
                                        const postgres::PendingBackup& backup,
                                        const ReplicationConnection::WaitCheck& check_wait) {
   RETURN_IF_ERROR(start_stream(cursor, backup, ""));
-  while (chunker_->get_pending_backup()) {
+  for (Clock::time_point progress_time = Clock::now(); chunker_->get_pending_backup();) {
     RETURN_IF_ERROR(check_wait());
     if (pending_error_ && is_transient(pending_error_->code) && stream_lsn_ == timeline_end_lsn_) {
       RETURN_IF_ERROR(connection_->end_stream());
@@ -84,7 +86,16 @@ Status WalReceiver::read_to_backup_end(const WalCursor& cursor,
           "lsn={}: diverged history: the source's WAL ends at {}, before the base backup's end",
           cursor.end_lsn, stream_lsn_);
     }
+    const Lsn previous_lsn = stream_lsn_;
     RETURN_IF_ERROR(read_chunks(100ms));
+    if (stream_lsn_ != previous_lsn || stream_lsn_ < source_.flushed_lsn)
+      progress_time = Clock::now();
+    if (Clock::now() - progress_time >= kStandbyStallTimeout) {
+      return make_error(
+          ErrorCode::kUnavailable,
+          "the source is a standby whose WAL ends at {}, before the base backup's end",
+          stream_lsn_);
+    }
   }
   return connection_->end_stream();
 }
