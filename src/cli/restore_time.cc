@@ -3,6 +3,7 @@
 #include "cli/restore_time.h"
 
 #include "cli/snapshot_reader.h"
+#include "postgres/state/restored_directory.h"
 #include "postgres/state/state_pages.h"
 
 namespace pagestore {
@@ -40,11 +41,42 @@ Task<Result<LaterPages>> find_later_pages(ClientContext& context, Database& data
   co_return later;
 }
 
+// Status pages, modulo their number.
+struct StatusPageRange {
+  static constexpr uint64_t kPageCount = (uint64_t{1} << 32) / postgres::kTransactionsPerStatusPage;
+
+  [[nodiscard]] bool contains(BlockNumber block) const {
+    return (block - first_block) % kPageCount < block_count;
+  }
+
+  uint64_t first_block = 0;
+  uint64_t block_count = kPageCount;
+};
+
+// Returns the pages that records can have changed: those from the base backup's oldest ID on.
+StatusPageRange find_used_pages(const postgres::ControlState& state) {
+  const auto backup = parse_backup_control_file(state);
+  if (state.format_version != postgres::ControlState::kFormatVersion || !backup) return {};
+  const uint64_t backup_id = backup->checkpoint.next_transaction_id;
+  // The predecessor can have committed last, if a VACUUM during the backup has frozen it.
+  const uint32_t first_id = backup->checkpoint.oldest_transaction.id - 1;
+  const uint64_t id_count = static_cast<uint32_t>(backup_id - first_id) +
+                            (std::max(get_unused_transaction_id(state), backup_id) - backup_id);
+  return {first_id / postgres::kTransactionsPerStatusPage,
+          id_count / postgres::kTransactionsPerStatusPage + 2};
+}
+
 Task<Result<std::vector<PageKey>>> list_status_keys(Database& database, Lsn lsn) {
   PageKey key = postgres::make_state_key(postgres::StateKind::kTransactionStatus, 0);
   CO_ASSIGN_OR_RETURN(const ForkSize size, co_await database.get_size(key.get_fork_id(), lsn));
+  CO_ASSIGN_OR_RETURN(const PageData control_page,
+                      co_await database.get_page(postgres::kControlKey, lsn));
+  const StatusPageRange used_pages =
+      find_used_pages(load<postgres::ControlState>(control_page.bytes.data()));
   std::vector<PageKey> keys;
-  for (; key.block < size.block_count; ++key.block) keys.push_back(key);
+  for (; key.block < size.block_count; ++key.block) {
+    if (used_pages.contains(key.block)) keys.push_back(key);
+  }
   co_return keys;
 }
 
