@@ -1,6 +1,6 @@
 # `--check-config` accepted unusable addresses
 
-Found by an independent test of the log's fixes, by a model. Fixed, except for an empty value on the command line.
+Found by an independent test of the log's fixes, by a model. Fixed.
 
 ## How it showed
 
@@ -16,10 +16,9 @@ advertised host, and an object store URL with port 99999.
 URLs go through the parser of libcurl, which also sends the requests, so that no second grammar can refuse a working URL. The advertised
 host must be an IP address other than the unspecified one, or a name that this parser accepts. No name is resolved.
 
-## What remains
-
-The command line's parser gives an empty `--etcd=` the next argument as its value. So `--etcd= --check-config`, as after an unset shell
-variable, starts a server with the endpoint `--check-config`. This has no test, since that server would try to resolve the name.
+CLI11 also gave an empty `--etcd=` the next argument as its value. So `--etcd= --check-config`, as after an unset shell variable, started a
+server. Any `--NAME=` without a value is now a usage error. Passing the empty value on would silently select the default of options such as
+`--config` (`tests/cluster/test_empty_option_values.py`).
 
 ## Tests
 

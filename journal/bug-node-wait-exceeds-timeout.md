@@ -1,8 +1,8 @@
-# `node wait` ignores a timeout below 30 s
+# `node wait` ignored a timeout below 30 s
 
-Found and reproduced by models. Open.
+Found and reproduced by models. Fixed.
 
-## How it shows
+## How it showed
 
 `node wait log-1 --timeout=4` fails after 30 s, both if log-1 is down and if the only controller is.
 
@@ -13,8 +13,12 @@ timeout of 30 s. The listing of servers before it does not get the option at all
 
 ## Fix
 
-None was attempted.
+Each of the two calls gets a client whose retry timeout ends with the command's. A timer around the command would lose the cause of the failure.
 
 ## Tests
 
-`test_node_wait_fails_at_its_timeout` in `tests/admin/test_command_guards.py` is expected to fail.
+`test_node_wait_fails_at_its_timeout` in `tests/admin/test_command_guards.py`.
+
+## Cost
+
+Each call gets at least 1 s, so that `--timeout=0` still asks once.

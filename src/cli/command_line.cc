@@ -105,6 +105,16 @@ void hide_passwords(std::span<char*> arguments) {
   }
 }
 
+// CLI11 would take the next argument as the value of "--name=".
+void refuse_empty_values(std::span<char*> arguments) {
+  for (const std::string_view text : arguments) {
+    if (text == "--") return;
+    if (text.starts_with("--") && text.find('=') == text.size() - 1) {
+      throw CLI::ValidationError(std::string(text), "the value is empty");
+    }
+  }
+}
+
 struct Subcommand {
   std::string path;
   CLI::App* parser = nullptr;
@@ -128,6 +138,7 @@ class CommandLine {
 
   int run(int argument_count, char** arguments) {
     try {
+      refuse_empty_values(std::span(arguments, argument_count));
       root_.parse(argument_count, arguments);
     } catch (const CLI::ParseError& error) {
       return root_.exit(error) == 0 ? 0 : kUsageStatus;

@@ -18,6 +18,19 @@ std::string format_server_table(const Json& servers) {
                                 "is_lost", "replica_count", "leader_count"});
 }
 
+// Uses its own client, because an operation_timeout can only extend a client's retry_timeout.
+template <typename Request>
+Task<Result<typename Request::Response>> call_until(ClientContext& context, Request request,
+                                                    TimePoint deadline) {
+  constexpr Duration kMinCallDuration = 1s;  // So that a timeout of 0 still asks once.
+  const Duration timeout =
+      std::max<Duration>(deadline - context.runtime.get_time(), kMinCallDuration);
+  CO_ASSIGN_OR_RETURN(ClientOptions options, make_client_options(context.options));
+  options.retry_timeout = std::min(options.retry_timeout, timeout);
+  Client client(context.runtime, context.endpoint, std::move(options));
+  co_return co_await client.call_controller(std::move(request), timeout);
+}
+
 class ListCommand final : public ClientCommand {
  public:
   void declare_arguments(ArgumentList& /*arguments*/) override {}
@@ -91,18 +104,29 @@ class ConfirmCommand final : public ClientCommand {
  private:
   Task<Status> run_with_client(ClientContext& context) override {
     if (kAction == ServerAction::kAwaitReady) {
-      // A mistyped name would otherwise wait for timeout_ without any output.
-      CO_ASSIGN_OR_RETURN(const auto servers,
-                          co_await context.client.call_controller(ListServersRequest{}));
-      if (std::ranges::count(servers, name_, &ServerSummary::name) == 0) {
-        print_text(stderr, "Waiting for a log or shard server to register as {:?}\n", name_);
+      if (const Status status = co_await wait_until_ready(context); !status) {
+        co_return make_error(status.error().code, "waiting for {}: {}", name_,
+                             status.error().message);
       }
+    } else {
+      CO_RETURN_IF_ERROR(
+          co_await context.client.call_controller(ChangeServerRequest{name_, kAction}, timeout_));
     }
-    CO_RETURN_IF_ERROR(
-        co_await context.client.call_controller(ChangeServerRequest{name_, kAction}, timeout_));
     const char* state = kAction == ServerAction::kRemove ? "removed" : "ready";
     context.options.print_result({{"name", name_}, {"state", state}},
                                  fmt::format("{} is {}", name_, state));
+    co_return {};
+  }
+
+  Task<Status> wait_until_ready(ClientContext& context) const {
+    const TimePoint deadline = context.runtime.get_time() + timeout_;
+    // A mistyped name would otherwise wait for timeout_ without any output.
+    CO_ASSIGN_OR_RETURN(const auto servers,
+                        co_await call_until(context, ListServersRequest{}, deadline));
+    if (std::ranges::count(servers, name_, &ServerSummary::name) == 0) {
+      print_text(stderr, "Waiting for a log or shard server to register as {:?}\n", name_);
+    }
+    CO_RETURN_IF_ERROR(co_await call_until(context, ChangeServerRequest{name_, kAction}, deadline));
     co_return {};
   }
 

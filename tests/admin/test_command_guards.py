@@ -2,8 +2,9 @@
 
 import pytest
 
+from tests.support.cluster import wait_until
 from tests.support.log_servers import SIZE_OPTIONS, wait_for_log_servers
-from tests.support.open_bugs import check_promise, open_bug, wait_for_promise
+from tests.support.open_bugs import check_promise, open_bug
 from tests.support.wal_generator import WalGenerator
 
 
@@ -19,10 +20,9 @@ def test_idle_library_writer_is_found_after_its_server_restarts(start_cluster, c
     check_promise(result.returncode != 0, "a database with an open writer is deleted")
 
 
-@open_bug("bug-node-wait-exceeds-timeout", is_race=True)
 @pytest.mark.parametrize("stopped_name", ["log-1", "controller-1"])
 def test_node_wait_fails_at_its_timeout(start_cluster, stopped_name):
     cluster = start_cluster(*SIZE_OPTIONS)
     cluster.kill_node(stopped_name)
     command = cluster.start_command("node", "wait", "log-1", "--timeout=4")
-    wait_for_promise(command.poll, "node wait --timeout=4 fails", 15)
+    wait_until(command.poll, "node wait --timeout=4 fails", 15)
