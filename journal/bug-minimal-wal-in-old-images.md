@@ -18,6 +18,11 @@ None is possible once the log is released: the control page and the retained log
 that was filled without WAL looks like an empty one. Refusing every database of 0.1.0 whose log has been released would make
 the healthy ones unreadable. Only the source knows, so the operator must import such a database again.
 
+An experiment checked this argument. Two copies of one server continued one backup. One restarted with `wal_level=minimal` and ran
+`CREATE TABLE AS` with 100,000 rows. The other kept `replica`, and ran it with no row. The restores of 0.1.0 had the same 965 files, with equal
+bytes apart from `pd_lsn` and the new checkpoint and timeline history; `pg_controldata` differed only in times. So a check of the content that
+refuses the first refuses the second. Some damaged databases have traces, such as an empty index, but none need have any.
+
 ## Tests
 
 `tests/compatibility/test_minimal_wal.py` is expected to fail. [input-checks.md](input-checks.md) describes the detection

@@ -24,6 +24,23 @@ The test that found the bug expected the value of a new import instead. That wou
 cannot be done for the images that 0.1.0 has materialized. A piece also does not tell whether its flag came from the backup
 or from the record. Returning to the rule of 0.1.0 for all databases would move the same bug to those of 0.2.0.
 
+## Why the rest cannot be fixed
+
+A page can have one value at an LSN, or get the value of stock recovery, but not both: 0.1.0 has already served the other one. One source
+vacuumed a table before it turned `wal_log_hints` on, and another after that. `pd_lsn` of their pages at one LSN:
+
+| | Vacuumed before | Vacuumed after |
+|---|---|---|
+| The source | 0/30195F0 | 0/301FB58 |
+| Release 0.1.0 | 0/30195F0 | 0/301FB58 |
+| Stock recovery with the backup's `wal_log_hints = off` | 0/30195F0 | 0/301DB00 |
+| Stock recovery with `wal_log_hints = on` | 0/301B7E0 | 0/301FB58 |
+
+Even one change at the upgrade would not do. Shards could ignore the flag of stored pieces if the imported `pg_control` has hint logging off,
+which would pass the original test. But `Heap2/VISIBLE` overwrites `pd_lsn`, so an image by 0.1.0 no longer has the earlier value, and retention
+has dropped the records that had it. Such images would stay as they are, and where their records remain, replicas and `audit` would disagree
+with them. That is the original bug again, so this was not built. The served value is the source's own, and a new import gives the other.
+
 ## Tests
 
 `tests/compatibility/test_hint_logging.py` opens a cluster that 0.1.0 has written, with a flushed, an unflushed and an
