@@ -14,9 +14,10 @@ The parent needs each later shard's failures. It asked only that shard's primary
 
 ## Fix
 
-A shard with a sealed predecessor names a manifest `.verified.manifest` if it has no quarantine and no pending version. The pointer in etcd then
+A shard with a sealed predecessor marks a manifest's name if it has no quarantine and no pending version. The pointer in etcd then
 answers for it. Nor does a child need a manifest that it has inherited, because the shard that wrote it has the same entries. A mark for
 pending versions instead would have taken the unmarked manifests of 0.2.0 for clean, although they can have a quarantine.
+The first mark was `.verified.manifest`, which broke tests that parse the documented pattern of names. It is now a leading zero in the sequence number.
 
 After a failed request, the parent asks through a random log replica for 60 s, or until that fails too. Every shard server that keeps its shards
 reaches one. Relaying through shard servers would need a third one, and a migration would discard a warm cache.

@@ -8,7 +8,6 @@ namespace pagestore::storage {
 namespace {
 
 constexpr std::string_view kQuarantineMark = ".quarantine";
-constexpr std::string_view kVerifiedMark = ".verified";
 
 Result<Manifest> verify_manifest(const ManifestPointer& pointer, const Buffer& bytes) {
   const uint32_t crc = compute_crc32c(bytes);
@@ -152,11 +151,13 @@ bool has_quarantine_mark(const ManifestPointer& pointer) {
 }
 
 void add_verified_mark(ManifestPointer& pointer) {
-  pointer.object_name.insert(pointer.object_name.rfind('.'), kVerifiedMark);
+  pointer.object_name.insert(pointer.object_name.rfind('-') + 1, "0");
 }
 
 bool has_verified_mark(const ManifestPointer& pointer) {
-  return pointer.object_name.find(kVerifiedMark) != std::string::npos;
+  const std::string_view name = pointer.object_name;
+  const std::string_view suffix = name.substr(name.rfind('-') + 1);
+  return suffix.starts_with('0') && !suffix.starts_with("0.");
 }
 
 Task<Status> store_manifest(ObjectStore& object_store, Buffer content, bool has_quarantine,
