@@ -8,6 +8,7 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kMaxAttachDuration = 1s;
+constexpr Duration kMaxIoDuration = 2s;
 constexpr Duration kMinDegradedDuration = 3s;
 // Exceeds the longest delay between two attempts of a flush.
 constexpr Duration kMaxAppendFailureInterval = 8s;
@@ -16,12 +17,14 @@ constexpr size_t kDiskProbeBytes = kMiB;
 
 }  // namespace
 
-void DependencyMonitor::record_symptoms(uint64_t io_failure_count, bool is_attaching) {
+void DependencyMonitor::record_symptoms(uint64_t io_failure_count, bool is_attaching,
+                                        Duration pending_io_duration) {
   const TimePoint now = context_.runtime.get_time();
   attach_start_time_ =
       is_attaching ? std::optional(attach_start_time_.value_or(now)) : std::nullopt;
   const bool has_symptom = std::exchange(io_failure_count_, io_failure_count) != io_failure_count ||
-                           now - attach_start_time_.value_or(now) > kMaxAttachDuration;
+                           now - attach_start_time_.value_or(now) > kMaxAttachDuration ||
+                           pending_io_duration > kMaxIoDuration;
   if (!has_symptom || probe_task_.get_task_count() > 0) return;
   probe_start_time_ = now;
   probe_task_.spawn(run_probes());

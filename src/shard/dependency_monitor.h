@@ -11,9 +11,9 @@ class DependencyMonitor {
  public:
   explicit DependencyMonitor(const WorkerContext& context) : context_(context) {}
 
-  // Call periodically. The symptoms are an increase of io_failure_count, and a lasting
-  // is_attaching.
-  void record_symptoms(uint64_t io_failure_count, bool is_attaching);
+  // Call periodically. The symptoms are an increase of io_failure_count, a lasting
+  // is_attaching, and a long pending_io_duration.
+  void record_symptoms(uint64_t io_failure_count, bool is_attaching, Duration pending_io_duration);
   // Call periodically. A disk can have room for the probe, but not for a layer.
   void record_append_failures(uint64_t append_failure_count);
   // Returns true if the probes, or the writes of layers, have been failing for seconds.

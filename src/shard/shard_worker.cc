@@ -115,7 +115,8 @@ class DefaultShardWorker : public ShardWorker {
 
   Task<Result<PingRequest::Response>> answer_ping(PingRequest /*request*/) {
     CO_RETURN_IF_ERROR(check_routes_loaded());
-    dependencies_.record_symptoms(engine_->get_io_failure_count(), replicas_.is_attaching());
+    dependencies_.record_symptoms(engine_->get_io_failure_count(), replicas_.is_attaching(),
+                                  engine_->get_pending_io_duration());
     dependencies_.record_append_failures(engine_->get_append_failure_count());
     co_return PingRequest::Response{
         .node_name = context_.node.name,

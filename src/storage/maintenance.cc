@@ -105,6 +105,7 @@ Task<> Maintenance::run_activity(size_t index) {
 void Maintenance::report_failure(const char* activity_name, const Error& error) {
   if (error.code == ErrorCode::kNotLeader) return;
   state_.context.metrics.background_failures.Increment();
+  if (is_transient(error.code)) state_.context.disk_cache.record_io_failure();
   get_active_state().last_failure = fmt::format("{} failed: {}", activity_name, error);
   log_warning("maintenance_failed",
               {{"database_id", static_cast<uint64_t>(state_.identity.database_id)},

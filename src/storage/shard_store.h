@@ -222,10 +222,13 @@ class StorageEngine {
   // Follows a complete scrub of all shards that began at start_time. Deletes the cached files that
   // it has not verified, which remain of shards that have left the worker.
   virtual void evict_unscrubbed_files(TimePoint start_time) = 0;
-  // Returns the number of failed local writes, fetches and uploads since the engine's creation.
+  // Returns the number of failed local writes, fetches, uploads and publications since the engine's
+  // creation.
   [[nodiscard]] virtual uint64_t get_io_failure_count() const = 0;
   // Returns how many of those were writes of a flush or a compaction.
   [[nodiscard]] virtual uint64_t get_append_failure_count() const = 0;
+  // Returns the age of the oldest read or write of a local layer file in progress, or zero.
+  [[nodiscard]] virtual Duration get_pending_io_duration() const = 0;
 
   // peers is asked for each missing block before the object store, and outlives the engine.
   virtual void set_peer_source(PeerSource& peers) = 0;

@@ -59,6 +59,10 @@ class LayeredEngine final : public StorageEngine {
     return context_.disk_cache.get_append_failure_count();
   }
 
+  [[nodiscard]] Duration get_pending_io_duration() const override {
+    return context_.disk_cache.get_pending_io_duration();
+  }
+
   void set_peer_source(PeerSource& peers) override { context_.disk_cache.set_peer_source(peers); }
 
   Task<Result<Buffer>> read_cached_range(ReadCachedRangeRequest request) override {

@@ -28,6 +28,19 @@ Buffer get_available_slice(const Buffer& bytes, size_t offset, size_t byte_count
   return bytes.get_slice(offset, std::min(byte_count, bytes.size() - offset));
 }
 
+// Keeps start_time in start_times for the lifetime of a coroutine frame.
+class PendingIo {
+ public:
+  PendingIo(std::list<TimePoint>& start_times, TimePoint start_time)
+      : start_times_(start_times), entry_(start_times.insert(start_times.end(), start_time)) {}
+  PendingIo(const PendingIo&) = delete;
+  ~PendingIo() { start_times_.erase(entry_); }
+
+ private:
+  std::list<TimePoint>& start_times_;
+  std::list<TimePoint>::iterator entry_;
+};
+
 }  // namespace
 
 DiskCache::DiskCache(Runtime& runtime, ObjectStore& object_store, const StorageOptions& options,
@@ -160,7 +173,12 @@ bool DiskCache::has_extent(const LayerFile& file, Extent extent) const {
   return true;
 }
 
+Duration DiskCache::get_pending_io_duration() const {
+  return io_start_times_.empty() ? Duration() : runtime_.get_time() - io_start_times_.front();
+}
+
 Task<Result<Buffer>> DiskCache::read_local(LayerFile& file, Extent extent, bool counts_as_use) {
+  const PendingIo pending_io(io_start_times_, runtime_.get_time());
   std::shared_ptr<File> handle = file.handle_;
   if (handle) {
     open_files_.splice(open_files_.end(), open_files_, file.open_entry_);
@@ -357,6 +375,7 @@ Task<> DiskCache::store_fetched_bytes(LayerFilePtr file, uint64_t offset, Buffer
 Task<Status> DiskCache::write_local(LayerFile& file, uint64_t offset, Buffer bytes) {
   const uint64_t eviction_count = file.eviction_count_;
   const Extent extent = align_extent({offset, offset + bytes.size()}, options_.fetch_chunk_bytes);
+  const PendingIo pending_io(io_start_times_, runtime_.get_time());
   const auto handle = co_await open_file(file);
   const Status status =
       handle ? co_await (*handle)->write(offset, {bytes}) : Failure(handle.error());

@@ -146,10 +146,12 @@ class DiskCache {
   // it should be called again.
   bool remove_unused_files();
 
-  // Counts a failed local write or a failed request to the object store.
+  // Counts a failed local write, or a failed request to the object store or to etcd.
   void record_io_failure() { ++io_failure_count_; }
   [[nodiscard]] uint64_t get_io_failure_count() const { return io_failure_count_; }
   [[nodiscard]] uint64_t get_append_failure_count() const { return append_failure_count_; }
+  // Returns the age of the oldest local read or write in progress, or zero.
+  [[nodiscard]] Duration get_pending_io_duration() const;
   [[nodiscard]] bool reads_in_place() const { return reads_in_place_; }
   [[nodiscard]] uint64_t get_used_bytes() const { return used_bytes_; }
   [[nodiscard]] uint64_t get_pinned_bytes() const { return pinned_bytes_; }
@@ -214,6 +216,7 @@ class DiskCache {
   std::set<std::string> released_paths_;       // The candidates of remove_unused_files.
   std::list<LayerFile*> local_files_;          // Least recently used first.
   std::list<LayerFile*> open_files_;           // Likewise.
+  std::list<TimePoint> io_start_times_;        // Of local reads and writes in progress.
   uint64_t last_file_id_ = 0;
   uint64_t io_failure_count_ = 0;
   uint64_t append_failure_count_ = 0;
