@@ -96,7 +96,7 @@ groups:
       - alert: PagestoreSplitsAborted
         expr: increase(pagestore_controller_splits_total{outcome="aborted"}[1h]) > 0
         labels: {severity: warning}
-        annotations: {description: "The children did not catch up. Check their servers."}
+        annotations: {description: "A controller of release 0.1 aborted the split. Repeat it."}
       - alert: PagestoreCredentialsExpiring
         expr: pagestore_credentials_expiry_unix_seconds - time() < 14 * 86400
         labels: {severity: warning}

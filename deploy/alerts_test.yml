@@ -205,7 +205,7 @@ tests:
         alertname: PagestoreSplitsAborted
         exp_alerts:
           - exp_labels: {severity: warning, outcome: aborted}
-            exp_annotations: {description: "The children did not catch up. Check their servers."}
+            exp_annotations: {description: "A controller of release 0.1 aborted the split. Repeat it."}
   - interval: 1m
     input_series:
       - {series: pagestore_credentials_expiry_unix_seconds, values: 1213200+0x120}
