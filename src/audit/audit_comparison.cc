@@ -23,6 +23,10 @@ class WindowComparison {
              }}) {}
 
   Status replay_entries(std::span<const LogEntry> entries) {
+    is_within_backup_ = std::ranges::any_of(entries, [this](const LogEntry& entry) {
+      const Lsn consistent_lsn = entry.start_cursor.consistent_lsn;
+      return consistent_lsn != kMaxLsn && end_.lsn < consistent_lsn;
+    });
     for (const auto& [key, page] : start_.pages) {
       if (page.is_present) replayer_.import_page(key, copy_page(page));
     }
@@ -64,12 +68,12 @@ class WindowComparison {
   }
 
   void compare_size(const ForkId& fork_id) {
-    if (!start_.sizes.contains(fork_id)) return;
     const auto entry = end_.sizes.find(fork_id);
     if (entry == end_.sizes.end()) {
       ++report_.unreadable_key_count;
       return;
     }
+    if (!start_.sizes.contains(fork_id)) return;
     ++report_.size_count;
     const std::optional<BlockNumber> block_count = replayer_.get_fork_size(fork_id);
     const ForkSize expected{block_count.has_value(), block_count.value_or(0)};
@@ -89,7 +93,10 @@ class WindowComparison {
 
   // Returns nullopt unless both the store and the replay have a value.
   std::optional<PagePair> find_pages(const PageKey& key) {
-    if (!start_.pages.contains(key)) return std::nullopt;
+    if (!start_.pages.contains(key)) {
+      report_.unreadable_key_count += !is_within_backup_ && !end_.pages.contains(key);
+      return std::nullopt;
+    }
     const Result<Page> expected = replayer_.get_page(key);
     if (!expected) return std::nullopt;
     const auto entry = end_.pages.find(key);
@@ -110,6 +117,7 @@ class WindowComparison {
   const Snapshot& end_;
   AuditReport& report_;
   reference::ReferenceReplayer replayer_;
+  bool is_within_backup_ = false;  // There, valid WAL can change a page that does not exist.
 };
 
 }  // namespace

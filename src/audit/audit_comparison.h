@@ -21,7 +21,7 @@ struct AuditReport {
   uint64_t page_count = 0;  // Compared heap, index and VM pages.
   uint64_t fsm_slot_count = 0;
   uint64_t size_count = 0;
-  uint64_t unreadable_key_count = 0;  // Replay has a value at the end, and the store refuses it.
+  uint64_t unreadable_key_count = 0;  // Refused at the end, unless the window's replay fails too.
   std::vector<AuditFinding> findings;
 };
 
