@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "storage/verification/recheck.h"
+#include "storage/verification/version_check.h"
 
 namespace pagestore::storage {
 namespace {
@@ -155,6 +156,25 @@ Task<> wait_for_repairs(StoreState& state) {
   }
 }
 
+// Releases up to 0.2.0 lost the verifier's queue when they stopped.
+Task<Status> verify_legacy_layer(StoreState& state, LayerPtr layer, ScrubPacer& pacer) {
+  if (!layer || layer->info.duplicate_files || layer->is_damaged() ||
+      !state.versions.is_primary()) {
+    co_return {};
+  }
+  LayerSet layers = *state.get_layers();
+  layers.memory_layers.clear();
+  const auto entry = std::ranges::find(layers.layers, layer, &StoredLayerEntry::layer);
+  if (entry == layers.layers.end() || entry->is_orphan ||
+      layer->info.max_lsn <= state.retention_lsn) {
+    co_return {};
+  }
+  const Status status = co_await verify_layer(state, layers, layer, &pacer);
+  const bool is_replaced =
+      std::ranges::count(state.get_layers()->layers, layer, &StoredLayerEntry::layer) == 0;
+  co_return is_replaced ? Status() : status;
+}
+
 // Returns when the expired quarantine entries have been removed, or after repair_wait.
 Task<> wait_for_recheck(StoreState& state) {
   const TimePoint deadline = state.context.runtime.get_time() + state.context.options.repair_wait;
@@ -200,6 +220,9 @@ Task<Status> scrub_store(StoreState& state, ScrubPacer& pacer) {
     if (LayerPtr layer = reference.lock()) {
       CO_RETURN_IF_ERROR(co_await scrub_layer(state, std::move(layer), pacer));
     }
+  }
+  for (const std::weak_ptr<const Layer>& reference : layers) {
+    CO_RETURN_IF_ERROR(co_await verify_legacy_layer(state, reference.lock(), pacer));
   }
   co_await wait_for_repairs(state);
   co_await wait_for_recheck(state);

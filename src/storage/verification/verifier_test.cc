@@ -5,6 +5,7 @@
 #include "postgres/redo/resource_manager.h"
 #include "postgres/visibility_map.h"
 #include "postgres/wal_format.h"
+#include "storage/format/manifest.h"
 #include "storage/format/quarantine.h"
 #include "storage/testing/store_fixture.h"
 
@@ -373,6 +374,21 @@ TEST_F(SlowVerifierTest, ReadFailsWhileTheLayerWithItsPendingEvidenceIsMissing) 
   restart(replica);
   cluster.first_log_index = UINT64_MAX;
   for (int attempt = 0; attempt < 2; ++attempt) EXPECT_FALSE(try_read(replica, key, failed_lsn));
+}
+
+TEST_F(PendingVerificationTest, ScrubVerifiesTheLayersOfAnEarlierRelease) {
+  flush(replica);
+  replica.crash();
+  ManifestPointer& pointer = cluster.shards.at(replica.identity.shard_id).pointer;
+  Manifest manifest = decode_manifest(get_objects().at(pointer.object_name)).value();
+  manifest.pending_versions.clear();
+  for (LayerInfo& layer : manifest.layers) layer.duplicate_files.reset();
+  get_objects()[pointer.object_name] = encode_versioned(kManifestFormat, manifest);
+  pointer.crc = compute_crc32c(get_objects().at(pointer.object_name));
+  restart(replica);
+  ScrubPacer pacer(replica.node.get_runtime(), kGiB);
+  ASSERT_TRUE(cluster.simulator.run_task(replica.store->scrub(pacer)));
+  expect_refusal(replica);
 }
 
 TEST_F(PendingVerificationTest, PromotedSecondaryHasTheEvidenceOfItsTail) {

@@ -88,17 +88,24 @@ Task<> run_version_checks(StoreState& state, std::vector<VersionCheck> checks,
   }
 }
 
-Task<Status> verify_layer(StoreState& state, const LayerSet& layers, LayerPtr layer) {
+Task<Status> verify_layer(StoreState& state, const LayerSet& layers, LayerPtr layer,
+                          ScrubPacer* pacer) {
   LayerScanner scanner(state.context, std::move(layer),
                        {state.identity.range, KeyClass::kPage, KeyClass::kPage});
   while (true) {
     CO_ASSIGN_OR_RETURN(Buffer blocks, co_await scanner.read_next_blocks());
     if (blocks.empty()) co_return {};
+    const size_t byte_count = blocks.size();
     CO_ASSIGN_OR_RETURN(const std::vector<PendingVersion> versions,
                         co_await run_offloaded(state.context.runtime,
                                                std::bind_front(list_evidence, std::move(blocks))));
+    if (pacer != nullptr) co_await pacer->wait_for_budget(byte_count + versions.size() * kPageSize);
     std::vector<VersionCheck> checks;
     for (const PendingVersion& version : versions) {
+      if (version.lsn <= layers.oldest_lsn || !state.identity.range.contains(compute_stripe_hash(
+                                                  version.key, state.identity.stripe_size_pages))) {
+        continue;
+      }
       Result<VersionCheck> check =
           co_await load_version_check(state, layers, version.key, version.lsn);
       if (check) {

@@ -19,8 +19,9 @@ Task<Result<VersionCheck>> load_version_check(StoreState& state, const LayerSet&
 Task<> run_version_checks(StoreState& state, std::vector<VersionCheck> checks,
                           const LayerSet* layers = nullptr);
 
-// Checks every image in `layer` that is evidence, at no limited rate. `layers` include it, and need
-// not be those of the store.
-Task<Status> verify_layer(StoreState& state, const LayerSet& layers, LayerPtr layer);
+// Checks every image in `layer` that is evidence, at the rate of pacer unless that is null.
+// `layers` include it, and need not be those of the store.
+Task<Status> verify_layer(StoreState& state, const LayerSet& layers, LayerPtr layer,
+                          ScrubPacer* pacer = nullptr);
 
 }  // namespace pagestore::storage
