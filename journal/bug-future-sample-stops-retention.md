@@ -19,8 +19,6 @@ Future samples are therefore kept, but block neither a new sample nor the expiry
 passed on the present clock. A sample that predates a plausible earlier one is dropped, which only keeps history longer. No
 round is scheduled more than one window ahead.
 
-A lease that was granted during the error still lasts until its wrong time. `database release-lease` ends it.
-
 ## Tests
 
 `tests/faults/test_controller_clock.py`; `RetentionClockTest`, also for an idle log and a clock that was behind.
@@ -29,7 +27,13 @@ A lease that was granted during the error still lasts until its wrong time. `dat
 
 None.
 
-## Still open
+## A lease from such a clock
 
-A lease of 2 s, granted while the clock was a day ahead, still holds retention 15 s after the correction. Without the offset
-it expires. `tests/faults/test_state_after_faults.py` has the expected failure.
+A lease of 2 s, granted while the clock was a day ahead, held retention until its wrong expiry. Clamping the expiry is wrong for the same reason as for samples.
+
+A lease now also stores its longest duration, and a random ID of its last grant. The controller ends it when it has seen that ID for that long on its
+monotonic clock, which is right whichever wall clock was wrong. A new term starts the count again, so it can only lengthen a lease.
+Until then `database retention` shows the wrong expiry. A lease from an earlier release counts as one of 30 days.
+
+Tests: `tests/faults/test_state_after_faults.py`; `LeaseClockTest`, also for a takeover, an extension and a clock that is behind.
+The cost is about 12 bytes for each lease in version 3 of the database's record.

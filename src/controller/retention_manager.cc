@@ -13,7 +13,6 @@ namespace {
 Counter& collected_objects_counter =
     get_counter("controller_collected_objects_total", "Unreferenced objects deleted");
 
-constexpr uint64_t kMaxLeaseSeconds = 30ULL * 24 * 3600;
 constexpr uint64_t kRenewalTimeoutMs = 2 * kMaxLeaseRenewalInterval / 1ms;
 // Spreads the first rounds after a takeover: 100 databases a second.
 constexpr Duration kTakeoverRoundSpacing = 10ms;
@@ -82,7 +81,9 @@ Task<Result<EmptyResponse>> RetentionManager::lease_lsn(HoldLeaseRequest request
             {.lsn = request.lsn,
              .holder = request.holder,
              .expiry_unix_time_ms = now_ms + 1000 * request.duration_seconds,
-             .renewal_deadline_ms = request.is_renewed ? now_ms + kRenewalTimeoutMs : 0},
+             .renewal_deadline_ms = request.is_renewed ? now_ms + kRenewalTimeoutMs : 0,
+             .max_duration_seconds = request.duration_seconds,
+             .grant_id = context_.runtime.get_random() | 1},
             now_ms);
       }));
   if (request.duration_seconds > kMaxUnsavedLeaseSeconds) {
@@ -253,9 +254,10 @@ Task<Status> RetentionManager::maintain_database(DatabaseId database_id, Databas
   CO_ASSIGN_OR_RETURN(const std::vector<ShardPointer> saved_pointers,
                       co_await save_prepared_pointers(context_, backups_, database_id, pointers));
   CO_RETURN_IF_ERROR(co_await context_.writer.update_database(
-      database_id, [this, saved_pointers, commit_lsn = state.commit_lsn](auto& edit) -> Status {
+      database_id, [this, &state, saved_pointers](auto& edit) -> Status {
         const uint64_t now_ms = context_.runtime.get_unix_time_ms();
-        add_sample(edit.record.retention, {now_ms, commit_lsn});
+        add_sample(edit.record.retention, {now_ms, state.commit_lsn});
+        remove_elapsed_leases(edit.record, state);
         advance_retention(edit.record, saved_pointers, now_ms);
         for (const ShardId shard_id :
              retire_sealed_shards(edit.record, CatalogWriter::kMaxExtraWriteCount)) {
@@ -268,6 +270,17 @@ Task<Status> RetentionManager::maintain_database(DatabaseId database_id, Databas
   }
   CO_RETURN_IF_ERROR(co_await release_log(database_id, state, pointers));
   co_return co_await collect_garbage(database_id, state, pointers);
+}
+
+// Uses the monotonic clock, so it is right whether the grant's clock or the present one is wrong.
+void RetentionManager::remove_elapsed_leases(DatabaseRecord& database, DatabaseState& state) const {
+  const TimePoint now = context_.runtime.get_time();
+  auto previous_times = std::exchange(state.grant_times, {});
+  std::erase_if(database.leases, [&](const LeaseRecord& lease) {
+    const TimePoint grant_time = previous_times.try_emplace(lease.grant_id, now).first->second;
+    state.grant_times[lease.grant_id] = grant_time;
+    return now - grant_time > std::chrono::seconds(lease.max_duration_seconds);
+  });
 }
 
 // A child that is placed after pointers was read starts from a later pointer of its parent.

@@ -35,6 +35,8 @@ class RetentionManager {
     // The highest pointer revision and the placed shard count at the last collection.
     std::pair<uint64_t, size_t> collected_version;
     std::pair<uint64_t, Lsn> released_bound;  // The last ReleaseLogRequest.
+    // When a round has first seen each LeaseRecord::grant_id, which is after that grant.
+    std::map<uint64_t, TimePoint> grant_times;
   };
 
   // Applies change to the record and to its backup.
@@ -47,6 +49,7 @@ class RetentionManager {
   Task<> dispatch_rounds();
   Task<> run_round(DatabaseId database_id, Semaphore::Permit permit);
   Task<Status> maintain_database(DatabaseId database_id, DatabaseState& state);
+  void remove_elapsed_leases(DatabaseRecord& database, DatabaseState& state) const;
   Task<Status> release_log(DatabaseId database_id, DatabaseState& state,
                            const std::vector<ShardPointer>& pointers);
   Task<Status> collect_garbage(DatabaseId database_id, DatabaseState& state,

@@ -137,6 +137,9 @@ Status add_lease(DatabaseRecord& database, LeaseRecord lease, uint64_t now_ms) {
     existing.expiry_unix_time_ms =
         std::max(existing.expiry_unix_time_ms, lease.expiry_unix_time_ms);
     existing.renewal_deadline_ms = lease.renewal_deadline_ms;
+    existing.max_duration_seconds =
+        std::max(existing.max_duration_seconds, lease.max_duration_seconds);
+    existing.grant_id = lease.grant_id;
     return {};
   }
   RETURN_IF_ERROR(check_lease_limits(database, lease));

@@ -77,8 +77,8 @@ TEST(RetentionRulesTest, EndOfLeaseKeepsOtherHoldersOfSameLsn) {
   end_lease(database, Lsn{99}, "", 2000);
   end_lease(database, Lsn{99}, "first", 2000);
   end_lease(database, Lsn{98}, "second", 2000);
-  EXPECT_THAT(database.leases,
-              testing::ElementsAre(testing::FieldsAre(Lsn{99}, "second", 50'000, 0)));
+  EXPECT_THAT(database.leases, testing::ElementsAre(testing::FieldsAre(Lsn{99}, "second", 50'000, 0,
+                                                                       kMaxLeaseSeconds, 0)));
 }
 
 TEST(RetentionRulesTest, EndedLeaseLastsUntilItsRenewalDeadline) {
@@ -116,7 +116,8 @@ TEST(RetentionRulesTest, LeasesOfVersion2HaveNoHolder) {
   });
   const auto decoded = decode_value<DatabaseRecord>(add_envelope({"PSDB", 2}, content));
   ASSERT_TRUE(decoded);
-  EXPECT_THAT(decoded->leases, testing::ElementsAre(testing::FieldsAre(Lsn{99}, "", 12'000, 0)));
+  EXPECT_THAT(decoded->leases, testing::ElementsAre(testing::FieldsAre(Lsn{99}, "", 12'000, 0,
+                                                                       kMaxLeaseSeconds, 0)));
   EXPECT_THAT(decoded->retention.legacy_leases, testing::IsEmpty());
 }
 

@@ -146,12 +146,17 @@ struct RetentionRecord {
 };
 
 // A database has at most one for each pair of lsn and holder.
+constexpr uint64_t kMaxLeaseSeconds = 30ULL * 24 * 3600;
+
 struct LeaseRecord {
   Lsn lsn;
   std::string holder;  // Empty for a LeaseLsnRequest.
   uint64_t expiry_unix_time_ms = 0;
   // A running holder renews the lease before this time, so a release does not end it earlier.
   uint64_t renewal_deadline_ms = 0;
+  // The lease also ends this long after its last grant, in case the clock of a grant was ahead.
+  uint64_t max_duration_seconds = kMaxLeaseSeconds;
+  uint64_t grant_id = 0;  // Random, and new at each grant. 0 from an upgrade or a recovery.
 };
 
 struct DatabaseRecord {
