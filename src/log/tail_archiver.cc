@@ -36,12 +36,16 @@ Task<> TailArchiver::run() {
   Gauge& lag_gauge =
       get_gauge("log_archive_lag_seconds", "Age of the oldest record that is not archived.",
                 {{"worker", std::to_string(environment_.context.worker_index)}});
+  const Duration sweep_interval = environment_.options.max_archive_delay / kSweepsPerDelay;
+  co_await oldest_tail_file_.load_tail();
   for (TimePoint sweep_time = runtime.get_time();;) {
-    co_await sleep_for(runtime, environment_.options.max_archive_delay / kSweepsPerDelay);
+    co_await sleep_for(runtime, sweep_interval);
     const Journal::Ticket ticket = journal.get_last_ticket();
-    const TimePoint oldest_time =
-        co_await sweep_logs(std::exchange(sweep_time, runtime.get_time()));
-    lag_gauge.Set(std::chrono::duration<double>(sweep_time - oldest_time).count());
+    const OldestTail oldest = co_await sweep_logs(std::exchange(sweep_time, runtime.get_time()));
+    const Duration lag = sweep_time - oldest.start_time;
+    lag_gauge.Set(std::chrono::duration<double>(lag).count());
+    // Busy logs have another tail at each sweep, and cause no write.
+    oldest_tail_file_.set_tail(lag > sweep_interval * 3 / 2 ? oldest : OldestTail{});
     while (!due_indexes_.empty() && upload_tasks_.get_task_count() < kMaxUploadCount) {
       upload_tasks_.spawn(archive_due_logs());
     }
@@ -52,10 +56,10 @@ Task<> TailArchiver::run() {
   }
 }
 
-Task<TimePoint> TailArchiver::sweep_logs(TimePoint previous_sweep_time) {
+Task<OldestTail> TailArchiver::sweep_logs(TimePoint previous_sweep_time) {
   const TimePoint now = environment_.runtime.get_time();
   const auto previous_tails = std::exchange(tails_, {});
-  TimePoint oldest_time = now;
+  OldestTail oldest{.start_time = now};
   has_uncommitted_entries_ = false;
   for (size_t log_count = 0; const DatabaseId id : table_.get_database_ids()) {
     if (++log_count % kLogsPerYield == 0) co_await yield_to_io(environment_.runtime);
@@ -69,13 +73,17 @@ Task<TimePoint> TailArchiver::sweep_logs(TimePoint previous_sweep_time) {
         replica->get_archived_index() < previous->second.commit_index) {
       tail.start_time = previous->second.start_time;
     }
+    if (const OldestTail& stored = oldest_tail_file_.get_tail();
+        stored.database_id == id && replica->get_archived_index() < stored.commit_index) {
+      tail.start_time = std::min(tail.start_time, stored.start_time);
+    }
     tails_[id] = tail;
-    oldest_time = std::min(oldest_time, tail.start_time);
+    if (tail.start_time < oldest.start_time) oldest = {id, tail.commit_index, tail.start_time};
     if (now - tail.start_time >= get_max_tail_age(*replica) || has_inherited_records(*replica)) {
       due_indexes_[id] = tail.commit_index;
     }
   }
-  co_return oldest_time;
+  co_return oldest;
 }
 
 // The leaders' limits differ, so that logs which began together do not stay in step.

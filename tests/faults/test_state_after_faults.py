@@ -9,7 +9,7 @@ from tests.faults.test_node_replacement import get_servers
 from tests.faults.test_recovery_sources import lose_etcd
 from tests.support.cluster import wait_until
 from tests.support.log_servers import SIZE_OPTIONS, block_archive_uploads
-from tests.support.open_bugs import check_promise, open_bug, wait_for_promise
+from tests.support.open_bugs import check_promise, wait_for_promise
 from tests.support.wal_generator import WalGenerator
 
 
@@ -37,7 +37,6 @@ def test_replaced_lost_disk_is_refused_after_a_recovery(start_cluster):
     )
 
 
-@open_bug("bug-future-sample-stops-retention", is_race=True)
 def test_lease_that_was_granted_on_a_future_clock_expires(start_cluster, create_client, tmp_path):
     offset_path, library_path = build_clock_library(tmp_path, 86400)
     cluster = start_cluster(*SIZE_OPTIONS)
@@ -60,7 +59,6 @@ def test_lease_that_was_granted_on_a_future_clock_expires(start_cluster, create_
     wait_for_promise(has_advanced, "retention passes a lease of 2 s", 15)
 
 
-@open_bug("bug-restart-postpones-archiving", is_race=True)
 def test_archive_lag_includes_the_time_before_a_restart(start_cluster, create_client):
     cluster = start_cluster(*SIZE_OPTIONS)
     cluster.run("database", "create", "db", "--shards=1")
@@ -73,6 +71,8 @@ def test_archive_lag_includes_the_time_before_a_restart(start_cluster, create_cl
         return cluster.read_metrics(name).get('pagestore_log_archive_lag_seconds{worker="0"}', 0)
 
     wait_until(lambda: read_lag_seconds() >= 12, "the first record has waited for 12 s")
+    directory = cluster.directory / "data" / name
+    wait_until(lambda: not any(directory.rglob("oldest-tail.new")), "no write is in progress")
     cluster.restart_node(name)
     lag_seconds = wait_until(read_lag_seconds, "the restarted server reports a lag")
     check_promise(lag_seconds >= 12, f"the lag has fallen from 12 s to {lag_seconds} s")
