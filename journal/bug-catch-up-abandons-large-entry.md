@@ -1,6 +1,6 @@
 # A catch-up left a source that was still sending a large entry
 
-Found by an independent test of the log's fixes, by a model. The regression is fixed; an entry can still be sent twice.
+Found by an independent test of the log's fixes, by a model.
 
 ## How it showed
 
@@ -22,15 +22,16 @@ The first attempt asked only the connection for an incomplete frame of 1 MiB or 
 log. A trace showed each move just before an entry was complete: a frame above 16 MiB travels in parts of 1 MiB, and the last part is
 smaller. `StreamChannels` now owns the assembler of those parts, and asks it too.
 
-## What remains
+## The remaining entry was the auditor's
 
-Four runs on a loaded machine transferred 1.32 to 1.40 times the log, where 1.05 is the minimum with headers. The cause of that one
-repeated entry was not traced. A source that answers no probe for 200 ms before it starts to send is still left, which would explain it.
+Four runs on a loaded machine still transferred 1.32 to 1.40 times the log, where 1.05 is the minimum with headers. The guess was a source that
+answers no probe for 200 ms before it starts to send. That was wrong: a trace of the moves and frames showed each entry once, and no move before the stream was live.
+The test counts all bytes from log servers, and the shard's auditor reads a window of the raw log, which is at least one whole entry. Without the auditor the ratio is 1.05.
 
 ## Tests
 
-`tests/faults/test_slow_catch_up.py`: `test_catch_up_transfers_less_than_twice_the_log` fails without the fix and passes with it. It is
-allowed to fail, because more load may repeat more entries. The simulator delivers whole frames, so the fix has no effect there.
+`tests/faults/test_slow_catch_up.py`: `test_catch_up_transfers_less_than_twice_the_log` fails without the fix and passes with it. It runs
+without the auditor. The simulator delivers whole frames, so the fix has no effect there.
 
 ## Cost
 
