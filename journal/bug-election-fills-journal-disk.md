@@ -17,8 +17,8 @@ on a full disk it frees nothing.
 A candidate applies the follower's limits to each fetch. If they stop it, its election stalls, and
 [another member is appointed](bug-stalled-election-is-never-replaced.md).
 
-If other data takes the rest of the disk, the server still needs free space before it can recycle, and reports itself unhealthy until
-then. A reserved segment alone would not change that: records become durable in order, so waiting entries would use it first.
+That left the case in which [other data](#a-disk-that-other-data-fills) takes the rest of the disk.
+A reserved segment alone would not change that: records become durable in order, so waiting entries would use it first.
 
 ## Tests
 
@@ -28,8 +28,26 @@ then. A reserved segment alone would not change that: records become durable in 
 
 Such a failover takes 3 s more.
 
+## A disk that other data fills
+
+Other data filled a follower's disk of 128 MiB while archive uploads failed and appends continued. After uploads worked again, it released no segment:
+the checkpoints that a release needs waited behind entries that did not fit.
+
+The pool now keeps one spare segment more. If it cannot write another one and only that reserve is left, the worker accepts no entries, and the cleaner
+releases every closed segment that it can archive. The checkpoints use the reserve, and the released files end the refusal. A server that has refused
+for a second without a write reports itself unhealthy, so its leaderships move. A journal with one live segment never refuses, since it could release nothing.
+
+| Rejected option | Reason |
+|---|---|
+| Remove an archived segment before its checkpoint is durable | A crash in between makes the replica count as a lost disk. Three full disks and a power loss would stop the log for good |
+| Let checkpoints overtake waiting entries | A checkpoint names the log's last position, so recovery would report those entries as lost |
+
+`test_journal_is_recycled_once_uploads_succeed` in `tests/faults/test_full_log_disk.py` requires the server to store new appends while the other data stays.
+It replaces a test that waited for the removal of a segment's file, which a recycled segment does not cause.
+The reserve costs 8 MiB on each worker that has written.
+
 ## Still open
 
-Other data fills a follower's disk of 128 MiB while archive uploads fail and appends continue. In the 12 s after uploads work
-again, it releases no segment. If the other data is removed, it does. `tests/faults/test_unusable_journal.py` has the
-expected failure.
+The entries that a worker has accepted before it notices the full disk can exceed its spare segments, which hold 16 to 32 MiB. It then needs free space, as before.
+On a file system that copies on write, no reserve is possible. `test_journal_is_recycled_after_an_entry_above_its_reserve`,
+with an entry of 56 MiB, is expected to fail. A fix has to allocate an entry's space before it accepts the entry.

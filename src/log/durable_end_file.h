@@ -21,6 +21,8 @@ class DurableEndFile {
   Task<Status> store_end(SegmentEnd end);
   // If true, store_end needs no free space.
   [[nodiscard]] bool is_open() const { return file_ != nullptr; }
+  // Returns null unless is_open.
+  [[nodiscard]] std::shared_ptr<File> get_file() const { return file_; }
 
  private:
   [[nodiscard]] std::string get_path() const { return directory_ + "/durable-end"; }

@@ -76,12 +76,14 @@ Status check_journal_capacity(const LogEnvironment& environment, bool has_entrie
   const LogOptions& options = environment.options;
   if (!journal.is_healthy())
     return make_error(ErrorCode::kIoError, "the journal's disk is failing");
-  const bool is_full = journal.get_unsynced_bytes() > 2 * options.max_unsynced_bytes ||
+  const bool is_full = journal.lacks_space() ||
+                       journal.get_unsynced_bytes() > 2 * options.max_unsynced_bytes ||
                        journal.get_live_bytes() > options.max_journal_bytes / 4 * 5 ||
                        environment.entry_count > options.max_entry_count / 4 * 5;
   if ((is_full && has_entries) || journal.get_waiter_count() > kMaxWaitingRequestCount) {
-    return make_error(ErrorCode::kOverloaded, "journal_bytes={} unsynced_bytes={}",
-                      journal.get_live_bytes(), journal.get_unsynced_bytes());
+    return make_error(ErrorCode::kOverloaded, "journal_bytes={} unsynced_bytes={} is_disk_full={}",
+                      journal.get_live_bytes(), journal.get_unsynced_bytes(),
+                      journal.lacks_space());
   }
   return {};
 }

@@ -14,6 +14,8 @@ Counter& written_bytes =
 
 // Keeps the buffers of one write below the kernel's limit of 1,024.
 constexpr size_t kMaxFrameRecordCount = 512;
+// A release of archived entries takes less, so a journal that recycles its files stays healthy.
+constexpr Duration kMaxSpaceWait = 1s;
 
 }  // namespace
 
@@ -23,10 +25,10 @@ Journal::Journal(Runtime& runtime, std::string directory, std::string_view disk_
       options_(options),
       crc_seed_(compute_crc32c(to_bytes(disk_uuid))),
       end_file_(runtime.get_disk(), directory, crc_seed_),
-      pool_(runtime, std::move(directory), options),
+      growth_signal_(runtime),
+      pool_(runtime, std::move(directory), options, growth_signal_),
       append_signal_(runtime),
-      completion_signal_(runtime),
-      growth_signal_(runtime) {
+      completion_signal_(runtime) {
   CHECK(options.segment_bytes >= kDirectIoAlignment &&
             options.segment_bytes % kDirectIoAlignment == 0 &&
             options.max_frame_bytes >= kDirectIoAlignment,
@@ -76,6 +78,7 @@ void Journal::release_oldest_segment() {
 }
 
 bool Journal::is_healthy() const {
+  if (lacks_space() && runtime_.get_time() >= progress_time_ + kMaxSpaceWait) return false;
   return is_healthy_ &&
          (pending_.empty() || runtime_.get_time() < progress_time_ + options_.disk_stall_timeout);
 }

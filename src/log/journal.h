@@ -70,8 +70,8 @@ class Journal {
   [[nodiscard]] uint64_t get_last_sequence() const { return sequence_; }
   // Gives the oldest segment up. Whatever replaces its records must be durable.
   void release_oldest_segment();
-  // Becomes ready when the journal starts another segment, and after each 1/16 of max_entry_count
-  // records.
+  // Becomes ready when the journal starts another segment or may lack space, and after each 1/16 of
+  // max_entry_count records.
   Future<bool> wait_for_growth() { return growth_signal_.wait(); }
 
   [[nodiscard]] std::vector<uint64_t> get_live_sequences() const;
@@ -89,7 +89,11 @@ class Journal {
   [[nodiscard]] size_t get_unsynced_bytes() const { return unsynced_bytes_; }
   [[nodiscard]] size_t get_waiter_count() const { return waiters_.get_waiter_count(); }
   [[nodiscard]] Ticket get_last_ticket() const { return durable_ticket_ + pending_.size(); }
-  // False from a failed or stalled write until the next successful one.
+  // True if the disk has no space for another segment, and a release would provide one. No entry
+  // may be appended then: it would take the reserve from the checkpoints that a release needs.
+  [[nodiscard]] bool lacks_space() const { return pool_.is_exhausted() && segments_.size() > 1; }
+  // False from a failed or stalled write until the next successful one, and while a lack of space
+  // has stopped the writes.
   [[nodiscard]] bool is_healthy() const;
 
  private:
@@ -139,6 +143,7 @@ class Journal {
   const LogOptions& options_;
   uint32_t crc_seed_;
   DurableEndFile end_file_;
+  Signal growth_signal_;
   SegmentPool pool_;
   std::map<uint64_t, Segment> segments_;
   // Released, but not reusable until a frame that says so is durable.
@@ -167,7 +172,6 @@ class Journal {
 
   Signal append_signal_;
   Signal completion_signal_;
-  Signal growth_signal_;
   TaskGroup tasks_;
 };
 

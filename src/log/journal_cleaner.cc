@@ -126,7 +126,8 @@ Task<> JournalCleaner::run() {
   Journal& journal = environment_.journal;
   Backoff backoff(environment_.runtime, 20ms, 1s);
   while (true) {
-    if (!exceeds_target_size() && !exceeds_target_entry_count() && !journal.has_retired_segment()) {
+    if (!exceeds_target_size() && !exceeds_target_entry_count() && !journal.has_retired_segment() &&
+        !journal.lacks_space()) {
       co_await journal.wait_for_growth();
       continue;
     }
@@ -167,7 +168,7 @@ bool JournalCleaner::exceeds_target_entry_count() const {
 
 bool JournalCleaner::is_under_pressure() const {
   return environment_.journal.get_live_bytes() > environment_.options.max_journal_bytes / 2 ||
-         exceeds_target_entry_count();
+         exceeds_target_entry_count() || environment_.journal.lacks_space();
 }
 
 uint64_t JournalCleaner::count_live_copied_bytes() const {

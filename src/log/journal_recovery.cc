@@ -11,11 +11,13 @@ namespace {
 
 constexpr size_t kRecordsPerYield = 128;
 
-Task<Result<SegmentContent>> read_whole_file(Scheduler& scheduler, File& file) {
+// Without end_file, the loss of the last segment would go unnoticed, so such a read fails.
+Task<Result<SegmentContent>> read_whole_file(Scheduler& scheduler, File& file,
+                                             const DurableEndFile& end_file) {
   CO_ASSIGN_OR_RETURN(const uint64_t byte_count, co_await file.get_size());
   const size_t aligned_bytes = byte_count / kDirectIoAlignment * kDirectIoAlignment;
   if (aligned_bytes == 0) co_return SegmentContent{};
-  co_return co_await read_segment(scheduler, file, 0, aligned_bytes);
+  co_return co_await read_segment(scheduler, file, 0, aligned_bytes, end_file.get_file());
 }
 
 }  // namespace
@@ -26,6 +28,7 @@ struct Journal::RecoveredFile {
   std::optional<uint64_t> known_end;
   uint64_t min_durable_end = 0;
   bool has_bad_block = false;
+  bool is_unreadable = false;
   bool is_live = false;
   bool follows_missing_segment = false;
 };
@@ -47,11 +50,20 @@ Task<Status> Journal::open(JournalVisitor& visitor) {
     }
     files.push_back(std::move(file));
   }
+  // Independent damage does not explain several such files, so they are kept.
+  const auto unreadable_count = std::ranges::count(files, true, &RecoveredFile::is_unreadable);
+  if (unreadable_count > 1) {
+    co_return make_error(ErrorCode::kIoError,
+                         "no block is readable in segment_count={} of the journal",
+                         unreadable_count);
+  }
   std::ranges::sort(files, {}, [](const auto& file) { return file.identity.segment_sequence; });
   if (!files.empty() && files.back().identity.segment_sequence != 0) {
     CO_RETURN_IF_ERROR(co_await replay_files(files, visitor));
   }
   CO_RETURN_IF_ERROR(co_await recover_durable_end(stored_end, visitor));
+  // That file may have the next sequence number, survive its removal, and become readable.
+  sequence_ += unreadable_count;
   for (RecoveredFile& file : files) {
     if (file.is_live) {
       if (file.has_bad_block) retire_segment(file.identity.segment_sequence);
@@ -92,7 +104,7 @@ Task<Result<Journal::RecoveredFile>> Journal::identify_file(SegmentFile storage)
   SegmentContent content{(co_await storage.file->read(0, kDirectIoAlignment)).value_or(Buffer())};
   std::optional<FrameHeader> header = find_frame_header(content.bytes, 0, crc_seed_);
   if (!header) {
-    CO_ASSIGN_OR_RETURN(content, co_await read_whole_file(runtime_, *storage.file));
+    CO_ASSIGN_OR_RETURN(content, co_await read_whole_file(runtime_, *storage.file, end_file_));
     header = find_newest_frame_header(content.bytes, crc_seed_);
   }
   if (header && header->version > FrameHeader::kVersion) {
@@ -102,12 +114,16 @@ Task<Result<Journal::RecoveredFile>> Journal::identify_file(SegmentFile storage)
   }
   co_return RecoveredFile{.storage = std::move(storage),
                           .identity = header.value_or(FrameHeader{}),
-                          .has_bad_block = content.has_bad_block};
+                          .has_bad_block = content.has_bad_block,
+                          .is_unreadable = content.is_file_unreadable};
 }
 
 Task<Result<ParsedSegment>> Journal::load_segment(RecoveredFile& file) {
   CO_ASSIGN_OR_RETURN(const SegmentContent content,
-                      co_await read_whole_file(runtime_, *file.storage.file));
+                      co_await read_whole_file(runtime_, *file.storage.file, end_file_));
+  if (content.is_file_unreadable) {
+    co_return make_error(ErrorCode::kIoError, "path={} has become unreadable", file.storage.path);
+  }
   file.has_bad_block |= content.has_bad_block;
   co_return co_await run_offloaded(
       runtime_, [content, identity = file.identity, end = file.known_end, seed = crc_seed_,

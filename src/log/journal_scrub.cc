@@ -40,8 +40,9 @@ Task<Status> Journal::verify_segment(uint64_t sequence, ScrubPacer& pacer) {
   for (uint64_t offset = 0; status && offset < end_offset; offset += ScrubPacer::kStepBytes) {
     const size_t byte_count = std::min<uint64_t>(ScrubPacer::kStepBytes, end_offset - offset);
     co_await pacer.wait_for_budget(byte_count);
-    CO_ASSIGN_OR_RETURN(SegmentContent part,
-                        co_await read_segment(runtime_, **file, offset, byte_count));
+    CO_ASSIGN_OR_RETURN(
+        SegmentContent part,
+        co_await read_segment(runtime_, **file, offset, byte_count, end_file_.get_file()));
     if (part.has_bad_block) {
       status = make_error(ErrorCode::kCorruption, "a block is unreadable: path={}", path);
     }

@@ -49,16 +49,17 @@ Task<Status> Leader::wait_for_capacity(TimePoint deadline) {
         replica_->count_bytes(replica_->get_commit_index(), replica_->get_last_index());
     if (uncommitted_bytes <= options.max_uncommitted_bytes &&
         journal.get_unsynced_bytes() <= options.max_unsynced_bytes &&
-        journal.get_live_bytes() <= options.max_journal_bytes &&
+        journal.get_live_bytes() <= options.max_journal_bytes && !journal.lacks_space() &&
         environment_.entry_count <= options.max_entry_count) {
       co_return {};
     }
     if (environment_.runtime.get_time() >= deadline) {
-      co_return make_error(
-          ErrorCode::kOverloaded,
-          "the log is full: uncommitted_bytes={} unsynced_bytes={} journal_bytes={} entry_count={}",
-          uncommitted_bytes, journal.get_unsynced_bytes(), journal.get_live_bytes(),
-          environment_.entry_count);
+      co_return make_error(ErrorCode::kOverloaded,
+                           "the log is full: uncommitted_bytes={} unsynced_bytes={} "
+                           "journal_bytes={} entry_count={} is_disk_full={}",
+                           uncommitted_bytes, journal.get_unsynced_bytes(),
+                           journal.get_live_bytes(), environment_.entry_count,
+                           journal.lacks_space());
     }
     co_await sleep_for(environment_.runtime, kPollInterval);
   }

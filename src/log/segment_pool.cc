@@ -15,8 +15,12 @@ constexpr Duration kBusyRemovalInterval = 2s;
 
 }  // namespace
 
-SegmentPool::SegmentPool(Runtime& runtime, std::string directory, const LogOptions& options)
-    : runtime_(runtime), directory_(std::move(directory)), options_(options) {}
+SegmentPool::SegmentPool(Runtime& runtime, std::string directory, const LogOptions& options,
+                         Signal& failure_signal)
+    : runtime_(runtime),
+      directory_(std::move(directory)),
+      options_(options),
+      failure_signal_(failure_signal) {}
 
 Task<Result<std::vector<SegmentFile>>> SegmentPool::open_files() {
   Disk& disk = runtime_.get_disk();
@@ -98,17 +102,29 @@ Task<Status> SegmentPool::write_zeros(std::shared_ptr<File> file) {
   co_return co_await file->sync();
 }
 
-// After a failure, the next take_file starts over.
+Task<Status> SegmentPool::add_spare_file() {
+  CO_ASSIGN_OR_RETURN(SegmentFile segment, co_await create_file());
+  const Status status = co_await write_zeros(segment.file);
+  if (status) {
+    spare_files_.push_back(std::move(segment));
+  } else {
+    remove_file(std::move(segment));
+  }
+  co_return status;
+}
+
+// After a failure that leaves more than the reserve, the next take_file starts over.
 Task<> SegmentPool::prepare_spare_files() {
+  Backoff backoff(runtime_, 10ms, 1s);
   while (spare_files_.size() < get_target_spare_count()) {
-    Result<SegmentFile> segment = co_await create_file();
-    if (!segment) co_return;
-    if (const Status status = co_await write_zeros(segment->file); !status) {
+    const Status status = co_await add_spare_file();
+    if (!std::exchange(has_preparation_failed_, !status) && !status) {
       log_warning("journal_segment_preparation_failed", {{"error", status.error()}});
-      remove_file(*segment);
-      co_return;
     }
-    spare_files_.push_back(std::move(*segment));
+    if (status) continue;
+    if (!is_exhausted()) co_return;
+    failure_signal_.notify_all();
+    co_await backoff.sleep();
   }
 }
 
@@ -122,7 +138,8 @@ size_t SegmentPool::count_recent_takes() {
 
 size_t SegmentPool::get_target_spare_count() {
   // Half of the limit is left for recycled files.
-  return std::min(std::max<size_t>(count_recent_takes(), 1), options_.max_spare_segment_count / 2);
+  return std::min(std::max<size_t>(count_recent_takes(), 1) + kReservedFileCount,
+                  options_.max_spare_segment_count / 2);
 }
 
 }  // namespace pagestore

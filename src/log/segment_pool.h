@@ -17,10 +17,12 @@ struct SegmentFile {
 
 // Supplies the journal with files whose blocks are already written, because a durable write to such
 // a file needs no update of file system metadata. Keeps as many spare files as were taken in the
-// last second, and at least one.
+// last second, at least one, and one more as a reserve for a full disk.
 class SegmentPool {
  public:
-  SegmentPool(Runtime& runtime, std::string directory, const LogOptions& options);
+  // failure_signal is notified when a spare file cannot be written.
+  SegmentPool(Runtime& runtime, std::string directory, const LogOptions& options,
+              Signal& failure_signal);
 
   // Creates the directory, and returns the files in it. The caller recycles those it does not need.
   Task<Result<std::vector<SegmentFile>>> open_files();
@@ -31,10 +33,18 @@ class SegmentPool {
   void remove_file(SegmentFile segment);
   // Has no effect if there is no spare file.
   void remove_spare_file();
+  // Returns true if at most the reserve is left, and the last attempt to add a file has failed.
+  [[nodiscard]] bool is_exhausted() const {
+    return has_preparation_failed_ && spare_files_.size() <= kReservedFileCount &&
+           spare_files_.size() < options_.max_spare_segment_count / 2;
+  }
 
  private:
+  static constexpr size_t kReservedFileCount = 1;
+
   Task<Result<SegmentFile>> create_file();
   Task<Status> write_zeros(std::shared_ptr<File> file);
+  Task<Status> add_spare_file();
   Task<> prepare_spare_files();
   Task<> remove_surplus_files();
   [[nodiscard]] size_t count_recent_takes();
@@ -43,6 +53,8 @@ class SegmentPool {
   Runtime& runtime_;
   std::string directory_;
   const LogOptions& options_;
+  Signal& failure_signal_;
+  bool has_preparation_failed_ = false;
   uint64_t next_file_number_ = 1;
   std::deque<SegmentFile> spare_files_;
   std::deque<TimePoint> recent_take_times_;

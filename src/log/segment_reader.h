@@ -9,11 +9,13 @@ namespace pagestore {
 struct SegmentContent {
   Buffer bytes;  // With zeros in place of bad blocks.
   bool has_bad_block = false;
+  bool is_file_unreadable = false;
 };
 
 // Like File::read. A block is bad if repeated reads of it fail while those of another block of the
-// file succeed. Any other failure is returned, because it does not show that data is lost.
+// file succeed. If it has no such block, the reads of reference_file, which is on the same disk or
+// null, must succeed. Any other failure is returned, because it does not show that data is lost.
 Task<Result<SegmentContent>> read_segment(Scheduler& scheduler, File& file, uint64_t offset,
-                                          size_t byte_count);
+                                          size_t byte_count, std::shared_ptr<File> reference_file);
 
 }  // namespace pagestore

@@ -9,15 +9,18 @@
 
 namespace pagestore {
 
-// Returns nothing if the file does not exist.
+// Returns nothing if the file does not exist. A record with several versions needs decode_content.
 template <typename Record>
-Task<Result<std::optional<Record>>> load_record_file(Disk& disk, std::string path) {
+Task<Result<std::optional<Record>>> load_record_file(
+    Disk& disk, std::string path, Result<Record> (*decode_content)(Buffer) = nullptr) {
   constexpr size_t kMaxFileBytes = 4 * kKiB;
   const Result<std::shared_ptr<File>> file = co_await disk.open(path, {});
   if (!file && file.error().code == ErrorCode::kNotFound) co_return std::nullopt;
   if (!file) co_return Failure(file.error());
   CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await (*file)->read(0, kMaxFileBytes));
-  Result<Record> record = decode_versioned<Record>(Record::kFormat, bytes);
+  Result<Record> record = decode_content != nullptr
+                              ? decode_content(bytes)
+                              : decode_versioned<Record>(Record::kFormat, bytes);
   if (!record) co_return make_error(record.error().code, "{}: {}", path, record.error().message);
   co_return std::move(*record);
 }

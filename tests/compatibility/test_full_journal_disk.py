@@ -24,5 +24,4 @@ def test_log_server_without_end_file_starts_on_a_full_disk(disks, tmp_path, load
             assert (
                 "journal_recovery_failed" not in (cluster.directory / "logs/log-1.log").read_text()
             )
-        # After a restart of all servers the log needs every vote, and a vote needs free space.
         cluster.verify_database("db")
