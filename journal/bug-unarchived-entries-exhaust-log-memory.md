@@ -1,0 +1,13 @@
+# An outage of the object store stops small appends while the journal has space
+
+**Found by** a test of memory budgets during such an outage. Open.
+
+**Symptom.** A log worker of 128 MiB refuses appends with `overloaded` after 84,000 entries, in the test with about 40 MB of WAL.
+Nothing is lost, and appends resume with the store. A larger `--memory-mib` raises the limit by 650 entries for each MiB.
+
+**Cause.** Each unarchived entry has a slot in memory, and the limit keeps those within the budget.
+
+**Why it is open.** [A design exists](unreleased-work.md#appends-stop-or-slow-down) that moves the slots of old entries into the journal. It changes the journal's
+format, its recovery, its cleaning and the repair of entries, which risks acknowledged data for the sake of a delay. It was not ported.
+
+**Test.** `test_small_appends_continue_while_the_journal_has_space` in `tests/faults/test_availability_limits.py` is expected to fail.
