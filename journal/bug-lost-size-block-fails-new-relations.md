@@ -19,6 +19,7 @@ None was implemented.
 | Option | Objection |
 |---|---|
 | Treat a creation as a base | A lost size could then be served too small |
+| The same only above the consistency point, as the router does for barriers | Right for PostgreSQL's WAL, but not for a writer that repeats a creation. The new relation's other forks have no creation, and still fail, as does the list of forks |
 | Keep the Bloom filter of the block's index leaf in the lost range | Serves nearly all new relations, but not after the loss of the leaf or the file. The list of forks still fails |
 | Store all size keys twice | Prevents most cases, and ends none that exists |
 | A command with which the operator accepts the loss | The only one that ends the entry. It must be a decision, because the result lacks relations |

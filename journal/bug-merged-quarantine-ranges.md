@@ -12,7 +12,9 @@ next image. No wrong page is served.
 A shard keeps 4,096 keys and 4,096 ranges, and then merges the closest ranges. An exact list would be unbounded. It is part of every
 manifest, is copied at each failure, and is sent to other replicas, so a bug that fails millions of pages would stop the shard's
 flushes and with them all of its pages. An exact list needs its own layered objects, which was not attempted. Higher limits only
-move the threshold. `test_healthy_pages_are_served_among_many_failed_ones` in `tests/faults/test_quarantine.py` is expected to fail.
+move the threshold, and so would a bitmap for each range: an arbitrary subset of n pages needs n bits, so no list of bounded size is exact.
+Verifying a page of a merged range again at each read cannot replace the list, because an audit's finding and expired evidence are not repeatable.
+`test_healthy_pages_are_served_among_many_failed_ones` in `tests/faults/test_quarantine.py` is expected to fail.
 
 ## A related alarm that is no bug
 
