@@ -209,6 +209,8 @@ TEST_P(RpcTest, ProbeIsAnsweredWhileRequestIsBlocked) {
 
 TEST_P(RpcTest, TimeoutClosesSilentSharedChannelAndNextCallReconnects) {
   const RpcChannelPtr channel = client_->get_channel(address_);
+  // A peer is not silent during the handshake.
+  ASSERT_TRUE(wait_for(channel->call(ProbeRequest{}, 60s)));
   EXPECT_EQ(wait_for(channel->call(BlockingRequest{}, 1ms)).error().code, ErrorCode::kTimeout);
   EXPECT_FALSE(channel->is_closed()) << "a short timeout does not show that the peer is silent";
   EXPECT_EQ(wait_for(channel->call(BlockingRequest{}, kMinSilenceDuration)).error().code,
