@@ -5,6 +5,7 @@
 #include <semaphore.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <cstdlib>
 #include <thread>
@@ -25,6 +26,8 @@ constexpr Duration kForegroundPollDuration = 3ms;
 constexpr Duration kMaxDrainDuration = 5s;
 constexpr time_t kIdleSeconds = 1;
 constexpr unsigned kMinPollingCpuCount = 8;
+
+std::atomic<bool> uses_allocator_caches = true;
 
 }  // namespace
 
@@ -168,7 +171,12 @@ void ThreadPool::add_spare_thread() {
   start_service_thread(name_, role_, [this] { run_jobs(); });
 }
 
+void ThreadPool::disable_allocator_caches() { uses_allocator_caches = false; }
+
 void ThreadPool::run_jobs() {
+  if (bool is_enabled = uses_allocator_caches; !is_enabled && &mallctl != nullptr) {
+    mallctl("thread.tcache.enabled", nullptr, nullptr, &is_enabled, sizeof(is_enabled));
+  }
   Worker worker(role_);
   std::unique_lock lock(mutex_);
   is_thread_starting_ = false;

@@ -24,6 +24,8 @@ class ThreadPool {
   static ThreadPool& get_foreground_pool();
   // For the public key operations of new connections. Few threads, because anyone can ask for them.
   static ThreadPool& get_handshake_pool();
+  // Threads that start afterwards keep no freed memory for themselves.
+  static void disable_allocator_caches();
   // For other computation.
   static ThreadPool& get_background_pool();
 

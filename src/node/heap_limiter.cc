@@ -20,7 +20,8 @@ namespace {
 constexpr Duration kMinCheckInterval = 5ms;
 constexpr Duration kMaxCheckInterval = 1s;
 constexpr double kMaxGrowthBytesPerSecond = 2e9;
-// Purges start this far below the budget, or an eighth of it if that is less.
+// Purges start an eighth below the budget, within these bounds.
+constexpr size_t kMinMarginBytes = 32 * kMiB;
 constexpr size_t kMaxMarginBytes = 256 * kMiB;
 
 struct ResidentMemory {
@@ -64,7 +65,8 @@ size_t read_private_resident_bytes() {
 
 void start_heap_limiting(size_t budget_bytes) {
   if (&mallctl == nullptr) return;
-  const size_t max_resident_bytes = budget_bytes - std::min(budget_bytes / 8, kMaxMarginBytes);
+  const size_t margin_bytes = std::clamp(budget_bytes / 8, kMinMarginBytes, kMaxMarginBytes);
+  const size_t max_resident_bytes = std::max(budget_bytes, 2 * margin_bytes) - margin_bytes;
   start_service_thread("heap-limit", ThreadRole::kBlockingIo,
                        [max_resident_bytes] { limit_heap(max_resident_bytes); });
 }

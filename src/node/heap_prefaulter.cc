@@ -108,7 +108,6 @@ void start_heap_prefaulting(size_t max_headroom_bytes) {
   void* const region = ::mmap(nullptr, kRegionBytes + kHugePageBytes, PROT_READ | PROT_WRITE,
                               MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (region == MAP_FAILED) return;  // The address space is limited, or overcommit is off.
-  ::madvise(region, kRegionBytes + kHugePageBytes, MADV_HUGEPAGE);
   next_address = region_start = align_up(reinterpret_cast<uintptr_t>(region), kHugePageBytes);
 
   static extent_hooks_t hooks = *read_setting<extent_hooks_t*>("arena.0.extent_hooks");
@@ -124,10 +123,13 @@ void start_heap_prefaulting(size_t max_headroom_bytes) {
     CHECK(mallctl(name.c_str(), nullptr, nullptr, static_cast<void*>(&hooks_address),
                   sizeof(extent_hooks_t*)) == 0);
   }
+  start_service_thread("heap-trim", ThreadRole::kBlockingIo, trim_heap_while_idle);
+  ::madvise(region, kRegionBytes + kHugePageBytes,
+            max_headroom_bytes == 0 ? MADV_NOHUGEPAGE : MADV_HUGEPAGE);
+  if (max_headroom_bytes == 0) return;
   start_service_thread("prefault", ThreadRole::kBlockingIo, [max_headroom_bytes] {
     populate_headroom(std::min(max_headroom_bytes, kMaxHeadroomBytes));
   });
-  start_service_thread("heap-trim", ThreadRole::kBlockingIo, trim_heap_while_idle);
 }
 
 }  // namespace pagestore
