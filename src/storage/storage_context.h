@@ -83,6 +83,7 @@ class StorageContext {
   Semaphore local_merge_permits{runtime, 2};
   Semaphore orphan_rewrite_permits{runtime, 2};
   Semaphore large_barrier_file_permits{runtime, 4};
+  Semaphore exclusive_barrier_file_mutex{runtime, 1};
   Semaphore prefetch_permits;
   // By store ID: of the keys whose long chains or truncations are being replayed, and of the slot
   // groups whose heap pages are.

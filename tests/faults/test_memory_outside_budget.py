@@ -38,7 +38,6 @@ def test_chunk_of_small_records_fits_the_memory_budget(start_cluster, create_cli
     check_peak_memory(cluster, "log-server")
 
 
-@open_bug("bug-barriers-exceed-memory-budget", is_race=True)
 def test_retained_drops_fit_the_memory_budget(start_cluster, create_client):
     cluster = start_cluster(*SIZE_OPTIONS, "--memory-mib=128")
     cluster.run("database", "create", "db", "--shards=64")

@@ -2,6 +2,8 @@
 // else in a store has to know of merges. journal/shard-merge.md has the reasons.
 #include "storage/compaction/merged_shard_builder.h"
 
+#include <absl/container/btree_set.h>
+
 #include "base/test_hook.h"
 #include "storage/compaction/compaction_policy.h"
 #include "storage/compaction/layer_builder.h"
@@ -55,18 +57,23 @@ Status check_parent(const ParentLayers& parent, Lsn oldest_lsn, Lsn prepared_lsn
 // A barrier is a fact of the log, so it is also right for the range that has not received it, or
 // has dropped it with all that it hides.
 std::shared_ptr<const BarrierSet> unite_barriers(const Parents& parents, Lsn last_lsn) {
-  std::vector<Barrier> barriers;
+  std::vector<const BarrierSet*> sets;
   for (const ParentLayers& parent : parents) {
-    parent.layers.visit_barrier_sets([&](const BarrierSet& set) {
-      std::ranges::copy(set.list_barriers(last_lsn), std::back_inserter(barriers));
-    });
+    parent.layers.visit_barrier_sets([&](const BarrierSet& set) { sets.push_back(&set); });
   }
-  const auto get_identity = [](const Barrier& barrier) {
-    return std::tie(barrier.lsn, barrier.kind, barrier.key, barrier.source);
-  };
-  std::ranges::sort(barriers, {}, get_identity);
-  barriers.erase(std::ranges::unique(barriers, {}, get_identity).begin(), barriers.end());
-  return std::make_shared<BarrierSet>(std::move(barriers));
+  // Beyond this many barriers at one LSN, duplicates can remain. They only take space.
+  constexpr size_t kMaxComparedCount = 65536;
+  absl::btree_set<std::tuple<Lsn, PieceKind, PageKey, DirectoryId>> added;
+  BarrierSet::Builder builder;
+  BarrierSet::Reader reader(sets, last_lsn);
+  while (const Barrier* const barrier = reader.read_barrier()) {
+    if (!added.empty() && std::get<Lsn>(*added.begin()) != barrier->lsn) added.clear();
+    const std::tuple identity(barrier->lsn, barrier->kind, barrier->key, barrier->source);
+    if (added.contains(identity)) continue;
+    if (added.size() < kMaxComparedCount) added.insert(identity);
+    builder.add_barrier(*barrier);
+  }
+  return builder.finish_set();
 }
 
 std::vector<MaterializedCopy> intersect_materialized_copies(const Parents& parents, Lsn last_lsn) {

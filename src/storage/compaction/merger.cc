@@ -6,6 +6,7 @@ namespace pagestore::storage {
 namespace {
 
 constexpr size_t kPieceOverheadBytes = 8;
+constexpr size_t kEncodedBarrierBytes = 16;
 constexpr size_t kMaxSuspectCount = 1024;
 // Times image_delta_count. Inside a key's history the limit exceeds 1, so that joining two layers
 // that have their own images adds none.
@@ -32,14 +33,15 @@ std::optional<Barrier> Merger::find_barrier(const PageKey& key, Lsn lsn) const {
 }
 
 Result<std::vector<BaseRequest>> Merger::plan_step() {
+  if (has_read_input_) return {};
   KeyedPiece item;
   for (const uint64_t end = statistics_.input_bytes + step_bytes_; statistics_.input_bytes < end;) {
     const MergeInput::ReadResult result = input_.read(item);
     if (result == MergeInput::ReadResult::kNeedsBlocks) break;
     if (result == MergeInput::ReadResult::kEnd || item.key != key_) {
       close_segment(get_open_pieces().size() >= image_delta_count_);
-      is_finished_ = result == MergeInput::ReadResult::kEnd;
-      if (is_finished_) break;
+      has_read_input_ = result == MergeInput::ReadResult::kEnd;
+      if (has_read_input_) break;
       start_key(item);
     }
     if (key_.get_class() == KeyClass::kFsmEntry) {
@@ -209,7 +211,8 @@ std::vector<FileChunk> Merger::encode_step(const std::vector<std::optional<Chain
     }
   }
   discard_encoded_pieces();
-  if (is_finished_) finish_layer();
+  if (has_read_input_ && !unencoded_barriers_) finish_layer();
+  if (has_read_input_) encode_barriers();
   std::vector<FileChunk> chunks = duplicate_encoder_.take_chunks();
   for (FileChunk& chunk : chunks) chunk.is_duplicate = true;
   std::ranges::move(encoder_.take_chunks(), std::back_inserter(chunks));
@@ -270,34 +273,45 @@ std::set<Lsn> Merger::find_quarantine_end_lsns() const {
     const std::optional<Barrier> barrier = find_barrier(failure.key, rules_.cutoff_lsn);
     if (barrier && barrier->lsn > failure.last_lsn) lsns.insert(barrier->lsn);
   }
-  for (const auto& set : rules_.input_barriers) {
-    for (const Barrier& barrier : set->list_barriers()) {
-      for (const FailedRange& range : rules_.quarantine->failed_ranges) {
-        if (barrier.lsn > range.last_lsn && can_cover(barrier, range)) lsns.insert(barrier.lsn);
-      }
+  if (rules_.quarantine->failed_ranges.empty()) return lsns;
+  BarrierSet::Reader reader = read_input_barriers();
+  while (const Barrier* const barrier = reader.read_barrier()) {
+    for (const FailedRange& range : rules_.quarantine->failed_ranges) {
+      if (barrier->lsn > range.last_lsn && can_cover(*barrier, range)) lsns.insert(barrier->lsn);
     }
   }
   return lsns;
 }
 
+BarrierSet::Reader Merger::read_input_barriers() const {
+  std::vector<const BarrierSet*> sets;
+  sets.reserve(rules_.input_barriers.size());
+  for (const auto& set : rules_.input_barriers) sets.push_back(set.get());
+  return BarrierSet::Reader(sets);
+}
+
 void Merger::finish_layer() {
   const std::set<Lsn> quarantine_end_lsns = find_quarantine_end_lsns();
-  std::vector<Barrier> barriers;
-  for (const auto& set : rules_.input_barriers) {
-    std::ranges::copy_if(
-        set->list_barriers(), std::back_inserter(barriers), [&](const Barrier& barrier) {
-          return !is_obsolete(barrier) || quarantine_end_lsns.contains(barrier.lsn);
-        });
+  BarrierSet::Builder builder;
+  BarrierSet::Reader reader = read_input_barriers();
+  while (const Barrier* const barrier = reader.read_barrier()) {
+    if (is_obsolete(*barrier) && !quarantine_end_lsns.contains(barrier->lsn)) continue;
+    builder.add_barrier(*barrier);
+    statistics_.min_lsn = std::min(statistics_.min_lsn, barrier->lsn);
+    statistics_.max_lsn = std::max(statistics_.max_lsn, barrier->lsn);
   }
-  std::sort(barriers.begin(), barriers.end(),
-            [](const Barrier& left, const Barrier& right) { return left.lsn < right.lsn; });
-  if (!barriers.empty()) {
-    statistics_.min_lsn = std::min(statistics_.min_lsn, barriers.front().lsn);
-    statistics_.max_lsn = std::max(statistics_.max_lsn, barriers.back().lsn);
+  output_barriers_ = builder.finish_set();
+  encoder_.finish(output_barriers_->get_barrier_count());
+  duplicate_encoder_.finish(0);
+  unencoded_barriers_ = BarrierSet::Reader({output_barriers_.get()});
+}
+
+void Merger::encode_barriers() {
+  for (size_t count = 0; count <= step_bytes_ / kEncodedBarrierBytes && !is_finished_; ++count) {
+    const Barrier* const barrier = unencoded_barriers_->read_barrier();
+    is_finished_ = barrier == nullptr;
+    if (barrier != nullptr) encoder_.add_barrier(*barrier);
   }
-  encoder_.finish(barriers);
-  duplicate_encoder_.finish({});
-  output_barriers_ = std::make_shared<BarrierSet>(std::move(barriers));
 }
 
 }  // namespace pagestore::storage

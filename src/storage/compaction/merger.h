@@ -106,7 +106,9 @@ class Merger {
   // Returns the LSNs of the expired barriers that end the quarantine of a key. Without them, the
   // key's history would seem to start below its failure.
   [[nodiscard]] std::set<Lsn> find_quarantine_end_lsns() const;
+  [[nodiscard]] BarrierSet::Reader read_input_barriers() const;
   void finish_layer();
+  void encode_barriers();
 
   size_t image_delta_count_;
   size_t step_bytes_;
@@ -115,7 +117,9 @@ class Merger {
   LayerEncoder encoder_;
   LayerEncoder duplicate_encoder_;
   MergeStatistics statistics_;
-  std::shared_ptr<BarrierSet> output_barriers_ = std::make_shared<BarrierSet>();
+  std::shared_ptr<const BarrierSet> output_barriers_ = std::make_shared<BarrierSet>();
+  std::optional<BarrierSet::Reader> unencoded_barriers_;
+  bool has_read_input_ = false;
   bool is_finished_ = false;
 
   std::vector<Piece> pieces_;

@@ -41,20 +41,35 @@ void LayerEncoder::add_piece(const KeyedPiece& item) {
   block_writer_->append(block_, imported_page);
 }
 
-void LayerEncoder::finish(const std::vector<Barrier>& barriers) {
+void LayerEncoder::finish(size_t barrier_count) {
   if (block_writer_) {
     finish_block();
     finish_file();
   }
-  if (barriers.empty()) return;
+  if (barrier_count == 0) return;
   start_file();
-  const uint32_t offset = get_offset();
-  append_encoded(output_, barriers);
-  emit_file({.root = make_reference(offset)});
+  remaining_barrier_count_ = barrier_count;
+  barrier_block_ = {.offset = get_offset()};
+  append_varint(output_, barrier_count);
+}
+
+void LayerEncoder::add_barrier(const Barrier& barrier) {
+  append_encoded(output_, barrier);
+  if (--remaining_barrier_count_ > 0) return;
+  extend_barrier_block();
+  emit_file({.root = barrier_block_});
   chunks_.back().is_barrier_file = true;
 }
 
+void LayerEncoder::extend_barrier_block() {
+  const ByteSpan bytes =
+      ByteSpan(output_).subspan(barrier_block_.offset + barrier_block_.byte_count - emitted_bytes_);
+  barrier_block_.byte_count += bytes.size();
+  barrier_block_.crc = compute_crc32c(bytes, barrier_block_.crc);
+}
+
 std::vector<FileChunk> LayerEncoder::take_chunks() {
+  if (remaining_barrier_count_ > 0) extend_barrier_block();
   if (output_.size() >= kDirectIoAlignment) {
     emit_chunk(output_.size() - output_.size() % kDirectIoAlignment);
   }

@@ -31,8 +31,10 @@ class LayerEncoder {
         compression_(options.layer_compression) {}
 
   void add_piece(const KeyedPiece& item);
-  // Completes the last file, and adds a barrier file unless barriers is empty.
-  void finish(const std::vector<Barrier>& barriers);
+  // Completes the last file, and starts a barrier file unless barrier_count is 0.
+  void finish(size_t barrier_count);
+  // Call barrier_count times after finish. The last call completes the barrier file.
+  void add_barrier(const Barrier& barrier);
   // Returns the output since the previous call.
   [[nodiscard]] std::vector<FileChunk> take_chunks();
 
@@ -46,6 +48,8 @@ class LayerEncoder {
   void finish_block();
   void finish_leaf();
   void finish_file();
+  // Includes the output so far in barrier_block_.
+  void extend_barrier_block();
   // Appends the padding and emits the last chunk of the file.
   void emit_file(FileInfo file);
   FileChunk& emit_chunk(size_t byte_count);
@@ -68,6 +72,8 @@ class LayerEncoder {
   std::vector<FilterItem> filter_items_;
   std::vector<IndexEntry> root_entries_;
   EncodedIndexes indexes_;
+  size_t remaining_barrier_count_ = 0;
+  BlockReference barrier_block_;
 };
 
 }  // namespace pagestore::storage

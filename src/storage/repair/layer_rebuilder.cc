@@ -275,11 +275,12 @@ Task<Result<std::vector<LayerPtr>>> LayerRebuilder::build_from_log(LogPosition s
 
 Task<Result<std::shared_ptr<const BarrierSet>>> LayerRebuilder::replay_barriers(LayerInfo info) {
   CO_RETURN_IF_ERROR(co_await replay_log(std::move(info)));
-  auto barriers = std::make_shared<BarrierSet>();
+  BarrierSet::Builder builder;
   for (const LayerPtr& layer : replayed_layers_) {
-    for (const Barrier& barrier : layer->barriers->list_barriers()) barriers->add(barrier);
+    BarrierSet::Reader reader({layer->barriers.get()});
+    while (const Barrier* const barrier = reader.read_barrier()) builder.add_barrier(*barrier);
   }
-  co_return std::shared_ptr<const BarrierSet>(std::move(barriers));
+  co_return builder.finish_set();
 }
 
 }  // namespace pagestore::storage

@@ -5,6 +5,13 @@
 #include "storage/version/packed_barriers.h"
 
 namespace pagestore::storage {
+namespace {
+
+constexpr size_t kBarriersPerSegment = 16384;
+// Of a stored layer. The hash indexes are faster, but take 150 bytes for each barrier.
+constexpr size_t kMaxUnpackedCount = 32;
+
+}  // namespace
 
 Result<Barrier> parse_barrier(const Piece& piece) {
   Barrier barrier{piece.kind, piece.key, piece.lsn};
@@ -18,41 +25,94 @@ Result<Barrier> parse_barrier(const Piece& piece) {
   return barrier;
 }
 
-BarrierSet::BarrierSet(std::vector<Barrier> barriers) {
-  // The hash indexes are faster, but take 150 bytes for each barrier.
-  constexpr size_t kMaxUnpackedCount = 32;
-  if (barriers.size() <= kMaxUnpackedCount) {
-    for (const Barrier& barrier : barriers) add(barrier);
-    return;
+void BarrierSet::Builder::add_barrier(const Barrier& barrier) {
+  set_.count_barrier(barrier);
+  pending_barriers_.push_back(barrier);
+  if (pending_barriers_.size() == kBarriersPerSegment) {
+    set_.add_segment(std::exchange(pending_barriers_, {}), is_spilling_required());
   }
-  min_lsn_ = barriers.front().lsn;
-  max_lsn_ = barriers.back().lsn;
-  copies_.reserve(std::ranges::count_if(barriers, &Barrier::is_copy));
-  std::ranges::copy_if(barriers, std::back_inserter(copies_), &Barrier::is_copy);
-  packed_ = std::make_shared<const PackedBarriers>(std::move(barriers));
 }
 
-std::vector<Barrier> BarrierSet::list_barriers(Lsn lsn) const {
-  std::vector<Barrier> barriers(barriers_.begin(),
-                                std::ranges::upper_bound(barriers_, lsn, {}, &Barrier::lsn));
-  if (!packed_ || lsn < min_lsn_) return barriers;
-  packed_->visit_barriers([&](const Barrier& barrier) {
-    if (barrier.lsn <= lsn) barriers.push_back(barrier);
+std::shared_ptr<const BarrierSet> BarrierSet::Builder::finish_set() {
+  if (pending_barriers_.size() > kMaxUnpackedCount) {
+    set_.add_segment(std::exchange(pending_barriers_, {}), is_spilling_required());
+  }
+  for (const Barrier& barrier : pending_barriers_) set_.index_barrier(barrier);
+  set_.copies_.shrink_to_fit();
+  return std::make_shared<const BarrierSet>(std::move(set_));
+}
+
+BarrierSet::Reader::Reader(const std::vector<const BarrierSet*>& sets, Lsn last_lsn)
+    : last_lsn_(last_lsn) {
+  for (const BarrierSet* set : sets) {
+    for (const Segment& segment : set->segments_) {
+      if (segment.min_lsn <= last_lsn) remaining_segments_.push_back(&segment);
+    }
+    std::ranges::copy(set->barriers_, std::back_inserter(unpacked_barriers_));
+  }
+  std::ranges::sort(remaining_segments_, std::greater(), [](const Segment* segment) {
+    return std::pair(segment->min_lsn, segment->max_lsn);
   });
-  std::ranges::sort(barriers, {}, &Barrier::lsn);
-  return barriers;
+  std::ranges::sort(unpacked_barriers_, {}, &Barrier::lsn);
+}
+
+const Barrier* BarrierSet::Reader::read_barrier() {
+  std::vector<Barrier>& barriers = unpacked_barriers_;
+  while (!remaining_segments_.empty() &&
+         (next_index_ == barriers.size() ||
+          barriers[next_index_].lsn > remaining_segments_.back()->min_lsn)) {
+    barriers.erase(barriers.begin(), barriers.begin() + std::exchange(next_index_, 0));
+    remaining_segments_.back()->barriers->visit_barriers(
+        [&](const Barrier& barrier) { barriers.push_back(barrier); });
+    remaining_segments_.pop_back();
+    if (!std::ranges::is_sorted(barriers, {}, &Barrier::lsn)) {
+      std::ranges::sort(barriers, {}, &Barrier::lsn);
+    }
+  }
+  if (next_index_ == barriers.size() || barriers[next_index_].lsn > last_lsn_) return nullptr;
+  return &barriers[next_index_++];
 }
 
 bool BarrierSet::has_barrier(Lsn after_lsn, Lsn lsn) const {
   if (lsn < min_lsn_ || max_lsn_ <= after_lsn) return false;
   if (after_lsn < min_lsn_ || max_lsn_ <= lsn) return true;
-  const std::vector<Barrier> barriers = list_barriers(lsn);
-  return barriers.back().lsn > after_lsn;
+  bool is_found = false;
+  const auto visit = [&](const Barrier& barrier) {
+    is_found |= after_lsn < barrier.lsn && barrier.lsn <= lsn;
+  };
+  std::ranges::for_each(barriers_, visit);
+  for (const Segment& segment : segments_) {
+    if (!is_found && after_lsn < segment.max_lsn && segment.min_lsn <= lsn) {
+      segment.barriers->visit_barriers(visit);
+    }
+  }
+  return is_found;
 }
 
 void BarrierSet::add(const Barrier& barrier) {
+  count_barrier(barrier);
+  index_barrier(barrier);
+  if (barriers_.size() < kBarriersPerSegment) return;
+  add_segment(std::exchange(barriers_, {}), /*should_spill=*/false);
+  links_.clear();
+  truncations_.clear();
+  by_relation_.clear();
+  by_directory_.clear();
+}
+
+void BarrierSet::add_segment(std::vector<Barrier> barriers, bool should_spill) {
+  segments_.push_back({barriers.front().lsn, barriers.back().lsn});
+  segments_.back().barriers = std::make_shared<PackedBarriers>(std::move(barriers), should_spill);
+}
+
+void BarrierSet::count_barrier(const Barrier& barrier) {
   min_lsn_ = std::min(min_lsn_, barrier.lsn);
   max_lsn_ = barrier.lsn;
+  ++barrier_count_;
+  if (barrier.is_copy()) copies_.push_back(barrier);
+}
+
+void BarrierSet::index_barrier(const Barrier& barrier) {
   const PageKey& key = barrier.key;
   const bool is_truncation = barrier.kind == PieceKind::kTruncateFork;
   Indexes& indexes = is_truncation ? truncations_[key.get_fork_id()]
@@ -65,7 +125,6 @@ void BarrierSet::add(const Barrier& barrier) {
                              barriers_[indexes.back()].kind > barrier.kind;
   if (!is_superseded) indexes.push_back(barriers_.size());
   barriers_.push_back(barrier);
-  if (barrier.is_copy()) copies_.push_back(barrier);
 }
 
 BarrierSet::PathLinks BarrierSet::make_links(const Indexes& earlier_indexes,
@@ -107,14 +166,17 @@ void BarrierSet::find_newest(const PageKey& key, Lsn after_lsn, Lsn lsn,
       newest = barrier;
     }
   };
-  if (packed_) {
+  for (size_t index = segments_.size(); index-- > 0;) {
+    const auto& [min_lsn, max_lsn, packed] = segments_[index];
+    if (max_lsn <= after_lsn || (newest && max_lsn < newest->lsn)) break;
+    if (lsn < min_lsn) continue;
     for (const PieceKind kind :
          {PieceKind::kTruncateFork, PieceKind::kDropRelation, PieceKind::kDropDirectory}) {
       if (kind == PieceKind::kTruncateFork && key.is_size_key()) continue;
-      if (const auto barrier = packed_->find_last(kind, key, lsn)) update_newest(*barrier);
+      if (const auto barrier = packed->find_last(kind, key, lsn)) update_newest(*barrier);
     }
-    return;
   }
+  if (barriers_.empty()) return;
   const auto find_last = [&](const auto& indexes_by_id, const auto& id) {
     const auto entry = indexes_by_id.find(id);
     return entry == indexes_by_id.end() ? kNoIndex : find_last_index(entry->second, lsn);

@@ -26,12 +26,12 @@ Result<Barrier> parse_barrier(const Piece& piece);
 
 class PackedBarriers;
 
-// The barriers of one layer, indexed by relation and directory.
+// The barriers of one layer, indexed by relation and directory. All but the newest are
+// packed, in segments of consecutive LSNs.
 class BarrierSet {
  public:
-  BarrierSet() = default;
-  // For a stored layer, to which nothing is added. barriers are in non-decreasing order of LSN.
-  explicit BarrierSet(std::vector<Barrier> barriers);
+  class Builder;
+  class Reader;
 
   // Barriers are added in non-decreasing order of LSN.
   void add(const Barrier& barrier);
@@ -41,9 +41,8 @@ class BarrierSet {
   void find_newest(const PageKey& key, Lsn after_lsn, Lsn lsn,
                    std::optional<Barrier>& newest) const;
 
-  [[nodiscard]] bool is_empty() const { return barriers_.empty() && !packed_; }
-  // Returns the barriers up to lsn, in ascending order of LSN.
-  [[nodiscard]] std::vector<Barrier> list_barriers(Lsn lsn = kMaxLsn) const;
+  [[nodiscard]] bool is_empty() const { return barrier_count_ == 0; }
+  [[nodiscard]] size_t get_barrier_count() const { return barrier_count_; }
   [[nodiscard]] bool has_barrier(Lsn after_lsn, Lsn lsn) const;
   [[nodiscard]] const std::vector<Barrier>& get_copies() const { return copies_; }
 
@@ -59,6 +58,15 @@ class BarrierSet {
     uint32_t depth = 0;
   };
 
+  struct Segment {
+    Lsn min_lsn;
+    Lsn max_lsn;
+    std::shared_ptr<const PackedBarriers> barriers;
+  };
+
+  void count_barrier(const Barrier& barrier);
+  void index_barrier(const Barrier& barrier);
+  void add_segment(std::vector<Barrier> barriers, bool should_spill);
   // Returns the last of indexes up to lsn, or kNoIndex.
   [[nodiscard]] uint32_t find_last_index(const Indexes& indexes, Lsn lsn) const;
   // Returns the first truncation to at most `block` on the path from index, or kNoIndex.
@@ -68,12 +76,41 @@ class BarrierSet {
   Lsn min_lsn_ = kMaxLsn;
   Lsn max_lsn_;
   std::vector<Barrier> copies_;
-  std::shared_ptr<const PackedBarriers> packed_;  // If set, the following are empty.
-  std::vector<Barrier> barriers_;
-  std::vector<PathLinks> links_;  // One for each of barriers_.
+  size_t barrier_count_ = 0;
+  std::vector<Segment> segments_;
+  std::vector<Barrier> barriers_;  // Those after the segments.
+  std::vector<PathLinks> links_;   // One for each of barriers_.
   absl::flat_hash_map<ForkId, Indexes> truncations_;
   absl::flat_hash_map<RelationId, Indexes> by_relation_;
   absl::flat_hash_map<DirectoryId, Indexes> by_directory_;
+};
+
+// Makes the set of a stored layer, to which nothing is added. May write to the spill file.
+class BarrierSet::Builder {
+ public:
+  // Barriers are added in non-decreasing order of LSN.
+  void add_barrier(const Barrier& barrier);
+  [[nodiscard]] std::shared_ptr<const BarrierSet> finish_set();
+
+ private:
+  BarrierSet set_;
+  std::vector<Barrier> pending_barriers_;
+};
+
+// Reads the barriers of several sets in ascending order of LSN, and unpacks each segment only once
+// its LSNs are reached. The sets must outlive it, and must not change.
+class BarrierSet::Reader {
+ public:
+  explicit Reader(const std::vector<const BarrierSet*>& sets, Lsn last_lsn = kMaxLsn);
+
+  // Returns nullptr after last_lsn. The result is valid until the next call.
+  [[nodiscard]] const Barrier* read_barrier();
+
+ private:
+  Lsn last_lsn_;
+  std::vector<const Segment*> remaining_segments_;  // In descending order of min_lsn.
+  std::vector<Barrier> unpacked_barriers_;
+  size_t next_index_ = 0;
 };
 
 }  // namespace pagestore::storage

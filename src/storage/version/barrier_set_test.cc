@@ -4,15 +4,30 @@
 
 #include <random>
 
+#include "storage/version/spill_file.h"
+
 namespace pagestore::storage {
 namespace {
 
 constexpr RelationId kRelation{{1663, 5}, 16384};
 
+std::vector<Barrier> list_barriers(const std::vector<const BarrierSet*>& sets) {
+  std::vector<Barrier> barriers;
+  BarrierSet::Reader reader(sets);
+  while (const Barrier* const barrier = reader.read_barrier()) barriers.push_back(*barrier);
+  return barriers;
+}
+
+BarrierSet make_stored_set(const BarrierSet& source) {
+  BarrierSet::Builder builder;
+  for (const Barrier& barrier : list_barriers({&source})) builder.add_barrier(barrier);
+  return *builder.finish_set();
+}
+
 // Returns the LSN of the last barrier in (after_lsn, lsn] that covers key, or 0.
 Lsn search_linearly(const BarrierSet& set, const PageKey& key, Lsn after_lsn, Lsn lsn) {
   Lsn result;
-  for (const Barrier& barrier : set.list_barriers()) {
+  for (const Barrier& barrier : list_barriers({&set})) {
     const bool covers_key =
         barrier.kind != PieceKind::kTruncateFork ||
         (barrier.key.fork == key.fork && barrier.key.block <= key.block && !key.is_size_key());
@@ -65,8 +80,8 @@ TEST(BarrierSetTest, StoredSetMatchesGrowingSet) {
                      Lsn{1 + index / 3},
                      {1663, draw_below(100)}});
       }
-      const BarrierSet stored(BarrierSet(growing.list_barriers()).list_barriers());
-      ASSERT_EQ(stored.list_barriers().size(), barrier_count);
+      const BarrierSet stored = make_stored_set(make_stored_set(growing));
+      ASSERT_EQ(list_barriers({&stored}).size(), barrier_count);
       ASSERT_EQ(stored.get_copies().size(), growing.get_copies().size());
       for (int count = 0; count < 3000; ++count) {
         const PageKey key =
@@ -82,6 +97,69 @@ TEST(BarrierSetTest, StoredSetMatchesGrowingSet) {
       }
     }
   }
+}
+
+bool covers_key(const Barrier& barrier, const PageKey& key) {
+  if (barrier.kind == PieceKind::kTruncateFork) {
+    return barrier.key.get_fork_id() == key.get_fork_id() && barrier.key.block <= key.block;
+  }
+  if (barrier.kind == PieceKind::kDropRelation) return barrier.key.relation == key.relation;
+  return barrier.key.relation.directory == key.relation.directory;
+}
+
+void compare_segments_with_linear_search(uint32_t barriers_per_lsn) {
+  constexpr uint32_t kBarrierCount = 70'000;
+  std::mt19937_64 random(barriers_per_lsn);
+  const auto draw_below = [&](uint64_t end) { return static_cast<uint32_t>(random() % end); };
+  const auto draw_key = [&] {
+    return PageKey{{{1663, draw_below(20)}, draw_below(500)}, Fork(draw_below(2)), draw_below(99)};
+  };
+  std::vector<Barrier> barriers;
+  BarrierSet growing;
+  for (uint32_t index = 0; index < kBarrierCount; ++index) {
+    const uint32_t kind_offset = draw_below(draw_below(1000) == 0 ? 4 : 2);
+    barriers.push_back({PieceKind(uint32_t(PieceKind::kTruncateFork) + kind_offset), draw_key(),
+                        Lsn{3 + index / barriers_per_lsn * 3}});
+    growing.add(barriers.back());
+  }
+  const BarrierSet stored = make_stored_set(growing);
+  const std::vector<Barrier> both = list_barriers({&growing, &stored});
+  CHECK(both.size() == 2 * barriers.size() && std::ranges::is_sorted(both, {}, &Barrier::lsn));
+  for (int count = 0; count < 500; ++count) {
+    const PageKey key = draw_key();
+    const Lsn lsn{1 + draw_below(barriers.back().lsn.value + 2)};
+    const Lsn after_lsn{count % 5 == 0 ? lsn.value - 1 : draw_below(lsn.value)};
+    std::pair expected(Lsn{}, Barrier().kind);
+    bool has_barrier = false;
+    for (const Barrier& barrier : barriers) {
+      if (barrier.lsn <= after_lsn || barrier.lsn > lsn) continue;
+      has_barrier = true;
+      if (covers_key(barrier, key)) expected = std::max(expected, {barrier.lsn, barrier.kind});
+    }
+    for (const BarrierSet* set : {&std::as_const(growing), &stored}) {
+      std::optional<Barrier> newest;
+      set->find_newest(key, after_lsn, lsn, newest);
+      const Barrier actual = newest.value_or(Barrier());
+      CHECK(std::pair(actual.lsn, actual.kind) == expected, "key={} lsn={}", key, lsn);
+      CHECK(set->has_barrier(after_lsn, lsn) == has_barrier, "lsn={}", lsn);
+    }
+  }
+}
+
+TEST(BarrierSetTest, SegmentsMatchLinearSearch) {
+  for (const uint32_t count : {1, 700, 40'000}) compare_segments_with_linear_search(count);
+}
+
+// Runs in a process of its own, since the spill file is shared by a process.
+void compare_spilled_segments() {
+  CHECK(open_spill_file(::testing::TempDir(), 0).has_value());
+  for (const uint32_t count : {1, 700, 40'000}) compare_segments_with_linear_search(count);
+  std::_Exit(0);
+}
+
+TEST(BarrierSetDeathTest, SpilledSegmentsMatchLinearSearch) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(compare_spilled_segments(), ::testing::ExitedWithCode(0), "");
 }
 
 TEST(BarrierSetTest, CopyTakesPrecedenceOverDropAtSameLsn) {

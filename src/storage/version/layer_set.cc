@@ -16,6 +16,11 @@ Task<Result<LayerPtr>> open_layer(StorageContext& context, LayerInfo info, Layer
   }
   // After a restart, all shards load their barrier files at once.
   constexpr size_t kMinLargeFileBytes = 64 * kKiB;
+  constexpr size_t kMinExclusiveFileBytes = 2 * kMiB;
+  std::optional<Semaphore::Permit> exclusive_permit;
+  if (layer->info.barrier_file->byte_count >= kMinExclusiveFileBytes) {
+    exclusive_permit.emplace(co_await context.exclusive_barrier_file_mutex.acquire());
+  }
   std::optional<Semaphore::Permit> permit;
   if (layer->info.barrier_file->byte_count >= kMinLargeFileBytes) {
     permit.emplace(co_await context.large_barrier_file_permits.acquire());
@@ -48,8 +53,18 @@ std::optional<DirectoryCopy> find_last_copy(const LayerSet& layers, Predicate is
 }  // namespace
 
 Result<std::shared_ptr<const BarrierSet>> decode_barriers(const Buffer& bytes) {
-  ASSIGN_OR_RETURN(auto barriers, decode<std::vector<Barrier>>(bytes));
-  return std::make_shared<const BarrierSet>(std::move(barriers));
+  // The encoded std::vector is not built, since it would have three times the size.
+  ByteReader reader(bytes);
+  BarrierSet::Builder builder;
+  for (uint64_t count = reader.read_element_count(); count > 0; --count) {
+    Barrier barrier;
+    codec_internal::read_value(reader, bytes, barrier);
+    if (reader.has_failed()) break;
+    builder.add_barrier(barrier);
+  }
+  if (reader.is_at_end() && !reader.has_failed()) return builder.finish_set();
+  return make_error(ErrorCode::kCorruption, "barrier file of byte_count={} is malformed",
+                    bytes.size());
 }
 
 std::shared_ptr<Layer> make_unopened_layer(StorageContext& context, LayerInfo info) {

@@ -9,7 +9,7 @@ namespace {
 constexpr size_t kMinChunkBytes = 1 * kKiB;
 constexpr size_t kMaxChunkBytes = 120 * kKiB;
 constexpr size_t kPrefetchBytes = 1 * kKiB;  // Ahead of the next entry.
-constexpr size_t kBarrierBytes = 128;        // With its share of the index.
+constexpr size_t kBarrierBytes = 192;        // With its share of the index.
 constexpr size_t kPrefetchedSegmentCount = 16;
 
 uint16_t compute_checksum(const Piece& piece, uint64_t key_hash) {

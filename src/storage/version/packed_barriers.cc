@@ -7,6 +7,7 @@ namespace pagestore::storage {
 namespace {
 
 constexpr size_t kBarriersPerBlock = 32;
+constexpr size_t kBarriersPerSpilledBlock = 512;
 
 // Those that change most often come first, so that the mask of a difference has one byte.
 using Fields = std::array<uint64_t, 9>;
@@ -70,24 +71,35 @@ auto get_sort_key(const Barrier& barrier) {
 
 }  // namespace
 
-PackedBarriers::PackedBarriers(std::vector<Barrier> barriers) : barrier_count_(barriers.size()) {
-  std::ranges::sort(barriers, {}, get_sort_key);
-  blocks_.resize((barrier_count_ + kBarriersPerBlock - 1) / kBarriersPerBlock);
+PackedBarriers::PackedBarriers(std::vector<Barrier> barriers, bool should_spill) {
+  if (!std::ranges::is_sorted(barriers, {}, get_sort_key)) {
+    std::ranges::sort(barriers, {}, get_sort_key);
+  }
+  const size_t barriers_per_block = should_spill ? kBarriersPerSpilledBlock : kBarriersPerBlock;
+  blocks_.resize((barriers.size() + barriers_per_block - 1) / barriers_per_block);
   const size_t leaf_count = std::bit_ceil(blocks_.size());
   min_block_tree_.assign(2 * leaf_count, kSizeBlock);
   Bytes output;
-  for (size_t index = 0; index < barrier_count_; ++index) {
+  for (size_t index = 0; index < barriers.size(); ++index) {
     const Barrier& barrier = barriers[index];
-    if (index % kBarriersPerBlock == 0) {
-      blocks_[index / kBarriersPerBlock] = {barrier, output.size()};
+    Block& block = blocks_[index / barriers_per_block];
+    if (index % barriers_per_block == 0) {
+      block = {barrier, static_cast<uint32_t>(output.size())};
     } else {
       append_difference(output, get_fields(barriers[index - 1]), get_fields(barrier));
     }
-    BlockNumber& min_block = min_block_tree_[leaf_count + index / kBarriersPerBlock];
+    if ((index + 1) % barriers_per_block == 0 || index + 1 == barriers.size()) {
+      block.crc = compute_crc32c(ByteSpan(output).subspan(block.offset));
+    }
+    BlockNumber& min_block = min_block_tree_[leaf_count + index / barriers_per_block];
     min_block = std::min(min_block, barrier.key.block);
-    scope_mask_ |= 1U << static_cast<int>(get_scope(barrier).first);
+    const auto [kind, fork_id] = get_scope(barrier);
+    if (scope_ranges_.empty() || scope_ranges_.back().kind != kind) {
+      scope_ranges_.push_back({kind, fork_id});
+    }
+    scope_ranges_.back().last = fork_id;
   }
-  differences_.assign(output.begin(), output.end());
+  differences_.emplace(output, should_spill);
   for (size_t node = leaf_count - 1; node > 0; --node) {
     min_block_tree_[node] = std::min(min_block_tree_[2 * node], min_block_tree_[2 * node + 1]);
   }
@@ -97,11 +109,18 @@ PackedBarriers::PackedBarriers(std::vector<Barrier> barriers) : barrier_count_(b
 template <typename Visitor>
 void PackedBarriers::visit_block(size_t block_index, Visitor visit) const {
   const Block& block = blocks_[block_index];
-  ByteReader reader(ByteSpan(differences_).subspan(block.offset));
+  const size_t end_offset =
+      block_index + 1 < blocks_.size() ? blocks_[block_index + 1].offset : differences_->get_size();
+  Bytes buffer;
+  const Result<ByteSpan> bytes =
+      differences_->read_bytes(block.offset, end_offset - block.offset, buffer);
+  // A missing barrier would revive dropped pages. A restart reads the barrier files again.
+  CHECK(bytes.has_value(), "spilled barriers are unreadable: {}", bytes.error().message);
+  CHECK(!differences_->is_spilled() || compute_crc32c(*bytes) == block.crc,
+        "spilled barriers fail their CRC: byte_count={}", bytes->size());
+  ByteReader reader(*bytes);
   Fields fields = get_fields(block.first_barrier);
-  size_t remaining_count =
-      std::min(kBarriersPerBlock, barrier_count_ - block_index * kBarriersPerBlock);
-  while (visit(make_barrier(fields)) && --remaining_count > 0) apply_difference(reader, fields);
+  while (visit(make_barrier(fields)) && !reader.is_at_end()) apply_difference(reader, fields);
 }
 
 void PackedBarriers::visit_barriers(absl::FunctionRef<void(const Barrier&)> visit) const {
@@ -124,8 +143,11 @@ size_t PackedBarriers::skip_higher_blocks(size_t end_index, BlockNumber block) c
 
 std::optional<Barrier> PackedBarriers::find_last(PieceKind kind, const PageKey& key,
                                                  Lsn lsn) const {
-  if ((scope_mask_ >> static_cast<int>(kind) & 1) == 0) return std::nullopt;
   const Scope scope = get_scope({kind, key});
+  const auto* const range = std::ranges::find(scope_ranges_, kind, &ScopeRange::kind);
+  if (range == scope_ranges_.end() || scope.second < range->first || range->last < scope.second) {
+    return std::nullopt;
+  }
   const std::tuple last_sort_key(scope, lsn, PieceKind::kCopyDirectory);
   size_t end_index = std::ranges::upper_bound(
                          blocks_, last_sort_key, {},

@@ -1,10 +1,11 @@
-// The barriers of a stored layer, in about 5 bytes each. Every open shard keeps all of its barriers
-// in memory, and most drops reach every shard.
+// A segment of a layer's barriers, in about 5 bytes of memory each, or 0.15 in the spill file.
+// Every open shard needs all of its barriers, and most drops reach every shard.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
 #include "storage/version/barrier_set.h"
+#include "storage/version/spill_file.h"
 
 namespace pagestore::storage {
 
@@ -12,7 +13,7 @@ namespace pagestore::storage {
 // from the previous one, in blocks.
 class PackedBarriers {
  public:
-  explicit PackedBarriers(std::vector<Barrier> barriers);
+  PackedBarriers(std::vector<Barrier> barriers, bool should_spill);
 
   // Returns the last barrier up to lsn that covers key and has this kind. A kCopyDirectory counts
   // as a kDropDirectory. Takes logarithmic time.
@@ -22,7 +23,14 @@ class PackedBarriers {
  private:
   struct Block {
     Barrier first_barrier;
-    size_t offset = 0;  // Of the others, in differences_.
+    uint32_t offset = 0;  // Of the others, in differences_.
+    uint32_t crc = 0;     // Of the others.
+  };
+  // The lowest and highest scope of one kind.
+  struct ScopeRange {
+    PieceKind kind;
+    ForkId first;
+    ForkId last;
   };
 
   template <typename Visitor>
@@ -30,10 +38,9 @@ class PackedBarriers {
   // Returns the end of the last block before end_index with a key.block of at most `block`, or 0.
   [[nodiscard]] size_t skip_higher_blocks(size_t end_index, BlockNumber block) const;
 
-  size_t barrier_count_;
-  uint32_t scope_mask_ = 0;  // Has the bit of each kind for which find_last can succeed.
+  absl::InlinedVector<ScopeRange, 1> scope_ranges_;
   std::vector<Block> blocks_;
-  std::vector<uint8_t> differences_;
+  std::optional<SpillableBytes> differences_;
   // A complete binary tree with the root at 1, whose leaves are the lowest key.block of each block.
   std::vector<BlockNumber> min_block_tree_;
 };

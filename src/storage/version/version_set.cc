@@ -86,7 +86,9 @@ void update_expired_copies(std::vector<DirectoryCopy>& copies, const VersionEdit
   };
   std::ranges::for_each(std::exchange(copies, {}), add_copy);
   for (const StoredLayerEntry& entry : edit.replaced_layers) {
-    for (const Barrier& barrier : entry.layer->barriers->list_barriers(edit.oldest_lsn - 1)) {
+    BarrierSet::Reader reader({entry.layer->barriers.get()}, edit.oldest_lsn - 1);
+    while (const Barrier* const next_barrier = reader.read_barrier()) {
+      const Barrier& barrier = *next_barrier;
       const DirectoryId& directory = barrier.key.relation.directory;
       if (barrier.is_copy()) add_copy({barrier.source, directory, barrier.lsn});
       if (barrier.kind != PieceKind::kDropDirectory) continue;
