@@ -80,6 +80,9 @@ void Authenticator::schedule_check() {
   if (std::exchange(is_check_scheduled_, true)) return;
   jobs_.get_scheduler().start_timer(kCheckInterval, [this] {
     cancel_overdue_handshakes();
+    for (const std::weak_ptr<TcpConnection>& reference : accepted_connections_) {
+      if (const auto connection = reference.lock()) connection->fail_if_stalled();
+    }
     const auto set = std::make_shared<std::shared_ptr<const CredentialSet>>();
     jobs_.run_job(
         ThreadPool::get_handshake_pool(), [this, set] { *set = credentials_->get_current_set(); },

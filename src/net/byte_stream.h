@@ -16,6 +16,8 @@ class ByteStream {
   [[nodiscard]] virtual bool is_draining_backlog(Duration duration) = 0;
   // Returns the whole size of the frame that has arrived in part, or 0.
   [[nodiscard]] virtual size_t get_incomplete_frame_bytes() const = 0;
+  // As in ClientQuota. Always false for a node.
+  [[nodiscard]] virtual bool exceeds_reply_limit() const = 0;
 };
 
 class RpcChannel;

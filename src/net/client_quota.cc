@@ -1,8 +1,18 @@
 #include "net/client_quota.h"
 
 #include <algorithm>
+#include <atomic>
 
 namespace pagestore {
+namespace {
+
+constexpr size_t kLargeReceiveBufferBytes = 384 * kKiB;  // Of plaintext and ciphertext.
+
+std::atomic<size_t> client_buffer_limit = SIZE_MAX;
+
+}  // namespace
+
+void set_client_buffer_limit(size_t max_bytes) { client_buffer_limit = max_bytes; }
 
 Result<std::unique_ptr<ClientQuota>> ClientQuota::acquire(std::shared_ptr<WorkerUsage> usage,
                                                           const Identity& identity) {
@@ -31,10 +41,29 @@ ClientQuota::ClientQuota(std::shared_ptr<WorkerUsage> usage, const Identity& ide
 
 ClientQuota::~ClientQuota() {
   CHECK(reserve_bytes(0));
+  set_unsent_bytes(0);
   --usage_->total.connection_count;
   if (--usage_->by_database_id[database_id_].connection_count == 0) {
     usage_->by_database_id.erase(database_id_);
   }
+}
+
+void ClientQuota::set_unsent_bytes(size_t byte_count) {
+  const size_t previous_bytes = std::exchange(unsent_bytes_, byte_count);
+  usage_->backlogged_database_count -= database_usage_.unsent_bytes > 0;
+  for (Usage* usage : {&usage_->total, &database_usage_}) {
+    usage->unsent_bytes = usage->unsent_bytes - previous_bytes + byte_count;
+  }
+  usage_->backlogged_database_count += database_usage_.unsent_bytes > 0;
+}
+
+bool ClientQuota::exceeds_reply_limit() const {
+  return usage_->total.unsent_bytes >= client_buffer_limit &&
+         database_usage_.unsent_bytes * usage_->backlogged_database_count >= client_buffer_limit;
+}
+
+bool ClientQuota::allows_large_receive_buffers() const {
+  return usage_->total.connection_count * kLargeReceiveBufferBytes <= client_buffer_limit;
 }
 
 Status ClientQuota::reserve_large_frame(uint16_t frame_type, size_t byte_count) {

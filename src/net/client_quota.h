@@ -1,7 +1,7 @@
 // Limits on what the clients of one worker hold. Nodes are exempt.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include <array>
 
@@ -22,16 +22,25 @@ constexpr size_t kMaxRequestElementCount = 65536;
 constexpr size_t kMaxClientPartialFrameBytes = kGiB;
 constexpr size_t kMaxDatabasePartialFrameBytes = 384 * kMiB;
 
+// The reads whose replies can be large: ReadLogRequest, and GetPagesRequest to ListForksRequest.
+constexpr std::array<uint16_t, 6> kReadFrameTypes{104, 300, 301, 302, 303, 304};
+
+// Sets the limit of each worker of this process on its clients' unsent replies, and the same limit
+// on their large receive buffers. There is none by default.
+void set_client_buffer_limit(size_t max_bytes);
+
 // What one client connection holds. Releases it on destruction.
 class ClientQuota {
  public:
   struct Usage {
     size_t connection_count = 0;
     size_t partial_frame_bytes = 0;
+    size_t unsent_bytes = 0;
   };
   struct WorkerUsage {
     Usage total;
-    absl::flat_hash_map<uint64_t, Usage> by_database_id;  // Tokens for the cluster have ID 0.
+    size_t backlogged_database_count = 0;                 // Those with unsent_bytes.
+    absl::node_hash_map<uint64_t, Usage> by_database_id;  // Tokens for the cluster have ID 0.
   };
 
   // Returns kOverloaded at a limit on connections.
@@ -47,6 +56,12 @@ class ClientQuota {
                                               : reserve_large_frame(frame_type, frame_bytes);
   }
 
+  void set_unsent_bytes(size_t byte_count);
+  // Returns true if the worker's unsent replies have reached their limit, and this database has at
+  // least an equal share of it.
+  [[nodiscard]] bool exceeds_reply_limit() const;
+  [[nodiscard]] bool allows_large_receive_buffers() const;
+
  private:
   ClientQuota(std::shared_ptr<WorkerUsage> usage, const Identity& identity);
 
@@ -56,6 +71,8 @@ class ClientQuota {
   const std::shared_ptr<WorkerUsage> usage_;
   const uint64_t database_id_;
   const bool can_append_;
+  Usage& database_usage_ = usage_->by_database_id[database_id_];
+  size_t unsent_bytes_ = 0;
   size_t reserved_bytes_ = 0;
 };
 

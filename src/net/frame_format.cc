@@ -61,10 +61,11 @@ uint32_t compute_header_crc(const WireHeader& header) {
       {reinterpret_cast<const uint8_t*>(&header), offsetof(WireHeader, header_crc)});
 }
 
-MutableByteSpan FrameParser::prepare_read() {
+MutableByteSpan FrameParser::prepare_read(bool allows_large_buffer) {
   const size_t unparsed_bytes = end_offset_ - start_offset_;
   const size_t required_bytes = std::max(incomplete_frame_bytes_, kMinReadBytes);
   has_filled_buffer_ |= capacity_ > 0 && end_offset_ == capacity_;
+  has_filled_buffer_ &= allows_large_buffer;
   const size_t new_capacity =
       std::max(required_bytes, has_filled_buffer_ ? kReceiveBufferBytes : kFirstReceiveBufferBytes);
   const bool is_reusable = storage_.use_count() == 1 && capacity_ == new_capacity;

@@ -46,7 +46,7 @@ Status verify_payload(const WireHeader& header, ByteSpan payload);
 class FrameParser {
  public:
   // Returns space for the next read. Call only after take_frame has returned no frame.
-  [[nodiscard]] MutableByteSpan prepare_read();
+  [[nodiscard]] MutableByteSpan prepare_read(bool allows_large_buffer = true);
   void commit_read(size_t byte_count) { end_offset_ += byte_count; }
 
   // Returns the next frame if it is complete, or kCorruption. A length is checked before it causes

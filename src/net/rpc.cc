@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "net/client_quota.h"
 #include "net/cluster_binding.h"
 #include "net/rpc_channel.h"
 
@@ -14,8 +15,12 @@ namespace {
 // Answers one request, with kUnavailable if its handler is cancelled.
 class PendingReply {
  public:
-  PendingReply(std::shared_ptr<ConnectionChannel> channel, uint64_t request_id, size_t held_bytes)
-      : channel_(std::move(channel)), request_id_(request_id), held_bytes_(held_bytes) {
+  PendingReply(std::shared_ptr<ConnectionChannel> channel, uint64_t request_id, size_t held_bytes,
+               bool is_read = false)
+      : channel_(std::move(channel)),
+        request_id_(request_id),
+        held_bytes_(held_bytes),
+        is_read_(is_read) {
     channel_->begin_request(held_bytes_);
   }
   PendingReply(PendingReply&&) noexcept = default;
@@ -24,6 +29,11 @@ class PendingReply {
   }
 
   void operator()(Result<Buffer> reply) {
+    // Any other request has taken effect, which kOverloaded would deny.
+    if (is_read_ && reply) {
+      const Status status = channel_->check_reply_limit(reply->size());
+      if (!status) reply = Failure(status.error());
+    }
     std::exchange(channel_, nullptr)->send_reply(request_id_, held_bytes_, std::move(reply));
   }
 
@@ -31,6 +41,7 @@ class PendingReply {
   std::shared_ptr<ConnectionChannel> channel_;
   uint64_t request_id_;
   size_t held_bytes_;
+  bool is_read_;
 };
 
 Duration get_timeout(const Frame& frame) {
@@ -137,7 +148,8 @@ class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
     Result<size_t> held_bytes = authorize_frame(peer, frame);
     Responder respond = [](const Result<Buffer>& /*reply*/) {};
     if (frame.request_id != 0) {
-      respond = PendingReply(channel, frame.request_id, held_bytes.value_or(0));
+      respond = PendingReply(channel, frame.request_id, held_bytes.value_or(0),
+                             std::ranges::count(kReadFrameTypes, frame.type) > 0);
     }
     if (const std::string& uuid = channel->get_foreign_cluster_uuid(); !uuid.empty()) {
       return respond(make_error(refusal_code_,

@@ -35,6 +35,7 @@ ConnectionChannel::ConnectionChannel(Scheduler& scheduler, Owner& owner, uint64_
 
 void ConnectionChannel::start(std::shared_ptr<Connection> connection) {
   connection_ = std::move(connection);
+  stream_ = find_byte_stream(*this);
   connection_->start({
       .on_frame = [this](Frame frame) { handle_frame(std::move(frame)); },
       .on_close = [this](const Error& error) { close_with_reason(error.message, error.code); },
@@ -84,8 +85,17 @@ void ConnectionChannel::send_notification(uint16_t type, SplitBuffer payload) {
 void ConnectionChannel::begin_request(size_t held_bytes) {
   ++unanswered_request_count_;
   held_request_bytes_ += held_bytes;
-  is_reply_queue_full_ |= connection_->get_queued_bytes() >= kMaxQueuedReplyBytes;
+  is_reply_queue_full_ |=
+      connection_->get_queued_bytes() >= kMaxQueuedReplyBytes || !check_reply_limit(0);
   update_reading_state();
+}
+
+Status ConnectionChannel::check_reply_limit(size_t reply_bytes) const {
+  if (stream_ == nullptr || !stream_->exceeds_reply_limit() ||
+      get_queued_bytes() + reply_bytes <= kGuaranteedReplyBytes) [[likely]] {
+    return {};
+  }
+  return make_error(ErrorCode::kOverloaded, "the database's clients have too many unread replies");
 }
 
 void ConnectionChannel::send_reply(uint64_t request_id, size_t held_bytes, Result<Buffer> reply) {
@@ -161,6 +171,7 @@ void ConnectionChannel::close_with_reason(const std::string& reason, ErrorCode c
   if (is_closed()) return;
   const auto self = shared_from_this();  // The owner may hold the last other reference.
   close_error_ = {cause == ErrorCode::kUnauthenticated ? cause : ErrorCode::kUnavailable, reason};
+  stream_ = nullptr;
   std::exchange(connection_, nullptr)->close();
   for (auto& [request_id, call] : std::exchange(pending_calls_, {})) {
     scheduler_.cancel_timer(call.timer_id);

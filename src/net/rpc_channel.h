@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "net/byte_stream.h"
 #include "net/frame_format.h"
 #include "net/rpc.h"
 
@@ -12,6 +13,8 @@ namespace pagestore {
 // request while this many bytes are queued for the peer until they have drained.
 constexpr size_t kMaxRequestsInFlight = 16384;
 constexpr size_t kMaxQueuedReplyBytes = 8 * kMiB;
+// The same while the connection exceeds_reply_limit. It has room for a few single pages.
+constexpr size_t kGuaranteedReplyBytes = 32 * kKiB;
 // It also stops while a client's unanswered requests and their expected replies have this size.
 constexpr size_t kMaxHeldRequestBytes = 128 * kMiB;
 
@@ -36,6 +39,8 @@ class ConnectionChannel final : public RpcChannel,
   // These begin and end a request that dispatch_frame delivered.
   void begin_request(size_t held_bytes);
   void send_reply(uint64_t request_id, size_t held_bytes, Result<Buffer> reply);
+  // Returns kOverloaded if the worker has no room for the reply to a read.
+  Status check_reply_limit(size_t reply_bytes) const;
   // Sends a BindClusterRequest.
   void send_binding(const std::string& expected_uuid);
   // The cluster that the peer expects, if that is not the owner's; otherwise empty.
@@ -91,6 +96,7 @@ class ConnectionChannel final : public RpcChannel,
   const Address peer_address_;
   const bool is_shared_;
   std::shared_ptr<Connection> connection_;
+  ByteStream* stream_ = nullptr;  // connection_, unless that is simulated.
   Error close_error_;
   absl::btree_map<uint64_t, PendingCall> pending_calls_;
   // Random, so that a frame of another connection matches no pending call.

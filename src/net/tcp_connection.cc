@@ -14,6 +14,7 @@ namespace {
 // A connection fails after this long without an acknowledgement from the peer's kernel.
 constexpr int kUserTimeoutMs = 10'000;
 constexpr int kKeepaliveIntervalSeconds = 3;
+constexpr uint32_t kMaxStallMs = 1000;
 
 Error make_socket_error(const boost::system::error_code& error) {
   return {ErrorCode::kUnavailable,
@@ -121,6 +122,16 @@ void TcpConnection::refuse(Error error) {
   fail(std::move(error));
 }
 
+void TcpConnection::fail_if_stalled() {
+  if (!is_write_blocked_ || !exceeds_reply_limit()) return;
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  if (::getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+      info.tcpi_last_data_sent >= kMaxStallMs) {
+    fail({ErrorCode::kUnavailable, "the client does not read its replies"});
+  }
+}
+
 void TcpConnection::start(Handlers handlers) {
   if (is_closed_) return;
   handlers_ = std::make_shared<Handlers>(std::move(handlers));
@@ -147,6 +158,7 @@ void TcpConnection::send(Frame frame) {
   if (is_closed_) return;
   writer_.set_protocol_version(parser_.get_peer_version());
   writer_.add_frame(std::move(frame));
+  if (quota_ != nullptr) quota_->set_unsent_bytes(get_queued_bytes());
   schedule_flush();
 }
 
@@ -172,6 +184,7 @@ void TcpConnection::flush() {
 void TcpConnection::write_frames() {
   if (!is_established_ || is_write_blocked_ || is_closed_ || parallel_writer_) return;
   const int error_number = writer_.write_frames(socket_.native_handle(), tls_.get());
+  if (quota_ != nullptr) quota_->set_unsent_bytes(get_queued_bytes());
   if (error_number == EAGAIN) {
     wait_until_writable();
   } else if (error_number != 0) {
@@ -249,7 +262,8 @@ Result<std::optional<Frame>> TcpConnection::take_frame() {
                                                 parser_.get_incomplete_frame_bytes()));
     }
     if (tls_ == nullptr || !tls_->can_decrypt()) return frame;
-    ASSIGN_OR_RETURN(const size_t byte_count, tls_->decrypt(parser_.prepare_read()));
+    ASSIGN_OR_RETURN(const size_t byte_count,
+                     tls_->decrypt(parser_.prepare_read(allows_large_receive_buffers())));
     parser_.commit_read(byte_count);
   }
 }
@@ -275,8 +289,9 @@ void TcpConnection::deliver_frames() {
 
 void TcpConnection::start_read() {
   if (is_closed_) return;
-  MutableByteSpan space = parser_.prepare_read();  // Also releases the buffer of a large frame.
-  if (tls_ != nullptr) space = tls_->prepare_read();
+  // This also releases the buffer of a large frame.
+  MutableByteSpan space = parser_.prepare_read(allows_large_receive_buffers());
+  if (tls_ != nullptr) space = tls_->prepare_read(allows_large_receive_buffers());
   socket_.async_read_some(
       boost::asio::buffer(space.data(), space.size()),
       [self = shared_from_this()](const boost::system::error_code& error, size_t byte_count) {

@@ -43,6 +43,8 @@ class TcpConnection final : public Connection,
   void fail(Error error);
   // As fail, and tells the peer.
   void refuse(Error error);
+  // Fails a connection that exceeds_reply_limit if its peer has stopped reading.
+  void fail_if_stalled();
   // Called by the network for each connection that has requested it.
   void run_scheduled_flush();
   void start_read();
@@ -68,8 +70,14 @@ class TcpConnection final : public Connection,
   [[nodiscard]] size_t get_incomplete_frame_bytes() const override {
     return parser_.get_incomplete_frame_bytes();
   }
+  [[nodiscard]] bool exceeds_reply_limit() const override {
+    return quota_ != nullptr && quota_->exceeds_reply_limit();
+  }
 
  private:
+  [[nodiscard]] bool allows_large_receive_buffers() const {
+    return quota_ == nullptr || quota_->allows_large_receive_buffers();
+  }
   void schedule_flush();
   void write_frames();
   void close_socket();

@@ -95,10 +95,10 @@ Result<bool> TlsSession::continue_handshake() {
   return make_error(ErrorCode::kUnavailable, "the TLS handshake failed: {}", reason);
 }
 
-MutableByteSpan TlsSession::prepare_read() {
+MutableByteSpan TlsSession::prepare_read(bool allows_large_buffer) {
   if (input_end_offset_ == input_.size()) {
     const bool is_exhausted = get_input().size() == input_.size();
-    if (is_exhausted || input_.size() < kMaxInputBytes) {
+    if (is_exhausted || input_.size() < (allows_large_buffer ? kMaxInputBytes : kRecordBytes)) {
       input_.resize(std::max(kMinInputBytes, 2 * input_.size()));
     }
   }

@@ -26,7 +26,7 @@ class TlsSession {
   Result<bool> continue_handshake();
 
   // Returns space for ciphertext, which grows while reads fill it.
-  [[nodiscard]] MutableByteSpan prepare_read();
+  [[nodiscard]] MutableByteSpan prepare_read(bool allows_large_buffer = true);
   void commit_read(size_t byte_count);
   [[nodiscard]] ByteSpan get_input() const;
   [[nodiscard]] bool can_decrypt() const;

@@ -7,6 +7,7 @@
 #include "base/machine.h"
 #include "metadata/etcd_store.h"
 #include "metadata/node_registration.h"
+#include "net/client_quota.h"
 #include "net/http_client.h"
 #include "net/system_runtime.h"
 #include "net/thread_pool.h"
@@ -17,11 +18,14 @@
 #include "node/termination.h"
 #include "node/worker_thread.h"
 #include "object_store/s3_store.h"
+#include "storage/version/spill_file.h"
 
 namespace pagestore {
 namespace {
 
 constexpr uint64_t kMinDefaultWorkerMemoryMib = 512;
+// Huge pages and the allocator's caches in pool threads take tens of megabytes at any budget.
+constexpr size_t kMinFastAllocatorBytes = 512 * kMiB;
 
 struct ListenPlan {
   std::string host;
@@ -103,6 +107,7 @@ Status divide_budgets(NodeOptions& options, uint32_t worker_count) {
     resources.disk_cache_bytes = *options.disk_cache_mib * kMiB / worker_count;
   RoleOptions& roles = options.role_options;
   roles.shard.storage.is_short_of_memory = is_heap_above_limit;
+  set_client_buffer_limit(resources.memory_bytes / 8);
   set_shard_budgets(resources, roles.shard);
   set_log_budgets(resources, roles.log, roles.streams);
   return {};
@@ -225,11 +230,19 @@ Status run_node(NodeOptions options) {
   raise_descriptor_limit();
   if (options.role != NodeRole::kController) {
     const size_t memory_bytes = get_memory_mib(options) * kMiB;
-    start_heap_prefaulting(memory_bytes / 32);
+    const bool is_small = memory_bytes < kMinFastAllocatorBytes;
+    if (is_small) ThreadPool::disable_allocator_caches();
+    start_heap_prefaulting(is_small ? 0 : memory_bytes / 32);
     start_heap_limiting(memory_bytes);
   }
   // A predecessor that has just been killed may still be exiting.
   ASSIGN_OR_RETURN(const DirectoryLock lock, DirectoryLock::acquire(options.data_directory, 2s));
+  if (options.role == NodeRole::kShardServer) {
+    // The indexes of the resident barriers take up to as much again.
+    const Status status =
+        storage::open_spill_file(options.data_directory, get_memory_mib(options) * kMiB / 32);
+    if (!status) log_warning("barrier_spill_failed", {{"error", status.error()}});
+  }
   ASSIGN_OR_RETURN(const auto runtime, SystemRuntime::create(options.credentials));
   return NodeHost(std::move(options), *runtime).run();
 }

@@ -102,7 +102,9 @@ struct ReadSource {
   // Below the request's LSN if its hint allows that. The store never learns of the higher LSN, so a
   // wrong hint cannot reach its cache.
   Lsn lsn;
-  bool is_delayed = false;  // See was_delayed.
+  bool is_delayed = false;                      // See was_delayed.
+  const ReplyLimiter* reply_limiter = nullptr;  // Set if the request has a reservation.
+  bool (*is_short_of_memory)() = nullptr;
 };
 
 // Call it after each wait in a queue, so that no work is spent on an answer that nobody receives.
@@ -262,6 +264,12 @@ Task<Result<std::vector<KeyResult<Item>>>> read_each_key(Runtime& runtime, ReadS
     }
     ReadScheduler::Slot slot = co_await scheduler.wait_for_turn(flow_id);
     CO_RETURN_IF_ERROR(check_caller_waits(source, runtime.get_time()));
+    // Each failure ends a reservation, so the last requests complete.
+    if (source.reply_limiter != nullptr && source.reply_limiter->is_overcommitted() &&
+        source.is_short_of_memory()) [[unlikely]] {
+      co_return make_error(ErrorCode::kOverloaded,
+                           "the memory budget is exceeded by the replies of many connections");
+    }
     for (size_t distance = 1; distance <= ShardStore::kPrefetchDistance; ++distance) {
       if (index + distance < keys.size())
         source.store->prefetch_value(keys[index + distance], distance);
@@ -333,6 +341,13 @@ std::optional<Refusal> ReadService::check_ownership(const ShardReplica& replica,
       .map = map.version > target.map_version ? std::optional(map) : std::nullopt};
 }
 
+Status ReadService::check_request_count() const {
+  if (tasks_.get_task_count() <= kMinSheddingRequestCount || !is_short_of_memory_()) return {};
+  return make_error(ErrorCode::kOverloaded,
+                    "the memory budget is exceeded with request_count={} in progress",
+                    tasks_.get_task_count());
+}
+
 Task<Result<ReadService::Admission>> ReadService::admit(const ReadTarget& target,
                                                         std::span<const PageKey> keys) {
   CO_ASSIGN_OR_RETURN(ShardReplicaTable::ReplicaPtr replica,
@@ -360,11 +375,7 @@ Task<Result<ReadService::Admission>> ReadService::admit(const ReadTarget& target
     }
     const Lsn replay_lsn = get_replay_lsn(*replica, target, keys);
     if (replica->can_decide(target.lsn, replay_lsn)) break;
-    if (tasks_.get_task_count() > kMinSheddingRequestCount && is_short_of_memory_()) {
-      co_return make_error(ErrorCode::kOverloaded,
-                           "the memory budget is exceeded with request_count={} in progress",
-                           tasks_.get_task_count());
-    }
+    CO_RETURN_IF_ERROR(check_request_count());
     start_wait();
     get_metrics().waits.Increment();
     CO_RETURN_IF_ERROR(co_await replica->wait_until_decidable(target.lsn, replay_lsn, *deadline));
@@ -410,6 +421,11 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   const bool is_single = request.keys.size() == 1;
   ReplyLimiter::Reservation reservation;
   if (kReadsPages && !is_single) {
+    if (channel->get_queued_bytes() > 0 || reply_limiter_.is_overcommitted()) {
+      CO_RETURN_IF_ERROR(check_request_count());
+    }
+    source.reply_limiter = &reply_limiter_;
+    source.is_short_of_memory = is_short_of_memory_;
     CO_ASSIGN_OR_RETURN(reservation, co_await reply_limiter_.reserve_bytes(
                                          channel, request.keys.size() * kPageSize, deadline));
   }

@@ -19,6 +19,8 @@ class ReadService {
   // A replica that may answer a request, or the reason why it refuses.
   using Admission = std::variant<ShardReplicaTable::ReplicaPtr, Refusal>;
 
+  // Returns kOverloaded if no further request may wait.
+  Status check_request_count() const;
   Task<Result<Admission>> admit(const ReadTarget& target, std::span<const PageKey> keys);
   [[nodiscard]] std::optional<Refusal> check_ownership(const ShardReplica& replica,
                                                        const ReadTarget& target,

@@ -24,6 +24,10 @@ class ReplyLimiter {
     return channel.get_queued_bytes() >= max_bytes_;
   }
 
+  // Returns true if so many connections have a reply being built that those have max_total_bytes
+  // twice over.
+  [[nodiscard]] bool is_overcommitted() const { return reserved_bytes_ > 2 * max_total_bytes_; }
+
   // Waits in order of arrival. A reply above max_bytes waits until it is the only one.
   // Returns kOverloaded at once if too many of the connection's requests wait.
   Task<Result<Reservation>> reserve_bytes(RpcChannelPtr channel, size_t byte_count,
@@ -42,7 +46,9 @@ class ReplyLimiter {
                                             : channel->wait_until_drained());
     }
     account->reserved_bytes += byte_count;
-    co_return Reservation(nullptr, [account, byte_count](void*) {
+    reserved_bytes_ += byte_count;
+    co_return Reservation(nullptr, [this, account, byte_count](void*) {
+      reserved_bytes_ -= byte_count;
       account->reserved_bytes -= byte_count;
       account->released.notify_all();
     });
@@ -83,6 +89,7 @@ class ReplyLimiter {
   Scheduler& scheduler_;
   const size_t max_bytes_;
   const size_t max_total_bytes_;
+  size_t reserved_bytes_ = 0;  // Of all accounts.
   std::map<uint64_t, std::shared_ptr<Account>> accounts_;
 };
 
