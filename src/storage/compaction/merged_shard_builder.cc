@@ -190,9 +190,11 @@ Task<Result<ManifestPointer>> build_merged_shard(StorageContext& context, uint64
   if (MergeJob job = make_job(parents, pointer.position); !job.stored_inputs.empty()) {
     job.cutoff_lsn = manifest.oldest_lsn;
     job.allocate_name = allocate_name;
-    CO_ASSIGN_OR_RETURN(const LayerPtr layer,
+    VersionEdit edit{.replaced_layers = job.stored_inputs, .oldest_lsn = manifest.oldest_lsn};
+    CO_ASSIGN_OR_RETURN(edit.output,
                         co_await run_job(context, store_id, plan, pointer, std::move(job)));
-    if (layer) manifest.layers.push_back(layer->info);
+    if (edit.output) manifest.layers.push_back(edit.output->info);
+    update_expired_copies(manifest.expired_copies, edit);
   }
   const Buffer bytes = encode_versioned(kManifestFormat, manifest);
   CO_RETURN_IF_ERROR(co_await context.object_store.put(pointer.object_name, bytes));

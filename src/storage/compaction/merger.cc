@@ -1,6 +1,7 @@
 #include "storage/compaction/merger.h"
 
 #include <algorithm>
+#include <map>
 
 namespace pagestore::storage {
 namespace {
@@ -269,13 +270,23 @@ bool Merger::is_obsolete(const Barrier& barrier) const {
 std::set<Lsn> Merger::find_quarantine_end_lsns() const {
   std::set<Lsn> lsns;
   if (!rules_.quarantine || !rules_.includes_oldest_layer) return lsns;
+  std::multimap<uint32_t, const FailedKey*> failures_by_number;
   for (const FailedKey& failure : rules_.quarantine->failed_keys) {
+    failures_by_number.emplace(failure.key.relation.relation_number, &failure);
     const std::optional<Barrier> barrier = find_barrier(failure.key, rules_.cutoff_lsn);
     if (barrier && barrier->lsn > failure.last_lsn) lsns.insert(barrier->lsn);
   }
-  if (rules_.quarantine->failed_ranges.empty()) return lsns;
   BarrierSet::Reader reader = read_input_barriers();
   while (const Barrier* const barrier = reader.read_barrier()) {
+    // The barrier can end the quarantine of a copy of a failed key.
+    const auto [first, end] = failures_by_number.equal_range(barrier->key.relation.relation_number);
+    for (auto entry = first; entry != end; ++entry) {
+      PageKey key = entry->second->key;
+      if (key.relation == barrier->key.relation) continue;
+      key.relation = barrier->key.relation;
+      const std::optional<Barrier> last = find_barrier(key, rules_.cutoff_lsn);
+      if (last && last->lsn > entry->second->first_lsn) lsns.insert(last->lsn);
+    }
     for (const FailedRange& range : rules_.quarantine->failed_ranges) {
       if (barrier->lsn > range.last_lsn && can_cover(*barrier, range)) lsns.insert(barrier->lsn);
     }

@@ -71,7 +71,18 @@ bool replace_inputs(LayerSet& layers, const VersionEdit& edit, bool is_orphan = 
   return true;
 }
 
-// A compaction of the oldest layer can drop the barriers below edit.oldest_lsn.
+QuarantinePtr add_released_failure(const QuarantinePtr& previous, const FailedKey& failure) {
+  Quarantine released = copy_quarantine(previous);
+  std::vector<FailedKey>& keys = released.failed_keys;
+  if (keys.size() == kMaxFailedKeyCount) {
+    keys.erase(std::ranges::min_element(keys, {}, &FailedKey::last_lsn));
+  }
+  released.add_failure({failure.key, failure.first_lsn, failure.last_lsn});
+  return share_quarantine(std::move(released));
+}
+
+}  // namespace
+
 void update_expired_copies(std::vector<DirectoryCopy>& copies, const VersionEdit& edit) {
   const auto has_copies = [](const StoredLayerEntry& entry) {
     return !entry.layer->barriers->get_copies().empty();
@@ -117,18 +128,6 @@ void update_expired_copies(std::vector<DirectoryCopy>& copies, const VersionEdit
     copies.push_back(copy);
   }
 }
-
-QuarantinePtr add_released_failure(const QuarantinePtr& previous, const FailedKey& failure) {
-  Quarantine released = copy_quarantine(previous);
-  std::vector<FailedKey>& keys = released.failed_keys;
-  if (keys.size() == kMaxFailedKeyCount) {
-    keys.erase(std::ranges::min_element(keys, {}, &FailedKey::last_lsn));
-  }
-  released.add_failure({failure.key, failure.first_lsn, failure.last_lsn});
-  return share_quarantine(std::move(released));
-}
-
-}  // namespace
 
 ShardVersionSet::ShardVersionSet(ManifestPointer pointer, Listener listener)
     : listener_(std::move(listener)),

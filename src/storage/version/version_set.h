@@ -29,6 +29,9 @@ struct VersionEdit {
   std::string repair_source = "compaction";
 };
 
+// Adds to copies those whose barriers edit, a compaction of the oldest layer, can have dropped.
+void update_expired_copies(std::vector<DirectoryCopy>& copies, const VersionEdit& edit);
+
 // A consistent snapshot to publish. The publisher names the manifest and sets its CRC.
 struct Publication {
   uint64_t writer_term = 0;
