@@ -33,4 +33,6 @@ running `wal follow` appended a synchronous commit to it. `cluster.json` now ide
 cluster in another directory gets new ports. A move within a file system keeps them. A copy of a file that 0.2.0 saved last cannot be recognized.
 A further test found that the inode number alone is equal for two mount points, so the file system's ID is part of it, and that a new
 version of the file made the commands of 0.2.0 refuse `--cluster`, so the key is optional in version 2.
-A block-level snapshot keeps both numbers, and by reading is not recognized.
+A block-level snapshot keeps both numbers, and kept the ports. The file now also has the directory's path, and a directory is a copy if that path
+has the same identity on another device. The device number alone would change the ports after a reboot. A snapshot that starts while its original is
+unmounted counts as a move.

@@ -30,8 +30,10 @@ Other options:
 
 ## Remaining
 
-Clients of 0.2.0 send the plain requests, and stay exposed. A late `lease` can renew a released lease, and a late migration or
-hand-over can move a replica; none deletes data.
+Clients of 0.2.0 send the plain requests, and stay exposed. `database lease` and `shard migrate` were left out at first, because
+they delete no data. Their late attempts restored a released lease and undid a later migration, so they are now ordered too.
+A late renewal of a mount's lease only holds retention until it expires. A stopping server sends its hand-over once, and a late one only moves
+leaders and primaries to other replicas.
 
 ## Tests
 

@@ -27,3 +27,6 @@ lost. The C++ client's refresh now sends the ID, as Python's did, so a failover 
 **Cost.** One read of etcd for each opening of a database. While etcd and the log's leader are both down, a new client cannot open a
 database; open ones continue. After `database delete --force` with two of its log servers down, the name is reserved until one returns
 or is marked lost.
+
+**Not covered.** By reading, two log servers that were marked lost but still run, cut off from etcd, can confirm the deleted name to a client on
+their side. They cannot tell that from an outage of etcd, in which they have to answer. `node mark-lost` is for stopped servers only.

@@ -55,6 +55,8 @@ class ChangeSequencer {
     return make_name_subject(request.name);
   } else if constexpr (requires { request.node_name; }) {
     return "server/" + request.node_name;
+  } else if constexpr (requires { request.shard_id; }) {
+    return fmt::format("shard/{}/{}", request.database_id, request.shard_id);
   } else if constexpr (requires { request.holder; }) {
     return fmt::format("lease/{}/{}/{}", request.database_id, request.lsn, request.holder);
   } else if constexpr (requires { request.lsn; }) {

@@ -41,6 +41,7 @@ class ElectedController final : public Controller {
         OrderedRequest<CreateDatabaseRequest>, OrderedRequest<CreateDatabaseForImportRequest>,
         OrderedRequest<ChangeServerRequest>, OrderedRequest<SetRetentionRequest>,
         OrderedRequest<ReleaseLeaseRequest>, OrderedRequest<ReleaseHeldLeaseRequest>>();
+    forward_requests<OrderedRequest<LeaseLsnRequest>, OrderedRequest<MigrateShardRequest>>();
     forward_requests<GetWriterStatusRequest, VerifyBackupsRequest>();
     handlers_.handle_request<GetControllerStatusRequest>(
         tasks_,

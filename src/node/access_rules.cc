@@ -134,6 +134,8 @@ AccessRules create_rules() {
             OrderedRequest<ChangeServerRequest>>(rules, {kClusterAdmin});
   add_rules<OrderedRequest<SetRetentionRequest>, OrderedRequest<ReleaseLeaseRequest>,
             OrderedRequest<ReleaseHeldLeaseRequest>>(rules, {kAdmin});
+  add_rules<OrderedRequest<LeaseLsnRequest>>(rules, {kRead});
+  add_rules<OrderedRequest<MigrateShardRequest>>(rules, {kClusterAdmin});
   return rules;
 }
 

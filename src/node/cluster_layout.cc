@@ -1,5 +1,6 @@
 #include "node/cluster_layout.h"
 
+#include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
@@ -82,6 +83,16 @@ std::string get_directory_identity(const std::string& path) {
   return fmt::format("{:x}:{}", file_system.f_fsid, attributes.st_ino);
 }
 
+// A block-level snapshot has the identity of its original, which is then on another device.
+bool is_snapshot(const std::string& path, const std::string& original_path) {
+  struct stat attributes{};
+  struct stat original_attributes{};
+  return ::stat(path.c_str(), &attributes) == 0 &&
+         ::stat(original_path.c_str(), &original_attributes) == 0 &&
+         attributes.st_dev != original_attributes.st_dev &&
+         get_directory_identity(path) == get_directory_identity(original_path);
+}
+
 bool is_url(std::string_view location) { return location.find("://") != std::string_view::npos; }
 
 // Members talk over Unix sockets in the cluster's directory, because etcd stores the peers' URLs,
@@ -161,6 +172,9 @@ Result<ClusterLayout> ClusterLayout::load(const std::string& directory) {
     layout.is_outdated = is_outdated;
     layout.is_copy = document.contains("directory_identity") &&
                      document.at("directory_identity") != get_directory_identity(directory);
+    std::string saved_path;
+    layout.is_copy |= absl::CUnescape(document.value("directory_path", ""), &saved_path) &&
+                      is_snapshot(directory, saved_path);
     return layout;
   } catch (const nlohmann::json::exception& error) {
     return make_error(ErrorCode::kCorruption, "{}: {}", path, error.what());
@@ -171,6 +185,7 @@ Status ClusterLayout::save() const try {
   nlohmann::json document = *this;
   document["version"] = kLayoutVersion;
   document["directory_identity"] = is_copy ? "" : get_directory_identity(directory);
+  document["directory_path"] = absl::CEscape(directory);  // It need not be UTF-8.
   const std::string text = document.dump(2) + "\n";
   const std::string path = directory + "/cluster.json";
   const std::string temporary_path = path + ".new";

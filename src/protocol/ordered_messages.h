@@ -15,7 +15,8 @@ concept OrderedChange =
     std::same_as<Request, CreateDatabaseRequest> ||
     std::same_as<Request, CreateDatabaseForImportRequest> ||
     std::same_as<Request, ChangeServerRequest> || std::same_as<Request, SetRetentionRequest> ||
-    std::same_as<Request, ReleaseLeaseRequest> || std::same_as<Request, ReleaseHeldLeaseRequest>;
+    std::same_as<Request, ReleaseLeaseRequest> || std::same_as<Request, ReleaseHeldLeaseRequest> ||
+    std::same_as<Request, LeaseLsnRequest> || std::same_as<Request, MigrateShardRequest>;
 
 struct ChangeSequence {
   uint64_t term_id = 0;

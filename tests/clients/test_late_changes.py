@@ -11,8 +11,9 @@ import pytest
 
 from tests.support.cluster import wait_until
 
-# CreateDatabase, ChangeServer, SetRetention, ReleaseLease and ReleaseHeldLease.
-CHANGE_TYPES = (50, 74, 81, 82, 84)
+# CreateDatabase, LeaseLsn, ChangeServer, MigrateShard, SetRetention, ReleaseLease and
+# ReleaseHeldLease.
+CHANGE_TYPES = (50, 54, 74, 75, 81, 82, 84)
 ORDERED_TYPE_OFFSET = 1000
 
 
@@ -136,3 +137,26 @@ def test_late_creation_keeps_database_deleted(cluster):
     cluster.run("database", "delete", "other")
     deliver_attempt()
     assert b"not found" in cluster.run("database", "show", "other", check=False).stderr
+
+
+def test_late_lease_stays_released(cluster, load_database):
+    cluster.run("database", "delete", "db")
+    lsn_option = f"--lsn={load_database(cluster)}"
+    command = ["database", "lease", "db", lsn_option, "--duration=86400"]
+    deliver_attempt = run_with_held_attempt(cluster, *command)
+    cluster.run("database", "release-lease", "db", lsn_option)
+    deliver_attempt()
+    assert not cluster.run_json("database", "retention", "db")["leases"]
+
+
+def test_late_migration_keeps_later_placement(cluster):
+    def get_server_name():
+        return cluster.show_database("db")["shards"][0]["server"]
+
+    first_name = get_server_name()
+    (other_name,) = {"shard-1", "shard-2"} - {first_name}
+    command = ["shard", "migrate", "db", "--shard=1"]
+    deliver_attempt = run_with_held_attempt(cluster, *command, f"--to={other_name}")
+    cluster.run(*command, f"--to={first_name}")
+    deliver_attempt()
+    assert get_server_name() == first_name

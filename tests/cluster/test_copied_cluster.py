@@ -123,3 +123,14 @@ def test_copy_between_mount_points_gets_new_ports(disks):
         subprocess.run(["cp", "-aT", *directories], check=True)
         cluster.start()
         assert not set(cluster.list_seed_addresses()) & set(original.list_seed_addresses())
+
+
+def test_block_level_snapshot_gets_new_ports(disks):
+    with Cluster(disks.mount_ext4("original", 2048)) as original:
+        original.start("--controllers=1", "--shard-servers=1", "--workers=1")
+        original.stop()
+        subprocess.run(["sync", "--file-system", original.directory], check=True)
+        subprocess.run(["cp", "original.img", "copy.img"], cwd=disks.directory, check=True)
+        with Cluster(disks.mount_image("copy")) as cluster:
+            cluster.start()
+            assert not set(cluster.list_seed_addresses()) & set(original.list_seed_addresses())

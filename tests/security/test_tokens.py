@@ -11,7 +11,7 @@ from tests.support.cluster import REPOSITORY_DIRECTORY, wait_until
 
 ROLES = ["controller", "log-server", "shard-server"]
 GET_ROUTE, SPLIT_SHARD = 51, 52
-ORDERED_REQUESTS = [1050, 1058, 1074, 1081, 1082, 1084]
+ORDERED_REQUESTS = [1050, 1054, 1058, 1074, 1075, 1081, 1082, 1084]
 PAGE = ["--relation=1663/5/1259", "--block=0"]
 # The requests that start with a database ID, by type: the server and the scopes that allow them.
 DATABASE_REQUESTS = {
@@ -38,6 +38,7 @@ DATABASE_REQUESTS = {
     311: ("shard-server", {"admin"}),
     330: ("shard-server", {"admin"}),
     333: ("log-server", {"admin"}),
+    1054: ("controller", {"read"}),
     1081: ("controller", {"admin"}),
     1082: ("controller", {"admin"}),
     1084: ("controller", {"admin"}),

@@ -48,17 +48,23 @@ class Disks:
 
     def mount_ext4(self, name: str, size_mib: int, *mkfs_options: str) -> Path:
         """Returns the empty mount point of a new file system in the file NAME.img beside it."""
-        image_path, mount_point = self.directory / f"{name}.img", self.directory / name
-        mount_point.mkdir()
+        image_path = self.directory / f"{name}.img"
         with image_path.open("wb") as image:
             image.truncate(size_mib << 20)
         subprocess.run(["mkfs.ext4", "-q", "-m0", "-b4096", *mkfs_options, image_path], check=True)
+        mount_point = self.mount_image(name)
+        (mount_point / "lost+found").rmdir()
+        return mount_point
+
+    def mount_image(self, name: str) -> Path:
+        """Returns the mount point of the existing file NAME.img."""
+        image_path, mount_point = self.directory / f"{name}.img", self.directory / name
+        mount_point.mkdir()
         command = ["mount", "-o", "loop", str(image_path), str(mount_point)]
         result = subprocess.run(command, stderr=subprocess.PIPE, text=True)
         if result.returncode != 0:
             pytest.skip(f"needs a loop device: {result.stderr}")
         self._unmount_at_exit(mount_point)
-        (mount_point / "lost+found").rmdir()
         return mount_point
 
     def mount_faulty_file_system(self, name: str) -> FaultyFileSystem:
