@@ -20,8 +20,7 @@ records each connection that carries a writer's request. A follower also announc
 so it is found before its first record and after a failover. The connections are checked again at the end of the guard's
 second.
 
-An idle writer of a library whose server has restarted has no connection, and sends nothing, so no check can find it. The
-check is still not atomic with the deletion. A writer that arrives between them is in the position of one that arrives just
+The check is still not atomic with the deletion. A writer that arrives between them is in the position of one that arrives just
 after the deletion.
 
 ## Tests
@@ -33,7 +32,15 @@ after the deletion.
 Two lookups for each append, and four small requests a second for each follower. A follower blocks an unforced deletion even
 while its source is down.
 
-## Still open
+## Idle writers of the libraries
 
-With an open Python writer, a restart of the leader, and no append after it, `database delete` succeeds without `--force`.
-`tests/admin/test_command_guards.py` has the expected failure.
+With an open Python writer, a restart of the leader, and no append after it, the deletion still succeeded. A blocking library runs only
+during its calls, so nothing replaced the closed connection.
+
+A log server could store that a writer was connected when it stopped. It could never learn that this writer has exited since, so
+deletions after a restart would need `--force`. Instead, both blocking libraries announce their writers as a follower does, from a thread with
+its own connections. The first announcement comes after 250 ms, so a short-lived writer opens none. They end when the writer fails or is destroyed.
+
+That costs a thread, a connection and four requests a second: for each C++ writer, and in Python for each client and leader. A
+program on the asynchronous client calls `announce_writer` itself. Writers of 0.2.0, and paused processes, are still missed after a restart.
+`tests/admin/test_command_guards.py` and `test_delete_guard.py` have the tests.

@@ -63,3 +63,7 @@ at most: 27 markers in a slow database's hour, beside 65 other PUTs and listings
 Two simulations depended on their random numbers, which any new request shifts. `SlowDatabaseTest` counted the 35 or more writes and listings
 with which six nodes race to create the identity; it now starts after them, with a limit of 70 instead of 100, and bounds the markers separately.
 `ShardsOfKilledServerShareOnePassAndDelayNoCommit` assumed that no shard had just flushed, and now waits for that.
+
+`test_deletion_frees_a_full_store` failed in about one of 20 runs. A restarted server's first upload waited for the controller's backup, which
+needed the space that the deletion freed, and so arrived after the purge, whose next pass was 60 s later. Failing an upload that had waited for 1 s
+still left one failure in 30 runs. The purge now has another pass after 15 s.

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "cli/stop_signal.h"
+#include "protocol/writer_messages.h"
 
 namespace pagestore {
 namespace {
@@ -36,15 +37,6 @@ Status check_stop_request() {
 Task<> store_result(Task<Status> task, std::optional<Status>& result, Signal& completed) {
   result = co_await task;
   completed.notify_all();
-}
-
-// Lets `database delete` find a follower that has nothing to append.
-Task<> announce_periodically(Runtime& runtime, Database& database) {
-  constexpr Duration kAnnouncementInterval = 250ms;
-  while (true) {
-    std::ignore = co_await database.announce_writer();
-    co_await sleep_for(runtime, kAnnouncementInterval);
-  }
 }
 
 }  // namespace
@@ -124,7 +116,7 @@ Task<Status> WalFollower::run_until_stop_or_deadline(Task<Status> task) {
 Task<Status> WalFollower::load_log_position() {
   if (database_ == nullptr) {
     CO_ASSIGN_OR_RETURN(database_, co_await client_.open_database(database_name_));
-    announcements_.spawn(announce_periodically(runtime_, *database_));
+    announcements_.spawn(announce_periodically());
   }
   CO_ASSIGN_OR_RETURN(const WalPosition position, co_await database_->get_wal_position());
   if (position.is_importing) {
@@ -136,6 +128,7 @@ Task<Status> WalFollower::load_log_position() {
     co_return make_error(ErrorCode::kFenced, "writer_epoch={} has been replaced by writer_epoch={}",
                          writer_epoch_, position.active_writer_epoch);
   }
+  known_writer_epoch_ = known_writer_epoch_.value_or(position.active_writer_epoch);
   start_at(position.cursor);
   pending_backup_ = position.pending_backup;
   last_timed_record_ = position.last_timed_record;
@@ -160,10 +153,37 @@ void WalFollower::start_at(const postgres::WalCursor& cursor) {
   acknowledged_lsn_ = cursor.end_lsn;
 }
 
+// Lets `database delete` find a follower that has nothing to append.
+Task<> WalFollower::announce_periodically() {
+  while (true) {
+    if (writer_epoch_ == 0) {
+      std::ignore = co_await database_->announce_writer();
+    } else {
+      std::ignore = co_await database_->announce_follower(id_, start_time_);
+    }
+    co_await sleep_for(runtime_, kWriterAnnouncementInterval);
+  }
+}
+
+// For a follower that has no writer epoch to compare yet.
+Task<Status> WalFollower::check_has_no_successor() {
+  CO_ASSIGN_OR_RETURN(const WalPosition position, co_await database_->get_wal_position());
+  CO_ASSIGN_OR_RETURN(bool has_successor, co_await database_->announce_follower(id_, start_time_));
+  // A new leader has the order only after the next announcement of the other follower.
+  if (has_successor || position.active_writer_epoch != known_writer_epoch_) {
+    co_await sleep_for(runtime_, 4 * kWriterAnnouncementInterval);
+    CO_ASSIGN_OR_RETURN(has_successor, co_await database_->announce_follower(id_, start_time_));
+  }
+  known_writer_epoch_ = position.active_writer_epoch;
+  if (!has_successor) co_return {};
+  co_return make_error(ErrorCode::kFenced, "a follower that started later has replaced this one");
+}
+
 // Returns kUnavailable if the log no longer ends at cursor_, where the source was checked.
 Task<Status> WalFollower::open_writer() {
   const Failure has_advanced = make_error(
       ErrorCode::kUnavailable, "another writer has advanced the log; checking the source again");
+  if (writer_epoch_ == 0) CO_RETURN_IF_ERROR(co_await check_has_no_successor());
   CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database_->get_log_status());
   if (log.cursor != cursor_) co_return has_advanced;
   CO_ASSIGN_OR_RETURN(writer_, co_await database_->open_writer());

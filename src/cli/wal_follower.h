@@ -37,6 +37,8 @@ class WalFollower {
   Task<Status> run_until_stop_or_deadline(Task<Status> task);
   Task<Result<std::shared_ptr<wal_source::WalReceiver>>> open_receiver();
   void start_at(const postgres::WalCursor& cursor);
+  Task<> announce_periodically();
+  Task<Status> check_has_no_successor();
   Task<Status> open_writer();
   Task<Status> append_stream(std::shared_ptr<wal_source::WalReceiver> receiver,
                              std::vector<postgres::WalChunk> chunks, AppendPipeline& pipeline);
@@ -50,6 +52,9 @@ class WalFollower {
   wal_source::WalReceiver::Options source_;
   ProgressHandler on_progress_;
 
+  const uint64_t id_ = runtime_.get_random();
+  const TimePoint start_time_ = runtime_.get_time();
+  std::optional<uint64_t> known_writer_epoch_;  // An active one that is not a successor's.
   TimePoint startup_deadline_;
   std::unique_ptr<Database> database_;
   TaskGroup announcements_;

@@ -371,6 +371,13 @@ Task<Result<EmptyResponse>> Database::announce_writer() {
   return call_leader(AnnounceWriterRequest{get_route().database_id});
 }
 
+Task<Result<bool>> Database::announce_follower(uint64_t follower_id, TimePoint start_time) {
+  const auto uptime_ms = static_cast<uint64_t>((runtime_.get_time() - start_time) / 1ms);
+  const AnnounceFollowerRequest request{get_route().database_id, follower_id, uptime_ms};
+  CO_ASSIGN_OR_RETURN(const auto response, co_await call_leader(request));
+  co_return response.has_successor;
+}
+
 Task<Result<LogStatus>> Database::get_log_status() {
   CO_ASSIGN_OR_RETURN(LogStatus status,
                       co_await call_leader(GetLogStatusRequest{get_route().database_id}));

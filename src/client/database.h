@@ -71,6 +71,8 @@ class Database {
   Task<Result<std::unique_ptr<Writer>>> open_writer();
   // See AnnounceWriterRequest.
   Task<Result<EmptyResponse>> announce_writer();
+  // Returns AnnounceFollowerRequest::Response::has_successor.
+  Task<Result<bool>> announce_follower(uint64_t follower_id, TimePoint start_time);
   // Also brings the cached map up to date.
   Task<Result<LogStatus>> get_log_status();
   Task<Result<WalPosition>> get_wal_position();

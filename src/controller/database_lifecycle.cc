@@ -266,8 +266,10 @@ Task<> DatabaseLifecycle::stop_deleted_log(std::string name, DatabaseId database
 }
 
 Task<> DatabaseLifecycle::purge_database(std::string name, DatabaseId database_id) {
-  // The first pass waits until the workers have normally received the deletion.
-  for (const Duration delay : {Duration(500ms), context_.options.deletion_grace_period}) {
+  // The first pass waits until the workers have normally received the deletion. The second removes
+  // the uploads that had been waiting, as for the space that the first has freed.
+  const Duration grace_period = context_.options.deletion_grace_period;
+  for (const Duration delay : {Duration(500ms), grace_period / 4, grace_period * 3 / 4}) {
     co_await sleep_for(context_.runtime, delay);
     co_await retry_until_success(
         context_.runtime, 1s, 60s, [&] { return delete_stored_data(database_id); },

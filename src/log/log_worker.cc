@@ -4,6 +4,7 @@
 #include "integrity/scrubber.h"
 #include "log/entry_reader.h"
 #include "log/follower.h"
+#include "log/follower_order.h"
 #include "log/journal_cleaner.h"
 #include "log/log_scrub.h"
 #include "log/replica_table.h"
@@ -42,6 +43,7 @@ class LogWorkerImpl final : public LogWorker {
     register_handlers<AppendFindingRequest, ReadStoredLogRequest>();
     register_writer_handlers<OpenWriterRequest, ReplaceWriterRequest, AnnounceWriterRequest,
                              AppendRequest, AppendPartRequest, CompressibleAppendRequest>();
+    register_writer_handlers<AnnounceFollowerRequest>();
     environment_.tasks.spawn(run());
   }
 
@@ -160,6 +162,7 @@ class LogWorkerImpl final : public LogWorker {
     for (const DatabaseId id : request.deleted_database_ids) {
       table_.delete_database(id);
       writer_connections_.remove_database(id);
+      follower_order_.remove_database(id);
     }
     if (request.inventory) table_.apply_inventory(*request.inventory);
     co_return EmptyResponse{};
@@ -194,6 +197,12 @@ class LogWorkerImpl final : public LogWorker {
   Task<Result<EmptyResponse>> handle(AnnounceWriterRequest request) {
     CO_RETURN_IF_ERROR(get_leader(request.database_id));
     co_return EmptyResponse{};
+  }
+
+  Task<Result<AnnounceFollowerRequest::Response>> handle(AnnounceFollowerRequest request) {
+    CO_RETURN_IF_ERROR(get_leader(request.database_id));
+    co_return AnnounceFollowerRequest::Response{
+        follower_order_.record_follower(request, environment_.runtime.get_time())};
   }
 
   Task<Result<AppendRequest::Response>> handle(AppendRequest request) {
@@ -332,6 +341,7 @@ class LogWorkerImpl final : public LogWorker {
   JournalCleaner cleaner_;
   TailArchiver tail_archiver_{environment_, table_};
   WriterConnections writer_connections_;
+  FollowerOrder follower_order_;
   bool is_loaded_ = false;
   Signal load_signal_;
   Scrubber scrubber_;

@@ -14,8 +14,6 @@ namespace {
 constexpr Duration kPollInterval = 3s;
 // The controller normally has a registration in its backup within 1 s.
 constexpr Duration kRegistrationBackupTimeout = 10s;
-// The caller repeats a later upload, unless its database has been deleted and purged meanwhile.
-constexpr Duration kMaxUploadDelay = 1s;
 
 // Returns kUnavailable if the cluster's backup predates this start of node.
 Task<Status> check_backup_has_node(GuardedObjectStore& object_store, NodeIdentity node) {
@@ -167,13 +165,8 @@ Task<Status> HistoryGuard::verify_store_is_shared() {
 }
 
 Task<Status> HistoryGuard::authorize_upload() {
-  const TimePoint start_time = runtime_.get_time();
   Status sharing_status;
   if (!is_store_shared_) sharing_status = co_await sharing_check_.request_execution();
-  if (sharing_status && runtime_.get_time() > start_time + kMaxUploadDelay) {
-    sharing_status =
-        make_error(ErrorCode::kUnavailable, "the upload has waited for the controller's backup");
-  }
   if (checked_claim_count_ != claim_count_) {
     CO_RETURN_IF_ERROR(co_await backup_check_.request_execution());
   }

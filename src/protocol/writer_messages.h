@@ -16,12 +16,27 @@ struct GetWriterStatusRequest {
   DatabaseId database_id = DatabaseId::kNone;
 };
 
+constexpr Duration kWriterAnnouncementInterval = 250ms;
+
 // To the leader. Marks the connection as a writer's, and changes nothing in the log.
 struct AnnounceWriterRequest {
   static constexpr uint16_t kType = 131;
   using Response = EmptyResponse;
 
   DatabaseId database_id = DatabaseId::kNone;
+};
+
+// Like AnnounceWriterRequest, from a follower whose source has sent a record that the log lacks.
+// The leader keeps the order in which such followers started, in memory.
+struct AnnounceFollowerRequest {
+  static constexpr uint16_t kType = 132;
+  struct Response {
+    bool has_successor = false;  // One that started later has announced itself.
+  };
+
+  DatabaseId database_id = DatabaseId::kNone;
+  uint64_t follower_id = 0;  // Random.
+  uint64_t uptime_ms = 0;
 };
 
 }  // namespace pagestore

@@ -5,11 +5,14 @@
 #include <algorithm>
 #include <mutex>
 
+#include "base/log.h"
 #include "client/client.h"
 #include "client/insert_lsn_reader.h"
 #include "client/wal_content.h"
+#include "net/cluster_binding.h"
 #include "net/system_runtime.h"
 #include "pagestore/client.h"
+#include "sdk/writer_announcer.h"
 #include "security/local_registry.h"
 
 namespace pagestore {
@@ -35,6 +38,8 @@ void redirect_initial_logger() {
 
 // The members are destroyed in the order that Client requires.
 struct Session {
+  std::vector<Address> seed_addresses;
+  ClientCredentialSources credential_sources;
   std::unique_ptr<SystemRuntime> runtime;
   std::unique_ptr<RpcEndpoint> endpoint;
   std::unique_ptr<Client> client;
@@ -48,9 +53,10 @@ struct Session {
     }
     // A longer one would overflow a deadline.
     const Duration timeout = std::min<std::chrono::milliseconds>(options.retry_timeout, 24h * 365);
-    ASSIGN_OR_RETURN(CredentialsPtr credentials,
-                     Credentials::load_client(find_client_credentials(
-                         options.seed_addresses, {options.ca_file, options.token_file})));
+    seed_addresses = options.seed_addresses;
+    credential_sources =
+        find_client_credentials(seed_addresses, {options.ca_file, options.token_file});
+    ASSIGN_OR_RETURN(CredentialsPtr credentials, Credentials::load_client(credential_sources));
     ASSIGN_OR_RETURN(runtime, SystemRuntime::create(std::move(credentials)));
     endpoint = RpcEndpoint::create(*runtime);
     client = std::make_unique<Client>(*runtime, *endpoint,
@@ -58,6 +64,17 @@ struct Session {
     ASSIGN_OR_RETURN(database, runtime->run_task(client->open_database(name)));
     reader = std::make_unique<InsertLsnReader>(*runtime, *database, timeout);
     return {};
+  }
+
+  // The writer works without an announcer, as when the credential files have been removed.
+  [[nodiscard]] std::jthread start_announcer() const {
+    const Result<CredentialsPtr> credentials = Credentials::load_client(credential_sources);
+    if (!credentials) {
+      log_warning("writer_unannounced", {{"error", credentials.error()}});
+      return {};
+    }
+    return start_writer_announcer(
+        {seed_addresses, *credentials, get_cluster_uuid(*endpoint), database->get_route()});
   }
 };
 
@@ -115,6 +132,7 @@ struct sdk::Writer::State {
 
   std::shared_ptr<Database::State> database;
   StreamAppender appender;
+  std::jthread announcer = database->session.start_announcer();
 };
 
 namespace sdk {
@@ -129,8 +147,9 @@ Lsn Writer::get_end_lsn() const { return state_->appender.get_end_lsn().value; }
 Result<Lsn> Writer::append(std::span<const uint8_t> wal_bytes) {
   SystemRuntime& runtime = *state_->database->session.runtime;
   const Status status = runtime.run_task(state_->appender.append(wal_bytes));
-  if (!status) return convert_error(status.error());
-  return get_end_lsn();
+  if (status) return get_end_lsn();
+  state_->announcer.request_stop();
+  return convert_error(status.error());
 }
 
 Result<Database> Database::open(const Options& options, const std::string& name) {

@@ -4,11 +4,10 @@ import pytest
 
 from tests.support.cluster import wait_until
 from tests.support.log_servers import SIZE_OPTIONS, wait_for_log_servers
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 from tests.support.wal_generator import WalGenerator
 
 
-@open_bug("bug-delete-guard-misses-idle-writer", is_race=True)
 def test_idle_library_writer_is_found_after_its_server_restarts(start_cluster, create_client):
     cluster = start_cluster(*SIZE_OPTIONS)
     cluster.run("database", "create", "db", "--shards=1")

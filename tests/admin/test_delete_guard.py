@@ -4,6 +4,8 @@ import pytest
 
 from tests.faults.recovering import SMALL_CLUSTER
 from tests.support.cluster import wait_until
+from tests.support.log_servers import wait_for_log_servers
+from tests.support.sdk_driver import SdkDriver
 from tests.support.wal_generator import WalGenerator
 
 
@@ -39,3 +41,14 @@ def test_follower_that_has_received_no_record_is_found(start_cluster, tmp_path):
     )
     assert any("streaming_retried" in line for line in follower.stderr)
     assert_deletion_is_refused(cluster)
+
+
+def test_idle_cpp_writer_is_found_after_its_server_restarts(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    cluster.run("database", "create", "db", "--shards=1")
+    with SdkDriver(cluster, "db") as driver:
+        for _ in range(2):  # The second one destroys the first.
+            driver.run_command("open_writer")
+        cluster.restart_node(cluster.show_database("db")["log"]["leader"])
+        wait_for_log_servers(cluster)
+        assert_deletion_is_refused(cluster)

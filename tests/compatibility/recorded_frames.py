@@ -70,6 +70,7 @@ def record_frames(program: Path) -> list[bytearray]:
         with (
             mock.patch("pagestore.connection.encode_frame", record_request),
             mock.patch("pagestore.connection.read_frame", record_reply),
+            mock.patch("pagestore.announcer.WriterAnnouncer.add_writer"),
             Client(cluster.list_nodes("controller")[0].address, None) as client,
         ):
             run_session(cluster, client, segment)

@@ -3,10 +3,9 @@
 import signal
 
 from tests.oracle.sources import get_flush_lsn, insert_note
-from tests.support.open_bugs import check_promise, open_bug, wait_for_promise
+from tests.support.open_bugs import check_promise, wait_for_promise
 
 
-@open_bug("bug-idle-follower-fences-successor", is_race=True)
 def test_replaced_idle_follower_does_not_fence_its_successor(sources):
     primary = sources.start_primary()
     sources.import_server(primary)

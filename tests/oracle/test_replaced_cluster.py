@@ -84,7 +84,7 @@ def test_cpp_library_refuses_a_replaced_cluster(start_cluster, operation):
     with contextlib.ExitStack() as stack:
         driver, lsn = create_database("db", wal), wal.end_lsn
         replace_cluster(cluster)
-        other_driver = create_database("other", WalGenerator())
+        other_driver = create_database("db", WalGenerator())
         content = wal.make_chunk().content if operation == "append" else b""
         with pytest.raises(PagestoreError) as failure:
             driver.run_command(

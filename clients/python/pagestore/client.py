@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from .announcer import WriterAnnouncer
 from .connection import ConnectionPool, Credentials, parse_address
 from .database import Database
 from .messages import DatabaseSummary, GetRoute, ListDatabases, ReplyT, Request
@@ -35,6 +36,7 @@ class Client:
         self._seed_addresses = list(seed_addresses)
         self._retry_seconds = retry_seconds
         self._pool = ConnectionPool(credentials)
+        self._announcer = WriterAnnouncer(self._pool, self._seed_addresses)
 
     def __enter__(self) -> "Client":
         return self
@@ -43,6 +45,7 @@ class Client:
         self.close()
 
     def close(self) -> None:
+        self._announcer.close()
         self._pool.close()
 
     def list_databases(self) -> list[DatabaseSummary]:
@@ -54,7 +57,8 @@ class Client:
 
     def open_database(self, name: str) -> Database:
         route = self._call_controller(GetRoute(name))
-        return Database(RouteCache(self._pool, self._seed_addresses, self._retry_seconds, route))
+        routes = RouteCache(self._pool, self._seed_addresses, self._retry_seconds, route)
+        return Database(routes, self._announcer)
 
     def _call_controller(self, request: Request[ReplyT]) -> ReplyT:
         def attempt(limits: AttemptLimits) -> ReplyT:

@@ -1,6 +1,7 @@
 """Credentials, and connections that carry one request at a time."""
 
 import contextlib
+import copy
 import ipaddress
 import os
 import secrets
@@ -217,6 +218,17 @@ class ConnectionPool:
                 token = Path(credentials.token_file).read_bytes().strip()
                 if token.count(b".") == 2:
                     self._token = token
+
+    def copy_settings(self) -> "ConnectionPool":
+        """Returns a pool without connections, for the same cluster and credentials."""
+        pool = copy.copy(self)
+        pool._connections, pool._failure_times, pool._peer_uuids = {}, {}, {}
+        pool._last_request_id = secrets.randbits(62)
+        return pool
+
+    def get_connection(self, address: str) -> socket.socket:
+        """Requires that the last request to address has been answered."""
+        return self._connections[address]
 
     def close(self) -> None:
         while self._connections:

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from typing import TypeVar
 
+from .announcer import WriterAnnouncer
 from .connection import UnansweredError
 from .crc32c import compute_crc32c
 from .errors import TRANSIENT_CODES, ErrorCode, PagestoreError
@@ -115,7 +116,8 @@ class Database:
     Calls follow splits and failovers by themselves. Results are in the order of the keys.
     """
 
-    def __init__(self, routes: RouteCache) -> None:
+    def __init__(self, routes: RouteCache, announcer: WriterAnnouncer) -> None:
+        self._announcer = announcer
         self._routes = routes
         self._segment_size = 0  # 0 until the log has reported it.
 
@@ -146,7 +148,9 @@ class Database:
 
         reply = self._routes.call_with_refresh(attempt)
         self._routes.update_map(reply.map)
-        return Writer(self._routes, reply)
+        writer = Writer(self._routes, reply)
+        self._announcer.add_writer(writer, self.get_route())
+        return writer
 
     def get_page(self, key: PageKey, lsn: int) -> Page:
         return self.get_pages([key], lsn)[0]

@@ -16,6 +16,7 @@ class Writer:
 
     def __init__(self, routes: RouteCache, reply: OpenWriterReply) -> None:
         self.initial_cursor = reply.cursor
+        self.has_failed = False  # An append has raised a PagestoreError.
         self._routes = routes
         self._epoch = reply.writer_epoch
         self._sequence = 0
@@ -35,6 +36,7 @@ class Writer:
         try:
             reply = self._send_chunk(chunk)
         except PagestoreError as error:
+            self.has_failed = True
             if error.code not in TRANSIENT_CODES:
                 self._failure = error
                 raise

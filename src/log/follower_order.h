@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "protocol/writer_messages.h"
+
+namespace pagestore {
+
+// The start times of each database's WAL followers, on this worker's clock.
+class FollowerOrder {
+ public:
+  // Returns true if another follower has started later.
+  bool record_follower(const AnnounceFollowerRequest& request, TimePoint now) {
+    const TimePoint start_time =
+        now - std::chrono::milliseconds(std::min(request.uptime_ms, kMaxUptimeMs));
+    std::vector<Start>& starts = starts_[request.database_id];
+    auto start = std::ranges::find(starts, request.follower_id, &Start::follower_id);
+    if (start == starts.end()) start = starts.insert(start, {request.follower_id, start_time});
+    // The delay of a request makes the start seem later.
+    start->time = std::min(start->time, start_time);
+    std::ranges::sort(starts, std::greater(), &Start::time);
+    if (starts.size() > kMaxFollowerCount) starts.pop_back();
+    return starts.front().follower_id != request.follower_id;
+  }
+  void remove_database(DatabaseId database_id) { starts_.erase(database_id); }
+
+ private:
+  struct Start {
+    uint64_t follower_id = 0;
+    TimePoint time;
+  };
+
+  static constexpr size_t kMaxFollowerCount = 8;
+  static constexpr uint64_t kMaxUptimeMs = uint64_t{1} << 40;  // Fits in a Duration.
+
+  absl::flat_hash_map<DatabaseId, std::vector<Start>> starts_;  // The latest first.
+};
+
+}  // namespace pagestore
