@@ -19,3 +19,10 @@ shard's layers, and S3 does not report its free space. No attempt was made.
 ## Test
 
 `test_retention_advances_in_a_full_store` in `tests/faults/test_store_space.py` is expected to fail.
+
+## Options that were considered later
+
+| Option | Problem |
+|---|---|
+| A reserve object, as the [journal](bug-election-fills-journal-disk.md#a-disk-that-other-data-fills) has | A journal has one writer, which stops accepting entries. Here every server's retried flushes and archive uploads would take the space first |
+| Remove the backup instead of replacing it, as a deletion does | The database would not survive a loss of etcd, and the images still need space |

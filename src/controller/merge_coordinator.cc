@@ -171,6 +171,10 @@ Task<Status> MergeCoordinator::prepare_merge(DatabaseId database_id, const Stage
           replicas.push_back({id, record.find_shard(id)->replicas[0]});
         return replicas;
       });
+  // Further attempts would hold back retention, and outlast the command.
+  if (!status && status.error().code == ErrorCode::kTimeout) {
+    co_return Failure(Error{ErrorCode::kConflict, status.error().message});
+  }
   co_await context_.hold_at_hook("hold.merge.ready");
   for (const ShardId parent_id : {stage.left_id, stage.right_id}) {
     CO_RETURN_IF_ERROR(co_await check_quarantine(database_id, parent_id));

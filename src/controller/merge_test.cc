@@ -78,6 +78,19 @@ TEST_F(MergeTest, InvalidRequestsAreRefused) {
   EXPECT_EQ(get_error_code(wait_for(start_merge(2, 3))), ErrorCode::kConflict);
 }
 
+TEST_F(MergeTest, MergedShardThatDoesNotCatchUpIsAbortedAfterOneTimeout) {
+  options_.controller.catch_up_timeout = 1min;
+  start_cluster();
+  create_database(2);
+  const ScopedTestHook hold("hold.shard.replay.3");
+  const TimePoint start_time = simulator_.get_time();
+  const MergeResult result = wait_for(start_merge(1, 2));
+  ASSERT_EQ(get_error_code(result), ErrorCode::kConflict);
+  EXPECT_THAT(result.error().message, HasSubstr("caught up"));
+  EXPECT_LT(simulator_.get_time() - start_time, 70s);
+  verify_pages();
+}
+
 TEST_F(MergeTest, RetentionWaitsUntilMergedShardIsPlaced) {
   start_cluster();
   create_database(2, 1);
