@@ -19,6 +19,7 @@ Counter& appended_bytes =
     get_counter("log_appended_bytes_total", "Bytes of accepted appends, without repetitions.");
 
 constexpr Duration kPollInterval = 2ms;
+constexpr size_t kAppendOverheadBytes = 2 * kKiB;  // Coroutine frames.
 
 }  // namespace
 
@@ -119,6 +120,9 @@ Task<Result<AppendRequest::Response>> Leader::append(AppendRequest request,
     co_return make_error(ErrorCode::kInvalidWal, "lsn={}: the chunk is not raw WAL",
                          wal->start_lsn);
   }
+  // Unlike the content, this is also held during the wait for the commit.
+  environment_.waiting_append_bytes += kAppendOverheadBytes;
+  const absl::Cleanup release = [&] { environment_.waiting_append_bytes -= kAppendOverheadBytes; };
   const Result<uint64_t> index =
       co_await propose_append(std::move(request.entry), byte_count, part, std::move(compressed));
   if (!index) {
@@ -166,8 +170,9 @@ Task<Result<uint64_t>> Leader::propose_append(AppendEntry entry, size_t byte_cou
     co_return make_error(ErrorCode::kOverloaded, "waiting_append_bytes={} exceeds the limit of {}",
                          environment_.waiting_append_bytes, options.max_waiting_append_bytes);
   }
-  environment_.waiting_append_bytes += byte_count;
-  const absl::Cleanup release = [&] { environment_.waiting_append_bytes -= byte_count; };
+  const size_t held_bytes = byte_count + compressed.frames.size();
+  environment_.waiting_append_bytes += held_bytes;
+  const absl::Cleanup release = [&] { environment_.waiting_append_bytes -= held_bytes; };
   const TimePoint deadline = environment_.runtime.get_time() + options.request_timeout;
   const Semaphore::Permit permit = co_await proposal_mutex_.acquire();
   if (environment_.runtime.get_time() >= deadline) {
