@@ -41,7 +41,7 @@ These have no test. Most need several machines or a saturated one.
 | **Loss of a zone** on 48 servers at 200 MB/s and 100,000 reads/s: 850,274 failed reads, 14% | At 87 reads/s a shard has no warm replica. 33,000 reads/s then needed the object store, which was saturated | Not built: a second disk copy of each active shard's layers in another zone, which doubles the disks |
 | **Load stays on the servers that had no fault.** After three faults, three servers sent 150 to 180 MB/s, the limit of their links, and the returned ones below 20. Reads were refused for tens of seconds | The controller's measure of load omits the link | Nothing |
 | **FSM reads after a failover** with 1 GiB: up to 50,018 failed reads, until the load ended. [One of three changes](bug-slow-recovery-after-overload.md#after-a-failover) is taken | The outline table held 28,000 of 110,000 changing pages. Leaf images are built in order, at the background's rate | The table got up to 44 MiB instead of 10, from the page cache. A key that was read while it lacked four images got its own task, which built the newest first and every third older one, without the key's lock. One run passed with all three; so had one of four without |
-| **Excess appends for 20 s** on a shard server of 128 or 256 MiB: most reads with a deadline of 1 s fail, also 10 s later. The peaks were 150 and 257 MiB | Compaction falls behind. Profiles had 45 to 50 MiB of chains, whose gathering is now bounded | Below 512 MiB: no huge pages, no allocator caches in pool threads, a reserve of two thirds, and purges from 32 MiB below the budget. Together they lowered a failover's peak from 1.19 to 0.83 of the budget, but left 137 MiB under appends |
+| **Excess appends for 20 s** on a shard server of 128 or 256 MiB: most reads with a deadline of 1 s fail, also 10 s later. The peaks were 150 and 257 MiB | Compaction falls behind. Profiles had 45 to 50 MiB of chains, whose gathering is now bounded | Below 512 MiB: no huge pages, no allocator caches in pool threads, a reserve of two thirds, and purges from 32 MiB below the budget. Together they lowered a failover's peak from 1.19 to 0.83 of the budget, but left 137 MiB under appends. All but the reserve are [now taken](bug-excess-appends-exceed-memory-budget.md) |
 | **All shard servers lose their disks while the object store is down:** 1,016 failed reads | One shard's replay stopped for over 5 s. Why is unknown | Nothing |
 | The hot shard refused reads for the first 30 s of one run, before any fault | Unknown | It did not recur in the next run |
 
@@ -50,7 +50,7 @@ These have no test. Most need several machines or a saturated one.
 | Trigger and figures | Cause | Tried, or the design of a fix |
 |---|---|---|
 | **An outage of the object store** stops a log worker of 128 MiB after 84,000 entries, whatever its disk has free | Each unarchived entry has a slot of about 250 bytes in memory | Write the slots of up to 1,024 old entries or 8 MiB as one journal record, and keep one slot for it. A range grows by chunks that each name the previous one. Recovery collapses the same ranges, and a corrupt chunk's entries come from a peer. That held 240,000 entries at 0.92 of the budget. It changes the journal's format |
-| In that outage the leader reached 1.15 of its budget | A waiting append is charged only its content | Also charge its compressed copy, and 4 KiB of coroutine frames |
+| In that outage the leader reached 1.15 of its budget | A waiting append is charged only its content | [Since fixed](bug-excess-appends-exceed-memory-budget.md): also charge its compressed copy and its coroutine frames |
 | **Streams alternate between a delegate and the leader** after an election, on links of 200 MB/s: 10 to 22 moves a second on each server, and 40 of 62 MB/s for 85 s | A delegate learns of commits behind its queued entries, so it seems stalled after 50 ms | Staying at a delegate for 300 ms after its stream advanced did not reduce the moves, and may have added lag |
 | Commits stalled for 5 and 7 s when a log replica failed 19 s or so after another had returned | Probably the returned follower was still catching up on a slow link | Nothing |
 | With log workers at half a core, an active fleet collapsed, and 2,936 writers failed | Suspicions caused elections, and those more suspicions | Nothing |
