@@ -28,3 +28,10 @@ failover from a paused controller. Round trips above 2 s remain unsupported.
 ## Cost
 
 One more connection from each client to a silent seed, while it needs a route.
+
+## Second attempt
+
+An independent test, by a model, gave its proxy the round trip of TCP's handshake too. The first byte then takes two round trips, so from 1 s on
+the probe's expiry again closed each new connection. Until its first frame, a client's established connection may now be silent for 5 s. One that
+waits for its SYN-ACK is closed as before, because the kernel's backoff would delay the recovery from a partition. The test is
+`test_cpp_client_connects_although_its_first_byte_takes_two_round_trips`. A link with such a delay and no proxy was not tried.

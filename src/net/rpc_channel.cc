@@ -7,6 +7,9 @@ namespace pagestore {
 
 namespace {
 
+// Of a client's connection. Behind a TCP proxy, its first byte arrives after two round trips.
+constexpr Duration kMaxHandshakeSilence = 5s;
+
 Failure make_size_error(size_t byte_count) {
   return make_error(ErrorCode::kInvalidArgument, "message is too large: byte_count={} limit={}",
                     byte_count, kMaxFramePayloadBytes);
@@ -66,6 +69,7 @@ void ConnectionChannel::send_request(uint16_t type, SplitBuffer payload, Duratio
 }
 
 void ConnectionChannel::send_binding(const std::string& expected_uuid) {
+  has_sent_binding_ = true;
   send_request(BindClusterRequest::kType, encode_split(BindClusterRequest{expected_uuid}),
                kMaxRequestTimeout, [this](const Result<Buffer>& reply) {
                  // A node of release 0.2.0 answers with an error.
@@ -147,7 +151,9 @@ void ConnectionChannel::expire_call(uint64_t request_id) {
   if (is_shared_ && call.timeout >= kMinSilenceDuration &&
       call.received_frame_count == received_frame_count_) {
     ByteStream* const stream = find_byte_stream(*this);
-    if (stream != nullptr && stream->has_received_within(call.timeout)) return;
+    const bool is_connecting = has_sent_binding_ && received_frame_count_ == 0;
+    const Duration silence = std::max(call.timeout, is_connecting ? kMaxHandshakeSilence : 0s);
+    if (stream != nullptr && stream->has_received_within(silence)) return;
     // The request may be waiting behind a large one, or may have left only just now.
     const TimePoint now = scheduler_.get_time();
     if (stream != nullptr && stream->is_draining_backlog(call.timeout)) backlog_time_ = now;

@@ -107,6 +107,7 @@ class ConnectionChannel final : public RpcChannel,
   TimePoint backlog_time_ = TimePoint::min();  // When an expired call last found one.
   size_t unanswered_request_count_ = 0;
   size_t held_request_bytes_ = 0;
+  bool has_sent_binding_ = false;
   bool is_paused_by_user_ = false;
   bool is_reply_queue_full_ = false;
   Signal closed_signal_;

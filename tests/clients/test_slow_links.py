@@ -1,5 +1,6 @@
 """Clients work over a lossless link with a low rate or a long round trip."""
 
+import asyncio
 import contextlib
 import os
 import subprocess
@@ -112,6 +113,25 @@ def test_cpp_client_connects_over_long_round_trip(cluster):
     with ClientNetwork(cluster) as client_network:
         client_network.set_round_trip(0.8)
         client_network.call_function(cluster.run, "database", "list")
+
+
+class NetworkWithHandshakeDelay(ClientNetwork):
+    """Adds the round trip of TCP's handshake to each connection."""
+
+    async def _serve_connection(self, name, client_reader, client_writer):
+        self._tasks.add(asyncio.current_task())
+        await asyncio.sleep(self.round_trip_seconds[name])
+        await super()._serve_connection(name, client_reader, client_writer)
+
+
+@pytest.mark.parametrize("round_trip_seconds", [1.1, 1.7])
+def test_cpp_client_connects_although_its_first_byte_takes_two_round_trips(
+    cluster, round_trip_seconds
+):
+    cluster.run("database", "create", "db", "--shards=1")
+    with NetworkWithHandshakeDelay(cluster) as client_network:
+        client_network.set_round_trip(round_trip_seconds)
+        client_network.call_function(cluster.run, "database", "show", "db")
 
 
 def test_cpp_writer_finds_new_leader_over_long_round_trip(cluster):
