@@ -61,6 +61,8 @@ void* initialize_connection(fuse_conn_info* connection, fuse_config* config) {
   connection->want &= ~(FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
                         FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_READDIRPLUS);
   connection->max_background = kMaxConcurrentRequestCount;
+  // A larger request would make a local page wait for the fetch of its neighbors.
+  connection->max_readahead = kPageSize;
   config->entry_timeout = config->attr_timeout = config->negative_timeout = kCacheTimeoutSeconds;
   config->kernel_cache = 1;
   // PostgreSQL removes files and directories that other backends still have open.
@@ -138,6 +140,16 @@ int create_symbolic_link(const char* target, const char* path) {
   const std::error_code error = get_state().overlay.copy_subtree(get_relative_path(path));
   if (error) return make_reply(error);
   return sync_directory_entry(::symlink(target, get_local_path(path).c_str()), path);
+}
+
+// Early minor versions of PostgreSQL 15 rename a new WAL segment with link(2) and unlink(2). The
+// kernel caches each name separately, so other links, which may last, are refused.
+int create_hard_link(const char* old_path, const char* new_path) {
+  for (const char* path : {old_path, new_path}) {
+    if (!get_relative_path(path).starts_with("pg_wal/")) return -EPERM;
+  }
+  const int result = ::link(get_local_path(old_path).c_str(), get_local_path(new_path).c_str());
+  return sync_directory_entry(result, new_path);
 }
 
 // libfuse creates regular files with create_file.
@@ -242,6 +254,7 @@ const fuse_operations& get_fuse_operations() {
       .rmdir = remove_directory,
       .symlink = create_symbolic_link,
       .rename = rename_entry,
+      .link = create_hard_link,
       .chmod = set_mode,
       .chown = set_owner,
       .truncate = set_size,
