@@ -114,7 +114,8 @@ Task<Status> import_base_backup(Runtime& runtime, Database& database, OpenedBack
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<Writer> writer, co_await database.open_writer());
   AppendPipeline pipeline(runtime, *writer);
   const Lsn lsn = reader.get_cursor().end_lsn;
-  if (reader.is_streaming()) {  // The other files are complete only after the last page.
+  const bool is_streamed = reader.is_streaming();
+  if (is_streamed) {  // The other files are complete only after the last page.
     CO_RETURN_IF_ERROR(co_await import_pages(runtime, pipeline, progress, lsn, backup.reader));
     CO_RETURN_IF_ERROR(co_await run_offloaded(
         runtime, [backup] { return check_streamed_slru_pages(*backup.reader, backup.conninfo); }));
@@ -127,7 +128,11 @@ Task<Status> import_base_backup(Runtime& runtime, Database& database, OpenedBack
   CO_RETURN_IF_ERROR(co_await import_sizes(pipeline, lsn, state_forks));
   CO_RETURN_IF_ERROR(co_await import_sizes(pipeline, lsn, reader.get_forks()));
   CO_RETURN_IF_ERROR(co_await import_pages(runtime, pipeline, progress, lsn, backup.reader));
-  CO_RETURN_IF_ERROR(co_await run_offloaded(runtime, [backup]() -> Status {
+  CO_RETURN_IF_ERROR(co_await run_offloaded(runtime, [backup, is_streamed]() -> Status {
+    if (is_streamed) {
+      return wal_source::check_streamed_invalid_pages(backup.conninfo, *backup.reader,
+                                                      check_stop_request);
+    }
     RETURN_IF_ERROR(wal_source::check_missing_tablespaces(*backup.reader, backup.has_wal));
     return wal_source::check_invalid_pages(*backup.reader, backup.has_wal);
   }));

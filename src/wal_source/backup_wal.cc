@@ -93,6 +93,41 @@ void erase_replaced_pages(const DecodedRecord& decoded, BaseBackupReader::Invali
   if (effects.directory_copy) erase_directory(effects.directory_copy->destination);
 }
 
+// Visits the server's records from cursor on, until one ends at or above end_lsn.
+Status receive_records(const std::string& conninfo, const postgres::WalCursor& cursor, Lsn end_lsn,
+                       const ReplicationConnection::WaitCheck& check_wait,
+                       const std::function<void(const DecodedRecord&)>& visit_record) {
+  ASSIGN_OR_RETURN(const auto receiver,
+                   WalReceiver::open({conninfo}, cursor, std::nullopt, check_wait));
+  postgres::WalDecoder decoder(postgres::WalDecoder::CrcCheck::kSkip);
+  while (true) {
+    RETURN_IF_ERROR(check_wait());
+    ASSIGN_OR_RETURN(const auto chunks, receiver->read_chunks(std::chrono::milliseconds(100)));
+    for (const postgres::WalChunk& chunk : chunks) {
+      decoder.start_chunk(chunk.start_cursor, chunk.bytes);
+      while (true) {
+        ASSIGN_OR_RETURN(const DecodedRecord* decoded, decoder.read_record());
+        if (decoded == nullptr) break;
+        visit_record(*decoded);
+        if (decoded->record.end_lsn >= end_lsn) return {};
+      }
+    }
+  }
+}
+
+Status check_remaining_pages(const BaseBackupReader::InvalidPages& pages, bool has_wal) {
+  for (const auto& [key, page] : pages) {
+    if (has_wal || !page.can_be_concurrent_write) {
+      return make_error(ErrorCode::kCorruption,
+                        "{}, and no record in the backup's pg_wal replaces it; "
+                        "invalid_page_count={}",
+                        page.description, pages.size());
+    }
+    log_warning("page_needs_image_from_wal", {{"cause", page.description}});
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::optional<BackupWal>> verify_backup_wal(const BaseBackupReader& backup) {
@@ -132,17 +167,12 @@ Result<postgres::Checkpoint> receive_start_checkpoint(
   const postgres::BackupLabel& label = backup.get_label();
   postgres::WalCursor cursor = backup.get_cursor();
   cursor.end_lsn = label.checkpoint_lsn;
-  ASSIGN_OR_RETURN(const auto receiver,
-                   WalReceiver::open({conninfo}, cursor, std::nullopt, check_wait));
-  std::vector<postgres::WalChunk> chunks;
-  while (chunks.empty()) {
-    RETURN_IF_ERROR(check_wait());
-    ASSIGN_OR_RETURN(chunks, receiver->read_chunks(std::chrono::milliseconds(100)));
-  }
-  postgres::WalDecoder decoder;
-  decoder.start_chunk(cursor, chunks.front().bytes);
-  ASSIGN_OR_RETURN(const DecodedRecord* decoded, decoder.read_record());
-  return read_start_checkpoint(label, decoded->record);
+  Result<postgres::Checkpoint> checkpoint;
+  RETURN_IF_ERROR(receive_records(conninfo, cursor, cursor.end_lsn, check_wait,
+                                  [&](const DecodedRecord& decoded) {
+                                    checkpoint = read_start_checkpoint(label, decoded.record);
+                                  }));
+  return checkpoint;
 }
 
 Status check_invalid_pages(const BaseBackupReader& backup, bool has_wal) {
@@ -153,16 +183,22 @@ Status check_invalid_pages(const BaseBackupReader& backup, bool has_wal) {
       return Status();
     }));
   }
-  for (const auto& [key, page] : pages) {
-    if (has_wal || !page.can_be_concurrent_write) {
-      return make_error(ErrorCode::kCorruption,
-                        "{}, and no record in the backup's pg_wal replaces it; "
-                        "invalid_page_count={}",
-                        page.description, pages.size());
-    }
-    log_warning("page_needs_image_from_wal", {{"cause", page.description}});
+  return check_remaining_pages(pages, has_wal);
+}
+
+Status check_streamed_invalid_pages(const std::string& conninfo, const BaseBackupReader& backup,
+                                    const ReplicationConnection::WaitCheck& check_wait) {
+  BaseBackupReader::InvalidPages pages = backup.get_invalid_pages();
+  const auto is_unexplained = [](const auto& entry) {
+    return !entry.second.can_be_concurrent_write;
+  };
+  if (std::ranges::any_of(pages, is_unexplained)) {  // A torn page can have its old header.
+    const postgres::WalCursor& cursor = backup.get_cursor();
+    RETURN_IF_ERROR(receive_records(
+        conninfo, cursor, cursor.consistent_lsn, check_wait,
+        [&](const DecodedRecord& decoded) { erase_replaced_pages(decoded, pages); }));
   }
-  return {};
+  return check_remaining_pages(pages, /*has_wal=*/false);
 }
 
 Status check_missing_tablespaces(const BaseBackupReader& backup, bool has_wal) {

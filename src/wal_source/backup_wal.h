@@ -26,6 +26,11 @@ Result<postgres::Checkpoint> receive_start_checkpoint(
 // Call after the last run of backup. Returns kCorruption for an invalid page that the backup's WAL
 // does not replace or remove. Without that WAL, it accepts a page that a concurrent write explains.
 Status check_invalid_pages(const postgres::BaseBackupReader& backup, bool has_wal);
+// As check_invalid_pages without WAL, but also accepts a page that the server's WAL of the backup
+// replaces or removes.
+Status check_streamed_invalid_pages(const std::string& conninfo,
+                                    const postgres::BaseBackupReader& backup,
+                                    const ReplicationConnection::WaitCheck& check_wait);
 
 // Call after the last run of backup. Returns kInvalidArgument if it lacks a tablespace that its WAL
 // neither creates nor drops. Without that WAL, it accepts a row that may be newer than the backup.
