@@ -33,4 +33,7 @@ Such a page now becomes a marker too. In a backup without WAL, a zeroed first se
 ## Cost
 
 Damage in an index that was built with `wal_level=minimal` and never changed gives a warning and failing reads instead of a
-refusal. A build whose only written page is torn is still refused.
+refusal.
+
+A build whose only written page is torn was refused at first. A page without a header is now also accepted if its file has a page of zeros and no
+initialized one (`test_only_written_page_of_an_index_build_may_be_torn` in `tests/oracle/test_incomplete_backups.py`, with a synthetic file).
