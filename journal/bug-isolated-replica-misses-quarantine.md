@@ -1,6 +1,7 @@
 # A replica that is cut off serves a page that another has failed
 
-Found by a model, while it fixed [the sealed shard's delay](bug-quarantine-delivery-delay.md). Open.
+Found by a model, while it fixed [the sealed shard's delay](bug-quarantine-delivery-delay.md), and by an independent test of the core, by a
+model. Fixed for an isolated server after 1 s, and otherwise open.
 
 ## How it shows
 
@@ -17,9 +18,28 @@ The replica has neither the evidence nor the failure. It serves the bytes that e
 | A lease from the log or the controller | Limits it to the lease |
 | Clients stop after one replica's verification failure | Helps only a client that has asked the other replica first |
 
-The isolated server cannot tell this partition from an outage of the log, etcd and the controllers, in which reads must continue. So the first two
-options end the reads of every shard, healthy or not, in such an outage, and the first adds a round trip to every read. None was built.
+The server cannot tell a partition from an outage of the log's majority, etcd and the controllers, in which reads must continue. So the first two
+options end the reads of every shard, healthy or not, in such an outage, and the first adds a round trip to every read. At first I therefore built none.
+
+## Fix
+
+No promise covers an outage of all controllers and all three log replicas. A replica now serves a page only if a controller has pinged its worker, or
+a log replica has answered it, within the last second; otherwise the read first probes the log replicas. That is less than the 2 s before a cold
+failover, but more than the 0.3 s before a warm one.
+
+My first version also refused if those nodes had all been killed, which an existing test of idle shards forbids. Refused connections to all log replicas
+therefore count as an answer: dead servers commit no evidence.
+
+## What remains
+
+That second, the lag of a secondary, a partition that rejects connections, and a server that is cut off together with one log replica.
+The last two look exactly like outages in which reads continue.
 
 ## Test
 
-`test_isolated_replica_refuses_a_page_that_its_replacement_has_failed` in `tests/faults/test_quarantine_availability.py` is expected to fail.
+`test_deposed_replica_refuses_a_page_that_its_replacement_has_failed` in `tests/faults/test_quarantine_availability.py`. Its case `lag` is expected to fail.
+
+## Cost
+
+Page reads fail while all controllers and all replicas of the log are unreachable, and one of the latter is silent.
+Without a controller, one read a second of each idle shard waits for a round trip.

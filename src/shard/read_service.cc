@@ -414,6 +414,9 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   // The controller splits and replicates for the counted reads, which omit those of replay.
   if (!request.target.skips_range_check) replica.count_reads(request.keys.size());
   get_metrics().keys.Increment(static_cast<double>(request.keys.size()));
+  if (kReadsPages && !replica.has_recent_contact()) [[unlikely]] {
+    CO_RETURN_IF_ERROR(co_await replica.renew_contact());
+  }
   // The evidence against a sealed shard's versions can be in later shards.
   if (kReadsPages && replica.get_info().state == ShardState::kSealed) {
     CO_RETURN_IF_ERROR(co_await replica.fetch_failures(request.keys));

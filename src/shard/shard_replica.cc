@@ -19,6 +19,7 @@ constexpr Duration kQueuedSubscribeTimeout = 60s;
 constexpr Duration kPrimaryFlushTimeout = 3s;
 constexpr Duration kPollInterval = 5ms;
 constexpr Duration kMaxEvidenceWait = 1s;
+constexpr Duration kMaxContactAge = 1s;
 // A replica that needs more than this to become live again is behind because of a fault. Its
 // pressure is then limited, which leaves the writer about 3/4 of its rate.
 constexpr uint64_t kMaxShortCatchUpBytes = 32 * kMiB;
@@ -212,6 +213,25 @@ Task<Status> ShardReplica::wait_for_earlier_evidence() {
   co_return {};
 }
 
+bool ShardReplica::has_recent_contact() const {
+  return context_.worker.runtime.get_time() <
+         std::max(context_.last_ping_time, log_contact_time_) + kMaxContactAge;
+}
+
+Task<Status> ShardReplica::renew_contact() {
+  std::vector<Address> addresses;
+  for (const LogMember& member : database_->get_route().log.members) {
+    addresses.push_back(member.location.address);
+  }
+  if (!co_await context_.channels.is_cut_off(std::move(addresses), kSubscribeTimeout)) {
+    log_contact_time_ = context_.worker.runtime.get_time();
+  }
+  if (has_recent_contact()) co_return {};
+  co_return make_error(ErrorCode::kUnavailable,
+                       "shard_id={} is cut off from the controller and from all log replicas",
+                       shard_id_);
+}
+
 Task<> ShardReplica::follow_log() {
   Runtime& runtime = context_.worker.runtime;
   Backoff backoff(runtime, 5ms, 200ms);
@@ -378,6 +398,7 @@ void ShardReplica::on_stream_end(const RpcChannel& channel, const Error& cause) 
 void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
                             const StreamFrame::Batch* batch) {
   if (!is_subscribed_on(channel) || stream_state_ == StreamState::kNone) return;
+  log_contact_time_ = context_.worker.runtime.get_time();
   if (const Status status = ingest(frame, batch); !status) {
     if (status.error().code == ErrorCode::kOverloaded) {
       large_batch_ = std::make_unique<LargeBatch>(frame.from, frame.to, batch->pieces);

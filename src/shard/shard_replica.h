@@ -25,6 +25,7 @@ struct ReplicaContext {
   // Returns nullptr unless the worker has an open replica of the shard.
   absl::AnyInvocable<ShardReplica*(DatabaseId, ShardId) const> find_open_replica;
   IngestMeter& ingest_meter;
+  const TimePoint& last_ping_time;  // By a controller.
 };
 
 // One replica of one shard: follows the log into a ShardStore, and knows which LSNs it may serve.
@@ -69,6 +70,12 @@ class ShardReplica : private ShardStoreHost {
   Task<Status> wait_for_earlier_evidence();
   // This process has already ingested that evidence.
   void skip_earlier_evidence() { evidence_end_ = LogPosition{}; }
+
+  // Returns true if a controller or a log replica has reached this worker within the last second.
+  // Otherwise another server can have replaced it, and have failed one of its pages.
+  [[nodiscard]] bool has_recent_contact() const;
+  // Asks the log's replicas. Returns kUnavailable if StreamChannels::is_cut_off.
+  Task<Status> renew_contact();
 
   // As in QuarantineExchange.
   Task<Status> fetch_failures(std::span<const PageKey> keys) {
@@ -193,6 +200,7 @@ class ShardReplica : private ShardStoreHost {
   std::optional<LogPosition> evidence_end_;  // See has_earlier_evidence.
   uint64_t idle_index_ = 0;                  // The position at idle_start_time_.
   TimePoint idle_start_time_;
+  TimePoint log_contact_time_;
   uint64_t announced_map_version_ = 0;
   PositionWaiters<Lsn> waiters_;
   MapConfirmer map_confirmer_;

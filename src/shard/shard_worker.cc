@@ -32,9 +32,10 @@ class DefaultShardWorker : public ShardWorker {
         engine_(StorageEngine::create(context.runtime, context.object_store, options.storage)),
         channels_(context.runtime, context.endpoint,
                   std::bind_front(&DefaultShardWorker::on_channel_closed, this)),
-        replica_context_{context, *engine_, channels_,
-                         std::bind_front(&ShardReplicaTable::find_open_replica, &replicas_),
-                         ingest_meter_},
+        replica_context_{
+            context,       *engine_,
+            channels_,     std::bind_front(&ShardReplicaTable::find_open_replica, &replicas_),
+            ingest_meter_, last_ping_time_},
         replicas_(replica_context_),
         idle_shards_(replica_context_, replicas_, options.idle_timeout),
         reads_(context, replicas_, options.storage),
@@ -114,6 +115,7 @@ class DefaultShardWorker : public ShardWorker {
   }
 
   Task<Result<PingRequest::Response>> answer_ping(PingRequest /*request*/) {
+    last_ping_time_ = context_.runtime.get_time();
     CO_RETURN_IF_ERROR(check_routes_loaded());
     dependencies_.record_symptoms(engine_->get_io_failure_count(), replicas_.is_attaching(),
                                   engine_->get_pending_io_duration());
@@ -358,6 +360,7 @@ class DefaultShardWorker : public ShardWorker {
   const std::unique_ptr<StorageEngine> engine_;
   StreamChannels channels_;
   IngestMeter ingest_meter_;
+  TimePoint last_ping_time_;
   const ReplicaContext replica_context_;
   ShardReplicaTable replicas_;
   IdleShardManager idle_shards_;

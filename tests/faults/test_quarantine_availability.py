@@ -1,6 +1,7 @@
 """Reads of healthy pages during the faults that could hide a failed one."""
 
 import contextlib
+import itertools
 import time
 
 import pytest
@@ -13,7 +14,7 @@ from tests.faults.generated_database import GeneratedDatabase
 from tests.faults.minio import CREDENTIALS
 from tests.faults.test_quarantine import create_database, get_shard, move_shards, source
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise, open_bug, wait_for_promise
 from tests.support.postgres import parse_lsn
 from tests.support.wal_generator import make_key
 
@@ -117,9 +118,15 @@ def test_sealed_shard_that_is_cut_off_from_its_children_serves_healthy_pages(
         check_page_is_served(reader, lsn, page)
 
 
-@open_bug("bug-isolated-replica-misses-quarantine", is_race=True)
-def test_isolated_replica_refuses_a_page_that_its_replacement_has_failed(
-    network, create_database, create_client
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "isolation",
+        pytest.param("lag", marks=open_bug("bug-isolated-replica-misses-quarantine", is_race=True)),
+    ],
+)
+def test_deposed_replica_refuses_a_page_that_its_replacement_has_failed(
+    network, create_database, create_client, fault
 ):
     database = create_database(server_count=2)
     cluster = database.cluster
@@ -131,14 +138,31 @@ def test_isolated_replica_refuses_a_page_that_its_replacement_has_failed(
     target = ReadTarget(route.database_id, shard.id, shard.range, route.map.version, parse_lsn(lsn))
     node = cluster.get_node(get_shard(cluster, 1)["server"])
     assert database.read_page_state(lsn) == "altered"
-    network.isolate_node(cluster, node.name)
+    minority_names = {node.name}
+    if fault == "lag":  # The server still reaches a log follower, which is cut off with it.
+        leader_name = cluster.show_database("db")["log"]["leader"]
+        minority_names.add(min({"log-1", "log-2"} - {leader_name}))
+    for name, other in itertools.product(minority_names, cluster.list_nodes()):
+        if other.name not in minority_names:
+            network.block_connections(cluster, name, other.name)
+            if other.role != "etcd":
+                network.block_connections(cluster, other.name, name)
     database.log_hint_images(2500)  # Fills the TCP window of the isolated server's stream.
     database.append_evidence()
     database.wait_for_quarantine(lsn)
     credentials = Credentials.load_directory(cluster.directory / "credentials")
+
     # As a client does that has not received the new route.
-    with contextlib.closing(ConnectionPool(credentials)) as pool:
-        limits = AttemptLimits(time.monotonic() + 60, 60)
-        (reply,) = pool.send_request(node.address, GetPages(target, [key]), limits)
-    network.remove_rules()
-    check_promise(isinstance(reply, Error), "the isolated replica serves the failed page")
+    def is_refused():
+        with contextlib.closing(ConnectionPool(credentials)) as pool:
+            limits = AttemptLimits(time.monotonic() + 60, 60)
+            try:
+                (reply,) = pool.send_request(node.address, GetPages(target, [key]), limits)
+            except PagestoreError as error:
+                return "is cut off" in str(error)
+        return isinstance(reply, Error)
+
+    try:
+        wait_for_promise(is_refused, "the deposed replica refuses the page", 5)
+    finally:
+        network.remove_rules()
