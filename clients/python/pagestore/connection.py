@@ -145,6 +145,7 @@ def _exchange_frames(
     request: Frame,
     limits: AttemptLimits,
     record_cluster_uuid: Callable[[str], None] = lambda _uuid: None,
+    record_wait: Callable[[float], None] = lambda _seconds: None,
 ) -> bytes:
     """Returns the payload of the reply, and raises an error frame."""
 
@@ -152,9 +153,11 @@ def _exchange_frames(
         content = bytearray()
         while len(content) < byte_count:
             max_bytes = min(byte_count - len(content), 1 << 20)
+            start_time = time.monotonic()
             part = _receive_part(connection, max_bytes, limits, request.type != TOKEN_TYPE)
             if not part:
                 raise ConnectionResetError("the node has closed the connection")
+            record_wait(time.monotonic() - start_time)
             content += part
         return bytes(content)
 
@@ -197,6 +200,8 @@ class ConnectionPool:
     def __init__(self, credentials: Credentials | None) -> None:
         self._connections: dict[str, socket.socket] = {}
         self._failure_times: dict[str, float] = {}
+        # The longest wait for a byte in the last exchange. Probes bound it for a slow request.
+        self._round_trip_seconds: dict[str, float] = {}
         # Random, so that a frame of another client matches no request.
         self._last_request_id = secrets.randbits(62)
         # Of the first node that has served a request. Other clusters refuse the pool's requests.
@@ -223,6 +228,7 @@ class ConnectionPool:
         """Returns a pool without connections, for the same cluster and credentials."""
         pool = copy.copy(self)
         pool._connections, pool._failure_times, pool._peer_uuids = {}, {}, {}
+        pool._round_trip_seconds = {}
         pool._last_request_id = secrets.randbits(62)
         return pool
 
@@ -276,6 +282,7 @@ class ConnectionPool:
 
     def send_request(self, address: str, request: Request[ReplyT], limits: AttemptLimits) -> ReplyT:
         """Raises UNAVAILABLE if the connection fails or is silent, and TIMEOUT at the deadline."""
+        limits = limits.allow_round_trip(self._round_trip_seconds.get(address, 0))
         self._last_request_id += 1
         payload = encode_payload(type(request), request)
         connection = self._connections.pop(address, None)
@@ -319,7 +326,13 @@ class ConnectionPool:
             binding = Frame(BINDING_TYPE, BINDING_REQUEST_ID, payload)
             _send_bytes(connection, encode_frame(binding), limits)
         record_uuid = partial(self._peer_uuids.__setitem__, address)
-        reply_payload = _exchange_frames(connection, request, limits, record_uuid)
+        wait_seconds: list[float] = []
+        try:
+            reply_payload = _exchange_frames(
+                connection, request, limits, record_uuid, wait_seconds.append
+            )
+        finally:
+            self._round_trip_seconds[address] = max(wait_seconds, default=0)
         if not self._cluster_uuid and self._peer_uuids[address]:
             self._cluster_uuid = self._peer_uuids[address]
             self._peer_uuids = {address: self._cluster_uuid}

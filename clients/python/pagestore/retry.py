@@ -28,6 +28,10 @@ class AttemptLimits:
     def extend_silence(self) -> "AttemptLimits":
         return AttemptLimits(self.deadline, min(1.5 * self.silence_seconds, _MAX_SILENCE_SECONDS))
 
+    def allow_round_trip(self, round_trip_seconds: float) -> "AttemptLimits":
+        silence_seconds = min(1.5 * round_trip_seconds, _MAX_SILENCE_SECONDS)
+        return AttemptLimits(self.deadline, max(self.silence_seconds, silence_seconds))
+
 
 def call_with_retries(
     attempt: Callable[[AttemptLimits], T],

@@ -1,6 +1,7 @@
 """The newest route and map of one database that a client has seen."""
 
 import dataclasses
+import math
 import time
 from collections.abc import Callable, Sequence
 from typing import TypeVar
@@ -22,6 +23,8 @@ _STALE_ROUTE_CODES = frozenset({ErrorCode.TIMEOUT, ErrorCode.UNAUTHENTICATED})
 _FINAL_REFRESH_SECONDS = 0.2
 # The part of a call's remaining time that a refresh before its attempt may take.
 _PENDING_REFRESH_FRACTION = 0.5
+# A refresh before a retry asks no further seed after this many times the silence limit.
+_REFRESH_SILENCE_FACTOR = 3
 
 
 class RouteCache:
@@ -56,15 +59,17 @@ class RouteCache:
         ):
             self.refresh_route(limits)
 
-    def refresh_route(self, limits: AttemptLimits) -> bool:
+    def refresh_route(self, limits: AttemptLimits, max_seconds: float = math.inf) -> bool:
         """Asks the seeds until one has a newer route. Raises NOT_FOUND after a deletion.
 
-        Returns false if there is none, but a seed was silent.
+        Returns false if there is none, but a seed was silent, or not asked within max_seconds.
         """
         is_complete = True
         request = GetRoute(self.route.name, self.route.database_id)
         self._refresh_time = time.monotonic()
         for address in sorted(self._seed_addresses, key=self.pool.get_failure_age, reverse=True):
+            if time.monotonic() > self._refresh_time + max_seconds:
+                return False
             if self.pool.get_failure_age(address) < _SEED_PAUSE_SECONDS:
                 is_complete = False
                 continue
@@ -118,7 +123,7 @@ class RouteCache:
         def refresh_unless_updated(limits: AttemptLimits) -> None:
             nonlocal map_version
             if self.route.map.version == map_version:
-                self.refresh_route(limits)
+                self.refresh_route(limits, _REFRESH_SILENCE_FACTOR * limits.silence_seconds)
             map_version = self.route.map.version
 
         def follow_replacements(limits: AttemptLimits) -> T:
