@@ -46,6 +46,16 @@ which showed no clear gain and were not kept.
 - **In the first run, two thirds of the reads still failed 70 s after the outage,** at the same rate as during it. The server stayed at 182 MiB, so the shards
   that had failed over probably never began to catch up. Its logs were not kept, it did not recur, and the cause is unknown.
 
+### With the allocator's settings for small budgets
+
+After [that change](bug-excess-appends-exceed-memory-budget.md), 25 runs, up to six at once on four cores, peaked at 0.78 to 0.88 times the budget, which is where
+purges start. Seven heap profiles had at most 132 MB live, so the earlier peaks may have been the allocator's. That is not proven, and finished chains are
+still not charged, so the test keeps its marker.
+
+In 3 of the 16 runs that lasted so long, reads still failed 60 to 70 s after the outage, at 6, 9 and 38 of 150 a second. The machine's load average was about 170 on 32 cores. None
+failed at the outage's rate, and their errors were not recorded. In a run that recovered after about 30 s, the first errors were `overloaded` from the queue of FSM
+reads. A slow recovery of those on a starved server is therefore the likeliest cause. The test now also expects that no read fails from 31 s after the outage on.
+
 ## Cost and limits
 
 - At most four long chains of a worker are gathered at once, plus four for each second that those take. In an outage, a long chain of local layers can

@@ -23,3 +23,14 @@ than that on another thread, and 100 to 125 MiB. jemalloc's own huge pages are n
 
 The latencies are noise on this machine, so the gain that matters is unproven. The hooks stay until `main.toml` has been compared on
 an idle one.
+
+## The failed run
+
+A later examination found no defect in the hooks, and could not explain that run.
+
+- By reading: the prefault thread never writes content, and the headroom is discarded only above the next address, under the mutex that
+  advances it. No hook allocates.
+- `BlocksKeepTheirContentDuringGrowthAndPurges` verifies blocks of up to 4 MiB while 128 short-lived threads allocate, free and purge.
+- Six more runs of this size and rate, with a budget of 1 GiB, had no failed or wrong read, and no server ended.
+
+Servers below 512 MiB now [do without](bug-excess-appends-exceed-memory-budget.md) the huge pages and the headroom.

@@ -7,6 +7,7 @@ from tests.faults.test_memory_outside_budget import MEMORY_OPTIONS, check_peak_m
 from tests.security import wire
 from tests.security.conftest import SecuredCluster
 from tests.support.log_servers import SIZE_OPTIONS
+from tests.support.open_bugs import open_bug
 from tests.support.wal_generator import WalGenerator
 
 APPEND = 101
@@ -24,12 +25,13 @@ reads = { cache_miss = 1000, fsm_page = 20 }
 """
 
 
+@open_bug("bug-excess-appends-exceed-memory-budget", is_race=True)
 def test_shard_server_fits_the_memory_budget(start_cluster, tmp_path):
     cluster = start_cluster(*SIZE_OPTIONS, *MEMORY_OPTIONS)
     (tmp_path / "workload.toml").write_text(WORKLOAD)
-    # Reads may time out.
-    result = cluster.run("bench", "--workload", tmp_path / "workload.toml", check=False)
-    assert b"preloaded" in result.stderr
+    # Reads and appends may time out.
+    cluster.run("bench", "--workload", tmp_path / "workload.toml", check=False)
+    assert cluster.sum_metric("pagestore_storage_written_bytes_total") > 0
     check_peak_memory(cluster, "shard-server")
 
 

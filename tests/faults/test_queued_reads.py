@@ -1,5 +1,6 @@
 """The memory of a shard server that takes over shards during an outage of S3."""
 
+import re
 import time
 
 from tests.faults.minio import CREDENTIALS
@@ -49,3 +50,8 @@ def test_reads_that_queue_during_an_outage_stay_within_the_budget(
     check_memory_for(40)
     peak_ratio = read_peak_memory_ratio(server_pid)
     check_promise(peak_ratio <= MEMORY_CAP_FACTOR, f"peak_ratio={peak_ratio:.2f}")
+
+    # A read has 30 s, so one that fails in the last 9 s has started after the outage.
+    bench.kill()
+    failed_counts = re.findall(r", failed (\d+)\n", bench.stderr.read())[-10:]
+    check_promise(len(set(failed_counts)) == 1, f"reads still fail: {failed_counts}")
