@@ -11,7 +11,9 @@ namespace {
 constexpr size_t kPagesPerBatch = kMaxPagesPerRead;
 constexpr size_t kConcurrentBatchCount = 16;
 // Concurrent batches share the link, so their number adapts to keep each far below its deadline.
-constexpr Duration kTargetBatchDuration = 5s;
+constexpr int kTargetDurationsPerTimeout = 12;
+// A read of up to this many pages does not count as a batch.
+constexpr size_t kMaxSmallReadPageCount = 16;
 // Reads do not depend on the controller: without a lease they fail only if retention passes them.
 constexpr Duration kMaxLeaseWait = 1s;
 constexpr int kRenewalsPerLease = 4;
@@ -54,21 +56,10 @@ struct SnapshotReader::Scan {
     return keys;
   }
 
-  void adjust_batch_limit(Duration read_duration) {
-    if (read_duration < kTargetBatchDuration) {
-      batch_limit = std::min(batch_limit + 1, kConcurrentBatchCount);
-    } else if (read_duration > 2 * kTargetBatchDuration && batch_limit > 1) {
-      --batch_limit;
-    }
-  }
-
   std::span<const ForkListing> forks;  // Those that are not finished.
   BlockNumber next_block = 0;
   BatchConsumer consume_batch;
   ProgressReporter& progress;
-  size_t batch_limit = 1;
-  size_t running_batch_count = 0;
-  Signal batch_signal;
 };
 
 SnapshotReader::SnapshotReader(ClientContext& context, Database& database, Lsn lsn, Lease lease,
@@ -78,6 +69,7 @@ SnapshotReader::SnapshotReader(ClientContext& context, Database& database, Lsn l
       lsn_(lsn),
       durations_(durations),
       lease_holder_(std::move(lease_holder)),
+      batch_signal_(context.runtime),
       lease_signal_(context.runtime) {
   if (lease != Lease::kOwn) return;
   lease_deadline_ = context_.runtime.get_time() + kMaxLeaseWait;
@@ -129,6 +121,34 @@ Task<Result<std::vector<ForkListing>>> SnapshotReader::list_forks(postgres::Fork
 }
 
 Task<Result<std::vector<PageData>>> SnapshotReader::get_pages(std::span<const PageKey> keys) {
+  if (keys.size() <= kMaxSmallReadPageCount) co_return co_await fetch_pages(keys);
+  // In an outage, each waiting batch would otherwise add its own timeout.
+  const uint64_t failure_count = batch_failure_count_;
+  while (running_batch_count_ >= batch_limit_) {
+    co_await batch_signal_.wait();
+    if (batch_failure_count_ != failure_count) co_return Failure(last_batch_error_);
+  }
+  const bool is_near_limit = ++running_batch_count_ > batch_limit_ / 2;
+  const TimePoint start_time = context_.runtime.get_time();
+  auto pages = co_await fetch_pages(keys);
+  --running_batch_count_;
+  const Duration duration = context_.runtime.get_time() - start_time;
+  const Duration target_duration = durations_.read_timeout / kTargetDurationsPerTimeout;
+  if (duration < target_duration) {
+    // The duration says nothing about more batches than have run at once.
+    if (is_near_limit) batch_limit_ = std::min(batch_limit_ + 1, kConcurrentBatchCount);
+  } else if (duration > 2 * target_duration && batch_limit_ > 1) {
+    --batch_limit_;
+  }
+  if (!pages && is_transient(pages.error().code)) {
+    ++batch_failure_count_;
+    last_batch_error_ = pages.error();
+  }
+  batch_signal_.notify_all();
+  co_return pages;
+}
+
+Task<Result<std::vector<PageData>>> SnapshotReader::fetch_pages(std::span<const PageKey> keys) {
   return read_under_lease([this, keys](TimePoint deadline) {
     return database_.get_pages({keys.begin(), keys.end()}, lsn_, {}, deadline);
   });
@@ -136,10 +156,7 @@ Task<Result<std::vector<PageData>>> SnapshotReader::get_pages(std::span<const Pa
 
 Task<Status> SnapshotReader::read_pages(std::span<const ForkListing> forks,
                                         BatchConsumer consume_batch, ProgressReporter& progress) {
-  Scan scan{.forks = forks,
-            .consume_batch = std::move(consume_batch),
-            .progress = progress,
-            .batch_signal = Signal(context_.runtime)};
+  Scan scan{.forks = forks, .consume_batch = std::move(consume_batch), .progress = progress};
   std::vector<Task<Status>> tasks;
   while (tasks.size() < kConcurrentBatchCount) tasks.push_back(read_batches(scan));
   for (const Status& status : co_await wait_for_all(context_.runtime, std::move(tasks))) {
@@ -150,21 +167,15 @@ Task<Status> SnapshotReader::read_pages(std::span<const ForkListing> forks,
 
 Task<Status> SnapshotReader::read_batches(Scan& scan) {
   while (true) {
-    while (scan.running_batch_count >= scan.batch_limit) co_await scan.batch_signal.wait();
     const std::vector<PageKey> keys = scan.take_keys();
     if (keys.empty()) co_return {};
-    ++scan.running_batch_count;
-    const TimePoint start_time = context_.runtime.get_time();
     const auto pages = co_await get_pages(keys);
-    scan.adjust_batch_limit(context_.runtime.get_time() - start_time);
     Status status = pages.map([](const auto& /*value*/) {});
     if (status) {
       // This task is never cancelled, so the work may borrow from it.
       status = co_await run_offloaded(context_.runtime,
                                       [&] { return scan.consume_batch(keys, *pages); });
     }
-    --scan.running_batch_count;
-    scan.batch_signal.notify_all();
     if (!status) {
       scan.forks = {};
       co_return status;

@@ -42,6 +42,8 @@ class SnapshotReader {
 
   Task<Result<std::vector<ForkListing>>> list_forks(
       postgres::ForkScope scope = postgres::ForkScope::kRelations);
+  // Large concurrent calls wait for each other on a slow link. Only the reader's destruction may
+  // follow the cancellation of a call.
   Task<Result<std::vector<PageData>>> get_pages(std::span<const PageKey> keys);
 
   // Passes every page of forks to consume_batch, with a bounded number of batches in flight.
@@ -55,6 +57,7 @@ class SnapshotReader {
   Task<> renew_lease();
   template <typename Read, typename ResultTask = std::invoke_result_t<Read, TimePoint>>
   ResultTask read_under_lease(Read read);
+  Task<Result<std::vector<PageData>>> fetch_pages(std::span<const PageKey> keys);
   Task<Status> read_batches(Scan& scan);
 
   ClientContext& context_;
@@ -63,6 +66,11 @@ class SnapshotReader {
   SnapshotDurations durations_;
   std::string lease_holder_;
   bool renews_lease_ = true;
+  size_t batch_limit_ = 1;
+  size_t running_batch_count_ = 0;
+  uint64_t batch_failure_count_ = 0;
+  Error last_batch_error_;
+  Signal batch_signal_;
   // Reads wait until then for the answer to the first request for the lease.
   TimePoint lease_deadline_;
   Signal lease_signal_;
