@@ -14,6 +14,9 @@ constexpr Duration kMinDegradedDuration = 3s;
 constexpr Duration kMaxAppendFailureInterval = 8s;
 constexpr Duration kProbeInterval = 500ms;
 constexpr size_t kDiskProbeBytes = kMiB;
+// Needs packets of the full size.
+constexpr size_t kUploadProbeBytes = 32 * kKiB;
+constexpr const char* kProbeObjectName = "metadata/upload-probe";
 
 }  // namespace
 
@@ -60,7 +63,13 @@ Task<Status> DependencyMonitor::probe_dependencies() {
   CO_ASSIGN_OR_RETURN(const auto identity, co_await load_record<StoreIdentityRecord>(
                                                context_.metadata_store, kStoreIdentityKey));
   if (identity.revision == 0) co_return {};
-  co_return co_await check_store_identity(context_.object_store, identity.record.object_name);
+  CO_RETURN_IF_ERROR(
+      co_await check_store_identity(context_.object_store, identity.record.object_name));
+  const Status status =
+      co_await context_.object_store.put(kProbeObjectName, Buffer(Bytes(kUploadProbeBytes)));
+  // A full store is full for every server.
+  if (!status) co_return is_store_full(status.error()) ? Status() : status;
+  co_return co_await context_.object_store.remove(kProbeObjectName);
 }
 
 Task<Status> DependencyMonitor::probe_disk() {
