@@ -45,7 +45,7 @@ class ScriptedServer {
   }
 
   void refuse_leases(const Error& error) {
-    endpoint_->handle_request<LeaseLsnRequest>(
+    endpoint_->handle_request<OrderedRequest<LeaseLsnRequest>>(
         tasks_, [error](auto, const auto&) { return reply_with<EmptyResponse>(Failure(error)); });
   }
 
