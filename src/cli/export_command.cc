@@ -25,7 +25,9 @@ class ExportCommand : public DatabaseCommand {
     SnapshotReader reader(context, database, read_lsn);
     CO_ASSIGN_OR_RETURN(const std::vector<ForkListing> forks, co_await reader.list_forks());
 
-    CO_ASSIGN_OR_RETURN(const auto writer, DataDirectoryWriter::create(output_directory_));
+    CO_ASSIGN_OR_RETURN(const auto writer, co_await reader.run_blocking_work([&] {
+      return DataDirectoryWriter::create(output_directory_);
+    }));
     Status result = co_await export_forks(reader, writer, forks, std::nullopt);
     if (result) result = writer.sync();
     if (!result) {

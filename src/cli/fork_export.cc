@@ -58,7 +58,8 @@ Task<Status> export_forks(SnapshotReader& reader, const DataDirectoryWriter& wri
                           std::vector<ForkListing> forks,
                           std::optional<ChecksumOptions> checksums) {
   remove_unlogged_content(forks);
-  CO_RETURN_IF_ERROR(create_forks(writer, forks));
+  CO_RETURN_IF_ERROR(
+      co_await reader.run_blocking_work([&] { return create_forks(writer, forks); }));
   ProgressReporter progress("Writing", ProgressReporter::Unit::kPages, count_pages(forks));
   CO_RETURN_IF_ERROR(
       co_await reader.read_pages(forks, std::bind_front(write_batch, writer, checksums), progress));

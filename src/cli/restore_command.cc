@@ -27,7 +27,9 @@ class RestoreCommand : public DatabaseCommand {
     CO_ASSIGN_OR_RETURN(const auto point, co_await target_.resolve_point(context, database));
     SnapshotReader reader(context, database, point.lsn);
     CO_ASSIGN_OR_RETURN(const RestoreContent content, co_await read_restore_content(reader));
-    CO_ASSIGN_OR_RETURN(const auto writer, DataDirectoryWriter::create_private(output_directory_));
+    CO_ASSIGN_OR_RETURN(const auto writer, co_await reader.run_blocking_work([&] {
+      return DataDirectoryWriter::create_private(output_directory_);
+    }));
     const Result<uint64_t> page_count = co_await write_directory(reader, writer, content, point);
     if (!page_count) {
       co_return make_error(page_count.error().code, "{}; {} is incomplete and can be deleted",

@@ -49,7 +49,8 @@ Task<Result<Bytes>> restore_segment(SnapshotReader& reader, const DataDirectoryW
     if (content.empty()) co_return content;
   }
   if (segment.slru.kind == postgres::kOffsetSlru.kind) clear_stale_offsets(state, segment, content);
-  CO_RETURN_IF_ERROR(writer.write_file(segment.get_path(), content));
+  CO_RETURN_IF_ERROR(co_await reader.run_blocking_work(
+      [&] { return writer.write_file(segment.get_path(), content); }));
   co_return content;
 }
 
@@ -98,8 +99,9 @@ Task<Status> restore_state_files(SnapshotReader& reader, const DataDirectoryWrit
     std::vector<PageKey> keys;
     while (keys.size() < block_count) keys.push_back(make_page_key(fork_id, keys.size()));
     CO_ASSIGN_OR_RETURN(auto pages, co_await read_concatenated_pages(reader, std::move(keys)));
-    CO_RETURN_IF_ERROR(
-        postgres::write_state_relation(writer, fork_id.relation, std::move(pages.bytes)));
+    CO_RETURN_IF_ERROR(co_await reader.run_blocking_work([&] {
+      return postgres::write_state_relation(writer, fork_id.relation, std::move(pages.bytes));
+    }));
   }
   co_return co_await restore_slrus(reader, writer, state);
 }

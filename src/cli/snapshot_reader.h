@@ -51,6 +51,13 @@ class SnapshotReader {
   Task<Status> read_pages(std::span<const ForkListing> forks, BatchConsumer consume_batch,
                           ProgressReporter& progress);
 
+  // Runs work on the thread pool, so that a slow disk does not delay the renewal of the lease.
+  // work may borrow from the calling task, which must not be cancelled.
+  template <typename Work>
+  auto run_blocking_work(Work work) {
+    return run_offloaded(context_.runtime, std::move(work));
+  }
+
  private:
   struct Scan;
 
