@@ -188,6 +188,7 @@ void ReplicaTable::apply_route(DatabaseRoute route, RouteOrigin origin) {
   const auto known = logs_.find(database_id);
   if (known != logs_.end() && route.revision <= known->second.revision) return;
   refused_appointments_.erase(database_id);
+  track_former_disk(route, origin);
   if (!is_member(route)) return apply_foreign_route(route);
   Log& log = logs_[database_id];
   if (!log.replica) log.replica = create_replica(route, origin);
@@ -198,6 +199,23 @@ void ReplicaTable::apply_route(DatabaseRoute route, RouteOrigin origin) {
   log.replica->set_route(std::move(route));
   update_leader(log);
   if (needs_handshake(*log.replica)) watch_recovery(database_id);
+}
+
+// A former disk never becomes a member, so only the routes at the start add entries.
+void ReplicaTable::track_former_disk(const DatabaseRoute& route, RouteOrigin origin) {
+  const auto known = former_disk_revisions_.find(route.database_id);
+  if (known == former_disk_revisions_.end() ? origin != RouteOrigin::kStart
+                                            : route.revision <= known->second) {
+    return;
+  }
+  const auto is_at_worker = [this](const LogMember& member) {
+    return environment_.context.is_at(member.location);
+  };
+  if (!is_member(route) && std::ranges::any_of(route.log.members, is_at_worker)) {
+    former_disk_revisions_[route.database_id] = route.revision;
+  } else {
+    former_disk_revisions_.erase(route.database_id);
+  }
 }
 
 void ReplicaTable::apply_foreign_route(const DatabaseRoute& route) {
@@ -245,6 +263,7 @@ void ReplicaTable::stop_leader(Log& log) {
 
 void ReplicaTable::delete_database(DatabaseId database_id) {
   refused_appointments_.erase(database_id);
+  former_disk_revisions_.erase(database_id);
   if (const auto joining = joining_routes_.find(database_id); joining != joining_routes_.end()) {
     joining->second.route.revision = kDeletedRevision;
   }
@@ -256,12 +275,17 @@ void ReplicaTable::delete_database(DatabaseId database_id) {
 }
 
 void ReplicaTable::apply_inventory(const RouteInventory& inventory) {
-  for (const auto& [database_id, log] : logs_) {
-    if (log.replica->find_route() != nullptr && log.revision <= inventory.revision &&
+  const auto check_log = [&](DatabaseId database_id, uint64_t revision) {
+    if (revision <= inventory.revision &&
         !std::ranges::binary_search(inventory.database_ids, database_id)) {
       environment_.tasks.spawn(refresh_route(database_id));
     }
+  };
+  for (const auto& [database_id, log] : logs_) {
+    if (log.replica->find_route() != nullptr) check_log(database_id, log.revision);
   }
+  for (const auto& [database_id, revision] : former_disk_revisions_)
+    check_log(database_id, revision);
 }
 
 // A journal is dropped on the word of etcd, whose history this worker checks.
@@ -311,7 +335,7 @@ std::vector<LogActivity> ReplicaTable::collect_activities() {
 }
 
 size_t ReplicaTable::count_recovering_replicas() const {
-  size_t replica_count = 0;
+  size_t replica_count = former_disk_revisions_.size();
   for (const auto& [database_id, log] : logs_) {
     const Replica& replica = *log.replica;
     if (replica.find_route() == nullptr) continue;
@@ -319,7 +343,8 @@ size_t ReplicaTable::count_recovering_replicas() const {
                      (!has_leader(replica) && has_timed_out(log.leader_loss_time));
   }
   for (const auto& [database_id, joining] : joining_routes_) {
-    replica_count += has_timed_out(joining.start_time);
+    replica_count +=
+        has_timed_out(joining.start_time) && !former_disk_revisions_.contains(database_id);
   }
   return replica_count;
 }

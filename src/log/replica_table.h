@@ -40,7 +40,8 @@ class ReplicaTable {
   }
 
   [[nodiscard]] std::vector<LogActivity> collect_activities();
-  // Includes the logs that have lacked a replica or a leader for longer than election_timeout.
+  // Includes the logs that have lacked a replica or a leader for longer than election_timeout, and
+  // those whose replica was on a former disk of this worker.
   [[nodiscard]] size_t count_recovering_replicas() const;
 
  private:
@@ -70,6 +71,7 @@ class ReplicaTable {
   [[nodiscard]] bool is_appointed(const DatabaseRoute& route) const;
   [[nodiscard]] bool has_timed_out(TimePoint start_time) const;
   void apply_route(DatabaseRoute route, RouteOrigin origin);
+  void track_former_disk(const DatabaseRoute& route, RouteOrigin origin);
   // For a route that does not list this worker with its present disk.
   void apply_foreign_route(const DatabaseRoute& route);
   void refuse_appointment(const DatabaseRoute& route);
@@ -85,6 +87,9 @@ class ReplicaTable {
   absl::btree_map<DatabaseId, Log> logs_;
   // The logs whose epoch is being read from etcd.
   absl::btree_map<DatabaseId, JoiningLog> joining_routes_;
+  // The logs that still have a former disk of this worker as a member, with their routes'
+  // revisions.
+  absl::btree_map<DatabaseId, uint64_t> former_disk_revisions_;
   Semaphore join_permits_;
   bool has_journal_damage_ = false;
   std::vector<std::pair<DatabaseId, LogPosition>> suspect_entries_;
