@@ -268,8 +268,10 @@ Task<Status> RetentionManager::maintain_database(DatabaseId database_id, Databas
   if (!backups_.has_saved(database_id)) {
     CO_RETURN_IF_ERROR(co_await backups_.save_database(database_id));
   }
-  CO_RETURN_IF_ERROR(co_await release_log(database_id, state, pointers));
-  co_return co_await collect_garbage(database_id, state, pointers);
+  // Only the release needs the log's leader to reach the object store.
+  const Status release_status = co_await release_log(database_id, state, pointers);
+  CO_RETURN_IF_ERROR(co_await collect_garbage(database_id, state, pointers));
+  co_return release_status;
 }
 
 // Uses the monotonic clock, so it is right whether the grant's clock or the present one is wrong.

@@ -264,7 +264,18 @@ Task<Status> JournalCleaner::evacuate_replica(ReplicaPtr replica, uint64_t seque
   if (last_index > replica->get_archived_index()) {
     CO_RETURN_IF_ERROR(co_await archive_entries(replica, compute_tail_limit_bytes()));
   }
-  replica->trim(std::min(last_index, replica->get_archived_index()));
+  uint64_t trim_index = std::min(last_index, replica->get_archived_index());
+  if (environment_.observer != nullptr && trim_index > replica->get_base_index()) {
+    // The archive must not be the only copy of the entries that a shard has not published.
+    const uint64_t published_index =
+        std::max(replica->get_base_index(),
+                 environment_.observer->prepare_trim(replica->get_database_id(), trim_index));
+    if (replica->count_bytes(published_index, replica->get_commit_index()) <=
+        compute_tail_limit_bytes()) {
+      trim_index = published_index;
+    }
+  }
+  replica->trim(trim_index);
   const size_t unsynced_bytes = environment_.journal.get_unsynced_bytes();
   replica->write_checkpoint();
   copied_bytes_ += environment_.journal.get_unsynced_bytes() - unsynced_bytes;

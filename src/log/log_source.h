@@ -28,6 +28,9 @@ class LogSource {
   [[nodiscard]] virtual uint64_t count_journal_bytes(DatabaseId database_id,
                                                      uint64_t after_index) = 0;
 
+  // Returns the last index that has left the journal. find_status must not be nullptr.
+  [[nodiscard]] virtual uint64_t get_trimmed_index(DatabaseId /*database_id*/) { return 0; }
+
   // Returns consecutive committed entries from first_index, from memory, the journal or the
   // archive: about max_bytes, and at least one unless first_index is above the commit position.
   // Returns kLsnTooOld if first_index has been released.
@@ -48,6 +51,10 @@ class LogObserver {
   // consecutive newly committed entries that end at it; older ones that are not in memory may be
   // left out. The leader calls this before it sends the acknowledgements.
   virtual void on_commit(DatabaseId database_id, const std::vector<LogEntryPtr>& entries) = 0;
+
+  // The journal is about to drop the archived entries up to index. Returns the last of them that
+  // no consumer is known to need; the journal keeps the later ones if they are few.
+  virtual uint64_t prepare_trim(DatabaseId /*database_id*/, uint64_t index) { return index; }
 
   // The worker no longer has a replica of this log.
   virtual void on_remove(DatabaseId database_id) = 0;

@@ -5,6 +5,7 @@
 #include "log/entry_reader.h"
 #include "log/follower.h"
 #include "log/follower_order.h"
+#include "log/hedged_log_reader.h"
 #include "log/journal_cleaner.h"
 #include "log/log_scrub.h"
 #include "log/replica_table.h"
@@ -67,6 +68,10 @@ class LogWorkerImpl final : public LogWorker {
   LogDelegation get_delegation(DatabaseId database_id) override {
     const ReplicaPtr replica = table_.find_member_replica(database_id);
     return replica ? replica->get_delegation() : LogDelegation{};
+  }
+
+  uint64_t get_trimmed_index(DatabaseId database_id) override {
+    return table_.find_member_replica(database_id)->get_base_index();
   }
 
   uint64_t count_journal_bytes(DatabaseId database_id, uint64_t after_index) override {
@@ -259,7 +264,8 @@ class LogWorkerImpl final : public LogWorker {
   }
 
   Task<Result<ReadLogRequest::Response>> handle(ReadLogRequest request) {
-    CO_ASSIGN_OR_RETURN(auto entries, co_await handle(ReadStoredLogRequest{request}));
+    CO_ASSIGN_OR_RETURN(const ReplicaPtr replica, get_replica(request.database_id));
+    CO_ASSIGN_OR_RETURN(auto entries, co_await hedged_reader_.read_entries(replica, request));
     for (LogEntry& entry : entries) {
       if (std::holds_alternative<AuditFinding>(entry.body)) entry.body = MembershipEntry{};
     }
@@ -269,12 +275,7 @@ class LogWorkerImpl final : public LogWorker {
   Task<Result<ReadLogRequest::Response>> handle(ReadStoredLogRequest stored_request) {
     const ReadLogRequest& request = stored_request.range;
     CO_ASSIGN_OR_RETURN(const ReplicaPtr replica, get_replica(request.database_id));
-    CO_ASSIGN_OR_RETURN(
-        const std::vector<LogEntryPtr> entries,
-        co_await read_committed_entries(replica, request.first_index, request.max_bytes));
-    ReadLogRequest::Response response;
-    for (const LogEntryPtr& entry : entries) response.push_back(*entry);
-    co_return response;
+    co_return co_await read_own_entries(replica, request);
   }
 
   Task<Result<EmptyResponse>> handle(CheckCandidateRequest request) {
@@ -342,6 +343,7 @@ class LogWorkerImpl final : public LogWorker {
   TailArchiver tail_archiver_{environment_, table_};
   WriterConnections writer_connections_;
   FollowerOrder follower_order_;
+  HedgedLogReader hedged_reader_;
   bool is_loaded_ = false;
   Signal load_signal_;
   Scrubber scrubber_;

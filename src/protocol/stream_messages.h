@@ -113,11 +113,12 @@ enum class TailLength : uint8_t {
   kUnknown,  // The log replica has not committed the position.
   kShort,    // It can be replayed within a read.
   kLong,
-  kEmpty,  // As kShort, and the log replica has no later entry that may be committed.
+  kEmpty,     // As kShort, and the log replica has no later entry that may be committed.
+  kExpiring,  // Its first entry is leaving the journal, so the shard has to flush at once.
 };
 
-// For closed shards, which have no stream. Each short tail is watched until it causes a
-// LongTailNotice, or until the channel closes or the log replica is removed.
+// Tells the log's leader which entries the shards have not published. Each short tail is watched
+// until it causes a LongTailNotice, or until the channel closes or the log replica is removed.
 struct WatchLogsRequest {
   static constexpr uint16_t kType = 220;
   using Response = std::vector<TailLength>;

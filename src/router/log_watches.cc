@@ -1,12 +1,23 @@
 #include "router/log_watches.h"
 
 namespace pagestore {
+namespace {
+
+// Covers several reports of an open shard. Only a shard that no longer exists stops reporting.
+constexpr Duration kPinDuration = 10min;
+
+}  // namespace
 
 TailLength LogWatches::measure_tail(DatabaseId database_id, const LogPosition& position) const {
   const LogStatus* status = source_.find_status(database_id);
   if (status == nullptr) return TailLength::kUnknown;
   if (source_.get_max_commit_position(database_id) == position) return TailLength::kEmpty;
   if (status->commit_position.index < position.index) return TailLength::kUnknown;
+  const auto pinned = pinned_logs_.find(database_id);
+  if (position.index < source_.get_trimmed_index(database_id) ||
+      (pinned != pinned_logs_.end() && position.index < pinned->second.expiring_index)) {
+    return TailLength::kExpiring;
+  }
   const LogPosition end = status->commit_position;
   // The LSNs also cover archived entries, but say nothing before the log's first LSN.
   const uint64_t wal_bytes = position.lsn == Lsn{} ? 0 : end.lsn - position.lsn;
@@ -18,7 +29,15 @@ TailLength LogWatches::measure_tail(DatabaseId database_id, const LogPosition& p
 
 TailLength LogWatches::add_watch(const WatchLogsRequest::Item& item, const RpcChannelPtr& channel) {
   const TailLength length = measure_tail(item.database_id, item.position);
-  if (length != TailLength::kShort && length != TailLength::kEmpty) return length;
+  if (length == TailLength::kUnknown) return length;
+  if (length == TailLength::kLong || length == TailLength::kExpiring) {
+    add_pin(item.database_id, item.shard_id, item.position.index);
+    return length;
+  }
+  if (const auto pinned = pinned_logs_.find(item.database_id); pinned != pinned_logs_.end()) {
+    pinned->second.pins.erase(item.shard_id);
+    if (pinned->second.pins.empty()) pinned_logs_.erase(pinned);
+  }
   std::vector<Watch>& watches = watches_[item.database_id];
   std::erase_if(watches, [&](const Watch& watch) {
     return watch.channel->is_closed() ||
@@ -32,11 +51,30 @@ void LogWatches::on_commit(DatabaseId database_id) {
   const auto entry = watches_.find(database_id);
   if (entry == watches_.end()) return;
   std::erase_if(entry->second, [&](const Watch& watch) {
-    if (measure_tail(database_id, watch.position) != TailLength::kLong) return false;
+    const TailLength length = measure_tail(database_id, watch.position);
+    if (length != TailLength::kLong && length != TailLength::kExpiring) return false;
+    add_pin(database_id, watch.shard_id, watch.position.index);
     watch.channel->notify(LongTailNotice{database_id, watch.shard_id});
     return true;
   });
   if (entry->second.empty()) watches_.erase(entry);
+}
+
+void LogWatches::add_pin(DatabaseId database_id, ShardId shard_id, uint64_t index) {
+  pinned_logs_[database_id].pins[shard_id] = {index, scheduler_.get_time() + kPinDuration};
+}
+
+uint64_t LogWatches::prepare_trim(DatabaseId database_id, uint64_t index) {
+  uint64_t& expiring_index = pinned_logs_[database_id].expiring_index;
+  expiring_index = std::max(expiring_index, index);
+  on_commit(database_id);
+  auto& pins = pinned_logs_.at(database_id).pins;
+  absl::erase_if(pins, [this](const auto& entry) {
+    return entry.second.expiry_time <= scheduler_.get_time();
+  });
+  for (const auto& [shard_id, pin] : pins) index = std::min(index, pin.index);
+  if (pins.empty()) pinned_logs_.erase(database_id);
+  return index;
 }
 
 }  // namespace pagestore

@@ -13,16 +13,22 @@ struct TailLimits {
   uint64_t max_bytes = 192 * kKiB;  // Every shard of the database reads all of it.
 };
 
-// The watches of closed shards on the log replicas of one worker; see WatchLogsRequest.
+// The watches of shards on the log replicas of one worker; see WatchLogsRequest.
 class LogWatches {
  public:
-  LogWatches(LogSource& source, TailLimits limits) : source_(source), limits_(limits) {}
+  LogWatches(Scheduler& scheduler, LogSource& source, TailLimits limits)
+      : scheduler_(scheduler), source_(source), limits_(limits) {}
 
   // Replaces the shard's watch on channel, if the result is kShort.
   TailLength add_watch(const WatchLogsRequest::Item& item, const RpcChannelPtr& channel);
   // Notifies and removes the watches whose tails have become long.
   void on_commit(DatabaseId database_id);
-  void remove_database(DatabaseId database_id) { watches_.erase(database_id); }
+  // As in LogObserver. The tails that start at or below index become kExpiring.
+  uint64_t prepare_trim(DatabaseId database_id, uint64_t index);
+  void remove_database(DatabaseId database_id) {
+    watches_.erase(database_id);
+    pinned_logs_.erase(database_id);
+  }
 
  private:
   struct Watch {
@@ -31,11 +37,24 @@ class LogWatches {
     RpcChannelPtr channel;
   };
 
+  // The published index of a shard that has no watch, and is expected to flush or to report again.
+  struct Pin {
+    uint64_t index = 0;
+    TimePoint expiry_time;
+  };
+  struct PinnedLog {
+    uint64_t expiring_index = 0;  // The highest argument of prepare_trim.
+    absl::flat_hash_map<ShardId, Pin> pins;
+  };
+
+  void add_pin(DatabaseId database_id, ShardId shard_id, uint64_t index);
   [[nodiscard]] TailLength measure_tail(DatabaseId database_id, const LogPosition& position) const;
 
+  Scheduler& scheduler_;
   LogSource& source_;
   const TailLimits limits_;
   absl::flat_hash_map<DatabaseId, std::vector<Watch>> watches_;
+  absl::flat_hash_map<DatabaseId, PinnedLog> pinned_logs_;
 };
 
 }  // namespace pagestore

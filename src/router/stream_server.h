@@ -20,6 +20,9 @@ class StreamServer : public LogObserver {
 
   void on_append(DatabaseId database_id, const LogEntryPtr& entry) override;
   void on_commit(DatabaseId database_id, const std::vector<LogEntryPtr>& entries) override;
+  uint64_t prepare_trim(DatabaseId database_id, uint64_t index) override {
+    return watches_.prepare_trim(database_id, index);
+  }
   void on_remove(DatabaseId database_id) override;
   [[nodiscard]] bool should_throttle(DatabaseId database_id) override;
 
@@ -45,7 +48,7 @@ class StreamServer : public LogObserver {
   absl::btree_map<DatabaseId, std::unique_ptr<DatabaseStreams>> databases_;
   absl::btree_map<uint64_t, absl::btree_set<DatabaseId>> database_ids_by_channel_;
   absl::btree_set<DatabaseId> active_database_ids_;  // Those that may have a live cursor.
-  LogWatches watches_{source_, options_.tail_limits};
+  LogWatches watches_{scheduler_, source_, options_.tail_limits};
   TaskGroup release_task_;
   TaskGroup tasks_;
 };

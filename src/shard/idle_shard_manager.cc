@@ -16,6 +16,7 @@ constexpr Duration kWatchTimeout = 5s;
 constexpr size_t kMaxConcurrentFlushCount = 8;
 constexpr Duration kTailVerificationInterval = 20ms;
 constexpr Duration kTailVerificationTimeout = 2s;
+constexpr Duration kMaxTailReportInterval = 60s;
 
 }  // namespace
 
@@ -27,6 +28,7 @@ IdleShardManager::IdleShardManager(const ReplicaContext& context, ShardReplicaTa
       flush_permits_(context.worker.runtime, kMaxConcurrentFlushCount) {
   replicas.set_watch_handler(std::bind_front(&IdleShardManager::queue_watch, this));
   tasks_.spawn(run_sweeps());
+  tasks_.spawn(report_open_tails());
 }
 
 void IdleShardManager::on_channel_closed(const Address& address) {
@@ -57,6 +59,17 @@ Task<> IdleShardManager::run_sweeps() {
       if (is_idle(*entry->second) && entry->second.use_count() == 1) queue_watch(key);
       if (count % kReplicasPerYield == 0) co_await yield_to_io(runtime);
       entry = open_replicas.upper_bound(key);
+    }
+  }
+}
+
+// The interval also limits the flushes that a fast journal causes in a slow database.
+Task<> IdleShardManager::report_open_tails() {
+  while (true) {
+    co_await sleep_for(context_.worker.runtime,
+                       std::min(2 * idle_timeout_, kMaxTailReportInterval));
+    for (const auto& [key, replica] : replicas_.get_open_replicas()) {
+      if (replica->is_primary()) queue_watch(key);
     }
   }
 }
@@ -124,6 +137,10 @@ Task<> IdleShardManager::send_watches(Address address) {
 
 void IdleShardManager::apply_tail_length(const WatchLogsRequest::Item& item, TailLength length) {
   const ReplicaKey key{item.database_id, item.shard_id};
+  if (length == TailLength::kExpiring) {
+    if (expiring_keys_.insert(key).second) tasks_.spawn(flush_expiring_tail(key));
+    return;
+  }
   const ManifestPointer* pointer = replicas_.find_pointer(key);
   if (length == TailLength::kEmpty && pointer != nullptr && pointer->position == item.position) {
     replicas_.mark_verified(key);
@@ -170,6 +187,21 @@ Task<> IdleShardManager::verify_tails() {
     unverified_keys_.erase(key);
   }
   verifying_key_ = {};
+}
+
+// The replica stays open until its tail is short, so a later report repeats a failed flush.
+Task<> IdleShardManager::flush_expiring_tail(ReplicaKey key) {
+  Runtime& runtime = context_.worker.runtime;
+  const Semaphore::Permit permit = co_await flush_permits_.acquire();
+  if (const auto replica = replicas_.get_replica(key.first, key.second)) {
+    const TimePoint deadline = runtime.get_time() + kTailVerificationTimeout;
+    while (!(*replica)->is_caught_up() && runtime.get_time() < deadline) {
+      co_await sleep_for(runtime, kTailVerificationInterval);
+    }
+    const std::shared_ptr<ShardStore> store = (*replica)->get_store();
+    if ((*replica)->is_primary()) std::ignore = co_await store->flush();
+  }
+  expiring_keys_.erase(key);
 }
 
 // A later sweep closes the replica, or repeats the flush.

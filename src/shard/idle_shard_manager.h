@@ -9,8 +9,8 @@ namespace pagestore {
 // Closes the replicas that are idle, and opens a closed one when its log has grown.
 //
 // The log's leader decides both (WatchLogsRequest). A replica whose tail is short closes without a
-// flush and replays that tail when it opens; any other flushes first. A lost watch costs only
-// latency, because a request opens a replica too.
+// flush and replays that tail when it opens; any other flushes first. Every primary, open or
+// closed, also flushes when its tail leaves the journal, or the archive would be the only copy.
 class IdleShardManager {
  public:
   // A replica of up to 16 MiB is idle after idle_timeout without a request or a log entry. Larger
@@ -18,6 +18,8 @@ class IdleShardManager {
   IdleShardManager(const ReplicaContext& context, ShardReplicaTable& replicas,
                    Duration idle_timeout);
 
+  // Asks the leader about the shard's tail, soon.
+  void queue_watch(const ShardReplicaTable::ReplicaKey& key);
   // The log server at address has dropped this worker's watches.
   void on_channel_closed(const Address& address);
   // Returns true while the shard replays its tail, and closes again unless it is used.
@@ -29,14 +31,14 @@ class IdleShardManager {
   using ReplicaKey = ShardReplicaTable::ReplicaKey;
 
   Task<> run_sweeps();
+  Task<> report_open_tails();
   [[nodiscard]] bool is_idle(ShardReplica& replica) const;
   [[nodiscard]] const Address* find_leader_address(DatabaseId database_id) const;
-  // Asks the leader about the shard's tail, soon.
-  void queue_watch(const ReplicaKey& key);
   Task<> send_watches(Address address);
   WatchLogsRequest take_request(const Address& address);
   void apply_tail_length(const WatchLogsRequest::Item& item, TailLength length);
   Task<> flush_replica(ShardReplicaTable::ReplicaPtr replica);
+  Task<> flush_expiring_tail(ReplicaKey key);
   Task<> verify_tails();
 
   const ReplicaContext& context_;
@@ -47,6 +49,7 @@ class IdleShardManager {
   absl::btree_set<Address> watching_addresses_;  // Of the leaders that may hold watches.
   bool has_closed_replica_ = false;              // Since the caches were last swept.
   absl::btree_set<ReplicaKey> unverified_keys_;  // Not empty while verify_tails runs.
+  absl::btree_set<ReplicaKey> expiring_keys_;    // Each has a running flush_expiring_tail.
   ReplicaKey verifying_key_;
   Semaphore flush_permits_;
   TaskGroup tasks_;

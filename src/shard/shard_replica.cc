@@ -183,11 +183,17 @@ Task<Status> ShardReplica::wait_until_decidable(Lsn lsn, Lsn replay_lsn, TimePoi
       const bool is_outage = is_in_first_catch_up() && !(is_beyond_log && co_await *is_beyond_log);
       co_return make_error(
           is_outage ? ErrorCode::kUnavailable : ErrorCode::kTimeout,
-          "shard_id={} has replayed up to lsn={}, and did not reach lsn={} in time", shard_id_,
-          store_->get_position().lsn, lsn);
+          "shard_id={} has replayed up to lsn={}, and did not reach lsn={} in time{}", shard_id_,
+          store_->get_position().lsn, lsn, describe_stream_failure());
     }
   }
   co_return {};
+}
+
+std::string ShardReplica::describe_stream_failure() const {
+  if (!stream_failure_) return "";
+  return fmt::format("; it cannot get the log entry at index={}: {}",
+                     store_->get_position().index + 1, *stream_failure_);
 }
 
 // A later epoch can have replaced the entry at evidence_end_, which then was never committed.
@@ -207,8 +213,8 @@ Task<Status> ShardReplica::wait_for_earlier_evidence() {
     if (!is_stopped_ && co_await waiters_.wait_until(Lsn{}, deadline)) continue;
     co_return make_error(ErrorCode::kUnavailable,
                          "shard_id={} is catching up at lsn={}, and needs the later log to verify "
-                         "its pages",
-                         shard_id_, store_->get_position().lsn);
+                         "its pages{}",
+                         shard_id_, store_->get_position().lsn, describe_stream_failure());
   }
   co_return {};
 }
@@ -391,6 +397,7 @@ void ShardReplica::close_stream(bool is_temporary) {
 void ShardReplica::on_stream_end(const RpcChannel& channel, const Error& cause) {
   if (!is_subscribed_on(channel)) return;
   sources_.record_failure(source_address_);
+  stream_failure_ = std::make_unique<Error>(cause);
   is_log_released_ |= cause.code == ErrorCode::kLsnTooOld;
   close_stream(/*is_temporary=*/false);
 }
@@ -414,6 +421,7 @@ void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
     if (is_expected && stream_state_ == StreamState::kRequested) return;
     return close_stream(/*is_temporary=*/true);
   }
+  if (frame.is_live || frame.to != frame.from) stream_failure_ = nullptr;
   sources_.record_delegate(is_primary_ ? frame.delegation.primary_source
                                        : frame.delegation.secondary_source);
   if (!std::exchange(is_live_, frame.is_live) && is_live_) {

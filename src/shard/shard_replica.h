@@ -153,6 +153,8 @@ class ShardReplica : private ShardStoreHost {
   void send_progress(StreamProgress report);
   void restart_stream();
   [[nodiscard]] bool has_reached_evidence_end() const;
+  // Returns a suffix for the error of a read that has waited for the log, or an empty string.
+  [[nodiscard]] std::string describe_stream_failure() const;
   void wake_readers();
   Task<> follow_log();
   // Returns the parent's replica on this worker, unless it is behind this replica.
@@ -189,7 +191,8 @@ class ShardReplica : private ShardStoreHost {
   bool is_log_released_ = false;  // The log no longer has the entry after the store's position.
   StreamState stream_state_ = StreamState::kNone;
   uint32_t promotion_count_ = 0;
-  uint64_t stream_epoch_ = 0;  // Of the route when the stream was requested.
+  uint64_t stream_epoch_ = 0;              // Of the route when the stream was requested.
+  std::unique_ptr<Error> stream_failure_;  // Null if the position has advanced since.
   Address source_address_;
   RpcChannelPtr channel_;  // To source_address_.
   size_t waiting_read_count_ = 0;

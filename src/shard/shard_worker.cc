@@ -343,8 +343,7 @@ class DefaultShardWorker : public ShardWorker {
   }
 
   void on_long_tail(const LongTailNotice& notice, const RpcChannelPtr& /*channel*/) {
-    // This also restarts the idle time of an open replica, which must not close without a watch.
-    std::ignore = replicas_.get_replica(notice.database_id, notice.shard_id);
+    idle_shards_.queue_watch({notice.database_id, notice.shard_id});
   }
 
   void on_channel_closed(const Address& address, const RpcChannel& channel) {
