@@ -54,23 +54,26 @@ Result<std::string> find_cluster_uuid(const std::vector<ObjectInfo>& identities)
                     uuids.size());
 }
 
-// Returns the members of the logs, with incarnation 0.
-Task<Result<std::vector<ServerRecord>>> derive_log_servers(Runtime& runtime,
-                                                           ObjectStore& object_store) {
+// Adds the members of the logs to backup, with incarnation 0. Also raises its generation to that of
+// the logs, because a recovery by release 0.1.0 has written no identity object.
+Task<Status> derive_from_databases(Runtime& runtime, ObjectStore& object_store,
+                                   ClusterBackup& backup) {
   ClusterInventory inventory;
   CO_RETURN_IF_ERROR(co_await add_backups(runtime, object_store, inventory));
   for (const auto& [database_id, sources] : inventory.databases) {
     if (!sources.backup) continue;
     CO_ASSIGN_OR_RETURN(const DatabaseRecord database, sources.backup->decode_database());
+    if (const uint64_t base = get_generation_base(database.log.epoch);
+        base > backup.position.term) {
+      backup.position = {.term = base};
+    }
     for (const LogMemberRecord& member : database.log.members) {
       if (!database.is_deleted)
         add_server_if_unknown(inventory.servers, member, NodeRole::kLogServer);
     }
   }
-  std::vector<ServerRecord> servers;
-  servers.reserve(inventory.servers.size());
-  for (const auto& [name, server] : inventory.servers) servers.push_back({server.node});
-  co_return servers;
+  for (const auto& [name, server] : inventory.servers) backup.servers.push_back({server.node});
+  co_return {};
 }
 
 }  // namespace
@@ -93,7 +96,7 @@ Task<Result<ClusterBackupSource>> load_or_rebuild_cluster_backup(Runtime& runtim
   if (!objects.empty()) {
     CO_ASSIGN_OR_RETURN(backup.position, parse_cluster_backup_name(objects.back().name));
   }
-  CO_ASSIGN_OR_RETURN(backup.servers, co_await derive_log_servers(runtime, object_store));
+  CO_RETURN_IF_ERROR(co_await derive_from_databases(runtime, object_store, backup));
   co_return ClusterBackupSource{std::move(backup), stored.error()};
 }
 

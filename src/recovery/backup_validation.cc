@@ -14,10 +14,13 @@ Failure make_outdated_backup_error(DatabaseId database_id, std::string_view caus
                     database_id, cause, make_database_backup_prefix(database_id));
 }
 
+uint64_t get_first_log_index(const std::vector<LogCopy>& copies) {
+  return std::ranges::max_element(copies, {}, &LogCopy::get_end)->log.first_index;
+}
+
 Status check_log_follows_pointers(const std::vector<LogCopy>& copies, const DatabasePlan& plan) {
   if (copies.empty()) return {};
-  const uint64_t first_index =
-      std::ranges::max_element(copies, {}, &LogCopy::get_end)->log.first_index;
+  const uint64_t first_index = get_first_log_index(copies);
   for (const auto& [shard_id, pointer] : plan.pointers) {
     if (plan.record.map.find_shard(shard_id)->state == ShardState::kStaged ||
         pointer.position.index + 1 >= first_index)
@@ -30,8 +33,10 @@ Status check_log_follows_pointers(const std::vector<LogCopy>& copies, const Data
   return {};
 }
 
-// The collector removes a manifest with its layers. Either one alone has merely been lost.
+// The collector removes a manifest with its layers. Either one alone has merely been lost. So may
+// both have, and nothing depends on the difference if the log can reproduce the layer.
 Status check_layers_are_kept(DatabaseId database_id, const DatabaseBackup::Shard& shard,
+                             const std::vector<LogCopy>& copies,
                              const std::vector<ObjectInfo>& objects) {
   const auto exists = [&](const std::string& name) {
     return std::ranges::binary_search(objects, name, {}, &ObjectInfo::name);
@@ -39,7 +44,10 @@ Status check_layers_are_kept(DatabaseId database_id, const DatabaseBackup::Shard
   if (shard.pointer.object_name.empty() || exists(shard.pointer.object_name)) return {};
   ASSIGN_OR_RETURN(const storage::Manifest manifest, storage::decode_manifest(shard.manifest));
   for (const storage::LayerInfo& layer : manifest.layers) {
-    if (exists(layer.get_name())) continue;
+    const bool is_reproducible = !copies.empty() &&
+                                 get_first_log_index(copies) <= layer.start_index + 1 &&
+                                 shard.pointer.prepared_lsn < layer.min_lsn;
+    if (is_reproducible || exists(layer.get_name())) continue;
     return make_outdated_backup_error(database_id,
                                       fmt::format("manifest={} and its layer={} have been replaced",
                                                   shard.pointer.object_name, layer.get_name()));
@@ -67,7 +75,7 @@ Task<Status> check_backup_is_current(ObjectStore& object_store, const DatabaseSo
   CO_ASSIGN_OR_RETURN(const DatabaseBackup backup,
                       co_await load_database_backup(object_store, database_id));
   for (const DatabaseBackup::Shard& shard : backup.shards) {
-    CO_RETURN_IF_ERROR(check_layers_are_kept(database_id, shard, objects));
+    CO_RETURN_IF_ERROR(check_layers_are_kept(database_id, shard, sources.copies, objects));
   }
   co_return {};
 }

@@ -84,8 +84,14 @@ ShardMap choose_map(const ShardMap& backup_map, const std::vector<LogCopy>& copi
   return map;
 }
 
+// After `node remove`, a server of another role can have taken the name.
+bool can_host_shard(const ServerTable& servers, const WorkerId& worker) {
+  const auto server = servers.find(worker.node_name);
+  return server == servers.end() || server->second.node.role == NodeRole::kShardServer;
+}
+
 // A shard that the backup does not know starts on the worker of its parent.
-void place_shards(DatabaseRecord& record, const DatabaseRecord& backup,
+void place_shards(DatabaseRecord& record, const DatabaseRecord& backup, const ServerTable& servers,
                   const WorkerId& default_worker) {
   record.shards.clear();
   for (const ShardInfo& info : record.map.shards) {
@@ -93,8 +99,9 @@ void place_shards(DatabaseRecord& record, const DatabaseRecord& backup,
     const bool is_retired = origin == nullptr && info.id < backup.map.get_next_shard_id();
     if (is_retired || info.state == ShardState::kAborted) continue;
     if (origin == nullptr) origin = record.find_shard(info.parent_id);
-    record.shards.push_back(
-        {info.id, {origin != nullptr ? origin->replicas.front() : default_worker}});
+    const bool keeps_worker =
+        origin != nullptr && can_host_shard(servers, origin->replicas.front());
+    record.shards.push_back({info.id, {keeps_worker ? origin->replicas.front() : default_worker}});
   }
   record.split.reset();
   record.merge.reset();
@@ -195,7 +202,7 @@ Result<std::optional<DatabasePlan>> plan_database(DatabaseId database_id, Databa
   record.log = place_log(copies.empty() ? origin->log.members : list_voters(copies.front().log),
                          copies, servers);
   record.log.epoch = generation_base;
-  place_shards(record, *origin, choose_default_shard_worker(servers));
+  place_shards(record, *origin, servers, choose_default_shard_worker(servers));
   add_unknown_servers(record, servers);
   if (record.is_deleted) return plan;
   plan.pointers = make_pointers(record, sources.backup.value_or(DatabaseBackup{}), generation_base);

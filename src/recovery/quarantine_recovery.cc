@@ -19,6 +19,22 @@ Task<Result<std::optional<Manifest>>> read_manifest(ObjectStore& object_store, s
   co_return make_error(error.code, "object={}: {}", name, error.message);
 }
 
+// Returns nothing if the backup does not have the manifest either.
+Task<Result<std::optional<Manifest>>> read_saved_manifest(ObjectStore& object_store,
+                                                          DatabaseId database_id,
+                                                          std::string name) {
+  CO_ASSIGN_OR_RETURN(std::optional<Manifest> manifest, co_await read_manifest(object_store, name));
+  if (manifest) co_return manifest;
+  CO_ASSIGN_OR_RETURN(const DatabaseBackup backup,
+                      co_await load_database_backup(object_store, database_id));
+  for (const DatabaseBackup::Shard& shard : backup.shards) {
+    if (shard.pointer.object_name != name) continue;
+    CO_ASSIGN_OR_RETURN(manifest, storage::decode_manifest(shard.manifest));
+    break;
+  }
+  co_return manifest;
+}
+
 // Returns true if the shard, or an ancestor of it, has written the object after origin.
 bool is_written_after(const storage::ObjectId& id, const DatabaseBackup::Shard* origin,
                       const ShardMap& map, ShardId shard_id) {
@@ -52,7 +68,8 @@ Task<Status> extend_quarantine(ObjectStore& object_store, DatabaseId database_id
   ManifestPointer& pointer = record.pointer;
   std::optional<Manifest> manifest = Manifest{};
   if (!pointer.object_name.empty()) {
-    CO_ASSIGN_OR_RETURN(manifest, co_await read_manifest(object_store, pointer.object_name));
+    CO_ASSIGN_OR_RETURN(
+        manifest, co_await read_saved_manifest(object_store, database_id, pointer.object_name));
   }
   if (!manifest) {
     co_return make_error(ErrorCode::kCorruption,

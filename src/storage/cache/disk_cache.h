@@ -52,6 +52,7 @@ class LayerFile {
   // Unique within the worker.
   [[nodiscard]] uint64_t get_id() const { return id_; }
   [[nodiscard]] const std::string& get_name() const { return name_; }
+  [[nodiscard]] const std::string& get_path() const { return path_; }
   [[nodiscard]] bool is_uploaded() const { return is_uploaded_; }
   // Returns true if the file was written here, is not published, and has no intact copy.
   [[nodiscard]] bool is_lost() const { return is_lost_; }

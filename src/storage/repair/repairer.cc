@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/test_hook.h"
+#include "storage/repair/file_restorer.h"
 #include "storage/repair/layer_salvager.h"
 #include "storage/repair/required_images.h"
 #include "storage/verification/version_check.h"
@@ -99,6 +100,9 @@ Task<Status> Repairer::repair_layer(LayerPtr layer, uint64_t term) {
   }
   LayerRebuilder rebuilder(state_, publisher_);
   const Result<RebuiltLayer> rebuilt = co_await rebuilder.repair_layer(layer, accepts_loss);
+  // The log outlasts the backup that names this layer, but the installation drops the copies.
+  if (rebuilt && rebuilt->source != "log")
+    co_await restore_damaged_files(state_, publisher_, layer);
   if (rebuilt) co_return install_layer(layer, *rebuilt, term);
   // Each manifest has the age of the damage, from which the next primary continues.
   const Duration record_interval = context.options.repair_timeout / kMaxDamageRecordCount;

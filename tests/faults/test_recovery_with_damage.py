@@ -1,0 +1,157 @@
+"""`metadata recover` with a backup that names damaged objects, or a name that has a new role."""
+
+import contextlib
+import time
+
+from pagestore import Client, parse_lsn
+
+from tests.faults.recovering import (
+    SMALL_CLUSTER,
+    append_pages,
+    assert_pages_match,
+    create_loaded_database,
+    flip_last_bit,
+    list_backups,
+    make_recovery_arguments,
+    read_command_lines,
+    run_process,
+)
+from tests.faults.test_quarantine import (  # noqa: F401
+    create_database,
+    source,
+    wait_for_stored_failure,
+)
+from tests.support.cluster import wait_until
+from tests.support.stored_objects import flip_bit, list_objects, run_scrub
+from tests.support.wal_generator import WalGenerator, count_wrong_pages, make_key
+
+
+def flush_shard(cluster, lsn):
+    def has_published():
+        replicas = cluster.run_json("shard", "status", "db")["replicas"]
+        return all(parse_lsn(replica.get("published_lsn") or "0/0") >= lsn for replica in replicas)
+
+    cluster.run("shard", "migrate", "db", "--shard=1")
+    wait_until(has_published, "the shard publishes")
+
+
+def recover_metadata(cluster, *options):
+    cluster.erase_disk("etcd-1")
+    return cluster.run_json("metadata", "recover", *options)
+
+
+def test_recovery_keeps_a_repair_from_a_local_copy(start_cluster, create_client):
+    cluster = start_cluster(
+        *SMALL_CLUSTER, "--memory-mib=256", "--shard-server-options=copy-local-objects=true"
+    )
+    cluster.run("database", "create", "db", "--shards=1", "--retention=0")
+    database, wal = create_client(cluster).open_database("db"), WalGenerator()
+    writer = database.open_writer()
+    for block in range(2304):  # More than one archive object, so that the first is released.
+        wal.append_page_image(make_key(block))
+        if block % 128 == 127:
+            writer.append(wal.take_chunk())
+    wait_until(
+        lambda: (
+            parse_lsn(cluster.show_database("db")["retention_lsn"]) >= wal.end_lsn
+            and database.get_log_status().first_index > 1
+        ),
+        "retention reaches the commit LSN and the log is released",
+    )
+    time.sleep(1)  # A round that is still due would store a backup after the repair.
+    cluster.run("database", "set-retention", "db", "--retention=86400")
+    time.sleep(1)
+    for path in list_objects(cluster, "layer"):
+        with contextlib.suppress(FileNotFoundError):  # Collected.
+            flip_bit(path, 100)
+    report = run_scrub(cluster)
+    assert report["unrepaired_count"] == 0
+    assert "local_copy" in {finding["repaired_from"] for finding in report["findings"]}
+
+    cluster.kill_all_nodes()
+    for name in ("shard-1", "shard-2"):
+        cluster.erase_disk(name)
+    assert not recover_metadata(cluster)["databases"][0]["warning"]
+    assert_pages_match(cluster, "db", wal)
+
+
+def test_recovery_tolerates_missing_objects_that_the_log_can_replace(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER, "--memory-mib=256")
+    wal = create_loaded_database(cluster, "db")
+    assert_pages_match(cluster, "db", wal)
+    flush_shard(cluster, wal.end_lsn)
+    cluster.run("database", "set-retention", "db", "--retention=90000")  # Stores a backup.
+    paths = list_objects(cluster, "manifest") | list_objects(cluster, "layer")
+    append_pages(cluster, "db", wal)
+    assert_pages_match(cluster, "db", wal)
+    flush_shard(cluster, wal.end_lsn)
+
+    cluster.kill_all_nodes()
+    for path in paths:
+        path.unlink(missing_ok=True)
+    recover_metadata(cluster)
+    assert_pages_match(cluster, "db", wal)
+
+
+def test_recovery_adds_a_quarantine_to_a_damaged_manifest(create_database):  # noqa: F811
+    database = create_database(server_count=2)
+    cluster = database.cluster
+    first_lsn = database.append_wal()
+    cluster.run("shard", "migrate", "db", "--shard=1")  # Causes a flush.
+    wait_until(lambda: list_objects(cluster, "manifest"), "a manifest is stored")
+    cluster.run("database", "lease", "db", f"--lsn={first_lsn}", "--duration=86400")  # A backup.
+    saved_manifests = list_objects(cluster, "manifest")
+    lsn = database.append_altered_record()
+    database.append_evidence()
+    wait_for_stored_failure(cluster)
+
+    cluster.kill_all_nodes()
+    for path in saved_manifests & list_objects(cluster, "manifest"):
+        flip_last_bit(path)
+    recover_metadata(cluster)
+    assert database.read_page_state(lsn) == "quarantined"
+
+
+def test_recovery_takes_a_new_generation_after_one_without_an_identity_object(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER, "--memory-mib=256")
+    wal = create_loaded_database(cluster, "db")
+    (first_identity_path,) = cluster.directory.glob("objects/metadata/identity/*")
+    cluster.kill_all_nodes()
+    assert recover_metadata(cluster)["generation"] == 1
+    append_pages(cluster, "db", wal)
+    cluster.run("database", "set-retention", "db", "--retention=90000")  # Stores a backup.
+
+    cluster.kill_all_nodes()
+    # A cluster that release 0.1.0 has recovered has only one identity object.
+    for path in [first_identity_path, *list_backups(cluster, "cluster")]:
+        path.unlink()
+    assert recover_metadata(cluster, "--force", "--timeout=30")["generation"] == 2
+    assert_pages_match(cluster, "db", wal)
+
+
+def test_recovery_places_no_shard_on_a_name_that_a_log_server_has_taken(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER, "--memory-mib=256", "--plaintext")
+    wal = create_loaded_database(cluster, "db")
+    name = cluster.show_database("db")["shards"][0]["server"]
+    cluster.run("node", "drain", name)
+    cluster.erase_disk(name)
+    wait_until(
+        lambda: cluster.run("node", "remove", name, check=False).returncode == 0,
+        f"{name} is removed",
+    )
+    log_server = cluster.start_extra_node(cluster.get_node("log-1"), name)
+    cluster.run("node", "wait", name)
+
+    command_lines = [*read_command_lines(cluster).values(), log_server.args]
+    log_server.kill()
+    cluster.kill_all_nodes()
+    cluster.erase_disk("etcd-1")
+    cluster.start_node("etcd-1")
+    recovery = cluster.start_command(*make_recovery_arguments(cluster))
+    assert "etcd is ready" in recovery.stderr.readline()
+    with contextlib.ExitStack() as stack:
+        for command_line in command_lines:
+            stack.enter_context(run_process(command_line))
+        assert recovery.wait(60) == 0
+        client = stack.enter_context(Client([cluster.get_node("controller-1").address], None, 30))
+        assert count_wrong_pages(client.open_database("db"), wal.pages, wal.end_lsn) == 0
