@@ -107,7 +107,10 @@ Task<Status> replace_backup(ObjectStore& object_store, Format format, std::strin
                             Buffer content, std::vector<ObjectInfo> previous) {
   for (const ObjectInfo& object : previous) {
     const Result<Buffer> bytes = co_await object_store.get(object.name);
-    if (!bytes && bytes.error().code == ErrorCode::kNotFound) continue;
+    if (!bytes && (bytes.error().code == ErrorCode::kNotFound ||
+                   bytes.error().code == ErrorCode::kCorruption)) {
+      continue;
+    }
     CO_RETURN_IF_ERROR(bytes);
     const Result<Buffer> stored = remove_envelope(format, *bytes);
     if (!stored && stored.error().code == ErrorCode::kUnsupportedFormat) {

@@ -69,6 +69,12 @@ bool is_broken_transfer(const Result<HttpResponse>& response) {
   return !response && response.error().code == ErrorCode::kUnavailable;
 }
 
+// Without a Range header, MinIO gives this code if the object's first block fails its checksum.
+bool may_report_unreadable_object(const Result<HttpResponse>& response) {
+  return response && response->status_code >= kInternalServerError &&
+         to_text(response->body).find("<Code>SlowDownRead</Code>") != std::string_view::npos;
+}
+
 // Encodes each component and keeps the slashes.
 std::string encode_path(std::string_view path) {
   const size_t slash_index = path.find('/');
@@ -399,11 +405,16 @@ class S3Store final : public ObjectStore {
     Result<HttpResponse> response = make_error(
         ErrorCode::kTimeout, "{} {}: too many concurrent requests", request.method, request.url);
     int broken_transfer_count = 0;
+    bool has_probed = false;
     while (co_await pacer.wait_for_slot(deadline)) {
       const TimePoint send_time = runtime_.get_time();
       response = co_await send_attempt(request);
       if (read_range && is_broken_transfer(response) &&
           ++broken_transfer_count == kBrokenTransfersBeforeProbe) {
+        CO_RETURN_IF_ERROR(co_await check_readable(request.url, *read_range));
+      }
+      if (read_range && may_report_unreadable_object(response) &&
+          !std::exchange(has_probed, true)) {
         CO_RETURN_IF_ERROR(co_await check_readable(request.url, *read_range));
       }
       if (response && response->status_code >= kMultipleChoices &&
