@@ -63,8 +63,11 @@ class Batch {
 class EtcdStore final : public MetadataStore {
  public:
   EtcdStore(Runtime& runtime, std::unique_ptr<HttpClient> http, std::vector<std::string> urls,
-            TlsFiles tls)
-      : runtime_(runtime), http_(std::move(http)), urls_(std::move(urls)), tls_(std::move(tls)) {}
+            CredentialsPtr credentials)
+      : runtime_(runtime),
+        http_(std::move(http)),
+        urls_(std::move(urls)),
+        credentials_(std::move(credentials)) {}
 
   Task<Result<std::optional<KeyValue>>> get(std::string key) override {
     CO_ASSIGN_OR_RETURN(OperationReply reply, co_await enqueue(reads_, etcd::encode_get(key)));
@@ -101,6 +104,17 @@ class EtcdStore final : public MetadataStore {
     size_t free_sender_count = 0;
     std::deque<Operation> operations;
   };
+
+  // Changed files take effect in a later request, because they are read on the thread pool.
+  TlsFiles get_tls_files() {
+    if (!credentials_) return {};
+    if (const TimePoint now = runtime_.get_time(); now >= next_reload_time_) {
+      next_reload_time_ = now + 1s;
+      runtime_.offload(
+          [credentials = credentials_] { std::ignore = credentials->get_current_set(); }, [] {});
+    }
+    return credentials_->get_etcd_files();
+  }
 
   Future<Result<OperationReply>> enqueue(Queue& queue, std::string text,
                                          const Transaction& transaction = {}) {
@@ -166,7 +180,7 @@ class EtcdStore final : public MetadataStore {
          .headers = {"Content-Type: application/json"},
          .body = Buffer::copy_from(to_bytes(etcd::encode_batch(texts, is_write))),
          .timeout = urls_.size() == 1 ? kSingleEndpointTimeout : kFailoverTimeout,
-         .tls = tls_});
+         .tls = get_tls_files()});
     const auto decode_replies = [response, count = texts.size(), is_write] {
       return response ? etcd::decode_batch(*response, count, is_write) : Failure(response.error());
     };
@@ -185,7 +199,8 @@ class EtcdStore final : public MetadataStore {
   Runtime& runtime_;
   std::unique_ptr<HttpClient> http_;
   std::vector<std::string> urls_;
-  TlsFiles tls_;
+  const CredentialsPtr credentials_;  // Null for plaintext.
+  TimePoint next_reload_time_;
   size_t url_index_ = 0;
   Counter& request_counter_ = get_counter("etcd_requests_total", "HTTP requests to etcd");
   Queue reads_{.is_write = false, .free_sender_count = kReadSenderCount};
@@ -207,8 +222,7 @@ Result<std::unique_ptr<MetadataStore>> open_etcd_store(SystemRuntime& runtime,
     if (endpoint.ends_with('/')) endpoint.pop_back();
   }
   ASSIGN_OR_RETURN(std::unique_ptr<HttpClient> http, HttpClient::create(runtime));
-  return std::make_unique<EtcdStore>(runtime, std::move(http), std::move(endpoints),
-                                     credentials ? credentials->get_etcd_files() : TlsFiles());
+  return std::make_unique<EtcdStore>(runtime, std::move(http), std::move(endpoints), credentials);
 }
 
 }  // namespace pagestore

@@ -123,16 +123,23 @@ void HttpTransfer::set_tls_options() {
   set_option(CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_2});
   const TlsFiles& tls = request_.tls;
   if (!tls.ca_file.empty()) set_option(CURLOPT_CAINFO, tls.ca_file.c_str());
+  const auto set_blob = [this](CURLoption option, const std::string& text) {
+    curl_blob blob{const_cast<char*>(text.data()), text.size(), CURL_BLOB_COPY};
+    set_option(option, &blob);
+  };
   // libcurl keeps a parsed CA file for later connections only if no CA directory is set.
   static const bool kHasDefaultCaFile = has_default_ca_file();
-  if (!tls.ca_file.empty() || kHasDefaultCaFile) {
+  if (!tls.ca_file.empty() || !tls.ca_pem.empty() || kHasDefaultCaFile) {
     set_option(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
   }
-  if (tls.certificate_file.empty()) return;
+  if (tls.ca_pem.empty()) return;
+  set_option(CURLOPT_CAINFO, static_cast<const char*>(nullptr));
+  set_blob(CURLOPT_CAINFO_BLOB, tls.ca_pem);
   // The cache has one entry, which the cluster's small CA file must not take from the system's.
   set_option(CURLOPT_CA_CACHE_TIMEOUT, 0L);
-  set_option(CURLOPT_SSLCERT, tls.certificate_file.c_str());
-  set_option(CURLOPT_SSLKEY, tls.key_file.c_str());
+  if (tls.certificate_pem.empty()) return;
+  set_blob(CURLOPT_SSLCERT_BLOB, tls.certificate_pem);
+  set_blob(CURLOPT_SSLKEY_BLOB, tls.key_pem);
 }
 
 void HttpTransfer::set_headers() {

@@ -17,6 +17,8 @@ using TextsByName = std::map<std::string, std::string>;
 
 constexpr auto kReloadInterval = std::chrono::seconds(1);
 constexpr size_t kMaxFileBytes = kMiB;
+constexpr const char* kEtcdCaFileName = "etcd-ca.crt";
+constexpr const char* kEtcdCertificateFileName = "etcd-client.crt";
 constexpr const char* kEtcdKeyFileName = "etcd-client.key";
 
 std::string get_variable(const char* name) {
@@ -50,6 +52,11 @@ Result<TextsByName> read_files(const ClientCredentialSources& sources,
   for (const char* name : {kCertificateFileName, kKeyFileName, kTokenKeysFileName}) {
     ASSIGN_OR_RETURN(texts[name], read_credential_file(node_directory + "/" + name));
   }
+  for (const char* name : {kEtcdCaFileName, kEtcdCertificateFileName, kEtcdKeyFileName}) {
+    const std::string path = node_directory + "/" + name;
+    if (std::error_code error; !fs::exists(path, error)) continue;
+    ASSIGN_OR_RETURN(texts[name], read_credential_file(path));
+  }
   for (const char* name : {kKeyFileName, kTokenFileName, kEtcdKeyFileName}) {
     RETURN_IF_ERROR(check_private_mode(node_directory + "/" + name));
   }
@@ -77,6 +84,24 @@ Status check_host(const CredentialSet& set, const std::string& directory, std::s
                     directory, kCertificateFileName, host, host);
 }
 
+Result<TlsFiles> select_etcd_files(const TextsByName& texts, const std::string& directory) {
+  const auto select_file = [&](const char* name, const char* default_name) {
+    if (!texts.contains(name)) name = default_name;
+    return std::pair(directory + "/" + name, texts.at(name));
+  };
+  const auto [ca_path, ca_pem] = select_file(kEtcdCaFileName, kCaFileName);
+  const auto [certificate_path, certificate_pem] =
+      select_file(kEtcdCertificateFileName, kCertificateFileName);
+  const auto [key_path, key_pem] = select_file(kEtcdKeyFileName, kKeyFileName);
+  RETURN_IF_ERROR(add_path_to_error(parse_certificates(ca_pem), ca_path));
+  ASSIGN_OR_RETURN(const auto chain,
+                   add_path_to_error(parse_certificates(certificate_pem), certificate_path));
+  ASSIGN_OR_RETURN(const Key key, add_path_to_error(parse_private_key(key_pem), key_path));
+  // This checks that the key belongs to the certificate.
+  RETURN_IF_ERROR(add_path_to_error(create_server_context(chain, key), certificate_path));
+  return TlsFiles{.ca_pem = ca_pem, .certificate_pem = certificate_pem, .key_pem = key_pem};
+}
+
 Status add_node_parts(CredentialSet& set, const TextsByName& texts, const std::string& directory,
                       const std::string& required_host) {
   const auto parse_file = [&](const char* name, auto parse) {
@@ -91,6 +116,7 @@ Status add_node_parts(CredentialSet& set, const TextsByName& texts, const std::s
   ASSIGN_OR_RETURN(set.server_context,
                    add_path_to_error(create_server_context(chain, key), certificate_path));
   if (!required_host.empty()) RETURN_IF_ERROR(check_host(set, directory, required_host));
+  ASSIGN_OR_RETURN(set.etcd_files, select_etcd_files(texts, directory));
   const std::string token_path = directory + "/" + kTokenFileName;
   ASSIGN_OR_RETURN(
       const Identity identity,
@@ -167,6 +193,7 @@ Status Credentials::reload() {
   ASSIGN_OR_RETURN(const auto authorities,
                    add_path_to_error(parse_certificates(texts[kCaFileName]), sources_.ca_file));
   set->client_context = create_client_context(authorities);
+  set->etcd_files.ca_pem = texts[kCaFileName];
   const std::string token_source = sources_.token_file.empty() ? "token" : sources_.token_file;
   ASSIGN_OR_RETURN(set->token,
                    add_path_to_error(extract_token(texts[kTokenFileName]), token_source));
@@ -202,16 +229,9 @@ Status Credentials::check_certificate_host(std::string host) {
   return {};
 }
 
-TlsFiles Credentials::get_etcd_files() const {
-  if (!is_node()) return {.ca_file = sources_.ca_file};
-  const auto select_file = [this](const char* name, const char* default_name) {
-    std::error_code error;
-    const bool exists = fs::exists(node_directory_ + "/" + name, error);
-    return node_directory_ + "/" + (exists ? name : default_name);
-  };
-  return {select_file("etcd-ca.crt", kCaFileName),
-          select_file("etcd-client.crt", kCertificateFileName),
-          select_file(kEtcdKeyFileName, kKeyFileName)};
+TlsFiles Credentials::get_etcd_files() {
+  const std::lock_guard lock(set_mutex_);
+  return set_->etcd_files;
 }
 
 }  // namespace pagestore

@@ -30,17 +30,21 @@ struct ClientCredentialSources {
   [[nodiscard]] bool has_token() const { return !token_file.empty() || !token.empty(); }
 };
 
-// Files for libcurl. An empty ca_file selects the system's authorities.
+// For libcurl. Without ca_file and ca_pem, it uses the system's authorities.
 struct TlsFiles {
   std::string ca_file;
-  std::string certificate_file;  // A client certificate; may be empty.
-  std::string key_file;
+  std::string ca_pem;
+  std::string certificate_pem;  // A client certificate; may be empty.
+  std::string key_pem;
 };
 
 // The content of the files at one time. Immutable; safe for concurrent use.
 struct CredentialSet {
   OpenSslPtr<SSL_CTX> client_context;
   std::string token;
+  // From etcd-ca.crt, etcd-client.crt and etcd-client.key of a node's directory, each of which
+  // defaults to the node's own file.
+  TlsFiles etcd_files;
   // Of a node only.
   OpenSslPtr<SSL_CTX> server_context;
   TokenVerifier verifier;
@@ -64,9 +68,8 @@ class Credentials {
   // Fails unless this node's certificate is valid for host, a DNS name or an IP address. After a
   // success, a reloaded certificate must be valid for it too.
   Status check_certificate_host(std::string host);
-  // Returns etcd-ca.crt, etcd-client.crt and etcd-client.key of a node's directory, each of which
-  // defaults to the node's own file.
-  [[nodiscard]] TlsFiles get_etcd_files() const;
+  // Returns those of the last valid set, and reads no file.
+  [[nodiscard]] TlsFiles get_etcd_files();
 
  private:
   Credentials(ClientCredentialSources sources, std::string node_directory)
