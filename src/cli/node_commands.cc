@@ -96,7 +96,8 @@ template <ServerAction kAction>
 class ConfirmCommand final : public ClientCommand {
  public:
   void declare_arguments(ArgumentList& arguments) override {
-    arguments.add_positional("NAME", name_, "A log or shard server");
+    arguments.add_positional("NAME", name_,
+                             kAction == ServerAction::kRemove ? "A node" : "A log or shard server");
     if (kAction == ServerAction::kRemove) return;
     arguments.add_duration("--timeout", timeout_, "How long to wait");
   }
@@ -135,7 +136,7 @@ class ConfirmCommand final : public ClientCommand {
 };
 
 const CommandRegistration<ConfirmCommand<ServerAction::kRemove>> kRemoveRegistration(
-    "node remove", "Remove a stopped server that has no replicas");
+    "node remove", "Remove a stopped controller, or a stopped server that has no replicas");
 const CommandRegistration<ConfirmCommand<ServerAction::kAwaitReady>> kWaitRegistration(
     "node wait", "Return when a server is up and its logs have all their members");
 const CommandRegistration<ListCommand> kListRegistration(

@@ -10,6 +10,24 @@ constexpr Duration kPingTimeout = 1s;
 // The placements of a restarted server have normally been repaired by then.
 constexpr Duration kReadyUptime = 3s;
 
+// A removed server that had this name gets its registration back, so that a later server has a
+// higher incarnation than that server's record.
+Task<Result<EmptyResponse>> remove_controller(const TermContext& context, Stored<NodeRecord> node) {
+  const std::string& name = node.record.name;
+  const auto status = co_await context.endpoint.call(node.record.worker_addresses.front(),
+                                                     GetControllerStatusRequest{}, kPingTimeout);
+  if (status && status->node_name == name) {
+    co_return make_error(ErrorCode::kConflict, "{} is up; stop it first", name);
+  }
+  Transaction::Write write{make_node_key(name)};
+  if (const CatalogServer* server = context.catalog.find_server(name)) {
+    write.value = encode_record(server->record.node);
+  }
+  CO_RETURN_IF_ERROR(
+      co_await context.metadata_store.commit({{{write.key, node.revision}}, {write}}));
+  co_return EmptyResponse{};
+}
+
 }  // namespace
 
 bool is_listed_server(const CatalogServer& server, const ServerMonitor& monitor) {
@@ -45,6 +63,13 @@ Task<Status> ServerRegistry::adopt_registrations() {
 }
 
 Task<Result<EmptyResponse>> ServerRegistry::change_server(ChangeServerRequest request) const {
+  if (request.action == ServerAction::kRemove) {
+    CO_ASSIGN_OR_RETURN(auto node, co_await load_record<NodeRecord>(
+                                       context_.metadata_store, make_node_key(request.node_name)));
+    if (!node.record.worker_addresses.empty() && node.record.role == NodeRole::kController) {
+      co_return co_await remove_controller(context_, std::move(node));
+    }
+  }
   if (request.action != ServerAction::kAwaitReady &&
       context_.catalog.find_server(request.node_name) == nullptr) {
     co_return make_error(ErrorCode::kNotFound, "no log or shard server is named {:?}",

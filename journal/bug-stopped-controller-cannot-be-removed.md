@@ -1,0 +1,24 @@
+# A decommissioned controller kept the status page degraded
+
+Found by an independent test of the operator's tools, by a model.
+
+## How it showed
+
+After the runbook's "stop it", `/v1/cluster` listed the controller as down for good, and `node remove` answered `not found`.
+
+## Cause
+
+The list comes from the registrations in etcd, and nothing removed that of a controller.
+
+## Fix
+
+`node remove` deletes the registration of a controller that does not answer. If a removed server had the name before, its registration
+is put back, so that incarnations of servers keep rising. Expiring registrations was rejected, as it would hide a failed standby.
+
+## Tests
+
+`tests/admin/test_controller_removal.py`.
+
+## Cost
+
+A controller that was only cut off during its removal stays unlisted, and has to be restarted.
