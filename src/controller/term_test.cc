@@ -126,7 +126,9 @@ TEST_F(TermTest, DeletionReturnsAllSpaceEvenIfControllerDies) {
   kill_node("c1");
   wait_until([&] { return read_database().id == DatabaseId::kNone; });
   auto objects = simulator_.get_object_store_state().objects;
-  std::erase_if(objects, [](auto& entry) { return entry.first.starts_with("metadata/markers/"); });
+  const size_t marker_count = std::erase_if(
+      objects, [](auto& entry) { return entry.first.starts_with("metadata/markers/"); });
+  EXPECT_LE(marker_count, 2);
   EXPECT_THAT(objects,
               testing::ElementsAre(testing::Key(testing::StartsWith("metadata/cluster/")),
                                    testing::Key(testing::StartsWith("metadata/identity/"))));

@@ -24,7 +24,10 @@ class SecuredCluster:
         return self.cluster.run_json("token", "create", f"--scope={scopes}", *options)["token"]
 
     def connect(self, role, token):
-        connection = wire.Connection(self.addresses[role], self.context, token)
+        return self.connect_to_address(self.addresses[role], token)
+
+    def connect_to_address(self, address, token):
+        connection = wire.Connection(address, self.context, token)
         return self.stack.enter_context(contextlib.closing(connection))
 
     def run_with_token(self, token, *arguments):

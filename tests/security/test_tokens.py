@@ -190,9 +190,16 @@ def test_key_rotation_needs_no_restart(secured):
     show = ["database", "show", "a"]
     wait_until(lambda: secured.run_with_token(new_token, *show) == "", "nodes have the new key")
     assert connection.call(GET_ROUTE, wire.encode(b"a", 0))
+    # Each node reloads its keys on its own timer.
+    connections = [connection] + [
+        secured.connect_to_address(node.address, old_token)
+        for node in cluster.list_nodes()
+        if node.role != "etcd"
+    ]
     cluster.run("token", "retire-keys")
-    with pytest.raises(wire.RemoteError, match="retired key"):
-        connection.receive_reply()
+    for connection in connections:
+        with pytest.raises(wire.RemoteError, match="retired key"):
+            connection.receive_reply()
     assert "retired key" in secured.run_with_token(old_token, *show)
     cluster.run("shard", "split", "a", "--shard=1")
     assert [node.pid for node in cluster.list_nodes()] == pids
