@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "postgres/free_space_map.h"
+#include "postgres/image_evidence.h"
 #include "postgres/page_mask.h"
+#include "postgres/redo/consistency_mask.h"
 #include "postgres/reference_replayer.h"
 
 namespace pagestore::audit {
@@ -50,8 +52,12 @@ class WindowComparison {
     postgres::mask_page(key.fork, expected);
     if (actual == expected) return;
     const size_t offset = std::ranges::mismatch(actual, expected).in1 - actual.begin();
-    add_finding(key, fmt::format("offset={} byte={:#04x} expected={:#04x}", offset, actual[offset],
-                                 expected[offset]));
+    std::string difference = fmt::format("offset={} byte={:#04x} expected={:#04x}", offset,
+                                         actual[offset], expected[offset]);
+    if (key.fork == Fork::kMain && postgres::has_different_free_space(actual, expected)) {
+      difference += fmt::format(" {}", postgres::kWrongFreeSpaceText);
+    }
+    add_finding(key, difference);
   }
 
   void compare_fsm_slot(const PageKey& heap_key) {

@@ -39,7 +39,58 @@ ByteSpan find_tuple(PageView& page, size_t number) {
   return page.get_item(number, kImmutableTupleOffset);
 }
 
+// Returns the number of tuples that change adds to its heap page.
+size_t count_added_tuples(const BlockChange& change) {
+  const uint8_t type = change.info & heap::kTypeMask;
+  if (change.resource_manager == kHeapId) {
+    const bool is_update = type == heap::kUpdate || type == heap::kHotUpdate;
+    return type == heap::kInsert || (is_update && change.block.id == heap::kNewPageId) ? 1 : 0;
+  }
+  if (change.resource_manager != kHeap2Id || type != heap::kMultiInsert ||
+      change.main_data.size() < sizeof(heap::MultiInsertData)) {
+    return 0;
+  }
+  return load<heap::MultiInsertData>(change.main_data.data()).tuple_count;
+}
+
+// Returns true if change does not explain the storage of the items in its image.
+bool contradicts_free_space(const BlockChange& change, Page page, Page& image) {
+  const bool initializes = !is_hint_record(change) && (change.info & heap::kInitializesPage) != 0;
+  if (initializes || find_page_manager(page) != kHeapId) return false;
+  const bool removes_items = change.resource_manager == kHeap2Id &&
+                             (change.info == heap::kPrune || change.info == heap::kVacuum);
+  PageView before(page);
+  PageView after(image);
+  if (!removes_items && after.get_item_count() < before.get_item_count()) return true;
+  size_t added_count = 0;
+  for (size_t number = 1; number <= after.get_item_count(); ++number) {
+    const bool is_new = number > before.get_item_count();
+    const size_t old_bytes = is_new ? 0 : align_to_8(before.get_line_pointer(number).length);
+    const size_t new_bytes = align_to_8(after.get_line_pointer(number).length);
+    if (is_new || (old_bytes == 0 && new_bytes != 0)) {
+      ++added_count;
+    } else if (new_bytes != old_bytes && (new_bytes != 0 || !removes_items)) {
+      return true;
+    }
+  }
+  return added_count != count_added_tuples(change);
+}
+
+// Returns the end of the message for a page that image contradicts.
+std::string describe_free_space(const BlockChange& change, const Page& page, Page& image) {
+  return contradicts_free_space(change, page, image) ? fmt::format(" {}", kWrongFreeSpaceText) : "";
+}
+
 }  // namespace
+
+bool has_different_free_space(const Page& page, const Page& expected_page) {
+  const auto count_free_bytes = [](const Page& heap_page) {
+    return load<uint16_t>(&heap_page[kPageUpperOffset]) -
+           load<uint16_t>(&heap_page[kPageLowerOffset]);
+  };
+  return find_page_manager(page) == kHeapId && find_page_manager(expected_page) == kHeapId &&
+         count_free_bytes(page) != count_free_bytes(expected_page);
+}
 
 bool has_before_evidence(const BlockChange& change) {
   const uint8_t manager = change.resource_manager;
@@ -63,8 +114,9 @@ Status check_previous_lsn(const BlockChange& change, const Page& page, Lsn visib
     return {};
   return make_error(ErrorCode::kCorruption,
                     "replay has missed a record: key={} end_lsn={} page_lsn={} "
-                    "expected_page_lsn={}",
-                    change.block.key, change.end_lsn, get_page_lsn(page), previous_lsn);
+                    "expected_page_lsn={}{}",
+                    change.block.key, change.end_lsn, get_page_lsn(page), previous_lsn,
+                    describe_free_space(change, page, image));
 }
 
 Status check_hint_image(const BlockChange& change, const Page& page) {
@@ -98,8 +150,9 @@ Status check_tuple_image(const BlockChange& change, const Page& page) {
       continue;
     }
     return make_error(ErrorCode::kCorruption,
-                      "tuple differs from the primary's image: key={} end_lsn={} item_number={}",
-                      change.block.key, change.end_lsn, number);
+                      "tuple differs from the primary's image: key={} end_lsn={} item_number={}{}",
+                      change.block.key, change.end_lsn, number,
+                      describe_free_space(change, page, image));
   }
   return {};
 }

@@ -13,6 +13,9 @@ namespace pagestore::postgres {
 // of the server that writes or replays it, so a promoted standby need not agree with its primary.
 [[nodiscard]] bool is_visible_record(const BlockChange& change);
 
+// Returns true if both are heap pages, and their free space differs.
+[[nodiscard]] bool has_different_free_space(const Page& page, const Page& expected_page);
+
 // In these functions, page is the replayed page before change, and does not derive from a base
 // backup. They return kCorruption for a mismatch, and succeed if change has no such evidence or
 // page is neither a heap nor a B-tree page.

@@ -96,6 +96,13 @@ def test_audit_quarantines_the_page(run_workload):
     assert b"evidence=audit" in cluster.run("page", "explain", "db", *options).stdout
 
 
+def test_audit_reports_a_wrong_free_space(run_workload):
+    cluster, _ = run_workload(WORKLOAD + NO_DIGESTS, "replay.skip_delta", "shard.skip_audit")
+    result = cluster.run("--json", "audit", "db", "--window-kib=16", check=False)
+    findings = json.loads(result.stdout)["findings"]
+    assert any("has_wrong_free_space=true" in finding["cause"] for finding in findings)
+
+
 def test_background_audit_finds_dropped_vm_clears(run_workload):
     workload = WORKLOAD.replace("duration_seconds = 2", "duration_seconds = 14") + NO_DIGESTS
     cluster, _ = run_workload(workload, "router.drop_vm_clears")

@@ -16,7 +16,6 @@ from tests.faults.test_quarantine import (
     split_first_shard,
 )
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import open_bug
 from tests.support.postgres import compute_crc32c, find_record
 
 __all__ = ["create_database", "source"]
@@ -31,6 +30,9 @@ def test_ordinary_image_is_evidence_against_the_other_tuples(create_database, so
     source.run_sql(f"CHECKPOINT; {statement}")  # Sets no hint, and so logs no hint image.
     assert database.read_page_state(database.append_wal()) == "intact"
     assert database.read_page_state(lsn) == "quarantined"
+    options = [f"--relation={database.relation}", "--block=0", f"--lsn={lsn}"]
+    result = database.cluster.run("page", "get", "db", *options, check=False)
+    assert b"has_wrong_free_space" not in result.stderr
 
 
 @pytest.mark.parametrize("layout", ["one_shard", "eight_shards", "split"])
@@ -64,8 +66,19 @@ def test_cached_fsm_leaf_of_a_failed_version_is_refused_until_its_next_image(
     )
 
 
-@open_bug("bug-fsm-slot-of-failed-version")
-def test_fsm_slot_does_not_come_from_a_version_that_has_missed_a_record(create_database, source):
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "INSERT INTO account VALUES ('third')",
+        "COPY account FROM PROGRAM 'seq 2'",
+        "UPDATE account SET note = 'third' WHERE note LIKE 'y%'",
+        "SELECT count(*) FROM account",
+    ],
+    ids=["insert", "copy", "update", "hint"],
+)
+def test_fsm_slot_does_not_come_from_a_version_that_has_missed_a_record(
+    create_database, source, statement
+):
     database = create_database()
     source.run_sql("""
         CREATE TABLE account (note text);
@@ -87,7 +100,7 @@ def test_fsm_slot_does_not_come_from_a_version_that_has_missed_a_record(create_d
         record, header + struct.pack("<I", compute_crc32c(body + header)) + body
     )
     failed_lsn = database.append_wal()
-    source.run_sql("CHECKPOINT; INSERT INTO account VALUES ('third')")
+    source.run_sql(f"CHECKPOINT; {statement}")
     lsn = database.append_wal()
     database.wait_for_quarantine(failed_lsn)
     check_fsm_leaf_is_exact_or_refused(database, lsn)
