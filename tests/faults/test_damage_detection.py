@@ -144,8 +144,11 @@ def test_layer_that_fails_the_checksum_of_minio_is_repaired(
     assert count_wrong_pages(database, generator.pages, lsn) == 0
 
 
-@open_bug("bug-lost-size-block-fails-new-relations")
-def test_lost_size_block_fails_no_later_relation(start_small_cluster, create_client):
+@pytest.mark.parametrize(
+    "loss",
+    ["block", pytest.param("file", marks=open_bug("bug-lost-size-block-fails-new-relations"))],
+)
+def test_lost_size_block_fails_no_later_relation(start_small_cluster, create_client, loss):
     def create_relations(first_number):
         relations = [Relation(TABLESPACE_OID, 5, first_number + index) for index in range(60)]
         for relation in relations:
@@ -161,18 +164,27 @@ def test_lost_size_block_fails_no_later_relation(start_small_cluster, create_cli
     cluster.run("database", "create", "db", "--shards=1", "--retention=0")
     generator, database = WalGenerator(), create_client(cluster).open_database("db")
     writer = database.open_writer()
-    create_relations(20000)
+    lost_fork_ids, _ = create_relations(20000)
     for _ in range(20):  # The log is released in whole archive objects.
         for _ in range(400):
             generator.append_page_image(make_key(0), is_compressible=True)
         writer.append(generator.take_chunk())
     wait_until(lambda: database.get_log_status().first_index > 1, "the log is released", 180)
     cluster.kill_node("shard-1")
-    flip_bit(min(list_objects(cluster, "layer"), key=parse_object_id), 20)  # Size keys sort first.
+    layer = min(list_objects(cluster, "layer"), key=parse_object_id)
+    if loss == "block":
+        flip_bit(layer, 20)  # Size keys sort first.
+    else:
+        layer.unlink()
     cluster.start_node("shard-1")
     wait_until(lambda: run_scrub(cluster).get("unrepaired_count"), "the block is lost")
 
+    wait_until(
+        lambda: cluster.sum_metric("pagestore_storage_quarantine_entries"), "it is quarantined"
+    )
     fork_ids, lsn = create_relations(30000)
+    with pytest.raises(PagestoreError, match="is quarantined"):
+        database.get_block_counts(lost_fork_ids, lsn)
     try:
         database.get_block_counts(fork_ids, lsn)
     except PagestoreError as error:

@@ -8,7 +8,7 @@ from pagestore import ErrorCode, Fork, PageKey, PagestoreError, Relation
 
 from tests.support.altered_wal import ROW_TEXT, AlteredDatabase
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 from tests.support.postgres import (
     PostgresServer,
     compute_crc32c,
@@ -386,7 +386,6 @@ def test_fsm_slot_does_not_come_from_a_failed_version(create_database):
     check_fsm_leaf_is_exact_or_refused(database, lsn)
 
 
-@open_bug("bug-merged-quarantine-ranges")
 def test_healthy_pages_are_served_among_many_failed_ones(create_database, source, create_client):
     database = create_database()
     page_count = 2 * 8400  # Each has one row. Every second page fails.

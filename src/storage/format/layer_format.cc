@@ -39,6 +39,14 @@ void visit_filter_bits(uint64_t key_hash, bool is_base_item, Visitor visit) {
   }
 }
 
+bool test_filter_line(std::span<const uint64_t> words, uint64_t key_hash, bool is_base_item) {
+  uint64_t missing_bits = 0;
+  visit_filter_bits(key_hash, is_base_item, [&](size_t word_index, uint64_t mask) {
+    missing_bits |= mask & ~words[word_index];
+  });
+  return missing_bits == 0;
+}
+
 template <typename T>
 void append_array(Bytes& output, std::span<const T> elements) {
   append_fixed(output, static_cast<uint32_t>(elements.size()));
@@ -121,11 +129,21 @@ const IndexEntry& IndexBlock::find_entry(const LayerKey& key, Lsn lsn) const {
 
 bool IndexBlock::test_filter(uint64_t key_hash, bool is_base_item) const {
   const FilterLine& line = filter_[get_filter_line_index(key_hash, filter_.size())];
-  uint64_t missing_bits = 0;
-  visit_filter_bits(key_hash, is_base_item, [&](size_t word_index, uint64_t mask) {
-    missing_bits |= mask & ~line.words[word_index];
-  });
-  return missing_bits == 0;
+  return test_filter_line(line.words, key_hash, is_base_item);
+}
+
+std::vector<uint64_t> IndexBlock::copy_filter_words() const {
+  std::vector<uint64_t> words;
+  for (const FilterLine& line : filter_) std::ranges::copy(line.words, std::back_inserter(words));
+  return words;
+}
+
+bool may_filter_have_key(std::span<const uint64_t> filter_words, uint64_t key_hash) {
+  constexpr size_t kLineWordCount = kFilterLineBits / 64;
+  const size_t line_count = filter_words.size() / kLineWordCount;
+  if (line_count == 0) return true;
+  const size_t word_index = get_filter_line_index(key_hash, line_count) * kLineWordCount;
+  return test_filter_line(filter_words.subspan(word_index), key_hash, /*is_base_item=*/false);
 }
 
 void DataBlockWriter::append(Bytes& output, const KeyedPiece& item) {

@@ -62,6 +62,7 @@ class IndexBlock {
   // Both have false positives, and are for leaves only.
   [[nodiscard]] bool may_have_key(uint64_t key_hash) const { return test_filter(key_hash, false); }
   [[nodiscard]] bool may_have_base(uint64_t key_hash) const { return test_filter(key_hash, true); }
+  [[nodiscard]] std::vector<uint64_t> copy_filter_words() const;
 
  private:
   // A Bloom filter in which all bits of one key share a cache line.
@@ -74,6 +75,9 @@ class IndexBlock {
   std::vector<IndexEntry> entries_;
   std::vector<FilterLine> filter_;
 };
+
+// As IndexBlock::may_have_key, for its copy_filter_words. Returns true if filter_words is empty.
+[[nodiscard]] bool may_filter_have_key(std::span<const uint64_t> filter_words, uint64_t key_hash);
 
 // Appends pieces, in the order of key and LSN, to one data block.
 class DataBlockWriter {

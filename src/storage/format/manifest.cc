@@ -70,20 +70,29 @@ struct LayerInfoV3 {
   uint64_t unresolved_fsm_entry_count = 0;
 };
 
+struct FailedRangeV3 {
+  PageKey first_key;
+  PageKey last_key;
+  Lsn first_lsn;
+  Lsn last_lsn;
+};
+
 struct ManifestV3 {
   std::vector<LayerInfoV3> layers;
   Lsn oldest_lsn;
   std::vector<MaterializedCopy> materialized_copies;
   std::vector<FailedKey> failed_keys;
   std::vector<LostRangeV3> lost_ranges;
-  std::vector<FailedRange> failed_ranges;
+  std::vector<FailedRangeV3> failed_ranges;
 };
 
 Manifest upgrade_manifest(ManifestV3 old) {
   Manifest manifest{.oldest_lsn = old.oldest_lsn,
                     .materialized_copies = std::move(old.materialized_copies),
-                    .quarantine = {.failed_keys = std::move(old.failed_keys),
-                                   .failed_ranges = std::move(old.failed_ranges)}};
+                    .quarantine = {.failed_keys = std::move(old.failed_keys)}};
+  for (const auto& [first_key, last_key, first_lsn, last_lsn] : old.failed_ranges) {
+    manifest.quarantine.failed_ranges.push_back({first_key, last_key, first_lsn, last_lsn});
+  }
   for (LostRangeV3& range : old.lost_ranges) {
     manifest.quarantine.lost_ranges.push_back({range.first_key, range.last_key, range.first_lsn,
                                                range.last_lsn, std::move(range.object_name)});

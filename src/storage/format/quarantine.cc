@@ -23,16 +23,71 @@ auto find_next_range(Ranges& ranges, const PageKey& key) {
   });
 }
 
+BlockMask make_mask(const PageKey& key) {
+  return {key.relation, key.block / 64 * 64, uint64_t{1} << key.block % 64};
+}
+
+auto get_mask_start(const BlockMask& mask) { return std::pair(mask.relation, mask.first_block); }
+
+// Returns no mask for a range that includes healthy keys.
+std::vector<BlockMask> list_masks(const FailedRange& range) {
+  return range.first_key == range.last_key ? std::vector{make_mask(range.first_key)} : range.masks;
+}
+
+// The keys of mask are between those of range.
+bool includes_mask(const FailedRange& range, const BlockMask& mask) {
+  const auto entry =
+      std::ranges::lower_bound(range.masks, get_mask_start(mask), {}, get_mask_start);
+  if (entry == range.masks.end()) return range.masks.empty();
+  return get_mask_start(*entry) == get_mask_start(mask) && (mask.bits & ~entry->bits) == 0;
+}
+
+// range includes other.first_key.
+bool includes_keys(const FailedRange& range, const FailedRange& other) {
+  if (get_sort_key(other.last_key) > get_sort_key(range.last_key)) return false;
+  if (other.masks.empty()) return range.masks.empty() || other.first_key == other.last_key;
+  return std::ranges::all_of(other.masks,
+                             [&](const BlockMask& mask) { return includes_mask(range, mask); });
+}
+
+std::vector<BlockMask> merge_masks(std::span<const BlockMask> left,
+                                   std::span<const BlockMask> right) {
+  if (left.empty() || right.empty()) return {};
+  std::vector<BlockMask> masks(left.size() + right.size());
+  std::ranges::merge(left, right, masks.begin(), {}, get_mask_start, get_mask_start);
+  size_t last_index = 0;
+  for (const BlockMask& mask : masks) {
+    if (get_mask_start(mask) == get_mask_start(masks[last_index])) {
+      masks[last_index].bits |= mask.bits;
+    } else {
+      masks[++last_index] = mask;
+    }
+  }
+  masks.resize(last_index + 1);
+  return masks;
+}
+
+void limit_masks(std::vector<FailedRange>& ranges) {
+  const auto count_masks = [](const FailedRange& range) { return range.masks.size(); };
+  size_t mask_count = 0;
+  for (const FailedRange& range : ranges) mask_count += count_masks(range);
+  while (mask_count > kMaxBlockMaskCount) {
+    FailedRange& largest = *std::ranges::max_element(ranges, {}, count_masks);
+    mask_count -= std::exchange(largest.masks, {}).size();
+  }
+}
+
 const FailedRange* find_range(const std::vector<FailedRange>& ranges, const PageKey& key) {
   const auto range = find_next_range(ranges, key);
   if (range == ranges.end() || get_sort_key(key) < get_sort_key(range->first_key)) return nullptr;
-  return &*range;
+  return includes_mask(*range, make_mask(key)) ? &*range : nullptr;
 }
 
 void widen_range(FailedRange& range, const FailedRange& other) {
   range = {std::ranges::min(range.first_key, other.first_key, {}, get_sort_key),
            std::ranges::max(range.last_key, other.last_key, {}, get_sort_key),
-           std::min(range.first_lsn, other.first_lsn), std::max(range.last_lsn, other.last_lsn)};
+           std::min(range.first_lsn, other.first_lsn), std::max(range.last_lsn, other.last_lsn),
+           merge_masks(list_masks(range), list_masks(other))};
 }
 
 // Returns a measure of the healthy keys that a merge of left and right would include. It is highest
@@ -62,8 +117,9 @@ void add_range(std::vector<FailedRange>& ranges, FailedRange range) {
        ++end) {
     widen_range(range, *end);
   }
-  ranges.insert(ranges.erase(first, end), range);
+  ranges.insert(ranges.erase(first, end), std::move(range));
   if (ranges.size() > kMaxFailedRangeCount) merge_closest_ranges(ranges);
+  limit_masks(ranges);
 }
 
 // Entry is FailedKey or FailedRange.
@@ -86,10 +142,7 @@ bool Quarantine::includes(const FailedRange& range) const {
     return entry.first_lsn <= range.first_lsn && range.last_lsn <= entry.last_lsn;
   };
   const FailedRange* const entry = find_range(failed_ranges, range.first_key);
-  if (entry != nullptr && get_sort_key(range.last_key) <= get_sort_key(entry->last_key) &&
-      includes_lsns(*entry)) {
-    return true;
-  }
+  if (entry != nullptr && includes_lsns(*entry) && includes_keys(*entry, range)) return true;
   return range.first_key == range.last_key &&
          std::ranges::any_of(
              std::ranges::equal_range(failed_keys, range.first_key, {}, &FailedKey::key),
@@ -207,7 +260,8 @@ Status Quarantine::check_pieces(const LayerKey& key, Lsn base_lsn, Lsn lsn) cons
   for (const LostRange& range : lost_ranges) {
     if (range.content != LostContent::kPieces) continue;
     if (key < range.first_key || key > range.last_key || lsn < range.first_lsn ||
-        base_lsn >= range.last_lsn) {
+        base_lsn >= range.last_lsn ||
+        !may_filter_have_key(range.filter_words, compute_key_hash(key.get_page_key()))) {
       continue;
     }
     return make_error(ErrorCode::kCorruption,

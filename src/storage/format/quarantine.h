@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "storage/format/layer_key.h"
+#include "storage/format/layer_format.h"
 #include "storage/value.h"
 
 namespace pagestore::storage {
@@ -21,17 +21,27 @@ struct FailedKey {
   bool is_rebuild_attempted = false;
 };
 
-// Stands for a FailedKey of each key from first_key to last_key that has their fork and is a size
-// key if they are. It includes the healthy keys between the failed ones.
+// Bit i stands for block first_block + i.
+struct BlockMask {
+  RelationId relation;
+  BlockNumber first_block = 0;  // A multiple of 64.
+  uint64_t bits = 0;
+};
+
+// Stands for a FailedKey of each key from first_key to last_key that has their fork, is a size key
+// if they are, and is in masks.
 struct FailedRange {
   PageKey first_key;
   PageKey last_key;
   Lsn first_lsn;
   Lsn last_lsn;
+  // In ascending order. If empty, the range includes the healthy keys between the failed ones.
+  std::vector<BlockMask> masks;
 };
 
 constexpr size_t kMaxFailedKeyCount = 4096;
 constexpr size_t kMaxFailedRangeCount = 4096;
+constexpr size_t kMaxBlockMaskCount = 32768;
 constexpr std::string_view kFailedRangeCause = "more than 4096 keys of the shard have failed";
 
 // With the last two, the log has replaced every piece, and only the reads that need an image fail.
@@ -46,10 +56,13 @@ struct LostRange {
   Lsn last_lsn;
   std::string object_name;  // Of the damaged file, which the collector spares.
   LostContent content = LostContent::kPieces;
+  // The filter of the blocks' index leaf. If empty, any key of the range may have had pieces.
+  std::vector<uint64_t> filter_words;
 };
 
 // Holds any number of failures in a bounded size: those beyond kMaxFailedKeyCount become ranges,
-// and beyond kMaxFailedRangeCount the closest ranges merge.
+// and beyond kMaxFailedRangeCount the closest ranges merge. Beyond kMaxBlockMaskCount, the range
+// with the most masks loses them.
 struct Quarantine {
   std::vector<FailedKey> failed_keys;  // In ascending order of key.
   std::vector<LostRange> lost_ranges;

@@ -1,6 +1,12 @@
 #include "storage/repair/layer_salvager.h"
 
 namespace pagestore::storage {
+namespace {
+
+// Bounds the manifest: a filter has up to about 6 KiB. Adjacent ranges without one are joined.
+constexpr size_t kMaxFilterCount = 64;
+
+}  // namespace
 
 LayerSalvager::LayerSalvager(StoreState& state, LayerPtr layer)
     : state_(state), layer_(std::move(layer)) {
@@ -25,20 +31,22 @@ Task<Result<Buffer>> LayerSalvager::read_block(LayerFile& file, BlockReference b
 
 Task<Status> LayerSalvager::expand_index(PendingBlock parent) {
   LayerFile& file = *layer_->files[parent.file_index];
-  std::vector<IndexEntry> entries;
+  IndexBlockPtr index;
   if (const auto* cached =
           state_.context.index_cache.peek({file.get_id(), parent.entry.block.offset})) {
-    entries = (*cached)->get_entries();
+    index = *cached;
   } else {
     CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await read_block(file, parent.entry.block));
-    CO_ASSIGN_OR_RETURN(const IndexBlock index, IndexBlock::decode(bytes));
-    entries = index.get_entries();
+    CO_ASSIGN_OR_RETURN(IndexBlock decoded, IndexBlock::decode(bytes));
+    index = std::make_shared<const IndexBlock>(std::move(decoded));
   }
+  const std::vector<IndexEntry>& entries = index->get_entries();
   const BlockKind kind = parent.kind == BlockKind::kRoot ? BlockKind::kLeaf : BlockKind::kData;
   LayerKey last_key = parent.last_key;
   for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry) {
     if (KeySelection{state_.identity.range}.intersects(entry->first_key, last_key)) {
-      pending_blocks_.push_front({kind, parent.file_index, *entry, last_key});
+      pending_blocks_.push_front(
+          {kind, parent.file_index, *entry, last_key, kind == BlockKind::kData ? index : nullptr});
     }
     last_key = entry->first_key;
   }
@@ -62,13 +70,20 @@ std::vector<IndexEntry> LayerSalvager::get_adjacent_entries() const {
 
 void LayerSalvager::record_loss(const PendingBlock& block) {
   const std::string& name = layer_->info.files[block.file_index].name;
+  const QuarantinePtr& quarantine = state_.get_layers()->quarantine;
+  std::vector<uint64_t> filter_words;
+  if (block.leaf &&
+      lost_ranges_.size() + (quarantine ? quarantine->lost_ranges.size() : 0) < kMaxFilterCount) {
+    filter_words = block.leaf->copy_filter_words();
+  }
   if (!lost_ranges_.empty() && lost_ranges_.back().last_key == block.entry.first_key &&
-      lost_ranges_.back().object_name == name) {
+      lost_ranges_.back().object_name == name && lost_ranges_.back().filter_words == filter_words) {
     lost_ranges_.back().last_key = block.last_key;
     return;
   }
-  lost_ranges_.push_back(
-      {block.entry.first_key, block.last_key, layer_->info.min_lsn, layer_->info.max_lsn, name});
+  lost_ranges_.push_back({block.entry.first_key, block.last_key, layer_->info.min_lsn,
+                          layer_->info.max_lsn, name, LostContent::kPieces,
+                          std::move(filter_words)});
 }
 
 Task<Result<Buffer>> LayerSalvager::read_next_blocks() {

@@ -27,7 +27,8 @@ class LayerSalvager {
     BlockKind kind = BlockKind::kRoot;
     size_t file_index = 0;
     IndexEntry entry;
-    LayerKey last_key;  // An upper bound.
+    LayerKey last_key;   // An upper bound.
+    IndexBlockPtr leaf;  // Of a data block; otherwise null.
   };
 
   // Queues the blocks that an index block refers to.
