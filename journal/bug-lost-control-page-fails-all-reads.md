@@ -26,4 +26,6 @@ page, and fails.
 ## Limit
 
 A backup without a manifest that release 0.2.0 or earlier has imported has its end only in the control page. Once that page and its
-log are lost, no LSN is known to be consistent, and reads are refused.
+log are lost, no LSN is known to be consistent, and reads are refused. That is open:
+`test_reads_do_not_need_the_control_page[lost]` is expected to fail, on a cluster that release 0.2.0 has stored.
+Copying the LSN from the intact page into the log after an upgrade would cover later losses. It needs a new request, and was not attempted.

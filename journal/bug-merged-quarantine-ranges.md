@@ -1,6 +1,6 @@
 # Healthy pages are refused beyond 8,192 failed keys
 
-Found by a model's review of the documents. Open.
+Found by a model's review of the documents. Fixed up to a limit that is 5 to 250 times as high, and open beyond it.
 
 ## How it shows
 
@@ -14,7 +14,20 @@ manifest, is copied at each failure, and is sent to other replicas, so a bug tha
 flushes and with them all of its pages. An exact list needs its own layered objects, which was not attempted. Higher limits only
 move the threshold, and so would a bitmap for each range: an arbitrary subset of n pages needs n bits, so no list of bounded size is exact.
 Verifying a page of a merged range again at each read cannot replace the list, because an audit's finding and expired evidence are not repeatable.
-`test_healthy_pages_are_served_among_many_failed_ones` in `tests/faults/test_quarantine.py` is expected to fail.
+
+## Fix
+
+A merged range has a 64-bit mask for each aligned group of 64 blocks with a failure. A mask takes 24 bytes, so the limit of 32,768
+takes 768 KiB, and covers from 32,768 scattered pages to 2 million dense ones. One bitmap for a whole range would not span relations.
+Beyond the limit, the range with the most masks loses them and includes all of its keys, as do the ranges of release 0.2.0.
+The failed keys of a merged range still share its LSN interval.
+
+It extends manifest version 4 and the messages between replicas. Each failure inside a merged range now copies the quarantine.
+
+## Tests
+
+`test_healthy_pages_are_served_among_many_failed_ones` in `tests/faults/test_quarantine.py`, and `QuarantineTest.MergedRangesIncludeNoHealthyKey`.
+The last assertion of `QuarantineTest.ServesHealthyKeysBeyondTheLimitOfMasks` is expected to fail.
 
 ## A related alarm that is no bug
 

@@ -57,19 +57,22 @@ size_t count_added_tuples(const BlockChange& change) {
 bool contradicts_free_space(const BlockChange& change, Page page, Page& image) {
   const bool initializes = !is_hint_record(change) && (change.info & heap::kInitializesPage) != 0;
   if (initializes || find_page_manager(page) != kHeapId) return false;
-  const bool removes_items = change.resource_manager == kHeap2Id &&
-                             (change.info == heap::kPrune || change.info == heap::kVacuum);
+  const bool is_prune = change.resource_manager == kHeap2Id && change.info == heap::kPrune;
+  const bool is_vacuum = change.resource_manager == kHeap2Id && change.info == heap::kVacuum;
   PageView before(page);
   PageView after(image);
-  if (!removes_items && after.get_item_count() < before.get_item_count()) return true;
+  if (!is_prune && !is_vacuum && after.get_item_count() < before.get_item_count()) return true;
+  const auto count_item_bytes = [](PageView& view, size_t number) {
+    return number > view.get_item_count() ? 0 : align_to_8(view.get_line_pointer(number).length);
+  };
+  const size_t item_count = std::max(before.get_item_count(), after.get_item_count());
   size_t added_count = 0;
-  for (size_t number = 1; number <= after.get_item_count(); ++number) {
-    const bool is_new = number > before.get_item_count();
-    const size_t old_bytes = is_new ? 0 : align_to_8(before.get_line_pointer(number).length);
-    const size_t new_bytes = align_to_8(after.get_line_pointer(number).length);
-    if (is_new || (old_bytes == 0 && new_bytes != 0)) {
+  for (size_t number = 1; number <= item_count; ++number) {
+    const size_t old_bytes = count_item_bytes(before, number);
+    const size_t new_bytes = count_item_bytes(after, number);
+    if (number > before.get_item_count() || (old_bytes == 0 && new_bytes != 0)) {
       ++added_count;
-    } else if (new_bytes != old_bytes && (new_bytes != 0 || !removes_items)) {
+    } else if (new_bytes != old_bytes && (new_bytes != 0 || !is_prune)) {
       return true;
     }
   }

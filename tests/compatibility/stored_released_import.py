@@ -16,7 +16,9 @@ from tests.compatibility.stored_cluster import (
 from tests.support.cluster import Cluster, wait_until
 from tests.support.postgres import PostgresServer, create_scratch_directory
 
-FILLER = "SELECT pg_logical_emit_message(false, '', repeat('x', 99999)) FROM generate_series(1, 400)"
+FILLER = (
+    "SELECT pg_logical_emit_message(false, '', repeat('x', 99999)) FROM generate_series(1, 400)"
+)
 
 
 def write_stored_cluster(program: Path, output_file: Path) -> None:

@@ -15,7 +15,9 @@ from tests.faults.test_quarantine import (
     source,
     split_first_shard,
 )
+from tests.support.altered_wal import ROW_TEXT
 from tests.support.cluster import wait_until
+from tests.support.open_bugs import open_bug
 from tests.support.postgres import compute_crc32c, find_record
 
 __all__ = ["create_database", "source"]
@@ -66,20 +68,9 @@ def test_cached_fsm_leaf_of_a_failed_version_is_refused_until_its_next_image(
     )
 
 
-@pytest.mark.parametrize(
-    "statement",
-    [
-        "INSERT INTO account VALUES ('third')",
-        "COPY account FROM PROGRAM 'seq 2'",
-        "UPDATE account SET note = 'third' WHERE note LIKE 'y%'",
-        "SELECT count(*) FROM account",
-    ],
-    ids=["insert", "copy", "update", "hint"],
-)
-def test_fsm_slot_does_not_come_from_a_version_that_has_missed_a_record(
-    create_database, source, statement
-):
-    database = create_database()
+def check_fsm_leaf_after_a_missed_record(database, statement):
+    """statement logs the page's next image."""
+    source = database.source
     source.run_sql("""
         CREATE TABLE account (note text);
         ALTER TABLE account ALTER note SET STORAGE PLAIN;
@@ -102,5 +93,38 @@ def test_fsm_slot_does_not_come_from_a_version_that_has_missed_a_record(
     failed_lsn = database.append_wal()
     source.run_sql(f"CHECKPOINT; {statement}")
     lsn = database.append_wal()
-    database.wait_for_quarantine(failed_lsn)
+    wait_until(lambda: "quarantined" in database.read_page_state(failed_lsn), "the page fails")
     check_fsm_leaf_is_exact_or_refused(database, lsn)
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "INSERT INTO account VALUES ('third')",
+        "COPY account FROM PROGRAM 'seq 2'",
+        "UPDATE account SET note = 'third' WHERE note LIKE 'y%'",
+        "SELECT count(*) FROM account",
+    ],
+    ids=["insert", "copy", "update", "hint"],
+)
+def test_fsm_slot_does_not_come_from_a_version_that_has_missed_a_record(
+    create_database, source, statement
+):
+    check_fsm_leaf_after_a_missed_record(create_database(), statement)
+
+
+@open_bug("bug-fsm-slot-of-failed-version")
+def test_fsm_slot_does_not_come_from_a_version_in_a_failed_range(create_database, source):
+    database = create_database()
+    source.run_sql(f"""
+        CREATE TABLE filler (note text) WITH (fillfactor = 10);
+        INSERT INTO filler SELECT repeat('x', 450) || '{ROW_TEXT}' FROM generate_series(1, 4200)""")
+    database.alter_logged_rows()
+    source.run_sql("CHECKPOINT; SELECT count(*) FROM filler")
+    database.append_wal()
+    wait_until(
+        lambda: database.cluster.sum_metric("pagestore_storage_quarantine_entries") > 4096,
+        "further failures become ranges",
+        300,
+    )
+    check_fsm_leaf_after_a_missed_record(database, "SELECT count(*) FROM account")
