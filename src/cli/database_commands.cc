@@ -82,13 +82,10 @@ class CreateCommand final : public ClientCommand {
       Task<Status> task = backup
                               ? import_base_backup(context.runtime, *database, std::move(*backup))
                               : import_from_server(context.runtime, *database, *source_conninfo_);
-      Status import = co_await task;
+      const Status import = co_await task;
       if (!import) {
-        const auto deletion = co_await context.client.call_controller(
-            DeleteDatabaseRequest{database->get_route().database_id});
-        import.error().message += deletion ? "; the database has been deleted again"
-                                           : "; run `database delete` before another attempt";
-        co_return import;
+        co_return Failure(co_await context.client.cancel_import(database->get_route().database_id,
+                                                                import.error()));
       }
     }
     co_return co_await print_database(context, *database);

@@ -3,6 +3,11 @@
 #include "net/cluster_binding.h"
 
 namespace pagestore {
+namespace {
+
+constexpr Duration kLookupTimeout = 5s;
+
+}  // namespace
 
 Client::Client(Runtime& runtime, RpcEndpoint& endpoint, ClientOptions options)
     : runtime_(runtime),
@@ -23,10 +28,26 @@ Task<Result<std::unique_ptr<Database>>> Client::create_database(CreateDatabaseRe
 Task<Result<std::unique_ptr<Database>>> Client::create_database_for_import(
     CreateDatabaseRequest request) {
   request.request_token = runtime_.get_random();
-  CO_ASSIGN_OR_RETURN(
-      DatabaseRoute route,
-      co_await call_controller(CreateDatabaseForImportRequest{std::move(request)}, 4 * timeout_));
-  co_return make_database(std::move(route));
+  Result<DatabaseRoute> route =
+      co_await call_controller(CreateDatabaseForImportRequest{request}, 4 * timeout_);
+  if (route) co_return make_database(std::move(*route));
+  if (!is_transient(route.error().code)) co_return Failure(route.error());
+  ControllerCall lookup(runtime_, endpoint_, peers_, seeds_, {std::min(timeout_, kLookupTimeout)});
+  const CreateDatabaseForImportRequest lookup_request{std::move(request), /*is_lookup=*/true};
+  const Result<DatabaseRoute> created = co_await lookup.run(lookup_request);
+  if (created) co_return Failure(co_await cancel_import(created->database_id, route.error()));
+  if (created.error().code != ErrorCode::kNotFound) {
+    route.error().message +=
+        "; if the database exists, run `database delete` before another attempt";
+  }
+  co_return Failure(route.error());
+}
+
+Task<Error> Client::cancel_import(DatabaseId database_id, Error cause) {
+  const auto deletion = co_await call_controller(DeleteDatabaseRequest{database_id});
+  cause.message += deletion ? "; the database has been deleted again"
+                            : "; run `database delete` before another attempt";
+  co_return cause;
 }
 
 Task<Result<SplitShardRequest::Response>> Client::split_shard(SplitShardRequest request) {

@@ -293,7 +293,15 @@ Task<Result<DatabaseRoute>> ActiveController::handle_request(CreateDatabaseReque
 
 Task<Result<DatabaseRoute>> ActiveController::handle_request(
     CreateDatabaseForImportRequest request) {
-  return lifecycle_.create_database(std::move(request.creation), /*starts_with_import=*/true);
+  if (!request.is_lookup) {
+    co_return co_await lifecycle_.create_database(std::move(request.creation),
+                                                  /*starts_with_import=*/true);
+  }
+  const DatabaseRecord* database = catalog_.find_database(request.creation.name);
+  if (database == nullptr || database->creation_token != request.creation.request_token) {
+    co_return make_missing_database_error(request.creation.name);
+  }
+  co_return catalog_.get_route(database->id);
 }
 
 Task<Result<EmptyResponse>> ActiveController::handle_request(DeleteDatabaseRequest request) {

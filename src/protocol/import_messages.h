@@ -17,6 +17,9 @@ struct CreateDatabaseForImportRequest {
   using Response = DatabaseRoute;
 
   CreateDatabaseRequest creation;
+  // Creates nothing, and does not wait: returns what creation.request_token has created, or
+  // kNotFound.
+  bool is_lookup = false;
 };
 
 // What the next WAL of a log must continue.
