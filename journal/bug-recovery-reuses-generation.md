@@ -13,7 +13,9 @@ The generation was derived from the number of identity objects, which 0.1.0 did 
 
 ## Fix
 
-It is also at least that of the log epochs in the databases' backups, which this step reads anyway.
+It is also at least that of the log epochs in the databases' backups, which this step reads anyway. That alone passed
+the new test but not the original script, in which no database had been backed up since the first recovery. So each controller term of a
+recovered cluster also stores the empty object `metadata/generations/<number>`. The epochs remain for a store that only 0.2.0 has used.
 
 ## Tests
 
@@ -22,4 +24,4 @@ identity object instead of running 0.1.0.
 
 ## Cost
 
-None.
+One upload for each term in a cluster that has been recovered.

@@ -6,6 +6,7 @@
 #include "base/metrics.h"
 #include "controller/manifest_repair.h"
 #include "integrity/finding_log.h"
+#include "metadata/generation_objects.h"
 #include "metadata/history_guard.h"
 #include "metadata/lost_disks.h"
 #include "metadata/store_identity.h"
@@ -96,6 +97,9 @@ Task<Status> BackupWriter::store_cluster() {
   ClusterBackup backup{cluster_uuid_, term_.get_committed_position()};
   for (const auto& [name, server] : context_.catalog.get_servers()) {
     backup.servers.push_back(server.record);
+  }
+  if (!has_recorded_backup_name_) {
+    CO_RETURN_IF_ERROR(co_await store_generation(context_.object_store, backup.position.term));
   }
   CO_RETURN_IF_ERROR(co_await save_lost_disks(store, context_.object_store));
   CO_RETURN_IF_ERROR(

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/parse_number.h"
 #include "integrity/finding_log.h"
+#include "metadata/generation_objects.h"
 #include "metadata/store_identity.h"
 #include "runtime/concurrency.h"
 
@@ -89,8 +90,10 @@ Task<Result<ClusterBackupSource>> load_or_rebuild_cluster_backup(Runtime& runtim
     co_return make_error(stored.error().code, "{}, and {}; check --object-store",
                          stored.error().message, uuid.error().message);
   }
-  // Each recovery has written one more identity object, so their count bounds the generation.
-  ClusterBackup backup{*uuid, {.term = (identities.size() - 1) * kGenerationSpan}};
+  // Each recovery after release 0.1.0 has written one more identity object.
+  CO_ASSIGN_OR_RETURN(const uint64_t generation, co_await load_last_generation(object_store));
+  ClusterBackup backup{*uuid,
+                       {.term = std::max(identities.size() - 1, generation) * kGenerationSpan}};
   CO_ASSIGN_OR_RETURN(const auto objects,
                       co_await list_backups(object_store, kClusterBackupPrefix));
   if (!objects.empty()) {

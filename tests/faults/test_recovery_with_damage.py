@@ -3,6 +3,7 @@
 import contextlib
 import time
 
+import pytest
 from pagestore import Client, parse_lsn
 
 from tests.faults.recovering import (
@@ -112,14 +113,21 @@ def test_recovery_adds_a_quarantine_to_a_damaged_manifest(create_database):  # n
     assert database.read_page_state(lsn) == "quarantined"
 
 
-def test_recovery_takes_a_new_generation_after_one_without_an_identity_object(start_cluster):
+@pytest.mark.parametrize("source_name", ["database_backup", "generation_object"])
+def test_recovery_takes_a_new_generation_after_one_without_an_identity_object(
+    start_cluster, source_name
+):
     cluster = start_cluster(*SMALL_CLUSTER, "--memory-mib=256")
     wal = create_loaded_database(cluster, "db")
     (first_identity_path,) = cluster.directory.glob("objects/metadata/identity/*")
     cluster.kill_all_nodes()
     assert recover_metadata(cluster)["generation"] == 1
     append_pages(cluster, "db", wal)
-    cluster.run("database", "set-retention", "db", "--retention=90000")  # Stores a backup.
+    if source_name == "database_backup":
+        cluster.run("database", "set-retention", "db", "--retention=90000")  # Stores a backup.
+        (cluster.directory / "objects/metadata/generations/1").unlink(missing_ok=True)
+    else:
+        wait_until((cluster.directory / "objects/metadata/generations/1").exists, "it is stored")
 
     cluster.kill_all_nodes()
     # A cluster that release 0.1.0 has recovered has only one identity object.
