@@ -1,6 +1,7 @@
 #include "storage/flusher.h"
 
 #include "base/test_hook.h"
+#include "runtime/concurrency.h"
 #include "storage/compaction/compaction_policy.h"
 #include "storage/compaction/layer_builder.h"
 
@@ -20,14 +21,18 @@ std::vector<StoredLayerEntry> list_orphans(const LayerSet& layers) {
   return {std::ranges::find_if(layers.layers, &StoredLayerEntry::is_orphan), layers.layers.end()};
 }
 
+double count_piece_bytes(const std::vector<StoredLayerEntry>& entries, HashRange range) {
+  double byte_count = 0;
+  for (const auto& [layer, covered_lsn, is_orphan] : entries) {
+    byte_count += layer->get_share(range) * (layer->info.live_bytes + layer->info.history_bytes);
+  }
+  return byte_count;
+}
+
 // Returns true if a rewrite of the store's orphans takes about as long as a flush.
 bool has_small_orphans(const StoreState& state) {
-  double byte_count = 0;
-  for (const auto& [layer, covered_lsn, is_orphan] : list_orphans(*state.get_layers())) {
-    byte_count += layer->get_share(state.identity.range) *
-                  (layer->info.live_bytes + layer->info.history_bytes);
-  }
-  return byte_count <= kMaxAwaitedOrphanCount * state.context.options.flush_threshold_bytes;
+  return count_piece_bytes(list_orphans(*state.get_layers()), state.identity.range) <=
+         kMaxAwaitedOrphanCount * state.context.options.flush_threshold_bytes;
 }
 
 }  // namespace
@@ -86,6 +91,29 @@ Task<Status> Flusher::merge_unpublished_layers() {
   co_return status;
 }
 
+// The collector can delete an uploaded orphan. StoreState::has_lost_layer then causes a rewind.
+Task<Status> Flusher::unpin_unpublished_layers() {
+  StorageContext& context = state_.context;
+  if (context.disk_cache.get_pinned_bytes() < context.options.max_unpublished_bytes / 2) {
+    co_return {};
+  }
+  for (const StoredLayerEntry& entry : std::vector(state_.get_layers()->layers)) {
+    const Layer& layer = *entry.layer;
+    if (!state_.versions.is_primary()) break;
+    CO_RETURN_IF_ERROR(co_await run_concurrently(
+        context.runtime, layer.files.size(), Publisher::kMaxConcurrentUploadCount,
+        [&](size_t index) { return upload_and_unpin_file(*layer.files[index]); }));
+    unpinned_end_index_ = std::max(unpinned_end_index_, layer.info.end_index);
+  }
+  co_return {};
+}
+
+Task<Status> Flusher::upload_and_unpin_file(LayerFile& file) {
+  CO_RETURN_IF_ERROR(co_await publisher_.upload_file(file));
+  state_.context.disk_cache.unpin_file(file);
+  co_return {};
+}
+
 Task<Status> Flusher::rewrite_orphans() {
   StorageContext& context = state_.context;
   Semaphore& permits =
@@ -136,6 +164,10 @@ Task<Status> Flusher::run_job(MergeJob job, bool writes_orphan) {
   const Publisher::Reservation reservation(publisher_);
   const uint64_t term = state_.versions.get_writer_term();
   const uint32_t generation = state_.versions.get_generation();
+  // Unpinned inputs can exceed the disk, so the output has to be uploaded as it is written.
+  job.is_compaction = unpinned_end_index_ > state_.get_pointer().position.index &&
+                      count_piece_bytes(job.stored_inputs, state_.identity.range) >
+                          0.25 * state_.context.options.max_unpublished_bytes;
   if (writes_orphan) {
     job.needs_term = job.creates_images = false;
     // No object has term 0. The sequence differs from those of the files of earlier processes.

@@ -23,6 +23,10 @@ class Flusher {
   // none, merges unpublished layers, which compaction ignores, so that reads stay cheap.
   Task<Status> merge_unpublished_layers();
 
+  // Follows a failed claim or publication. Above half of max_unpublished_bytes, uploads the store's
+  // layers and lets the cache evict them, so that ingest outlasts an outage of etcd.
+  Task<Status> unpin_unpublished_layers();
+
  private:
   [[nodiscard]] bool can_extend_manifest() const {
     return state_.versions.has_term() && state_.get_layers()->is_loaded;
@@ -36,6 +40,7 @@ class Flusher {
   [[nodiscard]] bool is_disk_budget_exhausted() const;
   // Returns the time from which a flush no longer waits for must_write_orphan to become false.
   TimePoint update_orphan_deadline();
+  Task<Status> upload_and_unpin_file(LayerFile& file);
   Task<Status> rewrite_orphans();
   Task<Status> merge_one_window();
   // Sets the fields of job that name its output, runs it, and replaces its inputs.
@@ -47,6 +52,8 @@ class Flusher {
   TimePoint blocked_time_ = TimePoint::max();
   uint32_t rewrite_io_error_count_ = 0;  // Consecutive.
   bool has_new_layer_ = false;
+  // The last log entry of the layers that unpin_unpublished_layers has unpinned.
+  uint64_t unpinned_end_index_ = 0;
 };
 
 }  // namespace pagestore::storage

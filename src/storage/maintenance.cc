@@ -52,7 +52,7 @@ Task<> erase_cached_index(StorageContext& context, LayerPtr layer) {
 }  // namespace
 
 const std::array<Maintenance::Activity, Maintenance::kActivityCount> Maintenance::kActivities{{
-    {"publication", &Maintenance::needs_publisher, &Maintenance::claim_or_publish},
+    {"publication", &Maintenance::needs_publisher, &Maintenance::publish_or_unpin_layers},
     {"flush", &Maintenance::needs_flush, &Maintenance::flush_oldest_layer},
     {"local merge", &Maintenance::needs_local_merge, &Maintenance::merge_unpublished_layers},
     {"retention", &Maintenance::needs_preparation, &Maintenance::prepare_target},
@@ -210,6 +210,13 @@ bool Maintenance::needs_publisher() const {
   return expects_flush() || state_.versions.has_orphan_layer() || flush_waiter_count_ > 0 ||
          publisher_.needs_publication() || has_reached_target() || needs_compaction_check_ ||
          has_repair_work();
+}
+
+Task<Status> Maintenance::publish_or_unpin_layers() {
+  const Status status = co_await claim_or_publish();
+  // The next failure repeats an upload that has failed.
+  if (!status) std::ignore = co_await flusher_.unpin_unpublished_layers();
+  co_return status;
 }
 
 Task<Status> Maintenance::claim_or_publish() {

@@ -69,6 +69,7 @@ class Maintenance {
 
   [[nodiscard]] bool expects_flush() const;
   [[nodiscard]] bool needs_publisher() const;
+  Task<Status> publish_or_unpin_layers();
   Task<Status> claim_or_publish();
   [[nodiscard]] bool needs_manifest() const;
   [[nodiscard]] bool needs_flush() const { return flusher_.needs_flush(); }

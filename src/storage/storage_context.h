@@ -85,6 +85,7 @@ class StorageContext {
   Semaphore large_barrier_file_permits{runtime, 4};
   Semaphore exclusive_barrier_file_mutex{runtime, 1};
   Semaphore prefetch_permits;
+  MutexTable<uint64_t> upload_mutexes{runtime};  // By LayerFile::get_id.
   // By store ID: of the keys whose long chains or truncations are being replayed, and of the slot
   // groups whose heap pages are.
   using StoreKeyMutexes = MutexTable<std::pair<uint64_t, PageKey>>;

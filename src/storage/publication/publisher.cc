@@ -4,11 +4,6 @@
 #include "runtime/concurrency.h"
 
 namespace pagestore::storage {
-namespace {
-
-constexpr size_t kMaxConcurrentUploadCount = 4;
-
-}  // namespace
 
 Publisher::Reservation::Reservation(Publisher& publisher)
     : publisher_(publisher),
@@ -61,6 +56,13 @@ Task<Status> Publisher::claim_term() {
   co_return {};
 }
 
+// A split child shares files with its parent. An upload reads the local file, so it must not
+// overlap another one, after which that file can be evicted.
+Task<Status> Publisher::upload_file(LayerFile& file) {
+  const auto lock = co_await state_.context.upload_mutexes.acquire_lock(file.get_id());
+  co_return co_await state_.context.disk_cache.upload_file(file);
+}
+
 Task<Result<Buffer>> Publisher::upload_manifest(const LayerSet& layers, ManifestPointer& pointer) {
   StorageContext& context = state_.context;
   Manifest manifest = make_manifest(layers);
@@ -74,9 +76,9 @@ Task<Result<Buffer>> Publisher::upload_manifest(const LayerSet& layers, Manifest
       }
     }
   }
-  CO_RETURN_IF_ERROR(co_await run_concurrently(
-      context.runtime, files.size(), kMaxConcurrentUploadCount,
-      [&](size_t index) { return context.disk_cache.upload_file(*files[index]); }));
+  CO_RETURN_IF_ERROR(
+      co_await run_concurrently(context.runtime, files.size(), kMaxConcurrentUploadCount,
+                                [&](size_t index) { return upload_file(*files[index]); }));
   if (!layers.quarantine && manifest.pending_versions.empty() && state_.host.has_predecessor()) {
     add_verified_mark(pointer);
   }

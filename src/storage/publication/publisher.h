@@ -9,6 +9,8 @@ namespace pagestore::storage {
 
 class Publisher {
  public:
+  static constexpr size_t kMaxConcurrentUploadCount = 4;
+
   // While it exists, the collector spares every object whose name is allocated after its creation.
   class Reservation {
    public:
@@ -33,6 +35,8 @@ class Publisher {
   // Each makes one attempt. kFenced demotes the shard.
   Task<Status> claim_term();
   Task<Status> publish_layers();
+  // For a file of the store's layer set.
+  Task<Status> upload_file(LayerFile& file);
 
  private:
   // Returns the manifest's content.
