@@ -14,6 +14,28 @@ std::vector<Key> copy_slice(const std::vector<Key>& keys, size_t start_index, si
           keys.begin() + std::min(start_index + max_count, keys.size())};
 }
 
+// Reads a background audit's entries in short replies. A long one would delay the streams and the
+// ping replies of a follower whose link is nearly full.
+Task<Result<std::vector<LogEntry>>> read_log_in_steps(Scheduler& scheduler, RpcEndpoint& endpoint,
+                                                      Address address, ReadLogRequest request) {
+  constexpr uint64_t kStepBytes = 16 * kKiB;
+  constexpr int kPauseFactor = 7;  // The replies then take at most 1/8 of the link's time.
+  std::vector<LogEntry> entries;
+  for (uint64_t byte_count = 0; entries.empty() || byte_count < request.max_bytes;) {
+    const ReadLogRequest step{request.database_id, request.first_index + entries.size(),
+                              std::min(kStepBytes, request.max_bytes - byte_count)};
+    const TimePoint send_time = scheduler.get_time();
+    auto reply = co_await endpoint.call(address, step, kCallTimeout);
+    if (!reply && entries.empty()) co_return reply;
+    if (!reply || reply->empty()) break;
+    byte_count += encode(*reply).size();
+    std::ranges::move(*reply, std::back_inserter(entries));
+    co_await sleep_for(
+        scheduler, std::min<Duration>(kPauseFactor * (scheduler.get_time() - send_time), 500ms));
+  }
+  co_return entries;
+}
+
 }  // namespace
 
 Task<Result<std::vector<LogEntry>>> WindowAuditor::read_window(uint64_t first_index,
@@ -28,7 +50,12 @@ Task<Result<std::vector<LogEntry>>> WindowAuditor::read_window(uint64_t first_in
     const WorkerLocation& location =
         log.members[(first_member_index + attempt) % log.members.size()].location;
     if (location.node_name == log.leader_name) continue;
-    auto entries = co_await endpoint_.call(location.address, request, kCallTimeout);
+    Result<std::vector<LogEntry>> entries;
+    if (may_ask_leader) {
+      entries = co_await endpoint_.call(location.address, request, kCallTimeout);
+    } else {
+      entries = co_await read_log_in_steps(runtime_, endpoint_, location.address, request);
+    }
     if (entries && !entries->empty()) co_return entries;
     if (!entries) error = std::move(entries.error());
   }

@@ -76,9 +76,22 @@ Task<> ServerMonitor::run_pings(ServerState& server, uint32_t worker_index) {
                     kMaxWorkerPingPeriod);
   };
   Backoff backoff(runtime_, 10ms, get_period());
+  PendingPings pending{.finished = Signal(runtime_)};
+  TaskGroup pings;
   while (true) {
-    co_await ping_worker(server, worker_index);
-    update_health(server);
+    const Duration period = get_period();
+    const Duration phase = period * worker_index / worker_count;
+    const TimePoint now = runtime_.get_time();
+    const TimePoint next_time = now + period - (now.time_since_epoch() + phase) % period;
+    pings.spawn(run_ping(server, worker_index, pending));
+    // The pings of a server that is up overlap, so that a long round trip is not silence.
+    while (pending.count > 0) {
+      if (server.health != ServerHealth::kUp) {
+        co_await pending.finished.wait();
+      } else if (!co_await pending.finished.wait_until(next_time)) {
+        break;
+      }
+    }
     if (server.workers[worker_index].outcome != PingOutcome::kHealthy) {
       co_await backoff.sleep();
       // Connecting to a lost zone is otherwise a third of the work. A restart resumes the pings.
@@ -88,11 +101,16 @@ Task<> ServerMonitor::run_pings(ServerState& server, uint32_t worker_index) {
       continue;
     }
     backoff.reset();
-    const Duration period = get_period();
-    const Duration phase = period * worker_index / worker_count;
-    const Duration now = runtime_.get_time().time_since_epoch();
-    co_await sleep_for(runtime_, period - (now + phase) % period);
+    co_await sleep_for(runtime_, std::max(next_time - runtime_.get_time(), Duration()));
   }
+}
+
+Task<> ServerMonitor::run_ping(ServerState& server, uint32_t worker_index, PendingPings& pending) {
+  ++pending.count;
+  co_await ping_worker(server, worker_index);
+  --pending.count;
+  pending.finished.notify_all();
+  update_health(server);
 }
 
 Task<> ServerMonitor::ping_worker(ServerState& server, uint32_t worker_index) {

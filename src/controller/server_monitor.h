@@ -6,6 +6,7 @@
 #include "controller/controller_options.h"
 #include "metadata/records.h"
 #include "protocol/node_messages.h"
+#include "runtime/synchronization.h"
 
 namespace pagestore {
 
@@ -79,6 +80,11 @@ class ServerMonitor {
     TimePoint next_full_report_time = TimePoint::min();
   };
 
+  struct PendingPings {
+    size_t count = 0;
+    Signal finished;
+  };
+
   struct ServerState {
     NodeRecord node;
     ServerHealth health = ServerHealth::kUnknown;
@@ -98,6 +104,7 @@ class ServerMonitor {
   [[nodiscard]] int64_t get_slowdown(const ServerState& server) const;
   Task<> run_ticks();
   Task<> run_pings(ServerState& server, uint32_t worker_index);
+  Task<> run_ping(ServerState& server, uint32_t worker_index, PendingPings& pending);
   Task<> ping_worker(ServerState& server, uint32_t worker_index);
   void omit_repeated_activity(WorkerState& worker, std::vector<ShardActivity>& shards) const;
   [[nodiscard]] std::vector<WorkerId> select_responsive_log_workers(

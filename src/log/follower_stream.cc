@@ -87,14 +87,13 @@ std::optional<ReplicateRequest::Item> FollowerStream::take_item(size_t max_bytes
   return make_item(std::move(entries));
 }
 
-Task<std::optional<ReplicateRequest::Item>> FollowerStream::load_item() {
+Task<std::optional<ReplicateRequest::Item>> FollowerStream::load_item(size_t max_bytes) {
   LogEnvironment& environment = replica_->get_environment();
   const uint64_t generation = generation_;
   phase_ = Phase::kLoading;
   auto entries = co_await read_journal_entries(
       replica_, sent_index_ + 1,
-      replica_->find_batch_end(sent_index_ + 1, replica_->get_last_index(),
-                               environment.options.max_batch_bytes));
+      replica_->find_batch_end(sent_index_ + 1, replica_->get_last_index(), max_bytes));
   const bool is_trimmed = sent_index_ < replica_->get_base_index();
   if (!entries && !is_trimmed) co_await sleep_for(environment.runtime, kLoadRetryDelay);
   if (generation != generation_) co_return std::nullopt;

@@ -49,7 +49,7 @@ class FollowerStream : public std::enable_shared_from_this<FollowerStream> {
   bool leave_queue();
   // Returns nothing if the next entry is not in memory; the link then calls load_item.
   [[nodiscard]] std::optional<ReplicateRequest::Item> take_item(size_t max_bytes);
-  Task<std::optional<ReplicateRequest::Item>> load_item();
+  Task<std::optional<ReplicateRequest::Item>> load_item(size_t max_bytes);
   void handle_reply(const ReplicateRequest::Reply& reply, uint64_t last_index, uint64_t round);
 
  private:

@@ -22,12 +22,14 @@ bool LinkMeter::add_exchange(const Exchange& exchange, bool is_relieved) {
   busy_end_time_ = std::max(start_time, exchange.send_time + round_trip - min_round_trip_);
   busy_duration_ += busy_end_time_ - start_time;
   byte_count_ += exchange.byte_count;
+  handling_duration_ = exchange.handling_duration;
 
   if (!window_start_time_) window_start_time_ = exchange.reply_time;
   const Duration duration = exchange.reply_time - *window_start_time_;
   if (duration < options_.window_duration) return false;
   const bool is_limited = is_window_limited(duration, is_relieved);
   window_start_time_ = exchange.reply_time;
+  bytes_per_second_ = static_cast<double>(byte_count_) / (duration / 1.0s);
   busy_duration_ = {};
   byte_count_ = 0;
   min_round_trip_ += kRoundTripGrowthPerWindow;

@@ -12,6 +12,9 @@ constexpr size_t kMaxUnansweredRequestCount = 256;
 constexpr size_t kItemOverheadBytes = 128;
 // A busy log announces its commit index with its next entry, well within this delay.
 constexpr Duration kCoalescingDelay = 1ms;
+// Below the controller's suspicion timeout, because ping replies wait in the same queue.
+constexpr Duration kMaxLinkQueueDelay = 100ms;
+constexpr size_t kMinBatchesPerWindow = 4;
 
 template <typename Reply>
 Status check_reply_count(const Result<std::vector<Reply>>& replies, size_t expected_count) {
@@ -90,11 +93,24 @@ Task<> PeerLink::run_sender(std::shared_ptr<PeerLink> self) {
   is_sender_running_ = false;
 }
 
+// A follower's catch-up would otherwise queue seconds of transfer on a slow link.
+size_t PeerLink::get_link_window_bytes() const {
+  const double rate = environment_.peak_peer_bytes_per_second;
+  if (!is_catching_up_ || rate == 0 || !environment_.is_link_limited()) return SIZE_MAX;
+  return static_cast<size_t>(rate * ((meter_.get_idle_round_trip() + kMaxLinkQueueDelay) / 1.0s));
+}
+
+size_t PeerLink::get_max_batch_bytes() const {
+  return std::clamp<size_t>(get_link_window_bytes() / kMinBatchesPerWindow, 1,
+                            environment_.options.max_batch_bytes);
+}
+
 bool PeerLink::has_window() const {
   if (has_failed_) {
     return unanswered_request_count_ == 0 && environment_.runtime.get_time() >= retry_time_;
   }
-  return unanswered_bytes_ < environment_.options.replication_window_bytes &&
+  return unanswered_bytes_ <
+             std::min(environment_.options.replication_window_bytes, get_link_window_bytes()) &&
          unanswered_request_count_ < kMaxUnansweredRequestCount;
 }
 
@@ -110,7 +126,7 @@ void PeerLink::Batch::add_item(std::shared_ptr<FollowerStream> stream,
 }
 
 bool PeerLink::send_batch() {
-  const size_t max_bytes = environment_.options.max_batch_bytes;
+  const size_t max_bytes = get_max_batch_bytes();
   Batch batch;
   std::vector<std::shared_ptr<FollowerStream>> streams;
   while (!queue_.empty() && has_window() && batch.byte_count < max_bytes &&
@@ -135,10 +151,13 @@ bool PeerLink::send_batch() {
 // A load occupies the window, which bounds the memory of all loads for this peer.
 Task<> PeerLink::load_and_send(std::shared_ptr<PeerLink> self,
                                std::shared_ptr<FollowerStream> stream) {
-  unanswered_bytes_ += environment_.options.max_batch_bytes;
+  const size_t max_bytes = get_max_batch_bytes();
+  unanswered_bytes_ += max_bytes;
   ++unanswered_request_count_;
-  std::optional<ReplicateRequest::Item> item = co_await stream->load_item();
-  unanswered_bytes_ -= environment_.options.max_batch_bytes;
+  ++load_count_;
+  std::optional<ReplicateRequest::Item> item = co_await stream->load_item(max_bytes);
+  --load_count_;
+  unanswered_bytes_ -= max_bytes;
   --unanswered_request_count_;
   if (item) {
     Batch batch;
@@ -187,14 +206,18 @@ Task<> PeerLink::exchange_batch([[maybe_unused]] std::shared_ptr<PeerLink> self,
       sent.stream->restart();
     }
   }
+  if (status && queue_.empty() && load_count_ == 0) is_catching_up_ = false;
   if (was_blocked) send_soon();
 }
 
 void PeerLink::measure_link(const LinkMeter::Exchange& exchange) {
   // Delay on loopback is a lack of CPU, which compression would make worse.
   if (peer_.location.address.starts_with("127.")) return;
-  if (meter_.add_exchange(exchange, environment_.is_link_limited()))
-    environment_.mark_link_limited();
+  const bool was_limited = environment_.is_link_limited();
+  if (!meter_.add_exchange(exchange, was_limited)) return;
+  double& peak_rate = environment_.peak_peer_bytes_per_second;
+  peak_rate = std::max(was_limited ? peak_rate : 0, meter_.get_bytes_per_second());
+  environment_.mark_link_limited();
 }
 
 void PeerLink::handle_failure(const Error& error) {
@@ -203,7 +226,7 @@ void PeerLink::handle_failure(const Error& error) {
                                        {"address", peer_.location.address},
                                        {"error", error}});
   }
-  has_failed_ = true;
+  has_failed_ = is_catching_up_ = true;
   is_reachable_ = error.code == ErrorCode::kOverloaded;
   if (unanswered_request_count_ == 0) {
     retry_time_ = environment_.runtime.get_time() + backoff_.take_delay();

@@ -52,6 +52,9 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
 
   void start_sender();
   Task<> run_sender(std::shared_ptr<PeerLink> self);
+  // Returns the limit of unanswered bytes that a limited link imposes, or SIZE_MAX.
+  [[nodiscard]] size_t get_link_window_bytes() const;
+  [[nodiscard]] size_t get_max_batch_bytes() const;
   [[nodiscard]] bool has_window() const;
   bool send_batch();
   Task<> load_and_send(std::shared_ptr<PeerLink> self, std::shared_ptr<FollowerStream> stream);
@@ -66,6 +69,8 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
   std::deque<PendingFence> fences_;
   size_t unanswered_bytes_ = 0;
   size_t unanswered_request_count_ = 0;
+  size_t load_count_ = 0;
+  bool is_catching_up_ = false;  // From a failure until the backlog has been sent.
   bool is_reachable_ = true;
   bool has_failed_ = false;  // Unlike !is_reachable_, this includes an overloaded peer.
   bool is_sender_running_ = false;

@@ -22,7 +22,8 @@ constexpr Duration kMaxSilenceTimeout = 16 * kMinSilenceTimeout;
 constexpr Duration kMinCatchUpTimeout = 3s;
 constexpr Duration kFailureAvoidanceDuration = 200ms;
 constexpr Duration kStallAvoidanceDuration = 2 * kIdleCheckInterval + 1s;
-// The other members may lack the bandwidth, and the leader replaces a delegate that stays behind.
+// For the followers of a leader that delegates. It lacks the bandwidth for their streams, and
+// replaces a delegate that stays behind.
 constexpr Duration kDelegateAvoidanceDuration = 400ms;
 
 Counter& move_counter =
@@ -159,8 +160,9 @@ Task<uint64_t> SourceSelector::avoid_stalled_members(uint64_t min_commit_index,
     max_commit_index = std::max(max_commit_index, *commit_index);
     if (*commit_index < min_commit_index && address != exempt_address &&
         !stays_at_stalled_source_) {
-      avoid_address(address,
-                    is_delegate(address) ? kDelegateAvoidanceDuration : kStallAvoidanceDuration);
+      const bool is_preferred =
+          is_delegate(address) || (!delegate_name_.empty() && !is_leader(address));
+      avoid_address(address, is_preferred ? kDelegateAvoidanceDuration : kStallAvoidanceDuration);
     }
   }
   co_return max_commit_index;

@@ -237,6 +237,26 @@ TEST_F(FailoverTest, LimitedLinkMovesStreamsToFollowerAndBackWhenThatIsCutOff) {
   EXPECT_LT(max_read_duration, 600ms);
 }
 
+TEST_F(FailoverTest, FullLinksMoveEveryStreamToFollowerAndBack) {
+  options.log.link_limit.min_bytes_per_second = 100e3;
+  start_load();
+  const CounterIncrease moves("shard_stream_moves_total");
+  network.get_faults().host_bytes_per_second = 1.6e6;
+  simulator.run_for(3s);
+  EXPECT_EQ(moves.get_value(), kShardCount);
+  const LogPlacement log = fetch_route().log;
+  for (const LogMember& member : log.members) {
+    if (log.is_leader(member.location)) continue;
+    network.partition(member.location.node_name, log.leader_name);
+    simulator.run_for(1s);
+    network.heal();
+    simulator.run_for(3s);
+  }
+  EXPECT_GE(moves.get_value(), 2 * kShardCount);
+  EXPECT_EQ(failed_read_count, 0);
+  EXPECT_LT(max_read_duration, 600ms);
+}
+
 TEST_F(FailoverTest, DetectsPlantedStayAtStalledFollower) {
   const ScopedTestHook hook("defect.shard.stay_at_stalled_source");
   start_load();
