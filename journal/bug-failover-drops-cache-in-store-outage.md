@@ -1,23 +1,37 @@
-# A failover during an outage of the object store ends cached reads
+# A failover during an outage of the object store ended cached reads
 
-Found by an independent test of the fixes for dependency outages, by a model. Open; no fix was attempted.
+Found by an independent test of the fixes for dependency outages, by a model. Fixed.
 
-## How it shows
+## How it showed
 
 The object store is down. A primary is killed, and returns with its disk intact just after the failover, which takes about 2 s.
-Reads then fail for the client's whole 20 s, although that server has the layers. A return before the failover works; in 0.2.0
-it fails too.
+Reads then failed for the client's whole 20 s, although that server had the layers. A return before the failover worked; in 0.2.0
+it failed too.
 
 ## Cause
 
-From the code: the failover removes the replica that has the cache, the new primary cannot fetch the layers, and
+The failover removes the replica that has the cache, the new primary cannot fetch the layers, and
 `drain_degraded_servers` in `src/controller/shard_migrator.cc` moves nothing while the controller lacks the store.
 
-## Options
+## Fix
 
-The controller could move such a shard back to its former server when that returns. Postponing the failover would also stop a warm
-replica from taking over, unless it applied only to shards without one.
+If a degraded primary has reads but no manifest, the controller asks all shard workers for a local copy of that manifest, and makes
+one that has it the primary (`shard_failback.cc`).
+
+| Rejected option | Why |
+|---|---|
+| Postpone the failover | It would also stop a warm replica from taking over, unless it applied only to shards without one. The controller may not know of the outage after 2 s |
+| Remember the former server | In memory, a new controller forgets it; in etcd, it changes a format. Neither shows that the disk is intact |
+
+The first version still failed the test. One read can wait for the manifest until its deadline, so the shard counted as idle, and a request
+that hangs was no failure. A manifest that takes over 1 s and has no copy now starts the dependency probe, and a degraded worker lists such shards as active.
+The second version moved the shard after 4 s, but the read went on waiting at the former primary. It now ends when its replica leaves.
+
+## Cost
+
+Two requests a second to each shard worker while such a shard exists. A new primary that has loaded the manifest before the outage keeps the
+shard, and serves only what it has fetched: neither server is then known to be better.
 
 ## Tests
 
-`test_server_that_returns_after_failover_serves_cached_layers` in `tests/faults/test_restart_in_outage.py` is expected to fail.
+`test_server_that_returns_after_failover_serves_cached_layers` in `tests/faults/test_restart_in_outage.py`, with a killed and a paused store.

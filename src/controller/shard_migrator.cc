@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "controller/shard_failback.h"
 #include "metadata/store_identity.h"
 
 namespace pagestore {
@@ -93,6 +94,7 @@ void begin_migration(ShardRecord& shard, std::string source_name, std::optional<
 
 ShardMigrator::ShardMigrator(const TermContext& context) : context_(context) {
   tasks_.spawn(drain_degraded_servers());
+  tasks_.spawn(run_shard_failbacks(context_));
 }
 
 Result<const ShardRecord*> ShardMigrator::find_shard(DatabaseId database_id,

@@ -12,9 +12,11 @@
 #include "protocol/controller_messages.h"
 #include "protocol/import_messages.h"
 #include "protocol/log_messages.h"
+#include "protocol/manifest_copy_messages.h"
 #include "protocol/merge_messages.h"
 #include "protocol/node_messages.h"
 #include "protocol/ordered_messages.h"
+#include "protocol/progress_relay_messages.h"
 #include "protocol/retention_messages.h"
 #include "protocol/scrub_messages.h"
 #include "protocol/shard_messages.h"
@@ -120,6 +122,7 @@ AccessRules create_rules() {
       rules, {kNode});
   add_rules<AddFailuresRequest, GetFailuresRequest, RelayFailuresRequest, ReadStoredLogRequest>(
       rules, {kNode});
+  add_rules<FindManifestCopiesRequest, RelayedProgress>(rules, {kNode});
   add_rules<AppendFindingRequest>(rules, {kAdmin});
   add_rules<ListSkippedDatabasesRequest>(rules, {kClusterAdmin});
   add_rules<GetClusterActivityRequest, ListDatabaseActivityRequest, ListQuarantineRequest>(rules,

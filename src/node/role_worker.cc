@@ -4,6 +4,7 @@
 #include "log/log_worker.h"
 #include "router/stream_server.h"
 #include "shard/failure_relay.h"
+#include "shard/progress_relay.h"
 
 namespace pagestore {
 namespace {
@@ -35,7 +36,8 @@ class LogServerWorker final : public RoleWorker {
   LogServerWorker(WorkerContext& context, const RoleOptions& options)
       : log_(LogWorker::create(context, options.log)),
         streams_(context.runtime, context.endpoint, *log_, options.streams),
-        relay_(context.endpoint) {
+        relay_(context.endpoint),
+        progress_relay_(context.endpoint) {
     log_->set_observer(streams_);
   }
 
@@ -43,6 +45,7 @@ class LogServerWorker final : public RoleWorker {
   std::unique_ptr<LogWorker> log_;
   StreamServer streams_;
   FailureRelay relay_;
+  ProgressRelay progress_relay_;
 };
 
 }  // namespace

@@ -14,16 +14,17 @@ uint64_t compute_rate(uint64_t current, uint64_t previous, Duration interval) {
 }  // namespace
 
 const std::vector<ShardActivity>& ActivityMeter::get_activity(const ShardReplicaTable& replicas,
-                                                              TimePoint now) {
+                                                              TimePoint now, bool is_degraded) {
   const Duration interval = now - sample_time_.value_or(now - 1s);
   if (interval >= 1s && sample_task_.get_task_count() == 0) {
     sample_time_ = now;
-    sample_task_.spawn(sample_replicas(replicas, interval));
+    sample_task_.spawn(sample_replicas(replicas, interval, is_degraded));
   }
   return activity_;
 }
 
-Task<> ActivityMeter::sample_replicas(const ShardReplicaTable& replicas, Duration interval) {
+Task<> ActivityMeter::sample_replicas(const ShardReplicaTable& replicas, Duration interval,
+                                      bool is_degraded) {
   const auto previous_counters = std::exchange(counters_, {});
   auto previous_entry = previous_counters.begin();
   std::vector<ShardActivity> activities;
@@ -40,8 +41,10 @@ Task<> ActivityMeter::sample_replicas(const ShardReplicaTable& replicas, Duratio
          ++previous_entry) {
       if (previous_entry->first == key) previous = previous_entry->second;
     }
+    // Its reads may be waiting for the manifest. See controller/shard_failback.h.
+    const bool may_be_stalled = is_degraded && current.read_count > 0 && lacks_manifest(replica);
     if (const bool is_starting = replica.is_starting_secondary();
-        is_starting || current != previous) {
+        is_starting || may_be_stalled || current != previous) {
       activities.push_back(
           {key.first, key.second,
            static_cast<uint32_t>(compute_rate(current.read_count, previous.read_count, interval)),

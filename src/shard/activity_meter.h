@@ -10,7 +10,8 @@ class ActivityMeter {
  public:
   // Returns the replicas that were active in the last sampled interval of at least one second. A
   // sample of many replicas is completed in the background, so replicas outlives the meter.
-  const std::vector<ShardActivity>& get_activity(const ShardReplicaTable& replicas, TimePoint now);
+  const std::vector<ShardActivity>& get_activity(const ShardReplicaTable& replicas, TimePoint now,
+                                                 bool is_degraded);
 
  private:
   struct Counters {
@@ -21,7 +22,7 @@ class ActivityMeter {
     friend bool operator==(const Counters&, const Counters&) = default;
   };
 
-  Task<> sample_replicas(const ShardReplicaTable& replicas, Duration interval);
+  Task<> sample_replicas(const ShardReplicaTable& replicas, Duration interval, bool is_degraded);
 
   std::optional<TimePoint> sample_time_;
   std::vector<std::pair<ShardReplicaTable::ReplicaKey, Counters>> counters_;  // Ascending.

@@ -1,7 +1,9 @@
 #pragma once
 
+#include "runtime/concurrency.h"
 #include "runtime/synchronization.h"
 #include "shard/admission_queue.h"
+#include "shard/outage_detector.h"
 
 namespace pagestore {
 
@@ -14,18 +16,37 @@ class FsmReadLimiter {
   static constexpr size_t kMaxRequestCount = 64;
   // For the backlog of an overload, whose nested requests would otherwise delay those of new reads.
   static constexpr size_t kMaxDelayedRequestCount = 16;
+  // Of all databases of a worker: requests without a permit during an outage of the object store.
+  static constexpr size_t kMaxOutageRequestCount = 128;
 
   FsmReadLimiter(Scheduler& scheduler, size_t max_request_count)
       : scheduler_(scheduler), permits_(scheduler, max_request_count) {}
 
-  // Returns kOverloaded as AdmissionQueue does.
-  Task<Result<Semaphore::Permit>> acquire_permit(TimePoint deadline) {
+  // Leaves output empty if no permit is free and the object store is down, because the holders
+  // then keep theirs until their deadlines. Returns kOverloaded as AdmissionQueue does.
+  Task<Status> acquire_permit(TimePoint deadline, StoreOutageDetector& detector,
+                              std::optional<Semaphore::Permit>& output) {
+    Signal granted(scheduler_);
+    TaskGroup waiter;
+    waiter.spawn(store_result(wait_for_permit(), output, granted));
+    if (!output && detector.is_store_down()) {
+      detector.request_probe();
+      co_return {};
+    }
     CO_ASSIGN_OR_RETURN(const AdmissionQueue::Entry entry,
                         queue_.admit_request(scheduler_, deadline));
-    co_return co_await permits_.acquire();
+    while (!output && !detector.is_store_down()) {
+      co_await granted.wait_until(scheduler_.get_time() + kOutageCheckInterval);
+      if (!output) detector.request_probe();
+    }
+    co_return {};
   }
 
  private:
+  static constexpr Duration kOutageCheckInterval = 250ms;
+
+  Task<Semaphore::Permit> wait_for_permit() { co_return co_await permits_.acquire(); }
+
   Scheduler& scheduler_;
   AdmissionQueue queue_;
   Semaphore permits_;

@@ -187,12 +187,10 @@ bool needs_fsm_permit(const ReadSource& source, const Request& request) {
          });
 }
 
-Task<Status> acquire_fsm_permit(const ReadSource& source,
+Task<Status> acquire_fsm_permit(const ReadSource& source, StoreOutageDetector& detector,
                                 std::optional<Semaphore::Permit>& output) {
   FsmReadLimiter& limiter = source.replica.get_database().get_fsm_read_limiter(source.is_delayed);
-  CO_ASSIGN_OR_RETURN(Semaphore::Permit permit, co_await limiter.acquire_permit(source.deadline));
-  output.emplace(std::move(permit));
-  co_return {};
+  return limiter.acquire_permit(source.deadline, detector, output);
 }
 
 template <typename T>
@@ -310,6 +308,23 @@ ReadService::ReadService(const WorkerContext& context, ShardReplicaTable& replic
   handle_keys(std::type_identity<ExplainRequest>());
   handlers_.handle_request<ListForksRequest>(tasks_,
                                              std::bind_front(&ReadService::list_forks, this));
+}
+
+template <typename T>
+Task<Result<T>> ReadService::run_while_attached(const ReadTarget& target, Task<Result<T>> read) {
+  constexpr Duration kCheckInterval = 250ms;
+  std::optional<Result<T>> result;
+  Signal finished(context_.runtime);
+  TaskGroup tasks;
+  tasks.spawn(store_result(std::move(read), result, finished));
+  while (!result) {
+    co_await finished.wait_until(context_.runtime.get_time() + kCheckInterval);
+    if (!result && replicas_.find_pointer({target.database_id, target.shard_id}) == nullptr) {
+      co_return make_error(ErrorCode::kUnavailable, "shard_id={} has left this server",
+                           target.shard_id);
+    }
+  }
+  co_return std::move(*result);
 }
 
 std::optional<Refusal> ReadService::check_ownership(const ShardReplica& replica,
@@ -434,8 +449,9 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   }
   // Other clients need this permit, so it is never held during a wait for the connection.
   std::optional<Semaphore::Permit> fsm_permit;
-  if (needs_fsm_permit(source, request)) [[unlikely]] {
-    CO_RETURN_IF_ERROR(co_await acquire_fsm_permit(source, fsm_permit));
+  bool needs_permit = needs_fsm_permit(source, request);
+  if (needs_permit) [[unlikely]] {
+    CO_RETURN_IF_ERROR(co_await acquire_fsm_permit(source, outage_detector_, fsm_permit));
   }
   const ReadScheduler::FlowId flow_id = get_flow_id(request, source);
   CO_ASSIGN_OR_RETURN(AdmissionQueue::Entry entry, scheduler_.admit_request(flow_id, deadline));
@@ -449,26 +465,29 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
     fsm_permit.reset();
     CO_ASSIGN_OR_RETURN(reservation,
                         co_await reply_limiter_.reserve_bytes(channel, kPageSize, deadline));
-    if (needs_fsm_permit(source, request)) {
-      CO_RETURN_IF_ERROR(co_await acquire_fsm_permit(source, fsm_permit));
+    needs_permit = needs_fsm_permit(source, request);
+    if (needs_permit) {
+      CO_RETURN_IF_ERROR(co_await acquire_fsm_permit(source, outage_detector_, fsm_permit));
     }
     slot.emplace(co_await scheduler_.wait_for_turn(flow_id));
   }
   CO_RETURN_IF_ERROR(check_caller_waits(source, context_.runtime.get_time()));
+  ReadCanceller& canceller = needs_permit && !fsm_permit ? outage_canceller_ : canceller_;
   if (!is_single) {
     slot.reset();
-    auto results = co_await canceller_.run_until(
-        deadline, read_each_key(context_.runtime, scheduler_, source, request));
+    auto read = read_each_key(context_.runtime, scheduler_, source, request);
+    if (lacks_manifest(replica)) read = run_while_attached(request.target, std::move(read));
+    auto results = co_await canceller.run_until(deadline, std::move(read));
     if (results) co_return Response(std::move(*results));
     if (results.error().code != ErrorCode::kUnavailable) co_return Failure(results.error());
     // As the error of the request, this would tell the client to avoid the replica.
     co_return Response(
         std::vector<KeyResult<typename Request::Item>>(request.keys.size(), results.error()));
   }
-  const PageKey& key = request.keys.front();
+  auto read = read_item(source, request, request.keys.front());
+  if (lacks_manifest(replica)) read = run_while_attached(request.target, std::move(read));
   std::vector<KeyResult<typename Request::Item>> results;
-  results.push_back(
-      make_key_result(co_await canceller_.run_until(deadline, read_item(source, request, key))));
+  results.push_back(make_key_result(co_await canceller.run_until(deadline, std::move(read))));
   co_return Response(std::move(results));
 }
 

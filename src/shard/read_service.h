@@ -28,6 +28,10 @@ class ReadService {
   template <typename Request>
   Task<Result<typename Request::Response>> read_keys(Request request, RpcChannelPtr channel,
                                                      TimePoint deadline);
+  // Cancels read when the shard leaves this worker. A read can wait for the manifest for a whole
+  // outage, during which the shard can fail back.
+  template <typename T>
+  Task<Result<T>> run_while_attached(const ReadTarget& target, Task<Result<T>> read);
   Task<Result<ListForksRequest::Response>> list_forks(ListForksRequest request,
                                                       RpcChannelPtr channel);
 
@@ -37,6 +41,9 @@ class ReadService {
   const bool serves_above_cutover_;
   ReplyLimiter reply_limiter_;
   ReadCanceller canceller_;
+  StoreOutageDetector outage_detector_{context_};
+  // For FSM reads without a permit. A new one displaces a stalled one, and so never waits.
+  ReadCanceller outage_canceller_{context_.runtime, FsmReadLimiter::kMaxOutageRequestCount};
   bool (*is_short_of_memory_)();
   RpcHandlers handlers_{context_.endpoint};
   TaskGroup tasks_;

@@ -101,4 +101,10 @@ class ShardReplicaTable {
   TaskGroup tasks_;
 };
 
+// Returns true if the pointer names a manifest, and the replica knows no stored layer.
+[[nodiscard]] inline bool lacks_manifest(const ShardReplica& replica) {
+  const ShardStore& store = *replica.get_store();
+  return store.get_stored_bytes() == 0 && !store.get_pointer().object_name.empty();
+}
+
 }  // namespace pagestore

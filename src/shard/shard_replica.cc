@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "base/test_hook.h"
+#include "protocol/progress_relay_messages.h"
 #include "shard/fsm_replay.h"
 #include "shard/repair_sources.h"
 #include "storage/format/manifest.h"
@@ -473,7 +474,13 @@ void ShardReplica::send_progress(StreamProgress report) {
   report.database_id = database_->get_id();
   report.shard_id = shard_id_;
   const LogMember* leader = database_->get_route().find_log_leader();
-  if (leader != nullptr) context_.channels.get_channel(leader->location.address)->notify(report);
+  if (leader == nullptr) return;
+  const Address& address = leader->location.address;
+  if (channel_ && source_address_ != address && context_.channels.is_unreachable(address, 0s)) {
+    channel_->notify(RelayedProgress{address, report});
+  } else {
+    context_.channels.get_channel(address)->notify(report);
+  }
 }
 
 Status ShardReplica::ingest(const StreamFrame& frame, const StreamFrame::Batch* batch) {

@@ -6,6 +6,7 @@
 #include "metadata/name_confirmation.h"
 #include "net/rpc_handlers.h"
 #include "protocol/controller_messages.h"
+#include "protocol/manifest_copy_messages.h"
 #include "router/frame_transfer.h"
 #include "shard/activity_meter.h"
 #include "shard/dependency_monitor.h"
@@ -50,6 +51,7 @@ class DefaultShardWorker : public ShardWorker {
     handle_request<PingRequest>(&DefaultShardWorker::answer_ping);
     handle_request<GetRouteRequest>(&DefaultShardWorker::get_route);
     handle_request<GetShardStatusRequest>(&DefaultShardWorker::get_shard_status);
+    handle_request<FindManifestCopiesRequest>(&DefaultShardWorker::find_manifest_copies);
     handle_request<FlushShardRequest>(&DefaultShardWorker::flush_shard);
     handle_request<GetHotKeysRequest>(&DefaultShardWorker::get_hot_keys);
     handle_request<ReportAuditFindingRequest>(&DefaultShardWorker::quarantine_finding);
@@ -124,7 +126,8 @@ class DefaultShardWorker : public ShardWorker {
         .node_name = context_.node.name,
         .incarnation = context_.node.incarnation,
         .is_healthy = !dependencies_.is_degraded(),
-        .shards = activity_meter_.get_activity(replicas_, context_.runtime.get_time()),
+        .shards = activity_meter_.get_activity(replicas_, context_.runtime.get_time(),
+                                               dependencies_.is_degraded()),
         .unreachable_log_addresses =
             channels_.list_unreachable_addresses(PingRequest::kMinOutageDuration)};
   }
@@ -152,6 +155,17 @@ class DefaultShardWorker : public ShardWorker {
       co_await sleep_for(context_.runtime, 1ms);
     }
     co_return replica;
+  }
+
+  Task<Result<std::vector<uint32_t>>> find_manifest_copies(FindManifestCopiesRequest request) {
+    std::vector<uint32_t> indexes;
+    for (uint32_t index = 0; index < request.manifests.size(); ++index) {
+      const auto& [database_id, shard_id, pointer] = request.manifests[index];
+      if (co_await engine_->has_manifest_copy(database_id, shard_id, pointer)) {
+        indexes.push_back(index);
+      }
+    }
+    co_return indexes;
   }
 
   Task<Result<ShardStatus>> get_shard_status(GetShardStatusRequest request) {

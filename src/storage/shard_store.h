@@ -233,6 +233,9 @@ class StorageEngine {
   // peers is asked for each missing block before the object store, and outlives the engine.
   virtual void set_peer_source(PeerSource& peers) = 0;
   virtual Task<Result<Buffer>> read_cached_range(ReadCachedRangeRequest request) = 0;
+  // Returns true if the local disk has pointer's manifest. The shard need not be open.
+  virtual Task<bool> has_manifest_copy(DatabaseId database_id, ShardId shard_id,
+                                       ManifestPointer pointer) = 0;
 
   // What `pagestore scrub` reports for this worker.
   [[nodiscard]] virtual FindingLog& get_findings() = 0;

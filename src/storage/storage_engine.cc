@@ -69,6 +69,13 @@ class LayeredEngine final : public StorageEngine {
     return context_.disk_cache.read_cached_range(std::move(request));
   }
 
+  Task<bool> has_manifest_copy(DatabaseId database_id, ShardId shard_id,
+                               ManifestPointer pointer) override {
+    const std::optional<Buffer> copy =
+        co_await context_.manifest_cache.find_copy({database_id, shard_id}, std::move(pointer));
+    co_return copy.has_value();
+  }
+
   [[nodiscard]] FindingLog& get_findings() override { return context_.findings; }
 
   [[nodiscard]] double get_write_pressure(const ShardStore& store) const override {

@@ -49,3 +49,10 @@ def test_cached_fsm_page_is_readable_in_an_outage(minio, start_cluster, create_c
             executor.submit(reader.get_page, key, lsn)
         time.sleep(3)
         assert database.get_page(CACHED_KEY, lsn) == expected_page
+
+        # The page cache lacks this version, but its replay needs only local layers.
+        generator.append_page_image(CACHED_KEY)
+        new_lsn = writer.append(generator.take_chunk())
+        replayed_page = database.get_page(CACHED_KEY, new_lsn)
+    assert replayed_page != expected_page
+    assert database.get_page(CACHED_KEY, new_lsn) == replayed_page

@@ -4,12 +4,13 @@ import contextlib
 import subprocess
 from pathlib import Path
 
+import pytest
 from pagestore import PagestoreError
 
 from tests.faults.generated_database import FAST_RETENTION_OPTION, GeneratedDatabase
 from tests.faults.minio import CREDENTIALS
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 
 CLUSTER_OPTIONS = ["--controllers=1", "--shard-servers=1", "--workers=1", "--memory-mib=256"]
 
@@ -36,9 +37,9 @@ def test_idle_shard_serves_pages_without_log_quorum(start_cluster, create_client
     check_pages_are_readable(database)
 
 
-@open_bug("bug-failover-drops-cache-in-store-outage", is_race=True)
+@pytest.mark.parametrize("outage_kind", ["kill", "pause"])
 def test_server_that_returns_after_failover_serves_cached_layers(
-    minio, start_small_cluster, create_client
+    minio, start_small_cluster, create_client, outage_kind
 ):
     location = f"--object-store={minio.bucket_url}"
     cluster = start_small_cluster(location, FAST_RETENTION_OPTION, environment=CREDENTIALS)
@@ -46,7 +47,7 @@ def test_server_that_returns_after_failover_serves_cached_layers(
     database.move_shard("shard-1")
     database.append_pages()
     database.wait_for_flush()
-    minio.begin_outage("kill")
+    minio.begin_outage(outage_kind)
     cluster.kill_node("shard-1")
     wait_until(lambda: database.list_shards()[0]["server"] == "shard-2", "the shard fails over")
     cluster.start_node("shard-1")

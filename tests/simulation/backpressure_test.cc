@@ -111,6 +111,18 @@ TEST_F(BackpressureTest, SlowFlushesSlowWriterWhileShardStaysLiveAndReadable) {
   EXPECT_GT(count_committed_bytes(1s), unthrottled_bytes * 9 / 10);
 }
 
+TEST_F(BackpressureTest, ShardCutOffFromLeaderSlowsWriterThroughFollower) {
+  start_writer();
+  const uint64_t unthrottled_bytes = count_committed_bytes(1s);
+  simulator.get_network().partition("shard", database->get_route().log.leader_name);
+  read_repeatedly(3s);
+  set_disk_latency(servers.back(), 500ms);
+  simulator.run_for(3s);
+  const Lsn start_lsn = acknowledged_lsn;
+  EXPECT_LT(read_repeatedly(10s), 1s);
+  EXPECT_LT((acknowledged_lsn - start_lsn) / 10, unthrottled_bytes / 3);
+}
+
 TEST_F(BackpressureTest, StandbyWithFullWriteBufferDoesNotThrottle) {
   start_writer();
   const uint64_t unthrottled_bytes = count_committed_bytes(1s);

@@ -36,6 +36,8 @@ Task<Result<Buffer>> ManifestCache::read_manifest(ShardKey shard, ManifestPointe
   if (!content) co_await finished.wait_until(runtime_.get_time() + kFallbackDelay);
   if (!content || (!*content && is_transient(content->error().code))) {
     if (std::optional<Buffer> copy = co_await find_copy(shard, pointer)) co_return std::move(*copy);
+    // The request can take long to fail, and the shard serves nothing meanwhile.
+    if (!content) disk_cache_.record_io_failure();
   }
   while (!content) co_await finished.wait();
   if (*content) {

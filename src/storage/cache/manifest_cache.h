@@ -22,6 +22,8 @@ class ManifestCache {
   // Returns the content of pointer.object_name. The copy is used only if the object store is slow
   // or unavailable, so that a missing or damaged object is still noticed.
   Task<Result<Buffer>> read_manifest(ShardKey shard, ManifestPointer pointer);
+  // Returns the content of pointer.object_name if the disk has an intact copy.
+  Task<std::optional<Buffer>> find_copy(ShardKey shard, ManifestPointer pointer);
   // Replaces the copy of shard in the background, if content matches pointer.crc.
   void store_copy(ShardKey shard, const ManifestPointer& pointer, Buffer content);
   void mark_used(ShardKey shard);
@@ -40,7 +42,6 @@ class ManifestCache {
 
   [[nodiscard]] std::string make_path(ShardKey shard) const;
   Task<Result<ManifestCopy>> load_copy(ShardKey shard);
-  Task<std::optional<Buffer>> find_copy(ShardKey shard, ManifestPointer pointer);
   Task<Status> write_copy(ShardKey shard, ManifestCopy copy);
   Task<> write_pending_copies();
   Task<> remove_files(TimePoint start_time);
