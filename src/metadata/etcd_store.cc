@@ -190,6 +190,12 @@ class EtcdStore final : public MetadataStore {
     } else {
       replies = decode_replies();
     }
+    // The first transmission may have committed, and so have falsified its own condition.
+    if (replies && is_write && response->is_repetition &&
+        !std::ranges::all_of(*replies, &OperationReply::has_succeeded)) {
+      replies = make_error(ErrorCode::kUnavailable,
+                           "the connection closed before the reply to a transaction");
+    }
     if (replies) co_return replies;
     if (url_index_ == url_index) url_index_ = (url_index + 1) % urls_.size();
     co_return make_error(replies.error().code, "etcd {}: {}", urls_[url_index],

@@ -45,6 +45,9 @@ struct HttpResponse {
   int status_code = 0;
   Buffer body;
   bool closes_connection = false;  // The server accepts no further request on this connection.
+  // libcurl sends a request again if a reused connection closes before any byte of the response.
+  // The server may then have executed both.
+  bool is_repetition = false;
 };
 
 // Belongs to one event loop, which it never blocks: transfers run on one thread that all clients

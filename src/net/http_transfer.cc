@@ -82,6 +82,12 @@ CURL* HttpTransfer::prepare() {
       CURLOPT_XFERINFOFUNCTION, +[](void* self, curl_off_t, curl_off_t, curl_off_t, curl_off_t) {
         return static_cast<int>(static_cast<HttpTransfer*>(self)->is_abandoned_());
       });
+  set_option(CURLOPT_PREREQDATA, &send_count_);
+  set_option(
+      CURLOPT_PREREQFUNCTION, +[](void* send_count, char*, char*, int, int) {
+        ++*static_cast<int*>(send_count);
+        return int{CURL_PREREQFUNC_OK};
+      });
   Status status = set_body();
   if (status) return handle_.get();
   on_response_(Failure(std::move(status.error())));
@@ -187,7 +193,7 @@ void HttpTransfer::finish(CURLcode code) {
     long status_code = 0;
     curl_easy_getinfo(handle_.get(), CURLINFO_RESPONSE_CODE, &status_code);
     return on_response_(HttpResponse{static_cast<int>(status_code), std::move(response_body_),
-                                     is_connection_closing(handle_.get())});
+                                     is_connection_closing(handle_.get()), send_count_ > 1});
   }
   if (has_refused_connect_) {
     return on_response_(make_error(ErrorCode::kConflict, "{} {}: the connection has been closed",

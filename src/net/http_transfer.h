@@ -55,6 +55,7 @@ class HttpTransfer {
   absl::AnyInvocable<bool()> is_abandoned_;
   ResponseHandler on_response_;
   bool has_refused_connect_ = false;
+  int send_count_ = 0;
   Bytes response_body_;
   std::array<char, CURL_ERROR_SIZE> error_text_{};
   std::unique_ptr<std::FILE, Deleter<std::fclose>> body_file_;

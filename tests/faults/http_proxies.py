@@ -81,7 +81,7 @@ class _RequestHandler(http.server.BaseHTTPRequestHandler):
         self.end_headers()
         self.wfile.write(content)
 
-    do_GET = do_PUT = do_DELETE = _forward_request  # noqa: N815
+    do_GET = do_PUT = do_POST = do_DELETE = _forward_request  # noqa: N815
 
     def log_message(self, *_: object) -> None:
         pass
