@@ -31,14 +31,23 @@ Task<Status> GuardedObjectStore::check_identity() {
     object_store_.require_identity(options_.identity_name);
   }
   const StoreMarker marker = marker_;
-  CO_RETURN_IF_ERROR(co_await check_store_marker(object_store_, options_.identity_name, marker));
+  const Status status = co_await check_store_marker(object_store_, options_.identity_name, marker);
+  if (!status && status.error().code == ErrorCode::kConflict) {
+    if (!has_marker_load_failed_) co_await load_marker();
+    if (marker_ != marker) co_return co_await check_identity();
+    if (has_marker_load_failed_) co_return {};
+    co_return Failure(Error{ErrorCode::kFenced, status.error().message});
+  }
+  CO_RETURN_IF_ERROR(status);
   checked_marker_ = marker;
   is_confirmed_ |= first_sequence_ && marker.sequence > *first_sequence_;
   co_return {};
 }
 
 Task<> GuardedObjectStore::load_marker() {
-  if (const Result<StoreMarker> marker = co_await load_store_marker(metadata_store_)) {
+  const Result<StoreMarker> marker = co_await load_store_marker(metadata_store_);
+  has_marker_load_failed_ = !marker;
+  if (marker) {
     marker_ = *marker;
     first_sequence_ = first_sequence_.value_or(marker->sequence);
   }

@@ -63,6 +63,7 @@ class GuardedObjectStore final : public ObjectStore {
   bool is_refused_ = false;                 // The last conclusive check has failed.
   StoreMarker marker_;                      // The last one that was read from etcd.
   std::optional<uint64_t> first_sequence_;  // Of marker_.
+  bool has_marker_load_failed_ = false;
   StoreMarker checked_marker_;
   bool is_confirmed_ = false;
   bool has_unmarked_upload_ = false;

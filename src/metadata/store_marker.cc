@@ -40,6 +40,19 @@ Task<Result<std::vector<StoreMarker>>> list_markers(ObjectStore& object_store) {
   co_return markers;
 }
 
+Status check_listed_markers(const std::vector<StoreMarker>& markers, const StoreMarker& required) {
+  if (std::ranges::count(markers, required) != 0) return {};
+  const bool has_later = !markers.empty() && markers.back().sequence > required.sequence;
+  // A copy has an earlier marker, and gets the next one from an advance that is in progress when it
+  // replaces the store. The current store has an earlier one only after an interrupted advance.
+  if (has_later && (markers.front().sequence >= required.sequence ||
+                    markers.back().sequence > required.sequence + 1)) {
+    return {};
+  }
+  return make_outdated_store_error(has_later ? ErrorCode::kConflict : ErrorCode::kFenced,
+                                   "object=" + make_marker_name(required));
+}
+
 Task<Status> find_marker(ObjectStore& object_store, std::string identity_name, StoreMarker required,
                          StoreMarker ignored) {
   if (required.sequence == 0) co_return co_await check_store_identity(object_store, identity_name);
@@ -47,17 +60,15 @@ Task<Status> find_marker(ObjectStore& object_store, std::string identity_name, S
   const Result<Buffer> content = co_await object_store.get(make_marker_name(required));
   if (content) co_return {};
   if (content.error().code != ErrorCode::kNotFound) co_return Failure(content.error());
-  const auto is_later = [&](const StoreMarker& marker) {
-    return marker.sequence > required.sequence && marker != ignored;
-  };
+  Status status;
   for (int attempt = 0; attempt < kListingAttemptCount; ++attempt) {
-    CO_ASSIGN_OR_RETURN(const auto markers, co_await list_markers(object_store));
+    CO_ASSIGN_OR_RETURN(auto markers, co_await list_markers(object_store));
     CO_RETURN_IF_ERROR(co_await check_store_identity(object_store, identity_name));
-    if (std::ranges::count(markers, required) != 0 || std::ranges::any_of(markers, is_later)) {
-      co_return {};
-    }
+    std::erase(markers, ignored);
+    status = check_listed_markers(markers, required);
+    if (status) break;
   }
-  co_return make_outdated_store_error(ErrorCode::kFenced, "object=" + make_marker_name(required));
+  co_return status;
 }
 
 // Returns the markers that a successor of recorded replaces, in ascending order.
@@ -67,7 +78,13 @@ Task<Result<std::vector<StoreMarker>>> list_predecessors(ObjectStore& object_sto
       co_await object_store.get(make_marker_name(recorded))) {
     co_return std::vector{recorded};
   }
-  co_return co_await list_markers(object_store);
+  CO_ASSIGN_OR_RETURN(auto markers, co_await list_markers(object_store));
+  // A scan that concurs with another advance can fail this check too.
+  if (recorded.sequence != 0 && !check_listed_markers(markers, recorded)) {
+    co_return make_outdated_store_error(ErrorCode::kConflict,
+                                        "object=" + make_marker_name(recorded));
+  }
+  co_return markers;
 }
 
 }  // namespace

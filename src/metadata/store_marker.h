@@ -24,7 +24,8 @@ constexpr const char* kStoreMarkerKey = "pagestore/store-marker";
 Task<Result<StoreMarker>> load_store_marker(MetadataStore& store);
 
 // If object_store has neither marker nor a later one, fails as check_store_identity does, or else
-// with kFenced.
+// with kFenced. Returns kConflict if object_store is outdated unless etcd has a later marker by
+// now.
 Task<Status> check_store_marker(ObjectStore& object_store, std::string identity_name,
                                 StoreMarker marker);
 
