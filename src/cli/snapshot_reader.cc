@@ -14,6 +14,10 @@ constexpr size_t kConcurrentBatchCount = 16;
 constexpr int kTargetDurationsPerTimeout = 12;
 // A read of up to this many pages does not count as a batch.
 constexpr size_t kMaxSmallReadPageCount = 16;
+// The running batches may wait for an unavailable shard. So after this long, a waiting batch
+// proceeds in parts, which are too small to fill a slow link.
+constexpr Duration kMaxBatchWait = 250ms;
+constexpr size_t kPagesPerPartialRead = 2;
 // Reads do not depend on the controller: without a lease they fail only if retention passes them.
 constexpr Duration kMaxLeaseWait = 1s;
 constexpr int kRenewalsPerLease = 4;
@@ -121,13 +125,30 @@ Task<Result<std::vector<ForkListing>>> SnapshotReader::list_forks(postgres::Fork
 }
 
 Task<Result<std::vector<PageData>>> SnapshotReader::get_pages(std::span<const PageKey> keys) {
-  if (keys.size() <= kMaxSmallReadPageCount) co_return co_await fetch_pages(keys);
-  // In an outage, each waiting batch would otherwise add its own timeout.
-  const uint64_t failure_count = batch_failure_count_;
-  while (running_batch_count_ >= batch_limit_) {
-    co_await batch_signal_.wait();
-    if (batch_failure_count_ != failure_count) co_return Failure(last_batch_error_);
+  const TimePoint wait_deadline =
+      context_.runtime.get_time() +
+      std::min(kMaxBatchWait, durations_.read_timeout / kTargetDurationsPerTimeout);
+  std::vector<PageData> pages;
+  while (true) {
+    Result<std::vector<PageData>> part;
+    if (keys.size() <= kMaxSmallReadPageCount) {
+      part = co_await fetch_pages(keys);
+    } else if (running_batch_count_ < batch_limit_) {
+      part = co_await fetch_batch(keys);
+    } else if (context_.runtime.get_time() >= wait_deadline) {
+      part = co_await fetch_pages(keys.first(kPagesPerPartialRead));
+    } else {
+      co_await batch_signal_.wait_until(wait_deadline);
+      continue;
+    }
+    if (!part || (pages.empty() && part->size() == keys.size())) co_return part;
+    keys = keys.subspan(part->size());
+    std::ranges::move(*part, std::back_inserter(pages));
+    if (keys.empty()) co_return pages;
   }
+}
+
+Task<Result<std::vector<PageData>>> SnapshotReader::fetch_batch(std::span<const PageKey> keys) {
   const bool is_near_limit = ++running_batch_count_ > batch_limit_ / 2;
   const TimePoint start_time = context_.runtime.get_time();
   auto pages = co_await fetch_pages(keys);
@@ -139,10 +160,6 @@ Task<Result<std::vector<PageData>>> SnapshotReader::get_pages(std::span<const Pa
     if (is_near_limit) batch_limit_ = std::min(batch_limit_ + 1, kConcurrentBatchCount);
   } else if (duration > 2 * target_duration && batch_limit_ > 1) {
     --batch_limit_;
-  }
-  if (!pages && is_transient(pages.error().code)) {
-    ++batch_failure_count_;
-    last_batch_error_ = pages.error();
   }
   batch_signal_.notify_all();
   co_return pages;
@@ -167,6 +184,7 @@ Task<Status> SnapshotReader::read_pages(std::span<const ForkListing> forks,
 
 Task<Status> SnapshotReader::read_batches(Scan& scan) {
   while (true) {
+    while (running_batch_count_ >= batch_limit_) co_await batch_signal_.wait();
     const std::vector<PageKey> keys = scan.take_keys();
     if (keys.empty()) co_return {};
     const auto pages = co_await get_pages(keys);

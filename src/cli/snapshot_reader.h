@@ -42,7 +42,7 @@ class SnapshotReader {
 
   Task<Result<std::vector<ForkListing>>> list_forks(
       postgres::ForkScope scope = postgres::ForkScope::kRelations);
-  // Large concurrent calls wait for each other on a slow link. Only the reader's destruction may
+  // Large concurrent calls are throttled on a slow link. Only the reader's destruction may
   // follow the cancellation of a call.
   Task<Result<std::vector<PageData>>> get_pages(std::span<const PageKey> keys);
 
@@ -65,6 +65,7 @@ class SnapshotReader {
   template <typename Read, typename ResultTask = std::invoke_result_t<Read, TimePoint>>
   ResultTask read_under_lease(Read read);
   Task<Result<std::vector<PageData>>> fetch_pages(std::span<const PageKey> keys);
+  Task<Result<std::vector<PageData>>> fetch_batch(std::span<const PageKey> keys);
   Task<Status> read_batches(Scan& scan);
 
   ClientContext& context_;
@@ -75,8 +76,6 @@ class SnapshotReader {
   bool renews_lease_ = true;
   size_t batch_limit_ = 1;
   size_t running_batch_count_ = 0;
-  uint64_t batch_failure_count_ = 0;
-  Error last_batch_error_;
   Signal batch_signal_;
   // Reads wait until then for the answer to the first request for the lease.
   TimePoint lease_deadline_;

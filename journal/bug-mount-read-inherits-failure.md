@@ -1,0 +1,18 @@
+# A mount's read failed long before its timeout
+
+**Found by** an independent test of these fixes, by a model.
+
+**Symptom.** With `--read-timeout=8`, a read that began 7 s into an outage of 10 s failed after 1 s. A read of an unavailable shard also blocked, and then
+failed, the large reads of healthy shards.
+
+**Cause.** The [limit for slow links](bug-mount-read-ahead-fills-slow-link.md) made batches wait for each other, and gave the waiting ones the error of the
+running one.
+
+**Fix.** A batch waits at most 250 ms for the others. Then it reads two pages at a time, with its own timeout, until there is room. The scan of `restore`,
+which any failure ends, waits before it takes a batch. One deadline that includes the wait was simpler, but it fails waiting batches on a slow link, and
+leaves healthy shards blocked.
+
+**Test.** `tests/mount/test_partial_outage.py`. Its first version expected every shard to be readable alone. But each fetch also reads the control page, to
+recognize a replaced database, and so needs that page's shard.
+
+**Cost.** Each waiting read has 16 KiB in flight beyond the limit. While other reads are stalled, a large read can need a round trip for every two pages.
