@@ -81,6 +81,7 @@ Status check_slru_pages(const postgres::BaseBackupReader& reader,
   // Then each restore makes the check; see DeferredSlruCheck.
   if (checkpoint.redo_lsn != reader.get_label().start_lsn) return {};
   return postgres::check_current_slru_pages(reader.get_directory(), checkpoint,
+                                            control_file.checkpoint,
                                             control_file.parameters.tracks_commit_timestamps != 0);
 }
 

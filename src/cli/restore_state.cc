@@ -57,17 +57,17 @@ Task<Result<Bytes>> restore_segment(SnapshotReader& reader, const DataDirectoryW
 Task<Status> restore_slrus(SnapshotReader& reader, const DataDirectoryWriter& writer,
                            const ControlState& state) {
   CO_ASSIGN_OR_RETURN(const auto backup, parse_backup_control_file(state));
-  CO_ASSIGN_OR_RETURN(const auto pages, co_await reader.get_pages({&postgres::kControlKey, 1}));
-  CO_RETURN_IF_ERROR(postgres::run_deferred_slru_check(
-      pages.front().bytes, backup.parameters.tracks_commit_timestamps != 0));
   std::optional<uint32_t> oldest_offset;
   for (const SlruSegment& segment : list_offset_segments(state)) {
     CO_ASSIGN_OR_RETURN(const Bytes content,
                         co_await restore_segment(reader, writer, state, segment));
     if (!oldest_offset) oldest_offset = find_oldest_offset(state, segment, content);
   }
-  for (const SlruSegment& segment :
-       list_member_segments(state, oldest_offset.value_or(state.checkpoint.next_member_offset))) {
+  const uint32_t member_offset = oldest_offset.value_or(state.checkpoint.next_member_offset);
+  CO_ASSIGN_OR_RETURN(const auto pages, co_await reader.get_pages({&postgres::kControlKey, 1}));
+  CO_RETURN_IF_ERROR(postgres::run_deferred_slru_check(
+      pages.front().bytes, member_offset, backup.parameters.tracks_commit_timestamps != 0));
+  for (const SlruSegment& segment : list_member_segments(state, member_offset)) {
     CO_RETURN_IF_ERROR(co_await restore_segment(reader, writer, state, segment));
   }
   for (const SlruSegment& segment : list_transaction_segments(state, backup.checkpoint)) {

@@ -59,37 +59,54 @@ Status check_page(const BackupSlrus& backup, const Slru& slru, BlockNumber page_
                     path.string(), cause, (page_number % kSlruPagesPerSegment + 1) * kPageSize);
 }
 
+bool is_segment_obsolete(const Slru& slru, uint32_t id, uint32_t oldest_id) {
+  return static_cast<int32_t>(oldest_id - id) > 0 &&
+         slru.get_page_number(id) / kSlruPagesPerSegment !=
+             slru.get_page_number(oldest_id) / kSlruPagesPerSegment;
+}
+
 // A page is created with its first ID.
-Status check_page_of_next_id(const BackupSlrus& backup, const Slru& slru, uint32_t next_id) {
-  if (next_id % slru.ids_per_page == 0) return {};
+Status check_page_of_next_id(const BackupSlrus& backup, const Slru& slru, uint32_t next_id,
+                             uint32_t oldest_id) {
+  if (next_id % slru.ids_per_page == 0 || is_segment_obsolete(slru, next_id, oldest_id)) return {};
   return check_page(backup, slru, slru.get_page_number(next_id));
 }
 
 Status check_coverages(const BackupSlrus& backup, const Checkpoint& checkpoint,
+                       const Checkpoint& later_checkpoint, uint32_t oldest_member_offset,
                        bool tracks_commit_timestamps) {
   auto next_id = static_cast<uint32_t>(checkpoint.next_transaction_id);
   if (next_id <= kFirstNormalTransactionId) next_id = 0;  // A wraparound skips the special IDs.
+  const uint32_t oldest_id = later_checkpoint.oldest_transaction.id;
   const uint32_t active_id = checkpoint.oldest_active_transaction_id;
   if (active_id != 0 && static_cast<int32_t>(next_id - active_id) > 0) {
     constexpr const Slru& kSlru = kTransactionSlru;
     for (BlockNumber page = kSlru.get_page_number(active_id);
          page != kSlru.get_page_number(next_id); page = (page + 1) % kSlru.get_page_count()) {
+      if (is_segment_obsolete(kSlru, page * kSlru.ids_per_page, oldest_id)) continue;
       RETURN_IF_ERROR(check_page(backup, kSlru, page));
     }
   }
-  RETURN_IF_ERROR(check_page_of_next_id(backup, kTransactionSlru, next_id));
-  RETURN_IF_ERROR(check_page_of_next_id(backup, kOffsetSlru, checkpoint.next_multixact_id));
-  RETURN_IF_ERROR(check_page_of_next_id(backup, kMemberSlru, checkpoint.next_member_offset));
+  RETURN_IF_ERROR(check_page_of_next_id(backup, kTransactionSlru, next_id, oldest_id));
+  RETURN_IF_ERROR(check_page_of_next_id(backup, kOffsetSlru, checkpoint.next_multixact_id,
+                                        later_checkpoint.oldest_multixact.id));
+  RETURN_IF_ERROR(check_page_of_next_id(backup, kMemberSlru, checkpoint.next_member_offset,
+                                        oldest_member_offset));
   if (!tracks_commit_timestamps || checkpoint.oldest_commit_timestamp_id == 0) return {};
-  return check_page_of_next_id(backup, kCommitTimestampSlru, next_id);
+  return check_page_of_next_id(backup, kCommitTimestampSlru, next_id, oldest_id);
 }
 
 }  // namespace
 
 Status check_current_slru_pages(const fs::path& directory, const Checkpoint& checkpoint,
-                                bool tracks_commit_timestamps) {
+                                const Checkpoint& later_checkpoint, bool tracks_commit_timestamps) {
+  // A checkpoint lacks the oldest member offset. This is an upper bound; a restore has the value.
+  const bool has_passed_start =
+      static_cast<int32_t>(later_checkpoint.oldest_multixact.id - checkpoint.next_multixact_id) > 0;
+  const uint32_t oldest_member_offset =
+      (has_passed_start ? later_checkpoint : checkpoint).next_member_offset;
   return check_coverages({make_deferred_slru_check(directory, {}).coverages, directory}, checkpoint,
-                         tracks_commit_timestamps);
+                         later_checkpoint, oldest_member_offset, tracks_commit_timestamps);
 }
 
 DeferredSlruCheck make_deferred_slru_check(const fs::path& directory, Lsn start_lsn) {
@@ -107,10 +124,16 @@ void record_start_checkpoint(const Checkpoint& checkpoint, Page& control_page) {
   store(&control_page[DeferredSlruCheck::kOffset], check);
 }
 
-Status run_deferred_slru_check(ByteSpan control_page, bool tracks_commit_timestamps) {
+Status run_deferred_slru_check(ByteSpan control_page, uint32_t oldest_member_offset,
+                               bool tracks_commit_timestamps) {
   const auto check = load<DeferredSlruCheck>(&control_page[DeferredSlruCheck::kOffset]);
   if (check.start_checkpoint.redo_lsn == Lsn{}) return {};
-  return check_coverages({check.coverages}, check.start_checkpoint, tracks_commit_timestamps);
+  const Checkpoint later = load<ControlState>(control_page.data()).checkpoint;
+  // The backup's IDs have been frozen, and no longer compare as older.
+  if (later.next_transaction_id >= check.start_checkpoint.next_transaction_id + (1U << 31))
+    return {};
+  return check_coverages({check.coverages}, check.start_checkpoint, later, oldest_member_offset,
+                         tracks_commit_timestamps);
 }
 
 }  // namespace pagestore::postgres

@@ -10,8 +10,11 @@ namespace pagestore::postgres {
 // Returns kCorruption if the backup in directory lacks a page of pg_xact, pg_multixact or
 // pg_commit_ts that was in use at checkpoint, its start. Later records change such a page without
 // initializing it, which would hide the loss. A restore leaves other missing pages missing.
+// VACUUM can remove a segment during the backup, so no segment is required that precedes the oldest
+// IDs of later_checkpoint.
 Status check_current_slru_pages(const std::filesystem::path& directory,
-                                const Checkpoint& checkpoint, bool tracks_commit_timestamps);
+                                const Checkpoint& checkpoint, const Checkpoint& later_checkpoint,
+                                bool tracks_commit_timestamps);
 
 // The pages of one SLRU directory that a backup has. The last range also covers all further ones.
 struct SlruPageRange {
@@ -39,6 +42,7 @@ static_assert(std::has_unique_object_representations_v<DeferredSlruCheck> &&
 void record_start_checkpoint(const Checkpoint& checkpoint, Page& control_page);
 
 // As check_current_slru_pages. Succeeds if control_page has no DeferredSlruCheck.
-Status run_deferred_slru_check(ByteSpan control_page, bool tracks_commit_timestamps);
+Status run_deferred_slru_check(ByteSpan control_page, uint32_t oldest_member_offset,
+                               bool tracks_commit_timestamps);
 
 }  // namespace pagestore::postgres

@@ -9,7 +9,7 @@ using testing::HasSubstr;
 
 // Returns the error for a backup without any SLRU segment, or an empty string.
 std::string get_check_error(const Checkpoint& checkpoint) {
-  const Status status = check_current_slru_pages("/nonexistent", checkpoint, false);
+  const Status status = check_current_slru_pages("/nonexistent", checkpoint, checkpoint, false);
   return status ? "" : status.error().message;
 }
 

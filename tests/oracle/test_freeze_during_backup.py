@@ -1,0 +1,94 @@
+"""Valid backups during which VACUUM FREEZE advances the oldest transaction ID."""
+
+import shutil
+
+import pytest
+
+from tests.oracle.sources import NOTES_QUERY, insert_note
+
+
+def consume_ids(count):
+    return f"DO $$BEGIN FOR i IN 1..{count} LOOP PERFORM txid_current(); COMMIT; END LOOP; END$$;"
+
+
+def freeze_databases(server):
+    for name in ("template0", "template1", "postgres"):
+        server.run_sql("VACUUM FREEZE", name)
+
+
+def take_paused_backup(sources, primary, run_during_backup):
+    """Runs stock pg_basebackup through a proxy that pauses after the start checkpoint."""
+    proxy, backup = sources.start_proxy(primary, 2000), sources.make_path()
+    options = ["--checkpoint=fast", "--no-sync", "--wal-method=none"]
+    command = sources.start_program(
+        "pg_basebackup",
+        "-d",
+        proxy.conninfo,
+        "-D",
+        backup,
+        *options,
+        f"--tablespace-mapping={primary.tablespace}={sources.make_path()}",
+    )
+    assert proxy.has_paused.wait(60)
+    run_during_backup()
+    primary.run_sql("CHECKPOINT")
+    proxy.may_resume.set()
+    assert command.wait(120) == 0
+    return backup
+
+
+def start_primary(sources, settings):
+    primary = sources.start_primary(settings)
+    # A backup sends a tablespace before the data directory, so the pause precedes every SLRU file.
+    primary.tablespace = sources.create_directory()
+    primary.run_sql(
+        f"""ALTER DATABASE template0 ALLOW_CONNECTIONS true;
+        CREATE TABLESPACE first LOCATION '{primary.tablespace}';
+        CREATE TABLE filler TABLESPACE first AS SELECT generate_series(1, 100000)"""
+    )
+    return primary
+
+
+@pytest.mark.parametrize("has_wal", [False, True], ids=["without_wal", "with_wal"])
+@pytest.mark.parametrize("freezes", [False, True], ids=["control", "freeze"])
+def test_slru_truncation_during_backup(sources, freezes, has_wal):
+    primary = start_primary(sources, {"track_commit_timestamp": "on"})
+    insert_note(primary, "first")
+
+    def run_during_backup():
+        primary.run_sql(consume_ids(27000))  # A segment of pg_commit_ts has 26,208 IDs.
+        if freezes:
+            freeze_databases(primary)
+
+    backup = take_paused_backup(sources, primary, run_during_backup)
+    assert (backup / "pg_commit_ts/0000").exists() != freezes
+    insert_note(primary, "second")
+    complete_backup = sources.make_path()
+    shutil.copytree(backup, complete_backup, symlinks=True)
+    shutil.copytree(primary.wal_directory, complete_backup / "pg_wal", dirs_exist_ok=True)
+    assert sources.start_copy(complete_backup).run_sql(NOTES_QUERY) == "first,second"
+    sources.import_backup(complete_backup if has_wal else backup)
+    sources.append_wal(primary.wal_directory)
+    assert sources.query_restore() == "first,second"
+
+
+@pytest.mark.parametrize("freezes", [False, True], ids=["control", "freeze"])
+def test_multixact_truncation_during_backup(sources, freezes):
+    primary = start_primary(sources, {})
+    insert_note(primary, "first")
+    create_multixacts = """DO $$BEGIN FOR i IN 1..{} LOOP PERFORM FROM event FOR KEY SHARE;
+        BEGIN PERFORM FROM event FOR UPDATE; EXCEPTION WHEN division_by_zero THEN END;
+        COMMIT; END LOOP; END$$"""
+    primary.run_sql(create_multixacts.format(26100))  # A segment has 52,352 members.
+
+    def run_during_backup():
+        primary.run_sql(create_multixacts.format(200))
+        if freezes:
+            freeze_databases(primary)
+
+    backup = take_paused_backup(sources, primary, run_during_backup)
+    assert (backup / "pg_multixact/members/0000").exists() != freezes
+    insert_note(primary, "second")
+    sources.import_backup(backup)
+    sources.append_wal(primary.wal_directory)
+    assert sources.query_restore() == "first,second"
