@@ -38,7 +38,10 @@ size_t count_kept_bytes(const std::string& line) {
 // that has the value at value_index can be quoted, and a backslash joins two lines.
 size_t find_value_end(std::string_view line, size_t value_index) {
   bool is_quoted = false;
-  size_t index = line.find_last_of(" \t", value_index - 1) + 1;
+  size_t index = line.find_last_of(" \t,", value_index - 1) + 1;
+  // A server log quotes the whole rule, and in CSV format doubles the quotes in it.
+  const bool is_rule_quoted = std::ranges::count(line.substr(0, index), '"') % 2 != 0;
+  const char* const separators = is_rule_quoted ? " \t\r\n" : " \t\r\n,#";
   for (; index < line.size(); ++index) {
     const std::string_view rest = line.substr(index);
     if (rest.starts_with("\\\n") || rest.starts_with("\\\r\n")) {
@@ -46,7 +49,7 @@ size_t find_value_end(std::string_view line, size_t value_index) {
     } else if (rest.front() == '"') {
       is_quoted = !is_quoted;
     } else if (index >= value_index &&
-               absl::StrContains(is_quoted ? "\r\n" : " \t\r\n", rest.front())) {
+               absl::StrContains(is_quoted ? "\r\n" : separators, rest.front())) {
       break;
     }
   }
@@ -83,7 +86,12 @@ size_t find_line_size(std::string_view text) {
 }
 
 // A server log has a severity, such as "LOG:  ", before each message.
+// A translated severity cannot be told from a word in a comment, except by a leading timestamp.
 bool has_log_severity(std::string_view text) {
+  if (text.find('#') != std::string_view::npos && !absl::ascii_isdigit(text.front())) {
+    return text.find("LOG:  ") != std::string_view::npos ||
+           text.find("STATEMENT:  ") != std::string_view::npos;
+  }
   for (size_t index = 0; (index = text.find(":  ", index + 1)) != std::string_view::npos;) {
     if (!absl::ascii_islower(text[index - 1])) return true;
   }
@@ -103,7 +111,14 @@ bool is_password_entry(std::string text) {
 // The option passfile can name any file. The first entry decides, or any entry if the name is
 // similar to the default.
 bool is_password_file(const std::string& name, const std::string& content) {
-  if (name == ".pgpass" || name == "pgpass" || name == "pgpass.conf") return true;
+  if (name.starts_with(".pgpass") || name == "pgpass" || name == "pgpass.conf") return true;
+  if (absl::StrContains(name, "pgpass")) {
+    // The other formats are an environment file, and a bare password as for initdb --pwfile.
+    const auto text = absl::StripAsciiWhitespace(content);
+    const bool is_one_word = !text.empty() && text.find_first_of(" \t\n") == std::string::npos;
+    const bool may_be_setting = absl::StrContains(text, '=') && !name.starts_with("pgpass");
+    if (absl::StrContains(text, "PGPASSWORD=") || (is_one_word && !may_be_setting)) return true;
+  }
   for (const auto line : absl::StrSplit(content, '\n', absl::SkipWhitespace())) {
     if (absl::StrContains(name, "pgpass")) {
       const size_t index = std::min(line.find_first_not_of("# \t"), line.size());
@@ -138,7 +153,7 @@ void SecretFilter::filter_line(std::string_view line, Bytes& output) {
   // A server log indents the further lines of a statement, except in CSV format.
   const size_t text_index = line.find_first_not_of(" =");
   const bool starts_with_value = text_index != std::string_view::npos && line[text_index] == '\'';
-  if (!line.starts_with('\t') && !starts_with_value) context_ = Context::kNone;
+  if (!line.starts_with('\t') && !starts_with_value && !is_in_literal_) context_ = Context::kNone;
   const bool continues_value =
       context_ == Context::kLogEntryWithSetting ||
       (context_ == Context::kLineWithSetting && may_have_password(lower_line));
@@ -148,10 +163,14 @@ void SecretFilter::filter_line(std::string_view line, Bytes& output) {
     kept_text = replace_option_values(kept_text, option);
   output.append(to_bytes(kept_text));
 
+  const bool has_odd_quote_count = std::ranges::count(line, '\'') % 2 != 0;
+  if (has_odd_quote_count) is_in_literal_ = false;
   const size_t name_index = lower_line.find("primary_conninfo");
   if (name_index == std::string::npos || context_ != Context::kNone) return;
   if (name_index != 0 && name_index < line.find('#')) context_ = Context::kLineWithSetting;
   const std::string_view prefix = std::string_view(lower_line).substr(0, name_index);
+  is_in_literal_ = has_odd_quote_count && context_ == Context::kLineWithSetting &&
+                   prefix.ends_with("system set ");
   if (prefix.find("system") != std::string_view::npos &&
       has_log_severity(line.substr(0, name_index))) {
     context_ = Context::kLogEntryWithSetting;

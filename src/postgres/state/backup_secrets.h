@@ -33,6 +33,7 @@ class SecretFilter {
 
   std::string pending_text_;
   Context context_ = Context::kNone;
+  bool is_in_literal_ = false;  // The value of a logged ALTER SYSTEM has a line break.
   uint64_t output_size_ = 0;
 };
 
