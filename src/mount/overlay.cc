@@ -38,6 +38,9 @@ Result<std::unique_ptr<Overlay>> Overlay::open(OverlayDirectory directory,
     }
     ASSIGN_OR_RETURN(const auto stored_description, directory.read_description());
     has_bitmap_checksums = stored_description.value_or(description).has_bitmap_checksums;
+  } else if (const Status status = directory.store_missing_name(description.database_name);
+             !status) {
+    log_warning("overlay_name_not_stored", {{"error", status.error()}});
   }
   // A killed process can have left a name or bits that are readable but not durable.
   RETURN_IF_ERROR(directory.sync_entries());

@@ -153,6 +153,14 @@ Status OverlayDirectory::upgrade_format(OverlayDescription description) const {
   return replace_file(path_ / kDescriptionName, encode_versioned(kDescriptionFormat, description));
 }
 
+Status OverlayDirectory::store_missing_name(const std::string& database_name) const {
+  if (database_name.empty()) return {};
+  ASSIGN_OR_RETURN(auto description, read_description());
+  if (!description || !description->database_name.empty()) return {};
+  description->database_name = database_name;
+  return replace_file(path_ / kDescriptionName, encode_versioned(kDescriptionFormat, *description));
+}
+
 Status OverlayDirectory::store_lease_expiry(uint64_t unix_time_ms) const {
   const Buffer stored = encode_versioned(kLeaseFormat, unix_time_ms);
   return write_new_file(path_ / kLeaseName, stored, stored.size());

@@ -22,7 +22,7 @@ struct DatabaseIdentity {
   friend bool operator==(const DatabaseIdentity&, const DatabaseIdentity&) = default;
 };
 
-// What an overlay was created from. Changes only in upgrade_format.
+// What an overlay was created from. Changes only in upgrade_format and store_missing_name.
 struct OverlayDescription {
   // Returns the nonempty segments of forks, with consecutive bitmap offsets.
   [[nodiscard]] std::vector<SegmentOrigin> list_segments() const;
@@ -60,6 +60,8 @@ class OverlayDirectory {
   // Converts an overlay of version 1, and adds the checksums to its bitmap. Afterwards, also after
   // a failure, only read_description tells the format of the bitmap.
   Status upgrade_format(OverlayDescription description) const;
+  // A conversion without the cluster cannot verify the name, and so stores none.
+  Status store_missing_name(const std::string& database_name) const;
 
   // Records that the cluster has granted a lease until unix_time_ms. A crash can lose the record.
   Status store_lease_expiry(uint64_t unix_time_ms) const;

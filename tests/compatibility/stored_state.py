@@ -68,10 +68,10 @@ def is_quarantined(cluster: Cluster, relation: str, lsn: str) -> bool:
 
 
 @contextmanager
-def mount_overlay(cluster: Cluster, directory: Path, lsn: str) -> Iterator[Path]:
+def mount_overlay(cluster: Cluster, directory: Path, lsn: str, *flags: str) -> Iterator[Path]:
     mount_point = directory / "clone"
     options = [f"--overlay-directory={directory}/overlay", f"--mount-point={mount_point}"]
-    process = cluster.start_command("mount", DATABASE_NAME, f"--lsn={lsn}", *options)
+    process = cluster.start_command("mount", DATABASE_NAME, f"--lsn={lsn}", *options, *flags)
     try:
         wait_until(lambda: mount_point.is_mount() or process.poll() is not None, "the mount starts")
         assert process.poll() is None, process.communicate()
