@@ -8,7 +8,7 @@
 `restore`, `export` and `verify` use.
 
 **Fix.** The limit is in `SnapshotReader::get_pages`, and its target follows the read timeout. In an outage the limit falls to 1, so each waiting fetch would add a whole
-timeout; those now fail together with the running one.
+timeout; failing those together with the running one was [another bug](bug-mount-read-inherits-failure.md).
 
 **Test.** `tests/mount/test_slow_link.py`.
 

@@ -24,7 +24,7 @@ test, a correction of text about behavior that is right, or a stated limit that 
 |---|---|---|
 | 1 | "Byte for byte", with five masked fields | **Text.** The brief masks hint fields, and the README now links to them |
 | 2 | A split stalled commits | **[Bug](bug-commits-stall-after-split.md)** |
-| 3 | Reads "continue" in an outage of etcd, but ingest pauses at 45% of the disk | **Bug** |
+| 3 | Reads "continue" in an outage of etcd, but ingest pauses at 45% of the disk | **[Bug](bug-long-etcd-outage-stops-ingest.md)** |
 | 4 | Two intact log replicas do not elect after a restart | **Bug** |
 | 5 | Only transient errors, but damage gives `corruption` | **Text.** The fault model already said that an unrepairable object fails its reads, as P4 requires |
 | 6 | "Other pages are unaffected" by `corruption` | **Text** for FSM pages and barrier files, on which other pages do depend. A **[bug](bug-merged-quarantine-ranges.md)** for merged ranges |
