@@ -14,9 +14,6 @@ constexpr Duration kMinDegradedDuration = 3s;
 constexpr Duration kMaxAppendFailureInterval = 8s;
 constexpr Duration kProbeInterval = 500ms;
 constexpr size_t kDiskProbeBytes = kMiB;
-// Needs packets of the full size.
-constexpr size_t kUploadProbeBytes = 32 * kKiB;
-constexpr const char* kProbeObjectName = "metadata/upload-probe";
 
 }  // namespace
 
@@ -65,11 +62,7 @@ Task<Status> DependencyMonitor::probe_dependencies() {
   if (identity.revision == 0) co_return {};
   CO_RETURN_IF_ERROR(
       co_await check_store_identity(context_.object_store, identity.record.object_name));
-  const Status status =
-      co_await context_.object_store.put(kProbeObjectName, Buffer(Bytes(kUploadProbeBytes)));
-  // A full store is full for every server.
-  if (!status) co_return is_store_full(status.error()) ? Status() : status;
-  co_return co_await context_.object_store.remove(kProbeObjectName);
+  co_return co_await probe_store_upload(context_.object_store);
 }
 
 Task<Status> DependencyMonitor::probe_disk() {
