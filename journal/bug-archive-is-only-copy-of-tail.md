@@ -21,6 +21,10 @@ such a position, the shard is told to flush at once, and the leader copies the t
 The measure is the index, not the LSN, because a lost control entry stops a stream too.
 
 The copies have the limit of unarchived tails, from 1 MiB down to nothing under pressure, so a shard that is down cannot fill a journal.
+The first version had only that limit. A review, by a model, lost the database again in two ways, and both are fixed. A journal of small
+appends recycles by its entry count, and so always under pressure; a short tail now stays until the journal is nearly full. And followers
+trimmed unnoticed, so that a drain of the leader removed the last copy; they now report their trims to the leader.
+A shard that opens only for its flush closes at once, as thousands can expire together.
 A longer tail leaves the journal, and its shard flushes within a minute. Until then a loss needs the shard's server to stop as well.
 A read that waits for an entry now names its index and the log server's error. It stays transient, as the object can be restored.
 
@@ -30,6 +34,12 @@ A read that waits for an entry now names its index and the log server's error. I
 | Flush after the trim, without copies | The object can have been damaged hours earlier |
 | Store small archive objects twice | Doubles the requests of slow logs, and changes release and scrub |
 | Skip the lost entry | Its keys are unknown, so any page could be wrong |
+
+## Open
+
+`metadata recover` returns a shard to the database's last backup, which can be 5 minutes older than such a flush. If the journals have
+dropped the tail within that time and its archive object is damaged, the database is lost as before. A fix would keep the tail until the
+backup has the flush, which needs the controller to tell the leader. That has not been tried.
 
 ## Tests
 

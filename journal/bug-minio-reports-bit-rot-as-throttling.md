@@ -15,7 +15,8 @@ Manifests and backups are read without it, and get `503 SlowDownRead`.
 ## Fix
 
 The first such answer to a request starts the same probe, before it counts as throttling. The code alone is no proof, since it also
-asks for a lower rate, and false damage is quarantined after an hour.
+asks for a lower rate, and false damage is quarantined after an hour. A review, by a model, found that `metadata recover` did
+not probe, as it knows no identity object yet. A listing now stands in for that.
 
 ## Tests
 

@@ -14,7 +14,8 @@ The [check for an outdated backup](bug-recovery-from-outdated-backup.md) took th
 ## Fix
 
 The two cases look the same, so the check now asks whether the difference matters. It accepts a missing layer if the log still has its
-entries and retention relies on no image in it. The shard then repairs it. Every other case is still refused, which keeps the newer layers.
+entries and retention relies on no image in it. The shard then repairs it. A review, by a model,
+pointed out that this has to precede the release of the log, so a manifest repair now checks that the files of a saved manifest exist. Every other case is still refused, which keeps the newer layers.
 
 ## Tests
 

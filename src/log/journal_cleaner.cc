@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "log/entry_reader.h"
+#include "protocol/stream_messages.h"
 #include "runtime/concurrency.h"
 
 namespace pagestore {
@@ -16,6 +17,9 @@ constexpr Duration kArchiveStallTimeout = 3s;
 constexpr size_t kMaxConcurrentEvacuations = 32;
 // The journal grows until copies are at most about this fraction of what it writes.
 constexpr size_t kInverseCopyFraction = 4;
+// Above the TailLimits of a closed shard.
+constexpr uint64_t kMaxShortTailEntryCount = 64;
+constexpr uint64_t kMaxShortTailBytes = 256 * kKiB;
 
 Task<Status> upload_object(ReplicaPtr replica, uint64_t first_index, uint64_t last_index) {
   LogEnvironment& environment = replica->get_environment();
@@ -248,11 +252,42 @@ Task<Status> JournalCleaner::clean_segment(Journal::ClosedSegment segment) {
   };
   CO_RETURN_IF_ERROR(co_await run_concurrently(environment_.runtime, segment.keys.size(),
                                                kMaxConcurrentEvacuations, evacuate_key));
+  report_trimmed_logs(segment.keys);
   co_await journal.wait_until_durable(journal.get_last_ticket());
   journal.release_oldest_segment();
   environment_.findings.report_repair(FindingTarget::kJournal, DatabaseId::kNone,
                                       format_segment_name(segment.sequence), "replica");
   co_return {};
+}
+
+// A journal of small entries is always under pressure when it recycles, so the tail of a closed
+// shard stays until appends are close to waiting.
+bool JournalCleaner::can_keep_tail(const Replica& replica, uint64_t published_index) const {
+  const uint64_t tail_bytes = replica.count_bytes(published_index, replica.get_commit_index());
+  if (tail_bytes <= compute_tail_limit_bytes()) return true;
+  const LogOptions& options = environment_.options;
+  return tail_bytes <= kMaxShortTailBytes &&
+         replica.get_commit_index() - published_index <= kMaxShortTailEntryCount &&
+         environment_.entry_count <= options.max_entry_count / 8 * 7 &&
+         environment_.journal.get_live_bytes() <= options.max_journal_bytes / 4 * 3 &&
+         !environment_.journal.lacks_space();
+}
+
+void JournalCleaner::report_trimmed_logs(const std::vector<uint64_t>& keys) {
+  if (environment_.observer == nullptr) return;
+  std::map<Address, WatchLogsRequest> requests;
+  for (const uint64_t key : keys) {
+    const ReplicaPtr replica = find_replica_(DatabaseId{key});
+    if (!replica || replica->find_route() == nullptr || replica->get_base_index() == 0) continue;
+    const LogMember* leader = replica->find_route()->find_log_leader();
+    if (leader == nullptr || is_route_leader(*replica)) continue;
+    requests[leader->location.address].items.push_back(
+        {DatabaseId{key}, ShardId::kNone, {.index = replica->get_base_index()}});
+  }
+  for (const auto& [address, request] : requests) {
+    std::ignore =
+        environment_.context.endpoint.call(address, request, environment_.options.request_timeout);
+  }
 }
 
 Task<Status> JournalCleaner::evacuate_replica(ReplicaPtr replica, uint64_t sequence) {
@@ -270,10 +305,7 @@ Task<Status> JournalCleaner::evacuate_replica(ReplicaPtr replica, uint64_t seque
     const uint64_t published_index =
         std::max(replica->get_base_index(),
                  environment_.observer->prepare_trim(replica->get_database_id(), trim_index));
-    if (replica->count_bytes(published_index, replica->get_commit_index()) <=
-        compute_tail_limit_bytes()) {
-      trim_index = published_index;
-    }
+    if (can_keep_tail(*replica, published_index)) trim_index = published_index;
   }
   replica->trim(trim_index);
   const size_t unsynced_bytes = environment_.journal.get_unsynced_bytes();

@@ -40,6 +40,9 @@ class JournalCleaner {
   Task<Status> archive_led_log(DatabaseId database_id, uint64_t sequence);
   Task<Status> clean_segment(Journal::ClosedSegment segment);
   Task<Status> evacuate_log(DatabaseId database_id, uint64_t sequence);
+  [[nodiscard]] bool can_keep_tail(const Replica& replica, uint64_t published_index) const;
+  // Only the leaders know which shards have to flush.
+  void report_trimmed_logs(const std::vector<uint64_t>& keys);
   Task<Status> evacuate_replica(ReplicaPtr replica, uint64_t sequence);
   Task<Status> copy_entries(ReplicaPtr replica, uint64_t sequence);
 

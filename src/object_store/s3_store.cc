@@ -368,13 +368,20 @@ class S3Store final : public ObjectStore {
         .timeout = kSmallRequestTimeout};
     add_credentials(request);
     if (!is_broken_transfer(co_await send_attempt(request))) co_return false;
-    co_return (co_await fetch_identity(nullptr)).has_value();
+    if (!identity_url_.empty()) co_return (co_await fetch_identity(nullptr)).has_value();
+    // A recovery reads the cluster's backup before it knows the identity.
+    HttpRequest listing{
+        .url = bucket_url_ + "?list-type=2&max-keys=1&prefix=" + percent_encode(key_prefix_),
+        .timeout = kSmallRequestTimeout};
+    add_credentials(listing);
+    const Result<HttpResponse> response = co_await send_attempt(std::move(listing));
+    co_return response.has_value() && response->status_code < kMultipleChoices;
   }
 
   // MinIO closes the connection at a block that fails its own checksum. Returns kCorruption if a
   // bisection of range ends at one such byte, which no limit of a proxy or link explains.
   Task<Status> check_readable(std::string url, ByteRange range) {
-    if (identity_url_.empty() || !co_await is_unreadable(url, range)) co_return {};
+    if (!co_await is_unreadable(url, range)) co_return {};
     for (uint64_t middle_offset = range.first_offset; range.first_offset < range.last_offset;
          middle_offset = (range.first_offset + range.last_offset) / 2) {
       if (co_await is_unreadable(url, {range.first_offset, middle_offset})) {
@@ -409,7 +416,7 @@ class S3Store final : public ObjectStore {
     while (co_await pacer.wait_for_slot(deadline)) {
       const TimePoint send_time = runtime_.get_time();
       response = co_await send_attempt(request);
-      if (read_range && is_broken_transfer(response) &&
+      if (read_range && !identity_url_.empty() && is_broken_transfer(response) &&
           ++broken_transfer_count == kBrokenTransfersBeforeProbe) {
         CO_RETURN_IF_ERROR(co_await check_readable(request.url, *read_range));
       }

@@ -124,7 +124,7 @@ struct WatchLogsRequest {
   using Response = std::vector<TailLength>;
   struct Item {
     DatabaseId database_id = DatabaseId::kNone;
-    ShardId shard_id = ShardId::kNone;
+    ShardId shard_id = ShardId::kNone;  // kNone from a follower that has trimmed up to position.
     LogPosition position;
   };
 

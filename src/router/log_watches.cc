@@ -28,6 +28,10 @@ TailLength LogWatches::measure_tail(DatabaseId database_id, const LogPosition& p
 }
 
 TailLength LogWatches::add_watch(const WatchLogsRequest::Item& item, const RpcChannelPtr& channel) {
+  if (item.shard_id == ShardId::kNone) {
+    prepare_trim(item.database_id, item.position.index);
+    return TailLength::kUnknown;
+  }
   const TailLength length = measure_tail(item.database_id, item.position);
   if (length == TailLength::kUnknown) return length;
   if (length == TailLength::kLong || length == TailLength::kExpiring) {

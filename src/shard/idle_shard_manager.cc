@@ -165,41 +165,50 @@ void IdleShardManager::apply_tail_length(const WatchLogsRequest::Item& item, Tai
 // Opens one shard at a time, so that none depends on the log when its first read arrives. See
 // ShardReplica::has_earlier_evidence.
 Task<> IdleShardManager::verify_tails() {
-  Runtime& runtime = context_.worker.runtime;
   while (!unverified_keys_.empty()) {
     const ReplicaKey key = *unverified_keys_.begin();
     verifying_key_ = key;
     if (replicas_.needs_verification(key)) {
       const ShardReplicaTable::ReplicaPtr replica = *replicas_.get_replica(key.first, key.second);
-      const TimePoint deadline = runtime.get_time() + kTailVerificationTimeout;
-      do {
-        co_await sleep_for(runtime, kTailVerificationInterval);
-      } while (replica.use_count() > 1 && replica->get_read_count() == 0 && !replica->can_close() &&
-               runtime.get_time() < deadline);
-      // The table has the other reference. In every other case a sweep closes the replica.
-      if (replicas_.find_open_replica(key.first, key.second) == replica.get() &&
-          replica.use_count() == 2 && replica->get_read_count() == 0 && replica->can_close()) {
-        replicas_.close_replica(key);
-        has_closed_replica_ = true;
-        queue_watch(key);
-      }
+      co_await close_unused_replica(key, replica);
     }
     unverified_keys_.erase(key);
   }
   verifying_key_ = {};
 }
 
+Task<> IdleShardManager::close_unused_replica(ReplicaKey key,
+                                              const ShardReplicaTable::ReplicaPtr& replica) {
+  Runtime& runtime = context_.worker.runtime;
+  const TimePoint deadline = runtime.get_time() + kTailVerificationTimeout;
+  do {
+    co_await sleep_for(runtime, kTailVerificationInterval);
+  } while (replica.use_count() > 1 && replica->get_read_count() == 0 && !replica->can_close() &&
+           runtime.get_time() < deadline);
+  // The table has the other reference. In every other case a sweep closes the replica.
+  if (replicas_.find_open_replica(key.first, key.second) == replica.get() &&
+      replica.use_count() == 2 && replica->get_read_count() == 0 && replica->can_close()) {
+    replicas_.close_replica(key);
+    has_closed_replica_ = true;
+    queue_watch(key);
+  }
+}
+
 // The replica stays open until its tail is short, so a later report repeats a failed flush.
 Task<> IdleShardManager::flush_expiring_tail(ReplicaKey key) {
   Runtime& runtime = context_.worker.runtime;
   const Semaphore::Permit permit = co_await flush_permits_.acquire();
+  const bool was_closed = replicas_.get_closed_shards().contains(key);
   if (const auto replica = replicas_.get_replica(key.first, key.second)) {
     const TimePoint deadline = runtime.get_time() + kTailVerificationTimeout;
     while (!(*replica)->is_caught_up() && runtime.get_time() < deadline) {
       co_await sleep_for(runtime, kTailVerificationInterval);
     }
-    const std::shared_ptr<ShardStore> store = (*replica)->get_store();
-    if ((*replica)->is_primary()) std::ignore = co_await store->flush();
+    std::shared_ptr<ShardStore> store = (*replica)->get_store();
+    const bool is_flushed = (*replica)->is_primary() && (co_await store->flush()).has_value();
+    store = nullptr;
+    // Thousands of tails can expire together, and an open replica takes far more memory.
+    if (is_flushed && was_closed) co_await close_unused_replica(key, *replica);
   }
   expiring_keys_.erase(key);
 }

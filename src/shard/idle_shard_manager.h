@@ -39,6 +39,8 @@ class IdleShardManager {
   void apply_tail_length(const WatchLogsRequest::Item& item, TailLength length);
   Task<> flush_replica(ShardReplicaTable::ReplicaPtr replica);
   Task<> flush_expiring_tail(ReplicaKey key);
+  // For a replica that this class has opened. Waits briefly until it can close.
+  Task<> close_unused_replica(ReplicaKey key, const ShardReplicaTable::ReplicaPtr& replica);
   Task<> verify_tails();
 
   const ReplicaContext& context_;

@@ -1,18 +1,23 @@
 """The archive is never the only copy of the log that a shard has not flushed."""
 
+import concurrent.futures
+
 import pytest
 from pagestore import PagestoreError
 
 from tests.faults.generated_database import GeneratedDatabase
+from tests.faults.recovering import open_client
 from tests.support.cluster import wait_until
 from tests.support.log_servers import SIZE_OPTIONS, move_data_directory, wait_for_log_servers
+from tests.support.open_bugs import check_promise, open_bug
 from tests.support.stored_objects import flip_bit, list_objects
+from tests.support.wal_generator import WalGenerator
 
 
-def start_small_journals(disks, start_cluster):
+def start_small_journals(disks, start_cluster, *options):
     """The journals recycle after about 20 MiB instead of 1.5 GiB."""
     cluster = start_cluster(
-        *SIZE_OPTIONS, "--memory-mib=256", "--shard-server-options=idle-timeout=1"
+        *SIZE_OPTIONS, "--memory-mib=256", "--shard-server-options=idle-timeout=1", *options
     )
     for node in cluster.list_nodes("log-server"):
         move_data_directory(cluster, node.name, disks.mount_ext4(node.name, 128))
@@ -28,6 +33,24 @@ def archive_tail(cluster):
     # A new leader archives within 5 s instead of 5 minutes.
     cluster.restart_node(cluster.show_database("db")["log"]["leader"])
     wait_until(lambda: list_archive_objects(cluster), "the tail is archived")
+
+
+def create_closed_database(cluster, client):
+    database = GeneratedDatabase(cluster, client, retention_seconds=86400)
+    database.append_pages(4)
+    archive_tail(cluster)
+    wait_until(
+        lambda: cluster.sum_metric("pagestore_shard_closed_replicas") == 1, "the shard closes"
+    )
+    assert not list_objects(cluster, "manifest")
+    return database
+
+
+def wait_for_flush(cluster):
+    wait_until(
+        lambda: list(cluster.directory.glob("objects/databases/1/shards/*.manifest")),
+        "the shard flushes",
+    )
 
 
 def recycle_journals(cluster, client):
@@ -49,18 +72,68 @@ def test_damaged_archive_affects_no_page_of_idle_database(
     disks, start_cluster, create_client, fault
 ):
     cluster = start_small_journals(disks, start_cluster)
-    database = GeneratedDatabase(cluster, create_client(cluster), retention_seconds=86400)
-    database.append_pages(4)
-    archive_tail(cluster)
-    wait_until(
-        lambda: cluster.sum_metric("pagestore_shard_closed_replicas") == 1, "the shard closes"
-    )
-    assert not list_objects(cluster, "manifest")
-    recycle_journals(cluster, create_client(cluster))
+    database = create_closed_database(cluster, create_client(cluster))
     damage_archive(cluster, fault)
+    recycle_journals(cluster, create_client(cluster))
     database.append_pages(1)
     cluster.restart_node("shard-1")
     database.check_pages()
+
+
+def append_small_chunks(cluster, name):
+    cluster.run("database", "create", name, "--shards=1")
+    with open_client(cluster) as client:
+        writer, wal = client.open_database(name).open_writer(), WalGenerator()
+        for _ in range(3000):
+            wal.append_main_data(0, 0x20, bytes(range(250)) * 4)  # XLOG_NOOP
+            writer.append(wal.take_chunk())
+
+
+def test_journal_that_recycles_by_entry_count_keeps_the_tail(start_cluster, create_client):
+    cluster = start_cluster(
+        *SIZE_OPTIONS,
+        "--memory-mib=256",
+        "--shard-server-options=idle-timeout=1",
+        "--log-server-options=memory-mib=128",  # Recycles at 42,000 entries.
+    )
+    database = create_closed_database(cluster, create_client(cluster))
+    damage_archive(cluster, "flipped_bit")
+    with concurrent.futures.ThreadPoolExecutor(16) as pool:
+        list(pool.map(lambda index: append_small_chunks(cluster, f"busy{index}"), range(16)))
+    database.check_pages()
+
+
+def test_shard_flushes_when_only_followers_recycle(disks, start_cluster, create_client):
+    cluster = start_small_journals(disks, start_cluster, "--log-servers=4")
+    create_closed_database(cluster, create_client(cluster))
+    wait_for_log_servers(cluster)
+    leader_name = cluster.show_database("db")["log"]["leader"]
+    for index in range(20):
+        busy_database = GeneratedDatabase(cluster, create_client(cluster), f"busy{index}")
+        if leader_name not in str(cluster.show_database(busy_database.name)["log"]):
+            break
+    for _ in range(32):
+        busy_database.append_pages(256)
+    wait_for_flush(cluster)
+
+
+@open_bug("bug-archive-is-only-copy-of-tail", is_race=True)
+def test_recovery_keeps_the_flush_of_an_expired_tail(disks, start_cluster, create_client):
+    cluster = start_small_journals(disks, start_cluster)
+    database = create_closed_database(cluster, create_client(cluster, 15))
+    busy_database = GeneratedDatabase(cluster, create_client(cluster), "busy")
+    for _ in range(2):  # The first cycle causes the flush, and the second drops the tail.
+        for _ in range(32):
+            busy_database.append_pages(256)
+        wait_for_flush(cluster)
+    damage_archive(cluster, "flipped_bit")
+    cluster.kill_all_nodes()
+    cluster.erase_disk("etcd-1")
+    cluster.run("metadata", "recover")
+    try:
+        database.check_pages()
+    except PagestoreError as error:
+        check_promise(False, str(error))
 
 
 def test_open_shard_flushes_when_its_tail_leaves_the_journal(disks, start_cluster, create_client):

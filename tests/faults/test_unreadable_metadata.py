@@ -6,7 +6,7 @@ import pytest
 
 from tests.faults.generated_database import GeneratedDatabase
 from tests.faults.minio import CREDENTIALS
-from tests.faults.recovering import SMALL_CLUSTER, create_loaded_database
+from tests.faults.recovering import SMALL_CLUSTER, assert_pages_match, create_loaded_database
 from tests.support.cluster import wait_until
 from tests.support.stored_objects import flip_bit, run_scrub
 
@@ -32,6 +32,23 @@ def test_backup_with_a_bad_sector_is_replaced(disks, start_cluster, prefix):
     cluster.run("database", "lease", "db", f"--lsn={lsn}", "--duration=86400")
     cluster.run("database", "create", "other", "--shards=1")
     cluster.run("database", "delete", "db", "--force")
+
+
+def test_recovery_rebuilds_a_cluster_backup_that_fails_the_checksum_of_minio(
+    minio, start_cluster, monkeypatch
+):
+    for name, value in CREDENTIALS.items():
+        monkeypatch.setenv(name, value)
+    cluster = start_cluster(
+        *SMALL_CLUSTER, "--memory-mib=256", f"--object-store={minio.bucket_url}"
+    )
+    wal = create_loaded_database(cluster, "db")
+    cluster.kill_all_nodes()
+    path = max(minio.bucket_directory.glob("metadata/cluster/" + "?" * 50 + "/xl.meta"))
+    flip_bit(path, path.stat().st_size - 2)
+    cluster.erase_disk("etcd-1")
+    cluster.run("metadata", "recover")
+    assert_pages_match(cluster, "db", wal)
 
 
 def test_manifest_that_fails_the_checksum_of_minio_is_repaired(

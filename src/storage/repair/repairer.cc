@@ -29,6 +29,20 @@ Task<Result<ShardStoreHost::SavedManifest>> load_saved_manifest(StoreState& stat
   co_return ShardStoreHost::SavedManifest();
 }
 
+// The layers of a saved manifest can be gone with it, and need their repair before the log is
+// released.
+Task<Status> mark_missing_files(StorageContext& context, const LayerSet& layers) {
+  for (const StoredLayerEntry& entry : layers.layers) {
+    for (const LayerFilePtr& file : entry.layer->files) {
+      const Result<Buffer> bytes = co_await context.object_store.get_range(file->get_name(), 0, 1);
+      if (bytes) continue;
+      if (!is_damage(bytes.error())) co_return Failure(bytes.error());
+      context.disk_cache.mark_damaged(*file, bytes.error());
+    }
+  }
+  co_return {};
+}
+
 }  // namespace
 
 void Repairer::wait_before_next_attempt(Duration delay) {
@@ -211,6 +225,7 @@ Task<Result<LayerSet>> Repairer::rebuild_layers(LayerRebuilder& rebuilder, Saved
   if (!saved.content.empty()) {
     CO_ASSIGN_OR_RETURN(Manifest manifest, decode_manifest(saved.content));
     CO_ASSIGN_OR_RETURN(layers, co_await recover_listed_layers(std::move(manifest)));
+    CO_RETURN_IF_ERROR(co_await mark_missing_files(state_.context, layers));
   }
   const auto replayed = co_await rebuilder.build_from_log(saved.position, end_index);
   CO_RETURN_IF_ERROR(replayed);
