@@ -1,4 +1,5 @@
 // A writer without a rate limit, against shard servers that are slow, stopped or unable to flush.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/metrics.h"
@@ -213,6 +214,19 @@ TEST_F(BackpressureTest, ShardThatCannotFlushStopsThrottling) {
   set_disk_latency(servers.back(), 1h);
   simulator.run_for(12s);
   EXPECT_GT(count_committed_bytes(1s), unthrottled_bytes * 9 / 10);
+}
+
+// An open bug: journal/bug-unflushable-primary-falls-behind.md.
+TEST_F(BackpressureTest, OnlyServerThatCannotFlushServesAcknowledgedLsn) {
+  start_writer();
+  set_disk_latency(servers.back(), 1h);
+  simulator.run_for(12s);
+  const bool is_answered =
+      simulator
+          .run_task(database->get_page({kRelation, Fork::kMain, 0}, acknowledged_lsn, {},
+                                       simulator.get_time() + 2s))
+          .has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_answered), "is_answered");
 }
 
 }  // namespace
