@@ -34,8 +34,8 @@ While 64 FSM reads of a database wait on one worker for an unavailable shard, it
 An independent test of this fix, by a model, found two regressions:
 
 - In an outage of the object store, uncached FSM reads held all permits, and cached ones failed with `overloaded`. A page that the page cache has
-  now needs no permit (`tests/faults/test_cached_fsm_reads_in_outage.py`). An FSM size, or a page that needs replay from local layers, still waits.
-  Lifting the limit during an outage would free those too, but would leave the memory of their chains unbounded.
+  now needs no permit (`tests/faults/test_cached_fsm_reads_in_outage.py`). An FSM size, or a page that needs replay from local layers, still waited.
+  Lifting the limit during an outage would free those too, but would leave the memory of their chains unbounded. [A later fix](bug-fsm-reads-wait-in-store-outage.md) bounds it.
 - A read kept its permit while it waited for its connection's reply bytes, so one slow client stalled the database's other FSM reads for 5 to 10 s.
   It now takes the permit after that wait (`tests/clients/test_slow_client.py`).
 
