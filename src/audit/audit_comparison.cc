@@ -25,10 +25,6 @@ class WindowComparison {
              }}) {}
 
   Status replay_entries(std::span<const LogEntry> entries) {
-    is_within_backup_ = std::ranges::any_of(entries, [this](const LogEntry& entry) {
-      const Lsn consistent_lsn = entry.start_cursor.consistent_lsn;
-      return consistent_lsn != kMaxLsn && end_.lsn < consistent_lsn;
-    });
     for (const auto& [key, page] : start_.pages) {
       if (page.is_present) replayer_.import_page(key, copy_page(page));
     }
@@ -100,7 +96,7 @@ class WindowComparison {
   // Returns nullopt unless both the store and the replay have a value.
   std::optional<PagePair> find_pages(const PageKey& key) {
     if (!start_.pages.contains(key)) {
-      report_.unreadable_key_count += !is_within_backup_ && !end_.pages.contains(key);
+      report_.unreadable_key_count += !end_.is_within_backup && !end_.pages.contains(key);
       return std::nullopt;
     }
     const Result<Page> expected = replayer_.get_page(key);
@@ -123,7 +119,6 @@ class WindowComparison {
   const Snapshot& end_;
   AuditReport& report_;
   reference::ReferenceReplayer replayer_;
-  bool is_within_backup_ = false;  // There, valid WAL can change a page that does not exist.
 };
 
 }  // namespace

@@ -15,6 +15,8 @@ struct Snapshot {
   Lsn lsn;
   std::map<PageKey, PageData> pages;  // Omits those whose read returned kCorruption.
   std::map<ForkId, ForkSize> sizes;   // Likewise.
+  // lsn may be below the end of the base backup, where valid WAL can change a page that is absent.
+  bool is_within_backup = false;
 };
 
 struct AuditReport {

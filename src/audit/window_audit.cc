@@ -115,6 +115,12 @@ Task<Result<Snapshot>> WindowAuditor::read_snapshot(const AuditBatch& batch, Lsn
   co_return snapshot;
 }
 
+Task<Result<Lsn>> WindowAuditor::find_consistent_lsn(postgres::WalCursor cursor) {
+  if (cursor.consistent_lsn != kMaxLsn) co_return cursor.consistent_lsn;
+  CO_ASSIGN_OR_RETURN(const WalPosition position, co_await database_.get_wal_position());
+  co_return position.backup_end_lsn != Lsn{} ? position.backup_end_lsn : kMaxLsn;
+}
+
 Task<Result<AuditReport>> WindowAuditor::audit_window(std::vector<LogEntry> entries,
                                                       std::optional<SampleOptions> sample) {
   std::erase_if(entries, [](const LogEntry& entry) { return !entry.find_content<WalChunk>(); });
@@ -124,12 +130,17 @@ Task<Result<AuditReport>> WindowAuditor::audit_window(std::vector<LogEntry> entr
       std::vector<AuditBatch> batches,
       co_await run_offloaded(runtime_, [window, sample] { return plan_audit(*window, sample); }));
   const size_t keys_per_read = sample ? 1 : kMaxPagesPerRead;
+  Lsn consistent_lsn = kMaxLsn;  // A sample reports no unreadable keys, and so needs no leader.
+  if (!sample) {
+    CO_ASSIGN_OR_RETURN(consistent_lsn, co_await find_consistent_lsn(window->back().start_cursor));
+  }
   Result<AuditReport> report;
   for (AuditBatch& batch : batches) {
     const Lsn start_lsn = window->front().start_cursor.end_lsn;
     CO_ASSIGN_OR_RETURN(Snapshot start, co_await read_snapshot(batch, start_lsn, keys_per_read));
     CO_ASSIGN_OR_RETURN(Snapshot end,
                         co_await read_snapshot(batch, window->back().position.lsn, keys_per_read));
+    end.is_within_backup = end.lsn < consistent_lsn;
     auto compare = [window, batch = std::move(batch), start = std::move(start),
                     end = std::move(end),
                     total = std::move(*report)]() mutable -> Result<AuditReport> {

@@ -25,6 +25,8 @@ class WindowAuditor {
   Task<Status> report_finding(AuditFinding finding);
 
  private:
+  // Returns kMaxLsn if the log does not know it. cursor is one of the log's.
+  Task<Result<Lsn>> find_consistent_lsn(postgres::WalCursor cursor);
   // keys_per_read bounds the work that one request gives to a shard's event loop.
   Task<Result<Snapshot>> read_snapshot(const AuditBatch& batch, Lsn lsn, size_t keys_per_read);
   Task<Status> read_pages(std::vector<PageKey> keys, Snapshot& snapshot);
