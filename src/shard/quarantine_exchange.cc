@@ -89,8 +89,8 @@ Task<bool> QuarantineExchange::deliver_failures(Peer peer) {
   co_return response.has_value() && !response->awaits_publication;
 }
 
-std::vector<GetFailuresRequest> QuarantineExchange::plan_fetches(
-    std::span<const PageKey> keys) const {
+std::vector<GetFailuresRequest> QuarantineExchange::plan_fetches(std::span<const PageKey> keys,
+                                                                 Lsn lsn) const {
   const ShardMap& map = database_.get_map();
   std::vector<GetFailuresRequest> requests;
   for (const ShardInfo& shard : map.shards) {
@@ -98,7 +98,7 @@ std::vector<GetFailuresRequest> QuarantineExchange::plan_fetches(
         !shares_keys(shard, map.get_shard(shard_id_))) {
       continue;
     }
-    GetFailuresRequest request{database_.get_id(), shard.id};
+    GetFailuresRequest request{database_.get_id(), shard.id, {}, lsn};
     std::ranges::copy_if(keys, std::back_inserter(request.keys), [&](const PageKey& key) {
       return !is_dependent(key) &&
              shard.range.contains(compute_stripe_hash(key, map.stripe_size_pages));
@@ -108,8 +108,8 @@ std::vector<GetFailuresRequest> QuarantineExchange::plan_fetches(
   return requests;
 }
 
-Task<Status> QuarantineExchange::fetch_failures(std::span<const PageKey> keys) {
-  const std::vector<GetFailuresRequest> requests = plan_fetches(keys);
+Task<Status> QuarantineExchange::fetch_failures(std::span<const PageKey> keys, Lsn lsn) {
+  const std::vector<GetFailuresRequest> requests = plan_fetches(keys, lsn);
   co_return co_await run_concurrently(worker_.runtime, requests.size(), kMaxConcurrentFetchCount,
                                       [&](size_t index) { return run_fetch(requests[index]); });
 }

@@ -29,7 +29,7 @@ class QuarantineExchange {
 
   // Precedes a sealed shard's read of pages. Gives the store the current failures of the later
   // shards with those keys. Returns kUnavailable if one of them does not answer.
-  Task<Status> fetch_failures(std::span<const PageKey> keys);
+  Task<Status> fetch_failures(std::span<const PageKey> keys, Lsn lsn);
 
  private:
   struct Peer {
@@ -45,7 +45,8 @@ class QuarantineExchange {
   Task<> run_deliveries();
   // Returns true if peer needs no repetition.
   Task<bool> deliver_failures(Peer peer);
-  [[nodiscard]] std::vector<GetFailuresRequest> plan_fetches(std::span<const PageKey> keys) const;
+  [[nodiscard]] std::vector<GetFailuresRequest> plan_fetches(std::span<const PageKey> keys,
+                                                             Lsn lsn) const;
   Task<Result<GetFailuresRequest::Response>> call_later_shard(Address address,
                                                               GetFailuresRequest request);
   Task<Status> run_fetch(GetFailuresRequest request);

@@ -31,6 +31,7 @@ struct GetFailuresRequest {
   DatabaseId database_id = DatabaseId::kNone;
   ShardId shard_id = ShardId::kNone;
   std::vector<PageKey> keys;
+  Lsn lsn;  // Of the read.
 };
 
 // To a log worker, which sends request to address. For a broken link between two shard servers.

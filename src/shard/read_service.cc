@@ -434,7 +434,7 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   }
   // The evidence against a sealed shard's versions can be in later shards.
   if (kReadsPages && replica.get_info().state == ShardState::kSealed) {
-    CO_RETURN_IF_ERROR(co_await replica.fetch_failures(request.keys));
+    CO_RETURN_IF_ERROR(co_await replica.fetch_failures(request.keys, source.lsn));
   }
   const bool is_single = request.keys.size() == 1;
   ReplyLimiter::Reservation reservation;

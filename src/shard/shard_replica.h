@@ -78,8 +78,8 @@ class ShardReplica : private ShardStoreHost {
   Task<Status> renew_contact();
 
   // As in QuarantineExchange.
-  Task<Status> fetch_failures(std::span<const PageKey> keys) {
-    return get_quarantine_exchange().fetch_failures(keys);
+  Task<Status> fetch_failures(std::span<const PageKey> keys, Lsn lsn) {
+    return get_quarantine_exchange().fetch_failures(keys, lsn);
   }
 
   // Valid until the caller next suspends.

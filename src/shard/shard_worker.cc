@@ -228,7 +228,7 @@ class DefaultShardWorker : public ShardWorker {
                         co_await get_current_replica(request.database_id, request.shard_id));
     CO_RETURN_IF_ERROR(co_await replica->wait_for_earlier_evidence());
     const std::shared_ptr<ShardStore> store = replica->get_store();
-    CO_RETURN_IF_ERROR(co_await store->verify_keys(request.keys));
+    CO_RETURN_IF_ERROR(co_await store->verify_keys(request.keys, request.lsn));
     co_return GetFailuresRequest::Response{store->list_failures().select_failures(request.keys)};
   }
 

@@ -30,7 +30,7 @@ LayeredStore::LayeredStore(StorageContext& context, std::vector<ParsedPiece>& pa
     load_sample_ = {};
   };
   state_.reader.on_suspect_version = [this](const PageKey& key, Lsn lsn) {
-    state_.get_verifier().add_suspect(key, lsn);
+    state_.get_verifier().add_suspect({key, lsn});
   };
   state_.reader.on_failed_version = [this](FailedKey failure, Lsn first_wrong_lsn) {
     state_.get_verifier().add_failure(std::move(failure), first_wrong_lsn);
@@ -209,7 +209,7 @@ Task<Result<ValuePtr>> LayeredStore::read_verified_value(PageKey key, Lsn lsn, T
   co_return co_await state_.read_value(key, lsn, deadline);
 }
 
-Task<Status> LayeredStore::verify_keys(std::vector<PageKey> keys) {
+Task<Status> LayeredStore::verify_keys(std::vector<PageKey> keys, Lsn lsn) {
   const ManifestPointer& pointer = state_.get_pointer();
   const std::optional<ObjectId> manifest_id = parse_object_name(pointer.object_name);
   // The shard that has written an inherited manifest answers for its content.
@@ -219,7 +219,7 @@ Task<Status> LayeredStore::verify_keys(std::vector<PageKey> keys) {
     // The loss of this manifest must not make the intact history of other shards unreadable.
     co_return state_.is_manifest_damaged&& state_.is_repair_failing ? Status() : status;
   }
-  CO_RETURN_IF_ERROR(co_await state_.get_verifier().verify_keys(keys));
+  CO_RETURN_IF_ERROR(co_await state_.get_verifier().verify_keys(keys, lsn));
   if (!has_unconfirmed_failures(state_)) co_return {};
   state_.notify_change();
   CO_RETURN_IF_ERROR(co_await confirm_failures(state_));

@@ -46,7 +46,7 @@ class LayeredStore final : public ShardStore {
   [[nodiscard]] bool has_unpublished_failures() const override {
     return state_.versions.has_unpublished_failures();
   }
-  Task<Status> verify_keys(std::vector<PageKey> keys) override;
+  Task<Status> verify_keys(std::vector<PageKey> keys, Lsn lsn) override;
   Task<Status> scrub(ScrubPacer& pacer) override;
   Task<Result<Buffer>> read_cached_copy(ObjectPart part) override;
   void set_primary(bool is_primary) override;

@@ -153,9 +153,9 @@ class ShardStore {
   // entries that this shard has released.
   virtual void add_failures(const storage::Quarantine& failures) = 0;
   [[nodiscard]] virtual bool has_unpublished_failures() const = 0;
-  // Verifies the queued versions of keys in every directory. Afterwards list_failures has all
-  // failures of keys, except those that an earlier shard has too.
-  virtual Task<Status> verify_keys(std::vector<PageKey> keys) = 0;
+  // Verifies the queued versions that can affect keys at lsn. Afterwards list_failures has all such
+  // failures, except those that an earlier shard has too.
+  virtual Task<Status> verify_keys(std::vector<PageKey> keys, Lsn lsn) = 0;
 
   // Verifies the cached layers and, on a primary, the stored layers and the manifest. Waits for
   // the repair of what is damaged. Returns an error only if it has skipped data.

@@ -57,22 +57,21 @@ void Verifier::queue_sample(const Piece& piece) {
       state_.context.metrics.unverified_images.Increment();
       return;
     }
-    pending_versions_.insert(
-        {piece.key, piece.lsn, is_base(piece.kind) && !has_after_image(piece)});
+    pending_versions_.insert(make_pending_version(piece));
   }
   update_task();
 }
 
-void Verifier::add_suspect(const PageKey& key, Lsn lsn) {
-  if (!kVerifiesReplay || is_dependent(key) || suspects_.size() >= kMaxSuspectCount) return;
-  suspects_.insert({key, lsn});
-  pending_versions_.insert({key, lsn});
+void Verifier::add_suspect(const PendingVersion& version) {
+  if (!kVerifiesReplay || is_dependent(version.key) || suspects_.size() >= kMaxSuspectCount) return;
+  suspects_.insert(version);
+  pending_versions_.insert(version);
   update_task();
 }
 
 void Verifier::add_failure(FailedKey failure, Lsn first_wrong_lsn) {
   if (suspects_.size() < kMaxSuspectCount) {
-    add_suspect(failure.key, failure.last_lsn + 1);
+    add_suspect({failure.key, failure.last_lsn + 1});
     failure.first_lsn = std::min(first_wrong_lsn, failure.last_lsn);
   }
   state_.quarantine_key(std::move(failure));
@@ -138,10 +137,18 @@ Task<Status> Verifier::verify_value(const PageKey& key, const Value& value) {
   return verify_pending_versions(std::move(versions));
 }
 
-Task<Status> Verifier::verify_keys(std::span<const PageKey> keys) {
+Task<Status> Verifier::verify_keys(std::span<const PageKey> keys, Lsn lsn) {
+  const LayerSet& layers = *state_.get_layers();
   std::vector<PendingVersion> versions;
-  for (const PageKey& key : keys)
-    std::ranges::copy(find_versions(key), std::back_inserter(versions));
+  for (const PageKey& key : keys) {
+    // The check of any other version can need a damaged block, which must not fail this read.
+    const auto can_affect_key = [&](const PendingVersion& version) {
+      if (version.key == key) return lsn < version.lsn || !version.affects_only_earlier_lsns;
+      return !layers.is_loaded || layers.is_copy_source(key, {}, kMaxLsn) ||
+             layers.is_copy_source(version.key, {}, kMaxLsn);
+    };
+    std::ranges::copy_if(find_versions(key), std::back_inserter(versions), can_affect_key);
+  }
   return verify_pending_versions(std::move(versions));
 }
 

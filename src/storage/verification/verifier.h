@@ -30,7 +30,7 @@ class Verifier {
     }
   }
   // A read or a merge has found a reason to doubt this version. Has priority over the samples.
-  void add_suspect(const PageKey& key, Lsn lsn);
+  void add_suspect(const PendingVersion& version);
   // As VersionReader::on_failed_version. Quarantines the key from first_wrong_lsn, and queues a
   // search for its earlier wrong versions. If the queue is full, quarantines all of failure.
   void add_failure(FailedKey failure, Lsn first_wrong_lsn);
@@ -51,7 +51,7 @@ class Verifier {
   // Checks the pending versions whose failure could quarantine value, a state of key.
   Task<Status> verify_value(const PageKey& key, const Value& value);
   // As in ShardStore.
-  Task<Status> verify_keys(std::span<const PageKey> keys);
+  Task<Status> verify_keys(std::span<const PageKey> keys, Lsn lsn);
 
  private:
   static constexpr size_t kRoundSize = 16;

@@ -77,6 +77,16 @@ class VerifierTest : public StoreFixture {
  protected:
   using StoreFixture::StoreFixture;
 
+  void crash_as_earlier_release() {
+    flush(replica);
+    replica.crash();
+    ManifestPointer& pointer = cluster.shards.at(replica.identity.shard_id).pointer;
+    Manifest manifest = decode_manifest(get_objects().at(pointer.object_name)).value();
+    manifest.pending_versions.clear();
+    for (LayerInfo& layer : manifest.layers) layer.duplicate_files.reset();
+    get_objects()[pointer.object_name] = encode_versioned(kManifestFormat, manifest);
+    pointer.crc = compute_crc32c(get_objects().at(pointer.object_name));
+  }
   std::string get_read_error(const PageKey& key, Lsn lsn) {
     const Result<ValuePtr> value = try_read(replica, key, lsn);
     return value ? "" : value.error().message;
@@ -377,18 +387,28 @@ TEST_F(SlowVerifierTest, ReadFailsWhileTheLayerWithItsPendingEvidenceIsMissing) 
 }
 
 TEST_F(PendingVerificationTest, ScrubVerifiesTheLayersOfAnEarlierRelease) {
-  flush(replica);
-  replica.crash();
-  ManifestPointer& pointer = cluster.shards.at(replica.identity.shard_id).pointer;
-  Manifest manifest = decode_manifest(get_objects().at(pointer.object_name)).value();
-  manifest.pending_versions.clear();
-  for (LayerInfo& layer : manifest.layers) layer.duplicate_files.reset();
-  get_objects()[pointer.object_name] = encode_versioned(kManifestFormat, manifest);
-  pointer.crc = compute_crc32c(get_objects().at(pointer.object_name));
+  crash_as_earlier_release();
   restart(replica);
   ScrubPacer pacer(replica.node.get_runtime(), kGiB);
   ASSERT_TRUE(cluster.simulator.run_task(replica.store->scrub(pacer)));
   expect_refusal(replica);
+}
+
+TEST_F(SlowVerifierTest, ScrubKeepsAnImageReadableWhileItsPreviousVersionIsMissing) {
+  append({make_base(kKey, 1)});
+  flush(replica);
+  const auto earlier_objects = get_objects();
+  const Lsn image_lsn = append({make_image(kKey, 1)});
+  crash_as_earlier_release();
+  std::erase_if(get_objects(), [&](const auto& object) {
+    return object.first.ends_with(".layer") && earlier_objects.contains(object.first);
+  });
+  cluster.first_log_index = UINT64_MAX;
+  restart(replica);
+  ASSERT_EQ(get_read_error(kKey, image_lsn), "");
+  ScrubPacer pacer(replica.node.get_runtime(), kGiB);
+  std::ignore = cluster.simulator.run_task(replica.store->scrub(pacer));
+  EXPECT_EQ(get_read_error(kKey, image_lsn), "");
 }
 
 TEST_F(PendingVerificationTest, PromotedSecondaryHasTheEvidenceOfItsTail) {

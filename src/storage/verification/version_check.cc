@@ -2,6 +2,7 @@
 
 #include "postgres/page.h"
 #include "storage/verification/evidence.h"
+#include "storage/verification/verifier.h"
 
 namespace pagestore::storage {
 namespace {
@@ -49,13 +50,17 @@ Result<std::vector<PendingVersion>> list_evidence(const Buffer& blocks) {
   std::vector<PendingVersion> versions;
   DataBlockReader reader(content);
   for (KeyedPiece item; reader.read(item);) {
-    if (has_image_evidence(item.piece)) versions.push_back({item.piece.key, item.piece.lsn});
+    if (has_image_evidence(item.piece)) versions.push_back(make_pending_version(item.piece));
   }
   if (reader.has_failed()) return make_malformed_block_error();
   return versions;
 }
 
 }  // namespace
+
+PendingVersion make_pending_version(const Piece& piece) {
+  return {piece.key, piece.lsn, is_base(piece.kind) && !has_after_image(piece)};
+}
 
 Task<Result<VersionCheck>> load_version_check(StoreState& state, const LayerSet& layers,
                                               PageKey key, Lsn lsn) {
@@ -112,7 +117,7 @@ Task<Status> verify_layer(StoreState& state, const LayerSet& layers, LayerPtr la
         checks.push_back(std::move(*check));
       } else {
         // It stays queued until the store has its layers, and can repair them.
-        state.reader.on_suspect_version(version.key, version.lsn);
+        state.get_verifier().add_suspect(version);
       }
     }
     co_await run_version_checks(state, std::move(checks), &layers);

@@ -13,6 +13,9 @@ struct VersionCheck {
   std::vector<MemoryLayerEntry> payload_owners;
 };
 
+// piece satisfies has_image_evidence.
+[[nodiscard]] PendingVersion make_pending_version(const Piece& piece);
+
 Task<Result<VersionCheck>> load_version_check(StoreState& state, const LayerSet& layers,
                                               PageKey key, Lsn lsn);
 // layers supplies the database copies. If it is null, those of the store do.
