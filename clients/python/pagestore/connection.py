@@ -5,6 +5,7 @@ import copy
 import ipaddress
 import os
 import secrets
+import select
 import socket
 import ssl
 import sys
@@ -115,6 +116,22 @@ def _call_until_silent(
         except TimeoutError:
             if byte_count - _count_unacknowledged_bytes(connection) < _MIN_PROGRESS_BYTES:
                 raise
+
+
+def _run_handshake(connection: ssl.SSLSocket, limits: AttemptLimits) -> None:
+    """Limits each wait. A socket's timeout would limit the sum of the handshake's round trips."""
+    connection.setblocking(False)
+    poller = select.poll()
+    while True:
+        try:
+            connection.do_handshake()
+            return
+        except ssl.SSLWantReadError:
+            poller.register(connection, select.POLLIN)
+        except ssl.SSLWantWriteError:
+            poller.register(connection, select.POLLOUT)
+        if not poller.poll(1000 * _get_timeout(limits, limits.silence_seconds)):
+            raise TimeoutError
 
 
 def _send_bytes(connection: socket.socket, content: bytes, limits: AttemptLimits) -> None:
@@ -352,8 +369,10 @@ class ConnectionPool:
         try:
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             if self._tls_context:
-                connection.settimeout(_get_timeout(limits, limits.silence_seconds))
-                connection = self._tls_context.wrap_socket(connection, server_hostname=host)
+                connection = self._tls_context.wrap_socket(
+                    connection, server_hostname=host, do_handshake_on_connect=False
+                )
+                _run_handshake(connection, limits)
                 _exchange_frames(connection, Frame(TOKEN_TYPE, 0, self._token), limits)
         except BaseException:
             connection.close()
