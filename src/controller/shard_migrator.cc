@@ -36,9 +36,9 @@ bool has_left_source(const Catalog& catalog, const ShardRecord& shard,
 }
 
 // Otherwise a degraded server is no worse than the others.
-Task<bool> are_dependencies_available(const TermContext& context) {
+Task<bool> are_dependencies_available(const TermContext& context, std::string prober_name) {
   if (!co_await context.object_store.list(kIdentityPrefix)) co_return false;
-  if (!co_await probe_store_upload(context.object_store)) co_return false;
+  if (!co_await probe_store_upload(context.object_store, std::move(prober_name))) co_return false;
   co_return (co_await context.writer.confirm_term()).has_value();
 }
 
@@ -56,7 +56,8 @@ Task<bool> is_successor_stalled(const TermContext& context, DatabaseId database_
   const Result<ShardStatus> status = co_await context.call_worker(
       shard->replicas[1], GetShardStatusRequest{database_id, shard_id}, 1s);
   if (!status || status->is_caught_up) co_return false;
-  co_return co_await are_dependencies_available(context);
+  co_return co_await are_dependencies_available(context,
+                                                fmt::format("shard-{}-{}", database_id, shard_id));
 }
 
 // A secondary keeps the log since the last manifest in memory. If a degraded primary publishes no
@@ -355,7 +356,7 @@ Task<> ShardMigrator::drain_degraded_servers() {
   while (true) {
     co_await sleep_for(context_.runtime, 1s);
     std::vector<MigrateShardRequest> requests = list_degraded_primaries();
-    if (requests.empty() || !co_await are_dependencies_available(context_)) continue;
+    if (requests.empty() || !co_await are_dependencies_available(context_, "controller")) continue;
     co_await sleep_for(context_.runtime, kRecoveryReportDelay);
     for (MigrateShardRequest& request : requests) {
       Semaphore::Permit permit = co_await drain_permits_.acquire();

@@ -103,12 +103,12 @@ Task<Status> check_store_identity(ObjectStore& object_store, std::string object_
   co_return make_wrong_store_error(fmt::format("it lacks object={}", object_name));
 }
 
-Task<Status> probe_store_upload(ObjectStore& object_store) {
+Task<Status> probe_store_upload(ObjectStore& object_store, std::string prober_name) {
   constexpr size_t kProbeBytes = 32 * kKiB;  // Needs packets of the full size.
-  constexpr const char* kProbeObjectName = "metadata/upload-probe";
-  const Status status = co_await object_store.put(kProbeObjectName, Buffer(Bytes(kProbeBytes)));
+  const std::string name = "metadata/upload-probe-" + prober_name;
+  const Status status = co_await object_store.put(name, Buffer(Bytes(kProbeBytes)));
   if (!status) co_return is_store_full(status.error()) ? Status() : status;
-  co_return co_await object_store.remove(kProbeObjectName);
+  co_return co_await object_store.remove(name);
 }
 
 }  // namespace pagestore

@@ -45,6 +45,7 @@ Task<Result<std::string>> establish_store_identity(Runtime& runtime, MetadataSto
 Task<Status> check_store_identity(ObjectStore& object_store, std::string object_name);
 
 // Writes and removes a small object. Succeeds for a full store, which is full for every node.
-Task<Status> probe_store_upload(ObjectStore& object_store);
+// Concurrent calls need distinct values of prober_name: a removal fails another call's upload.
+Task<Status> probe_store_upload(ObjectStore& object_store, std::string prober_name);
 
 }  // namespace pagestore

@@ -62,7 +62,9 @@ Task<Status> DependencyMonitor::probe_dependencies() {
   if (identity.revision == 0) co_return {};
   CO_RETURN_IF_ERROR(
       co_await check_store_identity(context_.object_store, identity.record.object_name));
-  co_return co_await probe_store_upload(context_.object_store);
+  co_return co_await probe_store_upload(
+      context_.object_store,
+      fmt::format("worker-{}-{}", context_.node.name, context_.worker_index));
 }
 
 Task<Status> DependencyMonitor::probe_disk() {
