@@ -16,7 +16,11 @@ after 3 s. The [fix of `node wait`](bug-node-wait-ignores-recovery.md) had cover
 
 A worker remembers the logs whose members include its former disk, and counts each until it has a replica of it, the route has another
 member instead, or the database is deleted. Counting every joining log at once would fail the check at each creation of a database.
-A replacement with fewer workers does not learn the logs of the missing ones; `node wait` covers them.
+
+## Open
+
+A replacement with fewer workers does not learn the logs of the missing ones, as a review by a model showed; `node wait` covers them.
+Worker 0 would have to read all databases from etcd at a start with an empty disk. That has not been tried.
 
 ## Tests
 

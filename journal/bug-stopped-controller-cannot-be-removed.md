@@ -19,6 +19,7 @@ is put back, so that incarnations of servers keep rising. Expiring registrations
 
 `tests/admin/test_controller_removal.py`.
 
-## Cost
+## Open
 
-A controller that was only cut off during its removal stays unlisted, and has to be restarted.
+A controller that was only paused or cut off during its removal works, but stays unlisted until its restart, as a review by a model showed.
+Requiring a refused connection would keep a controller whose host is gone from being removed.
