@@ -27,6 +27,7 @@ struct ReachabilityRecord {
 
   uint64_t term_id = 0;
   uint32_t unreachable_mask = 0;
+  uint64_t outage_id = 0;  // Differs if the holder has reached everything between two reports.
 };
 
 Task<bool> probe_object_store(const WorkerContext& context) {
@@ -65,12 +66,12 @@ Task<bool> probe_servers(const WorkerContext& context, std::vector<Stored<Server
 }
 
 // Returns true if this controller's unreachable dependencies are a proper subset of holder_mask.
-Task<bool> reaches_more_dependencies(const WorkerContext& context, uint32_t holder_mask) {
-  const auto servers = co_await load_records<ServerRecord>(context.metadata_store, kServerPrefix);
-  if (!servers) co_return false;
+Task<bool> reaches_more_dependencies(const WorkerContext& context,
+                                     const std::vector<Stored<ServerRecord>>& servers,
+                                     uint32_t holder_mask) {
   uint32_t mask = co_await probe_object_store(context) ? 0 : kObjectStore;
   for (const auto& [role, bit] : kServerRoles) {
-    if (!co_await probe_servers(context, *servers, role)) mask |= bit;
+    if (!co_await probe_servers(context, servers, role)) mask |= bit;
   }
   co_return mask != holder_mask && (mask & ~holder_mask) == 0;
 }
@@ -79,6 +80,7 @@ Task<bool> reaches_more_dependencies(const WorkerContext& context, uint32_t hold
 
 Task<> report_reachability(const WorkerContext& context, const ServerMonitor& monitor,
                            BackupWriter& backups, uint64_t term_id) {
+  uint64_t outage_id = 0;
   for (bool lacks_store = false;;) {
     co_await sleep_for(context.runtime, kReportInterval);
     // An idle cluster sends no requests to the object store.
@@ -87,9 +89,12 @@ Task<> report_reachability(const WorkerContext& context, const ServerMonitor& mo
     for (const auto& [role, bit] : kServerRoles) {
       if (monitor.is_role_unreachable(role)) mask |= bit;
     }
-    if (mask == 0) continue;
+    if (mask == 0) {
+      ++outage_id;
+      continue;
+    }
     std::ignore = co_await context.metadata_store.commit(
-        {{}, {{kReachabilityKey, encode_record(ReachabilityRecord{term_id, mask})}}});
+        {{}, {{kReachabilityKey, encode_record(ReachabilityRecord{term_id, mask, outage_id})}}});
   }
 }
 
@@ -103,18 +108,27 @@ bool ReachabilityComparator::should_replace_holder(const TermRecord& term) const
 }
 
 Task<> ReachabilityComparator::compare_reports() {
-  for (uint64_t revision = 0;;) {
+  // As of the first counted report. A server that has restarted since then fails the probe, because
+  // the holder may not have reconnected to it yet.
+  std::vector<Stored<ServerRecord>> servers;
+  for (uint64_t revision = 0, counted_outage_id = 0;;) {
     co_await sleep_for(context_.runtime, kReportInterval / 2);
     const auto report =
         co_await load_record<ReachabilityRecord>(context_.metadata_store, kReachabilityKey);
     if (!report || report->revision <= revision) continue;
     revision = report->revision;
-    const auto [term_id, holder_mask] = report->record;
-    const bool is_inferior = co_await reaches_more_dependencies(context_, holder_mask);
-    const TimePoint now = context_.runtime.get_time();
-    if (std::exchange(term_id_, term_id) != term_id || now >= expiry_time_) {
-      inferior_report_count_ = 0;
+    const auto [term_id, holder_mask, outage_id] = report->record;
+    if (term_id != term_id_ || outage_id != counted_outage_id) inferior_report_count_ = 0;
+    term_id_ = term_id;
+    counted_outage_id = outage_id;
+    if (inferior_report_count_ == 0) {
+      auto records = co_await load_records<ServerRecord>(context_.metadata_store, kServerPrefix);
+      if (!records) continue;
+      servers = std::move(*records);
     }
+    const bool is_inferior = co_await reaches_more_dependencies(context_, servers, holder_mask);
+    const TimePoint now = context_.runtime.get_time();
+    if (now >= expiry_time_) inferior_report_count_ = 0;
     inferior_report_count_ = is_inferior ? inferior_report_count_ + 1 : 0;
     expiry_time_ = now + kReportLifetime;
     if (inferior_report_count_ == kMinInferiorReportCount) {
