@@ -30,7 +30,7 @@ The test counts all bytes from log servers, and the shard's auditor reads a wind
 
 ## Tests
 
-`tests/faults/test_slow_catch_up.py`: `test_catch_up_transfers_less_than_twice_the_log` fails without the fix and passes with it. It runs
+`tests/faults/test_slow_catch_up.py`: `test_catch_up_transfers_each_entry_once` fails without the fix. Its bound of 1.3 admits no repeated entry. It runs
 without the auditor. The simulator delivers whole frames, so the fix has no effect there.
 
 ## Cost

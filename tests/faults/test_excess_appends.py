@@ -1,7 +1,10 @@
 """The memory of servers with the least budget, under more appends than they can take."""
 
 import contextlib
+import re
 import time
+
+import pytest
 
 from tests.faults.test_memory_outside_budget import MEMORY_OPTIONS, check_peak_memory
 from tests.security import wire
@@ -30,9 +33,13 @@ def test_shard_server_fits_the_memory_budget(start_cluster, tmp_path):
     cluster = start_cluster(*SIZE_OPTIONS, *MEMORY_OPTIONS)
     (tmp_path / "workload.toml").write_text(WORKLOAD)
     # Reads and appends may time out.
-    cluster.run("bench", "--workload", tmp_path / "workload.toml", check=False)
+    result = cluster.run("bench", "--workload", tmp_path / "workload.toml", check=False)
+    is_preloaded = b"preloaded" in result.stderr
+    assert is_preloaded or re.search(rb"timeout|overloaded", result.stderr), result.stderr
     assert cluster.sum_metric("pagestore_storage_written_bytes_total") > 0
     check_peak_memory(cluster, "shard-server")
+    if not is_preloaded:
+        pytest.skip("the preload timed out, so the workload has not run")
 
 
 def test_small_waiting_appends_fit_the_memory_budget(start_cluster, create_client):

@@ -68,9 +68,10 @@ def test_catch_up_finishes_if_each_entry_takes_five_seconds(run_catch_up):
     assert run_catch_up(entry_count=4, pages_per_entry=1500, bytes_per_second=2_500_000) < 3
 
 
-def test_catch_up_transfers_less_than_twice_the_log(run_catch_up):
+def test_catch_up_transfers_each_entry_once(run_catch_up):
     # Each window of the auditor reads a whole entry through the same link.
     ratio = run_catch_up(
         entry_count=3, pages_per_entry=3800, bytes_per_second=10_000_000, runs_auditor=False
     )
-    check_promise(ratio < 2, f"the catch-up transferred {ratio:.2f} times the log")
+    # One repeated entry of the three adds 0.33.
+    check_promise(ratio < 1.3, f"the catch-up transferred {ratio:.2f} times the log")
