@@ -49,7 +49,7 @@ void QuarantineExchange::send_failures() {
 
 void QuarantineExchange::apply_route() {
   if (list_peers() == recipients_) return;
-  relay_end_times_.clear();
+  relays_.clear();
   send_failures();
 }
 
@@ -114,22 +114,31 @@ Task<Status> QuarantineExchange::fetch_failures(std::span<const PageKey> keys, L
                                       [&](size_t index) { return run_fetch(requests[index]); });
 }
 
-// Each failure switches between the direct path and a relay, for the client's next attempt.
+// Each failure selects the next of the direct path and the relays, for the client's next attempt.
 Task<Result<GetFailuresRequest::Response>> QuarantineExchange::call_later_shard(
     Address address, GetFailuresRequest request) {
   Runtime& runtime = worker_.runtime;
   const std::vector<LogMember>& members = database_.get_route().log.members;
-  const auto relay = relay_end_times_.find(request.shard_id);
-  if (relay == relay_end_times_.end() || runtime.get_time() >= relay->second || members.empty()) {
+  const auto relay = relays_.find(request.shard_id);
+  if (relay == relays_.end() || runtime.get_time() >= relay->second.end_time ||
+      relay->second.failure_count >= members.size()) {
     auto response = co_await worker_.endpoint.call(address, request, GetFailuresRequest::kTimeout);
-    if (!response) relay_end_times_[request.shard_id] = runtime.get_time() + kRelayDuration;
+    if (!response) {
+      relays_[request.shard_id] = {runtime.get_time() + kRelayDuration,
+                                   static_cast<uint32_t>(runtime.get_random())};
+    }
     co_return response;
   }
-  const Address relay_address = members[runtime.get_random() % members.size()].location.address;
+  const size_t failure_count = relay->second.failure_count;
+  const size_t member_index = (relay->second.first_member_index + failure_count) % members.size();
+  const Address relay_address = members[member_index].location.address;
   const RelayFailuresRequest relayed{std::move(address), request};
   auto response =
       co_await worker_.endpoint.call(relay_address, relayed, GetFailuresRequest::kTimeout);
-  if (!response) relay_end_times_.erase(request.shard_id);
+  if (const auto entry = relays_.find(request.shard_id); !response && entry != relays_.end()) {
+    // Concurrent requests through one member count once.
+    entry->second.failure_count += entry->second.failure_count == failure_count ? 1 : 0;
+  }
   co_return response;
 }
 

@@ -40,6 +40,12 @@ class QuarantineExchange {
     friend bool operator==(const Peer&, const Peer&) = default;
   };
 
+  struct Relay {
+    TimePoint end_time;  // Of the next direct request.
+    size_t first_member_index = 0;
+    size_t failure_count = 0;  // Each failure selects the log's next member.
+  };
+
   // Returns the other replicas whose range overlaps that of this one, or has one of fsm_failures_.
   [[nodiscard]] std::vector<Peer> list_peers() const;
   Task<> run_deliveries();
@@ -60,8 +66,8 @@ class QuarantineExchange {
   storage::Quarantine fsm_failures_;  // The FSM leaves that derive from those.
   std::vector<Peer> recipients_;
   bool needs_delivery_ = false;
-  // The later shards whose last direct request has failed, and the time of the next one.
-  absl::btree_map<ShardId, TimePoint> relay_end_times_;
+  // The later shards whose last direct request has failed.
+  absl::btree_map<ShardId, Relay> relays_;
   TaskGroup tasks_;
 };
 

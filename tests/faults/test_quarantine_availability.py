@@ -118,6 +118,23 @@ def test_sealed_shard_that_is_cut_off_from_its_children_serves_healthy_pages(
         check_page_is_served(reader, lsn, page)
 
 
+def test_sealed_shard_keeps_a_working_relay(network, start_cluster, create_client):
+    cluster = start_cluster(*SIZE_OPTIONS, "--shard-servers=2")
+    network.tag_nodes(cluster, "shard-1")
+    _, reader, lsn, page = split_and_move_children(cluster, create_client(cluster, 60))
+    network.block_connections(cluster, "shard-1", "shard-2")
+    cluster.kill_node(min({"log-1", "log-2"} - {cluster.show_database("db")["log"]["leader"]}))
+
+    def is_read_without_timeout():
+        start_time = time.monotonic()
+        assert reader.get_page(make_key(0), lsn) == page
+        return time.monotonic() - start_time < 1.5  # GetFailuresRequest::kTimeout.
+
+    wait_until(
+        lambda: all(is_read_without_timeout() for _ in range(40)), "reads avoid the broken link"
+    )
+
+
 @pytest.mark.parametrize(
     "fault",
     [
