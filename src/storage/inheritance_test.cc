@@ -123,6 +123,25 @@ TEST_F(InheritanceTest, ChildKeepsUnpublishedQuarantineAfterAdoptingItsPointer) 
   EXPECT_EQ(try_read(child, key, get_last_lsn()).error().code, ErrorCode::kCorruption);
 }
 
+TEST_F(InheritanceTest, OnlyTheChildWithAFailedKeyKeepsItsEntry) {
+  write_pages(kPageCount, 1);
+  const PageKey key = make_key(0);
+  parent_.store->quarantine_key(key, get_last_lsn(), get_last_lsn(), "test");
+  flush(parent_);
+  run_for(5s);
+  copy_pointers();
+  append({make_extension(kPageCount)});
+  for (TestReplica* child : split_parent()) {
+    cluster.promote(*child);
+    const bool is_owner =
+        child->identity.range.contains(compute_stripe_hash(key, kStripeSizePages));
+    ASSERT_TRUE(cluster.simulator.run_task(child->store->list_forks(get_last_lsn())));
+    run_for(5s);
+    EXPECT_EQ(child->store->list_quarantine().size(), is_owner ? 1 : 0);
+    EXPECT_FALSE(is_owner && try_read(*child, key, get_last_lsn()));
+  }
+}
+
 TEST_F(InheritanceTest, ChildKeepsUnpublishedFailedRanges) {
   copy_pointers();
   write_pages(kPageCount, 1);

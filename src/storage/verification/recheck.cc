@@ -82,6 +82,18 @@ Task<Result<bool>> has_expired(StoreState& state, LayerSetPtr layers, FailedKey 
   co_return end_lsn >= failure.last_lsn && !layers->is_copy_source(key, failure.first_lsn, end_lsn);
 }
 
+// A split's child inherits the entries of its sibling, which only the sibling can recheck.
+Task<Status> remove_foreign_failures(StoreState& state, uint64_t term) {
+  const ShardIdentity& shard = state.identity;
+  const Quarantine quarantine = copy_quarantine(state.get_layers()->quarantine);
+  for (const FailedKey& failure : quarantine.failed_keys) {
+    if (shard.range.contains(compute_stripe_hash(failure.key, shard.stripe_size_pages))) continue;
+    CO_RETURN_IF_ERROR(state.apply_edit(term, {.key_rebuilds = {{failure, true}}}));
+    co_await yield_to_io(state.context.runtime);
+  }
+  co_return {};
+}
+
 // Returns the number of removed entries.
 Task<Result<size_t>> remove_false_alarms(StoreState& state, uint64_t term) {
   size_t removed_count = 0;
@@ -145,6 +157,7 @@ Task<Status> recheck_quarantine(StoreState& state, uint64_t term) {
   const QuarantinePtr previous = state.get_layers()->quarantine;
   const Lsn expired_lsn = get_expired_lsn(state);
   const Lsn folded_lsn = get_folded_lsn(*state.get_layers());
+  CO_RETURN_IF_ERROR(co_await remove_foreign_failures(state, term));
   // A page of a copied database is unreadable until the entry of its source has been removed.
   for (size_t removed_count = 1; removed_count > 0;) {
     CO_ASSIGN_OR_RETURN(removed_count, co_await remove_false_alarms(state, term));
