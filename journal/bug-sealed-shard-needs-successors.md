@@ -19,7 +19,7 @@ answers for it. Nor does a child need a manifest that it has inherited, because 
 pending versions instead would have taken the unmarked manifests of 0.2.0 for clean, although they can have a quarantine.
 The first mark was `.verified.manifest`, which broke tests that parse the documented pattern of names. It is now a leading zero in the sequence number.
 
-After a failed request, the parent asks through a random log replica for 60 s, or until that fails too. Every shard server that keeps its shards
+After a failed request, the parent asks through a random log replica for 60 s, or [until all of them have failed](bug-relay-returns-to-broken-link.md). Every shard server that keeps its shards
 reaches one. Relaying through shard servers would need a third one, and a migration would discard a warm cache.
 
 ## What remains, and why

@@ -17,7 +17,7 @@ from tests.faults.test_quarantine import (
 )
 from tests.support.altered_wal import ROW_TEXT
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import open_bug
+from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import compute_crc32c, find_record
 
 __all__ = ["create_database", "source"]
@@ -66,6 +66,23 @@ def test_cached_fsm_leaf_of_a_failed_version_is_refused_until_its_next_image(
         lambda: cluster.sum_metric("pagestore_storage_quarantine_entries") == 0,
         "the entries have expired",
     )
+
+
+@open_bug("bug-vacuum-keeps-fsm-quarantine")
+def test_vacuum_ends_the_quarantine_of_an_fsm_leaf_that_is_current(create_database, source):
+    database = create_database()
+    failed_lsn = append_altered_prune(database)
+    # The aborted deletion leaves a hint bit to set, and updates no slot.
+    source.run_sql("VACUUM account; BEGIN; DELETE FROM account WHERE note = 'third'; ROLLBACK")
+    database.append_evidence()
+    database.wait_for_quarantine(failed_lsn)
+    wait_until(
+        lambda: database.cluster.sum_metric("pagestore_storage_quarantine_entries") == 2,
+        "the leaf has an entry",
+    )
+    source.run_sql("CHECKPOINT; VACUUM account")
+    result = read_fsm_leaf(database, database.append_wal())
+    check_promise(result.returncode == 0, result.stderr.decode())
 
 
 def check_fsm_leaf_after_a_missed_record(database, statement):
