@@ -124,6 +124,7 @@ class Journal {
   Task<Status> replay_files(std::vector<RecoveredFile>& files, JournalVisitor& visitor);
   Task<Status> recover_durable_end(Result<SegmentEnd> stored_end, JournalVisitor& visitor);
   Task<> replay_segment(const ParsedSegment& parsed, JournalVisitor& visitor);
+  Task<> resume_segment(const RecoveredFile& file);
 
   // journal.cc
   Task<> start_writes();

@@ -31,6 +31,7 @@ struct Journal::RecoveredFile {
   bool is_unreadable = false;
   bool is_live = false;
   bool follows_missing_segment = false;
+  bool has_intact_frames = false;  // At least one, and no damaged one. Set for the last segment.
 };
 
 Task<Status> Journal::open(JournalVisitor& visitor) {
@@ -73,9 +74,29 @@ Task<Status> Journal::open(JournalVisitor& visitor) {
       pool_.recycle_file(std::move(file.storage));
     }
   }
+  if (!segments_.empty() && end_file_.is_open()) {
+    co_await pool_.probe_free_space();
+    // A new segment at each start would use up the reserve.
+    if (pool_.is_exhausted()) co_await resume_segment(files.back());
+  }
   tasks_.spawn(start_writes());
   tasks_.spawn(complete_writes());
   co_return {};
+}
+
+// Has no effect if the segment is damaged, may have a successor, or cannot be written.
+Task<> Journal::resume_segment(const RecoveredFile& file) {
+  if (!file.has_intact_frames || file.identity.segment_sequence != sequence_) co_return;
+  const Result<uint64_t> file_bytes = co_await file.storage.file->get_size();
+  if (!file_bytes) co_return;
+  const size_t end_offset = std::max<size_t>(options_.segment_bytes,
+                                             *file_bytes / kDirectIoAlignment * kDirectIoAlignment);
+  // Valid frames after a torn one have the same nonce, and must never follow a new frame.
+  if (!co_await pool_.write_zeros(file.storage.file, durable_end_.offset, end_offset)) co_return;
+  file_ = file.storage.file;
+  nonce_ = file.identity.segment_nonce;
+  previous_segment_ = file.identity.previous_segment;
+  write_offset_ = durable_offset_ = durable_end_.offset;
 }
 
 Task<Status> Journal::recover_durable_end(Result<SegmentEnd> stored_end, JournalVisitor& visitor) {
@@ -139,6 +160,10 @@ Task<Status> Journal::replay_files(std::vector<RecoveredFile>& files, JournalVis
   sequence_ = files.back().identity.segment_sequence;
   durable_end_ = {sequence_, last_segment.end_offset};
   first_live_sequence_ = last_segment.first_live_sequence;
+  files.back().has_intact_frames = last_segment.end_offset > 0 && !files.back().has_bad_block &&
+                                   std::ranges::all_of(last_segment.items, [](const auto& item) {
+                                     return item.record && !item.is_payload_suspect;
+                                   });
 
   // Follows the links backwards. A segment that they skip was abandoned before any frame was
   // durable.

@@ -95,6 +95,36 @@ TEST(JournalTest, CrashKeepsPrefixWithEveryDurableRecordAndReportsNoDamage) {
   }
 }
 
+TEST(JournalTest, RestartOnFullDiskContinuesLastSegmentWithoutItsTornTail) {
+  for (uint64_t seed = 1; seed <= 500; ++seed) {
+    SCOPED_TRACE(seed);
+    JournalFixture fixture(seed);
+    RandomSource& random = fixture.simulator.get_random_source();
+    fixture.append_durably(1);
+    fixture.simulator.run_for(1s);
+    fixture.node.get_disk().get_faults() = {.max_latency = 2ms, .capacity_bytes = 0};
+    fixture.reopen();
+    // The only spare file has space for 16 frames.
+    for (const int concurrent_frame_count : {4, 0, 4, 0, 2, 0}) {
+      fixture.append(1000);
+      fixture.simulator.run_for(1s);
+      ASSERT_EQ(fixture.durable_key, fixture.last_key);
+      for (int index = 0; index < concurrent_frame_count; ++index) {
+        fixture.append(1000);
+        fixture.journal->flush();
+      }
+      fixture.simulator.run_for(random.draw_duration(0s, 2ms));
+      const uint64_t appended_key = fixture.last_key;
+      fixture.reopen(static_cast<CrashKind>(random.draw_below(3)));
+      ASSERT_GE(fixture.last_key, fixture.durable_key);
+      ASSERT_LE(fixture.last_key, appended_key);
+      ASSERT_EQ(fixture.records.size(), fixture.last_key);
+      ASSERT_EQ(fixture.damage_count + fixture.suspect_count, 0);
+      fixture.expect_consecutive_records();
+    }
+  }
+}
+
 TEST(JournalTest, RecycledSegmentShowsNoStaleRecord) {
   JournalFixture fixture;
   for (int round = 0; round < 20; ++round) {

@@ -41,6 +41,22 @@ Task<Result<std::vector<SegmentFile>>> SegmentPool::open_files() {
   co_return files;
 }
 
+Task<> SegmentPool::probe_free_space() {
+  // An interrupted preparation leaves a short file, which reserves no space.
+  for (SegmentFile& segment : std::exchange(spare_files_, {})) {
+    const Result<uint64_t> byte_count = co_await segment.file->get_size();
+    if (byte_count && *byte_count < options_.segment_bytes) {
+      remove_file(std::move(segment));
+    } else {
+      recycle_file(std::move(segment));
+    }
+  }
+  while (has_only_reserve() && !has_preparation_failed_) {
+    record_preparation(co_await add_spare_file());
+  }
+  if (is_exhausted()) preparation_.spawn(prepare_spare_files());
+}
+
 Task<Result<SegmentFile>> SegmentPool::take_file() {
   recent_take_times_.push_back(runtime_.get_time());
   Result<SegmentFile> segment;
@@ -91,12 +107,13 @@ Task<Result<SegmentFile>> SegmentPool::create_file() {
   co_return segment;
 }
 
-Task<Status> SegmentPool::write_zeros(std::shared_ptr<File> file) {
+Task<Status> SegmentPool::write_zeros(std::shared_ptr<File> file, size_t start_offset,
+                                      size_t end_offset) {
   Bytes bytes(std::min(kZeroWriteBytes, options_.segment_bytes));
   std::memset(bytes.data(), 0, bytes.size());
   const Buffer zeros = std::move(bytes);
-  for (size_t offset = 0; offset < options_.segment_bytes; offset += zeros.size()) {
-    const size_t byte_count = std::min(zeros.size(), options_.segment_bytes - offset);
+  for (size_t offset = start_offset; offset < end_offset; offset += zeros.size()) {
+    const size_t byte_count = std::min(zeros.size(), end_offset - offset);
     CO_RETURN_IF_ERROR(co_await file->write(offset, {zeros.get_slice(0, byte_count)}));
   }
   co_return co_await file->sync();
@@ -104,7 +121,7 @@ Task<Status> SegmentPool::write_zeros(std::shared_ptr<File> file) {
 
 Task<Status> SegmentPool::add_spare_file() {
   CO_ASSIGN_OR_RETURN(SegmentFile segment, co_await create_file());
-  const Status status = co_await write_zeros(segment.file);
+  const Status status = co_await write_zeros(segment.file, 0, options_.segment_bytes);
   if (status) {
     spare_files_.push_back(std::move(segment));
   } else {
@@ -113,14 +130,18 @@ Task<Status> SegmentPool::add_spare_file() {
   co_return status;
 }
 
+void SegmentPool::record_preparation(const Status& status) {
+  if (!std::exchange(has_preparation_failed_, !status) && !status) {
+    log_warning("journal_segment_preparation_failed", {{"error", status.error()}});
+  }
+}
+
 // After a failure that leaves more than the reserve, the next take_file starts over.
 Task<> SegmentPool::prepare_spare_files() {
   Backoff backoff(runtime_, 10ms, 1s);
   while (spare_files_.size() < get_target_spare_count()) {
     const Status status = co_await add_spare_file();
-    if (!std::exchange(has_preparation_failed_, !status) && !status) {
-      log_warning("journal_segment_preparation_failed", {{"error", status.error()}});
-    }
+    record_preparation(status);
     if (status) continue;
     if (!is_exhausted()) co_return;
     failure_signal_.notify_all();

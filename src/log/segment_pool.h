@@ -27,6 +27,12 @@ class SegmentPool {
   // Creates the directory, and returns the files in it. The caller recycles those it does not need.
   Task<Result<std::vector<SegmentFile>>> open_files();
 
+  // Removes the spare files below segment_bytes, and tries to add one if at most the reserve is
+  // left, so that is_exhausted is valid before the first take_file.
+  Task<> probe_free_space();
+  // Completes when the zeros are durable.
+  Task<Status> write_zeros(std::shared_ptr<File> file, size_t start_offset, size_t end_offset);
+
   // Returns a spare file, or a new empty one if none is ready.
   Task<Result<SegmentFile>> take_file();
   void recycle_file(SegmentFile segment);
@@ -34,17 +40,18 @@ class SegmentPool {
   // Has no effect if there is no spare file.
   void remove_spare_file();
   // Returns true if at most the reserve is left, and the last attempt to add a file has failed.
-  [[nodiscard]] bool is_exhausted() const {
-    return has_preparation_failed_ && spare_files_.size() <= kReservedFileCount &&
-           spare_files_.size() < options_.max_spare_segment_count / 2;
-  }
+  [[nodiscard]] bool is_exhausted() const { return has_preparation_failed_ && has_only_reserve(); }
 
  private:
   static constexpr size_t kReservedFileCount = 1;
 
+  [[nodiscard]] bool has_only_reserve() const {
+    return spare_files_.size() <= kReservedFileCount &&
+           spare_files_.size() < options_.max_spare_segment_count / 2;
+  }
   Task<Result<SegmentFile>> create_file();
-  Task<Status> write_zeros(std::shared_ptr<File> file);
   Task<Status> add_spare_file();
+  void record_preparation(const Status& status);
   Task<> prepare_spare_files();
   Task<> remove_surplus_files();
   [[nodiscard]] size_t count_recent_takes();
