@@ -1,5 +1,6 @@
 #include "recovery/quarantine_recovery.h"
 
+#include "recovery/replaced_files.h"
 #include "storage/format/manifest.h"
 
 namespace pagestore::recovery {
@@ -53,24 +54,29 @@ bool is_written_after(const storage::ObjectId& id, const DatabaseBackup::Shard* 
 
 Task<Status> extend_quarantine(ObjectStore& object_store, DatabaseId database_id,
                                std::vector<std::string> newer_names, PointerRecord& record) {
-  storage::Quarantine newer;
-  for (const std::string& name : newer_names) {
-    CO_ASSIGN_OR_RETURN(const auto manifest, co_await read_manifest(object_store, name));
-    if (!manifest) continue;
-    for (storage::FailedKey failure : manifest->quarantine.failed_keys) {
-      // The shard may not have ingested the failed version again when a rebuild would start.
-      failure.is_rebuild_attempted = true;
-      newer.add_failure(failure);
-    }
-    newer.add_failures({.failed_ranges = manifest->quarantine.failed_ranges});
-  }
-  if (newer.is_empty()) co_return {};
+  if (newer_names.empty()) co_return {};
   ManifestPointer& pointer = record.pointer;
   std::optional<Manifest> manifest = Manifest{};
   if (!pointer.object_name.empty()) {
     CO_ASSIGN_OR_RETURN(
         manifest, co_await read_saved_manifest(object_store, database_id, pointer.object_name));
   }
+  storage::Quarantine newer;
+  FilesByName replaced_files;
+  for (const std::string& name : newer_names) {
+    CO_ASSIGN_OR_RETURN(const auto newer_manifest, co_await read_manifest(object_store, name));
+    if (!newer_manifest) continue;
+    if (manifest) replaced_files.merge(list_replaced_files(*manifest, *newer_manifest));
+    for (storage::FailedKey failure : newer_manifest->quarantine.failed_keys) {
+      // The shard may not have ingested the failed version again when a rebuild would start.
+      failure.is_rebuild_attempted = true;
+      newer.add_failure(failure);
+    }
+    newer.add_failures({.failed_ranges = newer_manifest->quarantine.failed_ranges});
+  }
+  CO_ASSIGN_OR_RETURN(const std::vector<storage::DamagedFile> damaged_files,
+                      co_await find_damaged_files(object_store, std::move(replaced_files)));
+  if (newer.is_empty() && damaged_files.empty()) co_return {};
   if (!manifest) {
     co_return make_error(ErrorCode::kCorruption,
                          "object={} is missing or damaged, and must take over quarantined keys; "
@@ -78,6 +84,8 @@ Task<Status> extend_quarantine(ObjectStore& object_store, DatabaseId database_id
                          pointer.object_name, database_id);
   }
   manifest->quarantine.add_failures(newer);
+  manifest->damaged_files.insert(manifest->damaged_files.end(), damaged_files.begin(),
+                                 damaged_files.end());
   const Buffer content = encode_versioned(storage::kManifestFormat, *manifest);
   // No server writes in this term, because each claim takes the next one.
   pointer.object_name =

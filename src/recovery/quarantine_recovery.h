@@ -6,7 +6,7 @@ namespace pagestore::recovery {
 
 // A shard that starts from its backup computes again the pages that it has found to be wrong since.
 // This adds the failed keys of its newer manifests to a copy of the backup's manifest, and makes
-// the pointer in plan name that copy.
+// the pointer in plan name that copy. The copy also lists the damaged files of replaced_files.h.
 Task<Status> recover_quarantine(ObjectStore& object_store, const DatabaseBackup& backup,
                                 DatabasePlan& plan);
 

@@ -14,6 +14,7 @@ from tests.faults.recovering import (
     flip_last_bit,
     list_backups,
     make_recovery_arguments,
+    open_client,
     read_command_lines,
     run_process,
 )
@@ -22,8 +23,9 @@ from tests.faults.test_quarantine import (  # noqa: F401
     source,
     wait_for_stored_failure,
 )
+from tests.faults.test_recovery_sources import wait_for_retention
 from tests.support.cluster import wait_until
-from tests.support.stored_objects import flip_bit, list_objects, run_scrub
+from tests.support.stored_objects import flip_bit, list_objects, parse_object_id, run_scrub
 from tests.support.wal_generator import WalGenerator, count_wrong_pages, make_key
 
 
@@ -73,6 +75,47 @@ def test_recovery_keeps_a_repair_from_a_local_copy(start_cluster, create_client)
     for name in ("shard-1", "shard-2"):
         cluster.erase_disk(name)
     assert not recover_metadata(cluster)["databases"][0]["warning"]
+    assert_pages_match(cluster, "db", wal)
+
+
+def test_recovery_repeats_a_repair_from_the_log(start_cluster, create_client):
+    cluster = start_cluster(
+        *SMALL_CLUSTER, "--memory-mib=256", "--log-server-options=memory-mib=128"
+    )
+    cluster.run("database", "create", "db", "--shards=1", "--retention=0")
+    writer, wal = create_client(cluster).open_database("db").open_writer(), WalGenerator()
+
+    def append_new_pages(chunk_count):
+        for _ in range(chunk_count):
+            for _ in range(128):
+                wal.append_page_image(make_key(len(wal.pages)))
+            writer.append(wal.take_chunk())
+
+    def get_first_index():
+        with open_client(cluster) as client:
+            return client.open_database("db").get_log_status().first_index
+
+    # Most of the database is older than its window, so an expiring layer causes no compaction.
+    append_new_pages(16)
+    wait_for_retention(cluster, wal)
+    time.sleep(3)  # A round that is still due would store a backup after the repair.
+    cluster.run("database", "set-retention", "db", "--retention=86400")
+    append_new_pages(3)
+    assert_pages_match(cluster, "db", wal)
+    flush_shard(cluster, wal.end_lsn)
+    cluster.run("database", "set-retention", "db", "--retention=90000")  # Stores a backup.
+    time.sleep(1)
+    flip_bit(max(list_objects(cluster, "layer"), key=parse_object_id), 100_000)
+    assert [finding["repaired_from"] for finding in run_scrub(cluster)["findings"]] == ["log"]
+
+    first_index = get_first_index()
+    cluster.kill_all_nodes()
+    assert not recover_metadata(cluster)["databases"][0]["warning"]
+    # These commands replace the waits for the recovery's lease and for the retention window.
+    (lease,) = cluster.run_json("database", "retention", "db")["leases"]
+    cluster.run("database", "release-lease", "db", f"--lsn={lease['lsn']}", "--holder=recovery")
+    cluster.run("database", "set-retention", "db", "--retention=0")
+    wait_until(lambda: get_first_index() > first_index + 1, "the log is released", 40)
     assert_pages_match(cluster, "db", wal)
 
 
