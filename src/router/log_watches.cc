@@ -3,7 +3,8 @@
 namespace pagestore {
 namespace {
 
-// Covers several reports of an open shard. Only a shard that no longer exists stops reporting.
+// Covers several reports of a shard. The pin of an active shard does not expire, because its server
+// can be down; a sealed shard stops reporting after its last flush.
 constexpr Duration kPinDuration = 10min;
 
 }  // namespace
@@ -73,8 +74,11 @@ uint64_t LogWatches::prepare_trim(DatabaseId database_id, uint64_t index) {
   expiring_index = std::max(expiring_index, index);
   on_commit(database_id);
   auto& pins = pinned_logs_.at(database_id).pins;
-  absl::erase_if(pins, [this](const auto& entry) {
-    return entry.second.expiry_time <= scheduler_.get_time();
+  const LogStatus* status = source_.find_status(database_id);
+  absl::erase_if(pins, [&](const auto& entry) {
+    const ShardInfo* shard = status != nullptr ? status->map.find_shard(entry.first) : nullptr;
+    const bool is_active = shard != nullptr && shard->state == ShardState::kActive;
+    return !is_active && entry.second.expiry_time <= scheduler_.get_time();
   });
   for (const auto& [shard_id, pin] : pins) index = std::min(index, pin.index);
   if (pins.empty()) pinned_logs_.erase(database_id);

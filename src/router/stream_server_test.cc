@@ -344,5 +344,16 @@ TEST_F(StreamServerTest, WatchNotifiesOnceWhenTailBecomesLong) {
   EXPECT_EQ(watch(get_position(10)), TailLength::kLong);
 }
 
+TEST_F(StreamServerTest, PinExpiresOnlyIfShardIsNotActive) {
+  commit_wal(3, 10ms);
+  ASSERT_TRUE(simulator.run_task(
+      channel->call(WatchLogsRequest{{{kDatabaseId, ShardId{1}, get_position(1)}}}, 1s)));
+  EXPECT_EQ(server.prepare_trim(kDatabaseId, 3), 1);
+  commit_wal(1, 1h);
+  EXPECT_EQ(server.prepare_trim(kDatabaseId, 3), 1);
+  log.status.map.shards.front().state = ShardState::kSealed;
+  EXPECT_EQ(server.prepare_trim(kDatabaseId, 3), 3);
+}
+
 }  // namespace
 }  // namespace pagestore

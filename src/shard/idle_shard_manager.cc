@@ -71,6 +71,8 @@ Task<> IdleShardManager::report_open_tails() {
     for (const auto& [key, replica] : replicas_.get_open_replicas()) {
       if (replica->is_primary()) queue_watch(key);
     }
+    // Renews the pins of the closed shards that wait for flush_permits_.
+    for (const ReplicaKey& key : expiring_keys_) queue_watch(key);
   }
 }
 
