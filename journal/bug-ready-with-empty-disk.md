@@ -17,10 +17,9 @@ after 3 s. The [fix of `node wait`](bug-node-wait-ignores-recovery.md) had cover
 A worker remembers the logs whose members include its former disk, and counts each until it has a replica of it, the route has another
 member instead, or the database is deleted. Counting every joining log at once would fail the check at each creation of a database.
 
-## Open
-
-A replacement with fewer workers does not learn the logs of the missing ones, as a review by a model showed; `node wait` covers them.
-Worker 0 would have to read all databases from etcd at a start with an empty disk. That has not been tried.
+That missed a replacement with fewer workers, as an independent test of these fixes, by a model, showed: no worker learned the logs of
+the removed ones. Worker 0 now gets them at its start, and polls etcd until each has another member. It reads all databases from etcd
+only if the controller has not adopted the lower worker count. This costs one read of etcd at each restart.
 
 ## Tests
 

@@ -1,5 +1,7 @@
 #include "controller/catalog.h"
 
+#include "metadata/worker_catalog.h"
+
 namespace pagestore {
 
 WorkerUsage CatalogServer::get_total_usage() const {
@@ -44,9 +46,10 @@ std::vector<DatabaseId> Catalog::list_database_ids(const WorkerId& worker, Datab
   std::vector<DatabaseId> ids;
   const CatalogServer* server = find_server(worker.node_name);
   if (server == nullptr) return ids;
+  const size_t worker_count = server->record.node.worker_addresses.size();
   for (auto id = server->database_ids.upper_bound(after_id);
        id != server->database_ids.end() && ids.size() < max_count; ++id) {
-    if (std::ranges::binary_search(find_database(*id)->list_workers(), worker)) ids.push_back(*id);
+    if (is_listed_for_worker(*find_database(*id), worker, worker_count)) ids.push_back(*id);
   }
   return ids;
 }

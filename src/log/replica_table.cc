@@ -45,6 +45,7 @@ Task<> ReplicaTable::load() {
   co_await load_routes();
   environment_.tasks.spawn(request_handshakes());
   environment_.tasks.spawn(repair_suspect_entries());
+  environment_.tasks.spawn(poll_removed_worker_logs());
 }
 
 Task<> ReplicaTable::recover_journal() {
@@ -208,13 +209,31 @@ void ReplicaTable::track_former_disk(const DatabaseRoute& route, RouteOrigin ori
                                             : route.revision <= known->second) {
     return;
   }
-  const auto is_at_worker = [this](const LogMember& member) {
-    return environment_.context.is_at(member.location);
-  };
-  if (!is_member(route) && std::ranges::any_of(route.log.members, is_at_worker)) {
+  const WorkerContext& context = environment_.context;
+  const auto is_at_worker = [&](const LogMember& member) { return context.is_at(member.location); };
+  const bool has_removed_worker = std::ranges::any_of(route.log.members, [&](const auto& member) {
+    return member.location.node_name == context.node.name &&
+           member.location.worker_index >= context.node.worker_count;
+  });
+  if (has_removed_worker) removed_worker_log_ids_.insert(route.database_id);
+  if (has_removed_worker ||
+      (!is_member(route) && std::ranges::any_of(route.log.members, is_at_worker))) {
     former_disk_revisions_[route.database_id] = route.revision;
   } else {
     former_disk_revisions_.erase(route.database_id);
+  }
+}
+
+// The controller sends a changed route only to the workers that it names or has named.
+Task<> ReplicaTable::poll_removed_worker_logs() {
+  while (!removed_worker_log_ids_.empty()) {
+    const DatabaseId database_id = *removed_worker_log_ids_.begin();
+    if (former_disk_revisions_.contains(database_id)) co_await refresh_route(database_id);
+    if (former_disk_revisions_.contains(database_id)) {
+      co_await sleep_for(environment_.runtime, 1s);
+    } else {
+      removed_worker_log_ids_.erase(database_id);
+    }
   }
 }
 

@@ -72,6 +72,7 @@ class ReplicaTable {
   [[nodiscard]] bool has_timed_out(TimePoint start_time) const;
   void apply_route(DatabaseRoute route, RouteOrigin origin);
   void track_former_disk(const DatabaseRoute& route, RouteOrigin origin);
+  Task<> poll_removed_worker_logs();
   // For a route that does not list this worker with its present disk.
   void apply_foreign_route(const DatabaseRoute& route);
   void refuse_appointment(const DatabaseRoute& route);
@@ -90,6 +91,8 @@ class ReplicaTable {
   // The logs that still have a former disk of this worker as a member, with their routes'
   // revisions.
   absl::btree_map<DatabaseId, uint64_t> former_disk_revisions_;
+  // On worker 0, the keys of former_disk_revisions_ whose member's worker no longer exists.
+  absl::btree_set<DatabaseId> removed_worker_log_ids_;
   Semaphore join_permits_;
   bool has_journal_damage_ = false;
   std::vector<std::pair<DatabaseId, LogPosition>> suspect_entries_;

@@ -63,7 +63,7 @@ Task<Result<std::vector<DatabaseRoute>>> scan_worker_routes(const WorkerContext&
     if (!entry.key.starts_with(kDatabasePrefix)) continue;
     CO_ASSIGN_OR_RETURN(const auto database, decode_record<DatabaseRecord>(entry));
     if (database.record.is_deleted) continue;
-    if (!std::ranges::binary_search(database.record.list_workers(), worker)) continue;
+    if (!is_listed_for_worker(database.record, worker, context.node.worker_count)) continue;
     routes.push_back(make_route(database, server_table));
   }
   co_return routes;
@@ -95,7 +95,27 @@ Task<Result<std::vector<Transaction::Condition>>> load_primary_conditions(
 
 }  // namespace
 
+bool is_listed_for_worker(const DatabaseRecord& database, const WorkerId& worker,
+                          size_t worker_count) {
+  const auto is_at_removed_worker = [&](const LogMemberRecord& member) {
+    return member.worker.worker_index >= worker_count &&
+           member.worker.node_name == worker.node_name;
+  };
+  return std::ranges::binary_search(database.list_workers(), worker) ||
+         (worker.worker_index == 0 &&
+          std::ranges::any_of(database.log.members, is_at_removed_worker));
+}
+
 Task<Result<std::vector<DatabaseRoute>>> load_worker_routes(const WorkerContext& context) {
+  if (context.worker_index == 0 && context.node.incarnation > 1) {
+    // The controller may not have adopted a lower worker_count yet.
+    CO_ASSIGN_OR_RETURN(const auto server,
+                        co_await load_record<ServerRecord>(context.metadata_store,
+                                                           make_server_key(context.node.name)));
+    if (server.record.node.worker_addresses.size() > context.node.worker_count) {
+      co_return co_await scan_worker_routes(context);
+    }
+  }
   // The controller has an index by worker, whereas etcd has to return every database. So a
   // controller that is only slow, and still renews its term, gets more attempts.
   uint64_t term_revision = 0;

@@ -9,7 +9,15 @@
 
 namespace pagestore {
 
-// Returns the current routes that name this worker, as a log member or as a shard replica.
+struct DatabaseRecord;
+struct WorkerId;
+
+// Returns true if database names worker, as a log member or as a shard replica. Worker 0 also gets
+// the log members of its node at or above worker_count, which a former disk had.
+[[nodiscard]] bool is_listed_for_worker(const DatabaseRecord& database, const WorkerId& worker,
+                                        size_t worker_count);
+
+// Returns the current routes of the databases that are listed for this worker.
 Task<Result<std::vector<DatabaseRoute>>> load_worker_routes(const WorkerContext& context);
 
 // Returns kNotFound if the database does not exist.

@@ -7,7 +7,6 @@ from tests.faults.recovering import create_loaded_database, read_command_lines, 
 from tests.support.admin_api import HttpClient
 from tests.support.cluster import wait_until
 from tests.support.log_servers import SIZE_OPTIONS
-from tests.support.open_bugs import check_promise, open_bug
 
 
 def get_checks(client):
@@ -34,7 +33,6 @@ def test_log_survives_disk_replacements_one_at_a_time(start_cluster, create_clie
         assert writer.append(wal.make_chunk()) == wal.end_lsn
 
 
-@open_bug("bug-ready-with-empty-disk", is_race=True)
 def test_empty_disk_with_fewer_workers_is_not_ready(start_cluster):
     cluster = start_cluster(*SIZE_OPTIONS, "--memory-mib=256", "--log-workers=2")
     create_loaded_database(cluster, "first")
@@ -44,6 +42,7 @@ def test_empty_disk_with_fewer_workers_is_not_ready(start_cluster):
         read_command_lines(cluster)["log-1"],
         HttpClient.connect(cluster, "log-1"),
     )
+    controller_command_line = read_command_lines(cluster)["controller-1"]
     port = int(cluster.get_node("log-1").address.split(":")[1]) + 1  # Keeps the HTTP port.
     command_line = [word for word in command_line if not word.startswith(("--workers", "--listen"))]
     cluster.kill_node("controller-1")
@@ -51,8 +50,10 @@ def test_empty_disk_with_fewer_workers_is_not_ready(start_cluster):
     with run_process([*command_line, "--workers=1", f"--listen=127.0.0.1:{port}"]):
         wait_until(lambda: get_checks(client).get("workers") == "ok", "the workers start")
         for _ in range(30):
-            check_promise(client.send("GET", "/health/ready").status == 503, "log-1 is ready")
+            assert client.send("GET", "/health/ready").status == 503
             time.sleep(0.1)
+        with run_process(controller_command_line):
+            wait_for_readiness(client)
 
 
 def test_server_with_an_empty_disk_is_not_ready_while_no_controller_is_active(start_cluster):
