@@ -39,7 +39,9 @@ A read that waits for an entry now names its index and the log server's error. I
 
 `metadata recover` returns a shard to the database's last backup, which can be 5 minutes older than such a flush. If the journals have
 dropped the tail within that time and its archive object is damaged, the database is lost as before. A fix would keep the tail until the
-backup has the flush, which needs the controller to tell the leader. That has not been tried.
+backup has the flush, which needs the controller to tell the leader. That has not been tried. The design: after each backup the controller
+sends each shard's saved index, and a pin ends only at that index. A pin that merely lasts 5 minutes longer fails while no controller is
+active. Either way thousands of pins then overlap, which lowers the limit of copies for the tails that have no flush yet.
 
 ## Tests
 

@@ -23,3 +23,5 @@ is put back, so that incarnations of servers keep rising. Expiring registrations
 
 A controller that was only paused or cut off during its removal works, but stays unlisted until its restart, as a review by a model showed.
 Requiring a refused connection would keep a controller whose host is gone from being removed.
+A fix, not tried: a controller polls its registration, and restores it with a conditional write if it is missing or belongs to a removed
+server. It must leave the registration of a later process with the same name.
