@@ -26,7 +26,7 @@ A trace of each host's send queue showed them one after another. Each row adds t
 
 ## Cost
 
-A server that keeps answering, but up to 2 s late, is no longer suspected. A follower catches up more slowly on a limited link of less than about 160 MB/s.
+A server that keeps answering, but [up to 0.9 s late](bug-late-server-is-not-suspected.md), is no longer suspected. A follower catches up more slowly on a limited link of less than about 160 MB/s.
 A background audit makes up to 16 requests for its window.
 
 ## Tests

@@ -7,6 +7,7 @@
 namespace pagestore {
 namespace {
 
+constexpr Duration kMaxPingRoundTrip = 900ms;
 constexpr Duration kPingTimeout = 2s;
 constexpr Duration kMaxWorkerPingPeriod = 800ms;
 constexpr Duration kIsolationTimeout = 3s;
@@ -116,6 +117,7 @@ Task<> ServerMonitor::run_ping(ServerState& server, uint32_t worker_index, Pendi
 Task<> ServerMonitor::ping_worker(ServerState& server, uint32_t worker_index) {
   const Address& address = server.node.worker_addresses[worker_index];
   RpcChannelPtr channel = endpoint_.get_channel(address);
+  const TimePoint start_time = runtime_.get_time();
   auto response = co_await channel->call(PingRequest{}, kPingTimeout);
   // A reset, or the timeout of another call, also closes the channel. Only the failure of a new
   // connection shows that the process is gone.
@@ -135,7 +137,10 @@ Task<> ServerMonitor::ping_worker(ServerState& server, uint32_t worker_index) {
       silence <= options_.suspicion_timeout * kCommonDelayFactor) {
     server.slow_period_remainder = kSlowPeriod;
   }
-  worker.silence = {};
+  // Overlapping pings would otherwise hide a delay that has grown gradually.
+  if (server.health != ServerHealth::kUp || runtime_.get_time() - start_time < kMaxPingRoundTrip) {
+    worker.silence = {};
+  }
   if (!response) {
     worker.outcome = channel->is_closed() ? PingOutcome::kRefused : PingOutcome::kStarting;
   } else if (response->node_name != server.node.name ||

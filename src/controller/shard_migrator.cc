@@ -15,6 +15,7 @@ Counter& migrations_counter =
 
 // After a common outage, servers need this long to report that they are healthy again.
 constexpr Duration kRecoveryReportDelay = 3s;
+constexpr Duration kRecoveryPollInterval = 250ms;
 
 Failure make_missing_shard_error(const DatabaseRecord& database, ShardId shard_id) {
   return make_error(ErrorCode::kInvalidArgument, "database {:?} has no placed shard_id={}",
@@ -356,8 +357,17 @@ Task<> ShardMigrator::drain_degraded_servers() {
   while (true) {
     co_await sleep_for(context_.runtime, 1s);
     std::vector<MigrateShardRequest> requests = list_degraded_primaries();
+    const TimePoint start_time = context_.runtime.get_time();
     if (requests.empty() || !co_await are_dependencies_available(context_, "controller")) continue;
-    co_await sleep_for(context_.runtime, kRecoveryReportDelay);
+    // If the store is slow for everybody, a server is degraded only until its own probe ends.
+    const TimePoint now = context_.runtime.get_time();
+    const TimePoint end_time = now + kRecoveryReportDelay + 2 * (now - start_time);
+    while (!requests.empty() && context_.runtime.get_time() < end_time) {
+      co_await sleep_for(context_.runtime, kRecoveryPollInterval);
+      std::erase_if(requests, [this](const MigrateShardRequest& request) {
+        return !context_.monitor.is_degraded(request.source_node_name);
+      });
+    }
     for (MigrateShardRequest& request : requests) {
       Semaphore::Permit permit = co_await drain_permits_.acquire();
       if (std::optional<std::string> target_name = choose_healthy_target(request)) {
