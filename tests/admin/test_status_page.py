@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+import tempfile
 
 import pytest
 from selenium import webdriver
@@ -30,8 +31,11 @@ def browser():
     ]:
         options.add_argument(f"--{argument}")
     options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
-    with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as driver:
-        yield driver
+    # Chromium leaves a directory in TMPDIR, whose path must be short enough for a socket.
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
+        service = Service("/usr/bin/chromedriver", env={**os.environ, "TMPDIR": directory})
+        with webdriver.Chrome(service=service, options=options) as driver:
+            yield driver
 
 
 def read_rows(browser, selector):
