@@ -25,12 +25,12 @@ test, a correction of text about behavior that is right, or a stated limit that 
 | 1 | "Byte for byte", with five masked fields | **Text.** The brief masks hint fields, and the README now links to them |
 | 2 | A split stalled commits | **[Bug](bug-commits-stall-after-split.md)** |
 | 3 | Reads "continue" in an outage of etcd, but ingest pauses at 45% of the disk | **[Bug](bug-long-etcd-outage-stops-ingest.md)** |
-| 4 | Two intact log replicas do not elect after a restart | **Bug** |
+| 4 | Two intact log replicas do not elect after a restart | **[Known issue](bug-restarted-leader-needs-third-replica.md)** |
 | 5 | Only transient errors, but damage gives `corruption` | **Text.** The fault model already said that an unrepairable object fails its reads, as P4 requires |
 | 6 | "Other pages are unaffected" by `corruption` | **Text** for FSM pages and barrier files, on which other pages do depend. A **[bug](bug-merged-quarantine-ranges.md)** for merged ranges |
 | 7 | "Zeros are never substituted", but an import zeroes an invalid map page | **Text.** Stock recovery does the same, so P2 requires it |
-| 8 | Chunks of "any size", but a limit of 288 MiB | **Bug** |
-| 9 | Servers exceed their memory budget | **Bug** |
+| 8 | Chunks of "any size", but a limit of 288 MiB | **Text** for the limit, which excludes a chunk's largest record. A **[known issue](bug-large-record-exceeds-memory-budget.md)** for records that are kept whole |
+| 9 | Servers exceed their memory budget | Fixed for connections. **Known issues** for [large records](bug-large-record-exceeds-memory-budget.md) and [excess appends](bug-excess-appends-exceed-memory-budget.md) |
 | 10 | Python leaves a silent server after 2 s, or after 0.3 s | **Text.** The delay grows from the second to the first |
 | 11 | `timeout` also stood for an unreachable store or shard | **[Bug](bug-read-times-out-before-deadline.md)** |
 | 12 | "Every connection uses TLS" | **Text.** The same page listed the exceptions, all but the follower's metrics |
@@ -40,3 +40,8 @@ test, a correction of text about behavior that is right, or a stated limit that 
 | 16 | What a recovery keeps omitted merges, `set-retention` and `release-lease` | **Text.** `test_recovery_keeps_the_last_command` shows that it keeps them |
 | 17 | The table of scopes omitted two rights of `admin` | **Text** |
 | 18 | "No label names a database", but the follower's do | **Text.** It holds for nodes |
+
+## Independent check
+
+A model that had not written these changes found the first wording of contradictions 1 and 5 incomplete, which is corrected. It disagrees on gaps 1 and 2:
+in its reading, a library call that waits 30 s breaks P5, and a barrier for a shard without pages breaks P6. Neither promise was qualified.

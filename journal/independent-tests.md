@@ -16,6 +16,15 @@ This file has what they found right, and the leads that nobody has followed.
 | Fixes of the log and of copies | 4 | Restarts with 2,000 databases; random copies, splits and merges against a model |
 | Fixes of read admission, and protocol 4 | 8 | 85 tests of 0.2.0 with its own client and commands against new servers |
 | Fixes of dependencies' outages, the scrub and the clients | 7 | 18 tests of the released clients |
+| Core of ae51d2c | 10 | No wrong answer in 2.52 million, under 418 faults and commands. 158,875 pages equal stock recovery after 15 promotions |
+| Clients and connectors of ae51d2c | 7 | 136 restores under random DDL; 25 after 40 promotions; 17,909 synchronous commits under 46 faults; expiring tokens |
+| Operator's tools of ae51d2c | 16, one shared with the core | 557 exports across 35 upgrades and 113 recoveries; 44 interrupted splits and merges; rotation of keys, the CA and etcd members |
+| Fixes of imports, secrets and mounts | 5 | Overlays of 0.2.0 after a kill or a full disk at each step of their conversion; 556 commits across 12 kills |
+| Fixes of quarantine and evidence | 7 | No false alarm in 16 random workloads; 72,343 answers under 56 faults |
+| Fixes of store markers, bindings and degraded servers | 7, one shared with the previous row | Recoveries, a move of the store, and the upgrade |
+| Fixes of barriers, full log disks and controllers | 2 | 683,000 pages and sizes across 6 million barriers; 79 restarts with full disks |
+| Fixes of the archive and of recoveries | 8 | 32,000 closed shards flush within the memory budget |
+| Fixes of long outages and full links | 4 | Pages after outages of etcd with splits, kills and collection |
 
 About a third of the finds in fixes were regressions, and most of the rest were siblings that the fix had missed. Every group of
 fixes but repair had some, so the fixes of those finds, most of which have had no second test, probably have some too.
@@ -26,37 +35,35 @@ All are from reading, unless marked as seen.
 
 **Could lose data or answer wrongly**
 
-- A read skips pending evidence while a layer is damaged.
-- In a relation segment that the source has lost, only the first page is refused; later ones read as zeros.
-- A directory backup without WAL that spans a checkpoint gets no check of `pg_xact`. A standby source can send WAL that it never replays.
-- Seen: a tar backup of a server with an in-place tablespace imports and restores without that table, and exits 0.
-- Two running log servers that are cut off and marked lost could still confirm a deleted database's name. One attempt got a refusal.
-- A block-level snapshot of a local cluster keeps its ports.
-- After a failed sync of an overlay's bitmap, the next mount takes the cached bits as durable.
-- A copy of the object store whose cluster backup is missing or damaged passes the check for an outdated copy.
-- The Python chunker lacks the C++ reader's timeline check where the WAL ends at a page boundary before a former timeline's page.
-- `scrub` misses a shard that leaves and returns within one pass, or that its primary has not attached.
+- Two running log servers that are cut off and marked lost could still confirm a deleted database's name. Two attempts did not reproduce it.
+- A shard that closed while idle can serve an old LSN before it ingests evidence that was appended meanwhile.
+- Pending evidence at or below the retention LSN is discarded, although a database copy of that version can still be read.
+- A manifest's rebuild from the log may lose an audit's findings. A rolled-back leader may report a tail as empty.
+- Damage that a compaction has bypassed unnoticed returns after a recovery. An accepted outdated backup drops later leases.
+- An open shard's unflushed tail above 1 MiB is only in its memory and the archive until its flush. A restarted leader can trim before the shards have reported.
+- `release-lease` leaves the overlay's `lease` file, so a mount in an outage can start without a lease.
+- A command's lease of 20 s expires in a longer outage of the controllers. `audit` skips a window whose first LSN retention has passed.
+- A follower that the service restarts gets a new start time, so it may fence its successor.
 
 **Could hang**
 
-- Seen: an active controller that reaches etcd, but no log server or no shard server, keeps its term.
-- Seen: a shard server on an outdated copy of the store passes `node wait`, takes shards and fails their reads.
-- A shard server's disk that blocks without errors is not detected, nor is a store that refuses one server's writes.
-- A prefetch of over 20 s loses its source replica. The hour before a block counts as lost starts again at each restart.
+- Seen: saturated shards log `retention failed: cannot resolve key` for FSM pages. Under constant splits, a scrub took 25 s instead of 1 to 4.
+- Seen once each: a drain did not end while a barrier file was unrepairable; a shard server with expired credentials stayed up.
+- A controller that reaches just one server of each role keeps its term.
+- A prefetch of over 20 s loses its source replica. Four stalled replays can hold all permits for FSM replays.
+- Waiting appends of a log without a majority may cause refusals for the worker's other logs.
+- A lookup of spilled barriers reads on the event loop, also from a stalled disk.
 - The fix of a catch-up at a stalled log follower is shown only in the simulator; no run on real processes is known to have hit the stall.
-- Reading ahead to a backup's end has no deadline on a lagging standby. Near a standby's end, final errors are retried.
-- A remount is refused during an outage of the store or the controllers, although its lease is valid.
-- A probe behind a large append on a slow link can close the shared connection.
+- `fork()` with an open C++ writer, which has a thread.
 
 **Other**
 
-- An import stores `ldapbindpasswd`, and drops any file whose name contains `pgpass`. Seen: a server log of 369 MB took an import to 1,113 MiB.
-- A late `lease`, migration or hand-over is not ordered with later commands.
-- Seen: one large `sdk::Writer::append` outlasts `retry_timeout` while it progresses.
-- Seen: with transaction IDs near 2^32, `restore --time` reads 262,000 status pages.
+- Seen once: `wal append` of a standby's `pg_wal` failed because a listed history file had disappeared.
+- The libraries may refuse the recycled tail of a standby's segment, and may give `timeout` for a quarantined page at an insert LSN.
+- A late hand-over is not ordered with later commands. `shard migrate --to` accepts a target that is only a warm replica.
 - Seen: `check_cluster` reports a false placement violation after log servers have changed addresses, because it dials the voters' stored addresses.
 - Seen: with a read-only store all nodes are ready. No alert uses the archive's lag or failed backups, and `PagestoreReadsFailing` may miss timeouts.
-- Seen: `FailoverTest.WarmReplicaHasHotPagesOfPausedPrimary` fails for about 4% of random sequences, so any commit can make it fail. It failed
-  for none of 130 without the pause of 1 s after an empty round in `cache_warmer.cc`.
+- Seen: `OverloadTest`'s bound on the p99 depends on the simulator's schedule; one more disk call at a start failed two cases.
+- The address-space cap of `tests/security/test_limits.py` does not limit the premapped heap of a server.
 
-Not tested: the units under systemd, the replacement of an etcd member, and the expiry of a token during `wal follow` or a mount.
+Not tested: the units under systemd, and a mount by another user than root.
