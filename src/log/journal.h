@@ -22,7 +22,9 @@ namespace pagestore {
 class JournalVisitor {
  public:
   virtual ~JournalVisitor() = default;
-  virtual void on_record(const JournalRecord& record, bool is_payload_suspect) = 0;
+  // Returns an error if record.metadata does not decode. Journal::open then fails, and changes no
+  // segment.
+  virtual Status on_record(const JournalRecord& record, bool is_payload_suspect) = 0;
   // Records of unknown keys were durable at this point, and are unreadable.
   virtual void on_damage() = 0;
 };
@@ -123,7 +125,7 @@ class Journal {
   Task<Result<ParsedSegment>> load_segment(RecoveredFile& file);
   Task<Status> replay_files(std::vector<RecoveredFile>& files, JournalVisitor& visitor);
   Task<Status> recover_durable_end(Result<SegmentEnd> stored_end, JournalVisitor& visitor);
-  Task<> replay_segment(const ParsedSegment& parsed, JournalVisitor& visitor);
+  Task<Status> replay_segment(const ParsedSegment& parsed, JournalVisitor& visitor);
   Task<> resume_segment(const RecoveredFile& file);
 
   // journal.cc

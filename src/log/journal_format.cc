@@ -34,6 +34,7 @@ std::vector<FrameHeader> find_frames(ByteSpan segment, const FrameHeader& identi
 struct FrameContent {
   std::optional<std::vector<JournalRecord>> records;
   bool is_payload_valid = false;
+  bool is_undecodable = false;
 };
 
 FrameContent parse_frame(const Buffer& segment, const FrameHeader& header) {
@@ -44,7 +45,7 @@ FrameContent parse_frame(const Buffer& segment, const FrameHeader& header) {
       segment.get_slice(payload_offset + header.payload_bytes, header.directory_bytes);
   if (compute_crc32c(directory) != header.directory_crc) return {};
   Result<std::vector<JournalRecord>> records = decode<std::vector<JournalRecord>>(directory);
-  if (!records) return {};
+  if (!records) return {.is_undecodable = true};
   return {std::move(*records), compute_crc32c(payload) == header.payload_crc};
 }
 
@@ -118,6 +119,7 @@ ParsedSegment parse_segment(const Buffer& segment, const FrameHeader& identity,
       break;
     }
     FrameContent content = parse_frame(segment, header);
+    if (content.is_undecodable) parsed.undecodable_version = header.version;
     if (!was_durable && !content.is_payload_valid) break;
     if (header.offset != parsed.end_offset || !content.records) parsed.items.emplace_back();
     parsed.end_offset = header.offset + header.get_frame_bytes();
@@ -125,7 +127,7 @@ ParsedSegment parse_segment(const Buffer& segment, const FrameHeader& identity,
     is_suspect = is_suspect || !content.is_payload_valid;
     if (content.records->empty()) continue;
     for (JournalRecord& record : *content.records) {
-      parsed.items.push_back({std::move(record), is_suspect});
+      parsed.items.push_back({std::move(record), is_suspect, header.version});
     }
     is_suspect = !content.is_payload_valid;
   }

@@ -39,7 +39,7 @@ struct SegmentEnd {
 
 struct FrameHeader {
   static constexpr uint32_t kMagic = 0x4C4A5350;  // "PSJL"
-  static constexpr uint32_t kVersion = 2;
+  static constexpr uint32_t kVersion = 3;
 
   uint32_t magic = kMagic;
   uint32_t version = kVersion;
@@ -85,9 +85,12 @@ struct ParsedSegment {
     // Absent where durable records are unreadable.
     std::optional<JournalRecord> record;
     bool is_payload_suspect = false;  // The frame's payload checksum does not match.
+    uint32_t version = 0;             // Of the record's frame.
   };
 
   std::vector<Item> items;
+  // The version of a frame whose directory passes its CRC, but does not decode.
+  std::optional<uint32_t> undecodable_version;
   uint64_t end_offset = 0;
   uint64_t first_live_sequence = 0;
 };

@@ -20,6 +20,14 @@ Task<Result<SegmentContent>> read_whole_file(Scheduler& scheduler, File& file,
   co_return co_await read_segment(scheduler, file, 0, aligned_bytes, end_file.get_file());
 }
 
+// Damage does not explain content that passes its CRC, so it is neither skipped nor replaced.
+Status make_undecodable_error(const std::string& path, uint32_t version, std::string_view part) {
+  return make_error(ErrorCode::kUnsupportedFormat,
+                    "unsupported journal format: a {} passes its CRC but does not decode: path={} "
+                    "version={} supported_version={}",
+                    part, path, version, FrameHeader::kVersion);
+}
+
 }  // namespace
 
 struct Journal::RecoveredFile {
@@ -84,9 +92,12 @@ Task<Status> Journal::open(JournalVisitor& visitor) {
   co_return {};
 }
 
-// Has no effect if the segment is damaged, may have a successor, or cannot be written.
+// Has no effect if the segment is damaged, may have a successor, has an earlier version, or cannot
+// be written.
 Task<> Journal::resume_segment(const RecoveredFile& file) {
   if (!file.has_intact_frames || file.identity.segment_sequence != sequence_) co_return;
+  // An earlier program checks only the version of a segment's first frame.
+  if (file.identity.version != FrameHeader::kVersion) co_return;
   const Result<uint64_t> file_bytes = co_await file.storage.file->get_size();
   if (!file_bytes) co_return;
   const size_t end_offset = std::max<size_t>(options_.segment_bytes,
@@ -191,25 +202,32 @@ Task<Status> Journal::replay_files(std::vector<RecoveredFile>& files, JournalVis
     }
     if (&file == &files.back()) break;
     CO_ASSIGN_OR_RETURN(const ParsedSegment parsed, co_await load_segment(file));
-    co_await replay_segment(parsed, visitor);
+    CO_RETURN_IF_ERROR(co_await replay_segment(parsed, visitor));
   }
-  co_await replay_segment(last_segment, visitor);
-  co_return {};
+  co_return co_await replay_segment(last_segment, visitor);
 }
 
-Task<> Journal::replay_segment(const ParsedSegment& parsed, JournalVisitor& visitor) {
+Task<Status> Journal::replay_segment(const ParsedSegment& parsed, JournalVisitor& visitor) {
+  const std::string path = segments_.rbegin()->second.storage.path;
+  if (parsed.undecodable_version) {
+    co_return make_undecodable_error(path, *parsed.undecodable_version, "frame directory");
+  }
   segments_.rbegin()->second.durable_bytes = parsed.end_offset;
   size_t record_count = 0;
   for (const ParsedSegment::Item& item : parsed.items) {
     if (item.record && !item.record->location.empty()) {
       add_key(*item.record);
-      visitor.on_record(*item.record, item.is_payload_suspect);
+      if (!visitor.on_record(*item.record, item.is_payload_suspect)) {
+        co_return make_undecodable_error(path, item.version,
+                                         fmt::format("record of key={}", item.record->key));
+      }
     } else {
-      log_error("journal_frame_unreadable", {{"path", segments_.rbegin()->second.storage.path}});
+      log_error("journal_frame_unreadable", {{"path", path}});
       visitor.on_damage();
     }
     if (++record_count % kRecordsPerYield == 0) co_await yield_to_io(runtime_);
   }
+  co_return {};
 }
 
 }  // namespace pagestore

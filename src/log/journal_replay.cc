@@ -8,16 +8,15 @@ void JournalReplay::PartialLog::set_end(const LogPosition& position, size_t dama
   preceding_damage_count = damage_count;
 }
 
-void JournalReplay::on_record(const JournalRecord& record, bool is_payload_suspect) {
-  Result<ReplicaRecord> decoded = decode_replica_record(record.metadata);
-  if (!decoded) return on_damage();
+Status JournalReplay::on_record(const JournalRecord& record, bool is_payload_suspect) {
+  ASSIGN_OR_RETURN(ReplicaRecord decoded, decode_replica_record(record.metadata));
   const DatabaseId database_id{record.key};
-  if (auto* entry = std::get_if<EntryRecord>(&*decoded)) {
+  if (auto* entry = std::get_if<EntryRecord>(&decoded)) {
     PartialLog& log = logs_[database_id];
     const LogPosition position = entry->summary.get_position();
     if (!entry->is_copy) log.set_end(position, damage_count_);
     log.entries[position.index] = {std::move(*entry), record.location, is_payload_suspect};
-  } else if (auto* checkpoint = std::get_if<CheckpointRecord>(&*decoded)) {
+  } else if (auto* checkpoint = std::get_if<CheckpointRecord>(&decoded)) {
     PartialLog& log = logs_[database_id];
     log.set_end(checkpoint->last_position, damage_count_);
     log.base = std::move(checkpoint->base);
@@ -27,6 +26,7 @@ void JournalReplay::on_record(const JournalRecord& record, bool is_payload_suspe
   } else {
     logs_.erase(database_id);
   }
+  return {};
 }
 
 std::optional<std::pair<DatabaseId, RecoveredLog>> JournalReplay::take_log() {

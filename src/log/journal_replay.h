@@ -9,7 +9,7 @@ namespace pagestore {
 // Rebuilds the logs of a worker from its journal records.
 class JournalReplay : public JournalVisitor {
  public:
-  void on_record(const JournalRecord& record, bool is_payload_suspect) override;
+  Status on_record(const JournalRecord& record, bool is_payload_suspect) override;
   void on_damage() override { ++damage_count_; }
 
   // If true, a log that has no readable record may have had some.

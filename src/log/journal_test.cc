@@ -1,12 +1,15 @@
 #include "log/journal.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "log/journal_replay.h"
 #include "simulation/simulator.h"
 
 namespace pagestore {
 namespace {
+
+constexpr const char* kFirstSegmentPath = "journal/segment-00000001";
 
 // The key of a record is its number, from 1, and determines its payload.
 class JournalFixture : public JournalVisitor {
@@ -59,9 +62,10 @@ class JournalFixture : public JournalVisitor {
   uint64_t durable_key = 0;
 
  private:
-  void on_record(const JournalRecord& record, bool is_payload_suspect) override {
+  Status on_record(const JournalRecord& record, bool is_payload_suspect) override {
     records.push_back(record);
     suspect_count += is_payload_suspect;
+    return {};
   }
   void on_damage() override { ++damage_count; }
 
@@ -234,6 +238,61 @@ TEST(JournalTest, LaterVersionIsRefusedAndDamagedVersionIsDamage) {
   EXPECT_EQ(fixture.simulator.run_task(journal.open(fixture)).error().code,
             ErrorCode::kUnsupportedFormat);
   EXPECT_EQ(disk.read_file(path).value(), Buffer(std::move(segment)));
+}
+
+// Applies change to the first frame of the first segment, and gives it valid checksums.
+void rewrite_first_frame(SimulatedDisk& disk,
+                         const std::function<void(FrameHeader&, uint8_t* directory)>& change) {
+  Bytes segment(disk.read_file(kFirstSegmentPath).value());
+  auto header = load<FrameHeader>(segment.data());
+  uint8_t* directory = segment.data() + sizeof(header) + header.payload_bytes;
+  change(header, directory);
+  header.directory_crc = compute_crc32c({directory, header.directory_bytes});
+  store(segment.data(), header);
+  header.header_crc = compute_crc32c(ByteSpan(segment).first(offsetof(FrameHeader, header_crc)),
+                                     compute_crc32c(to_bytes("uuid")));
+  store(segment.data(), header);
+  disk.replace_content(kFirstSegmentPath, std::move(segment));
+}
+
+TEST(JournalTest, IntactFrameThatDoesNotDecodeIsRefusedAndKept) {
+  for (const bool has_malformed_directory : {false, true}) {
+    JournalFixture fixture;
+    fixture.append_durably(1);  // Its metadata is no ReplicaRecord.
+    fixture.node.crash(CrashKind::kProcessKill, [&] { fixture.journal.reset(); });
+    SimulatedDisk& disk = fixture.node.get_disk();
+    rewrite_first_frame(disk, [&](FrameHeader& header, uint8_t* directory) {
+      header.version = 2;
+      if (has_malformed_directory) *directory = 0;  // The record count.
+    });
+    const Buffer segment = disk.read_file(kFirstSegmentPath).value();
+
+    const LogOptions options = make_tiny_log_options();
+    Journal journal(fixture.node.get_runtime(), "journal", "uuid", options);
+    JournalReplay replay;
+    const Status status = fixture.simulator.run_task(journal.open(replay));
+    ASSERT_FALSE(status);
+    EXPECT_EQ(status.error().code, ErrorCode::kUnsupportedFormat);
+    EXPECT_THAT(status.error().message, testing::HasSubstr(" version=2"));
+    EXPECT_THAT(status.error().message,
+                testing::HasSubstr(has_malformed_directory ? "frame directory" : "key=1"));
+    EXPECT_EQ(disk.read_file(kFirstSegmentPath).value(), segment);
+  }
+}
+
+TEST(JournalTest, RestartOnFullDiskContinuesNoSegmentOfAnEarlierVersion) {
+  JournalFixture fixture;
+  fixture.append_durably(1);
+  fixture.simulator.run_for(1s);
+  SimulatedDisk& disk = fixture.node.get_disk();
+  rewrite_first_frame(disk, [](FrameHeader& header, uint8_t*) { header.version = 2; });
+  const Buffer segment = disk.read_file(kFirstSegmentPath).value();
+  disk.get_faults() = {.capacity_bytes = 0};
+  fixture.reopen();
+  fixture.append_durably(1);
+  EXPECT_EQ(disk.read_file(kFirstSegmentPath).value(), segment);
+  fixture.reopen();
+  EXPECT_EQ(fixture.records.size(), 2);
 }
 
 TEST(JournalTest, FramesOfAnotherDiskAreIgnored) {

@@ -43,22 +43,31 @@ Result<ReplicaRecord> decode_replica_record(const Buffer& bytes) {
   const auto has_index_of = [&](const ReplicaRecord& record) {
     return !bytes.empty() && *bytes.data() == record.index();
   };
-  const bool is_old_entry = has_index_of(EntryRecordV1{});
-  if (!is_old_entry && !has_index_of(CheckpointRecordV1{})) return decode<ReplicaRecord>(bytes);
+  const bool is_version_1 = has_index_of(EntryRecordV1{}) || has_index_of(CheckpointRecordV1{});
+  const bool is_version_2 = has_index_of(EntryRecordV2{}) || has_index_of(CheckpointRecordV2{});
+  if (!is_version_1 && !is_version_2) return decode<ReplicaRecord>(bytes);
+
+  ByteReader reader(ByteSpan(bytes).subspan(1));
+  LogTail prefix;
+  if (is_version_2) {
+    codec_internal::read_value(reader, bytes, prefix.pending_backup);
+    codec_internal::read_value(reader, bytes, prefix.last_timed_record);
+  }
   Bytes fields;
-  append_encoded(fields, LogTail{}.pending_backup);
-  append_encoded(fields, LogTail{}.last_timed_record);
-  append_encoded(fields, LogTail{}.backup_end_lsn);
-  fields.append(ByteSpan(bytes).subspan(1));
-  if (is_old_entry) {
+  append_encoded(fields, prefix.pending_backup);
+  append_encoded(fields, prefix.last_timed_record);
+  append_encoded(fields, prefix.backup_end_lsn);
+  fields.append(reader.get_remaining());  // Empty if reader has failed, so decode fails too.
+  const auto upgrade_tail = [&](LogTail& tail) {
+    if (is_version_1) tail.pending_backup = postgres::infer_pending_backup(tail.cursor);
+  };
+  if (has_index_of(EntryRecordV1{}) || has_index_of(EntryRecordV2{})) {
     ASSIGN_OR_RETURN(EntryRecord entry, decode<EntryRecord>(std::move(fields)));
-    LogTail& tail = entry.summary.change.tail;
-    tail.pending_backup = postgres::infer_pending_backup(tail.cursor);
+    upgrade_tail(entry.summary.change.tail);
     return entry;
   }
   ASSIGN_OR_RETURN(CheckpointRecord checkpoint, decode<CheckpointRecord>(std::move(fields)));
-  LogTail& tail = checkpoint.base.tail;
-  tail.pending_backup = postgres::infer_pending_backup(tail.cursor);
+  upgrade_tail(checkpoint.base.tail);
   return checkpoint;
 }
 

@@ -110,10 +110,15 @@ struct DeletionRecord {};
 struct EntryRecordV1 {};
 struct CheckpointRecordV1 {};
 
-using ReplicaRecord =
-    std::variant<EntryRecordV1, CheckpointRecordV1, DeletionRecord, EntryRecord, CheckpointRecord>;
+// The same for version 2, whose records lack LogTail::backup_end_lsn.
+struct EntryRecordV2 {};
+struct CheckpointRecordV2 {};
 
-// Converts a record of version 1.
+// A change of a record's fields needs new indexes here, and a new FrameHeader::kVersion.
+using ReplicaRecord = std::variant<EntryRecordV1, CheckpointRecordV1, DeletionRecord, EntryRecordV2,
+                                   CheckpointRecordV2, EntryRecord, CheckpointRecord>;
+
+// Converts a record of version 1 or 2.
 Result<ReplicaRecord> decode_replica_record(const Buffer& bytes);
 
 }  // namespace pagestore
