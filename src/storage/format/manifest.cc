@@ -86,16 +86,56 @@ struct ManifestV3 {
   std::vector<FailedRangeV3> failed_ranges;
 };
 
-Manifest upgrade_manifest(ManifestV3 old) {
-  Manifest manifest{.oldest_lsn = old.oldest_lsn,
-                    .materialized_copies = std::move(old.materialized_copies),
-                    .quarantine = {.failed_keys = std::move(old.failed_keys)}};
+struct LostRangeV4 {
+  LostRangeV3 common;
+  LostContent content = LostContent::kPieces;
+};
+
+struct QuarantineV4 {
+  std::vector<FailedKey> failed_keys;
+  std::vector<LostRangeV4> lost_ranges;
+  std::vector<FailedRangeV3> failed_ranges;
+};
+
+struct ManifestV4 {
+  std::vector<LayerInfo> layers;
+  Lsn oldest_lsn;
+  std::vector<MaterializedCopy> materialized_copies;
+  QuarantineV4 quarantine;
+  std::vector<PendingVersion> pending_versions;
+  std::vector<DirectoryCopy> expired_copies;
+  QuarantineV4 released_failures;
+};
+
+Quarantine upgrade_quarantine(QuarantineV4 old) {
+  Quarantine quarantine{.failed_keys = std::move(old.failed_keys)};
   for (const auto& [first_key, last_key, first_lsn, last_lsn] : old.failed_ranges) {
-    manifest.quarantine.failed_ranges.push_back({first_key, last_key, first_lsn, last_lsn});
+    quarantine.failed_ranges.push_back({first_key, last_key, first_lsn, last_lsn});
   }
+  for (auto& [range, content] : old.lost_ranges) {
+    quarantine.lost_ranges.push_back({range.first_key, range.last_key, range.first_lsn,
+                                      range.last_lsn, std::move(range.object_name), content});
+  }
+  return quarantine;
+}
+
+Manifest upgrade_manifest(ManifestV4 old) {
+  return {.layers = std::move(old.layers),
+          .oldest_lsn = old.oldest_lsn,
+          .materialized_copies = std::move(old.materialized_copies),
+          .quarantine = upgrade_quarantine(std::move(old.quarantine)),
+          .pending_versions = std::move(old.pending_versions),
+          .expired_copies = std::move(old.expired_copies),
+          .released_failures = upgrade_quarantine(std::move(old.released_failures))};
+}
+
+Manifest upgrade_manifest(ManifestV3 old) {
+  ManifestV4 manifest{.oldest_lsn = old.oldest_lsn,
+                      .materialized_copies = std::move(old.materialized_copies),
+                      .quarantine = {.failed_keys = std::move(old.failed_keys),
+                                     .failed_ranges = std::move(old.failed_ranges)}};
   for (LostRangeV3& range : old.lost_ranges) {
-    manifest.quarantine.lost_ranges.push_back({range.first_key, range.last_key, range.first_lsn,
-                                               range.last_lsn, std::move(range.object_name)});
+    manifest.quarantine.lost_ranges.push_back({std::move(range)});
   }
   for (auto& [layer, unlisted_fsm_lsn, unresolved_fsm_entry_count] : old.layers) {
     manifest.layers.push_back({.files = std::move(layer.files),
@@ -113,7 +153,7 @@ Manifest upgrade_manifest(ManifestV3 old) {
                                .unlisted_fsm_lsn = unlisted_fsm_lsn,
                                .unresolved_fsm_entry_count = unresolved_fsm_entry_count});
   }
-  return manifest;
+  return upgrade_manifest(std::move(manifest));
 }
 
 Manifest upgrade_manifest(ManifestV2 old) {
@@ -133,6 +173,9 @@ Result<Manifest> decode_manifest(const Buffer& bytes) {
     if (old) return upgrade_manifest(std::move(*old));
   }
   if (Result<ManifestV3> old = decode_versioned<ManifestV3>({kManifestFormat.magic, 3}, bytes)) {
+    return upgrade_manifest(std::move(*old));
+  }
+  if (Result<ManifestV4> old = decode_versioned<ManifestV4>({kManifestFormat.magic, 4}, bytes)) {
     return upgrade_manifest(std::move(*old));
   }
   return decode_versioned<Manifest>(kManifestFormat, bytes);

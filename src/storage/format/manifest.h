@@ -110,7 +110,7 @@ struct Manifest {
   std::vector<DamagedFile> damaged_files;
 };
 
-constexpr Format kManifestFormat{"PSMF", 4};
+constexpr Format kManifestFormat{"PSMF", 5};
 constexpr Format kLayerFileFormat{"PSLY", 4};
 
 // Accepts every version.
