@@ -69,9 +69,13 @@ Result<TermRecord> decode_value(const Buffer& value) {
 
 template <>
 Result<DatabaseRecord> decode_value(const Buffer& value) {
-  ASSIGN_OR_RETURN(auto record, decode_extended_value<DatabaseRecord>(value, {10, 13}));
+  ASSIGN_OR_RETURN(auto record, decode_extended_value<DatabaseRecord>(value, {10, 13, 15}));
   for (const TimedLsn& lease : std::exchange(record.retention.legacy_leases, {})) {
     record.leases.push_back({.lsn = lease.lsn, .expiry_unix_time_ms = lease.unix_time_ms});
+  }
+  for (const LeaseRecordV3& lease : std::exchange(record.version_3_leases, {})) {
+    record.leases.push_back(
+        {lease.lsn, lease.holder, lease.expiry_unix_time_ms, lease.renewal_deadline_ms});
   }
   return record;
 }

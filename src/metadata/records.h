@@ -159,8 +159,15 @@ struct LeaseRecord {
   uint64_t grant_id = 0;  // Random, and new at each grant. 0 from an upgrade or a recovery.
 };
 
+struct LeaseRecordV3 {
+  Lsn lsn;
+  std::string holder;
+  uint64_t expiry_unix_time_ms = 0;
+  uint64_t renewal_deadline_ms = 0;
+};
+
 struct DatabaseRecord {
-  static constexpr Format kFormat{"PSDB", 3};
+  static constexpr Format kFormat{"PSDB", 4};
 
   DatabaseId id = DatabaseId::kNone;
   std::string name;
@@ -178,8 +185,10 @@ struct DatabaseRecord {
   std::vector<FinishedMerge> finished_merges;
   std::vector<StripeHash> load_cut_hashes;  // Of automatic splits for load, until they are merged.
   // Version 2 lacks the following fields.
+  std::vector<LeaseRecordV3> version_3_leases;  // decode_value moves them to `leases`.
+  bool starts_with_import = false;              // See CreateDatabaseForImportRequest.
+  // Version 3 lacks the following field.
   std::vector<LeaseRecord> leases;
-  bool starts_with_import = false;  // See CreateDatabaseForImportRequest.
 
   // Return nullptr if the shard has no placement.
   [[nodiscard]] const ShardRecord* find_shard(ShardId shard_id) const;
