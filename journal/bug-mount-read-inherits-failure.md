@@ -16,3 +16,10 @@ leaves healthy shards blocked.
 recognize a replaced database, and so needs that page's shard.
 
 **Cost.** Each waiting read has 16 KiB in flight beyond the limit. While other reads are stalled, a large read can need a round trip for every two pages.
+
+**Still open.** `test_fetch_needs_only_the_shard_of_its_pages` is expected to fail for that read of the control page.
+
+**Failed attempt.** Clients are now [bound to their cluster](bug-mount-reads-replaced-cluster.md), so `BlockingPageReader::check_identity` looked redundant.
+Without it, each shard was readable alone, and a new cluster was still refused. But a cluster that is reverted to a snapshot of all its directories keeps its
+UUID and repeats database IDs, and the running mount returned another database's rows. The check therefore stays. The `snapshot` case of
+`test_running_mount_refuses_pages_of_a_replaced_cluster` fails without it. A fix needs an identity of the database that each shard can verify.

@@ -67,3 +67,8 @@ with which six nodes race to create the identity; it now starts after them, with
 `test_deletion_frees_a_full_store` failed in about one of 20 runs. A restarted server's first upload waited for the controller's backup, which
 needed the space that the deletion freed, and so arrived after the purge, whose next pass was 60 s later. Failing an upload that had waited for 1 s
 still left one failure in 30 runs. The purge now has another pass after 15 s.
+
+## Still open
+
+`test_copy_without_the_uploads_of_an_etcd_outage_is_refused` in `tests/faults/test_unrecorded_store_marker.py` is expected to fail. A copy from
+an outage of etcd lacks a later archive object and replaces the store. When etcd returns, the cluster records a new marker in that copy.

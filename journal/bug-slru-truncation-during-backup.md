@@ -13,5 +13,8 @@ offset, so the import uses an upper bound, and the restore the exact value.
 
 **Test.** `tests/oracle/test_freeze_during_backup.py`.
 
-**Cost.** None. By the code, the import still refuses such a backup if no checkpoint lies between the truncation and the copy of `pg_control`. The next
-backup is accepted.
+**Cost.** None.
+
+**Still open.** The import refuses such a backup if no checkpoint lies between the truncation and the copy of `pg_control`. The next
+backup is accepted. `test_slru_truncation_without_later_checkpoint` is expected to fail: stock recovery accepts its backup with WAL, and the import
+reports `pg_commit_ts/0000` as missing.

@@ -21,3 +21,6 @@ unchanged. An advance also writes no marker into a store whose listing fails the
 
 **Cost.** One read of etcd in the ambiguous case. The store is still accepted if that read fails, or if the copy is older than the cluster's first marker
 and gets an unrecorded one.
+
+**Still open.** `test_unrecorded_marker_does_not_validate_a_copy_in_an_etcd_outage` is expected to fail: the log's leader archives into the copy. The copy
+without a marker has no test.

@@ -53,3 +53,6 @@ distant key. A store that refuses the receipt, because it is full, read-only or 
 That costs three more requests for each missing object and empty listing. A listing that is not empty is believed as before, although a
 foreign server can hold diverted uploads; confirming all would add two writes to each. A diverted removal leaves garbage.
 `tests/faults/test_undetected_wrong_store.py` has the tests.
+
+`test_diverted_nonempty_listing_is_not_taken_for_a_lost_object` is expected to fail. Its proxy omits the first object from the listing of an
+archive. `scrub` then reports that no object holds those entries, and writes them again from the journal.

@@ -1,15 +1,17 @@
 """Requests that reach a wrong object store while the identity checks pass."""
 
 import contextlib
+import re
 import shutil
 
+from tests.faults.generated_database import GeneratedDatabase
 from tests.faults.http_proxies import HttpProxy
 from tests.faults.minio import CREDENTIALS
 from tests.faults.recovering import create_loaded_database
 from tests.support.cluster import Cluster, wait_until
 from tests.support.log_servers import SIZE_OPTIONS
-from tests.support.open_bugs import check_promise
-from tests.support.stored_objects import list_objects
+from tests.support.open_bugs import check_promise, open_bug
+from tests.support.stored_objects import list_objects, run_scrub
 
 
 def test_older_copy_at_the_same_address_gets_no_layer(start_cluster):
@@ -88,3 +90,36 @@ def test_diverted_listing_is_not_taken_for_a_lost_object(minio, tmp_path):
         for _ in range(2):
             assert b"metadata/cluster" not in cluster.run("--json", "scrub").stdout
         assert proxy.listing_count
+
+
+class PartialListingProxy(HttpProxy):
+    """Lists the archive as a server would that has received all its uploads except the first."""
+
+    is_faulty = False
+
+    def forward_request(self, path, body, send):
+        status, content = send(body)
+        if self.is_faulty and path.endswith("prefix=databases%2F1%2Flog%2F"):
+            first_key = re.escape(re.search(rb"<Key>[^<~]*", content)[0])
+            content = re.sub(rb"<Contents>" + first_key + rb".*?</Contents>", b"", content)
+        return status, content
+
+
+@open_bug("bug-upload-to-foreign-s3-server")
+def test_diverted_nonempty_listing_is_not_taken_for_a_lost_object(
+    minio, start_small_cluster, create_client
+):
+    def append_and_count_objects():
+        database.append_pages(256)
+        paths = minio.bucket_directory.glob("databases/1/log/*/*")
+        return sum("~" not in path.name for path in paths)  # Receipts have a tilde.
+
+    with contextlib.closing(PartialListingProxy(minio.bucket_url.split("/")[2])) as proxy:
+        location = f"--object-store=http://{proxy.address}/pages"
+        cluster = start_small_cluster(location, shard_server_count=1, environment=CREDENTIALS)
+        database = GeneratedDatabase(cluster, create_client(cluster, 60), retention_seconds=3600)
+        wait_until(lambda: append_and_count_objects() >= 3, "the archive has three objects")
+        assert run_scrub(cluster)["findings"] == []
+        proxy.is_faulty = True
+        findings = run_scrub(cluster)["findings"]
+        check_promise(not findings, f"an intact archive object is reported as lost: {findings}")

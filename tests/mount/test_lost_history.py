@@ -44,10 +44,17 @@ def test_local_pages_are_readable_after_expiry_of_lease(
             clone.run_sql("SELECT count(text) FROM untouched")
 
 
+@pytest.mark.parametrize("uses_snapshot", [False, True], ids=["new", "snapshot"])
 def test_running_mount_refuses_pages_of_a_replaced_cluster(
-    start_server, start_cluster, scratch_directory
+    start_server, start_cluster, scratch_directory, uses_snapshot
 ):
+    """A snapshot of the empty cluster repeats the cluster's UUID, besides the database ID."""
     cluster = start_cluster("--shard-servers=1", "--workers=1", "--memory-mib=1024")
+    if uses_snapshot:
+        cluster.stop()
+        for name in ("data", "objects"):
+            shutil.copytree(cluster.directory / name, cluster.directory / f"{name}-snapshot")
+        cluster.start()
 
     def import_server(text):
         server = start_server()
@@ -66,6 +73,8 @@ def test_running_mount_refuses_pages_of_a_replaced_cluster(
         cluster.stop()
         for name in ("data", "objects"):
             shutil.rmtree(cluster.directory / name)
+            if uses_snapshot:
+                (cluster.directory / f"{name}-snapshot").rename(cluster.directory / name)
         cluster.start()
         import_server("other")
         with pytest.raises(OSError, match=os.strerror(errno.EIO)):

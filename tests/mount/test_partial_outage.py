@@ -9,6 +9,7 @@ import pytest
 from tests.mount.mounting import Mount
 from tests.oracle.database import OracleDatabase
 from tests.oracle.recording import Recording
+from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import format_lsn
 
 
@@ -73,3 +74,23 @@ def test_unavailable_shard_fails_no_read_of_another_shard(tables):
     # Every fetch also reads the control page, whose shard has six of the tables.
     assert len(actual_rows) >= 6
     assert actual_rows == {path: expected_rows[path] for path in actual_rows}
+
+
+@open_bug("bug-mount-read-inherits-failure")
+def test_fetch_needs_only_the_shard_of_its_pages(tables):
+    cluster, mount, expected_rows = tables
+    mount.start("--read-timeout=6")
+    if len({shard["server"] for shard in cluster.show_database("db")["shards"]}) == 1:
+        pytest.skip("a failover has moved both shards to one server")
+    cluster.kill_node("controller-1")  # Prevents a failover.
+    actual_rows = {}
+    for name in ("shard-1", "shard-2"):
+        cluster.pause_node(name)
+        time.sleep(1)  # The mount caches a failure for 0.5 s, and an identity check for 0.1 s.
+        with ThreadPoolExecutor(len(expected_rows)) as pool:
+            reads = {path: pool.submit(read_rows, path) for path in expected_rows}
+        cluster.resume_node(name)
+        actual_rows |= {path: read.result() for path, read in reads.items() if not read.exception()}
+    assert actual_rows == {path: expected_rows[path] for path in actual_rows}
+    failed_paths = expected_rows.keys() - actual_rows.keys()
+    check_promise(not failed_paths, f"reads fail without either server: {failed_paths}")

@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from tests.oracle.sources import NOTES_QUERY, insert_note
+from tests.support.open_bugs import check_promise, open_bug
 
 
 def consume_ids(count):
@@ -16,7 +17,7 @@ def freeze_databases(server):
         server.run_sql("VACUUM FREEZE", name)
 
 
-def take_paused_backup(sources, primary, run_during_backup):
+def take_paused_backup(sources, primary, run_during_backup, ends_with_checkpoint=True):
     """Runs stock pg_basebackup through a proxy that pauses after the start checkpoint."""
     proxy, backup = sources.start_proxy(primary, 2000), sources.make_path()
     options = ["--checkpoint=fast", "--no-sync", "--wal-method=none"]
@@ -31,7 +32,8 @@ def take_paused_backup(sources, primary, run_during_backup):
     )
     assert proxy.has_paused.wait(60)
     run_during_backup()
-    primary.run_sql("CHECKPOINT")
+    if ends_with_checkpoint:
+        primary.run_sql("CHECKPOINT")
     proxy.may_resume.set()
     assert command.wait(120) == 0
     return backup
@@ -90,5 +92,28 @@ def test_multixact_truncation_during_backup(sources, freezes):
     assert (backup / "pg_multixact/members/0000").exists() != freezes
     insert_note(primary, "second")
     sources.import_backup(backup)
+    sources.append_wal(primary.wal_directory)
+    assert sources.query_restore() == "first,second"
+
+
+@open_bug("bug-slru-truncation-during-backup")
+def test_slru_truncation_without_later_checkpoint(sources):
+    primary = start_primary(sources, {"track_commit_timestamp": "on"})
+    insert_note(primary, "first")
+
+    def run_during_backup():
+        primary.run_sql(consume_ids(27000))
+        freeze_databases(primary)
+
+    backup = take_paused_backup(sources, primary, run_during_backup, ends_with_checkpoint=False)
+    assert not (backup / "pg_commit_ts/0000").exists()
+    insert_note(primary, "second")
+    shutil.copytree(primary.wal_directory, backup / "pg_wal", dirs_exist_ok=True)
+    assert sources.start_copy(backup).run_sql(NOTES_QUERY) == "first,second"
+    try:
+        sources.import_backup(backup)
+    except RuntimeError as error:
+        check_promise("pg_commit_ts" not in str(error), f"a valid backup is refused: {error}")
+        raise
     sources.append_wal(primary.wal_directory)
     assert sources.query_restore() == "first,second"
