@@ -51,6 +51,6 @@ expired. `JournalTest.IntactFrameThatDoesNotDecodeIsRefusedAndKept` shows the er
 - ae51d2c refuses what this build has written.
 - Builds from 6f7bc9f up to this fix wrote the new layouts with the earlier numbers. Their journals are refused and kept. Their manifests, and
   their records with leases, give `corruption`.
-- An upgrade on a full disk takes one segment of the journal's reserve.
+- An upgrade on a full disk takes one segment of the journal's reserve. If an earlier build has used that up, writes wait for free space.
 - Like a log of 0.2.0, one of ae51d2c lacks the end of a completed backup, which matters only if a backup without a manifest
   [loses its control page](bug-lost-control-page-fails-all-reads.md).

@@ -287,8 +287,10 @@ TEST(JournalTest, RestartOnFullDiskContinuesNoSegmentOfAnEarlierVersion) {
   SimulatedDisk& disk = fixture.node.get_disk();
   rewrite_first_frame(disk, [](FrameHeader& header, uint8_t*) { header.version = 2; });
   const Buffer segment = disk.read_file(kFirstSegmentPath).value();
+  disk.replace_content("journal/segment-00000002", Buffer());  // The only spare file.
   disk.get_faults() = {.capacity_bytes = 0};
   fixture.reopen();
+  disk.get_faults() = {};
   fixture.append_durably(1);
   EXPECT_EQ(disk.read_file(kFirstSegmentPath).value(), segment);
   fixture.reopen();
