@@ -25,6 +25,7 @@ This file has what they found right, and the leads that nobody has followed.
 | Fixes of barriers, full log disks and controllers | 2 | 683,000 pages and sizes across 6 million barriers; 79 restarts with full disks |
 | Fixes of the archive and of recoveries | 8 | 32,000 closed shards flush within the memory budget |
 | Fixes of long outages and full links | 4 | Pages after outages of etcd with splits, kills and collection |
+| Fixes of the finds in markers, imports and quarantine | 3 | 18 kinds of valid images; 49 dropped replies of etcd under load |
 
 About a third of the finds in fixes were regressions, and most of the rest were siblings that the fix had missed. Every group of
 fixes but repair had some, so the fixes of those finds, most of which have had no second test, probably have some too.

@@ -62,9 +62,11 @@ Task<Status> DependencyMonitor::probe_dependencies() {
   if (identity.revision == 0) co_return {};
   CO_RETURN_IF_ERROR(
       co_await check_store_identity(context_.object_store, identity.record.object_name));
-  co_return co_await probe_store_upload(
-      context_.object_store,
-      fmt::format("worker-{}-{}", context_.node.name, context_.worker_index));
+  // The name of an object cannot have uppercase letters.
+  std::string prober_name = "worker-";
+  for (const unsigned char byte : context_.node.name) prober_name += fmt::format("{:02x}", byte);
+  co_return co_await probe_store_upload(context_.object_store,
+                                        fmt::format("{}-{}", prober_name, context_.worker_index));
 }
 
 Task<Status> DependencyMonitor::probe_disk() {

@@ -93,6 +93,11 @@ Status check_coverages(const BackupSlrus& backup, const Checkpoint& checkpoint,
   RETURN_IF_ERROR(check_page_of_next_id(backup, kMemberSlru, checkpoint.next_member_offset,
                                         oldest_member_offset));
   if (!tracks_commit_timestamps || checkpoint.oldest_commit_timestamp_id == 0) return {};
+  // Most truncations of this SLRU advance only its own oldest ID.
+  if (const uint32_t timestamp_id = later_checkpoint.oldest_commit_timestamp_id;
+      timestamp_id != 0 && is_segment_obsolete(kCommitTimestampSlru, next_id, timestamp_id)) {
+    return {};
+  }
   return check_page_of_next_id(backup, kCommitTimestampSlru, next_id, oldest_id);
 }
 
