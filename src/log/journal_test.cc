@@ -286,6 +286,11 @@ TEST(JournalTest, RestartOnFullDiskContinuesNoSegmentOfAnEarlierVersion) {
   fixture.simulator.run_for(1s);
   SimulatedDisk& disk = fixture.node.get_disk();
   rewrite_first_frame(disk, [](FrameHeader& header, uint8_t*) { header.version = 2; });
+  // The first segment is not preallocated, so a full disk alone would prevent its continuation.
+  Bytes padded_segment(disk.read_file(kFirstSegmentPath).value());
+  padded_segment.append(
+      std::vector<uint8_t>(make_tiny_log_options().segment_bytes - padded_segment.size()));
+  disk.replace_content(kFirstSegmentPath, std::move(padded_segment));
   const Buffer segment = disk.read_file(kFirstSegmentPath).value();
   disk.replace_content("journal/segment-00000002", Buffer());  // The only spare file.
   disk.get_faults() = {.capacity_bytes = 0};
