@@ -163,7 +163,25 @@ start, its p99 was 87 to 98 ms. The slowest reads follow the cutover, when the c
 
 ## The main job after the fixes of 0.2.1
 
-[The manual](../docs/performance.md#main-job) has all six runs, of 7b62e0f alternating with 840ad58. The second durable write of a commit
+[The manual](../docs/performance.md#main-job) has all six runs of 4324f4a alternating with 840ad58, with a steal of at most 0.1 cores. Its commit p50 is 1.5 times
+that of 0.2.0, where 7b62e0f had 1.3, and its p99s are about twice those of 7b62e0f. Which fix costs that is not known. The six runs with 7b62e0f ("Present"):
+
+| Measure | Present | Release 0.2.0 | Target |
+|---|---|---|---|
+| **Splitting shard: read p99** | **1.7; 2.5; 2.5** | 9.1; 11; 17 | 0.75 times the floor |
+| Its longest read | 10; 11; 11 | 15; 19; 35 | 20 |
+| All reads: p50 | 0.14; 0.19; 0.17 | 0.15; 0.16; 0.20 | |
+| All reads: p99 | 0.98; 1.3; 1.2 | 2.7; 3.2; 4.3 | |
+| Read floor; concurrent floor | 0.42-0.50; 2.7-3.0 | 0.38-0.52; 2.7-3.2 | |
+| Commit p50 | 1.4; 1.7; 1.6 | 1.2; 1.2; 1.4 | |
+| **Commit p99** | **4.0; 6.4; 9.6** | 51; 75; 84 | 2 times the floor |
+| Commit p99.9 | 6.6; 10; 14 | 133; 130; 147 | 3 |
+| Commit floor; concurrent floor | 0.95-1.1; 3.8-4.7 | 0.83-1.0; 4.7-5.8 | |
+| Split duration | 43; 41; 50 | 60; 39; 49 | 50 |
+| Server cores | 17.1; 17.2; 17.0 | 17.8; 16.9; 16.9 | 8 |
+| Wait for the host's CPUs, s | 0.1; 0.8; 0.3 | 0.1; 0.2; 7.9 | |
+
+The second durable write of a commit
 costs 0.2 to 0.5 ms at the median. The stall at the split is gone. Steal was at most 0.06 cores, but 0.65 in the third run of 840ad58.
 They replace this comparison of 0.2.0 ("Present") with 0.1.0:
 

@@ -44,6 +44,8 @@ All are from reading, unless marked as seen.
 - An open shard's unflushed tail above 1 MiB is only in its memory and the archive until its flush. A restarted leader can trim before the shards have reported.
 - `release-lease` leaves the overlay's `lease` file, so a mount in an outage can start without a lease.
 - A command's lease of 20 s expires in a longer outage of the controllers. `audit` skips a window whose first LSN retention has passed.
+- A cluster that is reverted to a snapshot of its directories repeats database IDs under the same UUID. A running mount notices that, but a library client may not.
+- After a recovery, the log may be released before a repeated repair has used it.
 - A follower that the service restarts gets a new start time, so it may fence its successor.
 
 **Could hang**

@@ -11,6 +11,11 @@ endif()
 add_test(NAME simulated_seeds COMMAND simulate_cluster --seed-count 1000 --jobs 4)
 set_tests_properties(simulated_seeds PROPERTIES PROCESSORS 4)
 
+# These seeds have exposed bugs. Their traces change with the code, so they replace no directed test.
+foreach(seed 3773 9872 34403 42619 64767 66083)
+  add_test(NAME simulated_seed.${seed} COMMAND simulate_cluster --first-seed ${seed} --seed-count 1)
+endforeach()
+
 # Each test ends at the first seed that exposes its planted defect.
 foreach(defect
     controller.decide_split_outside_log controller.write_without_term
