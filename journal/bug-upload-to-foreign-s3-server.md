@@ -50,9 +50,28 @@ an empty listing are now believed only after a listing that shows a new receipt.
 after four attempts it is `kUnavailable`. No read-only request can prove this, because one listing cannot show both the identity and a
 distant key. A store that refuses the receipt, because it is full, read-only or throttling, gets only the second listing.
 
-That costs three more requests for each missing object and empty listing. A listing that is not empty is believed as before, although a
-foreign server can hold diverted uploads; confirming all would add two writes to each. A diverted removal leaves garbage.
-`tests/faults/test_undetected_wrong_store.py` has the tests.
+That costs three more requests for each missing object. A diverted removal leaves garbage. `tests/faults/test_undetected_wrong_store.py` has the tests.
 
-`test_diverted_nonempty_listing_is_not_taken_for_a_lost_object` is expected to fail. Its proxy omits the first object from the listing of an
-archive. `scrub` then reports that no object holds those entries, and writes them again from the journal.
+## Diverted listings that are not empty
+
+Those were still believed, although a foreign server holds the diverted uploads. With a proxy that omitted the first object from the listing of an
+archive, `scrub` reported that no object holds those entries. A recovery could have chosen an old backup in the same way.
+
+| Option | Result |
+|---|---|
+| Confirm only where a caller concludes something from an absence | That is nearly every caller, and a new one would be wrong by default |
+| **Confirm every listing, and let a caller opt out** | Chosen. A read of the archive lists without a receipt, and confirms only before it fails, so a successful read needs no write |
+
+The earlier receipt had two defects that a confirmation of every listing would have exposed. It sorted last, so it proved only the last page. Each page
+now has its own, as its first key, and continues with `start-after`, since a continuation token lets a server answer from a cache. And each listing removed the
+receipts of concurrent ones as garbage. It now removes only those that are 30 s older than its own, on the server's clock. `metadata recover` requires an
+identity object from its first listing on, instead of from its second phase.
+
+**Tests.** `test_diverted_nonempty_listing_is_not_taken_for_a_lost_object`. `ListReturnsMoreThanOnePageSortedWithSizes` has eight concurrent listings of two pages.
+The change of the recovery has no test of its own.
+
+**Cost.** A copy and a removal for each page of 1,000 keys. A listing fails while the server leaves writes unanswered.
+
+**Limit.** If the server refuses the receipt, because it is full, read-only or throttling, the longer of two listings is believed. No read can do better:
+a balancer that diverts every request for the prefix, and none for the identity, gives the same responses as a store that has lost the object. Refusing
+instead would stop the deletion that frees a full store.

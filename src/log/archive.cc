@@ -166,11 +166,28 @@ Task<Result<std::vector<Buffer>>> Archive::read_payloads(DatabaseId database_id,
     auto payloads = co_await read_object(*recent, first_index, max_bytes);
     if (payloads || is_transient(payloads.error().code)) co_return payloads;
   }
-  CO_ASSIGN_OR_RETURN(const auto ranges, co_await list_objects(database_id, first_index));
+  CO_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects,
+                      co_await store_.list_unconfirmed(get_directory(database_id, first_index)));
+  auto payloads =
+      co_await read_covering_object(database_id, parse_objects(objects), first_index, max_bytes);
+  if (payloads || is_transient(payloads.error().code)) co_return payloads;
+  CO_ASSIGN_OR_RETURN(auto ranges, co_await list_objects(database_id, first_index));
+  std::erase_if(ranges, [&](const ObjectRange& range) {
+    return !is_covering(range) ||
+           std::ranges::binary_search(objects, range.name, {}, &ObjectInfo::name);
+  });
+  if (ranges.empty()) co_return payloads;
+  co_return co_await read_covering_object(database_id, std::move(ranges), first_index, max_bytes);
+}
+
+Task<Result<std::vector<Buffer>>> Archive::read_covering_object(DatabaseId database_id,
+                                                                std::vector<ObjectRange> ranges,
+                                                                uint64_t first_index,
+                                                                size_t max_bytes) {
   Failure failure = make_error(ErrorCode::kNotFound, "the archive of database_id={} lacks index={}",
                                database_id, first_index);
   for (const ObjectRange& range : ranges) {
-    if (!is_covering(range)) continue;
+    if (first_index < range.first_index || first_index > range.last_index) continue;
     const Result<OpenObjectPtr> object = co_await open_object(database_id, range);
     if (!object) {
       failure = Failure(object.error());
@@ -238,11 +255,15 @@ Task<Result<std::vector<Archive::ObjectRange>>> Archive::list_objects(
   const std::string prefix =
       index ? get_directory(database_id, *index) : get_log_prefix(database_id);
   CO_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects, co_await store_.list(prefix));
+  co_return parse_objects(objects);
+}
+
+std::vector<Archive::ObjectRange> Archive::parse_objects(const std::vector<ObjectInfo>& objects) {
   std::vector<ObjectRange> ranges;
   for (const ObjectInfo& object : objects) {
     if (auto range = parse_object_name(object.name)) ranges.push_back(std::move(*range));
   }
-  co_return ranges;
+  return ranges;
 }
 
 Task<Status> Archive::verify_object(DatabaseId database_id, ObjectRange range, ScrubPacer& pacer) {

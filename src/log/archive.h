@@ -51,6 +51,11 @@ class Archive {
   using OpenObjectPtr = std::shared_ptr<const OpenObject>;
 
   [[nodiscard]] std::string get_directory(DatabaseId database_id, uint64_t index) const;
+  static std::vector<ObjectRange> parse_objects(const std::vector<ObjectInfo>& objects);
+  // Reads from the first intact object of ranges that holds first_index.
+  Task<Result<std::vector<Buffer>>> read_covering_object(DatabaseId database_id,
+                                                         std::vector<ObjectRange> ranges,
+                                                         uint64_t first_index, size_t max_bytes);
   Task<Result<OpenObjectPtr>> open_object(DatabaseId database_id, ObjectRange range);
   Task<Result<std::vector<Buffer>>> read_object(OpenObjectPtr object, uint64_t first_index,
                                                 size_t max_bytes);

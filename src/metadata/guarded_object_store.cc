@@ -155,8 +155,16 @@ Task<Result<std::shared_ptr<File>>> GuardedObjectStore::open_object(std::string 
 }
 
 Task<Result<std::vector<ObjectInfo>>> GuardedObjectStore::list(std::string prefix) {
-  CO_ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects,
-                      co_await object_store_.list(std::move(prefix)));
+  return guard_listing(object_store_.list(std::move(prefix)));
+}
+
+Task<Result<std::vector<ObjectInfo>>> GuardedObjectStore::list_unconfirmed(std::string prefix) {
+  return guard_listing(object_store_.list_unconfirmed(std::move(prefix)));
+}
+
+Task<Result<std::vector<ObjectInfo>>> GuardedObjectStore::guard_listing(
+    Task<Result<std::vector<ObjectInfo>>> listing) {
+  CO_ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects, co_await listing);
   CO_RETURN_IF_ERROR(co_await verification_.request_execution());
   co_return objects;
 }

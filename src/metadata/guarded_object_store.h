@@ -35,6 +35,7 @@ class GuardedObjectStore final : public ObjectStore {
   Task<Result<Buffer>> get_range(std::string name, uint64_t offset, size_t byte_count) override;
   Task<Result<std::shared_ptr<File>>> open_object(std::string name, bool is_direct) override;
   Task<Result<std::vector<ObjectInfo>>> list(std::string prefix) override;
+  Task<Result<std::vector<ObjectInfo>>> list_unconfirmed(std::string prefix) override;
   void close_object(const std::string& name) override { object_store_.close_object(name); }
   Task<bool> shares_file_system(std::string directory) override {
     return object_store_.shares_file_system(std::move(directory));
@@ -53,6 +54,8 @@ class GuardedObjectStore final : public ObjectStore {
   Task<Status> check_identity();
   Task<Status> verify_identity();
   Task<Status> guard_upload(Task<Status> upload);
+  Task<Result<std::vector<ObjectInfo>>> guard_listing(
+      Task<Result<std::vector<ObjectInfo>>> listing);
   template <typename T>
   Task<Result<T>> guard_read(Task<Result<T>> read);
 

@@ -175,6 +175,12 @@ class DirectoryStore final : public ObjectStore {
     }));
   }
 
+  Task<Status> check_object_exists(std::string name) override {
+    CO_RETURN_IF_ERROR(validate_object_name(name));
+    co_return convert_to_store_error(
+        co_await jobs_.run_job([root = root_, name] { return check_objects_exist(root, {name}); }));
+  }
+
   Task<Status> remove_partial_uploads(std::string prefix) override {
     CO_RETURN_IF_ERROR(validate_object_prefix(prefix));
     co_return convert_to_store_error(co_await jobs_.run_job([root = root_, prefix]() -> Status {

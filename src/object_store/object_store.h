@@ -30,6 +30,16 @@ class ObjectStore {
   virtual Task<Result<Buffer>> get_range(std::string name, uint64_t offset, size_t byte_count) = 0;
   // Returns every object whose name starts with prefix, which ends in '/', sorted by name.
   virtual Task<Result<std::vector<ObjectInfo>>> list(std::string prefix) = 0;
+  // Cheaper than list, and needs no write, but a foreign server behind a load balancer can answer
+  // it. The absence of an object from the result proves nothing.
+  virtual Task<Result<std::vector<ObjectInfo>>> list_unconfirmed(std::string prefix) {
+    return list(std::move(prefix));
+  }
+  // Succeeds only if the object exists now. A failure proves nothing.
+  virtual Task<Status> check_object_exists(std::string name) {
+    CO_RETURN_IF_ERROR(co_await get_range(std::move(name), 0, 1));
+    co_return {};
+  }
   // Succeeds if the object does not exist.
   virtual Task<Status> remove(std::string name) = 0;
   // Removes the temporary files under prefix, whatever their age. Running uploads there may fail.

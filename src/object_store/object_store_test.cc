@@ -187,6 +187,16 @@ TEST_P(ObjectStoreTest, ListReturnsMoreThanOnePageSortedWithSizes) {
   EXPECT_EQ(list_names("").size(), 1101);
   EXPECT_EQ(run(store_->list("d/1/0/")).value().back().byte_count, 999);
   EXPECT_THAT(list_names("missing/"), testing::IsEmpty());
+
+  // Concurrent listings that confirm each page must not remove each other's receipts.
+  store_->require_identity("d/10/other");
+  EXPECT_EQ(list_names("d/1/"), expected_names);
+  std::vector<Task<Result<std::vector<ObjectInfo>>>> listings;
+  while (listings.size() < 8) listings.push_back(store_->list("d/1/"));
+  for (const auto& objects : run(wait_for_all(get_scheduler(), std::move(listings)))) {
+    ASSERT_TRUE(objects) << objects.error().message;
+    EXPECT_EQ(objects->size(), expected_names.size());
+  }
 }
 
 TEST_P(ObjectStoreTest, InvalidNamesAreRefused) {

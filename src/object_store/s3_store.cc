@@ -1,6 +1,7 @@
 #include "object_store/s3_store.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/time/time.h>
 #include <endian.h>
 
 #include <algorithm>
@@ -34,6 +35,10 @@ constexpr size_t kChecksumStepBytes = kMiB;
 
 // A receipt is named NAME~RANDOM. No object name has this character.
 constexpr char kReceiptSeparator = '~';
+// The receipt of a listing is named START--~RANDOM, so that it is the first key after START.
+constexpr const char* kListingReceiptInfix = "--";
+// An older receipt is from an interrupted listing. If that is still running, it repeats its page.
+constexpr absl::Duration kMaxListingReceiptAge = absl::Seconds(30);
 // Of a read or a listing whose negative result may have come from a foreign server.
 constexpr int kConfirmationAttemptCount = 4;
 
@@ -55,6 +60,8 @@ std::string make_receipt_name(std::string_view name, uint64_t random_id) {
 bool has_object(const std::vector<ObjectInfo>& objects, const std::string& name) {
   return std::ranges::count(objects, name, &ObjectInfo::name) != 0;
 }
+
+bool has_invalid_name(const ObjectInfo& object) { return !validate_object_name(object.name); }
 
 struct ByteRange {
   uint64_t first_offset = 0;
@@ -109,10 +116,14 @@ Failure make_response_error(const HttpRequest& request, const HttpResponse& resp
                     s3_code, document.child("Error").child_value("Message"));
 }
 
-// Appends the objects of one ListObjectsV2 response, and returns the continuation token, which is
-// empty after the last page.
-Result<std::string> parse_listing(const Buffer& body, const std::string& key_prefix,
-                                  std::vector<ObjectInfo>& objects) {
+// One ListObjectsV2 response.
+struct ListingPage {
+  std::vector<ObjectInfo> objects;                  // In the server's order, with the receipts.
+  std::map<std::string, absl::Time> receipt_times;  // Of listings, on the server's clock.
+  std::string continuation_token;                   // Empty in the last page.
+};
+
+Result<ListingPage> parse_listing(const Buffer& body, const std::string& key_prefix) {
   pugi::xml_document document;
   const bool is_parsed = document.load_buffer(body.data(), body.size());
   const pugi::xml_node listing = document.child("ListBucketResult");
@@ -121,12 +132,19 @@ Result<std::string> parse_listing(const Buffer& body, const std::string& key_pre
   if (!is_parsed || !listing || (is_truncated && token.empty())) {
     return make_error(ErrorCode::kUnavailable, "malformed S3 listing: byte_count={}", body.size());
   }
+  ListingPage page{.continuation_token = std::move(token)};
   for (const pugi::xml_node entry : listing.children("Contents")) {
     const std::string key = entry.child_value("Key");
     if (!key.starts_with(key_prefix)) continue;
-    objects.push_back({key.substr(key_prefix.size()), entry.child("Size").text().as_ullong()});
+    const std::string name = key.substr(key_prefix.size());
+    page.objects.push_back({name, entry.child("Size").text().as_ullong()});
+    if (absl::Time time;
+        name.find(std::string(kListingReceiptInfix) + kReceiptSeparator) != std::string::npos &&
+        absl::ParseTime(absl::RFC3339_full, entry.child_value("LastModified"), &time, nullptr)) {
+      page.receipt_times[name] = time;
+    }
   }
-  return token;
+  return page;
 }
 
 Task<Result<uint32_t>> compute_file_crc(Disk& disk, std::string path) {
@@ -194,21 +212,32 @@ class S3Store final : public ObjectStore {
 
   Task<Result<std::vector<ObjectInfo>>> list(std::string prefix) override {
     CO_RETURN_IF_ERROR(validate_object_prefix(prefix));
-    CO_ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects, co_await list_keys(prefix));
-    if (objects.empty() && !identity_url_.empty()) {
-      CO_ASSIGN_OR_RETURN(objects, co_await list_confirmed_keys(prefix));
-    }
+    CO_ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects, co_await list_confirmed_keys(prefix));
     // An interrupted upload can leave its receipt, which goes after the object.
     for (const ObjectInfo& object : objects) {
       const std::string name = object.name.substr(0, object.name.find(kReceiptSeparator));
       if (object.name.size() == make_receipt_name(name, 0).size() &&
+          !name.ends_with(kListingReceiptInfix) &&
           !std::ranges::binary_search(objects, name, {}, &ObjectInfo::name)) {
         std::ignore = co_await remove_key(object.name);
       }
     }
-    std::erase_if(objects,
-                  [](const ObjectInfo& object) { return !validate_object_name(object.name); });
+    std::erase_if(objects, has_invalid_name);
     co_return objects;
+  }
+
+  Task<Result<std::vector<ObjectInfo>>> list_unconfirmed(std::string prefix) override {
+    CO_RETURN_IF_ERROR(validate_object_prefix(prefix));
+    CO_ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects, co_await list_keys(prefix));
+    std::erase_if(objects, has_invalid_name);
+    co_return objects;
+  }
+
+  // A ranged read would wait behind the reads of pages.
+  Task<Status> check_object_exists(std::string name) override {
+    CO_ASSIGN_OR_RETURN(const std::vector<ObjectInfo> objects, co_await list_keys(name));
+    if (has_object(objects, name)) co_return {};
+    co_return make_error(ErrorCode::kUnavailable, "object={} is not listed", name);
   }
 
   Task<Status> remove(std::string name) override {
@@ -250,24 +279,33 @@ class S3Store final : public ObjectStore {
     co_return response;
   }
 
+  // token and start_name, which is exclusive, can be empty.
+  Task<Result<ListingPage>> list_page(std::string prefix, std::string token,
+                                      std::string start_name) {
+    // libcurl signs the query as it is written, so the parameters are in sorted order.
+    const std::string url = fmt::format(
+        "{}?{}list-type=2&prefix={}{}", bucket_url_,
+        token.empty() ? "" : "continuation-token=" + percent_encode(token) + "&",
+        percent_encode(key_prefix_ + prefix),
+        start_name.empty() ? "" : "&start-after=" + percent_encode(key_prefix_ + start_name));
+    Result<HttpResponse> response =
+        co_await send_with_retries({.url = url, .timeout = kLargeRequestTimeout});
+    // The failure of a listing says nothing about an object.
+    if (!response && response.error().code == ErrorCode::kNotFound) {
+      response.error().code = ErrorCode::kUnavailable;
+    }
+    CO_RETURN_IF_ERROR(response);
+    co_return parse_listing(response->body, key_prefix_);
+  }
+
   // Unlike list, accepts any prefix, and includes receipts.
   Task<Result<std::vector<ObjectInfo>>> list_keys(std::string prefix) {
     std::vector<ObjectInfo> objects;
     std::string token;
     do {
-      // libcurl signs the query as it is written, so the parameters are in sorted order.
-      const std::string url =
-          fmt::format("{}?{}list-type=2&prefix={}", bucket_url_,
-                      token.empty() ? "" : "continuation-token=" + percent_encode(token) + "&",
-                      percent_encode(key_prefix_ + prefix));
-      Result<HttpResponse> response =
-          co_await send_with_retries({.url = url, .timeout = kLargeRequestTimeout});
-      // The failure of a listing says nothing about an object.
-      if (!response && response.error().code == ErrorCode::kNotFound) {
-        response.error().code = ErrorCode::kUnavailable;
-      }
-      CO_RETURN_IF_ERROR(response);
-      CO_ASSIGN_OR_RETURN(token, parse_listing(response->body, key_prefix_, objects));
+      CO_ASSIGN_OR_RETURN(ListingPage page, co_await list_page(prefix, token, ""));
+      std::ranges::move(page.objects, std::back_inserter(objects));
+      token = std::move(page.continuation_token);
     } while (!token.empty());
     std::ranges::sort(objects, {}, &ObjectInfo::name);
     co_return objects;
@@ -304,22 +342,61 @@ class S3Store final : public ObjectStore {
                          name, identity_url_);
   }
 
-  // Like list_keys, but with a receipt, unless the store is full or read-only.
-  Task<Result<std::vector<ObjectInfo>>> list_confirmed_keys(std::string prefix) {
-    for (int attempt = 0; attempt < kConfirmationAttemptCount; ++attempt) {
-      const std::string receipt_name = make_receipt_name(prefix, runtime_.get_random());
-      HttpRequest request = make_receipt_request(receipt_name);
-      add_credentials(request);
-      const Result<HttpResponse> copy = co_await send_attempt(std::move(request));
+  // Returns a page that has listed a new receipt, unless the store is full or read-only.
+  Task<Result<ListingPage>> list_confirmed_page(std::string prefix, std::string start_name) {
+    const std::string base_name = (start_name.empty() ? prefix : start_name) + kListingReceiptInfix;
+    const TimePoint deadline = runtime_.get_time() + options_.retry_duration;
+    Retrier retrier(runtime_, {20ms, 1s, deadline});
+    Failure failure = make_error(ErrorCode::kUnavailable,
+                                 "prefix={} is not listed by a server that has {}", prefix,
+                                 identity_url_);
+    do {
+      const std::string receipt_name = make_receipt_name(base_name, runtime_.get_random());
+      const Result<HttpResponse> copy = co_await send_receipt_attempt(receipt_name);
+      if (!copy) failure = Failure(Error{ErrorCode::kUnavailable, copy.error().message});
       if (!copy || copy->status_code == kNotFound) continue;
-      Result<std::vector<ObjectInfo>> objects = co_await list_keys(prefix);
-      if (copy->status_code >= kMultipleChoices) co_return objects;
+      Result<ListingPage> page = co_await list_page(prefix, "", start_name);
+      if (copy->status_code >= kMultipleChoices) {
+        CO_RETURN_IF_ERROR(page);
+        CO_ASSIGN_OR_RETURN(const ListingPage other, co_await list_page(prefix, "", start_name));
+        co_return other.objects.size() >= page->objects.size() ? other : *page;
+      }
       std::ignore = co_await remove_key(receipt_name);
-      const auto is_receipt = [&](const ObjectInfo& object) { return object.name == receipt_name; };
-      if (!objects || std::erase_if(*objects, is_receipt) != 0) co_return objects;
+      CO_RETURN_IF_ERROR(page);
+      if (!has_object(page->objects, receipt_name)) continue;
+      const absl::Time min_time = page->receipt_times[receipt_name] - kMaxListingReceiptAge;
+      for (const auto& [name, time] : page->receipt_times) {
+        if (time < min_time) std::ignore = co_await remove_key(name);
+      }
+      co_return page;
+    } while (co_await retrier.wait_for_next_attempt());
+    co_return failure;
+  }
+
+  Task<Result<HttpResponse>> send_receipt_attempt(std::string receipt_name) {
+    HttpRequest request = make_receipt_request(receipt_name);
+    add_credentials(request);
+    const Semaphore::Permit permit = co_await request_permits_.acquire();
+    co_return co_await send_attempt(std::move(request));
+  }
+
+  // Like list_keys, but confirms each page. It uses no continuation token, with which a server can
+  // answer from a cache that lacks the page's receipt.
+  Task<Result<std::vector<ObjectInfo>>> list_confirmed_keys(std::string prefix) {
+    if (identity_url_.empty()) co_return co_await list_keys(std::move(prefix));
+    std::vector<ObjectInfo> objects;
+    for (bool is_truncated = true; is_truncated;) {
+      const std::string start_name = objects.empty() ? "" : objects.back().name;
+      CO_ASSIGN_OR_RETURN(ListingPage page, co_await list_confirmed_page(prefix, start_name));
+      is_truncated = !page.continuation_token.empty();
+      // Only the token can continue a page that the server has cut before its first object.
+      if (is_truncated && std::ranges::all_of(page.objects, has_invalid_name)) {
+        co_return co_await list_keys(std::move(prefix));
+      }
+      std::ranges::move(page.objects, std::back_inserter(objects));
     }
-    co_return make_error(ErrorCode::kUnavailable, "prefix={} is not listed by a server that has {}",
-                         prefix, identity_url_);
+    std::ranges::sort(objects, {}, &ObjectInfo::name);
+    co_return objects;
   }
 
   // Returns kNotFound only if the cluster's store does not list the object either.

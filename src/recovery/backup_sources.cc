@@ -81,6 +81,8 @@ Task<Status> derive_from_databases(Runtime& runtime, ObjectStore& object_store,
 
 Task<Result<ClusterBackupSource>> load_or_rebuild_cluster_backup(Runtime& runtime,
                                                                  ObjectStore& object_store) {
+  CO_ASSIGN_OR_RETURN(const auto listed_identities, co_await object_store.list(kIdentityPrefix));
+  if (!listed_identities.empty()) object_store.require_identity(listed_identities.front().name);
   const Result<ClusterBackup> stored = co_await load_cluster_backup(object_store);
   if (stored) co_return ClusterBackupSource{*stored};
   if (!is_damage(stored.error())) co_return Failure(stored.error());

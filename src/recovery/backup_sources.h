@@ -11,6 +11,7 @@ struct ClusterBackupSource {
   std::optional<Error> damage;
 };
 
+// Also makes object_store require an identity object that it has, which confirms its listings.
 Task<Result<ClusterBackupSource>> load_or_rebuild_cluster_backup(Runtime& runtime,
                                                                  ObjectStore& object_store);
 

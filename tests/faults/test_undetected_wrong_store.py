@@ -10,7 +10,7 @@ from tests.faults.minio import CREDENTIALS
 from tests.faults.recovering import create_loaded_database
 from tests.support.cluster import Cluster, wait_until
 from tests.support.log_servers import SIZE_OPTIONS
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 from tests.support.stored_objects import list_objects, run_scrub
 
 
@@ -105,7 +105,6 @@ class PartialListingProxy(HttpProxy):
         return status, content
 
 
-@open_bug("bug-upload-to-foreign-s3-server")
 def test_diverted_nonempty_listing_is_not_taken_for_a_lost_object(
     minio, start_small_cluster, create_client
 ):
