@@ -6,7 +6,7 @@
 namespace pagestore {
 namespace {
 
-// The longest pause between two advances, during which a copy without the last upload is accepted.
+// The longest pause between two advances, during which only the uploader refuses an older copy.
 constexpr Duration kMarkerInterval = 500ms;
 constexpr Duration kMaxMarkerRetryInterval = 1min;
 // Uploads continue during an outage of etcd, with the last marker that is known.
@@ -23,33 +23,49 @@ GuardedObjectStore::GuardedObjectStore(Runtime& runtime, MetadataStore& metadata
   if (!options_.identity_name.empty()) object_store_.require_identity(options_.identity_name);
 }
 
-Task<Status> GuardedObjectStore::check_identity() {
+Task<Status> GuardedObjectStore::load_identity() {
   if (options_.identity_name.empty()) {
     CO_ASSIGN_OR_RETURN(options_.identity_name,
                         co_await establish_store_identity(runtime_, metadata_store_, object_store_,
                                                           options_.cluster_uuid));
     object_store_.require_identity(options_.identity_name);
   }
-  const StoreMarker marker = marker_;
-  const Status status = co_await check_store_marker(object_store_, options_.identity_name, marker);
-  if (!status && status.error().code == ErrorCode::kConflict) {
-    if (!has_marker_load_failed_) co_await load_marker();
-    if (marker_ != marker) co_return co_await check_identity();
-    if (has_marker_load_failed_) co_return {};
-    co_return Failure(Error{ErrorCode::kFenced, status.error().message});
-  }
-  CO_RETURN_IF_ERROR(status);
-  checked_marker_ = marker;
-  is_confirmed_ |= first_sequence_ && marker.sequence > *first_sequence_;
+  if (!is_series_loaded_) co_await own_series_.load_file(options_.identity_name);
+  is_series_loaded_ = true;
   co_return {};
 }
 
+Task<Status> GuardedObjectStore::check_identity() {
+  if (!is_series_loaded_) CO_RETURN_IF_ERROR(co_await identity_load_.request_execution());
+  const RequiredMarkers markers = markers_;
+  const uint64_t sequence = markers.cluster_marker.sequence;
+  CO_RETURN_IF_ERROR(
+      co_await check_required_markers(object_store_, options_.identity_name, markers));
+  CO_RETURN_IF_ERROR(co_await check_own_marker(sequence));
+  checked_markers_ = markers;
+  is_confirmed_ |= first_sequence_ && sequence > *first_sequence_;
+  co_return {};
+}
+
+Task<Status> GuardedObjectStore::check_own_marker(uint64_t cluster_sequence) {
+  const WorkerMarker marker = own_series_.get_last_marker();
+  if (marker == covered_marker_ && cluster_sequence >= covering_sequence_) co_return {};
+  const Status status = co_await check_worker_marker(object_store_, options_.identity_name, marker);
+  // Other workers would continue in this copy. The next check repeats a failed transaction.
+  if (!status && status.error().code == ErrorCode::kFenced) {
+    std::ignore = co_await record_worker_marker(metadata_store_, options_.identity_name, marker);
+  }
+  co_return status;
+}
+
+Task<Status> GuardedObjectStore::advance_own_marker() {
+  return own_series_.advance_marker([this] { return verification_.request_execution(); });
+}
+
 Task<> GuardedObjectStore::load_marker() {
-  const Result<StoreMarker> marker = co_await load_store_marker(metadata_store_);
-  has_marker_load_failed_ = !marker;
-  if (marker) {
-    marker_ = *marker;
-    first_sequence_ = first_sequence_.value_or(marker->sequence);
+  if (Result<RequiredMarkers> markers = co_await load_required_markers(metadata_store_)) {
+    markers_ = std::move(*markers);
+    first_sequence_ = first_sequence_.value_or(markers_.cluster_marker.sequence);
   }
   marker_signal_.notify_all();
 }
@@ -66,7 +82,7 @@ Task<> GuardedObjectStore::refresh_marker() {
 
 Task<Status> GuardedObjectStore::check_new_marker() {
   co_await refresh_marker();
-  if (marker_ == checked_marker_) co_return {};
+  if (markers_ == checked_markers_) co_return {};
   co_return co_await check_identity();
 }
 
@@ -74,9 +90,17 @@ Task<> GuardedObjectStore::advance_marker() {
   Duration interval = kMarkerInterval;
   while (std::exchange(has_unmarked_upload_, false)) {
     Status status = co_await verification_.request_execution();
-    if (status)
-      status = co_await advance_store_marker(runtime_, metadata_store_, object_store_,
-                                             options_.identity_name);
+    if (status) {
+      const WorkerMarker own_marker = own_series_.get_last_marker();
+      const Result<StoreMarker> marker = co_await advance_store_marker(
+          runtime_, metadata_store_, object_store_, options_.identity_name, own_marker);
+      if (marker) {
+        covered_marker_ = own_marker;
+        covering_sequence_ = marker->sequence;
+      } else {
+        status = Failure(marker.error());
+      }
+    }
     has_unmarked_upload_ |= !status;
     const bool has_failed = !status && status.error().code != ErrorCode::kConflict;
     interval = has_failed ? std::min(2 * interval, kMaxMarkerRetryInterval) : kMarkerInterval;
@@ -97,14 +121,17 @@ Task<Status> GuardedObjectStore::verify_identity() {
   co_return Failure(Error{ErrorCode::kUnavailable, status.error().message});
 }
 
-Task<Status> GuardedObjectStore::guard_upload(Task<Status> upload) {
+Task<Status> GuardedObjectStore::guard_upload(std::string name, Task<Status> upload) {
   CO_RETURN_IF_ERROR(co_await options_.authorize_upload());
   CO_RETURN_IF_ERROR(co_await verification_.request_execution());
   CO_RETURN_IF_ERROR(co_await upload);
-  const Future<Status> verification = verification_.request_execution();
+  CO_RETURN_IF_ERROR(co_await own_advance_.request_execution());
   has_unmarked_upload_ = true;
   if (marker_advance_task_.get_task_count() == 0) marker_advance_task_.spawn(advance_marker());
-  co_return co_await verification;
+  // A copy can have replaced the store between the upload and its marker.
+  Status status = co_await object_store_.check_object_exists(std::move(name));
+  if (!status) status.error().code = ErrorCode::kUnavailable;
+  co_return status;
 }
 
 template <typename T>
@@ -119,15 +146,15 @@ Task<Result<T>> GuardedObjectStore::guard_read(Task<Result<T>> read) {
 }
 
 Task<Status> GuardedObjectStore::put(std::string name, Buffer content) {
-  return guard_upload(object_store_.put(std::move(name), std::move(content)));
+  return guard_upload(name, object_store_.put(name, std::move(content)));
 }
 
 Task<Status> GuardedObjectStore::put_file(std::string name, std::string path) {
-  return guard_upload(object_store_.put_file(std::move(name), std::move(path)));
+  return guard_upload(name, object_store_.put_file(name, std::move(path)));
 }
 
 Task<Status> GuardedObjectStore::link_file(std::string name, std::string path) {
-  return guard_upload(object_store_.link_file(std::move(name), std::move(path)));
+  return guard_upload(name, object_store_.link_file(name, std::move(path)));
 }
 
 Task<Status> GuardedObjectStore::remove(std::string name) {

@@ -1,19 +1,19 @@
 #pragma once
 
-#include "metadata/store_marker.h"
+#include "metadata/worker_marker.h"
 #include "object_store/object_store.h"
 #include "runtime/coalesced_operation.h"
 
 namespace pagestore {
 
 // A worker's view of the object store, whose directory or bucket can be unmounted or replaced at
-// any time. It looks for the cluster's current marker, or its identity object if it has none,
+// any time. It looks for the current markers (store_marker.h), or else the identity object,
 //
 //   - before each upload and removal, so that it changes nothing in another store;
 //   - after each upload, so that no caller releases its own copy of data that went elsewhere;
 //   - after each listing and each kNotFound, so that no caller takes an object for lost.
 //
-// Concurrent calls share a check. While that object is missing, they fail with
+// Concurrent calls share a check. While such an object is missing, they fail with
 // kUnavailable, as in an outage.
 class GuardedObjectStore final : public ObjectStore {
  public:
@@ -21,6 +21,7 @@ class GuardedObjectStore final : public ObjectStore {
     std::string cluster_uuid;
     std::string identity_name;  // Empty if the cluster had none when the node registered.
     absl::AnyInvocable<Task<Status>()> authorize_upload;
+    std::string data_directory;
   };
 
   GuardedObjectStore(Runtime& runtime, MetadataStore& metadata_store, ObjectStore& object_store,
@@ -51,9 +52,12 @@ class GuardedObjectStore final : public ObjectStore {
   Task<> load_marker();
   Task<> refresh_marker();
   Task<> advance_marker();
+  Task<Status> load_identity();
   Task<Status> check_identity();
+  Task<Status> check_own_marker(uint64_t cluster_sequence);
+  Task<Status> advance_own_marker();
   Task<Status> verify_identity();
-  Task<Status> guard_upload(Task<Status> upload);
+  Task<Status> guard_upload(std::string name, Task<Status> upload);
   Task<Result<std::vector<ObjectInfo>>> guard_listing(
       Task<Result<std::vector<ObjectInfo>>> listing);
   template <typename T>
@@ -64,16 +68,22 @@ class GuardedObjectStore final : public ObjectStore {
   ObjectStore& object_store_;
   Options options_;
   bool is_refused_ = false;                 // The last conclusive check has failed.
-  StoreMarker marker_;                      // The last one that was read from etcd.
-  std::optional<uint64_t> first_sequence_;  // Of marker_.
-  bool has_marker_load_failed_ = false;
-  StoreMarker checked_marker_;
+  RequiredMarkers markers_;                 // As last read from etcd.
+  std::optional<uint64_t> first_sequence_;  // Of markers_.cluster_marker.
+  RequiredMarkers checked_markers_;
+  WorkerMarkerSeries own_series_{runtime_, object_store_, options_.data_directory};
+  bool is_series_loaded_ = false;
+  // A store with the cluster's marker covering_sequence_ has reached this one too.
+  WorkerMarker covered_marker_;
+  uint64_t covering_sequence_ = 0;
   bool is_confirmed_ = false;
   bool has_unmarked_upload_ = false;
   TimePoint marker_load_deadline_;
   Signal marker_signal_{runtime_};
   TaskGroup marker_load_task_;
+  CoalescedOperation identity_load_{runtime_, [this] { return load_identity(); }};
   CoalescedOperation verification_{runtime_, [this] { return verify_identity(); }};
+  CoalescedOperation own_advance_{runtime_, [this] { return advance_own_marker(); }};
   TaskGroup marker_advance_task_;
 };
 

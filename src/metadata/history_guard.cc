@@ -40,7 +40,7 @@ HistoryGuard::HistoryGuard(Runtime& runtime, MetadataStore& store, ObjectStore& 
       options_(std::move(options)),
       object_store_(runtime, *this, object_store,
                     {options_.node.cluster_uuid, options_.node.store_identity_name,
-                     [this] { return authorize_upload(); }}) {
+                     [this] { return authorize_upload(); }, options_.data_directory}) {
   if (options_.worker_index == 0) poll_task_.spawn(poll_history());
   poll_task_.spawn(stop_on_outdated_store());
 }

@@ -151,8 +151,8 @@ Task<Status> verify_object_store(Runtime& runtime, MetadataStore& store, ObjectS
     CO_RETURN_IF_ERROR(co_await check_store_identity(object_store, identity_name));
   }
   CO_RETURN_IF_ERROR(co_await check_cluster_backup(store, object_store));
-  CO_ASSIGN_OR_RETURN(const StoreMarker marker, co_await load_store_marker(store));
-  co_return co_await check_store_marker(object_store, identity_name, marker);
+  CO_ASSIGN_OR_RETURN(const RequiredMarkers markers, co_await load_required_markers(store));
+  co_return co_await check_required_markers(object_store, identity_name, markers);
 }
 
 // A known node must be able to return during an outage of the object store. Its workers repeat the

@@ -1,8 +1,9 @@
 // Which copy of the cluster's object store is the current one.
 //
-// A copy has the identity object too. So a worker that has uploaded something writes an empty
-// object metadata/markers/<sequence>-<random ID>, records it in etcd, and then removes the earlier
-// ones. A copy that was made before the upload has neither that marker nor a later one.
+// A copy has the identity object too. So uploads are followed by markers: empty objects with
+// ascending sequence numbers, of which a store keeps the last two. Each worker has a series, which
+// it advances before an upload returns (worker_marker.h). Soon afterwards it advances the cluster's
+// series, whose last marker etcd records. A copy that was made before the upload lacks both markers.
 #pragma once
 
 #include "metadata/records.h"
@@ -19,18 +20,44 @@ struct StoreMarker {
   friend bool operator==(const StoreMarker&, const StoreMarker&) = default;
 };
 
+struct WorkerMarker {
+  static constexpr Format kFormat{"PSWM", 1};
+
+  uint64_t series_id = 0;
+  StoreMarker marker;
+
+  friend bool operator==(const WorkerMarker&, const WorkerMarker&) = default;
+};
+
+struct RequiredMarkers {
+  StoreMarker cluster_marker;
+  std::vector<WorkerMarker> worker_markers;
+
+  friend bool operator==(const RequiredMarkers&, const RequiredMarkers&) = default;
+};
+
 constexpr const char* kStoreMarkerKey = "pagestore/store-marker";
 
-Task<Result<StoreMarker>> load_store_marker(MetadataStore& store);
+// series_id is 0 for the cluster's series.
+[[nodiscard]] std::string make_marker_name(uint64_t series_id, const StoreMarker& marker);
 
-// If object_store has neither marker nor a later one, fails as check_store_identity does, or else
-// with kFenced. Returns kConflict if object_store is outdated unless etcd has a later marker by
-// now.
-Task<Status> check_store_marker(ObjectStore& object_store, std::string identity_name,
-                                StoreMarker marker);
+Task<Result<RequiredMarkers>> load_required_markers(MetadataStore& store);
 
-// Returns kConflict if another worker has recorded a marker meanwhile.
-Task<Status> advance_store_marker(Runtime& runtime, MetadataStore& store, ObjectStore& object_store,
-                                  std::string identity_name);
+// If object_store predates one of the markers, fails as check_store_identity does, or else with
+// kFenced.
+Task<Status> check_required_markers(ObjectStore& object_store, std::string identity_name,
+                                    RequiredMarkers markers);
+Task<Status> check_worker_marker(ObjectStore& object_store, std::string identity_name,
+                                 WorkerMarker marker);
+
+// Makes every node require marker, until the cluster's series advances in a store that has it.
+Task<Status> record_worker_marker(MetadataStore& store, std::string identity_name,
+                                  WorkerMarker marker);
+
+// Returns the cluster's new marker, whose store has own_marker and those that etcd requires, or
+// kConflict if another worker has recorded a marker meanwhile.
+Task<Result<StoreMarker>> advance_store_marker(Runtime& runtime, MetadataStore& store,
+                                               ObjectStore& object_store, std::string identity_name,
+                                               WorkerMarker own_marker);
 
 }  // namespace pagestore

@@ -49,8 +49,8 @@ Task<> update_store_status(MetadataStore& store, ObjectStore& object_store,
                            std::string& identity_name, Status& status) {
   status = co_await check_object_store(store, object_store, identity_name);
   if (!status) co_return;
-  if (const Result<StoreMarker> marker = co_await load_store_marker(store)) {
-    status = co_await check_store_marker(object_store, identity_name, *marker);
+  if (const Result<RequiredMarkers> markers = co_await load_required_markers(store)) {
+    status = co_await check_required_markers(object_store, identity_name, *markers);
   }
 }
 

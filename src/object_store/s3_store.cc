@@ -171,6 +171,10 @@ class S3Store final : public ObjectStore {
         request_permits_(runtime, kMaxConcurrentRequestCount) {}
 
   Task<Status> put(std::string name, Buffer content) override {
+    if (content.empty() && !identity_url_.empty()) {
+      CO_RETURN_IF_ERROR(validate_object_name(name));
+      co_return co_await copy_identity(std::move(name));
+    }
     uint32_t crc = 0;
     if (content.size() <= kChecksumStepBytes) {
       crc = compute_crc32c(content);
@@ -329,11 +333,21 @@ class S3Store final : public ObjectStore {
             .timeout = kSmallRequestTimeout};
   }
 
+  // Creates an empty object, which needs no receipt.
+  Task<Status> copy_identity(std::string name) {
+    const HttpRequest request = make_receipt_request(name);
+    Result<HttpResponse> copy = co_await send_with_retries(request);
+    // CopyObject can report an error with status 200.
+    if (copy && to_text(copy->body).find("<Error") != std::string_view::npos) {
+      copy = make_response_error(request, *copy);
+    }
+    if (!copy) co_return Failure(Error{ErrorCode::kUnavailable, copy.error().message});
+    co_return {};
+  }
+
   Task<Status> confirm_upload(std::string name) {
     const std::string receipt_name = make_receipt_name(name, runtime_.get_random());
-    const Result<HttpResponse> copy =
-        co_await send_with_retries(make_receipt_request(receipt_name));
-    if (!copy) co_return Failure(Error{ErrorCode::kUnavailable, copy.error().message});
+    CO_RETURN_IF_ERROR(co_await copy_identity(receipt_name));
     const Result<std::vector<ObjectInfo>> objects = co_await list_keys(name);
     std::ignore = co_await remove_key(receipt_name);
     CO_RETURN_IF_ERROR(objects);

@@ -11,7 +11,7 @@ from tests.faults.generated_database import GeneratedDatabase
 from tests.faults.recovering import call_etcd, create_loaded_database, encode_key, open_client
 from tests.support.cluster import wait_until
 from tests.support.log_servers import SIZE_OPTIONS
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 
 ENVELOPE_SIZE = 12
 
@@ -109,7 +109,6 @@ def archived_database(start_cluster):
         yield cluster, database
 
 
-@open_bug("bug-nodes-on-two-copies-of-the-store")
 def test_copy_without_the_uploads_of_an_etcd_outage_is_refused(archived_database):
     def is_etcd_readable():
         with contextlib.suppress(OSError):
@@ -135,7 +134,6 @@ def test_copy_without_the_uploads_of_an_etcd_outage_is_refused(archived_database
     check_promise(has_refused_store(cluster), "a copy that lacks archive objects is accepted")
 
 
-@open_bug("bug-unrecorded-marker-validates-copy")
 def test_unrecorded_marker_does_not_validate_a_copy_in_an_etcd_outage(archived_database):
     cluster, database = archived_database
     copy_directory = copy_store(cluster)
