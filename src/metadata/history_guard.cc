@@ -142,6 +142,30 @@ Task<Status> HistoryGuard::verify_history() {
   co_return stop_status_;
 }
 
+Task<Status> HistoryGuard::require_backup_check() {
+  CO_RETURN_IF_ERROR(co_await verification_.request_execution());
+  ++claim_count_;
+  std::ignore = backup_check_.request_execution();  // etcd may be down at the next upload.
+  co_return {};
+}
+
+// position_ was read after the last claim, so etcd is needed only for a backup that is later.
+Task<Status> HistoryGuard::verify_claims() {
+  const uint64_t claim_count = claim_count_;
+  const Status status = co_await backup_check_.request_execution();
+  if (status || !stop_status_) co_return status;
+  CO_ASSIGN_OR_RETURN(const auto objects,
+                      co_await list_backups(object_store_, kClusterBackupPrefix));
+  if (objects.empty()) co_return status;
+  CO_ASSIGN_OR_RETURN(const HistoryPosition saved, parse_cluster_backup_name(objects.back().name));
+  if (saved.term != position_->term || saved.term_id != position_->term_id ||
+      saved.transaction_count > position_->transaction_count) {
+    co_return status;
+  }
+  checked_claim_count_ = std::max(checked_claim_count_, claim_count);
+  co_return {};
+}
+
 Task<Status> HistoryGuard::verify_backup_position() {
   const uint64_t claim_count = claim_count_;
   const auto names = co_await check_cluster_backup(store_, object_store_);
@@ -167,9 +191,7 @@ Task<Status> HistoryGuard::verify_store_is_shared() {
 Task<Status> HistoryGuard::authorize_upload() {
   Status sharing_status;
   if (!is_store_shared_) sharing_status = co_await sharing_check_.request_execution();
-  if (checked_claim_count_ != claim_count_) {
-    CO_RETURN_IF_ERROR(co_await backup_check_.request_execution());
-  }
+  if (checked_claim_count_ != claim_count_) CO_RETURN_IF_ERROR(co_await verify_claims());
   co_return stop_status_ ? sharing_status : stop_status_;
 }
 

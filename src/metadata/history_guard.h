@@ -34,7 +34,8 @@ class HistoryGuard final : public MetadataStore {
 
   // Call after claiming a writer term. A rolled-back etcd grants a term again, whose objects a
   // backup may name. So the next upload waits until etcd has been compared with the backup.
-  void require_backup_check() { ++claim_count_; }
+  // The term must not be used if this call fails.
+  Task<Status> require_backup_check();
 
   // Stores etcd's current position in the data directory, so that it is required after a restart.
   Future<Status> save_position() { return saving_.request_execution(); }
@@ -45,6 +46,7 @@ class HistoryGuard final : public MetadataStore {
  private:
   Task<Status> verify_history();
   Task<Status> write_position_file();
+  Task<Status> verify_claims();
   Task<Status> verify_backup_position();
   Task<> check_backup();
   Task<> stop_on_outdated_store();

@@ -198,11 +198,12 @@ Task<Result<ManifestPointer>> publish_manifest_pointer(const WorkerContext& cont
     }
     transaction.conditions.push_back({key, expected_revision});
     const Result<uint64_t> revision = co_await context.metadata_store.commit(transaction);
-    // Only a claim of a writer term publishes a pointer before its first object.
-    if (pointer.first_pending_sequence == 0 && context.history_guard != nullptr) {
-      context.history_guard->require_backup_check();
-    }
     if (revision) {
+      // Only a claim of a writer term publishes a pointer before its first object. The term of a
+      // failed claim is never used.
+      if (pointer.first_pending_sequence == 0 && context.history_guard != nullptr) {
+        CO_RETURN_IF_ERROR(co_await context.history_guard->require_backup_check());
+      }
       pointer.revision = *revision;
       co_return pointer;
     }

@@ -5,7 +5,7 @@ from pagestore import PagestoreError
 
 from tests.faults.test_degradation_during_ingest import CLUSTER_OPTIONS, create_database_on_disk
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 
 
 @pytest.mark.parametrize("has_outage", [False, True], ids=["control", "outage"])
@@ -24,7 +24,6 @@ def test_acknowledged_lsn_is_readable(disks, start_cluster, create_client, has_o
     database.wait_until_readable()
 
 
-@open_bug("bug-first-upload-needs-etcd", is_race=True)
 def test_worker_without_an_upload_ingests_through_the_outage(disks, start_cluster, create_client):
     cluster = start_cluster("--shard-servers=1", "--workers=1", "--memory-mib=128")
     database = create_database_on_disk(
