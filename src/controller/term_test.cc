@@ -128,7 +128,12 @@ TEST_F(TermTest, DeletionReturnsAllSpaceEvenIfControllerDies) {
   auto objects = simulator_.get_object_store_state().objects;
   const size_t marker_count = std::erase_if(
       objects, [](auto& entry) { return entry.first.starts_with("metadata/markers/"); });
-  EXPECT_LE(marker_count, 2);
+  EXPECT_LE(marker_count, 3);  // The last two, and that of a running advance.
+  std::map<std::string, size_t> series_sizes;
+  std::erase_if(objects, [&](auto& entry) {
+    return entry.first.starts_with("metadata/worker-markers/") &&
+           ++series_sizes[entry.first.substr(0, entry.first.rfind('/'))] <= 3;
+  });
   EXPECT_THAT(objects,
               testing::ElementsAre(testing::Key(testing::StartsWith("metadata/cluster/")),
                                    testing::Key(testing::StartsWith("metadata/identity/"))));

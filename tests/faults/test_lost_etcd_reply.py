@@ -9,6 +9,7 @@ import pytest
 
 from tests.faults.http_proxies import HttpProxy
 from tests.faults.recovering import SMALL_CLUSTER, assert_pages_match, create_loaded_database
+from tests.faults.test_unrecorded_store_marker import read_recorded_sequence
 from tests.support.cluster import wait_until
 
 MARKER_KEY = base64.b64encode(b"pagestore/store-marker").decode()
@@ -52,13 +53,14 @@ class ReplyDroppingProxy(HttpProxy):
 def test_cluster_survives_lost_reply_to_marker_transaction(start_cluster, drops_reply):
     cluster = start_cluster(*SMALL_CLUSTER, "--plaintext")
     wal = create_loaded_database(cluster, "db")
+    wait_until(lambda: read_recorded_sequence(cluster) >= 2, "an advance has a marker to remove")
     proxy = ReplyDroppingProxy(cluster, drops_reply)
     with contextlib.closing(proxy):
         template = cluster.get_node("controller-1")
         process = cluster.start_extra_node(template, "proxied", f"--etcd={proxy.address}")
         cluster.kill_node("controller-1")  # The new term's backup is followed by a marker.
         wait_until(lambda: proxy.marker_transactions, "a marker is recorded")
-        # The controller removes either the previous marker or, wrongly, the recorded one.
+        # The controller removes either an earlier marker or, wrongly, the recorded one.
         wait_until(
             lambda: (
                 not all(map(Path.exists, proxy.marker_paths)) or len(proxy.marker_transactions) > 1

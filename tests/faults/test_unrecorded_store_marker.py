@@ -150,3 +150,29 @@ def test_unrecorded_marker_does_not_validate_a_copy_in_an_etcd_outage(archived_d
     for _ in range(2):  # The check of the first upload can precede the replacement.
         append_until_upload_or_refusal(cluster, database)
     check_promise(has_refused_store(cluster), "the outdated copy has received archive objects")
+
+
+def test_restart_after_an_etcd_outage_refuses_a_copy_without_its_uploads(archived_database):
+    cluster, database = archived_database
+    cluster.kill_node("etcd-1")
+    append_until_upload_or_refusal(cluster, database)
+    copy_directory = copy_store(cluster)
+    for _ in range(3):  # The first upload has then returned.
+        append_until_upload_or_refusal(cluster, database)
+    cluster.kill_node(*(node.name for node in cluster.list_nodes() if node.role != "etcd"))
+    replace_store(cluster, copy_directory)
+    with contextlib.suppress(RuntimeError):
+        cluster.start()
+    paths = list(cluster.directory.glob("logs/*.log"))
+    wait_until(
+        lambda: any("lacks object=metadata/worker-markers/" in path.read_text() for path in paths),
+        "the uploader refuses the copy",
+    )
+
+    # The union of both stores has every upload.
+    cluster.stop()
+    shutil.copytree(
+        cluster.directory / "current", cluster.directory / "objects", dirs_exist_ok=True
+    )
+    cluster.start()
+    database.wait_until_readable()

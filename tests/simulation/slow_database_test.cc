@@ -66,6 +66,18 @@ class SlowDatabaseTest : public SmallClusterFixture {
     return decode_record<StoreMarker>(entry)->record.sequence;
   }
 
+  uint64_t count_worker_markers() {
+    std::map<std::string, uint64_t> last_sequences;
+    for (const auto& [name, content] : object_store.objects) {
+      if (!name.starts_with("metadata/worker-markers/")) continue;
+      const size_t index = name.rfind('/') + 1;
+      last_sequences[name.substr(0, index)] = std::stoull(name.substr(index), nullptr, 16);
+    }
+    uint64_t marker_count = 0;
+    for (const auto& [prefix, sequence] : last_sequences) marker_count += sequence;
+    return marker_count;
+  }
+
   static double get_lag_seconds() {
     return get_gauge("log_archive_lag_seconds", "", {{"worker", "0"}}).Value();
   }
@@ -77,19 +89,26 @@ class SlowDatabaseTest : public SmallClusterFixture {
 TEST_F(SlowDatabaseTest, HourAtThreeKilobytesPerSecondCostsFewRequests) {
   start_cluster();
   Source& source = create_source("slow", 8);
-  const uint64_t first_call_count = object_store.call_count;
-  const uint64_t first_write_count = object_store.write_or_list_count;
+  // Each shard's claim of a writer term takes a listing and a GET, which do not recur.
+  const uint64_t first_call_count = object_store.call_count + 16;
+  const uint64_t first_write_count = object_store.write_or_list_count + 8;
   const uint64_t first_marker_count = count_markers();
+  const uint64_t first_worker_marker_count = count_worker_markers();
   for (int second = 0; second < 3600; ++second) {
     append_rows(source, 3);
     simulator.run_for(1s);
   }
-  // All databases of a worker share its markers. Each takes three GETs, a PUT and a DELETE.
+  // All databases of a worker share its markers. One of the cluster takes a listing, five GETs, a
+  // PUT and a DELETE. One of a worker takes two GETs, a PUT and a DELETE.
   const uint64_t marker_count = count_markers() - first_marker_count;
-  const uint64_t call_count = object_store.call_count - first_call_count - 5 * marker_count;
-  const uint64_t write_count = object_store.write_or_list_count - first_write_count - marker_count;
-  fmt::print("call_count={} write_or_list_count={} marker_count={}\n", call_count, write_count,
-             marker_count);
+  const uint64_t worker_marker_count = count_worker_markers() - first_worker_marker_count;
+  const uint64_t call_count =
+      object_store.call_count - first_call_count - 8 * marker_count - 4 * worker_marker_count;
+  const uint64_t write_count =
+      object_store.write_or_list_count - first_write_count - 2 * marker_count - worker_marker_count;
+  fmt::print("call_count={} write_or_list_count={} marker_count={} worker_marker_count={}\n",
+             call_count, write_count, marker_count, worker_marker_count);
+  EXPECT_LT(worker_marker_count, 45);
   EXPECT_LT(call_count, 250);
   EXPECT_LT(write_count, 70);
   EXPECT_LT(marker_count, 32);

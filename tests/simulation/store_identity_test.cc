@@ -37,6 +37,14 @@ class StoreIdentityTest : public SmallClusterFixture {
     etcd.entries.erase(kStoreIdentityKey);
   }
 
+  GuardedObjectStore open_store(SimulatedNode& node) {
+    const auto identity = decode_record<StoreIdentityRecord>(etcd.entries.at(kStoreIdentityKey));
+    return {node.get_runtime(),
+            node.get_metadata_store(),
+            node.get_object_store(),
+            {"", identity->record.object_name, []() -> Task<Status> { co_return {}; }}};
+  }
+
   Objects& objects = simulator.get_object_store_state().objects;
   MetadataStoreState& etcd = simulator.get_metadata_store_state();
   std::shared_ptr<Database> database;
@@ -107,12 +115,6 @@ TEST_F(StoreIdentityTest, ReplacedStoreIsTreatedAsAnOutage) {
 }
 
 TEST_F(StoreIdentityTest, CopyThatLacksAnUploadOfAnotherWorkerIsTreatedAsAnOutage) {
-  const auto identity = decode_record<StoreIdentityRecord>(etcd.entries.at(kStoreIdentityKey));
-  const auto open_store = [&](SimulatedNode& node) {
-    return GuardedObjectStore(
-        node.get_runtime(), node.get_metadata_store(), node.get_object_store(),
-        {"", identity->record.object_name, []() -> Task<Status> { co_return {}; }});
-  };
   GuardedObjectStore uploader = open_store(simulator.add_node("uploader"));
   GuardedObjectStore store = open_store(simulator.add_node("worker"));
   Objects other_store = objects;
@@ -124,6 +126,50 @@ TEST_F(StoreIdentityTest, CopyThatLacksAnUploadOfAnotherWorkerIsTreatedAsAnOutag
   EXPECT_FALSE(objects.contains("second"));
   std::swap(objects, other_store);
   EXPECT_TRUE(simulator.run_task(store.put("second", {})));
+}
+
+TEST_F(StoreIdentityTest, CopyWithTheRecordedMarkerIsRefusedByAllWorkersAfterAnUpload) {
+  GuardedObjectStore uploader = open_store(simulator.add_node("uploader"));
+  GuardedObjectStore store = open_store(simulator.add_node("worker"));
+  Objects other_store = objects;
+  ASSERT_TRUE(simulator.run_task(uploader.put("first", {})));
+  std::swap(objects, other_store);
+  simulator.run_for(3s);
+  EXPECT_FALSE(simulator.run_task(store.put("second", {})));
+  std::swap(objects, other_store);
+  EXPECT_TRUE(simulator.run_task(store.put("second", {})));
+  simulator.run_for(3s);
+  EXPECT_EQ(etcd.entries.lower_bound("pagestore/store-marker/"),
+            etcd.entries.lower_bound("pagestore/store-marker0"));
+}
+
+TEST_F(StoreIdentityTest, NoTimeOfAReplacementHidesTheLossOfAnUpload) {
+  for (Duration delay = 0us; delay < 20ms; delay += 250us) {
+    GuardedObjectStore store = open_store(simulator.add_node(fmt::format("w{}", delay.count())));
+    ASSERT_TRUE(simulator.run_task(store.put("first", {})));
+    simulator.run_for(2s);
+    etcd.faults.is_unavailable = true;
+    Objects other_store = objects;
+    TaskGroup tasks;
+    const std::string name = fmt::format("upload-{}", delay.count());
+    auto upload = start_task(runtime, tasks, store.put(name, {}));
+    while (!objects.contains(name)) simulator.run_for(100us);
+    simulator.run_for(delay);
+    std::swap(objects, other_store);
+    if (simulator.run_task(std::move(upload))) {
+      ASSERT_EQ(simulator.run_task(store.get(name)).error().code, ErrorCode::kUnavailable) << name;
+    }
+    objects.merge(other_store);
+    etcd.faults.is_unavailable = false;
+  }
+}
+
+TEST_F(StoreIdentityTest, UnrecordedMarkerDoesNotValidateACopyWithoutMarkers) {
+  Objects copy = objects;
+  std::erase_if(copy, [](auto& entry) { return entry.first.starts_with("metadata/markers/"); });
+  const StoreMarker recorded = decode_record<StoreMarker>(etcd.entries.at(kStoreMarkerKey))->record;
+  copy[fmt::format("metadata/markers/{:016x}-{:016x}", recorded.sequence + 1, 1)] = {};
+  EXPECT_THAT(register_with_store(simulator.add_node("new"), copy), HasSubstr("outdated copy"));
 }
 
 }  // namespace
