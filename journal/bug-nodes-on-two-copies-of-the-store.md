@@ -52,8 +52,8 @@ when it misses the first marker after its start, which the controller's backup o
 The first version listed the markers in each check, and tripled the requests that are billed as writes. An advance must look for its
 predecessor after its own PUT, and ignore its own marker there: otherwise a copy that is swapped in at that moment becomes the current one.
 
-A copy is still accepted between an upload and its marker, which is up to about 1 s, or longer while etcd takes no writes. It would have to
-be made after the previous marker, and swapped in within that time. Closing that gap would stop archiving during an outage of etcd.
+A copy was still accepted between an upload and its marker, which is up to about 1 s, or longer while etcd takes no writes. It would have to
+be made after the previous marker, and swapped in within that time. I thought that closing that gap would stop archiving during an outage of etcd.
 
 **Tests.** `tests/faults/test_undetected_wrong_store.py`, `test_copied_object_store.py` and `tests/simulation/store_identity_test.cc`.
 
@@ -68,7 +68,36 @@ with which six nodes race to create the identity; it now starts after them, with
 needed the space that the deletion freed, and so arrived after the purge, whose next pass was 60 s later. Failing an upload that had waited for 1 s
 still left one failure in 30 runs. The purge now has another pass after 15 s.
 
+## Third attempt
+
+A copy from an outage of etcd lacked a later archive object and replaced the store. When etcd returned, the cluster recorded a new marker in it.
+But the uploader knows what it has uploaded, without etcd.
+
+| Option | Result |
+|---|---|
+| An upload waits until etcd has recorded its marker | Archiving stops in an outage of etcd |
+| A worker requires its last upload | No further PUT, but others may remove that object, and its real loss would refuse the store |
+| Keep the S3 receipt of that upload | It is removed after its object too, and a directory store has none |
+| A marker of the worker only while etcd is unreadable | Leaves the last second open, which includes the flushes of a stopping server |
+| **Each worker advances a series of its own before an upload returns** | Chosen, beside the cluster's series; see `metadata/worker_marker.h` |
+
+The worker writes its next marker, and then looks for the previous one, the new one and the upload. So a replacement at any moment either fails
+the upload or leaves a store without that marker. Its directory records the marker for a restart; a full or blocked disk delays an upload by at most 200 ms.
+Any marker two or more steps later also passes, so a rolled-back disk refuses nothing.
+
+A worker that misses its marker records it in etcd, and every node then requires it. It does not replace the cluster's marker there, as I first planned:
+others may have uploaded to the copy meanwhile, and a return to the original would lose those objects. In that case both stores are refused until one has the objects of both.
+
+**Tests.** `tests/faults/test_unrecorded_store_marker.py`, with running and with restarted nodes. `NoTimeOfAReplacementHidesTheLossOfAnUpload` replaces
+the store at 80 moments of an upload.
+
+**Cost.** Each upload, or group of concurrent ones, takes a PUT, a GET, a DELETE and a synced local file more, and each upload a lookup, which is a listing on S3.
+All but the DELETE delay it; the latency was not measured. An empty S3 object is now one copy of the identity instead of four requests. A slow database's hour has 32
+such markers, and `SlowDatabaseTest` bounds them separately. An erased disk or a recovery leaves two empty objects for each worker. There are two new formats, `PSWM` and `PSWF`.
+
 ## Still open
 
-`test_copy_without_the_uploads_of_an_etcd_outage_is_refused` in `tests/faults/test_unrecorded_store_marker.py` is expected to fail. A copy from
-an outage of etcd lacks a later archive object and replaces the store. When etcd returns, the cluster records a new marker in that copy.
+The copy is accepted while the uploader is down, and for good if its disk is lost too, before etcd has a marker that follows the upload. In an outage of etcd, nothing
+but the original store and that disk then knows of the upload, so no check of the copy and etcd can tell this history from one without it. Only a further
+synchronous witness could, such as the other replicas of a log, and uploads would then depend on it.
+`test_copy_is_refused_after_the_loss_of_the_uploader` is expected to fail.

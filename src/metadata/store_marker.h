@@ -3,7 +3,8 @@
 // A copy has the identity object too. So uploads are followed by markers: empty objects with
 // ascending sequence numbers, of which a store keeps the last two. Each worker has a series, which
 // it advances before an upload returns (worker_marker.h). Soon afterwards it advances the cluster's
-// series, whose last marker etcd records. A copy that was made before the upload lacks both markers.
+// series, whose last marker etcd records. A copy that was made before the upload lacks both
+// markers.
 #pragma once
 
 #include "metadata/records.h"

@@ -361,9 +361,9 @@ class S3Store final : public ObjectStore {
     const std::string base_name = (start_name.empty() ? prefix : start_name) + kListingReceiptInfix;
     const TimePoint deadline = runtime_.get_time() + options_.retry_duration;
     Retrier retrier(runtime_, {20ms, 1s, deadline});
-    Failure failure = make_error(ErrorCode::kUnavailable,
-                                 "prefix={} is not listed by a server that has {}", prefix,
-                                 identity_url_);
+    Failure failure =
+        make_error(ErrorCode::kUnavailable, "prefix={} is not listed by a server that has {}",
+                   prefix, identity_url_);
     do {
       const std::string receipt_name = make_receipt_name(base_name, runtime_.get_random());
       const Result<HttpResponse> copy = co_await send_receipt_attempt(receipt_name);

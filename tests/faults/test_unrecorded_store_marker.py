@@ -11,7 +11,7 @@ from tests.faults.generated_database import GeneratedDatabase
 from tests.faults.recovering import call_etcd, create_loaded_database, encode_key, open_client
 from tests.support.cluster import wait_until
 from tests.support.log_servers import SIZE_OPTIONS
-from tests.support.open_bugs import check_promise
+from tests.support.open_bugs import check_promise, open_bug
 
 ENVELOPE_SIZE = 12
 
@@ -152,8 +152,7 @@ def test_unrecorded_marker_does_not_validate_a_copy_in_an_etcd_outage(archived_d
     check_promise(has_refused_store(cluster), "the outdated copy has received archive objects")
 
 
-def test_restart_after_an_etcd_outage_refuses_a_copy_without_its_uploads(archived_database):
-    cluster, database = archived_database
+def stop_in_etcd_outage_and_replace_store(cluster, database):
     cluster.kill_node("etcd-1")
     append_until_upload_or_refusal(cluster, database)
     copy_directory = copy_store(cluster)
@@ -161,6 +160,11 @@ def test_restart_after_an_etcd_outage_refuses_a_copy_without_its_uploads(archive
         append_until_upload_or_refusal(cluster, database)
     cluster.kill_node(*(node.name for node in cluster.list_nodes() if node.role != "etcd"))
     replace_store(cluster, copy_directory)
+
+
+def test_restart_after_an_etcd_outage_refuses_a_copy_without_its_uploads(archived_database):
+    cluster, database = archived_database
+    stop_in_etcd_outage_and_replace_store(cluster, database)
     with contextlib.suppress(RuntimeError):
         cluster.start()
     paths = list(cluster.directory.glob("logs/*.log"))
@@ -176,3 +180,18 @@ def test_restart_after_an_etcd_outage_refuses_a_copy_without_its_uploads(archive
     )
     cluster.start()
     database.wait_until_readable()
+
+
+@open_bug("bug-nodes-on-two-copies-of-the-store")
+def test_copy_is_refused_after_the_loss_of_the_uploader(archived_database):
+    cluster, database = archived_database
+    stop_in_etcd_outage_and_replace_store(cluster, database)
+    paths = list(cluster.directory.glob("**/worker-*/store-marker"))
+    assert paths
+    for path in paths:  # As with the loss of the uploaders' disks, but the log keeps its quorum.
+        path.unlink()
+    try:
+        cluster.start()
+    except RuntimeError:
+        return
+    check_promise(has_refused_store(cluster), "a copy that lacks archive objects is accepted")

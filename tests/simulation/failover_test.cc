@@ -376,7 +376,8 @@ TEST_F(FailoverTest, WarmReplicaHasHotPagesOfPausedPrimary) {
 
 TEST_F(FailoverTest, WarmReplicaHasHotPagesWithoutOtherReads) {
   reads_per_append = 0;
-  EXPECT_LT(pause_primary_with_warm_replica(), 10);
+  // These reads cause the warm replicas, after an activity report and a round of the policy: 1.7 s.
+  EXPECT_LT(pause_primary_with_warm_replica({}, 10), 10);
 }
 
 TEST_F(FailoverTest, WarmReplicaFollowsReadsAfterShortIdlePeriod) {
