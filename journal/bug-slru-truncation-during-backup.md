@@ -13,8 +13,10 @@ offset, so the import uses an upper bound, and the restore the exact value.
 
 **Test.** `tests/oracle/test_freeze_during_backup.py`.
 
-**Cost.** None.
+**Second fix.** The import still refused such a backup if no checkpoint lay between the truncation and the copy of `pg_control`. It now applies the truncation
+records of the backup's WAL; `--source` reads them from the server if the check fails without them. Without WAL, an absent segment is left to the check at each
+restore if a truncation is plausible: the backup has a manifest, the SLRU has a later segment, or it is `pg_commit_ts`. Deferring every absent segment would
+accept a copy that has lost all of `pg_xact`.
 
-**Still open.** The import refuses such a backup if no checkpoint lies between the truncation and the copy of `pg_control`. The next
-backup is accepted. `test_slru_truncation_without_later_checkpoint` is expected to fail: stock recovery accepts its backup with WAL, and the import
-reports `pg_commit_ts/0000` as missing.
+**Cost.** Without WAL, the loss of such a segment is a warning at the import, and an error only at the restore. A valid backup with neither WAL nor a manifest is
+still refused if the truncation has left `pg_xact` without any file.

@@ -1,14 +1,14 @@
-# A tar backup without WAL can still lack its in-place tablespace
+# A tar backup without WAL could still lack its in-place tablespace
 
 **Found by** an independent test of these fixes, by a model.
 
-**Symptom.** Open. During `pg_basebackup --format=tar --wal-method=none` with `wal_log_hints`, a query set a hint bit in `pg_tablespace`, and a checkpoint
+**Symptom.** During `pg_basebackup --format=tar --wal-method=none` with `wal_log_hints`, a query set a hint bit in `pg_tablespace`, and a checkpoint
 wrote the page. The import and the restore succeeded, and the restored server reported a missing file for a table in the tablespace.
 
 **Cause.** [The check](bug-tar-backup-lacks-in-place-tablespace.md) skips a catalog page that has changed since the backup's start, because a tablespace
 that is created during a valid backup has a row and no directory too.
 
-**Options,** none of them built:
+**Options** that were rejected at first:
 
 | Option | Objection |
 |---|---|
@@ -17,6 +17,24 @@ that is created during a valid backup has a row and no directory too.
 | Look for the tablespace in an unchanged page of `pg_class` | A hint bit defeats that in the same way |
 | Check at each restore | Decides rightly, but too late for a new backup |
 
-**Avoidance.** Take the backup with its WAL or in plain format.
+**Fix.** No check at the import can decide this, so the import warns and stores its suspicion: the state file of each such tablespace, which is normally
+empty, gets a content. The redo of a creation replaces that file and the redo of a drop removes it, so the servers need no change. A file that still has its
+content means a loss. `restore` and `mount` then fail, and so does the `wal append` that passes the backup's end.
 
-**Test.** `tests/oracle/test_tablespace_check_skipped.py`, expected to fail.
+Two siblings have the same fix:
+
+- The import sees no row at all if `VACUUM FULL` rewrites the catalog during the backup. So for every backup with a `tablespace_map`, `restore` and `mount`
+  also compare the consistent catalog with the stored tablespaces. That check alone would not do: it must excuse a row with an uncommitted deletion, because
+  `DROP TABLESPACE` removes the directory before its commit, and a failed drop leaves such a row too.
+- A valid backup was refused if the drop followed its first checkpoint's redo LSN, and the catalog page was still unwritten. On a standby that period lasts
+  minutes. Without WAL, the import now refuses only a primary's backup whose first checkpoint spans too little WAL for a drop.
+
+A refusal by the log would reach every writer, but needs a new journal version and would stop the source's synchronous commits.
+
+**Tests.** `tests/oracle/test_tablespace_check_skipped.py`. Its first version expected the import itself to refuse, which contradicts the case of a created
+tablespace. A case that dropped the tablespace during a paused backup hung: the drop waits for the blocked WAL sender.
+
+**Cost.** The refusal can come after the import, more often than before for a busy primary or a standby, and withholds the other tables from `restore`;
+`export` still writes their files. `wal follow` and the libraries report nothing. The first `wal append` waits up to 5 s for a shard, and skips the check after
+that or without the scope `read`. A drop that lies wholly between the first checkpoint's record and the server's listing of tablespaces still causes a refusal.
+Earlier imports are not checked.

@@ -30,5 +30,5 @@ excuses those.
 
 ## Cost
 
-Without WAL in the backup, a row is not checked if its page has changed since the backup's start. A tablespace that is dropped during the
-first checkpoint can then cause a refusal. Earlier imports are not checked: compare `pg_tablespace` with `pg_tblspc` in a restore.
+Without WAL in the backup, the refusal can [come later](bug-tablespace-check-needs-wal.md). Earlier imports are not checked: compare
+`pg_tablespace` with `pg_tblspc` in a restore.

@@ -5,6 +5,7 @@
 #include "cli/stop_signal.h"
 #include "postgres/state/backup_slru_check.h"
 #include "postgres/state/backup_state.h"
+#include "postgres/state/tablespace_check.h"
 #include "postgres/timestamp.h"
 #include "wal_source/backup_wal.h"
 #include "wal_source/server_backup.h"
@@ -74,26 +75,48 @@ Task<> wait_until_time_is_restorable(Runtime& runtime, postgres::Checkpoint chec
 }
 
 Status check_slru_pages(const postgres::BaseBackupReader& reader,
-                        const std::optional<postgres::Checkpoint>& start_checkpoint) {
+                        const std::optional<wal_source::BackupWal>& wal) {
   // pg_control is copied last, so it can have a later checkpoint than the backup's start.
   const postgres::ControlFile& control_file = reader.get_control_file();
-  const postgres::Checkpoint checkpoint = start_checkpoint.value_or(control_file.checkpoint);
+  const postgres::Checkpoint checkpoint =
+      wal && wal->start_checkpoint ? *wal->start_checkpoint : control_file.checkpoint;
   // Then each restore makes the check; see DeferredSlruCheck.
   if (checkpoint.redo_lsn != reader.get_label().start_lsn) return {};
-  return postgres::check_current_slru_pages(reader.get_directory(), checkpoint,
-                                            control_file.checkpoint,
+  if (!wal) {
+    return check_slru_pages_without_wal(reader.get_directory(), control_file,
+                                        reader.has_manifest());
+  }
+  return postgres::check_current_slru_pages(reader.get_directory(), checkpoint, wal->end_checkpoint,
                                             control_file.parameters.tracks_commit_timestamps != 0);
 }
 
-// Reads the checkpoint from the server's WAL if pg_control has a later one.
+// Reads the server's WAL only as far as pg_control does not suffice.
 Status check_streamed_slru_pages(const postgres::BaseBackupReader& reader,
                                  const std::string& conninfo) {
-  if (reader.get_control_file().checkpoint_lsn == reader.get_label().checkpoint_lsn) {
-    return check_slru_pages(reader, std::nullopt);
+  wal_source::BackupWal wal{.end_checkpoint = reader.get_control_file().checkpoint};
+  if (reader.get_control_file().checkpoint_lsn != reader.get_label().checkpoint_lsn) {
+    ASSIGN_OR_RETURN(wal.start_checkpoint,
+                     wal_source::receive_start_checkpoint(conninfo, reader, check_stop_request));
   }
-  ASSIGN_OR_RETURN(const postgres::Checkpoint checkpoint,
-                   wal_source::receive_start_checkpoint(conninfo, reader, check_stop_request));
-  return check_slru_pages(reader, checkpoint);
+  if (check_slru_pages(reader, wal)) return {};
+  ASSIGN_OR_RETURN(wal.end_checkpoint,
+                   wal_source::receive_end_checkpoint(conninfo, reader, check_stop_request));
+  return check_slru_pages(reader, wal);
+}
+
+Task<Status> import_tablespace_check(Runtime& runtime, AppendPipeline& pipeline,
+                                     OpenedBackup backup) {
+  CO_ASSIGN_OR_RETURN(const auto tablespaces, co_await run_offloaded(runtime, [backup] {
+                        return wal_source::check_missing_tablespaces(*backup.reader,
+                                                                     backup.has_wal);
+                      }));
+  for (auto& [key, pages] : postgres::make_tablespace_check_pages(tablespaces)) {
+    ImportChunk chunk{.lsn = backup.reader->get_cursor().end_lsn};
+    chunk.sizes.push_back({key.get_fork_id(), static_cast<BlockNumber>(pages.size() / kPageSize)});
+    chunk.runs.push_back({key, std::move(pages)});
+    CO_RETURN_IF_ERROR(co_await pipeline.append(std::move(chunk), [] {}));
+  }
+  co_return {};
 }
 
 }  // namespace
@@ -103,7 +126,7 @@ Result<OpenedBackup> open_base_backup(const std::filesystem::path& directory) {
   ASSIGN_OR_RETURN(const auto wal, wal_source::verify_backup_wal(reader));
   if (wal && !reader.has_manifest()) reader.set_consistent_lsn(wal->end_lsn);
   if (wal) reader.omit_gap_markers();
-  RETURN_IF_ERROR(check_slru_pages(reader, wal ? wal->start_checkpoint : std::nullopt));
+  RETURN_IF_ERROR(check_slru_pages(reader, wal));
   return OpenedBackup{std::make_shared<postgres::BaseBackupReader>(std::move(reader)),
                       wal.has_value()};
 }
@@ -129,12 +152,14 @@ Task<Status> import_base_backup(Runtime& runtime, Database& database, OpenedBack
   CO_RETURN_IF_ERROR(co_await import_sizes(pipeline, lsn, state_forks));
   CO_RETURN_IF_ERROR(co_await import_sizes(pipeline, lsn, reader.get_forks()));
   CO_RETURN_IF_ERROR(co_await import_pages(runtime, pipeline, progress, lsn, backup.reader));
+  if (!is_streamed && reader.has_tablespace_map()) {
+    CO_RETURN_IF_ERROR(co_await import_tablespace_check(runtime, pipeline, backup));
+  }
   CO_RETURN_IF_ERROR(co_await run_offloaded(runtime, [backup, is_streamed]() -> Status {
     if (is_streamed) {
       return wal_source::check_streamed_invalid_pages(backup.conninfo, *backup.reader,
                                                       check_stop_request);
     }
-    RETURN_IF_ERROR(wal_source::check_missing_tablespaces(*backup.reader, backup.has_wal));
     return wal_source::check_invalid_pages(*backup.reader, backup.has_wal);
   }));
   CO_RETURN_IF_ERROR(co_await pipeline.append(ImportEnd{cursor}, [] {}));

@@ -1,6 +1,7 @@
 #include "cli/restore_state.h"
 
 #include "base/log.h"
+#include "cli/tablespace_check.h"
 #include "postgres/state/backup_slru_check.h"
 #include "postgres/state/restored_directory.h"
 #include "postgres/state/slru_segments.h"
@@ -103,7 +104,8 @@ Task<Status> restore_state_files(SnapshotReader& reader, const DataDirectoryWrit
       return postgres::write_state_relation(writer, fork_id.relation, std::move(pages.bytes));
     }));
   }
-  co_return co_await restore_slrus(reader, writer, state);
+  CO_RETURN_IF_ERROR(co_await restore_slrus(reader, writer, state));
+  co_return co_await check_restored_tablespaces(reader, forks, writer.get_directory());
 }
 
 }  // namespace pagestore

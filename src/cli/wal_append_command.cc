@@ -4,6 +4,7 @@
 #include "cli/database_command.h"
 #include "cli/print_text.h"
 #include "cli/progress.h"
+#include "cli/tablespace_check.h"
 #include "wal_source/segment_reader.h"
 
 namespace pagestore {
@@ -48,6 +49,8 @@ class WalAppendCommand : public DatabaseCommand {
     const auto reader = std::make_shared<SegmentReader>(std::move(opened_reader));
     Status result = co_await append_new_records(context.runtime, database, reader);
     if (result) result = check_end(*reader);
+    if (result && starts_within_backup_)
+      result = co_await check_tablespaces_after_append(context.runtime, database);
     if (!result) {
       co_return make_error(result.error().code, "{}; appended {} records, acknowledged up to {}",
                            result.error().message, record_count_, end_lsn_);
@@ -65,6 +68,7 @@ class WalAppendCommand : public DatabaseCommand {
                            "WAL cannot follow the unfinished import of the base backup");
     }
     end_lsn_ = position.cursor.end_lsn;
+    starts_within_backup_ |= position.pending_backup.has_value();
     co_return SegmentReader::open(directory_, position.cursor,
                                   {.chunker = {.until_lsn = until_lsn_.value_or(kMaxLsn),
                                                .pending_backup = position.pending_backup},
@@ -141,6 +145,7 @@ class WalAppendCommand : public DatabaseCommand {
 
   Lsn end_lsn_;
   uint64_t record_count_ = 0;
+  bool starts_within_backup_ = false;
 };
 
 const CommandRegistration<WalAppendCommand> kRegistration(

@@ -372,7 +372,11 @@ Status BaseBackupReader::check_pages(PageKey key, MutableByteSpan pages) {
       (is_page_new(page) ? file.has_zero_page : file.has_initialized_page) = true;
       file.has_old_logged_page |= lsn > kMaxUnloggedLsn && lsn < label_.start_lsn;
       if (key.get_fork_id() == tablespace_catalog_) {
-        missing_tablespaces_.merge(find_missing_tablespaces(directory_, page));
+        for (const auto& [oid, row] : read_tablespace_rows(directory_, page)) {
+          if (std::error_code error; fs::exists(directory_ / get_tablespace_path(oid), error))
+            continue;
+          missing_tablespaces_[oid] = row;
+        }
       }
       continue;
     }

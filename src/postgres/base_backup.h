@@ -84,8 +84,9 @@ class BaseBackupReader {
 
   // Returns those of the main and init forks in the runs that have been read.
   [[nodiscard]] const InvalidPages& get_invalid_pages() const { return invalid_pages_; }
+  [[nodiscard]] bool has_tablespace_map() const { return tablespace_catalog_.has_value(); }
   // Is complete after the last run, and empty unless the backup has a tablespace_map.
-  [[nodiscard]] const MissingTablespaces& get_missing_tablespaces() const {
+  [[nodiscard]] const TablespaceRows& get_missing_tablespaces() const {
     return missing_tablespaces_;
   }
 
@@ -144,7 +145,7 @@ class BaseBackupReader {
   uint64_t gap_bytes_ = 0;
   bool omits_gap_markers_ = false;
   std::optional<ForkId> tablespace_catalog_;
-  MissingTablespaces missing_tablespaces_;
+  TablespaceRows missing_tablespaces_;
 };
 
 }  // namespace pagestore::postgres

@@ -56,8 +56,8 @@ std::optional<ForkId> find_tablespace_catalog(const fs::path& directory) {
   return std::nullopt;
 }
 
-MissingTablespaces find_missing_tablespaces(const fs::path& directory, Page page) {
-  MissingTablespaces tablespaces;
+TablespaceRows read_tablespace_rows(const fs::path& directory, Page page) {
+  TablespaceRows tablespaces;
   PageView view(page);
   for (size_t number = 1; number <= view.get_item_count(); ++number) {
     if (view.get_line_pointer(number).state != ItemState::kNormal) continue;
@@ -67,13 +67,21 @@ MissingTablespaces find_missing_tablespaces(const fs::path& directory, Page page
     if (tuple.size() < header.data_offset + sizeof(CatalogRow)) continue;
     auto row = load<CatalogRow>(&tuple[header.data_offset]);
     row.name.back() = '\0';
-    std::error_code error;
-    if (row.oid >= kFirstUserOid && is_row_visible(directory, header) &&
-        !fs::exists(directory / get_tablespace_path(row.oid), error)) {
-      tablespaces[row.oid] = {row.name.data(), view.get_lsn()};
+    if (row.oid >= kFirstUserOid && is_row_visible(directory, header)) {
+      tablespaces[row.oid] = {row.name.data(), view.get_lsn(),
+                              (header.infomask2 & heap::kKeysUpdated) != 0};
     }
   }
   return tablespaces;
+}
+
+Failure make_missing_tablespace_error(uint32_t oid, std::string_view name) {
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "the base backup lacks pg_tblspc/{} of the tablespace {:?}. PostgreSQL omits "
+      "in-place tablespaces from a tar backup; create the database from pg_basebackup "
+      "--format=plain, or with --source",
+      oid, name);
 }
 
 }  // namespace pagestore::postgres

@@ -9,21 +9,25 @@
 #include "base/bytes.h"
 #include "base/lsn.h"
 #include "base/page_key.h"
+#include "base/result.h"
 
 namespace pagestore::postgres {
 
-struct MissingTablespace {
+struct TablespaceRow {
   std::string name;
-  Lsn page_lsn;  // Of the catalog page with its row.
+  Lsn page_lsn;
+  bool has_uncommitted_drop = false;  // DROP TABLESPACE removes the directory before its commit.
 };
-using MissingTablespaces = std::map<uint32_t, MissingTablespace>;  // By OID.
+using TablespaceRows = std::map<uint32_t, TablespaceRow>;  // By OID.
 
 // Returns nullopt if the relation map in directory does not name the catalog.
 [[nodiscard]] std::optional<ForkId> find_tablespace_catalog(const std::filesystem::path& directory);
 
-// Returns the tablespaces that have a committed row in page of the catalog, but no entry in
-// pg_tblspc of directory.
-[[nodiscard]] MissingTablespaces find_missing_tablespaces(const std::filesystem::path& directory,
-                                                          Page page);
+// Returns the rows of users' tablespaces in page of the catalog that are committed according to
+// pg_xact of directory.
+[[nodiscard]] TablespaceRows read_tablespace_rows(const std::filesystem::path& directory,
+                                                  Page page);
+
+[[nodiscard]] Failure make_missing_tablespace_error(uint32_t oid, std::string_view name);
 
 }  // namespace pagestore::postgres

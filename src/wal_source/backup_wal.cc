@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "postgres/backup_recovery.h"
 #include "postgres/redo/resource_manager.h"
+#include "postgres/state/control_state.h"
 #include "postgres/state/state_keys.h"
 #include "postgres/wal_decoder.h"
 #include "postgres/wal_format.h"
@@ -128,6 +129,30 @@ Status check_remaining_pages(const BaseBackupReader::InvalidPages& pages, bool h
   return {};
 }
 
+void apply_slru_truncation(const WalRecord& record, postgres::Checkpoint& checkpoint) {
+  const uint8_t manager = record.resource_manager;
+  const bool is_truncation =
+      manager == postgres::kMultiXactId
+          ? record.info == postgres::kMultiXactTruncate
+          : (manager == postgres::kClogId || manager == postgres::kCommitTsId) &&
+                record.info == postgres::kSlruTruncate;
+  if (!is_truncation) return;
+  postgres::ControlState state{.checkpoint = checkpoint};
+  const ByteSpan data =
+      record.main_data.first(postgres::get_control_data_size(manager, record.info));
+  update_control_state(state, manager, record.info, data, record.end_lsn);
+  checkpoint = state.checkpoint;
+}
+
+// The server lists its tablespaces after the backup's first checkpoint, which does not write the
+// deletion of a row that follows its redo LSN. On a standby, that checkpoint can have any age.
+bool may_change_during_backup(const postgres::TablespaceRow& row,
+                              const postgres::BackupLabel& label) {
+  constexpr uint64_t kMinDropWalSize = 256;  // Less than the image of the catalog's page.
+  return row.page_lsn > label.start_lsn || row.has_uncommitted_drop || label.is_from_standby ||
+         label.checkpoint_lsn - label.start_lsn >= kMinDropWalSize;
+}
+
 }  // namespace
 
 Result<std::optional<BackupWal>> verify_backup_wal(const BaseBackupReader& backup) {
@@ -140,9 +165,10 @@ Result<std::optional<BackupWal>> verify_backup_wal(const BaseBackupReader& backu
   if (!names && names.error().code != ErrorCode::kNotFound) return Failure(names.error());
   if (!names || std::ranges::none_of(*names, is_segment)) return std::nullopt;
 
-  BackupWal wal;
+  BackupWal wal{.end_checkpoint = backup.get_control_file().checkpoint};
   const postgres::BackupLabel& label = backup.get_label();
   const Result<Lsn> end_lsn = visit_records(backup, [&](const DecodedRecord& decoded) -> Status {
+    apply_slru_truncation(decoded.record, wal.end_checkpoint);
     if (wal.start_checkpoint || decoded.record.end_lsn <= label.checkpoint_lsn) return {};
     ASSIGN_OR_RETURN(wal.start_checkpoint, read_start_checkpoint(label, decoded.record));
     return {};
@@ -175,6 +201,17 @@ Result<postgres::Checkpoint> receive_start_checkpoint(
   return checkpoint;
 }
 
+Result<postgres::Checkpoint> receive_end_checkpoint(
+    const std::string& conninfo, const BaseBackupReader& backup,
+    const ReplicationConnection::WaitCheck& check_wait) {
+  const postgres::WalCursor& cursor = backup.get_cursor();
+  postgres::Checkpoint checkpoint = backup.get_control_file().checkpoint;
+  RETURN_IF_ERROR(receive_records(
+      conninfo, cursor, cursor.consistent_lsn, check_wait,
+      [&](const DecodedRecord& decoded) { apply_slru_truncation(decoded.record, checkpoint); }));
+  return checkpoint;
+}
+
 Status check_invalid_pages(const BaseBackupReader& backup, bool has_wal) {
   BaseBackupReader::InvalidPages pages = backup.get_invalid_pages();
   if (has_wal && !pages.empty()) {
@@ -201,8 +238,9 @@ Status check_streamed_invalid_pages(const std::string& conninfo, const BaseBacku
   return check_remaining_pages(pages, /*has_wal=*/false);
 }
 
-Status check_missing_tablespaces(const BaseBackupReader& backup, bool has_wal) {
-  postgres::MissingTablespaces tablespaces = backup.get_missing_tablespaces();
+Result<postgres::TablespaceRows> check_missing_tablespaces(const BaseBackupReader& backup,
+                                                           bool has_wal) {
+  postgres::TablespaceRows tablespaces = backup.get_missing_tablespaces();
   const auto erase_tablespace = [&](const RelationId& relation) {
     const uint32_t oid = relation.relation_number;
     if (relation == make_state_relation(postgres::StateKind::kTablespace, oid))
@@ -216,15 +254,15 @@ Status check_missing_tablespaces(const BaseBackupReader& backup, bool has_wal) {
       return Status();
     }));
   }
-  for (const auto& [oid, tablespace] : tablespaces) {
-    if (!has_wal && tablespace.page_lsn > backup.get_label().start_lsn) continue;
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "the backup lacks pg_tblspc/{} of the tablespace {:?}. PostgreSQL omits "
-        "in-place tablespaces from a tar backup; use pg_basebackup --format=plain, or --source",
-        oid, tablespace.name);
+  for (const auto& [oid, row] : tablespaces) {
+    const Failure failure = postgres::make_missing_tablespace_error(oid, row.name);
+    if (has_wal || !may_change_during_backup(row, backup.get_label())) return failure;
+    log_warning(
+        "tablespace_absent_from_base_backup",
+        {{"cause", failure.value().message},
+         {"effect", "restore and mount fail unless the WAL creates or drops the tablespace"}});
   }
-  return {};
+  return tablespaces;
 }
 
 }  // namespace pagestore::wal_source

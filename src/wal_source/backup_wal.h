@@ -11,6 +11,7 @@ namespace pagestore::wal_source {
 struct BackupWal {
   Lsn end_lsn;  // The backup's consistency point.
   std::optional<postgres::Checkpoint> start_checkpoint;
+  postgres::Checkpoint end_checkpoint;  // That of pg_control, advanced by the truncations of SLRUs.
 };
 
 // Validates the records from the start of the backup to its end. Returns nullopt if pg_wal has no
@@ -20,6 +21,11 @@ Result<std::optional<BackupWal>> verify_backup_wal(const postgres::BaseBackupRea
 
 // Reads the checkpoint of backup, which has no WAL, from the WAL of its server.
 Result<postgres::Checkpoint> receive_start_checkpoint(
+    const std::string& conninfo, const postgres::BaseBackupReader& backup,
+    const ReplicationConnection::WaitCheck& check_wait);
+
+// As receive_start_checkpoint, for BackupWal::end_checkpoint. Reads all WAL of the backup.
+Result<postgres::Checkpoint> receive_end_checkpoint(
     const std::string& conninfo, const postgres::BaseBackupReader& backup,
     const ReplicationConnection::WaitCheck& check_wait);
 
@@ -33,7 +39,8 @@ Status check_streamed_invalid_pages(const std::string& conninfo,
                                     const ReplicationConnection::WaitCheck& check_wait);
 
 // Call after the last run of backup. Returns kInvalidArgument if it lacks a tablespace that its WAL
-// neither creates nor drops. Without that WAL, it accepts a row that may be newer than the backup.
-Status check_missing_tablespaces(const postgres::BaseBackupReader& backup, bool has_wal);
+// neither creates nor drops. Without that WAL, it returns those that the WAL may create or drop.
+Result<postgres::TablespaceRows> check_missing_tablespaces(const postgres::BaseBackupReader& backup,
+                                                           bool has_wal);
 
 }  // namespace pagestore::wal_source

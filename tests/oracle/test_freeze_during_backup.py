@@ -5,7 +5,6 @@ import shutil
 import pytest
 
 from tests.oracle.sources import NOTES_QUERY, insert_note
-from tests.support.open_bugs import check_promise, open_bug
 
 
 def consume_ids(count):
@@ -96,8 +95,8 @@ def test_multixact_truncation_during_backup(sources, freezes):
     assert sources.query_restore() == "first,second"
 
 
-@open_bug("bug-slru-truncation-during-backup")
-def test_slru_truncation_without_later_checkpoint(sources):
+@pytest.mark.parametrize("has_wal", [False, True], ids=["without_wal", "with_wal"])
+def test_slru_truncation_without_later_checkpoint(sources, has_wal):
     primary = start_primary(sources, {"track_commit_timestamp": "on"})
     insert_note(primary, "first")
 
@@ -110,10 +109,35 @@ def test_slru_truncation_without_later_checkpoint(sources):
     insert_note(primary, "second")
     shutil.copytree(primary.wal_directory, backup / "pg_wal", dirs_exist_ok=True)
     assert sources.start_copy(backup).run_sql(NOTES_QUERY) == "first,second"
-    try:
-        sources.import_backup(backup)
-    except RuntimeError as error:
-        check_promise("pg_commit_ts" not in str(error), f"a valid backup is refused: {error}")
-        raise
+    if not has_wal:
+        shutil.rmtree(backup / "pg_wal")
+    sources.import_backup(backup)
     sources.append_wal(primary.wal_directory)
     assert sources.query_restore() == "first,second"
+
+
+def test_slru_truncation_during_a_source_import(sources):
+    primary = start_primary(sources, {"track_commit_timestamp": "on"})
+    proxy = sources.start_proxy(primary)
+    command = sources.start_import(proxy.conninfo)
+    assert proxy.has_paused.wait(120)
+    primary.run_sql(consume_ids(27000))
+    freeze_databases(primary)
+    assert not (primary.data_directory / "pg_commit_ts/0000").exists()
+    proxy.may_resume.set()
+    errors = command.communicate(timeout=120)[1]
+    assert command.returncode == 0, errors
+    insert_note(primary, "first")
+    sources.append_wal(primary.wal_directory)
+    assert sources.query_restore() == "first"
+
+
+def test_restore_refuses_an_absent_segment_that_no_truncation_explains(sources):
+    primary = sources.start_primary({"track_commit_timestamp": "on"})
+    backup = sources.take_backup(primary, "--wal-method=none", "--no-manifest")
+    (backup / "pg_commit_ts/0000").unlink()
+    insert_note(primary, "first")
+    sources.import_backup(backup)
+    sources.append_wal(primary.wal_directory)
+    with pytest.raises(RuntimeError, match="pg_commit_ts/0000 is missing"):
+        sources.restore_database()

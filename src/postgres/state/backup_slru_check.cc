@@ -1,8 +1,11 @@
 #include "postgres/state/backup_slru_check.h"
 
+#include <algorithm>
+#include <functional>
 #include <map>
 
 #include "base/blocking_file.h"
+#include "base/log.h"
 #include "base/parse_number.h"
 #include "postgres/state/slru_segments.h"
 
@@ -13,7 +16,8 @@ namespace fs = std::filesystem;
 
 struct BackupSlrus {
   decltype(DeferredSlruCheck::coverages) coverages;
-  fs::path directory;  // Empty after the import.
+  fs::path directory;                                        // Empty after the import.
+  std::function<bool(const SlruSegment&)> may_be_truncated;  // Optional.
 };
 
 size_t get_coverage_index(const Slru& slru) {
@@ -47,8 +51,14 @@ Status check_page(const BackupSlrus& backup, const Slru& slru, BlockNumber page_
   for (const SlruPageRange& range : backup.coverages[get_coverage_index(slru)]) {
     if (range.first_page <= page_number && page_number < range.end_page) return {};
   }
-  const fs::path path =
-      backup.directory / SlruSegment{slru, page_number / kSlruPagesPerSegment}.get_path();
+  const SlruSegment segment{slru, page_number / kSlruPagesPerSegment};
+  if (backup.may_be_truncated && backup.may_be_truncated(segment)) {
+    log_warning("segment_absent_from_base_backup",
+                {{"path", segment.get_path()},
+                 {"effect", "restore and mount fail unless the WAL truncates the segment"}});
+    return {};
+  }
+  const fs::path path = backup.directory / segment.get_path();
   std::string cause = "the base backup lacked the page";
   if (std::error_code error; !backup.directory.empty()) {
     const uint64_t size = fs::file_size(path, error);
@@ -112,6 +122,24 @@ Status check_current_slru_pages(const fs::path& directory, const Checkpoint& che
       (has_passed_start ? later_checkpoint : checkpoint).next_member_offset;
   return check_coverages({make_deferred_slru_check(directory, {}).coverages, directory}, checkpoint,
                          later_checkpoint, oldest_member_offset, tracks_commit_timestamps);
+}
+
+Status check_slru_pages_without_wal(const fs::path& directory, const ControlFile& control_file,
+                                    bool has_manifest) {
+  BackupSlrus backup{make_deferred_slru_check(directory, {}).coverages, directory};
+  backup.may_be_truncated = [&](const SlruSegment& segment) {
+    if (std::error_code error; fs::exists(directory / segment.get_path(), error)) return false;
+    // A manifest shows that the server itself lacked the file. A segment of pg_commit_ts has so few
+    // IDs that the next one is often only in the server's buffers.
+    if (has_manifest || segment.slru.kind == kCommitTimestampSlru.kind) return true;
+    return std::ranges::any_of(backup.coverages[get_coverage_index(segment.slru)],
+                               [&](const SlruPageRange& range) {
+                                 return range.first_page > segment.number * kSlruPagesPerSegment;
+                               });
+  };
+  const Checkpoint& checkpoint = control_file.checkpoint;
+  return check_coverages(backup, checkpoint, checkpoint, checkpoint.next_member_offset,
+                         control_file.parameters.tracks_commit_timestamps != 0);
 }
 
 DeferredSlruCheck make_deferred_slru_check(const fs::path& directory, Lsn start_lsn) {

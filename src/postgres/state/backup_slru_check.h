@@ -16,6 +16,11 @@ Status check_current_slru_pages(const std::filesystem::path& directory,
                                 const Checkpoint& checkpoint, const Checkpoint& later_checkpoint,
                                 bool tracks_commit_timestamps);
 
+// As check_current_slru_pages for a backup without WAL whose pg_control has its first checkpoint.
+// Accepts an absent segment that a later truncation can explain; see DeferredSlruCheck.
+Status check_slru_pages_without_wal(const std::filesystem::path& directory,
+                                    const ControlFile& control_file, bool has_manifest);
+
 // The pages of one SLRU directory that a backup has. The last range also covers all further ones.
 struct SlruPageRange {
   BlockNumber first_page = 0;
@@ -23,8 +28,9 @@ struct SlruPageRange {
 };
 using SlruCoverage = std::array<SlruPageRange, 16>;
 
-// If pg_control of a backup has a later checkpoint than its start, only the WAL has the input of
-// that check. The control page then has this structure at kOffset, and otherwise zeros.
+// If pg_control of a backup has a later checkpoint than its start, or does not explain an absent
+// segment, only the WAL has the input of that check. The control page then has this structure at
+// kOffset, and otherwise zeros.
 struct DeferredSlruCheck {
   static constexpr size_t kOffset = kPageSize / 2;
 

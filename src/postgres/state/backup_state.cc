@@ -116,7 +116,9 @@ void BackupStateReader::add_control_file(const BaseBackupReader& relations) {
     apply_tracking_state(state);
     Page page{};
     store(page.data(), state);
-    if (file.checkpoint.redo_lsn != backup.start_lsn) {
+    if (file.checkpoint.redo_lsn != backup.start_lsn ||
+        !check_current_slru_pages(directory, file.checkpoint, file.checkpoint,
+                                  file.parameters.tracks_commit_timestamps != 0)) {
       store(&page[DeferredSlruCheck::kOffset],
             make_deferred_slru_check(directory, backup.start_lsn));
     }
@@ -247,9 +249,7 @@ Result<Bytes> BackupStateReader::read_source(const Source& source) const {
 Status BackupStateReader::load_source(const Source& source) {
   ASSIGN_OR_RETURN(Bytes content, read_source(source));
   ASSIGN_OR_RETURN(Bytes pages, source.convert(std::move(content)));
-  const size_t padding_size = (kPageSize - pages.size() % kPageSize) % kPageSize;
-  std::fill_n(pages.extend(padding_size), padding_size, 0);
-  unread_pages_ = {source.first_key, std::move(pages)};
+  unread_pages_ = {source.first_key, pad_to_pages(std::move(pages))};
   return {};
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/codec.h"
+#include "base/page_key.h"
 
 namespace pagestore::postgres {
 
@@ -16,6 +17,12 @@ namespace pagestore::postgres {
 // The result is not padded to whole pages.
 [[nodiscard]] inline Bytes encode_state_file(ByteSpan content) {
   return encode_state_file_start(content, content.size());
+}
+
+[[nodiscard]] inline Bytes pad_to_pages(Bytes bytes) {
+  const size_t padding_size = (kPageSize - bytes.size() % kPageSize) % kPageSize;
+  std::fill_n(bytes.extend(padding_size), padding_size, 0);
+  return bytes;
 }
 
 // pages are all pages of the relation. Returns kCorruption if they are too few.

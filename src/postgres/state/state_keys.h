@@ -17,6 +17,7 @@ enum class StateKind : uint8_t {
   kPreparedTransaction = 7,  // The relation number is the transaction ID.
   kTablespace = 8,           // The relation number is the OID.
   kBackupFile = 9,           // The relation numbers are consecutive.
+  kTablespaceCheck = 10,     // At most one file (tablespace_check.h).
 };
 
 [[nodiscard]] constexpr RelationId make_state_relation(StateKind kind, uint32_t relation_number) {

@@ -1,0 +1,21 @@
+// The checks for a tablespace that a base backup lacks, as far as they need the backup's WAL.
+#pragma once
+
+#include <filesystem>
+
+#include "cli/snapshot_reader.h"
+
+namespace pagestore {
+
+// Returns kInvalidArgument if a restore lacks a tablespace that PostgreSQL has omitted from the
+// base backup. directory has the restored relation maps and pg_xact.
+Task<Status> check_restored_tablespaces(SnapshotReader& reader,
+                                        std::span<const ForkListing> state_forks,
+                                        std::filesystem::path directory);
+
+// Returns kInvalidArgument if the log has reached the end of the base backup, and neither creates
+// nor drops a tablespace that the import has reported as absent. Appends need neither shards nor
+// the permission to read, so a failed or slow read is no error.
+Task<Status> check_tablespaces_after_append(Runtime& runtime, Database& database);
+
+}  // namespace pagestore
