@@ -21,4 +21,4 @@ mount starts, and renews in the background. Mounting every existing overlay woul
 
 ## Cost
 
-The record can be a quarter of the duration behind. It depends on the local clock, and does not know of a `database release-lease`.
+The record can be a quarter of the duration behind. It depends on the local clock, and [can miss](bug-released-lease-stays-recorded.md) a `database release-lease`.

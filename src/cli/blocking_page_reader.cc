@@ -2,8 +2,6 @@
 
 #include <future>
 
-#include "cli/restore_state.h"
-
 namespace pagestore {
 
 struct BlockingPageReader::PendingRead {
@@ -47,16 +45,22 @@ Task<> BlockingPageReader::serve_read(std::unique_ptr<PendingRead> read) {
   read->pages = identity ? std::move(pages) : Failure(identity.error());
 }
 
-// A cluster that is created again with the same addresses and credentials repeats the database IDs.
+// A new cluster has another UUID, and a restarted one skips database IDs. Only a snapshot that
+// includes the controller's memory repeats both, so an unavailable control page fails no read.
 Task<Status> BlockingPageReader::check_identity() {
   constexpr Duration kValidity = 100ms;  // Far below the time to replace a cluster.
+  constexpr Duration kTimeout = 500ms;
+  constexpr Duration kRetryInterval = 2s;
   const TimePoint start_time = runtime_.get_time();
   if (start_time < identity_expiry_time_) co_return {};
-  const auto state = co_await read_control_state(reader_);
-  // Damage of the control page must not fail the other pages.
-  if (!state && state.error().code == ErrorCode::kCorruption) co_return {};
-  CO_RETURN_IF_ERROR(state);
-  if (state->backup_control_file != state_.backup_control_file) {
+  const auto page =
+      co_await database_.get_page(postgres::kControlKey, lsn_, {}, start_time + kTimeout);
+  if (!page) {
+    identity_expiry_time_ = runtime_.get_time() + kRetryInterval;
+    co_return {};
+  }
+  if (load<postgres::ControlState>(page->bytes.data()).backup_control_file !=
+      state_.backup_control_file) {
     co_return make_error(ErrorCode::kConflict,
                          "the database has been replaced by one of another base backup");
   }

@@ -11,9 +11,14 @@ namespace pagestore {
 // Lets other threads read pages through the event loop of a SnapshotReader.
 class BlockingPageReader {
  public:
-  BlockingPageReader(SystemRuntime& runtime, SnapshotReader& reader,
+  BlockingPageReader(SystemRuntime& runtime, SnapshotReader& reader, Database& database, Lsn lsn,
                      std::optional<ChecksumOptions> checksums, const postgres::ControlState& state)
-      : runtime_(runtime), reader_(reader), checksums_(checksums), state_(state) {}
+      : runtime_(runtime),
+        reader_(reader),
+        database_(database),
+        lsn_(lsn),
+        checksums_(checksums),
+        state_(state) {}
 
   // Returns consecutive pages as a restore writes them. For any thread except the loop's.
   Result<Bytes> read_pages(const PageKey& first_key, BlockNumber block_count);
@@ -26,11 +31,13 @@ class BlockingPageReader {
   struct PendingRead;
 
   Task<> serve_read(std::unique_ptr<PendingRead> read);
-  // Fails unless the reads that have just finished were answered by the database of state_.
+  // Fails if the control page shows that another database than that of state_ has just answered.
   Task<Status> check_identity();
 
   SystemRuntime& runtime_;
   SnapshotReader& reader_;
+  Database& database_;
+  const Lsn lsn_;
   const std::optional<ChecksumOptions> checksums_;
   const postgres::ControlState state_;
   TimePoint identity_expiry_time_;

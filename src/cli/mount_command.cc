@@ -1,6 +1,3 @@
-#include <absl/strings/ascii.h>
-#include <sys/utsname.h>
-
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
@@ -24,18 +21,6 @@ constexpr Duration kPollInterval = 50ms;
 mount::DatabaseIdentity get_identity(const Database& database, const RestoreContent& content) {
   return {static_cast<uint64_t>(database.get_route().database_id), content.system_identifier,
           content.state.backup_start_lsn};
-}
-
-// Returns "mount:HOST:PATH". If that is no valid holder, a part of it is followed by its checksum.
-std::string make_lease_holder(const OverlayDirectory& directory) {
-  utsname system{};
-  ::uname(&system);
-  const std::string name =
-      fmt::format("mount:{}:{}", system.nodename, directory.get_path().string());
-  const std::string suffix = fmt::format("#{:08x}", compute_crc32c(to_bytes(name)));
-  std::string holder = name.substr(0, kMaxLeaseHolderBytes - suffix.size());
-  std::ranges::replace_if(holder, std::not_fn(absl::ascii_isprint), '_');
-  return holder == name ? holder : holder + suffix;
 }
 
 void log_finished_copy(const mount::Overlay& overlay) {
@@ -126,8 +111,8 @@ class MountCommand : public DatabaseCommand {
       co_return make_error(status.error().code, "cannot mount without a lease of lsn={}: {}",
                            point.lsn, status.error().message);
     }
-    BlockingPageReader page_reader(dynamic_cast<SystemRuntime&>(context.runtime), reader,
-                                   content.checksums, content.state);
+    BlockingPageReader page_reader(dynamic_cast<SystemRuntime&>(context.runtime), reader, database,
+                                   point.lsn, content.checksums, content.state);
     CO_ASSIGN_OR_RETURN(
         const auto overlay,
         open_overlay(directory, *description,

@@ -1,5 +1,8 @@
 #include "cli/mount_lease.h"
 
+#include <absl/strings/ascii.h>
+#include <sys/utsname.h>
+
 #include "base/log.h"
 #include "runtime/concurrency.h"
 
@@ -10,7 +13,35 @@ namespace {
 constexpr Duration kGrantTimeout = 5s;
 constexpr int kRefreshesPerLease = 4;
 
+std::string make_holder_prefix() {
+  utsname system{};
+  ::uname(&system);
+  return fmt::format("mount:{}:", system.nodename);
+}
+
 }  // namespace
+
+std::string make_lease_holder(const mount::OverlayDirectory& directory) {
+  const std::string name = make_holder_prefix() + directory.get_path().string();
+  const std::string suffix = fmt::format("#{:08x}", compute_crc32c(to_bytes(name)));
+  std::string holder = name.substr(0, kMaxLeaseHolderBytes - suffix.size());
+  std::ranges::replace_if(holder, std::not_fn(absl::ascii_isprint), '_');
+  return holder == name ? holder : holder + suffix;
+}
+
+void remove_local_lease_record(const ReleaseHeldLeaseRequest& request) {
+  const std::string prefix = make_holder_prefix();
+  if (!request.holder.starts_with(prefix)) return;
+  const std::filesystem::path path = request.holder.substr(prefix.size());
+  if (std::error_code error; !std::filesystem::is_directory(path, error)) return;
+  const auto directory = mount::OverlayDirectory::lock(path);
+  if (!directory) return;
+  const auto description = directory->read_description().value_or(std::nullopt);
+  if (description && description->lsn == request.lsn &&
+      DatabaseId{description->database.database_id} == request.database_id) {
+    directory->remove_lease_expiry();
+  }
+}
 
 Task<Status> MountLease::acquire_lease() {
   std::optional<Status> status;

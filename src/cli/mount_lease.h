@@ -6,6 +6,12 @@
 
 namespace pagestore {
 
+// Returns "mount:HOST:PATH". If that is no valid holder, a part of it is followed by its checksum.
+[[nodiscard]] std::string make_lease_holder(const mount::OverlayDirectory& directory);
+
+// Removes the record of this lease if holder names an unmounted overlay on this host.
+void remove_local_lease_record(const ReleaseHeldLeaseRequest& request);
+
 class MountLease {
  public:
   // reader holds a lease of that duration. All references must outlive the object.

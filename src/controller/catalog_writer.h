@@ -45,6 +45,9 @@ class CatalogWriter {
 
   // Returns the etcd revision of which the catalog is a snapshot.
   [[nodiscard]] uint64_t get_revision() const { return term_.get_revision(); }
+  [[nodiscard]] Duration get_uninterrupted_duration() const {
+    return term_.get_uninterrupted_duration();
+  }
 
   // Waits for the next committed edit. Returns false if deadline passes first.
   Task<bool> wait_for_change(TimePoint deadline) { return change_signal_.wait_until(deadline); }

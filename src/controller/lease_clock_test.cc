@@ -44,6 +44,15 @@ TEST_F(LeaseClockTest, ExtensionOfLeaseFromFutureClockHasItsWholeDuration) {
   EXPECT_FALSE(is_retained_after(25s));
 }
 
+TEST_F(LeaseClockTest, RunningHolderCanRenewItsLeaseAfterAnOutage) {
+  EXPECT_SUCCESS(call_controller(
+      HoldLeaseRequest{get_database_id(), lease_lsn_, 20, kCommandLeaseHolder, true}));
+  EXPECT_TRUE(is_retained_after(15s));
+  kill_node("c1");
+  EXPECT_TRUE(is_retained_after(14s));
+  EXPECT_FALSE(is_retained_after(15s));
+}
+
 TEST_F(LeaseClockTest, ClockThatIsBehindShortensNoLease) {
   grant_lease(60, 0s);
   get_server("c1").get_node().set_clock_offset(-24h);

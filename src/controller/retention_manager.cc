@@ -21,6 +21,15 @@ constexpr Duration kTakeoverRoundSpacing = 10ms;
 constexpr uint64_t kMinBusyLogBytes = 4 * kMiB;
 constexpr int kSlowIntervalFactor = 10;
 
+// After an outage, a running holder renews its lease within this time.
+constexpr Duration kRenewalGracePeriod = 15s;
+
+LeaseExpiry get_lease_expiry(const TermContext& context) {
+  return context.writer.get_uninterrupted_duration() < kRenewalGracePeriod
+             ? LeaseExpiry::kExceptRenewed
+             : LeaseExpiry::kAll;
+}
+
 // The roots are those of the backup, which therefore keeps its objects.
 Task<Result<CollectionRoots>> load_roots(const TermContext& context, BackupWriter& backups,
                                          DatabaseId database_id) {
@@ -56,7 +65,7 @@ Task<Result<std::vector<ShardPointer>>> save_prepared_pointers(const TermContext
   if (database == nullptr) co_return make_missing_database_error(database_id);
   if (database->retention.lsn == database->retention.target_lsn) co_return pointers;
   DatabaseRecord next = *database;
-  advance_retention(next, pointers, context.runtime.get_unix_time_ms());
+  advance_retention(next, pointers, context.runtime.get_unix_time_ms(), get_lease_expiry(context));
   if (next.retention.lsn == database->retention.lsn) co_return std::vector<ShardPointer>();
   co_return co_await backups.save_database(database_id);
 }
@@ -84,7 +93,7 @@ Task<Result<EmptyResponse>> RetentionManager::lease_lsn(HoldLeaseRequest request
              .renewal_deadline_ms = request.is_renewed ? now_ms + kRenewalTimeoutMs : 0,
              .max_duration_seconds = request.duration_seconds,
              .grant_id = context_.runtime.get_random() | 1},
-            now_ms);
+            now_ms, get_lease_expiry(context_));
       }));
   if (request.duration_seconds > kMaxUnsavedLeaseSeconds) {
     CO_RETURN_IF_ERROR(co_await backups_.save_database(request.database_id));
@@ -121,7 +130,8 @@ Task<Result<RetentionStatus>> RetentionManager::set_retention(SetRetentionReques
 
 Task<Result<RetentionStatus>> RetentionManager::release_lease(ReleaseHeldLeaseRequest request) {
   co_return co_await change_record(request.database_id, [this, request](DatabaseRecord& database) {
-    end_lease(database, request.lsn, request.holder, context_.runtime.get_unix_time_ms());
+    end_lease(database, request.lsn, request.holder, context_.runtime.get_unix_time_ms(),
+              get_lease_expiry(context_));
   });
 }
 
@@ -257,8 +267,9 @@ Task<Status> RetentionManager::maintain_database(DatabaseId database_id, Databas
       database_id, [this, &state, saved_pointers](auto& edit) -> Status {
         const uint64_t now_ms = context_.runtime.get_unix_time_ms();
         add_sample(edit.record.retention, {now_ms, state.commit_lsn});
-        remove_elapsed_leases(edit.record, state);
-        advance_retention(edit.record, saved_pointers, now_ms);
+        const LeaseExpiry expiry = get_lease_expiry(context_);
+        remove_elapsed_leases(edit.record, state, expiry);
+        advance_retention(edit.record, saved_pointers, now_ms, expiry);
         for (const ShardId shard_id :
              retire_sealed_shards(edit.record, CatalogWriter::kMaxExtraWriteCount)) {
           edit.extra_writes.push_back({make_pointer_key(edit.record.id, shard_id)});
@@ -275,13 +286,15 @@ Task<Status> RetentionManager::maintain_database(DatabaseId database_id, Databas
 }
 
 // Uses the monotonic clock, so it is right whether the grant's clock or the present one is wrong.
-void RetentionManager::remove_elapsed_leases(DatabaseRecord& database, DatabaseState& state) const {
+void RetentionManager::remove_elapsed_leases(DatabaseRecord& database, DatabaseState& state,
+                                             LeaseExpiry expiry) const {
   const TimePoint now = context_.runtime.get_time();
   auto previous_times = std::exchange(state.grant_times, {});
   std::erase_if(database.leases, [&](const LeaseRecord& lease) {
     const TimePoint grant_time = previous_times.try_emplace(lease.grant_id, now).first->second;
     state.grant_times[lease.grant_id] = grant_time;
-    return now - grant_time > std::chrono::seconds(lease.max_duration_seconds);
+    return may_expire(lease, expiry) &&
+           now - grant_time > std::chrono::seconds(lease.max_duration_seconds);
   });
 }
 

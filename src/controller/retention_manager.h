@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/backup_writer.h"
+#include "controller/retention_rules.h"
 #include "metadata/worker_catalog.h"
 #include "protocol/controller_messages.h"
 #include "protocol/retention_messages.h"
@@ -49,7 +50,8 @@ class RetentionManager {
   Task<> dispatch_rounds();
   Task<> run_round(DatabaseId database_id, Semaphore::Permit permit);
   Task<Status> maintain_database(DatabaseId database_id, DatabaseState& state);
-  void remove_elapsed_leases(DatabaseRecord& database, DatabaseState& state) const;
+  void remove_elapsed_leases(DatabaseRecord& database, DatabaseState& state,
+                             LeaseExpiry expiry) const;
   Task<Status> release_log(DatabaseId database_id, DatabaseState& state,
                            const std::vector<ShardPointer>& pointers);
   Task<Status> collect_garbage(DatabaseId database_id, DatabaseState& state,

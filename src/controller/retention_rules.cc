@@ -23,14 +23,15 @@ bool ends_below(const DatabaseRecord& database, const ShardRecord& shard, Lsn ls
   return database.map.find_shard(shard.shard_id)->end_lsn < lsn;
 }
 
-void remove_expired_leases(DatabaseRecord& database, uint64_t now_ms) {
+void remove_expired_leases(DatabaseRecord& database, uint64_t now_ms, LeaseExpiry expiry) {
   for (LeaseRecord& lease : database.leases) {
     if (lease.renewal_deadline_ms != kEstimatedExpiryMarker) continue;
     lease.expiry_unix_time_ms = now_ms + 1000 * kMaxUnsavedLeaseSeconds;
     lease.renewal_deadline_ms = 0;
   }
-  std::erase_if(database.leases,
-                [&](const LeaseRecord& lease) { return lease.expiry_unix_time_ms <= now_ms; });
+  std::erase_if(database.leases, [&](const LeaseRecord& lease) {
+    return lease.expiry_unix_time_ms <= now_ms && may_expire(lease, expiry);
+  });
 }
 
 // The leases of commands are counted separately, so that long leases cannot displace them.
@@ -120,7 +121,7 @@ void add_sample(RetentionRecord& retention, TimedLsn sample) {
   samples.push_back(sample);
 }
 
-Status add_lease(DatabaseRecord& database, LeaseRecord lease, uint64_t now_ms) {
+Status add_lease(DatabaseRecord& database, LeaseRecord lease, uint64_t now_ms, LeaseExpiry expiry) {
   if (lease.holder.size() > kMaxLeaseHolderBytes ||
       !std::ranges::all_of(lease.holder, absl::ascii_isprint)) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -131,7 +132,7 @@ Status add_lease(DatabaseRecord& database, LeaseRecord lease, uint64_t now_ms) {
     return make_error(ErrorCode::kLsnTooOld, "lsn={} is below retention_lsn={}", lease.lsn,
                       database.retention.lsn);
   }
-  remove_expired_leases(database, now_ms);
+  remove_expired_leases(database, now_ms, expiry);
   for (LeaseRecord& existing : database.leases) {
     if (existing.lsn != lease.lsn || existing.holder != lease.holder) continue;
     existing.expiry_unix_time_ms =
@@ -147,19 +148,20 @@ Status add_lease(DatabaseRecord& database, LeaseRecord lease, uint64_t now_ms) {
   return {};
 }
 
-void end_lease(DatabaseRecord& database, Lsn lsn, std::string_view holder, uint64_t now_ms) {
-  remove_expired_leases(database, now_ms);
+void end_lease(DatabaseRecord& database, Lsn lsn, std::string_view holder, uint64_t now_ms,
+               LeaseExpiry expiry) {
+  remove_expired_leases(database, now_ms, expiry);
   for (LeaseRecord& lease : database.leases) {
     if (lease.lsn != lsn || lease.holder != holder) continue;
     lease.expiry_unix_time_ms = std::min(lease.expiry_unix_time_ms, lease.renewal_deadline_ms);
   }
-  remove_expired_leases(database, now_ms);
+  remove_expired_leases(database, now_ms, expiry);
 }
 
 void advance_retention(DatabaseRecord& database, const std::vector<ShardPointer>& pointers,
-                       uint64_t now_ms) {
+                       uint64_t now_ms, LeaseExpiry expiry) {
   RetentionRecord& retention = database.retention;
-  remove_expired_leases(database, now_ms);
+  remove_expired_leases(database, now_ms, expiry);
   if (has_unplaced_merge(database)) return;
   Lsn leased_lsn = kMaxLsn;
   for (const LeaseRecord& lease : database.leases) leased_lsn = std::min(leased_lsn, lease.lsn);

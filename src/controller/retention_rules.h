@@ -26,17 +26,29 @@ Status validate_retention_seconds(uint64_t retention_seconds);
 // the previous sample is too recent.
 void add_sample(RetentionRecord& retention, TimedLsn sample);
 
+// Selects the expired leases that a rule removes.
+enum class LeaseExpiry : uint8_t {
+  kAll,
+  kExceptRenewed,  // After an outage, during which their holders could not renew them.
+};
+
+[[nodiscard]] inline bool may_expire(const LeaseRecord& lease, LeaseExpiry expiry) {
+  return expiry == LeaseExpiry::kAll || lease.renewal_deadline_ms == 0;
+}
+
 // Adds lease, or extends the one of the same LSN and holder. Returns kLsnTooOld if lease.lsn is
 // below the retention LSN, and kConflict if the database has too many leases.
-Status add_lease(DatabaseRecord& database, LeaseRecord lease, uint64_t now_ms);
+Status add_lease(DatabaseRecord& database, LeaseRecord lease, uint64_t now_ms,
+                 LeaseExpiry expiry = LeaseExpiry::kAll);
 
 // Makes the lease of lsn and holder expire at its renewal deadline, or now if that has passed.
-void end_lease(DatabaseRecord& database, Lsn lsn, std::string_view holder, uint64_t now_ms);
+void end_lease(DatabaseRecord& database, Lsn lsn, std::string_view holder, uint64_t now_ms,
+               LeaseExpiry expiry = LeaseExpiry::kAll);
 
 // Moves the retention LSN to the target if no lease is below it and every shard that serves it has
 // prepared it. Then chooses the next target: the newest sample outside the window and the leases.
 void advance_retention(DatabaseRecord& database, const std::vector<ShardPointer>& pointers,
-                       uint64_t now_ms);
+                       uint64_t now_ms, LeaseExpiry expiry = LeaseExpiry::kAll);
 
 // Removes the placements of at most max_count sealed shards that end below the retention LSN, and
 // returns their IDs.

@@ -10,6 +10,7 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kProbeTimeout = 300ms;
+constexpr Duration kMinOutageDuration = 5s;
 
 // Decides whether to replace a holder that has not written for silence.
 Task<bool> is_holder_gone(WorkerContext& context, const ControllerOptions& options, TermRecord term,
@@ -39,7 +40,29 @@ void report_write_failure(Runtime& runtime, const Error& error, TimePoint& next_
   log_warning("etcd_write_failed", {{"error", error}});
 }
 
+// Skips use only the first half of a generation's IDs, so they cannot exhaust it.
+uint64_t count_skipped_ids(const TermRecord& record) {
+  constexpr uint64_t kSkippableCount = kGenerationSpan / 2;
+  const uint64_t used_count = std::min(record.last_database_id % kGenerationSpan, kSkippableCount);
+  return record.term_id / 2 % ((kSkippableCount - used_count) / 1024 + 1);
+}
+
 }  // namespace
+
+DatabaseId Term::allocate_database_id() {
+  // A restarted cluster may have been reverted to a snapshot of its directories. Clients can still
+  // have the IDs that followed the snapshot, so the term continues at a random distance.
+  const bool has_restarted = record_.incarnation % kGenerationSpan > 1;
+  if (!std::exchange(has_allocated_id_, true) && has_restarted) {
+    record_.last_database_id += count_skipped_ids(record_);
+  }
+  return DatabaseId{++record_.last_database_id};
+}
+
+Duration Term::get_uninterrupted_duration() const {
+  const TimePoint now = context_.runtime.get_time();
+  return now - commit_time_ < kMinOutageDuration ? now - resumption_time_ : Duration::zero();
+}
 
 Task<Term> Term::acquire(WorkerContext& context, const ControllerOptions& options) {
   Runtime& runtime = context.runtime;
@@ -92,7 +115,8 @@ Task<Result<uint64_t>> Term::commit(Transaction transaction) {
       committed_value_ = encode_record(proposed);
       committed_database_id_ = proposed.last_database_id;
       committed_position_ = get_history_position(proposed);
-      commit_time_ = context_.runtime.get_time();
+      const TimePoint now = context_.runtime.get_time();
+      if (now - std::exchange(commit_time_, now) >= kMinOutageDuration) resumption_time_ = now;
     }
     if (revision || !is_transient(revision.error().code)) co_return revision;
     report_write_failure(context_.runtime, revision.error(), report_time);

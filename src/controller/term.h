@@ -19,7 +19,7 @@ class Term {
   Task<Result<uint64_t>> commit(Transaction transaction);
 
   // The ID is never returned again, provided that it is used only in a later commit.
-  [[nodiscard]] DatabaseId allocate_database_id() { return DatabaseId{++record_.last_database_id}; }
+  [[nodiscard]] DatabaseId allocate_database_id();
 
   // Returns false for an ID that only a later term can have allocated.
   [[nodiscard]] bool has_allocated(DatabaseId id) const {
@@ -30,6 +30,8 @@ class Term {
   [[nodiscard]] uint64_t get_revision() const { return revision_; }
   [[nodiscard]] HistoryPosition get_committed_position() const { return committed_position_; }
   [[nodiscard]] TimePoint get_commit_time() const { return commit_time_; }
+  // Returns for how long this term has been committing without an outage.
+  [[nodiscard]] Duration get_uninterrupted_duration() const;
 
  private:
   Term(WorkerContext& context, TermRecord record, uint64_t revision)
@@ -48,6 +50,8 @@ class Term {
   uint64_t committed_database_id_ = record_.last_database_id;
   HistoryPosition committed_position_ = get_history_position(record_);
   TimePoint commit_time_;
+  TimePoint resumption_time_ = commit_time_;
+  bool has_allocated_id_ = false;
 };
 
 }  // namespace pagestore

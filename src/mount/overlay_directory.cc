@@ -166,6 +166,11 @@ Status OverlayDirectory::store_lease_expiry(uint64_t unix_time_ms) const {
   return write_new_file(path_ / kLeaseName, stored, stored.size());
 }
 
+void OverlayDirectory::remove_lease_expiry() const {
+  std::error_code ignored_error;
+  fs::remove(path_ / kLeaseName, ignored_error);
+}
+
 uint64_t OverlayDirectory::read_lease_expiry() const {
   Result<Bytes> stored = read_whole_file(path_ / kLeaseName);
   return stored ? decode_versioned<uint64_t>(kLeaseFormat, std::move(*stored)).value_or(0) : 0;

@@ -65,6 +65,7 @@ class OverlayDirectory {
 
   // Records that the cluster has granted a lease until unix_time_ms. A crash can lose the record.
   Status store_lease_expiry(uint64_t unix_time_ms) const;
+  void remove_lease_expiry() const;
   // Returns 0 if there is no valid record.
   [[nodiscard]] uint64_t read_lease_expiry() const;
 

@@ -9,7 +9,7 @@ import pytest
 from tests.mount.mounting import Mount
 from tests.oracle.database import OracleDatabase
 from tests.oracle.recording import Recording
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 from tests.support.postgres import format_lsn
 
 
@@ -71,12 +71,10 @@ def test_unavailable_shard_fails_no_read_of_another_shard(tables):
         cluster.resume_node(name)
         time.sleep(1)  # The mount caches a failure for 0.5 s.
         actual_rows |= {path: read.result() for path, read in reads.items() if not read.exception()}
-    # Every fetch also reads the control page, whose shard has six of the tables.
     assert len(actual_rows) >= 6
     assert actual_rows == {path: expected_rows[path] for path in actual_rows}
 
 
-@open_bug("bug-mount-read-inherits-failure")
 def test_fetch_needs_only_the_shard_of_its_pages(tables):
     cluster, mount, expected_rows = tables
     mount.start("--read-timeout=6")
