@@ -25,14 +25,15 @@ class SupervisedFollower final : private ClientCommand {
  public:
   explicit SupervisedFollower(const FollowedDatabase& database) : database_(database) {}
 
-  // A fenced follower is not restarted, because it would fence its successor in turn.
+  // A fenced follower is not restarted, because it would fence its successor in turn. A restart
+  // that finds a successor before it opens a writer is repeated until that successor has stopped.
   void run_with_restarts() {
     std::string last_message;
     while (!is_stop_requested()) {
       const Status status = run(database_.options);
       if (status) return;
       failure_counter_.Increment();
-      const bool is_fenced = status.error().code == ErrorCode::kFenced;
+      const bool is_fenced = status.error().code == ErrorCode::kFenced && !may_await_successor_;
       if (std::exchange(last_message, status.error().message) != status.error().message) {
         log_error(
             "follower_failed",
@@ -54,14 +55,19 @@ class SupervisedFollower final : private ClientCommand {
           streaming_gauge_.Set(progress.is_streaming ? 1 : 0);
           lag_gauge_.Set(static_cast<double>(progress.lag_bytes));
           appended_counter_.Increment(static_cast<double>(progress.appended_bytes));
-        });
+        },
+        identity_);
     const Status status = co_await follower.follow_source(kStartupTimeout);
+    may_await_successor_ = identity_ && !follower.has_opened_writer();
+    identity_ = follower.get_identity();
     cluster_uuid_ = get_cluster_uuid(context.endpoint);
     co_return status;
   }
 
   const FollowedDatabase& database_;
   std::string cluster_uuid_;  // A restart stays in this cluster.
+  std::optional<WalFollower::Identity> identity_;
+  bool may_await_successor_ = false;
   const MetricLabels labels_{{"database", database_.name}};
   Gauge& streaming_gauge_ =
       get_gauge("follower_streaming", "1 while the source streams WAL to the follower", labels_);

@@ -159,7 +159,7 @@ Task<> WalFollower::announce_periodically() {
     if (writer_epoch_ == 0) {
       std::ignore = co_await database_->announce_writer();
     } else {
-      std::ignore = co_await database_->announce_follower(id_, start_time_);
+      std::ignore = co_await database_->announce_follower(identity_.id, identity_.start_time);
     }
     co_await sleep_for(runtime_, kWriterAnnouncementInterval);
   }
@@ -168,11 +168,13 @@ Task<> WalFollower::announce_periodically() {
 // For a follower that has no writer epoch to compare yet.
 Task<Status> WalFollower::check_has_no_successor() {
   CO_ASSIGN_OR_RETURN(const WalPosition position, co_await database_->get_wal_position());
-  CO_ASSIGN_OR_RETURN(bool has_successor, co_await database_->announce_follower(id_, start_time_));
+  CO_ASSIGN_OR_RETURN(bool has_successor,
+                      co_await database_->announce_follower(identity_.id, identity_.start_time));
   // A new leader has the order only after the next announcement of the other follower.
   if (has_successor || position.active_writer_epoch != known_writer_epoch_) {
     co_await sleep_for(runtime_, 4 * kWriterAnnouncementInterval);
-    CO_ASSIGN_OR_RETURN(has_successor, co_await database_->announce_follower(id_, start_time_));
+    CO_ASSIGN_OR_RETURN(has_successor,
+                        co_await database_->announce_follower(identity_.id, identity_.start_time));
   }
   known_writer_epoch_ = position.active_writer_epoch;
   if (!has_successor) co_return {};

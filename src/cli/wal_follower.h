@@ -17,19 +17,29 @@ class WalFollower {
   };
   using ProgressHandler = std::function<void(const Progress&)>;
 
+  // Orders the followers of a database. A restart within one process keeps it.
+  struct Identity {
+    uint64_t id = 0;
+    TimePoint start_time;
+  };
+
   WalFollower(SystemRuntime& runtime, Client& client, std::string database_name,
-              wal_source::WalReceiver::Options source, ProgressHandler on_progress)
+              wal_source::WalReceiver::Options source, ProgressHandler on_progress,
+              std::optional<Identity> identity = std::nullopt)
       : runtime_(runtime),
         client_(client),
         database_name_(std::move(database_name)),
         source_(std::move(source)),
-        on_progress_(std::move(on_progress)) {}
+        on_progress_(std::move(on_progress)),
+        identity_(identity.value_or(Identity{runtime.get_random(), runtime.get_time()})) {}
 
   // Succeeds once is_stop_requested(). Retries transient failures: for startup_timeout before the
   // first stream has started, and without a limit afterwards.
   Task<Status> follow_source(Duration startup_timeout);
 
   [[nodiscard]] Lsn get_acknowledged_lsn() const { return acknowledged_lsn_; }
+  [[nodiscard]] Identity get_identity() const { return identity_; }
+  [[nodiscard]] bool has_opened_writer() const { return writer_epoch_ != 0; }
 
  private:
   Task<Status> follow_once();
@@ -52,8 +62,7 @@ class WalFollower {
   wal_source::WalReceiver::Options source_;
   ProgressHandler on_progress_;
 
-  const uint64_t id_ = runtime_.get_random();
-  const TimePoint start_time_ = runtime_.get_time();
+  const Identity identity_;
   std::optional<uint64_t> known_writer_epoch_;  // An active one that is not a successor's.
   TimePoint startup_deadline_;
   std::unique_ptr<Database> database_;
