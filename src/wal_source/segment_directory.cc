@@ -1,6 +1,7 @@
 #include "wal_source/segment_directory.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "postgres/record_reader.h"
 #include "postgres/wal_format.h"
@@ -9,6 +10,21 @@ namespace pagestore::wal_source {
 
 namespace fs = std::filesystem;
 using postgres::kWalPageSize;
+
+namespace {
+
+// A standby that restores a file from its archive removes it, syncs the copy, and then renames
+// that.
+void wait_for_replacement(const fs::path& path) {
+  constexpr int kMaxAttemptCount = 500;
+  std::error_code error;
+  for (int attempt = 0; attempt < kMaxAttemptCount && !fs::exists(path, error) && !error;
+       ++attempt) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+}
+
+}  // namespace
 
 Result<SegmentDirectory> SegmentDirectory::open(const fs::path& directory,
                                                 const postgres::WalCursor& cursor,
@@ -26,6 +42,10 @@ Result<SegmentDirectory> SegmentDirectory::open(const fs::path& directory,
   for (const std::string& name : names) {
     newest_timeline =
         std::max(newest_timeline, postgres::parse_history_file_name(name).value_or(0));
+  }
+  if (const std::string name = postgres::get_history_file_name(timeline.value_or(newest_timeline));
+      std::ranges::binary_search(names, name)) {
+    wait_for_replacement(directory / name);
   }
   RETURN_IF_ERROR(result.read_history(timeline.value_or(newest_timeline),
                                       is_bound ? cursor.timeline : files.front().fields.timeline));
@@ -65,7 +85,9 @@ Status SegmentDirectory::read_segment_size(std::span<const SegmentFile> files,
   segment_size_ = cursor.segment_size;
   for (const SegmentFile& candidate : files) {
     std::array<uint8_t, sizeof(postgres::WalSegmentHeader)> bytes{};
-    ASSIGN_OR_RETURN(const auto file, BlockingFile::open(directory_ / candidate.name));
+    Result<BlockingFile> opened = BlockingFile::open(directory_ / candidate.name);
+    if (!opened && opened.error().code == ErrorCode::kNotFound) continue;  // Recycled meanwhile.
+    ASSIGN_OR_RETURN(const auto file, std::move(opened));
     RETURN_IF_ERROR(file.read_at(0, bytes));
     const auto header = load<postgres::WalSegmentHeader>(bytes.data());
     if (!postgres::is_valid_segment_size(header.segment_size)) continue;

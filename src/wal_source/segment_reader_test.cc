@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <set>
+#include <thread>
 
 #include "net/temporary_directory.h"
 #include "postgres/wal_test_support.h"
@@ -190,6 +191,23 @@ TEST_F(SegmentReaderTest, RefusesCompressedSegmentsAndAnEmptyDirectory) {
   directory /= "empty";
   fs::create_directory(directory);
   EXPECT_THAT(read_all({}).error, HasSubstr("no WAL segment files"));
+}
+
+// A dangling link is listed but cannot be opened, like a file that is removed after the listing.
+TEST_F(SegmentReaderTest, IgnoresAnOldSegmentThatIsRecycledAfterTheListing) {
+  fs::remove(get_path(0));
+  fs::create_symlink("absent", get_path(0));
+  expect_whole_stream(find_cursor(3 * kSegmentSize / 2));
+}
+
+TEST_F(SegmentReaderTest, WaitsForAHistoryFileThatIsBeingReplaced) {
+  fs::create_symlink("replacement", directory / "00000002.history");
+  write_file(directory / "copy", to_bytes(fmt::format("1\t{}\n", cursors.back().end_lsn)));
+  const std::jthread standby([&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    fs::rename(directory / "copy", directory / "replacement");
+  });
+  expect_whole_stream(cursors[0]);
 }
 
 TEST_F(SegmentReaderTest, FollowsTheNewestTimelineUnlessAnotherIsSelected) {
