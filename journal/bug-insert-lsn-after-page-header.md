@@ -20,8 +20,8 @@ serve the libraries, but a shard that answers above its replayed LSN could answe
 A review by a model found that one look at a log that still lags is not enough. The command first reads at the start of that
 WAL page, which waits for the log. `tests/oracle/test_similar_histories.py` has that test.
 
-The libraries read at the start of the page for any LSN just after a page header, because no record can end within one. If that is refused for
-good, as when the LSN is the first retained one, they read at the LSN itself. Only a segment's header is longer, so at 40 bytes after a multiple
+The libraries read at the start of the page for any LSN just after a page header, because no record can end within one. If that is too
+old, as when the LSN is the first retained one, they read at the LSN itself. Only a segment's header is longer, so at 40 bytes after a multiple
 of 1 MiB they ask the log once for the segment size.
 
 ## Tests

@@ -34,7 +34,7 @@ Task<Result<T>> InsertLsnReader::read_at_equivalent_lsn(Lsn lsn, Read read) {
   if (co_await is_end_of_page_header(lsn)) {
     Result<T> result = co_await read(lsn - lsn.value % postgres::kWalPageSize, deadline);
     // lsn can be the first that is readable.
-    if (result || is_transient(result.error().code)) co_return result;
+    if (result || result.error().code != ErrorCode::kLsnTooOld) co_return result;
   }
   co_return co_await read(lsn, deadline);
 }

@@ -9,6 +9,7 @@ from pagestore import ErrorCode, Fork, PageKey, PagestoreError, Relation, cut_wa
 from tests.support import postgres
 from tests.support.cluster import wait_until
 from tests.support.sdk_driver import SdkDriver
+from tests.support.wal_generator import RELATION, WalGenerator, make_key
 
 PAGE_SIZE = 8192
 SEGMENT_SIZE = 1 << 20
@@ -71,3 +72,27 @@ def test_read_at_the_lsn_after_a_page_header(cluster, create_client, segment, li
         ):
             assert driver.append_bytes(wal_bytes) == lsn - lsn % PAGE_SIZE
             wait_until(functools.partial(can_read_page, lsn), f"lsn={lsn} is readable")
+
+
+@pytest.mark.parametrize("library", ["cpp", "python"])
+def test_failed_page_is_reported_at_the_lsn_after_a_page_header(cluster, create_client, library):
+    cluster.run("database", "create", "db", "--shards=1")
+    database, wal = create_client(cluster).open_database("db"), WalGenerator()
+    wal.append_heap_insert(RELATION, 0, 1)
+    wal.append_row_lock(RELATION, 0, 9)  # The page has no such item.
+    header_size, noop_info = 29, 0x20
+    wal.append_main_data(0, noop_info, bytes(-wal.end_lsn % PAGE_SIZE - header_size))
+    lsn = database.open_writer().append(wal.take_chunk()) + 24
+    assert lsn % PAGE_SIZE == 24
+    with SdkDriver(cluster, "db") as driver:
+        read_page = {
+            "cpp": lambda: driver.run_command(f"get_pages {lsn} 0"),
+            "python": lambda: database.get_page(make_key(0), lsn),
+        }[library]
+
+        def reports_corruption():
+            with pytest.raises(PagestoreError) as failure:
+                read_page()
+            return failure.value.code == ErrorCode.CORRUPTION
+
+        wait_until(reports_corruption, "the read reports the failed replay")

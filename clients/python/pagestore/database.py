@@ -193,7 +193,7 @@ class Database:
             try:
                 return self._read_at_lsn(keys, page_lsn, make_request, convert_item, deadline)
             except PagestoreError as error:
-                if error.code in TRANSIENT_CODES:  # Otherwise lsn can be the first readable one.
+                if error.code != ErrorCode.LSN_TOO_OLD:  # lsn can be the first readable one.
                     raise
         return self._read_at_lsn(keys, lsn, make_request, convert_item, deadline)
 
