@@ -2,7 +2,7 @@
 
 **Found by** a model that read the code, and then reproduced.
 
-**Symptom.** The service's follower could not log in to its source, and `wal follow` took over. Once the login worked, the service fenced that command.
+**Symptom.** The service's follower reached a wrong server, and `wal follow` took over. Once the address was right, the service fenced that command.
 
 **Cause.** Each restart had a new start time, and so was the latest in the [order of followers](bug-idle-follower-fences-successor.md).
 

@@ -74,14 +74,21 @@ Task<> wait_until_time_is_restorable(Runtime& runtime, postgres::Checkpoint chec
   co_await sleep_for(runtime, (kMaxWaitMs - std::clamp<int64_t>(age_ms, 0, kMaxWaitMs)) * 1ms);
 }
 
+// pg_control is copied last, so it can have a later checkpoint than the backup's start. A standby
+// also overwrites the next transaction ID of its checkpoint.
+bool has_start_checkpoint(const postgres::BaseBackupReader& reader) {
+  const postgres::ControlFile& file = reader.get_control_file();
+  return file.checkpoint.redo_lsn == reader.get_label().start_lsn && !file.is_in_archive_recovery;
+}
+
 Status check_slru_pages(const postgres::BaseBackupReader& reader,
                         const std::optional<wal_source::BackupWal>& wal) {
-  // pg_control is copied last, so it can have a later checkpoint than the backup's start.
   const postgres::ControlFile& control_file = reader.get_control_file();
-  const postgres::Checkpoint checkpoint =
-      wal && wal->start_checkpoint ? *wal->start_checkpoint : control_file.checkpoint;
+  const bool has_record = wal && wal->start_checkpoint;
   // Then each restore makes the check; see DeferredSlruCheck.
-  if (checkpoint.redo_lsn != reader.get_label().start_lsn) return {};
+  if (!has_record && !has_start_checkpoint(reader)) return {};
+  const postgres::Checkpoint checkpoint =
+      has_record ? *wal->start_checkpoint : control_file.checkpoint;
   if (!wal) {
     return check_slru_pages_without_wal(reader.get_directory(), control_file,
                                         reader.has_manifest());
@@ -94,7 +101,7 @@ Status check_slru_pages(const postgres::BaseBackupReader& reader,
 Status check_streamed_slru_pages(const postgres::BaseBackupReader& reader,
                                  const std::string& conninfo) {
   wal_source::BackupWal wal{.end_checkpoint = reader.get_control_file().checkpoint};
-  if (reader.get_control_file().checkpoint_lsn != reader.get_label().checkpoint_lsn) {
+  if (!has_start_checkpoint(reader)) {
     ASSIGN_OR_RETURN(wal.start_checkpoint,
                      wal_source::receive_start_checkpoint(conninfo, reader, check_stop_request));
   }

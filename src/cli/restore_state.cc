@@ -55,6 +55,31 @@ Task<Result<Bytes>> restore_segment(SnapshotReader& reader, const DataDirectoryW
   co_return content;
 }
 
+// No record has the first ID after a promotion that starts the tracking of commit timestamps, so
+// only pg_xact shows which pages of pg_commit_ts are stored.
+Task<Result<ControlState>> advance_past_ended_transactions(SnapshotReader& reader,
+                                                           ControlState state) {
+  // Before the first ID of an epoch, page 0 has the statuses of the previous one.
+  if (state.checkpoint.oldest_commit_timestamp_id == 0 ||
+      static_cast<uint32_t>(state.checkpoint.next_transaction_id) <=
+          postgres::kFirstNormalTransactionId) {
+    co_return state;
+  }
+  constexpr const postgres::Slru& kSlru = postgres::kTransactionSlru;
+  uint64_t& next_id = state.checkpoint.next_transaction_id;
+  std::vector<PageData> pages;
+  for (uint64_t id = next_id; id % kSlru.ids_per_page != 0; ++id) {
+    const uint32_t slot = id % postgres::kTransactionsPerStatusPage;
+    if (pages.empty() || slot == 0) {
+      const PageKey key = make_state_key(
+          kSlru.kind, static_cast<uint32_t>(id) / postgres::kTransactionsPerStatusPage);
+      CO_ASSIGN_OR_RETURN(pages, co_await reader.get_pages({&key, 1}));
+    }
+    if ((pages.front().bytes.data()[slot / 4] >> slot % 4 * 2 & 3) != 0) next_id = id + 1;
+  }
+  co_return state;
+}
+
 Task<Status> restore_slrus(SnapshotReader& reader, const DataDirectoryWriter& writer,
                            const ControlState& state) {
   CO_ASSIGN_OR_RETURN(const auto backup, parse_backup_control_file(state));
@@ -71,7 +96,9 @@ Task<Status> restore_slrus(SnapshotReader& reader, const DataDirectoryWriter& wr
   for (const SlruSegment& segment : list_member_segments(state, member_offset)) {
     CO_RETURN_IF_ERROR(co_await restore_segment(reader, writer, state, segment));
   }
-  for (const SlruSegment& segment : list_transaction_segments(state, backup.checkpoint)) {
+  CO_ASSIGN_OR_RETURN(const auto advanced_state,
+                      co_await advance_past_ended_transactions(reader, state));
+  for (const SlruSegment& segment : list_transaction_segments(advanced_state, backup.checkpoint)) {
     CO_RETURN_IF_ERROR(co_await restore_segment(reader, writer, state, segment));
   }
   co_return {};
@@ -81,7 +108,7 @@ Task<Status> restore_slrus(SnapshotReader& reader, const DataDirectoryWriter& wr
 
 Task<Result<ControlState>> read_control_state(SnapshotReader& reader) {
   CO_ASSIGN_OR_RETURN(const auto pages, co_await reader.get_pages({&postgres::kControlKey, 1}));
-  const auto state = load<ControlState>(pages.front().bytes.data());
+  const auto state = postgres::decode_control_state(pages.front().bytes);
   if (state.format_version == ControlState::kFormatVersion) co_return state;
   if (state.format_version == 0) {
     co_return make_error(ErrorCode::kInvalidArgument,
@@ -97,6 +124,7 @@ Task<Status> restore_state_files(SnapshotReader& reader, const DataDirectoryWrit
                                  const ControlState& state, std::span<const ForkListing> forks) {
   for (const auto& [fork_id, block_count] : forks) {
     if (!postgres::is_restored_whole(fork_id.relation)) continue;
+    if (is_obsolete_prepared_file(state, fork_id.relation)) continue;
     std::vector<PageKey> keys;
     while (keys.size() < block_count) keys.push_back(make_page_key(fork_id, keys.size()));
     CO_ASSIGN_OR_RETURN(auto pages, co_await read_concatenated_pages(reader, std::move(keys)));

@@ -74,6 +74,12 @@ Result<std::vector<DirectoryId>> list_database_directories(const fs::path& data_
   tablespace_oids.push_back(kDefaultTablespaceOid);
   std::vector<DirectoryId> directories{{kGlobalTablespaceOid, 0}};
   for (const uint32_t tablespace_oid : tablespace_oids) {
+    // A tablespace can be dropped before the backup copies it. A manifest reveals any lost file.
+    if (std::error_code error;
+        fs::exists(data_directory / "backup_manifest", error) &&
+        !fs::exists(data_directory / get_tablespace_path(tablespace_oid), error) && !error) {
+      continue;
+    }
     ASSIGN_OR_RETURN(const std::vector<uint32_t> database_oids,
                      list_oids(data_directory / get_tablespace_path(tablespace_oid)));
     for (const uint32_t oid : database_oids) directories.push_back({tablespace_oid, oid});

@@ -22,12 +22,7 @@ struct CatalogRow {
 // is_hinted is the hint bit of a row for this commit.
 bool has_committed(const fs::path& directory, uint32_t transaction_id, bool is_hinted) {
   if (is_hinted || transaction_id < kFirstNormalTransactionId) return transaction_id != 0;
-  constexpr uint32_t kIdsPerSegment = kTransactionSlru.ids_per_page * kSlruPagesPerSegment;
-  const SlruSegment segment{kTransactionSlru, transaction_id / kIdsPerSegment};
-  const auto file = BlockingFile::open(directory / segment.get_path());
-  uint8_t statuses = 0;
-  return file && file->read_at(transaction_id % kIdsPerSegment / 4, {&statuses, 1}) &&
-         (statuses >> transaction_id % 4 * 2 & 3) == 1;
+  return read_transaction_status(directory, transaction_id) == TransactionStatus::kCommitted;
 }
 
 bool is_row_visible(const fs::path& directory, const heap::TupleHeader& header) {

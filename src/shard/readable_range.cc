@@ -1,7 +1,7 @@
 #include "shard/readable_range.h"
 
 #include "postgres/recovery_checks.h"
-#include "postgres/state/control_state.h"
+#include "postgres/state/restored_directory.h"
 #include "postgres/state/state_keys.h"
 
 namespace pagestore {
@@ -17,7 +17,7 @@ constexpr int kMaxSearchStepCount = 1024;
 
 Task<Result<ControlState>> read_control_state(Database& database, Lsn lsn) {
   CO_ASSIGN_OR_RETURN(const PageData page, co_await database.get_page(kControlKey, lsn));
-  co_return load<ControlState>(page.bytes.data());
+  co_return postgres::decode_control_state(page.bytes);
 }
 
 // For a log that version 0.1.0 accepted. An image of the control page that it stored lacks

@@ -122,6 +122,13 @@ Result<postgres::BaseBackupReader> open_backup_directory(const fs::path& directo
     if (find_archive_root(name)) paths.push_back(directory / name);
   }
   ASSIGN_OR_RETURN(const ScratchDirectory scratch, create_scratch_directory());
+  // The archive of a tablespace that is dropped before the backup copies it has no entry.
+  for (const fs::path& path : paths) {
+    const auto oid =
+        parse_number<uint32_t>(find_archive_root(path.filename().native())->filename().native());
+    std::error_code ignored_error;
+    if (oid) fs::create_directories(*scratch / postgres::get_tablespace_path(*oid), ignored_error);
+  }
   for (TarBackupSource extractor(make_file_opener(paths), scratch, /*extracts_files=*/true);;) {
     RETURN_IF_ERROR(check_cancelled());
     ASSIGN_OR_RETURN(const auto segment, extractor.open_next_file());

@@ -9,8 +9,10 @@ from tests.support.postgres import parse_lsn
 def test_restarted_follower_waits_until_its_successor_has_stopped(sources):
     primary = sources.start_primary()
     sources.import_server(primary)
+    source_link = sources.make_path()
+    source_link.symlink_to(sources.start_primary().socket_directory)  # Another cluster.
     service = FollowerService(
-        sources.cluster, [{"name": "shop", "source": f"{primary.conninfo} user=replicator"}]
+        sources.cluster, [{"name": "shop", "source": f"host={source_link} user=postgres"}]
     )
     service.wait_for_failure("shop")
     # The paused proxy lets the service receive each later record first.
@@ -23,7 +25,8 @@ def test_restarted_follower_waits_until_its_successor_has_stopped(sources):
     proxy.has_paused.clear()
     insert_note(primary, "second")
     assert proxy.has_paused.wait(60)
-    primary.run_sql("CREATE ROLE replicator LOGIN REPLICATION")
+    source_link.unlink()
+    source_link.symlink_to(primary.socket_directory)
     lsn = insert_note(primary, "third")
 
     def read_outcome():

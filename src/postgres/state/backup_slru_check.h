@@ -28,9 +28,9 @@ struct SlruPageRange {
 };
 using SlruCoverage = std::array<SlruPageRange, 16>;
 
-// If pg_control of a backup has a later checkpoint than its start, or does not explain an absent
-// segment, only the WAL has the input of that check. The control page then has this structure at
-// kOffset, and otherwise zeros.
+// If pg_control of a backup has a later checkpoint than its start, is a standby's, or does not
+// explain an absent segment, only the WAL has the input of that check. The control page then has
+// this structure at kOffset, and otherwise zeros.
 struct DeferredSlruCheck {
   static constexpr size_t kOffset = kPageSize / 2;
 

@@ -10,6 +10,7 @@
 #include "postgres/state/backup_slru_check.h"
 #include "postgres/state/control_state.h"
 #include "postgres/state/origin_file.h"
+#include "postgres/state/slru_segments.h"
 #include "postgres/state/state_file.h"
 #include "postgres/state/state_pages.h"
 #include "postgres/transaction_record.h"
@@ -116,7 +117,7 @@ void BackupStateReader::add_control_file(const BaseBackupReader& relations) {
     apply_tracking_state(state);
     Page page{};
     store(page.data(), state);
-    if (file.checkpoint.redo_lsn != backup.start_lsn ||
+    if (file.checkpoint.redo_lsn != backup.start_lsn || file.is_in_archive_recovery ||
         !check_current_slru_pages(directory, file.checkpoint, file.checkpoint,
                                   file.parameters.tracks_commit_timestamps != 0)) {
       store(&page[DeferredSlruCheck::kOffset],
@@ -151,6 +152,9 @@ Status BackupStateReader::add_slru_files() {
 Status BackupStateReader::add_prepared_transactions() {
   ASSIGN_OR_RETURN(const auto files, list_numbered_files(directory_ / "pg_twophase"));
   for (const auto& [transaction_id, name] : files) {
+    // As in recovery. The record that has ended the transaction can precede the backup.
+    const TransactionStatus status = read_transaction_status(directory_, transaction_id);
+    if (status == TransactionStatus::kCommitted || status == TransactionStatus::kAborted) continue;
     sources_.push_back({"pg_twophase/" + name,
                         {make_state_relation(StateKind::kPreparedTransaction, transaction_id)},
                         std::bind_front(convert_prepared_file, transaction_id)});

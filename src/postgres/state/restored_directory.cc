@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "postgres/redo/resource_manager.h"
+#include "postgres/state/backup_slru_check.h"
 #include "postgres/state/detached_configuration.h"
 #include "postgres/state/origin_file.h"
 #include "postgres/state/restored_settings.h"
@@ -94,6 +95,32 @@ Result<ControlFile> parse_backup_control_file(const ControlState& state) {
   Bytes bytes(state.backup_control_file);
   append_fixed(bytes, compute_crc32c(bytes));
   return parse_control_file(bytes);
+}
+
+ControlState decode_control_state(ByteSpan control_page) {
+  auto state = load<ControlState>(control_page.data());
+  if (state.format_version != ControlState::kFormatVersion) return state;
+  const Result<ControlFile> backup = parse_backup_control_file(state);
+  if (!backup || !backup->is_in_archive_recovery) return state;
+  // A backup of the primary can have the same start, so its BACKUP_END record has been applied.
+  state.consistent_lsn = std::max(state.consistent_lsn, backup->min_recovery_lsn);
+  // The import has started the tracking at the next ID of pg_control, which a standby overwrites.
+  const Checkpoint start =
+      load<DeferredSlruCheck>(&control_page[DeferredSlruCheck::kOffset]).start_checkpoint;
+  uint32_t& oldest_id = state.checkpoint.oldest_commit_timestamp_id;
+  if (start.redo_lsn != Lsn{} && backup->parameters.tracks_commit_timestamps != 0 &&
+      backup->checkpoint.oldest_commit_timestamp_id == 0 &&
+      oldest_id == static_cast<uint32_t>(backup->checkpoint.next_transaction_id)) {
+    oldest_id = static_cast<uint32_t>(start.next_transaction_id);
+  }
+  return state;
+}
+
+bool is_obsolete_prepared_file(const ControlState& state, const RelationId& relation) {
+  const uint32_t oldest_id = state.checkpoint.oldest_transaction.id;
+  const auto id_count = static_cast<uint32_t>(get_unused_transaction_id(state) - oldest_id);
+  return has_kind(relation, StateKind::kPreparedTransaction) &&
+         relation.relation_number - oldest_id >= id_count;
 }
 
 bool is_restored_whole(const RelationId& relation) {

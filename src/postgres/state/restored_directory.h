@@ -9,6 +9,14 @@ namespace pagestore::postgres {
 // Returns the base backup's own pg_control.
 Result<ControlFile> parse_backup_control_file(const ControlState& state);
 
+// Returns the state in control_page for a reader. Corrects the fields that the import and redo
+// leave wrong after a standby's backup; a change of redo would contradict the stored images.
+[[nodiscard]] ControlState decode_control_state(ByteSpan control_page);
+
+// Returns true if relation is the file of a prepared transaction that has ended before the base
+// backup, and whose status has been truncated. PostgreSQL would not start with it.
+[[nodiscard]] bool is_obsolete_prepared_file(const ControlState& state, const RelationId& relation);
+
 // Returns true if relation holds one whole file, or the replication origins.
 [[nodiscard]] bool is_restored_whole(const RelationId& relation);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/blocking_file.h"
+
 namespace pagestore::postgres {
 namespace {
 
@@ -82,6 +84,16 @@ Result<std::optional<BlockNumber>> SlruSegment::find_missing_page(
                     get_path(), *missing_index * kPageSize);
 }
 
+TransactionStatus read_transaction_status(const std::filesystem::path& directory,
+                                          uint32_t transaction_id) {
+  constexpr uint32_t kIdsPerSegment = kTransactionSlru.ids_per_page * kSlruPagesPerSegment;
+  const SlruSegment segment{kTransactionSlru, transaction_id / kIdsPerSegment};
+  const auto file = BlockingFile::open(directory / segment.get_path());
+  uint8_t statuses = 0;
+  if (file) std::ignore = file->read_at(transaction_id % kIdsPerSegment / 4, {&statuses, 1});
+  return static_cast<TransactionStatus>(statuses >> transaction_id % 4 * 2 & 3);
+}
+
 std::vector<SlruSegment> list_transaction_segments(const ControlState& state,
                                                    const Checkpoint& backup_checkpoint) {
   const uint64_t next_id = state.checkpoint.next_transaction_id;
@@ -93,7 +105,8 @@ std::vector<SlruSegment> list_transaction_segments(const ControlState& state,
   if (const uint32_t oldest_id = get_oldest_commit_timestamp_id(state); oldest_id != 0) {
     // No record creates the page at which tracking starts, so only the backup's pages are required.
     const uint64_t backup_id = std::min(backup_checkpoint.next_transaction_id, next_id);
-    const bool uses_backup = next_id - backup_id < end_id - oldest_id;
+    const bool uses_backup = backup_checkpoint.oldest_commit_timestamp_id != 0 &&
+                             next_id - backup_id < end_id - oldest_id;
     add_segments(kCommitTimestampSlru, oldest_id - 1, end_id - 1, last_id,
                  {oldest_id, uses_backup ? static_cast<uint32_t>(backup_id) : oldest_id}, segments);
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <bitset>
+#include <filesystem>
 #include <optional>
 #include <string>
 #include <vector>
@@ -52,5 +53,11 @@ void clear_stale_offsets(const ControlState& state, const SlruSegment& segment,
 [[nodiscard]] std::optional<uint32_t> find_oldest_offset(const ControlState& state,
                                                          const SlruSegment& segment,
                                                          ByteSpan content);
+
+enum class TransactionStatus : uint8_t { kInProgress, kCommitted, kAborted, kSubcommitted };
+
+// Reads pg_xact of a data directory. Returns kInProgress if the entry cannot be read.
+[[nodiscard]] TransactionStatus read_transaction_status(const std::filesystem::path& directory,
+                                                        uint32_t transaction_id);
 
 }  // namespace pagestore::postgres
