@@ -116,8 +116,22 @@ Status BackupSlot::create_slot() {
   ASSIGN_OR_RETURN(is_created_, create_slot_if_missing(*connection, name_));
   if (is_created_) return {};
   ASSIGN_OR_RETURN(const std::optional<Lsn> slot_lsn, read_slot_lsn(*connection, name_));
+  existing_lsn_ = slot_lsn.value_or(Lsn{});
   if (slot_lsn) return {};
   RETURN_IF_ERROR(drop_slot(*connection, name_));
+  ASSIGN_OR_RETURN(is_created_, create_slot_if_missing(*connection, name_));
+  return {};
+}
+
+Status BackupSlot::retain_backup_start(Lsn start_lsn) {
+  if (is_created_ || existing_lsn_ <= start_lsn) return {};
+  ASSIGN_OR_RETURN(const auto connection, ReplicationConnection::connect(conninfo_));
+  if (const Status status = drop_slot(*connection, name_); !status) {
+    return make_error(status.error().code,
+                      "slot={} at {} does not retain the WAL from the backup's start_lsn={}, and "
+                      "cannot be replaced: {}",
+                      name_, existing_lsn_, start_lsn, status.error().message);
+  }
   ASSIGN_OR_RETURN(is_created_, create_slot_if_missing(*connection, name_));
   return {};
 }

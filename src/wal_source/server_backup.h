@@ -13,6 +13,8 @@ class BackupSlot {
 
   // Succeeds also if the slot exists. Replaces one that retains no WAL.
   Status create_slot();
+  // Replaces a slot that is ahead of start_lsn, as one on a standby can be.
+  Status retain_backup_start(Lsn start_lsn);
   // Drops the slot if create_slot has created it, and logs a failure.
   void drop_created_slot() const;
 
@@ -20,6 +22,7 @@ class BackupSlot {
   std::string conninfo_;
   std::string name_;
   bool is_created_ = false;
+  Lsn existing_lsn_;  // The restart LSN of a slot that create_slot has kept.
 };
 
 // Returns after the backup's checkpoint. See BaseBackupReader::open_stream.

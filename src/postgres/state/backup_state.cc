@@ -36,6 +36,9 @@ constexpr std::array<std::string_view, 26> kExcludedNames{"backup_label",     "b
                                                           "recovery.signal",  "standby.signal",
                                                           "tablespace_map",   "tablespace_map.old"};
 
+constexpr const char* kAutomaticConfigurationName = "postgresql.auto.conf";
+constexpr std::string_view kSslOverride = "\n# pagestore does not store private keys.\nssl = off\n";
+
 constexpr uint64_t kFilePartSize = 8 * kMiB;
 
 constexpr std::array kSlrus{kTransactionSlru, kOffsetSlru, kMemberSlru, kCommitTimestampSlru};
@@ -91,6 +94,16 @@ Result<BackupStateReader> BackupStateReader::open(const BaseBackupReader& relati
   RETURN_IF_ERROR(reader.add_database_directories());
   uint32_t file_count = 0;
   RETURN_IF_ERROR(reader.add_other_files("", file_count));
+  if (*reader.omits_private_key_ &&
+      std::ranges::count(reader.sources_, kAutomaticConfigurationName, &Source::path) == 0) {
+    const auto make_file = [](const Bytes& /*content*/) {
+      return encode_state_file(encode_backup_file(
+          {{kAutomaticConfigurationName, false, Bytes(to_bytes(kSslOverride))}}));
+    };
+    reader.sources_.push_back(
+        {.first_key = {make_state_relation(StateKind::kBackupFile, ++file_count)},
+         .convert = make_file});
+  }
   if (std::error_code error; fs::exists(reader.directory_ / kOriginFilePath, error)) {
     reader.sources_.push_back({std::string(kOriginFilePath),
                                make_state_key(StateKind::kReplicationOrigins, 0),
@@ -224,8 +237,8 @@ Status BackupStateReader::add_other_file(const std::string& path, bool is_direct
     const auto convert = [=, omits_key = omits_private_key_](const Bytes& input) {
       const uint64_t output_offset = filter->get_output_size();
       Bytes content = filter->filter_bytes(input, is_last_part);
-      if (*omits_key && path == "postgresql.auto.conf") {
-        content.append(to_bytes("\n# pagestore does not store private keys.\nssl = off\n"));
+      if (*omits_key && path == kAutomaticConfigurationName) {
+        content.append(to_bytes(kSslOverride));
       }
       return encode_state_file(
           encode_backup_file({{path, is_directory, std::move(content)}, output_offset}));
@@ -240,7 +253,7 @@ Status BackupStateReader::add_other_file(const std::string& path, bool is_direct
 }
 
 Result<Bytes> BackupStateReader::read_source(const Source& source) const {
-  if (source.is_directory) return Bytes();
+  if (source.is_directory || source.path.empty()) return Bytes();
   RETURN_IF_ERROR(check_inside_backup(directory_, source.path));
   if (!source.part_offset) return read_whole_file(directory_ / source.path);
   ASSIGN_OR_RETURN(const auto file, BlockingFile::open(directory_ / source.path));
