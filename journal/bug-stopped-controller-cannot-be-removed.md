@@ -19,9 +19,16 @@ is put back, so that incarnations of servers keep rising. Expiring registrations
 
 `tests/admin/test_controller_removal.py`.
 
-## Open
+## A controller that was only paused
 
-A controller that was only paused or cut off during its removal works, but stays unlisted until its restart, as a review by a model showed.
-Requiring a refused connection would keep a controller whose host is gone from being removed.
-A fix, not tried: a controller polls its registration, and restores it with a conditional write if it is missing or belongs to a removed
-server. It must leave the registration of a later process with the same name.
+A controller that was paused or cut off during its removal stayed unlisted until its restart, as a review by a model showed. Servers find the
+active controller through its registration, so they could not have found this one after a takeover. Requiring a refused connection would keep
+a controller whose host is gone from being removed.
+
+A controller now polls its registration, and restores it with a conditional write if it is missing or has a lower incarnation. It leaves that of a
+later process with the same name, and writes nothing during a recovery. My first version read its own record back from etcd, which a pause
+directly after the start would have prevented.
+
+## Cost
+
+Two reads of etcd a second for each controller.

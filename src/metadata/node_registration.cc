@@ -234,8 +234,8 @@ Task<Result<NodeIdentity>> try_register_node(Runtime& runtime, MetadataStore& st
     CO_RETURN_IF_ERROR(co_await exclude_lost_disks(store, node, transaction));
   }
   CO_ASSIGN_OR_RETURN(const uint64_t revision, co_await store.commit(std::move(transaction)));
-  co_return NodeIdentity{node.name, node.incarnation,   node.disk_uuid, worker_count, revision,
-                         uuid,      store_identity_name};
+  co_return NodeIdentity{node.name, node.incarnation,    node.disk_uuid,     worker_count, revision,
+                         uuid,      store_identity_name, encode_record(node)};
 }
 
 }  // namespace
@@ -285,6 +285,22 @@ Task<Result<NodeIdentity>> register_node(Runtime& runtime, MetadataStore& store,
   if (identity && registration.role != NodeRole::kLogServer)
     co_await wait_until_recovered(runtime, store);
   co_return identity;
+}
+
+Task<> maintain_controller_registration(WorkerContext& context) {
+  MetadataStore& store = context.metadata_store;
+  const std::string key = make_node_key(context.node.name);
+  for (;; co_await sleep_for(context.runtime, 500ms)) {
+    const auto stored = co_await load_record<NodeRecord>(store, key);
+    // A higher incarnation is that of a later process with this name.
+    if (!stored || stored->record.incarnation >= context.node.incarnation) continue;
+    const auto cluster = co_await load_record<ClusterRecord>(store, kClusterKey);
+    if (!cluster || cluster->record.uuid != context.node.cluster_uuid) continue;
+    // The next iteration repeats a failed write.
+    std::ignore = co_await store.commit(
+        {{{key, stored->revision}, {kClusterKey, cluster->revision}, {kRecoveryKey, 0}},
+         {{key, context.node.encoded_record}, {kRegistrationKey, context.node.name}}});
+  }
 }
 
 }  // namespace pagestore

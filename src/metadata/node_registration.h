@@ -35,4 +35,8 @@ Task<Result<std::optional<uint32_t>>> load_worker_count(Disk& disk, std::string 
 Task<Result<NodeIdentity>> register_node(Runtime& runtime, MetadataStore& store,
                                          NodeRegistration registration);
 
+// Restores the registration of this running controller whenever `node remove` has deleted it,
+// because the controller did not answer. Never returns.
+Task<> maintain_controller_registration(WorkerContext& context);
+
 }  // namespace pagestore

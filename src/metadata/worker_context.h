@@ -20,6 +20,7 @@ struct NodeIdentity {
   uint64_t record_revision = 0;  // Of this start's node record; 0 if it is unknown.
   std::string cluster_uuid;
   std::string store_identity_name;  // See store_identity.h. Empty if the cluster has none yet.
+  std::string encoded_record;       // This start's node record.
 };
 
 // What the host, a process or the simulator, gives to one worker of a node. It outlives the worker.

@@ -159,6 +159,10 @@ Status Handshake::handle_frame() {
   }
   if (header.type == kReplyFrameType) return {};
   ASSIGN_OR_RETURN(Error error, decode<Error>(Buffer::copy_from(payload)));
+  if (is_clock_disagreement(error, credential_set_->token, get_unix_seconds())) {
+    return make_error(ErrorCode::kUnavailable, "the clocks of the node and the client differ: {}",
+                      error.message);
+  }
   return Failure(std::move(error));
 }
 

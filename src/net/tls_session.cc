@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "security/token_clock.h"
+
 namespace pagestore {
 namespace {
 
@@ -66,6 +68,7 @@ void TlsSession::start_server(SSL_CTX& context) {
 Status TlsSession::start_client(SSL_CTX& context, const std::string& host) {
   create_ssl(context);
   SSL_set_connect_state(ssl_.get());
+  X509_VERIFY_PARAM_set_time(SSL_get0_param(ssl_.get()), static_cast<time_t>(get_unix_seconds()));
   // An empty host would turn the check off. OpenSSL recognizes an IP address.
   if (!host.empty() && SSL_set1_host(ssl_.get(), host.c_str()) == 1) return {};
   return make_error(ErrorCode::kInvalidArgument, "host {:?} is not valid for TLS", host);

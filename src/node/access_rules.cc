@@ -122,7 +122,7 @@ AccessRules create_rules() {
       rules, {kNode});
   add_rules<AddFailuresRequest, GetFailuresRequest, RelayFailuresRequest, ReadStoredLogRequest>(
       rules, {kNode});
-  add_rules<FindManifestCopiesRequest, RelayedProgress>(rules, {kNode});
+  add_rules<ExchangeTimeRequest, FindManifestCopiesRequest, RelayedProgress>(rules, {kNode});
   add_rules<AppendFindingRequest>(rules, {kAdmin});
   add_rules<ListSkippedDatabasesRequest>(rules, {kClusterAdmin});
   add_rules<GetClusterActivityRequest, ListDatabaseActivityRequest, ListQuarantineRequest>(rules,

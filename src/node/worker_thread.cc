@@ -7,6 +7,7 @@
 #include "net/cluster_binding.h"
 #include "net/system_runtime.h"
 #include "node/access_rules.h"
+#include "node/time_exchange.h"
 
 namespace pagestore {
 namespace {
@@ -94,6 +95,9 @@ Status WorkerThread::run(const Address& listen_address) {
   const auto worker = create_role_worker(options_.role, context, options_.role_options);
   TaskGroup tasks;
   tasks.spawn(record_heartbeats(*runtime));
+  serve_time_exchange(context, tasks);
+  if (is_controller && options_.credentials) tasks.spawn(distribute_cluster_time(context));
+  if (is_controller) tasks.spawn(maintain_controller_registration(context));
   post_stop_preparation_ = [&] {
     runtime->post_from_any_thread([&] { tasks.spawn(prepare_for_stop(*runtime, *worker)); });
   };

@@ -69,4 +69,18 @@ struct PingRequest {
   bool counts_recovering_logs = false;
 };
 
+// Reads a node's clocks. Also sent to controllers. See node/time_exchange.h.
+struct ExchangeTimeRequest {
+  static constexpr uint16_t kType = 4;
+  struct Response {
+    std::string node_name;
+    uint64_t incarnation = 0;
+    uint64_t boot_seconds = 0;
+    uint64_t unix_seconds = 0;
+  };
+
+  Response previous_reading;          // Ignored unless it is from the receiving process.
+  uint64_t cluster_unix_seconds = 0;  // At the time of previous_reading.
+};
+
 }  // namespace pagestore

@@ -5,6 +5,7 @@
 
 #include "security/identity.h"
 #include "security/openssl.h"
+#include "security/token_clock.h"
 
 namespace pagestore {
 
@@ -40,6 +41,9 @@ class TokenVerifier {
   std::map<std::string, Key, std::less<>> keys_by_id_;
 };
 
-[[nodiscard]] uint64_t get_unix_seconds();
+// Returns true if a node's error refuses token for its nbf or exp, although unix_seconds is within
+// both. The signature is not verified.
+[[nodiscard]] bool is_clock_disagreement(const Error& error, std::string_view token,
+                                         uint64_t unix_seconds);
 
 }  // namespace pagestore

@@ -3,7 +3,6 @@
 from tests.faults.recovering import SMALL_CLUSTER
 from tests.support.admin_api import HttpClient
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import open_bug, wait_for_promise
 
 
 def test_stopped_controller_can_be_removed(start_cluster):
@@ -22,7 +21,6 @@ def test_stopped_controller_can_be_removed(start_cluster):
     wait_until(lambda: list_states() == [True], "only the running controller is listed")
 
 
-@open_bug("bug-stopped-controller-cannot-be-removed", is_race=True)
 def test_controller_that_was_paused_during_its_removal_is_listed_again(start_cluster):
     cluster = start_cluster(
         "--controllers=2", "--shard-servers=1", "--workers=1", "--memory-mib=256"
@@ -31,7 +29,12 @@ def test_controller_that_was_paused_during_its_removal_is_listed_again(start_clu
     api = HttpClient.connect(cluster, "controller-1")
     cluster.pause_node("controller-2")
     cluster.run("node", "remove", "controller-2")
+
+    def is_listed():
+        return "controller-2" in api.send("GET", "/v1/cluster").text
+
+    wait_until(lambda: not is_listed(), "controller-2 is not listed")
     cluster.resume_node("controller-2")
-    wait_for_promise(
-        lambda: "controller-2" in api.send("GET", "/v1/cluster").text, "controller-2 is listed", 3
-    )
+    wait_until(is_listed, "controller-2 is listed")
+    cluster.kill_node("controller-1")
+    cluster.run("database", "create", "db", "--shards=1")

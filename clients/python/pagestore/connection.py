@@ -33,6 +33,7 @@ from .frames import (
 )
 from .messages import Error, ReplyT, Request
 from .retry import AttemptLimits
+from .tokens import is_time_refusal, is_token_current
 
 if sys.platform == "linux":
     import fcntl
@@ -373,8 +374,17 @@ class ConnectionPool:
                     connection, server_hostname=host, do_handshake_on_connect=False
                 )
                 _run_handshake(connection, limits)
-                _exchange_frames(connection, Frame(TOKEN_TYPE, 0, self._token), limits)
+                self._send_token(connection, limits)
         except BaseException:
             connection.close()
             raise
         return connection
+
+    def _send_token(self, connection: socket.socket, limits: AttemptLimits) -> None:
+        try:
+            _exchange_frames(connection, Frame(TOKEN_TYPE, 0, self._token), limits)
+        except PagestoreError as error:
+            if is_time_refusal(error.message) and is_token_current(self._token):
+                message = f"the clocks of the node and the client differ: {error.message}"
+                raise PagestoreError(ErrorCode.UNAVAILABLE, message) from error
+            raise
