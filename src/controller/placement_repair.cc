@@ -41,6 +41,7 @@ bool replace_member(const TermContext& context, LogRecord& log, size_t member_in
 // Replaces at most one member; the resulting change of the record causes the next repair.
 bool repair_members(const TermContext& context, LogRecord& log) {
   if (!log.is_created) return true;
+  bool is_complete = true;
   for (size_t index = 0; index < log.members.size(); ++index) {
     const LogMemberRecord& member = log.members[index];
     const bool is_gone = member.is_disk_lost ||
@@ -48,10 +49,11 @@ bool repair_members(const TermContext& context, LogRecord& log) {
     // A draining member still works, so it waits until no other change is under way.
     const bool can_drain = log.leaving_members.empty();
     if (is_gone || (can_drain && get_server(context, member.worker).is_draining)) {
-      return replace_member(context, log, index);
+      if (replace_member(context, log, index)) return true;
+      is_complete = false;  // A later member's own server may have a new disk for it.
     }
   }
-  return true;
+  return is_complete;
 }
 
 const LogMemberRecord* choose_leader(const TermContext& context, const LogRecord& log) {

@@ -122,7 +122,8 @@ AccessRules create_rules() {
       rules, {kNode});
   add_rules<AddFailuresRequest, GetFailuresRequest, RelayFailuresRequest, ReadStoredLogRequest>(
       rules, {kNode});
-  add_rules<ExchangeTimeRequest, FindManifestCopiesRequest, RelayedProgress>(rules, {kNode});
+  add_rules<ExchangeTimeRequest, FindMissingObjectsRequest, FindManifestCopiesRequest,
+            RelayedProgress>(rules, {kNode});
   add_rules<AppendFindingRequest>(rules, {kAdmin});
   add_rules<ListSkippedDatabasesRequest>(rules, {kClusterAdmin});
   add_rules<GetClusterActivityRequest, ListDatabaseActivityRequest, ListQuarantineRequest>(rules,

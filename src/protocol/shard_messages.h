@@ -216,6 +216,16 @@ struct ReadCachedObjectRequest {
   ObjectPart part;
 };
 
+// From a secondary that cannot read the layers. The primary then repairs each object of its
+// manifest that the object store lacks.
+struct FindMissingObjectsRequest {
+  static constexpr uint16_t kType = 342;
+  using Response = EmptyResponse;
+
+  DatabaseId database_id = DatabaseId::kNone;
+  ShardId shard_id = ShardId::kNone;
+};
+
 // Returns the bytes of a layer file that the worker's disk cache has from offset on, unverified, or
 // kNotFound if those are fewer than min_bytes.
 struct ReadCachedRangeRequest {

@@ -8,6 +8,8 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kPollInterval = 5ms;
+constexpr Duration kFirstReportDelay = 1s;
+constexpr Duration kReportInterval = 20s;
 constexpr Duration kHotKeysTimeout = 1s;
 constexpr uint64_t kWarmUpReadCount = 4096;
 constexpr Duration kMaxWarmUpDuration = 2s;
@@ -58,12 +60,34 @@ Task<> CacheWarmer::run() {
 }
 
 Task<> CacheWarmer::prefetch_until_available() {
+  TimePoint report_time = context_.runtime.get_time() + kFirstReportDelay;
+  TaskGroup report_task;
   for (Backoff backoff(context_.runtime, 50ms, 1s);; co_await backoff.sleep()) {
     const std::shared_ptr<ShardStore> store = get_state_().store;
     const Status status = co_await store->prefetch_layers();
     is_prefetch_failing_ = !status && is_transient(status.error().code);
     if (!is_prefetch_failing_) co_return;
+    if (context_.runtime.get_time() < report_time) continue;
+    report_time = context_.runtime.get_time() + kReportInterval;
+    report_task.spawn(report_unreadable_layers());
   }
+}
+
+// Only the primary repairs, and it does not read an object that it has cached.
+Task<> CacheWarmer::report_unreadable_layers() {
+  const std::optional<Address> address = find_remote_primary();
+  if (!address) co_return;
+  std::ignore = co_await context_.endpoint.call(
+      *address, FindMissingObjectsRequest{database_.get_id(), shard_id_}, kReportInterval);
+}
+
+std::optional<Address> CacheWarmer::find_remote_primary() const {
+  const ShardPlacement* placement = database_.get_route().find_placement(shard_id_);
+  if (placement == nullptr || placement->replicas.empty() ||
+      context_.is_at(placement->replicas.front())) {
+    return std::nullopt;
+  }
+  return placement->replicas.front().address;
 }
 
 // Keys that are read once would only double the device reads of a shard that exceeds the memory.
@@ -99,14 +123,10 @@ Task<> CacheWarmer::follow_primary() {
 }
 
 Task<std::vector<PageKey>> CacheWarmer::fetch_read_keys(uint64_t max_read_count) {
-  const ShardPlacement* placement = database_.get_route().find_placement(shard_id_);
-  if (placement == nullptr || placement->replicas.empty() ||
-      context_.is_at(placement->replicas.front())) {
-    co_return {};
-  }
+  const std::optional<Address> address = find_remote_primary();
+  if (!address) co_return {};
   auto response = co_await context_.endpoint.call(
-      placement->replicas.front().address,
-      GetHotKeysRequest{database_.get_id(), shard_id_, known_read_count_, max_read_count},
+      *address, GetHotKeysRequest{database_.get_id(), shard_id_, known_read_count_, max_read_count},
       kHotKeysTimeout);
   if (!response) co_return {};
   known_read_count_ = response->read_count;

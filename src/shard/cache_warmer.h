@@ -40,6 +40,8 @@ class CacheWarmer {
  private:
   Task<> run();
   Task<> prefetch_until_available();
+  Task<> report_unreadable_layers();
+  [[nodiscard]] std::optional<Address> find_remote_primary() const;
   Task<> follow_primary();
   // Returns the distinct keys of up to max_read_count reads since the last call.
   Task<std::vector<PageKey>> fetch_read_keys(uint64_t max_read_count);

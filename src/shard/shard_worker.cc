@@ -57,6 +57,7 @@ class DefaultShardWorker : public ShardWorker {
     handle_request<ReportAuditFindingRequest>(&DefaultShardWorker::quarantine_finding);
     handle_request<AddFailuresRequest>(&DefaultShardWorker::add_failures);
     handle_request<GetFailuresRequest>(&DefaultShardWorker::get_failures);
+    handle_request<FindMissingObjectsRequest>(&DefaultShardWorker::find_missing_objects);
     handle_request<ReadCachedObjectRequest>(&DefaultShardWorker::read_cached_object);
     handle_request<ListQuarantineRequest>(&DefaultShardWorker::list_quarantine);
     handle_request<ListSkippedDatabasesRequest>(&DefaultShardWorker::list_skipped_databases);
@@ -253,6 +254,14 @@ class DefaultShardWorker : public ShardWorker {
     if (!replica || !(*replica)->is_primary()) return;
     auditor_.start_audit({*replica, &(*replica)->get_database().get_client()},
                          frame.from.index + 1);
+  }
+
+  Task<Result<EmptyResponse>> find_missing_objects(FindMissingObjectsRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto replica,
+                        co_await get_current_replica(request.database_id, request.shard_id));
+    const std::shared_ptr<ShardStore> store = replica->get_store();
+    CO_RETURN_IF_ERROR(co_await store->find_missing_objects());
+    co_return EmptyResponse{};
   }
 
   Task<Result<Buffer>> read_cached_object(ReadCachedObjectRequest request) {

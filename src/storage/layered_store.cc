@@ -262,6 +262,8 @@ Task<Status> LayeredStore::scrub(ScrubPacer& pacer) {
   co_return {};
 }
 
+Task<Status> LayeredStore::find_missing_objects() { return storage::find_missing_objects(state_); }
+
 Task<Result<Buffer>> LayeredStore::read_cached_copy(ObjectPart part) {
   if (part.name != state_.get_pointer().object_name) {
     co_return co_await state_.context.disk_cache.read_cached_part(std::move(part));

@@ -160,6 +160,8 @@ class ShardStore {
   // Verifies the cached layers and, on a primary, the stored layers and the manifest. Waits for
   // the repair of what is damaged. Returns an error only if it has skipped data.
   virtual Task<Status> scrub(ScrubPacer& pacer) = 0;
+  // Implements FindMissingObjectsRequest.
+  virtual Task<Status> find_missing_objects() = 0;
   // Implements ReadCachedObjectRequest. The result is not verified. A request for the manifest
   // implies that the object is damaged, so a primary replaces it.
   virtual Task<Result<Buffer>> read_cached_copy(ObjectPart part) = 0;

@@ -120,7 +120,8 @@ MergeJob make_job(const Parents& parents, const LogPosition& position) {
       LayerInfo& info = layer->info;
       info.start_lsn = start_lsn;
       info.start_index = std::min(info.start_index, position.index);
-      info.end_index = std::min(info.end_index, position.index);
+      // A parent without layers has dropped barriers, which a repair from the log must replay.
+      info.end_index = position.index;
       info.unlisted_fsm_lsn = std::min(info.unlisted_fsm_lsn, position.lsn);
       job.input_ranges.push_back(widens_ranges ? info.range : parent.range);
       job.stored_inputs.push_back({std::move(layer)});

@@ -230,4 +230,22 @@ Task<Status> scrub_store(StoreState& state, ScrubPacer& pacer) {
   co_return {};
 }
 
+Task<Status> find_missing_objects(StoreState& state) {
+  ScrubPacer pacer(state.context.runtime, UINT64_MAX);
+  CO_RETURN_IF_ERROR(co_await scrub_manifest(state, pacer));
+  CO_RETURN_IF_ERROR(co_await state.load_layers());
+  const std::vector<StoredLayerEntry> entries = state.get_layers()->layers;
+  for (const StoredLayerEntry& entry : entries) {
+    for (const LayerFilePtr& file : entry.layer->files) {
+      if (!file->is_uploaded() || file->get_damage() != nullptr) continue;
+      state.context.object_store.close_object(file->get_name());
+      const auto bytes = co_await state.context.object_store.get_range(file->get_name(), 0, 1);
+      if (bytes) continue;
+      if (!is_damage(bytes.error())) co_return Failure(bytes.error());
+      CO_RETURN_IF_ERROR(co_await scrub_layer(state, entry.layer, pacer));
+    }
+  }
+  co_return {};
+}
+
 }  // namespace pagestore::storage

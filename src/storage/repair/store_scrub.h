@@ -7,5 +7,7 @@ namespace pagestore::storage {
 
 // Implements ShardStore::scrub.
 Task<Status> scrub_store(StoreState& state, ScrubPacer& pacer);
+// Scrubs only the manifest, and the layers of which a file is missing.
+Task<Status> find_missing_objects(StoreState& state);
 
 }  // namespace pagestore::storage
