@@ -1,6 +1,6 @@
 # An FSM slot comes from a version that has failed verification
 
-Found by a model's review of the documents. Fixed where an image or an audit contradicts the free space, and otherwise open.
+Found by a model's review of the documents. Fixed once the heap page has failed, and open while its evidence is queued.
 
 ## How it shows
 
@@ -35,22 +35,36 @@ replay. The auditor has both pages. An independent test of the first fix, by a m
 result for a hint image, since only the first failed check is reported. My first comparison still skipped hint images: the type of
 `FPI_FOR_HINT` has the bit with which a heap record initializes its page.
 
-## What remains
+## Second fix
 
 A digest does not say whether the free space was wrong, a `PRUNE` image hides a missed earlier `PRUNE`, and a range of failed keys has no cause.
-Two logs with the same such evidence can have a right and a wrong slot, and the store cannot tell them apart. Refusing both is the
-behavior of 0.1.0: without hint logging no FSM page ever gets an image, so the refusal would be permanent. Those slots are still served.
-A leaf that another shard has cached is also served until the failure reaches that shard.
+Those slots were still served, because a refusal would have stopped every restore. That objection went when
+[a restore stopped needing the leaf](bug-vacuum-keeps-fsm-quarantine.md). An unknown free space now counts as a wrong one. That includes every
+`previous_lsn` failure of a heap page: a missed `Heap2/VISIBLE` record updates the slot without changing the page's storage.
+
+A flag in each failed range would have spared the leaves of indexes and of pages with the right free space, but needs a new manifest version.
+
+The simulator's test covers two consequences. Retention skips a refused leaf, whose replay then needs expired history and would fail as
+`unavailable`, so a read checks the quarantine before replay. An upper page or a size that a truncation derives from such a leaf gets an
+entry of its own when retention skips it.
+
+## What remains
+
+A read of a heap page first checks that page's queued evidence, but a read of its leaf does not. The leaf is served until the verifier reaches the
+evidence, which takes up to about a minute, and the failure reaches the leaf's shard. Closing that needs a request to the shard of each heap page for every
+FSM read, also of a cached leaf; that was not attempted. Errors that cancel each other before the image leave no evidence.
 
 ## Tests
 
 `test_fsm_slot_does_not_come_from_a_failed_version` in `tests/faults/test_quarantine.py`, and
 `test_cached_fsm_leaf_of_a_failed_version_is_refused_until_its_next_image` in `tests/faults/test_quarantine_evidence.py`. There,
 `test_fsm_slot_does_not_come_from_a_version_that_has_missed_a_record` has four kinds of image, and
-`test_fsm_slot_does_not_come_from_a_version_in_a_failed_range` is expected to fail. `test_audit_reports_a_wrong_free_space` checks the audit's cause.
+`test_fsm_slot_does_not_come_from_a_version_in_a_failed_range` a range. `test_audit_reports_a_wrong_free_space` checks the audit's cause.
+`tests/faults/test_unchecked_evidence.py` has the digest, and the queued evidence, which is expected to fail. Retention is in
+`FsmQuarantineTest.RetentionWaitsOnceAndKeepsTheCauseOfEachSkippedKey`. The missed `VISIBLE` and `PRUNE` records have no test.
 
 ## Cost
 
-After such a failure, `restore` fails and each step of retention waits for an hour, until the leaf has an image or its relation is
-rewritten. A rebuild of the heap page does not end the leaf's entry. The leaf is also refused if the failed version has updated no slot.
+After such a failure, `export` and `verify` fail until the leaf has an image or its relation is rewritten, and retention waits once for an hour.
+A rebuild of the heap page does not end the leaf's entry. The leaf is also refused if the failed version has updated no slot, or has the right free space by chance.
 A source without hint logging never logs an image of it, so there only a rewrite, such as `VACUUM FULL`, helps.

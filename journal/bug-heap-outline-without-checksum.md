@@ -1,6 +1,6 @@
 # A bit flip in a heap outline became a stored FSM value
 
-Found by a model's review of the documents. Fixed for outlines and unflushed pieces.
+Found by a model's review of the documents. Fixed for outlines, unflushed pieces, FSM entries and barriers.
 
 ## How it showed
 
@@ -21,9 +21,16 @@ damage in 65,536. A failure ends the process, whose successor ingests the log ag
 path in every reader of the layer, on a machine whose memory is faulty. The cost is one CRC for each piece and use; it was not measured. The test is
 `MemoryLayerDeathTest.FlippedBitOfAPieceIsNeitherReadNorFlushed`.
 
+## FSM entries and barriers
+
+An entry has a 32-bit hash of its group, LSN and block in its padding. Other threads set its value later, so that is stored with its complement
+in one atomic word. Each unpacked barrier has a hash, and the CRC of a packed block is now checked in memory too, and includes its first barrier.
+Reads and flushes check what they use, and end the process. The cost is 2 bytes an entry and 4 a barrier; the time was not measured.
+`MemoryLayerDeathTest` flips a bit of a value and of an unpacked barrier.
+
 ## What remains
 
 A flip between the check of one checksum and the computation of the next gets a valid checksum, as in a
 [log entry that is being routed](log-checksums.md). Wherever bytes are transformed, the output exists before its checksum does, so
 another check only moves that window. `test_no_read_returns_a_wrong_page` shows it, and is expected to fail: its hook changes a byte after redo
-and before the page's CRC. The hash tables, barriers and FSM entries of an in-memory layer have no checksum either. All of these need ECC memory.
+and before the page's CRC. Hash tables, search indexes and the list of database copies have no checksum either, and a flipped LSN can hide an entry from a search. All of these need ECC memory.

@@ -1,7 +1,7 @@
 # A replica that is cut off serves a page that another has failed
 
 Found by a model, while it fixed [the sealed shard's delay](bug-quarantine-delivery-delay.md), and by an independent test of the core, by a
-model. Fixed for an isolated server after 1 s, and otherwise open.
+model. Fixed for a secondary that its primary reaches, and after 1 s for an isolated server or a secondary without its log. Otherwise open.
 
 ## How it shows
 
@@ -30,16 +30,26 @@ failover, but more than the 0.3 s before a warm one.
 My first version also refused if those nodes had all been killed, which an existing test of idle shards forbids. Refused connections to all log replicas
 therefore count as an answer: dead servers commit no evidence.
 
+## Second fix
+
+A client asks the other replicas after a refusal, so it raced the failure's message to a lagging secondary. A refusal now waits for that
+message's reply, for up to 500 ms. A secondary that has been behind its log for 1 s asks its primary before each page read, directly or through
+a log server, and refuses without an answer. One whose stream is live asks nobody, so it still serves with one log replica and no primary.
+Asking for every read would have put a hot shard's whole load back on its primary, and asking at any lag would stall the reads of a failover.
+
 ## What remains
 
-That second, the lag of a secondary, a partition that rejects connections, and a server that is cut off together with one log replica.
-The last two look exactly like outages in which reads continue.
+That second, a partition that rejects connections, and a server that is cut off together with one log replica. Requiring a controller or two
+log replicas would close the last. But on three machines with all roles, the survivor of two power failures receives exactly what the minority of a
+partition does, and its reads must continue.
 
 ## Test
 
 `test_deposed_replica_refuses_a_page_that_its_replacement_has_failed` in `tests/faults/test_quarantine_availability.py`. Its case `lag` is expected to fail.
+`SecondaryQuarantineTest` shows the second fix, in the simulator only.
 
 ## Cost
 
 Page reads fail while all controllers and all replicas of the log are unreachable, and one of the latter is silent.
 Without a controller, one read a second of each idle shard waits for a round trip.
+A lagging secondary serves no page while its primary is unreachable, until it is promoted. That includes an outage of all three log replicas.

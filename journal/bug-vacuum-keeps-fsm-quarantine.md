@@ -1,6 +1,7 @@
-# Open: `VACUUM` does not always end the quarantine of an FSM leaf
+# `VACUUM` does not always end the quarantine of an FSM leaf
 
 Found by an independent test of [an earlier fix](bug-fsm-slot-of-failed-version.md), by a model. That fix has caused it.
+Fixed for `restore` and `mount`, and open for reads of the leaf.
 
 ## How it shows
 
@@ -22,6 +23,19 @@ already current in the source.
 
 A rewrite of the table, such as `VACUUM FULL`, always ends it.
 
-## Test
+## Fix
 
+A data directory needs a valid FSM and not an exact one: PostgreSQL treats a missing fork or an empty page as no known free space, and `VACUUM`
+fills them again. `restore` and `mount` now omit an FSM page or size that a failed verification makes unreadable, and log `fsm_omitted`. They find
+those keys by bisection of a failed request, so a healthy database costs no further read. Damaged or lost layers still fail both commands, because
+a repair can bring them back. `export` promises exact pages, and still fails.
+
+## What remains
+
+Two logs can end in the same heap page and the same evidence, with the error before the leaf's image in one and after it in the other. The leaf
+is right only in the first, so it stays refused in both.
+
+## Tests
+
+`tests/faults/test_restore_without_failed_fsm.py` and `tests/mount/test_failed_fsm.py`.
 `test_vacuum_ends_the_quarantine_of_an_fsm_leaf_that_is_current` is expected to fail.

@@ -4,6 +4,7 @@
 #include "audit/window_audit.h"
 #include "cli/database_command.h"
 #include "cli/progress.h"
+#include "cli/retention_retry.h"
 
 namespace pagestore {
 namespace {
@@ -35,16 +36,17 @@ class AuditCommand final : public DatabaseCommand {
       }
       CO_ASSIGN_OR_RETURN(std::vector<LogEntry> entries, std::move(window));
       index = entries.back().position.index + 1;
-      const Lsn retention_lsn = database.get_route().retention_lsn;
-      std::erase_if(entries, [&](const LogEntry& entry) {
-        return entry.start_cursor.end_lsn < retention_lsn;
-      });
       for (const LogEntry& entry : entries) {
         if (const auto* wal = entry.find_content<WalChunk>()) {
           progress.add_completed(wal->bytes.size());
         }
       }
-      CO_RETURN_IF_ERROR(co_await audit_entries(auditor, std::move(entries)));
+      const auto audit_window = [&](Lsn retention_lsn, SnapshotReader::Lease lease) {
+        return audit_retained_entries(context, database, auditor, entries, retention_lsn, lease);
+      };
+      CO_ASSIGN_OR_RETURN(const audit::AuditReport report,
+                          co_await run_from_retention_lsn(context, database, audit_window));
+      CO_RETURN_IF_ERROR(co_await add_report(auditor, report));
     }
     print_report(context.options, log.commit_position.lsn);
     if (finding_count_ == 0 && total_.unreadable_key_count == 0) co_return {};
@@ -53,15 +55,24 @@ class AuditCommand final : public DatabaseCommand {
                          finding_count_, total_.unreadable_key_count);
   }
 
-  Task<Status> audit_entries(audit::WindowAuditor& auditor, std::vector<LogEntry> entries) {
-    const auto report = co_await auditor.audit_window(std::move(entries), std::nullopt);
-    if (!report && report.error().code == ErrorCode::kLsnTooOld) co_return {};
-    if (!report) co_return Failure(report.error());
-    total_.page_count += report->page_count;
-    total_.fsm_slot_count += report->fsm_slot_count;
-    total_.size_count += report->size_count;
-    total_.unreadable_key_count += report->unreadable_key_count;
-    for (const AuditFinding& finding : report->findings) {
+  static Task<Result<audit::AuditReport>> audit_retained_entries(
+      ClientContext& context, Database& database, audit::WindowAuditor& auditor,
+      std::vector<LogEntry> entries, Lsn retention_lsn, SnapshotReader::Lease lease) {
+    std::erase_if(entries, [retention_lsn](const LogEntry& entry) {
+      return entry.start_cursor.end_lsn < retention_lsn;
+    });
+    if (entries.empty()) co_return audit::AuditReport();
+    const SnapshotReader lease_holder(context, database, entries.front().start_cursor.end_lsn,
+                                      lease);
+    co_return co_await auditor.audit_window(std::move(entries), std::nullopt);
+  }
+
+  Task<Status> add_report(audit::WindowAuditor& auditor, const audit::AuditReport& report) {
+    total_.page_count += report.page_count;
+    total_.fsm_slot_count += report.fsm_slot_count;
+    total_.size_count += report.size_count;
+    total_.unreadable_key_count += report.unreadable_key_count;
+    for (const AuditFinding& finding : report.findings) {
       CO_RETURN_IF_ERROR(co_await auditor.report_finding(finding));
       if (++finding_count_ <= kMaxListedFindingCount) total_.findings.push_back(finding);
     }

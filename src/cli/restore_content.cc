@@ -5,6 +5,7 @@
 namespace pagestore {
 
 Task<Result<RestoreContent>> read_restore_content(SnapshotReader& reader) {
+  reader.omit_failed_fsm_keys();
   RestoreContent content;
   CO_ASSIGN_OR_RETURN(content.state, co_await read_control_state(reader));
   CO_ASSIGN_OR_RETURN(const auto backup, parse_backup_control_file(content.state));

@@ -14,6 +14,7 @@ struct RestoreContent {
   std::vector<ForkListing> relation_forks;
 };
 
+// Also calls reader.omit_failed_fsm_keys.
 Task<Result<RestoreContent>> read_restore_content(SnapshotReader& reader);
 
 // Writes every file except pg_control, whose content it returns. Does not sync.

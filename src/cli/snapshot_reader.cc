@@ -4,6 +4,7 @@
 #include "postgres/wal_files.h"
 #include "runtime/concurrency.h"
 #include "runtime/retry.h"
+#include "storage/verification/evidence.h"
 
 namespace pagestore {
 namespace {
@@ -27,6 +28,28 @@ constexpr Duration kLeaseRetryInterval = 5s;
 // The shards are still replaying, or busy.
 bool can_read_later(ErrorCode code) {
   return code == ErrorCode::kTimeout || code == ErrorCode::kOverloaded;
+}
+
+// Returns read(keys), with absent_item for each FSM key that a failed verification makes
+// unreadable. Key is PageKey or ForkId.
+template <typename Key, typename Item, typename Read>
+Task<Result<std::vector<Item>>> read_without_failed_fsm_keys(std::span<const Key> keys,
+                                                             const Item& absent_item, Read read) {
+  Result<std::vector<Item>> result = co_await read(keys);
+  if (result || !storage::is_verification_failure(result.error()) ||
+      std::ranges::count(keys, Fork::kFsm, &Key::fork) == 0) {
+    co_return result;
+  }
+  if (keys.size() == 1) {
+    log_warning("fsm_omitted", {{"key", keys.front()}, {"error", result.error()}});
+    co_return std::vector{absent_item};
+  }
+  std::vector<Item> items;
+  for (const auto half : std::array{keys.first(keys.size() / 2), keys.subspan(keys.size() / 2)}) {
+    CO_ASSIGN_OR_RETURN(auto part, co_await read_without_failed_fsm_keys(half, absent_item, read));
+    std::ranges::move(part, std::back_inserter(items));
+  }
+  co_return items;
 }
 
 }  // namespace
@@ -120,8 +143,23 @@ Task<> SnapshotReader::stop_lease_renewal() {
 }
 
 Task<Result<std::vector<ForkListing>>> SnapshotReader::list_forks(postgres::ForkScope scope) {
-  return read_under_lease(
+  auto forks = co_await read_under_lease(
       [this, scope](TimePoint /*deadline*/) { return database_.list_forks(lsn_, scope); });
+  if (forks || !omits_failed_fsm_keys_ || !storage::is_verification_failure(forks.error())) {
+    co_return forks;
+  }
+  const auto list_ids = [this, scope](TimePoint /*deadline*/) {
+    return database_.list_fork_ids(lsn_, scope);
+  };
+  const auto read_sizes = [this](std::span<const ForkId> fork_ids) {
+    return read_under_lease([this, fork_ids](TimePoint deadline) {
+      return database_.get_sizes({fork_ids.begin(), fork_ids.end()}, lsn_, {}, deadline);
+    });
+  };
+  CO_ASSIGN_OR_RETURN(const std::vector<ForkId> fork_ids, co_await read_under_lease(list_ids));
+  CO_ASSIGN_OR_RETURN(const auto sizes, co_await read_without_failed_fsm_keys(
+                                            std::span(fork_ids), ForkSize(), read_sizes));
+  co_return select_existing_forks(fork_ids, sizes);
 }
 
 Task<Result<std::vector<PageData>>> SnapshotReader::get_pages(std::span<const PageKey> keys) {
@@ -166,9 +204,14 @@ Task<Result<std::vector<PageData>>> SnapshotReader::fetch_batch(std::span<const 
 }
 
 Task<Result<std::vector<PageData>>> SnapshotReader::fetch_pages(std::span<const PageKey> keys) {
-  return read_under_lease([this, keys](TimePoint deadline) {
-    return database_.get_pages({keys.begin(), keys.end()}, lsn_, {}, deadline);
-  });
+  const auto read_part = [this](std::span<const PageKey> part) {
+    return read_under_lease([this, part](TimePoint deadline) {
+      return database_.get_pages({part.begin(), part.end()}, lsn_, {}, deadline);
+    });
+  };
+  if (!omits_failed_fsm_keys_) return read_part(keys);
+  static const PageData absent_page{Buffer::copy_from(Page())};
+  return read_without_failed_fsm_keys(keys, absent_page, read_part);
 }
 
 Task<Status> SnapshotReader::read_pages(std::span<const ForkListing> forks,

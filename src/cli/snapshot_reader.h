@@ -40,6 +40,10 @@ class SnapshotReader {
   // Renews the lease for the last time, if the controller answers soon.
   Task<> stop_lease_renewal();
 
+  // For a data directory, whose free space maps PostgreSQL treats as hints and rebuilds. From now
+  // on, an FSM page or fork that a failed verification makes unreadable is absent, with a warning.
+  void omit_failed_fsm_keys() { omits_failed_fsm_keys_ = true; }
+
   Task<Result<std::vector<ForkListing>>> list_forks(
       postgres::ForkScope scope = postgres::ForkScope::kRelations);
   // Large concurrent calls are throttled on a slow link. Only the reader's destruction may
@@ -74,6 +78,7 @@ class SnapshotReader {
   SnapshotDurations durations_;
   std::string lease_holder_;
   bool renews_lease_ = true;
+  bool omits_failed_fsm_keys_ = false;
   size_t batch_limit_ = 1;
   size_t running_batch_count_ = 0;
   Signal batch_signal_;

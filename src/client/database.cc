@@ -335,18 +335,37 @@ Task<Result<std::vector<ForkId>>> Database::list_candidate_forks(Lsn lsn,
   co_return fork_ids;
 }
 
-Task<Result<std::vector<ForkListing>>> Database::list_forks(Lsn lsn, postgres::ForkScope scope) {
+Task<Result<std::vector<ForkId>>> Database::list_fork_ids(Lsn lsn, postgres::ForkScope scope) {
   ReadDeadlines deadlines = make_deadlines();
   CO_ASSIGN_OR_RETURN(std::vector<ForkId> fork_ids,
                       co_await retry(runtime_, {1ms, 50ms, deadlines.call, is_wrong_shard},
                                      [&] { return list_candidate_forks(lsn, deadlines); }));
   std::erase_if(fork_ids, [&](const ForkId& fork_id) { return !is_in_scope(fork_id, scope); });
-  CO_ASSIGN_OR_RETURN(const auto sizes, co_await get_sizes(fork_ids, lsn, {}, deadlines.call));
+  co_return fork_ids;
+}
+
+Task<Result<std::vector<ForkListing>>> Database::list_forks(Lsn lsn, postgres::ForkScope scope) {
+  const TimePoint deadline = make_deadlines().call;
+  CO_ASSIGN_OR_RETURN(const auto fork_ids, co_await list_fork_ids(lsn, scope));
+  CO_ASSIGN_OR_RETURN(const auto sizes, co_await get_sizes(fork_ids, lsn, {}, deadline));
+  co_return select_existing_forks(fork_ids, sizes);
+}
+
+std::vector<ForkListing> select_existing_forks(std::span<const ForkId> fork_ids,
+                                               std::span<const ForkSize> sizes) {
   std::vector<ForkListing> listings;
   for (size_t index = 0; index < sizes.size(); ++index) {
     if (sizes[index].exists) listings.push_back({fork_ids[index], sizes[index].block_count});
   }
-  co_return listings;
+  return listings;
+}
+
+bool Database::has_unreachable_primary() {
+  const auto is_unreachable = [this](const ShardPlacement& placement) {
+    return !placement.replicas.empty() &&
+           context_.peers.find_outage(placement.replicas.front().address) != nullptr;
+  };
+  return context_.peers.has_outage() && std::ranges::any_of(get_route().shards, is_unreachable);
 }
 
 template <typename Request>

@@ -23,6 +23,10 @@ struct ForkListing {
   BlockNumber block_count = 0;
 };
 
+// sizes has one element for each of fork_ids.
+[[nodiscard]] std::vector<ForkListing> select_existing_forks(std::span<const ForkId> fork_ids,
+                                                             std::span<const ForkSize> sizes);
+
 // Returns true if a read of keys makes its shard read from other shards.
 [[nodiscard]] inline bool has_fsm_key(std::span<const PageKey> keys) {
   return std::ranges::find(keys, Fork::kFsm, &PageKey::fork) != keys.end();
@@ -55,6 +59,8 @@ class Database {
   Task<Result<std::vector<ForkSize>>> get_sizes(std::vector<ForkId> fork_ids, Lsn lsn,
                                                 Lsn not_modified_since = {},
                                                 TimePoint deadline = kNoDeadline);
+  // Returns a superset of the forks of list_forks, sorted. Reads no size.
+  Task<Result<std::vector<ForkId>>> list_fork_ids(Lsn lsn, postgres::ForkScope scope);
   // Returns every fork of scope that exists at lsn, sorted.
   Task<Result<std::vector<ForkListing>>> list_forks(
       Lsn lsn, postgres::ForkScope scope = postgres::ForkScope::kRelations);
@@ -84,6 +90,8 @@ class Database {
   // The route has the newest map seen. Valid until the caller next suspends.
   [[nodiscard]] const DatabaseRoute& get_route() const { return routes_.get_route(); }
   [[nodiscard]] RouteCache& get_route_cache() { return routes_; }
+  // Returns true if calls have found the server of a shard's primary unreachable.
+  [[nodiscard]] bool has_unreachable_primary();
   // Returns the number of refusals that reads have followed.
   [[nodiscard]] uint64_t get_refusal_count() const { return refusal_count_; }
 

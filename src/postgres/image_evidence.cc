@@ -21,6 +21,10 @@ bool is_hint_record(const BlockChange& change) {
   return change.resource_manager == kXlogId && change.info == kXlogImageForHint;
 }
 
+bool is_prune_record(const BlockChange& change) {
+  return change.resource_manager == kHeap2Id && change.info == heap::kPrune;
+}
+
 // Returns kHeapId or kBtreeId, or nullopt for every other page.
 std::optional<uint8_t> find_page_manager(const Page& page) {
   if (is_page_new(page)) return std::nullopt;
@@ -57,7 +61,7 @@ size_t count_added_tuples(const BlockChange& change) {
 bool contradicts_free_space(const BlockChange& change, Page page, Page& image) {
   const bool initializes = !is_hint_record(change) && (change.info & heap::kInitializesPage) != 0;
   if (initializes || find_page_manager(page) != kHeapId) return false;
-  const bool is_prune = change.resource_manager == kHeap2Id && change.info == heap::kPrune;
+  const bool is_prune = is_prune_record(change);
   const bool is_vacuum = change.resource_manager == kHeap2Id && change.info == heap::kVacuum;
   PageView before(page);
   PageView after(image);
@@ -79,12 +83,22 @@ bool contradicts_free_space(const BlockChange& change, Page page, Page& image) {
   return added_count != count_added_tuples(change);
 }
 
-// Returns the end of the message for a page that image contradicts.
-std::string describe_free_space(const BlockChange& change, const Page& page, Page& image) {
-  return contradicts_free_space(change, page, image) ? fmt::format(" {}", kWrongFreeSpaceText) : "";
+// Returns the end of the message for a page that image contradicts. A missed record, such as
+// Heap2/VISIBLE, can have updated the FSM without a change of the free space.
+std::string describe_free_space(const BlockChange& change, const Page& page, Page& image,
+                                bool has_missed_record) {
+  if (contradicts_free_space(change, page, image)) return fmt::format(" {}", kWrongFreeSpaceText);
+  // The image of a prune does not tell which items an earlier record has freed.
+  if (!has_missed_record && !is_prune_record(change)) return "";
+  return describe_unknown_free_space(change.block.key, page);
 }
 
 }  // namespace
+
+std::string describe_unknown_free_space(const PageKey& key, const Page& page) {
+  if (key.fork != Fork::kMain || find_page_manager(page) != kHeapId) return "";
+  return fmt::format(" {}", kUnknownFreeSpaceText);
+}
 
 bool has_different_free_space(const Page& page, const Page& expected_page) {
   const auto count_free_bytes = [](const Page& heap_page) {
@@ -119,7 +133,7 @@ Status check_previous_lsn(const BlockChange& change, const Page& page, Lsn visib
                     "replay has missed a record: key={} end_lsn={} page_lsn={} "
                     "expected_page_lsn={}{}",
                     change.block.key, change.end_lsn, get_page_lsn(page), previous_lsn,
-                    describe_free_space(change, page, image));
+                    describe_free_space(change, page, image, /*has_missed_record=*/true));
 }
 
 Status check_hint_image(const BlockChange& change, const Page& page) {
@@ -155,7 +169,7 @@ Status check_tuple_image(const BlockChange& change, const Page& page) {
     return make_error(ErrorCode::kCorruption,
                       "tuple differs from the primary's image: key={} end_lsn={} item_number={}{}",
                       change.block.key, change.end_lsn, number,
-                      describe_free_space(change, page, image));
+                      describe_free_space(change, page, image, /*has_missed_record=*/false));
   }
   return {};
 }

@@ -44,6 +44,7 @@ std::vector<QuarantineExchange::Peer> QuarantineExchange::list_peers() const {
 
 void QuarantineExchange::send_failures() {
   needs_delivery_ = true;
+  ++send_count_;
   if (tasks_.get_task_count() == 0) tasks_.spawn(run_deliveries());
 }
 
@@ -53,6 +54,11 @@ void QuarantineExchange::apply_route() {
   send_failures();
 }
 
+Task<> QuarantineExchange::wait_for_delivery() {
+  if (attempted_send_count_ == send_count_) co_return;
+  co_await delivery_waiters_.wait_until(send_count_, worker_.runtime.get_time() + kDeliveryTimeout);
+}
+
 Task<> QuarantineExchange::run_deliveries() {
   Backoff backoff(worker_.runtime, 10ms, 250ms);
   co_await yield_to_io(worker_.runtime);
@@ -60,6 +66,7 @@ Task<> QuarantineExchange::run_deliveries() {
     undelivered_failures_.add_failures(store_->list_failures());
     fsm_failures_ = storage::derive_fsm_failures(undelivered_failures_);
     store_->add_failures(fsm_failures_);
+    const uint64_t send_count = send_count_;
     recipients_ = list_peers();
     // A secondary that restarts before the publication has lost them.
     const bool is_published = !store_->has_unpublished_failures();
@@ -67,6 +74,8 @@ Task<> QuarantineExchange::run_deliveries() {
     deliveries.reserve(recipients_.size());
     for (const Peer& peer : recipients_) deliveries.push_back(deliver_failures(peer));
     const auto results = co_await wait_for_all(worker_.runtime, std::move(deliveries));
+    attempted_send_count_ = send_count;
+    delivery_waiters_.notify_through(send_count);
     if (results.empty() || (is_published && std::ranges::count(results, false) == 0)) {
       undelivered_failures_ = {};
     } else if (!std::exchange(needs_delivery_, true)) {
@@ -114,6 +123,10 @@ Task<Status> QuarantineExchange::fetch_failures(std::span<const PageKey> keys, L
                                       [&](size_t index) { return run_fetch(requests[index]); });
 }
 
+Task<Status> QuarantineExchange::fetch_primary_failures(std::span<const PageKey> keys, Lsn lsn) {
+  return run_fetch({database_.get_id(), shard_id_, {keys.begin(), keys.end()}, lsn});
+}
+
 // Each failure selects the next of the direct path and the relays, for the client's next attempt.
 Task<Result<GetFailuresRequest::Response>> QuarantineExchange::call_later_shard(
     Address address, GetFailuresRequest request) {
@@ -147,9 +160,12 @@ Task<Status> QuarantineExchange::run_fetch(GetFailuresRequest request) {
   if (placement == nullptr || placement->replicas.empty()) co_return {};
   const auto response = co_await call_later_shard(placement->replicas.front().address, request);
   if (!response) {
+    const std::string peer_name = request.shard_id == shard_id_
+                                      ? "its primary"
+                                      : fmt::format("later_shard_id={}", request.shard_id);
     co_return make_error(ErrorCode::kUnavailable,
-                         "shard_id={} needs the verification results of later_shard_id={}: {}",
-                         shard_id_, request.shard_id, response.error());
+                         "shard_id={} needs the verification results of {}: {}", shard_id_,
+                         peer_name, response.error());
   }
   const ShardMap& map = database_.get_map();
   const ShardInfo& shard = map.get_shard(shard_id_);

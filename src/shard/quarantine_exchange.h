@@ -4,6 +4,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "runtime/position_waiters.h"
 #include "shard/hosted_database.h"
 #include "shard/quarantine_messages.h"
 #include "storage/shard_store.h"
@@ -26,10 +27,15 @@ class QuarantineExchange {
   void send_failures();
   // The same if the route has other recipients than the last time.
   void apply_route();
+  // Precedes the refusal of a failed page, after which a client asks the other replicas. Waits up
+  // to 500 ms until each of them has been sent the present failures.
+  Task<> wait_for_delivery();
 
   // Precedes a sealed shard's read of pages. Gives the store the current failures of the later
   // shards with those keys. Returns kUnavailable if one of them does not answer.
   Task<Status> fetch_failures(std::span<const PageKey> keys, Lsn lsn);
+  // The same for a secondary that lags, with the failures of its primary.
+  Task<Status> fetch_primary_failures(std::span<const PageKey> keys, Lsn lsn);
 
  private:
   struct Peer {
@@ -66,6 +72,9 @@ class QuarantineExchange {
   storage::Quarantine fsm_failures_;  // The FSM leaves that derive from those.
   std::vector<Peer> recipients_;
   bool needs_delivery_ = false;
+  uint64_t send_count_ = 0;            // Calls of send_failures.
+  uint64_t attempted_send_count_ = 0;  // Those that a complete round of deliveries has followed.
+  PositionWaiters<uint64_t> delivery_waiters_{worker_.runtime};
   // The later shards whose last direct request has failed.
   absl::btree_map<ShardId, Relay> relays_;
   TaskGroup tasks_;

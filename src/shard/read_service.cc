@@ -4,6 +4,7 @@
 #include "base/test_hook.h"
 #include "postgres/page_verification.h"
 #include "shard/fsm_replay.h"
+#include "storage/verification/evidence.h"
 
 namespace pagestore {
 namespace {
@@ -172,6 +173,13 @@ KeyResult<Item> make_key_result(Result<Item> result) {
   return make_read_error(std::move(result.error()));
 }
 
+bool has_verification_failure(const auto& results) {
+  return std::ranges::any_of(results, [](const auto& result) {
+    const Error* const error = std::get_if<Error>(&result);
+    return error != nullptr && storage::is_verification_failure(*error);
+  });
+}
+
 template <typename Request>
 ReadScheduler::FlowId get_flow_id(const Request& request, const ReadSource& source) {
   return {request.target.database_id, request.keys.size() > kMaxPointKeyCount, source.is_delayed};
@@ -189,8 +197,9 @@ bool needs_fsm_permit(const ReadSource& source, const Request& request) {
 
 Task<Status> acquire_fsm_permit(const ReadSource& source, StoreOutageDetector& detector,
                                 std::optional<Semaphore::Permit>& output) {
-  FsmReadLimiter& limiter = source.replica.get_database().get_fsm_read_limiter(source.is_delayed);
-  return limiter.acquire_permit(source.deadline, detector, output);
+  HostedDatabase& database = source.replica.get_database();
+  FsmReadLimiter& limiter = database.get_fsm_read_limiter(source.is_delayed);
+  return limiter.acquire_permit(source.deadline, detector, database.get_client(), output);
 }
 
 template <typename T>
@@ -432,6 +441,10 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   if (kReadsPages && !replica.has_recent_contact()) [[unlikely]] {
     CO_RETURN_IF_ERROR(co_await replica.renew_contact());
   }
+  if (kReadsPages && replica.is_lagging_secondary()) [[unlikely]] {
+    const Status status = co_await replica.fetch_primary_failures(request.keys, source.lsn);
+    if (replica.is_lagging_secondary()) CO_RETURN_IF_ERROR(status);
+  }
   // The evidence against a sealed shard's versions can be in later shards.
   if (kReadsPages && replica.get_info().state == ShardState::kSealed) {
     CO_RETURN_IF_ERROR(co_await replica.fetch_failures(request.keys, source.lsn));
@@ -478,6 +491,9 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
     auto read = read_each_key(context_.runtime, scheduler_, source, request);
     if (lacks_manifest(replica)) read = run_while_attached(request.target, std::move(read));
     auto results = co_await canceller.run_until(deadline, std::move(read));
+    if (results && has_verification_failure(*results)) [[unlikely]] {
+      co_await replica.wait_for_failure_delivery();
+    }
     if (results) co_return Response(std::move(*results));
     if (results.error().code != ErrorCode::kUnavailable) co_return Failure(results.error());
     // As the error of the request, this would tell the client to avoid the replica.
@@ -488,6 +504,10 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   if (lacks_manifest(replica)) read = run_while_attached(request.target, std::move(read));
   std::vector<KeyResult<typename Request::Item>> results;
   results.push_back(make_key_result(co_await canceller.run_until(deadline, std::move(read))));
+  if (has_verification_failure(results)) [[unlikely]] {
+    slot.reset();
+    co_await replica.wait_for_failure_delivery();
+  }
   co_return Response(std::move(results));
 }
 

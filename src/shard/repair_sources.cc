@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kReplayStepBytes = kMiB;
 constexpr Duration kPeerTimeout = 1s;
+constexpr Duration kLogReadTimeout = 5s;
 
 Result<Buffer> route_entries(Router& router, const std::vector<LogEntry>& entries) {
   for (const LogEntry& entry : entries) RETURN_IF_ERROR(router.add_entry(entry));
@@ -38,6 +39,35 @@ Task<Status> replay_raw_log(Scheduler& scheduler, HostedDatabase& database, Hash
     first_index = position.index + 1;
   }
   co_return {};
+}
+
+Task<Result<storage::Quarantine>> read_logged_findings(RpcEndpoint& endpoint, DatabaseRoute route,
+                                                       HashRange range, uint64_t first_index,
+                                                       uint64_t last_index) {
+  storage::Quarantine findings;
+  std::string cause = "it is not committed";
+  for (const LogMember& member : route.log.members) {
+    while (first_index <= last_index) {
+      // The response to a ReadLogRequest has no findings.
+      const ReadStoredLogRequest request{{route.database_id, first_index, kReplayStepBytes}};
+      const auto entries =
+          co_await endpoint.call(member.location.address, request, kLogReadTimeout);
+      if (!entries) cause = to_string(entries.error());
+      if (!entries || entries->empty() || entries->front().position.index != first_index) break;
+      for (const LogEntry& entry : *entries) {
+        const auto* const finding = std::get_if<AuditFinding>(&entry.body);
+        if (finding != nullptr && entry.position.index <= last_index &&
+            range.contains(compute_stripe_hash(finding->key, route.map.stripe_size_pages))) {
+          findings.add_failure(
+              {finding->key, finding->first_lsn, finding->last_lsn, finding->cause});
+        }
+      }
+      first_index += entries->size();
+    }
+  }
+  if (first_index > last_index) co_return findings;
+  co_return make_error(ErrorCode::kUnavailable, "no log replica has returned index={}: {}",
+                       first_index, cause);
 }
 
 Task<Result<Buffer>> read_copy_from_replicas(const WorkerContext& worker, HostedDatabase& database,

@@ -11,6 +11,11 @@ Task<Status> replay_raw_log(Scheduler& scheduler, HostedDatabase& database, Hash
                             uint64_t first_index, uint64_t last_index,
                             ShardStoreHost::PieceConsumer consume);
 
+// Implements ShardStoreHost::read_findings.
+Task<Result<storage::Quarantine>> read_logged_findings(RpcEndpoint& endpoint, DatabaseRoute route,
+                                                       HashRange range, uint64_t first_index,
+                                                       uint64_t last_index);
+
 // Implements ShardStoreHost::read_peer_copy.
 Task<Result<Buffer>> read_copy_from_replicas(const WorkerContext& worker, HostedDatabase& database,
                                              ShardId shard_id, ObjectPart part);

@@ -76,7 +76,7 @@ const ShardReplicaTable::ReplicaPtr& ShardReplicaTable::open_replica(const Repli
   CHECK(find_database(key.first) != nullptr);
   auto replica = std::make_shared<ShardReplica>(context_, databases_.at(key.first), key.second,
                                                 std::move(pointer));
-  if (verified_keys_.erase(key) > 0) replica->skip_earlier_evidence();
+  if (verified_keys_.erase(key) > 0) replica->mark_reopened();
   const auto entry = replicas_.emplace(key, std::move(replica)).first;
   update_gauges();
   return entry->second;

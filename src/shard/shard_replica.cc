@@ -205,6 +205,8 @@ bool ShardReplica::has_reached_evidence_end() const {
 }
 
 Task<Status> ShardReplica::wait_for_earlier_evidence() {
+  // No tail is on its way before the first subscription.
+  if (is_reopened_ && source_address_.empty()) co_return {};
   const TimePoint deadline = context_.worker.runtime.get_time() + kMaxEvidenceWait;
   ++waiting_read_count_;
   const absl::Cleanup end_wait = [this] { --waiting_read_count_; };
@@ -212,6 +214,12 @@ Task<Status> ShardReplica::wait_for_earlier_evidence() {
     sources_.record_waiting_read();
     // Each call of wake_readers ends a wait for LSN 0.
     if (!is_stopped_ && co_await waiters_.wait_until(Lsn{}, deadline)) continue;
+    // A live stream lacks only entries that are not known to be committed.
+    if (is_reopened_ && !is_stopped_ && (is_live_ || stream_state_ != StreamState::kOpen)) {
+      skip_earlier_evidence();
+      wake_readers();
+      break;
+    }
     co_return make_error(ErrorCode::kUnavailable,
                          "shard_id={} is catching up at lsn={}, and needs the later log to verify "
                          "its pages{}",
@@ -223,6 +231,11 @@ Task<Status> ShardReplica::wait_for_earlier_evidence() {
 bool ShardReplica::has_recent_contact() const {
   return context_.worker.runtime.get_time() <
          std::max(context_.last_ping_time, log_contact_time_) + kMaxContactAge;
+}
+
+bool ShardReplica::is_lagging_secondary() const {
+  if (is_primary_ || is_caught_up()) return false;
+  return context_.worker.runtime.get_time() >= last_live_time_ + kMaxContactAge;
 }
 
 Task<Status> ShardReplica::renew_contact() {
@@ -371,6 +384,10 @@ Task<> ShardReplica::request_stream(SubscribeRequest request) {
       co_return close_stream(/*is_temporary=*/true);
     }
     sources_.record_failure(source_address_);
+    if (is_reopened_ && ++failed_subscription_count_ == database_->get_route().log.members.size()) {
+      skip_earlier_evidence();
+      wake_readers();
+    }
     co_return close_stream(/*is_temporary=*/false);
   }
   database_->update_map(std::move(response->map));
@@ -391,7 +408,7 @@ void ShardReplica::close_stream(bool is_temporary) {
   if (channel_) channel_->notify(Unsubscribe{database_->get_id(), shard_id_, is_temporary});
   if (!is_temporary) channel_ = nullptr;
   stream_state_ = StreamState::kNone;
-  is_live_ = false;
+  if (std::exchange(is_live_, false)) last_live_time_ = context_.worker.runtime.get_time();
   stream_signal_.notify_all();
 }
 
@@ -425,6 +442,7 @@ void ShardReplica::on_frame(const RpcChannel& channel, const StreamFrame& frame,
   if (frame.is_live || frame.to != frame.from) stream_failure_ = nullptr;
   sources_.record_delegate(is_primary_ ? frame.delegation.primary_source
                                        : frame.delegation.secondary_source);
+  if (is_live_) last_live_time_ = log_contact_time_;
   if (!std::exchange(is_live_, frame.is_live) && is_live_) {
     sources_.record_live_stream();
     if (!is_primary_) start_warm_up();
@@ -560,6 +578,12 @@ Task<Status> ShardReplica::replay_log(uint64_t first_index, uint64_t last_index,
                                       PieceConsumer consume) {
   return replay_raw_log(context_.worker.runtime, *database_, get_info().range, first_index,
                         last_index, std::move(consume));
+}
+
+Task<Result<storage::Quarantine>> ShardReplica::read_findings(uint64_t first_index,
+                                                              uint64_t last_index) {
+  return read_logged_findings(context_.worker.endpoint, database_->get_route(), get_info().range,
+                              first_index, last_index);
 }
 
 Task<Result<ShardStoreHost::SavedManifest>> ShardReplica::load_saved_manifest() {

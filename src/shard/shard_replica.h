@@ -70,6 +70,9 @@ class ShardReplica : private ShardStoreHost {
   Task<Status> wait_for_earlier_evidence();
   // This process has already ingested that evidence.
   void skip_earlier_evidence() { evidence_end_ = LogPosition{}; }
+  // This process had that evidence when it closed the shard, so no replica has failed a page by the
+  // later log. wait_for_earlier_evidence then succeeds if no log replica supplies that log.
+  void mark_reopened() { is_reopened_ = true; }
 
   // Returns true if a controller or a log replica has reached this worker within the last second.
   // Otherwise another server can have replaced it, and have failed one of its pages.
@@ -77,7 +80,14 @@ class ShardReplica : private ShardStoreHost {
   // Asks the log's replicas. Returns kUnavailable if StreamChannels::is_cut_off.
   Task<Status> renew_contact();
 
-  // As in QuarantineExchange.
+  // Returns true for a secondary that has been behind its log for over a second.
+  [[nodiscard]] bool is_lagging_secondary() const;
+
+  // These three are as in QuarantineExchange.
+  Task<> wait_for_failure_delivery() { return get_quarantine_exchange().wait_for_delivery(); }
+  Task<Status> fetch_primary_failures(std::span<const PageKey> keys, Lsn lsn) {
+    return get_quarantine_exchange().fetch_primary_failures(keys, lsn);
+  }
   Task<Status> fetch_failures(std::span<const PageKey> keys, Lsn lsn) {
     return get_quarantine_exchange().fetch_failures(keys, lsn);
   }
@@ -135,6 +145,8 @@ class ShardReplica : private ShardStoreHost {
   }
   Task<Status> replay_log(uint64_t first_index, uint64_t last_index,
                           PieceConsumer consume) override;
+  Task<Result<storage::Quarantine>> read_findings(uint64_t first_index,
+                                                  uint64_t last_index) override;
   Task<Result<Buffer>> read_peer_copy(ObjectPart part) override;
   Task<Result<SavedManifest>> load_saved_manifest() override;
 
@@ -184,6 +196,7 @@ class ShardReplica : private ShardStoreHost {
   bool is_live_ = false;
   bool has_been_live_ = false;
   bool is_used_ = true;
+  bool is_reopened_ = false;
   bool has_asked_primary_ = false;
   bool awaits_parent_ = false;
   bool is_referred_ = false;              // By the last subscription, so the next needs no delay.
@@ -191,6 +204,7 @@ class ShardReplica : private ShardStoreHost {
   bool is_log_released_ = false;  // The log no longer has the entry after the store's position.
   StreamState stream_state_ = StreamState::kNone;
   uint32_t promotion_count_ = 0;
+  uint32_t failed_subscription_count_ = 0;
   uint64_t stream_epoch_ = 0;              // Of the route when the stream was requested.
   std::unique_ptr<Error> stream_failure_;  // Null if the position has advanced since.
   Address source_address_;
@@ -204,6 +218,7 @@ class ShardReplica : private ShardStoreHost {
   uint64_t idle_index_ = 0;                  // The position at idle_start_time_.
   TimePoint idle_start_time_;
   TimePoint log_contact_time_;
+  TimePoint last_live_time_;  // Valid unless is_live_.
   uint64_t announced_map_version_ = 0;
   PositionWaiters<Lsn> waiters_;
   MapConfirmer map_confirmer_;

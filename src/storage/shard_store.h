@@ -56,6 +56,11 @@ class ShardStoreHost {
                                   PieceConsumer /*consume*/) {
     co_return make_error(ErrorCode::kLsnTooOld, "the host has no log: index={}", first_index);
   }
+  // Returns the findings of audits among those entries, for the keys of the shard.
+  virtual Task<Result<storage::Quarantine>> read_findings(uint64_t /*first_index*/,
+                                                          uint64_t /*last_index*/) {
+    co_return storage::Quarantine();
+  }
   struct SavedManifest {
     LogPosition position;  // The log has the entries after it.
     Buffer content;

@@ -11,16 +11,12 @@ from tests.faults.test_damaged_earlier_version import (
     server,
 )
 from tests.support.cluster import Cluster
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 
 __all__ = ["server"]
 
-BUG = open_bug("bug-damaged-version-fails-database-copy")
 
-
-@pytest.mark.parametrize(
-    "is_damaged", [False, pytest.param(True, marks=BUG)], ids=["control", "damaged"]
-)
+@pytest.mark.parametrize("is_damaged", [False, True], ids=["control", "damaged"])
 def test_split_keeps_a_copied_page_readable(server, tmp_path, create_client, is_damaged):
     with Cluster(tmp_path / "cluster") as cluster:
         key = create_released_page(cluster, server, create_client)

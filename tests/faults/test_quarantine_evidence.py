@@ -130,7 +130,6 @@ def test_fsm_slot_does_not_come_from_a_version_that_has_missed_a_record(
     check_fsm_leaf_after_a_missed_record(create_database(), statement)
 
 
-@open_bug("bug-fsm-slot-of-failed-version")
 def test_fsm_slot_does_not_come_from_a_version_in_a_failed_range(create_database, source):
     database = create_database()
     source.run_sql(f"""

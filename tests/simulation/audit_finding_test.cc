@@ -40,5 +40,36 @@ TEST_F(AuditFindingTest, SurvivesRestartsWithoutPublicationAndIsHiddenFromClient
   for (const LogEntry& entry : entries) EXPECT_FALSE(std::get_if<AuditFinding>(&entry.body));
 }
 
+TEST_F(AuditFindingTest, ClosedShardIngestsItsTailBeforeAReadUnlessTheLogIsSilent) {
+  options.shard.idle_timeout = 5s;
+  start_cluster();
+  const auto database =
+      simulator.run_task(client->create_database({.name = "a", .shard_count = 1})).value();
+  const auto writer = simulator.run_task(database->open_writer()).value();
+  postgres::WalWriter wal_writer;
+  const Lsn start_lsn = wal_writer.get_cursor().end_lsn;
+  append_record(wal_writer, postgres::test_support::make_insert(0, 1, "row"));
+  const Lsn lsn =
+      simulator.run_task(writer->append(WalChunk{start_lsn, wal_writer.take_chunk()})).value();
+  NetworkFabric& network = simulator.get_network();
+  Timer timer(runtime);
+  const auto read_with_log_delay = [&](Duration delay) {
+    for (const char* name : {"log1", "log2", "log3"}) network.block_link("shard", name);
+    timer.start(delay, [&] { network.heal(); });
+    return simulator.run_task(database->get_page(kKey, lsn, {}, runtime.get_time() + 1500ms));
+  };
+  ASSERT_TRUE(simulator.run_task(database->get_page(kKey, lsn)));
+  ASSERT_TRUE(simulator.run_task(
+      endpoint->call(servers.back().get_address(),
+                     FlushShardRequest{database->get_route().database_id, ShardId{1}}, 5s)));
+  simulator.run_for(1min);
+  EXPECT_TRUE(read_with_log_delay(2s));
+  simulator.run_for(1min);
+  ASSERT_TRUE(simulator.run_task(database->append_finding({kKey, lsn, lsn})));
+  const auto page = read_with_log_delay(100ms);
+  ASSERT_FALSE(page);
+  EXPECT_EQ(page.error().code, ErrorCode::kCorruption);
+}
+
 }  // namespace
 }  // namespace pagestore::simulation

@@ -2,8 +2,10 @@
 #include <gtest/gtest.h>
 
 #include "postgres/free_space_map.h"
+#include "postgres/image_evidence.h"
 #include "postgres/wal_test_support.h"
 #include "protocol/audit_messages.h"
+#include "storage/verification/evidence.h"
 #include "tests/simulation/small_cluster_fixture.h"
 
 namespace pagestore::simulation {
@@ -41,6 +43,43 @@ TEST_F(FsmQuarantineTest, LeafAndSizeAreReadableAfterTheNextBaseOfTheHeapPage) {
   EXPECT_EQ(simulator.run_task(database->get_size(kLeafKey.get_fork_id(), lsn)).value(),
             (ForkSize{true, kLeafKey.block + 1}));
   EXPECT_FALSE(simulator.run_task(database->get_page(kHeapKey, update_lsn)));
+}
+
+TEST_F(FsmQuarantineTest, RetentionWaitsOnceAndKeepsTheCauseOfEachSkippedKey) {
+  options.shard.storage.repair_timeout = 10min;
+  options.controller.collection_interval = 1s;
+  start_cluster();
+  const auto database = simulator
+                            .run_task(client->create_database(
+                                {.name = "a", .shard_count = 1, .retention_seconds = 0}))
+                            .value();
+  const auto writer = simulator.run_task(database->open_writer()).value();
+  postgres::WalWriter wal_writer;
+  const auto append_one_record = [&](const postgres::test_support::TestRecord& record) {
+    const Lsn start_lsn = wal_writer.get_cursor().end_lsn;
+    append_record(wal_writer, record);
+    return simulator.run_task(writer->append(WalChunk{start_lsn, wal_writer.take_chunk()})).value();
+  };
+  const Lsn failed_lsn =
+      append_one_record(postgres::test_support::make_insert(0, 1, std::string(6497, 'a')));
+  ASSERT_TRUE(simulator.run_task(database->append_finding(
+      {kHeapKey, failed_lsn, failed_lsn, std::string(postgres::kUnknownFreeSpaceText)})));
+  append_one_record(postgres::test_support::make_insert(1, 1, "row"));
+  append_one_record(postgres::test_support::make_truncation(1));
+  for (const Duration duration : {15min, 3min}) {
+    const Lsn lsn = append_one_record(postgres::test_support::make_insert(0, 1, "row"));
+    simulator.run_for(duration);
+    EXPECT_EQ(simulator.run_task(client->call_controller(GetRouteRequest{"a"}))->retention_lsn,
+              lsn);
+    for (const BlockNumber block : {postgres::kFsmRootBlock, kLeafKey.block}) {
+      const auto page = simulator.run_task(database->get_page({kRelation, Fork::kFsm, block}, lsn));
+      ASSERT_FALSE(page);
+      EXPECT_TRUE(storage::is_verification_failure(page.error())) << to_string(page.error());
+    }
+    const auto size = simulator.run_task(database->get_size(kLeafKey.get_fork_id(), lsn));
+    ASSERT_FALSE(size);
+    EXPECT_TRUE(storage::is_verification_failure(size.error())) << to_string(size.error());
+  }
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "runtime/concurrency.h"
 #include "storage/read/key_enumeration.h"
+#include "storage/verification/verifier.h"
 #include "storage/version/copy_graph.h"
 
 namespace pagestore::storage {
@@ -169,6 +170,12 @@ class Preparation {
     });
   }
 
+  // Returns true if an entry of key refuses the result of chain.
+  [[nodiscard]] bool has_own_failure(const PageKey& key, const Chain& chain) const {
+    const QuarantinePtr& quarantine = state_.get_layers()->quarantine;
+    return quarantine && !quarantine->check_history(key, target_lsn_, chain.after_lsn);
+  }
+
   Task<Status> image_key(PageKey key) {
     const LayerSetPtr layers = state_.get_layers();
     CO_RETURN_IF_ERROR(check_role());
@@ -209,13 +216,22 @@ class Preparation {
     if (!value) {
       const ErrorCode code = value.error().code;
       // A copy that is not materialized keeps its source's history, so a repair remains possible.
+      const bool keeps_history = inherits && layers->quarantine && !is_dependent(key);
+      const bool is_failed_fsm_key = is_dependent(key) && is_verification_failure(value.error());
+      // No repair is possible once an earlier preparation has skipped the key.
       const bool can_skip =
-          skips_corrupt_keys_ || (inherits && layers->quarantine && !is_dependent(key));
+          skips_corrupt_keys_ || keeps_history || (is_failed_fsm_key && has_expired_piece(chain));
       if ((code != ErrorCode::kCorruption || !can_skip) && code != ErrorCode::kLsnTooOld) {
         co_return Failure(value.error());
       }
       log_error("image_failed", {{"key", key}, {"lsn", target_lsn_}, {"error", value.error()}});
       state_.context.metrics.image_failures.Increment();
+      // An upper page or a size would otherwise fail as a read of expired history, which is
+      // retried.
+      if (is_failed_fsm_key && !has_own_failure(key, chain)) {
+        state_.quarantine_key({key, target_lsn_, target_lsn_,
+                               "it derives from an expired version of a quarantined key"});
+      }
       if (inherits) failed_copy_lsns_.insert(chain.barrier->lsn);
     } else if (has_pieces || is_dependent(key) || !is_empty(**value)) {
       // If another key keeps the copy from being materialized, a dependent key without an image
@@ -240,6 +256,11 @@ class Preparation {
 
 Task<Status> prepare_retention(StoreState& state, uint64_t writer_term, Lsn target_lsn,
                                bool skips_corrupt_keys) {
+  if (!state.is_settled) CO_RETURN_IF_ERROR(co_await state.load_layers());
+  // Later versions, database copies and FSM slots can derive from a version that expires.
+  if (Verifier* const verifier = state.find_verifier()) {
+    CO_RETURN_IF_ERROR(co_await verifier->verify_expiring_versions(target_lsn));
+  }
   if (state.is_settled) co_return state.apply_edit(writer_term, {.prepared_lsn = target_lsn});
   Preparation preparation(state, writer_term, target_lsn, skips_corrupt_keys);
   co_return co_await preparation.run();

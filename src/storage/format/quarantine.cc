@@ -128,9 +128,8 @@ Status check_entry(const Entry& entry, std::string_view cause, const PageKey& ke
                    Lsn history_start_lsn) {
   if (lsn < entry.first_lsn || history_start_lsn >= entry.last_lsn) return {};
   return make_error(ErrorCode::kCorruption,
-                    "key={} is quarantined at lsn={}: it failed verification between "
-                    "first_lsn={} and last_lsn={}: {}",
-                    key, lsn, entry.first_lsn, entry.last_lsn, cause);
+                    "key={} is quarantined at lsn={}: {} between first_lsn={} and last_lsn={}: {}",
+                    key, lsn, kFailedVerificationText, entry.first_lsn, entry.last_lsn, cause);
 }
 
 }  // namespace

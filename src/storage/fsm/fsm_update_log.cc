@@ -10,30 +10,51 @@ constexpr size_t kRecordBytes = 40;
 
 }  // namespace
 
+FsmOutcome OutcomeCell::get_outcome() const {
+  const uint32_t bits = bits_.load(std::memory_order_relaxed);
+  const FsmOutcome outcome{static_cast<uint16_t>(bits)};
+  CHECK(bits == encode_outcome(outcome),
+        "memory corruption: an unflushed FSM value fails its checksum: bits={:08x}", bits);
+  return outcome;
+}
+
+uint32_t FsmUpdateLog::Record::compute_checksum(const PageKey& group) const {
+  const uint64_t hash = mix_bits(mix_bits(compute_key_hash(group) ^ lsn.value) ^ heap_block);
+  return mix_bits(hash ^ reinterpret_cast<uintptr_t>(cell));
+}
+
+FsmEntry FsmUpdateLog::Record::get_entry(const PageKey& group) const {
+  CHECK(checksum == compute_checksum(group),
+        "memory corruption: an unflushed FSM entry fails its checksum: group={} lsn={}", group,
+        lsn);
+  return {lsn, heap_block, cell->get_outcome()};
+}
+
 FsmUpdateLog::Group& FsmUpdateLog::find_or_add_group(const PageKey& group) {
   const auto [entry, is_new] = groups_.try_emplace(group);
   if (is_new) byte_count_ += kGroupBytes;
   return entry->second;
 }
 
-OutcomeCell& FsmUpdateLog::allocate_cell() {
+FsmUpdateLog::Record FsmUpdateLog::make_record(const PageKey& group, BlockNumber heap_block,
+                                               Lsn lsn) {
   if (free_cells_.empty()) [[unlikely]] {
     free_cells_ = {cell_chunks_.emplace_back(std::make_unique<OutcomeCell[]>(kCellsPerChunk)).get(),
                    kCellsPerChunk};
   }
   byte_count_ += kRecordBytes;
-  return std::exchange(free_cells_, free_cells_.subspan(1)).front();
+  Record record{lsn, std::exchange(free_cells_, free_cells_.subspan(1)).data(), heap_block};
+  record.checksum = record.compute_checksum(group);
+  return record;
 }
 
 OutcomeCell& FsmUpdateLog::add_entry(const PageKey& group, BlockNumber heap_block, Lsn lsn) {
-  OutcomeCell& cell = allocate_cell();
-  find_or_add_group(group).records.push_back({lsn, &cell, heap_block});
-  return cell;
+  return *find_or_add_group(group).records.emplace_back(make_record(group, heap_block, lsn)).cell;
 }
 
 void FsmUpdateLog::add_late_entry(const PageKey& group, const FsmEntry& entry) {
   Record& record = find_or_add_group(group).late_records[entry.lsn];
-  record = {entry.lsn, &allocate_cell(), entry.heap_block};
+  record = make_record(group, entry.heap_block, entry.lsn);
   record.cell->set_outcome(entry.outcome);
 }
 
@@ -70,7 +91,7 @@ void FsmUpdateLog::collect_entries(const GroupRange& range, size_t max_count,
   const auto collect_record = [&](const Record& record) {
     if (record.lsn <= range.after_lsn || max_count == 0) return false;
     --max_count;
-    output.push_back(record.get_entry());
+    output.push_back(record.get_entry(range.group));
     return true;
   };
   auto record = std::ranges::upper_bound(records, range.lsn, {}, &Record::lsn);

@@ -15,11 +15,19 @@ namespace pagestore::storage {
 // deterministic, so concurrent writers agree.
 class OutcomeCell {
  public:
-  [[nodiscard]] FsmOutcome get_outcome() const { return outcome_.load(std::memory_order_relaxed); }
-  void set_outcome(FsmOutcome outcome) { outcome_.store(outcome, std::memory_order_relaxed); }
+  // Ends the process if the cell is damaged.
+  [[nodiscard]] FsmOutcome get_outcome() const;
+  void set_outcome(FsmOutcome outcome) {
+    bits_.store(encode_outcome(outcome), std::memory_order_relaxed);
+  }
 
  private:
-  std::atomic<FsmOutcome> outcome_ = FsmOutcome::kUnresolved;
+  // The upper half is the complement of the lower one.
+  static constexpr uint32_t encode_outcome(FsmOutcome outcome) {
+    return ~static_cast<uint32_t>(outcome) << 16 | static_cast<uint32_t>(outcome);
+  }
+
+  std::atomic<uint32_t> bits_ = encode_outcome(FsmOutcome::kUnresolved);
 };
 
 // The const methods change only cells, so they may be called on a frozen layer.
@@ -46,8 +54,11 @@ class FsmUpdateLog {
     Lsn lsn;
     OutcomeCell* cell = nullptr;
     BlockNumber heap_block = 0;
+    uint32_t checksum = 0;
 
-    [[nodiscard]] FsmEntry get_entry() const { return {lsn, heap_block, cell->get_outcome()}; }
+    [[nodiscard]] uint32_t compute_checksum(const PageKey& group) const;
+    // Ends the process if the record is damaged.
+    [[nodiscard]] FsmEntry get_entry(const PageKey& group) const;
   };
   struct Group {
     std::vector<Record> records;
@@ -55,7 +66,7 @@ class FsmUpdateLog {
   };
 
   Group& find_or_add_group(const PageKey& group);
-  OutcomeCell& allocate_cell();
+  Record make_record(const PageKey& group, BlockNumber heap_block, Lsn lsn);
 
   absl::flat_hash_map<PageKey, Group> groups_;
   std::vector<std::unique_ptr<OutcomeCell[]>> cell_chunks_;

@@ -148,16 +148,22 @@ bool has_lost_pieces(const StoreState& state, const LayerSet& layers, const Page
 }
 
 Result<ReplayedUpdates> redo_without_evidence(const PageVersion& version, const Chain& chain,
-                                              const Quarantine& refused_versions) {
+                                              const QuarantinePtr& quarantine) {
   ASSIGN_OR_RETURN(const std::shared_ptr<Value> value, make_initial_value(version.key, chain));
   std::vector<FsmUpdate> updates;
   if (value->fsm_update) updates.push_back(*value->fsm_update);
   for (const Piece& piece : chain.pieces) {
     value->fsm_update.reset();
-    RETURN_IF_ERROR(redo_piece(piece, *value));
+    if (const Status status = redo_piece(piece, *value); !status) {
+      if (quarantine) RETURN_IF_ERROR(quarantine->check_value(version.key, version.lsn, *value));
+      return Failure(status.error());
+    }
     if (value->fsm_update) updates.push_back(*value->fsm_update);
   }
-  RETURN_IF_ERROR(refused_versions.check_value(version.key, version.lsn, *value));
+  if (quarantine) {
+    RETURN_IF_ERROR(select_unconfirmed_free_space(quarantine->select_failures({&version.key, 1}))
+                        .check_value(version.key, version.lsn, *value));
+  }
   ReplayedUpdates result = make_result(std::move(updates), chain.after_lsn, *value, version.lsn);
   result.is_quarantined = true;
   return result;
@@ -179,8 +185,7 @@ Task<Result<ReplayedUpdates>> replay_from_layers(StoreState& state, const LayerS
   co_return co_await run_offloaded(
       state.context.runtime, [version, chain = std::move(chain), quarantine = layers.quarantine,
                               payload_owners = layers.memory_layers] {
-        return redo_without_evidence(
-            version, chain, quarantine ? select_wrong_free_space(*quarantine) : Quarantine());
+        return redo_without_evidence(version, chain, quarantine);
       });
 }
 

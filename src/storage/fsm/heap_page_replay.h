@@ -32,7 +32,7 @@ Task<std::vector<Result<ReplayedUpdates>>> replay_heap_pages(StoreState& state,
 Task<bool> has_quarantine_ended(StoreState& state, PageVersion version, Lsn lookup_lsn);
 
 // Returns the updates that redo computes without any check of evidence. Returns kCorruption if
-// a piece is lost or cannot be redone, or if an image has contradicted the page's free space.
+// a piece is lost or cannot be redone, or if the page's free space is wrong or unknown.
 Task<Result<ReplayedUpdates>> replay_quarantined_version(StoreState& state, PageVersion version);
 
 }  // namespace pagestore::storage

@@ -64,6 +64,14 @@ Status check_lost_ranges(const LayerSet& layers, const LayerKey& key, Lsn lsn, c
   return quarantine.check_images(key, piece->lsn, lsn, /*is_copied=*/false);
 }
 
+// As LayerSet::check_value for the result of chain, without its replay. A quarantined FSM key gets
+// no image, so that replay can need the expired history of other keys.
+Status check_chain_base(const LayerSet& layers, const PageKey& key, Lsn lsn, const Chain& chain) {
+  const std::shared_ptr<Value> base = make_initial_value(key, chain).value_or(nullptr);
+  const bool is_valid = base && (!chain.base_piece || redo_piece(*chain.base_piece, *base));
+  return is_valid ? layers.check_value(key, lsn, *base) : Status();  // Replay reports the others.
+}
+
 // Returns the first piece of key above lsn, unless a stored layer or a barrier can precede it.
 std::optional<Piece> find_next_piece(const LayerSet& layers, const PageKey& key, Lsn lsn) {
   const uint64_t key_hash = compute_key_hash(key);
@@ -687,6 +695,7 @@ Task<Result<ValuePtr>> VersionReader::read_value(const LayerSet& layers, PageKey
   const ValuePtr base_value = chain.base_value;
   Result<ValuePtr> value;
   if (is_dependent(key)) {
+    if (layers.quarantine) CO_RETURN_IF_ERROR(check_chain_base(layers, key, lsn, chain));
     value = co_await replay_dependent_chain(key, lsn, chain, options);
   } else if (chain.pieces.size() > kStepPieceCount) {
     value = co_await replay_long_chain(layers, key, std::move(chain));

@@ -231,6 +231,9 @@ Task<Result<LayerSet>> Repairer::rebuild_layers(LayerRebuilder& rebuilder, Saved
   CO_RETURN_IF_ERROR(replayed);
   for (const LayerPtr& layer : *replayed) layers.layers.push_back({layer});
   // The lost manifest had the results for this part of the log.
+  CO_ASSIGN_OR_RETURN(const Quarantine findings,
+                      co_await state_.host.read_findings(saved.position.index + 1, end_index));
+  state_.add_failures(findings);
   for (const LayerPtr& layer : *replayed) {
     CO_RETURN_IF_ERROR(co_await verify_layer(state_, layers, layer));
   }

@@ -1,5 +1,7 @@
 #include "storage/verification/evidence.h"
 
+#include <map>
+
 #include "base/metrics.h"
 #include "postgres/free_space_map.h"
 #include "postgres/image_evidence.h"
@@ -26,8 +28,9 @@ Status check_digest(const Piece& piece, const Page& page, uint32_t expected_dige
   if (digest == expected_digest) return {};
   return make_error(ErrorCode::kCorruption,
                     "replayed page differs from its writer's: key={} lsn={} digest={:08x} "
-                    "expected_digest={:08x}",
-                    piece.key, piece.lsn, digest, expected_digest);
+                    "expected_digest={:08x}{}",
+                    piece.key, piece.lsn, digest, expected_digest,
+                    postgres::describe_unknown_free_space(piece.key, page));
 }
 
 Status check_image(Evidence evidence, const Piece& piece, const Value& value) {
@@ -100,6 +103,40 @@ std::optional<VerificationFailure> locate_failure(const PageKey& key, const Chai
   return make_failure(next_piece->lsn - 1, status);
 }
 
+PageKey make_fsm_leaf_key(const RelationId& relation, BlockNumber heap_block) {
+  return {relation, Fork::kFsm, postgres::get_fsm_leaf_block(heap_block)};
+}
+
+// Thousands of ranges can share a leaf, which gets one entry for all of them.
+void add_fsm_leaves(std::span<const FailedRange> ranges, Quarantine& output) {
+  std::map<PageKey, std::pair<Lsn, Lsn>> intervals;
+  Quarantine leaves;
+  for (const FailedRange& range : ranges) {
+    const PageKey first_leaf = make_fsm_leaf_key(range.first_key.relation, range.first_key.block);
+    const PageKey last_leaf = make_fsm_leaf_key(range.last_key.relation, range.last_key.block);
+    const auto add_leaf = [&](const PageKey& leaf) {
+      auto& [first_lsn, last_lsn] = intervals.try_emplace(leaf, kMaxLsn, Lsn{}).first->second;
+      first_lsn = std::min(first_lsn, range.first_lsn);
+      last_lsn = std::max(last_lsn, range.last_lsn);
+    };
+    if (first_leaf == last_leaf) {
+      add_leaf(first_leaf);
+    } else if (range.masks.empty()) {
+      leaves.failed_ranges.push_back({first_leaf, last_leaf, range.first_lsn, range.last_lsn});
+    } else {
+      for (const auto& [relation, first_block, bits] : range.masks) {
+        add_leaf(make_fsm_leaf_key(relation, first_block + std::countr_zero(bits)));
+        add_leaf(make_fsm_leaf_key(relation, first_block + std::bit_width(bits) - 1));
+      }
+    }
+  }
+  for (const auto& [leaf, interval] : intervals) {
+    leaves.failed_keys.push_back({leaf, interval.first, interval.second,
+                                  "the free space of the pages in a failed range is unknown"});
+  }
+  output.add_failures(leaves);
+}
+
 }  // namespace
 
 #ifdef PAGESTORE_WITHOUT_VERIFICATION
@@ -166,25 +203,37 @@ bool is_image_failure(std::string_view cause) {
       [&](Evidence evidence) { return cause.starts_with("evidence=" + to_string(evidence)); });
 }
 
-Quarantine select_wrong_free_space(const Quarantine& failures) {
+bool is_verification_failure(const Error& error) {
+  return error.code == ErrorCode::kCorruption &&
+         error.message.find(kFailedVerificationText) != std::string::npos;
+}
+
+Quarantine select_unconfirmed_free_space(const Quarantine& failures) {
   Quarantine selection;
-  std::ranges::copy_if(failures.failed_keys, std::back_inserter(selection.failed_keys),
-                       [](const FailedKey& failure) {
-                         return failure.cause.find(postgres::kWrongFreeSpaceText) !=
-                                std::string::npos;
-                       });
+  for (const FailedKey& failure : failures.failed_keys) {
+    if (failure.cause.find(postgres::kWrongFreeSpaceText) != std::string::npos ||
+        failure.cause.find(postgres::kUnknownFreeSpaceText) != std::string::npos) {
+      selection.failed_keys.push_back(failure);
+    }
+  }
+  for (const FailedRange& range : failures.failed_ranges) {
+    if (range.first_key.fork == Fork::kMain && !range.first_key.is_size_key()) {
+      selection.failed_ranges.push_back(range);
+    }
+  }
   return selection;
 }
 
 Quarantine derive_fsm_failures(const Quarantine& failures) {
+  const Quarantine heap_failures = select_unconfirmed_free_space(failures);
   Quarantine leaves;
-  for (const FailedKey& failure : select_wrong_free_space(failures).failed_keys) {
+  for (const FailedKey& failure : heap_failures.failed_keys) {
     const PageKey& key = failure.key;
-    leaves.add_failure({{key.relation, Fork::kFsm, postgres::get_fsm_leaf_block(key.block)},
-                        failure.first_lsn,
+    leaves.add_failure({make_fsm_leaf_key(key.relation, key.block), failure.first_lsn,
                         failure.last_lsn,
-                        fmt::format("replay has given heap_key={} a wrong free space", key)});
+                        fmt::format("the free space of heap_key={} is wrong or unknown", key)});
   }
+  add_fsm_leaves(heap_failures.failed_ranges, leaves);
   return leaves;
 }
 

@@ -65,8 +65,13 @@ struct VerificationFailure {
 // Returns true if cause, from a VerificationFailure, names an image as the evidence.
 [[nodiscard]] bool is_image_failure(std::string_view cause);
 
-// Returns the failed heap pages whose free space an image contradicts.
-[[nodiscard]] Quarantine select_wrong_free_space(const Quarantine& failures);
+// Returns true if a read has failed because its key, or one that it derives from, is quarantined
+// after a failed verification. Returns false for damaged and lost data.
+[[nodiscard]] bool is_verification_failure(const Error& error);
+
+// Returns the failures whose FSM updates can be wrong: the heap pages whose free space the evidence
+// does not confirm, and the ranges, which have no cause.
+[[nodiscard]] Quarantine select_unconfirmed_free_space(const Quarantine& failures);
 // Returns a failure for the FSM leaf of each of those pages.
 [[nodiscard]] Quarantine derive_fsm_failures(const Quarantine& failures);
 

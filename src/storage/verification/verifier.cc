@@ -24,6 +24,24 @@ bool can_affect_history(const PendingVersion& version, Lsn history_start_lsn) {
   return version.lsn > history_start_lsn + (version.affects_only_earlier_lsns ? 1 : 0);
 }
 
+bool can_affect_lsn(const PendingVersion& version, Lsn lsn) {
+  return lsn < version.lsn || !version.affects_only_earlier_lsns;
+}
+
+// A failure extends to the copies of its page, to its sources, and so to their other copies.
+bool can_affect_other_directory(const LayerSet& layers, const PendingVersion& version,
+                                const PageKey& key, Lsn lsn) {
+  absl::btree_set<PageKey> origins{key};
+  for (const CopySource& source : layers.list_possible_sources(key, lsn)) {
+    if (source.key == version.key && can_affect_lsn(version, source.lsn)) return true;
+    origins.insert(source.key);
+  }
+  if (origins.contains(version.key)) return false;  // The copy has the image of version.
+  return std::ranges::any_of(
+      layers.list_possible_sources(version.key, version.lsn),
+      [&](const CopySource& source) { return origins.contains(source.key); });
+}
+
 }  // namespace
 
 bool Verifier::VersionOrder::operator()(const PendingVersion& left,
@@ -119,7 +137,7 @@ std::vector<PendingVersion> Verifier::find_versions(const PageKey& key) const {
 bool Verifier::can_affect_read(const PageKey& key, Lsn lsn) const {
   return !pending_versions_.empty() &&
          std::ranges::any_of(find_versions(key), [&](const PendingVersion& version) {
-           return version.key != key || lsn < version.lsn || !version.affects_only_earlier_lsns;
+           return version.key != key || can_affect_lsn(version, lsn);
          });
 }
 
@@ -137,15 +155,25 @@ Task<Status> Verifier::verify_value(const PageKey& key, const Value& value) {
   return verify_pending_versions(std::move(versions));
 }
 
+Task<Status> Verifier::verify_expiring_versions(Lsn lsn) {
+  std::vector<PendingVersion> versions = list_pending_versions();
+  std::erase_if(versions, [lsn](const PendingVersion& version) { return version.lsn > lsn; });
+  for (auto next = versions.begin(); next != versions.end();) {
+    const auto end = next + std::min<ptrdiff_t>(kRoundSize, versions.end() - next);
+    const Status status = co_await verify_pending_versions({std::exchange(next, end), end});
+    if (!status && !is_damage(status.error())) co_return status;
+  }
+  co_return {};
+}
+
 Task<Status> Verifier::verify_keys(std::span<const PageKey> keys, Lsn lsn) {
   const LayerSet& layers = *state_.get_layers();
   std::vector<PendingVersion> versions;
   for (const PageKey& key : keys) {
     // The check of any other version can need a damaged block, which must not fail this read.
     const auto can_affect_key = [&](const PendingVersion& version) {
-      if (version.key == key) return lsn < version.lsn || !version.affects_only_earlier_lsns;
-      return !layers.is_loaded || layers.is_copy_source(key, {}, kMaxLsn) ||
-             layers.is_copy_source(version.key, {}, kMaxLsn);
+      if (version.key == key) return can_affect_lsn(version, lsn);
+      return !layers.is_loaded || can_affect_other_directory(layers, version, key, lsn);
     };
     std::ranges::copy_if(find_versions(key), std::back_inserter(versions), can_affect_key);
   }

@@ -50,6 +50,9 @@ class Verifier {
   [[nodiscard]] bool can_affect_read(const PageKey& key, Lsn lsn) const;
   // Checks the pending versions whose failure could quarantine value, a state of key.
   Task<Status> verify_value(const PageKey& key, const Value& value);
+  // Checks the pending versions up to lsn, before retention drops what they are compared with.
+  // Skips those whose layers are damaged.
+  Task<Status> verify_expiring_versions(Lsn lsn);
   // As in ShardStore.
   Task<Status> verify_keys(std::span<const PageKey> keys, Lsn lsn);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/format/layer_key.h"
 #include "storage/version/packed_barriers.h"
 
 namespace pagestore::storage {
@@ -12,6 +13,28 @@ constexpr size_t kBarriersPerSegment = 16384;
 constexpr size_t kMaxUnpackedCount = 32;
 
 }  // namespace
+
+uint32_t Barrier::compute_checksum() const {
+  uint64_t hash = compute_key_hash(key);
+  for (const uint64_t field : {lsn.value, static_cast<uint64_t>(kind),
+                               uint64_t{source.tablespace_oid} << 32 | source.database_oid}) {
+    hash = mix_bits(hash ^ field);
+  }
+  return hash;
+}
+
+const Barrier& BarrierSet::get_checked_barrier(size_t index) const {
+  const Barrier& barrier = barriers_[index];
+  CHECK(barrier.compute_checksum() == checksums_[index],
+        "memory corruption: a barrier fails its checksum: key={} lsn={}", barrier.key, barrier.lsn);
+  return barrier;
+}
+
+const std::vector<Barrier>& BarrierSet::get_checked_barriers() const {
+  for (size_t index = 0; index < barriers_.size(); ++index)
+    std::ignore = get_checked_barrier(index);
+  return barriers_;
+}
 
 Result<Barrier> parse_barrier(const Piece& piece) {
   Barrier barrier{piece.kind, piece.key, piece.lsn};
@@ -48,7 +71,7 @@ BarrierSet::Reader::Reader(const std::vector<const BarrierSet*>& sets, Lsn last_
     for (const Segment& segment : set->segments_) {
       if (segment.min_lsn <= last_lsn) remaining_segments_.push_back(&segment);
     }
-    std::ranges::copy(set->barriers_, std::back_inserter(unpacked_barriers_));
+    std::ranges::copy(set->get_checked_barriers(), std::back_inserter(unpacked_barriers_));
   }
   std::ranges::sort(remaining_segments_, std::greater(), [](const Segment* segment) {
     return std::pair(segment->min_lsn, segment->max_lsn);
@@ -80,7 +103,7 @@ bool BarrierSet::has_barrier(Lsn after_lsn, Lsn lsn) const {
   const auto visit = [&](const Barrier& barrier) {
     is_found |= after_lsn < barrier.lsn && barrier.lsn <= lsn;
   };
-  std::ranges::for_each(barriers_, visit);
+  std::ranges::for_each(get_checked_barriers(), visit);
   for (const Segment& segment : segments_) {
     if (!is_found && after_lsn < segment.max_lsn && segment.min_lsn <= lsn) {
       segment.barriers->visit_barriers(visit);
@@ -93,7 +116,9 @@ void BarrierSet::add(const Barrier& barrier) {
   count_barrier(barrier);
   index_barrier(barrier);
   if (barriers_.size() < kBarriersPerSegment) return;
-  add_segment(std::exchange(barriers_, {}), /*should_spill=*/false);
+  add_segment(get_checked_barriers(), /*should_spill=*/false);
+  barriers_ = std::vector<Barrier>();
+  checksums_.clear();
   links_.clear();
   truncations_.clear();
   by_relation_.clear();
@@ -125,6 +150,7 @@ void BarrierSet::index_barrier(const Barrier& barrier) {
                              barriers_[indexes.back()].kind > barrier.kind;
   if (!is_superseded) indexes.push_back(barriers_.size());
   barriers_.push_back(barrier);
+  checksums_.push_back(barrier.compute_checksum());
 }
 
 BarrierSet::PathLinks BarrierSet::make_links(const Indexes& earlier_indexes,
@@ -144,14 +170,15 @@ BarrierSet::PathLinks BarrierSet::make_links(const Indexes& earlier_indexes,
 
 uint32_t BarrierSet::find_last_index(const Indexes& indexes, Lsn lsn) const {
   const auto* const successor = std::ranges::upper_bound(
-      indexes, lsn, {}, [this](uint32_t index) { return barriers_[index].lsn; });
+      indexes, lsn, {}, [this](uint32_t index) { return get_checked_barrier(index).lsn; });
   return successor == indexes.begin() ? kNoIndex : successor[-1];
 }
 
 uint32_t BarrierSet::find_covering_index(uint32_t index, BlockNumber block) const {
-  while (index != kNoIndex && barriers_[index].key.block > block) {
+  while (index != kNoIndex && get_checked_barrier(index).key.block > block) {
     const PathLinks& links = links_[index];
-    const bool can_jump = links.jump != kNoIndex && barriers_[links.jump].key.block > block;
+    const bool can_jump =
+        links.jump != kNoIndex && get_checked_barrier(links.jump).key.block > block;
     index = can_jump ? links.jump : links.parent;
   }
   return index;
@@ -187,7 +214,7 @@ void BarrierSet::find_newest(const PageKey& key, Lsn after_lsn, Lsn lsn,
           : find_covering_index(find_last(truncations_, key.get_fork_id()), key.block);
   for (const uint32_t index : {truncation_index, find_last(by_relation_, key.relation),
                                find_last(by_directory_, key.relation.directory)}) {
-    if (index != kNoIndex) update_newest(barriers_[index]);
+    if (index != kNoIndex) update_newest(get_checked_barrier(index));
   }
 }
 

@@ -19,6 +19,8 @@ struct Barrier {
   DirectoryId source;  // Of a kCopyDirectory.
 
   [[nodiscard]] bool is_copy() const { return kind == PieceKind::kCopyDirectory; }
+  // For a barrier in memory. It is not stored.
+  [[nodiscard]] uint32_t compute_checksum() const;
 };
 
 // Returns kCorruption if the payload of piece, which is_barrier, is malformed.
@@ -47,6 +49,7 @@ class BarrierSet {
   [[nodiscard]] const std::vector<Barrier>& get_copies() const { return copies_; }
 
  private:
+  friend struct BarrierSetTestPeer;
   using Indexes = absl::InlinedVector<uint32_t, 2>;
 
   static constexpr uint32_t kNoIndex = UINT32_MAX;
@@ -64,6 +67,9 @@ class BarrierSet {
     std::shared_ptr<const PackedBarriers> barriers;
   };
 
+  // These two end the process if an element of barriers_ fails its checksum.
+  [[nodiscard]] const Barrier& get_checked_barrier(size_t index) const;
+  [[nodiscard]] const std::vector<Barrier>& get_checked_barriers() const;
   void count_barrier(const Barrier& barrier);
   void index_barrier(const Barrier& barrier);
   void add_segment(std::vector<Barrier> barriers, bool should_spill);
@@ -78,8 +84,9 @@ class BarrierSet {
   std::vector<Barrier> copies_;
   size_t barrier_count_ = 0;
   std::vector<Segment> segments_;
-  std::vector<Barrier> barriers_;  // Those after the segments.
-  std::vector<PathLinks> links_;   // One for each of barriers_.
+  std::vector<Barrier> barriers_;    // Those after the segments.
+  std::vector<PathLinks> links_;     // One for each of barriers_.
+  std::vector<uint32_t> checksums_;  // The same.
   absl::flat_hash_map<ForkId, Indexes> truncations_;
   absl::flat_hash_map<RelationId, Indexes> by_relation_;
   absl::flat_hash_map<DirectoryId, Indexes> by_directory_;

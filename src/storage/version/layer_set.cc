@@ -113,6 +113,19 @@ std::vector<CopySource> LayerSet::list_copy_sources(PageKey key, const Value& va
   return sources;
 }
 
+std::vector<CopySource> LayerSet::list_possible_sources(PageKey key, Lsn lsn) const {
+  const auto is_selected = [&](const DirectoryCopy& copy) {
+    return copy.destination == key.relation.directory && copy.lsn <= lsn;
+  };
+  std::vector<CopySource> sources;
+  while (const auto copy = find_last_copy(*this, is_selected)) {
+    key.relation.directory = copy->source;
+    lsn = copy->lsn - 1;
+    sources.push_back({key, copy->lsn});
+  }
+  return sources;
+}
+
 bool LayerSet::is_copy_source(const PageKey& key, Lsn first_lsn, Lsn last_lsn) const {
   const auto is_selected = [&](const DirectoryCopy& copy) {
     return copy.source == key.relation.directory && first_lsn <= copy.lsn && copy.lsn <= last_lsn;

@@ -83,6 +83,8 @@ struct LayerSet {
   }
   // Returns the versions from which value, a state of key, has been copied, the nearest first.
   [[nodiscard]] std::vector<CopySource> list_copy_sources(PageKey key, const Value& value) const;
+  // The same for any value of key at lsn, as if no image had replaced a copied page.
+  [[nodiscard]] std::vector<CopySource> list_possible_sources(PageKey key, Lsn lsn) const;
   // Returns true if the directory of key has been copied at an LSN from first_lsn to last_lsn.
   [[nodiscard]] bool is_copy_source(const PageKey& key, Lsn first_lsn, Lsn last_lsn) const;
   // Calls visit(const BarrierSet&) for each layer.

@@ -23,5 +23,29 @@ TEST(MemoryLayerDeathTest, FlippedBitOfAPieceIsNeitherReadNorFlushed) {
   EXPECT_DEATH(MemoryLayer::Cursor(layer, 1).read(piece, buffers), "fails its checksum");
 }
 
+TEST(MemoryLayerDeathTest, FlippedBitOfAnFsmValueIsNotRead) {
+  FsmUpdateLog log;
+  OutcomeCell& cell = log.add_entry({}, 7, Lsn{8});
+  cell.set_outcome(FsmOutcome{51});
+  *reinterpret_cast<uint8_t*>(&cell) ^= 1;
+  std::vector<FsmEntry> entries;
+  EXPECT_DEATH(log.collect_entries({{}, {}, kMaxLsn}, 1, entries), "fails its checksum");
+}
+
 }  // namespace
+
+struct BarrierSetTestPeer {
+  static Barrier& get_first_barrier(BarrierSet& set) { return set.barriers_.front(); }
+};
+
+TEST(MemoryLayerDeathTest, FlippedBitOfABarrierIsNeitherReadNorFlushed) {
+  const PageKey key{.block = 7};
+  BarrierSet set;
+  set.add({PieceKind::kTruncateFork, key, Lsn{8}});
+  BarrierSetTestPeer::get_first_barrier(set).key.block ^= 8;
+  std::optional<Barrier> newest;
+  EXPECT_DEATH(set.find_newest(key, {}, kMaxLsn, newest), "fails its checksum");
+  EXPECT_DEATH(std::ignore = BarrierSet::Reader({&set}).read_barrier(), "fails its checksum");
+}
+
 }  // namespace pagestore::storage

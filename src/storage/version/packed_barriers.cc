@@ -89,7 +89,8 @@ PackedBarriers::PackedBarriers(std::vector<Barrier> barriers, bool should_spill)
       append_difference(output, get_fields(barriers[index - 1]), get_fields(barrier));
     }
     if ((index + 1) % barriers_per_block == 0 || index + 1 == barriers.size()) {
-      block.crc = compute_crc32c(ByteSpan(output).subspan(block.offset));
+      block.crc = compute_crc32c(ByteSpan(output).subspan(block.offset),
+                                 block.first_barrier.compute_checksum());
     }
     BlockNumber& min_block = min_block_tree_[leaf_count + index / barriers_per_block];
     min_block = std::min(min_block, barrier.key.block);
@@ -116,8 +117,9 @@ void PackedBarriers::visit_block(size_t block_index, Visitor visit) const {
       differences_->read_bytes(block.offset, end_offset - block.offset, buffer);
   // A missing barrier would revive dropped pages. A restart reads the barrier files again.
   CHECK(bytes.has_value(), "spilled barriers are unreadable: {}", bytes.error().message);
-  CHECK(!differences_->is_spilled() || compute_crc32c(*bytes) == block.crc,
-        "spilled barriers fail their CRC: byte_count={}", bytes->size());
+  CHECK(compute_crc32c(*bytes, block.first_barrier.compute_checksum()) == block.crc,
+        "{} barriers fail their CRC: byte_count={}",
+        differences_->is_spilled() ? "spilled" : "packed", bytes->size());
   ByteReader reader(*bytes);
   Fields fields = get_fields(block.first_barrier);
   while (visit(make_barrier(fields)) && !reader.is_at_end()) apply_difference(reader, fields);

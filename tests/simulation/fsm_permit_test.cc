@@ -1,0 +1,60 @@
+// FSM reads that wait for an unreachable shard hold all permits of their database.
+#include <gtest/gtest.h>
+
+#include "postgres/free_space_map.h"
+#include "postgres/wal_test_support.h"
+#include "shard/fsm_read_limiter.h"
+#include "tests/simulation/small_cluster_fixture.h"
+
+namespace pagestore::simulation {
+namespace {
+
+using FsmPermitTest = SmallClusterFixture;
+
+Task<> repeat_reads(Runtime& runtime, Database& database, PageKey key, Lsn lsn) {
+  while (true) {
+    std::ignore = co_await database.get_page_from_shard(ShardId{1}, key, lsn);
+    co_await sleep_for(runtime, 10ms);
+  }
+}
+
+TEST_F(FsmPermitTest, UnreachableShardDelaysNoFsmReadOfOtherShards) {
+  start_cluster("shard1");
+  add_server("shard2", NodeRole::kShardServer);
+  simulator.run_for(5s);
+  const auto database =
+      simulator.run_task(client->create_database({.name = "a", .shard_count = 2})).value();
+  const DatabaseRoute route = database->get_route();
+  ASSERT_NE(route.shards[0].replicas.front().node_name, route.shards[1].replicas.front().node_name);
+  const auto writer = simulator.run_task(database->open_writer()).value();
+  postgres::WalWriter wal_writer;
+  const Lsn start_lsn = wal_writer.get_cursor().end_lsn;
+  std::map<ShardId, PageKey> leaves_by_heap_owner;  // Shard 1 owns these leaves.
+  for (BlockNumber leaf_index = 0; leaf_index < 256; ++leaf_index) {
+    auto record =
+        postgres::test_support::make_insert(leaf_index * postgres::kSlotsPerFsmPage, 1, "a");
+    PageKey& heap_key = record.blocks[0].reference.key;
+    heap_key.relation.relation_number += leaf_index;
+    append_record(wal_writer, record);
+    const PageKey leaf{heap_key.relation, Fork::kFsm, postgres::get_fsm_leaf_block(heap_key.block)};
+    if (route.map.find_owner(leaf, start_lsn)->id != ShardId{1}) continue;
+    leaves_by_heap_owner[route.map.find_owner(heap_key, start_lsn)->id] = leaf;
+  }
+  ASSERT_EQ(leaves_by_heap_owner.size(), 2);
+  const Lsn lsn =
+      simulator.run_task(writer->append(WalChunk{start_lsn, wal_writer.take_chunk()})).value();
+  ASSERT_TRUE(simulator.run_task(database->list_fork_ids(lsn, postgres::ForkScope::kRelations)));
+
+  simulator.get_network().partition("shard1", "shard2");
+  TaskGroup readers;
+  while (readers.get_task_count() < FsmReadLimiter::kMaxRequestCount + 16) {
+    readers.spawn(repeat_reads(runtime, *database, leaves_by_heap_owner[ShardId{2}], lsn));
+  }
+  simulator.run_for(2s);
+  const TimePoint start_time = runtime.get_time();
+  EXPECT_TRUE(simulator.run_task(database->get_page(leaves_by_heap_owner[ShardId{1}], lsn)));
+  EXPECT_LT(runtime.get_time() - start_time, 100ms);
+}
+
+}  // namespace
+}  // namespace pagestore::simulation
