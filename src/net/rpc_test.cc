@@ -3,6 +3,9 @@
 
 #include <gmock/gmock.h>
 
+#include <ranges>
+#include <thread>
+
 #include "net/rpc_channel.h"
 #include "net/system_runtime.h"
 #include "net/temporary_credentials.h"
@@ -286,6 +289,37 @@ TEST_P(RpcTest, ReplyQueueIsBoundedWhileClientDoesNotRead) {
 
 TEST_P(RpcTest, ListenOnUsedAddressFails) {
   EXPECT_THAT(client_->listen(address_).error().message, HasSubstr(address_));
+}
+
+TEST_P(RpcTest, BulkConnectionGetsSeveralReadsInEachRoundOfSaturatedLoop) {
+  if (GetParam() == "Simulated") GTEST_SKIP() << "handlers take no simulated time";
+  constexpr size_t kFrameCount = 2048;
+  constexpr size_t kFrameBytes = 16 * kKiB;
+  constexpr size_t kMaxReadBytes = 256 * kKiB;
+  size_t frame_count = 0;
+  size_t round_count = 0;
+  const RpcChannelPtr slow_channel = client_->open_channel(address_);
+  server_->handle_notification<NumberNotification>([&](NumberNotification, const RpcChannelPtr&) {
+    ++round_count;
+    if (frame_count < kFrameCount) slow_channel->notify(NumberNotification{});
+    slow_channel->flush();
+    std::this_thread::sleep_for(40ms);
+  });
+  slow_channel->notify(NumberNotification{});
+  wait_until([&] { return round_count > 0; });
+  const ManyBuffersNotification notification{{make_content(kFrameBytes)}};
+  for (size_t index = 0; index < kFrameCount; ++index) {
+    client_->get_channel(address_)->notify(notification);
+  }
+  std::map<size_t, size_t> frame_counts_by_round;
+  server_->handle_notification<ManyBuffersNotification>(
+      [&](const ManyBuffersNotification&, const RpcChannelPtr&) {
+        ++frame_count;
+        ++frame_counts_by_round[round_count];
+      });
+  wait_until([&] { return frame_count == kFrameCount; });
+  EXPECT_GT(std::ranges::max(std::views::values(frame_counts_by_round)),
+            2 * kMaxReadBytes / kFrameBytes + 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Runtimes, RpcTest, testing::Values("Simulated", "Plaintext", "Tls"),

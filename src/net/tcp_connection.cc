@@ -15,6 +15,10 @@ namespace {
 constexpr int kUserTimeoutMs = 10'000;
 constexpr int kKeepaliveIntervalSeconds = 3;
 constexpr uint32_t kMaxStallMs = 1000;
+// See compute_read_deadline.
+constexpr int kReadSliceDivisor = 4;
+constexpr Duration kMinReadSlice = 500us;
+constexpr Duration kMaxReadSlice = 20ms;
 
 Error make_socket_error(const boost::system::error_code& error) {
   return {ErrorCode::kUnavailable,
@@ -271,11 +275,19 @@ Result<std::optional<Frame>> TcpConnection::take_frame() {
 void TcpConnection::deliver_frames() {
   const std::shared_ptr<Handlers> handlers = handlers_;  // A handler may close the connection.
   if (handlers == nullptr || parallel_writer_) return;
+  const std::optional<TimePoint> read_deadline = compute_read_deadline();
   while (!is_closed_ && !is_reading_paused_) {
     Result<std::optional<Frame>> frame = take_frame();
-    if (!frame) refuse(std::move(frame.error()));
-    if (!frame || !*frame) break;
-    handlers->on_frame(std::move(**frame));
+    if (!frame) {
+      refuse(std::move(frame.error()));
+      break;
+    }
+    if (*frame) {
+      handlers->on_frame(std::move(**frame));
+    } else if (!read_deadline || network_.scheduler_.get_time() >= *read_deadline ||
+               !read_available_bytes()) {
+      break;
+    }
   }
   if (is_closed_) return;
   if (failure_) {
@@ -287,20 +299,50 @@ void TcpConnection::deliver_frames() {
   }
 }
 
+MutableByteSpan TcpConnection::prepare_read() {
+  // This also releases the buffer of a large frame.
+  const MutableByteSpan space = parser_.prepare_read(allows_large_receive_buffers());
+  return tls_ != nullptr ? tls_->prepare_read(allows_large_receive_buffers()) : space;
+}
+
+void TcpConnection::commit_read(size_t byte_count) {
+  if (tls_ != nullptr) {
+    tls_->commit_read(byte_count);
+  } else {
+    parser_.commit_read(byte_count);
+  }
+}
+
+bool TcpConnection::read_available_bytes() {
+  if (failure_ || parallel_writer_) return false;
+  const MutableByteSpan space = prepare_read();
+  const ssize_t byte_count =
+      ::recv(socket_.native_handle(), space.data(), space.size(), MSG_DONTWAIT);
+  if (byte_count > 0) commit_read(byte_count);
+  return byte_count > 0;
+}
+
+// A saturated loop gives each connection one read in each round. One between nodes carries the
+// traffic of thousands of clients, so it also gets a fraction of the time for which it has waited.
+std::optional<TimePoint> TcpConnection::compute_read_deadline() const {
+  if (quota_ != nullptr || !is_established_ || is_reading_) return std::nullopt;
+  const TimePoint now = network_.scheduler_.get_time();
+  const Duration slice =
+      std::min(now - read_start_time_, network_.scheduler_.get_backlog_duration()) /
+      kReadSliceDivisor;
+  if (slice < kMinReadSlice) return std::nullopt;
+  return now + std::min(slice, kMaxReadSlice);
+}
+
 void TcpConnection::start_read() {
   if (is_closed_) return;
-  // This also releases the buffer of a large frame.
-  MutableByteSpan space = parser_.prepare_read(allows_large_receive_buffers());
-  if (tls_ != nullptr) space = tls_->prepare_read(allows_large_receive_buffers());
+  read_start_time_ = network_.scheduler_.get_time();
+  const MutableByteSpan space = prepare_read();
   socket_.async_read_some(
       boost::asio::buffer(space.data(), space.size()),
       [self = shared_from_this()](const boost::system::error_code& error, size_t byte_count) {
         self->is_reading_ = false;
-        if (self->tls_ != nullptr) {
-          self->tls_->commit_read(byte_count);
-        } else {
-          self->parser_.commit_read(byte_count);
-        }
+        self->commit_read(byte_count);
         if (error && !self->failure_) self->failure_ = make_socket_error(error);
         self->deliver_frames();
       });

@@ -85,10 +85,17 @@ class TcpConnection final : public Connection,
   void schedule_delivery();
   Result<std::optional<Frame>> take_frame();
   void deliver_frames();
+  [[nodiscard]] MutableByteSpan prepare_read();
+  void commit_read(size_t byte_count);
+  // Returns false if there are none. The next start_read reports the end of the stream.
+  bool read_available_bytes();
+  // Returns the time until which deliver_frames may call read_available_bytes.
+  [[nodiscard]] std::optional<TimePoint> compute_read_deadline() const;
 
   TcpNetwork& network_;
   boost::asio::ip::tcp::socket socket_;
   std::shared_ptr<Handlers> handlers_;
+  TimePoint read_start_time_;
   std::unique_ptr<TlsSession> tls_;
   Identity peer_identity_ = get_trusted_identity();
   std::unique_ptr<ClientQuota> quota_;
