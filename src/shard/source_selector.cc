@@ -127,9 +127,8 @@ void SourceSelector::avoid_address(const Address& address, Duration duration) {
   end_time = std::max(end_time, now + duration);
 }
 
-// A catch-up stays at a usable source, where it may share a cursor, unless that is a leader that
-// delegates.
-bool SourceSelector::should_leave(const Address& address, bool is_live) {
+// A stream always leaves a leader that delegates.
+bool SourceSelector::should_leave(const Address& address, bool may_leave_usable_source) {
   const LogMember* best = choose_source();
   if (best == nullptr || best->location.address == address || !is_usable(*best) ||
       channels_.is_unreachable(best->location.address, 0s)) {
@@ -139,13 +138,12 @@ bool SourceSelector::should_leave(const Address& address, bool is_live) {
   const TimePoint now = scheduler_.get_time();
   return std::ranges::none_of(list_members(), [&](const LogMember* member) {
     return member->location.address == address && is_usable(*member) &&
-           (!is_live || rank_member(*member, now) == rank_member(*best, now));
+           (!may_leave_usable_source || rank_member(*member, now) == rank_member(*best, now));
   });
 }
 
 Task<uint64_t> SourceSelector::avoid_stalled_members(uint64_t min_commit_index,
                                                      Address exempt_address) {
-  if (!channels_.take_probe_token()) co_return min_commit_index;
   std::vector<std::pair<Address, Future<Result<uint64_t>>>> calls;
   for (const LogMember* member : list_members()) {
     const Address& address = member->location.address;
@@ -179,7 +177,10 @@ Task<> SourceSelector::wait_for_better_source(Address address) {
     co_await sleep_for(scheduler_, kCheckInterval);
     state = get_state_();
     const bool has_advanced = state.index != previous_index;
-    if (!is_leader(address) || (!has_advanced && (state.has_waiting_reads || !state.is_live))) {
+    const bool needs_probe =
+        !is_leader(address) || (!has_advanced && (state.has_waiting_reads || !state.is_live));
+    const bool has_probe_token = needs_probe && channels_.take_probe_token();
+    if (has_probe_token) {
       commit_index =
           co_await avoid_stalled_members(commit_index, state.is_live ? Address() : address);
       state = get_state_();
@@ -194,7 +195,9 @@ Task<> SourceSelector::wait_for_better_source(Address address) {
       // Outlasts the attempt at the next source, so that the third one is also tried.
       avoid_address(address, 2 * catch_up_timeout_);
     }
-    if (should_leave(address, state.is_live)) break;
+    // A catch-up stays where it may share a cursor. The token bounds the rate at which a worker's
+    // streams return to a leader, which refuses them while it restarts.
+    if (should_leave(address, state.is_live && (has_probe_token || !needs_probe))) break;
     if (state.has_waiting_reads || (!has_advanced && state.index < commit_index)) continue;
     if (state.is_live && is_leader(address) && delegate_name_.empty()) {
       co_await check_signal_.wait();

@@ -64,7 +64,7 @@ class SourceSelector {
   [[nodiscard]] std::vector<const LogMember*> list_members() const;
   [[nodiscard]] Rank rank_member(const LogMember& member, TimePoint now);
   [[nodiscard]] bool is_usable(const LogMember& member);
-  [[nodiscard]] bool should_leave(const Address& address, bool is_live);
+  [[nodiscard]] bool should_leave(const Address& address, bool may_leave_usable_source);
   [[nodiscard]] bool is_leader(const Address& address) const;
   [[nodiscard]] bool is_delegate(const Address& address) const;
   void avoid_address(const Address& address, Duration duration);
