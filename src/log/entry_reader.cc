@@ -128,12 +128,23 @@ Task<Result<Buffer>> repair_entry(Replica& replica, EntrySummary summary) {
   co_return make_error(ErrorCode::kUnavailable, "{}", payload.error().message);
 }
 
+Semaphore& select_catch_up_permits(const Replica& replica, uint64_t first_index) {
+  LogEnvironment& environment = replica.get_environment();
+  const LogOptions& options = environment.options;
+  const Replica::Slot& slot = replica.get_slot(first_index);
+  const uint64_t recent_segment_count = options.retained_journal_bytes / 4 / options.segment_bytes;
+  const bool is_recent = !slot.is_copy && !slot.location.empty() &&
+                         slot.location.front().segment_sequence + recent_segment_count >=
+                             environment.journal.get_last_sequence();
+  return is_recent ? environment.recent_catch_up_permits : environment.catch_up_permits;
+}
+
 Task<Result<std::vector<Buffer>>> read_committed_payloads(ReplicaPtr replica, uint64_t first_index,
                                                           size_t max_bytes) {
   std::optional<Semaphore::Permit> permit;
   if (first_index > replica->get_base_index() &&
       replica->get_slot(first_index).cached_payload.expired()) {
-    permit.emplace(co_await replica->get_environment().catch_up_permits.acquire());
+    permit.emplace(co_await select_catch_up_permits(*replica, first_index).acquire());
     if (first_index > replica->get_commit_index()) {
       co_return make_error(ErrorCode::kUnavailable, "the replica has left the log");
     }

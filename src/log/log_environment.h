@@ -95,6 +95,9 @@ struct LogEnvironment {
   // After the restart of a shard server, thousands of cursors would otherwise queue their disk
   // reads and their routing ahead of the appends.
   Semaphore catch_up_permits{runtime, kMaxConcurrentCatchUpReads};
+  // For recent entries. A serving shard that changes its source fails its reads after 5 s, and so
+  // must not wait behind those cursors.
+  Semaphore recent_catch_up_permits{runtime, kMaxConcurrentCatchUpReads};
   Semaphore archive_read_permits{runtime, kMaxConcurrentArchiveReads};
   size_t entry_count = 0;  // In the journal, over all logs.
   size_t waiting_append_bytes = 0;

@@ -49,6 +49,44 @@ TEST(LogProgressTest, CandidateThatMissesOneNeededVoterAsksForSuccessor) {
   log.append(1);
 }
 
+TEST(LogProgressTest, LeaderWhoseFollowersAnswerLateAsksForNoSuccessor) {
+  LogScenario log;
+  log.append(1);
+  const auto set_follower_latency = [&](Duration latency) {
+    for (const size_t index : {1, 2}) {
+      DiskFaults& faults = log.servers[index].node.get_disk().get_faults();
+      faults.min_latency = faults.max_latency = latency;
+    }
+  };
+  // The first reply arrives while the request for the second append waits for its timeout.
+  set_follower_latency(400ms);
+  EXPECT_FALSE(log.call(log.make_append(), 500ms));
+  set_follower_latency(3s);
+  EXPECT_FALSE(log.call(log.make_append(), 1150ms));
+  EXPECT_FALSE(log.ping(0).logs.at(0).needs_new_leader);
+  log.separate(0);
+  log.simulator.run_for(2s);
+  EXPECT_TRUE(log.ping(0).logs.at(0).needs_new_leader);
+}
+
+TEST(LogProgressTest, ReadOfRecentEntriesDoesNotWaitForReadsOfOldEntries) {
+  LogOptions options = make_tiny_log_options();
+  options.retained_journal_bytes = options.archive_object_bytes = 2 * kMiB;
+  LogScenario log(options);
+  log.append(150, 3000);
+  DiskFaults& faults = log.servers[0].node.get_disk().get_faults();
+  faults.min_latency = faults.max_latency = 20ms;
+  const Address address = log.servers[0].get_address();
+  const auto make_read = [](uint64_t first_index) {
+    return ReadStoredLogRequest{{kDatabaseId, first_index, 1}};
+  };
+  for (int read_count = 0; read_count < 2000; ++read_count) {
+    std::ignore = log.endpoint->call(address, make_read(5), 60s);
+  }
+  EXPECT_TRUE(log.simulator.run_task(log.endpoint->call(address, make_read(130), 1s)));
+  EXPECT_FALSE(log.simulator.run_task(log.endpoint->call(address, make_read(5), 1s)));
+}
+
 TEST(LogProgressTest, CandidateFetchesNoMoreThanItsJournalMayHold) {
   LogOptions options = make_tiny_log_options();
   options.retained_journal_bytes = options.archive_object_bytes = 4 * kMiB;

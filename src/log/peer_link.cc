@@ -179,6 +179,7 @@ Task<> PeerLink::exchange_batch([[maybe_unused]] std::shared_ptr<PeerLink> self,
   batch.request.recipient = peer_;
   replicated_bytes.Increment(static_cast<double>(batch.byte_count));
   const TimePoint send_time = environment_.runtime.get_time();
+  const uint64_t received_frame_count = channel->get_received_frame_count();
   auto future = channel->call(std::exchange(batch.request, {}),
                               environment_.get_peer_timeout(unanswered_bytes_));
   const Result<ReplicateRequest::Response> replies = co_await future;
@@ -194,7 +195,7 @@ Task<> PeerLink::exchange_batch([[maybe_unused]] std::shared_ptr<PeerLink> self,
     measure_link({batch.byte_count, send_time, environment_.runtime.get_time(),
                   std::chrono::microseconds(replies->front().handling_us)});
   } else {
-    handle_failure(status.error());
+    handle_failure(status.error(), channel->get_received_frame_count() != received_frame_count);
   }
   const bool was_blocked = !queue_.empty();
   for (size_t index = 0; index < batch.sent_items.size(); ++index) {
@@ -220,14 +221,16 @@ void PeerLink::measure_link(const LinkMeter::Exchange& exchange) {
   environment_.mark_link_limited();
 }
 
-void PeerLink::handle_failure(const Error& error) {
+void PeerLink::handle_failure(const Error& error, bool has_received_frames) {
   if (!has_failed_) {
     log_warning("replication_failed", {{"peer", peer_.location.node_name},
                                        {"address", peer_.location.address},
                                        {"error", error}});
   }
   has_failed_ = is_catching_up_ = true;
-  is_reachable_ = error.code == ErrorCode::kOverloaded;
+  // Elections for all waiting logs would only add to the load of a peer that answers late.
+  is_reachable_ = error.code == ErrorCode::kOverloaded ||
+                  (error.code == ErrorCode::kTimeout && has_received_frames);
   if (unanswered_request_count_ == 0) {
     retry_time_ = environment_.runtime.get_time() + backoff_.take_delay();
   }

@@ -28,7 +28,7 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
   // Ends the delay after a failure.
   void cancel_backoff();
 
-  // False from a failed request until the next answer.
+  // False from a failed request until the next answer, unless the peer is only slow or overloaded.
   [[nodiscard]] bool is_reachable() const { return is_reachable_; }
 
  private:
@@ -61,7 +61,7 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
   Task<> exchange_batch(std::shared_ptr<PeerLink> self, Batch batch);
   Task<> exchange_fences(std::shared_ptr<PeerLink> self, std::vector<PendingFence> fences);
   void measure_link(const LinkMeter::Exchange& exchange);
-  void handle_failure(const Error& error);
+  void handle_failure(const Error& error, bool has_received_frames);
 
   LogEnvironment& environment_;
   LogMember peer_;
