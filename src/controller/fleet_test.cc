@@ -202,6 +202,29 @@ TEST_F(FleetTest, AwaitedRouteIsAnsweredAtItsChange) {
   EXPECT_LT(simulator_.get_time(), start_time + AwaitRouteRequest::kMaxWait + 500ms);
 }
 
+TEST_F(FleetTest, LeaderThatRecoversWhileItsRepairIsQueuedIsNotReplaced) {
+  constexpr uint64_t kDatabaseCount = 1500;
+  start_fleet(3, 3);
+  create_databases(kDatabaseCount);
+  const auto load_log = [&](DatabaseId id) {
+    return read_record<DatabaseRecord>(make_database_key(id)).record.log;
+  };
+  std::vector<LogActivity> logs;
+  for (uint64_t number = 1; number <= kDatabaseCount; ++number) {
+    const LogRecord log = load_log(DatabaseId{number});
+    if (log.leader_name == "l0") logs.push_back({DatabaseId{number}, log.epoch, {}, true});
+  }
+  simulator_.get_metadata_store_state().faults = {.min_latency = 200ms, .max_latency = 200ms};
+  mocks_.front().list_logs = [&] { return logs; };
+  simulator_.run_for(150ms);
+  for (LogActivity& log : logs) log.needs_new_leader = false;
+  simulator_.run_for(10s);
+  const size_t replaced_count = std::ranges::count_if(
+      logs, [&](const LogActivity& log) { return load_log(log.database_id).epoch != log.epoch; });
+  EXPECT_GT(replaced_count, 0);
+  EXPECT_LT(replaced_count, logs.size() / 2);
+}
+
 TEST_F(FleetTest, BusyLogsOfOneLeaderAreSpreadAndThenStay) {
   start_fleet(3, 3);
   create_databases(9);

@@ -58,7 +58,11 @@ bool Reconciler::is_log_busy(DatabaseId database_id) const {
 void Reconciler::handle_log_report(const DatabaseRecord& database, const LogActivity& activity) {
   if (activity.commit_lsn != Lsn{}) sample_log_rate(activity);
   const bool has_left = activity.has_desired_members && !database.log.leaving_members.empty();
-  if (activity.epoch != database.log.epoch || (!activity.needs_new_leader && !has_left)) return;
+  if (activity.epoch != database.log.epoch) return;
+  if (!activity.needs_new_leader && !has_left) {
+    reports_.erase(database.id);  // The leader has recovered while its repair was queued.
+    return;
+  }
   const TimePoint now = context_.runtime.get_time();
   const auto [entry, is_first] = report_times_.try_emplace(database.id, now);
   if (!is_first && now - entry->second < kMinReportInterval) return;
