@@ -1,21 +1,44 @@
 # Restarts in a dense fleet fail reads
 
-Found by the benchmark `fleet-restart.toml`. Open; [dense-restarts.md](dense-restarts.md) and [unreleased-work.md](unreleased-work.md#open) have the earlier attempts.
+Found by the benchmark `fleet-restart.toml`. Seven causes are fixed; the unbounded replay after the restart of a shard server is open.
+[dense-restarts.md](dense-restarts.md) and [unreleased-work.md](unreleased-work.md#open) have the earlier attempts.
 
-## How it shows
+## How it showed
 
-1,133 to 29,683 reads failed, and commits took up to 39 s.
+1,133 to 29,683 reads failed, and commits took up to 39 s. A model repeated the workload with each node's metrics sampled every 2 s, on 22 cores of an overloaded machine.
+In two runs 22,283 and 19,358 reads failed, and 348 and 602 writers. The log's rate fell from 39 to below 5 MB/s before any shard server had restarted.
 
-## Cause
+## Fixed causes
 
-Not established. A restarted shard server replays the unflushed log of all its databases at once, and a restarted log server catches up on all its logs.
-Both probably compete with the appends for a log worker.
+| Cause | Evidence | Fix |
+|---|---|---|
+| A log server stopped while the previous one still replayed its journal or recovered, so no log had a majority | log-3 got SIGTERM 0.6 and 1.8 s before log-2 was up | The hand-over starts when the other servers of its logs are up and recovered, or after 18 s |
+| The controller answers `timeout` after 1 s and expects a repetition. The node exited instead, although it had 5 s | `hand_over_failed` after 1.0 to 1.1 s at every log server | The node repeats the request |
+| A restarting leader answers probes but refuses subscriptions. Each stream left its follower for it again after 200 ms. The probe that detects this is rate-limited, and the move was not | Up to 30,000 moves a second; afterwards below 1,500 | A stream leaves a usable follower only after a probe |
+| A saturated event loop reads each connection once in a round, 128 KiB with TLS. Two replication links carry as much as 300 clients, but got the share of two. At 13 MB/s they fall behind once a round takes 10 ms, time out, and send everything again | From the code. Replication fell to 2 to 7 MB/s with all log servers up, while they answered 13,000 appends a second | A connection without a client's quota reads on for a quarter of the time that it has waited, at most 20 ms |
+| A follower that answered late counted as unreachable, so every waiting log asked for a new leader | From the code. Appointments continued at the controller's limit of 700 a second until the end | A timeout with other replies meanwhile is no outage |
+| The controller acted on such a request after it had been queued for seconds, although the leader had recovered | From the code | A later report withdraws it |
+| A serving shard that changed its source waited for a catch-up permit behind thousands of replays. Its reads fail after 5 s | From the code, after `did not reach lsn` at shards that were a few entries behind | Entries in the newest 384 MiB of the journal have four permits of their own |
 
-## Options
+Profiles of the log workers were flat: routing, which the earlier attempts suspected, took 6 to 10%.
 
-Give each active shard a second replica before a planned stop, or bound the sum of a worker's unflushed tails.
+## Open
+
+- A restarted shard server replays the unflushed log of all its databases at once, and nothing bounds that sum. A slow database flushes once an hour.
+  The options are a second replica of each active shard before a planned stop, or a bound on the sum of a worker's tails.
+- Each restart of a log server causes an election for every log that it led, of which 90% are idle. At 700 to 1,500 a second, 10,000 take longer than the hand-over.
+- An election without a quorum for 3 s asks for another candidate, also if the voters are only slow. That caused up to 400 appointments a second on the overloaded machine.
+- A shard server that is down for 2 s starts to lose its shards, also in a planned restart. Thousands then move while it starts.
+
+## Cost
+
+SIGTERM takes up to 25 s instead of 5 at a log server whose peer is down or recovering; it serves meanwhile. Of three log servers that are stopped together for good, two wait for 18 s.
+A leader that is cut off just after a reply can take one more timeout of 1 s to ask for its successor. A saturated loop has longer rounds.
 
 ## Tests
 
-`ReadCapacityTest.ReadsContinueAfterRestartOfServerWithManyActiveDatabases` expects the failure. It shows only the first mechanism, with 30 databases, and with
+`HandOverTest`, `SourceSelectorTest`, `RpcTest.BulkConnectionGetsSeveralReadsInEachRoundOfSaturatedLoop`, `LogProgressTest.LeaderWhoseFollowersAnswerLateAsksForNoSuccessor`,
+`LogProgressTest.ReadOfRecentEntriesDoesNotWaitForReadsOfOldEntries`, `FleetTest.LeaderThatRecoversWhileItsRepairIsQueuedIsNotReplaced` and `tests/faults/test_overlapping_stops.py`.
+
+`ReadCapacityTest.ReadsContinueAfterRestartOfServerWithManyActiveDatabases` expects the failure of the replay, with 30 databases, and with
 limited links in place of CPU. A cost model for the log workers failed no read: it charged for a catch-up only after that had been sent.

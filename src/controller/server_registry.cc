@@ -1,6 +1,7 @@
 #include "controller/server_registry.h"
 
 #include <algorithm>
+#include <set>
 
 namespace pagestore {
 namespace {
@@ -9,6 +10,9 @@ constexpr Duration kConditionPollInterval = 20ms;
 constexpr Duration kPingTimeout = 1s;
 // The placements of a restarted server have normally been repaired by then.
 constexpr Duration kReadyUptime = 3s;
+// Their sum is below the 25 s after which a node exits in any case.
+constexpr Duration kMaxPeerRecoveryWait = 18s;
+constexpr Duration kMaxHandOverDuration = 5s;
 
 // A removed server that had this name gets its registration back, so that a later server has a
 // higher incarnation than that server's record.
@@ -62,7 +66,7 @@ Task<Status> ServerRegistry::adopt_registrations() {
   co_return {};
 }
 
-Task<Result<EmptyResponse>> ServerRegistry::change_server(ChangeServerRequest request) const {
+Task<Result<EmptyResponse>> ServerRegistry::change_server(ChangeServerRequest request) {
   if (request.action == ServerAction::kRemove) {
     CO_ASSIGN_OR_RETURN(auto node, co_await load_record<NodeRecord>(
                                        context_.metadata_store, make_node_key(request.node_name)));
@@ -75,7 +79,6 @@ Task<Result<EmptyResponse>> ServerRegistry::change_server(ChangeServerRequest re
     co_return make_error(ErrorCode::kNotFound, "no log or shard server is named {:?}",
                          request.node_name);
   }
-  if (request.action == ServerAction::kHandOver) monitor_.expect_stop(request.node_name);
   if (request.action == ServerAction::kHandOver || request.action == ServerAction::kAwaitReady) {
     CO_RETURN_IF_ERROR(co_await wait_for_condition(request));
     co_return EmptyResponse{};
@@ -86,16 +89,73 @@ Task<Result<EmptyResponse>> ServerRegistry::change_server(ChangeServerRequest re
   co_return EmptyResponse{};
 }
 
-Task<Status> ServerRegistry::wait_for_condition(ChangeServerRequest request) const {
+Task<Status> ServerRegistry::wait_for_condition(ChangeServerRequest request) {
   const TimePoint deadline = context_.runtime.get_time() + kMaxHandlerWait;
-  for (;; co_await sleep_for(context_.runtime, kConditionPollInterval)) {
-    Status status = request.action == ServerAction::kHandOver ? check_handed_over(request.node_name)
-                                                              : check_ready(request.node_name);
-    if (status && request.action == ServerAction::kAwaitReady) {
-      status = co_await check_logs_recovered(request.node_name);
+  // Each check can visit every database of the server.
+  for (Backoff backoff(context_.runtime, kConditionPollInterval, kMaxHandlerWait / 4);;
+       co_await backoff.sleep()) {
+    Status status;
+    if (request.action == ServerAction::kHandOver) {
+      status = co_await advance_hand_over(request.node_name);
+    } else {
+      status = check_ready(request.node_name);
+      if (status) status = co_await check_logs_recovered(request.node_name);
     }
-    if (status || context_.runtime.get_time() >= deadline) co_return status;
+    if (status || status.error().code != ErrorCode::kTimeout ||
+        context_.runtime.get_time() >= deadline) {
+      co_return status;
+    }
   }
+}
+
+// A recovering replica counts in no majority, so the stop of a second one would stall its log.
+Task<Status> ServerRegistry::check_log_peers_recovered(std::string node_name) const {
+  const CatalogServer& server = *context_.catalog.find_server(node_name);
+  if (server.record.node.role != NodeRole::kLogServer) co_return {};
+  std::set<std::string> peer_names;
+  for (const DatabaseId id : server.database_ids) {
+    for (const LogMemberRecord& member : context_.catalog.find_database(id)->log.members) {
+      if (!member.is_disk_lost) peer_names.insert(member.worker.node_name);
+    }
+  }
+  peer_names.erase(node_name);
+  const auto check_peers_up = [&]() -> Status {
+    for (const std::string& name : peer_names) {
+      if (!monitor_.is_up(name)) {
+        return make_error(ErrorCode::kTimeout, "{} shares logs with {}, which is down", node_name,
+                          name);
+      }
+    }
+    return {};
+  };
+  CO_RETURN_IF_ERROR(check_peers_up());
+  for (const std::string& name : peer_names) {
+    CO_RETURN_IF_ERROR(co_await check_logs_recovered(name));
+  }
+  co_return check_peers_up();  // A peer's own hand-over may have started meanwhile.
+}
+
+Task<Status> ServerRegistry::advance_hand_over(std::string node_name) {
+  Runtime& runtime = context_.runtime;
+  const auto get_incarnation = [&] {
+    return context_.catalog.find_server(node_name)->record.node.incarnation;
+  };
+  const uint64_t incarnation = get_incarnation();
+  PendingStop& stop = pending_stops_[node_name];
+  if (stop.incarnation != incarnation) stop = {incarnation, runtime.get_time()};
+  if (!stop.hand_over_start_time) {
+    if (runtime.get_time() < stop.request_time + kMaxPeerRecoveryWait) {
+      CO_RETURN_IF_ERROR(co_await check_log_peers_recovered(node_name));
+      if (get_incarnation() != incarnation) co_return {};
+    }
+    stop.hand_over_start_time = runtime.get_time();
+    monitor_.expect_stop(node_name);
+  }
+  Status status = check_handed_over(node_name);
+  if (!status && runtime.get_time() >= *stop.hand_over_start_time + kMaxHandOverDuration) {
+    status.error().code = ErrorCode::kUnavailable;  // The node repeats only after kTimeout.
+  }
+  co_return status;
 }
 
 Status ServerRegistry::check_handed_over(const std::string& node_name) const {

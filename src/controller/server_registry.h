@@ -23,21 +23,30 @@ class ServerRegistry {
   // since the last successful call.
   Task<Status> adopt_registrations();
 
-  Task<Result<EmptyResponse>> change_server(ChangeServerRequest request) const;
+  Task<Result<EmptyResponse>> change_server(ChangeServerRequest request);
   [[nodiscard]] std::vector<ServerSummary> list_servers() const;
 
  private:
+  struct PendingStop {
+    uint64_t incarnation = 0;
+    TimePoint request_time;
+    std::optional<TimePoint> hand_over_start_time;
+  };
+
   Status apply_action(ServerRecord& server, ServerAction action) const;
   [[nodiscard]] Status check_removable(const ServerRecord& server) const;
   // These return kTimeout with the reason while their condition does not hold.
   [[nodiscard]] Status check_handed_over(const std::string& node_name) const;
   [[nodiscard]] Status check_ready(const std::string& node_name) const;
   Task<Status> check_logs_recovered(std::string node_name) const;
-  Task<Status> wait_for_condition(ChangeServerRequest request) const;
+  Task<Status> check_log_peers_recovered(std::string node_name) const;
+  Task<Status> advance_hand_over(std::string node_name);
+  Task<Status> wait_for_condition(ChangeServerRequest request);
 
   const TermContext& context_;
   ServerMonitor& monitor_;
   uint64_t registration_revision_ = 0;
+  std::map<std::string, PendingStop> pending_stops_;  // By node name. Entries are never erased.
 };
 
 }  // namespace pagestore

@@ -11,7 +11,9 @@
 namespace pagestore {
 namespace {
 
-constexpr Duration kMaxHandOverDuration = 5s;
+// Below TimeoutStopSec of the systemd unit.
+constexpr Duration kMaxStopDuration = 25s;
+constexpr Duration kControllerTimeout = 5s;
 // Lets the new routes reach the workers and the clients while this server still answers.
 constexpr Duration kRoutePropagationDelay = 200ms;
 
@@ -41,8 +43,13 @@ Task<Status> request_hand_over(RpcEndpoint& endpoint, MetadataStore& store, std:
   }
   const Address& address = controller.record.worker_addresses.front();
   const ChangeServerRequest request{std::move(node_name), ServerAction::kHandOver};
-  CO_RETURN_IF_ERROR(co_await endpoint.call(address, request, kMaxHandOverDuration));
+  CO_RETURN_IF_ERROR(co_await endpoint.call(address, request, kMaxStopDuration));
   co_return {};
+}
+
+[[noreturn]] void exit_without_hand_over(const Error& error) {
+  log_warning("hand_over_failed", {{"error", error}});
+  std::_Exit(0);
 }
 
 }  // namespace
@@ -58,7 +65,7 @@ void exit_on_termination_signals() {
     sigwait(&signals, &signal_number);
     log_info("node_exiting", {{"signal", signal_number}});
     if (signal_number == SIGTERM && call_termination_handler()) {
-      const timespec timeout{.tv_sec = kMaxHandOverDuration / 1s};
+      const timespec timeout{.tv_sec = kMaxStopDuration / 1s};
       sigtimedwait(&signals, nullptr, &timeout);
     }
     std::_Exit(0);
@@ -72,12 +79,19 @@ void set_termination_handler(std::function<void()> handler) {
 
 Task<> hand_over_and_exit(Runtime& runtime, RpcEndpoint& endpoint, MetadataStore& store,
                           std::string node_name) {
-  if (const Status status = co_await request_hand_over(endpoint, store, std::move(node_name))) {
-    log_info("leadership_handed_over");
-    co_await sleep_for(runtime, kRoutePropagationDelay);
-  } else {
-    log_warning("hand_over_failed", {{"error", status.error()}});
+  Timer reply_timer(runtime);
+  while (true) {
+    reply_timer.start(kControllerTimeout, [] {
+      exit_without_hand_over({ErrorCode::kTimeout, "no reply from etcd or the controller"});
+    });
+    const Status status = co_await request_hand_over(endpoint, store, node_name);
+    if (status) break;
+    if (status.error().code != ErrorCode::kTimeout) exit_without_hand_over(status.error());
+    log_info("hand_over_pending", {{"reason", status.error().message}});
   }
+  reply_timer.cancel();
+  log_info("leadership_handed_over");
+  co_await sleep_for(runtime, kRoutePropagationDelay);
   std::_Exit(0);
 }
 

@@ -9,7 +9,7 @@
 namespace pagestore {
 
 // SIGINT ends the process at once. SIGTERM first calls the handler that has been set, on another
-// thread, and ends it at most 5 s later. Call before any other thread exists, so that all of them
+// thread, and ends it at most 25 s later. Call before any other thread exists, so that all of them
 // inherit the signal mask.
 void exit_on_termination_signals();
 void set_termination_handler(std::function<void()> handler);

@@ -1,0 +1,59 @@
+// The controller's part of the stop of a log server after SIGTERM.
+#include "controller/testing/cluster_fixture.h"
+
+namespace pagestore {
+namespace {
+
+class HandOverTest : public ClusterFixture {
+ protected:
+  HandOverTest() {
+    start_cluster();
+    create_database(1);
+  }
+
+  // Repeats the request as hand_over_and_exit does.
+  Task<> request_stop(std::string name) {
+    const ChangeServerRequest request{name, ServerAction::kHandOver};
+    while (get_error_code(co_await endpoint_->call("c1:1", request, 5s)) == ErrorCode::kTimeout) {
+    }
+    stopped_names_.push_back(name);
+  }
+
+  std::vector<std::string> stopped_names_;
+};
+
+TEST_F(HandOverTest, SimultaneousStopsOfLogServersKeepMajority) {
+  for (const char* name : {"l1", "l2", "l3"}) tasks_.spawn(request_stop(name));
+  for (size_t stopped_count = 1; stopped_count <= 3; ++stopped_count) {
+    wait_until([&] { return stopped_names_.size() >= stopped_count; }, 3s);
+    const std::string name = stopped_names_.at(stopped_count - 1);
+    kill_node(name);
+    simulator_.run_for(3s);
+    ASSERT_EQ(stopped_names_.size(), stopped_count);
+    verify_pages();
+    get_server(name).start();
+  }
+}
+
+TEST_F(HandOverTest, StopWaitsForRecoveryOfPeerThatIsUp) {
+  for (const char* name : {"l2", "l3"}) simulator_.get_network().partition("l1", name);
+  kill_node("l1");
+  get_server("l1").start();
+  simulator_.run_for(2s);
+  tasks_.spawn(request_stop("l2"));
+  simulator_.run_for(5s);
+  EXPECT_TRUE(stopped_names_.empty());
+  simulator_.get_network().heal();
+  wait_until([&] { return !stopped_names_.empty(); }, 8s);
+}
+
+TEST_F(HandOverTest, StopProceedsAfterTimeoutIfPeerStaysDown) {
+  const std::string leader_name = read_database().log.leader_name;
+  kill_node(leader_name == "l1" ? "l2" : "l1");
+  tasks_.spawn(request_stop(leader_name));
+  wait_until([&] { return !stopped_names_.empty(); }, 20s);
+  EXPECT_NE(read_database().log.leader_name, leader_name);
+}
+
+}  // namespace
+}  // namespace pagestore
