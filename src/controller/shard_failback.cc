@@ -1,5 +1,7 @@
 #include "controller/shard_failback.h"
 
+#include <set>
+
 #include "base/log.h"
 #include "protocol/manifest_copy_messages.h"
 #include "runtime/concurrency.h"
@@ -14,6 +16,7 @@ constexpr size_t kMaxShardsPerRound = 256;
 struct Primary {
   WorkerId worker;
   ShardManifest manifest;
+  bool has_reads = false;
 };
 
 std::vector<WorkerId> list_running_workers(const TermContext& context) {
@@ -52,22 +55,46 @@ std::vector<Primary> sample_candidates(const TermContext& context) {
   return candidates;
 }
 
-Task<std::vector<Primary>> find_primaries_without_manifest(const TermContext& context) {
+Task<std::vector<Primary>> select_primaries_without_manifest(const TermContext& context,
+                                                             std::vector<Primary> candidates) {
   std::vector<std::pair<Primary, Future<Result<ShardStatus>>>> calls;
-  for (const Primary& primary : sample_candidates(context)) {
+  calls.reserve(candidates.size());
+  for (const Primary& primary : candidates) {
     const GetShardStatusRequest request{primary.manifest.database_id, primary.manifest.shard_id};
     calls.emplace_back(primary, context.call_worker(primary.worker, request, kCallTimeout));
   }
   std::vector<Primary> primaries;
   for (auto& [primary, call] : calls) {
     const Result<ShardStatus> status = co_await call;
-    if (status && status->read_count > 0 && status->stored_bytes == 0 &&
-        !status->manifest.object_name.empty()) {
+    if (status && status->stored_bytes == 0 && !status->manifest.object_name.empty()) {
+      primary.has_reads = status->read_count > 0;
       primary.manifest.pointer = status->manifest;
       primaries.push_back(std::move(primary));
     }
   }
   co_return primaries;
+}
+
+// Includes the unread shards of a database with reads, since a client can read them in sequence.
+Task<std::vector<Primary>> find_primaries_without_manifest(const TermContext& context) {
+  const std::vector<Primary> sample =
+      co_await select_primaries_without_manifest(context, sample_candidates(context));
+  std::set<DatabaseId> database_ids;
+  std::vector<Primary> candidates;
+  for (const Primary& primary : sample) {
+    const DatabaseRecord* database = context.catalog.find_database(primary.manifest.database_id);
+    if (!primary.has_reads || database == nullptr || candidates.size() >= kMaxShardsPerRound ||
+        !database_ids.insert(database->id).second) {
+      continue;
+    }
+    for (const ShardRecord& shard : database->shards) {
+      const WorkerId& worker = shard.replicas.front();
+      if (context.monitor.is_degraded(worker.node_name)) {
+        candidates.push_back({worker, {database->id, shard.shard_id}});
+      }
+    }
+  }
+  co_return co_await select_primaries_without_manifest(context, std::move(candidates));
 }
 
 void move_primary(const TermContext& context, DatabaseRecord& database, const Primary& primary,

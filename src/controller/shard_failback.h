@@ -4,9 +4,9 @@
 
 namespace pagestore {
 
-// Moves each shard whose degraded primary has reads, but cannot load the manifest, to a worker that
-// has a copy of that manifest, and so probably the layers. That is the shard's former server, if it
-// returns after a failover during an outage of the object store. Never returns.
+// In a database with reads, moves each shard whose degraded primary cannot load the manifest to a
+// worker that has a copy of that manifest, and so probably the layers. That is the shard's former
+// server, if it returns after a failover during an outage of the object store. Never returns.
 Task<> run_shard_failbacks(const TermContext& context);
 
 }  // namespace pagestore

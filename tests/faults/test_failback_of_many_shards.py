@@ -5,12 +5,11 @@ from pagestore import PagestoreError
 from tests.faults.generated_database import FAST_RETENTION_OPTION
 from tests.faults.minio import CREDENTIALS
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 from tests.support.postgres import parse_lsn
 from tests.support.wal_generator import WalGenerator, count_wrong_pages, make_key
 
 
-@open_bug("bug-shards-fail-back-sequentially")
 def test_returning_server_serves_cached_layers_of_all_shards(
     minio, start_small_cluster, create_client
 ):

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Format kManifestCopyFormat{"PSMC", 1};
 constexpr Duration kFallbackDelay = 1s;
+// After that delay, others omit it for this long, because a client can open shards in sequence.
+constexpr Duration kImmediateFallbackDuration = 10s;
 
 std::optional<ManifestCache::ShardKey> parse_file_name(const std::string& name) {
   const std::pair<std::string, std::string> parts = absl::StrSplit(name, '-');
@@ -33,7 +35,10 @@ Task<Result<Buffer>> ManifestCache::read_manifest(ShardKey shard, ManifestPointe
   Signal finished(runtime_);
   TaskGroup request;
   request.spawn(store_result(object_store_.get(pointer.object_name), content, finished));
-  if (!content) co_await finished.wait_until(runtime_.get_time() + kFallbackDelay);
+  if (!content && runtime_.get_time() >= immediate_fallback_end_time_) {
+    co_await finished.wait_until(runtime_.get_time() + kFallbackDelay);
+    if (!content) immediate_fallback_end_time_ = runtime_.get_time() + kImmediateFallbackDuration;
+  }
   if (!content || (!*content && is_transient(content->error().code))) {
     if (std::optional<Buffer> copy = co_await find_copy(shard, pointer)) co_return std::move(*copy);
     // The request can take long to fail, and the shard serves nothing meanwhile.

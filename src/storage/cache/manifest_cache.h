@@ -52,6 +52,7 @@ class ManifestCache {
   const std::string directory_;
   absl::btree_map<ShardKey, Entry> entries_;
   absl::btree_map<ShardKey, ManifestCopy> pending_copies_;
+  TimePoint immediate_fallback_end_time_ = TimePoint::min();
   TaskGroup write_task_;
   TaskGroup removal_task_;
 };
