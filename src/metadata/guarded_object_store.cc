@@ -39,23 +39,25 @@ Task<Status> GuardedObjectStore::check_identity() {
   if (!is_series_loaded_) CO_RETURN_IF_ERROR(co_await identity_load_.request_execution());
   const RequiredMarkers markers = markers_;
   const uint64_t sequence = markers.cluster_marker.sequence;
+  const WorkerMarker own_marker = own_series_.get_last_marker();
+  const bool is_covered = own_marker == covered_marker_ && sequence >= covering_sequence_;
+  TaskGroup tasks;
+  const Future<Status> own_check =
+      start_task(runtime_, tasks,
+                 check_worker_marker(object_store_, options_.identity_name,
+                                     is_covered ? WorkerMarker{} : own_marker));
   CO_RETURN_IF_ERROR(
       co_await check_required_markers(object_store_, options_.identity_name, markers));
-  CO_RETURN_IF_ERROR(co_await check_own_marker(sequence));
+  const Status status = co_await own_check;
+  // Other workers would continue in this copy. The next check repeats a failed transaction.
+  if (!status && status.error().code == ErrorCode::kFenced) {
+    std::ignore =
+        co_await record_worker_marker(metadata_store_, options_.identity_name, own_marker);
+  }
+  CO_RETURN_IF_ERROR(status);
   checked_markers_ = markers;
   is_confirmed_ |= first_sequence_ && sequence > *first_sequence_;
   co_return {};
-}
-
-Task<Status> GuardedObjectStore::check_own_marker(uint64_t cluster_sequence) {
-  const WorkerMarker marker = own_series_.get_last_marker();
-  if (marker == covered_marker_ && cluster_sequence >= covering_sequence_) co_return {};
-  const Status status = co_await check_worker_marker(object_store_, options_.identity_name, marker);
-  // Other workers would continue in this copy. The next check repeats a failed transaction.
-  if (!status && status.error().code == ErrorCode::kFenced) {
-    std::ignore = co_await record_worker_marker(metadata_store_, options_.identity_name, marker);
-  }
-  co_return status;
 }
 
 Task<Status> GuardedObjectStore::advance_own_marker() {

@@ -54,7 +54,6 @@ class GuardedObjectStore final : public ObjectStore {
   Task<> advance_marker();
   Task<Status> load_identity();
   Task<Status> check_identity();
-  Task<Status> check_own_marker(uint64_t cluster_sequence);
   Task<Status> advance_own_marker();
   Task<Status> verify_identity();
   Task<Status> guard_upload(std::string name, Task<Status> upload);
