@@ -36,6 +36,11 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {description: "Uploads wait. /health/ready names the cause."}
+      - alert: PagestoreArchiveLagging
+        expr: pagestore_log_archive_lag_seconds > 300
+        for: 5m
+        labels: {severity: critical}
+        annotations: {description: "The log is not archived. Check that the store accepts writes."}
       - alert: PagestoreServerDown
         expr: pagestore_controller_servers{state="down"} > 0
         for: 2m

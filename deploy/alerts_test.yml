@@ -236,3 +236,13 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, database: shop}
             exp_annotations: {description: "The log lacks over 64 MiB of the source's WAL."}
+  - interval: 1m
+    input_series:
+      - {series: 'pagestore_log_archive_lag_seconds', values: 280+0x59 340+60x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreArchiveLagging}
+      - eval_time: 90m
+        alertname: PagestoreArchiveLagging
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {description: "The log is not archived. Check that the store accepts writes."}
