@@ -200,6 +200,23 @@ Task<Status> MergeCoordinator::place_merged_shard(DatabaseId database_id, const 
       });
 }
 
+// Returns when the shard's primary has finished a scrub of the database, with its repairs.
+Task<Status> MergeCoordinator::scrub_parent(DatabaseId database_id, ShardId parent_id) const {
+  CO_ASSIGN_OR_RETURN(const DatabaseRecord* database, find_merging_database(database_id));
+  const WorkerId worker = database->find_shard(parent_id)->replicas.front();
+  ScrubRequest request{.database_id = database_id, .starts_pass = true};
+  CO_ASSIGN_OR_RETURN(const ScrubReport start, co_await context_.call_worker(worker, request, 2s));
+  request.starts_pass = false;
+  for (Backoff backoff(context_.runtime, 10ms, 1s);; co_await backoff.sleep()) {
+    CO_RETURN_IF_ERROR(find_merging_database(database_id));
+    CO_ASSIGN_OR_RETURN(const auto report, co_await context_.call_worker(worker, request, 2s));
+    if (report.incarnation != start.incarnation ||
+        report.finished_pass_count >= start.requested_pass_number) {
+      co_return {};
+    }
+  }
+}
+
 Task<Result<MergePlan>> MergeCoordinator::make_plan(DatabaseId database_id, const StageMerge& stage,
                                                     const ShardMap& map) const {
   CO_ASSIGN_OR_RETURN(const DatabaseRecord* database, find_merging_database(database_id));
@@ -238,8 +255,7 @@ Task<Status> MergeCoordinator::check_quarantine(DatabaseId database_id, ShardId 
   CO_ASSIGN_OR_RETURN(const auto listing, co_await context_.call_worker(
                                               database->find_shard(parent_id)->replicas.front(),
                                               ListQuarantineRequest{database_id}, 1s));
-  if (listing.entry_count == listing.entries.size() &&
-      std::ranges::count(listing.entries, parent_id, &QuarantineEntry::shard_id) == 0) {
+  if (std::ranges::count(listing.entries, parent_id, &QuarantineEntry::shard_id) == 0) {
     co_return {};
   }
   co_return make_error(ErrorCode::kConflict, "shard_id={} has quarantined keys", parent_id);

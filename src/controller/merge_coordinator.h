@@ -31,6 +31,7 @@ class MergeCoordinator {
   Task<Result<MergePlan>> make_plan(DatabaseId database_id, const StageMerge& stage,
                                     const ShardMap& map) const;
   Task<Result<ManifestPointer>> run_build_job(WorkerId worker, MergePlan plan) const;
+  Task<Status> scrub_parent(DatabaseId database_id, ShardId parent_id) const;
   Task<Status> check_quarantine(DatabaseId database_id, ShardId parent_id) const;
 
   const TermContext& context_;

@@ -210,14 +210,18 @@ void ReplicaTable::track_former_disk(const DatabaseRoute& route, RouteOrigin ori
     return;
   }
   const WorkerContext& context = environment_.context;
-  const auto is_at_worker = [&](const LogMember& member) { return context.is_at(member.location); };
-  const bool has_removed_worker = std::ranges::any_of(route.log.members, [&](const auto& member) {
-    return member.location.node_name == context.node.name &&
-           member.location.worker_index >= context.node.worker_count;
-  });
-  if (has_removed_worker) removed_worker_log_ids_.insert(route.database_id);
-  if (has_removed_worker ||
-      (!is_member(route) && std::ranges::any_of(route.log.members, is_at_worker))) {
+  bool has_former_disk = false;
+  // A leaving member is a voter until its successor, which can be on another server, has the log.
+  for (const auto* members : {&route.log.members, &route.log.leaving_members}) {
+    for (const LogMember& member : *members) {
+      const bool is_removed_worker = member.location.node_name == context.node.name &&
+                                     member.location.worker_index >= context.node.worker_count;
+      if (is_removed_worker) removed_worker_log_ids_.insert(route.database_id);
+      has_former_disk |= is_removed_worker || (context.is_at(member.location) &&
+                                               member.disk_uuid != context.node.disk_uuid);
+    }
+  }
+  if (has_former_disk) {
     former_disk_revisions_[route.database_id] = route.revision;
   } else {
     former_disk_revisions_.erase(route.database_id);

@@ -238,8 +238,11 @@ class DefaultShardWorker : public ShardWorker {
     ListQuarantineRequest::Response response;
     for (const auto& [key, replica] : replicas_.get_open_replicas()) {
       if (request.database_id != DatabaseId::kNone && key.first != request.database_id) continue;
+      // The listing of one database names every shard with an entry, as a merge requires.
+      bool needs_entry = request.database_id != DatabaseId::kNone;
       for (QuarantineEntry& entry : replica->get_store()->list_quarantine()) {
-        if (++response.entry_count > kMaxListedQuarantineCount) continue;
+        if (++response.entry_count > kMaxListedQuarantineCount && !needs_entry) continue;
+        needs_entry = false;
         entry.database_name = replica->get_database().get_route().name;
         response.entries.push_back(std::move(entry));
       }

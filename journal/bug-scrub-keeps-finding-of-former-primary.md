@@ -1,0 +1,26 @@
+# `scrub` failed for a layer that it also listed as repaired
+
+Found by an independent test of the operator's tools, by a model.
+
+## How it showed
+
+A shard with a damaged layer moved during a `scrub`. The command listed the layer as repaired by the new primary and as unrepaired on
+the former one, and exited with status 1. A second `scrub` succeeded.
+
+## Cause
+
+The move ends the former primary's repair. `scrub_moved_data` repeats the pass only on the new primary, and only a later pass of the
+same worker marks a finding as `superseded`.
+
+## Fix
+
+The command omits an open finding of a stored layer or manifest that another worker has repaired. A repair replaces such an object under a new
+name, so the old name cannot be damaged again. A further pass on each former primary would have doubled the repeated work.
+
+## Test
+
+`tests/faults/test_scrub_during_move.py`.
+
+## Cost
+
+None.
