@@ -159,7 +159,15 @@ Task<Status> MergeCoordinator::prepare_merge(DatabaseId database_id, const Stage
                                              const ShardMap& map) {
   CO_ASSIGN_OR_RETURN(const DatabaseRecord* database, find_merging_database(database_id));
   if (database->find_shard(stage.merge_id) == nullptr) {
-    CO_RETURN_IF_ERROR(co_await place_merged_shard(database_id, stage, map));
+    Status status = co_await place_merged_shard(database_id, stage, map);
+    // The job reads the layers without their primaries, which alone can repair them.
+    if (!status && is_damage(status.error())) {
+      for (const ShardId parent_id : {stage.left_id, stage.right_id}) {
+        CO_RETURN_IF_ERROR(co_await scrub_parent(database_id, parent_id));
+      }
+      status = co_await place_merged_shard(database_id, stage, map);
+    }
+    CO_RETURN_IF_ERROR(status);
   }
   co_await context_.hold_at_hook("hold.merge.placed");
   // A recovery of the metadata cannot derive the merged shard's pointer from those of its parents.

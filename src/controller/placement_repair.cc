@@ -73,7 +73,19 @@ const LogMemberRecord* choose_leader(const TermContext& context, const LogRecord
   return best;
 }
 
-bool repair_leader(const TermContext& context, LogRecord& log) {
+// Continues the order of rotate_log_leader, which may have appointed the draining leader because
+// the member before it has failed.
+const LogMemberRecord* choose_next_leader(const TermContext& context, const LogRecord& log,
+                                          size_t leader_index) {
+  for (size_t offset = 1; offset < log.members.size(); ++offset) {
+    const LogMemberRecord& member = log.members[(leader_index + offset) % log.members.size()];
+    if (can_lead(context, member) && !get_server(context, member.worker).is_draining)
+      return &member;
+  }
+  return nullptr;
+}
+
+bool repair_leader(const TermContext& context, LogRecord& log, LeaderRotation rotation) {
   const auto leader = std::ranges::find_if(
       log.members, [&](const LogMemberRecord& member) { return log.is_leader(member.worker); });
   bool is_leading = false;
@@ -83,7 +95,11 @@ bool repair_leader(const TermContext& context, LogRecord& log) {
                  context.monitor.get_health(log.leader_name) <= ServerHealth::kUnknown;
     if (is_leading && !server.is_draining) return true;
   }
-  const LogMemberRecord* successor = choose_leader(context, log);
+  if (is_leading && rotation == LeaderRotation::kRecent) return false;
+  const LogMemberRecord* successor =
+      is_leading && rotation == LeaderRotation::kEarlier
+          ? choose_next_leader(context, log, leader - log.members.begin())
+          : choose_leader(context, log);
   if (successor == nullptr) return false;
   if (is_leading && get_server(context, successor->worker).is_draining) return false;
   appoint_leader(context, log, *successor);
@@ -183,10 +199,10 @@ void move_member(const TermContext& context, LogRecord& log, size_t member_index
   log.members.push_back(successor);
 }
 
-bool repair_log(const TermContext& context, DatabaseRecord& database) {
+bool repair_log(const TermContext& context, DatabaseRecord& database, LeaderRotation rotation) {
   mark_lost_disks(context, database.log);
   const bool has_members = repair_members(context, database.log);
-  return repair_leader(context, database.log) && has_members;
+  return repair_leader(context, database.log, rotation) && has_members;
 }
 
 void rotate_log_leader(const TermContext& context, DatabaseRecord& database) {

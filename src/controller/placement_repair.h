@@ -12,9 +12,14 @@ void appoint_leader(const TermContext& context, LogRecord& log, const LogMemberR
 void move_member(const TermContext& context, LogRecord& log, size_t member_index,
                  const WorkerId& worker);
 
+// When rotate_log_leader has appointed the present leader. That leader stays even if it is draining
+// while this is kRecent, because the other members may be unable to lead.
+enum class LeaderRotation : uint8_t { kNever, kRecent, kEarlier };
+
 // Marks lost disks, replaces lost and draining members, and appoints a leader if the present one
 // cannot lead. Returns false if a repair has to wait for a server.
-[[nodiscard]] bool repair_log(const TermContext& context, DatabaseRecord& database);
+[[nodiscard]] bool repair_log(const TermContext& context, DatabaseRecord& database,
+                              LeaderRotation rotation = LeaderRotation::kNever);
 
 // Appoints the next member that is up, if a majority is up.
 void rotate_log_leader(const TermContext& context, DatabaseRecord& database);

@@ -13,6 +13,7 @@ constexpr Duration kMinReportInterval = 500ms;
 constexpr Duration kLogSampleInterval = 1s;
 // An idle log is not reported, so its last sample expires.
 constexpr Duration kLogSampleLifetime = 5s;
+constexpr Duration kDrainingLeaderDuration = 5s;  // See LeaderRotation.
 
 }  // namespace
 
@@ -81,12 +82,35 @@ Status Reconciler::repair_database(CatalogWriter::DatabaseEdit& edit) {
       report.mapped().route_revision >= edit.revision) {
     database.log.leaving_members.clear();
   }
-  const bool is_log_complete = repair_log(context_, database);
-  if (is_reported(&LogActivity::needs_new_leader)) rotate_log_leader(context_, database);
+  const bool is_log_complete = repair_log(context_, database, update_rotation(database));
+  if (is_reported(&LogActivity::needs_new_leader)) {
+    rotate_log_leader(context_, database);
+    const CatalogServer* leader = context_.catalog.find_server(database.log.leader_name);
+    if (leader != nullptr && leader->record.is_draining) {
+      rotations_[database.id] = {database.log.epoch, context_.runtime.get_time()};
+      tasks_.spawn(resume_drain(database.id));
+    }
+  }
   if (!repair_shards(context_, database, is_log_busy(database.id)) || !is_log_complete) {
     blocked_ids_.insert(database.id);
   }
   return {};
+}
+
+LeaderRotation Reconciler::update_rotation(const DatabaseRecord& database) {
+  const auto entry = rotations_.find(database.id);
+  if (entry == rotations_.end() || entry->second.epoch != database.log.epoch) {
+    rotations_.erase(database.id);
+    return LeaderRotation::kNever;
+  }
+  return context_.runtime.get_time() - entry->second.time < kDrainingLeaderDuration
+             ? LeaderRotation::kRecent
+             : LeaderRotation::kEarlier;
+}
+
+Task<> Reconciler::resume_drain(DatabaseId database_id) {
+  co_await sleep_for(context_.runtime, kDrainingLeaderDuration);
+  schedule_database(database_id);
 }
 
 Task<> Reconciler::run_repairs() {

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "controller/placement_repair.h"
 #include "controller/term_context.h"
 
 namespace pagestore {
@@ -36,6 +37,14 @@ class Reconciler {
     bool is_busy = false;  // Between the previous sample and this one.
   };
 
+  struct Rotation {
+    uint64_t epoch = 0;
+    TimePoint time;
+  };
+
+  // Also removes the rotation of an earlier epoch.
+  LeaderRotation update_rotation(const DatabaseRecord& database);
+  Task<> resume_drain(DatabaseId database_id);
   void sample_log_rate(const LogActivity& activity);
   [[nodiscard]] bool is_log_busy(DatabaseId database_id) const;
   Task<> run_repairs();
@@ -50,6 +59,7 @@ class Reconciler {
   absl::flat_hash_map<DatabaseId, TimePoint> report_times_;  // Of the last report acted on.
   absl::btree_map<DatabaseId, LogActivity> reports_;         // For the next repair.
   absl::flat_hash_map<DatabaseId, LogSample> log_samples_;
+  absl::flat_hash_map<DatabaseId, Rotation> rotations_;  // Those to a draining member.
   Signal signal_{context_.runtime};
   TaskGroup tasks_;
 };

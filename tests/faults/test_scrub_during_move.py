@@ -14,7 +14,6 @@ from tests.faults.test_recovery_with_damage import flush_shard
 from tests.support.stored_objects import flip_bit, list_objects, parse_object_id, run_scrub
 
 
-
 @pytest.mark.parametrize("moves_shard", [True, False])
 def test_scrub_reports_a_repaired_layer_as_repaired(start_cluster, moves_shard):
     cluster = start_cluster(*SMALL_CLUSTER, "--memory-mib=256")
