@@ -5,7 +5,7 @@ Suspected from the code in an independent test, by a model.
 ## How it showed
 
 A shard closes while idle, and a short tail with evidence against a page does not open it. The next read at an old LSN needs no replay, and got the failed
-version. Only the simulator showed it, with a delay of 100 ms towards the log. In two attempts on real processes the read was refused.
+version. Only the simulator showed it, with a delay of 500 ms towards the log. With 100 ms, and in two attempts on real processes, the tail arrived first.
 
 ## Fix
 

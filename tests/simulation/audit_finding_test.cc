@@ -66,7 +66,7 @@ TEST_F(AuditFindingTest, ClosedShardIngestsItsTailBeforeAReadUnlessTheLogIsSilen
   EXPECT_TRUE(read_with_log_delay(2s));
   simulator.run_for(1min);
   ASSERT_TRUE(simulator.run_task(database->append_finding({kKey, lsn, lsn})));
-  const auto page = read_with_log_delay(100ms);
+  const auto page = read_with_log_delay(500ms);
   ASSERT_FALSE(page);
   EXPECT_EQ(page.error().code, ErrorCode::kCorruption);
 }

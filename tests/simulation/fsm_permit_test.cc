@@ -13,7 +13,8 @@ using FsmPermitTest = SmallClusterFixture;
 
 Task<> repeat_reads(Runtime& runtime, Database& database, PageKey key, Lsn lsn) {
   while (true) {
-    std::ignore = co_await database.get_page_from_shard(ShardId{1}, key, lsn);
+    const Result<PageData> page = co_await database.get_page(key, lsn);
+    EXPECT_FALSE(page);
     co_await sleep_for(runtime, 10ms);
   }
 }
@@ -31,8 +32,8 @@ TEST_F(FsmPermitTest, UnreachableShardDelaysNoFsmReadOfOtherShards) {
   const Lsn start_lsn = wal_writer.get_cursor().end_lsn;
   std::map<ShardId, PageKey> leaves_by_heap_owner;  // Shard 1 owns these leaves.
   for (BlockNumber leaf_index = 0; leaf_index < 256; ++leaf_index) {
-    auto record =
-        postgres::test_support::make_insert(leaf_index * postgres::kSlotsPerFsmPage, 1, "a");
+    auto record = postgres::test_support::make_insert(leaf_index * postgres::kSlotsPerFsmPage, 1,
+                                                      std::string(6497, 'a'));
     PageKey& heap_key = record.blocks[0].reference.key;
     heap_key.relation.relation_number += leaf_index;
     append_record(wal_writer, record);
