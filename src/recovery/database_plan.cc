@@ -128,11 +128,8 @@ std::vector<PointerRecord> make_pointers(const DatabaseRecord& record, const Dat
   std::vector<PointerRecord> pointers;
   for (const ShardRecord& shard : record.shards) {
     const DatabaseBackup::Shard* origin = backup.find_origin(record.map, shard.shard_id);
-    ManifestPointer pointer = origin != nullptr ? origin->pointer : ManifestPointer{};
-    pointer.writer_term = generation_base;
-    pointer.first_pending_sequence = 0;
-    pointer.revision = 0;
-    pointers.push_back({shard.shard_id, std::move(pointer)});
+    const ManifestPointer saved = origin != nullptr ? origin->pointer : ManifestPointer{};
+    pointers.push_back({shard.shard_id, make_recovered_pointer(saved, generation_base)});
   }
   return pointers;
 }
@@ -181,6 +178,13 @@ void add_server_if_unknown(ServerTable& servers, const LogMemberRecord& member, 
                             .disk_uuid = member.disk_uuid,
                             .worker_addresses = std::vector<Address>(worker.worker_index + 1)},
                    .is_lost = true};
+}
+
+ManifestPointer make_recovered_pointer(ManifestPointer pointer, uint64_t generation_base) {
+  pointer.writer_term = generation_base;
+  pointer.first_pending_sequence = 0;
+  pointer.revision = 0;
+  return pointer;
 }
 
 bool has_enough_copies(const std::vector<LogCopy>& copies) {

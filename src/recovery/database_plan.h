@@ -38,6 +38,10 @@ using ServerTable = std::map<std::string, ServerRecord>;
 // Adds the server of member as lost.
 void add_server_if_unknown(ServerTable& servers, const LogMemberRecord& member, NodeRole role);
 
+// Returns pointer in the first writer term of the generation.
+[[nodiscard]] ManifestPointer make_recovered_pointer(ManifestPointer pointer,
+                                                     uint64_t generation_base);
+
 // Returns true if at most one voter of the longest copy has none.
 [[nodiscard]] bool has_enough_copies(const std::vector<LogCopy>& copies);
 

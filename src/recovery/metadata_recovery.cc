@@ -8,6 +8,7 @@
 #include "metadata/store_identity.h"
 #include "recovery/backup_sources.h"
 #include "recovery/backup_validation.h"
+#include "recovery/pointer_recovery.h"
 #include "recovery/quarantine_recovery.h"
 #include "runtime/concurrency.h"
 #include "runtime/retry.h"
@@ -178,6 +179,15 @@ Task<Result<ClusterInventory>> collect_sources(Runtime& runtime, MetadataStore& 
   }
 }
 
+// Adds to plan what the shards have stored since the backup.
+Task<Status> update_from_objects(ObjectStore& object_store, const DatabaseSources& sources,
+                                 DatabasePlan& plan) {
+  CO_RETURN_IF_ERROR(co_await check_backup_is_current(object_store, sources, plan));
+  CO_RETURN_IF_ERROR(co_await adopt_pointer_copies(object_store, sources, plan));
+  const DatabaseBackup backup = sources.backup.value_or(DatabaseBackup{});
+  co_return co_await recover_quarantine(object_store, backup, plan);
+}
+
 // Replaces the leases that the backup can lack. It has its own holder, so that the release of
 // another lease of the retention LSN does not end it.
 void renew_short_leases(DatabaseRecord& database, uint64_t now_ms) {
@@ -268,18 +278,12 @@ Task<Result<RecoveryReport>> finish_recovery(Runtime& runtime, MetadataStore& st
   CO_ASSIGN_OR_RETURN(const auto term, co_await load_record<TermRecord>(store, kTermKey));
   const uint64_t base = get_generation_base(term.record.term);
   CO_ASSIGN_OR_RETURN(auto plans, plan_databases(inventory, base, options));
+  CO_RETURN_IF_ERROR(
+      co_await run_concurrently(runtime, plans.size(), kConcurrentLoadCount, [&](size_t index) {
+        return update_from_objects(object_store, inventory.databases.at(plans[index].record.id),
+                                   plans[index]);
+      }));
   for (DatabasePlan& plan : plans) renew_short_leases(plan.record, runtime.get_unix_time_ms());
-  CO_RETURN_IF_ERROR(
-      co_await run_concurrently(runtime, plans.size(), kConcurrentLoadCount, [&](size_t index) {
-        return check_backup_is_current(object_store, inventory.databases.at(plans[index].record.id),
-                                       plans[index]);
-      }));
-  const DatabaseBackup empty_backup;
-  CO_RETURN_IF_ERROR(
-      co_await run_concurrently(runtime, plans.size(), kConcurrentLoadCount, [&](size_t index) {
-        const auto& saved = inventory.databases.at(plans[index].record.id).backup;
-        return recover_quarantine(object_store, saved ? *saved : empty_backup, plans[index]);
-      }));
 
   // Rewriting the marker fences an earlier run of the command.
   CO_ASSIGN_OR_RETURN(const auto marker, co_await store.get(kRecoveryKey));

@@ -1,23 +1,15 @@
 #include "recovery/quarantine_recovery.h"
 
 #include "recovery/replaced_files.h"
-#include "storage/format/manifest.h"
+#include "recovery/shard_objects.h"
 
 namespace pagestore::recovery {
 namespace {
 
 using storage::Manifest;
 
-// Returns nothing if the object is missing or damaged.
 Task<Result<std::optional<Manifest>>> read_manifest(ObjectStore& object_store, std::string name) {
-  const Result<Buffer> bytes = co_await object_store.get(name);
-  Result<Manifest> manifest = bytes ? storage::decode_manifest(*bytes) : Failure(bytes.error());
-  if (manifest) co_return std::move(*manifest);
-  const Error& error = manifest.error();
-  if (error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorruption) {
-    co_return std::nullopt;
-  }
-  co_return make_error(error.code, "object={}: {}", name, error.message);
+  return read_intact_object(object_store, std::move(name), storage::decode_manifest);
 }
 
 // Returns nothing if the backup does not have the manifest either.
@@ -34,22 +26,6 @@ Task<Result<std::optional<Manifest>>> read_saved_manifest(ObjectStore& object_st
     break;
   }
   co_return manifest;
-}
-
-// Returns true if the shard, or an ancestor of it, has written the object after origin.
-bool is_written_after(const storage::ObjectId& id, const DatabaseBackup::Shard* origin,
-                      const ShardMap& map, ShardId shard_id) {
-  for (const ShardInfo* info = map.find_shard(shard_id); info != nullptr;
-       info = map.find_shard(info->parent_id)) {
-    if (origin == nullptr || info->id != origin->shard_id) {
-      if (info->id == id.shard_id) return true;
-      continue;
-    }
-    return info->id == id.shard_id &&
-           std::tie(id.writer_term, id.sequence) >=
-               std::tie(origin->pointer.writer_term, origin->pointer.first_pending_sequence);
-  }
-  return false;
 }
 
 Task<Status> extend_quarantine(ObjectStore& object_store, DatabaseId database_id,
@@ -107,8 +83,8 @@ Task<Status> recover_quarantine(ObjectStore& object_store, const DatabaseBackup&
     std::vector<std::string> newer_names;
     for (const ObjectInfo& object : objects) {
       if (object.name.find(".manifest") == std::string::npos) continue;  // Or its duplicate.
-      const std::optional<storage::ObjectId> id = storage::parse_object_name(object.name);
-      if (id && is_written_after(*id, origin, map, record.shard_id)) {
+      if (is_written_after(object.name, origin, map, record.shard_id) &&
+          get_write_order(object.name) > get_write_order(record.pointer.object_name)) {
         newer_names.push_back(object.name);
       }
     }

@@ -97,7 +97,8 @@ TEST_F(StorageScenarioTest, IdleShardPublishesOnlyItsPosition) {
   run_for(3 * cluster.options.max_flush_age);
   EXPECT_EQ(get_pointer().position, cluster.log.get_position());
   EXPECT_EQ(get_pointer().object_name, manifest_name);
-  EXPECT_EQ(get_objects().size(), object_count);
+  EXPECT_EQ(get_objects().size(), object_count + 1);
+  EXPECT_TRUE(get_objects().rbegin()->first.ends_with(".pointer"));
 }
 
 TEST_F(StorageScenarioTest, LateDeletionCannotRemoveRecreatedLayer) {

@@ -9,7 +9,6 @@ from tests.faults.generated_database import GeneratedDatabase
 from tests.faults.recovering import open_client
 from tests.support.cluster import wait_until
 from tests.support.log_servers import SIZE_OPTIONS, move_data_directory, wait_for_log_servers
-from tests.support.open_bugs import check_promise, open_bug
 from tests.support.stored_objects import flip_bit, list_objects
 from tests.support.wal_generator import WalGenerator
 
@@ -117,7 +116,6 @@ def test_shard_flushes_when_only_followers_recycle(disks, start_cluster, create_
     wait_for_flush(cluster)
 
 
-@open_bug("bug-archive-is-only-copy-of-tail", is_race=True)
 def test_recovery_keeps_the_flush_of_an_expired_tail(disks, start_cluster, create_client):
     cluster = start_small_journals(disks, start_cluster)
     database = create_closed_database(cluster, create_client(cluster, 15))
@@ -130,10 +128,7 @@ def test_recovery_keeps_the_flush_of_an_expired_tail(disks, start_cluster, creat
     cluster.kill_all_nodes()
     cluster.erase_disk("etcd-1")
     cluster.run("metadata", "recover")
-    try:
-        database.check_pages()
-    except PagestoreError as error:
-        check_promise(False, str(error))
+    database.check_pages()
 
 
 def test_open_shard_flushes_when_its_tail_leaves_the_journal(disks, start_cluster, create_client):

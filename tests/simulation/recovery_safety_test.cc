@@ -5,6 +5,7 @@
 #include "metadata/node_registration.h"
 #include "postgres/wal_test_support.h"
 #include "protocol/retention_messages.h"
+#include "tests/simulation/corruption_injector.h"
 #include "tests/simulation/metadata_loss.h"
 #include "tests/simulation/small_cluster_fixture.h"
 
@@ -120,6 +121,71 @@ TEST_F(RecoverySafetyTest, ReusedNameImpliesThatTheDeletionIsInTheBackup) {
   object_store.faults.is_unavailable = false;
   ASSERT_TRUE(simulator.run_task(client->create_database({.name = "a", .shard_count = 1})));
   EXPECT_EQ(lose_and_recover_etcd().databases.size(), 1);
+}
+
+class RecoveredPointerTest : public RecoverySafetyTest {
+ protected:
+  ManifestPointer read_pointer(uint32_t shard_number) {
+    const std::string key = make_pointer_key(kDatabaseId, ShardId{shard_number});
+    return simulator.run_task(load_record<PointerRecord>(store_, key)).value().record.pointer;
+  }
+  void expect_pointer(uint32_t shard_number, const ManifestPointer& expected) {
+    const ManifestPointer pointer = read_pointer(shard_number);
+    EXPECT_EQ(pointer.position, expected.position);
+    EXPECT_EQ(pointer.object_name, expected.object_name);
+  }
+  void expect_readable_page() {
+    const PageKey key{postgres::test_support::kRelation, Fork::kMain, 0};
+    const auto page = simulator.run_task(database->get_page(key, first_lsn_));
+    EXPECT_TRUE(page) << page.error().message;
+  }
+
+ private:
+  MetadataStore& store_ = simulator.add_node("observer").get_metadata_store();
+  const Lsn first_lsn_ = wal_writer.get_cursor().end_lsn;
+};
+
+TEST_F(RecoveredPointerTest, KeepsPublicationWithoutManifest) {
+  ASSERT_TRUE(flush_shard());
+  const ManifestPointer first = read_pointer(1);
+  writer = simulator.run_task(database->open_writer()).value();
+  ASSERT_TRUE(flush_shard());
+  const ManifestPointer second = read_pointer(1);
+  ASSERT_EQ(second.object_name, first.object_name);
+  ASSERT_GT(second.position.index, first.position.index);
+  lose_and_recover_etcd();
+  expect_pointer(1, second);
+  expect_readable_page();
+}
+
+TEST_F(RecoveredPointerTest, ChildrenKeepFlushOfParent) {
+  ASSERT_TRUE(flush_shard());
+  const uint64_t flushed_index = read_pointer(1).position.index;
+  ASSERT_TRUE(simulator.run_task(client->split_shard({0, "a", ShardId{1}})));
+  lose_and_recover_etcd();
+  for (const uint32_t number : {1, 2, 3}) {
+    EXPECT_GE(read_pointer(number).position.index, flushed_index);
+  }
+  append_insert();
+  expect_readable_page();
+}
+
+TEST_F(RecoveredPointerTest, KeepsCompactionOfSavedLayer) {
+  ASSERT_TRUE(flush_shard());
+  ASSERT_TRUE(simulator.run_task(client->call_controller(SetRetentionRequest{kDatabaseId, 90000})));
+  const std::string saved_layer = find_referenced_objects(simulator).layer_files.at(0);
+  for (int count = 0; count < 12; ++count) {
+    append_insert();
+    ASSERT_TRUE(flush_shard());
+  }
+  simulator.run_for(5s);
+  ASSERT_THAT(find_referenced_objects(simulator).layer_files,
+              testing::Not(testing::Contains(saved_layer)));
+  ASSERT_EQ(object_store.objects.erase(saved_layer), 1);
+  const ManifestPointer compacted = read_pointer(1);
+  lose_and_recover_etcd();
+  expect_pointer(1, compacted);
+  expect_readable_page();
 }
 
 TEST_F(RecoverySafetyTest, PausedRecoveryDoesNotEraseTheResultOfAnother) {

@@ -2,8 +2,10 @@
 // database with the same WAL, its whole history and no damage gives the expected values.
 #include "client/cluster_scrub.h"
 #include "postgres/wal_test_support.h"
+#include "protocol/retention_messages.h"
 #include "storage/format/manifest.h"
 #include "tests/simulation/corruption_injector.h"
+#include "tests/simulation/metadata_loss.h"
 #include "tests/simulation/small_cluster_fixture.h"
 
 namespace pagestore::simulation {
@@ -139,6 +141,44 @@ TEST_P(RetentionRepairTest, RepairsKeepEveryPageAndSize) {
   const Lsn first_lsn = postgres::WalWriter().get_cursor().end_lsn;
   EXPECT_EQ(simulator.run_task(databases_[0]->get_page(key, first_lsn + 200 * kKiB)).error().code,
             ErrorCode::kLsnTooOld);
+}
+
+// The shards can have prepared a target, or dropped history, that the backup does not know.
+TEST_P(RetentionRepairTest, RecoveriesDuringRetentionKeepEveryPageAndSize) {
+  std::vector<SimulatedServer*> all_servers;
+  for (SimulatedServer& server : servers) all_servers.push_back(&server);
+  SimulatedNode& host = simulator.add_node("operator");
+  const DatabaseId id = databases_[0]->get_route().database_id;
+  MetadataStore& store = host.get_metadata_store();
+  const auto read_pointer = [&](uint32_t shard_number) {
+    const std::string key = make_pointer_key(id, ShardId{shard_number});
+    return simulator.run_task(load_record<PointerRecord>(store, key)).value().record.pointer;
+  };
+  for (int recovery = 0; recovery < 4 && !HasFailure(); ++recovery) {
+    for (int round = 0; round < 6; ++round) run_round();
+    const Lsn earlier_lsn = read_pointer(1).prepared_lsn;
+    for (int poll = 0; read_pointer(1).prepared_lsn == earlier_lsn; ++poll) {
+      ASSERT_LT(poll, 6000) << "retention has stopped";
+      simulator.run_for(10ms);
+    }
+    const std::string manifest_name = read_pointer(1).object_name;
+    for (SimulatedServer& server : servers) server.crash(CrashKind::kProcessKill);
+    restore_metadata(simulator, {}, false);
+    for (SimulatedServer& server : servers) server.start();
+    ASSERT_TRUE(recover_metadata(simulator, host, all_servers));
+    const auto loaded =
+        simulator.run_task(load_record<DatabaseRecord>(store, make_database_key(id)));
+    const RetentionRecord& retention = loaded.value().record.retention;
+    EXPECT_EQ(read_pointer(1).object_name, manifest_name);
+    EXPECT_LE(retention.lsn, earlier_lsn);
+    EXPECT_GE(retention.target_lsn,
+              std::max(read_pointer(1).prepared_lsn, read_pointer(2).prepared_lsn));
+    ASSERT_TRUE(simulator.run_task(client->call_controller(
+        ReleaseHeldLeaseRequest{.database_id = id, .lsn = retention.lsn, .holder = "recovery"})));
+    for (uint32_t index = 0; index < kDirectoryCount; ++index) {
+      for (const Fork fork : {Fork::kMain, Fork::kFsm}) compare_fork({make_relation(index), fork});
+    }
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, RetentionRepairTest, testing::Range(1, 7));

@@ -2,6 +2,7 @@
 
 #include "base/test_hook.h"
 #include "runtime/concurrency.h"
+#include "storage/format/pointer_copy.h"
 
 namespace pagestore::storage {
 
@@ -104,12 +105,23 @@ Task<Status> Publisher::publish_layers() {
     pointer.position = versions.get_position();
   }
   if (publication.has_new_manifest) pointer.object_name = allocate_name("manifest");
+  const bool needs_copy =
+      publication.has_new_manifest || pointer.position != state_.get_pointer().position;
+  const std::string copy_name = needs_copy ? allocate_name(kPointerCopyExtension) : "";
+  // A full object store must not stop retention, whose next step stores a backup anyway.
+  const bool is_copy_optional =
+      !publication.has_new_manifest && pointer.prepared_lsn > state_.get_pointer().prepared_lsn;
   pointer.first_pending_sequence =
       reserved_sequences_.empty() ? next_sequence_ : *reserved_sequences_.begin();
 
   Buffer manifest;
   if (publication.has_new_manifest) {
     CO_ASSIGN_OR_RETURN(manifest, co_await upload_manifest(layers, pointer));
+  }
+  if (needs_copy && versions.is_writer(term)) {
+    const Buffer content = encode_versioned(kPointerCopyFormat, pointer);
+    const Status status = co_await state_.context.object_store.put(copy_name, content);
+    if (!status && !is_copy_optional) co_return status;
   }
   if (!versions.is_writer(term)) co_return {};
   CO_ASSIGN_OR_RETURN(pointer, co_await publish_pointer(std::move(pointer)));

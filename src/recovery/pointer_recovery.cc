@@ -1,0 +1,151 @@
+#include "recovery/pointer_recovery.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "recovery/shard_objects.h"
+#include "storage/format/pointer_copy.h"
+
+namespace pagestore::recovery {
+namespace {
+
+using storage::Manifest;
+
+Result<ManifestPointer> decode_pointer_copy(const Buffer& bytes) {
+  return decode_versioned<ManifestPointer>(storage::kPointerCopyFormat, bytes);
+}
+
+// The retention LSN reaches a target only after a backup in which every shard has prepared it.
+// Returns the highest value that it can therefore have reached.
+Lsn compute_max_retention_lsn(const DatabasePlan& plan) {
+  const RetentionRecord& retention = plan.record.retention;
+  const bool is_prepared = std::ranges::all_of(plan.pointers, [&](const PointerRecord& record) {
+    return plan.record.map.get_shard(record.shard_id).end_lsn < retention.target_lsn ||
+           record.pointer.prepared_lsn >= retention.target_lsn;
+  });
+  return is_prepared ? retention.target_lsn : retention.lsn;
+}
+
+class PointerAdopter {
+ public:
+  // objects is the listing of the database's shards.
+  PointerAdopter(ObjectStore& object_store, const DatabaseSources& sources, DatabasePlan& plan,
+                 std::vector<ObjectInfo> objects)
+      : object_store_(object_store), sources_(sources), plan_(plan), objects_(std::move(objects)) {
+    for (const ObjectInfo& object : objects_) {
+      if (object.name.ends_with(storage::kPointerCopyExtension)) copy_names_.push_back(object.name);
+    }
+    std::ranges::sort(copy_names_, std::greater(), get_write_order);
+  }
+
+  Task<Status> adopt_newest_copy(PointerRecord& record) {
+    for (const std::string& name : copy_names_) {
+      if (!is_newer_than_backup(name, record.shard_id)) continue;
+      CO_ASSIGN_OR_RETURN(const bool is_adopted, co_await try_adopt_copy(name, record));
+      if (is_adopted) break;
+      log_info("pointer_copy_skipped", {{"shard_id", record.shard_id}, {"object", name}});
+    }
+    co_return {};
+  }
+
+ private:
+  [[nodiscard]] bool is_newer_than_backup(std::string_view name, ShardId shard_id) const {
+    const ShardMap& map = plan_.record.map;
+    const auto* origin = sources_.backup ? sources_.backup->find_origin(map, shard_id) : nullptr;
+    return is_written_after(name, origin, map, shard_id);
+  }
+
+  [[nodiscard]] const StoredLog& get_longest_log() const {
+    return std::ranges::max_element(sources_.copies, {}, &LogCopy::get_end)->log;
+  }
+
+  // A copy that was pending in the backup can be older than the backup's pointer.
+  [[nodiscard]] bool can_replace(const ManifestPointer& saved, const ManifestPointer& copy) const {
+    return saved.position.index <= copy.position.index &&
+           copy.position.index <= get_longest_log().last_position.index &&
+           saved.prepared_lsn <= copy.prepared_lsn &&
+           get_write_order(saved.object_name) <= get_write_order(copy.object_name);
+  }
+
+  // writer_id is shard_id or an ancestor. The recovered map can lack a cutover that the log has,
+  // and the map_version of a copy is that of the previous publication.
+  [[nodiscard]] bool has_all_pieces(ShardId writer_id, ShardId shard_id, Lsn lsn) const {
+    const ShardMap& map = plan_.record.map;
+    for (ShardId id = shard_id; id != writer_id; id = map.get_shard(id).parent_id) {
+      if (map.is_merged(map.get_shard(id))) return false;
+    }
+    const ShardInfo* writer = get_longest_log().map.find_shard(writer_id);
+    return writer != nullptr && lsn <= writer->end_lsn;
+  }
+
+  // An older file that is missing would be missing from the backup's manifest too.
+  [[nodiscard]] bool has_new_files(const Manifest& manifest, ShardId shard_id) const {
+    bool is_complete = true;
+    for (const storage::LayerInfo& layer : manifest.layers) {
+      layer.visit_files([&](const storage::FileInfo& file) {
+        is_complete &= std::ranges::binary_search(objects_, file.name, {}, &ObjectInfo::name) ||
+                       !is_newer_than_backup(file.name, shard_id);
+      });
+    }
+    return is_complete;
+  }
+
+  // Repeats the step of the retention that a shard has seen after the backup. Returns false if the
+  // backup allows no such step.
+  [[nodiscard]] bool try_advance_retention(Lsn oldest_lsn, Lsn prepared_lsn) {
+    RetentionRecord& retention = plan_.record.retention;
+    if (oldest_lsn <= retention.lsn && prepared_lsn <= retention.target_lsn) return true;
+    if (std::max(oldest_lsn, saved_target_lsn_) > max_retention_lsn_) return false;
+    retention.lsn = max_retention_lsn_;
+    // The shard would count as prepared for any lower target, without having its images.
+    retention.target_lsn = std::max(retention.target_lsn, prepared_lsn);
+    std::erase_if(retention.samples,
+                  [&](const TimedLsn& sample) { return sample.lsn <= retention.target_lsn; });
+    return true;
+  }
+
+  Task<Result<bool>> try_adopt_copy(std::string name, PointerRecord& record) {
+    CO_ASSIGN_OR_RETURN(const std::optional<ManifestPointer> copy,
+                        co_await read_intact_object(object_store_, name, decode_pointer_copy));
+    const ShardId writer_id = std::get<ShardId>(get_write_order(name));
+    if (!copy || !can_replace(record.pointer, *copy) ||
+        !has_all_pieces(writer_id, record.shard_id, copy->position.lsn)) {
+      co_return false;
+    }
+    std::optional<Manifest> manifest = Manifest{};
+    if (!copy->object_name.empty()) {
+      CO_ASSIGN_OR_RETURN(manifest, co_await read_intact_object(object_store_, copy->object_name,
+                                                                storage::decode_manifest));
+    }
+    if (!manifest || !has_new_files(*manifest, record.shard_id) ||
+        !try_advance_retention(manifest->oldest_lsn, copy->prepared_lsn)) {
+      co_return false;
+    }
+    record.pointer = make_recovered_pointer(*copy, record.pointer.writer_term);
+    co_return true;
+  }
+
+  ObjectStore& object_store_;
+  const DatabaseSources& sources_;
+  DatabasePlan& plan_;
+  const std::vector<ObjectInfo> objects_;
+  const Lsn saved_target_lsn_ = plan_.record.retention.target_lsn;
+  const Lsn max_retention_lsn_ = compute_max_retention_lsn(plan_);
+  std::vector<std::string> copy_names_;  // Newest first.
+};
+
+}  // namespace
+
+Task<Status> adopt_pointer_copies(ObjectStore& object_store, const DatabaseSources& sources,
+                                  DatabasePlan& plan) {
+  if (plan.pointers.empty() || sources.copies.empty()) co_return {};
+  CO_ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects,
+                      co_await object_store.list(storage::make_object_prefix(plan.record.id)));
+  PointerAdopter adopter(object_store, sources, plan, std::move(objects));
+  for (PointerRecord& record : plan.pointers) {
+    CO_RETURN_IF_ERROR(co_await adopter.adopt_newest_copy(record));
+  }
+  co_return {};
+}
+
+}  // namespace pagestore::recovery
