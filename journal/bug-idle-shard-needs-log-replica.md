@@ -20,8 +20,8 @@ A watch that finds no later entry could count as the verification. Removing the 
 
 ## Fix
 
-A watch now reports an empty tail, also on a restarted log replica whose last entry is at the pointer, and that counts as the
-verification. That passed the first test, but most idle shards close with a short tail. A worker therefore opens those one at a time, lets
+A watch now reports an empty tail, and that counts as the verification. At first a restarted log replica did so too, which
+[was wrong](bug-rolled-back-leader-reports-empty-tail.md). That passed the first test, but most idle shards close with a short tail. A worker therefore opens those one at a time, lets
 them ingest the tail, and closes them again. At first one of them stayed open, because its frames started an audit.
 
 ## What remains, and why

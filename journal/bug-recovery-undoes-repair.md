@@ -21,7 +21,8 @@ repaired layer from a newer manifest was rejected too, as a manifest does not sa
 compaction at a later retention LSN.
 
 The step cannot fail the repair; it logs `layer_file_not_restored`. That happens if a split child lacks a damaged block of its sibling's
-range. Damage that nothing has found before a compaction replaces the layer still returns with a recovery from the backup before it.
+range. A recovery now also [keeps later publications](bug-archive-is-only-copy-of-tail.md#a-recovery-undid-the-flush), so it undoes no
+repair, nor a compaction that has bypassed unnoticed damage, unless an object of that publication is lost too.
 
 ## Tests
 

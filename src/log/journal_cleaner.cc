@@ -230,11 +230,17 @@ Task<Status> JournalCleaner::archive_led_log(DatabaseId database_id, uint64_t se
   // Below the followers' limit, which the tail could otherwise reach before their release.
   const size_t limit_bytes = compute_tail_limit_bytes() / 4 * 3;
   // A whole object is already being uploaded.
-  if (tail_bytes <= limit_bytes || tail_bytes >= environment_.options.archive_object_bytes ||
-      replica->find_last_index_in_segment(sequence) <= archived_index) {
-    co_return {};
+  if (tail_bytes > limit_bytes && tail_bytes < environment_.options.archive_object_bytes &&
+      replica->find_last_index_in_segment(sequence) > archived_index) {
+    CO_RETURN_IF_ERROR(co_await archive_entries(replica, limit_bytes));
   }
-  co_return co_await archive_entries(replica, limit_bytes);
+  // A tail that is too long to be copied has to be flushed before the release.
+  const uint64_t trim_index =
+      std::min(replica->find_last_index_in_segment(sequence), replica->get_archived_index());
+  if (environment_.observer != nullptr && trim_index > replica->get_base_index()) {
+    environment_.observer->prepare_trim(database_id, trim_index);
+  }
+  co_return {};
 }
 
 Task<Status> JournalCleaner::evacuate_log(DatabaseId database_id, uint64_t sequence) {

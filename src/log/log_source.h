@@ -21,6 +21,14 @@ class LogSource {
   // nullptr.
   [[nodiscard]] virtual LogPosition get_max_commit_position(DatabaseId database_id) = 0;
 
+  // Returns true if the route names this replica as the leader, so that the shards report to it.
+  // find_status must not be nullptr.
+  [[nodiscard]] virtual bool is_appointed(DatabaseId /*database_id*/) { return false; }
+
+  // Returns true if this replica leads and has committed in its epoch. Any other can lack committed
+  // entries. find_status must not be nullptr.
+  [[nodiscard]] virtual bool is_established_leader(DatabaseId /*database_id*/) { return true; }
+
   // Returns what the leader has last told this replica.
   [[nodiscard]] virtual LogDelegation get_delegation(DatabaseId /*database_id*/) { return {}; }
 
@@ -53,7 +61,8 @@ class LogObserver {
   virtual void on_commit(DatabaseId database_id, const std::vector<LogEntryPtr>& entries) = 0;
 
   // The journal is about to drop the archived entries up to index. Returns the last of them that
-  // no consumer is known to need; the journal keeps the later ones if they are few.
+  // no consumer may need; the journal keeps the later ones if they are few. A leader also calls
+  // this a quarter of its journal earlier, so that the consumers can flush in time.
   virtual uint64_t prepare_trim(DatabaseId /*database_id*/, uint64_t index) { return index; }
 
   // The worker no longer has a replica of this log.

@@ -1,5 +1,9 @@
 #include "router/log_watches.h"
 
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
 namespace pagestore {
 namespace {
 
@@ -12,7 +16,10 @@ constexpr Duration kPinDuration = 10min;
 TailLength LogWatches::measure_tail(DatabaseId database_id, const LogPosition& position) const {
   const LogStatus* status = source_.find_status(database_id);
   if (status == nullptr) return TailLength::kUnknown;
-  if (source_.get_max_commit_position(database_id) == position) return TailLength::kEmpty;
+  if (source_.get_max_commit_position(database_id) == position) {
+    // An empty tail tells the shard that no evidence follows its manifest.
+    return source_.is_established_leader(database_id) ? TailLength::kEmpty : TailLength::kUnknown;
+  }
   if (status->commit_position.index < position.index) return TailLength::kUnknown;
   const auto pinned = pinned_logs_.find(database_id);
   if (position.index < source_.get_trimmed_index(database_id) ||
@@ -36,7 +43,8 @@ TailLength LogWatches::add_watch(const WatchLogsRequest::Item& item, const RpcCh
   const TailLength length = measure_tail(item.database_id, item.position);
   if (length == TailLength::kUnknown) return length;
   if (length == TailLength::kLong || length == TailLength::kExpiring) {
-    add_pin(item.database_id, item.shard_id, item.position.index);
+    add_pin(item.database_id, item.shard_id, item.position.index,
+            length == TailLength::kLong ? channel : nullptr);
     return length;
   }
   if (const auto pinned = pinned_logs_.find(item.database_id); pinned != pinned_logs_.end()) {
@@ -65,8 +73,31 @@ void LogWatches::on_commit(DatabaseId database_id) {
   if (entry->second.empty()) watches_.erase(entry);
 }
 
-void LogWatches::add_pin(DatabaseId database_id, ShardId shard_id, uint64_t index) {
-  pinned_logs_[database_id].pins[shard_id] = {index, scheduler_.get_time() + kPinDuration};
+void LogWatches::add_pin(DatabaseId database_id, ShardId shard_id, uint64_t index,
+                         RpcChannelPtr channel) {
+  pinned_logs_[database_id].pins[shard_id] = {index, scheduler_.get_time() + kPinDuration,
+                                              std::move(channel)};
+}
+
+bool LogWatches::has_unreported_shard(DatabaseId database_id, const ShardMap& map) const {
+  absl::flat_hash_set<ShardId> watched_ids;
+  if (const auto entry = watches_.find(database_id); entry != watches_.end()) {
+    for (const Watch& watch : entry->second) watched_ids.insert(watch.shard_id);
+  }
+  const auto& pins = pinned_logs_.at(database_id).pins;
+  return std::ranges::any_of(map.shards, [&](const ShardInfo& shard) {
+    return shard.state == ShardState::kActive && !watched_ids.contains(shard.id) &&
+           !pins.contains(shard.id);
+  });
+}
+
+uint64_t LogWatches::find_short_tail_start(DatabaseId database_id, uint64_t commit_index) const {
+  uint64_t index = commit_index - std::min(commit_index, limits_.max_entry_count);
+  while (index < commit_index &&
+         source_.count_journal_bytes(database_id, index) > limits_.max_bytes) {
+    ++index;
+  }
+  return index;
 }
 
 uint64_t LogWatches::prepare_trim(DatabaseId database_id, uint64_t index) {
@@ -80,9 +111,19 @@ uint64_t LogWatches::prepare_trim(DatabaseId database_id, uint64_t index) {
     const bool is_active = shard != nullptr && shard->state == ShardState::kActive;
     return !is_active && entry.second.expiry_time <= scheduler_.get_time();
   });
-  for (const auto& [shard_id, pin] : pins) index = std::min(index, pin.index);
+  uint64_t kept_index = index;
+  for (auto& [shard_id, pin] : pins) {
+    kept_index = std::min(kept_index, pin.index);
+    if (pin.channel != nullptr && pin.index < index) {
+      std::exchange(pin.channel, nullptr)->notify(LongTailNotice{database_id, shard_id});
+    }
+  }
+  if (status != nullptr && source_.is_appointed(database_id) &&
+      has_unreported_shard(database_id, status->map)) {
+    return std::min(kept_index, find_short_tail_start(database_id, status->commit_position.index));
+  }
   if (pins.empty()) pinned_logs_.erase(database_id);
-  return index;
+  return kept_index;
 }
 
 }  // namespace pagestore

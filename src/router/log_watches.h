@@ -41,13 +41,19 @@ class LogWatches {
   struct Pin {
     uint64_t index = 0;
     TimePoint expiry_time;
+    RpcChannelPtr channel;  // Set if the shard needs a notice when its tail expires.
   };
   struct PinnedLog {
     uint64_t expiring_index = 0;  // The highest argument of prepare_trim.
     absl::flat_hash_map<ShardId, Pin> pins;
   };
 
-  void add_pin(DatabaseId database_id, ShardId shard_id, uint64_t index);
+  void add_pin(DatabaseId database_id, ShardId shard_id, uint64_t index,
+               RpcChannelPtr channel = nullptr);
+  // Returns true if an active shard has neither a watch nor a pin, as after a change of the leader.
+  [[nodiscard]] bool has_unreported_shard(DatabaseId database_id, const ShardMap& map) const;
+  // Returns the lowest index whose tail is within limits_.
+  [[nodiscard]] uint64_t find_short_tail_start(DatabaseId database_id, uint64_t commit_index) const;
   [[nodiscard]] TailLength measure_tail(DatabaseId database_id, const LogPosition& position) const;
 
   Scheduler& scheduler_;

@@ -27,6 +27,9 @@ class MemoryLog : public LogSource {
     return status.commit_position;
   }
 
+  bool is_appointed(DatabaseId /*database_id*/) override { return is_route_leader; }
+  bool is_established_leader(DatabaseId /*database_id*/) override { return is_elected; }
+
   uint64_t count_journal_bytes(DatabaseId /*database_id*/, uint64_t /*after_index*/) override {
     return journal_bytes;
   }
@@ -55,6 +58,8 @@ class MemoryLog : public LogSource {
   std::vector<LogEntryPtr> entries;
   uint64_t journal_bytes = 0;
   size_t read_count = 0;
+  bool is_route_leader = false;
+  bool is_elected = true;
 };
 
 class StreamServerTest : public testing::Test {
@@ -342,6 +347,46 @@ TEST_F(StreamServerTest, WatchNotifiesOnceWhenTailBecomesLong) {
   EXPECT_EQ(watch(get_position(10)), TailLength::kShort);
   log.journal_bytes = TailLimits().max_bytes + 1;
   EXPECT_EQ(watch(get_position(10)), TailLength::kLong);
+}
+
+class TailReportTest : public StreamServerTest {
+ protected:
+  TailLength report_tail(uint32_t shard_number, uint64_t index) {
+    const WatchLogsRequest request{{{kDatabaseId, ShardId{shard_number}, get_position(index)}}};
+    return simulator.run_task(channel->call(request, 1s))->front();
+  }
+};
+
+TEST_F(TailReportTest, CandidateReportsNoEmptyTail) {
+  commit_wal(3, 10ms);
+  log.is_elected = false;
+  EXPECT_EQ(report_tail(1, 3), TailLength::kUnknown);
+  log.is_elected = true;
+  EXPECT_EQ(report_tail(1, 3), TailLength::kEmpty);
+}
+
+TEST_F(TailReportTest, LeaderKeepsShortTailUntilEveryShardHasReported) {
+  commit_wal(40, 10ms);
+  log.is_route_leader = true;
+  for (const uint32_t shard_number : {1, 2, 3, 4}) {
+    EXPECT_EQ(server.prepare_trim(kDatabaseId, 40), 40 - TailLimits().max_entry_count);
+    EXPECT_EQ(report_tail(shard_number, 40), TailLength::kEmpty);
+  }
+  EXPECT_EQ(server.prepare_trim(kDatabaseId, 40), 40);
+}
+
+TEST_F(TailReportTest, ExpiryOfLongTailCausesOneNotice) {
+  size_t notice_count = 0;
+  shard_endpoint->handle_notification<LongTailNotice>(
+      [&](const LongTailNotice& /*notice*/, const RpcChannelPtr& /*channel*/) { ++notice_count; });
+  commit_wal(40, 10ms);
+  EXPECT_EQ(report_tail(1, 2), TailLength::kLong);
+  for (const uint64_t index : {2, 3, 4}) {
+    EXPECT_EQ(server.prepare_trim(kDatabaseId, index), 2);
+    simulator.run_for(10ms);
+    EXPECT_EQ(notice_count, index > 2 ? 1 : 0);
+  }
+  EXPECT_EQ(report_tail(1, 2), TailLength::kExpiring);
 }
 
 TEST_F(StreamServerTest, PinExpiresOnlyIfShardIsNotActive) {

@@ -79,6 +79,22 @@ def test_damaged_archive_affects_no_page_of_idle_database(
     database.check_pages()
 
 
+def test_restarted_leader_keeps_the_tail_of_a_shard_that_is_down(
+    disks, start_cluster, create_client
+):
+    cluster = start_small_journals(disks, start_cluster)
+    database = create_closed_database(cluster, create_client(cluster, 15))
+    busy_database = GeneratedDatabase(cluster, create_client(cluster), "busy")
+    cluster.kill_node("shard-1")
+    cluster.restart_node(cluster.show_database("db")["log"]["leader"])
+    wait_for_log_servers(cluster)
+    for _ in range(32):
+        busy_database.append_pages(256)
+    damage_archive(cluster, "flipped_bit")
+    cluster.start()
+    database.check_pages()
+
+
 def append_small_chunks(cluster, name):
     cluster.run("database", "create", name, "--shards=1")
     with open_client(cluster) as client:
