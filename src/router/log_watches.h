@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
+
 #include "log/log_source.h"
 #include "protocol/stream_messages.h"
 
@@ -45,7 +47,7 @@ class LogWatches {
   };
   struct PinnedLog {
     uint64_t expiring_index = 0;  // The highest argument of prepare_trim.
-    absl::flat_hash_map<ShardId, Pin> pins;
+    std::map<ShardId, Pin> pins;  // Ordered, so that notices are deterministic.
   };
 
   void add_pin(DatabaseId database_id, ShardId shard_id, uint64_t index,

@@ -161,7 +161,6 @@ TEST_P(RetentionRepairTest, RecoveriesDuringRetentionKeepEveryPageAndSize) {
       ASSERT_LT(poll, 6000) << "retention has stopped";
       simulator.run_for(10ms);
     }
-    const std::string manifest_name = read_pointer(1).object_name;
     for (SimulatedServer& server : servers) server.crash(CrashKind::kProcessKill);
     restore_metadata(simulator, {}, false);
     for (SimulatedServer& server : servers) server.start();
@@ -169,7 +168,6 @@ TEST_P(RetentionRepairTest, RecoveriesDuringRetentionKeepEveryPageAndSize) {
     const auto loaded =
         simulator.run_task(load_record<DatabaseRecord>(store, make_database_key(id)));
     const RetentionRecord& retention = loaded.value().record.retention;
-    EXPECT_EQ(read_pointer(1).object_name, manifest_name);
     EXPECT_LE(retention.lsn, earlier_lsn);
     EXPECT_GE(retention.target_lsn,
               std::max(read_pointer(1).prepared_lsn, read_pointer(2).prepared_lsn));

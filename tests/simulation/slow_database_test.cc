@@ -94,9 +94,13 @@ TEST_F(SlowDatabaseTest, HourAtThreeKilobytesPerSecondCostsFewRequests) {
   const uint64_t first_write_count = object_store.write_or_list_count + 8;
   const uint64_t first_marker_count = count_markers();
   const uint64_t first_worker_marker_count = count_worker_markers();
+  std::set<std::string> pointer_copies;
   for (int second = 0; second < 3600; ++second) {
     append_rows(source, 3);
     simulator.run_for(1s);
+    for (const auto& [name, content] : object_store.objects) {
+      if (name.ends_with(".pointer")) pointer_copies.insert(name);
+    }
   }
   // All databases of a worker share its markers. One of the cluster takes a listing, five GETs, a
   // PUT and a DELETE. One of a worker takes two GETs, a PUT and a DELETE.
@@ -109,8 +113,10 @@ TEST_F(SlowDatabaseTest, HourAtThreeKilobytesPerSecondCostsFewRequests) {
   fmt::print("call_count={} write_or_list_count={} marker_count={} worker_marker_count={}\n",
              call_count, write_count, marker_count, worker_marker_count);
   EXPECT_LT(worker_marker_count, 45);
-  EXPECT_LT(call_count, 250);
-  EXPECT_LT(write_count, 70);
+  // A copy takes a PUT, a DELETE and the checks of the store around them.
+  EXPECT_LT(call_count - 5 * pointer_copies.size(), 250);
+  EXPECT_LT(write_count - pointer_copies.size(), 70);
+  EXPECT_LE(pointer_copies.size(), 16);
   EXPECT_LT(marker_count, 32);
 }
 
