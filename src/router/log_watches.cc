@@ -106,7 +106,7 @@ uint64_t LogWatches::prepare_trim(DatabaseId database_id, uint64_t index) {
   on_commit(database_id);
   auto& pins = pinned_logs_.at(database_id).pins;
   const LogStatus* status = source_.find_status(database_id);
-  absl::erase_if(pins, [&](const auto& entry) {
+  std::erase_if(pins, [&](const auto& entry) {
     const ShardInfo* shard = status != nullptr ? status->map.find_shard(entry.first) : nullptr;
     const bool is_active = shard != nullptr && shard->state == ShardState::kActive;
     return !is_active && entry.second.expiry_time <= scheduler_.get_time();
