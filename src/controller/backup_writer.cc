@@ -203,8 +203,12 @@ Task<Status> BackupWriter::store_database(std::string name, DatabaseRecord datab
   Buffer content = co_await run_offloaded(context_.runtime, [backup = std::move(backup)] {
     return encode_versioned(DatabaseBackup::kFormat, backup);
   });
-  co_return co_await replace_backup(object_store, DatabaseBackup::kFormat, std::move(name),
-                                    std::move(content), std::move(previous));
+  CO_RETURN_IF_ERROR(co_await replace_backup(object_store, DatabaseBackup::kFormat, std::move(name),
+                                             std::move(content), std::move(previous)));
+  // A recovery advances the cluster's backup before it reads those of the databases. So either it
+  // finds this backup, or the callers delete nothing.
+  CO_RETURN_IF_ERROR(co_await check_cluster_backup(context_.metadata_store, object_store));
+  co_return {};
 }
 
 // In ascending order, so that the record of the deletion is the last to go.

@@ -17,6 +17,13 @@ ReplicaOutcome check_sender(Replica* replica, const ReplicateRequest::Item& item
   return ReplicaOutcome::kAccepted;
 }
 
+bool exceeds_journal_limits(const LogEnvironment& environment, size_t percent) {
+  return environment.journal.lacks_space() ||
+         environment.journal.get_live_bytes() >
+             environment.options.max_journal_bytes * percent / 100 ||
+         environment.entry_count > environment.options.max_entry_count * percent / 100;
+}
+
 struct ItemResult {
   ReplicaOutcome outcome = ReplicaOutcome::kNoReplica;
   uint64_t last_index = 0;
@@ -63,11 +70,16 @@ ReplicateRequest::Reply make_reply(Replica* replica, const ReplicateRequest::Ite
   }
   reply.instance_id = replica->get_instance_id();
   reply.is_recovering = replica->is_recovering();
+  reply.has_journal_space = !exceeds_journal_limits(replica->get_environment(), /*percent=*/75);
   reply.archived_index = replica->get_archived_index();
   return reply;
 }
 
 }  // namespace
+
+bool is_journal_full(const LogEnvironment& environment) {
+  return exceeds_journal_limits(environment, /*percent=*/100);
+}
 
 // A follower's limits are higher than a leader's, so that a leader normally stops first, and an
 // election can complete while appends wait.

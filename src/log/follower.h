@@ -25,4 +25,7 @@ Task<Result<FetchLogRequest::Response>> read_log_for_candidate(ReplicaPtr replic
 // and may have stored only a prefix, if they do not continue the replica's log.
 bool store_entries(Replica& replica, LogPosition previous, std::vector<StoredEntry> entries);
 
+// Returns true if the worker's leaders accept no entry until a segment is released.
+[[nodiscard]] bool is_journal_full(const LogEnvironment& environment);
+
 }  // namespace pagestore

@@ -133,6 +133,7 @@ void FollowerStream::handle_reply(const ReplicateRequest::Reply& reply, uint64_t
   match_index_ = std::max(match_index_, last_index);
   is_recovering_ = is_recovering_ && reply.is_recovering;
   if (!is_recovering_) confirmed_round_ = std::max(confirmed_round_, round);
+  has_journal_space_ = reply.has_journal_space;
   replica_->advance_archived_index(reply.archived_index);
   owner_.on_follower_progress();
 }

@@ -34,6 +34,8 @@ class FollowerStream : public std::enable_shared_from_this<FollowerStream> {
 
   [[nodiscard]] const LogMember& get_member() const { return member_; }
   [[nodiscard]] PeerLink& get_link() const { return *link_; }
+  // As of the last reply.
+  [[nodiscard]] bool has_journal_space() const { return has_journal_space_ && !is_recovering_; }
   // The follower has this index durably. 0 while it is recovering.
   [[nodiscard]] uint64_t get_counted_index() const { return is_recovering_ ? 0 : match_index_; }
   [[nodiscard]] uint64_t get_confirmed_round() const { return confirmed_round_; }
@@ -80,6 +82,7 @@ class FollowerStream : public std::enable_shared_from_this<FollowerStream> {
 
   InstanceId instance_id_ = InstanceId::kNone;
   bool is_recovering_ = true;
+  bool has_journal_space_ = false;
   uint64_t recovery_index_ = 0;
   uint64_t match_index_ = 0;
   uint64_t confirmed_round_ = 0;

@@ -4,11 +4,14 @@
 #include <absl/container/inlined_vector.h>
 
 #include "log/backlog_archiver.h"
+#include "log/follower.h"
 
 namespace pagestore {
 namespace {
 
 constexpr Duration kActivityDuration = 3s;
+
+constexpr Duration kSpaceProbeInterval = 500ms;
 
 }  // namespace
 
@@ -353,6 +356,22 @@ void Leader::mark_active() {
   if (!std::exchange(activity_time_, environment_.runtime.get_time())) on_activity_();
 }
 
+void Leader::probe_follower_space() {
+  const TimePoint now = environment_.runtime.get_time();
+  if (now < space_probe_time_ + kSpaceProbeInterval) return;
+  space_probe_time_ = now;
+  mark_active();
+  std::ignore = confirm_leadership();
+}
+
+bool Leader::is_only_full_journal() const {
+  const auto has_space = [](const FollowerStream& stream) -> uint64_t {
+    return stream.get_link().is_reachable() && stream.has_journal_space();
+  };
+  return environment_.runtime.get_time() < space_probe_time_ + 2 * kSpaceProbeInterval &&
+         is_journal_full(environment_) && find_quorum_value(0, has_space) == 1;
+}
+
 bool Leader::needs_new_leader() const {
   if (is_stopped_ || !environment_.journal.is_healthy() || replica_->has_unreadable_entry()) {
     return true;
@@ -366,7 +385,8 @@ bool Leader::needs_new_leader() const {
   const bool has_left =
       find_member(get_voters(), environment_.self) == nullptr &&
       find_member(replica_->find_route()->log.members, environment_.self) == nullptr;
-  return has_left || (is_waiting && find_quorum_value(1, is_reachable) == 0);
+  return has_left || is_only_full_journal() ||
+         (is_waiting && find_quorum_value(1, is_reachable) == 0);
 }
 
 std::optional<LogActivity> Leader::poll_activity() {

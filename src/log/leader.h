@@ -107,6 +107,9 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
                                         std::optional<ChunkPart> part, CompressedAppend compressed);
   Task<Result<uint64_t>> validate_and_replicate(AppendEntry entry, bool runs_inline,
                                                 CompressedAppend compressed);
+  // Returns true if an entry waits for this journal, and the followers alone could commit it.
+  [[nodiscard]] bool is_only_full_journal() const;
+  void probe_follower_space();
   [[nodiscard]] Result<bool> is_repeated(const AppendEntry& entry) const;
   Task<Result<std::vector<Archive::ObjectRange>>> list_releasable_objects(
       ReleaseLogRequest request);
@@ -140,6 +143,8 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   int bulk_revocation_count_ = 0;  // Since the last completed chunk.
   Timer staging_timer_{environment_.runtime};
   Semaphore release_mutex_;
+  // When an entry that waits for the journal has last asked the followers for their space.
+  TimePoint space_probe_time_ = TimePoint::min();
   uint64_t confirmation_round_ = 0;
   Waiters commit_waiters_;
   Waiters confirmation_waiters_;

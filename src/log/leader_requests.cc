@@ -3,6 +3,7 @@
 
 #include "base/metrics.h"
 #include "log/append_validation.h"
+#include "log/follower.h"
 #include "log/leader.h"
 #include "log/legacy_backup.h"
 #include "postgres/abridged_chunk.h"
@@ -44,15 +45,20 @@ Task<Status> Leader::confirm_tail() {
 Task<Status> Leader::wait_for_capacity(TimePoint deadline) {
   const LogOptions& options = environment_.options;
   const Journal& journal = environment_.journal;
+  constexpr Duration kMaxFullJournalWait = 1s;  // A release normally takes less.
+  const TimePoint start_time = environment_.runtime.get_time();
   while (true) {
     CO_RETURN_IF_ERROR(check_leading());
     const uint64_t uncommitted_bytes =
         replica_->count_bytes(replica_->get_commit_index(), replica_->get_last_index());
     if (uncommitted_bytes <= options.max_uncommitted_bytes &&
         journal.get_unsynced_bytes() <= options.max_unsynced_bytes &&
-        journal.get_live_bytes() <= options.max_journal_bytes && !journal.lacks_space() &&
-        environment_.entry_count <= options.max_entry_count) {
+        !is_journal_full(environment_)) {
       co_return {};
+    }
+    if (is_journal_full(environment_) &&
+        environment_.runtime.get_time() >= start_time + kMaxFullJournalWait) {
+      probe_follower_space();
     }
     if (environment_.runtime.get_time() >= deadline) {
       co_return make_error(ErrorCode::kOverloaded,

@@ -66,7 +66,8 @@ struct ReplicateRequest {
     bool is_recovering = true;
     LogOutline outline;  // Only with kMismatch.
     uint64_t archived_index = 0;
-    uint64_t handling_us = 0;  // From the request's arrival to this reply.
+    uint64_t handling_us = 0;        // From the request's arrival to this reply.
+    bool has_journal_space = false;  // It is a quarter below the limits of a leader.
   };
   using Response = std::vector<Reply>;
 

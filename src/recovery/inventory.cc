@@ -21,7 +21,9 @@ ServerTable merge_servers(const std::vector<ServerRecord>& known_servers,
   for (const auto& [node, revision] : nodes) {
     if (node.role == NodeRole::kController) continue;
     ServerRecord& server = servers[node.name];
+    const bool was_removed = server.is_lost && server.is_draining;
     server.is_lost &= node.role == NodeRole::kLogServer && node.disk_uuid == server.node.disk_uuid;
+    if (was_removed) server.is_draining = server.is_lost;
     server.node = node;
   }
   return servers;
@@ -71,6 +73,13 @@ Task<Result<ClusterInventory>> load_inventory(MetadataStore& store,
   CO_ASSIGN_OR_RETURN(const auto nodes, co_await load_records<NodeRecord>(store, kNodePrefix));
   CO_ASSIGN_OR_RETURN(auto parts, co_await load_records<InventoryRecord>(store, kInventoryPrefix));
   ClusterInventory inventory{merge_servers(known_servers, nodes)};
+  for (const ServerRecord& known : known_servers) {
+    const NodeRecord& node = known.node;
+    if (node.role == NodeRole::kLogServer && !known.is_lost &&
+        inventory.servers.at(node.name).node.disk_uuid != node.disk_uuid) {
+      inventory.absent_disks.push_back({{node.name, 0}, node.disk_uuid});
+    }
+  }
   if (!lost_names.empty()) {
     // A server that has registered may still be unable to read its journals.
     ClusterInventory trial = inventory;

@@ -9,6 +9,8 @@ namespace pagestore::recovery {
 struct ClusterInventory {
   ServerTable servers;
   std::map<DatabaseId, DatabaseSources> databases;  // Without their backups.
+  // The log disks of the backup whose servers have started with another disk.
+  std::vector<LogMemberRecord> absent_disks;
 };
 
 // Returns when every log server that is in known_servers, has registered or is a voter of a log has

@@ -135,7 +135,10 @@ Result<std::vector<DatabasePlan>> plan_databases(ClusterInventory& inventory,
                         "the database up with --abandon",
                         id, plan.error().message, make_database_backup_prefix(id));
     }
-    if (*plan) plans.push_back(std::move(**plan));
+    if (!*plan) continue;
+    RETURN_IF_ERROR(
+        check_log_members_are_known((*plan)->record, sources.copies, inventory.absent_disks));
+    plans.push_back(std::move(**plan));
   }
   assign_unique_names(plans);
   return plans;
