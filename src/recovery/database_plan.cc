@@ -191,20 +191,14 @@ bool has_enough_copies(const std::vector<LogCopy>& copies) {
   return !copies.empty() && list_voters_without_copy(copies).size() <= 1;
 }
 
-Status check_log_members_are_known(const DatabaseRecord& record, const std::vector<LogCopy>& copies,
-                                   const std::vector<LogMemberRecord>& absent_disks) {
-  if (record.is_deleted || has_enough_copies(copies)) return {};
+bool has_known_members(const std::vector<LogCopy>& copies,
+                       const std::vector<LogMemberRecord>& absent_disks) {
+  if (copies.empty()) return false;
   // A single copy can be that of a former member.
-  const auto is_voter = [&](const LogMemberRecord& disk) {
-    return std::ranges::any_of(list_voters_without_copy(copies),
-                               std::bind_front(has_same_disk, disk));
+  const auto is_voter = [voters = list_voters_without_copy(copies)](const LogMemberRecord& disk) {
+    return std::ranges::any_of(voters, std::bind_front(has_same_disk, disk));
   };
-  if (!copies.empty() && std::ranges::all_of(absent_disks, is_voter)) return {};
-  return make_error(ErrorCode::kConflict,
-                    "cannot recover database_id={}: the members of its log are unknown, as "
-                    "log_copy_count={}; start the log servers with their former data directories "
-                    "and run the command again, or give the database up with --abandon",
-                    record.id, copies.size());
+  return has_enough_copies(copies) || std::ranges::all_of(absent_disks, is_voter);
 }
 
 Result<std::optional<DatabasePlan>> plan_database(DatabaseId database_id, DatabaseSources sources,

@@ -45,10 +45,10 @@ void add_server_if_unknown(ServerTable& servers, const LogMemberRecord& member, 
 // Returns true if at most one voter of the longest copy has none.
 [[nodiscard]] bool has_enough_copies(const std::vector<LogCopy>& copies);
 
-// Returns kConflict if the log may be on a disk that record does not list, which would erase it
-// when it returns. The members in a backup can be of any age.
-Status check_log_members_are_known(const DatabaseRecord& record, const std::vector<LogCopy>& copies,
-                                   const std::vector<LogMemberRecord>& absent_disks);
+// Returns false if the log may be on a disk that no copy names, which would erase it when it
+// returns. The members in a backup can be of any age.
+[[nodiscard]] bool has_known_members(const std::vector<LogCopy>& copies,
+                                     const std::vector<LogMemberRecord>& absent_disks);
 
 // Returns nothing for a log that remains of a deleted database or of a failed creation. Every
 // counter of the result is at generation_base. Adds a lost server to servers for each unknown one

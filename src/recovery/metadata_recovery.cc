@@ -135,24 +135,31 @@ Result<std::vector<DatabasePlan>> plan_databases(ClusterInventory& inventory,
                         "the database up with --abandon",
                         id, plan.error().message, make_database_backup_prefix(id));
     }
-    if (!*plan) continue;
-    RETURN_IF_ERROR(
-        check_log_members_are_known((*plan)->record, sources.copies, inventory.absent_disks));
-    plans.push_back(std::move(**plan));
+    if (*plan) plans.push_back(std::move(**plan));
   }
   assign_unique_names(plans);
   return plans;
 }
 
-// A rebuilt backup may not name the servers to which a log has moved. They would drop their copies
-// if the recovery finished without them.
-Status check_logs_are_found(const ClusterInventory& inventory, const RecoveryOptions& options) {
+// The servers to which a log has moved would drop their copies if the recovery finished without
+// them. A rebuilt backup may not even name them.
+Status check_logs_are_found(const ClusterInventory& inventory, bool is_backup_rebuilt,
+                            const RecoveryOptions& options) {
   for (const auto& [id, sources] : inventory.databases) {
     if (has_enough_copies(sources.copies) ||
         std::ranges::count(options.abandoned_database_ids, static_cast<uint64_t>(id)) != 0 ||
         (sources.backup &&
          sources.backup->decode_database().value_or(DatabaseRecord{}).is_deleted)) {
       continue;
+    }
+    if (!is_backup_rebuilt) {
+      const bool is_needed = sources.backup || sources.has_objects;
+      if (!is_needed || has_known_members(sources.copies, inventory.absent_disks)) continue;
+      return make_error(ErrorCode::kUnavailable,
+                        "database_id={} has log_copy_count={}, so the members of its log are "
+                        "unknown; start the log servers with their former data directories, or "
+                        "give the database up with --abandon",
+                        id, sources.copies.size());
     }
     return make_error(ErrorCode::kUnavailable,
                       "the list of log servers is lost, and database_id={} has log_copy_count={}; "
@@ -176,7 +183,7 @@ Task<Result<ClusterInventory>> collect_sources(Runtime& runtime, MetadataStore& 
     CO_RETURN_IF_ERROR(
         co_await commit_writes(store, mark_replaced_disks(backup, inventory.servers)));
     CO_RETURN_IF_ERROR(co_await add_backups(runtime, object_store, inventory));
-    const Status status = is_rebuilt(backup) ? check_logs_are_found(inventory, options) : Status();
+    const Status status = check_logs_are_found(inventory, is_rebuilt(backup), options);
     if (status) co_return inventory;
     if (!co_await retrier.wait_for_next_attempt()) co_return Failure(status.error());
   }

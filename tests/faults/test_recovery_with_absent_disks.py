@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from tests.faults.recovering import SMALL_CLUSTER, assert_pages_match, create_loaded_database
+from tests.support.cluster import wait_until
 
 
 @pytest.mark.parametrize("has_outdated_copy", [False, True])
@@ -25,8 +26,13 @@ def test_log_resumes_when_its_disks_return(start_cluster, has_outdated_copy):
     if has_outdated_copy:
         shutil.rmtree(former_directory)
         outdated_directory.rename(former_directory)
-    result = cluster.run("metadata", "recover", check=False)
-    assert result.returncode == 1 and b"the members of its log are unknown" in result.stderr
+
+    def is_refused():
+        result = cluster.run("metadata", "recover", "--timeout=3", check=False)
+        assert result.returncode != 0
+        return b"the members of its log are unknown" in result.stderr
+
+    wait_until(is_refused, "all log servers have reported")
 
     for name in member_names:
         cluster.erase_disk(name)
