@@ -16,9 +16,14 @@ so those of an idle database can be of any age. `ReplicaTable::load_routes` drop
 
 ## Fix
 
-The recovery refuses a live database without any copy, until the disks return or `--abandon` names it. A single copy can be that of a
-former member, so it also refuses a database with too few copies if a server outside that copy's voters has started with another disk.
-With a copy, a server that `--lost` names causes no refusal.
+If two or more log servers have started with other disks than the cluster's backup has, the recovery waits for a live database without any
+copy, until the disks return or `--abandon` names it. A single copy can be that of a former member, so it also waits if one of those servers is
+outside that copy's voters. A disk that `--lost` names never returns, and does not count.
+
+The first version refused every database without a copy. The simulator showed within 150 seeds that this blocks a valid recovery: a
+deletion can drop the log before it is in the backup.
+
+Not covered: servers that started with empty directories before etcd was lost. The cluster's backup then has their new disks.
 
 | Option | Why not |
 |---|---|
@@ -28,7 +33,7 @@ With a copy, a server that `--lost` names causes no refusal.
 
 ## Cost
 
-If all three disks of a log are gone, the recovery of the other databases needs `--abandon`.
+If all three disks of a log have been replaced, the recovery of the other databases needs `--abandon`.
 
 ## Test
 

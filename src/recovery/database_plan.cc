@@ -193,6 +193,8 @@ bool has_enough_copies(const std::vector<LogCopy>& copies) {
 
 bool has_known_members(const std::vector<LogCopy>& copies,
                        const std::vector<LogMemberRecord>& absent_disks) {
+  // With fewer absent disks, a log lacks copies only if its deletion has begun.
+  if (absent_disks.size() < 2) return true;
   if (copies.empty()) return false;
   // A single copy can be that of a former member.
   const auto is_voter = [voters = list_voters_without_copy(copies)](const LogMemberRecord& disk) {
