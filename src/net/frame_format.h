@@ -9,7 +9,7 @@
 
 namespace pagestore {
 
-constexpr uint16_t kProtocolVersion = 4;
+constexpr uint16_t kProtocolVersion = 5;
 // The messages of clients have not changed since this version, so such a client is answered in it.
 constexpr uint16_t kMinClientProtocolVersion = 3;
 

@@ -173,10 +173,11 @@ void Handshake::finish_step() {
   if (is_server() && is_last_step && is_tls_established_) {
     if (status) status = admit_peer_(peer_identity_);
     const Frame verdict = status ? Frame{kReplyFrameType} : make_closing_frame(status.error());
-    const bool is_older_client =
-        frame_.size() >= sizeof(WireHeader) &&
-        load<WireHeader>(frame_.data()).protocol_version == kMinClientProtocolVersion;
-    const uint16_t version = is_older_client ? kMinClientProtocolVersion : kProtocolVersion;
+    const uint16_t peer_version =
+        frame_.size() >= sizeof(WireHeader) ? load<WireHeader>(frame_.data()).protocol_version : 0;
+    const uint16_t version = peer_version < kMinClientProtocolVersion
+                                 ? kProtocolVersion
+                                 : std::min(peer_version, kProtocolVersion);
     if (!session_->encrypt(serialize_frame(verdict, version)) && status) {
       status = make_handshake_error("encryption failed");
     }

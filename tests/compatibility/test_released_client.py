@@ -1,4 +1,4 @@
-"""Servers answer a client of protocol version 3 in that version, and refuse such a node."""
+"""Servers answer a client of protocol version 3 or 4 in that version, and refuse such a node."""
 
 import pytest
 from pagestore import Client, Credentials, PagestoreError, Writer
@@ -8,9 +8,9 @@ from pagestore.messages import OpenWriter
 from tests.support.wal_generator import WalGenerator, count_wrong_pages
 
 
-@pytest.fixture(autouse=True)
-def use_protocol_version_3(monkeypatch):
-    monkeypatch.setattr("pagestore.frames.PROTOCOL_VERSION", 3)
+@pytest.fixture(autouse=True, params=[3, 4])
+def use_earlier_protocol_version(monkeypatch, request):
+    monkeypatch.setattr("pagestore.frames.PROTOCOL_VERSION", request.param)
     monkeypatch.setattr(
         "pagestore.connection._PROBE_FRAME", encode_header(PROBE_TYPE, 0, PROBE_REQUEST_ID, 0)
     )
@@ -30,6 +30,6 @@ def test_node_is_refused(cluster):
     credentials = Credentials.load_directory(cluster.directory / "credentials/node")
     with (
         Client(cluster.list_seed_addresses(), credentials, retry_seconds=5) as client,
-        pytest.raises(PagestoreError, match="a node with protocol_version=3 cannot join"),
+        pytest.raises(PagestoreError, match=r"a node with protocol_version=[34] cannot join"),
     ):
         client.list_databases()
