@@ -73,6 +73,28 @@ Task<Status> wait_for_stalled_successor(const TermContext& context, DatabaseId d
   co_return {};
 }
 
+// A suspicion of the source promotes its successor early. Fails once the source is up again, while
+// that successor is degraded and cannot attach the shard or load its manifest.
+Task<Status> watch_promoted_successor(const TermContext& context, DatabaseId database_id,
+                                      ShardId shard_id, std::string source_name) {
+  while (true) {
+    co_await sleep_for(context.runtime, kRecoveryPollInterval);
+    const DatabaseRecord* database = context.catalog.find_database(database_id);
+    const ShardRecord* shard = database != nullptr ? database->find_shard(shard_id) : nullptr;
+    if (shard == nullptr || !context.monitor.is_up(source_name)) continue;
+    const WorkerId primary = shard->replicas.front();
+    if (primary.node_name == source_name || !context.monitor.is_degraded(primary.node_name)) {
+      continue;
+    }
+    const Result<ShardStatus> status =
+        co_await context.call_worker(primary, GetShardStatusRequest{database_id, shard_id}, 2s);
+    if (!status || (status->stored_bytes == 0 && !status->manifest.object_name.empty())) {
+      co_return make_error(ErrorCode::kUnavailable, "primary={} cannot open shard_id={}",
+                           primary.node_name, shard_id);
+    }
+  }
+}
+
 // The reconciler then removes the last replica, which must not be the only one that can serve.
 void abandon_migration(const ServerMonitor& monitor, ShardRecord& shard,
                        const std::string& source_name) {
@@ -265,6 +287,8 @@ Task<Status> ShardMigrator::replace_replica(DatabaseId database_id, ShardId shar
       forward_result(wait_for_successors(database_id, shard_id, source_name, 1), readiness));
   waits.spawn(
       forward_result(wait_for_stalled_successor(context_, database_id, shard_id), readiness));
+  waits.spawn(forward_result(watch_promoted_successor(context_, database_id, shard_id, source_name),
+                             readiness));
   CO_RETURN_IF_ERROR(co_await readiness.get_future());
   waits.cancel_all();
   co_await context_.hold_at_hook("hold.migration.ready");

@@ -381,6 +381,9 @@ Task<Result<ReadService::Admission>> ReadService::admit(const ReadTarget& target
     co_return make_error(ErrorCode::kUnavailable, "shard_id={} is catching up or cold",
                          target.shard_id);
   }
+  // A failback needs a counted read. This one can wait for the manifest before it is counted, or
+  // be a read of another shard, which is no load.
+  if (replica->get_read_count() == 0 && lacks_manifest(*replica)) replica->count_reads(1);
   ReadableRange& range = replica->get_database().get_readable_range();
   bool is_range_checked = false;
   std::optional<TimePoint> deadline;
