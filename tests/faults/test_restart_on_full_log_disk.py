@@ -40,6 +40,7 @@ def test_journal_is_recycled_after_restarts(
         restart_follower_and_append(setup)
     setup.archive_path.unlink()
     wait_until(setup.is_follower_up, "log-2 recycles its archived segments", 25)
+    setup.cluster.run("node", "wait", "log-2")  # Until then, an election needs all three votes.
     setup.cluster.kill_node("log-3")  # So log-2 must store the append.
     setup.writer.append(setup.wal.make_chunk())
     setup.check_pages()
