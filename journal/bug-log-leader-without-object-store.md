@@ -1,6 +1,6 @@
 # A log leader that alone lacked the object store stopped log reads and collection
 
-Found by an independent test of the core, by a model. Reads and collection are fixed; the release of the log is open.
+Found by an independent test of the core, by a model.
 
 ## How it showed
 
@@ -20,15 +20,15 @@ covers released clients too, and an entry that only a follower's journal has int
 Replacing the leader was rejected. A timeout of the release does not tell this fault from a long listing, which each new leader
 repeats, or from an outage of the store for all servers.
 
-## Open
-
-The archive is not released until the leader reaches the store again or is replaced; stopping or draining its server does that. A fix
-would let the controller list and remove the objects, and the leader only commit the new first index. That has not been tried.
+If the leader's release fails, the controller lists and removes the objects itself, and the leader only commits the new first index.
+Both run the same code. The leader still tries first, because it remembers which directories are empty.
+Appends under such a leader [stopped too](bug-leader-without-store-stops-appends.md), once its journal was full.
 
 ## Tests
 
-`tests/faults/test_log_leader_without_store.py`; `test_log_is_released` is expected to fail.
+`tests/faults/test_log_leader_without_store.py`.
 
 ## Cost
 
 A slow read of the archive can be made on up to three servers.
+Each release by the controller starts after 2 s, and lists the whole archive. It needs one more message type.

@@ -5,6 +5,8 @@
 #include "controller/manifest_repair.h"
 #include "controller/retention_rules.h"
 #include "integrity/finding_log.h"
+#include "log/archive_release.h"
+#include "protocol/log_release_messages.h"
 #include "storage/shard_store.h"
 
 namespace pagestore {
@@ -68,6 +70,20 @@ Task<Result<std::vector<ShardPointer>>> save_prepared_pointers(const TermContext
   advance_retention(next, pointers, context.runtime.get_unix_time_ms(), get_lease_expiry(context));
   if (next.retention.lsn == database->retention.lsn) co_return std::vector<ShardPointer>();
   co_return co_await backups.save_database(database_id);
+}
+
+// For a leader that does not reach the object store.
+Task<Result<uint64_t>> release_log_for_leader(const TermContext& context,
+                                              ReleaseLogRequest request) {
+  const auto commit_first_index = [&](uint64_t first_index) {
+    return context.call_log_leader(SetFirstLogIndexRequest{request.database_id, first_index},
+                                   context.runtime.get_time() + 2s);
+  };
+  CO_ASSIGN_OR_RETURN(const uint64_t first_index, co_await commit_first_index(1));
+  const LogOptions options;
+  Archive archive(context.runtime, context.object_store, options);
+  co_return co_await release_archive(archive, request, first_index, /*swept_index=*/0,
+                                     commit_first_index);
 }
 
 }  // namespace
@@ -307,8 +323,10 @@ Task<Status> RetentionManager::release_log(DatabaseId database_id, DatabaseState
   if (bound.first == 0 || bound.second == Lsn{} || bound == state.released_bound) co_return {};
   // Its pointers are at or after these, so the backup keeps the log that it needs.
   CO_RETURN_IF_ERROR(co_await backups_.save_database(database_id));
-  CO_RETURN_IF_ERROR(co_await context_.call_log_leader(
-      ReleaseLogRequest{database_id, bound.first, bound.second}, context_.runtime.get_time() + 2s));
+  const ReleaseLogRequest request{database_id, bound.first, bound.second};
+  if (!co_await context_.call_log_leader(request, context_.runtime.get_time() + 2s)) {
+    CO_RETURN_IF_ERROR(co_await release_log_for_leader(context_, request));
+  }
   state.released_bound = bound;
   co_return {};
 }

@@ -42,6 +42,8 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   Task<Result<LogStatus>> get_status();
   Task<Result<WalPosition>> get_wal_position();
   Task<Result<EmptyResponse>> release_entries(ReleaseLogRequest request);
+  // A FirstIndexCommitter.
+  Task<Result<uint64_t>> commit_first_index(uint64_t first_index);
 
  private:
   using EntryBody = decltype(LogEntry::body);
@@ -111,8 +113,6 @@ class Leader final : public std::enable_shared_from_this<Leader>, private Stream
   [[nodiscard]] bool is_only_full_journal() const;
   void probe_follower_space();
   [[nodiscard]] Result<bool> is_repeated(const AppendEntry& entry) const;
-  Task<Result<std::vector<Archive::ObjectRange>>> list_releasable_objects(
-      ReleaseLogRequest request);
 
   // leader_parts.cc
   // Returns nullptr before the last part. After it, entry has the abridged chunk, and the result

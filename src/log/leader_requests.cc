@@ -3,6 +3,7 @@
 
 #include "base/metrics.h"
 #include "log/append_validation.h"
+#include "log/archive_release.h"
 #include "log/follower.h"
 #include "log/leader.h"
 #include "log/legacy_backup.h"
@@ -316,39 +317,24 @@ Task<Result<WalPosition>> Leader::get_wal_position() {
                         tail.backup_end_lsn};
 }
 
-// The first release of each leader lists everything, which also finds what a crash left behind.
-Task<Result<std::vector<Archive::ObjectRange>>> Leader::list_releasable_objects(
-    ReleaseLogRequest request) {
-  Archive& archive = environment_.archive;
-  const uint64_t first_index = replica_->get_committed_state().tail.first_index;
-  const uint64_t end_index = std::min(request.first_index, replica_->get_commit_index() + 1);
-  std::vector<Archive::ObjectRange> releasable;
-  for (uint64_t index = swept_index_;;) {
-    CO_ASSIGN_OR_RETURN(const auto objects,
-                        co_await archive.list_objects(
-                            request.database_id, index == 0 ? std::nullopt : std::optional(index)));
-    bool has_retained_object = false;
-    for (const Archive::ObjectRange& object : objects) {
-      if (object.last_index < first_index ||
-          (object.last_index < end_index && object.last_lsn < request.retention_lsn)) {
-        releasable.push_back(object);
-      } else {
-        has_retained_object = true;
-      }
-    }
-    if (index == 0 || has_retained_object) co_return releasable;
-    index = archive.get_directory_end(index) + 1;
-    if (index >= end_index) co_return releasable;
-  }
-}
-
-// Releases whole archive objects only. The new first index is committed before they are removed.
 Task<Result<EmptyResponse>> Leader::release_entries(ReleaseLogRequest request) {
   CO_RETURN_IF_ERROR(co_await wait_until_ready());
   const Semaphore::Permit release_permit = co_await release_mutex_.acquire();
-  CO_ASSIGN_OR_RETURN(auto objects, co_await list_releasable_objects(request));
-  uint64_t first_index = 1;
-  for (const auto& object : objects) first_index = std::max(first_index, object.last_index + 1);
+  request.first_index = std::min(request.first_index, replica_->get_commit_index() + 1);
+  CO_ASSIGN_OR_RETURN(
+      swept_index_,
+      co_await release_archive(environment_.archive, request,
+                               replica_->get_committed_state().tail.first_index, swept_index_,
+                               std::bind_front(&Leader::commit_first_index, this)));
+  co_return EmptyResponse{};
+}
+
+Task<Result<uint64_t>> Leader::commit_first_index(uint64_t first_index) {
+  CO_RETURN_IF_ERROR(co_await wait_until_ready());
+  if (first_index > replica_->get_commit_index() + 1) {
+    co_return make_error(ErrorCode::kInvalidArgument, "first_index={} is beyond commit_index={}",
+                         first_index, replica_->get_commit_index());
+  }
   {
     const Semaphore::Permit permit = co_await proposal_mutex_.acquire();
     CO_RETURN_IF_ERROR(check_leading());
@@ -358,11 +344,7 @@ Task<Result<EmptyResponse>> Leader::release_entries(ReleaseLogRequest request) {
     }
   }
   CO_RETURN_IF_ERROR(co_await wait_for_commit(replica_->get_last_index()));
-  first_index = replica_->get_committed_state().tail.first_index;
-  CO_RETURN_IF_ERROR(co_await environment_.archive.remove_objects(std::move(objects)));
-  // An object that straddles first_index is in the same directory.
-  swept_index_ = std::max<uint64_t>(1, first_index - 1);
-  co_return EmptyResponse{};
+  co_return replica_->get_committed_state().tail.first_index;
 }
 
 }  // namespace pagestore

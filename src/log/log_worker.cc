@@ -16,6 +16,7 @@
 #include "net/client_quota.h"
 #include "protocol/audit_messages.h"
 #include "protocol/candidate_messages.h"
+#include "protocol/log_release_messages.h"
 #include "protocol/traffic_messages.h"
 #include "protocol/writer_messages.h"
 
@@ -41,7 +42,7 @@ class LogWorkerImpl final : public LogWorker {
                       ReplicateRequest, RequestHandshakeRequest, FetchLogRequest,
                       FetchPayloadRequest, GetLogTrafficRequest>();
     register_handlers<CheckCandidateRequest, GetWalPositionRequest>();
-    register_handlers<AppendFindingRequest, ReadStoredLogRequest>();
+    register_handlers<AppendFindingRequest, ReadStoredLogRequest, SetFirstLogIndexRequest>();
     register_writer_handlers<OpenWriterRequest, ReplaceWriterRequest, AnnounceWriterRequest,
                              AppendRequest, AppendPartRequest, CompressibleAppendRequest>();
     register_writer_handlers<AnnounceFollowerRequest>();
@@ -264,6 +265,11 @@ class LogWorkerImpl final : public LogWorker {
   Task<Result<EmptyResponse>> handle(ReleaseLogRequest request) {
     CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
     co_return co_await leader->release_entries(request);
+  }
+
+  Task<Result<uint64_t>> handle(SetFirstLogIndexRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    co_return co_await leader->commit_first_index(request.first_index);
   }
 
   Task<Result<EmptyResponse>> handle(AppendFindingRequest request) {

@@ -12,6 +12,7 @@
 #include "protocol/controller_messages.h"
 #include "protocol/import_messages.h"
 #include "protocol/log_messages.h"
+#include "protocol/log_release_messages.h"
 #include "protocol/manifest_copy_messages.h"
 #include "protocol/merge_messages.h"
 #include "protocol/node_messages.h"
@@ -120,6 +121,7 @@ AccessRules create_rules() {
             StreamFramePart, StreamEnd, ProbeStreamRequest, StreamProgress, GetHotKeysRequest,
             ReadCachedObjectRequest, ReadCachedRangeRequest, WatchLogsRequest, LongTailNotice>(
       rules, {kNode});
+  add_rules<SetFirstLogIndexRequest>(rules, {kNode});
   add_rules<AddFailuresRequest, GetFailuresRequest, RelayFailuresRequest, ReadStoredLogRequest>(
       rules, {kNode});
   add_rules<ExchangeTimeRequest, FindMissingObjectsRequest, FindManifestCopiesRequest,

@@ -6,7 +6,6 @@ from tests.faults.minio import CREDENTIALS
 from tests.faults.test_degraded_servers import block_object_store
 from tests.support.cluster import wait_until
 from tests.support.log_servers import move_data_directory, wait_for_log_servers
-from tests.support.open_bugs import open_bug, wait_for_promise
 
 
 def start_s3_cluster(network, minio, start_small_cluster):
@@ -46,7 +45,6 @@ def test_unreferenced_objects_are_collected(network, minio, start_small_cluster,
     )
 
 
-@open_bug("bug-log-leader-without-object-store", is_race=True)
 def test_log_is_released(network, minio, start_small_cluster, create_client):
     cluster = start_s3_cluster(network, minio, start_small_cluster)
     wait_for_log_servers(cluster)
@@ -61,4 +59,4 @@ def test_log_is_released(network, minio, start_small_cluster, create_client):
     cluster.run("database", "set-retention", "db", "--retention=0")
     database.wait_for_flush()
     handle = client.open_database("db")
-    wait_for_promise(lambda: handle.get_log_status().first_index > 1, "the log is released", 10)
+    wait_until(lambda: handle.get_log_status().first_index > 1, "the log is released")

@@ -1,0 +1,44 @@
+#include "log/archive_release.h"
+
+namespace pagestore {
+namespace {
+
+Task<Result<std::vector<Archive::ObjectRange>>> list_releasable_objects(Archive& archive,
+                                                                        ReleaseLogRequest request,
+                                                                        uint64_t first_index,
+                                                                        uint64_t swept_index) {
+  std::vector<Archive::ObjectRange> releasable;
+  for (uint64_t index = swept_index;;) {
+    CO_ASSIGN_OR_RETURN(const auto objects,
+                        co_await archive.list_objects(
+                            request.database_id, index == 0 ? std::nullopt : std::optional(index)));
+    bool has_retained_object = false;
+    for (const Archive::ObjectRange& object : objects) {
+      if (object.last_index < first_index ||
+          (object.last_index < request.first_index && object.last_lsn < request.retention_lsn)) {
+        releasable.push_back(object);
+      } else {
+        has_retained_object = true;
+      }
+    }
+    if (index == 0 || has_retained_object) co_return releasable;
+    index = archive.get_directory_end(index) + 1;
+    if (index >= request.first_index) co_return releasable;
+  }
+}
+
+}  // namespace
+
+Task<Result<uint64_t>> release_archive(Archive& archive, ReleaseLogRequest request,
+                                       uint64_t first_index, uint64_t swept_index,
+                                       FirstIndexCommitter commit_first_index) {
+  CO_ASSIGN_OR_RETURN(auto objects,
+                      co_await list_releasable_objects(archive, request, first_index, swept_index));
+  for (const auto& object : objects) first_index = std::max(first_index, object.last_index + 1);
+  CO_ASSIGN_OR_RETURN(first_index, co_await commit_first_index(first_index));
+  CO_RETURN_IF_ERROR(co_await archive.remove_objects(std::move(objects)));
+  // An object that straddles first_index is in the same directory.
+  co_return std::max<uint64_t>(1, first_index - 1);
+}
+
+}  // namespace pagestore
