@@ -15,16 +15,17 @@ a recovery may not have seen. If the new etcd had the former address, the contro
 
 ## Fix
 
-After the upload, `store_database` checks that etcd contains the newest backup of the cluster. A recovery advances that backup before it
+After the upload, `store_database` checks that the cluster's backup is still of its generation. A recovery advances that backup before it
 reads those of the databases, so either it finds the new one, or the controller deletes nothing. That covers the release of the log and purges too.
-Confirming the term would not suffice, because the former etcd can still be running.
+Confirming the term would not suffice, because the former etcd can still be running. The first version also read etcd, and
+creations then timed out in a test that drops its replies.
 
 A recovery that [keeps later publications](bug-archive-is-only-copy-of-tail.md#a-recovery-undid-the-flush) also prevents the case of the test.
 The check is needed if such a publication has lost an object, which has no test.
 
 ## Cost
 
-One more listing and one more read of etcd for each backup of a database.
+One more listing for each backup of a database.
 
 ## Test
 

@@ -57,6 +57,19 @@ size_t compute_digest(const DatabaseRecord& database, const std::vector<Shard>& 
   return std::hash<std::string>()(content);
 }
 
+// Fails if a recovery has begun a later generation than that of term.
+Task<Status> check_generation(ObjectStore& object_store, uint64_t term) {
+  CO_ASSIGN_OR_RETURN(const auto backups,
+                      co_await list_backups(object_store, kClusterBackupPrefix));
+  if (backups.empty())
+    co_return make_error(ErrorCode::kUnavailable, "prefix={} has no backup", kClusterBackupPrefix);
+  CO_ASSIGN_OR_RETURN(const HistoryPosition position,
+                      parse_cluster_backup_name(backups.back().name));
+  if (get_generation_base(position.term) <= term) co_return {};
+  co_return make_error(ErrorCode::kUnavailable, "a recovery has replaced term={} by term={}", term,
+                       position.term);
+}
+
 void count_backup(const char* kind, const Status& status) {
   kBackups.get_counter({{"kind", kind}, {"outcome", status ? "stored" : "failed"}}).Increment();
 }
@@ -207,8 +220,7 @@ Task<Status> BackupWriter::store_database(std::string name, DatabaseRecord datab
                                              std::move(content), std::move(previous)));
   // A recovery advances the cluster's backup before it reads those of the databases. So either it
   // finds this backup, or the callers delete nothing.
-  CO_RETURN_IF_ERROR(co_await check_cluster_backup(context_.metadata_store, object_store));
-  co_return {};
+  co_return co_await check_generation(object_store, term_.get_number());
 }
 
 // In ascending order, so that the record of the deletion is the last to go.
