@@ -50,9 +50,12 @@ entry of its own when retention skips it.
 
 ## What remains
 
-A read of a heap page first checks that page's queued evidence, but a read of its leaf does not. The leaf is served until the verifier reaches the
+A read of a heap page first checks that page's queued evidence, and the lookup of slots for a read of a leaf now does so too. My first version
+checked the evidence against the read's LSN, and changed nothing: the slot comes from an earlier version.
+
+A leaf that was cached before the evidence arrived, or that the background has imaged, needs no lookup. It is served until the verifier reaches the
 evidence, which takes up to about a minute, and the failure reaches the leaf's shard. Closing that needs a request to the shard of each heap page for every
-FSM read, also of a cached leaf; that was not attempted. Errors that cancel each other before the image leave no evidence.
+FSM read, so a cached leaf would fail with any of those shards; that was not built. Errors that cancel each other before the image leave no evidence.
 
 ## Tests
 
@@ -60,11 +63,12 @@ FSM read, also of a cached leaf; that was not attempted. Errors that cancel each
 `test_cached_fsm_leaf_of_a_failed_version_is_refused_until_its_next_image` in `tests/faults/test_quarantine_evidence.py`. There,
 `test_fsm_slot_does_not_come_from_a_version_that_has_missed_a_record` has four kinds of image, and
 `test_fsm_slot_does_not_come_from_a_version_in_a_failed_range` a range. `test_audit_reports_a_wrong_free_space` checks the audit's cause.
-`tests/faults/test_unchecked_evidence.py` has the digest, and the queued evidence, which is expected to fail. Retention is in
+`tests/faults/test_unchecked_evidence.py` has the digest, and the queued evidence, whose case with a cached leaf is expected to fail. Retention is in
 `FsmQuarantineTest.RetentionWaitsOnceAndKeepsTheCauseOfEachSkippedKey`. The missed `VISIBLE` and `PRUNE` records have no test.
 
 ## Cost
 
+A read of a leaf waits for the checks of its heap pages, each of which runs only once.
 After such a failure, `export` and `verify` fail until the leaf has an image or its relation is rewritten, and retention waits once for an hour.
 A rebuild of the heap page does not end the leaf's entry. The leaf is also refused if the failed version has updated no slot, or has the right free space by chance.
 A source without hint logging never logs an image of it, so there only a rewrite, such as `VACUUM FULL`, helps.

@@ -4,6 +4,8 @@ import json
 import signal
 from pathlib import Path
 
+import pytest
+
 from tests.cluster.test_replay_verification import NO_DIGESTS, WORKLOAD, run_workload
 from tests.faults.generated_database import FAST_RETENTION_OPTION
 from tests.faults.test_quarantine import (
@@ -107,10 +109,17 @@ def test_heap_page_that_fails_its_digest_quarantines_its_fsm_leaf(run_workload):
     wait_until(lambda: b":fsm:" in cluster.run(*command, check=False).stdout, "a leaf has failed")
 
 
-@open_bug("bug-fsm-slot-of-failed-version", is_race=True)
-def test_fsm_leaf_is_refused_while_the_evidence_against_a_slot_is_queued(create_database):
+@pytest.mark.parametrize(
+    "is_cached",
+    [False, pytest.param(True, marks=open_bug("bug-fsm-slot-of-failed-version", is_race=True))],
+)
+def test_fsm_leaf_is_refused_while_the_evidence_against_a_slot_is_queued(
+    create_database, is_cached
+):
     database = create_database()
     database.log_hint_images(2500)
     append_altered_prune(database)
+    if is_cached:
+        assert read_fsm_leaf(database, database.append_wal()).returncode == 0
     result = read_fsm_leaf(database, database.append_evidence())
     check_promise(result.returncode == 1, "the FSM leaf is served")

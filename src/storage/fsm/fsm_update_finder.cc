@@ -5,6 +5,7 @@
 
 #include "storage/fsm/fsm_entry_reader.h"
 #include "storage/fsm/heap_page_replay.h"
+#include "storage/verification/verifier.h"
 
 namespace pagestore::storage {
 namespace {
@@ -198,6 +199,22 @@ class GroupSearch {
   std::vector<FsmSlotUpdate> updates_;
 };
 
+// Checks the queued evidence against the versions of the selected pages from lsn on.
+Task<Status> verify_heap_pages(StoreState& state, PageKey group, SlotSet slots, Lsn lsn) {
+  const Verifier* const verifier = state.find_verifier();
+  if (verifier == nullptr) co_return {};
+  std::vector<PageKey> keys;
+  for (PageKey key = group;
+       !key.is_size_key() && get_slot_group(key, state.identity.stripe_size_pages) == group;
+       ++key.block) {
+    if (slots[get_slot(key.block)] && verifier->can_affect_read(key, lsn)) keys.push_back(key);
+  }
+  if (keys.empty()) co_return {};
+  const Status status = co_await state.get_verifier().verify_keys(keys, lsn);
+  // A resolved entry does not need the damaged block.
+  co_return !status && is_damage(status.error()) ? Status() : status;
+}
+
 }  // namespace
 
 Task<Result<std::vector<FsmSlotUpdate>>> find_fsm_updates(StoreState& state, PageKey heap_key,
@@ -214,6 +231,8 @@ Task<Result<std::vector<FsmSlotUpdate>>> find_fsm_updates(StoreState& state, Pag
   }
   state.context.metrics.listed_fsm_lookups.Increment();
   const PageKey group = get_slot_group(heap_key, state.identity.stripe_size_pages);
+  if (!filter.is_background)
+    CO_RETURN_IF_ERROR(co_await verify_heap_pages(state, group, slots, filter.after_lsn));
   GroupSearch search(state, {group, filter.after_lsn, lsn}, slots,
                      filter.includes_overwritten ? GroupSearch::Goal::kAllUpdates
                                                  : GroupSearch::Goal::kLastUpdates,
