@@ -14,8 +14,8 @@ same worker marks a finding as `superseded`.
 
 ## Fix
 
-The command omits an open finding of a stored layer or manifest that another worker has repaired. A repair replaces such an object under a new
-name, so the old name cannot be damaged again. A further pass on each former primary would have doubled the repeated work.
+My first fix omitted an open finding of an object that another worker had repaired. I had overlooked that shards share layers, so that
+[hid real damage](bug-scrub-hides-shared-layer.md). The worker with such a finding now repeats its pass.
 
 ## Test
 
@@ -23,4 +23,4 @@ name, so the old name cannot be damaged again. A further pass on each former pri
 
 ## Cost
 
-None.
+That pass.

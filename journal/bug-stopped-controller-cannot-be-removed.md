@@ -25,7 +25,7 @@ A controller that was paused or cut off during its removal stayed unlisted until
 active controller through its registration, so they could not have found this one after a takeover. Requiring a refused connection would keep
 a controller whose host is gone from being removed.
 
-A controller now polls its registration, and restores it with a conditional write if it is missing or has a lower incarnation. It leaves that of a
+A controller now polls its registration, and restores it with a conditional write if it is missing or that of a removed server. It leaves that of a
 later process with the same name, and writes nothing during a recovery. My first version read its own record back from etcd, which a pause
 directly after the start would have prevented.
 

@@ -202,25 +202,29 @@ Task<ScrubReport> scrub_backups(Runtime& runtime, Client& client, DatabaseId dat
   co_return report;
 }
 
-// A former primary does not learn that its successor has replaced a damaged object.
-void remove_outdated_findings(std::vector<WorkerScrubResult>& results) {
-  std::set<std::string> replaced_names;
+// A former primary does not learn that its successor has replaced a damaged object. Only another
+// pass tells it from a worker whose shard shares the object, and has not repaired it.
+std::vector<RepeatedPasses> plan_confirmations(const std::vector<WorkerScrubResult>& results) {
+  std::set<std::string> repaired_names;
   for (const WorkerScrubResult& result : results) {
     if (!result.report) continue;
     for (const Finding& finding : result.report->findings) {
-      if (!finding.repair_source.empty() && finding.repair_source != "superseded" &&
-          (finding.target == FindingTarget::kStoredLayer ||
-           finding.target == FindingTarget::kManifest)) {
-        replaced_names.insert(finding.name);
+      if (!finding.repair_source.empty() && (finding.target == FindingTarget::kStoredLayer ||
+                                             finding.target == FindingTarget::kManifest)) {
+        repaired_names.insert(finding.name);
       }
     }
   }
-  for (WorkerScrubResult& result : results) {
+  std::vector<RepeatedPasses> plan;
+  for (const WorkerScrubResult& result : results) {
     if (!result.report) continue;
-    std::erase_if(result.report->findings, [&](const Finding& finding) {
-      return finding.repair_source.empty() && replaced_names.contains(finding.name);
-    });
+    for (const Finding& finding : result.report->findings) {
+      if (finding.repair_source.empty() && repaired_names.contains(finding.name)) {
+        find_or_add_passes(plan, result.worker).database_ids.insert(finding.database_id);
+      }
+    }
   }
+  return plan;
 }
 
 }  // namespace
@@ -247,7 +251,10 @@ Task<Result<std::vector<WorkerScrubResult>>> scrub_cluster(Runtime& runtime, Rpc
   if (!request.starts_pass || !waits_for_pass) co_return results;
   const Status coverage =
       co_await scrub_moved_data(runtime, endpoint, client, request, std::move(owners), results);
-  remove_outdated_findings(results);
+  for (RepeatedPasses& passes : plan_confirmations(results)) {
+    CO_RETURN_IF_ERROR(
+        co_await repeat_passes(runtime, endpoint, request, std::move(passes), results));
+  }
   ScrubReport backups = co_await scrub_backups(runtime, client, request.database_id);
   if (!coverage) backups.error = to_string(coverage.error());
   if (!backups.findings.empty() || !backups.error.empty()) {

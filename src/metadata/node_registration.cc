@@ -292,8 +292,15 @@ Task<> maintain_controller_registration(WorkerContext& context) {
   const std::string key = make_node_key(context.node.name);
   for (;; co_await sleep_for(context.runtime, 500ms)) {
     const auto stored = co_await load_record<NodeRecord>(store, key);
-    // A higher incarnation is that of a later process with this name.
-    if (!stored || stored->record.incarnation >= context.node.incarnation) continue;
+    // A removal leaves no record, or that of an earlier server. Any other is of a later process.
+    if (!stored || stored->record.incarnation >= context.node.incarnation ||
+        (stored->revision != 0 && stored->record.role == NodeRole::kController)) {
+      continue;
+    }
+    if (stored->revision != 0 &&
+        !co_await check_name_is_free(store, stored->record, NodeRole::kController)) {
+      continue;
+    }
     const auto cluster = co_await load_record<ClusterRecord>(store, kClusterKey);
     if (!cluster || cluster->record.uuid != context.node.cluster_uuid) continue;
     // The next iteration repeats a failed write.

@@ -123,11 +123,12 @@ Result<postgres::BaseBackupReader> open_backup_directory(const fs::path& directo
   }
   ASSIGN_OR_RETURN(const ScratchDirectory scratch, create_scratch_directory());
   // The archive of a tablespace that is dropped before the backup copies it has no entry.
+  // Its version directory stays absent, so that check_missing_tablespaces requires the drop.
   for (const fs::path& path : paths) {
     const auto oid =
         parse_number<uint32_t>(find_archive_root(path.filename().native())->filename().native());
     std::error_code ignored_error;
-    if (oid) fs::create_directories(*scratch / postgres::get_tablespace_path(*oid), ignored_error);
+    if (oid) fs::create_directories(*scratch / "pg_tblspc" / std::to_string(*oid), ignored_error);
   }
   for (TarBackupSource extractor(make_file_opener(paths), scratch, /*extracts_files=*/true);;) {
     RETURN_IF_ERROR(check_cancelled());
