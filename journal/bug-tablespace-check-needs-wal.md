@@ -35,6 +35,6 @@ A refusal by the log would reach every writer, but needs a new journal version a
 tablespace. A case that dropped the tablespace during a paused backup hung: the drop waits for the blocked WAL sender.
 
 **Cost.** The refusal can come after the import, more often than before for a busy primary or a standby, and withholds the other tables from `restore`;
-`export` still writes their files. `wal follow` and the libraries report nothing. The first `wal append` waits up to 5 s for a shard, and skips the check after
+`export` writes their files, and [then fails](bug-export-omits-missing-tablespace.md). `wal follow` and the libraries report nothing. The first `wal append` waits up to 5 s for a shard, and skips the check after
 that or without the scope `read`. A drop that lies wholly between the first checkpoint's record and the server's listing of tablespaces still causes a refusal.
 Earlier imports are not checked.

@@ -3,6 +3,7 @@
 #include "cli/database_command.h"
 #include "cli/fork_export.h"
 #include "cli/log_end.h"
+#include "cli/tablespace_check.h"
 
 namespace pagestore {
 namespace {
@@ -30,6 +31,7 @@ class ExportCommand : public DatabaseCommand {
     }));
     Status result = co_await export_forks(reader, writer, forks, std::nullopt);
     if (result) result = writer.sync();
+    if (result) result = co_await check_exported_tablespaces(reader);
     if (!result) {
       co_return make_error(result.error().code, "{}; the files in {} are incomplete",
                            result.error().message, output_directory_);

@@ -86,6 +86,12 @@ Task<Status> check_restored_tablespaces(SnapshotReader& reader,
   co_return co_await check_catalog(reader, state_forks, directory);
 }
 
+Task<Status> check_exported_tablespaces(SnapshotReader& reader) {
+  CO_ASSIGN_OR_RETURN(const auto check,
+                      co_await read_deferred_check(std::bind_front(read_snapshot_page, &reader)));
+  co_return check ? check_none_is_missing(*check) : Status();
+}
+
 Task<Status> check_tablespaces_after_append(Runtime& runtime, Database& database) {
   const Result<WalPosition> position = co_await database.get_wal_position();
   if (!position || position->backup_end_lsn == Lsn{}) co_return {};

@@ -13,6 +13,10 @@ Task<Status> check_restored_tablespaces(SnapshotReader& reader,
                                         std::span<const ForkListing> state_forks,
                                         std::filesystem::path directory);
 
+// Returns kInvalidArgument if the WAL up to the snapshot neither creates nor drops a tablespace
+// that the import has reported as absent.
+Task<Status> check_exported_tablespaces(SnapshotReader& reader);
+
 // Returns kInvalidArgument if the log has reached the end of the base backup, and neither creates
 // nor drops a tablespace that the import has reported as absent. Appends need neither shards nor
 // the permission to read, so a failed or slow read is no error.

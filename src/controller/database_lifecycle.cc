@@ -207,7 +207,8 @@ Task<> DatabaseLifecycle::confirm_log_start(DatabaseId database_id) {
     edit.record.log.is_created = true;
     return {};
   };
-  Backoff backoff(context_.runtime, 100ms, 5s);
+  // A client waits, and an attempt fails with any of about ten requests to etcd.
+  Backoff backoff(context_.runtime, 100ms, 500ms);
   while (context_.catalog.find_database(database_id) != nullptr) {
     if (co_await context_.call_log_leader(GetLogStatusRequest{database_id}, TimePoint::max()) &&
         co_await save_deletions(name) && co_await backups_.save_database(database_id) &&

@@ -12,7 +12,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint32_t kCatalogOid = 1213;
-constexpr uint32_t kFirstUserOid = 16384;
 
 struct CatalogRow {
   uint32_t oid = 0;

@@ -13,6 +13,8 @@
 
 namespace pagestore::postgres {
 
+constexpr uint32_t kFirstUserOid = 16384;
+
 struct TablespaceRow {
   std::string name;
   Lsn page_lsn;

@@ -1,0 +1,48 @@
+"""No command serves a database whose base backup lacks a tablespace as if it were complete."""
+
+import pytest
+from pagestore import PagestoreError, Relation
+
+from tests.oracle.sources import DATABASE_NAME, insert_note
+from tests.oracle.test_incomplete_backups import CREATE_TABLESPACE
+from tests.support.open_bugs import check_promise, open_bug
+from tests.support.postgres import parse_lsn
+from tests.support.wal_generator import make_key
+
+
+@pytest.fixture
+def missing_table(sources):
+    """Returns the three OIDs of a table that the database lacks, and an LSN."""
+    primary = sources.start_primary()
+    primary.run_sql(CREATE_TABLESPACE)
+    path = primary.run_sql("SELECT pg_relation_filepath('item')")
+    standby = sources.start_standby(sources.take_backup(primary), primary)
+    backup_directory = sources.take_backup(standby, "--format=tar", "--wal-method=none")
+    sources.run_command("database create", "--shards=2", f"--from-base-backup={backup_directory}")
+    lsn = insert_note(primary, "first")
+    sources.wait_for_log(sources.start_follower(primary), lsn)
+    return [part for part in path.split("/") if part.isdecimal()], lsn
+
+
+def test_export_and_page_commands_are_refused(sources, missing_table):
+    oids, lsn = missing_table
+    relation_option = f"--relation={'/'.join(oids)}"
+    for arguments in (
+        ["export", f"--output-directory={sources.make_path()}"],
+        ["page get", relation_option, "--block=0"],
+        ["page size", relation_option],
+    ):
+        result = sources.run_command(*arguments, f"--lsn={lsn}", check=False)
+        assert result.returncode == 1
+        assert b'"embedded"' in result.stderr
+
+
+@open_bug("bug-export-omits-missing-tablespace")
+def test_library_read_is_refused(sources, missing_table, create_client):
+    oids, lsn = missing_table
+    database = create_client(sources.cluster).open_database(DATABASE_NAME)
+    try:
+        page = database.get_page(make_key(0, Relation(*map(int, oids))), parse_lsn(lsn))
+    except PagestoreError:
+        return
+    check_promise(page.is_present, "a page with rows is absent")
