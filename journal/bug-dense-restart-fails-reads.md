@@ -1,6 +1,6 @@
 # Restarts in a dense fleet fail reads
 
-Found by the benchmark `fleet-restart.toml`. Seven causes are fixed; the unbounded replay after the restart of a shard server is open.
+Found by the benchmark `fleet-restart.toml`. Open: seven causes are fixed, but the workload still fails.
 [dense-restarts.md](dense-restarts.md) and [unreleased-work.md](unreleased-work.md#open) have the earlier attempts.
 
 ## How it showed
@@ -20,12 +20,28 @@ In two runs 22,283 and 19,358 reads failed, and 348 and 602 writers. The log's r
 | The controller acted on such a request after it had been queued for seconds, although the leader had recovered | From the code | A later report withdraws it |
 | A serving shard that changed its source waited for a catch-up permit behind thousands of replays. Its reads fail after 5 s | From the code, after `did not reach lsn` at shards that were a few entries behind | Entries in the newest 384 MiB of the journal have four permits of their own |
 
-Profiles of the log workers were flat: routing, which the earlier attempts suspected, took 6 to 10%.
+Profiles of the log workers were flat: routing, which the earlier attempts suspected, took 6 to 12%.
+
+## Result
+
+Three alternating runs on an otherwise idle VM of 32 cores, with all seven fixes together. The ranges overlap, so the totals prove no gain.
+The CPUs waited for the host for 111 s in the last run after the fixes, and for 2 to 30 s in the others.
+
+| | Before | After |
+|---|---|---|
+| Failed reads | 41,710; 195,063; 17,066 | 20,164; 703; 96,800 |
+| Of those, in the first 30 s, in which only log servers restart | 0; 2,640; 520 | 0; 0; 0 |
+| Lowest rate of the log in that time, MB/s of 39 | 17; 0; 0 | 28; 22; 27 |
+| Failed writers | 0; 79; 270 | 0; 15; 221 |
+| Longest commit, s | 11; 60; 69 | 44; 54; 58 |
 
 ## Open
 
+- After the second or third restart of a log server, over 1% of the commits take 20 to 58 s while the log has most of its rate. The cause is not established.
+  A client's connection still gets one read in each round, so a writer's backlog may drain too slowly; the further reads of other connections would then make that worse.
+- The third log server now restarts later, and so together with the first shard server.
 - A restarted shard server replays the unflushed log of all its databases at once, and nothing bounds that sum. A slow database flushes once an hour.
-  The options are a second replica of each active shard before a planned stop, or a bound on the sum of a worker's tails.
+  The first such restart raised the read p99 to 9 s or more in every run. The options are a second replica of each active shard before a planned stop, or a bound on the sum of a worker's tails.
 - Each restart of a log server causes an election for every log that it led, of which 90% are idle. At 700 to 1,500 a second, 10,000 take longer than the hand-over.
 - An election without a quorum for 3 s asks for another candidate, also if the voters are only slow. That caused up to 400 appointments a second on the overloaded machine.
 - A shard server that is down for 2 s starts to lose its shards, also in a planned restart. Thousands then move while it starts.

@@ -14,7 +14,6 @@ namespace {
 
 constexpr Duration kHeartbeatInterval = 5s;
 constexpr Duration kMaxHeartbeatAge = 30s;
-// Leaves the rest of the 5 s after SIGTERM to the hand-over.
 constexpr Duration kMaxStopPreparation = 3s;
 
 [[noreturn]] void exit_with_error(const Error& error) {
