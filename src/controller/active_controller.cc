@@ -365,7 +365,7 @@ Task<Result<EmptyResponse>> ActiveController::handle_request(ChangeServerRequest
     co_return EmptyResponse{};
   }
   // A recovery of etcd takes the draining and lost flags from the backup.
-  if (const Status saved = co_await backups_.request_cluster_backup(); !saved) {
+  if (const Status saved = co_await backups_.request_server_backup(); !saved) {
     co_return make_error(ErrorCode::kUnavailable,
                          "the change of {} is in effect, but not in the backup yet: {}",
                          request.node_name, saved.error());

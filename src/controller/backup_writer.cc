@@ -57,6 +57,12 @@ size_t compute_digest(const DatabaseRecord& database, const std::vector<Shard>& 
   return std::hash<std::string>()(content);
 }
 
+size_t compute_server_digest(const Catalog& catalog) {
+  std::string content;
+  for (const auto& [name, server] : catalog.get_servers()) content += encode_record(server.record);
+  return std::hash<std::string>()(content);
+}
+
 // Fails if a recovery has begun a later generation than that of term.
 Task<Status> check_generation(ObjectStore& object_store, uint64_t term) {
   CO_ASSIGN_OR_RETURN(const auto backups,
@@ -79,6 +85,13 @@ void count_backup(const char* kind, const Status& status) {
 void BackupWriter::schedule_cluster_backup() {
   is_cluster_backup_due_ = true;
   if (tasks_.get_task_count() == 0) tasks_.spawn(save_cluster_changes());
+}
+
+Future<Status> BackupWriter::request_server_backup() {
+  if (saved_server_digest_ == compute_server_digest(context_.catalog)) {
+    return make_ready_future<Status>({});
+  }
+  return request_cluster_backup();
 }
 
 Task<> BackupWriter::save_cluster_changes() {
@@ -111,6 +124,9 @@ Task<Status> BackupWriter::store_cluster() {
   for (const auto& [name, server] : context_.catalog.get_servers()) {
     backup.servers.push_back(server.record);
   }
+  const size_t server_digest = compute_server_digest(context_.catalog);
+  // A failed upload may take effect.
+  if (saved_server_digest_ != server_digest) saved_server_digest_.reset();
   if (!has_recorded_backup_name_) {
     CO_RETURN_IF_ERROR(co_await store_generation(context_.object_store, backup.position.term));
   }
@@ -119,6 +135,7 @@ Task<Status> BackupWriter::store_cluster() {
       co_await store_cluster_backup(context_.object_store, backup, std::move(previous)));
   // The object then existed before any rollback of etcd, so each later check finds it.
   CO_RETURN_IF_ERROR(co_await check_history(store, backup.position, "this node"));
+  saved_server_digest_ = server_digest;
   if (has_recorded_backup_name_) co_return {};
   const BackupNameRecord record{make_cluster_backup_name(backup.position)};
   // The condition holds until the term is replaced, so the next term reads the final value.

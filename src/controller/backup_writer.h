@@ -21,6 +21,9 @@ class BackupWriter {
   void schedule_cluster_backup();
   // Succeeds when the cluster's backup has every change that was committed before the call.
   Future<Status> request_cluster_backup() { return cluster_saving_.request_execution(); }
+  // Like request_cluster_backup, but succeeds at once if the backup has the present records of the
+  // servers. A backup can take longer than one attempt of a client.
+  Future<Status> request_server_backup();
 
   // Stores the record, also that of a deleted database, with its current pointers. Returns these.
   Task<Result<std::vector<ShardPointer>>> save_database(DatabaseId database_id);
@@ -59,6 +62,7 @@ class BackupWriter {
   bool is_cluster_backup_due_ = false;
   bool has_ended_backup_ = false;          // Since poll_activity, with any outcome.
   bool has_recorded_backup_name_ = false;  // In this term.
+  std::optional<size_t> saved_server_digest_;
   absl::btree_map<DatabaseId, size_t> saved_digests_;
   absl::btree_set<DatabaseId> saving_ids_;
   Signal save_signal_{context_.runtime};

@@ -28,24 +28,6 @@ std::string make_worker_marker_key(const WorkerMarker& marker) {
                      marker.marker.sequence);
 }
 
-// In ascending order.
-Task<Result<std::vector<StoreMarker>>> list_markers(ObjectStore& object_store, uint64_t series_id) {
-  const std::string prefix = make_series_prefix(series_id);
-  CO_ASSIGN_OR_RETURN(const auto objects, co_await object_store.list(prefix));
-  std::vector<StoreMarker> markers;
-  for (const ObjectInfo& object : objects) {
-    const std::pair<std::string, std::string> parts =
-        absl::StrSplit(object.name.substr(prefix.size()), '-');
-    StoreMarker marker;
-    if (absl::SimpleHexAtoi(parts.first, &marker.sequence) &&
-        absl::SimpleHexAtoi(parts.second, &marker.random_id) &&
-        make_marker_name(series_id, marker) == object.name) {
-      markers.push_back(marker);
-    }
-  }
-  co_return markers;
-}
-
 // The direct successor of required proves nothing: an outdated copy gets it from an advance that is
 // in progress when the copy replaces the store.
 bool has_reached_marker(const std::vector<StoreMarker>& markers, const StoreMarker& required) {
@@ -103,6 +85,23 @@ Task<Status> record_cluster_marker(MetadataStore& store, Stored<RequiredMarkers>
 std::string make_marker_name(uint64_t series_id, const StoreMarker& marker) {
   return fmt::format("{}{:016x}-{:016x}", make_series_prefix(series_id), marker.sequence,
                      marker.random_id);
+}
+
+Task<Result<std::vector<StoreMarker>>> list_markers(ObjectStore& object_store, uint64_t series_id) {
+  const std::string prefix = make_series_prefix(series_id);
+  CO_ASSIGN_OR_RETURN(const auto objects, co_await object_store.list(prefix));
+  std::vector<StoreMarker> markers;
+  for (const ObjectInfo& object : objects) {
+    const std::pair<std::string, std::string> parts =
+        absl::StrSplit(object.name.substr(prefix.size()), '-');
+    StoreMarker marker;
+    if (absl::SimpleHexAtoi(parts.first, &marker.sequence) &&
+        absl::SimpleHexAtoi(parts.second, &marker.random_id) &&
+        make_marker_name(series_id, marker) == object.name) {
+      markers.push_back(marker);
+    }
+  }
+  co_return markers;
 }
 
 Task<Result<RequiredMarkers>> load_required_markers(MetadataStore& store) {

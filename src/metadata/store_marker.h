@@ -42,6 +42,9 @@ constexpr const char* kStoreMarkerKey = "pagestore/store-marker";
 // series_id is 0 for the cluster's series.
 [[nodiscard]] std::string make_marker_name(uint64_t series_id, const StoreMarker& marker);
 
+// In ascending order.
+Task<Result<std::vector<StoreMarker>>> list_markers(ObjectStore& object_store, uint64_t series_id);
+
 Task<Result<RequiredMarkers>> load_required_markers(MetadataStore& store);
 
 // If object_store predates one of the markers, fails as check_store_identity does, or else with

@@ -18,9 +18,23 @@ Task<> WorkerMarkerSeries::load_file(std::string identity_name) {
   state_ = state.identity_name == identity_name
                ? state
                : State{std::move(identity_name), {.series_id = runtime_.get_random() | 1}};
+  may_be_outdated_ = state_.last.marker.sequence != 0;
+}
+
+// Otherwise they would validate every copy until the series has reached them again.
+Task<Status> WorkerMarkerSeries::adopt_later_markers() {
+  const uint64_t series_id = state_.last.series_id;
+  CO_ASSIGN_OR_RETURN(const auto markers, co_await list_markers(object_store_, series_id));
+  may_be_outdated_ = false;
+  if (markers.empty() || markers.back().sequence <= state_.last.marker.sequence + 1) co_return {};
+  state_.last.marker = markers.back();
+  state_.previous =
+      markers.front().sequence < markers.back().sequence ? markers.front() : StoreMarker{};
+  co_return {};
 }
 
 Task<Status> WorkerMarkerSeries::advance_marker(absl::AnyInvocable<Future<Status>()> check_store) {
+  if (may_be_outdated_) CO_RETURN_IF_ERROR(co_await adopt_later_markers());
   const uint64_t series_id = state_.last.series_id;
   const StoreMarker marker{state_.last.marker.sequence + 1, runtime_.get_random()};
   const std::string name = make_marker_name(series_id, marker);

@@ -31,6 +31,7 @@ class WorkerMarkerSeries {
     StoreMarker previous;
   };
 
+  Task<Status> adopt_later_markers();
   Task<> store_file();
   Task<> remove_marker(std::string name);
 
@@ -38,6 +39,7 @@ class WorkerMarkerSeries {
   ObjectStore& object_store_;
   const std::string path_;
   State state_;
+  bool may_be_outdated_ = false;  // state_ is from a disk that may be rolled back, or was full.
   Signal file_signal_{runtime_};
   TaskGroup file_task_;
   TaskGroup removal_tasks_;

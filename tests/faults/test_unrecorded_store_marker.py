@@ -119,7 +119,8 @@ def test_copy_without_the_uploads_of_an_etcd_outage_is_refused(archived_database
     cluster.kill_node("etcd-1")
     append_until_upload_or_refusal(cluster, database)  # A running advance writes its marker first.
     copy_directory = copy_store(cluster)
-    append_until_upload_or_refusal(cluster, database)
+    for _ in range(3):  # An upload that has not returned is repeated, so the copy would be valid.
+        append_until_upload_or_refusal(cluster, database)
     assert not has_refused_store(cluster)
     with pause_nodes(cluster):
         replace_store(cluster, copy_directory)
