@@ -153,7 +153,7 @@ Task<Status> ServerRegistry::advance_hand_over(std::string node_name) {
   }
   Status status = check_handed_over(node_name);
   if (!status && runtime.get_time() >= *stop.hand_over_start_time + kMaxHandOverDuration) {
-    status.error().code = ErrorCode::kUnavailable;  // The node repeats only after kTimeout.
+    status.error().code = ErrorCode::kConflict;  // The node repeats only after a transient error.
   }
   co_return status;
 }

@@ -1,5 +1,6 @@
 #include "node/termination.h"
 
+#include <atomic>
 #include <csignal>
 #include <mutex>
 #include <thread>
@@ -14,8 +15,11 @@ namespace {
 // Below TimeoutStopSec of the systemd unit.
 constexpr Duration kMaxStopDuration = 25s;
 constexpr Duration kControllerTimeout = 5s;
+constexpr Duration kRetryInterval = 100ms;
 // Lets the new routes reach the workers and the clients while this server still answers.
 constexpr Duration kRoutePropagationDelay = 200ms;
+
+std::atomic<TimePoint> signal_time;
 
 struct TerminationHandler {
   std::mutex mutex;
@@ -34,7 +38,9 @@ bool call_termination_handler() {
   return handler.function != nullptr;
 }
 
-Task<Status> request_hand_over(RpcEndpoint& endpoint, MetadataStore& store, std::string node_name) {
+// Returns false if the active controller has answered that the hand-over is pending.
+Task<Result<bool>> request_hand_over(RpcEndpoint& endpoint, MetadataStore& store,
+                                     std::string node_name) {
   CO_ASSIGN_OR_RETURN(const auto term, co_await load_record<TermRecord>(store, kTermKey));
   CO_ASSIGN_OR_RETURN(const auto controller, co_await load_record<NodeRecord>(
                                                  store, make_node_key(term.record.node_name)));
@@ -43,8 +49,11 @@ Task<Status> request_hand_over(RpcEndpoint& endpoint, MetadataStore& store, std:
   }
   const Address& address = controller.record.worker_addresses.front();
   const ChangeServerRequest request{std::move(node_name), ServerAction::kHandOver};
-  CO_RETURN_IF_ERROR(co_await endpoint.call(address, request, kMaxStopDuration));
-  co_return {};
+  const auto response = co_await endpoint.call(address, request, kMaxStopDuration);
+  if (response) co_return true;
+  if (response.error().code != ErrorCode::kTimeout) co_return Failure(response.error());
+  log_info("hand_over_pending", {{"reason", response.error().message}});
+  co_return false;
 }
 
 [[noreturn]] void exit_without_hand_over(const Error& error) {
@@ -63,6 +72,7 @@ void exit_on_termination_signals() {
   std::thread([signals] {
     int signal_number = 0;
     sigwait(&signals, &signal_number);
+    signal_time = std::chrono::steady_clock::now();
     log_info("node_exiting", {{"signal", signal_number}});
     if (signal_number == SIGTERM && call_termination_handler()) {
       const timespec timeout{.tv_sec = kMaxStopDuration / 1s};
@@ -80,14 +90,20 @@ void set_termination_handler(std::function<void()> handler) {
 Task<> hand_over_and_exit(Runtime& runtime, RpcEndpoint& endpoint, MetadataStore& store,
                           std::string node_name) {
   Timer reply_timer(runtime);
+  const auto on_timeout = [] {
+    exit_without_hand_over({ErrorCode::kTimeout, "no reply from etcd or an active controller"});
+  };
+  reply_timer.start(signal_time.load() + kControllerTimeout - runtime.get_time(), on_timeout);
   while (true) {
-    reply_timer.start(kControllerTimeout, [] {
-      exit_without_hand_over({ErrorCode::kTimeout, "no reply from etcd or the controller"});
-    });
-    const Status status = co_await request_hand_over(endpoint, store, node_name);
-    if (status) break;
-    if (status.error().code != ErrorCode::kTimeout) exit_without_hand_over(status.error());
-    log_info("hand_over_pending", {{"reason", status.error().message}});
+    const Result<bool> is_complete = co_await request_hand_over(endpoint, store, node_name);
+    if (is_complete.has_value()) {
+      if (*is_complete) break;
+      reply_timer.start(kControllerTimeout, on_timeout);
+    } else if (is_transient(is_complete.error().code)) {
+      co_await sleep_for(runtime, kRetryInterval);  // A standby may be taking over.
+    } else {
+      exit_without_hand_over(is_complete.error());
+    }
   }
   reply_timer.cancel();
   log_info("leadership_handed_over");
