@@ -1,5 +1,6 @@
 #include "metadata/store_identity.h"
 
+#include "base/zero_buffer.h"
 #include "metadata/backup.h"
 
 namespace pagestore {
@@ -106,9 +107,13 @@ Task<Status> check_store_identity(ObjectStore& object_store, std::string object_
 Task<Status> probe_store_upload(ObjectStore& object_store, std::string prober_name) {
   constexpr size_t kProbeBytes = 32 * kKiB;  // Needs packets of the full size.
   const std::string name = "metadata/upload-probe-" + prober_name;
-  const Status status = co_await object_store.put(name, Buffer(Bytes(kProbeBytes)));
+  const Status status = co_await object_store.put(name, make_zero_buffer(kProbeBytes));
   if (!status) co_return is_store_full(status.error()) ? Status() : status;
-  co_return co_await object_store.remove(name);
+  const Result<Buffer> content = co_await object_store.get(name);
+  CO_RETURN_IF_ERROR(co_await object_store.remove(name));
+  // A delayed removal by an earlier probe can have deleted the object.
+  if (!content && content.error().code != ErrorCode::kNotFound) co_return Failure(content.error());
+  co_return {};
 }
 
 }  // namespace pagestore

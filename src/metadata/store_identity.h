@@ -44,7 +44,7 @@ Task<Result<std::string>> establish_store_identity(Runtime& runtime, MetadataSto
 // Returns kInvalidArgument if object_store lacks the identity object.
 Task<Status> check_store_identity(ObjectStore& object_store, std::string object_name);
 
-// Writes and removes a small object. Succeeds for a full store, which is full for every node.
+// Writes, reads and removes a small object. Succeeds for a full store, which is full for all nodes.
 // Concurrent calls need distinct values of prober_name: a removal fails another call's upload.
 Task<Status> probe_store_upload(ObjectStore& object_store, std::string prober_name);
 

@@ -2,6 +2,7 @@
 
 #include "net/byte_stream.h"
 #include "net/cluster_binding.h"
+#include "net/encoded_call.h"
 
 namespace pagestore {
 
@@ -24,6 +25,12 @@ Frame make_frame(uint16_t type, SplitBuffer payload) {
 ByteStream* find_byte_stream(const RpcChannel& channel) {
   return dynamic_cast<ByteStream*>(
       dynamic_cast<const ConnectionChannel&>(channel).get_connection());
+}
+
+void send_encoded_request(RpcChannel& channel, uint16_t type, Buffer payload, Duration timeout,
+                          absl::AnyInvocable<void(Result<Buffer>)> on_reply) {
+  dynamic_cast<ConnectionChannel&>(channel).send_request(type, {std::move(payload), {}}, timeout,
+                                                         std::move(on_reply));
 }
 
 ConnectionChannel::ConnectionChannel(Scheduler& scheduler, Owner& owner, uint64_t id,

@@ -67,6 +67,8 @@ class ConnectionChannel final : public RpcChannel,
   void allow_parallel_writes() override;
   [[nodiscard]] size_t get_queued_bytes() const override;
   void set_reading_paused(bool is_paused) override;
+  void send_request(uint16_t type, SplitBuffer payload, Duration timeout,
+                    ReplyHandler on_reply) override;
 
  private:
   struct PendingCall {
@@ -78,8 +80,6 @@ class ConnectionChannel final : public RpcChannel,
   };
 
   Scheduler& get_scheduler() override { return scheduler_; }
-  void send_request(uint16_t type, SplitBuffer payload, Duration timeout,
-                    ReplyHandler on_reply) override;
   void send_notification(uint16_t type, SplitBuffer payload) override;
 
   void handle_frame(Frame frame);

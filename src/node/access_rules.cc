@@ -11,6 +11,7 @@
 #include "protocol/compressible_append.h"
 #include "protocol/controller_messages.h"
 #include "protocol/import_messages.h"
+#include "protocol/link_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/log_release_messages.h"
 #include "protocol/manifest_copy_messages.h"
@@ -122,8 +123,8 @@ AccessRules create_rules() {
             ReadCachedObjectRequest, ReadCachedRangeRequest, WatchLogsRequest, LongTailNotice>(
       rules, {kNode});
   add_rules<SetFirstLogIndexRequest>(rules, {kNode});
-  add_rules<AddFailuresRequest, GetFailuresRequest, RelayFailuresRequest, ReadStoredLogRequest>(
-      rules, {kNode});
+  add_rules<AddFailuresRequest, GetFailuresRequest, RelayRequest, PaddedProbeRequest,
+            ReadStoredLogRequest>(rules, {kNode});
   add_rules<ExchangeTimeRequest, FindMissingObjectsRequest, FindManifestCopiesRequest,
             RelayedProgress>(rules, {kNode});
   add_rules<AppendFindingRequest>(rules, {kAdmin});

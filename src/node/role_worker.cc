@@ -3,8 +3,8 @@
 #include "controller/controller.h"
 #include "log/log_worker.h"
 #include "router/stream_server.h"
-#include "shard/failure_relay.h"
 #include "shard/progress_relay.h"
+#include "shard/request_relay.h"
 
 namespace pagestore {
 namespace {
@@ -36,7 +36,7 @@ class LogServerWorker final : public RoleWorker {
   LogServerWorker(WorkerContext& context, const RoleOptions& options)
       : log_(LogWorker::create(context, options.log)),
         streams_(context.runtime, context.endpoint, *log_, options.streams),
-        relay_(context.endpoint),
+        relay_(context.runtime, context.endpoint),
         progress_relay_(context.endpoint) {
     log_->set_observer(streams_);
   }
@@ -44,7 +44,7 @@ class LogServerWorker final : public RoleWorker {
  private:
   std::unique_ptr<LogWorker> log_;
   StreamServer streams_;
-  FailureRelay relay_;
+  RequestRelay relay_;
   ProgressRelay progress_relay_;
 };
 

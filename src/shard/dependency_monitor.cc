@@ -1,6 +1,7 @@
 #include "shard/dependency_monitor.h"
 
 #include "base/log.h"
+#include "base/zero_buffer.h"
 #include "metadata/records.h"
 #include "metadata/store_identity.h"
 
@@ -74,7 +75,7 @@ Task<Status> DependencyMonitor::probe_disk() {
   const std::string path = context_.data_directory + "/disk-probe";
   CO_ASSIGN_OR_RETURN(const auto file,
                       co_await disk.open(path, {.creates_file = true, .writes_through = true}));
-  const Status status = co_await file->write(0, {Buffer(Bytes(kDiskProbeBytes))});
+  const Status status = co_await file->write(0, {make_zero_buffer(kDiskProbeBytes)});
   CO_RETURN_IF_ERROR(co_await disk.remove(path));
   co_return status;
 }

@@ -7,7 +7,6 @@ namespace pagestore {
 namespace {
 
 constexpr Duration kDeliveryTimeout = 500ms;
-constexpr Duration kRelayDuration = 60s;
 constexpr size_t kMaxConcurrentFetchCount = 64;
 
 bool shares_keys(const ShardInfo& left, const ShardInfo& right) {
@@ -50,7 +49,6 @@ void QuarantineExchange::send_failures() {
 
 void QuarantineExchange::apply_route() {
   if (list_peers() == recipients_) return;
-  relays_.clear();
   send_failures();
 }
 
@@ -127,38 +125,11 @@ Task<Status> QuarantineExchange::fetch_primary_failures(std::span<const PageKey>
   return run_fetch({database_.get_id(), shard_id_, {keys.begin(), keys.end()}, lsn});
 }
 
-// Each failure selects the next of the direct path and the relays, for the client's next attempt.
-Task<Result<GetFailuresRequest::Response>> QuarantineExchange::call_later_shard(
-    Address address, GetFailuresRequest request) {
-  Runtime& runtime = worker_.runtime;
-  const std::vector<LogMember>& members = database_.get_route().log.members;
-  const auto relay = relays_.find(request.shard_id);
-  if (relay == relays_.end() || runtime.get_time() >= relay->second.end_time ||
-      relay->second.failure_count >= members.size()) {
-    auto response = co_await worker_.endpoint.call(address, request, GetFailuresRequest::kTimeout);
-    if (!response) {
-      relays_[request.shard_id] = {runtime.get_time() + kRelayDuration,
-                                   static_cast<uint32_t>(runtime.get_random())};
-    }
-    co_return response;
-  }
-  const size_t failure_count = relay->second.failure_count;
-  const size_t member_index = (relay->second.first_member_index + failure_count) % members.size();
-  const Address relay_address = members[member_index].location.address;
-  const RelayFailuresRequest relayed{std::move(address), request};
-  auto response =
-      co_await worker_.endpoint.call(relay_address, relayed, GetFailuresRequest::kTimeout);
-  if (const auto entry = relays_.find(request.shard_id); !response && entry != relays_.end()) {
-    // Concurrent requests through one member count once.
-    entry->second.failure_count += entry->second.failure_count == failure_count ? 1 : 0;
-  }
-  co_return response;
-}
-
 Task<Status> QuarantineExchange::run_fetch(GetFailuresRequest request) {
   const ShardPlacement* const placement = database_.get_route().find_placement(request.shard_id);
   if (placement == nullptr || placement->replicas.empty()) co_return {};
-  const auto response = co_await call_later_shard(placement->replicas.front().address, request);
+  const auto response = co_await worker_.endpoint.call(placement->replicas.front().address, request,
+                                                       GetFailuresRequest::kTimeout);
   if (!response) {
     const std::string peer_name = request.shard_id == shard_id_
                                       ? "its primary"

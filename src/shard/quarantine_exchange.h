@@ -2,8 +2,6 @@
 // merge, while only one of them may have the evidence.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include "runtime/position_waiters.h"
 #include "shard/hosted_database.h"
 #include "shard/quarantine_messages.h"
@@ -46,12 +44,6 @@ class QuarantineExchange {
     friend bool operator==(const Peer&, const Peer&) = default;
   };
 
-  struct Relay {
-    TimePoint end_time;  // Of the next direct request.
-    size_t first_member_index = 0;
-    size_t failure_count = 0;  // Each failure selects the log's next member.
-  };
-
   // Returns the other replicas whose range overlaps that of this one, or has one of fsm_failures_.
   [[nodiscard]] std::vector<Peer> list_peers() const;
   Task<> run_deliveries();
@@ -59,8 +51,6 @@ class QuarantineExchange {
   Task<bool> deliver_failures(Peer peer);
   [[nodiscard]] std::vector<GetFailuresRequest> plan_fetches(std::span<const PageKey> keys,
                                                              Lsn lsn) const;
-  Task<Result<GetFailuresRequest::Response>> call_later_shard(Address address,
-                                                              GetFailuresRequest request);
   Task<Status> run_fetch(GetFailuresRequest request);
 
   const WorkerContext& worker_;
@@ -75,8 +65,6 @@ class QuarantineExchange {
   uint64_t send_count_ = 0;            // Calls of send_failures.
   uint64_t attempted_send_count_ = 0;  // Those that a complete round of deliveries has followed.
   PositionWaiters<uint64_t> delivery_waiters_{worker_.runtime};
-  // The later shards whose last direct request has failed.
-  absl::btree_map<ShardId, Relay> relays_;
   TaskGroup tasks_;
 };
 

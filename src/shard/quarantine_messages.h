@@ -34,13 +34,4 @@ struct GetFailuresRequest {
   Lsn lsn;  // Of the read.
 };
 
-// To a log worker, which sends request to address. For a broken link between two shard servers.
-struct RelayFailuresRequest {
-  static constexpr uint16_t kType = 336;
-  using Response = GetFailuresRequest::Response;
-
-  Address address;
-  GetFailuresRequest request;
-};
-
 }  // namespace pagestore

@@ -12,6 +12,8 @@ using postgres::kControlKey;
 
 // After this time the control page alone decides, so that reads do not depend on the log's leader.
 constexpr Duration kLeaderTimeout = 200ms;
+// After this time the leader is asked too, so that reads do not depend on the control page's shard.
+constexpr Duration kControlPageTimeout = 300ms;
 // Two for each image of the control page, which has one for every 256 changes.
 constexpr int kMaxSearchStepCount = 1024;
 
@@ -50,19 +52,33 @@ Task<> fetch_log_status(Database& database, std::optional<Result<LogStatus>>& st
   completed.notify_all();
 }
 
+Task<> store_status(Future<Status> future, std::optional<Status>& status, Signal& completed) {
+  status = co_await future;
+  completed.notify_all();
+}
+
 }  // namespace
 
 ReadableRange::ReadableRange(Scheduler& scheduler, Database& database)
     : scheduler_(scheduler),
       database_(database),
+      lookup_signal_(scheduler),
       lookup_(scheduler, [this] { return look_up_range(); }) {}
+
+void ReadableRange::restore_bounds(Bounds bounds) {
+  if (bounds.first_lsn == kMaxLsn) return;
+  first_lsn_ = bounds.first_lsn;
+  minimal_wal_lsn_ = bounds.end_lsn;
+  known_through_lsn_ = kMaxLsn;
+}
 
 Task<Status> ReadableRange::check_lsn(Lsn lsn, Lsn replayed_lsn) {
   const auto is_decided = [&] { return known_through_lsn_ != Lsn{} && lsn <= known_through_lsn_; };
   replayed_lsn_ = std::max(replayed_lsn_, replayed_lsn);
   // The message of a refusal names the consistency point if the log has reached it meanwhile.
   if (!is_decided() || first_lsn_ == kMaxLsn) {
-    Status status = co_await lookup_.request_execution();
+    Status status = co_await wait_for_lookup(lsn);
+    if (is_known_readable(lsn)) co_return {};
     // A lookup that is slow, or whose LSN retention has passed, says nothing about lsn.
     if (!status && (status.error().code == ErrorCode::kLsnTooOld ||
                     status.error().code == ErrorCode::kTimeout)) {
@@ -86,6 +102,30 @@ Task<Status> ReadableRange::check_lsn(Lsn lsn, Lsn replayed_lsn) {
                        lsn, first_lsn_);
 }
 
+// Returns early if lsn becomes known as readable.
+Task<Status> ReadableRange::wait_for_lookup(Lsn lsn) {
+  std::optional<Status> status;
+  TaskGroup task;
+  task.spawn(store_status(lookup_.request_execution(), status, lookup_signal_));
+  while (!status && !is_known_readable(lsn)) co_await lookup_signal_.wait();
+  co_return status.value_or(Status());
+}
+
+// Only a release that applies check_recoverable to each record stores backup_end_lsn, and a backup
+// cannot span a change to wal_level=minimal. The control page still decides about lower LSNs.
+Task<> ReadableRange::fetch_leader_first_lsn() {
+  co_await sleep_for(scheduler_, kControlPageTimeout);
+  const Result<WalPosition> position = co_await database_.get_wal_position();
+  if (!position || position->is_importing || position->pending_backup ||
+      position->backup_end_lsn == Lsn{}) {
+    co_return;
+  }
+  const Lsn manifest_lsn = position->cursor.consistent_lsn;
+  leader_first_lsn_ =
+      std::max(position->backup_end_lsn, manifest_lsn == kMaxLsn ? Lsn{} : manifest_lsn);
+  lookup_signal_.notify_all();
+}
+
 // Returns nullopt after kLeaderTimeout, unless no shard has replayed anything.
 Task<std::optional<Result<LogStatus>>> ReadableRange::ask_leader() {
   if (replayed_lsn_ == Lsn{}) co_return co_await database_.get_log_status();
@@ -99,6 +139,8 @@ Task<std::optional<Result<LogStatus>>> ReadableRange::ask_leader() {
 
 Task<Status> ReadableRange::look_up_range() {
   if (known_through_lsn_ == kMaxLsn) co_return {};
+  TaskGroup leader_task;
+  leader_task.spawn(fetch_leader_first_lsn());
   std::optional<Result<LogStatus>> answer = co_await ask_leader();
   Status page_status;
   if (!answer || !*answer) {

@@ -12,13 +12,27 @@ namespace pagestore {
 // not those of any state of the source. A worker looks the range up once, at the first read.
 class ReadableRange {
  public:
+  // [first_lsn, end_lsn)
+  struct Bounds {
+    Lsn first_lsn = kMaxLsn;
+    Lsn end_lsn = kMaxLsn;
+  };
+
   // The reads of database must skip this check.
   ReadableRange(Scheduler& scheduler, Database& database);
 
   // Returns true if check_lsn would succeed without a lookup.
   [[nodiscard]] bool is_known_readable(Lsn lsn) const {
-    return lsn >= first_lsn_ && lsn < minimal_wal_lsn_ && lsn <= known_through_lsn_;
+    return lsn < minimal_wal_lsn_ &&
+           ((lsn >= first_lsn_ && lsn <= known_through_lsn_) || lsn >= leader_first_lsn_);
   }
+
+  // Returns the default value unless the bounds are final.
+  [[nodiscard]] Bounds get_final_bounds() const {
+    return known_through_lsn_ == kMaxLsn ? Bounds{first_lsn_, minimal_wal_lsn_} : Bounds{};
+  }
+  // bounds is the result of get_final_bounds for the same database.
+  void restore_bounds(Bounds bounds);
 
   // Returns kLsnTooOld below the range, kInvalidWal above it, and kInvalidArgument during an
   // import. Also succeeds if the log does not reach lsn yet, so repeat the call after waiting for
@@ -27,6 +41,8 @@ class ReadableRange {
 
  private:
   Task<std::optional<Result<LogStatus>>> ask_leader();
+  Task<Status> wait_for_lookup(Lsn lsn);
+  Task<> fetch_leader_first_lsn();
   Task<Status> look_up_range();
   Task<Status> read_range(Lsn lsn);
 
@@ -36,6 +52,8 @@ class ReadableRange {
   Lsn minimal_wal_lsn_ = kMaxLsn;
   Lsn known_through_lsn_;  // The two bounds decide about the LSNs up to here, unless this is 0.
   Lsn replayed_lsn_;       // The highest that a caller has passed.
+  Lsn leader_first_lsn_ = kMaxLsn;  // The log's leader shows that all LSNs from here are readable.
+  Signal lookup_signal_;
   CoalescedOperation lookup_;
 };
 

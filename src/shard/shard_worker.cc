@@ -12,6 +12,7 @@
 #include "shard/dependency_monitor.h"
 #include "shard/idle_shard_manager.h"
 #include "shard/merge_service.h"
+#include "shard/peer_endpoint.h"
 #include "shard/quarantine_messages.h"
 #include "shard/read_service.h"
 #include "shard/replica_peers.h"
@@ -26,6 +27,14 @@ Counter& findings_counter =
 
 constexpr Duration kMaxOpeningWait = 1s;
 
+WorkerContext replace_endpoint(const WorkerContext& context, RpcEndpoint& endpoint) {
+  // The binding fails to compile if WorkerContext gets another member.
+  const auto& [runtime, previous_endpoint, metadata_store, object_store, node, worker_index,
+               data_directory, history_guard] = context;
+  return {runtime, endpoint,     metadata_store, object_store,
+          node,    worker_index, data_directory, history_guard};
+}
+
 class DefaultShardWorker : public ShardWorker {
  public:
   DefaultShardWorker(const WorkerContext& context, ShardWorkerOptions options)
@@ -34,7 +43,7 @@ class DefaultShardWorker : public ShardWorker {
         channels_(context.runtime, context.endpoint,
                   std::bind_front(&DefaultShardWorker::on_channel_closed, this)),
         replica_context_{
-            context,       *engine_,
+            peer_context_, *engine_,
             channels_,     std::bind_front(&ShardReplicaTable::find_open_replica, &replicas_),
             ingest_meter_, last_ping_time_},
         replicas_(replica_context_),
@@ -87,6 +96,7 @@ class DefaultShardWorker : public ShardWorker {
   }
 
   void apply_route(DatabaseRoute route) {
+    peer_endpoint_.apply_route(route);
     peers_.apply_route(route);
     replicas_.apply_route(std::move(route));
   }
@@ -381,7 +391,9 @@ class DefaultShardWorker : public ShardWorker {
   }
 
   const WorkerContext& context_;
-  ReplicaPeers peers_{context_};
+  PeerEndpoint peer_endpoint_{context_};
+  const WorkerContext peer_context_ = replace_endpoint(context_, peer_endpoint_);
+  ReplicaPeers peers_{context_};  // Copies of layers must not load the log servers.
   const std::unique_ptr<StorageEngine> engine_;
   StreamChannels channels_;
   IngestMeter ingest_meter_;

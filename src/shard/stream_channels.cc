@@ -1,7 +1,10 @@
 #include "shard/stream_channels.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "net/byte_stream.h"
 #include "protocol/stream_messages.h"
+#include "shard/padded_probe.h"
 
 namespace pagestore {
 namespace {
@@ -13,6 +16,10 @@ constexpr Duration kReportDuration = 5min;
 constexpr Duration kProbeTokenInterval = 4ms;
 constexpr int kMaxProbeTokenCount = 128;
 constexpr Duration kMaxRefusalDelay = 300ms;
+// The small probe takes the middle third of the padded one's time, so that a log server that
+// pauses or resumes answers both or neither.
+constexpr Duration kSmallProbeTimeout = 1s;
+constexpr Duration kPaddedProbeTimeout = 3 * kSmallProbeTimeout;
 constexpr size_t kMinLargeFrameBytes = kMiB;
 constexpr Duration kMaxReceiveGap =
     1s;  // Within a frame; above TCP's usual retransmission timeout.
@@ -76,7 +83,9 @@ bool StreamChannels::is_transferring_frame(const Address& address) const {
 
 bool StreamChannels::is_unreachable(const Address& address, Duration min_duration) {
   const PeerMonitor::Outage* outage = monitor_.find_outage(address);
-  return outage != nullptr && runtime_.get_time() - outage->start_time >= min_duration &&
+  const auto loss = large_packet_losses_.find(address);
+  return ((outage != nullptr && runtime_.get_time() - outage->start_time >= min_duration) ||
+          (loss != large_packet_losses_.end() && loss->second)) &&
          !is_transferring_frame(address);
 }
 
@@ -84,7 +93,7 @@ std::vector<Address> StreamChannels::list_unreachable_addresses(Duration min_dur
   const TimePoint oldest_time = runtime_.get_time() - kReportDuration;
   absl::erase_if(close_times_, [&](const auto& entry) { return entry.second < oldest_time; });
   std::vector<Address> addresses;
-  if (!monitor_.has_outage()) return addresses;
+  if (!monitor_.has_outage() && large_packet_losses_.empty()) return addresses;
   for (const auto& [address, channel] : channels_) addresses.push_back(address);
   for (const auto& [address, close_time] : close_times_) addresses.push_back(address);
   std::erase_if(addresses,
@@ -102,7 +111,36 @@ Task<> StreamChannels::monitor_channel(Address address, RpcChannelPtr channel) {
     close_times_[address] = runtime_.get_time();
   }
   monitor_.report_failure(address, *channel, {ErrorCode::kUnavailable, "the channel is closed"});
+  if (large_packet_losses_.emplace(address, false).second) {
+    tasks_.spawn(check_large_packets(address));
+  }
   on_close_(address, *channel);
+}
+
+// A lost large packet stalls its connection until that is closed, and the next connection answers
+// the monitor's small probes again.
+Task<> StreamChannels::check_large_packets(Address address) {
+  do {
+    co_await sleep_for(runtime_, kProbeInterval);
+    const RpcChannelPtr channel = endpoint_.open_channel(address);
+    const absl::Cleanup close_channel = [&] { channel->close(); };
+    // A partition that ends during the probes would otherwise look like the loss.
+    if (!co_await channel->call(ProbeRequest{}, kSmallProbeTimeout)) break;
+    bool has_small_reply = false;
+    TaskGroup small_probe;
+    small_probe.spawn(send_small_probe(address, has_small_reply));
+    if (co_await send_padded_probe(channel, 0, kPaddedProbeTimeout) || channel->is_closed()) break;
+    large_packet_losses_[address] = has_small_reply;
+  } while (large_packet_losses_[address] &&
+           (channels_.contains(address) || close_times_.contains(address)));
+  large_packet_losses_.erase(address);
+}
+
+Task<> StreamChannels::send_small_probe(Address address, bool& has_reply) {
+  co_await sleep_for(runtime_, kSmallProbeTimeout);
+  const RpcChannelPtr channel = endpoint_.open_channel(address);
+  const absl::Cleanup close_channel = [&] { channel->close(); };
+  has_reply = (co_await channel->call(ProbeRequest{}, kSmallProbeTimeout)).has_value();
 }
 
 Task<> StreamChannels::send_probes(Address address) {

@@ -25,7 +25,8 @@ class StreamChannels {
   void check_silence(const Address& address) { monitor_.check_silence(address); }
   // Returns true while a large frame from address keeps arriving.
   [[nodiscard]] bool is_transferring_frame(const Address& address) const;
-  // Returns true if address has been silent or has refused connections for min_duration or longer.
+  // Returns true if address has been silent or has refused connections for min_duration or longer,
+  // or if only its small packets arrive.
   [[nodiscard]] bool is_unreachable(const Address& address, Duration min_duration);
   // Returns the recently used addresses for which is_unreachable holds.
   [[nodiscard]] std::vector<Address> list_unreachable_addresses(Duration min_duration);
@@ -38,6 +39,8 @@ class StreamChannels {
  private:
   Task<> monitor_channel(Address address, RpcChannelPtr channel);
   Task<> send_probes(Address address);
+  Task<> check_large_packets(Address address);
+  Task<> send_small_probe(Address address, bool& has_reply);
   // An answer clears remaining_count, and a refused connection decrements it.
   Task<> probe_once(Address address, Duration timeout, size_t& remaining_count, Signal& finished);
 
@@ -46,6 +49,8 @@ class StreamChannels {
   CloseHandler on_close_;
   absl::btree_map<Address, RpcChannelPtr> channels_;
   absl::btree_map<Address, TimePoint> close_times_;  // Of the addresses without a channel.
+  // Has an entry while check_large_packets runs, which is true if they are lost.
+  absl::btree_map<Address, bool> large_packet_losses_;
   FrameAssembler frame_assembler_;
   PeerMonitor monitor_;
   TimePoint probe_token_time_ = TimePoint::min();  // When the token bucket is full again.

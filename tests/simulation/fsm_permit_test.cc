@@ -46,7 +46,11 @@ TEST_F(FsmPermitTest, UnreachableShardDelaysNoFsmReadOfOtherShards) {
       simulator.run_task(writer->append(WalChunk{start_lsn, wal_writer.take_chunk()})).value();
   ASSERT_TRUE(simulator.run_task(database->list_fork_ids(lsn, postgres::ForkScope::kRelations)));
 
-  simulator.get_network().partition("shard1", "shard2");
+  // No log server can relay the reads, and no controller moves the shard.
+  servers.front().get_node().crash();
+  for (const char* name : {"shard1", "log1", "log2", "log3"}) {
+    simulator.get_network().partition(name, "shard2");
+  }
   TaskGroup readers;
   while (readers.get_task_count() < FsmReadLimiter::kMaxRequestCount + 16) {
     readers.spawn(repeat_reads(runtime, *database, leaves_by_heap_owner[ShardId{2}], lsn));

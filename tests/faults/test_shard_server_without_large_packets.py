@@ -1,0 +1,64 @@
+"""One shard server receives only small packets from a dependency, as with a wrong MTU."""
+
+import subprocess
+from urllib.parse import urlsplit
+
+import pytest
+from pagestore import PagestoreError
+
+from tests.faults import actions
+from tests.faults.generated_database import FAST_RETENTION_OPTION, GeneratedDatabase
+from tests.faults.minio import CREDENTIALS
+from tests.support.cluster import wait_until
+from tests.support.network import get_port_range
+
+TIMEOUT_SECONDS = 35  # With all packets lost, the shard leaves within about 15 s.
+
+
+def drop_replies(network, group_id, ports, min_packet_bytes):
+    """Loses the packets of at least min_packet_bytes that ports send to group_id's connections."""
+    network.drop_packets(f"ct mark 7 tcp sport {ports} meta length >= {min_packet_bytes}")
+    rule = f"add rule inet faults output meta skgid {group_id} tcp dport {ports} ct mark set 7"
+    subprocess.run(["nft", rule], check=True)
+
+
+@pytest.mark.parametrize("sender", ["object_store", "log_servers"])
+def test_shard_leaves_server_that_receives_no_data(
+    network, minio, monkeypatch, start_cluster, create_client, sender
+):
+    for name, value in CREDENTIALS.items():
+        monkeypatch.setenv(name, value)
+    cluster = start_cluster(
+        "--controllers=1",
+        "--shard-servers=2",
+        "--workers=1",
+        f"--object-store={minio.bucket_url}",
+        f"{FAST_RETENTION_OPTION},shard-failover-delay=10",
+    )
+    database = GeneratedDatabase(cluster, create_client(cluster, 6))
+    database.move_shard("shard-1")
+    database.append_pages()
+    database.wait_for_flush()
+    cluster.run("database", "set-retention", "db", "--retention=3600")
+    cluster.erase_disk("shard-1")
+    network.tag_nodes(cluster, "shard-1")
+    actions.wait_until_servers_are_up(cluster)
+
+    if sender == "object_store":
+        port_ranges = [urlsplit(minio.bucket_url).port]
+    else:
+        port_ranges = map(get_port_range, cluster.list_nodes("log-server"))
+    for ports in port_ranges:
+        drop_replies(network, cluster.group_ids["shard-1"], ports, min_packet_bytes=4000)
+    database.append_pages(1)
+
+    def is_readable():
+        try:
+            database.check_pages()
+        except PagestoreError as error:
+            print(error, database.list_shards()[0]["replicas"])
+            return False
+        return True
+
+    wait_until(is_readable, "all pages are readable", TIMEOUT_SECONDS)
+    assert database.list_shards()[0]["server"] == "shard-2"
