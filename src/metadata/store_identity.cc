@@ -70,7 +70,8 @@ Task<Status> propose_store_identity(Runtime& runtime, MetadataStore& store,
 Failure make_outdated_store_error(ErrorCode code, std::string_view missing_content) {
   return make_error(code,
                     "the object store may be an outdated copy of this cluster's: it lacks {}; all "
-                    "nodes must share one store, so check --object-store",
+                    "nodes must share one store, so check --object-store, or continue from this "
+                    "copy with `metadata recover --force`",
                     missing_content);
 }
 

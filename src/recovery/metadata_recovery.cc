@@ -259,7 +259,11 @@ Task<Status> begin_recovery(Runtime& runtime, MetadataStore& store, ObjectStore&
     CO_RETURN_IF_ERROR(co_await store_cluster_backup(object_store, backup, {}));
   }
   if (is_running) co_return {};
-  const uint64_t base = get_generation_base(backup.position.term) + kGenerationSpan;
+  // An older copy of the store lacks the generations that the nodes have seen since.
+  const auto replaced = co_await load_record<TermRecord>(store, kTermKey);
+  if (!replaced && is_transient(replaced.error().code)) co_return Failure(replaced.error());
+  const uint64_t last_term = std::max(backup.position.term, replaced ? replaced->record.term : 0);
+  const uint64_t base = get_generation_base(last_term) + kGenerationSpan;
   const TermRecord term{
       .term = base, .last_database_id = base, .term_id = runtime.get_random() | 1};
   CO_ASSIGN_OR_RETURN(const StoreIdentityRecord store_identity,
