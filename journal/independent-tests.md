@@ -26,6 +26,9 @@ This file has what they found right, and the leads that nobody has followed.
 | Fixes of the archive and of recoveries | 8 | 32,000 closed shards flush within the memory budget |
 | Fixes of long outages and full links | 4 | Pages after outages of etcd with splits, kills and collection |
 | Fixes of the finds in markers, imports and quarantine | 3 | 18 kinds of valid images; 49 dropped replies of etcd under load |
+| Core of b6144f4 | 11 | No wrong answer in 2.05 million, under 336 faults and commands. 149,325 answers of sparse histories equal a twin database's |
+| Clients and connectors of b6144f4 | 8 | 10,271 synchronous commits under 110 faults; 221 restores across truncations and wraparounds |
+| Operator's tools of b6144f4 | 9 | 582,744 pages across 58 upgrade steps and 159 recoveries |
 
 About a third of the finds in fixes were regressions, and most of the rest were siblings that the fix had missed. Every group of
 fixes but repair had some, so the fixes of those finds, most of which have had no second test, probably have some too.
@@ -37,19 +40,17 @@ All are from reading, unless marked as seen.
 **Could lose data or answer wrongly**
 
 - Two running log servers that are cut off and marked lost could still confirm a deleted database's name. Two attempts did not reproduce it.
-- A shard that closed while idle can serve an old LSN before it ingests evidence that was appended meanwhile.
-- Pending evidence at or below the retention LSN is discarded, although a database copy of that version can still be read.
-- A manifest's rebuild from the log may lose an audit's findings. A rolled-back leader may report a tail as empty.
-- Damage that a compaction has bypassed unnoticed returns after a recovery. An accepted outdated backup drops later leases.
-- An open shard's unflushed tail above 1 MiB is only in its memory and the archive until its flush. A restarted leader can trim before the shards have reported.
-- `release-lease` leaves the overlay's `lease` file, so a mount in an outage can start without a lease.
-- A command's lease of 20 s expires in a longer outage of the controllers. `audit` skips a window whose first LSN retention has passed.
-- A cluster that is reverted to a snapshot of its directories repeats database IDs under the same UUID. A running mount notices that, but a library client may not.
-- After a recovery, the log may be released before a repeated repair has used it.
-- A follower that the service restarts gets a new start time, so it may fence its successor.
+- Damage that a compaction or repair has bypassed returns after a recovery, if the newer publication has lost an object too.
+- A former controller that is paused during a deletion's backup could purge a database that a recovery has restored. Its map changes carry no generation; four attempts showed no effect.
+- A repair's router may narrow a drop barrier that was broadcast, and so expose FSM pieces below the retention LSN.
+- Seen once: near a wraparound, a restored server logged `cannot truncate up to MultiXact 1`. Its rows were right, and stock recovery was not compared.
 
 **Could hang**
 
+- Seen on an overloaded machine: retention did not advance in three runs of the promise check, and reads failed during 30 to 40 s of catch-up.
+- Seen: without controllers, a Python read below the retention LSN takes 7.5 s to fail. After an upgrade from 0.2.0 during an outage of S3, cached layers were not served.
+- A log leader with a slow disk, and a joining member without etcd or peers, are never replaced. A failover never uses a draining server.
+- A migration waits 10 minutes for a target that turns out degraded. Shards that only FSM reads need never fail back.
 - Seen: saturated shards log `retention failed: cannot resolve key` for FSM pages. Under constant splits, a scrub took 25 s instead of 1 to 4.
 - Seen once each: a drain did not end while a barrier file was unrepairable; a shard server with expired credentials stayed up.
 - A controller that reaches just one server of each role keeps its term.
@@ -57,16 +58,17 @@ All are from reading, unless marked as seen.
 - Waiting appends of a log without a majority may cause refusals for the worker's other logs.
 - A lookup of spilled barriers reads on the event loop, also from a stalled disk.
 - The fix of a catch-up at a stalled log follower is shown only in the simulator; no run on real processes is known to have hit the stall.
-- `fork()` with an open C++ writer, which has a thread.
 
 **Other**
 
-- Seen once: `wal append` of a standby's `pg_wal` failed because a listed history file had disappeared.
-- The libraries may refuse the recycled tail of a standby's segment, and may give `timeout` for a quarantined page at an insert LSN.
+- Failed backups have no alert. `PagestoreReadsFailing` misses timeouts of whole requests, and `PagestoreSeveralLogServersDown` a server that is marked lost.
+- Seen: `metadata recover` advises `--abandon` for a backup of a later release, and `--lost` accepts any name.
+- `wal append` takes the identity from the first file, so it refuses an archive that still has an earlier cluster's segments.
 - A late hand-over is not ordered with later commands. `shard migrate --to` accepts a target that is only a warm replica.
 - Seen: `check_cluster` reports a false placement violation after log servers have changed addresses, because it dials the voters' stored addresses.
-- Seen: with a read-only store all nodes are ready. No alert uses the archive's lag or failed backups, and `PagestoreReadsFailing` may miss timeouts.
 - Seen: `OverloadTest`'s bound on the p99 depends on the simulator's schedule; one more disk call at a start failed two cases.
 - The address-space cap of `tests/security/test_limits.py` does not limit the premapped heap of a server.
 
-Not tested: the units under systemd, and a mount by another user than root.
+Two earlier leads are documented contracts: `fork()` with an open C++ writer, and the libraries' refusal of a recycled tail.
+
+Not tested: relations above 1 GB in a backup that spans a `FILE_COPY`, the units under systemd, and a mount by another user than root.
