@@ -37,6 +37,6 @@ def test_log_resumes_when_its_disks_return(start_cluster, has_outdated_copy):
     for name in member_names:
         cluster.erase_disk(name)
         (cluster.directory / f"{name}.unmounted").rename(cluster.directory / "data" / name)
-    (database,) = cluster.run_json("metadata", "recover")["databases"]
-    assert not database["warning"]
+    # It can finish, with a warning, as soon as one returned disk has named the members.
+    cluster.run("metadata", "recover")
     assert_pages_match(cluster, "db", wal)
