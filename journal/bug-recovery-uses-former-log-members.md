@@ -23,11 +23,11 @@ outside that copy's voters. A disk that `--lost` names never returns, and does n
 The first version refused every database without a copy. The simulator showed within 150 seeds that this blocks a valid recovery: a
 deletion can drop the log before it is in the backup.
 
-Not covered: servers that started with empty directories before etcd was lost. The cluster's backup then has their new disks.
+Servers that started with empty directories before etcd was lost needed [another fix](bug-recovery-forgets-absent-disks.md).
 
 | Option | Why not |
 |---|---|
-| A backup after each change of members | Leaves a window, and does nothing for an outdated copy |
+| Only a backup after each change of members | Leaves a window, and does nothing for an outdated copy |
 | List every absent disk as a leaving member | The log's worker on it is unknown |
 | A returning disk keeps the logs that no route lists | It would archive the logs of deleted databases again |
 

@@ -32,6 +32,12 @@ LeaseExpiry get_lease_expiry(const TermContext& context) {
              : LeaseExpiry::kAll;
 }
 
+constexpr Duration kMemberBackupDelay = 1s;
+
+auto get_replica_id(const LogMemberRecord& member) {
+  return std::tie(member.worker, member.disk_uuid);
+}
+
 // The roots are those of the backup, which therefore keeps its objects.
 Task<Result<CollectionRoots>> load_roots(const TermContext& context, BackupWriter& backups,
                                          DatabaseId database_id) {
@@ -191,6 +197,12 @@ void RetentionManager::on_database_change(const DatabaseRecord* previous,
                                           const DatabaseRecord& current) {
   if (current.is_deleted) return;
   if (previous != nullptr) {
+    // Without copies of the log, a recovery takes its members from the backup.
+    if (!std::ranges::equal(previous->log.members, current.log.members, {}, get_replica_id,
+                            get_replica_id)) {
+      states_[current.id].has_unsaved_members = true;
+      request_round(current, kMemberBackupDelay);
+    }
     if (previous->map.version != current.map.version ||
         previous->retention.lsn != current.retention.lsn) {
       request_round(current, get_round_interval(current));
@@ -292,8 +304,10 @@ Task<Status> RetentionManager::maintain_database(DatabaseId database_id, Databas
         }
         return {};
       }));
-  if (!backups_.has_saved(database_id)) {
-    CO_RETURN_IF_ERROR(co_await backups_.save_database(database_id));
+  if (std::exchange(state.has_unsaved_members, false) || !backups_.has_saved(database_id)) {
+    const auto saved = co_await backups_.save_database(database_id);
+    state.has_unsaved_members |= !saved;
+    CO_RETURN_IF_ERROR(saved);
   }
   // Only the release needs the log's leader to reach the object store.
   const Status release_status = co_await release_log(database_id, state, pointers);

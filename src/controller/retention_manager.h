@@ -30,6 +30,7 @@ class RetentionManager {
     TimePoint due_time = TimePoint::max();
     TimePoint collection_time = TimePoint::min();
     bool is_running = false;
+    bool has_unsaved_members = false;  // Of the log.
     // The longest delay of the next round, if something has changed since the last one started.
     Duration requested_delay = Duration::max();
     Lsn commit_lsn;  // At the last round, or at the first activity.

@@ -72,6 +72,22 @@ LogRecord place_log(std::vector<LogMemberRecord> candidates, const std::vector<L
   return log;
 }
 
+// copies has the longest first. If there are too few, they can be those of former members.
+std::vector<LogMemberRecord> list_possible_voters(const LogRecord& saved,
+                                                  const std::vector<LogCopy>& copies) {
+  std::vector<LogMemberRecord> voters;
+  if (!copies.empty()) voters = list_voters(copies.front().log);
+  if (has_enough_copies(copies)) return voters;
+  for (const auto* members : {&saved.members, &saved.leaving_members}) {
+    for (const LogMemberRecord& member : *members) {
+      if (std::ranges::none_of(voters, std::bind_front(has_same_disk, member))) {
+        voters.push_back(member);
+      }
+    }
+  }
+  return voters;
+}
+
 // A route's map has to be committed. A map change is proposed only after the previous one is
 // committed, so only the last is in doubt. A staging is repeated unchanged if it was lost, and the
 // controller asks the log for a decision.
@@ -215,8 +231,7 @@ Result<std::optional<DatabasePlan>> plan_database(DatabaseId database_id, Databa
   DatabasePlan plan{*origin};
   DatabaseRecord& record = plan.record;
   record.map = choose_map(origin->map, copies);
-  record.log = place_log(copies.empty() ? origin->log.members : list_voters(copies.front().log),
-                         copies, servers);
+  record.log = place_log(list_possible_voters(origin->log, copies), copies, servers);
   record.log.epoch = generation_base;
   place_shards(record, *origin, servers, choose_default_shard_worker(servers));
   add_unknown_servers(record, servers);

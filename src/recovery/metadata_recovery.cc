@@ -185,6 +185,7 @@ Task<Result<ClusterInventory>> collect_sources(Runtime& runtime, MetadataStore& 
     CO_RETURN_IF_ERROR(co_await add_backups(runtime, object_store, inventory));
     const Status status = check_logs_are_found(inventory, is_rebuilt(backup), options);
     if (status) co_return inventory;
+    log_warning("recovery_progress", {{"state", status.error().message}});
     if (!co_await retrier.wait_for_next_attempt()) co_return Failure(status.error());
   }
 }

@@ -60,10 +60,8 @@ class PointerAdopter {
   }
 
   // A copy that was pending in the backup can be older than the backup's pointer.
-  [[nodiscard]] bool can_replace(const ManifestPointer& saved, const ManifestPointer& copy) const {
-    return saved.position.index <= copy.position.index &&
-           copy.position.index <= get_longest_log().last_position.index &&
-           saved.prepared_lsn <= copy.prepared_lsn &&
+  [[nodiscard]] static bool can_replace(const ManifestPointer& saved, const ManifestPointer& copy) {
+    return saved.position.index <= copy.position.index && saved.prepared_lsn <= copy.prepared_lsn &&
            get_write_order(saved.object_name) <= get_write_order(copy.object_name);
   }
 
@@ -107,6 +105,12 @@ class PointerAdopter {
   Task<Result<bool>> try_adopt_copy(std::string name, PointerRecord& record) {
     CO_ASSIGN_OR_RETURN(const std::optional<ManifestPointer> copy,
                         co_await read_intact_object(object_store_, name, decode_pointer_copy));
+    if (copy && copy->position.index > get_longest_log().last_position.index) {
+      // New entries will take these indexes, and a later recovery could not tell.
+      if (has_enough_copies(sources_.copies))
+        CO_RETURN_IF_ERROR(co_await object_store_.remove(name));
+      co_return false;
+    }
     const ShardId writer_id = std::get<ShardId>(get_write_order(name));
     if (!copy || !can_replace(record.pointer, *copy) ||
         !has_all_pieces(writer_id, record.shard_id, copy->position.lsn)) {

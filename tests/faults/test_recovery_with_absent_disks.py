@@ -1,42 +1,69 @@
 """`metadata recover` while the disks of a log that has moved since its backup are not mounted."""
 
+import contextlib
 import shutil
 
 import pytest
 
-from tests.faults.recovering import SMALL_CLUSTER, assert_pages_match, create_loaded_database
+from tests.faults.recovering import (
+    SMALL_CLUSTER,
+    assert_pages_match,
+    create_loaded_database,
+    list_backups,
+)
 from tests.support.cluster import wait_until
 
 
+def has_saved_members(cluster, member_names):
+    with contextlib.suppress(FileNotFoundError):  # The backup has been replaced.
+        contents = [path.read_bytes() for path in list_backups(cluster, "databases/1")]
+        return contents and all(
+            name.encode() in content for name in member_names for content in contents
+        )
+    return False
+
+
+@pytest.mark.parametrize("starts_before_recovery", [False, True])
 @pytest.mark.parametrize("has_outdated_copy", [False, True])
-def test_log_resumes_when_its_disks_return(start_cluster, has_outdated_copy):
+def test_log_resumes_when_its_disks_return(
+    start_cluster, has_outdated_copy, starts_before_recovery
+):
     cluster = start_cluster(*SMALL_CLUSTER, "--memory-mib=256")
     wal = create_loaded_database(cluster, "db")
     former_directory = cluster.directory / "data/log-2"
+    cluster.kill_node("log-2")
     outdated_directory = shutil.copytree(former_directory, cluster.directory / "outdated")
     cluster.start("--log-servers=5")
     for name in ("log-2", "log-3"):
         cluster.run("node", "drain", name)
     member_names = cluster.show_database("db")["log"]["members"]
+    if starts_before_recovery:
+        wait_until(lambda: has_saved_members(cluster, member_names), "the backup has the members")
 
     cluster.kill_all_nodes()
-    cluster.erase_disk("etcd-1")
     for name in member_names:
         (cluster.directory / "data" / name).rename(cluster.directory / f"{name}.unmounted")
+    if starts_before_recovery:
+        cluster.start()
+        cluster.run("node", "undrain", "shard-1")  # Waits for a backup of the cluster.
+        cluster.kill_all_nodes()
+    cluster.erase_disk("etcd-1")
     if has_outdated_copy:
         shutil.rmtree(former_directory)
         outdated_directory.rename(former_directory)
+    recovery = cluster.start_command("metadata", "recover")
+    is_waiting = any("the members of its log are unknown" in line for line in recovery.stderr)
+    if is_waiting:
+        recovery.kill()
+    assert recovery.wait(60) == 0 or is_waiting
+    assert is_waiting or starts_before_recovery
 
-    def is_refused():
-        result = cluster.run("metadata", "recover", "--timeout=3", check=False)
-        assert result.returncode != 0
-        return b"the members of its log are unknown" in result.stderr
-
-    wait_until(is_refused, "all log servers have reported")
-
+    cluster.kill_all_nodes()
     for name in member_names:
         cluster.erase_disk(name)
         (cluster.directory / f"{name}.unmounted").rename(cluster.directory / "data" / name)
-    # It can finish, with a warning, as soon as one returned disk has named the members.
-    cluster.run("metadata", "recover")
+    if is_waiting:
+        cluster.run("metadata", "recover")
+    else:
+        cluster.start()
     assert_pages_match(cluster, "db", wal)
