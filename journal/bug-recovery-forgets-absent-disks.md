@@ -17,8 +17,9 @@ members, leaving ones included, so none of them erases its copy. That costs one 
 
 Refusing every log without a copy was [tried](bug-recovery-uses-former-log-members.md), and blocks the recovery of an unfinished deletion.
 
-Not covered: the same faults after a move whose backup was not stored, as when all servers stop within that second or the object store is down.
+Open: the same faults after a move whose backup was not stored, as when all servers stop within that second or the object store is down.
 
 ## Test
 
 The cases `starts_before_recovery` of `tests/faults/test_recovery_with_absent_disks.py`.
+`test_returning_disks_keep_a_log_whose_move_has_no_backup` is expected to fail.

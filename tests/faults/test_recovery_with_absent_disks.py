@@ -4,6 +4,7 @@ import contextlib
 import shutil
 
 import pytest
+from pagestore import PagestoreError
 
 from tests.faults.recovering import (
     SMALL_CLUSTER,
@@ -12,6 +13,8 @@ from tests.faults.recovering import (
     list_backups,
 )
 from tests.support.cluster import wait_until
+from tests.support.open_bugs import check_promise, open_bug
+from tests.support.wal_generator import count_wrong_pages
 
 
 def has_saved_members(cluster, member_names):
@@ -23,15 +26,15 @@ def has_saved_members(cluster, member_names):
     return False
 
 
-@pytest.mark.parametrize("starts_before_recovery", [False, True])
-@pytest.mark.parametrize("has_outdated_copy", [False, True])
-def test_log_resumes_when_its_disks_return(
-    start_cluster, has_outdated_copy, starts_before_recovery
+def recover_without_disks(
+    start_cluster, has_outdated_copy, starts_before_recovery, loses_backup=False
 ):
+    """Returns the cluster, whose disks have returned, and the WAL of its database."""
     cluster = start_cluster(*SMALL_CLUSTER, "--memory-mib=256")
     wal = create_loaded_database(cluster, "db")
     former_directory = cluster.directory / "data/log-2"
-    cluster.kill_node("log-2")
+    cluster.kill_all_nodes()
+    first_backups = {path: path.read_bytes() for path in list_backups(cluster, "databases/1")}
     outdated_directory = shutil.copytree(former_directory, cluster.directory / "outdated")
     cluster.start("--log-servers=5")
     for name in ("log-2", "log-3"):
@@ -48,6 +51,11 @@ def test_log_resumes_when_its_disks_return(
         cluster.run("node", "undrain", "shard-1")  # Waits for a backup of the cluster.
         cluster.kill_all_nodes()
     cluster.erase_disk("etcd-1")
+    if loses_backup:  # Stands for a stop before the backup of the new members.
+        for path in list_backups(cluster, "databases/1"):
+            path.unlink()
+        for path, content in first_backups.items():
+            path.write_bytes(content)
     if has_outdated_copy:
         shutil.rmtree(former_directory)
         outdated_directory.rename(former_directory)
@@ -66,4 +74,23 @@ def test_log_resumes_when_its_disks_return(
         cluster.run("metadata", "recover")
     else:
         cluster.start()
+    return cluster, wal
+
+
+@pytest.mark.parametrize("starts_before_recovery", [False, True])
+@pytest.mark.parametrize("has_outdated_copy", [False, True])
+def test_log_resumes_when_its_disks_return(
+    start_cluster, has_outdated_copy, starts_before_recovery
+):
+    cluster, wal = recover_without_disks(start_cluster, has_outdated_copy, starts_before_recovery)
     assert_pages_match(cluster, "db", wal)
+
+
+@open_bug("bug-recovery-forgets-absent-disks", is_race=True)
+def test_returning_disks_keep_a_log_whose_move_has_no_backup(start_cluster, create_client):
+    cluster, wal = recover_without_disks(start_cluster, False, True, loses_backup=True)
+    try:
+        database = create_client(cluster, 8).open_database("db")
+        assert count_wrong_pages(database, wal.pages, wal.end_lsn) == 0
+    except PagestoreError as error:
+        check_promise(False, f"the log has not resumed: {error}")
