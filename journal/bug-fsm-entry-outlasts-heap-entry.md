@@ -10,6 +10,7 @@ the heap page again and serves it. The leaf stays refused, and `export` fails. B
 ## Cause
 
 Probably: the leaf's entry has no evidence that a recheck could repeat, and nothing removes it together with the entry from which it derives.
+In one of four runs the heap page stayed refused too, because only failures of images are rechecked, and its own was `previous_lsn`.
 
 ## Why it is open
 

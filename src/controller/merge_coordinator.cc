@@ -16,6 +16,7 @@ const CounterFamily kMerges("controller_merges_total", "Finished merges of shard
 
 constexpr size_t kFinishedMergeCount = 4;
 constexpr int kPreparationAttemptCount = 3;
+constexpr uint64_t kScrubBytesPerSecond = 200 * kMiB;  // The merge holds retention meanwhile.
 constexpr Duration kFlushTimeout = 3s;
 
 const FinishedMerge* find_finished_merge(const DatabaseRecord& database, uint64_t request_token) {
@@ -212,7 +213,8 @@ Task<Status> MergeCoordinator::place_merged_shard(DatabaseId database_id, const 
 Task<Status> MergeCoordinator::scrub_parent(DatabaseId database_id, ShardId parent_id) const {
   CO_ASSIGN_OR_RETURN(const DatabaseRecord* database, find_merging_database(database_id));
   const WorkerId worker = database->find_shard(parent_id)->replicas.front();
-  ScrubRequest request{.database_id = database_id, .starts_pass = true};
+  ScrubRequest request{
+      .database_id = database_id, .starts_pass = true, .bytes_per_second = kScrubBytesPerSecond};
   CO_ASSIGN_OR_RETURN(const ScrubReport start, co_await context_.call_worker(worker, request, 2s));
   request.starts_pass = false;
   for (Backoff backoff(context_.runtime, 10ms, 1s);; co_await backoff.sleep()) {

@@ -33,5 +33,8 @@ def test_fsm_leaf_is_served_after_its_heap_page_passes_the_recheck(source, start
     cluster.run("scrub", "db", "--rate-mib=200", check=False)  # Waits for the rebuild of the keys.
     cluster.deactivate_hook("defect.replay.skip_delta")
     cluster.restart_node("shard-1")
-    wait_until(lambda: database.read_page_state(first_lsn) == "intact", "the heap page is served")
+    # A page whose first failed check is previous_lsn is not rechecked either.
+    wait_for_promise(
+        lambda: database.read_page_state(first_lsn) == "intact", "the heap page is served", 15
+    )
     wait_for_promise(lambda: read_fsm_leaf(database, lsn).returncode == 0, "the leaf is served", 5)

@@ -4,7 +4,7 @@ import contextlib
 import time
 
 import pytest
-from pagestore import Client, parse_lsn
+from pagestore import Client, Credentials, parse_lsn
 
 from tests.faults.recovering import (
     SMALL_CLUSTER,
@@ -24,9 +24,24 @@ from tests.faults.test_quarantine import (  # noqa: F401
     wait_for_stored_failure,
 )
 from tests.faults.test_recovery_sources import wait_for_retention
+from tests.security import wire
 from tests.support.cluster import wait_until
 from tests.support.stored_objects import flip_bit, list_objects, parse_object_id, run_scrub
 from tests.support.wal_generator import WalGenerator, count_wrong_pages, make_key
+
+FLUSH_SHARD_TYPE = 311
+
+
+def request_flush(cluster):
+    with open_client(cluster) as client:
+        route = client.open_database("db").get_route()
+    credentials = Credentials.load_directory(cluster.directory / "credentials/node")
+    context = wire.create_tls_context(credentials.ca_file)
+    connection = wire.Connection(
+        route.shards[0].replicas[0].address, context, credentials.token.strip()
+    )
+    with contextlib.closing(connection):
+        connection.call(FLUSH_SHARD_TYPE, wire.encode(route.database_id, 1))
 
 
 def flush_shard(cluster, lsn):
@@ -35,6 +50,8 @@ def flush_shard(cluster, lsn):
         return all(parse_lsn(replica.get("published_lsn") or "0/0") >= lsn for replica in replicas)
 
     cluster.run("shard", "migrate", "db", "--shard=1")
+    if not has_published():  # A target that already has a replica requests no flush.
+        request_flush(cluster)
     wait_until(has_published, "the shard publishes")
 
 
