@@ -73,6 +73,13 @@ def load_database(cluster):
         lambda: all(has_flushed(cluster, shard_id) for shard_id in (1, 2, 3)),
         "the parent and both children have flushed",
     )
+    commit_lsn = cluster.show_database("db")["commit_lsn"]
+
+    def has_published():
+        replicas = cluster.run_json("shard", "status", "db")["replicas"]
+        return all(replica.get("published_lsn") == commit_lsn for replica in replicas)
+
+    wait_until(has_published, "etcd has their pointers")
 
 
 def verify_database(cluster):
