@@ -26,6 +26,8 @@ TarReader::~TarReader() { archive_read_free(handle_); }
 
 Result<std::unique_ptr<TarReader>> TarReader::open_file(const fs::path& path) {
   std::unique_ptr<TarReader> reader(new TarReader(path.filename()));
+  // Zeros in place of a header would otherwise end the archive without an error.
+  archive_read_set_options(reader->handle_, "tar:read_concatenated_archives");
   archive_read_support_filter_gzip(reader->handle_);
   archive_read_support_filter_lz4(reader->handle_);
   archive_read_support_filter_zstd(reader->handle_);
