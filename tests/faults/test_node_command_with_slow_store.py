@@ -15,7 +15,7 @@ def test_drain_succeeds_with_a_slow_store(minio, monkeypatch, start_cluster):
         cluster = start_cluster(
             *SMALL_CLUSTER, "--memory-mib=256", f"--object-store=http://{proxy.address}/pages"
         )
-        proxy.delay_seconds = 0.15
+        proxy.delay_seconds = 0.25
         result = cluster.run("node", "drain", "shard-1", check=False)
         proxy.delay_seconds = 0
         check_promise(result.returncode == 0, result.stderr.decode())

@@ -1,6 +1,7 @@
 """A clock error of one server must not fail the calls of a client whose token is valid."""
 
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
@@ -69,11 +70,13 @@ def test_client_passes_a_server_whose_clock_is_ahead(
     credentials = create_credentials(cluster, tmp_path / "token")
 
     offset_path.touch()
-    with Client(cluster.list_seed_addresses(), credentials, 10) as client:
-        for database_name, wal in generators.items():
-            database = client.open_database(database_name)
-            database.open_writer().append(wal.make_chunk())
-            assert count_wrong_pages(database, wal.pages, wal.end_lsn) == 0
+    for delay_seconds in (0, 5):  # 5 s is longer than a failover takes.
+        time.sleep(delay_seconds)
+        with Client(cluster.list_seed_addresses(), credentials, 10) as client:
+            for database_name, wal in generators.items():
+                database = client.open_database(database_name)
+                database.open_writer().append(wal.make_chunk())
+                assert count_wrong_pages(database, wal.pages, wal.end_lsn) == 0
 
 
 def test_wrong_time_of_the_majority_is_a_transient_error(start_cluster, tmp_path):

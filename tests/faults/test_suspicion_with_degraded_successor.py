@@ -1,6 +1,5 @@
 """A brief pause under a busy log moves a shard to a server that cannot serve it."""
 
-import contextlib
 import time
 
 import pytest
@@ -57,9 +56,11 @@ def test_new_lsn_is_readable_after_brief_pause(
     end_time = time.monotonic() + 2.5  # The controller measures a log rate above 4 MB/s.
     while time.monotonic() < end_time:
         writer.append(wal.make_chunk(64))
-    # A busy machine can miss that rate, and the shard then stays.
-    with actions.inject_fault(cluster, "pause", primary_name), contextlib.suppress(TimeoutError):
-        wait_until(lambda: list_replicas()[0] == successor_name, "the migration starts", 10)
+    with actions.inject_fault(cluster, "pause", primary_name):
+        try:  # The timeout is below shard-failover-delay, after which an ordinary failover follows.
+            wait_until(lambda: list_replicas()[0] == successor_name, "the migration starts", 10)
+        except TimeoutError:
+            pytest.skip("no migration has started, which needs appends of 4 MB/s")
     for _ in range(32):  # 64 MiB exceed the write buffer.
         lsn = writer.append(wal.make_chunk(256))
 
