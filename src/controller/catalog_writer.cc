@@ -151,7 +151,11 @@ Future<Status> CatalogWriter::create_database(std::string name, DatabaseEditor e
     if (catalog_.find_database(name) != nullptr) {
       return make_error(ErrorCode::kAlreadyExists, "database {:?} already exists", name);
     }
-    return prepare_database(batch, {{.id = term_.allocate_database_id(), .name = name}}, editor);
+    const DatabaseId id = term_.allocate_database_id(std::ranges::any_of(
+        catalog_.get_servers(NodeRole::kLogServer), [](const CatalogServer* server) {
+          return server->record.node.incarnation % kGenerationSpan > 1;
+        }));
+    return prepare_database(batch, {{.id = id, .name = name}}, editor);
   };
   return enqueue("name/" + name, std::move(prepare));
 }

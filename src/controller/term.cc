@@ -49,10 +49,12 @@ uint64_t count_skipped_ids(const TermRecord& record) {
 
 }  // namespace
 
-DatabaseId Term::allocate_database_id() {
+DatabaseId Term::allocate_database_id(bool has_restarted_log_server) {
   // A restarted cluster may have been reverted to a snapshot of its directories. Clients can still
   // have the IDs that followed the snapshot, so the term continues at a random distance.
-  const bool has_restarted = record_.incarnation % kGenerationSpan > 1;
+  // A newly added controller sees a revert as an earlier term and restarted log servers.
+  const bool has_restarted = record_.incarnation % kGenerationSpan > 1 ||
+                             (record_.term % kGenerationSpan > 1 && has_restarted_log_server);
   if (!std::exchange(has_allocated_id_, true) && has_restarted) {
     record_.last_database_id += count_skipped_ids(record_);
   }

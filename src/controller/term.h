@@ -19,7 +19,7 @@ class Term {
   Task<Result<uint64_t>> commit(Transaction transaction);
 
   // The ID is never returned again, provided that it is used only in a later commit.
-  [[nodiscard]] DatabaseId allocate_database_id();
+  [[nodiscard]] DatabaseId allocate_database_id(bool has_restarted_log_server);
 
   // Returns false for an ID that only a later term can have allocated.
   [[nodiscard]] bool has_allocated(DatabaseId id) const {
