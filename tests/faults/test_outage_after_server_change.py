@@ -1,0 +1,99 @@
+"""Outages that begin before a started or promoted shard server has its whole state."""
+
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+
+from pagestore import PagestoreError
+
+from tests.faults.generated_database import FAST_RETENTION_OPTION, GeneratedDatabase
+from tests.faults.http_proxies import HttpProxy
+from tests.faults.minio import CREDENTIALS
+from tests.faults.test_degradation_during_ingest import create_database_on_disk
+from tests.support.cluster import wait_until
+from tests.support.open_bugs import check_promise, open_bug
+from tests.support.wal_generator import make_key
+
+READ_TIMEOUT_SECONDS = 10
+
+
+def check_page_is_readable(reader, lsn):
+    try:
+        reader.get_page(make_key(0), lsn)
+    except PagestoreError as error:
+        check_promise(False, f"the read at lsn={lsn} fails: {error}")
+
+
+@open_bug("bug-first-upload-needs-etcd", is_race=True)
+def test_server_with_an_unrecorded_start_ingests_without_etcd(disks, start_cluster, create_client):
+    cluster = start_cluster(
+        "--controllers=1", "--shard-servers=1", "--workers=1", "--memory-mib=128"
+    )
+    database = create_database_on_disk(
+        cluster, create_client(cluster), disks.mount_ext4("cache", 100)
+    )
+    database.append_pages()
+    reader = create_client(cluster, READ_TIMEOUT_SECONDS).open_database(database.name)
+    cluster.pause_node("controller-1")  # Extends the interval until it records the start.
+    cluster.restart_node("shard-1")
+    database.wait_until_readable()
+    cluster.kill_node("etcd-1")
+    cluster.resume_node("controller-1")
+    for _ in range(44):  # 88 MiB exceed 45% of the disk and the write buffer.
+        database.append_pages(256)
+    check_page_is_readable(reader, reader.get_commit_lsn())
+
+
+class LayerRefusingProxy(HttpProxy):
+    """With is_faulty, begins an outage at the first download of a layer."""
+
+    is_faulty = False
+    has_refused_layer = False
+
+    def forward_request(self, path, body, send):
+        if self.is_faulty and not body and path.endswith(".layer"):
+            self.has_refused_layer = True
+        if self.has_refused_layer:
+            return 503, b"<Error><Code>ServiceUnavailable</Code></Error>"
+        return send(body)
+
+
+@open_bug("bug-failover-drops-cache-in-store-outage", is_race=True)
+def test_shard_fails_back_from_a_primary_with_only_its_manifest(
+    minio, start_small_cluster, create_client
+):
+    with contextlib.closing(LayerRefusingProxy(minio.bucket_url.split("/")[2])) as proxy:
+        location = f"--object-store=http://{proxy.address}/pages"
+        cluster = start_small_cluster(location, FAST_RETENTION_OPTION, environment=CREDENTIALS)
+        database = GeneratedDatabase(cluster, create_client(cluster))
+        database.move_shard("shard-1")
+        database.append_pages()
+        database.wait_for_flush()
+        database.check_pages()
+        reader = create_client(cluster, READ_TIMEOUT_SECONDS).open_database("db")
+        lsn = reader.get_commit_lsn()
+        cluster.kill_node("shard-1")
+        proxy.is_faulty = True
+        wait_until(lambda: database.list_shards()[0]["server"] == "shard-2", "the shard fails over")
+        with ThreadPoolExecutor() as executor:
+            read = executor.submit(check_page_is_readable, reader, lsn)
+            wait_until(lambda: proxy.has_refused_layer or read.done(), "shard-2 has the manifest")
+            cluster.start_node("shard-1")
+        proxy.is_faulty = proxy.has_refused_layer = False
+        read.result()
+
+
+@open_bug("bug-idle-shard-needs-log-replica", is_race=True)
+def test_shard_with_an_empty_tail_serves_pages_with_a_restarted_log_minority(
+    start_small_cluster, create_client
+):
+    cluster = start_small_cluster(FAST_RETENTION_OPTION, shard_server_count=1)
+    database = GeneratedDatabase(cluster, create_client(cluster))
+    database.append_pages()
+    database.wait_for_flush()
+    reader = create_client(cluster, READ_TIMEOUT_SECONDS).open_database("db")
+    lsn = reader.get_commit_lsn()
+    leader_name = cluster.show_database("db")["log"]["leader"]
+    cluster.kill_node("shard-1", "log-1", "log-2", "log-3")
+    for name in (leader_name, "shard-1"):
+        cluster.start_node(name)
+    check_page_is_readable(reader, lsn)
