@@ -35,3 +35,6 @@ shard, and serves only what it has fetched: neither server is then known to be b
 ## Tests
 
 `test_server_that_returns_after_failover_serves_cached_layers` in `tests/faults/test_restart_in_outage.py`, with a killed and a paused store.
+
+The primary with only its manifest has a test in `tests/faults/test_outage_after_server_change.py` that is expected to fail. A fix needs workers to report
+which layers they have, here and for [a promoted successor](bug-degraded-successor-stays-primary.md). None was tried.

@@ -15,3 +15,4 @@ is reachable but slow still delays them.
 ## Test
 
 `FsmPermitTest.UnreachableShardDelaysNoFsmReadOfOtherShards`.
+`LaggingFsmPermitTest` cuts a shard off from the log instead. It passes with 8 waiting reads, and expects the failure with 80.

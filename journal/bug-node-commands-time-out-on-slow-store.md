@@ -10,4 +10,4 @@
 **Fix.** An attempt succeeds at once if the last backup has the present records of the servers. Fewer requests or a longer attempt would only have moved the limit.
 Two backups must still fit into the command's 30 s.
 
-**Test.** `tests/faults/test_node_command_with_slow_store.py`, with 150 ms for each request. It passed with 250 ms too, but took 23 s.
+**Test.** `tests/faults/test_node_command_with_slow_store.py`, with 250 ms for each request. It took 6 to 10 s in eight runs, and once 23 s.

@@ -28,3 +28,8 @@ start.
 
 One more listing for each database in a recovery. If the last backup is gone, the database's objects are kept, but it cannot
 be recovered.
+
+## What remains
+
+An older backup whose layers and log entries all exist is accepted, and the leases after it are dropped. A lease is only in etcd and in the
+last backup, so after the loss of both nothing shows that it existed. A test in `tests/faults/test_undetectable_staleness.py` is expected to fail.

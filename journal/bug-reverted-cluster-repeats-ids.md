@@ -17,8 +17,12 @@ remains of the first half of the generation, so the IDs cannot run out.
 | IDs from the clock | A revert can reset the clock |
 | A skip in every term | A new cluster's first IDs would no longer be 1, 2, and so on |
 
+**Second fix.** A controller that was added after the snapshot is in its first incarnation both times, so it skipped nothing, and the old client again read the
+other database. A term now also skips if it is not the first and a log server has restarted. Skipping in every term but the first was rejected: a takeover during
+a slow first start would change a new cluster's first IDs.
+
 **Test.** `tests/clients/test_reverted_cluster.py`.
 
 **Cost.** After a restart, new IDs have 9 to 12 digits. With N databases since the snapshot, IDs repeat with a probability of about N in 2.4 * 10^8. They also
-repeat if the snapshot includes the controller's memory, or if a newly added controller creates the databases both times. A database that is in the snapshot
+repeat if the snapshot includes the controller's memory, or if the controller and all running log servers are newly added both times; neither has a test. A database that is in the snapshot
 keeps its ID, and its clients do not learn of the revert.

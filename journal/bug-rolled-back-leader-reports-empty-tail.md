@@ -25,6 +25,9 @@ of every closed shard with a short tail while the log has no majority.
 
 `tests/faults/test_quarantine_log_rollback.py` and `TailReportTest.CandidateReportsNoEmptyTail`.
 
+The subscription has a test in `tests/faults/test_undetectable_staleness.py` that is expected to fail. It needs no rollback: a follower is cut off before the
+evidence, and the other two log servers stop with the shard server.
+
 ## Cost
 
 A shard whose server restarts while its log has only a restarted minority serves no page until the election, even if its tail is empty.

@@ -20,3 +20,4 @@ accept a copy that has lost all of `pg_xact`.
 
 **Cost.** Without WAL, the loss of such a segment is a warning at the import, and an error only at the restore. A valid backup with neither WAL nor a manifest is
 still refused if the truncation has left `pg_xact` without any file.
+`tests/oracle/test_ambiguous_backups.py` expects that refusal.

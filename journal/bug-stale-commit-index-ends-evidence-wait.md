@@ -26,7 +26,7 @@ replaced the entry. A live frame no longer ends the wait. Neither does an idle c
 | Wait for the last index alone | Never ends on an idle log whose uncommitted suffix is replaced by a shorter one |
 | Wait for the last index or a later epoch | Chosen |
 
-Not covered: a log replica that has not received the entry with the evidence. That has no test.
+Not covered: a log replica that has not received the entry with the evidence. That [is open](bug-rolled-back-leader-reports-empty-tail.md).
 
 ## Tests
 

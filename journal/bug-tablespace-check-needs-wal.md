@@ -38,3 +38,6 @@ tablespace. A case that dropped the tablespace during a paused backup hung: the 
 `export` writes their files, and [then fails](bug-export-omits-missing-tablespace.md). `wal follow` and the libraries report nothing. The first `wal append` waits up to 5 s for a shard, and skips the check after
 that or without the scope `read`. A drop that lies wholly between the first checkpoint's record and the server's listing of tablespaces still causes a refusal.
 Earlier imports are not checked.
+
+**Open.** `tests/oracle/test_ambiguous_backups.py` expects that refusal. It copies the files itself, since `pg_basebackup` cannot be paused there. Deferring this case too would
+end every refusal at an import without WAL, and expose each such backup to [absent pages](bug-export-omits-missing-tablespace.md). A new backup succeeds.

@@ -75,3 +75,4 @@ The change of the recovery has no test of its own.
 **Limit.** If the server refuses the receipt, because it is full, read-only or throttling, the longer of two listings is believed. No read can do better:
 a balancer that diverts every request for the prefix, and none for the identity, gives the same responses as a store that has lost the object. Refusing
 instead would stop the deletion that frees a full store.
+A test in `tests/faults/test_undetectable_staleness.py` shows it, and is expected to fail: `scrub` reports an intact archive object as lost.

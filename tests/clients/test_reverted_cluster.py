@@ -17,8 +17,12 @@ def find_controller_address(api, name):
     return next((node["address"] for node in controllers if node["name"] == name), None)
 
 
-@pytest.mark.parametrize("adds_controller", [False, True])
-def test_client_does_not_reach_a_later_database(start_cluster, create_client, adds_controller):
+@pytest.mark.parametrize(
+    ("operation", "adds_controller"), [("read", False), ("append", False), ("read", True)]
+)
+def test_client_does_not_reach_a_later_database(
+    start_cluster, create_client, operation, adds_controller
+):
     def start_and_create_database(name):
         cluster.start()
         if not adds_controller:
@@ -53,5 +57,8 @@ def test_client_does_not_reach_a_later_database(start_cluster, create_client, ad
         other_wal.append_page_image(make_key(0))
         assert other_database.open_writer().append(other_wal.take_chunk()) == lsn
 
+        content = wal.make_chunk().content if operation == "append" else b""
+        command = f"append {len(content)}" if content else f"get_pages {lsn} 0"
         with pytest.raises(PagestoreError):
-            driver.run_command(f"get_pages {lsn} 0")
+            driver.run_command(command, content)
+    assert other_database.get_commit_lsn() == lsn
