@@ -4,7 +4,8 @@
 
 **Symptom.** Two replicas with intact disks run, and appends wait until the third server returns or `node mark-lost` names it.
 
-**Cause.** A restarted replica is recovering, so the only current replica is no majority, and the election needs every vote.
+**Cause.** A restarted replica is recovering, so the only current replica is no majority, and the election needs every vote. The same happened when the third server
+stopped 0.2 s after a restarted follower, whose disk was still full, was reported as up. `node wait` returns only after that period.
 
 **Why it is open.** The fault model allows a disk to return rolled back, and a server cannot tell. Suppose that A and C acknowledge an entry which B lacks,
 C stops, and A restarts with a disk from before that entry. A and B then have exactly the state of the harmless case, and an election between them loses the entry.
