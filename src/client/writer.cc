@@ -211,8 +211,15 @@ Duration Writer::get_attempt_timeout() const {
 }
 
 void Writer::expire_attempt() {
+  const bool is_silent = channel_->get_received_frame_count() == received_frame_count_;
+  // On a congested channel, a new attempt would be queued behind this one, and its duplicates would
+  // cause the next timeout. Half of retry_timeout_ remains for an append that the leader ignores.
+  if (!is_silent && channel_->get_queued_bytes() > 0 &&
+      runtime_.get_time() - progress_time_ < retry_timeout_ / 2) {
+    return restart_attempt_timer();
+  }
   const RpcChannelPtr channel = std::exchange(channel_, nullptr);
-  if (channel->get_received_frame_count() == received_frame_count_) channel->close();
+  if (is_silent) channel->close();
 }
 
 Task<> Writer::monitor_progress() {
