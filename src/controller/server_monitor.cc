@@ -18,6 +18,10 @@ constexpr int kCommonDelayFactor = 5;
 // stalls each leader in turn, such as a 100 MB record, is repeated without end.
 constexpr Duration kSlowPeriod = 10s;
 constexpr Duration kMaxStopDuration = 10s;
+constexpr int kRestartDelayFactor = 2;
+// A dense server loads its routes for seconds. A failover would compete with it for the controller
+// and etcd, and would move its active shards to the servers that a rolling restart stops next.
+constexpr int kPlannedRestartDelayFactor = 5;
 constexpr Duration kFullReportInterval = 500ms;  // Half of the duration of a sample.
 constexpr int64_t kServersPerSlowdownStep = 250;
 constexpr int64_t kMaxSlowdown = 4;
@@ -33,6 +37,13 @@ Duration ServerMonitor::ServerState::get_silence() const {
   return std::ranges::min(workers, {}, &WorkerState::silence).silence;
 }
 
+int ServerMonitor::ServerState::get_failover_delay_factor() const {
+  if (!is_restarting) return 1;
+  const bool has_exited =
+      std::ranges::count(workers, PingOutcome::kRefused, &WorkerState::outcome) != 0;
+  return is_restart_planned && !has_exited ? kPlannedRestartDelayFactor : kRestartDelayFactor;
+}
+
 ServerMonitor::ServerMonitor(Runtime& runtime, RpcEndpoint& endpoint,
                              const ControllerOptions& options, MonitorObserver& observer)
     : runtime_(runtime), endpoint_(endpoint), options_(options), observer_(observer) {
@@ -45,6 +56,7 @@ void ServerMonitor::watch_server(const NodeRecord& node) {
   server.pings.cancel_all();
   server.node = node;
   server.is_restarting = !is_new;
+  server.is_restart_planned = runtime_.get_time() < server.stop_deadline;
   server.stop_deadline = TimePoint::min();
   server.workers.assign(node.worker_addresses.size(), {});
   if (server.health == ServerHealth::kUp) {
@@ -247,7 +259,8 @@ ServerHealth ServerMonitor::compute_health(const ServerState& server) const {
   if (!is_down) return server.health;
   const Duration downtime = server.health == ServerHealth::kUp ? Duration() : server.time_in_state;
   if (downtime >= options_.log_replacement_delay) return ServerHealth::kLost;
-  const Duration failover_delay = options_.shard_failover_delay * (server.is_restarting ? 2 : 1);
+  const Duration failover_delay =
+      options_.shard_failover_delay * server.get_failover_delay_factor();
   return downtime >= failover_delay ? ServerHealth::kFailed : ServerHealth::kSuspected;
 }
 

@@ -91,12 +91,15 @@ class ServerMonitor {
     Duration time_in_state{};        // Uptime if the server is up, and otherwise downtime.
     Duration responsive_duration{};  // Since it was last down or late.
     bool is_restarting = false;
+    bool is_restart_planned = false;   // The previous incarnation ended after expect_stop.
     Duration slow_period_remainder{};  // Positive after the server was suspected while only slow.
     TimePoint stop_deadline = TimePoint::min();  // See expect_stop.
     std::vector<WorkerState> workers;
     TaskGroup pings;
 
     [[nodiscard]] Duration get_silence() const;
+    // Returns the multiplier of ControllerOptions::shard_failover_delay.
+    [[nodiscard]] int get_failover_delay_factor() const;
   };
 
   // Returns the factor by which a shard server's pings are rarer, and its silence counts less, in a
