@@ -1,6 +1,5 @@
 #include "node/termination.h"
 
-#include <atomic>
 #include <csignal>
 #include <mutex>
 #include <thread>
@@ -18,8 +17,6 @@ constexpr Duration kControllerTimeout = 5s;
 constexpr Duration kRetryInterval = 100ms;
 // Lets the new routes reach the workers and the clients while this server still answers.
 constexpr Duration kRoutePropagationDelay = 200ms;
-
-std::atomic<TimePoint> signal_time;
 
 struct TerminationHandler {
   std::mutex mutex;
@@ -72,7 +69,6 @@ void exit_on_termination_signals() {
   std::thread([signals] {
     int signal_number = 0;
     sigwait(&signals, &signal_number);
-    signal_time = std::chrono::steady_clock::now();
     log_info("node_exiting", {{"signal", signal_number}});
     if (signal_number == SIGTERM && call_termination_handler()) {
       const timespec timeout{.tv_sec = kMaxStopDuration / 1s};
@@ -93,7 +89,7 @@ Task<> hand_over_and_exit(Runtime& runtime, RpcEndpoint& endpoint, MetadataStore
   const auto on_timeout = [] {
     exit_without_hand_over({ErrorCode::kTimeout, "no reply from etcd or an active controller"});
   };
-  reply_timer.start(signal_time.load() + kControllerTimeout - runtime.get_time(), on_timeout);
+  reply_timer.start(kControllerTimeout, on_timeout);
   while (true) {
     const Result<bool> is_complete = co_await request_hand_over(endpoint, store, node_name);
     if (is_complete.has_value()) {

@@ -14,7 +14,8 @@ namespace {
 
 constexpr Duration kHeartbeatInterval = 5s;
 constexpr Duration kMaxHeartbeatAge = 30s;
-constexpr Duration kMaxStopPreparation = 3s;
+// With the 5 s of the hand-over, this is below the 25 s after which a node exits in any case.
+constexpr Duration kMaxStopPreparation = 18s;
 
 [[noreturn]] void exit_with_error(const Error& error) {
   log_error("etcd_refused", {{"error", error.message}});

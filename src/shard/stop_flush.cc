@@ -1,5 +1,6 @@
 #include "shard/stop_flush.h"
 
+#include "base/log.h"
 #include "runtime/concurrency.h"
 
 namespace pagestore {
@@ -9,23 +10,26 @@ namespace {
 constexpr uint64_t kMinReplayCostBytes = 4 * kMiB;
 // An entry can be one read of the log server's disk.
 constexpr uint64_t kEntryCostBytes = 8 * kKiB;
-constexpr size_t kMaxConcurrentFlushCount = 8;
+// The flush of a small shard mostly waits for etcd and the object store. The storage engine has a
+// lower limit for the building of layers.
+constexpr size_t kMaxConcurrentFlushCount = 64;
+// If no flush succeeds for this long, etcd, the object store or the disk has probably failed.
+constexpr Duration kProgressTimeout = 5s;
+constexpr Duration kMaxSecondPassDuration = 3s;
 
-// Always succeeds, because a failure would cancel the flushes of the other shards.
-Task<Status> flush_store(std::shared_ptr<ShardStore> store) {
-  std::ignore = co_await store->flush();
-  co_return {};
-}
+struct Tail {
+  uint64_t cost_bytes = 0;
+  ShardReplicaTable::ReplicaPtr replica;
+};
 
-}  // namespace
+struct FlushProgress {
+  size_t flushed_count = 0;
+  TimePoint last_flush_time;
+};
 
-Task<> flush_before_stop(Scheduler& scheduler, const ShardReplicaTable& replicas,
-                         TimePoint deadline) {
-  struct Candidate {
-    uint64_t cost_bytes = 0;
-    ShardReplicaTable::ReplicaPtr replica;
-  };
-  std::vector<Candidate> candidates;
+// Returns the tails of the open shards that have no other replica, in descending order of cost.
+std::vector<Tail> list_tails(const ShardReplicaTable& replicas) {
+  std::vector<Tail> tails;
   for (const auto& [key, replica] : replicas.get_open_replicas()) {
     const ShardPlacement* placement =
         replica->get_database().get_route().find_placement(key.second);
@@ -34,19 +38,62 @@ Task<> flush_before_stop(Scheduler& scheduler, const ShardReplicaTable& replicas
     const LogPosition end = replica->get_store()->get_position();
     const uint64_t log_bytes =
         start.lsn != Lsn{} ? end.lsn - start.lsn : replica->get_ingested_bytes();
-    const uint64_t cost_bytes = log_bytes + (end.index - start.index) * kEntryCostBytes;
-    if (cost_bytes >= kMinReplayCostBytes) candidates.push_back({cost_bytes, replica});
+    tails.push_back({log_bytes + (end.index - start.index) * kEntryCostBytes, replica});
   }
-  std::ranges::sort(candidates, std::greater(), &Candidate::cost_bytes);
+  std::ranges::sort(tails, std::greater(), &Tail::cost_bytes);
+  return tails;
+}
+
+// Removes the longest suffix of tails whose total cost is below kMinReplayCostBytes.
+void remove_negligible_tails(std::vector<Tail>& tails) {
+  for (uint64_t total_bytes = 0; !tails.empty(); tails.pop_back()) {
+    total_bytes += tails.back().cost_bytes;
+    if (total_bytes >= kMinReplayCostBytes) return;
+  }
+}
+
+// Always succeeds, because a failure would cancel the flushes of the other shards.
+Task<Status> flush_store(Scheduler& scheduler, std::shared_ptr<ShardStore> store,
+                         FlushProgress& progress) {
+  if (co_await store->flush()) progress = {progress.flushed_count + 1, scheduler.get_time()};
+  co_return {};
+}
+
+// Returns false if it has ended because of kProgressTimeout.
+Task<bool> flush_tails(Scheduler& scheduler, std::vector<Tail> tails, TimePoint deadline) {
+  if (tails.empty()) co_return true;
+  FlushProgress progress{.last_flush_time = scheduler.get_time()};
+  const auto is_stalled = [&] {
+    return scheduler.get_time() >= progress.last_flush_time + kProgressTimeout;
+  };
   TaskGroup tasks;
   const Future<Status> completion = start_task(
       scheduler, tasks,
-      run_concurrently(scheduler, candidates.size(), kMaxConcurrentFlushCount, [&](size_t index) {
-        return flush_store(candidates[index].replica->get_store());
+      run_concurrently(scheduler, tails.size(), kMaxConcurrentFlushCount, [&](size_t index) {
+        return flush_store(scheduler, tails[index].replica->get_store(), progress);
       }));
-  while (!completion.is_ready() && scheduler.get_time() < deadline) {
+  while (!completion.is_ready() && !is_stalled() && scheduler.get_time() < deadline) {
     co_await sleep_for(scheduler, 5ms);
   }
+  log_info("stop_flush_ended",
+           {{"flushed_count", progress.flushed_count}, {"shard_count", tails.size()}});
+  co_return !is_stalled();
+}
+
+}  // namespace
+
+Task<> flush_before_stop(Scheduler& scheduler, const ShardReplicaTable& replicas,
+                         TimePoint deadline) {
+  std::vector<Tail> tails = list_tails(replicas);
+  remove_negligible_tails(tails);
+  if (!co_await flush_tails(scheduler, std::move(tails), deadline - kMaxSecondPassDuration)) {
+    co_return;
+  }
+  // The busiest shards were flushed first, and have ingested log since.
+  std::vector<Tail> long_tails = list_tails(replicas);
+  std::erase_if(long_tails, [](const Tail& tail) { return tail.cost_bytes < kMinReplayCostBytes; });
+  co_await flush_tails(scheduler, std::move(long_tails),
+                       std::min(deadline, scheduler.get_time() + kMaxSecondPassDuration));
 }
 
 }  // namespace pagestore

@@ -4,8 +4,9 @@
 
 namespace pagestore {
 
-// Flushes the shards that have a long unflushed log and no other replica, the longest first.
-// Returns when all have been tried, or at deadline.
+// Flushes the open shards that have no other replica, the longest unflushed log first, until the
+// total of the rest is negligible. A second pass flushes the tails that have become long again.
+// Returns when all have been tried, when no flush has succeeded for 5 s, or at deadline.
 Task<> flush_before_stop(Scheduler& scheduler, const ShardReplicaTable& replicas,
                          TimePoint deadline);
 

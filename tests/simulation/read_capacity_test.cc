@@ -1,5 +1,5 @@
 // Open bugs: reads that fail long after a fault, because a shared resource is saturated.
-// Each test fails when its bug is fixed; then remove its EXPECT_NONFATAL_FAILURE.
+// A test with EXPECT_NONFATAL_FAILURE fails when its bug is fixed; then remove that macro.
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
@@ -37,9 +37,10 @@ class ReadCapacityTest : public SmallClusterFixture {
     co_return (co_await writer.append(WalChunk{start_lsn, wal_writer.take_chunk()})).value();
   }
 
-  Task<> run_database(std::string name) {
+  Task<> run_database(std::string name, uint32_t shard_count) {
     const std::unique_ptr<Database> own_database =
-        (co_await client->create_database({.name = std::move(name), .shard_count = 1})).value();
+        (co_await client->create_database({.name = std::move(name), .shard_count = shard_count}))
+            .value();
     const std::unique_ptr<Writer> writer = (co_await own_database->open_writer()).value();
     postgres::WalWriter wal_writer;
     TaskGroup reads;
@@ -75,6 +76,22 @@ class ReadCapacityTest : public SmallClusterFixture {
     if (!co_await source.get_page(key, read_lsn, {}, runtime.get_time() + kReadTimeout)) {
       ++failed_read_count;
     }
+  }
+
+  SimulatedServer& start_active_databases(uint32_t shard_count = 1) {
+    SimulatedServer& shard_server = start_cluster();
+    // The links stand in for the CPU of the log workers. The steady load takes a third of theirs.
+    simulator.get_network().get_faults().host_bytes_per_second = 4e6;
+    for (int index = 0; index < 30; ++index) {
+      tasks.spawn(run_database(fmt::format("db{}", index), shard_count));
+    }
+    return shard_server;
+  }
+
+  Duration measure_stop_preparation(SimulatedServer& server) {
+    const TimePoint start_time = runtime.get_time();
+    simulator.run_task(server.prepare_for_stop(18s));
+    return runtime.get_time() - start_time;
   }
 
   size_t count_failed_reads(Duration duration) {
@@ -120,14 +137,42 @@ TEST_F(ReadCapacityTest, ReadsContinueAfterLossOfZoneWithSlowObjectStore) {
 
 // journal/bug-dense-restart-fails-reads.md
 TEST_F(ReadCapacityTest, ReadsContinueAfterRestartOfServerWithManyActiveDatabases) {
-  SimulatedServer& shard_server = start_cluster();
-  // The links stand in for the CPU of the log workers. The steady load takes a third of theirs.
-  simulator.get_network().get_faults().host_bytes_per_second = 4e6;
-  for (int index = 0; index < 30; ++index) tasks.spawn(run_database(fmt::format("db{}", index)));
+  SimulatedServer& shard_server = start_active_databases();
   ASSERT_EQ(count_failed_reads(55s), 0);
   shard_server.crash(CrashKind::kProcessKill);
   shard_server.start();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_failed_reads(15s), 0), "count_failed_reads");
+}
+
+// After 30 s each tail is short, but their total takes over 10 s to replay.
+TEST_F(ReadCapacityTest, ReadsContinueAfterPlannedRestartOfServerWithManyShortTails) {
+  SimulatedServer& shard_server = start_active_databases();
+  ASSERT_EQ(count_failed_reads(30s), 0);
+  EXPECT_LT(measure_stop_preparation(shard_server), 15s);
+  shard_server.crash(CrashKind::kProcessKill);
+  shard_server.start();
+  simulator.run_for(15s);
+  EXPECT_EQ(failed_read_count, 0);
+}
+
+TEST_F(ReadCapacityTest, PlannedStopFlushesWhileSlowObjectStoreMakesProgress) {
+  SimulatedServer& shard_server = start_active_databases(/*shard_count=*/8);
+  ASSERT_EQ(count_failed_reads(5s), 0);
+  ServiceFaults& faults = simulator.get_object_store_state().faults;
+  faults.min_latency = faults.max_latency = 150ms;
+  // The 240 flushes outlast the timeout for one, and end before the deadline of the first pass.
+  const Duration duration = measure_stop_preparation(shard_server);
+  EXPECT_GT(duration, 6s);
+  EXPECT_LT(duration, 15s);
+  EXPECT_EQ(failed_read_count, 0);
+}
+
+TEST_F(ReadCapacityTest, PlannedStopAbandonsFlushesWithoutObjectStore) {
+  SimulatedServer& shard_server = start_active_databases();
+  ASSERT_EQ(count_failed_reads(5s), 0);
+  ServiceFaults& faults = simulator.get_object_store_state().faults;
+  faults.min_latency = faults.max_latency = 60s;
+  EXPECT_LT(measure_stop_preparation(shard_server), 6s);
 }
 
 }  // namespace

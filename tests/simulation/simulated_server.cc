@@ -34,6 +34,11 @@ void SimulatedServer::destroy() {
   crash(CrashKind::kPowerLoss);
 }
 
+Task<> SimulatedServer::prepare_for_stop(Duration timeout) {
+  const TimePoint deadline = node_.get_runtime().get_time() + timeout;
+  for (Worker& worker : workers_) co_await worker.role_worker->prepare_for_stop(deadline);
+}
+
 void SimulatedServer::crash(CrashKind kind) {
   is_running_ = false;
   stop_cause_.reset();

@@ -29,6 +29,8 @@ class SimulatedServer {
 
   // Has no effect if the process is running or the server is destroyed.
   void start();
+  // Runs RoleWorker::prepare_for_stop of each worker in turn. The process must outlive the task.
+  Task<> prepare_for_stop(Duration timeout);
   void crash(CrashKind kind);
   void destroy();
 
