@@ -69,6 +69,23 @@ TEST(LogProgressTest, LeaderWhoseFollowersAnswerLateAsksForNoSuccessor) {
   EXPECT_TRUE(log.ping(0).logs.at(0).needs_new_leader);
 }
 
+// The replies to expired requests keep arriving, so the followers are never silent.
+TEST(LogProgressTest, LeaderWithSlowLinksAsksForSuccessor) {
+  LogScenario log;
+  log.append(1);
+  log.simulator.get_network().get_faults().host_bytes_per_second = 40'000;
+  log.simulator.get_network().get_faults().socket_buffer_bytes = kKiB;
+  const TimePoint deadline = log.simulator.get_time() + 6s;
+  bool needs_new_leader = false;
+  while (!needs_new_leader && log.simulator.get_time() < deadline) {
+    for (int append_count = 0; append_count < 4; ++append_count) {
+      std::ignore = log.endpoint->call(log.servers[0].get_address(), log.make_append(3000), 60s);
+    }
+    needs_new_leader = log.ping(0).logs.at(0).needs_new_leader;
+  }
+  EXPECT_TRUE(needs_new_leader);
+}
+
 TEST(LogProgressTest, ReadOfRecentEntriesDoesNotWaitForReadsOfOldEntries) {
   LogOptions options = make_tiny_log_options();
   options.retained_journal_bytes = options.archive_object_bytes = 2 * kMiB;

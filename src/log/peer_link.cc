@@ -15,6 +15,10 @@ constexpr Duration kCoalescingDelay = 1ms;
 // Below the controller's suspicion timeout, because ping replies wait in the same queue.
 constexpr Duration kMaxLinkQueueDelay = 100ms;
 constexpr size_t kMinBatchesPerWindow = 4;
+// A longer interval between two timeouts starts a new series.
+constexpr Duration kMaxTimeoutInterval = 5s;
+// An event loop that has had a backlog for this long counts as saturated.
+constexpr Duration kMinSaturationDuration = 100ms;
 
 template <typename Reply>
 Status check_reply_count(const Result<std::vector<Reply>>& replies, size_t expected_count) {
@@ -221,6 +225,13 @@ void PeerLink::measure_link(const LinkMeter::Exchange& exchange) {
   environment_.mark_link_limited();
 }
 
+bool PeerLink::record_timeout() {
+  const TimePoint now = environment_.runtime.get_time();
+  if (now > std::exchange(last_timeout_time_, now) + kMaxTimeoutInterval) first_timeout_time_ = now;
+  return now < first_timeout_time_ + environment_.options.peer_timeout ||
+         environment_.runtime.get_backlog_duration() >= kMinSaturationDuration;
+}
+
 void PeerLink::handle_failure(const Error& error, bool has_received_frames) {
   if (!has_failed_) {
     log_warning("replication_failed", {{"peer", peer_.location.node_name},
@@ -229,8 +240,8 @@ void PeerLink::handle_failure(const Error& error, bool has_received_frames) {
   }
   has_failed_ = is_catching_up_ = true;
   // Elections for all waiting logs would only add to the load of a peer that answers late.
-  is_reachable_ = error.code == ErrorCode::kOverloaded ||
-                  (error.code == ErrorCode::kTimeout && has_received_frames);
+  const bool is_late = error.code == ErrorCode::kTimeout && record_timeout() && has_received_frames;
+  is_reachable_ = error.code == ErrorCode::kOverloaded || is_late;
   if (unanswered_request_count_ == 0) {
     retry_time_ = environment_.runtime.get_time() + backoff_.take_delay();
   }

@@ -28,7 +28,8 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
   // Ends the delay after a failure.
   void cancel_backoff();
 
-  // False from a failed request until the next answer, unless the peer is only slow or overloaded.
+  // False from a failed request until the next answer, unless the peer is briefly slow or
+  // overloaded.
   [[nodiscard]] bool is_reachable() const { return is_reachable_; }
 
  private:
@@ -61,6 +62,8 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
   Task<> exchange_batch(std::shared_ptr<PeerLink> self, Batch batch);
   Task<> exchange_fences(std::shared_ptr<PeerLink> self, std::vector<PendingFence> fences);
   void measure_link(const LinkMeter::Exchange& exchange);
+  // Returns true if the timeout can be due to load, and not to slow links of this worker.
+  bool record_timeout();
   void handle_failure(const Error& error, bool has_received_frames);
 
   LogEnvironment& environment_;
@@ -72,6 +75,9 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
   size_t load_count_ = 0;
   bool is_catching_up_ = false;  // From a failure until the backlog has been sent.
   bool is_reachable_ = true;
+  // Of the latest series of timeouts.
+  TimePoint first_timeout_time_ = TimePoint::min();
+  TimePoint last_timeout_time_ = TimePoint::min();
   bool has_failed_ = false;  // Unlike !is_reachable_, this includes an overloaded peer.
   bool is_sender_running_ = false;
   bool is_urgent_ = false;
