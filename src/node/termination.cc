@@ -14,6 +14,8 @@ namespace {
 // Below TimeoutStopSec of the systemd unit.
 constexpr Duration kMaxStopDuration = 25s;
 constexpr Duration kControllerTimeout = 5s;
+// Leaves time to ask the standby of a controller that hangs.
+constexpr Duration kRequestTimeout = 3s;
 constexpr Duration kRetryInterval = 100ms;
 // Lets the new routes reach the workers and the clients while this server still answers.
 constexpr Duration kRoutePropagationDelay = 200ms;
@@ -36,7 +38,7 @@ bool call_termination_handler() {
 }
 
 // Returns false if the active controller has answered that the hand-over is pending.
-Task<Result<bool>> request_hand_over(RpcEndpoint& endpoint, MetadataStore& store,
+Task<Result<bool>> request_hand_over(Runtime& runtime, RpcEndpoint& endpoint, MetadataStore& store,
                                      std::string node_name) {
   CO_ASSIGN_OR_RETURN(const auto term, co_await load_record<TermRecord>(store, kTermKey));
   CO_ASSIGN_OR_RETURN(const auto controller, co_await load_record<NodeRecord>(
@@ -46,8 +48,12 @@ Task<Result<bool>> request_hand_over(RpcEndpoint& endpoint, MetadataStore& store
   }
   const Address& address = controller.record.worker_addresses.front();
   const ChangeServerRequest request{std::move(node_name), ServerAction::kHandOver};
-  const auto response = co_await endpoint.call(address, request, kMaxStopDuration);
+  const TimePoint deadline = runtime.get_time() + kRequestTimeout;
+  const auto response = co_await endpoint.call(address, request, kRequestTimeout);
   if (response) co_return true;
+  if (response.error().code == ErrorCode::kTimeout && runtime.get_time() >= deadline) {
+    co_return make_error(ErrorCode::kUnavailable, "{}", response.error().message);
+  }
   if (response.error().code != ErrorCode::kTimeout) co_return Failure(response.error());
   log_info("hand_over_pending", {{"reason", response.error().message}});
   co_return false;
@@ -91,7 +97,8 @@ Task<> hand_over_and_exit(Runtime& runtime, RpcEndpoint& endpoint, MetadataStore
   };
   reply_timer.start(kControllerTimeout, on_timeout);
   while (true) {
-    const Result<bool> is_complete = co_await request_hand_over(endpoint, store, node_name);
+    const Result<bool> is_complete =
+        co_await request_hand_over(runtime, endpoint, store, node_name);
     if (is_complete.has_value()) {
       if (*is_complete) break;
       reply_timer.start(kControllerTimeout, on_timeout);

@@ -22,7 +22,8 @@ def test_server_abandons_its_hand_over_without_etcd(start_small_cluster, node_na
     assert "hand_over_failed" in Path(cluster.get_node(node_name).log_file).read_text()
 
 
-def test_log_server_waits_for_its_peer_across_a_takeover(start_small_cluster):
+@pytest.mark.parametrize("fault", ["kill_node", "pause_node"])
+def test_log_server_waits_for_its_peer_across_a_takeover(start_small_cluster, fault):
     cluster = start_small_cluster(shard_server_count=1)
     cluster.run("database", "create", "db", "--shards=1")
     log_path = Path(cluster.get_node("log-2").log_file)
@@ -34,8 +35,8 @@ def test_log_server_waits_for_its_peer_across_a_takeover(start_small_cluster):
     cluster.kill_node("log-1")
     cluster.signal_nodes(signal.SIGTERM, "log-2")
     wait_until(count_pending_replies, "log-2 waits")
-    cluster.kill_node(controller_name)
-    # One reply of the killed controller may still be in transit.
+    getattr(cluster, fault)(controller_name)
+    # One reply of the previous controller may still be in transit.
     expected_count = count_pending_replies() + 2
     wait_until(
         lambda: count_pending_replies() >= expected_count or not cluster.get_node("log-2").pid,
