@@ -1,6 +1,6 @@
 # Restarts in a dense fleet fail reads
 
-Found by the benchmark `fleet-restart.toml`. Open: seven causes are fixed, but the workload still fails.
+Found by the benchmark `fleet-restart.toml`. Open: ten causes are fixed. The workload still failed after the first seven.
 [dense-restarts.md](dense-restarts.md) and [unreleased-work.md](unreleased-work.md#open) have the earlier attempts.
 
 ## How it showed
@@ -35,26 +35,44 @@ The CPUs waited for the host for 111 s in the last run after the fixes, and for 
 | Failed writers | 0; 79; 270 | 0; 15; 221 |
 | Longest commit, s | 11; 60; 69 | 44; 54; 58 |
 
+## Three later fixes
+
+`fleet-restart.toml` has not been run with these.
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| A stopping shard server flushed only tails of 4 MiB or more, 8 at a time and for 3 s. Nothing bounded the sum of the others | In the simulator, the replay of 30 shorter tails failed 51 reads. On an overloaded machine, a worker flushed 18 shards a second with 8 at a time, and 78 with 64 | It flushes its open shards for up to 15 s, the longest tail first and 64 at a time, until 4 MiB remain. A second pass of at most 3 s flushes the tails that have become long again |
+| A shard server lost its shards after 4 s, also while it was starting after a planned stop | Thousands moved in the runs above | Once its new process has registered, it gets 10 s, unless that refuses connections |
+| A writer resent up to 16 MiB after 5 s without an acknowledgement, behind the same appends on the same connection. The duplicates caused the next timeout | In the simulator at 2 MB/s, every append of a backlog was sent twice. It is probably, but not provably, a cause of the long commits above | While the connection delivers replies and has unsent bytes, a writer resends only after half of its retry timeout |
+
+A third of the active databases, with three restarts of shard servers and none of log servers, ran once before and once after them. Neither run failed a call.
+The commit p99 fell from 1.8 to 0.26 s, and the longest read from 8.9 to 5.3 s, but the machine also had less other load. The stops flushed 78 to 100% of their 2,000 shards.
+A first version with 8 flushes at a time reached 8 to 14% of them, and a commit took 26 s in that run.
+
 ## Open
 
-- After the second or third restart of a log server, over 1% of the commits take 20 to 58 s while the log has most of its rate. The cause is not established.
+- After the second or third restart of a log server, over 1% of the commits took 20 to 58 s while the log had most of its rate.
   A client's connection still gets one read in each round, so a writer's backlog may drain too slowly; the further reads of other connections would then make that worse.
-- The third log server now restarts later, and so together with the first shard server.
-- A restarted shard server replays the unflushed log of all its databases at once, and nothing bounds that sum. A slow database flushes once an hour.
-  The first such restart raised the read p99 to 9 s or more in every run. The options are a second replica of each active shard before a planned stop, or a bound on the sum of a worker's tails.
+- After a crash, or a stop whose flushes do not finish, a shard server replays the unflushed log of all its databases at once. A slow database flushes once an hour.
+  The replay gives no priority to shards with waiting reads, and can delay a log worker until the controller suspects it.
+  The options are a second replica of each active shard before a planned stop, or a bound on the sum of a worker's tails.
+- A shard server's stop does not wait for the replay of the previous one.
 - Each restart of a log server causes an election for every log that it led, of which 90% are idle. At 700 to 1,500 a second, 10,000 take longer than the hand-over.
 - An election without a quorum for 3 s asks for another candidate, also if the voters are only slow. That caused up to 400 appointments a second on the overloaded machine.
-- A shard server that is down for 2 s starts to lose its shards, also in a planned restart. Thousands then move while it starts.
+- A shard server whose new process has not registered after 2 s starts to lose its shards, also in a planned restart.
 
 ## Cost
 
 SIGTERM takes up to 25 s instead of 5 at a log server whose peer is down or recovering; it serves meanwhile. Of three log servers that are stopped together for good, two wait for 18 s.
 A leader that is cut off just after a reply can take one more timeout of 1 s to ask for its successor. A saturated loop has longer rounds.
+A shard server with many active shards serves for up to 18 s instead of 3 before its hand-over, and writes a layer and a manifest for each. Without etcd or the object store it tries for 5 s. An idle or small one stops at once.
+A shard server that hangs in its start after a planned stop loses its shards after 10 s instead of 4.
 
 ## Tests
 
 `HandOverTest`, `SourceSelectorTest`, `RpcTest.BulkConnectionGetsSeveralReadsInEachRoundOfSaturatedLoop`, `LogProgressTest.LeaderWhoseFollowersAnswerLateAsksForNoSuccessor`,
 `LogProgressTest.ReadOfRecentEntriesDoesNotWaitForReadsOfOldEntries`, `FleetTest.LeaderThatRecoversWhileItsRepairIsQueuedIsNotReplaced` and `tests/faults/test_overlapping_stops.py`.
+For the later fixes: `ReadCapacityTest.*Planned*`, `HandOverTest.ShardServer*` and `WriterTest`.
 
 `ReadCapacityTest.ReadsContinueAfterRestartOfServerWithManyActiveDatabases` expects the failure of the replay, with 30 databases, and with
 limited links in place of CPU. A cost model for the log workers failed no read: it charged for a catch-up only after that had been sent.
