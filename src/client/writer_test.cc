@@ -45,9 +45,10 @@ class WriterTest : public testing::Test {
     return writer.append(chunk);
   }
 
+  static Task<Result<Lsn>> await_append(Future<Result<Lsn>> append) { co_return co_await append; }
+
   void expect_acknowledgement(Future<Result<Lsn>> append) {
-    const auto await_append = [&]() -> Task<Result<Lsn>> { co_return co_await append; };
-    EXPECT_TRUE(simulator_.run_task(await_append()));
+    EXPECT_TRUE(simulator_.run_task(await_append(std::move(append))));
   }
 
   Simulator simulator_;
