@@ -8,13 +8,28 @@
 namespace pagestore {
 namespace {
 
+constexpr size_t kHugePageSize = 2 * kMiB;
+constexpr size_t kMinLargeSize = 16 * kMiB;
+
 // The page faults of filling a very large array would otherwise stall an event loop for long.
 void request_huge_pages(uint8_t* data, size_t size) {
-  constexpr size_t kHugePageSize = 2 * kMiB;
-  constexpr size_t kMinSize = 16 * kMiB;
-  if (size < kMinSize) return;
+  if (size < kMinLargeSize) return;
   const size_t offset = -reinterpret_cast<uintptr_t>(data) % kHugePageSize;
   ::madvise(data + offset, (size - offset) / kHugePageSize * kHugePageSize, MADV_HUGEPAGE);
+}
+
+// Leaves the content of source unspecified. The pages of a large source are released as they are
+// copied, so that the two arrays are never both resident.
+void move_bytes(MutableByteSpan source, uint8_t* destination) {
+  const bool is_large = source.size() >= kMinLargeSize;
+  while (!source.empty()) {
+    const size_t page_offset = reinterpret_cast<uintptr_t>(source.data()) % kHugePageSize;
+    const size_t size = std::min(source.size(), kHugePageSize - page_offset);
+    std::memcpy(destination, source.data(), size);
+    if (is_large && size == kHugePageSize) ::madvise(source.data(), size, MADV_DONTNEED);
+    destination += size;
+    source = source.subspan(size);
+  }
 }
 
 }  // namespace
@@ -24,7 +39,7 @@ void Bytes::grow(size_t minimum_capacity) {
   const size_t capacity = std::max({minimum_capacity, 2 * capacity_, kSmallestCapacity});
   auto data = std::make_unique_for_overwrite<uint8_t[]>(capacity);
   request_huge_pages(data.get(), capacity);
-  if (size_ > 0) std::memcpy(data.get(), data_.get(), size_);
+  move_bytes({data_.get(), size_}, data.get());
   data_ = std::move(data);
   capacity_ = capacity;
 }

@@ -80,6 +80,7 @@ size_t count_state_change_bytes(const postgres::StateEffects& state) {
   size_t byte_count = state.operands.size();
   for (size_t index = 0; index < state.changes.size(); ++index) {
     if (state.get_operands(index).empty()) byte_count += kPageSize;
+    byte_count += state.changes[index].borrowed_operands.size();
   }
   return byte_count;
 }

@@ -52,6 +52,15 @@ void expect_original_effects(const TestRecord& record, size_t max_retained_size)
     EXPECT_EQ(decoded.effects.blocks.size(), record.blocks.size());
     EXPECT_EQ(decoded.effects.state.changes.size(), expected.state.changes.size());
     EXPECT_TRUE(std::ranges::equal(decoded.effects.state.operands, expected.state.operands));
+    if (expected.state.creates_relation) {
+      EXPECT_LE(decoded.effects.state.operands.size(),
+                2 * kPageSize + record.main_data.size() / 256);
+    }
+    const auto get_text = [](const StateChange& change) {
+      return to_text(change.borrowed_operands);
+    };
+    EXPECT_TRUE(std::ranges::equal(decoded.effects.state.changes, expected.state.changes, {},
+                                   get_text, get_text));
     EXPECT_EQ(decoder.read_record().value(), nullptr);
   }
 }

@@ -174,7 +174,9 @@ Status ReferenceReplayer::State::apply_state(const postgres::StateEffects& state
     if (!is_selected(key.relation)) continue;
     Page& page = get_or_create_page(key);
     if (!is_page_selected(key)) continue;
-    RETURN_IF_ERROR(postgres::redo_block(postgres::make_state_change(state, index, end_lsn), page));
+    Bytes buffer;
+    RETURN_IF_ERROR(
+        postgres::redo_block(postgres::make_state_change(state, index, end_lsn, buffer), page));
   }
   if (state.dropped_relation) forks.erase({*state.dropped_relation, Fork::kMain});
   return {};

@@ -48,10 +48,14 @@ class StateDecoder {
     return true;
   }
 
+  void append_write_header(size_t offset, size_t byte_count) {
+    append_varint(effects_.operands, offset);
+    append_varint(effects_.operands, byte_count);
+  }
+
   void write_bytes(const PageKey& key, size_t offset, ByteSpan bytes) {
     select_page(key, StateOperation::kWrite);
-    append_varint(effects_.operands, offset);
-    append_varint(effects_.operands, bytes.size());
+    append_write_header(offset, bytes.size());
     effects_.operands.append(bytes);
   }
 
@@ -83,17 +87,19 @@ class StateDecoder {
 };
 
 void StateDecoder::write_file(const RelationId& relation, ByteSpan content) {
-  effects_.operands.reserve(effects_.operands.size() + content.size() / 256 * 257 + kKiB);
-  const auto write_page = [&](BlockNumber block, ByteSpan bytes) {
-    const PageKey key{relation, Fork::kMain, block};
-    select_page(key, StateOperation::kWrite, true);
-    write_bytes(key, 0, bytes);
+  const auto start_page = [&](BlockNumber block, size_t byte_count) {
+    select_page({relation, Fork::kMain, block}, StateOperation::kWrite, true);
+    append_write_header(0, byte_count);
   };
   // Only the first page is copied, because a prepared transaction can have 1 GB.
   size_t offset = std::min(content.size(), kPageSize - sizeof(uint64_t));
-  write_page(0, encode_state_file_start(content.first(offset), content.size()));
+  const auto first_page = encode_state_file_start(content.first(offset), content.size());
+  start_page(0, first_page.size());
+  effects_.operands.append(first_page);
   for (BlockNumber block = 1; offset < content.size(); ++block, offset += kPageSize) {
-    write_page(block, content.subspan(offset, std::min(kPageSize, content.size() - offset)));
+    const ByteSpan bytes = content.subspan(offset, std::min(kPageSize, content.size() - offset));
+    start_page(block, bytes.size());
+    effects_.changes.back().borrowed_operands = bytes;
   }
 }
 

@@ -25,6 +25,7 @@ struct StateChange {
   StateOperation operation = StateOperation::kWrite;
   bool is_base = false;  // The operation applies to a page of zeros.
   size_t operand_offset = 0;
+  ByteSpan borrowed_operands;  // A part of the record, which follows those of get_operands.
 };
 
 struct StateEffects {

@@ -21,11 +21,15 @@ constexpr uint8_t kCommittedStatus = 1;
 constexpr uint8_t kAbortedStatus = 2;
 constexpr uint8_t kStatusMask = 3;
 
-BlockReference make_reference(const StateEffects& effects, size_t change_index) {
+BlockReference make_reference(const StateEffects& effects, size_t change_index, Bytes& buffer) {
   const StateChange& change = effects.changes[change_index];
-  return {.key = change.key,
-          .will_initialize = change.is_base,
-          .data = effects.get_operands(change_index)};
+  ByteSpan operands = effects.get_operands(change_index);
+  if (!change.borrowed_operands.empty()) {
+    buffer = Bytes(operands);
+    buffer.append(change.borrowed_operands);
+    operands = buffer;
+  }
+  return {.key = change.key, .will_initialize = change.is_base, .data = operands};
 }
 
 WalRecord make_record(StateOperation operation, const BlockReference& block, Lsn end_lsn) {
@@ -88,14 +92,16 @@ void update_control(ByteReader& reader, Lsn end_lsn, Page& page) {
 
 }  // namespace
 
-BlockChange make_state_change(const StateEffects& effects, size_t change_index, Lsn end_lsn) {
-  const BlockReference block = make_reference(effects, change_index);
+BlockChange make_state_change(const StateEffects& effects, size_t change_index, Lsn end_lsn,
+                              Bytes& buffer) {
+  const BlockReference block = make_reference(effects, change_index, buffer);
   return make_block_change(kStateCursor,
                            make_record(effects.changes[change_index].operation, block, end_lsn), 0);
 }
 
 void append_state_change(Bytes& output, const StateEffects& effects, size_t change_index) {
-  const BlockReference block = make_reference(effects, change_index);
+  Bytes buffer;
+  const BlockReference block = make_reference(effects, change_index, buffer);
   append_block_change(output, kStateCursor,
                       make_record(effects.changes[change_index].operation, block, {}), 0);
 }

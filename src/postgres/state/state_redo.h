@@ -9,9 +9,10 @@ namespace pagestore::postgres {
 // The resource manager of such a block change. No WAL record has it.
 constexpr uint8_t kStateManagerId = 63;
 
-// As make_block_change and append_block_change, for effects.changes[change_index].
+// As make_block_change and append_block_change, for effects.changes[change_index]. The result of
+// the first can borrow from buffer.
 [[nodiscard]] BlockChange make_state_change(const StateEffects& effects, size_t change_index,
-                                            Lsn end_lsn);
+                                            Lsn end_lsn, Bytes& buffer);
 void append_state_change(Bytes& output, const StateEffects& effects, size_t change_index);
 
 // Returns "COMMIT", or an empty string if info is not a StateOperation.

@@ -213,7 +213,8 @@ TEST(StateRedoTest, RefusesOperandsBeyondPage) {
   for (const auto& [operation, operands] : cases) {
     const StateEffects effects{.changes = {{.operation = operation}}, .operands = operands};
     Page page{};
-    EXPECT_FALSE(redo_block(make_state_change(effects, 0, Lsn{8}), page));
+    Bytes buffer;
+    EXPECT_FALSE(redo_block(make_state_change(effects, 0, Lsn{8}, buffer), page));
   }
 }
 
