@@ -46,6 +46,12 @@ void StorageContext::trim_caches() {
                            now);
 }
 
+// Holders that lack only CPU time finish by themselves. Those that wait for a read may not.
+bool StorageContext::should_renew_chain_permit() const {
+  return options.is_short_of_memory() && disk_cache.get_fetch_count() == 0 &&
+         disk_cache.get_pending_io_duration() < ChainBudget::kPermitLifetime;
+}
+
 void StorageContext::schedule_cleanup() {
   if (std::exchange(is_cleanup_scheduled_, true)) return;
   cleanup_timer_.start(kCleanupDelay, [this] { run_cleanup(); });

@@ -91,7 +91,8 @@ class StorageContext {
   using StoreKeyMutexes = MutexTable<std::pair<uint64_t, PageKey>>;
   StoreKeyMutexes replay_mutexes{runtime};
   StoreKeyMutexes slot_group_mutexes{runtime};
-  ChainBudget chain_budget{runtime, options.chain_buffer_bytes};
+  ChainBudget chain_budget{runtime, options.chain_buffer_bytes,
+                           [this] { return should_renew_chain_permit(); }};
   // Each is held for one batch of heap pages. A background batch holds both.
   Semaphore fsm_replay_permits{runtime, 4};
   Semaphore background_replay_permits{runtime, 1};
@@ -112,6 +113,7 @@ class StorageContext {
   TimePoint next_verification_time;
 
  private:
+  [[nodiscard]] bool should_renew_chain_permit() const;
   void run_cleanup();
 
   std::vector<std::shared_ptr<const void>> retired_objects_;

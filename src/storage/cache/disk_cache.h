@@ -153,6 +153,7 @@ class DiskCache {
   [[nodiscard]] uint64_t get_append_failure_count() const { return append_failure_count_; }
   // Returns the age of the oldest local read or write in progress, or zero.
   [[nodiscard]] Duration get_pending_io_duration() const;
+  [[nodiscard]] size_t get_fetch_count() const { return fetch_count_; }
   [[nodiscard]] bool reads_in_place() const { return reads_in_place_; }
   [[nodiscard]] uint64_t get_used_bytes() const { return used_bytes_; }
   [[nodiscard]] uint64_t get_pinned_bytes() const { return pinned_bytes_; }

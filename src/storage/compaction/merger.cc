@@ -36,7 +36,10 @@ std::optional<Barrier> Merger::find_barrier(const PageKey& key, Lsn lsn) const {
 Result<std::vector<BaseRequest>> Merger::plan_step() {
   if (has_read_input_) return {};
   KeyedPiece item;
-  for (const uint64_t end = statistics_.input_bytes + step_bytes_; statistics_.input_bytes < end;) {
+  const uint64_t end = statistics_.input_bytes + step_bytes_;
+  // The element of pieces_ for an FSM entry is several times as large as its input.
+  for (size_t element_bytes = 0; statistics_.input_bytes < end && element_bytes < step_bytes_;
+       element_bytes += sizeof(Piece)) {
     const MergeInput::ReadResult result = input_.read(item);
     if (result == MergeInput::ReadResult::kNeedsBlocks) break;
     if (result == MergeInput::ReadResult::kEnd || item.key != key_) {

@@ -14,8 +14,9 @@ namespace {
 
 using Updates = std::vector<std::tuple<Lsn, BlockNumber, int>>;
 
-StorageOptions make_options(size_t outline_bytes) {
+StorageOptions make_options(size_t outline_bytes, bool has_chain_budget = true) {
   StorageOptions options = make_tiny_options();
+  if (!has_chain_budget) options.chain_buffer_bytes = 0;
   options.fsm_index_bytes = outline_bytes;
   options.flush_threshold_bytes = 256 * kKiB;
   options.image_delta_count = 64;
@@ -28,7 +29,8 @@ StorageOptions make_options(size_t outline_bytes) {
 
 class FsmEntriesTest : public StoreFixture {
  protected:
-  explicit FsmEntriesTest(size_t outline_bytes = kMiB) : StoreFixture(make_options(outline_bytes)) {
+  explicit FsmEntriesTest(size_t outline_bytes = kMiB, bool has_chain_budget = true)
+      : StoreFixture(make_options(outline_bytes, has_chain_budget)) {
     router_.set_targets(std::array{HashRange{}});
   }
 
@@ -203,6 +205,18 @@ TEST_F(FsmEntriesTest, OutlinesResolveEveryEntryWithoutReplay) {
   EXPECT_GT(entry_count, 1000);
   EXPECT_EQ(count_unresolved_entries(), 0);
   EXPECT_EQ(replays.get_value(), 0);
+}
+
+class RefusedFsmWindowTest : public FsmEntriesTest {
+ protected:
+  RefusedFsmWindowTest() : FsmEntriesTest(0, /*has_chain_budget=*/false) {}
+};
+
+TEST_F(RefusedFsmWindowTest, LookupsAreRightWhenEveryFirstAttemptIsRefused) {
+  TestReplica& primary = cluster.add_primary();
+  append_wal_gradually(200);
+  flush(primary);
+  check_all_groups(primary);
 }
 
 TEST_F(FsmEntriesTest, RestartedStoreAndSplitChildrenInheritEntries) {

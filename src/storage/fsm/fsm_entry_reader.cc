@@ -2,12 +2,16 @@
 
 #include <algorithm>
 
+#include "runtime/concurrency.h"
+
 namespace pagestore::storage {
 namespace {
 
 // Times dependent_image_piece_count, the most entries that a window takes from one layer. A lookup
 // that starts at an image of the leaf then needs one window, of at most about 100 microseconds.
 constexpr size_t kWindowSizeFactor = 4;
+// The layers that are read at once after the ChainBudget has refused a window.
+constexpr size_t kMaxUnmeteredReadCount = 4;
 
 // Returns the LSN above which layers have every entry of the group.
 Lsn get_unlisted_lsn(const LayerSet& layers, const LayerKey& group_key) {
@@ -43,9 +47,47 @@ void collect_from_memory(const LayerSet& layers, size_t max_count, EntryWindow& 
   }
 }
 
+struct LayerRead {
+  const Layer* layer = nullptr;
+  KeyQuery query;
+  std::optional<std::vector<FsmEntry>> entries;
+};
+
+// Leaves read.entries unset if account refuses a charge. account may be null.
+Task<Status> read_entries(StorageContext& context, LayerRead& read, ChainBudget::Account* account) {
+  if (read.entries) co_return {};
+  KeyQuery query = read.query;
+  query.account = account;
+  CO_ASSIGN_OR_RETURN(const LayerVersions versions,
+                      co_await read_layer(context, *read.layer, query));
+  if (account != nullptr && account->is_refused()) co_return {};
+  std::vector<FsmEntry>& entries = read.entries.emplace();
+  entries.reserve(versions.pieces.size());
+  for (const Piece& piece : versions.pieces) {
+    CO_ASSIGN_OR_RETURN(entries.emplace_back(), parse_fsm_entry(piece));
+  }
+  co_return {};
+}
+
+// Sets the entries of each of reads, which is not empty.
+Task<Status> read_all_entries(StorageContext& context, std::span<LayerRead> reads) {
+  const auto run_reads = [&](size_t max_concurrency, ChainBudget::Account* account) {
+    return run_concurrently(
+        context.runtime, reads.size(), max_concurrency,
+        [&, account](size_t index) { return read_entries(context, reads[index], account); });
+  };
+  {
+    ChainBudget::Account account(context.chain_budget);
+    CO_RETURN_IF_ERROR(co_await run_reads(reads.size(), &account));
+    if (!account.is_refused()) co_return {};
+  }
+  const auto permit = co_await context.chain_budget.acquire_permit();
+  co_return co_await run_reads(kMaxUnmeteredReadCount, nullptr);
+}
+
 Task<Status> collect_from_files(StorageContext& context, const LayerSet& layers, KeyQuery query,
                                 EntryWindow& window) {
-  std::vector<Task<Result<LayerVersions>>> reads;
+  std::vector<LayerRead> reads;
   for (auto entry = layers.layers.rbegin(); entry != layers.layers.rend(); ++entry) {
     if (!entry->overlaps(window.range.after_lsn, query.lsn)) continue;
     if (std::ranges::count(window.read_layers, entry->layer.get()) > 0) continue;
@@ -53,15 +95,13 @@ Task<Status> collect_from_files(StorageContext& context, const LayerSet& layers,
     context.metrics.layer_probes.Increment();
     if (!find_cached_leaf(context, *entry->layer, query).may_have_key(query)) continue;
     query.after_lsn = std::max(window.range.after_lsn, entry->covered_lsn);
-    reads.push_back(read_layer(context, *entry->layer, query));
+    reads.push_back({entry->layer.get(), query});
   }
   if (reads.empty()) co_return {};
-  for (Result<LayerVersions>& result : co_await wait_for_all(context.runtime, std::move(reads))) {
-    CO_ASSIGN_OR_RETURN(const LayerVersions versions, std::move(result));
+  CO_RETURN_IF_ERROR(co_await read_all_entries(context, reads));
+  for (const LayerRead& read : reads) {
     const size_t first_index = window.entries.size();
-    for (const Piece& piece : versions.pieces) {
-      CO_ASSIGN_OR_RETURN(window.entries.emplace_back(), parse_fsm_entry(piece));
-    }
+    window.entries.insert(window.entries.end(), read.entries->begin(), read.entries->end());
     limit_window(window, first_index, query.max_piece_count);
   }
   co_return {};

@@ -19,7 +19,7 @@ struct ReplayJob {
   QuarantinePtr quarantine;
   std::optional<FsmResolver::ReplayedPage> continuation;
   bool is_for_outline = false;  // Its LSN is the store's position when it is loaded.
-  bool is_loaded = false;
+  bool is_loaded = false;       // And has not run yet.
   std::optional<ReplayedUpdates> result;
   postgres::HeapOutline outline;
   Lsn outline_lsn = version.lsn;
@@ -89,7 +89,15 @@ std::optional<FsmResolver::ReplayedPage> find_continuation(const StoreState& sta
   return page;
 }
 
-Task<Status> load_job(StoreState& state, ReplayJob& job) {
+struct JobBatch {
+  std::span<ReplayJob> remaining_jobs;
+  size_t chain_bytes = 0;
+};
+
+Task<Status> load_next_job(StoreState& state, JobBatch& batch) {
+  if (batch.chain_bytes > state.context.chain_budget.get_max_batch_bytes()) co_return {};
+  ReplayJob& job = batch.remaining_jobs.front();
+  batch.remaining_jobs = batch.remaining_jobs.subspan(1);
   co_await state.context.background_slicer.wait_for_turn();
   if (job.is_for_outline) job.version.lsn = job.outline_lsn = state.get_position().lsn;
   const LayerSetPtr layers = state.get_layers();
@@ -99,12 +107,31 @@ Task<Status> load_job(StoreState& state, ReplayJob& job) {
   if (!chain) co_return {};
   state.context.fsm_replay_budget.add_reads(state.context.runtime.get_time(),
                                             chain->device_read_count);
+  batch.chain_bytes += count_owned_bytes(*chain);
   job.chain = std::move(*chain);
   job.payload_owners = layers->memory_layers;
   job.quarantine = layers->quarantine;
   job.continuation = find_continuation(state, job.version);
   job.is_loaded = true;
   co_return {};
+}
+
+Task<> load_and_run_jobs(StoreState& state, std::vector<ReplayJob>& jobs) {
+  Runtime& runtime = state.context.runtime;
+  const Semaphore::Permit permit = co_await state.context.fsm_replay_permits.acquire();
+  for (size_t remaining_count = jobs.size(); remaining_count > 0;) {
+    JobBatch batch{std::span(jobs).last(remaining_count)};
+    (void)co_await run_concurrently(runtime, remaining_count, kConcurrentLoadCount,
+                                    [&](size_t /*index*/) { return load_next_job(state, batch); });
+    remaining_count = batch.remaining_jobs.size();
+    jobs = co_await run_offloaded(runtime, [jobs = std::move(jobs)]() mutable {
+      OutlineTable table(SIZE_MAX);
+      for (ReplayJob& job : jobs) {
+        if (std::exchange(job.is_loaded, false)) (void)run_job(job, table);
+      }
+      return std::move(jobs);
+    });
+  }
 }
 
 // A version below the last flush leaves no outline. Lookups that lag by more than a flush would so
@@ -205,18 +232,7 @@ Task<std::vector<Result<ReplayedUpdates>>> replay_heap_pages(
   std::vector<ReplayJob> jobs;
   for (const PageVersion& version : versions) jobs.push_back({version});
   add_outline_jobs(state, versions, jobs);
-  {
-    const Semaphore::Permit permit = co_await context.fsm_replay_permits.acquire();
-    (void)co_await run_concurrently(context.runtime, jobs.size(), kConcurrentLoadCount,
-                                    [&](size_t index) { return load_job(state, jobs[index]); });
-    jobs = co_await run_offloaded(context.runtime, [jobs = std::move(jobs)]() mutable {
-      OutlineTable table(SIZE_MAX);
-      for (ReplayJob& job : jobs) {
-        if (job.is_loaded) (void)run_job(job, table);
-      }
-      return std::move(jobs);
-    });
-  }
+  co_await load_and_run_jobs(state, jobs);
   std::vector<Result<ReplayedUpdates>> results;
   std::optional<Error> outage;  // Every further read would wait for it too.
   for (ReplayJob& job : jobs) {

@@ -3,6 +3,21 @@
 #include <algorithm>
 
 namespace pagestore::storage {
+namespace {
+
+size_t count_payload_bytes(const Chain& chain) {
+  size_t byte_count = 0;
+  for (const Piece& piece : chain.pieces) byte_count += piece.payload.size();
+  return byte_count;
+}
+
+size_t count_buffer_bytes(const Chain& chain) {
+  size_t byte_count = 0;
+  for (const Buffer& buffer : chain.buffers) byte_count += buffer.size();
+  return byte_count;
+}
+
+}  // namespace
 
 void finish_chain(Chain& chain) {
   std::vector<Piece>& pieces = chain.pieces;
@@ -21,6 +36,7 @@ void finish_chain(Chain& chain) {
 
 void detach_payloads(Chain& chain) {
   Bytes payloads;
+  payloads.reserve(count_payload_bytes(chain));
   for (const Piece& piece : chain.pieces) payloads.append(piece.payload);
   chain.buffers = {Buffer(std::move(payloads))};
   const uint8_t* address = chain.buffers.front().data();
@@ -29,6 +45,16 @@ void detach_payloads(Chain& chain) {
     address += piece.payload.size();
   }
   if (chain.base_piece) chain.base_piece = chain.pieces.front();
+}
+
+void release_sparse_blocks(Chain& chain) {
+  if (!chain.buffers.empty() && count_buffer_bytes(chain) > 2 * count_payload_bytes(chain)) {
+    detach_payloads(chain);
+  }
+}
+
+size_t count_owned_bytes(const Chain& chain) {
+  return chain.pieces.capacity() * sizeof(Piece) + count_buffer_bytes(chain);
 }
 
 Result<std::shared_ptr<Value>> make_initial_value(const PageKey& key, const Chain& chain) {

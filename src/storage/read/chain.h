@@ -65,6 +65,10 @@ struct Chain {
 void finish_chain(Chain& chain);
 // Moves the payloads of a finished chain into one buffer, so that it needs no layer or block.
 void detach_payloads(Chain& chain);
+// The same if that frees more than half of the bytes of its blocks.
+void release_sparse_blocks(Chain& chain);
+// Returns the memory of chain.pieces and chain.buffers.
+[[nodiscard]] size_t count_owned_bytes(const Chain& chain);
 
 // Returns a copy of the value to which chain.pieces apply, or kCorruption if chain.base_value fails
 // its CRC. A copy barrier has been replaced by a base value. Thread-safe.

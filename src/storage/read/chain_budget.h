@@ -12,7 +12,7 @@ namespace pagestore::storage {
 class ChainBudget {
  public:
   static constexpr size_t kPermitCount = 4;
-  // A holder that takes longer probably waits for the object store, and must not block the others.
+  // A holder that takes longer must not block the others, unless should_renew_permit returns true.
   static constexpr Duration kPermitLifetime = 1s;
   // Half of max_bytes is reserved for accounts up to this size.
   static constexpr size_t kShortChainBytes = 128 * 1024UL;
@@ -43,27 +43,43 @@ class ChainBudget {
 
   class Permit {
    public:
-    Permit(Scheduler& scheduler, Semaphore::Permit permit)
-        : permit_(std::move(permit)), expiry_timer_(scheduler) {
-      expiry_timer_.start(kPermitLifetime, [this] { permit_.reset(); });
+    Permit(ChainBudget& budget, Semaphore::Permit permit)
+        : budget_(budget), permit_(std::move(permit)), expiry_timer_(budget.scheduler_) {
+      start_expiry_timer();
     }
 
    private:
+    void start_expiry_timer() {
+      expiry_timer_.start(kPermitLifetime, [this] {
+        if (budget_.should_renew_permit_()) return start_expiry_timer();
+        permit_.reset();
+      });
+    }
+
+    ChainBudget& budget_;
     std::optional<Semaphore::Permit> permit_;
     Timer expiry_timer_;
   };
 
-  ChainBudget(Scheduler& scheduler, size_t max_bytes)
-      : scheduler_(scheduler), max_bytes_(max_bytes), permits_(scheduler, kPermitCount) {}
+  ChainBudget(Scheduler& scheduler, size_t max_bytes,
+              absl::AnyInvocable<bool()> should_renew_permit)
+      : scheduler_(scheduler),
+        max_bytes_(max_bytes),
+        should_renew_permit_(std::move(should_renew_permit)),
+        permits_(scheduler, kPermitCount) {}
+
+  // A task that holds more bytes of finished chains replays them before it loads another.
+  [[nodiscard]] size_t get_max_batch_bytes() const { return max_bytes_ / 16; }
 
   Task<std::unique_ptr<Permit>> acquire_permit() {
     Semaphore::Permit permit = co_await permits_.acquire();
-    co_return std::make_unique<Permit>(scheduler_, std::move(permit));
+    co_return std::make_unique<Permit>(*this, std::move(permit));
   }
 
  private:
   Scheduler& scheduler_;
   const size_t max_bytes_;
+  absl::AnyInvocable<bool()> should_renew_permit_;
   size_t used_bytes_ = 0;
   Semaphore permits_;
 };

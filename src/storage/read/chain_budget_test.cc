@@ -2,6 +2,8 @@
 #include <malloc.h>
 
 #include "runtime/concurrency.h"
+#include "storage/fsm/heap_page_replay.h"
+#include "storage/layered_store.h"
 #include "storage/testing/store_fixture.h"
 #include "tests/hooks/hooks.h"
 
@@ -32,31 +34,84 @@ class ChainBudgetTest : public StoreFixture, public ::testing::WithParamInterfac
     co_return is_first ? cluster.compare_with_model(key, get_last_lsn(), *value) : Status();
   }
 
+  void write_layers(BlockNumber page_count) {
+    for (int layer_index = 0; layer_index < 4; ++layer_index) {
+      write_pages(page_count, GetParam());
+      flush(replica);
+    }
+  }
+
+  // Returns the result of task, and sets peak_heap_growth_bytes.
+  template <typename T>
+  T run_measured_task(Task<T> task) {
+    const int64_t initial_heap_bytes = get_heap_bytes();
+    Future<T> result = start_task(runtime, tasks, std::move(task));
+    CHECK(cluster.simulator.run_until([&] {
+      peak_heap_growth_bytes =
+          std::max(peak_heap_growth_bytes, get_heap_bytes() - initial_heap_bytes);
+      return result.is_ready();
+    }));
+    return cluster.simulator.run_task(std::move(result));
+  }
+
+  int64_t peak_heap_growth_bytes = 0;
   const ScopedTestHook compaction_hold{"hold.storage.compaction"};
   TestReplica& replica = cluster.add_primary();
+  StoreState& state = static_cast<LayeredStore&>(*replica.store).get_state();
   std::map<BlockNumber, uint32_t> page_crcs;
   Runtime& runtime = replica.node.get_runtime();
   TaskGroup tasks;
 };
 
 TEST_P(ChainBudgetTest, ConcurrentReadsSucceedWithBoundedMemory) {
-  for (int layer_index = 0; layer_index < 4; ++layer_index) {
-    write_pages(kPageCount, GetParam());
-    flush(replica);
-  }
-  const int64_t initial_heap_bytes = get_heap_bytes();
-  int64_t peak_heap_bytes = 0;
-  Future<Status> reads = start_task(
-      runtime, tasks, run_concurrently(runtime, kReadCount, kReadCount, [this](size_t index) {
+  write_layers(kPageCount);
+  const Status status =
+      run_measured_task(run_concurrently(runtime, kReadCount, kReadCount, [this](size_t index) {
         return check_page(make_key(index % kPageCount));
       }));
-  ASSERT_TRUE(cluster.simulator.run_until([&] {
-    peak_heap_bytes = std::max(peak_heap_bytes, get_heap_bytes());
-    return reads.is_ready();
-  }));
-  const Status status = cluster.simulator.run_task(std::move(reads));
   ASSERT_TRUE(status) << to_string(status.error());
-  EXPECT_LT(peak_heap_bytes - initial_heap_bytes, static_cast<int64_t>(10 * kMiB));
+  EXPECT_LT(peak_heap_growth_bytes, static_cast<int64_t>(10 * kMiB));
+}
+
+TEST_P(ChainBudgetTest, ReplayOfHeapPagesHoldsOnlySomeOfTheirChains) {
+  constexpr BlockNumber kReplayedPageCount = 128;
+  write_layers(kReplayedPageCount);
+  std::vector<PageVersion> versions(kReplayedPageCount);
+  for (BlockNumber block = 0; block < kReplayedPageCount; ++block) {
+    versions[block] = {make_key(block), get_last_lsn()};
+  }
+  for (const auto& result : run_measured_task(replay_heap_pages(state, versions))) {
+    EXPECT_TRUE(result) << to_string(result.error());
+  }
+  const size_t piece_count = 4 * GetParam() * kReplayedPageCount;
+  EXPECT_LT(peak_heap_growth_bytes, static_cast<int64_t>(piece_count * sizeof(Piece)));
+}
+
+TEST_F(ChainBudgetTest, FinishedChainDoesNotHoldThePiecesOfOtherKeys) {
+  write_pages(kPageCount, 2);
+  flush(replica);
+  const LayerSetPtr layers = state.get_layers();
+  const Chain chain =
+      cluster.simulator.run_task(state.reader.load_chain(*layers, make_key(0), get_last_lsn()))
+          .value();
+  ASSERT_EQ(chain.pieces.size(), 2);
+  ASSERT_EQ(chain.buffers.size(), 1);
+  EXPECT_LE(chain.buffers[0].size(),
+            2 * (chain.pieces[0].payload.size() + chain.pieces[1].payload.size()));
+}
+
+TEST_F(ChainBudgetTest, PermitsExpireOnlyWithoutRenewal) {
+  bool should_renew = true;
+  ChainBudget budget(runtime, 0, [&] { return should_renew; });
+  std::array<std::unique_ptr<ChainBudget::Permit>, ChainBudget::kPermitCount> permits;
+  for (auto& permit : permits) permit = cluster.simulator.run_task(budget.acquire_permit());
+  TaskGroup waiters;
+  auto next_permit = start_task(runtime, waiters, budget.acquire_permit());
+  run_for(3 * ChainBudget::kPermitLifetime);
+  EXPECT_FALSE(next_permit.is_ready());
+  should_renew = false;
+  run_for(2 * ChainBudget::kPermitLifetime);
+  EXPECT_TRUE(next_permit.is_ready());
 }
 
 INSTANTIATE_TEST_SUITE_P(DeltaCounts, ChainBudgetTest, ::testing::Values(250, 1000));

@@ -449,6 +449,7 @@ Task<Result<Chain>> VersionReader::gather_chain(const LayerSet& layers, PageKey 
   CO_RETURN_IF_ERROR(co_await (is_dependent(key) && buffer_layers == nullptr
                                    ? complete_chain_in_steps(layers, key, lsn, chain)
                                    : complete_chain(layers, key, lsn, chain, buffer_layers)));
+  if (buffer_layers == nullptr) release_sparse_blocks(chain);
   co_return chain;
 }
 
@@ -533,6 +534,7 @@ Task<Result<Chain>> VersionReader::load_chain(const LayerSet& layers, PageKey ke
     chain = start_chain(layers, key, lsn, cached);
     CO_RETURN_IF_ERROR(co_await complete_chain_in_steps(layers, key, lsn, chain));
   }
+  release_sparse_blocks(chain);
   convert_materialized_copy_to_drop(layers, lsn, chain);
   CO_RETURN_IF_ERROR(co_await resolve_copy(layers, key, chain));
   co_return chain;

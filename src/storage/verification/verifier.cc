@@ -249,7 +249,12 @@ Task<Status> Verifier::verify_round(std::vector<PendingVersion> versions) {
   Status status;
   std::vector<VersionCheck> checks;
   std::vector<PendingVersion> checked_versions;
+  size_t batch_bytes = 0;
   for (const PendingVersion& version : versions) {
+    if (batch_bytes > context.chain_budget.get_max_batch_bytes()) {
+      co_await run_version_checks(state_, std::exchange(checks, {}));
+      batch_bytes = 0;
+    }
     Result<VersionCheck> check =
         co_await state_.read_layers<VersionCheck>([&](const LayerSet& layers) {
           return load_version_check(state_, layers, version.key, version.lsn);
@@ -261,6 +266,7 @@ Task<Status> Verifier::verify_round(std::vector<PendingVersion> versions) {
     if (check) {
       context.verification_budget.add_reads(context.runtime.get_time(),
                                             check->chain.device_read_count);
+      batch_bytes += count_owned_bytes(check->chain) + count_owned_bytes(check->next_chain);
       checks.push_back(std::move(*check));
       checked_versions.push_back(version);
     } else if (version.lsn <= layers.oldest_lsn || version.lsn > state_.get_position().lsn ||
