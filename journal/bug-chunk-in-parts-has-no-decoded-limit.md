@@ -34,6 +34,12 @@ Compressible chunks above 16 MiB of different databases now wait for each other 
 holds one block of 1 MiB and the current record. A caller may stop before the last record, so the content's CRC is verified in a pass of its own,
 and each reader decompresses such a chunk twice. `test_chunk_of_small_records_fits_the_memory_budget` shows it.
 
+## Third fix: no second copy during growth
+
+The stored chunk and its batch are arrays that double, and were resident twice while they were copied. They now [release the old pages](bug-large-record-exceeds-memory-budget.md#second-fix-fewer-copies)
+during the copy. For 80 MiB of page images, the leader's `VmHWM` fell from 340 to 205 MiB in one run each, which is from 3.8 to 2.1 times the chunk above an idle server.
+A follower holds it once, as before. No test asserts these factors, since a second cursor or an election adds copies.
+
 ## Still open
 
 The stored entry and its pieces are held whole, so 80 MiB of page images in one chunk exceed that budget. The same test has this case as an expected failure.
