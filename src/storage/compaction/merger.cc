@@ -38,7 +38,8 @@ Result<std::vector<BaseRequest>> Merger::plan_step() {
   KeyedPiece item;
   const uint64_t end = statistics_.input_bytes + step_bytes_;
   // The element of pieces_ for an FSM entry is several times as large as its input.
-  for (size_t element_bytes = 0; statistics_.input_bytes < end && element_bytes < step_bytes_;
+  for (size_t element_bytes = 0;
+       statistics_.input_bytes < end && element_bytes < max_element_bytes_;
        element_bytes += sizeof(Piece)) {
     const MergeInput::ReadResult result = input_.read(item);
     if (result == MergeInput::ReadResult::kNeedsBlocks) break;

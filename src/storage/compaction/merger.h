@@ -54,6 +54,7 @@ class Merger {
   Merger(const StorageOptions& options, MergeRules rules, MergeInput input)
       : image_delta_count_(options.image_delta_count),
         step_bytes_(options.merge_step_bytes),
+        max_element_bytes_(options.is_short_of_memory() ? step_bytes_ : SIZE_MAX),
         rules_(std::move(rules)),
         input_(std::move(input)),
         encoder_(options),
@@ -112,6 +113,7 @@ class Merger {
 
   size_t image_delta_count_;
   size_t step_bytes_;
+  size_t max_element_bytes_;  // That one step adds to pieces_.
   MergeRules rules_;
   MergeInput input_;
   LayerEncoder encoder_;

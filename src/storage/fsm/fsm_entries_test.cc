@@ -16,7 +16,10 @@ using Updates = std::vector<std::tuple<Lsn, BlockNumber, int>>;
 
 StorageOptions make_options(size_t outline_bytes, bool has_chain_budget = true) {
   StorageOptions options = make_tiny_options();
-  if (!has_chain_budget) options.chain_buffer_bytes = 0;
+  if (!has_chain_budget) {
+    options.chain_buffer_bytes = 0;
+    options.is_short_of_memory = [] { return true; };
+  }
   options.fsm_index_bytes = outline_bytes;
   options.flush_threshold_bytes = 256 * kKiB;
   options.image_delta_count = 64;

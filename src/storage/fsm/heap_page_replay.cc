@@ -95,7 +95,11 @@ struct JobBatch {
 };
 
 Task<Status> load_next_job(StoreState& state, JobBatch& batch) {
-  if (batch.chain_bytes > state.context.chain_budget.get_max_batch_bytes()) co_return {};
+  // Each further batch waits for the thread pool, which delays the recovery after an outage.
+  if (batch.chain_bytes > state.context.chain_budget.get_max_batch_bytes() &&
+      state.context.options.is_short_of_memory()) {
+    co_return {};
+  }
   ReplayJob& job = batch.remaining_jobs.front();
   batch.remaining_jobs = batch.remaining_jobs.subspan(1);
   co_await state.context.background_slicer.wait_for_turn();

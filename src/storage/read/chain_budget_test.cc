@@ -24,6 +24,7 @@ class ChainBudgetTest : public StoreFixture, public ::testing::WithParamInterfac
   ChainBudgetTest()
       : StoreFixture({.cache_directory = make_tiny_options().cache_directory,
                       .chain_buffer_bytes = kMiB,
+                      .is_short_of_memory = [] { return true; },
                       .image_delta_count = 1'000'000}) {}
 
   Task<Status> check_page(PageKey key) {
