@@ -56,6 +56,20 @@ In 3 of the 16 runs that lasted so long, reads still failed 60 to 70 s after the
 failed at the outage's rate, and their errors were not recorded. In a run that recovered after about 30 s, the first errors were `overloaded` from the queue of FSM
 reads. A slow recovery of those on a starved server is therefore the likeliest cause. The test now also expects that no read fails from 31 s after the outage on.
 
+### With smaller batches of chains
+
+A profile had 19 MiB of long chains among 115 live. [Later changes](bug-excess-appends-exceed-memory-budget.md#second-fix) bound the batches of heap pages, but not the
+chains of FSM requests. Up to six runs shared five cores, at load averages of 150 to 220:
+
+| Version | Complete runs | Peaks | Runs whose reads still failed 31 s after the outage |
+|---|---|---|---|
+| Before | 8 | 0.79 to 1.02 | 0 |
+| Smaller batches and merge steps, and charged FSM windows, at all times | 20 | 0.67 to 0.87 | 5 |
+| The same only while memory is short (kept) | 3 | 0.76 to 0.88 | 1 |
+
+Each batch waits for the starved thread pool, which probably explains the second row. Three runs neither show the bound nor exclude a slower recovery, so the test keeps its marker.
+In three further runs, MinIO was not ready within 60 s of its pause.
+
 ## Cost and limits
 
 - At most four long chains of a worker are gathered at once, plus four for each second that those take. In an outage, a long chain of local layers can

@@ -30,7 +30,7 @@ test, a correction of text about behavior that is right, or a stated limit that 
 | 6 | "Other pages are unaffected" by `corruption` | **Text** for FSM pages and barrier files, on which other pages do depend. A **[bug](bug-merged-quarantine-ranges.md)** for merged ranges |
 | 7 | "Zeros are never substituted", but an import zeroes an invalid map page | **Text.** Stock recovery does the same, so P2 requires it |
 | 8 | Chunks of "any size", but a limit of 288 MiB | **Text** for the limit, which excludes a chunk's largest record. A **[known issue](bug-large-record-exceeds-memory-budget.md)** for records that are kept whole |
-| 9 | Servers exceed their memory budget | Fixed for connections. **Known issues** for [large records](bug-large-record-exceeds-memory-budget.md) and [excess appends](bug-excess-appends-exceed-memory-budget.md) |
+| 9 | Servers exceed their memory budget | Fixed for connections and [excess appends](bug-excess-appends-exceed-memory-budget.md). A **known issue** for [large records](bug-large-record-exceeds-memory-budget.md) |
 | 10 | Python leaves a silent server after 2 s, or after 0.3 s | **Text.** The delay grows from the second to the first |
 | 11 | `timeout` also stood for an unreachable store or shard | **[Bug](bug-read-times-out-before-deadline.md)** |
 | 12 | "Every connection uses TLS" | **Text.** The same page listed the exceptions, all but the follower's metrics |

@@ -10,7 +10,6 @@ from tests.faults.test_memory_outside_budget import MEMORY_OPTIONS, check_peak_m
 from tests.security import wire
 from tests.security.conftest import SecuredCluster
 from tests.support.log_servers import SIZE_OPTIONS
-from tests.support.open_bugs import open_bug
 from tests.support.wal_generator import WalGenerator
 
 APPEND = 101
@@ -28,7 +27,6 @@ reads = { cache_miss = 1000, fsm_page = 20 }
 """
 
 
-@open_bug("bug-excess-appends-exceed-memory-budget", is_race=True)
 def test_shard_server_fits_the_memory_budget(start_cluster, tmp_path):
     cluster = start_cluster(*SIZE_OPTIONS, *MEMORY_OPTIONS)
     (tmp_path / "workload.toml").write_text(WORKLOAD)
