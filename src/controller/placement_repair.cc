@@ -133,19 +133,36 @@ bool fail_over_shard(const TermContext& context, const DatabaseRecord& database,
   const auto has_failed = [&](const WorkerId& replica) {
     return get_health(replica) >= ServerHealth::kFailed;
   };
+  // It still serves the LSNs that it has replayed, and its successor may be cut off too.
+  const auto is_only_cut_off = [&](const WorkerId& replica) {
+    return get_health(replica) == ServerHealth::kFailed && context.monitor.is_up(replica.node_name);
+  };
+  const auto awaits_successor = [&](const WorkerId& replica) {
+    return replica.node_name == shard.leaving_node_name && is_only_cut_off(replica);
+  };
   const auto survivor = std::ranges::find(replicas, ServerHealth::kUp, get_health);
   if (survivor != replicas.end()) {
     // A suspected primary often returns sooner than a new replica catches up.
     const bool is_ready = !is_starting(context, database.id, shard.shard_id, *survivor);
-    if (get_health(replicas.front()) >=
-        (is_ready ? ServerHealth::kSuspected : ServerHealth::kFailed)) {
+    if (!awaits_successor(replicas.front()) &&
+        get_health(replicas.front()) >=
+            (is_ready ? ServerHealth::kSuspected : ServerHealth::kFailed)) {
       std::rotate(replicas.begin(), survivor, survivor + 1);
     }
-    std::erase_if(replicas, has_failed);
+    std::erase_if(replicas, [&](const WorkerId& replica) {
+      return has_failed(replica) && !awaits_successor(replica);
+    });
   } else if (std::ranges::all_of(replicas, has_failed)) {
     const std::optional<WorkerId> worker = context.placer.choose_shard_worker(database, {});
     if (!worker) return false;
-    replicas = {*worker};
+    auto source = std::ranges::find_if(replicas, awaits_successor);
+    if (source == replicas.end()) source = std::ranges::find_if(replicas, is_only_cut_off);
+    std::vector<WorkerId> successors{*worker};
+    if (source != replicas.end() && source->node_name != worker->node_name) {
+      shard.leaving_node_name = source->node_name;
+      successors.insert(successors.begin(), *source);
+    }
+    replicas = std::move(successors);
   } else if (is_log_busy && replicas.size() == 1 &&
              get_health(replicas.front()) == ServerHealth::kSuspected) {
     // As a migration, so that a server that was only slow answers until its successor is ready.
