@@ -48,6 +48,8 @@ The CPUs waited for the host for 111 s in the last run after the fixes, and for 
 A third of the active databases, with three restarts of shard servers and none of log servers, ran once before and once after them. Neither run failed a call.
 The commit p99 fell from 1.8 to 0.26 s, and the longest read from 8.9 to 5.3 s, but the machine also had less other load. The stops flushed 78 to 100% of their 2,000 shards.
 A first version with 8 flushes at a time reached 8 to 14% of them, and a commit took 26 s in that run.
+With all seven restarts, one run of that size failed no call after the fixes; the longest read took 4.3 s, and the longest commit 0.4 s. It was not run before them.
+Each worker flushed about 2,000 shards in its 15 s, and the whole workload has 3,100 active ones on each.
 
 ## Open
 
