@@ -51,7 +51,8 @@ entry of its own when retention skips it.
 ## What remains
 
 A read of a heap page first checks that page's queued evidence, and the lookup of slots for a read of a leaf now does so too. My first version
-checked the evidence against the read's LSN, and changed nothing: the slot comes from an earlier version.
+checked the evidence against the read's LSN, and changed nothing: the slot comes from an earlier version. The second
+[checked too much](bug-fsm-read-checks-unused-version.md).
 
 A leaf that was cached before the evidence arrived, or that the background has imaged, needs no lookup. It is served until the verifier reaches the
 evidence, which takes up to about a minute, and the failure reaches the leaf's shard. Closing that needs a request to the shard of each heap page for every

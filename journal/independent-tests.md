@@ -29,6 +29,10 @@ This file has what they found right, and the leads that nobody has followed.
 | Core of b6144f4 | 11 | No wrong answer in 2.05 million, under 336 faults and commands. 149,325 answers of sparse histories equal a twin database's |
 | Clients and connectors of b6144f4 | 8 | 10,271 synchronous commits under 110 faults; 221 restores across truncations and wraparounds |
 | Operator's tools of b6144f4 | 9 | 582,744 pages across 58 upgrade steps and 159 recoveries |
+| Fixes of deferred backup checks, clocks and drains | 4 | 19 commands of 0.2.0 against protocol 5; restores at 23 record boundaries across changes of tablespaces |
+| Fixes of workers' markers and copies of pointers | 6 | 93 recoveries amid splits, merges, pauses and repairs |
+| Fixes of FSM evidence and of log servers' restarts | 5 | No false quarantine on real WAL; about 50 restores |
+| Relays, failbacks, and the fixes of the previous three rows | 6 | Splits, merges, audits and drains with all links between shard servers cut |
 
 About a third of the finds in fixes were regressions, and most of the rest were siblings that the fix had missed. Every group of
 fixes but repair had some, so the fixes of those finds, most of which have had no second test, probably have some too.
@@ -44,9 +48,13 @@ All are from reading, unless marked as seen.
 - A former controller that is paused during a deletion's backup could purge a database that a recovery has restored. Its map changes carry no generation; four attempts showed no effect.
 - A repair's router may narrow a drop barrier that was broadcast, and so expose FSM pieces below the retention LSN.
 - Seen once: near a wraparound, a restored server logged `cannot truncate up to MultiXact 1`. Its rows were right, and stock recovery was not compared.
+- A secondary does not count as lagging after any refusal by a log server, also once it reaches none. `export` omits the comparison with `pg_tablespace`.
+- Followers keep no unflushed tail, and a long tail whose shard cannot flush depends on the archive alone.
 
 **Could hang**
 
+- The relays of a shard server include removed log servers, each of which can add 1.25 s to a call.
+- Seen: with every layer damaged, a read can fail with `corruption` after 0.5 s although the repairs succeed.
 - Seen on an overloaded machine: retention did not advance in three runs of the promise check, and reads failed during 30 to 40 s of catch-up.
 - Seen: without controllers, a Python read below the retention LSN takes 7.5 s to fail. After an upgrade from 0.2.0 during an outage of S3, cached layers were not served.
 - A log leader with a slow disk, and a joining member without etcd or peers, are never replaced. A failover never uses a draining server.
@@ -63,6 +71,7 @@ All are from reading, unless marked as seen.
 
 - Failed backups have no alert. `PagestoreReadsFailing` misses timeouts of whole requests, and `PagestoreSeveralLogServersDown` a server that is marked lost.
 - Seen: `metadata recover` advises `--abandon` for a backup of a later release, and `--lost` accepts any name.
+- Seen: a plain backup with a manifest that spans `CREATE TABLESPACE ... LOCATION` is refused, because its link names the live directory.
 - `wal append` takes the identity from the first file, so it refuses an archive that still has an earlier cluster's segments.
 - A late hand-over is not ordered with later commands. `shard migrate --to` accepts a target that is only a warm replica.
 - Seen: `check_cluster` reports a false placement violation after log servers have changed addresses, because it dials the voters' stored addresses.

@@ -36,6 +36,13 @@ class GroupSearch {
         break;
       }
       state_.context.metrics.fsm_entries_read.Increment(static_cast<double>(window.entries.size()));
+      if (const std::vector<PageVersion> versions = find_unverified_versions(window);
+          !versions.empty()) {
+        CO_RETURN_IF_ERROR(co_await verify_versions(versions));
+        // A failure resets the outcomes of its page.
+        CO_ASSIGN_OR_RETURN(window, co_await read_entry_window(state_, range_));
+        if (!window.is_listed) continue;
+      }
       if (!find_unresolved_versions(window).empty()) {
         CO_RETURN_IF_ERROR(co_await resolve_window(window));
       }
@@ -88,6 +95,32 @@ class GroupSearch {
     if (goal_ == Goal::kResolution || !slots_[get_slot(heap_block)]) return;
     updates_.push_back({lsn, heap_block, value});
     if (goal_ == Goal::kLastUpdates) slots_.reset(get_slot(heap_block));
+  }
+
+  // Returns the versions from which a slot can come, and against which evidence is queued.
+  [[nodiscard]] std::vector<PageVersion> find_unverified_versions(const EntryWindow& window) const {
+    std::vector<PageVersion> versions;
+    const Verifier* const verifier = state_.find_verifier();
+    if (is_background_ || verifier == nullptr) return versions;
+    SlotSet slots = slots_;
+    for (const FsmEntry& entry : window.entries) {
+      const size_t slot = get_slot(entry.heap_block);
+      if (!slots[slot]) continue;
+      if (goal_ == Goal::kLastUpdates && entry.is_update()) slots.reset(slot);
+      const PageKey key{range_.group.relation, Fork::kMain, entry.heap_block};
+      if (verifier->can_affect_read(key, entry.lsn)) versions.push_back({key, entry.lsn});
+    }
+    return versions;
+  }
+
+  Task<Status> verify_versions(std::span<const PageVersion> versions) {
+    for (const PageVersion& version : versions) {
+      const Status status =
+          co_await state_.get_verifier().verify_keys({&version.key, 1}, version.lsn);
+      // A resolved entry does not need the damaged block.
+      if (!status && !is_damage(status.error())) co_return status;
+    }
+    co_return {};
   }
 
   // Returns the newest unresolved entry that the goal needs, for up to kPagesPerReplay pages.
@@ -199,22 +232,6 @@ class GroupSearch {
   std::vector<FsmSlotUpdate> updates_;
 };
 
-// Checks the queued evidence against the versions of the selected pages from lsn on.
-Task<Status> verify_heap_pages(StoreState& state, PageKey group, SlotSet slots, Lsn lsn) {
-  const Verifier* const verifier = state.find_verifier();
-  if (verifier == nullptr) co_return {};
-  std::vector<PageKey> keys;
-  for (PageKey key = group;
-       !key.is_size_key() && get_slot_group(key, state.identity.stripe_size_pages) == group;
-       ++key.block) {
-    if (slots[get_slot(key.block)] && verifier->can_affect_read(key, lsn)) keys.push_back(key);
-  }
-  if (keys.empty()) co_return {};
-  const Status status = co_await state.get_verifier().verify_keys(keys, lsn);
-  // A resolved entry does not need the damaged block.
-  co_return !status && is_damage(status.error()) ? Status() : status;
-}
-
 }  // namespace
 
 Task<Result<std::vector<FsmSlotUpdate>>> find_fsm_updates(StoreState& state, PageKey heap_key,
@@ -231,8 +248,6 @@ Task<Result<std::vector<FsmSlotUpdate>>> find_fsm_updates(StoreState& state, Pag
   }
   state.context.metrics.listed_fsm_lookups.Increment();
   const PageKey group = get_slot_group(heap_key, state.identity.stripe_size_pages);
-  if (!filter.is_background)
-    CO_RETURN_IF_ERROR(co_await verify_heap_pages(state, group, slots, filter.after_lsn));
   GroupSearch search(state, {group, filter.after_lsn, lsn}, slots,
                      filter.includes_overwritten ? GroupSearch::Goal::kAllUpdates
                                                  : GroupSearch::Goal::kLastUpdates,

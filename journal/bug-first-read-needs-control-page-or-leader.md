@@ -1,0 +1,16 @@
+# Open: the first read of an imported database needs the control page or the log's leader
+
+Found by an independent test of these fixes, by a model. It remains from [a fixed bug](bug-reads-need-control-page-shard.md).
+
+## How it shows
+
+A shard server has not read a database with a base backup since it started. The controllers, the log's leader and the server of the control page are down.
+Reads of replayed LSNs on the first server then fail with `unavailable`. With a log follower down instead of the leader, they succeed.
+
+## Cause
+
+`fetch_leader_first_lsn` asks only the leader, although the followers have the committed `backup_end_lsn` too.
+
+## Test
+
+`tests/faults/test_first_read_without_leader.py` is expected to fail.
