@@ -37,7 +37,6 @@ StorageOptions draw_storage_options(RandomSource& random) {
   options.disk_cache_bytes = draw_scaled(random, 128 * kKiB, 16 * kMiB);
   options.flush_threshold_bytes = draw_scaled(random, 8 * kKiB, 128 * kKiB);
   options.max_flush_age = draw_scaled<Duration>(random, 500ms, 8s);
-  options.log_bytes_per_aged_flush = 0;
   options.max_unpublished_bytes = draw_scaled(random, 128 * kKiB, 4 * kMiB);
   options.max_open_file_count = draw_scaled(random, 4, 64);
   options.uses_direct_io = random.draw_boolean(0.3);
@@ -54,6 +53,9 @@ StorageOptions draw_storage_options(RandomSource& random) {
   options.chain_step_piece_count = options.dependent_image_piece_count / 2;
   options.fsm_index_bytes = options.page_cache_bytes / 16;
   options.compaction_fanout = random.draw_between(2, 5);
+  // A quarter of the seeds flush a slow log lazily, as the default does.
+  options.log_bytes_per_aged_flush =
+      options.compaction_fanout == 5 ? options.flush_threshold_bytes : 0;
   options.max_layer_count = random.draw_between(6, 12);
   options.barrier_reclaim_interval = draw_scaled<Duration>(random, 1s, 16s);
   options.idle_timeout = draw_scaled<Duration>(random, 1s, 64s);
