@@ -15,9 +15,12 @@ offset, so the import uses an upper bound, and the restore the exact value.
 
 **Second fix.** The import still refused such a backup if no checkpoint lay between the truncation and the copy of `pg_control`. It now applies the truncation
 records of the backup's WAL; `--source` reads them from the server if the check fails without them. Without WAL, an absent segment is left to the check at each
-restore if a truncation is plausible: the backup has a manifest, the SLRU has a later segment, or it is `pg_commit_ts`. Deferring every absent segment would
-accept a copy that has lost all of `pg_xact`.
+restore if the SLRU has a later segment.
 
-**Cost.** Without WAL, the loss of such a segment is a warning at the import, and an error only at the restore. A valid backup with neither WAL nor a manifest is
-still refused if the truncation has left `pg_xact` without any file.
-`tests/oracle/test_ambiguous_backups.py` expects that refusal.
+The first version of this fix also deferred the check for any backup with a manifest, and for `pg_commit_ts`. A rerun of an earlier bug's script showed that the import
+then accepted the backup of a server that had really lost its only segment, which release 0.2.0 refuses. That loss is far more likely than such a truncation, and
+a refusal at the restore comes too late for a new backup.
+
+**Cost.** Without WAL, the loss of a segment before a later one is a warning at the import, and an error only at the restore. A valid backup without WAL is
+still refused if the truncation has left an SLRU without a later file; with its WAL it is accepted. `tests/oracle/test_ambiguous_backups.py` and one case
+of `test_slru_truncation_without_later_checkpoint` are expected to fail.

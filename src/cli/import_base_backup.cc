@@ -90,8 +90,7 @@ Status check_slru_pages(const postgres::BaseBackupReader& reader,
   const postgres::Checkpoint checkpoint =
       has_record ? *wal->start_checkpoint : control_file.checkpoint;
   if (!wal) {
-    return check_slru_pages_without_wal(reader.get_directory(), control_file,
-                                        reader.has_manifest());
+    return check_slru_pages_without_wal(reader.get_directory(), control_file);
   }
   return postgres::check_current_slru_pages(reader.get_directory(), checkpoint, wal->end_checkpoint,
                                             control_file.parameters.tracks_commit_timestamps != 0);

@@ -43,20 +43,27 @@ Task<bool> are_dependencies_available(const TermContext& context, std::string pr
   co_return (co_await context.writer.confirm_term()).has_value();
 }
 
-// Returns true if the primary is degraded, and its healthy successor is attached but behind.
+// Returns true if the primary is degraded or cut off from the log, and its healthy successor is
+// attached but behind.
 Task<bool> is_successor_stalled(const TermContext& context, DatabaseId database_id,
                                 ShardId shard_id) {
   const DatabaseRecord* database = context.catalog.find_database(database_id);
   const ShardRecord* shard = database != nullptr ? database->find_shard(shard_id) : nullptr;
   if (shard == nullptr || shard->replicas.size() < 2 ||
       shard->replicas.front().node_name != shard->leaving_node_name ||
-      !context.monitor.is_degraded(shard->leaving_node_name) ||
       !context.placer.accepts_replicas(shard->replicas[1].node_name)) {
     co_return false;
   }
-  const Result<ShardStatus> status = co_await context.call_worker(
-      shard->replicas[1], GetShardStatusRequest{database_id, shard_id}, 1s);
+  const WorkerId source = shard->replicas.front();
+  const bool is_degraded = context.monitor.is_degraded(source.node_name);
+  if (!is_degraded && !context.monitor.is_cut_off(source, database->log)) co_return false;
+  const GetShardStatusRequest request{database_id, shard_id};
+  const Result<ShardStatus> status = co_await context.call_worker(shard->replicas[1], request, 1s);
   if (!status || status->is_caught_up) co_return false;
+  if (!is_degraded) {
+    // A successor that has ingested nothing may be cut off too, without having noticed.
+    co_return status->ingested_bytes > 0;
+  }
   co_return co_await are_dependencies_available(context,
                                                 fmt::format("shard-{}-{}", database_id, shard_id));
 }

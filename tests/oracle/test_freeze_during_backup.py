@@ -110,6 +110,8 @@ def test_slru_truncation_without_later_checkpoint(sources, has_wal):
     shutil.copytree(primary.wal_directory, backup / "pg_wal", dirs_exist_ok=True)
     assert sources.start_copy(backup).run_sql(NOTES_QUERY) == "first,second"
     if not has_wal:
+        if not (backup / "pg_commit_ts/0001").exists():
+            pytest.skip("the server has not written the next segment; see test_ambiguous_backups")
         shutil.rmtree(backup / "pg_wal")
     sources.import_backup(backup)
     sources.append_wal(primary.wal_directory)
@@ -135,9 +137,20 @@ def test_slru_truncation_during_a_source_import(sources):
 def test_restore_refuses_an_absent_segment_that_no_truncation_explains(sources):
     primary = sources.start_primary({"track_commit_timestamp": "on"})
     backup = sources.take_backup(primary, "--wal-method=none", "--no-manifest")
-    (backup / "pg_commit_ts/0000").unlink()
+    (backup / "pg_commit_ts/0000").rename(backup / "pg_commit_ts/0001")
     insert_note(primary, "first")
     sources.import_backup(backup)
     sources.append_wal(primary.wal_directory)
     with pytest.raises(RuntimeError, match="pg_commit_ts/0000 is missing"):
         sources.restore_database()
+
+
+@pytest.mark.parametrize("path", ["pg_commit_ts/0000", "pg_multixact/offsets/0000"])
+def test_import_refuses_a_segment_that_the_server_has_lost(sources, path):
+    primary = sources.start_primary({"track_commit_timestamp": "on"})
+    insert_note(primary, "first")
+    primary.run_sql("CHECKPOINT")
+    (primary.data_directory / path).unlink()
+    backup = sources.take_backup(primary, "--wal-method=none")
+    with pytest.raises(RuntimeError, match=f"{path} is missing"):
+        sources.import_backup(backup)

@@ -124,14 +124,10 @@ Status check_current_slru_pages(const fs::path& directory, const Checkpoint& che
                          later_checkpoint, oldest_member_offset, tracks_commit_timestamps);
 }
 
-Status check_slru_pages_without_wal(const fs::path& directory, const ControlFile& control_file,
-                                    bool has_manifest) {
+Status check_slru_pages_without_wal(const fs::path& directory, const ControlFile& control_file) {
   BackupSlrus backup{make_deferred_slru_check(directory, {}).coverages, directory};
   backup.may_be_truncated = [&](const SlruSegment& segment) {
     if (std::error_code error; fs::exists(directory / segment.get_path(), error)) return false;
-    // A manifest shows that the server itself lacked the file. A segment of pg_commit_ts has so few
-    // IDs that the next one is often only in the server's buffers.
-    if (has_manifest || segment.slru.kind == kCommitTimestampSlru.kind) return true;
     return std::ranges::any_of(backup.coverages[get_coverage_index(segment.slru)],
                                [&](const SlruPageRange& range) {
                                  return range.first_page > segment.number * kSlruPagesPerSegment;

@@ -17,9 +17,9 @@ Status check_current_slru_pages(const std::filesystem::path& directory,
                                 bool tracks_commit_timestamps);
 
 // As check_current_slru_pages for a backup without WAL whose pg_control has its first checkpoint.
-// Accepts an absent segment that a later truncation can explain; see DeferredSlruCheck.
+// Accepts an absent segment before a later one, as a truncation leaves; see DeferredSlruCheck.
 Status check_slru_pages_without_wal(const std::filesystem::path& directory,
-                                    const ControlFile& control_file, bool has_manifest);
+                                    const ControlFile& control_file);
 
 // The pages of one SLRU directory that a backup has. The last range also covers all further ones.
 struct SlruPageRange {
