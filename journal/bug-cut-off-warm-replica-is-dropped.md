@@ -14,7 +14,8 @@ and so starts no migration.
 
 ## Fix
 
-A cut-off primary also stays, as the source of a migration, if its successor is still starting.
+A cut-off primary with a successor also stays, as the source of a migration. My first version did so only while the successor was starting, which a replica
+that has just been added has not reported yet.
 
 ## Test
 
@@ -22,4 +23,4 @@ A cut-off primary also stays, as the source of a migration, if its successor is 
 
 ## Cost
 
-None.
+A warm replica replaces a cut-off primary only after the controller has polled it.

@@ -144,8 +144,7 @@ bool fail_over_shard(const TermContext& context, const DatabaseRecord& database,
   if (survivor != replicas.end()) {
     // A suspected primary often returns sooner than a new replica catches up.
     const bool is_ready = !is_starting(context, database.id, shard.shard_id, *survivor);
-    if (is_only_cut_off(replicas.front()) && !is_ready)
-      shard.leaving_node_name = replicas.front().node_name;
+    if (is_only_cut_off(replicas.front())) shard.leaving_node_name = replicas.front().node_name;
     if (!awaits_successor(replicas.front()) &&
         get_health(replicas.front()) >=
             (is_ready ? ServerHealth::kSuspected : ServerHealth::kFailed)) {
