@@ -14,8 +14,12 @@ and so starts no migration.
 
 ## Fix
 
-A cut-off primary with a successor also stays, as the source of a migration. My first version did so only while the successor was starting, which a replica
-that has just been added has not reported yet.
+A cut-off primary also stays, as the source of a migration, unless its successor reports that it ingests.
+
+| Earlier version | Outcome |
+|---|---|
+| It stays only while the successor is starting | A replica that has just been added has not reported that yet |
+| It always stays | With one server cut off under 25 MiB/s, new LSNs were unreadable for 4 to 6 s instead of 0.15 |
 
 ## Test
 
@@ -23,4 +27,4 @@ that has just been added has not reported yet.
 
 ## Cost
 
-A warm replica replaces a cut-off primary only after the controller has polled it.
+The warm replica of an idle log replaces a cut-off primary only after the controller has polled it.

@@ -33,6 +33,7 @@ This file has what they found right, and the leads that nobody has followed.
 | Fixes of workers' markers and copies of pointers | 6 | 93 recoveries amid splits, merges, pauses and repairs |
 | Fixes of FSM evidence and of log servers' restarts | 5 | No false quarantine on real WAL; about 50 restores |
 | Relays, failbacks, and the fixes of the previous three rows | 6 | Splits, merges, audits and drains with all links between shard servers cut |
+| Fixes of memory, planned stops and cut-off replicas | 2 | 1.45 million reads; 19 kinds of tar backup |
 
 About a third of the finds in fixes were regressions, and most of the rest were siblings that the fix had missed. Every group of
 fixes but repair had some, so the fixes of those finds, most of which have had no second test, probably have some too.
@@ -53,6 +54,7 @@ All are from reading, unless marked as seen.
 
 **Could hang**
 
+- Seen in one of 12,000 simulated seeds (201,365 at 74d69ec): after an overload, a shard had not caught up within the checker's 2 s. The cause is unknown.
 - The relays of a shard server include removed log servers, each of which can add 1.25 s to a call.
 - Seen: with every layer damaged, a read can fail with `corruption` after 0.5 s although the repairs succeed.
 - Seen on an overloaded machine: retention did not advance in three runs of the promise check, and reads failed during 30 to 40 s of catch-up.

@@ -124,6 +124,14 @@ bool is_starting(const TermContext& context, DatabaseId database_id, ShardId sha
   });
 }
 
+bool is_ingesting(const TermContext& context, DatabaseId database_id, ShardId shard_id,
+                  const WorkerId& replica) {
+  return std::ranges::any_of(context.monitor.get_activity(replica), [&](const auto& activity) {
+    return activity.ingested_bytes_per_second > 0 && activity.database_id == database_id &&
+           activity.shard_id == shard_id;
+  });
+}
+
 bool fail_over_shard(const TermContext& context, const DatabaseRecord& database, ShardRecord& shard,
                      bool is_log_busy) {
   std::vector<WorkerId>& replicas = shard.replicas;
@@ -144,7 +152,9 @@ bool fail_over_shard(const TermContext& context, const DatabaseRecord& database,
   if (survivor != replicas.end()) {
     // A suspected primary often returns sooner than a new replica catches up.
     const bool is_ready = !is_starting(context, database.id, shard.shard_id, *survivor);
-    if (is_only_cut_off(replicas.front())) shard.leaving_node_name = replicas.front().node_name;
+    if (is_only_cut_off(replicas.front()) &&
+        !is_ingesting(context, database.id, shard.shard_id, *survivor))
+      shard.leaving_node_name = replicas.front().node_name;
     if (!awaits_successor(replicas.front()) &&
         get_health(replicas.front()) >=
             (is_ready ? ServerHealth::kSuspected : ServerHealth::kFailed)) {

@@ -24,8 +24,10 @@ class ChainBudgetTest : public StoreFixture, public ::testing::WithParamInterfac
   ChainBudgetTest()
       : StoreFixture({.cache_directory = make_tiny_options().cache_directory,
                       .chain_buffer_bytes = kMiB,
-                      .is_short_of_memory = [] { return true; },
-                      .image_delta_count = 1'000'000}) {}
+                      .is_short_of_memory = [] { return is_short_of_memory; },
+                      .image_delta_count = 1'000'000}) {
+    is_short_of_memory = false;
+  }
 
   Task<Status> check_page(PageKey key) {
     CO_ASSIGN_OR_RETURN(const ValuePtr value,
@@ -55,6 +57,7 @@ class ChainBudgetTest : public StoreFixture, public ::testing::WithParamInterfac
     return cluster.simulator.run_task(std::move(result));
   }
 
+  static inline bool is_short_of_memory = false;
   int64_t peak_heap_growth_bytes = 0;
   const ScopedTestHook compaction_hold{"hold.storage.compaction"};
   TestReplica& replica = cluster.add_primary();
@@ -76,6 +79,7 @@ TEST_P(ChainBudgetTest, ConcurrentReadsSucceedWithBoundedMemory) {
 
 TEST_P(ChainBudgetTest, ReplayOfHeapPagesHoldsOnlySomeOfTheirChains) {
   constexpr BlockNumber kReplayedPageCount = 128;
+  is_short_of_memory = true;
   write_layers(kReplayedPageCount);
   std::vector<PageVersion> versions(kReplayedPageCount);
   for (BlockNumber block = 0; block < kReplayedPageCount; ++block) {
