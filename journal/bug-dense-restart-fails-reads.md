@@ -51,6 +51,18 @@ A first version with 8 flushes at a time reached 8 to 14% of them, and a commit 
 With all seven restarts, one run of that size failed no call after the fixes; the longest read took 4.3 s, and the longest commit 0.4 s. It was not run before them.
 Each worker flushed about 2,000 shards in its 15 s, and the whole workload has 3,100 active ones on each.
 
+With the fixes of planned stops too (74d69ec), three runs alternated with release 0.2.0 on that kind of VM. No read was wrong.
+
+| | 0.2.0 | 74d69ec |
+|---|---|---|
+| Failed reads | 762,118; 875,592; 353,503 | 11; 258,089; 81 |
+| Failed writers of 3,000 | 1,767; 416; 2,393 | 586; 3,000; 0 |
+| Log, MB/s of 39 | 10; 12; 13 | 32; 0; 31 |
+| Wait of the CPUs for the host, s | 174; 169; 129 | 231; 455; 14 |
+
+In the second run, the host took over 4 cores, and no append succeeded in the measured time. Why the log did not merely slow down is unknown.
+In the other two, reads failed only after the last restart.
+
 ## Open
 
 - After the second or third restart of a log server, over 1% of the commits took 20 to 58 s while the log had most of its rate.
