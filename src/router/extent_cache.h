@@ -15,6 +15,8 @@ struct RelationExtents {
   std::array<BlockNumber, kAllForks.size()> block_counts{};
   // The same for Value::candidate_block_count of the FSM fork.
   BlockNumber fsm_candidate_count = 0;
+  // Exceeds the FSM blocks that have a piece of a truncation, which does not extend the fork.
+  BlockNumber fsm_tail_end_block = 0;
   uint8_t existing_forks = 0;  // A bit for each fork that is known to exist.
   // The cursor has seen the creation, so the counts are also upper bounds.
   bool is_complete = false;
@@ -41,6 +43,11 @@ struct RelationExtents {
   [[nodiscard]] BlockNumber get_end_block(Fork fork) const {
     return std::max(block_counts[static_cast<size_t>(fork)],
                     fork == Fork::kFsm ? fsm_candidate_count : 0);
+  }
+  // The end of the blocks whose owners need a barrier of fork. An FSM piece that one cursor's
+  // barrier hides gets no image, so the barrier of every other cursor must hide it too.
+  [[nodiscard]] BlockNumber get_barrier_end_block(Fork fork) const {
+    return std::max(get_end_block(fork), fork == Fork::kFsm ? fsm_tail_end_block : 0);
   }
 };
 
@@ -78,7 +85,7 @@ class ExtentCache {
   }
 
  private:
-  static constexpr size_t kMaxEntryCount = 400'000;  // About 19 MB.
+  static constexpr size_t kMaxEntryCount = 400'000;  // About 21 MB.
   static constexpr size_t kEntriesPerDirectory = 4;  // The memory of an empty table.
 
   // By directory and relation number, so that the drop of a directory visits no other relation.

@@ -240,6 +240,9 @@ void Router::add_truncation(const postgres::Truncation& truncation, Lsn lsn) {
   const BlockNumber count = truncation.heap_block_count;
   const auto add_tail = [&](PieceKind kind, Fork fork, BlockNumber block) {
     batches_.add_number_piece(kind, {relation, fork, block}, lsn, count);
+    if (fork != Fork::kFsm) return;
+    BlockNumber& end_block = extents_.get_extents(relation).fsm_tail_end_block;
+    end_block = std::max(end_block, block + 1);
   };
   if (truncation.truncates_main) {
     extents_.get_extents(relation).extend(Fork::kMain, 0);  // kSizeTruncation creates the fork.
@@ -271,7 +274,7 @@ void Router::truncate_fork(const ForkId& fork_id, BlockNumber block_count, Lsn l
       .kind = PieceKind::kTruncateFork, .key = make_page_key(fork_id, block_count), .lsn = lsn};
   if (extents.is_complete) {
     BatchBuilder::TargetMask mask = batches_.make_empty_mask();
-    batches_.mark_owners(fork_id, block_count, extents.get_end_block(fork_id.fork), mask);
+    batches_.mark_owners(fork_id, block_count, extents.get_barrier_end_block(fork_id.fork), mask);
     batches_.add_barrier(barrier, mask);
   } else {
     batches_.broadcast_barrier(barrier);
@@ -289,7 +292,7 @@ void Router::drop_relation(const RelationId& relation, Lsn lsn) {
   for (const Fork fork : kAllForks) {
     // Stripe 0 also holds the size key of an empty fork.
     const BlockNumber end_block =
-        std::max<BlockNumber>(extents.get_end_block(fork), extents.has_fork(fork));
+        std::max<BlockNumber>(extents.get_barrier_end_block(fork), extents.has_fork(fork));
     batches_.mark_owners({relation, fork}, 0, end_block, mask);
   }
   batches_.add_barrier(barrier, mask);

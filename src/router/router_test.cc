@@ -164,8 +164,16 @@ TEST_F(RouterTest, BarriersOfKnownRelationReachOnlyOwnersOfItsStripes) {
                                make_delivery(PieceKind::kFsmUpperTail, Fork::kFsm, 1),
                                make_delivery(PieceKind::kFsmUpperTail, Fork::kFsm, 0)}));
   deliveries = route({make_dropping_commit(kRelation)});
+  // The FSM has no page, but the pieces of the truncation.
   EXPECT_EQ(get_receivers(deliveries, PieceKind::kDropRelation),
-            (std::set{find_owner(Fork::kMain, 0), find_owner(Fork::kMain, 2)}));
+            (std::set{find_owner(Fork::kMain, 0), find_owner(Fork::kMain, 2),
+                      find_owner(Fork::kFsm, 0), find_owner(Fork::kFsm, 2)}));
+}
+
+TEST_F(RouterTest, TruncationHidesFsmLeafPieceOfEarlierTruncation) {
+  route({make_creation(), make_truncation(3)});
+  EXPECT_EQ(get_receivers(route({make_truncation(0)}), PieceKind::kTruncateFork),
+            std::set{find_owner(Fork::kFsm, 2)});
 }
 
 TEST_F(RouterTest, BarriersOfUnknownRelationReachEveryShard) {
