@@ -1,12 +1,15 @@
-# A compaction deletes cached layers before their replacement is published
+# A compaction deleted cached layers before their replacement was published
 
-**Found by** a model, during the fix of [the sequential failback](bug-shards-fail-back-sequentially.md). Open.
+**Found by** a model, during the fix of [the sequential failback](bug-shards-fail-back-sequentially.md). Fixed.
 
-**Symptom.** A shard compacts just before or during an outage of the object store, and its server then restarts. Reads of pages that were cached fail until the store returns.
-Nothing is lost.
+**Symptom.** A shard compacted just before or during an outage of the object store, and its server then restarted. Reads of pages that had been cached failed until the store returned.
+Nothing was lost.
 
-**Cause.** `StoreState::release_layers` deletes the local copies of a compaction's inputs at once. The restarted shard opens the published manifest, which still names them.
+**Cause.** `StoreState::release_layers` deleted the local copies of a compaction's inputs at once. The restarted shard opens the published manifest, which still names them.
 
-**Fix.** None was tried. The publisher could hold the files of the last published manifest, which would stay evictable. It must release them when the shard unloads or is demoted.
+**Fix.** The store keeps a reference to the replaced files until their edit is published. If a rewind, a demotion or a detachment discards the edit instead,
+they are deleted only if a loaded manifest omits them. Inputs that were never published are still deleted at once, because they count against the limit of unpublished bytes.
 
-**Test.** `test_restart_in_an_outage_serves_layers_whose_rewrite_is_unpublished`, expected to fail.
+**Cost.** The inputs occupy the cache for one more publication. They stay evictable, so a full cache can still lose them.
+
+**Test.** `test_restart_in_an_outage_serves_layers_whose_rewrite_is_unpublished`.

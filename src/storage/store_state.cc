@@ -69,6 +69,9 @@ StoreState::~StoreState() {
   verifier_.reset();
   context.fsm_resolver.remove_store(store_id_);
   release_layers(*get_layers(), {}, {});
+  for (const ReplacedFile& replaced : replaced_files_) {
+    context.disk_cache.release_file(*replaced.file, /*is_obsolete=*/false);
+  }
   set_buffered_bytes(0);
 }
 
@@ -280,16 +283,39 @@ void StoreState::release_layers(const LayerSet& previous, const LayerSet& layers
     if (contains_layer(layers.layers, entry)) continue;
     context.retire(entry.layer->barriers);
     if (layers.is_loaded) report_repairs(*entry.layer, layers, repair_source);
-    for (const LayerFilePtr& file : entry.layer->files)
-      context.disk_cache.release_file(*file, layers.is_loaded);
+    const bool can_be_in_manifest = !entry.is_orphan && versions.has_unpublished_edits() &&
+                                    entry.layer->info.end_index <= get_pointer().position.index;
+    for (const LayerFilePtr& file : entry.layer->files) {
+      if (can_be_in_manifest) {
+        replaced_files_.push_back({file, versions.get_edit_count()});
+      } else {
+        context.disk_cache.release_file(*file, layers.is_loaded);
+      }
+    }
   }
   context.metrics.layers.Increment(static_cast<double>(layers.layers.size()) -
                                    static_cast<double>(previous.layers.size()));
 }
 
+void StoreState::release_replaced_files() {
+  const LayerSet& layers = *get_layers();
+  const size_t released_count = std::erase_if(replaced_files_, [&](const ReplacedFile& replaced) {
+    if (!versions.is_published(replaced.edit_count)) return false;
+    // An adopted manifest, or one that is not loaded, can name the inputs of a discarded edit.
+    const bool is_obsolete =
+        layers.is_loaded && std::ranges::none_of(layers.layers, [&](const StoredLayerEntry& entry) {
+          return std::ranges::count(entry.layer->files, replaced.file) > 0;
+        });
+    context.disk_cache.release_file(*replaced.file, is_obsolete);
+    return true;
+  });
+  if (released_count > 0) context.schedule_cleanup();
+}
+
 void StoreState::on_layers_replaced(const LayerSet& previous, const std::string& repair_source) {
   const LayerSet& layers = *get_layers();
   release_layers(previous, layers, repair_source);
+  release_replaced_files();
   if (layers.is_loaded) stored_bytes_ = estimate_stored_bytes(layers, identity.range);
   is_settled = false;
   update_buffered_bytes();

@@ -74,6 +74,8 @@ class StoreState {
   // Loads the pointer from etcd. If another writer has published it, gives up the writer term and
   // adopts its manifest. Returns kUnavailable if the pointer has been deleted.
   Task<Status> refresh_pointer();
+  // Releases the cached files that edits have replaced, if those are now published or discarded.
+  void release_replaced_files();
   // Returns true if a layer that the pointer does not name has no intact copy.
   [[nodiscard]] bool has_lost_layer() const;
   // Drops everything that is not published, and returns to the position of the pointer.
@@ -118,6 +120,13 @@ class StoreState {
  private:
   static constexpr Duration kMaxDroppedTailDuration = 30s;
 
+  // The published manifest can name `file` until edit_count is published. The reference defers the
+  // deletion of the local copy, which a restarted store would read. It stays evictable.
+  struct ReplacedFile {
+    LayerFilePtr file;
+    uint64_t edit_count = 0;
+  };
+
   // Returns the time from which a new manifest ends the effect of drop_tail.
   [[nodiscard]] TimePoint get_earliest_resume_time() const;
   Task<Result<ValuePtr>> reconstruct_value(PageKey key, Lsn lsn, TimePoint deadline);
@@ -156,6 +165,7 @@ class StoreState {
   bool awaits_manifest_ = false;  // To end the effect of drop_tail before kMaxDroppedTailDuration.
   uint8_t repeated_drop_count_ = 0;
   bool is_idle_timer_running_ = false;
+  std::vector<ReplacedFile> replaced_files_;
   Semaphore load_mutex_;
   Timer idle_timer_;
   std::unique_ptr<Verifier> verifier_;

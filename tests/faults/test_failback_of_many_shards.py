@@ -8,7 +8,7 @@ from tests.faults.generated_database import FAST_RETENTION_OPTION
 from tests.faults.http_proxies import HttpProxy
 from tests.faults.minio import CREDENTIALS
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 from tests.support.postgres import parse_lsn
 from tests.support.wal_generator import WalGenerator, count_wrong_pages, make_key
 
@@ -79,7 +79,6 @@ class RewriteRefusingProxy(HttpProxy):
         pass
 
 
-@open_bug("bug-compaction-evicts-published-layers", is_race=True)
 def test_restart_in_an_outage_serves_layers_whose_rewrite_is_unpublished(
     minio, start_small_cluster, create_client
 ):

@@ -133,6 +133,7 @@ Task<Status> Publisher::publish_layers() {
   for (const StoredLayerEntry& entry : layers.layers) {
     for (const LayerFilePtr& file : entry.layer->files) state_.context.disk_cache.unpin_file(*file);
   }
+  state_.release_replaced_files();
   co_return {};
 }
 
