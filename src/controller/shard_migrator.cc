@@ -50,8 +50,12 @@ Task<bool> is_successor_stalled(const TermContext& context, DatabaseId database_
   const DatabaseRecord* database = context.catalog.find_database(database_id);
   const ShardRecord* shard = database != nullptr ? database->find_shard(shard_id) : nullptr;
   if (shard == nullptr || shard->replicas.size() < 2 ||
-      shard->replicas.front().node_name != shard->leaving_node_name ||
-      !context.placer.accepts_replicas(shard->replicas[1].node_name)) {
+      shard->replicas.front().node_name != shard->leaving_node_name) {
+    co_return false;
+  }
+  // A draining successor counts too, because its drain waits for the end of this migration.
+  const std::string& successor_name = shard->replicas[1].node_name;
+  if (!context.monitor.is_up(successor_name) || context.monitor.is_degraded(successor_name)) {
     co_return false;
   }
   const WorkerId source = shard->replicas.front();
@@ -98,6 +102,22 @@ Task<Status> watch_promoted_successor(const TermContext& context, DatabaseId dat
     if (!status || (status->stored_bytes == 0 && !status->manifest.object_name.empty())) {
       co_return make_error(ErrorCode::kUnavailable, "primary={} cannot open shard_id={}",
                            primary.node_name, shard_id);
+    }
+  }
+}
+
+// Fails once the shard's record names a source other than source_name, as after a failover. That
+// replica may never become ready, so the migration from source_name must not wait for it.
+Task<Status> watch_migration_source(const TermContext& context, DatabaseId database_id,
+                                    ShardId shard_id, std::string source_name) {
+  while (true) {
+    co_await sleep_for(context.runtime, kRecoveryPollInterval);
+    const DatabaseRecord* database = context.catalog.find_database(database_id);
+    const ShardRecord* shard = database != nullptr ? database->find_shard(shard_id) : nullptr;
+    if (shard != nullptr && !shard->leaving_node_name.empty() &&
+        shard->leaving_node_name != source_name) {
+      co_return make_error(ErrorCode::kConflict, "shard_id={} is now migrating from {}", shard_id,
+                           shard->leaving_node_name);
     }
   }
 }
@@ -242,7 +262,13 @@ Task<> ShardMigrator::drive_migration(DatabaseId database_id, ShardId shard_id) 
   for (auto shard = find_shard(database_id, shard_id);
        shard && !(*shard)->leaving_node_name.empty(); shard = find_shard(database_id, shard_id)) {
     const std::string source_name = (*shard)->leaving_node_name;
-    const Status status = co_await replace_replica(database_id, shard_id, source_name);
+    const Promise<Status> outcome(context_.runtime);
+    TaskGroup tasks;
+    tasks.spawn(forward_result(replace_replica(database_id, shard_id, source_name), outcome));
+    tasks.spawn(forward_result(watch_migration_source(context_, database_id, shard_id, source_name),
+                               outcome));
+    const Status status = co_await outcome.get_future();
+    tasks.cancel_all();
     if (status) {
       migrations_counter.Increment();
       continue;
