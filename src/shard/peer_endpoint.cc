@@ -1,6 +1,7 @@
 #include "shard/peer_endpoint.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "shard/padded_probe.h"
 #include "shard/relay_channel.h"
@@ -18,6 +19,8 @@ constexpr Duration kRelayProbeTimeout = 1s;
 // The probes end if the peer is unused for this long. The second applies with a working relay.
 constexpr Duration kIdleTimeout = 3s;
 constexpr Duration kRelayIdleTimeout = 60s;
+// The workers spread their first attempts over this many relays: the members of one log.
+constexpr size_t kPreferredRelayCount = 3;
 
 Task<bool> probe_channel(RpcChannelPtr channel, Duration timeout) {
   return send_padded_probe(std::move(channel), PaddedProbeRequest::kPaddingBytes, timeout);
@@ -34,12 +37,11 @@ void PeerEndpoint::set_handler(uint16_t type, FrameHandler /*handler*/) {
 }
 
 void PeerEndpoint::apply_route(const DatabaseRoute& route) {
-  for (const LogMember& member : route.log.members) {
+  for (const LogMember& member : std::views::reverse(route.log.members)) {
     const Address& address = member.location.address;
-    const auto position = std::ranges::lower_bound(relay_addresses_, address);
-    if (position == relay_addresses_.end() || *position != address) {
-      relay_addresses_.insert(position, address);
-    }
+    auto position = std::ranges::find(relay_addresses_, address);
+    if (position == relay_addresses_.end()) position = relay_addresses_.insert(position, address);
+    std::rotate(relay_addresses_.begin(), position, position + 1);
   }
   for (const ShardPlacement& placement : route.shards) {
     for (const WorkerLocation& location : placement.replicas) {
@@ -69,7 +71,10 @@ Task<> PeerEndpoint::monitor_link(Address address, Peer& peer, RpcChannelPtr cha
     while (runtime.get_time() <
            peer.last_use_time + (peer.relay_channel ? kRelayIdleTimeout : kIdleTimeout)) {
       channel = context_.endpoint.get_channel(address);
-      if (co_await probe_channel(channel, kDirectProbeTimeout)) break;
+      if (co_await probe_channel(channel, kDirectProbeTimeout)) {
+        peer.relay_attempt_count = 0;
+        break;
+      }
       co_await sleep_for(runtime, kProbeInterval);
     }
   }
@@ -82,8 +87,9 @@ Task<> PeerEndpoint::maintain_relay(Address address, Peer& peer) {
   Runtime& runtime = context_.runtime;
   while (true) {
     co_await sleep_for(runtime, kProbeInterval);
-    const size_t index =
-        (context_.worker_index + peer.relay_attempt_count++) % relay_addresses_.size();
+    size_t index = peer.relay_attempt_count++ % relay_addresses_.size();
+    const size_t preferred_count = std::min(kPreferredRelayCount, relay_addresses_.size());
+    if (index < preferred_count) index = (index + context_.worker_index) % preferred_count;
     const auto channel = std::make_shared<RelayChannel>(
         runtime, context_.endpoint.open_channel(relay_addresses_[index]), address);
     if (!co_await probe_channel(channel, kRelayProbeTimeout)) continue;

@@ -39,7 +39,8 @@ class PeerEndpoint final : public RpcEndpoint {
 
   const WorkerContext& context_;
   std::map<Address, Peer> peers_;
-  std::vector<Address> relay_addresses_;  // Sorted.
+  // Those of the latest route come first, and so those of removed log servers come last.
+  std::vector<Address> relay_addresses_;
   RpcHandlers handlers_{context_.endpoint};
   TaskGroup tasks_;
 };
