@@ -15,7 +15,7 @@ secondary without a live stream as lagging.
 
 ## Fix
 
-After such a refusal, the secondary does not count as lagging until a log replica accepts it. One that reaches no log replica still does.
+After such a refusal, the secondary does not count as lagging [for 1 s](bug-secondary-stays-exempt-from-lag-check.md). One that reaches no log replica still does.
 
 ## Test
 

@@ -234,8 +234,9 @@ bool ShardReplica::has_recent_contact() const {
 }
 
 bool ShardReplica::is_lagging_secondary() const {
-  if (is_primary_ || is_caught_up() || is_ahead_of_source_) return false;
-  return context_.worker.runtime.get_time() >= last_live_time_ + kMaxContactAge;
+  if (is_primary_ || is_caught_up()) return false;
+  return context_.worker.runtime.get_time() >=
+         std::max(last_live_time_, ahead_of_source_time_) + kMaxContactAge;
 }
 
 Task<Status> ShardReplica::renew_contact() {
@@ -383,8 +384,9 @@ Task<> ShardReplica::request_stream(SubscribeRequest request) {
     if (response.error().code == ErrorCode::kTimeout && is_reply_queued()) {
       co_return close_stream(/*is_temporary=*/true);
     }
-    is_ahead_of_source_ |=
-        response.error().code == ErrorCode::kUnavailable && channel_ && !channel_->is_closed();
+    if (response.error().code == ErrorCode::kUnavailable && channel_ && !channel_->is_closed()) {
+      ahead_of_source_time_ = context_.worker.runtime.get_time();
+    }
     sources_.record_failure(source_address_);
     if (is_reopened_ && ++failed_subscription_count_ == database_->get_route().log.members.size()) {
       skip_earlier_evidence();
@@ -392,7 +394,7 @@ Task<> ShardReplica::request_stream(SubscribeRequest request) {
     }
     co_return close_stream(/*is_temporary=*/false);
   }
-  is_ahead_of_source_ = false;
+  ahead_of_source_time_ = TimePoint::min();
   database_->update_map(std::move(response->map));
   if (!evidence_end_) evidence_end_ = response->max_commit_position;
   wake_readers();

@@ -219,8 +219,8 @@ class ShardReplica : private ShardStoreHost {
   TimePoint idle_start_time_;
   TimePoint log_contact_time_;
   TimePoint last_live_time_;  // Valid unless is_live_.
-  // Since the last subscription, a log replica has answered that it lacks this position.
-  bool is_ahead_of_source_ = false;
+  // When a log replica has last answered that it lacks this position, since the last subscription.
+  TimePoint ahead_of_source_time_ = TimePoint::min();
   uint64_t announced_map_version_ = 0;
   PositionWaiters<Lsn> waiters_;
   MapConfirmer map_confirmer_;

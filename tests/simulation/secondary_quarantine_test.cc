@@ -92,5 +92,40 @@ TEST_F(SecondaryQuarantineTest, SecondaryWithOneLogReplicaNeedsNoPrimary) {
   EXPECT_TRUE(is_served_by_secondary());
 }
 
+TEST_F(SecondaryQuarantineTest, RefusalOfALaggingLogReplicaExpires) {
+  NetworkFabric& network = simulator.get_network();
+  const std::string follower_name =
+      database->get_route().find_log_leader()->location.node_name == "log3" ? "log2" : "log3";
+  for (const char* name : {"log1", "log2", "log3"}) {
+    if (name != follower_name) network.partition(name, follower_name);
+  }
+  ASSERT_TRUE(simulator.run_task(database->open_writer()));  // Commits an entry.
+  simulator.run_for(200ms);
+  const auto crash_servers = [&](bool is_follower) {
+    for (SimulatedServer& server : servers) {
+      if (server.get_role() != NodeRole::kShardServer &&
+          (server.get_name() == follower_name) == is_follower) {
+        server.crash(CrashKind::kProcessKill);
+      }
+    }
+    simulator.run_for(2s);
+  };
+  crash_servers(/*is_follower=*/false);
+  network.partition(primary.node_name, secondary.node_name);
+  network.partition(primary.node_name, follower_name);
+  for (const char* name : {"log1", "log2", "log3"}) {
+    if (name != follower_name) network.partition(name, secondary.node_name);
+  }
+  for (int read_count = 0; read_count < 300; ++read_count) {
+    ASSERT_TRUE(is_served_by_secondary()) << "read_count=" << read_count;
+    simulator.run_for(100ms);
+  }
+  network.heal();  // The hosts of the dead log servers refuse connections again.
+  network.partition(primary.node_name, secondary.node_name);
+  crash_servers(/*is_follower=*/true);
+  report_failure_to_primary();
+  EXPECT_FALSE(is_served_by_secondary());
+}
+
 }  // namespace
 }  // namespace pagestore::simulation
