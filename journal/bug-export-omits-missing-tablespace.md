@@ -1,6 +1,6 @@
 # `export` and reads ignore a tablespace that the base backup lacks
 
-Found by an independent test of these fixes, by a model.
+Found by an independent test of these fixes, by a model. Fixed, except for the two cases under "What remains".
 
 ## How it showed
 
@@ -16,18 +16,30 @@ make the deferred check.
 
 `export` makes the check after it has written the other files, and the `page` commands before they read from a user's tablespace.
 
-**Still open** for the libraries, which get absent pages.
+## Second fix
 
-| Option | Objection |
+The libraries still got absent pages. A shard now makes the check before it returns an absent page, a map page or a size of a user's tablespace, or a listing
+of forks. Any other page starts from an image or an initialization in the WAL, and is right. A worker keeps the result "none is missing", also for an idle database.
+`export` bypasses that refusal to write the other files, and now also compares `pg_tablespace` with the stored tablespaces, as `restore` does.
+
+| Rejected option | Objection |
 |---|---|
 | The import refuses whatever it cannot decide | That was the earlier behavior for an unchanged catalog page, and refused valid backups of standbys |
-| A shard makes the check before it reports an absent key | The marker is in another shard, so every database's reads of absent keys would depend on that one |
+| A shard makes the check before it reports any absent key or size | The marker is in another shard, so every imported database would depend on that one |
 | The import quarantines the tablespace's keys | A fork's creation does not end a quarantine, so a tablespace that the WAL creates would stay unreadable |
+| A flag in the control page, which each worker reads anyway | Stored imports lack it, and a worker that gets its readable range from the log does not see it |
+
+## What remains
+
+- A file copy of a database, as by `ALTER DATABASE ... SET TABLESPACE`, carries the absent pages into another tablespace. If the missing one is then dropped,
+  no check finds the loss, also in a restore.
+- If the import has seen no row because the catalog was rewritten, only `restore`, `mount` and `export` find the loss.
 
 ## Test
 
-`tests/oracle/test_reads_of_missing_tablespace.py`. The read through a library is expected to fail.
+`tests/oracle/test_reads_of_missing_tablespace.py`, where the file copy is expected to fail, and `test_restore_finds_a_row_that_the_backup_lacks`.
 
 ## Cost
 
-Two more requests for such a `page` command, which skips the check after 5 s.
+Two more requests for such a `page` command, which skips the check after 5 s. In any imported database, a worker's first absent page, map page or size of a user's
+tablespace needs the shard of the page `0/10/10`. If that page is lost for good, those reads and listings fail. Reads of `pg_default` and `pg_global` are unaffected.

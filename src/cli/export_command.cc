@@ -24,6 +24,15 @@ class ExportCommand : public DatabaseCommand {
     CO_ASSIGN_OR_RETURN(const LogEnd end, co_await find_log_end(context, database, lsn_));
     CO_ASSIGN_OR_RETURN(const Lsn read_lsn, end.resolve_read_lsn(lsn_));
     SnapshotReader reader(context, database, read_lsn);
+    const Status tablespace_status = co_await check_reported_tablespaces(reader);
+    if (!tablespace_status) {
+      const ErrorCode code = tablespace_status.error().code;
+      if (code != ErrorCode::kInvalidArgument && code != ErrorCode::kCorruption) {
+        co_return tablespace_status;
+      }
+      // The shards refuse to list such a database. Its other files are written before the failure.
+      database.skip_range_check();
+    }
     CO_ASSIGN_OR_RETURN(const std::vector<ForkListing> forks, co_await reader.list_forks());
 
     CO_ASSIGN_OR_RETURN(const auto writer, co_await reader.run_blocking_work([&] {
@@ -31,6 +40,7 @@ class ExportCommand : public DatabaseCommand {
     }));
     Status result = co_await export_forks(reader, writer, forks, std::nullopt);
     if (result) result = writer.sync();
+    if (result) result = tablespace_status;
     if (result) result = co_await check_exported_tablespaces(reader);
     if (!result) {
       co_return make_error(result.error().code, "{}; the files in {} are incomplete",

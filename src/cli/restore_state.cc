@@ -133,7 +133,7 @@ Task<Status> restore_state_files(SnapshotReader& reader, const DataDirectoryWrit
     }));
   }
   CO_RETURN_IF_ERROR(co_await restore_slrus(reader, writer, state));
-  co_return co_await check_restored_tablespaces(reader, forks, writer.get_directory());
+  co_return co_await check_restored_tablespaces(reader, forks);
 }
 
 }  // namespace pagestore

@@ -1,14 +1,14 @@
 #include "cli/tablespace_check.h"
 
 #include "base/log.h"
-#include "postgres/state/tablespace_check.h"
+#include "client/missing_tablespaces.h"
+#include "postgres/state/slru_segments.h"
 
 namespace pagestore {
 namespace {
 
 using postgres::DeferredTablespaceCheck;
 using postgres::StateKind;
-using PageReader = std::function<Task<Result<PageData>>(PageKey)>;
 
 constexpr Duration kCheckAfterAppendTimeout = 5s;
 
@@ -17,46 +17,54 @@ Task<Result<PageData>> read_snapshot_page(SnapshotReader* reader, PageKey key) {
   co_return std::move(pages.front());
 }
 
-// The file of an absent relation is empty.
-Task<Result<Buffer>> read_state_file(const PageReader& read_page, RelationId relation) {
-  Bytes pages;
-  for (PageKey key{relation};
-       pages.empty() || load<uint64_t>(pages.data()) > pages.size() - sizeof(uint64_t);
-       ++key.block) {
-    CO_ASSIGN_OR_RETURN(const PageData page, co_await read_page(key));
-    if (!page.is_present && !pages.empty()) break;
-    pages.append(page.bytes);
-  }
-  co_return postgres::decode_state_file(std::move(pages));
-}
-
 // Omits the tablespaces that the WAL has created or dropped. Returns nullopt if the import has
 // stored no check.
-Task<Result<std::optional<DeferredTablespaceCheck>>> read_deferred_check(PageReader read_page) {
-  CO_ASSIGN_OR_RETURN(const Buffer content,
-                      co_await read_state_file(read_page, postgres::kTablespaceCheckKey.relation));
-  if (content.empty()) co_return std::nullopt;
-  CO_ASSIGN_OR_RETURN(auto check, decode_versioned<DeferredTablespaceCheck>(
-                                      postgres::kTablespaceCheckFormat, content));
-  for (const auto& tablespace : std::exchange(check.missing_tablespaces, {})) {
-    const RelationId relation = make_state_relation(StateKind::kTablespace, tablespace.oid);
-    CO_ASSIGN_OR_RETURN(const Buffer marker, co_await read_state_file(read_page, relation));
-    if (!marker.empty()) check.missing_tablespaces.push_back(tablespace);
-  }
+Task<Result<std::optional<DeferredTablespaceCheck>>> read_deferred_check(
+    StatePageReader read_page) {
+  CO_ASSIGN_OR_RETURN(auto check, co_await read_tablespace_check(read_page));
+  if (!check) co_return std::nullopt;
+  CO_ASSIGN_OR_RETURN(check, co_await select_missing_tablespaces(read_page, *check));
   co_return check;
 }
 
+// Repeats the scan of catalog_page until every status page that the scan needs has been read.
+Task<Result<postgres::TablespaceRows>> read_committed_rows(SnapshotReader& reader,
+                                                           Buffer catalog_page) {
+  std::map<PageKey, Buffer> status_pages;
+  std::optional<PageKey> unread_key;
+  const auto is_committed = [&](uint32_t transaction_id) {
+    const PageKey key = make_state_key(StateKind::kTransactionStatus,
+                                       transaction_id / postgres::kTransactionsPerStatusPage);
+    const auto entry = status_pages.find(key);
+    if (entry == status_pages.end()) {
+      unread_key = key;
+      return false;
+    }
+    const uint32_t slot = transaction_id % postgres::kTransactionsPerStatusPage;
+    return static_cast<postgres::TransactionStatus>(entry->second.data()[slot / 4] >> slot % 4 * 2 &
+                                                    3) == postgres::TransactionStatus::kCommitted;
+  };
+  while (true) {
+    unread_key.reset();
+    auto rows = postgres::parse_tablespace_rows(load<Page>(catalog_page.data()), is_committed);
+    if (!unread_key) co_return rows;
+    CO_ASSIGN_OR_RETURN(const PageData page, co_await read_snapshot_page(&reader, *unread_key));
+    status_pages[*unread_key] = page.bytes;
+  }
+}
+
 // The import can miss a row, for example in a catalog that was rewritten during the backup.
-Task<Status> check_catalog(SnapshotReader& reader, std::span<const ForkListing> state_forks,
-                           const std::filesystem::path& directory) {
-  const std::optional<ForkId> catalog_id = co_await reader.run_blocking_work(
-      [&] { return postgres::find_tablespace_catalog(directory); });
+Task<Status> check_catalog(SnapshotReader& reader, std::span<const ForkListing> state_forks) {
+  CO_ASSIGN_OR_RETURN(const Buffer relation_map,
+                      co_await read_state_file(
+                          std::bind_front(read_snapshot_page, &reader),
+                          postgres::make_relation_map_id(postgres::kTablespaceCatalogDirectory)));
+  const std::optional<ForkId> catalog_id = postgres::find_mapped_tablespace_catalog(relation_map);
   if (!catalog_id) co_return {};
   for (PageKey key = make_page_key(*catalog_id, 0);; ++key.block) {
     CO_ASSIGN_OR_RETURN(const PageData page, co_await read_snapshot_page(&reader, key));
     if (!page.is_present) break;
-    const postgres::TablespaceRows rows = co_await reader.run_blocking_work(
-        [&] { return postgres::read_tablespace_rows(directory, load<Page>(page.bytes.data())); });
+    CO_ASSIGN_OR_RETURN(const auto rows, co_await read_committed_rows(reader, page.bytes));
     for (const auto& [oid, row] : rows) {
       const ForkId fork_id{make_state_relation(StateKind::kTablespace, oid)};
       if (!row.has_uncommitted_drop &&
@@ -68,28 +76,31 @@ Task<Status> check_catalog(SnapshotReader& reader, std::span<const ForkListing> 
   co_return {};
 }
 
-Status check_none_is_missing(const DeferredTablespaceCheck& check) {
-  if (check.missing_tablespaces.empty()) return {};
-  const auto& [oid, name] = check.missing_tablespaces.front();
-  return postgres::make_missing_tablespace_error(oid, name);
-}
-
 }  // namespace
 
 Task<Status> check_restored_tablespaces(SnapshotReader& reader,
-                                        std::span<const ForkListing> state_forks,
-                                        std::filesystem::path directory) {
+                                        std::span<const ForkListing> state_forks) {
   CO_ASSIGN_OR_RETURN(const auto check,
                       co_await read_deferred_check(std::bind_front(read_snapshot_page, &reader)));
   if (!check) co_return {};
   CO_RETURN_IF_ERROR(check_none_is_missing(*check));
-  co_return co_await check_catalog(reader, state_forks, directory);
+  co_return co_await check_catalog(reader, state_forks);
+}
+
+Task<Status> check_reported_tablespaces(SnapshotReader& reader) {
+  CO_ASSIGN_OR_RETURN(const auto check,
+                      co_await read_deferred_check(std::bind_front(read_snapshot_page, &reader)));
+  co_return check ? check_none_is_missing(*check) : Status();
 }
 
 Task<Status> check_exported_tablespaces(SnapshotReader& reader) {
   CO_ASSIGN_OR_RETURN(const auto check,
                       co_await read_deferred_check(std::bind_front(read_snapshot_page, &reader)));
-  co_return check ? check_none_is_missing(*check) : Status();
+  if (!check) co_return {};
+  CO_RETURN_IF_ERROR(check_none_is_missing(*check));
+  CO_ASSIGN_OR_RETURN(const auto forks,
+                      co_await reader.list_forks(postgres::ForkScope::kRelationsAndState));
+  co_return co_await check_catalog(reader, forks);
 }
 
 Task<Status> check_tablespaces_after_append(Runtime& runtime, Database& database) {

@@ -19,26 +19,29 @@ struct CatalogRow {
 };
 
 // is_hinted is the hint bit of a row for this commit.
-bool has_committed(const fs::path& directory, uint32_t transaction_id, bool is_hinted) {
+bool has_committed(const CommitPredicate& is_committed, uint32_t transaction_id, bool is_hinted) {
   if (is_hinted || transaction_id < kFirstNormalTransactionId) return transaction_id != 0;
-  return read_transaction_status(directory, transaction_id) == TransactionStatus::kCommitted;
+  return is_committed(transaction_id);
 }
 
-bool is_row_visible(const fs::path& directory, const heap::TupleHeader& header) {
+bool is_row_visible(const CommitPredicate& is_committed, const heap::TupleHeader& header) {
   constexpr uint16_t kXminCommitted = 0x100;
   const auto has_flag = [&](uint16_t flag) { return (header.infomask & flag) != 0; };
-  if (!has_committed(directory, header.xmin, has_flag(kXminCommitted))) return false;
+  if (!has_committed(is_committed, header.xmin, has_flag(kXminCommitted))) return false;
   if (has_flag(heap::kXmaxInvalid) || has_flag(heap::kXmaxLockOnly)) return true;
   return !has_flag(heap::kXmaxIsMulti) &&
-         !has_committed(directory, header.xmax, has_flag(heap::kXmaxCommitted));
+         !has_committed(is_committed, header.xmax, has_flag(heap::kXmaxCommitted));
 }
 
 }  // namespace
 
 std::optional<ForkId> find_tablespace_catalog(const fs::path& directory) {
   const Result<Bytes> map = read_whole_file(directory / "global" / kRelationMapFileName);
-  if (!map) return std::nullopt;
-  ByteReader reader{ByteSpan(*map)};
+  return map ? find_mapped_tablespace_catalog(*map) : std::nullopt;
+}
+
+std::optional<ForkId> find_mapped_tablespace_catalog(ByteSpan relation_map) {
+  ByteReader reader{relation_map};
   std::ignore = reader.read_fixed<uint32_t>();  // The magic number.
   for (auto entry_count = reader.read_fixed<uint32_t>(); entry_count != 0 && !reader.has_failed();
        --entry_count) {
@@ -51,6 +54,12 @@ std::optional<ForkId> find_tablespace_catalog(const fs::path& directory) {
 }
 
 TablespaceRows read_tablespace_rows(const fs::path& directory, Page page) {
+  return parse_tablespace_rows(page, [&](uint32_t transaction_id) {
+    return read_transaction_status(directory, transaction_id) == TransactionStatus::kCommitted;
+  });
+}
+
+TablespaceRows parse_tablespace_rows(Page page, const CommitPredicate& is_committed) {
   TablespaceRows tablespaces;
   PageView view(page);
   for (size_t number = 1; number <= view.get_item_count(); ++number) {
@@ -61,7 +70,7 @@ TablespaceRows read_tablespace_rows(const fs::path& directory, Page page) {
     if (tuple.size() < header.data_offset + sizeof(CatalogRow)) continue;
     auto row = load<CatalogRow>(&tuple[header.data_offset]);
     row.name.back() = '\0';
-    if (row.oid >= kFirstUserOid && is_row_visible(directory, header)) {
+    if (row.oid >= kFirstUserOid && is_row_visible(is_committed, header)) {
       tablespaces[row.oid] = {row.name.data(), view.get_lsn(),
                               (header.infomask2 & heap::kKeysUpdated) != 0};
     }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -14,6 +15,7 @@
 namespace pagestore::postgres {
 
 constexpr uint32_t kFirstUserOid = 16384;
+constexpr DirectoryId kTablespaceCatalogDirectory{.tablespace_oid = 1664};  // global
 
 struct TablespaceRow {
   std::string name;
@@ -24,11 +26,16 @@ using TablespaceRows = std::map<uint32_t, TablespaceRow>;  // By OID.
 
 // Returns nullopt if the relation map in directory does not name the catalog.
 [[nodiscard]] std::optional<ForkId> find_tablespace_catalog(const std::filesystem::path& directory);
+// The same for the content of that map.
+[[nodiscard]] std::optional<ForkId> find_mapped_tablespace_catalog(ByteSpan relation_map);
 
 // Returns the rows of users' tablespaces in page of the catalog that are committed according to
 // pg_xact of directory.
 [[nodiscard]] TablespaceRows read_tablespace_rows(const std::filesystem::path& directory,
                                                   Page page);
+// The same for another copy of pg_xact.
+using CommitPredicate = std::function<bool(uint32_t transaction_id)>;
+[[nodiscard]] TablespaceRows parse_tablespace_rows(Page page, const CommitPredicate& is_committed);
 
 [[nodiscard]] Failure make_missing_tablespace_error(uint32_t oid, std::string_view name);
 

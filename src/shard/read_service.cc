@@ -180,6 +180,50 @@ bool has_verification_failure(const auto& results) {
   });
 }
 
+// Returns true if result is wrong in case the base backup lacks the tablespace of key. A present
+// page outside the map forks starts from an image or an initialization in the WAL.
+template <typename Item>
+bool depends_on_tablespace_import(const PageKey& key, const KeyResult<Item>& result) {
+  const Item* const item = std::get_if<Item>(&result);
+  if (item == nullptr || key.relation.directory.tablespace_oid < postgres::kFirstUserOid)
+    return false;
+  if constexpr (std::is_same_v<Item, PageReply>) return item->page.empty() || is_map_fork(key.fork);
+  return std::is_same_v<Item, ForkSize>;
+}
+
+template <typename Request>
+bool needs_tablespace_check(const ReadableRange& range, const Request& request,
+                            const std::vector<KeyResult<typename Request::Item>>& results) {
+  if (request.target.skips_range_check || range.is_known_complete(request.target.lsn)) return false;
+  for (size_t index = 0; index < results.size(); ++index) {
+    if (depends_on_tablespace_import(request.keys[index], results[index])) return true;
+  }
+  return false;
+}
+
+// Can read from this worker, so the caller must hold no slot of the scheduler.
+template <typename Request>
+Task<> refuse_missing_tablespaces(ReadableRange& range, const Request& request, TimePoint deadline,
+                                  std::vector<KeyResult<typename Request::Item>>& results) {
+  const auto check = co_await range.find_missing_tablespaces(request.target.lsn, deadline);
+  for (size_t index = 0; index < results.size(); ++index) {
+    const PageKey& key = request.keys[index];
+    if (!depends_on_tablespace_import(key, results[index])) continue;
+    if (!check) {
+      results[index] = make_key_result<typename Request::Item>(
+          make_error(check.error().code,
+                     "key={} needs the list of the tablespaces that the base backup lacks: {}", key,
+                     check.error().message));
+      continue;
+    }
+    for (const auto& [oid, name] : check->missing_tablespaces) {
+      if (oid != key.relation.directory.tablespace_oid) continue;
+      results[index] = make_key_result<typename Request::Item>(
+          postgres::make_missing_tablespace_error(oid, name));
+    }
+  }
+}
+
 template <typename Request>
 ReadScheduler::FlowId get_flow_id(const Request& request, const ReadSource& source) {
   return {request.target.database_id, request.keys.size() > kMaxPointKeyCount, source.is_delayed};
@@ -489,6 +533,7 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   }
   CO_RETURN_IF_ERROR(check_caller_waits(source, context_.runtime.get_time()));
   ReadCanceller& canceller = needs_permit && !fsm_permit ? outage_canceller_ : canceller_;
+  ReadableRange& range = replica.get_database().get_readable_range();
   if (!is_single) {
     slot.reset();
     auto read = read_each_key(context_.runtime, scheduler_, source, request);
@@ -496,6 +541,11 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
     auto results = co_await canceller.run_until(deadline, std::move(read));
     if (results && has_verification_failure(*results)) [[unlikely]] {
       co_await replica.wait_for_failure_delivery();
+    }
+    if (results && needs_tablespace_check(range, request, *results)) [[unlikely]] {
+      fsm_permit.reset();
+      CO_RETURN_IF_ERROR(check_request_count());
+      co_await refuse_missing_tablespaces(range, request, deadline, *results);
     }
     if (results) co_return Response(std::move(*results));
     if (results.error().code != ErrorCode::kUnavailable) co_return Failure(results.error());
@@ -511,6 +561,12 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
     slot.reset();
     co_await replica.wait_for_failure_delivery();
   }
+  if (needs_tablespace_check(range, request, results)) [[unlikely]] {
+    slot.reset();
+    fsm_permit.reset();
+    CO_RETURN_IF_ERROR(check_request_count());
+    co_await refuse_missing_tablespaces(range, request, deadline, results);
+  }
   co_return Response(std::move(results));
 }
 
@@ -519,10 +575,19 @@ Task<Result<ListForksRequest::Response>> ReadService::list_forks(ListForksReques
   using Response = ListForksRequest::Response;
   CO_ASSIGN_OR_RETURN(Admission admission, co_await admit(request.target, {}));
   if (auto* refusal = std::get_if<Refusal>(&admission)) co_return Response(std::move(*refusal));
-  const std::shared_ptr<ShardStore> store =
-      std::get<ShardReplicaTable::ReplicaPtr>(admission)->get_store();
+  ShardReplica& replica = *std::get<ShardReplicaTable::ReplicaPtr>(admission);
+  const std::shared_ptr<ShardStore> store = replica.get_store();
   Result<std::vector<ForkId>> fork_ids = co_await store->list_forks(request.target.lsn);
   if (!fork_ids) co_return Failure(make_read_error(std::move(fork_ids.error())));
+  // A listing asks every shard, so the owner of the check's page suffices.
+  const uint32_t stripe_size_pages = replica.get_database().get_map().stripe_size_pages;
+  if (!request.target.skips_range_check && request.target.range.contains(compute_stripe_hash(
+                                               postgres::kTablespaceCheckKey, stripe_size_pages))) {
+    ReadableRange& range = replica.get_database().get_readable_range();
+    const auto check = co_await range.find_missing_tablespaces(request.target.lsn, kNoDeadline);
+    if (!check) co_return Failure(make_read_error(check.error()));
+    CO_RETURN_IF_ERROR(check_none_is_missing(*check));
+  }
   co_return Response(std::move(*fork_ids));
 }
 

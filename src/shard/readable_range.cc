@@ -69,6 +69,7 @@ void ReadableRange::restore_bounds(Bounds bounds) {
   if (bounds.first_lsn == kMaxLsn) return;
   first_lsn_ = bounds.first_lsn;
   minimal_wal_lsn_ = bounds.end_lsn;
+  complete_lsn_ = bounds.complete_lsn;
   known_through_lsn_ = kMaxLsn;
 }
 
@@ -100,6 +101,25 @@ Task<Status> ReadableRange::check_lsn(Lsn lsn, Lsn replayed_lsn) {
                        "lsn={} is below the base backup's consistency point, {}; it is readable "
                        "from there, once the WAL up to it is appended",
                        lsn, first_lsn_);
+}
+
+Task<Result<postgres::DeferredTablespaceCheck>> ReadableRange::find_missing_tablespaces(
+    Lsn lsn, TimePoint deadline) {
+  postgres::DeferredTablespaceCheck result;
+  if (is_known_complete(lsn)) co_return result;
+  const bool is_import_finished = is_known_readable(lsn);
+  const StatePageReader read_page = [&](PageKey key) {
+    return database_.get_page(key, lsn, {}, deadline);
+  };
+  CO_ASSIGN_OR_RETURN(const auto check, co_await read_tablespace_check(read_page));
+  const bool has_import_warned = check && !check->missing_tablespaces.empty();
+  if (has_import_warned) {
+    CO_ASSIGN_OR_RETURN(result, co_await select_missing_tablespaces(read_page, *check));
+  }
+  if (is_import_finished && result.missing_tablespaces.empty()) {
+    complete_lsn_ = std::min(complete_lsn_, has_import_warned ? lsn : Lsn{});
+  }
+  co_return result;
 }
 
 // Returns early if lsn becomes known as readable.

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "client/database.h"
+#include "client/missing_tablespaces.h"
 #include "runtime/coalesced_operation.h"
 
 namespace pagestore {
@@ -16,6 +16,7 @@ class ReadableRange {
   struct Bounds {
     Lsn first_lsn = kMaxLsn;
     Lsn end_lsn = kMaxLsn;
+    Lsn complete_lsn = kMaxLsn;  // See complete_lsn_.
   };
 
   // The reads of database must skip this check.
@@ -29,7 +30,8 @@ class ReadableRange {
 
   // Returns the default value unless the bounds are final.
   [[nodiscard]] Bounds get_final_bounds() const {
-    return known_through_lsn_ == kMaxLsn ? Bounds{first_lsn_, minimal_wal_lsn_} : Bounds{};
+    return known_through_lsn_ == kMaxLsn ? Bounds{first_lsn_, minimal_wal_lsn_, complete_lsn_}
+                                         : Bounds{};
   }
   // bounds is the result of get_final_bounds for the same database.
   void restore_bounds(Bounds bounds);
@@ -38,6 +40,15 @@ class ReadableRange {
   // import. Also succeeds if the log does not reach lsn yet, so repeat the call after waiting for
   // replay. replayed_lsn is the position of the caller's shard.
   Task<Status> check_lsn(Lsn lsn, Lsn replayed_lsn);
+
+  // Returns true if find_missing_tablespaces is known to find none.
+  [[nodiscard]] bool is_known_complete(Lsn lsn) const {
+    return first_lsn_ == Lsn{} || lsn >= complete_lsn_;
+  }
+  // Returns the tablespaces that the base backup lacks, unless the WAL up to lsn creates or drops
+  // them. lsn has passed check_lsn.
+  Task<Result<postgres::DeferredTablespaceCheck>> find_missing_tablespaces(Lsn lsn,
+                                                                           TimePoint deadline);
 
  private:
   Task<std::optional<Result<LogStatus>>> ask_leader();
@@ -53,6 +64,7 @@ class ReadableRange {
   Lsn known_through_lsn_;  // The two bounds decide about the LSNs up to here, unless this is 0.
   Lsn replayed_lsn_;       // The highest that a caller has passed.
   Lsn leader_first_lsn_ = kMaxLsn;  // The log's leader shows that all LSNs from here are readable.
+  Lsn complete_lsn_ = kMaxLsn;      // From here, no tablespace is missing.
   Signal lookup_signal_;
   CoalescedOperation lookup_;
 };

@@ -33,6 +33,8 @@ def expect_restore_refusals(sources):
     assert not (directory / "global/pg_control").exists()
     options = [f"--{name}={sources.make_path()}" for name in ("overlay-directory", "mount-point")]
     assert '"embedded"' in sources.read_refusal("mount", target, *options)
+    output_option = f"--output-directory={sources.make_path()}"
+    assert '"embedded"' in sources.read_refusal("export", target, output_option)
 
 
 def test_tar_backup_without_its_tablespace_is_refused(sources):
