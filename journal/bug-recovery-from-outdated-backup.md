@@ -29,7 +29,14 @@ start.
 One more listing for each database in a recovery. If the last backup is gone, the database's objects are kept, but it cannot
 be recovered.
 
-## What remains
+## Later leases
 
-An older backup whose layers and log entries all exist is accepted, and the leases after it are dropped. A lease is only in etcd and in the
-last backup, so after the loss of both nothing shows that it existed. A test in `tests/faults/test_undetectable_staleness.py` is expected to fail.
+An older backup whose layers and log entries all exist is accepted. That dropped the later leases and `set-retention` commands, which were only
+in etcd and in the last backup.
+
+Before it acknowledges one of these or a release, the controller now also stores the database's record under `databases/ID/record/`, with the name of
+the backup. If that copy is newer than the backup, or there is no backup, the recovery takes its leases and window. An empty witness object could only
+have refused, and left an operator without the last backup no way to keep the leases. If the needed copy is damaged, the recovery fails until it is restored or removed.
+
+Each such command costs one more upload, listing and removal. Changes under earlier releases have no copy until the database's next one.
+The tests are in `tests/faults/test_recovery_of_later_leases.py`.

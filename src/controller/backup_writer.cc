@@ -9,6 +9,7 @@
 #include "metadata/generation_objects.h"
 #include "metadata/history_guard.h"
 #include "metadata/lost_disks.h"
+#include "metadata/record_copy.h"
 #include "metadata/store_identity.h"
 #include "runtime/concurrency.h"
 
@@ -63,6 +64,27 @@ size_t compute_server_digest(const Catalog& catalog) {
   return std::hash<std::string>()(content);
 }
 
+// Returns a record for each disk that a log still lists, and whose server runs with another one.
+std::vector<ServerRecord> list_former_disks(const Catalog& catalog) {
+  absl::btree_set<std::pair<std::string, std::string>> listed_disks;
+  std::vector<ServerRecord> disks;
+  for (const auto& [id, database] : catalog.get_databases()) {
+    if (database.record.is_deleted) continue;
+    const LogRecord& log = database.record.log;
+    for (const auto* members : {&log.members, &log.leaving_members}) {
+      for (const LogMemberRecord& member : *members) {
+        const CatalogServer* server = catalog.find_server(member.worker.node_name);
+        if (server != nullptr && !server->record.is_lost &&
+            server->record.node.disk_uuid != member.disk_uuid &&
+            listed_disks.emplace(member.worker.node_name, member.disk_uuid).second) {
+          disks.emplace_back(server->record).node.disk_uuid = member.disk_uuid;
+        }
+      }
+    }
+  }
+  return disks;
+}
+
 // Fails if a recovery has begun a later generation than that of term.
 Task<Status> check_generation(ObjectStore& object_store, uint64_t term) {
   CO_ASSIGN_OR_RETURN(const auto backups,
@@ -97,6 +119,7 @@ Future<Status> BackupWriter::request_server_backup() {
 Task<> BackupWriter::save_cluster_changes() {
   co_await yield_to_io(context_.runtime);  // The rest of the transaction is applied first.
   while (std::exchange(is_cluster_backup_due_, false)) {
+    if (former_disks_ && !former_disks_->empty()) former_disks_.reset();
     const Status status = co_await cluster_saving_.request_execution();
     count_backup("cluster", status);
     if (!status) log_warning("cluster_backup_failed", {{"error", status.error()}});
@@ -120,11 +143,15 @@ Task<Status> BackupWriter::store_cluster() {
   }
   CO_ASSIGN_OR_RETURN(auto previous, co_await check_cluster_backup(store, context_.object_store));
   if (!has_recorded_backup_name_) CO_RETURN_IF_ERROR(co_await check_store_is_current(previous));
-  ClusterBackup backup{cluster_uuid_, term_.get_committed_position()};
+  const size_t server_digest = compute_server_digest(context_.catalog);
+  if (!former_disks_ || saved_server_digest_ != server_digest) {
+    former_disks_ = list_former_disks(context_.catalog);
+  }
+  // The last record of a name is the server's. The others make a recovery wait for their disks.
+  ClusterBackup backup{cluster_uuid_, term_.get_committed_position(), *former_disks_};
   for (const auto& [name, server] : context_.catalog.get_servers()) {
     backup.servers.push_back(server.record);
   }
-  const size_t server_digest = compute_server_digest(context_.catalog);
   // A failed upload may take effect.
   if (saved_server_digest_ != server_digest) saved_server_digest_.reset();
   if (!has_recorded_backup_name_) {
@@ -168,6 +195,21 @@ Task<Result<std::vector<ShardPointer>>> BackupWriter::save_database(DatabaseId d
   co_return co_await save_current_state(database_id);
 }
 
+Task<Status> BackupWriter::save_retention_change(DatabaseId database_id) {
+  CO_RETURN_IF_ERROR(co_await save_database(database_id));
+  const DatabaseRecord* database = context_.catalog.find_database(database_id);
+  // A client's repeated attempt must not wait for a slow store again.
+  if (database == nullptr || copied_ids_.contains(database_id)) co_return {};
+  const HistoryPosition position = saved_positions_.at(database_id);
+  CO_RETURN_IF_ERROR(co_await store_record_copy(context_.object_store, *database, position));
+  const auto saved = saved_positions_.find(database_id);
+  if (saved != saved_positions_.end() &&
+      saved->second.transaction_count == position.transaction_count) {
+    copied_ids_.insert(database_id);
+  }
+  co_return {};
+}
+
 Result<DatabaseRecord> BackupWriter::copy_record(DatabaseId database_id) const {
   const auto entry = context_.catalog.get_databases().find(database_id);
   if (entry == context_.catalog.get_databases().end())
@@ -197,12 +239,15 @@ Task<Result<std::vector<ShardPointer>>> BackupWriter::save_current_state(Databas
     co_return make_error(ErrorCode::kUnavailable, "database_id={} changed during its backup",
                          database_id);
   }
-  const std::string name = make_database_backup_name(database_id, term_.get_committed_position());
+  const HistoryPosition position = term_.get_committed_position();
+  const std::string name = make_database_backup_name(database_id, position);
   saved_digests_.erase(database_id);  // A failed upload may take effect.
   const Status status = co_await store_database(name, current, pointers);
   count_backup("database", status);
   CO_RETURN_IF_ERROR(status);
   saved_digests_[database_id] = compute_digest(current, pointers);
+  saved_positions_[database_id] = position;
+  copied_ids_.erase(database_id);
   co_return pointers;
 }
 
@@ -249,6 +294,8 @@ Task<Status> BackupWriter::remove_database(DatabaseId database_id) {
     CO_RETURN_IF_ERROR(co_await object_store.remove(object.name));
   }
   saved_digests_.erase(database_id);
+  saved_positions_.erase(database_id);
+  copied_ids_.erase(database_id);
   co_return {};
 }
 

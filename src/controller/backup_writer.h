@@ -27,6 +27,8 @@ class BackupWriter {
 
   // Stores the record, also that of a deleted database, with its current pointers. Returns these.
   Task<Result<std::vector<ShardPointer>>> save_database(DatabaseId database_id);
+  // Like save_database, and also stores the copy of metadata/record_copy.h.
+  Task<Status> save_retention_change(DatabaseId database_id);
   // Returns true if save_database has succeeded in this term.
   [[nodiscard]] bool has_saved(DatabaseId id) const { return saved_digests_.contains(id); }
   // For a deleted database whose data is gone.
@@ -64,6 +66,10 @@ class BackupWriter {
   bool has_recorded_backup_name_ = false;  // In this term.
   std::optional<size_t> saved_server_digest_;
   absl::btree_map<DatabaseId, size_t> saved_digests_;
+  absl::btree_map<DatabaseId, HistoryPosition> saved_positions_;  // Of the last stored backups.
+  absl::btree_set<DatabaseId> copied_ids_;  // Their records have a copy at saved_positions_.
+  // Caches a scan of all databases. Only a change of a server's record can add a disk.
+  std::optional<std::vector<ServerRecord>> former_disks_;
   absl::btree_set<DatabaseId> saving_ids_;
   Signal save_signal_{context_.runtime};
   CoalescedOperation cluster_saving_{context_.runtime, [this] { return save_cluster(); }};

@@ -118,7 +118,7 @@ Task<Result<EmptyResponse>> RetentionManager::lease_lsn(HoldLeaseRequest request
             now_ms, get_lease_expiry(context_));
       }));
   if (request.duration_seconds > kMaxUnsavedLeaseSeconds) {
-    CO_RETURN_IF_ERROR(co_await backups_.save_database(request.database_id));
+    CO_RETURN_IF_ERROR(co_await backups_.save_retention_change(request.database_id));
   }
   co_return EmptyResponse{};
 }
@@ -167,7 +167,7 @@ Task<Result<RetentionStatus>> RetentionManager::change_record(
   if (const DatabaseRecord* database = context_.catalog.find_database(database_id)) {
     request_round(*database, get_round_interval(*database));
   }
-  if (const auto saved = co_await backups_.save_database(database_id); !saved) {
+  if (const Status saved = co_await backups_.save_retention_change(database_id); !saved) {
     co_return make_error(ErrorCode::kUnavailable,
                          "the change is in effect, but not in the backup yet: {}", saved.error());
   }

@@ -126,4 +126,31 @@ Task<Status> add_backups(Runtime& runtime, ObjectStore& object_store, ClusterInv
   co_return {};
 }
 
+Task<Status> move_backup_to_generation(ObjectStore& object_store, const DatabaseRecord& recovered,
+                                       uint64_t generation_base) {
+  CO_ASSIGN_OR_RETURN(auto previous, co_await list_backups(
+                                         object_store, make_database_backup_prefix(recovered.id)));
+  CO_ASSIGN_OR_RETURN(DatabaseBackup backup,
+                      co_await load_database_backup(object_store, recovered.id));
+  CO_ASSIGN_OR_RETURN(DatabaseRecord database, backup.decode_database());
+  if (database.is_deleted) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "a former controller has stored the deletion of database_id={} during "
+                         "the recovery; run the command again",
+                         recovered.id);
+  }
+  database.log.epoch = generation_base;  // For derive_from_databases.
+  database.leases = recovered.leases;
+  database.retention.window_seconds = recovered.retention.window_seconds;
+  backup.encoded_record = encode_record(database);
+  const Status status = co_await replace_backup(
+      object_store, DatabaseBackup::kFormat,
+      make_database_backup_name(recovered.id, {generation_base}),
+      encode_versioned(DatabaseBackup::kFormat, backup), std::move(previous));
+  if (status || !is_store_full(status.error())) co_return status;
+  // Only a recovered cluster can delete a database to free space.
+  log_warning("backup_not_moved", {{"database_id", recovered.id}, {"error", status.error()}});
+  co_return {};
+}
+
 }  // namespace pagestore::recovery

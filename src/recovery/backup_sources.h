@@ -21,4 +21,10 @@ Task<Result<ClusterBackupSource>> load_or_rebuild_cluster_backup(Runtime& runtim
 // Adds what the object store has of each database, without the manifests.
 Task<Status> add_backups(Runtime& runtime, ObjectStore& object_store, ClusterInventory& inventory);
 
+// Stores the backup of a database that is not deleted again, under a name of generation_base and
+// with the leases and window of recovered. A former controller's delayed backup, such as that of an
+// unacknowledged deletion, then neither supersedes nor removes it.
+Task<Status> move_backup_to_generation(ObjectStore& object_store, const DatabaseRecord& recovered,
+                                       uint64_t generation_base);
+
 }  // namespace pagestore::recovery

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/log.h"
+#include "metadata/lost_disks.h"
 #include "runtime/retry.h"
 #include "runtime/synchronization.h"
 
@@ -66,6 +67,19 @@ std::set<std::string> list_required_names(const ClusterInventory& inventory) {
   return names;
 }
 
+// Returns those of names that are neither servers nor voters of a reported copy.
+std::set<std::string> list_unknown_names(const ClusterInventory& inventory,
+                                         const std::vector<std::string>& names) {
+  std::set<std::string> unknown_names(names.begin(), names.end());
+  for (const auto& [name, server] : inventory.servers) unknown_names.erase(name);
+  for (const auto& [database_id, sources] : inventory.databases) {
+    for (const LogCopy& copy : sources.copies) {
+      for (const LogMember& voter : copy.log.voters) unknown_names.erase(voter.location.node_name);
+    }
+  }
+  return unknown_names;
+}
+
 // Returns kUnavailable while a report is missing.
 Task<Result<ClusterInventory>> load_inventory(MetadataStore& store,
                                               const std::vector<ServerRecord>& known_servers,
@@ -73,12 +87,23 @@ Task<Result<ClusterInventory>> load_inventory(MetadataStore& store,
   CO_ASSIGN_OR_RETURN(const auto nodes, co_await load_records<NodeRecord>(store, kNodePrefix));
   CO_ASSIGN_OR_RETURN(auto parts, co_await load_records<InventoryRecord>(store, kInventoryPrefix));
   ClusterInventory inventory{merge_servers(known_servers, nodes)};
+  CO_ASSIGN_OR_RETURN(const Snapshot lost_disks, co_await store.list(kLostDiskPrefix));
+  // A name's earlier records are former disks that logs still list.
   for (const ServerRecord& known : known_servers) {
     const NodeRecord& node = known.node;
     if (node.role == NodeRole::kLogServer && !known.is_lost &&
+        std::ranges::count(lost_names, node.name) == 0 &&
+        std::ranges::count(lost_disks.entries, kLostDiskPrefix + node.disk_uuid, &KeyValue::key) ==
+            0 &&
         inventory.servers.at(node.name).node.disk_uuid != node.disk_uuid) {
       inventory.absent_disks.push_back({{node.name, 0}, node.disk_uuid});
     }
+  }
+  for (const auto& [node, revision] : nodes) {
+    if (node.role == NodeRole::kLogServer || std::ranges::count(lost_names, node.name) == 0)
+      continue;
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "--lost names {}, which has been started as a {}", node.name, node.role);
   }
   if (!lost_names.empty()) {
     // A server that has registered may still be unable to read its journals.
@@ -98,6 +123,14 @@ Task<Result<ClusterInventory>> load_inventory(MetadataStore& store,
   std::erase_if(missing_names, [&](const std::string& name) {
     return reported_names.contains(name) || std::ranges::count(lost_names, name) != 0;
   });
+  // A report that is missing can still name them.
+  if (const auto names = list_unknown_names(inventory, lost_names); !names.empty()) {
+    const std::string message = fmt::format(
+        "--lost names {}, which is no known log or shard server", fmt::join(names, ", "));
+    if (missing_names.empty()) co_return make_error(ErrorCode::kInvalidArgument, "{}", message);
+    co_return make_error(ErrorCode::kUnavailable, "{}; waiting for the log servers {}", message,
+                         fmt::join(missing_names, ", "));
+  }
   if (missing_names.empty()) co_return inventory;
   co_return make_error(ErrorCode::kUnavailable, "waiting for the log servers {}",
                        fmt::join(missing_names, ", "));

@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "metadata/lost_disks.h"
+#include "metadata/record_copy.h"
 #include "metadata/store_identity.h"
 #include "recovery/backup_sources.h"
 #include "recovery/backup_validation.h"
@@ -129,6 +130,12 @@ Result<std::vector<DatabasePlan>> plan_databases(ClusterInventory& inventory,
     if (std::ranges::count(options.abandoned_database_ids, static_cast<uint64_t>(id)) != 0)
       continue;
     auto plan = plan_database(id, sources, generation_base, inventory.servers);
+    if (!plan && plan.error().code == ErrorCode::kUnsupportedFormat) {
+      return make_error(plan.error().code,
+                        "a later release has stored the backup of database_id={}: {}; run the "
+                        "command of that release",
+                        id, plan.error().message);
+    }
     if (!plan) {
       return make_error(plan.error().code,
                         "cannot recover database_id={}: {}; restore the objects under {}, or give "
@@ -190,13 +197,46 @@ Task<Result<ClusterInventory>> collect_sources(Runtime& runtime, MetadataStore& 
   }
 }
 
-// Adds to plan what the shards have stored since the backup.
+// Restores the leases and the retention window that only a lost backup had.
+Task<Status> adopt_record_copy(ObjectStore& object_store, bool has_backup, DatabaseRecord& record) {
+  auto loaded = co_await load_newer_record_copy(object_store, record.id, has_backup);
+  if (!loaded && loaded.error().code == ErrorCode::kCorruption) {
+    co_return make_error(ErrorCode::kCorruption,
+                         "database_id={} has leases or a retention that are newer than its backup, "
+                         "in the damaged {}; restore that object, or remove it to give them up",
+                         record.id, loaded.error().message);
+  }
+  CO_ASSIGN_OR_RETURN(std::optional<DatabaseRecord> copy, std::move(loaded));
+  if (!copy) co_return {};
+  record.leases = std::move(copy->leases);
+  // Without a backup to compare with, the copy can predate a change by an earlier release.
+  record.retention.window_seconds =
+      std::max(copy->retention.window_seconds, has_backup ? 0 : record.retention.window_seconds);
+  co_return {};
+}
+
+// Adds to plan what has been stored since the backup.
 Task<Status> update_from_objects(ObjectStore& object_store, const DatabaseSources& sources,
                                  DatabasePlan& plan) {
   CO_RETURN_IF_ERROR(co_await check_backup_is_current(object_store, sources, plan));
+  CO_RETURN_IF_ERROR(
+      co_await adopt_record_copy(object_store, sources.backup.has_value(), plan.record));
   CO_RETURN_IF_ERROR(co_await adopt_pointer_copies(object_store, sources, plan));
   const DatabaseBackup backup = sources.backup.value_or(DatabaseBackup{});
   co_return co_await recover_quarantine(object_store, backup, plan);
+}
+
+Task<Status> move_backups(Runtime& runtime, ObjectStore& object_store,
+                          const ClusterInventory& inventory, const std::vector<DatabasePlan>& plans,
+                          uint64_t generation_base) {
+  std::vector<const DatabaseRecord*> records;
+  for (const auto& [record, pointers, warning] : plans) {
+    if (!record.is_deleted && inventory.databases.at(record.id).backup) records.push_back(&record);
+  }
+  co_return co_await run_concurrently(
+      runtime, records.size(), kConcurrentLoadCount, [&](size_t index) {
+        return move_backup_to_generation(object_store, *records[index], generation_base);
+      });
 }
 
 // Replaces the leases that the backup can lack. It has its own holder, so that the release of
@@ -298,6 +338,7 @@ Task<Result<RecoveryReport>> finish_recovery(Runtime& runtime, MetadataStore& st
         return update_from_objects(object_store, inventory.databases.at(plans[index].record.id),
                                    plans[index]);
       }));
+  CO_RETURN_IF_ERROR(co_await move_backups(runtime, object_store, inventory, plans, base));
   for (DatabasePlan& plan : plans) renew_short_leases(plan.record, runtime.get_unix_time_ms());
 
   // Rewriting the marker fences an earlier run of the command.

@@ -9,16 +9,18 @@ import time
 
 from pagestore import Client, parse_lsn
 
-from tests.faults.recovering import SMALL_CLUSTER, list_backups
+from tests.faults.recovering import SMALL_CLUSTER, append_pages, assert_pages_match, list_backups
 from tests.support.cluster import wait_until
 from tests.support.stored_objects import list_objects, parse_object_id
 from tests.support.wal_generator import WalGenerator, count_wrong_pages, make_key
 
 
-def replace_controller(cluster):
+def replace_controller(cluster, collection_interval=0.5):
     """Returns the process and address of a controller that `metadata recover` does not stop."""
     template = cluster.get_node("controller-1")
-    process = cluster.start_extra_node(template, "former", "--collection-interval=0.5")
+    process = cluster.start_extra_node(
+        template, "former", f"--collection-interval={collection_interval}"
+    )
     path = cluster.directory / "logs/former.extra"
     (line,) = wait_until(
         lambda: [line for line in path.read_text().splitlines() if "node_started" in line],
@@ -98,3 +100,37 @@ def test_former_controller_deletes_no_recovered_layer(start_cluster, tmp_path):
         cluster.restart_node(name)
     with Client(cluster.list_seed_addresses(), None, 10) as client:
         assert count_wrong_pages(client.open_database("db"), wal.pages, wal.end_lsn) == 0
+
+
+def test_delayed_backup_of_a_deletion_does_not_delete_a_recovered_database(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER, "--memory-mib=256", "--plaintext")
+    controller, address = replace_controller(cluster, collection_interval=3600)
+    database_command = (f"--controller={address}", "database")
+    cluster.run(*database_command, "create", "db", "--shards=1")
+    cluster.kill_node("log-1", "log-2", "log-3")  # They keep the log.
+    (first_path,) = list_backups(cluster, "databases/1")
+    with pause_at_next_open(controller, first_path):
+        deletion = cluster.start_command(*database_command, "delete", "db", "--force")
+    deletion.kill()
+
+    def has_delayed_backup():
+        paths = list_backups(cluster, "databases/1")
+        return any(path != first_path and path.name.startswith("00000000-") for path in paths)
+
+    etcd_port = int(cluster.get_node("etcd-1").address.split(":")[1])
+    cluster.kill_all_nodes()
+    cluster.erase_disk("etcd-1")
+    with socket.create_server(("127.0.0.1", etcd_port)):  # The new etcd gets another address.
+        cluster.run("metadata", "recover")
+        controller.send_signal(signal.SIGCONT)
+        # On a loaded machine, the controller can abandon the backup instead.
+        deadline = time.monotonic() + 2
+        while not has_delayed_backup() and time.monotonic() < deadline:
+            time.sleep(0.05)
+        controller.kill()
+    wal = WalGenerator()
+    append_pages(cluster, "db", wal)
+    cluster.kill_all_nodes()
+    cluster.erase_disk("etcd-1")
+    cluster.run("metadata", "recover")
+    assert_pages_match(cluster, "db", wal)

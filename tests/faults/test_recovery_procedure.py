@@ -51,6 +51,10 @@ def test_log_server_with_an_unreadable_journal_can_be_declared_lost(start_cluste
             "the other log servers have reported",
         )
         assert b"--lost names log-1" in cluster.run(*recover, "--lost=log-1", check=False).stderr
+        shard_key = {"key": encode_key("pagestore/nodes/shard-1")}
+        wait_until(lambda: "kvs" in call_etcd(cluster, "range", [shard_key]), "shard-1 registers")
+        result = cluster.run(*recover, "--lost=log-3,shard-1", check=False)
+        assert b"--lost names shard-1" in result.stderr
         processes["log-3"].kill()
         assert cluster.run_json(*recover, "--lost=log-3")["databases"][0]["log_copy_count"] == 2
         append_pages(cluster, "db", wal)

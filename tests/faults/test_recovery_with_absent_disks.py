@@ -4,7 +4,6 @@ import contextlib
 import shutil
 
 import pytest
-from pagestore import PagestoreError
 
 from tests.faults.recovering import (
     SMALL_CLUSTER,
@@ -13,7 +12,6 @@ from tests.faults.recovering import (
     list_backups,
 )
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
 from tests.support.wal_generator import count_wrong_pages
 
 
@@ -86,11 +84,10 @@ def test_log_resumes_when_its_disks_return(
     assert_pages_match(cluster, "db", wal)
 
 
-@open_bug("bug-recovery-forgets-absent-disks", is_race=True)
-def test_returning_disks_keep_a_log_whose_move_has_no_backup(start_cluster, create_client):
-    cluster, wal = recover_without_disks(start_cluster, False, True, loses_backup=True)
-    try:
-        database = create_client(cluster, 8).open_database("db")
-        assert count_wrong_pages(database, wal.pages, wal.end_lsn) == 0
-    except PagestoreError as error:
-        check_promise(False, f"the log has not resumed: {error}")
+@pytest.mark.parametrize("has_outdated_copy", [False, True])
+def test_returning_disks_keep_a_log_whose_move_has_no_backup(
+    start_cluster, create_client, has_outdated_copy
+):
+    cluster, wal = recover_without_disks(start_cluster, has_outdated_copy, True, loses_backup=True)
+    database = create_client(cluster, 8).open_database("db")
+    assert count_wrong_pages(database, wal.pages, wal.end_lsn) == 0

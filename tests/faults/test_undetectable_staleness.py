@@ -1,16 +1,11 @@
 """Outdated or foreign responses that are equal to correct ones in another history."""
 
 import contextlib
-import shutil
-
-from pagestore import format_lsn
 
 from tests.faults.generated_database import GeneratedDatabase
 from tests.faults.minio import CREDENTIALS
-from tests.faults.recovering import SMALL_CLUSTER, create_loaded_database
 from tests.faults.test_quarantine import create_database, source
 from tests.faults.test_quarantine_outages import wait_for_idle_flush
-from tests.faults.test_recovery_sources import lose_etcd
 from tests.faults.test_undetected_wrong_store import PartialListingProxy
 from tests.support.cluster import wait_until
 from tests.support.log_servers import wait_for_log_servers
@@ -72,24 +67,3 @@ def test_failure_survives_a_restart_with_only_a_lagging_log_replica(network, cre
     moved_directory.rename(store_directory)
     cluster.start_node("shard-1")
     check_promise(database.read_page_state(lsn) != "altered", "the failed page is served again")
-
-
-@open_bug("bug-recovery-from-outdated-backup", is_race=True)
-def test_recovery_from_an_outdated_backup_keeps_a_later_lease_or_fails(start_cluster):
-    def has_lease():
-        leases = cluster.run_json("database", "retention", "db")["leases"]
-        return any(lease["lsn"] == lsn for lease in leases)
-
-    cluster = start_cluster(*SMALL_CLUSTER)
-    lsn = format_lsn(create_loaded_database(cluster, "db").end_lsn)
-    backup_directory = cluster.directory / "objects/metadata/databases/1"
-    cluster.kill_node("controller-1")
-    outdated_directory = shutil.copytree(backup_directory, cluster.directory / "outdated")
-    cluster.start()
-    cluster.run("database", "lease", "db", f"--lsn={lsn}", "--duration=86400")
-    assert has_lease()
-    lose_etcd(cluster)
-    shutil.rmtree(backup_directory)
-    outdated_directory.rename(backup_directory)
-    if b"its backup is outdated" not in cluster.run("metadata", "recover", check=False).stderr:
-        check_promise(has_lease(), f"the recovery has dropped the lease of lsn={lsn}")

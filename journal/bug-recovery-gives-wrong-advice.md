@@ -1,0 +1,25 @@
+# `metadata recover` advised abandoning an intact database, and accepted any name as lost
+
+Found by an independent test of the operator's tools, by a model.
+
+## How it showed
+
+For a backup whose record has a later version, the error advised `--abandon`, which drops the log.
+`--lost` ignored an unknown name, and marked a running shard server as lost.
+
+## Cause
+
+Every error of a database's plan got the same advice. The names were compared only with the log servers that had reported.
+
+## Fix
+
+The error now names the later release as the remedy. `--lost` refuses a started node of another role, and a name that is neither a log or shard server nor a
+voter of any copy. A missing report can still name a voter, so until all have arrived the unknown name is only in the progress message.
+
+## Tests
+
+`tests/faults/test_recovery_refusals.py`, and `test_log_server_with_an_unreadable_journal_can_be_declared_lost`.
+
+## Cost
+
+A lost controller's name, which had no effect, is refused too.
