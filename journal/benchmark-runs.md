@@ -199,3 +199,26 @@ They replace this comparison of 0.2.0 ("Present") with 0.1.0:
 | Split duration | 39; 55; 64 | 2,150; 2,272; 2,268 | 50 |
 | Server cores | 11.5; 12.8; 13.0 | 16.7; 16.1; 16.1 | 8 |
 | Wait for the host's CPUs, s | 0.9; 29; 14 | 0.2; 0.8; 3.8 | |
+
+## The whole log on one shard after the fixes of 0.2.1
+
+[The manual](../docs/performance.md#the-whole-log-on-one-shard) has all twelve runs of da3cc13 alternating with 840ad58. Without the kill, each run of 840ad58 had more steal than
+the next run of da3cc13, so the table shows no gain. With the kill, da3cc13 was worse in all three pairs: its longest read took 0.5 to 1.9 s more, and its rate was 18 to 37% lower.
+Which fix costs that is not known. The runs replace these comparisons of 0.2.0 ("Present") with 0.1.0, without and with the kill:
+
+| Measure | Present | Release 0.1.0 | Target |
+|---|---|---|---|
+| Failed reads | 0 | 34,177; 35,178; 29,736 | 0 |
+| Log, MB/s | 124; 103; 101 | 120 | 120 |
+| Splitting shard: read p99 | 69; 201; 82 | 11,000, the timeout | 2 times the floor of 0.39-0.52 |
+| Longest read | 128; 246; 103 | 11,000 | 20 |
+| Commit p99 (floor 0.81-1.1) | 2,359; 3,244; 2,451 | 7.1; 12; 11 | 1.25 times that without a split |
+| Split duration | 473; 383; 528 | 12,100; 17,613; 15,389 | 50 |
+
+| Measure | Present | Release 0.1.0 | Target |
+|---|---|---|---|
+| Failed reads | 0 | 49,140; 39,194; 48,264 | 0 |
+| Log, MB/s | 72; 81; 107 | 120 | 120 |
+| Longest read, ms | 3,936; 3,603; 166 | 13,109; 15,183; 13,340 | 50 |
+| Read p99 for 5 s from the kill, ms (floor 0.37-0.46) | 3,899; 3,572; 160 | | 5 |
+| Commit p99, ms (floor 0.75-1.1) | 5,110; 4,325; 3,113 | 332; 696; 614 | 2 times that without the kill |
