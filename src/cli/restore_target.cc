@@ -7,9 +7,18 @@
 namespace pagestore {
 namespace {
 
-// Returns the control state at end_lsn, or kInvalidArgument if no LSN up to it is restorable.
+// For a LogEnd without a status, which proves nothing about the rest of the log.
+Failure make_unknown_end_error(const LogEnd& end, std::string_view missing_record) {
+  return make_error(ErrorCode::kUnavailable,
+                    "the log has no leader, and the shards have replayed it only up to lsn={}, "
+                    "without {}; repeat the command when the log servers are back",
+                    end.lsn, missing_record);
+}
+
+// Returns the control state at end.lsn, or kInvalidArgument if no LSN of the log is restorable.
 Task<Result<postgres::ControlState>> read_consistent_state(ClientContext& context,
-                                                           Database& database, Lsn end_lsn) {
+                                                           Database& database, LogEnd end) {
+  const Lsn end_lsn = end.lsn;
   if (end_lsn == Lsn{}) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "the database is empty: it was not created from a base backup, or the "
@@ -18,6 +27,7 @@ Task<Result<postgres::ControlState>> read_consistent_state(ClientContext& contex
   SnapshotReader reader(context, database, end_lsn);
   CO_ASSIGN_OR_RETURN(const auto state, co_await read_control_state(reader));
   if (end_lsn < state.consistent_lsn) {
+    if (!end.status) co_return make_unknown_end_error(end, "the end of the base backup");
     co_return make_error(ErrorCode::kInvalidArgument,
                          "the log ends at {}, before the end of the base backup; append its WAL "
                          "with wal append or wal follow",
@@ -53,7 +63,8 @@ Task<Result<TimeRange>> find_restorable_times(ClientContext& context, Database& 
   database.skip_range_check();
   CO_ASSIGN_OR_RETURN(const LogStatus status, co_await database.get_log_status());
   const Lsn end_lsn = status.cursor.end_lsn;
-  CO_ASSIGN_OR_RETURN(const auto state, co_await read_consistent_state(context, database, end_lsn));
+  const LogEnd log_end{end_lsn, status};
+  CO_ASSIGN_OR_RETURN(const auto state, co_await read_consistent_state(context, database, log_end));
   co_return co_await run_from_retention_lsn(
       // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): the callee owns it.
       context, database, [&](Lsn retention_lsn, auto lease) -> Task<Result<TimeRange>> {
@@ -96,8 +107,7 @@ Task<Result<postgres::RestorePoint>> RestoreTarget::resolve_point(ClientContext&
   CO_ASSIGN_OR_RETURN(const auto whole_log,
                       co_await context.client.open_database(database.get_route().name));
   whole_log->skip_range_check();
-  CO_ASSIGN_OR_RETURN(const auto state,
-                      co_await read_consistent_state(context, *whole_log, end.lsn));
+  CO_ASSIGN_OR_RETURN(const auto state, co_await read_consistent_state(context, *whole_log, end));
   CO_ASSIGN_OR_RETURN(const Lsn lsn, co_await resolve_lsn(context, *whole_log, end, state));
   // The log can have continued on a later timeline than the one at lsn.
   const uint32_t last_timeline =
@@ -121,6 +131,13 @@ Task<Result<Lsn>> RestoreTarget::resolve_lsn(ClientContext& context, Database& d
         const Lsn first_lsn = std::max(state.consistent_lsn, retention_lsn);
         // One lease covers every LSN of the search.
         const SnapshotReader lease_holder(context, database, first_lsn, lease);
+        if (!end.status) {
+          CO_ASSIGN_OR_RETURN(const auto latest_time,
+                              co_await find_latest_time(context, database, end.lsn));
+          if (latest_time <= time_) {
+            co_return make_unknown_end_error(end, fmt::format("a commit after time='{}'", time_));
+          }
+        }
         CO_ASSIGN_OR_RETURN(
             const auto backup_time,
             co_await find_time_after_backup(context, database, state, time_, first_lsn, end.lsn));
