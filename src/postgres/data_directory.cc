@@ -75,12 +75,10 @@ Result<std::vector<DirectoryId>> list_database_directories(const fs::path& data_
   std::vector<DirectoryId> directories{{kGlobalTablespaceOid, 0}};
   for (const uint32_t tablespace_oid : tablespace_oids) {
     // A tablespace can be dropped before the backup copies it. A manifest reveals any lost file,
-    // and a tar backup, which has no links, is compared with pg_tablespace.
+    // and an import calls check_missing_tablespaces for a backup with a tablespace_map.
     if (std::error_code error;
         (fs::exists(data_directory / "backup_manifest", error) ||
-         (fs::exists(data_directory / "tablespace_map", error) &&
-          !fs::is_symlink((data_directory / get_tablespace_path(tablespace_oid)).parent_path(),
-                          error))) &&
+         fs::exists(data_directory / "tablespace_map", error)) &&
         !fs::exists(data_directory / get_tablespace_path(tablespace_oid), error) && !error) {
       continue;
     }

@@ -153,6 +153,17 @@ bool may_change_during_backup(const postgres::TablespaceRow& row,
          label.checkpoint_lsn - label.start_lsn >= kMinDropWalSize;
 }
 
+// Such a link usually leads to an empty mount point. A manifest would reveal that.
+Result<std::vector<uint32_t>> list_empty_tablespace_links(const BaseBackupReader& backup) {
+  ASSIGN_OR_RETURN(auto oids, postgres::list_oids(backup.get_directory() / "pg_tblspc"));
+  std::erase_if(oids, [&](uint32_t oid) {
+    const std::filesystem::path path = backup.get_directory() / postgres::get_tablespace_path(oid);
+    std::error_code error;
+    return backup.has_manifest() || !is_symlink(path.parent_path(), error) || exists(path, error);
+  });
+  return oids;
+}
+
 }  // namespace
 
 Result<std::optional<BackupWal>> verify_backup_wal(const BaseBackupReader& backup) {
@@ -241,18 +252,26 @@ Status check_streamed_invalid_pages(const std::string& conninfo, const BaseBacku
 Result<postgres::TablespaceRows> check_missing_tablespaces(const BaseBackupReader& backup,
                                                            bool has_wal) {
   postgres::TablespaceRows tablespaces = backup.get_missing_tablespaces();
+  ASSIGN_OR_RETURN(auto empty_link_oids, list_empty_tablespace_links(backup));
   const auto erase_tablespace = [&](const RelationId& relation) {
     const uint32_t oid = relation.relation_number;
-    if (relation == make_state_relation(postgres::StateKind::kTablespace, oid))
-      tablespaces.erase(oid);
+    if (relation != make_state_relation(postgres::StateKind::kTablespace, oid)) return;
+    tablespaces.erase(oid);
+    std::erase(empty_link_oids, oid);
   };
-  if (has_wal && !tablespaces.empty()) {
+  if (has_wal && !(tablespaces.empty() && empty_link_oids.empty())) {
     RETURN_IF_ERROR(visit_records(backup, [&](const DecodedRecord& decoded) {
       const postgres::StateEffects& state = decoded.effects.state;
       for (const auto& change : state.changes) erase_tablespace(change.key.relation);
       if (state.dropped_relation) erase_tablespace(*state.dropped_relation);
       return Status();
     }));
+  }
+  if (!empty_link_oids.empty()) {
+    return make_error(
+        ErrorCode::kNotFound,
+        "the base backup lacks {}, and has no WAL that creates or drops that tablespace",
+        postgres::get_tablespace_path(empty_link_oids.front()));
   }
   for (const auto& [oid, row] : tablespaces) {
     const Failure failure = postgres::make_missing_tablespace_error(oid, row.name);

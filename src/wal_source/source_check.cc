@@ -1,5 +1,7 @@
 #include "wal_source/source_check.h"
 
+#include <thread>
+
 #include "base/parse_number.h"
 #include "postgres/backup_recovery.h"
 #include "postgres/wal_format.h"
@@ -9,6 +11,8 @@ namespace pagestore::wal_source {
 namespace {
 
 constexpr std::chrono::seconds kReadTimeout{30};
+constexpr std::chrono::milliseconds kFlushPollInterval{100};
+constexpr std::chrono::seconds kFlushMargin{5};
 
 // Returns 0 if the source has removed the WAL at crc_lsn.
 Result<uint32_t> read_stored_crc(ReplicationConnection& connection, const SourceState& source,
@@ -57,6 +61,29 @@ Result<SourceState> read_source_state(ReplicationConnection& connection) {
   }
   ASSIGN_OR_RETURN(state.history, postgres::parse_timeline_history(timeline, history_file[1]));
   return state;
+}
+
+Status wait_for_source_flush(ReplicationConnection& connection, SourceState& source,
+                             const postgres::WalCursor& cursor,
+                             const ReplicationConnection::WaitCheck& check_wait) {
+  if (source.flushed_lsn >= cursor.end_lsn || source.is_standby ||
+      source.system_identifier != cursor.system_identifier ||
+      !postgres::check_history_contains(source.history, cursor)) {
+    return {};
+  }
+  ASSIGN_OR_RETURN(const auto row, connection.run_command("SHOW wal_writer_delay", 1));
+  const std::string& text = row[0];
+  const std::chrono::milliseconds delay{
+      parse_number<int64_t>(text.substr(0, text.find_first_not_of("0123456789"))).value_or(0) *
+      (text.ends_with("ms") ? 1 : 1000)};
+  // PostgreSQL flushes an asynchronous commit within three times that delay.
+  const auto deadline = std::chrono::steady_clock::now() + 3 * delay + kFlushMargin;
+  while (source.flushed_lsn < cursor.end_lsn && std::chrono::steady_clock::now() < deadline) {
+    RETURN_IF_ERROR(check_wait());
+    std::this_thread::sleep_for(kFlushPollInterval);
+    ASSIGN_OR_RETURN(source, read_source_state(connection));
+  }
+  return {};
 }
 
 Status check_server_version(const ReplicationConnection& connection) {

@@ -20,6 +20,12 @@ struct SourceState {
 
 Result<SourceState> read_source_state(ReplicationConnection& connection);
 
+// A primary's pg_wal has WAL before that is flushed, so a log can end above flushed_lsn. Updates
+// source until the primary has flushed that much, or has had the time to.
+Status wait_for_source_flush(ReplicationConnection& connection, SourceState& source,
+                             const postgres::WalCursor& cursor,
+                             const ReplicationConnection::WaitCheck& check_wait);
+
 // Fails unless the server has a supported major version.
 Status check_server_version(const ReplicationConnection& connection);
 Result<uint32_t> read_wal_segment_size(ReplicationConnection& connection);

@@ -34,6 +34,7 @@ Result<std::shared_ptr<WalReceiver>> WalReceiver::open(
   ASSIGN_OR_RETURN(SourceState source, read_source_state(*connection));
   bool has_last_record = false;
   if (cursor.end_lsn != Lsn{}) {
+    RETURN_IF_ERROR(wait_for_source_flush(*connection, source, cursor, check_wait));
     ASSIGN_OR_RETURN(has_last_record,
                      check_source(*connection, source, cursor, pending_backup, earlier_record));
   }

@@ -23,12 +23,12 @@ class _OverwrittenRecordError(Exception):
 
 
 class _WalReader:
-    def __init__(self, content: bytes, start_lsn: int, segment_size: int) -> None:
+    def __init__(self, content: bytes, start_lsn: int, segment_size: int, timeline: int) -> None:
         self.lsn = start_lsn
         self._content = content
         self._start_lsn = start_lsn
         self._segment_size = segment_size
-        self._timeline = 0
+        self._timeline = timeline
 
     def _take_bytes(self, byte_count: int) -> bytes:
         offset = self.lsn - self._start_lsn
@@ -113,15 +113,20 @@ class _WalReader:
 
 
 def cut_wal_chunks(
-    content: bytes, start_lsn: int, segment_size: int = 16 << 20, chunk_bytes: int = 256 << 10
+    content: bytes,
+    start_lsn: int,
+    segment_size: int = 16 << 20,
+    chunk_bytes: int = 256 << 10,
+    timeline: int = 0,
 ) -> Iterator[WalChunk]:
     """Yields the complete records of content, in chunks of about chunk_bytes.
 
     content is the WAL from start_lsn, which is the end of the log or, for an empty log, the start
     of a segment. It may end anywhere, and may have the zeros or stale pages of a segment's tail.
     If later WAL follows those, the chunks before them are followed by the error INVALID_WAL.
+    timeline is that of the log's cursor; pages of a lower one are stale.
     """
-    reader = _WalReader(content, start_lsn, segment_size)
+    reader = _WalReader(content, start_lsn, segment_size, timeline)
     chunk_lsn = end_lsn = start_lsn
 
     def make_chunk() -> WalChunk:

@@ -128,10 +128,13 @@ Status check_slru_pages_without_wal(const fs::path& directory, const ControlFile
   BackupSlrus backup{make_deferred_slru_check(directory, {}).coverages, directory};
   backup.may_be_truncated = [&](const SlruSegment& segment) {
     if (std::error_code error; fs::exists(directory / segment.get_path(), error)) return false;
-    return std::ranges::any_of(backup.coverages[get_coverage_index(segment.slru)],
-                               [&](const SlruPageRange& range) {
-                                 return range.first_page > segment.number * kSlruPagesPerSegment;
-                               });
+    const BlockNumber page_count = segment.slru.get_page_count();
+    const auto is_later = [&](const SlruPageRange& range) {  // Page numbers wrap around.
+      const BlockNumber distance =
+          (range.first_page + page_count - segment.number * kSlruPagesPerSegment) % page_count;
+      return range.end_page != 0 && distance < page_count / 2;
+    };
+    return std::ranges::any_of(backup.coverages[get_coverage_index(segment.slru)], is_later);
   };
   const Checkpoint& checkpoint = control_file.checkpoint;
   return check_coverages(backup, checkpoint, checkpoint, checkpoint.next_member_offset,

@@ -1,0 +1,21 @@
+# The Python chunker reported a false gap in a recycled segment
+
+Found by an independent test of the clients and connectors, by a model.
+
+## How it shows
+
+A writer resumes within the last page of the WAL of a promoted server. The next pages are of the former timeline, at their own LSNs.
+`cut_wal_chunks` yields all records, and then raises `INVALID_WAL`.
+
+## Cause
+
+The function learns the timeline from page headers, and such content has none before the stale pages.
+
+## Fix
+
+It takes the `timeline` of the cursor, as the example in `docs/clients.md` shows. The content alone cannot tell such a page from WAL after a gap,
+so a caller that omits the argument still gets the error.
+
+## Test and cost
+
+`tests/oracle/test_resumed_python_chunker.py`. No cost.
