@@ -30,23 +30,36 @@ bool can_read_later(ErrorCode code) {
   return code == ErrorCode::kTimeout || code == ErrorCode::kOverloaded;
 }
 
-// Returns read(keys), with absent_item for each FSM key that a failed verification makes
-// unreadable. Key is PageKey or ForkId.
-template <typename Key, typename Item, typename Read>
-Task<Result<std::vector<Item>>> read_without_failed_fsm_keys(std::span<const Key> keys,
-                                                             const Item& absent_item, Read read) {
-  Result<std::vector<Item>> result = co_await read(keys);
-  if (result || !storage::is_verification_failure(result.error()) ||
+// Returns true if error can be the failed verification of an FSM key. Key is PageKey or ForkId.
+template <typename Key>
+bool accept_fsm_failure(std::span<const Key> keys, const Error& error) {
+  if (!storage::is_verification_failure(error) ||
       std::ranges::count(keys, Fork::kFsm, &Key::fork) == 0) {
-    co_return result;
+    return false;
   }
-  if (keys.size() == 1) {
-    log_warning("fsm_omitted", {{"key", keys.front()}, {"error", result.error()}});
-    co_return std::vector{absent_item};
-  }
+  if (keys.size() == 1) log_warning("fsm_omitted", {{"key", keys.front()}, {"error", error}});
+  return true;
+}
+
+// The message is that of make_page_reply in shard/read_service.cc.
+bool accept_orphan_delta(std::span<const PageKey> /*keys*/, const Error& error) {
+  return error.code == ErrorCode::kCorruption &&
+         error.message.find("but no page to apply it to") != std::string::npos;
+}
+
+// Returns read(keys), with absent_item for each key whose error accept_error accepts.
+template <typename Key, typename Item, typename Read>
+Task<Result<std::vector<Item>>> read_without_failed_keys(std::span<const Key> keys,
+                                                         const Item& absent_item, Read read,
+                                                         bool (*accept_error)(std::span<const Key>,
+                                                                              const Error&)) {
+  Result<std::vector<Item>> result = co_await read(keys);
+  if (result || !accept_error(keys, result.error())) co_return result;
+  if (keys.size() == 1) co_return std::vector{absent_item};
   std::vector<Item> items;
   for (const auto half : std::array{keys.first(keys.size() / 2), keys.subspan(keys.size() / 2)}) {
-    CO_ASSIGN_OR_RETURN(auto part, co_await read_without_failed_fsm_keys(half, absent_item, read));
+    CO_ASSIGN_OR_RETURN(auto part,
+                        co_await read_without_failed_keys(half, absent_item, read, accept_error));
     std::ranges::move(part, std::back_inserter(items));
   }
   co_return items;
@@ -157,8 +170,9 @@ Task<Result<std::vector<ForkListing>>> SnapshotReader::list_forks(postgres::Fork
     });
   };
   CO_ASSIGN_OR_RETURN(const std::vector<ForkId> fork_ids, co_await read_under_lease(list_ids));
-  CO_ASSIGN_OR_RETURN(const auto sizes, co_await read_without_failed_fsm_keys(
-                                            std::span(fork_ids), ForkSize(), read_sizes));
+  CO_ASSIGN_OR_RETURN(const auto sizes,
+                      co_await read_without_failed_keys(std::span(fork_ids), ForkSize(), read_sizes,
+                                                        accept_fsm_failure<ForkId>));
   co_return select_existing_forks(fork_ids, sizes);
 }
 
@@ -209,9 +223,11 @@ Task<Result<std::vector<PageData>>> SnapshotReader::fetch_pages(std::span<const 
       return database_.get_pages({part.begin(), part.end()}, lsn_, {}, deadline);
     });
   };
-  if (!omits_failed_fsm_keys_) return read_part(keys);
+  if (!omits_failed_fsm_keys_ && !omits_orphan_deltas_) return read_part(keys);
   static const PageData absent_page{Buffer::copy_from(Page())};
-  return read_without_failed_fsm_keys(keys, absent_page, read_part);
+  return read_without_failed_keys(
+      keys, absent_page, read_part,
+      omits_orphan_deltas_ ? accept_orphan_delta : accept_fsm_failure<PageKey>);
 }
 
 Task<Status> SnapshotReader::read_pages(std::span<const ForkListing> forks,

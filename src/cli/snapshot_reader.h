@@ -43,6 +43,9 @@ class SnapshotReader {
   // For a data directory, whose free space maps PostgreSQL treats as hints and rebuilds. From now
   // on, an FSM page or fork that a failed verification makes unreadable is absent, with a warning.
   void omit_failed_fsm_keys() { omits_failed_fsm_keys_ = true; }
+  // For an LSN that can be below the consistency point. From now on, a page with a delta but no
+  // base is absent. Not for use with omit_failed_fsm_keys.
+  void omit_orphan_deltas() { omits_orphan_deltas_ = true; }
 
   Task<Result<std::vector<ForkListing>>> list_forks(
       postgres::ForkScope scope = postgres::ForkScope::kRelations);
@@ -79,6 +82,7 @@ class SnapshotReader {
   std::string lease_holder_;
   bool renews_lease_ = true;
   bool omits_failed_fsm_keys_ = false;
+  bool omits_orphan_deltas_ = false;
   size_t batch_limit_ = 1;
   size_t running_batch_count_ = 0;
   Signal batch_signal_;

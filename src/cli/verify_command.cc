@@ -126,6 +126,7 @@ class VerifyCommand : public DatabaseCommand {
                  .until_lsn = read_lsn};
       SnapshotReader base_reader(context, *base_database, retention_lsn,
                                  choose_retention_lease(attempt_count == 0));
+      base_reader.omit_orphan_deltas();
       SnapshotReader reader(context, database, read_lsn);
       result = co_await run_passes(context, database, base_reader, reader);
       if (result || result.error().code != ErrorCode::kLsnTooOld) break;

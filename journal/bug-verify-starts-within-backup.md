@@ -1,0 +1,34 @@
+# `verify` reports corruption while the retention LSN is within the base backup
+
+Found by an independent test of the operator's tools, by a model. A random workload during the backup hit it.
+
+## How it shows
+
+A source without checksums or `wal_log_hints` vacuums a table during its base backup, changes one of its pages, and then drops or
+truncates it before the backup has read the file. While the retention LSN is between those steps, `verify` fails at every LSN:
+
+```
+corruption: key=1663/5/16384:main:0 at lsn=0/20042B8 has a delta at lsn=0/2002130 but no page to apply it to
+```
+
+The database is healthy: `export`, `restore` and `audit` succeed. The failure lasts until the next step of retention, or for as long
+as a lease or mount shortly after the backup prevents that step.
+
+## Cause
+
+Once the log's start is released, `load_base_pages` reads every page at the retention LSN with `skip_range_check`, and fails at the
+first error. Below the consistency point a page can have a `Heap2/VISIBLE` delta without a base, which a later record removes.
+`make_page_reply` exempts only the markers of torn pages there.
+
+## Fix
+
+`verify` takes such a page as absent at the retention LSN. If no record removes it, its read at the verified LSN still fails. Starting at the consistency point
+was rejected: a replay starts at the end of a log entry, which can be above the verified LSN.
+
+## Cost
+
+Two more requests for each halving of a batch with such a page. By the code, a page that is quarantined at the retention LSN still fails the command.
+
+## Test
+
+`tests/faults/test_verify_within_backup.py`. The control neither drops nor truncates the table.
