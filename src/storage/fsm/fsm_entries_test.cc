@@ -6,6 +6,7 @@
 #include "storage/format/layer_encoder.h"
 #include "storage/fsm/fsm_entry.h"
 #include "storage/read/layer_reader.h"
+#include "storage/testing/image_factory.h"
 #include "storage/testing/store_fixture.h"
 #include "tools/generator/compute.h"
 
@@ -322,6 +323,25 @@ TEST_F(FsmEntriesTest, LayersWithoutEntriesAreReplayedUntilAPrimaryHasRewrittenT
   }
   restart(replica);
   EXPECT_EQ(check_all_groups(replica), 0);
+}
+
+TEST_F(FsmEntriesTest, LookupChecksQueuedEvidenceAgainstLayersWithoutEntries) {
+  TestReplica& writer = cluster.add_primary();
+  append_wal_gradually(100);
+  flush(writer);
+  run_for(5s);
+  writer.store.reset();
+  remove_stored_entries(writer);
+  TestReplica& secondary = cluster.add_replica();  // It has no background verification.
+  const PageKey group = histories.begin()->first;
+  const auto [update_lsn, block, value] = histories.begin()->second.back();
+  const GroupRange range{group, update_lsn - 1, get_last_lsn()};
+  ASSERT_TRUE(cluster.simulator.run_task(check_lookup(secondary, range, false)));
+
+  append({make_image({group.relation, Fork::kMain, block}, 1)});
+  const Status status = cluster.simulator.run_task(check_lookup(secondary, range, false));
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().code, ErrorCode::kCorruption) << to_string(status.error());
 }
 
 // The last FSM update of failed_key is at update_lsn, from which the page is quarantined.

@@ -97,18 +97,21 @@ class GroupSearch {
     if (goal_ == Goal::kLastUpdates) slots_.reset(get_slot(heap_block));
   }
 
+  [[nodiscard]] bool needs_verification(const PageKey& key, Lsn lsn) const {
+    const Verifier* const verifier = state_.find_verifier();
+    return !is_background_ && verifier != nullptr && verifier->can_affect_read(key, lsn);
+  }
+
   // Returns the versions from which a slot can come, and against which evidence is queued.
   [[nodiscard]] std::vector<PageVersion> find_unverified_versions(const EntryWindow& window) const {
     std::vector<PageVersion> versions;
-    const Verifier* const verifier = state_.find_verifier();
-    if (is_background_ || verifier == nullptr) return versions;
     SlotSet slots = slots_;
     for (const FsmEntry& entry : window.entries) {
       const size_t slot = get_slot(entry.heap_block);
       if (!slots[slot]) continue;
       if (goal_ == Goal::kLastUpdates && entry.is_update()) slots.reset(slot);
       const PageKey key{range_.group.relation, Fork::kMain, entry.heap_block};
-      if (verifier->can_affect_read(key, entry.lsn)) versions.push_back({key, entry.lsn});
+      if (needs_verification(key, entry.lsn)) versions.push_back({key, entry.lsn});
     }
     return versions;
   }
@@ -193,12 +196,18 @@ class GroupSearch {
   // Without entries, each selected page is replayed from range_.lsn downwards.
   Task<Status> replay_unlisted_range() {
     std::vector<PageVersion> pending_versions;
+    std::vector<PageVersion> unverified_versions;
     const uint32_t stripe_size_pages = state_.identity.stripe_size_pages;
     for (PageKey key = range_.group;
          !key.is_size_key() && get_slot_group(key, stripe_size_pages) == range_.group;
          ++key.block) {
-      if (slots_[get_slot(key.block)]) pending_versions.push_back({key, range_.lsn});
+      if (!slots_[get_slot(key.block)]) continue;
+      pending_versions.push_back({key, range_.lsn});
+      // The slot can come from any version in the range.
+      const Lsn first_lsn = range_.after_lsn + 1;
+      if (needs_verification(key, first_lsn)) unverified_versions.push_back({key, first_lsn});
     }
+    CO_RETURN_IF_ERROR(co_await verify_versions(unverified_versions));
     while (!pending_versions.empty()) {
       const size_t count = std::min(pending_versions.size(), kPagesPerReplay);
       const std::vector<PageVersion> versions(pending_versions.end() - count,

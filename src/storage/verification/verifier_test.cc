@@ -7,6 +7,7 @@
 #include "postgres/wal_format.h"
 #include "storage/format/manifest.h"
 #include "storage/format/quarantine.h"
+#include "storage/testing/image_factory.h"
 #include "storage/testing/store_fixture.h"
 
 namespace pagestore::storage::testing {
@@ -16,32 +17,6 @@ using ::testing::HasSubstr;
 
 constexpr PageKey kKey = make_page_key(kForkId, 0);
 constexpr PageKey kVmKey{kForkId.relation, Fork::kVm, 0};
-
-struct ImageOptions {
-  uint8_t resource_manager = postgres::kXlogId;
-  uint8_t info = postgres::kXlogImageForHint;
-  Lsn previous_lsn;
-  bool has_imageless_hints = false;
-  bool has_hint_logging = false;
-};
-
-// An applied image of make_page(content).
-OwnedPiece make_image(const PageKey& key, uint64_t content, const ImageOptions& options = {}) {
-  Page page = make_page(content);
-  postgres::PageView(page).set_lsn(options.previous_lsn);
-  Bytes storage;
-  const postgres::BlockReference block{.key = key,
-                                       .image = postgres::make_block_image(page, true, storage)};
-  postgres::WalCursor cursor = postgres::make_initial_cursor();
-  cursor.has_imageless_hints = options.has_imageless_hints;
-  if (options.has_hint_logging) cursor.hint_logging = postgres::HintLogging::kOn;
-  Bytes payload;
-  postgres::append_block_change(
-      payload, cursor,
-      {.resource_manager = options.resource_manager, .info = options.info, .blocks = {&block, 1}},
-      0);
-  return {PieceKind::kBlockBase, key, std::move(payload)};
-}
 
 // The heap page's part of a Heap2/VISIBLE record, which does not set pd_lsn.
 OwnedPiece make_visible(const PageKey& key) {
