@@ -13,8 +13,6 @@ const CounterFamily kOperations("controller_automatic_operations_total",
                                 {{"kind", {"split", "migration"}}, {"reason", {"load", "size"}}});
 
 constexpr Duration kSampleInterval = 1s;
-// Longer than the age of a worker's report: its measurement interval plus the ping period.
-constexpr Duration kReportDelay = 2s;
 constexpr Duration kMigrationCooldown = 10min;
 constexpr Duration kSplitCooldown = 1min;
 // An operation must lower the higher load of its two workers by this much.

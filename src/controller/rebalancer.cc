@@ -16,6 +16,8 @@ constexpr int kMinStartDifference = 4;
 constexpr double kDensityTolerance = 0.05;
 constexpr double kMaxMovedShardLoad = 0.02;
 constexpr size_t kDatabasesPerYield = 256;
+// For one server. The balancing of counts moves small shards faster.
+constexpr size_t kMaxReturnRoundCount = 16;
 
 std::vector<WorkerId> list_member_workers(const LogRecord& log) {
   std::vector<WorkerId> workers;
@@ -74,11 +76,35 @@ Task<> Rebalancer::run_rebalancings() {
     first_due_time_ = last_due_time_ > now ? last_due_time_ : TimePoint::max();
     for (size_t pass = 1; pass < kLogMemberCount && co_await spread_over_zones(); ++pass) {
     }
-    for (const MoveKind kind :
-         {MoveKind::kLogReplica, MoveKind::kLogLeader, MoveKind::kShardPrimary}) {
-      co_await balance_counts(kind);
+    co_await balance_counts(MoveKind::kLogReplica);
+    co_await balance_counts(MoveKind::kLogLeader);
+    for (const ServerCount& entry : count_by_server(MoveKind::kShardPrimary)) {
+      co_await return_displaced_shards(entry.server->record.node.name);
     }
+    co_await balance_counts(MoveKind::kShardPrimary);
   }
+}
+
+// A server that has only just returned waits for the rebalancing that its return has scheduled.
+bool Rebalancer::is_available(const std::string& node_name) const {
+  return context_.placer.accepts_replicas(node_name) &&
+         context_.monitor.get_uptime(node_name) >= context_.options.rebalance_delay / 2;
+}
+
+// The other servers' links or disks can be saturated at a load that LoadBalancer ignores.
+Task<> Rebalancer::return_displaced_shards(std::string node_name) {
+  for (size_t round = 0; round < kMaxReturnRoundCount && is_available(node_name); ++round) {
+    std::vector<Task<Status>> moves;
+    for (const MigrateShardRequest& request :
+         displaced_shards_.take_migrations(node_name, context_.options.max_load_operation_count)) {
+      const Move move{request.database_id, request.source_node_name, node_name, request.shard_id};
+      moves.push_back(run_move(MoveKind::kShardPrimary, move));
+    }
+    if (moves.empty()) break;
+    std::ignore = co_await wait_for_all(context_.runtime, std::move(moves));
+    co_await sleep_for(context_.runtime, kReportDelay);
+  }
+  if (is_available(node_name)) displaced_shards_.forget_server(node_name);
 }
 
 bool Rebalancer::is_log_stable(const LogRecord& log) const {
@@ -156,12 +182,7 @@ std::vector<Rebalancer::ServerCount> Rebalancer::count_by_server(MoveKind kind) 
   std::vector<ServerCount> counts;
   for (const CatalogServer* server : context_.catalog.get_servers(
            kind == MoveKind::kShardPrimary ? NodeRole::kShardServer : NodeRole::kLogServer)) {
-    const std::string& name = server->record.node.name;
-    // A server that has only just returned waits for the rebalancing that its return has scheduled.
-    if (!context_.placer.accepts_replicas(name) ||
-        context_.monitor.get_uptime(name) < context_.options.rebalance_delay / 2) {
-      continue;
-    }
+    if (!is_available(server->record.node.name)) continue;
     const WorkerUsage usage = server->get_total_usage();
     counts.push_back(
         {server, kind == MoveKind::kLogReplica ? usage.replica_count : usage.leader_count});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/displaced_shards.h"
 #include "controller/load_tracker.h"
 #include "controller/reconciler.h"
 #include "controller/shard_migrator.h"
@@ -8,7 +9,7 @@ namespace pagestore {
 
 // Spreads replicas over zones, and evens out the numbers of shard primaries, log replicas and log
 // leaderships for each worker. It runs once after servers have joined, returned or left, and after
-// a takeover; it leaves busy shards to LoadBalancer, and prefers idle logs.
+// a takeover. It moves a busy shard only back to its former server, and prefers idle logs.
 class Rebalancer {
  public:
   Rebalancer(const TermContext& context, const LoadTracker& loads, const Reconciler& reconciler,
@@ -16,6 +17,7 @@ class Rebalancer {
 
   // Makes sure that a rebalancing starts after rebalance_delay.
   void on_availability_change();
+  [[nodiscard]] DisplacedShards& get_displaced_shards() { return displaced_shards_; }
 
  private:
   enum class MoveKind : uint8_t { kShardPrimary, kLogReplica, kLogLeader };
@@ -43,6 +45,8 @@ class Rebalancer {
   Task<> run_rebalancings();
   // Moves at most one member of each log. Returns true if it has moved any.
   Task<bool> spread_over_zones();
+  [[nodiscard]] bool is_available(const std::string& node_name) const;
+  Task<> return_displaced_shards(std::string node_name);
   Task<> balance_counts(MoveKind kind);
   [[nodiscard]] std::vector<ServerCount> count_by_server(MoveKind kind) const;
   Task<std::optional<Move>> plan_move(Plan& plan) const;
@@ -64,6 +68,7 @@ class Rebalancer {
   const LoadTracker& loads_;
   const Reconciler& reconciler_;
   ShardMigrator& migrator_;
+  DisplacedShards displaced_shards_{context_};
   // When the oldest and the newest change that no rebalancing has followed yet are due.
   TimePoint first_due_time_ = TimePoint::max();
   TimePoint last_due_time_;

@@ -23,12 +23,30 @@ class RebalancerTest : public ClusterFixture {
     return *counts.rbegin() - *counts.begin();
   }
 
-  // Appends and verifies for 40 s, and then expects even counts and no further change.
-  void expect_rebalancing() {
-    for (int count = 0; count < 80; ++count) {
+  void verify_pages_for(Duration duration) {
+    for (int count = 0; count < duration / 500ms; ++count) {
       verify_pages();
       simulator_.run_for(500ms);
     }
+  }
+
+  std::vector<std::string> list_primary_names() {
+    const std::vector<ShardRecord> shards = read_database().shards;
+    std::vector<std::string> names;
+    names.reserve(shards.size());
+    for (const ShardRecord& shard : shards) names.push_back(shard.replicas.front().node_name);
+    return names;
+  }
+
+  void restart_after_failover(const std::string& name) {
+    kill_node(name);
+    simulator_.run_for(5s);
+    get_server(name).start();
+  }
+
+  // Appends and verifies for 40 s, and then expects even counts and no further change.
+  void expect_rebalancing() {
+    verify_pages_for(40s);
     EXPECT_LE(measure_spread(NodeRole::kShardServer, &ServerSummary::replica_count), 1);
     EXPECT_LE(measure_spread(NodeRole::kLogServer, &ServerSummary::replica_count), 1);
     EXPECT_LE(measure_spread(NodeRole::kLogServer, &ServerSummary::leader_count), 1);
@@ -82,6 +100,43 @@ TEST_F(RebalancerTest, OneMigrationOfOperatorIsNotUndone) {
   EXPECT_SUCCESS(call_controller(MigrateShardRequest{get_database_id(), ShardId{1}, source_name}));
   simulator_.run_for(30s);
   EXPECT_EQ(measure_spread(NodeRole::kShardServer, &ServerSummary::replica_count), 2);
+}
+
+TEST_F(RebalancerTest, ShardsWithReadsReturnAfterFailoverAndAfterDrain) {
+  start_cluster(3, 2);
+  create_database(3);
+  const std::vector<std::string> names = list_primary_names();
+  const std::string name = std::ranges::count(names, "s1") == 1 ? "s1" : "s2";
+  restart_after_failover(name);
+  ASSERT_NE(list_primary_names(), names);
+  verify_pages_for(30s);
+  EXPECT_EQ(list_primary_names(), names);
+  EXPECT_SUCCESS(call_controller(ChangeServerRequest{name, ServerAction::kDrain}));
+  wait_until(
+      [&] { return measure_spread(NodeRole::kShardServer, &ServerSummary::replica_count) == 3; });
+  EXPECT_SUCCESS(call_controller(ChangeServerRequest{name, ServerAction::kUndrain}));
+  verify_pages_for(30s);
+  EXPECT_EQ(list_primary_names(), names);
+}
+
+TEST_F(RebalancerTest, OnlyShardWithReadsDoesNotReturn) {
+  start_cluster(3, 2);
+  create_database(1);
+  restart_after_failover(list_primary_names().front());
+  const std::vector<std::string> names = list_primary_names();
+  verify_pages_for(30s);
+  EXPECT_EQ(list_primary_names(), names);
+}
+
+TEST_F(RebalancerTest, ShardThatOperatorHasMigratedDoesNotReturn) {
+  start_cluster(3, 3);
+  create_database(2);
+  const std::vector<std::string> names = list_primary_names();
+  restart_after_failover(names[0]);
+  EXPECT_SUCCESS(call_controller(
+      MigrateShardRequest{get_database_id(), ShardId{1}, list_primary_names()[0], names[1]}));
+  verify_pages_for(30s);
+  EXPECT_THAT(list_primary_names(), testing::Each(names[1]));
 }
 
 TEST_F(RebalancerTest, ReplicasSpreadToZoneThatJoins) {

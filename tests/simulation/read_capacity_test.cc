@@ -106,7 +106,6 @@ class ReadCapacityTest : public SmallClusterFixture {
   TaskGroup tasks;
 };
 
-// journal/bug-load-stays-off-restarted-server.md
 TEST_F(ReadCapacityTest, LoadReturnsToRestartedServerWhenOtherLinksAreFull) {
   start_reads(600);
   // Three links carry 120% of the reads, and two 80%.
@@ -118,7 +117,7 @@ TEST_F(ReadCapacityTest, LoadReturnsToRestartedServerWhenOtherLinksAreFull) {
   simulator.run_for(3s);
   servers.back().start();
   simulator.run_for(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_failed_reads(10s), 0), "count_failed_reads");
+  EXPECT_EQ(count_failed_reads(10s), 0);
 }
 
 // journal/bug-zone-loss-saturates-object-store.md
