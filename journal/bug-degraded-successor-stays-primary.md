@@ -17,8 +17,8 @@ has a `leaving_node_name`, and `wait_for_successors` gives up early only if the 
 ## Fix
 
 `watch_promoted_successor` abandons the migration, which restores the source, once the source is up while the new primary is degraded and cannot attach the shard or load its
-manifest. Being degraded is not enough: in a common outage that would return shards to a source whose disk fails. So a successor that has its manifest, but not yet its
-layers, when the outage begins still keeps the shard until the catch-up timeout. Reads can wait for the 3 to 5 s until the successor reports that it is degraded.
+manifest. Being degraded is not enough: in a common outage that would return shards to a source whose disk fails. A successor that cannot fetch its first block
+[counts as one without a manifest](bug-failover-drops-cache-in-store-outage.md). One that has some of its layers when the outage begins still keeps the shard until the catch-up timeout. Reads can wait for the 3 to 5 s until the successor reports that it is degraded.
 
 ## Test
 

@@ -27,14 +27,16 @@ The first version still failed the test. One read can wait for the manifest unti
 that hangs was no failure. A manifest that takes over 1 s and has no copy now starts the dependency probe, and a degraded worker lists such shards as active.
 The second version moved the shard after 4 s, but the read went on waiting at the former primary. It now ends when its replica leaves.
 
+The third version left the shard with a new primary that had loaded the manifest just before the outage, but no block. A degraded worker now reports such a shard like one without a
+manifest, once its first fetch is a second old. It also denies its own copy until it has recovered, so a shard does not alternate between two such workers.
+A report of each worker's cached bytes would choose better, but needs a new protocol version.
+
 ## Cost
 
-Two requests a second to each shard worker while such a shard exists. A new primary that has loaded the manifest before the outage keeps the
-shard, and serves only what it has fetched: neither server is then known to be better.
+Two requests a second to each shard worker while such a shard exists. A new primary that has fetched any block before the outage keeps the
+shard, and serves only what it has fetched: neither server is then known to be better. A failback replays the shard's unflushed log again.
 
 ## Tests
 
 `test_server_that_returns_after_failover_serves_cached_layers` in `tests/faults/test_restart_in_outage.py`, with a killed and a paused store.
-
-The primary with only its manifest has a test in `tests/faults/test_outage_after_server_change.py` that is expected to fail. A fix needs workers to report
-which layers they have, here and for [a promoted successor](bug-degraded-successor-stays-primary.md). None was tried.
+`test_shard_fails_back_from_a_primary_with_only_its_manifest` in `tests/faults/test_outage_after_server_change.py`.

@@ -41,15 +41,17 @@ Task<> ActivityMeter::sample_replicas(const ShardReplicaTable& replicas, Duratio
          ++previous_entry) {
       if (previous_entry->first == key) previous = previous_entry->second;
     }
-    // Its reads may be waiting for the manifest. See controller/shard_failback.h.
-    const bool may_be_stalled = is_degraded && current.read_count > 0 && lacks_manifest(replica);
+    // Its reads may be waiting for the manifest or the first block. See
+    // controller/shard_failback.h.
+    const bool may_be_stalled =
+        is_degraded && current.read_count > 0 && lacks_stored_layers(replica);
     if (const bool is_starting = replica.is_starting_secondary();
         is_starting || may_be_stalled || current != previous) {
       activities.push_back(
           {key.first, key.second,
            static_cast<uint32_t>(compute_rate(current.read_count, previous.read_count, interval)),
            compute_rate(current.ingested_bytes, previous.ingested_bytes, interval),
-           replica.get_store()->get_stored_bytes(), is_starting,
+           get_reported_stored_bytes(replica, is_degraded), is_starting,
            current.publication_count != previous.publication_count});
     }
     if (counters_.size() % kReplicasPerYield != 0) continue;

@@ -427,7 +427,7 @@ Task<Result<ReadService::Admission>> ReadService::admit(const ReadTarget& target
   }
   // A failback needs a counted read. This one can wait for the manifest before it is counted, or
   // be a read of another shard, which is no load.
-  if (replica->get_read_count() == 0 && lacks_manifest(*replica)) replica->count_reads(1);
+  if (replica->get_read_count() == 0 && lacks_stored_layers(*replica)) replica->count_reads(1);
   ReadableRange& range = replica->get_database().get_readable_range();
   bool is_range_checked = false;
   std::optional<TimePoint> deadline;
@@ -537,7 +537,7 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   if (!is_single) {
     slot.reset();
     auto read = read_each_key(context_.runtime, scheduler_, source, request);
-    if (lacks_manifest(replica)) read = run_while_attached(request.target, std::move(read));
+    if (lacks_stored_layers(replica)) read = run_while_attached(request.target, std::move(read));
     auto results = co_await canceller.run_until(deadline, std::move(read));
     if (results && has_verification_failure(*results)) [[unlikely]] {
       co_await replica.wait_for_failure_delivery();
@@ -554,7 +554,7 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
         std::vector<KeyResult<typename Request::Item>>(request.keys.size(), results.error()));
   }
   auto read = read_item(source, request, request.keys.front());
-  if (lacks_manifest(replica)) read = run_while_attached(request.target, std::move(read));
+  if (lacks_stored_layers(replica)) read = run_while_attached(request.target, std::move(read));
   std::vector<KeyResult<typename Request::Item>> results;
   results.push_back(make_key_result(co_await canceller.run_until(deadline, std::move(read))));
   if (has_verification_failure(results)) [[unlikely]] {

@@ -108,4 +108,14 @@ class ShardReplicaTable {
   return store.get_stored_bytes() == 0 && !store.get_pointer().object_name.empty();
 }
 
+[[nodiscard]] inline bool lacks_stored_layers(const ShardReplica& replica) {
+  return lacks_manifest(replica) || replica.get_store()->is_first_fetch_stalled();
+}
+
+// Returns ShardStatus::stored_bytes. The controller moves a degraded primary that reports 0.
+[[nodiscard]] inline uint64_t get_reported_stored_bytes(const ShardReplica& replica,
+                                                        bool is_degraded) {
+  return is_degraded && lacks_stored_layers(replica) ? 0 : replica.get_store()->get_stored_bytes();
+}
+
 }  // namespace pagestore

@@ -133,6 +133,7 @@ class DefaultShardWorker : public ShardWorker {
     dependencies_.record_symptoms(engine_->get_io_failure_count(), replicas_.is_attaching(),
                                   engine_->get_pending_io_duration());
     dependencies_.record_append_failures(engine_->get_append_failure_count());
+    if (!dependencies_.is_degraded()) uncached_shards_.clear();
     co_return PingRequest::Response{
         .node_name = context_.node.name,
         .incarnation = context_.node.incarnation,
@@ -172,6 +173,11 @@ class DefaultShardWorker : public ShardWorker {
     std::vector<uint32_t> indexes;
     for (uint32_t index = 0; index < request.manifests.size(); ++index) {
       const auto& [database_id, shard_id, pointer] = request.manifests[index];
+      const ShardReplica* replica = replicas_.find_open_replica(database_id, shard_id);
+      if (replica && replica->is_primary() && replica->get_store()->is_first_fetch_stalled()) {
+        uncached_shards_.insert({database_id, shard_id});
+      }
+      if (uncached_shards_.contains({database_id, shard_id})) continue;
       if (co_await engine_->has_manifest_copy(database_id, shard_id, pointer)) {
         indexes.push_back(index);
       }
@@ -183,7 +189,8 @@ class DefaultShardWorker : public ShardWorker {
     CO_ASSIGN_OR_RETURN(const auto replica,
                         co_await get_current_replica(request.database_id, request.shard_id));
     if (request.starts_warm_up) replica->start_warm_up();
-    const ShardStatus status = replica->get_status();
+    ShardStatus status = replica->get_status();
+    status.stored_bytes = get_reported_stored_bytes(*replica, dependencies_.is_degraded());
     // The controller promotes a replica that is still warming up, if it gets its status.
     const bool has_manifest = status.manifest.object_name.empty() || status.stored_bytes > 0;
     if (request.starts_warm_up && !status.is_warm &&
@@ -410,6 +417,9 @@ class DefaultShardWorker : public ShardWorker {
   ActivityMeter activity_meter_;
   DependencyMonitor dependencies_{context_};
   RpcHandlers handlers_{context_.endpoint};
+  // Those of which this worker has had only the manifest in the present outage. It denies that
+  // copy also after the shard has left, so that no shard alternates between two such workers.
+  absl::btree_set<ShardReplicaTable::ReplicaKey> uncached_shards_;
   bool has_loaded_routes_ = false;
   TaskGroup tasks_;
 };

@@ -1,6 +1,7 @@
 #include "storage/layered_store.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "storage/read/explain.h"
 #include "storage/read/key_enumeration.h"
@@ -321,6 +322,22 @@ std::vector<QuarantineEntry> LayeredStore::list_quarantine() const {
          range.first_lsn, "no intact copy of " + range.object_name});
   }
   return entries;
+}
+
+bool LayeredStore::is_first_fetch_stalled() const {
+  constexpr Duration kMinStallDuration = 1s;
+  if (state_.context.disk_cache.reads_in_place()) return false;
+  TimePoint first_fetch_time = TimePoint::max();
+  for (const StoredLayerEntry& entry : std::views::reverse(state_.get_layers()->layers)) {
+    const Layer& layer = *entry.layer;
+    if (entry.is_orphan || layer.info.end_index > state_.get_pointer().position.index) continue;
+    // The barrier file is loaded with the manifest.
+    for (const LayerFilePtr& file : std::span(layer.files).first(layer.info.files.size())) {
+      if (file->has_local_bytes() || file->has_completed_fetch()) return false;
+      first_fetch_time = std::min(first_fetch_time, file->get_first_fetch_time());
+    }
+  }
+  return first_fetch_time < state_.context.runtime.get_time() - kMinStallDuration;
 }
 
 void LayeredStore::fill_status(ShardStatus& status) const {

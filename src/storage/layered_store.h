@@ -59,6 +59,7 @@ class LayeredStore final : public ShardStore {
     return state_.reader.list_read_keys(range, max_count);
   }
   [[nodiscard]] uint64_t get_stored_bytes() const override { return state_.get_stored_bytes(); }
+  [[nodiscard]] bool is_first_fetch_stalled() const override;
   [[nodiscard]] bool is_quiescent() const override;
   void fill_status(ShardStatus& status) const override;
   [[nodiscard]] std::vector<QuarantineEntry> list_quarantine() const override;

@@ -192,6 +192,9 @@ class ShardStore {
   virtual Task<Status> prefetch_layers() = 0;
   [[nodiscard]] virtual std::vector<PageKey> get_hot_keys(HashRange range, size_t max_count) = 0;
   [[nodiscard]] virtual uint64_t get_stored_bytes() const = 0;
+  // Returns true if the worker has had no block of the loaded manifest's layers, although it has
+  // requested one over a second ago.
+  [[nodiscard]] virtual bool is_first_fetch_stalled() const = 0;
   // Returns true if the store has no background work, and holds nothing but what its pointer and
   // the log would restore.
   [[nodiscard]] virtual bool is_quiescent() const = 0;

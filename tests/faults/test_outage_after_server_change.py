@@ -3,6 +3,7 @@
 import contextlib
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from pagestore import PagestoreError
 
 from tests.faults.generated_database import FAST_RETENTION_OPTION, GeneratedDatabase
@@ -57,9 +58,22 @@ class LayerRefusingProxy(HttpProxy):
         return send(body)
 
 
-@open_bug("bug-failover-drops-cache-in-store-outage", is_race=True)
+def check_shard_fails_back_once(cluster, reader, lsn):
+    """Both servers have only the manifest."""
+
+    def count_failbacks():
+        paths = cluster.directory.rglob("controller-*.log")
+        return sum(path.read_text().count("shard_failing_back") for path in paths)
+
+    wait_until(count_failbacks, "the shard fails back")
+    with pytest.raises(PagestoreError):
+        reader.get_page(make_key(0), lsn)
+    assert count_failbacks() == 1
+
+
+@pytest.mark.parametrize("keeps_layers", [True, False])
 def test_shard_fails_back_from_a_primary_with_only_its_manifest(
-    minio, start_small_cluster, create_client
+    minio, start_small_cluster, create_client, keeps_layers
 ):
     with contextlib.closing(LayerRefusingProxy(minio.bucket_url.split("/")[2])) as proxy:
         location = f"--object-store=http://{proxy.address}/pages"
@@ -72,14 +86,21 @@ def test_shard_fails_back_from_a_primary_with_only_its_manifest(
         reader = create_client(cluster, READ_TIMEOUT_SECONDS).open_database("db")
         lsn = reader.get_commit_lsn()
         cluster.kill_node("shard-1")
+        if not keeps_layers:
+            for path in cluster.directory.glob("data/shard-1/*/cache/*.layer"):
+                path.unlink()
         proxy.is_faulty = True
         wait_until(lambda: database.list_shards()[0]["server"] == "shard-2", "the shard fails over")
         with ThreadPoolExecutor() as executor:
             read = executor.submit(check_page_is_readable, reader, lsn)
             wait_until(lambda: proxy.has_refused_layer or read.done(), "shard-2 has the manifest")
             cluster.start_node("shard-1")
+        if not keeps_layers:
+            check_shard_fails_back_once(cluster, reader, lsn)
         proxy.is_faulty = proxy.has_refused_layer = False
-        read.result()
+        if keeps_layers:
+            read.result()
+        database.check_pages()
 
 
 @open_bug("bug-idle-shard-needs-log-replica", is_race=True)

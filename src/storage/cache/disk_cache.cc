@@ -11,6 +11,9 @@ namespace {
 constexpr size_t kMaxPendingStoreCount = 256;
 constexpr int kFetchAttemptCount = 2;
 constexpr Duration kFetchStallDuration = 500ms;
+// A request takes long to fail. If the store serves no fetch for this long during the first one of
+// a file, the dependency probe starts, on which a failback depends.
+constexpr Duration kFirstFetchProbeDelay = 1s;
 // The only copy of a file is given up after this many failed reads of one extent in a row.
 constexpr int kSoleCopyReadCount = 4;
 // An object store can report an unreadable source as its own outage.
@@ -287,6 +290,7 @@ std::shared_ptr<RangeFetch> DiskCache::find_or_start_fetch(LayerFile& file, Exte
   auto fetch =
       std::make_shared<RangeFetch>(fetched.offset, fetched.end, Signal(runtime_), asks_peer);
   file.fetches_.push_back(fetch);
+  file.first_fetch_time_ = std::min(file.first_fetch_time_, runtime_.get_time());
   if (fetch_count_++ == 0) fetch_progress_time_ = runtime_.get_time();
   tasks_.spawn(run_fetch(get_reference(file), fetch, extent.end, pattern));
   return fetch;
@@ -306,6 +310,7 @@ Task<> DiskCache::run_fetch(LayerFilePtr file, std::shared_ptr<RangeFetch> fetch
       record_io_failure();
     }
   }
+  file->has_completed_fetch_ |= chunks.has_value();
   // A scan waits for the disk, which limits the bytes that are on their way to it.
   if (chunks && pattern == ReadPattern::kScan) {
     co_await store_fetched_bytes(file, fetch->offset, *chunks);
@@ -331,6 +336,11 @@ Task<Result<Buffer>> DiskCache::fetch_blocks(LayerFile& file, std::span<const In
       const bool is_stalled = runtime_.get_time() >= fetch_progress_time_ + kFetchStallDuration;
       co_return make_error(is_stalled ? ErrorCode::kUnavailable : ErrorCode::kOverloaded,
                            "fetch_count={} ranges are being fetched", fetch_count_);
+    }
+    if (!fetch->chunks && !file.has_completed_fetch_) {
+      const TimePoint start_time = runtime_.get_time();
+      co_await fetch->finished.wait_until(start_time + kFirstFetchProbeDelay);
+      if (!fetch->chunks && fetch_progress_time_ <= start_time) record_io_failure();
     }
     while (!fetch->chunks) co_await fetch->finished.wait();
     if (!*fetch->chunks && fetch->chunks->error().code == ErrorCode::kCorruption) {

@@ -57,6 +57,9 @@ class LayerFile {
   // Returns true if the file was written here, is not published, and has no intact copy.
   [[nodiscard]] bool is_lost() const { return is_lost_; }
   [[nodiscard]] bool has_local_bytes() const { return local_bytes_ > 0; }
+  // Returns TimePoint::max() if no fetch has started.
+  [[nodiscard]] TimePoint get_first_fetch_time() const { return first_fetch_time_; }
+  [[nodiscard]] bool has_completed_fetch() const { return has_completed_fetch_; }
   // Returns null unless a read of the stored object has failed for good.
   [[nodiscard]] const FileDamage* get_damage() const { return damage_.get(); }
 
@@ -74,6 +77,8 @@ class LayerFile {
   TimePoint min_removal_time_;
   bool is_lost_ = false;
   uint8_t failed_upload_count_ = 0;
+  bool has_completed_fetch_ = false;
+  TimePoint first_fetch_time_ = TimePoint::max();
   std::unique_ptr<FileDamage> damage_;
 
   TimePoint check_time_;               // Of the last scrub of the local copy, or write to it.
