@@ -31,8 +31,8 @@ That is weak evidence, because any change of the code alters what a seed does.
 
 ## Open
 
-Most need several machines or a saturated one. Only [dense restarts](bug-dense-restart-fails-reads.md), [the loss of a zone](bug-zone-loss-saturates-object-store.md) and
-[uneven load](bug-load-stays-off-restarted-server.md) have tests. Some causes of [alternating streams and elections](bug-full-link-causes-elections.md) are fixed.
+Most need several machines or a saturated one. Only [dense restarts](bug-dense-restart-fails-reads.md) and [the loss of a zone](bug-zone-loss-saturates-object-store.md)
+have tests. [Uneven load](bug-load-stays-off-restarted-server.md) and some causes of [alternating streams and elections](bug-full-link-causes-elections.md) are fixed.
 
 ### Reads fail
 

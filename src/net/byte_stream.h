@@ -14,6 +14,8 @@ class ByteStream {
   // Returns true if the kernel holds a backlog to send, of which the peer has acknowledged a part
   // within duration.
   [[nodiscard]] virtual bool is_draining_backlog(Duration duration) = 0;
+  // Returns true if the oldest unacknowledged packet has timed out at least twice.
+  [[nodiscard]] virtual bool is_send_stalled() = 0;
   // Returns the whole size of the frame that has arrived in part, or 0.
   [[nodiscard]] virtual size_t get_incomplete_frame_bytes() const = 0;
   // As in ClientQuota. Always false for a node.

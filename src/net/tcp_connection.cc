@@ -241,6 +241,11 @@ bool TcpConnection::has_received_within(Duration duration) {
   return info && is_within(info->tcpi_last_data_recv, duration);
 }
 
+bool TcpConnection::is_send_stalled() {
+  const std::optional<tcp_info> info = read_established_info(socket_.native_handle());
+  return info && info->tcpi_retransmits >= 2;
+}
+
 bool TcpConnection::is_draining_backlog(Duration duration) {
   // More than a few requests, which the kernel of a paused server acknowledges too.
   constexpr int kMinBacklogBytes = 4096;

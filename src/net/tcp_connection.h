@@ -67,6 +67,7 @@ class TcpConnection final : public Connection,
   [[nodiscard]] const Identity& get_peer_identity() const override { return peer_identity_; }
   [[nodiscard]] bool has_received_within(Duration duration) override;
   [[nodiscard]] bool is_draining_backlog(Duration duration) override;
+  [[nodiscard]] bool is_send_stalled() override;
   [[nodiscard]] size_t get_incomplete_frame_bytes() const override {
     return parser_.get_incomplete_frame_bytes();
   }

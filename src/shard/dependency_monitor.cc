@@ -14,20 +14,24 @@ constexpr Duration kMinDegradedDuration = 3s;
 // Exceeds the longest delay between two attempts of a flush.
 constexpr Duration kMaxAppendFailureInterval = 8s;
 constexpr Duration kProbeInterval = 500ms;
+// The cause of a stalled reply is usually at the client, and the probe then succeeds.
+constexpr Duration kReplySymptomInterval = 5s;
 constexpr size_t kDiskProbeBytes = kMiB;
 
 }  // namespace
 
 void DependencyMonitor::record_symptoms(uint64_t io_failure_count, bool is_attaching,
-                                        Duration pending_io_duration) {
+                                        Duration pending_io_duration, bool is_reply_stalled) {
   const TimePoint now = context_.runtime.get_time();
   attach_start_time_ =
       is_attaching ? std::optional(attach_start_time_.value_or(now)) : std::nullopt;
   const bool has_symptom = std::exchange(io_failure_count_, io_failure_count) != io_failure_count ||
                            now - attach_start_time_.value_or(now) > kMaxAttachDuration ||
-                           pending_io_duration > kMaxIoDuration;
+                           pending_io_duration > kMaxIoDuration ||
+                           (is_reply_stalled && now >= next_reply_symptom_time_);
   if (!has_symptom || probe_task_.get_task_count() > 0) return;
   probe_start_time_ = now;
+  next_reply_symptom_time_ = now + kReplySymptomInterval;
   probe_task_.spawn(run_probes());
 }
 

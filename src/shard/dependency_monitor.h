@@ -12,8 +12,9 @@ class DependencyMonitor {
   explicit DependencyMonitor(const WorkerContext& context) : context_(context) {}
 
   // Call periodically. The symptoms are an increase of io_failure_count, a lasting
-  // is_attaching, and a long pending_io_duration.
-  void record_symptoms(uint64_t io_failure_count, bool is_attaching, Duration pending_io_duration);
+  // is_attaching, a long pending_io_duration, and is_reply_stalled.
+  void record_symptoms(uint64_t io_failure_count, bool is_attaching, Duration pending_io_duration,
+                       bool is_reply_stalled);
   // Call periodically. A disk can have room for the probe, but not for a layer.
   void record_append_failures(uint64_t append_failure_count);
   // Returns true if the probes, or the writes of layers, have been failing for seconds.
@@ -27,6 +28,7 @@ class DependencyMonitor {
   const WorkerContext& context_;
   uint64_t io_failure_count_ = 0;
   std::optional<TimePoint> attach_start_time_;
+  TimePoint next_reply_symptom_time_ = TimePoint::min();
   uint64_t append_failure_count_ = 0;
   // Of the latest series of failed writes of layers.
   TimePoint first_append_failure_time_;

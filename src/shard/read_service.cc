@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "base/test_hook.h"
+#include "net/byte_stream.h"
 #include "postgres/page_verification.h"
 #include "shard/fsm_replay.h"
 #include "storage/verification/evidence.h"
@@ -363,6 +364,12 @@ ReadService::ReadService(const WorkerContext& context, ShardReplicaTable& replic
                                              std::bind_front(&ReadService::list_forks, this));
 }
 
+bool ReadService::is_reply_stalled() const {
+  const RpcChannelPtr channel = last_page_channel_.lock();
+  ByteStream* const stream = channel ? find_byte_stream(*channel) : nullptr;
+  return stream != nullptr && stream->is_send_stalled();
+}
+
 template <typename T>
 Task<Result<T>> ReadService::run_while_attached(const ReadTarget& target, Task<Result<T>> read) {
   constexpr Duration kCheckInterval = 250ms;
@@ -496,6 +503,7 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   if (kReadsPages && replica.get_info().state == ShardState::kSealed) {
     CO_RETURN_IF_ERROR(co_await replica.fetch_failures(request.keys, source.lsn));
   }
+  if (kReadsPages) last_page_channel_ = channel;
   const bool is_single = request.keys.size() == 1;
   ReplyLimiter::Reservation reservation;
   if (kReadsPages && !is_single) {

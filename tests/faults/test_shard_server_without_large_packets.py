@@ -1,4 +1,4 @@
-"""One shard server receives only small packets from a dependency, as with a wrong MTU."""
+"""One shard server receives or sends only small packets, as with a wrong MTU."""
 
 import subprocess
 from urllib.parse import urlsplit
@@ -22,19 +22,34 @@ def drop_replies(network, group_id, ports, min_packet_bytes):
     subprocess.run(["nft", rule], check=True)
 
 
-@pytest.mark.parametrize("sender", ["object_store", "log_servers"])
-def test_shard_leaves_server_that_receives_no_data(
-    network, minio, monkeypatch, start_cluster, create_client, sender
-):
+def check_shard_leaves(database):
+    def is_readable():
+        try:
+            database.check_pages()
+        except PagestoreError as error:
+            print(error, database.list_shards()[0]["replicas"])
+            return False
+        return True
+
+    wait_until(is_readable, "all pages are readable", TIMEOUT_SECONDS)
+    assert database.list_shards()[0]["server"] == "shard-2"
+
+
+@pytest.fixture
+def cluster(network, minio, monkeypatch, start_cluster):
     for name, value in CREDENTIALS.items():
         monkeypatch.setenv(name, value)
-    cluster = start_cluster(
+    return start_cluster(
         "--controllers=1",
         "--shard-servers=2",
         "--workers=1",
         f"--object-store={minio.bucket_url}",
         f"{FAST_RETENTION_OPTION},shard-failover-delay=10",
     )
+
+
+@pytest.mark.parametrize("sender", ["object_store", "log_servers"])
+def test_shard_leaves_server_that_receives_no_data(network, minio, cluster, create_client, sender):
     database = GeneratedDatabase(cluster, create_client(cluster, 6))
     database.move_shard("shard-1")
     database.append_pages()
@@ -51,14 +66,16 @@ def test_shard_leaves_server_that_receives_no_data(
     for ports in port_ranges:
         drop_replies(network, cluster.group_ids["shard-1"], ports, min_packet_bytes=4000)
     database.append_pages(1)
+    check_shard_leaves(database)
 
-    def is_readable():
-        try:
-            database.check_pages()
-        except PagestoreError as error:
-            print(error, database.list_shards()[0]["replicas"])
-            return False
-        return True
 
-    wait_until(is_readable, "all pages are readable", TIMEOUT_SECONDS)
-    assert database.list_shards()[0]["server"] == "shard-2"
+def test_shard_leaves_server_that_cannot_send_pages(network, cluster, create_client):
+    network.tag_nodes(cluster, "shard-1")
+    actions.wait_until_servers_are_up(cluster)
+    database = GeneratedDatabase(cluster, create_client(cluster, 6), retention_seconds=86400)
+    database.move_shard("shard-1")
+    database.append_pages()
+    database.check_pages()
+    network.drop_packets(f"meta skgid {cluster.group_ids['shard-1']} meta length > 1500")
+    database.append_pages(1)
+    check_shard_leaves(database)
