@@ -172,6 +172,24 @@ Result<std::optional<Lsn>> SegmentDirectory::find_written_page_after(Lsn page_ls
   return std::nullopt;
 }
 
+Result<std::optional<Lsn>> SegmentDirectory::find_abandoned_page_after(Lsn lsn) {
+  const Lsn first_page_lsn = lsn - lsn.value % kWalPageSize + kWalPageSize;
+  for (const auto& [start_lsn, file] : files_) {
+    if (file.fields.timeline == 1) continue;
+    for (Lsn page_lsn = std::max(start_lsn, first_page_lsn); page_lsn < file.end_lsn;
+         page_lsn = page_lsn + kWalPageSize) {
+      std::array<uint8_t, sizeof(postgres::WalPageHeader)> bytes{};
+      RETURN_IF_ERROR(read_at(page_lsn, bytes));
+      const auto header = load<postgres::WalPageHeader>(bytes.data());
+      if (header.page_lsn == page_lsn.value &&
+          header.timeline < postgres::find_timeline(history_, page_lsn)) {
+        return page_lsn;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 std::string SegmentDirectory::describe_absence(Lsn lsn) const {
   const auto entry = files_.find(get_segment_start(lsn));
   if (entry == files_.end() || lsn >= entry->second.end_lsn) {

@@ -35,6 +35,10 @@ class SegmentDirectory {
   // whose first page is written.
   Result<std::optional<Lsn>> find_written_page_after(Lsn page_lsn, uint32_t min_timeline);
 
+  // Returns the first page after that of lsn that has its own LSN, but a timeline that the history
+  // has left before. A promotion recycles such segments.
+  Result<std::optional<Lsn>> find_abandoned_page_after(Lsn lsn);
+
   [[nodiscard]] const postgres::TimelineHistory& get_history() const { return history_; }
 
   // Returns, for messages, why the page at lsn has no content.

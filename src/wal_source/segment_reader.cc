@@ -24,7 +24,35 @@ Result<SegmentReader> SegmentReader::open(const std::filesystem::path& directory
   ASSIGN_OR_RETURN(reader.has_start_record_, reader.check_last_record(cursor));
   RETURN_IF_ERROR(reader.check_last_record(replace_last_record(cursor, options.earlier_record)));
   if (options.chunker.pending_backup) RETURN_IF_ERROR(reader.check_pending_backup());
+  // The path is normalized first, because pg_wal can be a link.
+  if (std::error_code error; options.chunker.until_lsn == kMaxLsn &&
+                             exists((directory / "../standby.signal").lexically_normal(), error)) {
+    RETURN_IF_ERROR(reader.stop_before_abandoned_wal());
+  }
   return reader;
+}
+
+// A WAL receiver overwrites only the bytes that it has received. So the page before an abandoned
+// one can end with abandoned records, whose links and CRCs are valid.
+Status SegmentReader::stop_before_abandoned_wal() {
+  ASSIGN_OR_RETURN(const auto abandoned_lsn, directory_.find_abandoned_page_after(start_lsn_));
+  if (!abandoned_lsn) return {};
+  stops_before_abandoned_wal_ = true;
+  options_.chunker.until_lsn = *abandoned_lsn - kWalPageSize;
+  restart_at(get_cursor(), chunker_->get_pending_backup());
+  return {};
+}
+
+Status SegmentReader::check_withheld_page() {
+  if (!stops_before_abandoned_wal_ || !has_reached_until_lsn()) return {};
+  const Lsn page_lsn = options_.chunker.until_lsn;
+  ASSIGN_OR_RETURN(const bool is_written, directory_.is_page_written(page_lsn));
+  if (!is_written) return {};
+  return make_error(
+      ErrorCode::kInvalidWal,
+      "lsn={}: the standby's last page can end with records of an abandoned timeline; "
+      "set --until-lsn to its pg_last_wal_replay_lsn(), or use wal follow",
+      page_lsn);
 }
 
 SegmentReader::SegmentReader(SegmentDirectory directory, const postgres::WalCursor& cursor,
@@ -86,6 +114,7 @@ Status SegmentReader::check_pending_backup() {
 
 Result<std::optional<postgres::WalChunk>> SegmentReader::read_chunk() {
   auto chunk = read_contiguous_chunk();
+  if (chunk && !chunk->has_value()) RETURN_IF_ERROR(check_withheld_page());
   if (chunk) return chunk;
   ASSIGN_OR_RETURN(const bool is_at_end, is_at_recycled_bytes());
   // A server may have been writing the bytes, which it has finished if the defect is not real.
