@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from tests.oracle.sources import NOTES_QUERY, insert_note
+from tests.support.open_bugs import check_promise, open_bug
 
 
 def consume_ids(count):
@@ -95,13 +96,24 @@ def test_multixact_truncation_during_backup(sources, freezes):
     assert sources.query_restore() == "first,second"
 
 
-@pytest.mark.parametrize("has_wal", [False, True], ids=["without_wal", "with_wal"])
-def test_slru_truncation_without_later_checkpoint(sources, has_wal):
+BUG_NAME = "bug-slru-truncation-during-backup"
+
+
+@pytest.mark.parametrize(
+    ("has_wal", "id_count"),
+    [
+        (True, 27000),
+        (False, 45000),  # The server has evicted pages of the next segment to its file.
+        pytest.param(False, 27000, marks=open_bug(BUG_NAME, is_race=True)),
+        pytest.param(False, 25700, marks=open_bug(BUG_NAME)),  # Its only page is in a buffer.
+    ],
+)
+def test_slru_truncation_without_later_checkpoint(sources, has_wal, id_count):
     primary = start_primary(sources, {"track_commit_timestamp": "on"})
     insert_note(primary, "first")
 
     def run_during_backup():
-        primary.run_sql(consume_ids(27000))
+        primary.run_sql(consume_ids(id_count))
         freeze_databases(primary)
 
     backup = take_paused_backup(sources, primary, run_during_backup, ends_with_checkpoint=False)
@@ -110,10 +122,13 @@ def test_slru_truncation_without_later_checkpoint(sources, has_wal):
     shutil.copytree(primary.wal_directory, backup / "pg_wal", dirs_exist_ok=True)
     assert sources.start_copy(backup).run_sql(NOTES_QUERY) == "first,second"
     if not has_wal:
-        if not (backup / "pg_commit_ts/0001").exists():
-            pytest.skip("the server has not written the next segment; see test_ambiguous_backups")
         shutil.rmtree(backup / "pg_wal")
-    sources.import_backup(backup)
+    try:
+        sources.import_backup(backup)
+    except RuntimeError as error:
+        assert not (backup / "pg_commit_ts/0001").exists(), error
+        check_promise("pg_commit_ts/0000" not in str(error), f"a valid backup is refused: {error}")
+        raise
     sources.append_wal(primary.wal_directory)
     assert sources.query_restore() == "first,second"
 
@@ -153,4 +168,12 @@ def test_import_refuses_a_segment_that_the_server_has_lost(sources, path):
     (primary.data_directory / path).unlink()
     backup = sources.take_backup(primary, "--wal-method=none")
     with pytest.raises(RuntimeError, match=f"{path} is missing"):
+        sources.import_backup(backup)
+
+
+def test_import_refuses_a_copy_that_has_lost_its_only_segment(sources):
+    primary = sources.start_primary({"track_commit_timestamp": "on"})
+    backup = sources.take_backup(primary, "--wal-method=none", "--no-manifest")
+    (backup / "pg_commit_ts/0000").unlink()
+    with pytest.raises(RuntimeError, match="pg_commit_ts/0000 is missing"):
         sources.import_backup(backup)

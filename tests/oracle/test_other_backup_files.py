@@ -47,6 +47,16 @@ def test_import_keeps_an_included_file_with_pgpass_in_its_name(sources):
     assert sources.query_restore("SHOW work_mem") == "7MB"
 
 
+def test_import_keeps_a_configuration_that_starts_with_an_ipv6_address(sources):
+    primary = sources.start_primary()
+    # The second line overrides the first, so no server uses the address.
+    content = "listen_addresses='2001:470:1:2::3'\nlisten_addresses=''\nwork_mem = 7MB\n"
+    (primary.data_directory / "network.conf").write_text(content)
+    primary.add_settings({"include_if_exists": "network.conf"})
+    restore_backup(sources, sources.take_backup(primary))
+    assert sources.query_restore("SHOW work_mem") == "7MB"
+
+
 def test_memory_of_an_import_is_below_the_size_of_a_server_log(sources):
     backup_directory = sources.take_backup(sources.start_primary(), "--no-manifest")
     log_path, expected_path = backup_directory / "server.log", sources.make_path()

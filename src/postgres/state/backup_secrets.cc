@@ -103,7 +103,10 @@ bool is_password_entry(std::string text) {
   for (size_t index = 0; (index = text.find("\\:", index)) != std::string::npos;)
     text[++index] = '_';
   const std::vector<std::string> fields = absl::StrSplit(text, absl::MaxSplits(':', 4));
-  return fields.size() == 5 && fields[0].find_first_of(" \t\"") == std::string::npos &&
+  const bool is_setting =
+      !fields[0].starts_with('/') && fields[0].find_first_of("='") != std::string::npos;
+  return fields.size() == 5 && !is_setting &&
+         fields[0].find_first_of(" \t\"") == std::string::npos &&
          (fields[1] == "*" ||
           (fields[1].size() > 2 && std::ranges::all_of(fields[1], absl::ascii_isdigit)));
 }
