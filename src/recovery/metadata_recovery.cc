@@ -216,12 +216,12 @@ Task<Status> adopt_record_copy(ObjectStore& object_store, bool has_backup, Datab
 }
 
 // Adds to plan what has been stored since the backup.
-Task<Status> update_from_objects(ObjectStore& object_store, const DatabaseSources& sources,
-                                 DatabasePlan& plan) {
+Task<Status> update_from_objects(Runtime& runtime, ObjectStore& object_store,
+                                 const DatabaseSources& sources, DatabasePlan& plan) {
   CO_RETURN_IF_ERROR(co_await check_backup_is_current(object_store, sources, plan));
   CO_RETURN_IF_ERROR(
       co_await adopt_record_copy(object_store, sources.backup.has_value(), plan.record));
-  CO_RETURN_IF_ERROR(co_await adopt_pointer_copies(object_store, sources, plan));
+  CO_RETURN_IF_ERROR(co_await adopt_pointer_copies(runtime, object_store, sources, plan));
   const DatabaseBackup backup = sources.backup.value_or(DatabaseBackup{});
   co_return co_await recover_quarantine(object_store, backup, plan);
 }
@@ -335,8 +335,8 @@ Task<Result<RecoveryReport>> finish_recovery(Runtime& runtime, MetadataStore& st
   CO_ASSIGN_OR_RETURN(auto plans, plan_databases(inventory, base, options));
   CO_RETURN_IF_ERROR(
       co_await run_concurrently(runtime, plans.size(), kConcurrentLoadCount, [&](size_t index) {
-        return update_from_objects(object_store, inventory.databases.at(plans[index].record.id),
-                                   plans[index]);
+        return update_from_objects(runtime, object_store,
+                                   inventory.databases.at(plans[index].record.id), plans[index]);
       }));
   CO_RETURN_IF_ERROR(co_await move_backups(runtime, object_store, inventory, plans, base));
   for (DatabasePlan& plan : plans) renew_short_leases(plan.record, runtime.get_unix_time_ms());

@@ -1,15 +1,21 @@
 #include "recovery/pointer_recovery.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/log.h"
+#include "integrity/finding_log.h"
 #include "recovery/shard_objects.h"
+#include "runtime/concurrency.h"
 #include "storage/format/pointer_copy.h"
 
 namespace pagestore::recovery {
 namespace {
 
+using storage::FileInfo;
 using storage::Manifest;
+
+constexpr size_t kConcurrentReadCount = 8;
 
 Result<ManifestPointer> decode_pointer_copy(const Buffer& bytes) {
   return decode_versioned<ManifestPointer>(storage::kPointerCopyFormat, bytes);
@@ -26,12 +32,32 @@ Lsn compute_max_retention_lsn(const DatabasePlan& plan) {
   return is_prepared ? retention.target_lsn : retention.lsn;
 }
 
+std::vector<FileInfo> list_files(const Manifest& manifest) {
+  std::vector<FileInfo> files;
+  for (const storage::LayerInfo& layer : manifest.layers) {
+    layer.visit_files([&](const FileInfo& file) { files.push_back(file); });
+  }
+  return files;
+}
+
+// The root's CRC depends on every block, so it tells two files of the same name apart.
+Task<Status> verify_file_root(ObjectStore& object_store, FileInfo file) {
+  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await object_store.get_range(
+                                              file.name, file.root.offset, file.root.byte_count));
+  if (compute_crc32c(bytes) == file.root.crc) co_return {};
+  co_return make_error(ErrorCode::kCorruption, "the root of object={} fails its CRC", file.name);
+}
+
 class PointerAdopter {
  public:
   // objects is the listing of the database's shards.
-  PointerAdopter(ObjectStore& object_store, const DatabaseSources& sources, DatabasePlan& plan,
-                 std::vector<ObjectInfo> objects)
-      : object_store_(object_store), sources_(sources), plan_(plan), objects_(std::move(objects)) {
+  PointerAdopter(Scheduler& scheduler, ObjectStore& object_store, const DatabaseSources& sources,
+                 DatabasePlan& plan, std::vector<ObjectInfo> objects)
+      : scheduler_(scheduler),
+        object_store_(object_store),
+        sources_(sources),
+        plan_(plan),
+        objects_(std::move(objects)) {
     for (const ObjectInfo& object : objects_) {
       if (object.name.ends_with(storage::kPointerCopyExtension)) copy_names_.push_back(object.name);
     }
@@ -76,16 +102,44 @@ class PointerAdopter {
     return writer != nullptr && lsn <= writer->end_lsn;
   }
 
-  // An older file that is missing would be missing from the backup's manifest too.
-  [[nodiscard]] bool has_new_files(const Manifest& manifest, ShardId shard_id) const {
-    bool is_complete = true;
-    for (const storage::LayerInfo& layer : manifest.layers) {
-      layer.visit_files([&](const storage::FileInfo& file) {
-        is_complete &= std::ranges::binary_search(objects_, file.name, {}, &ObjectInfo::name) ||
-                       !is_newer_than_backup(file.name, shard_id);
-      });
+  // Returns the files of manifest that the backup does not depend on too.
+  Task<Result<std::vector<FileInfo>>> list_new_files(const Manifest& manifest, ShardId shard_id) {
+    std::vector<FileInfo> files = list_files(manifest);
+    if (!sources_.backup) co_return files;
+    if (!full_backup_) {
+      CO_ASSIGN_OR_RETURN(full_backup_,
+                          co_await load_database_backup(object_store_, plan_.record.id));
     }
-    return is_complete;
+    const DatabaseBackup::Shard* origin = full_backup_->find_origin(plan_.record.map, shard_id);
+    if (origin == nullptr || origin->pointer.object_name.empty()) co_return files;
+    const Result<Manifest> saved = storage::decode_manifest(origin->manifest);
+    std::set<std::pair<std::string, uint32_t>> saved_files;
+    if (saved) {
+      for (const FileInfo& file : list_files(*saved)) saved_files.emplace(file.name, file.root.crc);
+    }
+    std::erase_if(files, [&](const FileInfo& file) {
+      return saved ? saved_files.contains({file.name, file.root.crc})
+                   : !is_newer_than_backup(file.name, shard_id);
+    });
+    co_return files;
+  }
+
+  // Returns kNotFound or kCorruption unless the manifest of copy and its new files are the objects
+  // that copy was written for. A rolled-back etcd can have granted their writer term again.
+  Task<Result<Manifest>> load_verified_manifest(ManifestPointer copy, ShardId shard_id) {
+    CO_ASSIGN_OR_RETURN(Manifest manifest,
+                        co_await storage::load_manifest(scheduler_, object_store_, copy));
+    CO_ASSIGN_OR_RETURN(const std::vector<FileInfo> files,
+                        co_await list_new_files(manifest, shard_id));
+    for (const FileInfo& file : files) {
+      if (!std::ranges::binary_search(objects_, file.name, {}, &ObjectInfo::name)) {
+        co_return make_error(ErrorCode::kNotFound, "object={} is missing", file.name);
+      }
+    }
+    CO_RETURN_IF_ERROR(co_await run_concurrently(
+        scheduler_, files.size(), kConcurrentReadCount,
+        [&](size_t index) { return verify_file_root(object_store_, files[index]); }));
+    co_return manifest;
   }
 
   // Repeats the step of the retention that a shard has seen after the backup. Returns false if the
@@ -116,36 +170,37 @@ class PointerAdopter {
         !has_all_pieces(writer_id, record.shard_id, copy->position.lsn)) {
       co_return false;
     }
-    std::optional<Manifest> manifest = Manifest{};
-    if (!copy->object_name.empty()) {
-      CO_ASSIGN_OR_RETURN(manifest, co_await read_intact_object(object_store_, copy->object_name,
-                                                                storage::decode_manifest));
+    const Result<Manifest> manifest = co_await load_verified_manifest(*copy, record.shard_id);
+    if (!manifest && !is_damage(manifest.error())) {
+      co_return make_error(manifest.error().code, "object={}: {}", copy->object_name,
+                           manifest.error().message);
     }
-    if (!manifest || !has_new_files(*manifest, record.shard_id) ||
-        !try_advance_retention(manifest->oldest_lsn, copy->prepared_lsn)) {
+    if (!manifest || !try_advance_retention(manifest->oldest_lsn, copy->prepared_lsn)) {
       co_return false;
     }
     record.pointer = make_recovered_pointer(*copy, record.pointer.writer_term);
     co_return true;
   }
 
+  Scheduler& scheduler_;
   ObjectStore& object_store_;
   const DatabaseSources& sources_;
   DatabasePlan& plan_;
   const std::vector<ObjectInfo> objects_;
   const Lsn saved_target_lsn_ = plan_.record.retention.target_lsn;
   const Lsn max_retention_lsn_ = compute_max_retention_lsn(plan_);
-  std::vector<std::string> copy_names_;  // Newest first.
+  std::optional<DatabaseBackup> full_backup_;  // sources_.backup lacks the manifests.
+  std::vector<std::string> copy_names_;        // Newest first.
 };
 
 }  // namespace
 
-Task<Status> adopt_pointer_copies(ObjectStore& object_store, const DatabaseSources& sources,
-                                  DatabasePlan& plan) {
+Task<Status> adopt_pointer_copies(Scheduler& scheduler, ObjectStore& object_store,
+                                  const DatabaseSources& sources, DatabasePlan& plan) {
   if (plan.pointers.empty() || sources.copies.empty()) co_return {};
   CO_ASSIGN_OR_RETURN(std::vector<ObjectInfo> objects,
                       co_await object_store.list(storage::make_object_prefix(plan.record.id)));
-  PointerAdopter adopter(object_store, sources, plan, std::move(objects));
+  PointerAdopter adopter(scheduler, object_store, sources, plan, std::move(objects));
   for (PointerRecord& record : plan.pointers) {
     CO_RETURN_IF_ERROR(co_await adopter.adopt_newest_copy(record));
   }

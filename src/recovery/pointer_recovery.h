@@ -10,7 +10,7 @@ namespace pagestore::recovery {
 //
 // A copy need not have been published. Its layers hold only committed entries, and the collector
 // has kept them, because the backup's pointer lists them as pending.
-Task<Status> adopt_pointer_copies(ObjectStore& object_store, const DatabaseSources& sources,
-                                  DatabasePlan& plan);
+Task<Status> adopt_pointer_copies(Scheduler& scheduler, ObjectStore& object_store,
+                                  const DatabaseSources& sources, DatabasePlan& plan);
 
 }  // namespace pagestore::recovery

@@ -188,6 +188,37 @@ TEST_F(RecoveredPointerTest, KeepsCompactionOfSavedLayer) {
   expect_readable_page();
 }
 
+// A rollback of etcd that no node notices grants the first writer term again.
+TEST_F(RecoveredPointerTest, SkipsCopiesWhoseObjectsARepeatedTermHasOverwritten) {
+  const std::string key = make_pointer_key(kDatabaseId, ShardId{1});
+  ASSERT_FALSE(etcd.entries.contains(key));
+  for (int count = 0; count < 3; ++count) {
+    append_insert();
+    ASSERT_TRUE(flush_shard());
+  }
+  get_server("shard").crash(CrashKind::kProcessKill);
+  get_server("shard").get_node().get_disk().wipe();
+  etcd.entries.erase(key);
+  get_server("shard").start();
+  ASSERT_TRUE(flush_shard());
+  const ManifestPointer repeated = read_pointer(1);
+  ASSERT_EQ(repeated.writer_term, 1);
+  lose_and_recover_etcd();
+  expect_pointer(1, repeated);
+  expect_readable_page();
+}
+
+TEST_F(RecoveredPointerTest, SkipsCopyWhoseManifestHasOtherContent) {
+  ASSERT_TRUE(flush_shard());
+  const ManifestPointer first = read_pointer(1);
+  append_insert();
+  ASSERT_TRUE(flush_shard());
+  object_store.objects.at(read_pointer(1).object_name) = object_store.objects.at(first.object_name);
+  lose_and_recover_etcd();
+  expect_pointer(1, first);
+  expect_readable_page();
+}
+
 TEST_F(RecoverySafetyTest, PausedRecoveryDoesNotEraseTheResultOfAnother) {
   SimulatedNode& host = simulator.add_node("paused-operator");
   const size_t object_count = object_store.objects.size();
