@@ -88,6 +88,12 @@ void FindingLog::close_stale_findings(DatabaseId database_id, TimePoint start_ti
   }
 }
 
+bool FindingLog::is_full() const {
+  return findings_.size() == kMaxFindingCount &&
+         std::ranges::all_of(findings_,
+                             [](const Finding& finding) { return finding.repair_source.empty(); });
+}
+
 std::vector<Finding> FindingLog::get_findings(DatabaseId database_id) const {
   std::vector<Finding> findings;
   std::ranges::copy_if(findings_, std::back_inserter(findings), [&](const Finding& finding) {

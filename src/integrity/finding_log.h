@@ -36,6 +36,8 @@ class FindingLog {
   // start_time. Another server has repaired those, or they have been deleted.
   void close_stale_findings(DatabaseId database_id, TimePoint start_time);
 
+  // Returns true if a new finding would evict an unrepaired one.
+  [[nodiscard]] bool is_full() const;
   // DatabaseId::kNone selects every database.
   [[nodiscard]] std::vector<Finding> get_findings(DatabaseId database_id) const;
 

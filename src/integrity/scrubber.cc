@@ -17,12 +17,14 @@ constexpr int kFirstDelayDivisor = 24;
 }  // namespace
 
 Scrubber::Scrubber(Scheduler& scheduler, RpcEndpoint& endpoint, uint64_t incarnation,
-                   FindingLog& findings, ScrubOptions options, Pass pass)
+                   FindingLog& findings, ScrubOptions options, Pass pass,
+                   ReportKnownDamage report_known_damage)
     : scheduler_(scheduler),
       handlers_(endpoint),
       findings_(findings),
       options_(options),
       pass_(std::move(pass)),
+      report_known_damage_(std::move(report_known_damage)),
       report_{.incarnation = incarnation} {
   CHECK(options.mib_per_second > 0);
   handlers_.handle_request<ScrubRequest>(
@@ -45,6 +47,8 @@ Task<Result<ScrubReport>> Scrubber::answer_request(ScrubRequest request) {
     requests_.push_back(request);
     pass_number = report_.finished_pass_count + requests_.size();
     if (requests_.size() == 1) tasks_.spawn(run_requested_passes());
+  } else if (requests_.empty() && report_known_damage_ && !findings_.is_full()) {
+    report_known_damage_(request.database_id);
   }
   ScrubReport report = report_;
   report.requested_pass_number = pass_number;

@@ -52,7 +52,8 @@ class DefaultShardWorker : public ShardWorker {
         auditor_(context.runtime, context.endpoint, options.auditor),
         scrubber_(context.runtime, context.endpoint, context.node.incarnation,
                   engine_->get_findings(), options.scrub,
-                  std::bind_front(&DefaultShardWorker::scrub_replicas, this)) {
+                  std::bind_front(&DefaultShardWorker::scrub_replicas, this),
+                  std::bind_front(&DefaultShardWorker::report_quarantines, this)) {
     engine_->set_peer_source(peers_);
     handlers_.handle_request<ReadCachedRangeRequest>(
         tasks_, std::bind_front(&DefaultShardWorker::read_cached_range, this));
@@ -248,6 +249,14 @@ class DefaultShardWorker : public ShardWorker {
     const std::shared_ptr<ShardStore> store = replica->get_store();
     CO_RETURN_IF_ERROR(co_await store->verify_keys(request.keys, request.lsn));
     co_return GetFailuresRequest::Response{store->list_failures().select_failures(request.keys)};
+  }
+
+  void report_quarantines(DatabaseId database_id) {
+    for (const auto& [key, replica] : replicas_.get_open_replicas()) {
+      if (database_id == DatabaseId::kNone || key.first == database_id) {
+        replica->get_store()->report_quarantine();
+      }
+    }
   }
 
   Task<Result<ListQuarantineRequest::Response>> list_quarantine(ListQuarantineRequest request) {

@@ -340,6 +340,8 @@ bool LayeredStore::is_first_fetch_stalled() const {
   return first_fetch_time < state_.context.runtime.get_time() - kMinStallDuration;
 }
 
+void LayeredStore::report_quarantine() { storage::report_quarantine(state_); }
+
 void LayeredStore::fill_status(ShardStatus& status) const {
   status.position = state_.get_position();
   status.manifest = state_.get_pointer();

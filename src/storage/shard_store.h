@@ -202,6 +202,8 @@ class ShardStore {
   virtual void fill_status(ShardStatus& status) const = 0;
   // Returns nothing while the manifest is not loaded.
   [[nodiscard]] virtual std::vector<QuarantineEntry> list_quarantine() const = 0;
+  // Adds those entries to the findings, if this is the primary.
+  virtual void report_quarantine() = 0;
 };
 
 // The caches, budgets and background work of one worker. Outlives its stores.

@@ -31,6 +31,9 @@ def test_quarantine_is_reported_after_a_restart_without_a_read(database):
     cluster.restart_node("shard-1")
     wait_until(lambda: cluster.sum_metric(GAUGE_NAME) == 1, f"{GAUGE_NAME} is 1")
     assert HttpClient.connect(cluster).call("GET", "/v1/quarantine")["entry_count"] == 1
+    result = cluster.run("scrub", "db", "--report-only", check=False)
+    assert b"1 findings, 0 repaired" in result.stdout
+    assert result.returncode == 1
 
 
 @pytest.mark.parametrize("remedy", ["deletion", "vacuum_full", "vacuum_full_and_restart"])

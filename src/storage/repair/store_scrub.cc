@@ -182,8 +182,11 @@ Task<> wait_for_recheck(StoreState& state) {
   }
 }
 
+}  // namespace
+
 // Lists the entries that an earlier primary or process has published too.
 void report_quarantine(StoreState& state) {
+  if (!state.versions.is_primary()) return;
   const Quarantine quarantine = copy_quarantine(state.get_layers()->quarantine);
   const DatabaseId database_id = state.identity.database_id;
   for (const FailedKey& failure : quarantine.failed_keys) {
@@ -202,8 +205,6 @@ void report_quarantine(StoreState& state) {
                     range.last_lsn));
   }
 }
-
-}  // namespace
 
 Task<Status> scrub_store(StoreState& state, ScrubPacer& pacer) {
   state.context.manifest_cache.mark_used({state.identity.database_id, state.identity.shard_id});
@@ -226,7 +227,7 @@ Task<Status> scrub_store(StoreState& state, ScrubPacer& pacer) {
   }
   co_await wait_for_repairs(state);
   co_await wait_for_recheck(state);
-  if (state.versions.is_primary()) report_quarantine(state);
+  report_quarantine(state);
   co_return {};
 }
 
