@@ -55,6 +55,7 @@ class ScriptedServer {
   Duration read_duration{};
   bool is_cold = false;
   std::optional<ErrorCode> refusal_code;
+  std::optional<Duration> refusal_delay;
   size_t max_running_count = SIZE_MAX;  // Further reads are refused with kOverloaded.
   size_t request_count = 0;
   size_t executed_count = 0;
@@ -78,6 +79,7 @@ class ScriptedServer {
 
   Task<Result<GetSizesRequest::Response>> read_sizes(ReadTarget target) {
     ++request_count;
+    if (refusal_delay) co_await sleep_for(node.get_runtime(), *refusal_delay);
     if (refusal_code) co_return make_error(*refusal_code, "scripted refusal");
     if (target.is_hedge && is_cold) co_return make_error(ErrorCode::kUnavailable, "cold");
     if (target.lsn > replayed_lsn) {
@@ -489,6 +491,15 @@ TEST_F(ClientTest, BlockedReadsCanBeDestroyedAfterTheirDatabase) {
   EXPECT_GT(tasks_.get_task_count(), 10);
   database_.reset();
   tasks_.cancel_all();
+}
+
+TEST_F(ClientTest, CorruptionAtPrimaryIsReportedDespiteSlowRefusalsOfSecondary) {
+  primary_.refusal_code = ErrorCode::kCorruption;
+  secondary_.refusal_code = ErrorCode::kUnavailable;
+  secondary_.refusal_delay = 100ms;
+  run_reads(3, 1s);
+  EXPECT_EQ(std::ranges::count(errors_, ErrorCode::kCorruption, &Error::code), 3);
+  EXPECT_LT(get_max_duration_ms(), 1000);
 }
 
 }  // namespace

@@ -136,6 +136,11 @@ const Address* ShardCall::select_replica(Purpose purpose, TimePoint now) {
     if (replica == nullptr) return address;
     if (replica->refusal && (purpose == Purpose::kHedge || now < replica->next_trial_time))
       continue;
+    // A secondary refuses a damaged key, which can take longer than the interval between trials.
+    if (replica->refusal && attempt != attempts_.end() && error_ &&
+        error_->code == ErrorCode::kCorruption) {
+      continue;
+    }
     if (purpose == Purpose::kHedge && replica->declines_hedge(target_.lsn, now)) continue;
     if (purpose == Purpose::kEarlyFailover && replica->declines_hedge(Lsn{}, now)) continue;
     if (!replica->is_lagging(now)) return address;

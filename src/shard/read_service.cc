@@ -181,6 +181,25 @@ bool has_verification_failure(const auto& results) {
   });
 }
 
+// Only the primary repairs damage, and knows whether that is possible. kUnavailable makes a client
+// refresh its route and read there.
+Error defer_damage_to_primary(const ShardReplica& replica, Error error) {
+  if (error.code == ErrorCode::kCorruption && !replica.is_primary() &&
+      !storage::is_verification_failure(error)) {
+    error.code = ErrorCode::kUnavailable;
+  }
+  return error;
+}
+
+template <typename Item>
+void defer_damage_to_primary(const ShardReplica& replica, std::vector<KeyResult<Item>>& results) {
+  for (KeyResult<Item>& result : results) {
+    if (Error* const error = std::get_if<Error>(&result)) [[unlikely]] {
+      *error = defer_damage_to_primary(replica, std::move(*error));
+    }
+  }
+}
+
 // Returns true if result is wrong in case the base backup lacks the tablespace of key. A present
 // page outside the map forks starts from an image or an initialization in the WAL.
 template <typename Item>
@@ -555,7 +574,10 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
       CO_RETURN_IF_ERROR(check_request_count());
       co_await refuse_missing_tablespaces(range, request, deadline, *results);
     }
-    if (results) co_return Response(std::move(*results));
+    if (results) {
+      defer_damage_to_primary(replica, *results);
+      co_return Response(std::move(*results));
+    }
     if (results.error().code != ErrorCode::kUnavailable) co_return Failure(results.error());
     // As the error of the request, this would tell the client to avoid the replica.
     co_return Response(
@@ -575,6 +597,7 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
     CO_RETURN_IF_ERROR(check_request_count());
     co_await refuse_missing_tablespaces(range, request, deadline, results);
   }
+  defer_damage_to_primary(replica, results);
   co_return Response(std::move(results));
 }
 
@@ -586,7 +609,9 @@ Task<Result<ListForksRequest::Response>> ReadService::list_forks(ListForksReques
   ShardReplica& replica = *std::get<ShardReplicaTable::ReplicaPtr>(admission);
   const std::shared_ptr<ShardStore> store = replica.get_store();
   Result<std::vector<ForkId>> fork_ids = co_await store->list_forks(request.target.lsn);
-  if (!fork_ids) co_return Failure(make_read_error(std::move(fork_ids.error())));
+  if (!fork_ids) {
+    co_return Failure(defer_damage_to_primary(replica, make_read_error(fork_ids.error())));
+  }
   // A listing asks every shard, so the owner of the check's page suffices.
   const uint32_t stripe_size_pages = replica.get_database().get_map().stripe_size_pages;
   if (!request.target.skips_range_check && request.target.range.contains(compute_stripe_hash(
