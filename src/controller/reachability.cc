@@ -1,5 +1,7 @@
 #include "controller/reachability.h"
 
+#include <absl/strings/escaping.h>
+
 #include "base/log.h"
 #include "controller/server_registry.h"
 #include "metadata/store_identity.h"
@@ -11,6 +13,11 @@ namespace {
 constexpr const char* kReachabilityKey = "pagestore/reachability";
 constexpr Duration kReportInterval = 1s;
 constexpr Duration kStoreProbeTimeout = 3s;
+// The difference keeps a store that is slow for both controllers from changing the term.
+constexpr Duration kHolderUploadTimeout = 5s;
+constexpr Duration kStandbyUploadTimeout = 2s;
+// The holder probes uploads after backups have been in progress in this many consecutive intervals.
+constexpr int kMinBusyIntervalCount = 3;
 constexpr Duration kPingTimeout = 1s;
 constexpr Duration kReportLifetime = 2 * (kReportInterval + kStoreProbeTimeout);
 // The end of a common outage can precede one probe of the standby, but not several.
@@ -21,6 +28,8 @@ constexpr size_t kMaxPingedServerCount = 16;  // Of each role.
 constexpr uint32_t kObjectStore = 1;
 constexpr std::array kServerRoles{std::pair(NodeRole::kLogServer, 2U),
                                   std::pair(NodeRole::kShardServer, 4U)};
+// Only while the store can be read. A standby probes it only if the holder lacks it.
+constexpr uint32_t kUploads = 8;
 
 struct ReachabilityRecord {
   static constexpr Format kFormat{"PSRB", 1};
@@ -30,16 +39,26 @@ struct ReachabilityRecord {
   uint64_t outage_id = 0;  // Differs if the holder has reached everything between two reports.
 };
 
+Task<bool> run_probe(Runtime& runtime, Task<Status> probe, Duration timeout) {
+  std::optional<Status> status;
+  Signal signal(runtime);
+  TaskGroup tasks;
+  tasks.spawn(store_result(std::move(probe), status, signal));
+  if (!status) co_await signal.wait_until(runtime.get_time() + timeout);
+  co_return status.has_value() && status->has_value();
+}
+
 Task<bool> probe_object_store(const WorkerContext& context) {
   const std::string& object_name = context.node.store_identity_name;
   if (object_name.empty()) co_return true;
-  std::optional<Status> status;
-  Signal signal(context.runtime);
-  TaskGroup probe;
-  probe.spawn(
-      store_result(check_store_identity(context.object_store, object_name), status, signal));
-  if (!status) co_await signal.wait_until(context.runtime.get_time() + kStoreProbeTimeout);
-  co_return status.has_value() && status->has_value();
+  co_return co_await run_probe(
+      context.runtime, check_store_identity(context.object_store, object_name), kStoreProbeTimeout);
+}
+
+Task<bool> probe_uploads(const WorkerContext& context, Duration timeout) {
+  // The name of an object cannot have uppercase letters.
+  const std::string prober_name = "controller-" + absl::BytesToHexString(context.node.name);
+  return run_probe(context.runtime, probe_store_upload(context.object_store, prober_name), timeout);
 }
 
 // Returns false if role has servers, and none of a random sample answers.
@@ -70,6 +89,10 @@ Task<bool> reaches_more_dependencies(const WorkerContext& context,
                                      const std::vector<Stored<ServerRecord>>& servers,
                                      uint32_t holder_mask) {
   uint32_t mask = co_await probe_object_store(context) ? 0 : kObjectStore;
+  if (mask == 0 && (holder_mask & kUploads) != 0 &&
+      !co_await probe_uploads(context, kStandbyUploadTimeout)) {
+    mask = kUploads;
+  }
   for (const auto& [role, bit] : kServerRoles) {
     if (!co_await probe_servers(context, servers, role)) mask |= bit;
   }
@@ -81,11 +104,19 @@ Task<bool> reaches_more_dependencies(const WorkerContext& context,
 Task<> report_reachability(const WorkerContext& context, const ServerMonitor& monitor,
                            BackupWriter& backups, uint64_t term_id) {
   uint64_t outage_id = 0;
-  for (bool lacks_store = false;;) {
+  int busy_interval_count = 0;
+  for (bool lacks_store = false, lacks_uploads = false;;) {
     co_await sleep_for(context.runtime, kReportInterval);
     // An idle cluster sends no requests to the object store.
-    if (backups.poll_activity() || lacks_store) lacks_store = !co_await probe_object_store(context);
-    uint32_t mask = lacks_store ? kObjectStore : 0;
+    const bool is_busy = backups.poll_activity();
+    if (is_busy || lacks_store || lacks_uploads)
+      lacks_store = !co_await probe_object_store(context);
+    busy_interval_count = is_busy && !lacks_store ? busy_interval_count + 1 : 0;
+    if (lacks_uploads || busy_interval_count == kMinBusyIntervalCount) {
+      busy_interval_count = 0;
+      lacks_uploads = !lacks_store && !co_await probe_uploads(context, kHolderUploadTimeout);
+    }
+    uint32_t mask = (lacks_store ? kObjectStore : 0) | (lacks_uploads ? kUploads : 0);
     for (const auto& [role, bit] : kServerRoles) {
       if (monitor.is_role_unreachable(role)) mask |= bit;
     }
