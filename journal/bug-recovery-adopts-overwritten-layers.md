@@ -1,6 +1,6 @@
 # `metadata recover` adopted a pointer whose layers had been overwritten
 
-Found by the cluster simulator, in seed 9,614 of commit da3cc13. Fixed, apart from the race below.
+Found by the cluster simulator, in seeds 9,614 and 24,177 of commit da3cc13. Fixed, apart from the race below.
 
 ## How it showed
 

@@ -1,0 +1,35 @@
+# A shard that waits for its publications lags for seconds without slowing the writer
+
+Found by the cluster simulator, in seed 201,365 of commit 74d69ec and seed 9,140 of da3cc13. Open.
+
+## How it shows
+
+5 s after an overload, one shard is still seconds behind, with an idle CPU. Reading every key fails after the client's 2 s, or takes 5.3 s. No answer is wrong.
+This is rare: 1,000 other seeds with a forced overload all passed.
+
+## Cause
+
+Both seeds allow only 128 KiB of unpublished layers, and have a write buffer of 128 or 256 KiB. A publication is three consecutive uploads, each with about ten requests
+for the store's markers. At up to 40 ms for a request, it takes 0.5 to 1.3 s. The worker therefore ingests about as much as the workload's 100 to 160 kB/s, and keeps the backlog of the overload.
+
+The writer is hardly slowed. The permitted lag is a number of bytes, and the write pressure of a replica that is catching up leaves the writer at least 490 kB/s.
+In the first seed a migration also moved the parent of a split, so its children started from an older manifest.
+
+My first guesses were a lack of CPU, and a fault that had not been healed. Logging each flush and each step of a publication excluded both.
+
+A real server allows unpublished layers on 45% of its disk. It is affected only if that space fills, and the object store then takes less than about 1 MB/s.
+
+## Options
+
+None was tried, because each changes all servers for the sake of this case.
+
+| Option | Risk |
+|---|---|
+| Limit the lag in seconds | A slow object store would stop appends, which are promised to continue without it |
+| Release a layer's disk space after its upload, before its publication | Merges of unpublished layers would come to depend on the object store |
+| Upload the manifest together with its layers | `metadata recover` reads manifests that were never published, and this would add ones without layers |
+
+## Tests
+
+`SlowPublicationTest.ShardAtItsLimitOfUnpublishedBytesCatchesUp` expects the failure. `ShardWithSpareDiskCatchesUp` differs only in that limit, and passes.
+The simulator's check is unchanged, so a long run can still have such seeds.
