@@ -195,18 +195,61 @@ Task<Result<std::vector<ShardPointer>>> BackupWriter::save_database(DatabaseId d
   co_return co_await save_current_state(database_id);
 }
 
+bool BackupWriter::SavedRetention::covers_record(const DatabaseRecord& database) const {
+  size_t kept_count = 0;
+  for (const LeaseRecord& lease : database.leases) {
+    const bool is_short = lease.max_duration_seconds <= kMaxUnsavedLeaseSeconds;
+    // Leases keep their order, and new ones are appended.
+    if (kept_count == leases.size()) {
+      if (is_short) continue;
+      return false;
+    }
+    const LeaseRecord& saved = leases[kept_count++];
+    if (saved.lsn != lease.lsn || saved.holder != lease.holder ||
+        saved.max_duration_seconds != lease.max_duration_seconds ||
+        lease.expiry_unix_time_ms < saved.expiry_unix_time_ms ||
+        (!is_short &&
+         lease.expiry_unix_time_ms > saved.expiry_unix_time_ms + kMaxUnsavedLeaseExtensionMs)) {
+      return false;
+    }
+  }
+  return kept_count == leases.size() && window_seconds == database.retention.window_seconds;
+}
+
+std::shared_ptr<BackupWriter::SavedRetention> BackupWriter::find_covering_retention(
+    const DatabaseRecord& database) const {
+  const auto saved = saved_retentions_.find(database.id);
+  if (saved == saved_retentions_.end() || !saved->second->covers_record(database)) return nullptr;
+  return saved->second;
+}
+
 Task<Status> BackupWriter::save_retention_change(DatabaseId database_id) {
   CO_RETURN_IF_ERROR(co_await save_database(database_id));
+  co_return co_await save_record_copy(database_id);
+}
+
+Task<Status> BackupWriter::save_leases(DatabaseId database_id) {
   const DatabaseRecord* database = context_.catalog.find_database(database_id);
-  // A client's repeated attempt must not wait for a slow store again.
-  if (database == nullptr || copied_ids_.contains(database_id)) co_return {};
-  const HistoryPosition position = saved_positions_.at(database_id);
-  CO_RETURN_IF_ERROR(co_await store_record_copy(context_.object_store, *database, position));
-  const auto saved = saved_positions_.find(database_id);
-  if (saved != saved_positions_.end() &&
-      saved->second.transaction_count == position.transaction_count) {
-    copied_ids_.insert(database_id);
+  if (database == nullptr || !find_covering_retention(*database)) {
+    co_return co_await save_retention_change(database_id);
   }
+  co_return co_await save_record_copy(database_id);
+}
+
+Task<Status> BackupWriter::save_record_copy(DatabaseId database_id) {
+  const DatabaseRecord* database = context_.catalog.find_database(database_id);
+  if (database == nullptr) co_return {};  // It has been deleted.
+  const auto entry = saved_retentions_.find(database_id);
+  if (entry == saved_retentions_.end()) {
+    co_return make_error(ErrorCode::kUnavailable, "another backup of database_id={} has started",
+                         database_id);
+  }
+  const std::shared_ptr<SavedRetention> saved = entry->second;
+  if (saved->has_record_copy) co_return {};
+  // The record can already have the change of a later request.
+  const bool is_covered = saved->covers_record(*database);
+  CO_RETURN_IF_ERROR(co_await store_record_copy(context_.object_store, *database, saved->position));
+  saved->has_record_copy = is_covered;
   co_return {};
 }
 
@@ -242,12 +285,15 @@ Task<Result<std::vector<ShardPointer>>> BackupWriter::save_current_state(Databas
   const HistoryPosition position = term_.get_committed_position();
   const std::string name = make_database_backup_name(database_id, position);
   saved_digests_.erase(database_id);  // A failed upload may take effect.
+  if (!find_covering_retention(current)) saved_retentions_.erase(database_id);
   const Status status = co_await store_database(name, current, pointers);
   count_backup("database", status);
   CO_RETURN_IF_ERROR(status);
   saved_digests_[database_id] = compute_digest(current, pointers);
-  saved_positions_[database_id] = position;
-  copied_ids_.erase(database_id);
+  if (auto& retention = saved_retentions_[database_id]; !retention) {
+    retention = std::make_shared<SavedRetention>(
+        SavedRetention{current.leases, current.retention.window_seconds, position});
+  }
   co_return pointers;
 }
 
@@ -294,8 +340,7 @@ Task<Status> BackupWriter::remove_database(DatabaseId database_id) {
     CO_RETURN_IF_ERROR(co_await object_store.remove(object.name));
   }
   saved_digests_.erase(database_id);
-  saved_positions_.erase(database_id);
-  copied_ids_.erase(database_id);
+  saved_retentions_.erase(database_id);
   co_return {};
 }
 
@@ -335,6 +380,7 @@ Task<Result<std::optional<Finding>>> BackupWriter::repair_backup(DatabaseId data
     status = co_await request_cluster_backup();
   } else {
     saved_digests_.erase(database_id);
+    saved_retentions_.erase(database_id);
     status = (co_await save_database(database_id)).map(discard_value);
   }
   if (status) finding.repair_source = "etcd";

@@ -29,6 +29,9 @@ class BackupWriter {
   Task<Result<std::vector<ShardPointer>>> save_database(DatabaseId database_id);
   // Like save_database, and also stores the copy of metadata/record_copy.h.
   Task<Status> save_retention_change(DatabaseId database_id);
+  // Like save_retention_change, but omits a backup if the stored one covers the leases. A backup
+  // can take longer than one attempt of a client, and each attempt extends its lease.
+  Task<Status> save_leases(DatabaseId database_id);
   // Returns true if save_database has succeeded in this term.
   [[nodiscard]] bool has_saved(DatabaseId id) const { return saved_digests_.contains(id); }
   // For a deleted database whose data is gone.
@@ -48,6 +51,21 @@ class BackupWriter {
   }
 
  private:
+  // The leases and the window in each backup of a database from `position` on.
+  struct SavedRetention {
+    // Returns true if a recovery from these would keep the leases and the window of database.
+    [[nodiscard]] bool covers_record(const DatabaseRecord& database) const;
+
+    std::vector<LeaseRecord> leases;
+    uint64_t window_seconds = 0;
+    HistoryPosition position;
+    bool has_record_copy = false;
+  };
+
+  // Returns nullptr unless the stored backup covers database.
+  [[nodiscard]] std::shared_ptr<SavedRetention> find_covering_retention(
+      const DatabaseRecord& database) const;
+  Task<Status> save_record_copy(DatabaseId database_id);
   Task<> save_cluster_changes();
   Task<Status> save_cluster();
   Task<Status> store_cluster();
@@ -66,8 +84,7 @@ class BackupWriter {
   bool has_recorded_backup_name_ = false;  // In this term.
   std::optional<size_t> saved_server_digest_;
   absl::btree_map<DatabaseId, size_t> saved_digests_;
-  absl::btree_map<DatabaseId, HistoryPosition> saved_positions_;  // Of the last stored backups.
-  absl::btree_set<DatabaseId> copied_ids_;  // Their records have a copy at saved_positions_.
+  absl::btree_map<DatabaseId, std::shared_ptr<SavedRetention>> saved_retentions_;
   // Caches a scan of all databases. Only a change of a server's record can add a disk.
   std::optional<std::vector<ServerRecord>> former_disks_;
   absl::btree_set<DatabaseId> saving_ids_;

@@ -118,7 +118,7 @@ Task<Result<EmptyResponse>> RetentionManager::lease_lsn(HoldLeaseRequest request
             now_ms, get_lease_expiry(context_));
       }));
   if (request.duration_seconds > kMaxUnsavedLeaseSeconds) {
-    CO_RETURN_IF_ERROR(co_await backups_.save_retention_change(request.database_id));
+    CO_RETURN_IF_ERROR(co_await backups_.save_leases(request.database_id));
   }
   co_return EmptyResponse{};
 }

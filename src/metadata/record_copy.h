@@ -9,6 +9,10 @@
 
 namespace pagestore {
 
+// A lease can end this much later than in the backup and in the copy, so that the repeated attempts
+// of one request need one backup. A recovery adds it to each lease.
+constexpr uint64_t kMaxUnsavedLeaseExtensionMs = 60'000;
+
 // Stores database for the backup at backup_position, and removes the older copies.
 Task<Status> store_record_copy(ObjectStore& object_store, DatabaseRecord database,
                                HistoryPosition backup_position);

@@ -244,6 +244,11 @@ Task<Status> move_backups(Runtime& runtime, ObjectStore& object_store,
 void renew_short_leases(DatabaseRecord& database, uint64_t now_ms) {
   constexpr const char* kHolder = "recovery";
   std::erase_if(database.leases, [](const LeaseRecord& lease) { return lease.holder == kHolder; });
+  for (LeaseRecord& lease : database.leases) {
+    if (lease.max_duration_seconds > kMaxUnsavedLeaseSeconds) {
+      lease.expiry_unix_time_ms += kMaxUnsavedLeaseExtensionMs;
+    }
+  }
   database.leases.push_back({database.retention.lsn, kHolder,
                              now_ms + 1000 * kMaxUnsavedLeaseSeconds, kEstimatedExpiryMarker});
 }

@@ -73,3 +73,20 @@ def test_outdated_backup_is_refused_until_a_damaged_record_copy_is_removed(start
     path.unlink()
     cluster.run("metadata", "recover")
     assert_pages_match(cluster, "db", wal)
+
+
+def test_recovery_does_not_shorten_a_lease_that_was_just_extended(start_cluster):
+    def get_expiry_time():
+        leases = cluster.run_json("database", "retention", "db")["leases"]
+        (lease,) = (lease for lease in leases if lease["holder"] != "recovery")
+        return lease["expiry_unix_time_ms"]
+
+    cluster = start_cluster(*SMALL_CLUSTER)
+    lsn_option = f"--lsn={format_lsn(create_loaded_database(cluster, 'db').end_lsn)}"
+    cluster.run("database", "lease", "db", lsn_option, "--duration=86400")
+    first_expiry_time = get_expiry_time()
+    while (expiry_time := get_expiry_time()) == first_expiry_time:
+        cluster.run("database", "lease", "db", lsn_option, "--duration=86400")
+    lose_etcd(cluster)
+    cluster.run("metadata", "recover")
+    assert get_expiry_time() >= expiry_time
