@@ -383,8 +383,10 @@ ReadService::ReadService(const WorkerContext& context, ShardReplicaTable& replic
                                              std::bind_front(&ReadService::list_forks, this));
 }
 
-bool ReadService::is_reply_stalled() const {
-  const RpcChannelPtr channel = last_page_channel_.lock();
+bool ReadService::detect_stalled_reply() {
+  constexpr Duration kSampleDuration = 2s;  // Exceeds two retransmission timeouts.
+  const RpcChannelPtr channel = sampled_channel_.lock();
+  if (context_.runtime.get_time() >= sample_time_ + kSampleDuration) sampled_channel_.reset();
   ByteStream* const stream = channel ? find_byte_stream(*channel) : nullptr;
   return stream != nullptr && stream->is_send_stalled();
 }
@@ -522,7 +524,10 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   if (kReadsPages && replica.get_info().state == ShardState::kSealed) {
     CO_RETURN_IF_ERROR(co_await replica.fetch_failures(request.keys, source.lsn));
   }
-  if (kReadsPages) last_page_channel_ = channel;
+  if (kReadsPages && sampled_channel_.expired()) [[unlikely]] {
+    sampled_channel_ = channel;
+    sample_time_ = context_.runtime.get_time();
+  }
   const bool is_single = request.keys.size() == 1;
   ReplyLimiter::Reservation reservation;
   if (kReadsPages && !is_single) {

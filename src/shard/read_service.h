@@ -15,8 +15,8 @@ class ReadService {
   ReadService(const WorkerContext& context, ShardReplicaTable& replicas,
               const StorageOptions& options);
 
-  // Returns true if the packets to the sender of the latest read of pages are being lost.
-  [[nodiscard]] bool is_reply_stalled() const;
+  // Call periodically. Returns true if the packets to a sampled reader of pages are being lost.
+  [[nodiscard]] bool detect_stalled_reply();
 
  private:
   // A replica that may answer a request, or the reason why it refuses.
@@ -48,7 +48,8 @@ class ReadService {
   // For FSM reads without a permit. A new one displaces a stalled one, and so never waits.
   ReadCanceller outage_canceller_{context_.runtime, FsmReadLimiter::kMaxOutageRequestCount};
   bool (*is_short_of_memory_)();
-  std::weak_ptr<RpcChannel> last_page_channel_;
+  std::weak_ptr<RpcChannel> sampled_channel_;
+  TimePoint sample_time_;
   RpcHandlers handlers_{context_.endpoint};
   TaskGroup tasks_;
 };

@@ -132,7 +132,8 @@ class DefaultShardWorker : public ShardWorker {
     last_ping_time_ = context_.runtime.get_time();
     CO_RETURN_IF_ERROR(check_routes_loaded());
     dependencies_.record_symptoms(engine_->get_io_failure_count(), replicas_.is_attaching(),
-                                  engine_->get_pending_io_duration(), reads_.is_reply_stalled());
+                                  engine_->get_pending_io_duration(),
+                                  reads_.detect_stalled_reply());
     dependencies_.record_append_failures(engine_->get_append_failure_count());
     if (!dependencies_.is_degraded()) uncached_shards_.clear();
     co_return PingRequest::Response{

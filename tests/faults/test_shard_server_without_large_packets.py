@@ -1,6 +1,9 @@
 """One shard server receives or sends only small packets, as with a wrong MTU."""
 
+import contextlib
 import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import pytest
@@ -11,6 +14,7 @@ from tests.faults.generated_database import FAST_RETENTION_OPTION, GeneratedData
 from tests.faults.minio import CREDENTIALS
 from tests.support.cluster import wait_until
 from tests.support.network import get_port_range
+from tests.support.wal_generator import make_key
 
 TIMEOUT_SECONDS = 35  # With all packets lost, the shard leaves within about 15 s.
 
@@ -69,13 +73,31 @@ def test_shard_leaves_server_that_receives_no_data(network, minio, cluster, crea
     check_shard_leaves(database)
 
 
-def test_shard_leaves_server_that_cannot_send_pages(network, cluster, create_client):
+@pytest.mark.parametrize("reader_count", [0, 30])
+def test_shard_leaves_server_that_cannot_send_pages(network, cluster, create_client, reader_count):
+    def read_pages(index):
+        is_stopped.wait(0.2 * index)  # Some read is then always more recent than 0.2 s.
+        while not is_stopped.wait(0.1):
+            with contextlib.suppress(PagestoreError):
+                readers[index].get_page(make_key(0), lsn)
+
     network.tag_nodes(cluster, "shard-1")
     actions.wait_until_servers_are_up(cluster)
     database = GeneratedDatabase(cluster, create_client(cluster, 6), retention_seconds=86400)
     database.move_shard("shard-1")
     database.append_pages()
     database.check_pages()
+    readers = [create_client(cluster, 6).open_database("db") for _ in range(reader_count)]
+    for reader in readers:
+        lsn = reader.get_commit_lsn()
+        reader.get_page(make_key(0), lsn)
     network.drop_packets(f"meta skgid {cluster.group_ids['shard-1']} meta length > 1500")
     database.append_pages(1)
-    check_shard_leaves(database)
+    is_stopped = threading.Event()
+    with ThreadPoolExecutor(max(reader_count, 1)) as executor:
+        reads = executor.map(read_pages, range(reader_count))
+        try:
+            check_shard_leaves(database)
+        finally:
+            is_stopped.set()
+        list(reads)
