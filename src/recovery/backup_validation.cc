@@ -80,4 +80,14 @@ Task<Status> check_backup_is_current(ObjectStore& object_store, const DatabaseSo
   co_return {};
 }
 
+Task<Status> check_backup_is_usable(ObjectStore& object_store, DatabaseId database_id) {
+  DatabaseSources sources;
+  CO_ASSIGN_OR_RETURN(sources.backup, co_await load_database_backup(object_store, database_id));
+  ServerTable servers;
+  CO_ASSIGN_OR_RETURN(const auto plan,
+                      plan_database(database_id, sources, /*generation_base=*/0, servers));
+  if (!plan) co_return {};
+  co_return co_await check_backup_is_current(object_store, sources, *plan);
+}
+
 }  // namespace pagestore::recovery

@@ -9,4 +9,8 @@ namespace pagestore::recovery {
 Task<Status> check_backup_is_current(ObjectStore& object_store, const DatabaseSources& sources,
                                      const DatabasePlan& plan);
 
+// Returns kNotFound or kCorruption if the object store alone shows that the database's backup is
+// missing, damaged or outdated.
+Task<Status> check_backup_is_usable(ObjectStore& object_store, DatabaseId database_id);
+
 }  // namespace pagestore::recovery

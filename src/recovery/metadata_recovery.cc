@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/log.h"
+#include "integrity/finding_log.h"
 #include "metadata/lost_disks.h"
 #include "metadata/record_copy.h"
 #include "metadata/store_identity.h"
@@ -48,9 +49,50 @@ Task<Status> erase_keys(MetadataStore& store, std::string prefix,
   co_return co_await commit_writes(store, std::move(deletions), std::move(conditions));
 }
 
+// Returns false if the nodes refuse object_store as another store than etcd's, or an older copy.
+Task<Result<bool>> is_current_store(MetadataStore& store, ObjectStore& object_store) {
+  const auto identity = co_await load_record<StoreIdentityRecord>(store, kStoreIdentityKey);
+  if (!identity && is_transient(identity.error().code)) co_return Failure(identity.error());
+  const auto name = co_await load_record<BackupNameRecord>(store, kBackupNameKey);
+  if (!name && is_transient(name.error().code)) co_return Failure(name.error());
+  if (!identity || !name || identity->revision == 0) co_return false;
+  const Status status = co_await check_store_identity(object_store, identity->record.object_name);
+  if (!status && status.error().code == ErrorCode::kInvalidArgument) co_return false;
+  CO_RETURN_IF_ERROR(status);
+  CO_ASSIGN_OR_RETURN(const auto backups,
+                      co_await list_backups(object_store, kClusterBackupPrefix));
+  co_return backups.empty() || name->record.object_name <= backups.back().name;
+}
+
+// An etcd that is current has the only usable metadata of a database whose backup is unusable.
+Task<Status> check_etcd_is_redundant(MetadataStore& store, ObjectStore& object_store,
+                                     const RecoveryOptions& options) {
+  CO_ASSIGN_OR_RETURN(const bool is_current, co_await is_current_store(store, object_store));
+  if (!is_current) co_return {};
+  CO_ASSIGN_OR_RETURN(const Snapshot databases, co_await store.list(kDatabasePrefix));
+  for (const KeyValue& entry : databases.entries) {
+    const auto database = decode_record<DatabaseRecord>(entry);
+    if (!database || database->record.is_deleted || !database->record.log.is_created) continue;
+    const DatabaseId id = database->record.id;
+    if (std::ranges::count(options.abandoned_database_ids, static_cast<uint64_t>(id)) != 0)
+      continue;
+    const Status status = co_await check_backup_is_usable(object_store, id);
+    if (status) continue;
+    if (!is_damage(status.error())) co_return status;
+    log_warning("backup_damaged", {{"database_id", id}, {"error", status.error()}});
+    co_return make_error(
+        ErrorCode::kConflict,
+        "etcd is left unchanged, because it has database_id={}, whose backup is "
+        "missing, damaged or outdated; restart the controllers and run `pagestore "
+        "scrub` to repair it, or recover into an empty etcd if nodes refuse this one",
+        id);
+  }
+  co_return {};
+}
+
 // Returns true if an unfinished recovery can be continued.
-Task<Result<bool>> check_target(MetadataStore& store, const ClusterBackup& backup,
-                                const RecoveryOptions& options) {
+Task<Result<bool>> check_target(MetadataStore& store, ObjectStore& object_store,
+                                const ClusterBackup& backup, const RecoveryOptions& options) {
   CO_ASSIGN_OR_RETURN(const auto cluster, co_await load_record<ClusterRecord>(store, kClusterKey));
   if (cluster.revision != 0 && cluster.record.uuid != backup.cluster_uuid) {
     CO_ASSIGN_OR_RETURN(const Snapshot databases, co_await store.list(kDatabasePrefix));
@@ -67,7 +109,11 @@ Task<Result<bool>> check_target(MetadataStore& store, const ClusterBackup& backu
   const auto position = co_await check_history(store, backup.position, "the object store");
   if (!position && position.error().code == ErrorCode::kFenced) co_return false;
   CO_RETURN_IF_ERROR(position);
-  if (marker || options.replaces_current_etcd) co_return marker.has_value();
+  if (marker) co_return true;
+  if (options.replaces_current_etcd) {
+    CO_RETURN_IF_ERROR(co_await check_etcd_is_redundant(store, object_store, options));
+    co_return false;
+  }
   co_return make_error(ErrorCode::kConflict,
                        "etcd is at term={} transaction_count={}, and has every change that the "
                        "backup has; if nodes refuse it nevertheless, add --force",
@@ -295,7 +341,7 @@ Task<Status> begin_recovery(Runtime& runtime, MetadataStore& store, ObjectStore&
         "{}, so etcd cannot be compared with it; check --object-store, or add --force",
         damage->message);
   }
-  CO_ASSIGN_OR_RETURN(bool is_running, co_await check_target(store, backup, options));
+  CO_ASSIGN_OR_RETURN(bool is_running, co_await check_target(store, object_store, backup, options));
   if (is_running) {
     CO_ASSIGN_OR_RETURN(is_running, co_await check_recovery_store(store, object_store, options));
   }
