@@ -74,3 +74,17 @@ def test_python_chunks_end_with_an_error_before_later_wal(segments, name):
     content = b"".join(DAMAGED_STREAMS[name](segments))
     with pytest.raises(PagestoreError, match="has a gap"):
         list(cut_wal_chunks(content, get_start_lsn(segments[0]), SEGMENT_SIZE))
+
+
+def test_python_chunks_end_with_an_error_at_a_damaged_record_length(segments):
+    start_lsn = get_start_lsn(segments[0])
+    _, *records = cut_wal_chunks(segments[0], start_lsn, SEGMENT_SIZE, chunk_bytes=1)
+    record_offset = next(
+        record.start_lsn - start_lsn
+        for record in records
+        if record.start_lsn % PAGE_SIZE + len(record.content) > PAGE_SIZE
+    )
+    content = bytearray(segments[0][: (record_offset // PAGE_SIZE + 2) * PAGE_SIZE])
+    content[record_offset + 3] ^= 1  # Adds 16 MiB.
+    with pytest.raises(PagestoreError, match="torn record.*remaining_bytes="):
+        list(cut_wal_chunks(bytes(content), start_lsn, SEGMENT_SIZE))

@@ -50,19 +50,26 @@ class _WalReader:
         self._timeline = timeline
         return flags, remaining_bytes
 
-    def _read_continuation_header(self) -> None:
+    def _read_continuation_header(self, expected_bytes: int) -> None:
         page_lsn = self.lsn
-        flags, _ = self._read_page_header()
+        flags, remaining_bytes = self._read_page_header()
         if flags & _OVERWRITE_FLAG:
             raise _OverwrittenRecordError
         if not flags & _CONTINUATION_FLAG:
             message = f"torn record: the page at lsn={format_lsn(page_lsn)} does not continue it"
             raise PagestoreError(ErrorCode.INVALID_WAL, message)
+        if remaining_bytes != expected_bytes:
+            message = (
+                f"torn record: the page at lsn={format_lsn(page_lsn)} continues it with "
+                f"remaining_bytes={remaining_bytes}, not {expected_bytes}"
+            )
+            raise PagestoreError(ErrorCode.INVALID_WAL, message)
 
-    def _read_fragments(self, byte_count: int) -> Iterator[bytes]:
+    def _read_fragments(self, byte_count: int, trailing_bytes: int = 0) -> Iterator[bytes]:
+        """Yields byte_count bytes of a record that has trailing_bytes more after them."""
         while byte_count > 0:
             if self.lsn % PAGE_SIZE == 0:
-                self._read_continuation_header()
+                self._read_continuation_header(byte_count + trailing_bytes)
             available_bytes = PAGE_SIZE - self.lsn % PAGE_SIZE
             yield self._take_bytes(min(byte_count, available_bytes))
             byte_count -= available_bytes
@@ -80,12 +87,14 @@ class _WalReader:
                 self._take_bytes(-self.lsn % 8)
                 return self.skip_record()
         header = self._take_bytes(8)
-        if int.from_bytes(header[:4], "little") == 0:
+        total_bytes = int.from_bytes(header[:4], "little")
+        if total_bytes == 0:
             self.lsn -= len(header)
             raise _EndOfWalError
-        header += b"".join(self._read_fragments(_RECORD_HEADER.size - 8))
-        total_bytes, info, manager = _RECORD_HEADER.unpack(header)
-        self._skip_record_bytes(total_bytes - _RECORD_HEADER.size)
+        body_bytes = total_bytes - _RECORD_HEADER.size
+        header += b"".join(self._read_fragments(_RECORD_HEADER.size - 8, body_bytes))
+        _, info, manager = _RECORD_HEADER.unpack(header)
+        self._skip_record_bytes(body_bytes)
         self._take_bytes(-self.lsn % 8)
         return (manager, info & 0xF0) == _SWITCH_RECORD
 
