@@ -15,6 +15,7 @@ constexpr uint64_t kMinSequentialBlockCount = 16;
 constexpr uint64_t kReadAheadFactor = 4;
 constexpr uint64_t kMaxReadAheadBlockCount = 64 * kMiB / kPageSize;
 constexpr int kMaxReadAttemptCount = 16;
+constexpr std::errc kCorruptPageError = std::errc::bad_message;
 
 bool has_all_bits(const std::vector<uint8_t>& bitmap, BlockRange range) {
   for (uint64_t block = range.first; block < range.end; ++block) {
@@ -60,6 +61,28 @@ SystemResult<std::shared_ptr<InheritedSegment>> InheritedSegment::load(const Seg
 }
 
 std::error_code InheritedSegment::fetch_blocks(LocalFile& file, BlockRange range) {
+  const std::error_code error = fetch_missing_blocks(file, range);
+  return error == kCorruptPageError ? make_error_code(std::errc::io_error) : error;
+}
+
+std::error_code InheritedSegment::copy_readable_blocks(LocalFile& file) {
+  if (has_copied_readable_blocks_) return {};
+  for (uint64_t first = 0; first < origin_.block_count; first += kMaxBlocksPerFetch) {
+    const BlockRange chunk{first, first + kMaxBlocksPerFetch};
+    const std::error_code chunk_error = fetch_missing_blocks(file, chunk);
+    if (!chunk_error) continue;
+    if (chunk_error != kCorruptPageError) return chunk_error;
+    for (uint64_t block = chunk.first; block < chunk.end; ++block) {
+      const std::error_code error = fetch_missing_blocks(file, {block, block + 1});
+      if (error && error != kCorruptPageError) return error;
+    }
+  }
+  const std::error_code error = sync_data(file);
+  has_copied_readable_blocks_ = !error;
+  return error;
+}
+
+std::error_code InheritedSegment::fetch_missing_blocks(LocalFile& file, BlockRange range) {
   range.end = std::min<uint64_t>(range.end, origin_.block_count);
   std::unique_lock lock(state_mutex_);
   while (range.first < range.end && !sync_error_) {
@@ -97,6 +120,7 @@ std::error_code InheritedSegment::fetch_run(LocalFile& file, BlockRange run) {
   if (!pages) {
     log_warning("fetch_failed",
                 {{"first_key", first_key}, {"block_count", block_count}, {"error", pages.error()}});
+    if (pages.error().code == ErrorCode::kCorruption) return make_error_code(kCorruptPageError);
     if (is_transient(pages.error().code)) {
       const std::lock_guard lock(state_mutex_);
       next_fetch_time_ = std::chrono::steady_clock::now() + kFailureCacheDuration;

@@ -46,6 +46,9 @@ class InheritedSegment {
 
   // Makes the blocks local. EIO if the source fails.
   [[nodiscard]] std::error_code fetch_blocks(LocalFile& file, BlockRange range);
+  // Makes all blocks local and durable, except those that the source reports as corrupt. Has no
+  // effect after its first success, since it needs a fetch for each of those. Not reentrant.
+  [[nodiscard]] std::error_code copy_readable_blocks(LocalFile& file);
   // Fetches the blocks that are not local, or whose fetched content the file has lost.
   SystemResult<size_t> read_at(LocalFile& file, uint64_t offset, MutableByteSpan bytes);
   [[nodiscard]] std::error_code write_at(LocalFile& file, uint64_t offset, ByteSpan bytes);
@@ -80,11 +83,14 @@ class InheritedSegment {
   bool verify_fetched_block(FetchedBlock fetched, ByteSpan page);
   // Requires write_mutex_. fetched_pages is the content of range, or empty after a write.
   void mark_local(BlockRange range, ByteSpan fetched_pages = {});
+  // Both return kCorruptPageError if the source reports kCorruption.
+  [[nodiscard]] std::error_code fetch_missing_blocks(LocalFile& file, BlockRange range);
   [[nodiscard]] std::error_code fetch_run(LocalFile& file, BlockRange run);
   [[nodiscard]] std::error_code fetch_partial_block(LocalFile& file, uint64_t boundary_offset);
 
   const SegmentOrigin origin_;
   const PageSource& source_;
+  bool has_copied_readable_blocks_ = false;
 
   // The mutexes are locked in the order of their declaration.
   std::mutex write_mutex_;  // Makes a change of the file and of bitmap_ atomic.

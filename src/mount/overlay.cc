@@ -163,13 +163,21 @@ std::error_code Overlay::copy_subtree(std::string_view path) {
 Status Overlay::copy_remaining_pages(const std::stop_token& stop_token) {
   if (is_complete_) return {};
   Status status;
+  std::vector<std::string_view> failed_paths;
   for (auto& [path, entry] : entries_) {
     if (stop_token.stop_requested()) return make_error(ErrorCode::kUnavailable, "copy stopped");
     // A page that stays unreadable must not leave the later files dependent on the lease.
     if (const auto error = copy_segment(path, entry)) {
       status = make_status(error, "copy", path);
       if (error != std::errc::io_error) break;
+      failed_paths.push_back(path);
     }
+  }
+  // This fetches single pages, so the intact files come first. The next call repeats a failure.
+  for (const std::string_view path : failed_paths) {
+    if (stop_token.stop_requested()) break;
+    const SystemResult<OverlayFile> file = open_file(path, O_RDONLY);
+    if (file && file->segment) std::ignore = file->segment->copy_readable_blocks(*file->local_file);
   }
   RETURN_IF_ERROR(status);
   RETURN_IF_ERROR(sync_file_system());  // Makes the removals durable.
