@@ -168,11 +168,14 @@ class MountCommand : public DatabaseCommand {
     for (const auto& [fork_id, block_count] : inherited_forks) {
       description.forks.push_back({fork_id, block_count});
     }
-    CO_ASSIGN_OR_RETURN(const auto writer, directory.start_creation());
-    CO_RETURN_IF_ERROR(create_forks(writer, inherited_forks));
+    CO_ASSIGN_OR_RETURN(const auto writer, co_await reader.run_blocking_work(
+                                               [&] { return directory.start_creation(); }));
+    CO_RETURN_IF_ERROR(
+        co_await reader.run_blocking_work([&] { return create_forks(writer, inherited_forks); }));
     CO_ASSIGN_OR_RETURN(const Bytes control_file,
                         co_await write_restore_content(reader, writer, content, point));
-    co_return directory.finish_creation(description, control_file, owner_);
+    co_return co_await reader.run_blocking_work(
+        [&] { return directory.finish_creation(description, control_file, owner_); });
   }
 
   Result<std::unique_ptr<mount::Overlay>> open_overlay(const OverlayDirectory& directory,

@@ -1,0 +1,29 @@
+"""A mount renews its lease while it creates the overlay."""
+
+import subprocess
+import time
+
+from tests.mount.test_leases import list_mount_holders
+from tests.mount.test_mount import source
+from tests.support.cluster import wait_until
+
+__all__ = ["source"]
+
+STALLED_SYNCFS = b'int syncfs(int descriptor) { write(1, "stalled\\n", 8); for (;;) pause(); }'
+
+
+def test_lease_outlasts_a_stalled_sync_of_the_new_overlay(cluster, source, scratch_directory):
+    library_path, database = scratch_directory / "stalled_syncfs.so", source.database
+    compiler_command = ["gcc", "-shared", "-fPIC", "-include", "unistd.h", "-xc", "-"]
+    subprocess.run([*compiler_command, "-o", library_path], input=STALLED_SYNCFS, check=True)
+    command = [cluster.program, "mount", database.name, source.target_option, "--lease-duration=8"]
+    command += [f"--overlay-directory={scratch_directory}/overlay"]
+    command += [f"--mount-point={scratch_directory}/clone"]
+    environment = {**cluster.environment, "LD_PRELOAD": str(library_path)}
+    with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE) as process:
+        try:
+            assert process.stdout.readline() == b"stalled\n"
+            time.sleep(20)
+            wait_until(lambda: list_mount_holders(database), "the mount has a lease", 10)
+        finally:
+            process.kill()
