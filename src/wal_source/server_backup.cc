@@ -1,6 +1,5 @@
 #include "wal_source/server_backup.h"
 
-#include "base/log.h"
 #include "wal_source/replication_connection.h"
 #include "wal_source/wal_receiver.h"
 
@@ -104,11 +103,6 @@ Result<BaseBackupReader::StreamStart> read_settings(ReplicationConnection& conne
                                        .checksum_algorithm = "CRC32C"};
 }
 
-Status drop_slot(ReplicationConnection& connection, const std::string& name) {
-  RETURN_IF_ERROR(connection.run_command(fmt::format(R"(DROP_REPLICATION_SLOT "{}")", name)));
-  return {};
-}
-
 }  // namespace
 
 Status BackupSlot::create_slot() {
@@ -137,14 +131,7 @@ Status BackupSlot::retain_backup_start(Lsn start_lsn) {
 }
 
 void BackupSlot::drop_created_slot() const {
-  if (!is_created_) return;
-  const auto connection = ReplicationConnection::connect(conninfo_);
-  const Status status = connection ? drop_slot(**connection, name_) : Failure(connection.error());
-  if (!status) {
-    log_warning("slot_not_dropped", {{"slot", name_},
-                                     {"error", status.error()},
-                                     {"effect", "the source retains WAL until it is dropped"}});
-  }
+  if (is_created_) drop_unused_slot(conninfo_, name_);
 }
 
 Result<BaseBackupReader> start_server_backup(const std::string& conninfo,

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/log.h"
+
 namespace pagestore::wal_source {
 namespace {
 
@@ -39,15 +41,21 @@ Result<std::shared_ptr<WalReceiver>> WalReceiver::open(
                      check_source(*connection, source, cursor, pending_backup, earlier_record));
   }
   std::optional<Lsn> slot_lsn;
+  bool is_slot_created = false;
   if (!options.slot_name.empty()) {
-    RETURN_IF_ERROR(create_slot_if_missing(*connection, options.slot_name));
+    ASSIGN_OR_RETURN(is_slot_created, create_slot_if_missing(*connection, options.slot_name));
     ASSIGN_OR_RETURN(slot_lsn, read_slot_lsn(*connection, options.slot_name));
   }
   auto receiver = std::make_shared<WalReceiver>(std::move(connection), std::move(source));
   // The first flush report covers all earlier WAL, so an empty log starts as early as it can.
   if (slot_lsn) receiver->unbound_start_lsn_ = *slot_lsn;
   if (pending_backup) {
-    RETURN_IF_ERROR(receiver->read_to_backup_end(cursor, *pending_backup, check_wait));
+    const Status status = receiver->read_to_backup_end(cursor, *pending_backup, check_wait);
+    if (!status && status.error().code == ErrorCode::kInvalidWal && is_slot_created) {
+      receiver.reset();  // Frees its WAL sender.
+      drop_unused_slot(options.conninfo, options.slot_name);
+    }
+    RETURN_IF_ERROR(status);
   }
   if (has_last_record) receiver->is_history_checked_ = true;
   RETURN_IF_ERROR(receiver->start_stream(cursor, pending_backup, options.slot_name));
@@ -209,6 +217,21 @@ Result<bool> create_slot_if_missing(ReplicationConnection& connection, const std
   if (!created && created.error().code != ErrorCode::kAlreadyExists)
     return Failure(created.error());
   return created.has_value();
+}
+
+Status drop_slot(ReplicationConnection& connection, const std::string& name) {
+  RETURN_IF_ERROR(connection.run_command(fmt::format(R"(DROP_REPLICATION_SLOT "{}")", name)));
+  return {};
+}
+
+void drop_unused_slot(const std::string& conninfo, const std::string& name) {
+  const auto connection = ReplicationConnection::connect(conninfo);
+  const Status status = connection ? drop_slot(**connection, name) : Failure(connection.error());
+  if (!status) {
+    log_warning("slot_not_dropped", {{"slot", name},
+                                     {"error", status.error()},
+                                     {"effect", "the source retains WAL until it is dropped"}});
+  }
 }
 
 Result<std::optional<Lsn>> read_slot_lsn(ReplicationConnection& connection,

@@ -85,6 +85,10 @@ class WalReceiver {
 // Returns true if it has created the physical slot, which then retains the WAL from now on.
 Result<bool> create_slot_if_missing(ReplicationConnection& connection, const std::string& name);
 
+Status drop_slot(ReplicationConnection& connection, const std::string& name);
+// Drops the slot over a new connection, and logs a failure.
+void drop_unused_slot(const std::string& conninfo, const std::string& name);
+
 // Returns nullopt if the slot retains no WAL, as after its invalidation.
 Result<std::optional<Lsn>> read_slot_lsn(ReplicationConnection& connection,
                                          const std::string& name);
