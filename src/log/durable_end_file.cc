@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "log/segment_reader.h"
 
 namespace pagestore {
 namespace {
@@ -28,15 +29,16 @@ static_assert(sizeof(DurableEndRecord) == 32);
 
 }  // namespace
 
-Task<Result<SegmentEnd>> DurableEndFile::load_end() {
+Task<Result<SegmentEnd>> DurableEndFile::load_end(
+    Scheduler& scheduler, std::vector<std::shared_ptr<File>> reference_files) {
   file_ = nullptr;
   const auto file = co_await disk_.open(get_path(), {.is_direct = true});
   if (!file && file.error().code == ErrorCode::kNotFound) co_return SegmentEnd{};
   CO_RETURN_IF_ERROR(file);
-  const Result<Buffer> block = co_await (*file)->read(0, kDirectIoAlignment);
-  if (!block) co_return Failure(Error{ErrorCode::kCorruption, block.error().message});
+  CO_ASSIGN_OR_RETURN(const Buffer block,
+                      co_await read_first_block(scheduler, **file, std::move(reference_files)));
   DurableEndRecord record{.magic = 0};
-  if (block->size() >= sizeof(record)) record = load<DurableEndRecord>(block->data());
+  if (block.size() >= sizeof(record)) record = load<DurableEndRecord>(block.data());
   if (record.magic != DurableEndRecord::kMagic || record.crc != record.compute_crc()) {
     co_return make_error(ErrorCode::kCorruption, "the record fails its CRC: path={}", get_path());
   }

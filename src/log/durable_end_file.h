@@ -2,7 +2,7 @@
 
 #include "log/journal_format.h"
 #include "runtime/disk.h"
-#include "runtime/task.h"
+#include "runtime/synchronization.h"
 
 namespace pagestore {
 
@@ -15,8 +15,10 @@ class DurableEndFile {
   DurableEndFile(Disk& disk, std::string directory, uint32_t disk_id)
       : disk_(disk), directory_(std::move(directory)), disk_id_(disk_id) {}
 
-  // Returns the default value if the file is absent, and kCorruption if it is unreadable.
-  Task<Result<SegmentEnd>> load_end();
+  // Returns the default value if the file is absent, and kCorruption if it is damaged. The
+  // parameters are those of read_first_block.
+  Task<Result<SegmentEnd>> load_end(Scheduler& scheduler,
+                                    std::vector<std::shared_ptr<File>> reference_files);
   // Creates the file if it is absent or cannot be written. Calls must not overlap.
   Task<Status> store_end(SegmentEnd end);
   // If true, store_end needs no free space.

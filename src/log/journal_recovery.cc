@@ -47,7 +47,11 @@ Task<Status> Journal::open(JournalVisitor& visitor) {
   sequence_ = 0;
   durable_end_ = {};
   CO_ASSIGN_OR_RETURN(const std::vector<SegmentFile> storages, co_await pool_.open_files());
-  const Result<SegmentEnd> stored_end = co_await end_file_.load_end();
+  std::vector<std::shared_ptr<File>> reference_files;
+  reference_files.reserve(storages.size());
+  for (const SegmentFile& storage : storages) reference_files.push_back(storage.file);
+  const Result<SegmentEnd> stored_end =
+      co_await end_file_.load_end(runtime_, std::move(reference_files));
   if (!stored_end && stored_end.error().code != ErrorCode::kCorruption) {
     co_return Failure(stored_end.error());
   }

@@ -20,11 +20,16 @@ class JournalFixture : public JournalVisitor {
     reopen();
   }
 
-  void reopen(CrashKind kind = CrashKind::kPowerLoss, std::string_view disk_uuid = "uuid") {
+  // Creates a journal that is not open yet.
+  void restart_node(CrashKind kind = CrashKind::kPowerLoss, std::string_view disk_uuid = "uuid") {
     node.crash(kind, [this] { journal.reset(); });
     records.clear();
     damage_count = suspect_count = 0;
     journal = std::make_unique<Journal>(node.get_runtime(), "journal", disk_uuid, options_);
+  }
+
+  void reopen(CrashKind kind = CrashKind::kPowerLoss, std::string_view disk_uuid = "uuid") {
+    restart_node(kind, disk_uuid);
     CHECK(simulator.run_task(journal->open(*this)));
     last_key = records.empty() ? 0 : records.back().key;
   }
@@ -212,6 +217,19 @@ TEST(JournalTest, TruncatedNewestSegmentOrEndFileIsDamage) {
     fixture.append_durably(1);
     fixture.reopen();
     EXPECT_EQ(fixture.damage_count, 1);
+  }
+}
+
+TEST(JournalTest, TransientReadErrorsAtTheStartAreNoDamage) {
+  for (uint64_t seed = 1; seed <= 200; ++seed) {
+    SCOPED_TRACE(seed);
+    JournalFixture fixture(seed);
+    fixture.append_durably(20);
+    fixture.restart_node();
+    fixture.node.get_disk().get_faults().read_failure_probability = 0.2;
+    while (!fixture.simulator.run_task(fixture.journal->open(fixture))) fixture.records.clear();
+    ASSERT_EQ(fixture.damage_count, 0);
+    ASSERT_EQ(fixture.records.size(), 20);
   }
 }
 

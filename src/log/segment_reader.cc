@@ -63,4 +63,21 @@ Task<Result<SegmentContent>> read_segment(Scheduler& scheduler, File& file, uint
   co_return SegmentContent{std::move(bytes), !unread_offsets.empty()};
 }
 
+Task<Result<Buffer>> read_first_block(Scheduler& scheduler, File& file,
+                                      std::vector<std::shared_ptr<File>> reference_files) {
+  for (int attempt = 1;; ++attempt) {
+    Result<Buffer> block = co_await file.read(0, kDirectIoAlignment);
+    if (block) co_return block;
+    bool is_disk_readable = reference_files.empty();
+    for (size_t index = 0; index < reference_files.size() && !is_disk_readable; ++index) {
+      is_disk_readable = (co_await reference_files[index]->read(0, kDirectIoAlignment)).has_value();
+    }
+    if (!is_disk_readable) co_return block;
+    if (attempt == kAttemptCount) {
+      co_return Failure(Error{ErrorCode::kCorruption, block.error().message});
+    }
+    co_await sleep_for(scheduler, kRetryDelay);
+  }
+}
+
 }  // namespace pagestore

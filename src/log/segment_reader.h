@@ -18,4 +18,9 @@ struct SegmentContent {
 Task<Result<SegmentContent>> read_segment(Scheduler& scheduler, File& file, uint64_t offset,
                                           size_t byte_count, std::shared_ptr<File> reference_file);
 
+// Returns kCorruption if the first block of file is bad: repeated reads of it fail, each followed
+// by a successful read of one of reference_files, if there are any. They are on the same disk.
+Task<Result<Buffer>> read_first_block(Scheduler& scheduler, File& file,
+                                      std::vector<std::shared_ptr<File>> reference_files);
+
 }  // namespace pagestore

@@ -63,3 +63,15 @@ def test_several_unreadable_segments_are_kept(stopped_server):
     log_path = cluster.directory / "logs/log-1.log"
     wait_until(lambda: "journal_recovery_failed" in log_path.read_text(), "the start fails")
     assert path.exists()
+
+
+def test_end_file_that_stays_unreadable_is_replaced(stopped_server):
+    cluster, file_system, segment_path, writer, wal = stopped_server
+    path = segment_path.with_name("durable-end")
+    file_system.add_fault(f"unreadable-{path.stat().st_ino}")
+    with path.open("rb"):  # No new file gets the inode number of the fault.
+        cluster.start_node("log-1")
+        wait_for_log_servers(cluster)
+        assert "journal_end_unreadable" in (cluster.directory / "logs/log-1.log").read_text()
+        cluster.kill_node("log-2")
+        writer.append(wal.make_chunk())
