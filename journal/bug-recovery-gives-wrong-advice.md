@@ -13,8 +13,10 @@ Every error of a database's plan got the same advice. The names were compared on
 
 ## Fix
 
-The error now names the later release as the remedy. `--lost` refuses a started node of another role, and a name that is neither a log or shard server nor a
-voter of any copy. A missing report can still name a voter, so until all have arrived the unknown name is only in the progress message.
+The error now names the later release as the remedy. `--lost` refuses a started node of another role. While a report is missing, the progress message
+and the timeout's error list each name that is neither a log or shard server nor a voter of any copy.
+
+The first version refused such a name. But no backup lists the controllers, so it refused a lost controller's name, which earlier releases accept. Three simulated seeds failed.
 
 ## Tests
 
@@ -22,4 +24,4 @@ voter of any copy. A missing report can still name a voter, so until all have ar
 
 ## Cost
 
-A lost controller's name, which had no effect, is refused too.
+A misspelled name is still ignored if all log servers have reported.

@@ -123,15 +123,14 @@ Task<Result<ClusterInventory>> load_inventory(MetadataStore& store,
   std::erase_if(missing_names, [&](const std::string& name) {
     return reported_names.contains(name) || std::ranges::count(lost_names, name) != 0;
   });
-  // A report that is missing can still name them.
-  if (const auto names = list_unknown_names(inventory, lost_names); !names.empty()) {
-    const std::string message = fmt::format(
-        "--lost names {}, which is no known log or shard server", fmt::join(names, ", "));
-    if (missing_names.empty()) co_return make_error(ErrorCode::kInvalidArgument, "{}", message);
-    co_return make_error(ErrorCode::kUnavailable, "{}; waiting for the log servers {}", message,
-                         fmt::join(missing_names, ", "));
-  }
   if (missing_names.empty()) co_return inventory;
+  // An unknown name can be that of a lost controller, or a misspelling of a missing one.
+  if (const auto names = list_unknown_names(inventory, lost_names); !names.empty()) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "--lost names {}, which is no known log or shard server; waiting for the "
+                         "log servers {}",
+                         fmt::join(names, ", "), fmt::join(missing_names, ", "));
+  }
   co_return make_error(ErrorCode::kUnavailable, "waiting for the log servers {}",
                        fmt::join(missing_names, ", "));
 }

@@ -33,11 +33,9 @@ def test_record_of_a_later_release_causes_no_advice_to_abandon(start_cluster):
     assert_pages_match(cluster, "db", wal)
 
 
-def test_lost_option_refuses_an_unknown_name(start_cluster):
+def test_lost_option_accepts_a_controller_that_no_backup_names(start_cluster):
     cluster = start_cluster(*SMALL_CLUSTER)
     wal = create_loaded_database(cluster, "db")
     lose_etcd(cluster)
-    message = cluster.run("metadata", "recover", "--lost=log-9", check=False).stderr
-    assert b"--lost names log-9, which is no known" in message
-    cluster.run("metadata", "recover")
+    cluster.run("metadata", "recover", "--lost=controller-9")
     assert_pages_match(cluster, "db", wal)

@@ -38,9 +38,7 @@ Result<recovery::RecoveryReport> recover_metadata(Simulator& simulator, Simulate
                                                   const std::vector<SimulatedServer*>& servers) {
   recovery::RecoveryOptions options{.replaces_current_etcd = true, .timeout = 60s};
   for (const SimulatedServer* server : servers) {
-    if (server->is_destroyed() && server->get_role() != NodeRole::kController) {
-      options.lost_node_names.push_back(server->get_name());
-    }
+    if (server->is_destroyed()) options.lost_node_names.push_back(server->get_name());
   }
   Runtime& runtime = host.get_runtime();
   RETURN_IF_ERROR(simulator.run_task(recovery::begin_recovery(runtime, host.get_metadata_store(),
