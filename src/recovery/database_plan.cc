@@ -209,8 +209,11 @@ bool has_enough_copies(const std::vector<LogCopy>& copies) {
 
 bool has_known_members(const std::vector<LogCopy>& copies,
                        const std::vector<LogMemberRecord>& absent_disks) {
-  // With fewer absent disks, a log lacks copies only if its deletion has begun.
-  if (absent_disks.size() < 2) return true;
+  // The disks of one server hold at most one voter of a log, so they cannot hide all of them.
+  const auto is_on_first_server = [&](const LogMemberRecord& disk) {
+    return disk.worker.node_name == absent_disks.front().worker.node_name;
+  };
+  if (std::ranges::all_of(absent_disks, is_on_first_server)) return true;
   if (copies.empty()) return false;
   // A single copy can be that of a former member.
   const auto is_voter = [voters = list_voters_without_copy(copies)](const LogMemberRecord& disk) {

@@ -5,6 +5,7 @@
 #include "metadata/node_registration.h"
 #include "postgres/wal_test_support.h"
 #include "protocol/retention_messages.h"
+#include "recovery/database_plan.h"
 #include "tests/simulation/corruption_injector.h"
 #include "tests/simulation/metadata_loss.h"
 #include "tests/simulation/small_cluster_fixture.h"
@@ -121,6 +122,20 @@ TEST_F(RecoverySafetyTest, ReusedNameImpliesThatTheDeletionIsInTheBackup) {
   object_store.faults.is_unavailable = false;
   ASSERT_TRUE(simulator.run_task(client->create_database({.name = "a", .shard_count = 1})));
   EXPECT_EQ(lose_and_recover_etcd().databases.size(), 1);
+}
+
+// The log has four voters during a move. log3 has not received an entry yet.
+TEST(KnownMembersTest, AbsentDisksOfOneServerCannotHideALog) {
+  StoredLog log;
+  for (const char* name : {"log1", "log2", "log3", "log4"}) {
+    log.voters.push_back({.location = {.node_name = name}, .disk_uuid = "first"});
+  }
+  const std::vector<recovery::LogCopy> copies{{{{"log1", 0}, "first"}, log},
+                                              {{{"log2", 0}, "first"}, log}};
+  std::vector<LogMemberRecord> absent_disks{{{"log4", 0}, "first"}, {{"log4", 0}, "second"}};
+  EXPECT_TRUE(has_known_members(copies, absent_disks));
+  absent_disks.push_back({{"log5", 0}, "first"});
+  EXPECT_FALSE(has_known_members(copies, absent_disks));
 }
 
 class RecoveredPointerTest : public RecoverySafetyTest {
