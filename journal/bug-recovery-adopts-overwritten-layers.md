@@ -1,6 +1,6 @@
 # `metadata recover` adopted a pointer whose layers had been overwritten
 
-Found by the cluster simulator, in seeds 9,614 and 24,177 of commit da3cc13. Fixed, apart from the race below.
+Found by the cluster simulator, in seeds 9,614 and 24,177 of commit da3cc13. Fixed, apart from the cases below.
 
 ## How it showed
 
@@ -17,7 +17,8 @@ although a backup from after the rollback lets the collector delete it.
 
 ## Fix
 
-A copy is adopted only if its manifest has the copy's CRC, and if every file that the backup's manifest lacks has the expected CRC of its root block.
+A copy is adopted only if its manifest has the copy's CRC, and if every file that the backup's manifest lacks exists and is not overwritten. A file is overwritten if
+its root block fails the expected CRC, and [another manifest names it with another CRC](bug-recovery-skips-repairable-layer.md).
 
 | Other option | Why not |
 |---|---|
@@ -35,4 +36,4 @@ A recovery makes one ranged read for each such file, eight at a time.
 ## What remains
 
 By reading: a shard server that has accepted the rolled-back etcd can still upload after the recovery's check, until it notices the recovery. If it then overwrites an adopted layer,
-reads of that layer fail their CRC until it is repaired from the log. This has no test.
+reads of that layer fail their CRC until it is repaired from the log. The same holds if it has overwritten a layer, but has stored no manifest that names it. Neither has a test.

@@ -1,6 +1,7 @@
 #include "recovery/pointer_recovery.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/log.h"
@@ -38,14 +39,6 @@ std::vector<FileInfo> list_files(const Manifest& manifest) {
     layer.visit_files([&](const FileInfo& file) { files.push_back(file); });
   }
   return files;
-}
-
-// The root's CRC depends on every block, so it tells two files of the same name apart.
-Task<Status> verify_file_root(ObjectStore& object_store, FileInfo file) {
-  CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await object_store.get_range(
-                                              file.name, file.root.offset, file.root.byte_count));
-  if (compute_crc32c(bytes) == file.root.crc) co_return {};
-  co_return make_error(ErrorCode::kCorruption, "the root of object={} fails its CRC", file.name);
 }
 
 class PointerAdopter {
@@ -124,8 +117,44 @@ class PointerAdopter {
     co_return files;
   }
 
-  // Returns kNotFound or kCorruption unless the manifest of copy and its new files are the objects
-  // that copy was written for. A rolled-back etcd can have granted their writer term again.
+  // Returns kCorruption if a stored manifest names another file with the name of file.
+  Task<Status> check_name_is_unique(FileInfo file) {
+    const auto has_other_root = [&](const FileInfo& other) {
+      return other.name == file.name && other.root.crc != file.root.crc;
+    };
+    for (const ObjectInfo& object : objects_) {
+      // Only the file's writer and later shards can name it.
+      if (!object.name.ends_with(".manifest") ||
+          std::get<ShardId>(get_write_order(object.name)) <
+              std::get<ShardId>(get_write_order(file.name))) {
+        continue;
+      }
+      if (!files_by_manifest_.contains(object.name)) {
+        CO_ASSIGN_OR_RETURN(
+            const std::optional<Manifest> manifest,
+            co_await read_intact_object(object_store_, object.name, storage::decode_manifest));
+        files_by_manifest_.emplace(object.name, list_files(manifest.value_or(Manifest{})));
+      }
+      if (std::ranges::any_of(files_by_manifest_.at(object.name), has_other_root)) {
+        co_return make_error(ErrorCode::kCorruption, "object={} has been overwritten", file.name);
+      }
+    }
+    co_return {};
+  }
+
+  // The root's CRC depends on every block, so it tells two files of the same name apart. A file
+  // that is merely damaged passes: a cache can repair it, and the log may be unable to reproduce
+  // it.
+  Task<Status> check_file_is_not_overwritten(FileInfo file) {
+    const Result<Buffer> root =
+        co_await object_store_.get_range(file.name, file.root.offset, file.root.byte_count);
+    if (!root && root.error().code != ErrorCode::kCorruption) co_return Failure(root.error());
+    if (root && compute_crc32c(*root) == file.root.crc) co_return {};
+    co_return co_await check_name_is_unique(std::move(file));
+  }
+
+  // Returns kNotFound or kCorruption if the manifest of copy is unusable, or if a new file is
+  // missing or overwritten. A rolled-back etcd can have granted their writer term again.
   Task<Result<Manifest>> load_verified_manifest(ManifestPointer copy, ShardId shard_id) {
     CO_ASSIGN_OR_RETURN(Manifest manifest,
                         co_await storage::load_manifest(scheduler_, object_store_, copy));
@@ -138,7 +167,7 @@ class PointerAdopter {
     }
     CO_RETURN_IF_ERROR(co_await run_concurrently(
         scheduler_, files.size(), kConcurrentReadCount,
-        [&](size_t index) { return verify_file_root(object_store_, files[index]); }));
+        [&](size_t index) { return check_file_is_not_overwritten(files[index]); }));
     co_return manifest;
   }
 
@@ -189,6 +218,7 @@ class PointerAdopter {
   const std::vector<ObjectInfo> objects_;
   const Lsn saved_target_lsn_ = plan_.record.retention.target_lsn;
   const Lsn max_retention_lsn_ = compute_max_retention_lsn(plan_);
+  std::map<std::string, std::vector<FileInfo>> files_by_manifest_;  // By object name.
   std::optional<DatabaseBackup> full_backup_;  // sources_.backup lacks the manifests.
   std::vector<std::string> copy_names_;        // Newest first.
 };
