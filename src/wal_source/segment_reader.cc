@@ -25,8 +25,7 @@ Result<SegmentReader> SegmentReader::open(const std::filesystem::path& directory
   RETURN_IF_ERROR(reader.check_last_record(replace_last_record(cursor, options.earlier_record)));
   if (options.chunker.pending_backup) RETURN_IF_ERROR(reader.check_pending_backup());
   // The path is normalized first, because pg_wal can be a link.
-  if (std::error_code error; options.chunker.until_lsn == kMaxLsn &&
-                             exists((directory / "../standby.signal").lexically_normal(), error)) {
+  if (std::error_code error; exists((directory / "../standby.signal").lexically_normal(), error)) {
     RETURN_IF_ERROR(reader.stop_before_abandoned_wal());
   }
   return reader;
@@ -37,22 +36,39 @@ Result<SegmentReader> SegmentReader::open(const std::filesystem::path& directory
 Status SegmentReader::stop_before_abandoned_wal() {
   ASSIGN_OR_RETURN(const auto abandoned_lsn, directory_.find_abandoned_page_after(start_lsn_));
   if (!abandoned_lsn) return {};
+  // An until_lsn up to that page states where the received WAL ends. A higher one is beyond it.
+  const uint32_t segment_size = get_cursor().segment_size;
+  const size_t header_size =
+      segment_size == 0 ? 0 : postgres::get_wal_page_header_size(*abandoned_lsn, segment_size);
+  if (options_.chunker.until_lsn <= *abandoned_lsn + header_size) return {};
   stops_before_abandoned_wal_ = true;
   options_.chunker.until_lsn = *abandoned_lsn - kWalPageSize;
   restart_at(get_cursor(), chunker_->get_pending_backup());
   return {};
 }
 
-Status SegmentReader::check_withheld_page() {
-  if (!stops_before_abandoned_wal_ || !has_reached_until_lsn()) return {};
+// Fails if the standby has written that page.
+Result<std::optional<postgres::WalChunk>> SegmentReader::read_chunk_at_withheld_page() {
   const Lsn page_lsn = options_.chunker.until_lsn;
-  ASSIGN_OR_RETURN(const bool is_written, directory_.is_page_written(page_lsn));
-  if (!is_written) return {};
-  return make_error(
-      ErrorCode::kInvalidWal,
-      "lsn={}: the standby's last page can end with records of an abandoned timeline; "
-      "set --until-lsn to its pg_last_wal_replay_lsn(), or use wal follow",
-      page_lsn);
+  const uint32_t timeline = postgres::find_timeline(directory_.get_history(), page_lsn);
+  ASSIGN_OR_RETURN(const bool is_written, directory_.is_page_written(page_lsn, timeline));
+  if (is_written) {
+    return make_error(
+        ErrorCode::kInvalidWal,
+        "lsn={}: the standby's last page can end with records of an abandoned timeline; "
+        "set --until-lsn to its pg_last_wal_replay_lsn(), or use wal follow",
+        page_lsn);
+  }
+  const Lsn page_end_lsn = page_lsn + kWalPageSize;
+  if (get_cursor().end_lsn == Lsn{} ||
+      get_cursor().end_lsn + sizeof(postgres::RecordHeader) > page_lsn ||
+      page_end_lsn.value % get_cursor().segment_size != 0) {
+    return std::nullopt;
+  }
+  // The next record is complete and includes an unwritten page, so it is a segment switch.
+  options_.chunker.until_lsn = page_end_lsn;
+  restart_at(get_cursor(), chunker_->get_pending_backup());
+  return read_contiguous_chunk();
 }
 
 SegmentReader::SegmentReader(SegmentDirectory directory, const postgres::WalCursor& cursor,
@@ -114,7 +130,9 @@ Status SegmentReader::check_pending_backup() {
 
 Result<std::optional<postgres::WalChunk>> SegmentReader::read_chunk() {
   auto chunk = read_contiguous_chunk();
-  if (chunk && !chunk->has_value()) RETURN_IF_ERROR(check_withheld_page());
+  if (chunk && !chunk->has_value() && stops_before_abandoned_wal_ && has_reached_chunker_limit()) {
+    return read_chunk_at_withheld_page();
+  }
   if (chunk) return chunk;
   ASSIGN_OR_RETURN(const bool is_at_end, is_at_recycled_bytes());
   // A server may have been writing the bytes, which it has finished if the defect is not real.
@@ -156,7 +174,7 @@ Result<std::optional<postgres::WalChunk>> SegmentReader::read_contiguous_chunk()
     chunker_->append_bytes(ByteSpan(read_buffer_).first(read_size));
     read_lsn_ = read_lsn_ + read_size;
   }
-  if (!has_reached_until_lsn()) RETURN_IF_ERROR(check_end_of_wal());
+  if (!has_reached_chunker_limit()) RETURN_IF_ERROR(check_end_of_wal());
   return std::nullopt;
 }
 
@@ -194,6 +212,10 @@ Status SegmentReader::check_end_of_wal() {
 }
 
 bool SegmentReader::has_reached_until_lsn() const {
+  return !stops_before_abandoned_wal_ && has_reached_chunker_limit();
+}
+
+bool SegmentReader::has_reached_chunker_limit() const {
   return chunker_->get_stop_reason() == StopReason::kReachedUntilLsn ||
          options_.chunker.until_lsn <= postgres::get_last_equivalent_lsn(get_cursor());
 }

@@ -51,7 +51,8 @@ class SegmentReader {
   Result<bool> check_last_record(const postgres::WalCursor& cursor);
   Status check_pending_backup();
   Status stop_before_abandoned_wal();
-  Status check_withheld_page();
+  Result<std::optional<postgres::WalChunk>> read_chunk_at_withheld_page();
+  [[nodiscard]] bool has_reached_chunker_limit() const;
   Result<bool> is_at_recycled_bytes();
   Result<std::optional<postgres::WalChunk>> read_contiguous_chunk();
   Status check_end_of_wal();
@@ -63,7 +64,7 @@ class SegmentReader {
   Lsn read_lsn_;  // The next byte for the chunker.
   Bytes read_buffer_;
   std::string torn_tail_;
-  bool stops_before_abandoned_wal_ = false;  // At until_lsn, which the caller has not set.
+  bool stops_before_abandoned_wal_ = false;  // until_lsn is lower than the caller's.
   bool has_start_record_ = false;  // The directory has the last record of the initial cursor.
 };
 
