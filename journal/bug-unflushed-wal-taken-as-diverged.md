@@ -17,4 +17,4 @@ All checks then run as before, including that of the last record. Retrying witho
 
 ## Test and cost
 
-`tests/oracle/test_unflushed_source_wal.py`. Such a primary is refused 5.6 s later, by default.
+`tests/oracle/test_unflushed_source_wal.py`. Such a primary was refused 5.6 s later, by default; [a later fix](bug-flush-wait-ignores-hibernation.md) has extended the wait.

@@ -13,6 +13,8 @@ namespace {
 constexpr std::chrono::seconds kReadTimeout{30};
 constexpr std::chrono::milliseconds kFlushPollInterval{100};
 constexpr std::chrono::seconds kFlushMargin{5};
+// An idle WAL writer sleeps for 25 times wal_writer_delay, and an active one flushes within 3.
+constexpr int kMaxFlushDelayFactor = 25 + 3;
 
 // Returns 0 if the source has removed the WAL at crc_lsn.
 Result<uint32_t> read_stored_crc(ReplicationConnection& connection, const SourceState& source,
@@ -76,8 +78,8 @@ Status wait_for_source_flush(ReplicationConnection& connection, SourceState& sou
   const std::chrono::milliseconds delay{
       parse_number<int64_t>(text.substr(0, text.find_first_not_of("0123456789"))).value_or(0) *
       (text.ends_with("ms") ? 1 : 1000)};
-  // PostgreSQL flushes an asynchronous commit within three times that delay.
-  const auto deadline = std::chrono::steady_clock::now() + 3 * delay + kFlushMargin;
+  const auto deadline =
+      std::chrono::steady_clock::now() + kMaxFlushDelayFactor * delay + kFlushMargin;
   while (source.flushed_lsn < cursor.end_lsn && std::chrono::steady_clock::now() < deadline) {
     RETURN_IF_ERROR(check_wait());
     std::this_thread::sleep_for(kFlushPollInterval);

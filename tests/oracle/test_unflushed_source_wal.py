@@ -1,5 +1,9 @@
 """A primary that has written the end of the log, but not flushed it, has not diverged."""
 
+import os
+import signal
+import time
+
 import pytest
 
 from tests.oracle.sources import get_flush_lsn, insert_note
@@ -28,3 +32,29 @@ def test_follow_continues_an_append_of_a_running_primary(sources, is_flushed):
     assert "diverged history" not in first_line, first_line
     sources.wait_for_log(follower, insert_note(primary, "later"))
     assert sources.query_restore() == "later"
+
+
+def test_follow_waits_for_a_hibernating_wal_writer(sources):
+    primary = sources.start_primary({"wal_writer_delay": "1s", "wal_buffers": "256kB"})
+    sources.import_backup(sources.take_backup(primary))
+    insert_note(primary, "first")
+    writer_query = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'WalWriterMain'"
+    writer_pid = int(wait_until(lambda: primary.run_sql(writer_query), "the WAL writer sleeps"))
+
+    def append_unflushed_wal():
+        # The backend writes what exceeds wal_buffers, without a flush.
+        query = "SELECT count(pg_logical_emit_message(true, '', '')) FROM generate_series(1, 10000)"
+        primary.run_sql(f"BEGIN; {query}; ROLLBACK")
+        sources.append_wal(primary.wal_directory)
+        return parse_lsn(sources.get_commit_lsn()) > parse_lsn(get_flush_lsn(primary))
+
+    # A real hibernation lasts 25 s, but starts only after up to 80 s without WAL.
+    os.kill(writer_pid, signal.SIGSTOP)
+    try:
+        wait_until(append_unflushed_wal, "the log ends above the primary's flush LSN")
+        follower = sources.start_follower(primary)
+        time.sleep(10)
+    finally:
+        os.kill(writer_pid, signal.SIGCONT)
+    sources.wait_for_log(follower, insert_note(primary, "later"))
+    assert sources.query_restore() == "first,later"
