@@ -41,3 +41,7 @@ Earlier imports are not checked.
 
 **Open.** `tests/oracle/test_ambiguous_backups.py` expects that refusal. It copies the files itself, since `pg_basebackup` cannot be paused there. Deferring this case too would
 end every refusal at an import without WAL, and expose each such backup to [absent pages](bug-export-omits-missing-tablespace.md). A new backup succeeds.
+
+A backup through `pg_backup_start` without WAL is also refused if a linked tablespace was dropped between the copy of the link and that of its location
+(`tests/oracle/test_dropped_link_without_wal.py`; found by an independent test of these fixes, by a model). Without the WAL, that link cannot be told from one to
+[an empty mount point](bug-empty-tablespace-directory.md). The import succeeds once the backup's WAL is in its `pg_wal`.

@@ -79,7 +79,14 @@ Task<Status> ReadableRange::check_lsn(Lsn lsn, Lsn replayed_lsn) {
   // The message of a refusal names the consistency point if the log has reached it meanwhile.
   if (!is_decided() || first_lsn_ == kMaxLsn) {
     Status status = co_await wait_for_lookup(lsn);
-    if (is_known_readable(lsn)) co_return {};
+    if (is_known_readable(lsn)) {
+      if (!is_known_complete(lsn) && prefetch_task_.get_task_count() == 0) {
+        // The log may not have reached lsn.
+        prefetch_task_.spawn(
+            prefetch_tablespace_check(is_known_readable(replayed_lsn) ? replayed_lsn : lsn));
+      }
+      co_return {};
+    }
     // A lookup that is slow, or whose LSN retention has passed, says nothing about lsn.
     if (!status && (status.error().code == ErrorCode::kLsnTooOld ||
                     status.error().code == ErrorCode::kTimeout)) {
@@ -120,6 +127,12 @@ Task<Result<postgres::DeferredTablespaceCheck>> ReadableRange::find_missing_tabl
     complete_lsn_ = std::min(complete_lsn_, has_import_warned ? lsn : Lsn{});
   }
   co_return result;
+}
+
+// The shard of the check's page may be down when a read needs it. That read repeats a failed
+// lookup.
+Task<> ReadableRange::prefetch_tablespace_check(Lsn lsn) {
+  std::ignore = co_await find_missing_tablespaces(lsn, kNoDeadline);
 }
 
 // Returns early if lsn becomes known as readable.

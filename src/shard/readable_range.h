@@ -52,6 +52,7 @@ class ReadableRange {
 
  private:
   Task<std::optional<Result<LogStatus>>> ask_leader();
+  Task<> prefetch_tablespace_check(Lsn lsn);
   Task<Status> wait_for_lookup(Lsn lsn);
   Task<> fetch_leader_first_lsn();
   Task<Status> look_up_range();
@@ -67,6 +68,7 @@ class ReadableRange {
   Lsn complete_lsn_ = kMaxLsn;      // From here, no tablespace is missing.
   Signal lookup_signal_;
   CoalescedOperation lookup_;
+  TaskGroup prefetch_task_;
 };
 
 }  // namespace pagestore
