@@ -12,6 +12,8 @@ constexpr BlockNumber kPageCount = 40;
 
 class RepairTest : public StoreFixture {
  protected:
+  using StoreFixture::StoreFixture;
+
   Manifest get_manifest() {
     return decode_versioned<Manifest>(kManifestFormat, get_objects().at(get_pointer().object_name))
         .value();
@@ -253,6 +255,46 @@ TEST_F(RepairTest, LayerThatReturnsBeforeRepairTimeoutLosesNothing) {
   run_for(cluster.options.repair_timeout);
   EXPECT_TRUE(get_manifest().quarantine.is_empty());
   expect_values(primary, kPageCount);
+}
+
+class RepairRetryTest : public RepairTest {
+ protected:
+  static StorageOptions make_options() {
+    StorageOptions options = make_tiny_options();
+    options.repair_timeout = 1h;
+    return options;
+  }
+  RepairRetryTest() : RepairTest(make_options()) {}
+};
+
+TEST_F(RepairRetryTest, RepairFollowsLongOutageWithinSeconds) {
+  flip_bit(write_layer(), 2000);
+  restart(primary);
+  scrub(primary);
+  cluster.first_log_index = 1;
+  ServiceFaults& faults = cluster.simulator.get_object_store_state().faults;
+  faults.is_unavailable = true;
+  run_for(5min);
+  faults.is_unavailable = false;
+  run_for(15s);
+  expect_repair("stored_layer:log");
+}
+
+TEST_F(RepairRetryTest, UnrepairableLayerIsRetriedRarelyAndDelaysNoOtherRepair) {
+  const std::string old_name = write_layer();
+  cluster.first_log_index = cluster.log.get_position().index + 1;
+  write_layer();
+  flip_bit(old_name, 2000);
+  restart(primary);
+  scrub(primary);
+  run_for(2min);
+  const CounterIncrease failure_count(metrics.background_failures);
+  run_for(3min);
+  EXPECT_EQ(failure_count.get_value(), 1);
+  flip_bit(get_manifest().layers.at(1).files.at(0).name, 2000);
+  scrub(primary);
+  run_for(3s);
+  EXPECT_THAT(get_repair_sources(primary), ::testing::Contains("stored_layer:log"));
 }
 
 TEST_F(RepairTest, RepairTimeoutContinuesAfterRestarts) {

@@ -12,6 +12,8 @@ namespace pagestore::storage {
 namespace {
 
 constexpr Duration kFirstRetryDelay = 100ms;
+constexpr Duration kMaxTransientRetryDelay = 10s;
+constexpr Duration kDamagePollInterval = 1s;
 constexpr int kMaxDamageRecordCount = 60;  // Manifests within one repair_timeout.
 
 // Returns the manifest from which to rebuild that of pointer; an empty one stands for the whole
@@ -45,9 +47,21 @@ Task<Status> mark_missing_files(StorageContext& context, const LayerSet& layers)
 
 }  // namespace
 
+size_t Repairer::count_damaged_objects() const {
+  if (!state_.has_damage) return 0;
+  return (state_.is_manifest_damaged ? 1 : 0) + std::ranges::count_if(state_.get_layers()->layers,
+                                                                      &Layer::is_damaged,
+                                                                      &StoredLayerEntry::layer);
+}
+
 void Repairer::wait_before_next_attempt(Duration delay) {
   is_waiting_ = true;
-  retry_timer_.start(delay, [this] {
+  const Duration interval = std::min(delay, kDamagePollInterval);
+  retry_timer_.start(interval, [this, remaining_delay = delay - interval] {
+    if (remaining_delay > Duration{} && count_damaged_objects() <= unrepaired_count_) {
+      wait_before_next_attempt(remaining_delay);
+      return;
+    }
     is_waiting_ = false;
     state_.notify_change();
   });
@@ -57,6 +71,8 @@ Task<Status> Repairer::run_repairs() {
   const Publisher::Reservation job(publisher_);  // Also keeps the manifest loaded.
   const uint64_t term = state_.versions.get_writer_term();
   const bool has_damage = state_.has_damage;
+  has_transient_failure_ = false;
+  unrepaired_count_ = 0;
   const Status status = has_damage ? co_await repair_damage(term) : co_await rebuild_keys(term);
   state_.is_repair_failing = has_damage && !status;
   state_.is_repair_impossible =
@@ -67,6 +83,8 @@ Task<Status> Repairer::run_repairs() {
   } else {
     retry_delay_ = std::max(kFirstRetryDelay,
                             std::min(2 * retry_delay_, state_.context.options.repair_timeout / 4));
+    // Retention does not wait for a repair, so one that needs the log must follow an outage soon.
+    if (has_transient_failure_) retry_delay_ = std::min(retry_delay_, kMaxTransientRetryDelay);
     wait_before_next_attempt(retry_delay_);
   }
   co_return status;
@@ -74,12 +92,19 @@ Task<Status> Repairer::run_repairs() {
 
 Task<Status> Repairer::repair_damage(uint64_t term) {
   if (!state_.get_layers()->is_loaded || state_.is_manifest_damaged) {
-    CO_RETURN_IF_ERROR(co_await repair_manifest(term));
+    if (const Status status = co_await repair_manifest(term); !status) {
+      has_transient_failure_ = is_transient(status.error().code);
+      unrepaired_count_ = count_damaged_objects();
+      co_return status;
+    }
   }
   Status first_failure;
   for (const LayerSetPtr layers = state_.get_layers(); const auto& entry : layers->layers) {
     if (!entry.layer->is_damaged()) continue;
     const Status status = co_await repair_layer(entry.layer, term);
+    if (status) continue;
+    has_transient_failure_ |= is_transient(status.error().code);
+    ++unrepaired_count_;
     if (first_failure) first_failure = status;
   }
   state_.has_damage = state_.is_manifest_damaged;

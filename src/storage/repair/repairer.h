@@ -24,7 +24,7 @@ class Repairer {
   // A compaction would mix rebuilt layers with others.
   [[nodiscard]] bool is_rebuilding_keys() const { return is_rebuilding_keys_; }
   // Makes one attempt in the present writer term. After a failure, needs_repair is false for an
-  // exponentially growing time.
+  // exponentially growing time, or until further damage is found.
   Task<Status> run_repairs();
 
  private:
@@ -33,6 +33,7 @@ class Repairer {
   // Fails if a flush, compaction or adoption has replaced `layer`.
   Status install_layer(const LayerPtr& layer, const RebuiltLayer& rebuilt, uint64_t term);
   void wait_before_next_attempt(Duration delay);
+  [[nodiscard]] size_t count_damaged_objects() const;
 
   Task<Status> repair_damage(uint64_t term);
   Task<Status> repair_layer(LayerPtr layer, uint64_t term);
@@ -59,6 +60,8 @@ class Repairer {
   bool is_key_rebuild_deferred_ = false;
   bool is_waiting_ = false;
   bool is_rebuilding_keys_ = false;
+  bool has_transient_failure_ = false;  // In the last attempt, for any damaged object.
+  size_t unrepaired_count_ = 0;  // Layers and manifests that the last attempt has left damaged.
   Duration retry_delay_{};
   TimePoint next_key_rebuild_time_;
   TimePoint next_damage_record_time_;
