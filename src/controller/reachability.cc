@@ -18,6 +18,7 @@ constexpr Duration kHolderUploadTimeout = 5s;
 constexpr Duration kStandbyUploadTimeout = 2s;
 // The holder probes uploads after backups have been in progress in this many consecutive intervals.
 constexpr int kMinBusyIntervalCount = 3;
+constexpr Duration kUploadPollInterval = 100ms;
 constexpr Duration kPingTimeout = 1s;
 constexpr Duration kReportLifetime = 2 * (kReportInterval + kStoreProbeTimeout);
 // The end of a common outage can precede one probe of the standby, but not several.
@@ -61,6 +62,18 @@ Task<bool> probe_uploads(const WorkerContext& context, Duration timeout) {
   return run_probe(context.runtime, probe_store_upload(context.object_store, prober_name), timeout);
 }
 
+Task<> update_upload_state(const WorkerContext& context, bool& lacks_uploads) {
+  lacks_uploads = !co_await probe_uploads(context, kHolderUploadTimeout);
+}
+
+uint32_t get_unreachable_role_mask(const ServerMonitor& monitor) {
+  uint32_t mask = 0;
+  for (const auto& [role, bit] : kServerRoles) {
+    if (monitor.is_role_unreachable(role)) mask |= bit;
+  }
+  return mask;
+}
+
 // Returns false if role has servers, and none of a random sample answers.
 Task<bool> probe_servers(const WorkerContext& context, std::vector<Stored<ServerRecord>> servers,
                          NodeRole role) {
@@ -89,13 +102,12 @@ Task<bool> reaches_more_dependencies(const WorkerContext& context,
                                      const std::vector<Stored<ServerRecord>>& servers,
                                      uint32_t holder_mask) {
   uint32_t mask = co_await probe_object_store(context) ? 0 : kObjectStore;
-  if (mask == 0 && (holder_mask & kUploads) != 0 &&
-      !co_await probe_uploads(context, kStandbyUploadTimeout)) {
-    mask = kUploads;
-  }
   for (const auto& [role, bit] : kServerRoles) {
     if (!co_await probe_servers(context, servers, role)) mask |= bit;
   }
+  // This probe can be slow, so it runs only if it decides the result.
+  if ((mask | kUploads) == holder_mask)
+    co_return co_await probe_uploads(context, kStandbyUploadTimeout);
   co_return mask != holder_mask && (mask & ~holder_mask) == 0;
 }
 
@@ -105,7 +117,9 @@ Task<> report_reachability(const WorkerContext& context, const ServerMonitor& mo
                            BackupWriter& backups, uint64_t term_id) {
   uint64_t outage_id = 0;
   int busy_interval_count = 0;
-  for (bool lacks_store = false, lacks_uploads = false;;) {
+  bool lacks_uploads = false;
+  TaskGroup upload_probe;
+  for (bool lacks_store = false;;) {
     co_await sleep_for(context.runtime, kReportInterval);
     // An idle cluster sends no requests to the object store.
     const bool is_busy = backups.poll_activity();
@@ -114,12 +128,19 @@ Task<> report_reachability(const WorkerContext& context, const ServerMonitor& mo
     busy_interval_count = is_busy && !lacks_store ? busy_interval_count + 1 : 0;
     if (lacks_uploads || busy_interval_count == kMinBusyIntervalCount) {
       busy_interval_count = 0;
-      lacks_uploads = !lacks_store && !co_await probe_uploads(context, kHolderUploadTimeout);
+      if (!lacks_store && upload_probe.get_task_count() == 0) {
+        upload_probe.spawn(update_upload_state(context, lacks_uploads));
+      }
     }
-    uint32_t mask = (lacks_store ? kObjectStore : 0) | (lacks_uploads ? kUploads : 0);
-    for (const auto& [role, bit] : kServerRoles) {
-      if (monitor.is_role_unreachable(role)) mask |= bit;
+    // Each report of kUploads alone needs its own failed probe. One of servers must not wait for
+    // it.
+    while (!lacks_store && upload_probe.get_task_count() > 0 &&
+           get_unreachable_role_mask(monitor) == 0) {
+      co_await sleep_for(context.runtime, kUploadPollInterval);
     }
+    if (lacks_store) lacks_uploads = false;
+    const uint32_t mask = (lacks_store ? kObjectStore : 0) | (lacks_uploads ? kUploads : 0) |
+                          get_unreachable_role_mask(monitor);
     if (mask == 0) {
       ++outage_id;
       continue;
@@ -165,7 +186,8 @@ Task<> ReachabilityComparator::compare_reports() {
     if (inferior_report_count_ == kMinInferiorReportCount) {
       log_warning("active_controller_cut_off",
                   {{"lacks_object_store", (holder_mask & kObjectStore) != 0},
-                   {"lacks_servers", (holder_mask & ~kObjectStore) != 0}});
+                   {"lacks_uploads", (holder_mask & kUploads) != 0},
+                   {"lacks_servers", (holder_mask & ~(kObjectStore | kUploads)) != 0}});
     }
   }
 }
