@@ -18,7 +18,7 @@ Neither client refreshes its route after `kCorruption`: see `Database::read_from
 
 ## Fix
 
-A secondary answers `unavailable` instead, as it already did for a missing object. The client then refreshes its route and reads at the primary, which repairs the block or reports the
+A secondary refuses [the whole request](bug-secondary-masks-final-corruption.md) with `unavailable` instead. The client then refreshes its route and reads at the primary, which repairs the block or reports the
 final `corruption`. A failed verification stays final at every replica. A report from the secondary would need a new node message, and a change of the clients would miss released ones.
 
 The C++ client would have repeated a refusal that takes over 50 ms until its deadline, although the primary had reported `corruption`. It now asks such a secondary once; that of 0.2.0 does not.

@@ -8,7 +8,7 @@ Every read of its shards without a warm replica failed for over 60 s, while anot
 **Cause.** `DependencyMonitor` started its probe only after a failed or slow request of the storage engine. A stalled reply was no symptom, and a shard with a slow
 log uploads nothing for minutes.
 
-**Fix.** With each ping, a worker looks at the connection of one page read, which it samples every 2 s. Two consecutive retransmission timeouts start the probe, whose upload then fails, so the
+**Fix.** With each ping, a worker looks at the connections of [up to 128 page reads](bug-unaffected-reader-hides-stalled-replies.md), which it samples for 2 s each. Two consecutive retransmission timeouts start the probe, whose upload then fails, so the
 server counts as degraded and is drained. The stall alone cannot decide that, because its usual cause is the client. A periodic probe would cost requests in a healthy cluster.
 
 The first version used the latest read. A review by a model showed that, with 30 clients, that one is always too recent to have timed out.

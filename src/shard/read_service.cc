@@ -191,13 +191,19 @@ Error defer_damage_to_primary(const ShardReplica& replica, Error error) {
   return error;
 }
 
+// Returns the error of the whole request if a key is deferred. A C++ client would accept a key's
+// kUnavailable as the answer, and discard the primary's kCorruption.
 template <typename Item>
-void defer_damage_to_primary(const ShardReplica& replica, std::vector<KeyResult<Item>>& results) {
-  for (KeyResult<Item>& result : results) {
-    if (Error* const error = std::get_if<Error>(&result)) [[unlikely]] {
-      *error = defer_damage_to_primary(replica, std::move(*error));
+Status check_deferred_damage(const ShardReplica& replica,
+                             const std::vector<KeyResult<Item>>& results) {
+  if (replica.is_primary() || has_verification_failure(results)) return {};
+  for (const KeyResult<Item>& result : results) {
+    const Error* const error = std::get_if<Error>(&result);
+    if (error != nullptr && error->code == ErrorCode::kCorruption) [[unlikely]] {
+      return Failure(defer_damage_to_primary(replica, *error));
     }
   }
+  return {};
 }
 
 // Returns true if result is wrong in case the base backup lacks the tablespace of key. A present
@@ -383,12 +389,25 @@ ReadService::ReadService(const WorkerContext& context, ShardReplicaTable& replic
                                              std::bind_front(&ReadService::list_forks, this));
 }
 
+void ReadService::sample_channel(const RpcChannelPtr& channel) {
+  constexpr size_t kMaxSampleCount = 128;  // Each costs a system call in detect_stalled_reply.
+  if (sampled_channels_.size() < kMaxSampleCount && !sampled_channels_.contains(channel.get())) {
+    sampled_channels_.emplace(channel.get(), ChannelSample{channel, context_.runtime.get_time()});
+  }
+}
+
 bool ReadService::detect_stalled_reply() {
   constexpr Duration kSampleDuration = 2s;  // Exceeds two retransmission timeouts.
-  const RpcChannelPtr channel = sampled_channel_.lock();
-  if (context_.runtime.get_time() >= sample_time_ + kSampleDuration) sampled_channel_.reset();
-  ByteStream* const stream = channel ? find_byte_stream(*channel) : nullptr;
-  return stream != nullptr && stream->is_send_stalled();
+  const bool is_stalled = std::ranges::any_of(sampled_channels_, [](const auto& entry) {
+    const RpcChannelPtr channel = entry.second.channel.lock();
+    ByteStream* const stream = channel ? find_byte_stream(*channel) : nullptr;
+    return stream != nullptr && stream->is_send_stalled();
+  });
+  const TimePoint now = context_.runtime.get_time();
+  absl::erase_if(sampled_channels_, [&](const auto& entry) {
+    return now >= entry.second.start_time + kSampleDuration;
+  });
+  return is_stalled;
 }
 
 template <typename T>
@@ -524,10 +543,7 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   if (kReadsPages && replica.get_info().state == ShardState::kSealed) {
     CO_RETURN_IF_ERROR(co_await replica.fetch_failures(request.keys, source.lsn));
   }
-  if (kReadsPages && sampled_channel_.expired()) [[unlikely]] {
-    sampled_channel_ = channel;
-    sample_time_ = context_.runtime.get_time();
-  }
+  if (kReadsPages) sample_channel(channel);
   const bool is_single = request.keys.size() == 1;
   ReplyLimiter::Reservation reservation;
   if (kReadsPages && !is_single) {
@@ -580,7 +596,7 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
       co_await refuse_missing_tablespaces(range, request, deadline, *results);
     }
     if (results) {
-      defer_damage_to_primary(replica, *results);
+      CO_RETURN_IF_ERROR(check_deferred_damage(replica, *results));
       co_return Response(std::move(*results));
     }
     if (results.error().code != ErrorCode::kUnavailable) co_return Failure(results.error());
@@ -602,7 +618,7 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
     CO_RETURN_IF_ERROR(check_request_count());
     co_await refuse_missing_tablespaces(range, request, deadline, results);
   }
-  defer_damage_to_primary(replica, results);
+  CO_RETURN_IF_ERROR(check_deferred_damage(replica, results));
   co_return Response(std::move(results));
 }
 

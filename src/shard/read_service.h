@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "net/rpc_handlers.h"
 #include "shard/read_canceller.h"
 #include "shard/read_scheduler.h"
@@ -19,6 +21,13 @@ class ReadService {
   [[nodiscard]] bool detect_stalled_reply();
 
  private:
+  struct ChannelSample {
+    std::weak_ptr<RpcChannel> channel;
+    TimePoint start_time;
+  };
+
+  void sample_channel(const RpcChannelPtr& channel);
+
   // A replica that may answer a request, or the reason why it refuses.
   using Admission = std::variant<ShardReplicaTable::ReplicaPtr, Refusal>;
 
@@ -48,8 +57,7 @@ class ReadService {
   // For FSM reads without a permit. A new one displaces a stalled one, and so never waits.
   ReadCanceller outage_canceller_{context_.runtime, FsmReadLimiter::kMaxOutageRequestCount};
   bool (*is_short_of_memory_)();
-  std::weak_ptr<RpcChannel> sampled_channel_;
-  TimePoint sample_time_;
+  absl::flat_hash_map<const RpcChannel*, ChannelSample> sampled_channels_;
   RpcHandlers handlers_{context_.endpoint};
   TaskGroup tasks_;
 };

@@ -27,16 +27,16 @@ def drop_replies(network, group_id, ports, min_packet_bytes):
 
 
 def check_shard_leaves(database):
-    def is_readable():
+    def is_moved_and_readable():
         try:
             database.check_pages()
         except PagestoreError as error:
             print(error, database.list_shards()[0]["replicas"])
             return False
-        return True
+        # The target of a migration serves reads before its promotion.
+        return database.list_shards()[0]["server"] == "shard-2"
 
-    wait_until(is_readable, "all pages are readable", TIMEOUT_SECONDS)
-    assert database.list_shards()[0]["server"] == "shard-2"
+    wait_until(is_moved_and_readable, "all pages are readable at shard-2", TIMEOUT_SECONDS)
 
 
 @pytest.fixture
