@@ -11,7 +11,7 @@ With a damaged backup and a complete log, it recovered the database without its 
 except the abandoned ones. One that is missing or damaged, or whose layers have been replaced, ends the command with etcd unchanged. The controller can then store it again.
 
 A check with every store was rejected: an older copy rightly lacks the backups of newer databases, and no controller runs on it to repair them.
-A backup that is outdated only by the release of the log is still detected after the erasure, because the log servers report only during a recovery.
+This check missed [a released log](bug-forced-recovery-misses-released-log.md) and [an older copy from the same term](bug-forced-recovery-refuses-older-copy.md).
 
 **Test.** `tests/faults/test_forced_recovery.py`.
 

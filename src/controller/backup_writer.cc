@@ -224,6 +224,11 @@ std::shared_ptr<BackupWriter::SavedRetention> BackupWriter::find_covering_retent
 }
 
 Task<Status> BackupWriter::save_retention_change(DatabaseId database_id) {
+  // Renewals and publications change the record, so each attempt of a client would need a backup.
+  if (!retention_change_ids_.insert(database_id).second) {
+    co_return co_await save_leases(database_id);
+  }
+  const absl::Cleanup release = [this, database_id] { retention_change_ids_.erase(database_id); };
   CO_RETURN_IF_ERROR(co_await save_database(database_id));
   co_return co_await save_record_copy(database_id);
 }
@@ -231,7 +236,7 @@ Task<Status> BackupWriter::save_retention_change(DatabaseId database_id) {
 Task<Status> BackupWriter::save_leases(DatabaseId database_id) {
   const DatabaseRecord* database = context_.catalog.find_database(database_id);
   if (database == nullptr || !find_covering_retention(*database)) {
-    co_return co_await save_retention_change(database_id);
+    CO_RETURN_IF_ERROR(co_await save_database(database_id));
   }
   co_return co_await save_record_copy(database_id);
 }
@@ -352,6 +357,22 @@ Task<Status> BackupWriter::discard_database(DatabaseId database_id) {
   co_return co_await remove_database(database_id);
 }
 
+// A difference is no finding, because a concurrent backup or a new term also causes one.
+Task<> BackupWriter::replace_outdated_backup(DatabaseId database_id, const DatabaseBackup& stored) {
+  const Result<DatabaseRecord> record = stored.decode_database();
+  const auto saved = saved_digests_.find(database_id);
+  if (saved == saved_digests_.end()) {
+    if (saving_ids_.contains(database_id)) co_return;  // The running backup replaces it.
+  } else if (record && saved->second == compute_digest(*record, stored.shards)) {
+    co_return;
+  }
+  saved_digests_.erase(database_id);
+  if (const auto pointers = co_await save_database(database_id); !pointers) {
+    log_warning("database_backup_failed",
+                {{"database_id", database_id}, {"error", pointers.error()}});
+  }
+}
+
 Task<Result<std::optional<Finding>>> BackupWriter::repair_backup(DatabaseId database_id) {
   const bool is_cluster = database_id == DatabaseId::kNone;
   const auto discard_value = [](const auto& /*value*/) {};
@@ -359,8 +380,10 @@ Task<Result<std::optional<Finding>>> BackupWriter::repair_backup(DatabaseId data
   if (is_cluster) {
     status = (co_await load_cluster_backup(context_.object_store)).map(discard_value);
   } else {
-    status = (co_await load_database_backup(context_.object_store, database_id)).map(discard_value);
+    const auto backup = co_await load_database_backup(context_.object_store, database_id);
     if (context_.catalog.find_database(database_id) == nullptr) co_return std::nullopt;
+    if (backup) co_await replace_outdated_backup(database_id, *backup);
+    status = backup.map(discard_value);
   }
   if (status) co_return std::nullopt;
   if (!is_damage(status.error())) co_return Failure(status.error());

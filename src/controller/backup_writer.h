@@ -27,7 +27,8 @@ class BackupWriter {
 
   // Stores the record, also that of a deleted database, with its current pointers. Returns these.
   Task<Result<std::vector<ShardPointer>>> save_database(DatabaseId database_id);
-  // Like save_database, and also stores the copy of metadata/record_copy.h.
+  // Like save_database, and also stores the copy of metadata/record_copy.h. While an earlier call
+  // for the database is running, it is like save_leases.
   Task<Status> save_retention_change(DatabaseId database_id);
   // Like save_retention_change, but omits a backup if the stored one covers the leases. A backup
   // can take longer than one attempt of a client, and each attempt extends its lease.
@@ -66,6 +67,7 @@ class BackupWriter {
   [[nodiscard]] std::shared_ptr<SavedRetention> find_covering_retention(
       const DatabaseRecord& database) const;
   Task<Status> save_record_copy(DatabaseId database_id);
+  Task<> replace_outdated_backup(DatabaseId database_id, const DatabaseBackup& stored);
   Task<> save_cluster_changes();
   Task<Status> save_cluster();
   Task<Status> store_cluster();
@@ -88,6 +90,7 @@ class BackupWriter {
   // Caches a scan of all databases. Only a change of a server's record can add a disk.
   std::optional<std::vector<ServerRecord>> former_disks_;
   absl::btree_set<DatabaseId> saving_ids_;
+  absl::btree_set<DatabaseId> retention_change_ids_;  // With a running save_retention_change.
   Signal save_signal_{context_.runtime};
   CoalescedOperation cluster_saving_{context_.runtime, [this] { return save_cluster(); }};
   TaskGroup tasks_;

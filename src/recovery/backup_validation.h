@@ -9,8 +9,9 @@ namespace pagestore::recovery {
 Task<Status> check_backup_is_current(ObjectStore& object_store, const DatabaseSources& sources,
                                      const DatabasePlan& plan);
 
-// Returns kNotFound or kCorruption if the object store alone shows that the database's backup is
-// missing, damaged or outdated.
-Task<Status> check_backup_is_usable(ObjectStore& object_store, DatabaseId database_id);
+// Returns kNotFound or kCorruption if the backup of database, which is etcd's record, is missing,
+// damaged or outdated. Needs no log server, and the cluster can be running.
+Task<Status> check_backup_is_usable(MetadataStore& store, ObjectStore& object_store,
+                                    const DatabaseRecord& database);
 
 }  // namespace pagestore::recovery

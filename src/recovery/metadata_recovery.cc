@@ -8,6 +8,7 @@
 #include "metadata/lost_disks.h"
 #include "metadata/record_copy.h"
 #include "metadata/store_identity.h"
+#include "metadata/store_marker.h"
 #include "recovery/backup_sources.h"
 #include "recovery/backup_validation.h"
 #include "recovery/pointer_recovery.h"
@@ -56,8 +57,16 @@ Task<Result<bool>> is_current_store(MetadataStore& store, ObjectStore& object_st
   const auto name = co_await load_record<BackupNameRecord>(store, kBackupNameKey);
   if (!name && is_transient(name.error().code)) co_return Failure(name.error());
   if (!identity || !name || identity->revision == 0) co_return false;
-  const Status status = co_await check_store_identity(object_store, identity->record.object_name);
-  if (!status && status.error().code == ErrorCode::kInvalidArgument) co_return false;
+  const Result<RequiredMarkers> markers = co_await load_required_markers(store);
+  if (!markers && is_transient(markers.error().code)) co_return Failure(markers.error());
+  if (!markers) co_return false;
+  const std::string& identity_name = identity->record.object_name;
+  Status status = co_await check_store_identity(object_store, identity_name);
+  if (status) status = co_await check_required_markers(object_store, identity_name, *markers);
+  if (!status && (status.error().code == ErrorCode::kInvalidArgument ||
+                  status.error().code == ErrorCode::kFenced)) {
+    co_return false;
+  }
   CO_RETURN_IF_ERROR(status);
   CO_ASSIGN_OR_RETURN(const auto backups,
                       co_await list_backups(object_store, kClusterBackupPrefix));
@@ -76,7 +85,7 @@ Task<Status> check_etcd_is_redundant(MetadataStore& store, ObjectStore& object_s
     const DatabaseId id = database->record.id;
     if (std::ranges::count(options.abandoned_database_ids, static_cast<uint64_t>(id)) != 0)
       continue;
-    const Status status = co_await check_backup_is_usable(object_store, id);
+    const Status status = co_await check_backup_is_usable(store, object_store, database->record);
     if (status) continue;
     if (!is_damage(status.error())) co_return status;
     log_warning("backup_damaged", {{"database_id", id}, {"error", status.error()}});
@@ -84,7 +93,8 @@ Task<Status> check_etcd_is_redundant(MetadataStore& store, ObjectStore& object_s
         ErrorCode::kConflict,
         "etcd is left unchanged, because it has database_id={}, whose backup is "
         "missing, damaged or outdated; restart the controllers and run `pagestore "
-        "scrub` to repair it, or recover into an empty etcd if nodes refuse this one",
+        "scrub` to repair it, recover into an empty etcd if nodes refuse this one, or give the "
+        "database up with --abandon",
         id);
   }
   co_return {};
