@@ -141,7 +141,7 @@ Task<Result<std::shared_ptr<WalReceiver>>> WalFollower::open_receiver() {
   const Promise<bool> completion(runtime_);
   const std::jthread thread([&] {
     receiver = WalReceiver::open(source_, cursor_, pending_backup_, check_stop_request,
-                                 last_timed_record_);
+                                 last_timed_record_, &created_slot_);
     runtime_.post_from_any_thread([&completion] { completion.set_value(true); });
   });
   co_await completion.get_future();

@@ -73,6 +73,7 @@ class WalFollower {
   // These two are loaded anew for each connection.
   std::optional<postgres::PendingBackup> pending_backup_;
   postgres::RecordIdentity last_timed_record_;
+  wal_source::WalReceiver::SlotIdentity created_slot_;
   Lsn acknowledged_lsn_;
   Lsn source_end_lsn_;
   bool has_streamed_ = false;

@@ -46,6 +46,21 @@ Status check_xlog_record(const WalRecord& record, uint32_t timeline, const WalCu
   return {};
 }
 
+Status check_timeline_switch(const WalRecord& record, uint32_t timeline, const WalCursor& cursor) {
+  if (timeline == 0) return {};  // The log was empty.
+  const bool can_switch =
+      record.resource_manager == kXlogId &&
+      (record.info == kXlogShutdownCheckpoint || record.info == kXlogEndOfRecovery) &&
+      record.main_data.size() >= sizeof(LoggedTimelines);
+  if (can_switch && load<LoggedTimelines>(record.main_data.data()).current == cursor.timeline) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidWal,
+                    "lsn={}: unexpected timeline in a page header: no record switches to "
+                    "timeline={}, and the log is on timeline {}",
+                    record.start_lsn, cursor.timeline, timeline);
+}
+
 Failure make_minimal_wal_error(Lsn lsn) {
   return make_error(ErrorCode::kInvalidWal,
                     "lsn={}: WAL was generated with wal_level=minimal from here on, so it omits "

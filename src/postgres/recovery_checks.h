@@ -11,11 +11,16 @@ namespace pagestore::postgres {
 // The part of check_recoverable for the XLOG resource manager.
 Status check_xlog_record(const WalRecord& record, uint32_t timeline, const WalCursor& cursor);
 
+// The part of check_recoverable for a record after which the cursor has another timeline. No CRC
+// covers the timeline of a page header, so the record must state it.
+Status check_timeline_switch(const WalRecord& record, uint32_t timeline, const WalCursor& cursor);
+
 // Returns kInvalidWal with the LSN and the cause if stock recovery would stop at record. timeline
 // is that of the cursor before the record, and cursor is the one after it. Only new input is
 // checked: the decoder must still read the logs that version 0.1.0 accepted.
 inline Status check_recoverable(const WalRecord& record, uint32_t timeline,
                                 const WalCursor& cursor) {
+  if (cursor.timeline != timeline) RETURN_IF_ERROR(check_timeline_switch(record, timeline, cursor));
   return record.resource_manager == kXlogId ? check_xlog_record(record, timeline, cursor)
                                             : Status();
 }

@@ -72,7 +72,7 @@ Result<ReplicationConnection::Message> parse_message(const Buffer& bytes) {
 }  // namespace
 
 Result<std::unique_ptr<ReplicationConnection>> ReplicationConnection::connect(
-    const std::string& conninfo) {
+    const std::string& conninfo, const Endpoint& endpoint) {
   char* syntax_error = nullptr;
   PQconninfoFree(PQconninfoParse(conninfo.c_str(), &syntax_error));
   if (const std::unique_ptr<char, void (*)(void*)> message(syntax_error, PQfreemem); message) {
@@ -82,9 +82,22 @@ Result<std::unique_ptr<ReplicationConnection>> ReplicationConnection::connect(
                           : remove_newline(message.get()));
   }
   // conninfo is expanded at the position of dbname, and later values override earlier ones.
-  const std::array<const char*, 5> keywords{"connect_timeout", "fallback_application_name",
-                                            "dbname", "replication", nullptr};
-  const std::array<const char*, 5> values{"5", "pagestore", conninfo.c_str(), "true", nullptr};
+  const std::array<const char*, 8> keywords{"connect_timeout",
+                                            "fallback_application_name",
+                                            "dbname",
+                                            "replication",
+                                            "host",
+                                            "hostaddr",
+                                            "port",
+                                            nullptr};
+  const std::array<const char*, 8> values{"5",
+                                          "pagestore",
+                                          conninfo.c_str(),
+                                          "true",
+                                          endpoint.host.c_str(),
+                                          endpoint.address.c_str(),
+                                          endpoint.port.c_str(),
+                                          nullptr};
   auto connection = std::make_unique<ReplicationConnection>(
       PQconnectdbParams(keywords.data(), values.data(), /*expand_dbname=*/1));
   if (PQstatus(connection->connection_) != CONNECTION_OK ||
@@ -205,6 +218,13 @@ std::string ReplicationConnection::get_parameter(const char* name) const {
 }
 
 int ReplicationConnection::get_socket() const { return PQsocket(connection_); }
+
+ReplicationConnection::Endpoint ReplicationConnection::get_endpoint() const {
+  // An empty item in a list of ports selects the default port.
+  const char* port = PQport(connection_);
+  return {PQhost(connection_), PQhostaddr(connection_),
+          port != nullptr && *port != 0 ? port : "5432"};
+}
 
 Result<std::optional<ReplicationConnection::Message>> ReplicationConnection::read_message(
     std::chrono::milliseconds timeout) {

@@ -38,8 +38,19 @@ class ReplicationConnection {
     bool requests_reply = false;
   };
 
+  // One of the servers that a connection string can reach.
+  struct Endpoint {
+    std::string host;
+    std::string address;  // Empty for a Unix-domain socket.
+    std::string port;
+
+    bool operator==(const Endpoint&) const = default;
+  };
+
   // Returns kInvalidArgument if conninfo is malformed. application_name defaults to "pagestore".
-  static Result<std::unique_ptr<ReplicationConnection>> connect(const std::string& conninfo);
+  // The fields of endpoint that are not empty override conninfo.
+  static Result<std::unique_ptr<ReplicationConnection>> connect(const std::string& conninfo,
+                                                                const Endpoint& endpoint = {});
 
   explicit ReplicationConnection(pg_conn* connection) : connection_(connection) {}
   ReplicationConnection(const ReplicationConnection&) = delete;
@@ -58,6 +69,7 @@ class ReplicationConnection {
   [[nodiscard]] std::string get_parameter(const char* name) const;
 
   [[nodiscard]] int get_socket() const;
+  [[nodiscard]] Endpoint get_endpoint() const;
 
   // Returns nullopt if no message arrives within timeout, kUnavailable at the end of the stream,
   // and kInvalidWal if the server has removed the requested WAL.

@@ -55,6 +55,17 @@ Result<SegmentDirectory> SegmentDirectory::open(const fs::path& directory,
     return make_error(ErrorCode::kInvalidWal, "{} has no segment on the history of timeline {}",
                       directory.string(), result.history_.back().timeline);
   }
+  if (is_bound) return result;
+  // An empty log adopts the timeline of its first page, which no CRC covers.
+  const auto& [start_lsn, first_file] = *result.files_.begin();
+  std::array<uint8_t, sizeof(postgres::WalPageHeader)> bytes{};
+  RETURN_IF_ERROR(result.read_at(start_lsn, bytes));
+  const auto header = load<postgres::WalPageHeader>(bytes.data());
+  if (header.page_lsn == start_lsn.value && header.timeline > first_file.fields.timeline) {
+    return make_error(ErrorCode::kInvalidWal,
+                      "lsn={}: unexpected timeline in a page header: timeline={} (file {})",
+                      start_lsn, header.timeline, first_file.name);
+  }
   return result;
 }
 

@@ -216,6 +216,9 @@ TEST_F(SegmentReaderTest, FollowsTheNewestTimelineUnlessAnotherIsSelected) {
   WalCursor new_cursor = fork_cursor;
   new_cursor.timeline = 2;
   postgres::WalWriter writer(new_cursor);
+  postgres::test_support::append_record(writer,
+                                        {postgres::kXlogId, postgres::kXlogEndOfRecovery,
+                                         postgres::test_support::pack_values(int64_t{0}, 2U, 1U)});
   append_record(writer, postgres::test_support::make_message(20000));
   write_file(get_path(1, 2), get_segment(1).first(fork_offset));
   write_file(get_path(1, 2), writer.take_chunk(), fork_offset);

@@ -105,33 +105,47 @@ Result<BaseBackupReader::StreamStart> read_settings(ReplicationConnection& conne
 
 }  // namespace
 
+Status BackupSlot::open_slot(ReplicationConnection& connection) {
+  ASSIGN_OR_RETURN(is_created_, create_slot_if_missing(connection, name_));
+  ASSIGN_OR_RETURN(restart_lsn_, read_slot_lsn(connection, name_));
+  return {};
+}
+
+Status BackupSlot::drop_unchanged_slot(ReplicationConnection& connection) const {
+  ASSIGN_OR_RETURN(const std::optional<Lsn> lsn, read_slot_lsn(connection, name_));
+  if (!lsn || lsn == restart_lsn_) return drop_slot(connection, name_);
+  return make_error(ErrorCode::kUnavailable,
+                    "the slot is in use or on another server: restart_lsn={} expected={}", *lsn,
+                    restart_lsn_.value_or(Lsn{}));
+}
+
 Status BackupSlot::create_slot() {
   ASSIGN_OR_RETURN(const auto connection, ReplicationConnection::connect(conninfo_));
-  ASSIGN_OR_RETURN(is_created_, create_slot_if_missing(*connection, name_));
-  if (is_created_) return {};
-  ASSIGN_OR_RETURN(const std::optional<Lsn> slot_lsn, read_slot_lsn(*connection, name_));
-  existing_lsn_ = slot_lsn.value_or(Lsn{});
-  if (slot_lsn) return {};
+  endpoint_ = connection->get_endpoint();
+  RETURN_IF_ERROR(open_slot(*connection));
+  if (is_created_ || restart_lsn_) return {};
   RETURN_IF_ERROR(drop_slot(*connection, name_));
-  ASSIGN_OR_RETURN(is_created_, create_slot_if_missing(*connection, name_));
-  return {};
+  return open_slot(*connection);
 }
 
 Status BackupSlot::retain_backup_start(Lsn start_lsn) {
-  if (is_created_ || existing_lsn_ <= start_lsn) return {};
-  ASSIGN_OR_RETURN(const auto connection, ReplicationConnection::connect(conninfo_));
-  if (const Status status = drop_slot(*connection, name_); !status) {
+  const Lsn existing_lsn = restart_lsn_.value_or(Lsn{});
+  if (is_created_ || existing_lsn <= start_lsn) return {};
+  ASSIGN_OR_RETURN(const auto connection, ReplicationConnection::connect(conninfo_, endpoint_));
+  if (const Status status = drop_unchanged_slot(*connection); !status) {
     return make_error(status.error().code,
                       "slot={} at {} does not retain the WAL from the backup's start_lsn={}, and "
                       "cannot be replaced: {}",
-                      name_, existing_lsn_, start_lsn, status.error().message);
+                      name_, existing_lsn, start_lsn, status.error().message);
   }
-  ASSIGN_OR_RETURN(is_created_, create_slot_if_missing(*connection, name_));
-  return {};
+  return open_slot(*connection);
 }
 
 void BackupSlot::drop_created_slot() const {
-  if (is_created_) drop_unused_slot(conninfo_, name_);
+  if (!is_created_) return;
+  const auto connection = ReplicationConnection::connect(conninfo_, endpoint_);
+  log_slot_drop_failure(
+      name_, connection ? drop_unchanged_slot(**connection) : Failure(connection.error()));
 }
 
 Result<BaseBackupReader> start_server_backup(const std::string& conninfo,

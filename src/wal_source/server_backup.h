@@ -1,6 +1,7 @@
 // A base backup that is received from a live server.
 #pragma once
 
+#include "wal_source/replication_connection.h"
 #include "wal_source/tar_backup.h"
 
 namespace pagestore::wal_source {
@@ -19,10 +20,15 @@ class BackupSlot {
   void drop_created_slot() const;
 
  private:
+  Status open_slot(ReplicationConnection& connection);
+  // Fails unless the slot is still at restart_lsn_, since an address can move to another server.
+  Status drop_unchanged_slot(ReplicationConnection& connection) const;
+
   std::string conninfo_;
   std::string name_;
   bool is_created_ = false;
-  Lsn existing_lsn_;  // The restart LSN of a slot that create_slot has kept.
+  ReplicationConnection::Endpoint endpoint_;  // Of the server that has the slot.
+  std::optional<Lsn> restart_lsn_;
 };
 
 // Returns after the backup's checkpoint. See BaseBackupReader::open_stream.

@@ -31,7 +31,7 @@ Result<std::shared_ptr<WalReceiver>> WalReceiver::open(
     const Options& options, const WalCursor& cursor,
     const std::optional<postgres::PendingBackup>& pending_backup,
     const ReplicationConnection::WaitCheck& check_wait,
-    const postgres::RecordIdentity& earlier_record) {
+    const postgres::RecordIdentity& earlier_record, SlotIdentity* created_slot) {
   ASSIGN_OR_RETURN(auto connection, ReplicationConnection::connect(options.conninfo));
   ASSIGN_OR_RETURN(SourceState source, read_source_state(*connection));
   bool has_last_record = false;
@@ -45,6 +45,11 @@ Result<std::shared_ptr<WalReceiver>> WalReceiver::open(
   if (!options.slot_name.empty()) {
     ASSIGN_OR_RETURN(is_slot_created, create_slot_if_missing(*connection, options.slot_name));
     ASSIGN_OR_RETURN(slot_lsn, read_slot_lsn(*connection, options.slot_name));
+    if (created_slot != nullptr) {
+      const SlotIdentity slot{connection->get_endpoint(), slot_lsn};
+      if (is_slot_created) *created_slot = slot;
+      is_slot_created = *created_slot == slot;
+    }
   }
   auto receiver = std::make_shared<WalReceiver>(std::move(connection), std::move(source));
   // The first flush report covers all earlier WAL, so an empty log starts as early as it can.
@@ -52,11 +57,14 @@ Result<std::shared_ptr<WalReceiver>> WalReceiver::open(
   if (pending_backup) {
     const Status status = receiver->read_to_backup_end(cursor, *pending_backup, check_wait);
     if (!status && status.error().code == ErrorCode::kInvalidWal && is_slot_created) {
-      receiver.reset();  // Frees its WAL sender.
-      drop_unused_slot(options.conninfo, options.slot_name);
+      // A new connection could reach another server.
+      Status drop_status = receiver->connection_->end_stream();
+      if (drop_status) drop_status = drop_slot(*receiver->connection_, options.slot_name);
+      log_slot_drop_failure(options.slot_name, drop_status);
     }
     RETURN_IF_ERROR(status);
   }
+  if (created_slot != nullptr) *created_slot = {};  // The log needs this server's WAL.
   if (has_last_record) receiver->is_history_checked_ = true;
   RETURN_IF_ERROR(receiver->start_stream(cursor, pending_backup, options.slot_name));
   return receiver;
@@ -224,12 +232,10 @@ Status drop_slot(ReplicationConnection& connection, const std::string& name) {
   return {};
 }
 
-void drop_unused_slot(const std::string& conninfo, const std::string& name) {
-  const auto connection = ReplicationConnection::connect(conninfo);
-  const Status status = connection ? drop_slot(**connection, name) : Failure(connection.error());
-  if (!status) {
+void log_slot_drop_failure(const std::string& name, const Status& drop_status) {
+  if (!drop_status) {
     log_warning("slot_not_dropped", {{"slot", name},
-                                     {"error", status.error()},
+                                     {"error", drop_status.error()},
                                      {"effect", "the source retains WAL until it is dropped"}});
   }
 }

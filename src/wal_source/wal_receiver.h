@@ -17,15 +17,24 @@ class WalReceiver {
     std::string slot_name;  // A physical slot, created if it is missing; empty for none.
   };
 
+  // Identifies a slot that has not advanced.
+  struct SlotIdentity {
+    ReplicationConnection::Endpoint endpoint;
+    std::optional<Lsn> restart_lsn;
+
+    bool operator==(const SlotIdentity&) const = default;
+  };
+
   // Starts at cursor, or at the segment of the slot, or else the current one, if cursor is unbound.
   // Returns kInvalidWal if the server is another cluster, or its history does not contain cursor.
   // With pending_backup, it first reads the WAL up to the backup's end, and returns kInvalidWal if
-  // that is other WAL.
+  // that is other WAL. It then drops the slot if it has created it. created_slot, if not null,
+  // carries such a slot from a failed attempt to the next.
   static Result<std::shared_ptr<WalReceiver>> open(
       const Options& options, const postgres::WalCursor& cursor,
       const std::optional<postgres::PendingBackup>& pending_backup,
       const ReplicationConnection::WaitCheck& check_wait,
-      const postgres::RecordIdentity& earlier_record = {});
+      const postgres::RecordIdentity& earlier_record = {}, SlotIdentity* created_slot = nullptr);
 
   WalReceiver(std::unique_ptr<ReplicationConnection> connection, SourceState source)
       : connection_(std::move(connection)), source_(std::move(source)) {}
@@ -86,8 +95,8 @@ class WalReceiver {
 Result<bool> create_slot_if_missing(ReplicationConnection& connection, const std::string& name);
 
 Status drop_slot(ReplicationConnection& connection, const std::string& name);
-// Drops the slot over a new connection, and logs a failure.
-void drop_unused_slot(const std::string& conninfo, const std::string& name);
+// Logs a warning if drop_status is a failure.
+void log_slot_drop_failure(const std::string& name, const Status& drop_status);
 
 // Returns nullopt if the slot retains no WAL, as after its invalidation.
 Result<std::optional<Lsn>> read_slot_lsn(ReplicationConnection& connection,

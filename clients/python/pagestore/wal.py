@@ -29,6 +29,8 @@ class _WalReader:
         self._start_lsn = start_lsn
         self._segment_size = segment_size
         self._timeline = timeline
+        # Of the page on which the last complete record ends. The log server validates only that.
+        self._record_timeline = timeline
 
     def _take_bytes(self, byte_count: int) -> bytes:
         offset = self.lsn - self._start_lsn
@@ -96,6 +98,7 @@ class _WalReader:
         _, info, manager = _RECORD_HEADER.unpack(header)
         self._skip_record_bytes(body_bytes)
         self._take_bytes(-self.lsn % 8)
+        self._record_timeline = self._timeline
         return (manager, info & 0xF0) == _SWITCH_RECORD
 
     def check_unused(self, limit_lsn: int, end_lsn: int) -> None:
@@ -111,7 +114,8 @@ class _WalReader:
                     break
                 magic, _, timeline, stated_lsn, _ = _PAGE_HEADER.unpack_from(fragment)
                 # A promotion recycles the segments of the former timeline that it has not replayed.
-                if magic and (timeline < self._timeline or stated_lsn + PAGE_SIZE <= end_lsn):
+                is_former_timeline = timeline < self._record_timeline
+                if magic and (is_former_timeline or stated_lsn + PAGE_SIZE <= end_lsn):
                     continue
             if fragment != bytes(len(fragment)):
                 message = (

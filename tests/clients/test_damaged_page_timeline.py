@@ -1,0 +1,78 @@
+"""A flipped bit in the timeline of a WAL page, which no CRC covers, must not enter the log."""
+
+import pytest
+from pagestore import ErrorCode, PagestoreError, cut_wal_chunks
+
+from tests.clients.test_wal_stream_end import PAGE_SIZE, SEGMENT_SIZE, get_start_lsn
+from tests.support import postgres
+from tests.support.open_bugs import check_promise, open_bug
+from tests.support.sdk_driver import SdkDriver
+
+# Page indexes in the segment.
+FIRST_PAGE, PAGE_WITHIN_RECORD, PAGE_WITH_RECORDS = 0, 4, 30
+
+
+@pytest.fixture(scope="module")
+def segment():
+    """A segment with a small record, one of ten pages, many small ones and a switch."""
+    with postgres.create_scratch_directory() as directory:
+        data_directory = directory / "data"
+        with postgres.PostgresServer.initialize(data_directory, {}, ["--wal-segsize=1"]) as server:
+            server.start()
+            server.run_sql("SELECT pg_switch_wal()")
+            for size, count in [(1, 1), (10 * PAGE_SIZE, 1), (500, 1000)]:
+                server.run_sql(
+                    f"SELECT pg_logical_emit_message(true, 'test', repeat('x', {size})) "
+                    f"FROM generate_series(1, {count})"
+                )
+            name = server.run_sql("SELECT pg_walfile_name(pg_switch_wal())")
+            return (server.wal_directory / name).read_bytes()
+
+
+def flip_timeline_bit(segment, page_index):
+    content = bytearray(segment)
+    content[page_index * PAGE_SIZE + 4] ^= 2  # From timeline 1 to 3.
+    return bytes(content)
+
+
+@pytest.mark.parametrize("page_index", [FIRST_PAGE, PAGE_WITHIN_RECORD, PAGE_WITH_RECORDS])
+def test_intact_segment_is_accepted_after_a_damaged_copy(
+    cluster, create_client, segment, tmp_path, page_index
+):
+    start_lsn = get_start_lsn(segment)
+    path = tmp_path / f"{1:08X}{start_lsn // SEGMENT_SIZE:016X}"
+    cluster.run("database", "create", "db", "--shards=1")
+    for content, exit_status in [(flip_timeline_bit(segment, page_index), 1), (segment, 0)]:
+        path.write_bytes(content)
+        result = cluster.run("wal", "append", "db", f"--wal-directory={tmp_path}", check=False)
+        assert result.returncode == exit_status, result.stderr
+    assert create_client(cluster).open_database("db").get_commit_lsn() == start_lsn + SEGMENT_SIZE
+
+
+@pytest.mark.parametrize("library", ["cpp", "python"])
+@pytest.mark.parametrize(
+    "page_index",
+    [
+        pytest.param(FIRST_PAGE, marks=open_bug("bug-damaged-timeline-of-first-record")),
+        PAGE_WITHIN_RECORD,
+        PAGE_WITH_RECORDS,
+    ],
+)
+def test_library_omits_no_wal_without_an_error(
+    cluster, create_client, segment, library, page_index
+):
+    content = flip_timeline_bit(segment, page_index)
+    cluster.run("database", "create", "db", "--shards=1")
+    error_code = None
+    try:
+        if library == "cpp":
+            with SdkDriver(cluster, "db") as driver:
+                driver.run_command("open_writer")
+                driver.append_bytes(content)
+        else:
+            writer = create_client(cluster).open_database("db").open_writer()
+            for chunk in cut_wal_chunks(content, get_start_lsn(content), SEGMENT_SIZE):
+                writer.append(chunk)
+    except PagestoreError as error:
+        error_code = error.code
+    check_promise(error_code == ErrorCode.INVALID_WAL, f"the append ended with {error_code=}")
