@@ -1,6 +1,6 @@
 # `metadata recover` undoes a repair whose manifest is lost too
 
-Open. Suspected by an independent reading of the code, by a model, and reproduced on real processes.
+Suspected by an independent reading of the code, by a model, and reproduced on real processes.
 
 ## How it shows
 
@@ -17,14 +17,24 @@ does not know them. By the code, that also applies to damage that a compaction h
 
 Run `pagestore scrub` within the hour of the recovery's lease. It repairs what the log still has.
 
-## Options
+## Fix
 
-None was built.
+A controller that loads a database with the recovery's lease has all of its shards scrubbed, and releases none of its log meanwhile, for at
+most 24 h, [as after a finding in a shared layer](bug-repair-omits-sibling.md). The lease is the durable state, so no format changes.
 
-| Option | Why not |
+| Rejected option | Why |
 |---|---|
 | Verify all files of a shard whose newer manifest is unreadable | The whole cluster would be down for a scrub of that shard, and a publication that is lost with its pointer's copy leaves no trace |
-| Hold retention after a recovery until each shard has been scrubbed | Needs durable state for each shard, and a report to the controller |
+| Each shard scrubs itself when it first opens in a generation | The scrub races with the release of the log |
+
+## Cost
+
+One pass at the default rate after a recovery, and after each takeover while the record has that lease. A `scrub` command waits for the
+passes that are queued on a worker.
+
+## What remains
+
+A controller that takes over after the lease's removal does not resume an unfinished scrub. The passes that have started continue.
 
 ## Test
 

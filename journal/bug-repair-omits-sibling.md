@@ -1,6 +1,6 @@
 # A repair from the log leaves a shared layer damaged for the other shards
 
-Open. Suspected by an independent reading of the code, by a model, and reproduced on real processes.
+Suspected by an independent reading of the code, by a model, and reproduced on real processes.
 
 ## How it shows
 
@@ -17,15 +17,27 @@ The default scrub interval equals the default retention window, so a periodic pa
 
 Run `pagestore scrub NAME` after a finding in a stored layer. Each shard then repairs its part.
 
-## Options
+## Fix
 
-None was built.
+In each retention round of a database that has been split or merged, the controller asks the primaries for their findings (`ShardScrubber`).
+After a new one in a stored layer, it has every shard of the database scrubbed by its primary, sealed ones included, and repeats the request
+after a restart, a move or an error. It releases no log of that database meanwhile, for at most 24 h, nor while a primary does not answer.
 
-| Option | Why not |
+| Rejected option | Why |
 |---|---|
+| The shard requests the scrubs itself | The scrubs race with the release of the log, and a restart loses the request |
 | Send the finding to the shards that share the layer | Needs a new message, and a durable record for a shard that is down |
-| Request a scrub from their workers | Is lost in the same case, and would compete with a running `scrub` command |
 | Verify each layer before retention passes it | Reads all new data once more, and makes retention wait for that |
+
+## Cost
+
+One request to each primary's worker in a round. A pass at the default rate after a finding, and after each takeover while a worker lists it.
+A `scrub` command or a merge's scrub waits for that pass.
+
+## What remains
+
+Findings are in memory. If the server that has repaired its part restarts, or ceases to be a primary of the database, before the next round,
+the controller does not learn of it. The other shards then depend on their periodic scrub, as for damage that no shard has seen.
 
 ## Test
 

@@ -7,6 +7,7 @@
 #include "integrity/finding_log.h"
 #include "metadata/lost_disks.h"
 #include "metadata/record_copy.h"
+#include "metadata/recovery_lease.h"
 #include "metadata/store_identity.h"
 #include "metadata/store_marker.h"
 #include "recovery/backup_sources.h"
@@ -298,14 +299,14 @@ Task<Status> move_backups(Runtime& runtime, ObjectStore& object_store,
 // Replaces the leases that the backup can lack. It has its own holder, so that the release of
 // another lease of the retention LSN does not end it.
 void renew_short_leases(DatabaseRecord& database, uint64_t now_ms) {
-  constexpr const char* kHolder = "recovery";
-  std::erase_if(database.leases, [](const LeaseRecord& lease) { return lease.holder == kHolder; });
+  std::erase_if(database.leases,
+                [](const LeaseRecord& lease) { return lease.holder == kRecoveryLeaseHolder; });
   for (LeaseRecord& lease : database.leases) {
     if (lease.max_duration_seconds > kMaxUnsavedLeaseSeconds) {
       lease.expiry_unix_time_ms += kMaxUnsavedLeaseExtensionMs;
     }
   }
-  database.leases.push_back({database.retention.lsn, kHolder,
+  database.leases.push_back({database.retention.lsn, kRecoveryLeaseHolder,
                              now_ms + 1000 * kMaxUnsavedLeaseSeconds, kEstimatedExpiryMarker});
 }
 

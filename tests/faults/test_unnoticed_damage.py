@@ -70,10 +70,14 @@ def database(start_cluster):
 
 
 @pytest.mark.parametrize(
-    "runs_scrub",
-    [True, pytest.param(False, marks=open_bug("bug-repair-omits-sibling", is_race=True))],
+    ("runs_scrub", "restarts_servers"),
+    [
+        (True, False),
+        (False, False),
+        pytest.param(False, True, marks=open_bug("bug-repair-omits-sibling", is_race=True)),
+    ],
 )
-def test_sibling_of_a_repaired_child_loses_no_page(database, runs_scrub):
+def test_sibling_of_a_repaired_child_loses_no_page(database, runs_scrub, restarts_servers):
     cluster = database.cluster
     cluster.run("shard", "split", "db", "--shard=1")
     assert database.can_read_pages(database.append_new_pages(1))
@@ -82,6 +86,9 @@ def test_sibling_of_a_repaired_child_loses_no_page(database, runs_scrub):
         flip_bit(database.young_layer, content.index(database.wal.pages[key][100:116]))
     actions.erase_shard_caches(cluster)
     wait_until(lambda: database.can_read_pages(database.young_keys[:1]), "one child is repaired")
+    if restarts_servers:
+        time.sleep(1)  # The repair is published.
+        actions.erase_shard_caches(cluster)
     if runs_scrub:
         assert run_scrub(cluster)["unrepaired_count"] == 0
     database.release_log()
@@ -93,9 +100,7 @@ def test_sibling_of_a_repaired_child_loses_no_page(database, runs_scrub):
     [
         ("layer", False),
         ("manifest", True),
-        pytest.param(
-            "manifest", False, marks=open_bug("bug-lost-manifest-undoes-repair", is_race=True)
-        ),
+        ("manifest", False),
     ],
 )
 def test_recovery_repeats_a_repair_whose_publication_is_lost(database, extension, runs_scrub):
