@@ -12,6 +12,7 @@ except the abandoned ones. One that is missing or damaged, or whose layers have 
 
 A check with every store was rejected: an older copy rightly lacks the backups of newer databases, and no controller runs on it to repair them.
 This check missed [a released log](bug-forced-recovery-misses-released-log.md) and [an older copy from the same term](bug-forced-recovery-refuses-older-copy.md).
+It now [covers older copies too](bug-forced-recovery-skips-check-without-markers.md), except for the databases that they predate.
 
 **Test.** `tests/faults/test_forced_recovery.py`.
 

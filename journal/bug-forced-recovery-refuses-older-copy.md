@@ -16,4 +16,4 @@ That fails with `etcd is left unchanged`, and advises a scrub, which needs runni
 
 **Test.** `tests/faults/test_forced_recovery_gaps.py`. The control restarts the controller after the copy.
 
-**Cost.** A few more requests. With a store that lacks the markers, the databases' backups are checked only after etcd is erased.
+**Cost.** A few more requests. With a store that lacks the markers, the databases' backups were checked only after etcd was erased, which was [a regression](bug-forced-recovery-skips-check-without-markers.md).

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/record_copy.h"
 #include "metadata/worker_catalog.h"
 #include "storage/format/manifest.h"
 
@@ -90,6 +91,8 @@ Task<Status> check_stored_backup(MetadataStore& store, ObjectStore& object_store
   CO_ASSIGN_OR_RETURN(const auto plan,
                       plan_database(database.id, sources, /*generation_base=*/0, servers));
   if (!plan) co_return {};
+  CO_RETURN_IF_ERROR(
+      co_await load_newer_record_copy(object_store, database.id, /*has_readable_backup=*/true));
   CO_RETURN_IF_ERROR(co_await check_log_is_retained(store, database, *plan));
   co_return co_await check_backup_is_current(object_store, sources, *plan);
 }

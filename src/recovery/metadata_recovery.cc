@@ -16,6 +16,7 @@
 #include "recovery/quarantine_recovery.h"
 #include "runtime/concurrency.h"
 #include "runtime/retry.h"
+#include "storage/format/manifest.h"
 
 namespace pagestore::recovery {
 namespace {
@@ -51,34 +52,49 @@ Task<Status> erase_keys(MetadataStore& store, std::string prefix,
   co_return co_await commit_writes(store, std::move(deletions), std::move(conditions));
 }
 
-// Returns false if the nodes refuse object_store as another store than etcd's, or an older copy.
-Task<Result<bool>> is_current_store(MetadataStore& store, ObjectStore& object_store) {
+// The relation of an object store to the one that etcd records. The nodes accept only kCurrent.
+// kOlder is an older copy of the whole store, or the current store after a loss under metadata/.
+enum class StoreRelation : uint8_t { kUnrelated, kOlder, kCurrent };
+
+Task<Result<StoreRelation>> classify_store(MetadataStore& store, ObjectStore& object_store) {
   const auto identity = co_await load_record<StoreIdentityRecord>(store, kStoreIdentityKey);
   if (!identity && is_transient(identity.error().code)) co_return Failure(identity.error());
   const auto name = co_await load_record<BackupNameRecord>(store, kBackupNameKey);
   if (!name && is_transient(name.error().code)) co_return Failure(name.error());
-  if (!identity || !name || identity->revision == 0) co_return false;
+  if (!identity || !name || identity->revision == 0) co_return StoreRelation::kUnrelated;
   const Result<RequiredMarkers> markers = co_await load_required_markers(store);
   if (!markers && is_transient(markers.error().code)) co_return Failure(markers.error());
-  if (!markers) co_return false;
+  if (!markers) co_return StoreRelation::kUnrelated;
   const std::string& identity_name = identity->record.object_name;
   Status status = co_await check_store_identity(object_store, identity_name);
   if (status) status = co_await check_required_markers(object_store, identity_name, *markers);
-  if (!status && (status.error().code == ErrorCode::kInvalidArgument ||
-                  status.error().code == ErrorCode::kFenced)) {
-    co_return false;
+  if (!status && status.error().code == ErrorCode::kInvalidArgument) {
+    co_return StoreRelation::kUnrelated;
   }
+  if (!status && status.error().code == ErrorCode::kFenced) co_return StoreRelation::kOlder;
   CO_RETURN_IF_ERROR(status);
   CO_ASSIGN_OR_RETURN(const auto backups,
                       co_await list_backups(object_store, kClusterBackupPrefix));
-  co_return backups.empty() || name->record.object_name <= backups.back().name;
+  const bool is_current = backups.empty() || name->record.object_name <= backups.back().name;
+  co_return is_current ? StoreRelation::kCurrent : StoreRelation::kOlder;
+}
+
+// Returns false for a copy of the store that predates the database.
+Task<Result<bool>> has_backup_or_shard_objects(ObjectStore& object_store, DatabaseId database_id) {
+  CO_ASSIGN_OR_RETURN(
+      const auto backups,
+      co_await list_backups(object_store, make_database_backup_prefix(database_id)));
+  if (!backups.empty()) co_return true;
+  CO_ASSIGN_OR_RETURN(const auto objects,
+                      co_await object_store.list(storage::make_object_prefix(database_id)));
+  co_return !objects.empty();
 }
 
 // An etcd that is current has the only usable metadata of a database whose backup is unusable.
 Task<Status> check_etcd_is_redundant(MetadataStore& store, ObjectStore& object_store,
                                      const RecoveryOptions& options) {
-  CO_ASSIGN_OR_RETURN(const bool is_current, co_await is_current_store(store, object_store));
-  if (!is_current) co_return {};
+  CO_ASSIGN_OR_RETURN(const StoreRelation relation, co_await classify_store(store, object_store));
+  if (relation == StoreRelation::kUnrelated) co_return {};
   CO_ASSIGN_OR_RETURN(const Snapshot databases, co_await store.list(kDatabasePrefix));
   for (const KeyValue& entry : databases.entries) {
     const auto database = decode_record<DatabaseRecord>(entry);
@@ -86,6 +102,11 @@ Task<Status> check_etcd_is_redundant(MetadataStore& store, ObjectStore& object_s
     const DatabaseId id = database->record.id;
     if (std::ranges::count(options.abandoned_database_ids, static_cast<uint64_t>(id)) != 0)
       continue;
+    if (relation == StoreRelation::kOlder) {
+      CO_ASSIGN_OR_RETURN(const bool is_stored,
+                          co_await has_backup_or_shard_objects(object_store, id));
+      if (!is_stored) continue;
+    }
     const Status status = co_await check_backup_is_usable(store, object_store, database->record);
     if (status) continue;
     if (!is_damage(status.error())) co_return status;
