@@ -13,6 +13,17 @@ using StopReason = postgres::WalChunker::StopReason;
 
 constexpr size_t kReadSize = 512 * kKiB;
 
+// No CRC covers a page's timeline, and the chunker takes the pages after a higher one for recycled.
+Status check_page_timeline(SegmentDirectory& directory, Lsn page_lsn) {
+  const uint32_t timeline =
+      postgres::find_timeline(directory.get_history(), page_lsn + (kWalPageSize - 1));
+  ASSIGN_OR_RETURN(const bool is_higher, directory.is_page_written(page_lsn, timeline + 1));
+  if (!is_higher) return {};
+  return make_error(ErrorCode::kInvalidWal,
+                    "lsn={}: unexpected timeline in a page header: the history is on timeline {}",
+                    page_lsn, timeline);
+}
+
 }  // namespace
 
 Result<SegmentReader> SegmentReader::open(const std::filesystem::path& directory,
@@ -192,6 +203,7 @@ Status SegmentReader::check_end_of_wal() {
   if (has_fragment) {
     // Skips the pages of the incomplete record, all of which the chunker has been given.
     while (is_written && page_lsn + kWalPageSize <= read_lsn_) {
+      RETURN_IF_ERROR(check_page_timeline(directory_, page_lsn));
       page_lsn = page_lsn + kWalPageSize;
       ASSIGN_OR_RETURN(is_written, directory_.is_page_written(page_lsn, get_cursor().timeline));
     }

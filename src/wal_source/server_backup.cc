@@ -103,6 +103,17 @@ Result<BaseBackupReader::StreamStart> read_settings(ReplicationConnection& conne
                                        .checksum_algorithm = "CRC32C"};
 }
 
+// libpq ignores the empty hostaddr of a Unix-domain socket, and then refuses a list of addresses in
+// conninfo for the single host. The unchanged conninfo is used then, if it leads to endpoint.
+Result<std::unique_ptr<ReplicationConnection>> reconnect_to_endpoint(
+    const std::string& conninfo, const ReplicationConnection::Endpoint& endpoint) {
+  auto connection = ReplicationConnection::connect(conninfo, endpoint);
+  if (connection || !endpoint.address.empty()) return connection;
+  auto fallback = ReplicationConnection::connect(conninfo);
+  if (fallback && (*fallback)->get_endpoint() == endpoint) return fallback;
+  return connection;
+}
+
 }  // namespace
 
 Status BackupSlot::open_slot(ReplicationConnection& connection) {
@@ -131,7 +142,7 @@ Status BackupSlot::create_slot() {
 Status BackupSlot::retain_backup_start(Lsn start_lsn) {
   const Lsn existing_lsn = restart_lsn_.value_or(Lsn{});
   if (is_created_ || existing_lsn <= start_lsn) return {};
-  ASSIGN_OR_RETURN(const auto connection, ReplicationConnection::connect(conninfo_, endpoint_));
+  ASSIGN_OR_RETURN(const auto connection, reconnect_to_endpoint(conninfo_, endpoint_));
   if (const Status status = drop_unchanged_slot(*connection); !status) {
     return make_error(status.error().code,
                       "slot={} at {} does not retain the WAL from the backup's start_lsn={}, and "
@@ -143,7 +154,7 @@ Status BackupSlot::retain_backup_start(Lsn start_lsn) {
 
 void BackupSlot::drop_created_slot() const {
   if (!is_created_) return;
-  const auto connection = ReplicationConnection::connect(conninfo_, endpoint_);
+  const auto connection = reconnect_to_endpoint(conninfo_, endpoint_);
   log_slot_drop_failure(
       name_, connection ? drop_unchanged_slot(**connection) : Failure(connection.error()));
 }

@@ -25,6 +25,14 @@ bool is_slot_name_character(char character) {
          character == '_';
 }
 
+// Drops the slot of an earlier attempt, unless it is on another server or has advanced since.
+Status drop_created_slot(ReplicationConnection& connection, const std::string& name,
+                         const WalReceiver::SlotIdentity& created_slot) {
+  if (connection.get_endpoint() != created_slot.endpoint) return {};
+  ASSIGN_OR_RETURN(const std::optional<Lsn> lsn, read_slot_lsn(connection, name));
+  return lsn && lsn == created_slot.restart_lsn ? drop_slot(connection, name) : Status();
+}
+
 }  // namespace
 
 Result<std::shared_ptr<WalReceiver>> WalReceiver::open(
@@ -37,8 +45,13 @@ Result<std::shared_ptr<WalReceiver>> WalReceiver::open(
   bool has_last_record = false;
   if (cursor.end_lsn != Lsn{}) {
     RETURN_IF_ERROR(wait_for_source_flush(*connection, source, cursor, check_wait));
-    ASSIGN_OR_RETURN(has_last_record,
-                     check_source(*connection, source, cursor, pending_backup, earlier_record));
+    const auto result = check_source(*connection, source, cursor, pending_backup, earlier_record);
+    if (!result && result.error().code == ErrorCode::kInvalidWal && created_slot != nullptr) {
+      log_slot_drop_failure(options.slot_name,
+                            drop_created_slot(*connection, options.slot_name, *created_slot));
+    }
+    RETURN_IF_ERROR(result);
+    has_last_record = *result;
   }
   std::optional<Lsn> slot_lsn;
   bool is_slot_created = false;

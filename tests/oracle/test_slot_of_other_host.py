@@ -1,5 +1,8 @@
 """A refused follower or import drops the slot that it has created, and no other server's."""
 
+import re
+import socket
+
 import pytest
 
 from tests.oracle.sources import (
@@ -85,3 +88,21 @@ def test_failed_import_keeps_the_slot_of_another_host(sources):
     proxy.may_resume.set()
     read_failure(command)
     assert [server.run_sql(SLOT_COUNT_QUERY) for server in (primary, standby)] == ["1", "0"]
+
+
+def test_failed_import_drops_its_slot_with_an_address_list(sources):
+    primary = sources.start_primary()
+    proxy = sources.start_proxy(primary)
+    settings = dict(re.findall(r"(\w+)=(\S+)", proxy.conninfo))
+    with socket.socket() as refusing_socket:
+        refusing_socket.bind(("127.0.0.1", 0))
+        command = sources.start_import(
+            f"{proxy.conninfo} host={settings['host']},localhost hostaddr=,127.0.0.1 "
+            f"port={settings.get('port', '')},{refusing_socket.getsockname()[1]}"
+        )
+        assert proxy.has_paused.wait(120)
+        assert primary.run_sql(SLOT_COUNT_QUERY) == "1"
+        command.terminate()
+        proxy.may_resume.set()
+        errors = read_failure(command)
+    assert primary.run_sql(SLOT_COUNT_QUERY) == "0", errors

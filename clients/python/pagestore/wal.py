@@ -12,6 +12,8 @@ SHORT_HEADER_BYTES, LONG_HEADER_BYTES = 24, 40
 _CONTINUATION_FLAG, _OVERWRITE_FLAG = 1, 8
 _RECORD_HEADER = struct.Struct("<I12xBB6x")  # Total length, info, resource manager.
 _SWITCH_RECORD = (0, 0x40)  # Resource manager and the high bits of info.
+_TIMELINE_RECORDS = ((0, 0x00), (0, 0x90))  # Shutdown checkpoint and end of recovery.
+_TIMELINE_BYTES = slice(10, 14)  # In their bodies, after a data header and an LSN or a time.
 
 
 class _EndOfWalError(Exception):
@@ -29,7 +31,7 @@ class _WalReader:
         self._start_lsn = start_lsn
         self._segment_size = segment_size
         self._timeline = timeline
-        # Of the page on which the last complete record ends. The log server validates only that.
+        # The timeline after the last complete record. The log server validates only that.
         self._record_timeline = timeline
 
     def _take_bytes(self, byte_count: int) -> bytes:
@@ -96,10 +98,16 @@ class _WalReader:
         body_bytes = total_bytes - _RECORD_HEADER.size
         header += b"".join(self._read_fragments(_RECORD_HEADER.size - 8, body_bytes))
         _, info, manager = _RECORD_HEADER.unpack(header)
-        self._skip_record_bytes(body_bytes)
+        record_type = (manager, info & 0xF0)
+        if record_type in _TIMELINE_RECORDS:
+            # The page of a promotion keeps the former timeline in its header.
+            body = b"".join(self._read_fragments(body_bytes))
+            self._timeline = max(self._timeline, int.from_bytes(body[_TIMELINE_BYTES], "little"))
+        else:
+            self._skip_record_bytes(body_bytes)
         self._take_bytes(-self.lsn % 8)
         self._record_timeline = self._timeline
-        return (manager, info & 0xF0) == _SWITCH_RECORD
+        return record_type == _SWITCH_RECORD
 
     def check_unused(self, limit_lsn: int, end_lsn: int) -> None:
         """Raises unless only zeros and recycled pages precede limit_lsn. end_lsn ends the WAL."""
