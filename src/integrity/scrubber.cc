@@ -51,6 +51,13 @@ Task<Result<ScrubReport>> Scrubber::answer_request(ScrubRequest request) {
     report_known_damage_(request.database_id);
   }
   ScrubReport report = report_;
+  auto entry = pass_results_.find(request.database_id);
+  if (entry == pass_results_.end()) entry = pass_results_.find(DatabaseId::kNone);
+  if (entry != pass_results_.end()) {
+    report.finish_unix_time_ms = entry->second.finish_unix_time_ms;
+    report.verified_bytes = entry->second.verified_bytes;
+    report.error = entry->second.error;
+  }
   report.requested_pass_number = pass_number;
   report.findings = findings_.get_findings(request.database_id);
   co_return report;
@@ -103,7 +110,9 @@ Task<> Scrubber::run_pass(DatabaseId database_id, ScrubPacer& pacer) {
   report_.error = status ? "" : to_string(status.error());
   if (database_id == DatabaseId::kNone) {
     periodic_pass_time_ = scheduler_.get_time() + options_.interval;
+    pass_results_.clear();
   }
+  pass_results_[database_id] = {report_.finish_unix_time_ms, report_.verified_bytes, report_.error};
   passes_counter.Increment();
   verified_bytes_counter.Increment(static_cast<double>(pacer.get_verified_bytes()));
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "integrity/finding_log.h"
 #include "integrity/scrub_options.h"
 #include "integrity/scrub_pacer.h"
@@ -24,6 +26,12 @@ class Scrubber {
   [[nodiscard]] uint64_t get_pass_number() const { return report_.finished_pass_count + 1; }
 
  private:
+  struct PassResult {
+    uint64_t finish_unix_time_ms = 0;
+    uint64_t verified_bytes = 0;
+    std::string error;
+  };
+
   Task<Result<ScrubReport>> answer_request(ScrubRequest request);
   Task<> run_periodic_passes();
   Task<> run_pass(DatabaseId database_id, ScrubPacer& pacer);
@@ -36,6 +44,9 @@ class Scrubber {
   Pass pass_;
   ReportKnownDamage report_known_damage_;
   ScrubReport report_;
+  // Of the last pass over all databases, and of the later ones. Another caller's pass can finish
+  // between two polls.
+  std::map<DatabaseId, PassResult> pass_results_;
   TimePoint periodic_pass_time_;
   std::deque<ScrubRequest> requests_;         // The first one is running.
   std::optional<ScrubPacer> periodic_pacer_;  // Set while a periodic pass is unfinished.

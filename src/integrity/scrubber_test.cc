@@ -8,13 +8,16 @@ namespace pagestore {
 namespace {
 
 constexpr DatabaseId kDatabaseId{7};
+constexpr DatabaseId kUnreadableDatabaseId{9};
 
 class ScrubberTest : public testing::Test {
  protected:
   ScrubberTest() { CHECK(endpoint_->listen("node:1")); }
 
   // Verifies 8 MiB.
-  Task<Status> run_pass(DatabaseId /*database_id*/, ScrubPacer& pacer) {
+  Task<Status> run_pass(DatabaseId database_id, ScrubPacer& pacer) {
+    if (database_id == kUnreadableDatabaseId)
+      co_return make_error(ErrorCode::kUnavailable, "planted");
     for (int step = 0; step < 8; ++step) co_await pacer.wait_for_budget(kMiB);
     findings_.report_damage(FindingTarget::kArchive, kDatabaseId, "lasting", "planted");
     findings_.report_damage(FindingTarget::kPage, kDatabaseId, "quarantined", "planted");
@@ -43,6 +46,18 @@ TEST_F(ScrubberTest, PassKeepsToItsRate) {
   simulator_.run_for(200ms);
   EXPECT_EQ(call({}).finished_pass_count, 1);
   EXPECT_EQ(call({}).verified_bytes, 8 * kMiB);
+}
+
+TEST_F(ScrubberTest, PassOfAnotherDatabaseReplacesNoResult) {
+  for (const DatabaseId id : {DatabaseId::kNone, kUnreadableDatabaseId}) {
+    call({.database_id = id, .starts_pass = true});
+  }
+  simulator_.run_for(10s);
+  EXPECT_EQ(call({}).verified_bytes, 8 * kMiB);
+  call({.database_id = kDatabaseId, .starts_pass = true});
+  simulator_.run_for(10s);
+  EXPECT_NE(call({.database_id = kUnreadableDatabaseId}).error, "");
+  EXPECT_EQ(call({.database_id = kDatabaseId}).error, "");
 }
 
 TEST_F(ScrubberTest, PeriodicPassesFollowTheInterval) {

@@ -226,8 +226,16 @@ Task<Status> scrub_store(StoreState& state, ScrubPacer& pacer) {
     CO_RETURN_IF_ERROR(co_await verify_legacy_layer(state, reference.lock(), pacer));
   }
   co_await wait_for_repairs(state);
+  const bool is_repair_pending =
+      state.versions.is_primary() && state.has_damage && !state.is_repair_impossible;
   co_await wait_for_recheck(state);
   report_quarantine(state);
+  // The controller retains the log, which the repair can need, until a pass succeeds.
+  if (is_repair_pending) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "a repair of database_id={} shard_id={} has not finished",
+                         state.identity.database_id, state.identity.shard_id);
+  }
   co_return {};
 }
 

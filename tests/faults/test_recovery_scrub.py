@@ -1,0 +1,125 @@
+"""The scrub that the controller starts after `metadata recover`, with a further fault."""
+
+import contextlib
+import json
+import time
+
+import pytest
+
+from tests.faults import actions
+from tests.faults.recovering import SMALL_CLUSTER
+from tests.faults.test_recovery_with_damage import recover_metadata
+from tests.faults.test_unnoticed_damage import LayeredDatabase
+from tests.support.cluster import wait_until
+from tests.support.open_bugs import check_promise, open_bug
+from tests.support.stored_objects import flip_bit, list_objects, run_scrub
+
+
+@pytest.fixture
+def database(start_cluster):
+    """A pass at scrub-rate-mib=1 reaches young_layer after about 16 s."""
+    options = (
+        "--memory-mib=256",
+        "--log-server-options=memory-mib=128",
+        "--shard-server-options=scrub-rate-mib=1",
+    )
+    return LayeredDatabase(start_cluster(*SMALL_CLUSTER, *options))
+
+
+def create_empty_databases(cluster, database_count):
+    for index in range(database_count):
+        cluster.run("database", "create", f"empty{index}", "--shards=2")
+
+
+def recover_with_damaged_layer(database):
+    """Recovers to a manifest that precedes a repair of young_layer."""
+    cluster = database.cluster
+    saved_paths = list_objects(cluster, "manifest")
+    flip_bit(database.young_layer, 100_000)
+    assert [finding["repaired_from"] for finding in run_scrub(cluster)["findings"]] == ["log"]
+    cluster.kill_all_nodes()
+    for path in list_objects(cluster, "manifest") - saved_paths:
+        path.unlink()
+    recover_metadata(cluster)
+
+
+def release_recovery_lease(cluster):
+    """Replaces the wait for the lease's expiry."""
+    (lease,) = cluster.run_json("database", "retention", "db")["leases"]
+    cluster.run("database", "release-lease", "db", f"--lsn={lease['lsn']}", "--holder=recovery")
+
+
+@contextlib.contextmanager
+def inject_open_error(cluster, path):
+    """Makes open() of path fail with ELOOP, which the directory store treats as an outage."""
+    saved_path = path.rename(cluster.directory / "saved_object")
+    path.symlink_to(path)
+    yield
+    saved_path.replace(path)
+
+
+def has_skipped_object(cluster, path):
+    return any(
+        "scrub_incomplete" in line and path.name in line
+        for log_file in cluster.directory.glob("logs/shard-*.log")
+        for line in log_file.read_text().splitlines()
+    )
+
+
+def list_findings(cluster):
+    report = cluster.run("--json", "scrub", "--report-only", check=False)
+    return json.loads(report.stdout)["findings"]
+
+
+@pytest.mark.parametrize(
+    "restarts_controller",
+    [False, pytest.param(True, marks=open_bug("bug-takeover-abandons-recovery-scrub"))],
+)
+def test_takeover_retains_the_log_for_the_scrub(database, restarts_controller):
+    recover_with_damaged_layer(database)
+    release_recovery_lease(database.cluster)
+    if restarts_controller:
+        database.cluster.restart_node("controller-1")
+    database.release_log()
+    check_promise(database.can_read_pages(database.wal.pages), "a repaired page is lost")
+
+
+@pytest.mark.parametrize("database_count", [0, 30])
+def test_scrub_command_reports_skipped_data(database, database_count):
+    cluster = database.cluster
+    create_empty_databases(cluster, database_count)
+    cluster.kill_all_nodes()
+    recover_metadata(cluster)
+    with inject_open_error(cluster, database.young_layer):
+        result = cluster.run("scrub", "--rate-mib=8", check=False)
+    assert has_skipped_object(cluster, database.young_layer)
+    check_promise(result.returncode == 1, "scrub has skipped a layer and reports success")
+
+
+@pytest.mark.parametrize("database_count", [0, 30])
+def test_controller_repeats_a_pass_that_has_skipped_data(database, database_count):
+    cluster = database.cluster
+    create_empty_databases(cluster, database_count)
+    recover_with_damaged_layer(database)
+    with inject_open_error(cluster, database.young_layer):
+        wait_until(lambda: has_skipped_object(cluster, database.young_layer), "the pass fails")
+    release_recovery_lease(cluster)
+    database.release_log()
+    check_promise(database.can_read_pages(database.wal.pages), "a repaired page is lost")
+
+
+@pytest.mark.parametrize("kills_log_servers", [False, True])
+def test_log_is_retained_for_a_repair_that_an_outage_has_failed(database, kills_log_servers):
+    cluster = database.cluster
+    recover_with_damaged_layer(database)
+    release_recovery_lease(cluster)
+    first_index = database.get_first_index()
+    cluster.run("database", "set-retention", "db", "--retention=0")
+    time.sleep(3)  # The retention LSN advances.
+    names = actions.list_node_names(cluster, "log-server") if kills_log_servers else []
+    with actions.inject_fault(cluster, "kill", *names):
+        wait_until(lambda: list_findings(cluster), "the pass finds the damage")
+        time.sleep(14)  # The repair's retry delay grows.
+    wait_until(lambda: database.get_first_index() > first_index + 1, "the log is released")
+    time.sleep(11)  # The repair is retried within 10 s.
+    check_promise(database.can_read_pages(database.wal.pages), "a repaired page is lost")
