@@ -56,7 +56,10 @@ Task<Result<ScrubReport>> Scrubber::answer_request(ScrubRequest request) {
   if (entry != pass_results_.end()) {
     report.finish_unix_time_ms = entry->second.finish_unix_time_ms;
     report.verified_bytes = entry->second.verified_bytes;
-    report.error = entry->second.error;
+    // A report of all databases keeps the error of a later pass over one of them.
+    if (request.database_id != DatabaseId::kNone || !entry->second.error.empty()) {
+      report.error = entry->second.error;
+    }
   }
   report.requested_pass_number = pass_number;
   report.findings = findings_.get_findings(request.database_id);

@@ -1,0 +1,14 @@
+# A lost block hides another layer's pending repair from the scrub
+
+**Found by** an independent test of the [fix for a pending repair](bug-release-precedes-repair-retry.md), by a model.
+
+**Symptom.** A shard has a damaged block whose log is released. The controller's scrub then finds a second damaged layer, which the log can repair, while the log servers are down.
+The pass succeeds. When the log servers return, the log's release precedes the repair's next attempt, and the second block is lost too.
+
+**Cause.** `scrub_store` and `wait_for_repairs` read `is_repair_impossible` and `is_repair_failing`, which describe the shard's last attempt. That attempt preceded the new finding.
+By the code, `Repairer::run_repairs` also derives `is_repair_impossible` from the first failure alone, although a later layer can have failed temporarily.
+
+**Why it is open.** It remains from two fixes, and no third was built. The pass could also fail if the shard has more damaged objects than its last attempt left, or that attempt
+had a temporary failure. Resetting the two flags instead would change the errors and waits of reads.
+
+**Test.** `tests/faults/test_repair_after_permanent_loss.py`.
