@@ -163,7 +163,28 @@ start, its p99 was 87 to 98 ms. The slowest reads follow the cutover, when the c
 
 ## The main job after the fixes of 0.2.1
 
-[The manual](../docs/performance.md#main-job) has all six runs of 4324f4a alternating with 840ad58, with a steal of at most 0.1 cores. Its commit p50 is 1.5 times
+[The manual](../docs/performance.md#main-job) has all six runs of 57e184a alternating with 840ad58. In five of them, the concurrent floors were 3 to 11 times those of the
+earlier comparisons below, at little steal. 57e184a had the worse p99s in two of three pairs, and in each of those two runs its own concurrent floor was high. Its third run, with the usual floor, equals those of 4324f4a.
+A slower disk would explain that, since a commit now writes twice, but a cost of the later fixes is not excluded.
+
+The six runs with 4324f4a ("Present") had a steal of at most 0.1 cores:
+
+| Measure | Present | Release 0.2.0 | Target |
+|---|---|---|---|
+| **Splitting shard: read p99** | **9.1; 4.5; 3.7** | 11; 13; 16 | 0.75 times the floor |
+| Its longest read | 12; 10; 11 | 24; 24; 28 | 20 |
+| All reads: p50 | 0.21; 0.19; 0.20 | 0.16; 0.21; 0.20 | |
+| All reads: p99 | 4.5; 2.0; 1.8 | 6.1; 4.9; 4.7 | |
+| Read floor; concurrent floor | 0.42-0.46; 2.6-2.9 | 0.41-0.47; 2.8-3.4 | |
+| Commit p50 | 2.0; 2.1; 1.8 | 1.3; 1.3; 1.4 | |
+| **Commit p99** | **24; 12; 9.3** | 101; 65; 105 | 2 times the floor |
+| Commit p99.9 | 30; 16; 14 | 145; 133; 150 | 3 |
+| Commit floor; concurrent floor | 0.89-1.0; 4.9-5.3 | 0.90-1.1; 5.0-6.1 | |
+| Split duration | 54; 45; 56 | 38; 42; 39 | 50 |
+| Server cores | 17.2; 17.2; 17.2 | 18.0; 17.0; 16.7 | 8 |
+| Wait for the host's CPUs, s | 0.6; 1.1; 0.2 | 0.2; 1.1; 1.3 | |
+
+Its commit p50 is 1.5 times
 that of 0.2.0, where 7b62e0f had 1.3, and its p99s are about twice those of 7b62e0f. Which fix costs that is not known. The six runs with 7b62e0f ("Present"):
 
 | Measure | Present | Release 0.2.0 | Target |
@@ -222,3 +243,12 @@ Which fix costs that is not known. The runs replace these comparisons of 0.2.0 (
 | Longest read, ms | 3,936; 3,603; 166 | 13,109; 15,183; 13,340 | 50 |
 | Read p99 for 5 s from the kill, ms (floor 0.37-0.46) | 3,899; 3,572; 160 | | 5 |
 | Commit p99, ms (floor 0.75-1.1) | 5,110; 4,325; 3,113 | 332; 696; 614 | 2 times that without the kill |
+
+## The fleet and data larger than memory after the fixes of 0.2.1
+
+[The manual](../docs/performance.md#data-larger-than-memory) has all twelve runs of 334e507 alternating with 840ad58. Three earlier runs of e57223e had no failed call either:
+
+| Workload | MB/s | Read p99, ms | Commits, ms |
+|---|---|---|---|
+| `fleet.toml`; the third run had 14 cores of steal | 39; 39; 38 | 3.9; 5.1; 3,899 | p99 of 22; 33; 2,720 |
+| `larger_than_memory.toml` | 37; 25; 19 | 73; 14,549; 14,287 | About 24,000 |

@@ -34,9 +34,21 @@ This file has what they found right, and the leads that nobody has followed.
 | Fixes of FSM evidence and of log servers' restarts | 5 | No false quarantine on real WAL; about 50 restores |
 | Relays, failbacks, and the fixes of the previous three rows | 6 | Splits, merges, audits and drains with all links between shard servers cut |
 | Fixes of memory, planned stops and cut-off replicas | 2 | 1.45 million reads; 19 kinds of tar backup |
+| Core of da3cc13 | 3 | No wrong answer in 5.69 million, under 369 faults, 429 splits, 365 merges and 21 promotions |
+| Clients and connectors of da3cc13 | 4 | 38 exports under 135 faults and commands; 19,372 synchronous commits under about 90 faults |
+| Operator's tools of da3cc13 | 5 | 157 restores and mounts across 83 recoveries and 18 upgrade steps |
+| Fixes of cut-off primaries, FSM evidence and import checks | 5 | 15 cut-offs; 15 FSM cases |
+| Fixes of absent disks, later leases and barriers | 2 | Recoveries of both earlier releases' data; 80 concurrent leases across two recoveries |
+| Fixes of missing tablespaces, `verify` and relays | 3 | 16 random workloads during a backup; exports at 53 LSNs |
+| Fixes of failbacks, returning load and pointer copies | 5 | Returns to a paused or cut-off server fail no read |
+| Fixes of slow leases, forced recoveries and slots | 6 | 480 concurrent commands across 16 recoveries |
+| Fixes of damage at a secondary, and of upload probes | 4 | 17 cases of damage and refused uploads |
+| Fixes of the finds in the previous six rows | 7 | 51 forced recoveries; 45 histories with promotions and rewinds, through four writers |
+| The controller's scrub | 3 | No page lost under six kinds of fault or move |
+| Fixes of the finds in the previous two rows | 3 | 18 promotions; 64 of 66 flipped timeline bits refused |
 
 About a third of the finds in fixes were regressions, and most of the rest were siblings that the fix had missed. Every group of
-fixes but repair had some, so the fixes of those finds, most of which have had no second test, probably have some too.
+fixes but repair had some, and so did each later round of fixes. More bugs probably remain.
 
 ## Leads
 
@@ -45,17 +57,19 @@ All are from reading, unless marked as seen.
 **Could lose data or answer wrongly**
 
 - Two running log servers that are cut off and marked lost could still confirm a deleted database's name. Two attempts did not reproduce it.
-- Damage that a compaction or repair has bypassed returns after a recovery, if the newer publication has lost an object too.
-- A former controller that is paused during a deletion's backup could purge a database that a recovery has restored. Its map changes carry no generation; four attempts showed no effect.
-- A repair's router may narrow a drop barrier that was broadcast, and so expose FSM pieces below the retention LSN.
+- A former controller's map changes carry no generation; four attempts showed no effect.
+- One read error of `etcd-position` skips that worker's check for a rollback of etcd.
+- A sealed parent's finding may be missed if it retires in the same retention round. A second damage of one object starts no further scrub of its siblings.
+- With `timeline`, Python's chunker may yield nothing for an older timeline's segment. The SLRU check may misjudge a range of over half the SLRU.
 - Seen once: near a wraparound, a restored server logged `cannot truncate up to MultiXact 1`. Its rows were right, and stock recovery was not compared.
-- A secondary does not count as lagging after any refusal by a log server, also once it reaches none. `export` omits the comparison with `pg_tablespace`.
 - Followers keep no unflushed tail, and a long tail whose shard cannot flush depends on the archive alone.
 
 **Could hang**
 
-- Seen in one of 12,000 simulated seeds (201,365 at 74d69ec): after an overload, a shard had not caught up within the checker's 2 s. The cause is unknown.
-- The relays of a shard server include removed log servers, each of which can add 1.25 s to a call.
+- Seen on an overloaded machine: four concurrent faults took a server of 128 MiB to 1.4 times its budget, and three reads failed. A crash loop or CPU throttling caused reads of 6 s.
+- Seen: a rebalancing move to a server without the object store blocked `node drain` for over 60 s.
+- Seen: in an outage of the store, a compaction keeps its inputs and its output in the cache. With 196 MiB of layers in a cache of 256 MiB, reads then failed.
+- The second wait of a migration does not watch for a stalled successor, and neither checks whether that is cut off from the log.
 - Seen: with every layer damaged, a read can fail with `corruption` after 0.5 s although the repairs succeed.
 - Seen on an overloaded machine: retention did not advance in three runs of the promise check, and reads failed during 30 to 40 s of catch-up.
 - Seen: without controllers, a Python read below the retention LSN takes 7.5 s to fail. After an upgrade from 0.2.0 during an outage of S3, cached layers were not served.
@@ -72,7 +86,7 @@ All are from reading, unless marked as seen.
 **Other**
 
 - Failed backups have no alert. `PagestoreReadsFailing` misses timeouts of whole requests, and `PagestoreSeveralLogServersDown` a server that is marked lost.
-- Seen: `metadata recover` advises `--abandon` for a backup of a later release, and `--lost` accepts any name.
+- A recovery without a database's backup does not take its name from the copy of its record. `scrub` reports no finding if it cannot replace an outdated backup.
 - Seen: a plain backup with a manifest that spans `CREATE TABLESPACE ... LOCATION` is refused, because its link names the live directory.
 - `wal append` takes the identity from the first file, so it refuses an archive that still has an earlier cluster's segments.
 - A late hand-over is not ordered with later commands. `shard migrate --to` accepts a target that is only a warm replica.
