@@ -11,6 +11,8 @@ belong to the incomplete record, and looks for later WAL only after them.
 **Fix.** It refuses any of those pages whose timeline exceeds that of the directory's history at the page's end. Refusing the lower timeline of the next page
 would refuse a promoted server's recycled segment.
 
+**What remains.** A later test flipped 66 timeline bits. Two flips, which set the timeline of the WAL's last page to 0, still looked like a torn record, and one omitted a commit.
+
 **Cost.** One more header read for each page of a torn record.
 
 **Test.** `tests/oracle/test_damaged_timeline_near_wal_end.py`.

@@ -302,3 +302,18 @@ No round had a wrong answer, a lost append or a crash, and every checker's datab
 | `ReadLimiterTest`, `FsmUpdateIndexTest` | Deleted with their classes |
 | `load_database` of the corruption tests waits for flushes | As strict. A split no longer flushes |
 | The checker's direct reads verify the reply CRC | As strict. A mismatch is a permanent error, which violates P4 |
+
+## After the last fix of 0.2.1
+
+A model that had written none of the code recorded both libraries, followers and mounts under nine schedules of faults, and compared the record with a stock standby.
+The schedules include promotions of the source, altered WAL, repairs, the loss of etcd, and faulty servers that answer pings. The checker reported all 19 planted violations.
+Both runs used the same seed, on 8 cores of a machine with other load. The second followed one further fix, of the scrub's report.
+
+| Commit | Faults | Answers | Wrong or lost | Violations of availability |
+|---|---|---|---|---|
+| 57e184a | 75 | 1,383,965 | 0 | Retention lagged by over 15 s in 4 of 16 checks |
+| 71694f7 | 73 | 1,454,099 | 0 | The same in 1 of 19. One FSM read took 6.5 s, 12 s after all shard servers had returned with empty disks |
+
+In the two schedules whose logs were read, the lagging database was in one merge after another, and a merge holds back retention. That cause was not confirmed by a run without merges.
+The runs omit four schedules that had violations of availability at da3cc13: bit rot, whose [bug](bug-secondary-hides-damage.md) is fixed, and four concurrent faults,
+crash loops and CPU throttling, which remain [leads](independent-tests.md#leads).
