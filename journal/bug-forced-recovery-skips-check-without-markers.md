@@ -15,4 +15,15 @@ A consistent older copy differs: it has no objects of a database without a backu
 
 **Cost.** An older copy is also refused if etcd has allowed the release of the log that it needs, although the log servers may still have it. A recovery into an empty etcd accepts that copy.
 
-**What remains.** By the code, no backup is checked before the erasure if the store lacks etcd's identity object. That has no test.
+## Without the identity object
+
+**Symptom.** The first fix still checked no backup if the store lacked etcd's identity object, or if etcd's record of the identity, the markers or the backup's name was unreadable.
+A reading of the code found that, and the test below reproduced it.
+
+**Cause.** Such a store counted as unrelated to etcd. But the command has compared the cluster's UUID by then, so the store is this cluster's.
+
+**Fix.** It gets the check of an older copy. The class of unrelated stores is removed.
+
+**Test.** `tests/faults/test_forced_recovery_without_identity.py`. `test_store_copy_before_recovery.py` shows that a copy from before a recovery, which lacks the object too, is accepted.
+
+**Cost.** The cost above now applies to such a copy as well.

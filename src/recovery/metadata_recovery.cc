@@ -53,25 +53,27 @@ Task<Status> erase_keys(MetadataStore& store, std::string prefix,
 }
 
 // The relation of an object store to the one that etcd records. The nodes accept only kCurrent.
-// kOlder is an older copy of the whole store, or the current store after a loss under metadata/.
-enum class StoreRelation : uint8_t { kUnrelated, kOlder, kCurrent };
+// kOlder may be an older copy of the whole store, or the current store after a loss under metadata/
+// or after damage to etcd's records of it.
+enum class StoreRelation : uint8_t { kOlder, kCurrent };
 
+// object_store has this cluster's UUID. A copy from before a recovery lacks etcd's identity object.
 Task<Result<StoreRelation>> classify_store(MetadataStore& store, ObjectStore& object_store) {
   const auto identity = co_await load_record<StoreIdentityRecord>(store, kStoreIdentityKey);
   if (!identity && is_transient(identity.error().code)) co_return Failure(identity.error());
   const auto name = co_await load_record<BackupNameRecord>(store, kBackupNameKey);
   if (!name && is_transient(name.error().code)) co_return Failure(name.error());
-  if (!identity || !name || identity->revision == 0) co_return StoreRelation::kUnrelated;
+  if (!identity || !name || identity->revision == 0) co_return StoreRelation::kOlder;
   const Result<RequiredMarkers> markers = co_await load_required_markers(store);
   if (!markers && is_transient(markers.error().code)) co_return Failure(markers.error());
-  if (!markers) co_return StoreRelation::kUnrelated;
+  if (!markers) co_return StoreRelation::kOlder;
   const std::string& identity_name = identity->record.object_name;
   Status status = co_await check_store_identity(object_store, identity_name);
   if (status) status = co_await check_required_markers(object_store, identity_name, *markers);
-  if (!status && status.error().code == ErrorCode::kInvalidArgument) {
-    co_return StoreRelation::kUnrelated;
+  if (!status && (status.error().code == ErrorCode::kInvalidArgument ||
+                  status.error().code == ErrorCode::kFenced)) {
+    co_return StoreRelation::kOlder;
   }
-  if (!status && status.error().code == ErrorCode::kFenced) co_return StoreRelation::kOlder;
   CO_RETURN_IF_ERROR(status);
   CO_ASSIGN_OR_RETURN(const auto backups,
                       co_await list_backups(object_store, kClusterBackupPrefix));
@@ -94,7 +96,6 @@ Task<Result<bool>> has_backup_or_shard_objects(ObjectStore& object_store, Databa
 Task<Status> check_etcd_is_redundant(MetadataStore& store, ObjectStore& object_store,
                                      const RecoveryOptions& options) {
   CO_ASSIGN_OR_RETURN(const StoreRelation relation, co_await classify_store(store, object_store));
-  if (relation == StoreRelation::kUnrelated) co_return {};
   CO_ASSIGN_OR_RETURN(const Snapshot databases, co_await store.list(kDatabasePrefix));
   for (const KeyValue& entry : databases.entries) {
     const auto database = decode_record<DatabaseRecord>(entry);
