@@ -5,8 +5,13 @@
 **Symptom.** etcd is intact. A database whose shards have not published yet loses its backup together with `metadata/markers/`.
 `metadata recover --force` erases etcd, and recovers the database as `recovered-1`, with a warning. With the markers present, it leaves etcd unchanged.
 
-**Cause.** `has_backup_or_shard_objects` takes the store for a copy that predates the database, although it has other objects under `databases/ID/`, such as the record's copy.
+**Cause.** The check took a store without a backup or a shard's object for a copy that predates the database, although it had other objects under `databases/ID/`, such as the record's copy.
 
-**Why it is open.** No fix was built. Each of the two earlier changes of this check caused a new bug. The data is recovered.
+**Fix.** `has_database_objects` counts every object under `databases/ID/`, so also the record's copy and the log's archive.
 
-**Test.** `tests/faults/test_forced_recovery_of_unpublished_database.py`.
+**Cost.** A copy that was made file by file while the database was created can have such an object and no backup. It is refused too; a recovery into an empty etcd accepts it.
+
+**What remains open.** If the store has no object of the database at all, it equals a copy from before the creation, which [must be accepted](bug-forced-recovery-refuses-older-copy.md).
+The content is recovered, and the name is lost. A fix would have to carry etcd's record across the erasure, in a form that survives a crash of the command. That was not built.
+
+**Test.** `tests/faults/test_forced_recovery_of_unpublished_database.py`. The case with `removes_objects` is expected to fail.

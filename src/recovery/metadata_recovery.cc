@@ -16,7 +16,6 @@
 #include "recovery/quarantine_recovery.h"
 #include "runtime/concurrency.h"
 #include "runtime/retry.h"
-#include "storage/format/manifest.h"
 
 namespace pagestore::recovery {
 namespace {
@@ -82,13 +81,13 @@ Task<Result<StoreRelation>> classify_store(MetadataStore& store, ObjectStore& ob
 }
 
 // Returns false for a copy of the store that predates the database.
-Task<Result<bool>> has_backup_or_shard_objects(ObjectStore& object_store, DatabaseId database_id) {
+Task<Result<bool>> has_database_objects(ObjectStore& object_store, DatabaseId database_id) {
   CO_ASSIGN_OR_RETURN(
       const auto backups,
       co_await list_backups(object_store, make_database_backup_prefix(database_id)));
   if (!backups.empty()) co_return true;
   CO_ASSIGN_OR_RETURN(const auto objects,
-                      co_await object_store.list(storage::make_object_prefix(database_id)));
+                      co_await object_store.list(fmt::format("databases/{}/", database_id)));
   co_return !objects.empty();
 }
 
@@ -105,7 +104,7 @@ Task<Status> check_etcd_is_redundant(MetadataStore& store, ObjectStore& object_s
       continue;
     if (relation == StoreRelation::kOlder) {
       CO_ASSIGN_OR_RETURN(const bool is_stored,
-                          co_await has_backup_or_shard_objects(object_store, id));
+                          co_await has_database_objects(object_store, id));
       if (!is_stored) continue;
     }
     const Status status = co_await check_backup_is_usable(store, object_store, database->record);
