@@ -9,6 +9,7 @@ from tests.faults.recovering import (
     list_backups,
 )
 from tests.faults.test_recovery_sources import lose_etcd
+from tests.support.open_bugs import check_promise, open_bug
 
 
 def add_envelope(magic, version, content):
@@ -39,3 +40,13 @@ def test_lost_option_accepts_a_controller_that_no_backup_names(start_cluster):
     lose_etcd(cluster)
     cluster.run("metadata", "recover", "--lost=controller-9")
     assert_pages_match(cluster, "db", wal)
+
+
+@open_bug("bug-recovery-gives-wrong-advice")
+def test_lost_option_refuses_a_misspelled_name(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    create_loaded_database(cluster, "db")
+    lose_etcd(cluster)
+    result = cluster.run("metadata", "recover", "--lost=log-sevrer-1", check=False)
+    check_promise(result.returncode != 0, "the recovery has accepted --lost=log-sevrer-1")
+    assert b"log-sevrer-1" in result.stderr
