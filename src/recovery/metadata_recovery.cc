@@ -103,8 +103,7 @@ Task<Status> check_etcd_is_redundant(MetadataStore& store, ObjectStore& object_s
     if (std::ranges::count(options.abandoned_database_ids, static_cast<uint64_t>(id)) != 0)
       continue;
     if (relation == StoreRelation::kOlder) {
-      CO_ASSIGN_OR_RETURN(const bool is_stored,
-                          co_await has_database_objects(object_store, id));
+      CO_ASSIGN_OR_RETURN(const bool is_stored, co_await has_database_objects(object_store, id));
       if (!is_stored) continue;
     }
     const Status status = co_await check_backup_is_usable(store, object_store, database->record);
