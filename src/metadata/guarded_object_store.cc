@@ -35,9 +35,10 @@ Task<Status> GuardedObjectStore::load_identity() {
   co_return {};
 }
 
-Task<Status> GuardedObjectStore::check_identity() {
+Task<Status> GuardedObjectStore::check_identity(bool checks_other_workers) {
   if (!is_series_loaded_) CO_RETURN_IF_ERROR(co_await identity_load_.request_execution());
-  const RequiredMarkers markers = markers_;
+  RequiredMarkers markers = markers_;
+  if (!checks_other_workers) markers.worker_markers.clear();
   const uint64_t sequence = markers.cluster_marker.sequence;
   const WorkerMarker own_marker = own_series_.get_last_marker();
   const bool is_covered = own_marker == covered_marker_ && sequence >= covering_sequence_;
@@ -55,7 +56,7 @@ Task<Status> GuardedObjectStore::check_identity() {
         co_await record_worker_marker(metadata_store_, options_.identity_name, own_marker);
   }
   CO_RETURN_IF_ERROR(status);
-  checked_markers_ = markers;
+  checked_marker_ = markers.cluster_marker;
   is_confirmed_ |= first_sequence_ && sequence > *first_sequence_;
   co_return {};
 }
@@ -84,8 +85,8 @@ Task<> GuardedObjectStore::refresh_marker() {
 
 Task<Status> GuardedObjectStore::check_new_marker() {
   co_await refresh_marker();
-  if (markers_ == checked_markers_) co_return {};
-  co_return co_await check_identity();
+  if (markers_.cluster_marker == checked_marker_) co_return {};
+  co_return co_await check_identity(/*checks_other_workers=*/false);
 }
 
 Task<> GuardedObjectStore::advance_marker() {
@@ -114,7 +115,7 @@ Task<> GuardedObjectStore::advance_marker() {
 
 Task<Status> GuardedObjectStore::verify_identity() {
   co_await refresh_marker();
-  const Status status = co_await check_identity();
+  const Status status = co_await check_identity(/*checks_other_workers=*/true);
   if (status) is_refused_ = false;
   if (status || is_transient(status.error().code)) co_return status;
   if (!std::exchange(is_refused_, true)) {

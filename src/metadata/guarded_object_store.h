@@ -45,7 +45,8 @@ class GuardedObjectStore final : public ObjectStore {
   // Returns true once the store has had a marker that was recorded after this worker's first check.
   [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
   // Reads the store only if it has not passed with etcd's marker yet. Returns kFenced for an
-  // outdated copy.
+  // outdated copy. Ignores the markers of other workers: etcd has one only after a store was
+  // replaced under a running node, which is an outage and no error of this node's start.
   Task<Status> check_new_marker();
 
  private:
@@ -53,7 +54,7 @@ class GuardedObjectStore final : public ObjectStore {
   Task<> refresh_marker();
   Task<> advance_marker();
   Task<Status> load_identity();
-  Task<Status> check_identity();
+  Task<Status> check_identity(bool checks_other_workers);
   Task<Status> advance_own_marker();
   Task<Status> verify_identity();
   Task<Status> guard_upload(std::string name, Task<Status> upload);
@@ -69,7 +70,7 @@ class GuardedObjectStore final : public ObjectStore {
   bool is_refused_ = false;                 // The last conclusive check has failed.
   RequiredMarkers markers_;                 // As last read from etcd.
   std::optional<uint64_t> first_sequence_;  // Of markers_.cluster_marker.
-  RequiredMarkers checked_markers_;
+  StoreMarker checked_marker_;
   WorkerMarkerSeries own_series_{runtime_, object_store_, options_.data_directory};
   bool is_series_loaded_ = false;
   // A store with the cluster's marker covering_sequence_ has reached this one too.

@@ -14,6 +14,7 @@ from tests.support.log_servers import SIZE_OPTIONS
 from tests.support.open_bugs import check_promise, open_bug
 
 ENVELOPE_SIZE = 12
+MARKER_POLL_SECONDS = 3
 
 
 def read_recorded_sequence(cluster):
@@ -133,6 +134,28 @@ def test_copy_without_the_uploads_of_an_etcd_outage_is_refused(archived_database
         "a node has checked the copy",
     )
     check_promise(has_refused_store(cluster), "a copy that lacks archive objects is accepted")
+
+
+def test_server_that_started_just_before_the_etcd_outage_keeps_running(archived_database):
+    cluster, database = archived_database
+    process = cluster.start_extra_node(cluster.get_node("log-1"), "new")
+    log_path = cluster.directory / "logs/new.extra"
+    wait_until(lambda: "node_started" in log_path.read_text(), "the server has registered")
+    cluster.kill_node("etcd-1")
+    append_until_upload_or_refusal(cluster, database)
+    copy_directory = copy_store(cluster)
+    for _ in range(3):
+        append_until_upload_or_refusal(cluster, database)
+    with pause_nodes(cluster):
+        replace_store(cluster, copy_directory)
+    cluster.start_node("etcd-1")
+    append_until_upload_or_refusal(cluster, database)
+    wait_until(lambda: has_refused_store(cluster), "the uploader refuses the copy")
+
+    time.sleep(3 * MARKER_POLL_SECONDS)
+    assert process.poll() is None, log_path.read_text()
+    assert all(node.pid for node in cluster.list_nodes())
+    database.append_pages()
 
 
 def test_unrecorded_marker_does_not_validate_a_copy_in_an_etcd_outage(archived_database):
