@@ -40,3 +40,5 @@ have refused, and left an operator without the last backup no way to keep the le
 
 Each such command costs one more upload, listing and removal. Changes under earlier releases have no copy until the database's next one.
 The tests are in `tests/faults/test_recovery_of_later_leases.py`.
+
+`tests/faults/test_recovery_without_record_copy.py` removes the copy, as if release 0.2.0 had made the changes, and is expected to fail.
