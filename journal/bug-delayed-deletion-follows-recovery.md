@@ -27,3 +27,6 @@ would come too late, since its writer has removed the backup with the pointers.
 
 Six more requests for each database in a recovery. If the store is full, the recovery warns with `backup_not_moved` and continues without this protection.
 A database without a readable backup lacks it too.
+
+`tests/faults/test_delayed_deletion_with_unreadable_backup.py` shows the latter, and is expected to fail. It records the backup of a real deletion, reverts the cluster, and stores
+that object between the recoveries, so it needs no timed pause. The same steps keep the database if its backup is readable.
