@@ -16,3 +16,5 @@ For an empty log, `wal append` compares the first page with its file's name. [On
 **Cost.** One comparison for each record. A log that has already adopted a wrong timeline is not repaired.
 
 **Test.** `tests/clients/test_damaged_page_timeline.py`.
+
+`tests/compatibility/test_adopted_timeline.py` opens such a log of release 0.2.0, and is expected to fail.
