@@ -16,3 +16,5 @@ The first version used the latest read. A review by a model showed that, with 30
 **Cost and limit.** One `getsockopt` for each ping, and at most one probe in 5 s for each worker. A path that loses only the packets to clients, and not those to the object store, is not detected.
 
 **Test.** `test_shard_leaves_server_that_cannot_send_pages`.
+
+`tests/faults/test_stalled_replies_with_working_uploads.py` shows the limit, and is expected to fail.
