@@ -31,3 +31,5 @@ A controller that takes over after the failover has no records, and the children
 ## Tests
 
 `ReadCapacityTest.LoadReturnsToRestartedServerWhenOtherLinksAreFull`, and the tests of returns in `rebalancer_test.cc`.
+
+`tests/faults/test_return_after_takeover.py` shows the limit after a takeover, and is expected to fail. It passes without the controller's restart.
