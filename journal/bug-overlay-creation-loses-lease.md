@@ -12,3 +12,5 @@ The [fix for exports](bug-stalled-export-loses-lease.md) had left them there, be
 **Test.** `tests/mount/test_stalled_creation.py`.
 
 **Cost.** None.
+
+`tests/mount/test_stalled_lease_record.py` replaces the lease record by a FIFO, which blocks the event loop, and is expected to fail.
