@@ -27,8 +27,10 @@ was rejected: a replay starts at the end of a log entry, which can be above the 
 
 ## Cost
 
-Two more requests for each halving of a batch with such a page. By the code, a page that is quarantined at the retention LSN still fails the command.
+Two more requests for each halving of a batch with such a page. A page that is quarantined at the retention LSN still fails the command.
 
 ## Test
 
 `tests/faults/test_verify_within_backup.py`. The control neither drops nor truncates the table.
+
+`tests/faults/test_verify_after_quarantine.py` shows the failure with a quarantined page, and is expected to fail.
