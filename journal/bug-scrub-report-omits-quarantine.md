@@ -25,3 +25,5 @@ because only nodes may send that request. Reporting at each load of a manifest w
 ## Cost
 
 A report visits the worker's open shards. It adds nothing to 1,024 unrepaired findings, because each poll would then evict and log them again.
+
+`tests/faults/test_scrub_report_with_many_findings.py` shows that limit, and is expected to fail.
