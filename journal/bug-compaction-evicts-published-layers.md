@@ -13,3 +13,5 @@ they are deleted only if a loaded manifest omits them. Inputs that were never pu
 **Cost.** The inputs occupy the cache for one more publication. They stay evictable, so a full cache can still lose them.
 
 **Test.** `test_restart_in_an_outage_serves_layers_whose_rewrite_is_unpublished`.
+
+A test of the full cache would need control over the order of eviction, so that the inputs go while everything else that the reads need stays.

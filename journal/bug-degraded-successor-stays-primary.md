@@ -23,3 +23,5 @@ manifest. Being degraded is not enough: in a common outage that would return sha
 ## Test
 
 `tests/faults/test_suspicion_with_degraded_successor.py`.
+
+A test of a successor with only some layers would need a migration on suspicion, which starts only at a measured 4 MB/s, and an outage that begins between two of its downloads.

@@ -23,3 +23,5 @@ Not established. The thread pool fell behind, so the FSM resolver's queue overfl
 
 The simulator's cost model does not charge for flushes, compactions or redo on outlines, which are the suspected cause. The benchmark needs an idle machine, and has
 not been repeated since [cache misses were bounded](bug-unbounded-cache-misses.md).
+
+A test would need a server whose capacity does not depend on the machine's load, or a simulator that charges for that work.

@@ -19,3 +19,5 @@ shards would get no term in an outage of the object store, and write their layer
 **Limits.** Uploads still wait for etcd if it fails before the comparison has ended and the backup is later than the worker's last read, because a rollback looks the same.
 They also wait if it fails before a controller has stored the server's start, which takes about 1 s.
 A test in `tests/faults/test_outage_after_server_change.py` extends that second by pausing the controller, and is expected to fail. The first limit has no test.
+
+A test of the first limit would need a hook between the claim of a writer term and the worker's read of etcd's position.

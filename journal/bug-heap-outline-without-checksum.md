@@ -34,3 +34,5 @@ A flip between the check of one checksum and the computation of the next gets a 
 [log entry that is being routed](log-checksums.md). Wherever bytes are transformed, the output exists before its checksum does, so
 another check only moves that window. `test_no_read_returns_a_wrong_page` shows it, and is expected to fail: its hook changes a byte after redo
 and before the page's CRC. Hash tables, search indexes and the list of database copies have no checksum either, and a flipped LSN can hide an entry from a search. All of these need ECC memory.
+
+A test of a flip in an index would need a hook that changes it inside a running server.

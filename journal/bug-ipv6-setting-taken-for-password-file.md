@@ -22,3 +22,5 @@ A host has no `=` or `'`, unless it is the absolute path of a socket directory. 
 ## Cost
 
 None.
+
+A test of the upgrade would need a stored cluster of a commit with the faulty filter, which release 0.2.0 does not have. That cluster lacks the file's content, so no later release could restore it.

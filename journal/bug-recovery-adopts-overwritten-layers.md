@@ -37,3 +37,5 @@ A recovery makes one ranged read for each such file, eight at a time.
 
 By reading: a shard server that has accepted the rolled-back etcd can still upload after the recovery's check, until it notices the recovery. If it then overwrites an adopted layer,
 reads of that layer fail their CRC until it is repaired from the log. The same holds if it has overwritten a layer, but has stored no manifest that names it. Neither has a test.
+
+A test would need a hook that holds a shard server between the authorization of an upload and the upload, until the recovery has checked that layer.

@@ -19,3 +19,5 @@ also narrow a barrier, but PostgreSQL chooses a relation number that has no file
 **Cost.** The drop of such a relation reaches the owners of its first FSM blocks too, usually one shard. A layer that an earlier release has repaired keeps its barriers.
 
 **Tests.** `tests/faults/test_repair_after_broadcast_drop.py`, and `RouterTest.TruncationHidesFsmLeafPieceOfEarlierTruncation`.
+
+A test of the upgrade would need a stored cluster in which an earlier release has repaired such a layer.

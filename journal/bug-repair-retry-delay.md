@@ -27,3 +27,5 @@ follows the restoration of an archive object by up to 15 minutes. Retention stil
 ## Cost
 
 During an outage, each shard with damage makes an attempt every 10 s. A waiting shard has a timer event each second.
+
+A test of retention before a repair would need a hook that holds the repair's next attempt. Without one, the release of the log has to fall between two attempts.

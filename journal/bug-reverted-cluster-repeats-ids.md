@@ -26,3 +26,5 @@ a slow first start would change a new cluster's first IDs.
 **Cost.** After a restart, new IDs have 9 to 12 digits. With N databases since the snapshot, IDs repeat with a probability of about N in 2.4 * 10^8. They also
 repeat if the snapshot includes the controller's memory, or if the controller and all running log servers are newly added both times; neither has a test. A database that is in the snapshot
 keeps its ID, and its clients do not learn of the revert.
+
+A test of a snapshot with memory would need virtual machines, or a checkpoint and restore of all processes.

@@ -22,3 +22,5 @@ One hash lookup for each read of pages, and one `getsockopt` for each sampled co
 ## Test
 
 `tests/faults/test_stalled_replies_with_unaffected_reader.py`.
+
+A test of the limit would need 128 readers that take every expired entry before the stalled reader does, which depends on scheduling outside the simulator.
