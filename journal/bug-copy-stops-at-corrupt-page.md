@@ -14,3 +14,5 @@ so a page that is repaired while an earlier one stays corrupt is copied by its f
 **Test.** `tests/mount/test_copy_with_quarantine.py`.
 
 **Cost.** Up to 128 requests for each chunk with a corrupt page.
+
+`tests/mount/test_copy_of_repaired_page.py` shows the skipped page, and is expected to fail. It passes if the earlier page is intact.
