@@ -8,7 +8,9 @@ The pass succeeds. When the log servers return, the log's release precedes the r
 **Cause.** `scrub_store` and `wait_for_repairs` read `is_repair_impossible` and `is_repair_failing`, which describe the shard's last attempt. That attempt preceded the new finding.
 By the code, `Repairer::run_repairs` also derives `is_repair_impossible` from the first failure alone, although a later layer can have failed temporarily.
 
-**Why it is open.** It remains from two fixes, and no third was built. The pass could also fail if the shard has more damaged objects than its last attempt left, or that attempt
-had a temporary failure. Resetting the two flags instead would change the errors and waits of reads.
+**Fix.** Each attempt records how many objects it has left damaged, and whether any failure was temporary (`StoreState::last_repair`). A pass waits for the next attempt while more objects
+are damaged, and fails if that remains so or a failure was temporary. The controller then retains the log. Resetting the two flags instead would change the errors and waits of reads.
+
+**Cost.** On a shard whose repair is failing, a pass that finds further damage waits for one more attempt, at most `flush_timeout`.
 
 **Test.** `tests/faults/test_repair_after_permanent_loss.py`.

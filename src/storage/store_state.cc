@@ -195,6 +195,12 @@ void StoreState::check_damage() {
   notify_change();
 }
 
+size_t StoreState::count_damaged_objects() const {
+  if (!has_damage) return 0;
+  return (is_manifest_damaged ? 1 : 0) +
+         std::ranges::count_if(get_layers()->layers, &Layer::is_damaged, &StoredLayerEntry::layer);
+}
+
 void StoreState::report_manifest_damage() {
   if (!versions.is_primary() || std::exchange(is_manifest_damaged, true)) return;
   has_damage = true;

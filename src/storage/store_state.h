@@ -68,6 +68,7 @@ class StoreState {
   void add_failures(const Quarantine& reported);
   // Sets has_damage, which starts a primary's repair, if a read has found a layer to be damaged.
   void check_damage();
+  [[nodiscard]] size_t count_damaged_objects() const;
   // The pointer's manifest or one of its barrier files is corrupt or missing.
   void report_manifest_damage();
 
@@ -110,6 +111,11 @@ class StoreState {
   // The last attempt at a repair has failed, so reads do not wait for the next.
   bool is_repair_failing = false;
   bool is_repair_impossible = false;  // That attempt has found no source of the data.
+  struct RepairResult {
+    size_t unrepaired_count = 0;         // Layers and manifests whose repair has failed.
+    bool has_transient_failure = false;  // For any of them.
+  };
+  RepairResult last_repair;  // Of the last finished attempt.
   bool is_quarantine_rechecked = false;
   bool are_failures_confirmed = false;  // See confirm_failures.
   Lsn rechecked_expired_lsn;            // The history below it had expired at the last recheck.

@@ -11,7 +11,7 @@ from tests.faults.test_recovery_scrub import (
     release_recovery_lease,
 )
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
+from tests.support.open_bugs import check_promise
 from tests.support.stored_objects import flip_bit, list_objects
 
 database = test_recovery_scrub.database
@@ -26,13 +26,7 @@ def damage_released_block(database, layer_paths):
     database.can_read_pages([key])
 
 
-@pytest.mark.parametrize(
-    "has_lost_block",
-    [
-        False,
-        pytest.param(True, marks=open_bug("bug-lost-block-hides-pending-repair", is_race=True)),
-    ],
-)
+@pytest.mark.parametrize("has_lost_block", [False, True])
 def test_log_is_retained_for_a_second_damaged_layer(database, has_lost_block):
     cluster = database.cluster
     layer_paths = list_objects(cluster, "layer")

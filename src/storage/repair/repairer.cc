@@ -47,18 +47,11 @@ Task<Status> mark_missing_files(StorageContext& context, const LayerSet& layers)
 
 }  // namespace
 
-size_t Repairer::count_damaged_objects() const {
-  if (!state_.has_damage) return 0;
-  return (state_.is_manifest_damaged ? 1 : 0) + std::ranges::count_if(state_.get_layers()->layers,
-                                                                      &Layer::is_damaged,
-                                                                      &StoredLayerEntry::layer);
-}
-
 void Repairer::wait_before_next_attempt(Duration delay) {
   is_waiting_ = true;
   const Duration interval = std::min(delay, kDamagePollInterval);
   retry_timer_.start(interval, [this, remaining_delay = delay - interval] {
-    if (remaining_delay > Duration{} && count_damaged_objects() <= unrepaired_count_) {
+    if (remaining_delay > Duration{} && state_.count_damaged_objects() <= unrepaired_count_) {
       wait_before_next_attempt(remaining_delay);
       return;
     }
@@ -78,6 +71,7 @@ Task<Status> Repairer::run_repairs() {
   state_.is_repair_impossible =
       state_.is_repair_failing && (status.error().code == ErrorCode::kCorruption ||
                                    status.error().code == ErrorCode::kLsnTooOld);
+  state_.last_repair = {unrepaired_count_, has_transient_failure_};
   if (status) {
     retry_delay_ = {};
   } else {
@@ -94,7 +88,7 @@ Task<Status> Repairer::repair_damage(uint64_t term) {
   if (!state_.get_layers()->is_loaded || state_.is_manifest_damaged) {
     if (const Status status = co_await repair_manifest(term); !status) {
       has_transient_failure_ = is_transient(status.error().code);
-      unrepaired_count_ = count_damaged_objects();
+      unrepaired_count_ = state_.count_damaged_objects();
       co_return status;
     }
   }

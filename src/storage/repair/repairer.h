@@ -33,7 +33,6 @@ class Repairer {
   // Fails if a flush, compaction or adoption has replaced `layer`.
   Status install_layer(const LayerPtr& layer, const RebuiltLayer& rebuilt, uint64_t term);
   void wait_before_next_attempt(Duration delay);
-  [[nodiscard]] size_t count_damaged_objects() const;
 
   Task<Status> repair_damage(uint64_t term);
   Task<Status> repair_layer(LayerPtr layer, uint64_t term);

@@ -143,11 +143,17 @@ Task<Status> scrub_manifest(StoreState& state, ScrubPacer& pacer) {
   co_return {};
 }
 
+// Returns whether an object is damaged that the last repair attempt has not examined.
+bool has_new_damage(const StoreState& state) {
+  return state.count_damaged_objects() > state.last_repair.unrepaired_count;
+}
+
 // Returns when the repairs are published or have failed, so that the report tells which.
 Task<> wait_for_repairs(StoreState& state) {
   if (!state.has_damage) co_return;
   const TimePoint deadline = state.context.runtime.get_time() + state.context.options.flush_timeout;
-  while (state.versions.is_primary() && state.has_damage && !state.is_repair_failing) {
+  while (state.versions.is_primary() && state.has_damage &&
+         (!state.is_repair_failing || has_new_damage(state))) {
     if (!co_await state.changed.wait_until(deadline)) co_return;
   }
   for (const uint64_t edit_count = state.versions.get_edit_count();
@@ -226,8 +232,9 @@ Task<Status> scrub_store(StoreState& state, ScrubPacer& pacer) {
     CO_RETURN_IF_ERROR(co_await verify_legacy_layer(state, reference.lock(), pacer));
   }
   co_await wait_for_repairs(state);
-  const bool is_repair_pending =
-      state.versions.is_primary() && state.has_damage && !state.is_repair_impossible;
+  const bool is_repair_pending = state.versions.is_primary() && state.has_damage &&
+                                 (!state.is_repair_impossible ||
+                                  state.last_repair.has_transient_failure || has_new_damage(state));
   co_await wait_for_recheck(state);
   report_quarantine(state);
   // The controller retains the log, which the repair can need, until a pass succeeds.
