@@ -31,6 +31,13 @@ const CounterFamily kRepairs = [] {
 
 constexpr size_t kMaxFindingCount = 1024;
 
+auto match_unrepaired(FindingTarget target, DatabaseId database_id, std::string_view name) {
+  return [=](const Finding& candidate) {
+    return candidate.repair_source.empty() && candidate.target == target &&
+           candidate.database_id == database_id && candidate.name == name;
+  };
+}
+
 }  // namespace
 
 std::string to_string(FindingTarget target) {
@@ -41,15 +48,20 @@ std::string to_string(FindingTarget target) {
 
 FindingLog::Entry* FindingLog::find_unrepaired(FindingTarget target, DatabaseId database_id,
                                                const std::string& name) {
-  const auto finding = std::ranges::find_if(findings_, [&](const Finding& candidate) {
-    return candidate.repair_source.empty() && candidate.target == target &&
-           candidate.database_id == database_id && candidate.name == name;
-  });
+  const auto finding = std::ranges::find_if(findings_, match_unrepaired(target, database_id, name));
   return finding != findings_.end() ? &*finding : nullptr;
 }
 
 void FindingLog::report_damage(FindingTarget target, DatabaseId database_id, std::string name,
                                std::string cause) {
+  if (preview_ != nullptr) {
+    if (preview_->size() < kMaxFindingCount &&
+        std::ranges::none_of(*preview_, match_unrepaired(target, database_id, name))) {
+      preview_->push_back({target, database_id, std::move(name), std::move(cause), "",
+                           scheduler_.get_unix_time_ms()});
+    }
+    return;
+  }
   if (Entry* const entry = find_unrepaired(target, database_id, name)) {
     entry->confirmation_time = scheduler_.get_time();
     return;
@@ -100,6 +112,15 @@ std::vector<Finding> FindingLog::get_findings(DatabaseId database_id) const {
     return database_id == DatabaseId::kNone || finding.database_id == database_id ||
            finding.database_id == DatabaseId::kNone;
   });
+  return findings;
+}
+
+std::vector<Finding> FindingLog::preview_findings(DatabaseId database_id,
+                                                  absl::FunctionRef<void()> report_known_damage) {
+  std::vector<Finding> findings = get_findings(database_id);
+  preview_ = &findings;
+  report_known_damage();
+  preview_ = nullptr;
   return findings;
 }
 

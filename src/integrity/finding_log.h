@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 
 #include "protocol/scrub_messages.h"
@@ -40,6 +42,10 @@ class FindingLog {
   [[nodiscard]] bool is_full() const;
   // DatabaseId::kNone selects every database.
   [[nodiscard]] std::vector<Finding> get_findings(DatabaseId database_id) const;
+  // Like get_findings, and adds the damage that report_known_damage passes to report_damage. That
+  // damage is neither recorded nor confirmed, so close_stale_findings is unaffected.
+  [[nodiscard]] std::vector<Finding> preview_findings(
+      DatabaseId database_id, absl::FunctionRef<void()> report_known_damage);
 
  private:
   struct Entry : Finding {
@@ -50,6 +56,7 @@ class FindingLog {
 
   Scheduler& scheduler_;
   std::deque<Entry> findings_;
+  std::vector<Finding>* preview_ = nullptr;  // Set during preview_findings.
 };
 
 }  // namespace pagestore

@@ -62,7 +62,13 @@ Task<Result<ScrubReport>> Scrubber::answer_request(ScrubRequest request) {
     }
   }
   report.requested_pass_number = pass_number;
-  report.findings = findings_.get_findings(request.database_id);
+  if (!requests_.empty() && report_known_damage_) {
+    // The pass can end such damage, and would not close a finding that is recorded after its start.
+    report.findings = findings_.preview_findings(
+        request.database_id, [&] { report_known_damage_(request.database_id); });
+  } else {
+    report.findings = findings_.get_findings(request.database_id);
+  }
   co_return report;
 }
 
