@@ -112,6 +112,9 @@ RecordReader::Stop RecordReader::check_page_header(const WalPageHeader& header) 
                   fmt::format("page is from an older segment: page_lsn={}", page_lsn));
   }
   if (header.timeline < page_timeline_) {
+    if (header.timeline == 0) {
+      return report(Outcome::kInvalid, position_, "unexpected timeline=0 in a page header");
+    }
     // A promotion recycles the segments that were not replayed, under their own or lower numbers.
     return report(Outcome::kEndOfWal, position_,
                   fmt::format("timeline decreases from {} to {}", page_timeline_, header.timeline));

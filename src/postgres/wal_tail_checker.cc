@@ -10,13 +10,14 @@ bool WalTailChecker::is_page_outdated(Lsn page_lsn) const {
   const auto header = load<WalPageHeader>(page_header_.data());
   const Lsn stated_lsn{header.page_lsn};
   if (header.magic == 0 || cursor_.end_lsn == Lsn{}) return false;
+  const bool is_former_timeline = header.timeline != 0 && header.timeline < cursor_.timeline;
   if (page_lsn.value % cursor_.segment_size != stated_lsn.value % cursor_.segment_size) {
     // A promotion fills the rest of the new timeline's first segment with copies of its own page.
-    return header.timeline != 0 && header.timeline < cursor_.timeline && stated_lsn != Lsn{} &&
-           stated_lsn.value % kWalPageSize == 0 && stated_lsn < cursor_.end_lsn;
+    return is_former_timeline && stated_lsn != Lsn{} && stated_lsn.value % kWalPageSize == 0 &&
+           stated_lsn < cursor_.end_lsn;
   }
   // A promotion recycles the segments of the former timeline that it has not replayed.
-  return header.timeline < cursor_.timeline ||
+  return is_former_timeline ||
          (stated_lsn < cursor_.end_lsn && cursor_.end_lsn - stated_lsn >= kWalPageSize);
 }
 

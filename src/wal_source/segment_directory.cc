@@ -166,7 +166,10 @@ Result<bool> SegmentDirectory::is_page_written(Lsn page_lsn, uint32_t min_timeli
   std::array<uint8_t, sizeof(postgres::WalPageHeader)> bytes{};
   RETURN_IF_ERROR(read_at(page_lsn, bytes));
   const auto header = load<postgres::WalPageHeader>(bytes.data());
-  return header.page_lsn == page_lsn.value && header.timeline >= min_timeline;
+  // Timelines start at 1, so such a page is damaged, and not recycled.
+  const bool has_zero_timeline = header.magic != 0 && header.timeline == 0;
+  return header.page_lsn == page_lsn.value &&
+         (header.timeline >= min_timeline || has_zero_timeline);
 }
 
 Result<std::optional<Lsn>> SegmentDirectory::find_written_page_after(Lsn page_lsn,

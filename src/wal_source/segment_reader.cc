@@ -17,8 +17,8 @@ constexpr size_t kReadSize = 512 * kKiB;
 Status check_page_timeline(SegmentDirectory& directory, Lsn page_lsn) {
   const uint32_t timeline =
       postgres::find_timeline(directory.get_history(), page_lsn + (kWalPageSize - 1));
-  ASSIGN_OR_RETURN(const bool is_higher, directory.is_page_written(page_lsn, timeline + 1));
-  if (!is_higher) return {};
+  ASSIGN_OR_RETURN(const bool is_damaged, directory.is_page_written(page_lsn, timeline + 1));
+  if (!is_damaged) return {};
   return make_error(ErrorCode::kInvalidWal,
                     "lsn={}: unexpected timeline in a page header: the history is on timeline {}",
                     page_lsn, timeline);

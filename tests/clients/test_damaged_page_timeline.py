@@ -35,6 +35,35 @@ def flip_timeline_bit(segment, page_index):
     return bytes(content)
 
 
+def set_page_timelines(segment, timelines):
+    """Returns a segment with one written page for each of timelines."""
+    content = bytearray(segment[: len(timelines) * PAGE_SIZE])
+    content[4::PAGE_SIZE] = timelines
+    return bytes(content).ljust(SEGMENT_SIZE, b"\0")
+
+
+def append_with_command(cluster, wal_directory, content, timeline=1):
+    name = f"{timeline:08X}{get_start_lsn(content) // SEGMENT_SIZE:016X}"
+    (wal_directory / name).write_bytes(content)
+    return cluster.run("wal", "append", "db", f"--wal-directory={wal_directory}", check=False)
+
+
+def append_with_library(cluster, create_client, library, content):
+    """Returns the error code, or None after a success."""
+    try:
+        if library == "cpp":
+            with SdkDriver(cluster, "db") as driver:
+                driver.run_command("open_writer")
+                driver.append_bytes(content)
+        else:
+            writer = create_client(cluster).open_database("db").open_writer()
+            for chunk in cut_wal_chunks(content, get_start_lsn(content), SEGMENT_SIZE):
+                writer.append(chunk)
+    except PagestoreError as error:
+        return error.code
+    return None
+
+
 @pytest.mark.parametrize("page_index", [FIRST_PAGE, PAGE_WITHIN_RECORD, PAGE_WITH_RECORDS])
 def test_intact_segment_is_accepted_after_a_damaged_copy(
     cluster, create_client, segment, tmp_path, page_index
@@ -63,16 +92,23 @@ def test_library_omits_no_wal_without_an_error(
 ):
     content = flip_timeline_bit(segment, page_index)
     cluster.run("database", "create", "db", "--shards=1")
-    error_code = None
-    try:
-        if library == "cpp":
-            with SdkDriver(cluster, "db") as driver:
-                driver.run_command("open_writer")
-                driver.append_bytes(content)
-        else:
-            writer = create_client(cluster).open_database("db").open_writer()
-            for chunk in cut_wal_chunks(content, get_start_lsn(content), SEGMENT_SIZE):
-                writer.append(chunk)
-    except PagestoreError as error:
-        error_code = error.code
+    error_code = append_with_library(cluster, create_client, library, content)
     check_promise(error_code == ErrorCode.INVALID_WAL, f"the append ended with {error_code=}")
+
+
+@pytest.mark.parametrize("writer", ["command", "cpp", "python"])
+@pytest.mark.parametrize(
+    "timeline", [1, pytest.param(3, marks=open_bug("bug-damaged-timeline-taken-as-torn-tail"))]
+)
+def test_lower_timeline_of_the_last_page_is_reported(
+    cluster, create_client, segment, tmp_path, writer, timeline
+):
+    content = set_page_timelines(segment, [timeline] * PAGE_WITH_RECORDS + [timeline ^ 1])
+    cluster.run("database", "create", "db", "--shards=1")
+    if writer == "command":
+        result = append_with_command(cluster, tmp_path, content, timeline)
+        check_promise(result.returncode == 1, f"exit_status={result.returncode}")
+        assert b"unexpected timeline=0" in result.stderr
+    else:
+        error_code = append_with_library(cluster, create_client, writer, content)
+        check_promise(error_code == ErrorCode.INVALID_WAL, f"the append ended with {error_code=}")

@@ -122,7 +122,7 @@ class _WalReader:
                     break
                 magic, _, timeline, stated_lsn, _ = _PAGE_HEADER.unpack_from(fragment)
                 # A promotion recycles the segments of the former timeline that it has not replayed.
-                is_former_timeline = timeline < self._record_timeline
+                is_former_timeline = 0 < timeline < self._record_timeline
                 if magic and (is_former_timeline or stated_lsn + PAGE_SIZE <= end_lsn):
                     continue
             if fragment != bytes(len(fragment)):
