@@ -176,6 +176,9 @@ Result<bool> SegmentReader::is_at_recycled_bytes() {
 Result<std::optional<postgres::WalChunk>> SegmentReader::read_contiguous_chunk() {
   while (true) {
     auto chunk = chunker_->read_chunk();
+    if (chunk && chunk->has_value() && (*chunk)->start_cursor.end_lsn == Lsn{}) {
+      RETURN_IF_ERROR(check_first_chunk(**chunk));
+    }
     if (!chunk || chunk->has_value()) return chunk;
     if (chunker_->get_stop_reason() != StopReason::kNeedsMoreBytes) break;
     // The file of a segment that ends with a switch record need not contain the padding.
@@ -187,6 +190,17 @@ Result<std::optional<postgres::WalChunk>> SegmentReader::read_contiguous_chunk()
   }
   if (!has_reached_chunker_limit()) RETURN_IF_ERROR(check_end_of_wal());
   return std::nullopt;
+}
+
+// An empty log adopts the timeline of the page on which its first record ends. An error resets the
+// cursor to the start of chunk.
+Status SegmentReader::check_first_chunk(const postgres::WalChunk& chunk) {
+  Status status;
+  for (size_t offset = 0; status && offset < chunk.bytes.size(); offset += kWalPageSize) {
+    status = check_page_timeline(directory_, start_lsn_ + offset);
+  }
+  if (!status) restart_at(chunk.start_cursor, options_.chunker.pending_backup);
+  return status;
 }
 
 // No whole record follows the cursor. Distinguishes the end of the WAL from a gap.

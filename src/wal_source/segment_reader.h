@@ -55,6 +55,7 @@ class SegmentReader {
   [[nodiscard]] bool has_reached_chunker_limit() const;
   Result<bool> is_at_recycled_bytes();
   Result<std::optional<postgres::WalChunk>> read_contiguous_chunk();
+  Status check_first_chunk(const postgres::WalChunk& chunk);
   Status check_end_of_wal();
 
   SegmentDirectory directory_;

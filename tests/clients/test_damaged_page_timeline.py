@@ -29,6 +29,20 @@ def segment():
             return (server.wal_directory / name).read_bytes()
 
 
+@pytest.fixture(scope="module")
+def continued_segment():
+    """A segment that starts with over 64 pages of the preceding segment's last record."""
+    with postgres.create_scratch_directory() as directory:
+        data_directory = directory / "data"
+        with postgres.PostgresServer.initialize(data_directory, {}, ["--wal-segsize=1"]) as server:
+            server.start()
+            server.run_sql("SELECT pg_switch_wal()")
+            for size in [SEGMENT_SIZE + 64 * PAGE_SIZE, 3 * PAGE_SIZE]:
+                server.run_sql(f"SELECT pg_logical_emit_message(true, 'test', repeat('x', {size}))")
+            name = server.run_sql("SELECT pg_walfile_name(pg_switch_wal())")
+            return (server.wal_directory / name).read_bytes()
+
+
 def flip_timeline_bit(segment, page_index):
     content = bytearray(segment)
     content[page_index * PAGE_SIZE + 4] ^= 2  # From timeline 1 to 3.
@@ -112,3 +126,19 @@ def test_lower_timeline_of_the_last_page_is_reported(
     else:
         error_code = append_with_library(cluster, create_client, writer, content)
         check_promise(error_code == ErrorCode.INVALID_WAL, f"the append ended with {error_code=}")
+
+
+@pytest.mark.parametrize("page_distance", [0, 10], ids=["end_of_first_record", "before_it"])
+def test_command_refuses_a_damaged_timeline_up_to_the_first_record(
+    cluster, create_client, continued_segment, tmp_path, page_distance
+):
+    start_lsn = get_start_lsn(continued_segment)
+    first_chunk = next(cut_wal_chunks(continued_segment, start_lsn, SEGMENT_SIZE, chunk_bytes=1))
+    page_index = (len(first_chunk.content) - 1) // PAGE_SIZE - page_distance
+    content = flip_timeline_bit(continued_segment, page_index)
+    cluster.run("database", "create", "db", "--shards=1")
+    result = append_with_command(cluster, tmp_path, content)
+    assert result.returncode == 1 and b"unexpected timeline" in result.stderr, result
+    result = append_with_command(cluster, tmp_path, continued_segment)
+    assert result.returncode == 0, result.stderr
+    assert create_client(cluster).open_database("db").get_commit_lsn() == start_lsn + SEGMENT_SIZE
