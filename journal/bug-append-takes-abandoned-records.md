@@ -19,14 +19,14 @@ has a header of timeline 2, and after the new records it has those of timeline 1
 `src/wal_source/segment_reader.cc` recognizes such content only by a page header. In the second case, `is_at_recycled_bytes` takes their links as evidence of damage,
 which [an earlier fix](bug-recycled-bytes-in-standby-wal.md) has missed.
 
-**Partial fix.** If `standby.signal` lies beside the directory, the command looks for the first page with its own LSN and an abandoned timeline, and stops before the
+**Partial fix.** If `standby.signal` lies beside the directory, or beside the target of that link, the command looks for the first page with its own LSN and an abandoned timeline, and stops before the
 preceding page, with exit status 1 if that is written. An `--until-lsn` within that page states where the received WAL ends, and disables this; [a higher one](bug-until-lsn-takes-abandoned-records.md) does not.
 
-**Still open** for the last page of the abandoned WAL, which no such page follows, and for a directory that is not named through its data directory. The bytes of that page are
+**Still open** for the last page of the abandoned WAL, which no such page follows, and for a copy of the directory or the target of a `pg_wal` link, which nothing identifies as a standby's. The bytes of that page are
 those of valid WAL. Withholding the last page of every standby after a promotion would close it, but would refuse the newest commits of all healthy ones.
 It is also open for an `--until-lsn` that is beyond the received WAL but within its last page. The standby's `minRecoveryPoint` is no bound for it: that lags
 behind the replay, and `pg_rewind` sets it beyond the copied WAL.
 
 **Cost.** For a standby on a timeline above 1, each run reads the header of every later page of the directory.
 
-**Test.** `tests/oracle/test_abandoned_records_in_standby_wal.py`. The cases with a single abandoned page, or with such an `--until-lsn`, are expected to fail.
+**Test.** `tests/oracle/test_abandoned_records_in_standby_wal.py`. The cases with a single abandoned page, with a copy, or with such an `--until-lsn`, are expected to fail.

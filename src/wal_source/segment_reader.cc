@@ -24,6 +24,13 @@ Status check_page_timeline(SegmentDirectory& directory, Lsn page_lsn) {
                     page_lsn, timeline);
 }
 
+// wal_directory can be a symbolic link out of the data directory, or one into it.
+bool is_standby_directory(const std::filesystem::path& wal_directory) {
+  const std::filesystem::path signal_path = wal_directory / "../standby.signal";
+  std::error_code error;
+  return exists(signal_path.lexically_normal(), error) || exists(signal_path, error);
+}
+
 }  // namespace
 
 Result<SegmentReader> SegmentReader::open(const std::filesystem::path& directory,
@@ -35,10 +42,7 @@ Result<SegmentReader> SegmentReader::open(const std::filesystem::path& directory
   ASSIGN_OR_RETURN(reader.has_start_record_, reader.check_last_record(cursor));
   RETURN_IF_ERROR(reader.check_last_record(replace_last_record(cursor, options.earlier_record)));
   if (options.chunker.pending_backup) RETURN_IF_ERROR(reader.check_pending_backup());
-  // The path is normalized first, because pg_wal can be a link.
-  if (std::error_code error; exists((directory / "../standby.signal").lexically_normal(), error)) {
-    RETURN_IF_ERROR(reader.stop_before_abandoned_wal());
-  }
+  if (is_standby_directory(directory)) RETURN_IF_ERROR(reader.stop_before_abandoned_wal());
   return reader;
 }
 

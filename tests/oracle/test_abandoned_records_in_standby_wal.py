@@ -1,5 +1,7 @@
 """`wal append` takes no record of an abandoned timeline from a standby's recycled segment."""
 
+import shutil
+
 import pytest
 
 from tests.oracle.sources import (
@@ -83,6 +85,20 @@ def test_append_withholds_the_page_before_an_abandoned_one(sources):
     sources.append_wal(standby.wal_directory, f"--until-lsn={lsn}")
     assert "abandoned timeline" in sources.read_refusal("wal append", option)
     assert sources.query_restore() == "common,new_1"
+
+
+@pytest.mark.parametrize("path_type", ["symlink", pytest.param("copy", marks=OPEN_BUG)])
+def test_path_outside_the_data_directory_takes_no_abandoned_record(sources, path_type):
+    standby = start_rewound_standby(sources, "on", "new_1", old_note_count=150)
+    standby.stop()
+    wal_directory = sources.make_path()
+    if path_type == "symlink":
+        wal_directory.symlink_to(standby.wal_directory)
+    else:
+        shutil.copytree(standby.wal_directory, wal_directory)
+    result = sources.run_command("wal append", f"--wal-directory={wal_directory}", check=False)
+    check_promise(b"abandoned timeline" in result.stderr, f"exit_status={result.returncode}")
+    assert sources.query_restore() == "common"
 
 
 @pytest.mark.parametrize("excess_bytes", [WAL_PAGE_SIZE, pytest.param(1024, marks=OPEN_BUG)])
