@@ -6,8 +6,15 @@
 
 **Cause.** It took the record for an unfinished one, since it did not compare the length with the remaining length in the next page headers. The log server never saw the record.
 
-**Fix.** A continuation with another remaining length raises `INVALID_WAL`. A record in the last written page has no continuation, and still counts as unfinished.
+**Fix.** A continuation with another remaining length raises `INVALID_WAL`.
+A record in the last written page has no continuation. `find_record_length` derives its possible lengths from its block and data headers.
+If the CRC is valid with another length than the stated one, that raises `INVALID_WAL` too.
 
-**Test.** `test_python_chunks_end_with_an_error_at_a_damaged_record_length` in `tests/clients/test_wal_stream_end.py`.
+**Rejected fixes.** A mismatch of the headers alone, or a later link to the record, is no proof: a standby's last page ends with recycled bytes, and a torn record can contain any data.
 
-**Cost.** None.
+**Still open** for the C++ `WalChunker`, and so for `wal append`, which reports an incomplete record. The same check would work there, and has not been tried.
+
+**Test.** `test_python_chunks_end_with_an_error_at_a_damaged_record_length` in `tests/clients/test_wal_stream_end.py`,
+and `tests/clients/test_damaged_record_length.py`, whose C++ case is expected to fail.
+
+**Cost.** For content that ends within a record, at most one CRC of under a page for each header in that record.

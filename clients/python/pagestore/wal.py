@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from .errors import ErrorCode, PagestoreError
 from .keys import PAGE_SIZE, format_lsn
 from .messages import WalChunk
+from .wal_record import find_record_length
 
 _PAGE_HEADER = struct.Struct("<HHIQI")  # Magic, flags, timeline, LSN, remaining record bytes.
 SHORT_HEADER_BYTES, LONG_HEADER_BYTES = 24, 40
@@ -33,6 +34,7 @@ class _WalReader:
         self._timeline = timeline
         # The timeline after the last complete record. The log server validates only that.
         self._record_timeline = timeline
+        self._unfinished_record_lsn: int | None = None
 
     def _take_bytes(self, byte_count: int) -> bytes:
         offset = self.lsn - self._start_lsn
@@ -95,6 +97,7 @@ class _WalReader:
         if total_bytes == 0:
             self.lsn -= len(header)
             raise _EndOfWalError
+        self._unfinished_record_lsn = self.lsn - len(header)
         body_bytes = total_bytes - _RECORD_HEADER.size
         header += b"".join(self._read_fragments(_RECORD_HEADER.size - 8, body_bytes))
         _, info, manager = _RECORD_HEADER.unpack(header)
@@ -107,7 +110,24 @@ class _WalReader:
             self._skip_record_bytes(body_bytes)
         self._take_bytes(-self.lsn % 8)
         self._record_timeline = self._timeline
+        self._unfinished_record_lsn = None
         return record_type == _SWITCH_RECORD
+
+    def check_unfinished_record(self) -> None:
+        """Raises if the record ends in its first page, and only its length field is too high."""
+        lsn = self._unfinished_record_lsn
+        if lsn is None:
+            return
+        offset = lsn - self._start_lsn
+        fragment = bytes(self._content[offset : offset + PAGE_SIZE - lsn % PAGE_SIZE])
+        stated_bytes = int.from_bytes(fragment[:4], "little")
+        actual_bytes = find_record_length(fragment)
+        if actual_bytes not in (None, stated_bytes):
+            message = (
+                f"corrupt record at lsn={format_lsn(lsn)}: it states total_bytes={stated_bytes}, "
+                f"but its CRC is that of total_bytes={actual_bytes}"
+            )
+            raise PagestoreError(ErrorCode.INVALID_WAL, message)
 
     def check_unused(self, limit_lsn: int, end_lsn: int) -> None:
         """Raises unless only zeros and recycled pages precede limit_lsn. end_lsn ends the WAL."""
@@ -170,4 +190,5 @@ def cut_wal_chunks(
             chunk_lsn = end_lsn = reader.lsn
     if end_lsn > chunk_lsn:
         yield make_chunk()
+    reader.check_unfinished_record()
     reader.check_unused(start_lsn + len(content), end_lsn)
