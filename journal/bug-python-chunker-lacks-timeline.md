@@ -16,6 +16,9 @@ The function learns the timeline from page headers, and such content has none be
 It takes the `timeline` of the cursor, as the example in `docs/clients.md` shows. The content alone cannot tell such a page from WAL after a gap,
 so a caller that omits the argument still gets the error.
 
+That stays open. WAL of timeline 1 in which damage has zeroed the end of a page has the same bytes, so accepting them would omit commits silently.
+Requiring the argument would break every caller that omits it.
+
 ## Test and cost
 
-`tests/oracle/test_resumed_python_chunker.py`. No cost.
+`tests/oracle/test_resumed_python_chunker.py`. The case without the argument in `tests/clients/test_wal_stream_end.py` is expected to fail. No cost.

@@ -4,6 +4,7 @@ import pytest
 from pagestore import ErrorCode, PagestoreError, cut_wal_chunks
 
 from tests.support import postgres
+from tests.support.open_bugs import BrokenPromiseError, open_bug
 from tests.support.sdk_driver import SdkDriver
 
 PAGE_SIZE = 8192
@@ -88,3 +89,16 @@ def test_python_chunks_end_with_an_error_at_a_damaged_record_length(segments):
     content[record_offset + 3] ^= 1  # Adds 16 MiB.
     with pytest.raises(PagestoreError, match="torn record.*remaining_bytes="):
         list(cut_wal_chunks(bytes(content), start_lsn, SEGMENT_SIZE))
+
+
+@pytest.mark.parametrize(
+    "timeline", [2, pytest.param(0, marks=open_bug("bug-python-chunker-lacks-timeline"))]
+)
+def test_python_accepts_a_former_timeline_after_the_last_page(segments, timeline):
+    # The WAL of timeline 2 ends in the middle of the first page of a recycled segment.
+    content = bytes(PAGE_SIZE // 2) + segments[0][PAGE_SIZE:]
+    start_lsn = get_start_lsn(segments[0]) + PAGE_SIZE // 2
+    try:
+        assert not list(cut_wal_chunks(content, start_lsn, SEGMENT_SIZE, timeline=timeline))
+    except PagestoreError as error:
+        raise BrokenPromiseError(error) from error
