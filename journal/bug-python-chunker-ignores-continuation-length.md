@@ -9,12 +9,15 @@
 **Fix.** A continuation with another remaining length raises `INVALID_WAL`.
 A record in the last written page has no continuation. `find_record_length` derives its possible lengths from its block and data headers.
 If the CRC is valid with another length than the stated one, that raises `INVALID_WAL` too.
+The C++ library and `wal append` had that defect as well. `RecordReader` makes the same check when zeros or a recycled page follow the first page of a record.
 
 **Rejected fixes.** A mismatch of the headers alone, or a later link to the record, is no proof: a standby's last page ends with recycled bytes, and a torn record can contain any data.
 
-**Still open** for the C++ `WalChunker`, and so for `wal append`, which reports an incomplete record. The same check would work there, and has not been tried.
+**Still open** for the C++ library and `wal append` if the input ends before the next page header. The reader then waits for more bytes, and that header reveals the damage.
+A check at every such wait was rejected, since it would parse up to 8,000 candidate sizes for each slice of a stream.
 
 **Test.** `test_python_chunks_end_with_an_error_at_a_damaged_record_length` in `tests/clients/test_wal_stream_end.py`,
-and `tests/clients/test_damaged_record_length.py`, whose C++ case is expected to fail.
+and `tests/clients/test_damaged_record_length.py`, whose C++ cases without padding are expected to fail.
 
 **Cost.** For content that ends within a record, at most one CRC of under a page for each header in that record.
+`RecordReader` parses the candidate sizes once, at the end of the WAL.

@@ -3,7 +3,7 @@
 import pytest
 from pagestore import ErrorCode, PagestoreError, cut_wal_chunks
 
-from tests.clients.test_damaged_page_timeline import append_with_library
+from tests.clients.test_damaged_page_timeline import append_with_command, append_with_library
 from tests.clients.test_wal_stream_end import PAGE_SIZE, SEGMENT_SIZE, get_start_lsn
 from tests.support import postgres
 from tests.support.open_bugs import check_promise, open_bug
@@ -64,9 +64,24 @@ def test_python_accepts_content_that_ends_within_any_record(segment):
             assert not list(cut_wal_chunks(segment[start_offset:offset], start_lsn, SEGMENT_SIZE))
 
 
-@open_bug("bug-python-chunker-ignores-continuation-length")
-def test_cpp_reports_a_damaged_length_in_the_last_page(cluster, create_client, segment):
-    content = damage_last_record(segment, *list_record_ranges(segment)[10])
+@pytest.mark.parametrize("writer", ["command", "cpp"])
+@pytest.mark.parametrize(
+    "padded_size",
+    [
+        SEGMENT_SIZE,
+        pytest.param(0, marks=open_bug("bug-python-chunker-ignores-continuation-length")),
+    ],
+)
+def test_cpp_reports_a_damaged_length_in_the_last_page(
+    cluster, create_client, segment, tmp_path, writer, padded_size
+):
+    record_range = list_record_ranges(segment)[10]
+    content = damage_last_record(segment, *record_range).ljust(padded_size, b"\0")
     cluster.run("database", "create", "db", "--shards=1")
-    code = append_with_library(cluster, create_client, "cpp", content.ljust(SEGMENT_SIZE, b"\0"))
-    check_promise(code == ErrorCode.INVALID_WAL, f"the append ended with {code=}")
+    if writer == "command":
+        result = append_with_command(cluster, tmp_path, content)
+        check_promise(result.returncode == 1, f"exit_status={result.returncode}")
+        assert b"corrupt record" in result.stderr
+    else:
+        error_code = append_with_library(cluster, create_client, writer, content)
+        check_promise(error_code == ErrorCode.INVALID_WAL, f"the append ended with {error_code=}")
