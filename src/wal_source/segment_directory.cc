@@ -147,7 +147,11 @@ Result<size_t> SegmentDirectory::read_at(Lsn lsn, MutableByteSpan bytes) {
   const auto& [start_lsn, file] = *entry;
   if (!open_file_ || open_file_lsn_ != start_lsn) {
     Result<BlockingFile> opened = BlockingFile::open(directory_ / file.name);
-    // A running server recycles segments, and pg_receivewal renames the ones that it completes.
+    // pg_receivewal renames the segments that it completes.
+    if (!opened && opened.error().code == ErrorCode::kNotFound && !file.fields.suffix.empty()) {
+      opened = BlockingFile::open((directory_ / file.name).replace_extension());
+    }
+    // A running server recycles segments.
     if (!opened && opened.error().code == ErrorCode::kNotFound) return 0;
     ASSIGN_OR_RETURN(open_file_, std::move(opened));
     open_file_lsn_ = start_lsn;

@@ -99,6 +99,16 @@ class SegmentReaderTest : public testing::Test {
   const Page zeros{};
 };
 
+TEST_F(SegmentReaderTest, ReadsAPartialSegmentThatIsRenamedAfterTheListing) {
+  fs::rename(get_path(2), get_path(2) + ".partial");
+  auto reader = SegmentReader::open(directory, cursors[0], {});
+  fs::rename(get_path(2) + ".partial", get_path(2));
+  auto chunk = reader->read_chunk();
+  while (chunk && *chunk) chunk = reader->read_chunk();
+  EXPECT_TRUE(chunk);
+  EXPECT_EQ(reader->get_cursor(), cursors.back());
+}
+
 TEST_F(SegmentReaderTest, SyncsEachSegmentBeforeItReturnsItsRecords) {
   synced_paths.clear();
   auto reader = SegmentReader::open(directory, cursors[0], {});
