@@ -81,6 +81,7 @@ All are from reading, unless marked as seen.
 - A prefetch of over 20 s loses its source replica. Four stalled replays can hold all permits for FSM replays.
 - Waiting appends of a log without a majority may cause refusals for the worker's other logs.
 - A lookup of spilled barriers reads on the event loop, also from a stalled disk.
+- If etcd fails just after a log leader's appointment, appends may stop for the whole outage. A failover that is prepared just before an outage may commit after it, although obsolete.
 - The fix of a catch-up at a stalled log follower is shown only in the simulator; no run on real processes is known to have hit the stall.
 
 **Other**
@@ -92,6 +93,8 @@ All are from reading, unless marked as seen.
 - A late hand-over is not ordered with later commands. `shard migrate --to` accepts a target that is only a warm replica.
 - Seen: `check_cluster` reports a false placement violation after log servers have changed addresses, because it dials the voters' stored addresses.
 - Seen: `OverloadTest`'s bound on the p99 depends on the simulator's schedule; one more disk call at a start failed two cases.
+- A refused `mount` may leave a lease of 24 h. `node wait` may return before the controller has noticed a replaced disk.
+- For an import of 0.2.0 or earlier without a manifest, `consistent_lsn` can stay null. A copy of a local cluster that 0.2.0 saved last is not recognized as one. Both were seen.
 - The address-space cap of `tests/security/test_limits.py` does not limit the premapped heap of a server.
 
 Two earlier leads are documented contracts: `fork()` with an open C++ writer, and the libraries' refusal of a recycled tail.

@@ -73,7 +73,10 @@ def list_findings(cluster):
 
 @pytest.mark.parametrize(
     "restarts_controller",
-    [False, pytest.param(True, marks=open_bug("bug-takeover-abandons-recovery-scrub"))],
+    [
+        False,
+        pytest.param(True, marks=open_bug("bug-takeover-abandons-recovery-scrub", is_race=True)),
+    ],
 )
 def test_takeover_retains_the_log_for_the_scrub(database, restarts_controller):
     recover_with_damaged_layer(database)
