@@ -110,18 +110,15 @@ class StoreState {
   bool is_manifest_damaged = false;
   // The last attempt at a repair has failed, so reads do not wait for the next.
   bool is_repair_failing = false;
-  bool is_repair_impossible = false;  // That attempt has found no source of the data.
-  struct RepairResult {
-    size_t unrepaired_count = 0;         // Layers and manifests whose repair has failed.
-    bool has_transient_failure = false;  // For any of them.
-  };
-  RepairResult last_repair;  // Of the last finished attempt.
+  bool is_repair_impossible = false;          // That attempt has found no source of the data.
+  bool has_transient_repair_failure = false;  // For any object of that attempt.
   bool is_quarantine_rechecked = false;
   bool are_failures_confirmed = false;  // See confirm_failures.
-  Lsn rechecked_expired_lsn;            // The history below it had expired at the last recheck.
-  Lsn rechecked_folded_lsn;             // Of the oldest layer at the last recheck.
-  uint32_t image_discard_count = 0;     // Each such repair restarts a running prepare_retention.
-  size_t running_job_count = 0;         // Of tasks that need the manifest to stay loaded.
+  uint32_t unrepaired_count = 0;     // Layers and manifests that the last attempt has not repaired.
+  Lsn rechecked_expired_lsn;         // The history below it had expired at the last recheck.
+  Lsn rechecked_folded_lsn;          // Of the oldest layer at the last recheck.
+  uint32_t image_discard_count = 0;  // Each such repair restarts a running prepare_retention.
+  size_t running_job_count = 0;      // Of tasks that need the manifest to stay loaded.
 
  private:
   static constexpr Duration kMaxDroppedTailDuration = 30s;

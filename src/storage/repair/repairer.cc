@@ -71,7 +71,8 @@ Task<Status> Repairer::run_repairs() {
   state_.is_repair_impossible =
       state_.is_repair_failing && (status.error().code == ErrorCode::kCorruption ||
                                    status.error().code == ErrorCode::kLsnTooOld);
-  state_.last_repair = {unrepaired_count_, has_transient_failure_};
+  state_.unrepaired_count = static_cast<uint32_t>(unrepaired_count_);
+  state_.has_transient_repair_failure = has_transient_failure_;
   if (status) {
     retry_delay_ = {};
   } else {

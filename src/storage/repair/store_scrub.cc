@@ -145,7 +145,7 @@ Task<Status> scrub_manifest(StoreState& state, ScrubPacer& pacer) {
 
 // Returns whether an object is damaged that the last repair attempt has not examined.
 bool has_new_damage(const StoreState& state) {
-  return state.count_damaged_objects() > state.last_repair.unrepaired_count;
+  return state.count_damaged_objects() > state.unrepaired_count;
 }
 
 // Returns when the repairs are published or have failed, so that the report tells which.
@@ -232,9 +232,9 @@ Task<Status> scrub_store(StoreState& state, ScrubPacer& pacer) {
     CO_RETURN_IF_ERROR(co_await verify_legacy_layer(state, reference.lock(), pacer));
   }
   co_await wait_for_repairs(state);
-  const bool is_repair_pending = state.versions.is_primary() && state.has_damage &&
-                                 (!state.is_repair_impossible ||
-                                  state.last_repair.has_transient_failure || has_new_damage(state));
+  const bool is_repair_pending =
+      state.versions.is_primary() && state.has_damage &&
+      (!state.is_repair_impossible || state.has_transient_repair_failure || has_new_damage(state));
   co_await wait_for_recheck(state);
   report_quarantine(state);
   // The controller retains the log, which the repair can need, until a pass succeeds.
