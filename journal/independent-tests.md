@@ -95,6 +95,8 @@ All are from reading, unless marked as seen.
 - Seen: `OverloadTest`'s bound on the p99 depends on the simulator's schedule; one more disk call at a start failed two cases.
 - A refused `mount` may leave a lease of 24 h. `node wait` may return before the controller has noticed a replaced disk.
 - For an import of 0.2.0 or earlier without a manifest, `consistent_lsn` can stay null. A copy of a local cluster that 0.2.0 saved last is not recognized as one. Both were seen.
+- Seen: `metadata recover --force` accepted copies from before an earlier recovery although retention had advanced, so it may not check their backups.
+- A scrub compares counts of damaged layers, so it can miss a pending repair if one replaces another. A repair that keeps failing transiently fails every pass.
 - The address-space cap of `tests/security/test_limits.py` does not limit the premapped heap of a server.
 
 Two earlier leads are documented contracts: `fork()` with an open C++ writer, and the libraries' refusal of a recycled tail.
