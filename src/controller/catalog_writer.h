@@ -43,6 +43,7 @@ class CatalogWriter {
   // Becomes ready after a later transaction, which proves that the catalog was current at the call.
   Future<Status> confirm_term();
 
+  [[nodiscard]] uint64_t get_term() const { return term_.get_number(); }
   // Returns the etcd revision of which the catalog is a snapshot.
   [[nodiscard]] uint64_t get_revision() const { return term_.get_revision(); }
   [[nodiscard]] Duration get_uninterrupted_duration() const {

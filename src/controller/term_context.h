@@ -54,7 +54,7 @@ struct TermContext {
   // Fails if worker would probably not win an election. Precedes each move of a working leader.
   Task<Status> check_candidate(DatabaseId database_id, WorkerId worker) const;
   Task<Result<ShardMap>> change_map(DatabaseId database_id, MapChange change) const {
-    return call_log_leader(ChangeMapRequest{database_id, std::move(change)},
+    return call_log_leader(ChangeMapRequest{database_id, std::move(change), writer.get_term()},
                            runtime.get_time() + 10s);
   }
 

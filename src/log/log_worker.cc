@@ -248,6 +248,12 @@ class LogWorkerImpl final : public LogWorker {
   }
 
   Task<Result<ShardMap>> handle(ChangeMapRequest request) {
+    // Only the controllers of one generation know each other's splits and merges.
+    const uint64_t generation_base = get_generation_base(environment_.context.node.incarnation);
+    if (request.controller_term < generation_base) {
+      co_return make_error(ErrorCode::kFenced, "a recovery has replaced controller_term={} by {}",
+                           request.controller_term, generation_base);
+    }
     CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
     co_return co_await leader->change_map(std::move(request.change));
   }

@@ -76,12 +76,14 @@ struct AppendPartRequest {
 };
 
 // Leader only. Returns the committed map that includes the change; errors as apply_map_change.
+// Returns kFenced if a recovery of the metadata has followed controller_term.
 struct ChangeMapRequest {
   static constexpr uint16_t kType = 102;
   using Response = ShardMap;
 
   DatabaseId database_id = DatabaseId::kNone;
   MapChange change;
+  uint64_t controller_term = 0;
 };
 
 struct LogStatus {
