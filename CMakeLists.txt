@@ -11,11 +11,15 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 set(PAGESTORE_SANITIZERS "" CACHE STRING "Value of -fsanitize=, for example address,undefined")
+option(PAGESTORE_LINE_TABLES "Emit line tables, which are most of the size of a build" ON)
 option(PAGESTORE_FUZZING "Instrument all code for libFuzzer, and build the *_fuzz.cc programs")
 
-add_compile_options(-O2 -gline-tables-only -gdwarf-4 -fno-omit-frame-pointer -Wall -Wextra -Werror
+add_compile_options(-O2 -fno-omit-frame-pointer -Wall -Wextra -Werror
                     -Wno-missing-field-initializers -Wno-missing-designated-field-initializers)
 add_link_options(-fuse-ld=mold)
+if(PAGESTORE_LINE_TABLES)
+  add_compile_options(-gline-tables-only -gdwarf-4)
+endif()
 if(PAGESTORE_SANITIZERS)
   add_compile_options(-fsanitize=${PAGESTORE_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${PAGESTORE_SANITIZERS})

@@ -146,8 +146,8 @@ Task<Result<Json>> delete_database(AdminSession session, Database& database, boo
   if (!is_forced) {
     const Result<bool> has_writer = co_await has_live_writer(session, database);
     if (!has_writer) {
-      co_return make_error(
-          has_writer.error().code,
+      co_return wrap_error(
+          has_writer.error(),
           "cannot check database {:?} for a live writer, so only a forced deletion is possible: {}",
           route.name, has_writer.error().message);
     }

@@ -7,6 +7,9 @@ namespace {
 // bits, so one flipped bit in any version gives version 0 or a CRC mismatch.
 constexpr uint32_t kFirstChecksummedVersion = 3;
 
+constexpr uint16_t kVersionTagMarker = 0x0080;
+constexpr uint32_t kLastUntaggedVersion = 5;
+
 uint32_t compute_envelope_crc(uint32_t version, ByteSpan content) {
   return compute_crc32c(content) ^ (version >= kFirstChecksummedVersion ? version : 0);
 }
@@ -30,6 +33,28 @@ SplitBuffer SplitEncoder::take_parts() {
   return parts;
 }
 
+void append_version_tag(Bytes& output, uint32_t version) {
+  append_fixed(output, kVersionTagMarker);
+  append_varint(output, version);
+}
+
+Result<VersionedBuffer> remove_version_tag(const Buffer& bytes) {
+  ByteReader reader(bytes);
+  if (reader.read_fixed<uint16_t>() != kVersionTagMarker) {
+    return VersionedBuffer{bytes, kLastUntaggedVersion};
+  }
+  const uint64_t version = reader.read_varint();
+  if (reader.has_failed()) return make_error(ErrorCode::kCorruption, "malformed version tag");
+  if (version > kCurrentVersion) {
+    return make_error(ErrorCode::kUnsupportedFormat,
+                      "written by a later release: version={} supported_version={}", version,
+                      kCurrentVersion);
+  }
+  const size_t byte_count = reader.get_remaining().size();
+  return VersionedBuffer{bytes.get_slice(bytes.size() - byte_count, byte_count),
+                         static_cast<uint32_t>(version)};
+}
+
 Buffer add_envelope(Format format, ByteSpan content) {
   Bytes output(to_bytes(format.magic));
   append_fixed(output, format.version);
@@ -45,7 +70,7 @@ Status check_format_version(Format format, uint32_t stored_version) {
                     format.magic, stored_version, format.version);
 }
 
-Result<Buffer> remove_envelope(Format format, const Buffer& bytes) {
+Result<VersionedBuffer> remove_envelope(Format format, const Buffer& bytes) {
   ByteReader reader(bytes);
   const std::string_view magic = to_text(reader.read_bytes(format.magic.size()));
   const auto version = reader.read_fixed<uint32_t>();
@@ -61,11 +86,11 @@ Result<Buffer> remove_envelope(Format format, const Buffer& bytes) {
                       stored_crc, crc);
   }
   RETURN_IF_ERROR(check_format_version(format, version));
-  if (version != format.version) {
+  if (version < format.first_version) {
     return make_error(ErrorCode::kCorruption, "magic={} has version={}, expected_version={}", magic,
                       version, format.version);
   }
-  return bytes.get_slice(bytes.size() - content.size(), content.size());
+  return VersionedBuffer{bytes.get_slice(bytes.size() - content.size(), content.size()), version};
 }
 
 }  // namespace pagestore

@@ -1,11 +1,12 @@
 // The binary encoding of messages and stored metadata.
 //
-// An aggregate is the concatenation of its fields in declaration order, so changing the fields of
-// an encoded struct changes its format. Unsigned integers and enumerations are LEB128 varints;
+// An aggregate is the concatenation of its fields in declaration order, so a new field of an
+// encoded struct is a Since (base/since.h). Unsigned integers and enumerations are LEB128 varints;
 // signed integers are zigzag varints; strings, buffers and vectors have a varint count prefix; an
 // optional has a presence byte; a variant has its alternative index.
 #pragma once
 
+#include <algorithm>
 #include <boost/pfr/core.hpp>
 #include <concepts>
 #include <limits>
@@ -16,6 +17,7 @@
 
 #include "base/bytes.h"
 #include "base/result.h"
+#include "base/since.h"
 
 namespace pagestore {
 
@@ -42,8 +44,9 @@ void append_fixed(Bytes& output, const T& value) {
 // empty span, so a caller can check has_failed() once after a group of reads.
 class ByteReader {
  public:
-  explicit ByteReader(ByteSpan bytes, size_t max_element_count = SIZE_MAX)
-      : remaining_(bytes), max_element_count_(max_element_count) {}
+  explicit ByteReader(ByteSpan bytes, size_t max_element_count = SIZE_MAX,
+                      uint32_t version = kCurrentVersion)
+      : remaining_(bytes), max_element_count_(max_element_count), version_(version) {}
 
   [[nodiscard]] ByteSpan read_bytes(size_t byte_count) {
     if (byte_count > remaining_.size()) [[unlikely]] {
@@ -79,6 +82,7 @@ class ByteReader {
     return count;
   }
 
+  [[nodiscard]] uint32_t get_version() const { return version_; }
   [[nodiscard]] ByteSpan get_remaining() const { return remaining_; }
   [[nodiscard]] bool is_at_end() const { return remaining_.empty(); }
   [[nodiscard]] bool has_failed() const { return has_failed_; }
@@ -90,6 +94,7 @@ class ByteReader {
  private:
   ByteSpan remaining_;
   size_t max_element_count_;
+  uint32_t version_;
   bool has_failed_ = false;
 };
 
@@ -99,6 +104,31 @@ template <typename T, template <typename...> class Template>
 constexpr bool kIsInstance = false;
 template <template <typename...> class Template, typename... Arguments>
 constexpr bool kIsInstance<Template<Arguments...>, Template> = true;
+
+template <typename T>
+constexpr bool kIsSince = false;
+template <uint32_t kVersion, typename T>
+constexpr bool kIsSince<Since<kVersion, T>> = true;
+
+// Returns the highest version of a Since within T, or 0.
+template <typename T>
+constexpr uint32_t find_newest_field_version() {
+  if constexpr (kIsSince<T>) {
+    return std::max(T::kFirstVersion, find_newest_field_version<typename T::value_type>());
+  } else if constexpr (kIsInstance<T, std::vector> || kIsInstance<T, std::optional>) {
+    return find_newest_field_version<typename T::value_type>();
+  } else if constexpr (kIsInstance<T, std::variant>) {
+    return []<typename... Types>(std::type_identity<std::variant<Types...>>) {
+      return std::max({find_newest_field_version<Types>()...});
+    }(std::type_identity<T>());
+  } else if constexpr (std::is_aggregate_v<T> && !std::is_empty_v<T>) {
+    return []<size_t... kIndexes>(std::index_sequence<kIndexes...>) {
+      return std::max({find_newest_field_version<boost::pfr::tuple_element_t<kIndexes, T>>()...});
+    }(std::make_index_sequence<boost::pfr::tuple_size_v<T>>());
+  } else {
+    return 0;
+  }
+}
 
 template <typename T>
 void read_value(ByteReader& reader, const Buffer& source, T& value);
@@ -142,6 +172,8 @@ void read_value(ByteReader& reader, const Buffer& source, T& value) {
     if (reader.read_varint() != 0) read_value(reader, source, value.emplace());
   } else if constexpr (kIsInstance<T, std::variant>) {
     read_alternative(reader, source, reader.read_varint(), value);
+  } else if constexpr (kIsSince<T>) {
+    if (reader.get_version() >= T::kFirstVersion) read_value(reader, source, *value);
   } else if constexpr (!std::is_empty_v<T>) {
     boost::pfr::for_each_field(value, [&](auto& field) { read_value(reader, source, field); });
   }
@@ -167,8 +199,9 @@ class SplitEncoder : public Bytes {
   std::vector<std::pair<size_t, Buffer>> shared_fields_;  // With their offsets in the other bytes.
 };
 
+// Omits the fields of later versions.
 template <std::derived_from<Bytes> Output, typename T>
-void append_encoded(Output& output, const T& value) {
+void append_encoded(Output& output, const T& value, uint32_t version = kCurrentVersion) {
   using codec_internal::kIsInstance;
   if constexpr (std::is_enum_v<T>) {
     append_encoded(output, static_cast<std::underlying_type_t<T>>(value));
@@ -194,30 +227,34 @@ void append_encoded(Output& output, const T& value) {
     output.append(value);
   } else if constexpr (kIsInstance<T, std::vector>) {
     append_varint(output, value.size());
-    for (const auto& element : value) append_encoded(output, element);
+    for (const auto& element : value) append_encoded(output, element, version);
   } else if constexpr (kIsInstance<T, std::optional>) {
     append_varint(output, value.has_value());
-    if (value) append_encoded(output, *value);
+    if (value) append_encoded(output, *value, version);
   } else if constexpr (kIsInstance<T, std::variant>) {
     append_varint(output, value.index());
-    std::visit([&](const auto& alternative) { append_encoded(output, alternative); }, value);
+    std::visit([&](const auto& alternative) { append_encoded(output, alternative, version); },
+               value);
+  } else if constexpr (codec_internal::kIsSince<T>) {
+    if (version >= T::kFirstVersion) append_encoded(output, *value, version);
   } else if constexpr (!std::is_empty_v<T>) {
-    boost::pfr::for_each_field(value, [&](const auto& field) { append_encoded(output, field); });
+    boost::pfr::for_each_field(value,
+                               [&](const auto& field) { append_encoded(output, field, version); });
   }
 }
 
 template <typename T>
-[[nodiscard]] Buffer encode(const T& value) {
+[[nodiscard]] Buffer encode(const T& value, uint32_t version = kCurrentVersion) {
   Bytes output;
-  append_encoded(output, value);
+  append_encoded(output, value, version);
   return output;
 }
 
-// The concatenation of the parts is encode(value).
+// The concatenation of the parts is encode(value, version).
 template <typename T>
-[[nodiscard]] SplitBuffer encode_split(const T& value) {
+[[nodiscard]] SplitBuffer encode_split(const T& value, uint32_t version = kCurrentVersion) {
   SplitEncoder output;
-  append_encoded(output, value);
+  append_encoded(output, value, version);
   return output.take_parts();
 }
 
@@ -225,8 +262,9 @@ template <typename T>
 // share the storage of source. Enumeration values are not range-checked. A decoded element can be
 // far larger than its encoding; max_element_count limits each vector.
 template <typename T>
-Result<T> decode(const Buffer& source, size_t max_element_count = SIZE_MAX) {
-  ByteReader reader(source, max_element_count);
+Result<T> decode(const Buffer& source, size_t max_element_count = SIZE_MAX,
+                 uint32_t version = kCurrentVersion) {
+  ByteReader reader(source, max_element_count, version);
   T value{};
   codec_internal::read_value(reader, source, value);
   if (reader.has_failed() || !reader.is_at_end()) {
@@ -235,10 +273,43 @@ Result<T> decode(const Buffer& source, size_t max_element_count = SIZE_MAX) {
   return value;
 }
 
-// Identifies a stored format. magic is four ASCII characters.
+// An encoding with its version.
+struct VersionedBuffer {
+  Buffer bytes;
+  uint32_t version = 0;
+};
+
+template <typename T>
+Result<T> decode_content(const VersionedBuffer& content) {
+  return decode<T>(content.bytes, SIZE_MAX, content.version);
+}
+
+// A stored value without an envelope of its own starts with a tag: the bytes 0x80 and 0x00, with
+// which no encoding starts, and its version as a varint.
+void append_version_tag(Bytes& output, uint32_t version);
+// Bytes without a tag have version 5. Returns kUnsupportedFormat above kCurrentVersion.
+Result<VersionedBuffer> remove_version_tag(const Buffer& bytes);
+
+template <typename T>
+[[nodiscard]] Buffer encode_tagged(const T& value, uint32_t version = kCurrentVersion) {
+  Bytes output;
+  append_version_tag(output, version);
+  append_encoded(output, value, version);
+  return output;
+}
+
+template <typename T>
+Result<T> decode_tagged(const Buffer& bytes) {
+  ASSIGN_OR_RETURN(const VersionedBuffer content, remove_version_tag(bytes));
+  return decode_content<T>(content);
+}
+
+// Identifies a stored format. magic is four ASCII characters. A format that changes takes
+// kCurrentVersion, so its versions can have gaps.
 struct Format {
   std::string_view magic;
   uint32_t version = 0;
+  uint32_t first_version = version;  // The oldest one that differs only by Since fields.
 };
 
 // Returns magic, version, CRC-32C of content, content.
@@ -250,17 +321,20 @@ Status check_format_version(Format format, uint32_t stored_version);
 
 // Returns the content; kUnsupportedFormat for an intact envelope of a later version; or kCorruption
 // that names the mismatch of magic, version or CRC.
-Result<Buffer> remove_envelope(Format format, const Buffer& bytes);
+Result<VersionedBuffer> remove_envelope(Format format, const Buffer& bytes);
 
 template <typename T>
 [[nodiscard]] Buffer encode_versioned(Format format, const T& value) {
-  return add_envelope(format, encode(value));
+  constexpr uint32_t kFieldVersion = codec_internal::find_newest_field_version<T>();
+  CHECK(kFieldVersion <= format.version, "magic={} version={} would omit a field of version={}",
+        format.magic, format.version, kFieldVersion);
+  return add_envelope(format, encode(value, format.version));
 }
 
 template <typename T>
 Result<T> decode_versioned(Format format, const Buffer& bytes) {
-  ASSIGN_OR_RETURN(const Buffer content, remove_envelope(format, bytes));
-  return decode<T>(content);
+  ASSIGN_OR_RETURN(const VersionedBuffer content, remove_envelope(format, bytes));
+  return decode_content<T>(content);
 }
 
 }  // namespace pagestore

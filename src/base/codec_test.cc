@@ -109,5 +109,56 @@ TEST(CodecTest, FlippedBitOfAnyVersionIsCorruption) {
   }
 }
 
+struct RowV5 {
+  uint32_t first = 0;
+  uint32_t last = 0;
+};
+
+struct Row {
+  uint32_t first = 0;
+  Since<6, std::string> added;
+  uint32_t last = 0;
+
+  friend bool operator==(const Row&, const Row&) = default;
+};
+
+template <typename T>
+using Nested = std::vector<std::optional<std::variant<uint8_t, T>>>;
+
+const Nested<RowV5> kOldRows{RowV5{128, 2}};
+const Nested<Row> kUpgradedRows{Row{.first = 128, .last = 2}};
+const Nested<Row> kNewRows{Row{128, std::string("text"), 2}};
+
+TEST(CodecTest, EarlierVersionOmitsAddedField) {
+  EXPECT_EQ(encode(kNewRows, 5), encode(kOldRows));
+  EXPECT_EQ(decode<Nested<Row>>(encode(kNewRows)).value(), kNewRows);
+}
+
+TEST(CodecTest, EnvelopeSelectsFieldsByStoredVersion) {
+  constexpr Format kFormat{"TEST", 6, 2};
+  const auto decode_rows = [&](const Buffer& bytes) {
+    return decode_versioned<Nested<Row>>(kFormat, bytes);
+  };
+  EXPECT_EQ(decode_rows(encode_versioned(kFormat, kNewRows)).value(), kNewRows);
+  EXPECT_EQ(decode_rows(encode_versioned({"TEST", 2}, kOldRows)).value(), kUpgradedRows);
+  EXPECT_EQ(decode_rows(encode_versioned({"TEST", 1}, kOldRows)).error().code,
+            ErrorCode::kCorruption);
+}
+
+TEST(CodecDeathTest, FormatThatWouldOmitFieldAborts) {
+  EXPECT_DEATH(std::ignore = encode_versioned({"TEST", 5}, kNewRows), "would omit a field");
+}
+
+TEST(CodecTest, TagSelectsFieldsByStoredVersion) {
+  EXPECT_EQ(decode_tagged<Nested<Row>>(encode_tagged(kNewRows)).value(), kNewRows);
+  EXPECT_EQ(decode_tagged<Nested<Row>>(encode_tagged(kNewRows, 5)).value(), kUpgradedRows);
+  // The varint 128 starts with the same byte as a tag.
+  EXPECT_EQ(decode_tagged<Row>(encode(RowV5{128, 2})).value(), (Row{.first = 128, .last = 2}));
+  EXPECT_EQ(decode_tagged<Row>(encode_tagged(Row{}, kCurrentVersion + 1)).error().code,
+            ErrorCode::kUnsupportedFormat);
+  EXPECT_EQ(decode_tagged<Row>(encode_tagged(Row{}).get_slice(0, 2)).error().code,
+            ErrorCode::kCorruption);
+}
+
 }  // namespace
 }  // namespace pagestore

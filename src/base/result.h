@@ -39,9 +39,12 @@ enum class ErrorCode : uint8_t {
 // Returns true if the same request can succeed later or at another node.
 [[nodiscard]] bool is_transient(ErrorCode code);
 
+enum class ErrorReason : uint8_t;  // See base/error_reason.h.
+
 struct Error {
   ErrorCode code = ErrorCode::kInvalidArgument;
-  std::string message;
+  std::string message;  // For people. Programs branch on code and reason.
+  ErrorReason reason{};
 };
 
 // Returns "<code name>: <message>".
@@ -63,6 +66,21 @@ template <typename... Arguments>
 [[nodiscard, gnu::cold]] Failure make_error(ErrorCode code, fmt::format_string<Arguments...> format,
                                             Arguments&&... arguments) {
   return Failure(Error{code, fmt::format(format, std::forward<Arguments>(arguments)...)});
+}
+
+template <typename... Arguments>
+[[nodiscard, gnu::cold]] Failure make_error(ErrorCode code, ErrorReason reason,
+                                            fmt::format_string<Arguments...> format,
+                                            Arguments&&... arguments) {
+  return Failure(Error{code, fmt::format(format, std::forward<Arguments>(arguments)...), reason});
+}
+
+// Returns an error with the code and reason of cause, and a new message.
+template <typename... Arguments>
+[[nodiscard, gnu::cold]] Failure wrap_error(const Error& cause,
+                                            fmt::format_string<Arguments...> format,
+                                            Arguments&&... arguments) {
+  return make_error(cause.code, cause.reason, format, std::forward<Arguments>(arguments)...);
 }
 
 [[noreturn]] void abort_on_failed_check(const char* file, int line, const char* condition,

@@ -43,7 +43,7 @@ class ExportCommand : public DatabaseCommand {
     if (result) result = tablespace_status;
     if (result) result = co_await check_exported_tablespaces(reader);
     if (!result) {
-      co_return make_error(result.error().code, "{}; the files in {} are incomplete",
+      co_return wrap_error(result.error(), "{}; the files in {} are incomplete",
                            result.error().message, output_directory_);
     }
     const uint64_t page_count = count_pages(forks);

@@ -108,8 +108,8 @@ class MountCommand : public DatabaseCommand {
     if (description->database_name.empty()) description->database_name = get_database_name();
     MountLease lease(context.runtime, reader, directory, owner_, durations_.lease);
     if (const Status status = co_await lease.acquire_lease(); !status) {
-      co_return make_error(status.error().code, "cannot mount without a lease of lsn={}: {}",
-                           point.lsn, status.error().message);
+      co_return wrap_error(status.error(), "cannot mount without a lease of lsn={}: {}", point.lsn,
+                           status.error().message);
     }
     BlockingPageReader page_reader(dynamic_cast<SystemRuntime&>(context.runtime), reader, database,
                                    point.lsn, content.checksums, content.state);

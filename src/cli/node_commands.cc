@@ -106,8 +106,7 @@ class ConfirmCommand final : public ClientCommand {
   Task<Status> run_with_client(ClientContext& context) override {
     if (kAction == ServerAction::kAwaitReady) {
       if (const Status status = co_await wait_until_ready(context); !status) {
-        co_return make_error(status.error().code, "waiting for {}: {}", name_,
-                             status.error().message);
+        co_return wrap_error(status.error(), "waiting for {}: {}", name_, status.error().message);
       }
     } else {
       CO_RETURN_IF_ERROR(

@@ -53,7 +53,7 @@ Status check_overlay_origin(const GlobalOptions& options,
     Status status = IdentityCheck(database_name, description.database).run(options);
     if (status || status.error().code == ErrorCode::kConflict) return status;
     if (stored_name.empty()) {
-      return make_error(status.error().code,
+      return wrap_error(status.error(),
                         "cannot verify that the overlay, which stores no name, is of '{}': {}; add "
                         "--local-only to mount it nevertheless",
                         database_name, status.error().message);

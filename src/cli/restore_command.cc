@@ -32,7 +32,7 @@ class RestoreCommand : public DatabaseCommand {
     }));
     const Result<uint64_t> page_count = co_await write_directory(reader, writer, content, point);
     if (!page_count) {
-      co_return make_error(page_count.error().code, "{}; {} is incomplete and can be deleted",
+      co_return wrap_error(page_count.error(), "{}; {} is incomplete and can be deleted",
                            page_count.error().message, output_directory_);
     }
     context.options.print_result(

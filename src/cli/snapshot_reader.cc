@@ -1,5 +1,6 @@
 #include "cli/snapshot_reader.h"
 
+#include "base/error_reason.h"
 #include "base/log.h"
 #include "postgres/wal_files.h"
 #include "runtime/concurrency.h"
@@ -41,10 +42,8 @@ bool accept_fsm_failure(std::span<const Key> keys, const Error& error) {
   return true;
 }
 
-// The message is that of make_page_reply in shard/read_service.cc.
 bool accept_orphan_delta(std::span<const PageKey> /*keys*/, const Error& error) {
-  return error.code == ErrorCode::kCorruption &&
-         error.message.find("but no page to apply it to") != std::string::npos;
+  return error.reason == ErrorReason::kOrphanDelta;
 }
 
 // Returns read(keys), with absent_item for each key whose error accept_error accepts.

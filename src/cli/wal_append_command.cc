@@ -52,7 +52,7 @@ class WalAppendCommand : public DatabaseCommand {
     if (result && starts_within_backup_)
       result = co_await check_tablespaces_after_append(context.runtime, database);
     if (!result) {
-      co_return make_error(result.error().code, "{}; appended {} records, acknowledged up to {}",
+      co_return wrap_error(result.error(), "{}; appended {} records, acknowledged up to {}",
                            result.error().message, record_count_, end_lsn_);
     }
     print_summary(context.options, *reader);

@@ -12,8 +12,7 @@ namespace pagestore {
 namespace {
 
 constexpr Format kUnframedIndexFormat{"PSLA", 1};
-constexpr Format kIndexFormatWithoutFindings{"PSLA", 2};
-constexpr Format kIndexFormat{"PSLA", 3};
+constexpr Format kIndexFormat{"PSLA", 6, 2};
 constexpr size_t kFirstReadBytes = 16 * kKiB;
 constexpr size_t kMaxRecentObjectCount = 32;
 constexpr size_t kMaxConcurrentRemovals = 16;
@@ -43,9 +42,7 @@ Result<FramedIndex> decode_index(const Buffer& bytes) {
   if (auto index = decode_versioned<ObjectIndex>(kUnframedIndexFormat, bytes)) {
     return FramedIndex{std::move(*index)};
   }
-  Result<FramedIndex> decoded = decode_versioned<FramedIndex>(kIndexFormatWithoutFindings, bytes);
-  if (!decoded) decoded = decode_versioned<FramedIndex>(kIndexFormat, bytes);
-  ASSIGN_OR_RETURN(FramedIndex index, std::move(decoded));
+  ASSIGN_OR_RETURN(FramedIndex index, decode_versioned<FramedIndex>(kIndexFormat, bytes));
   if (index.payload_sizes.size() == index.frames.entries.size()) return index;
   return make_error(ErrorCode::kCorruption, "payload_size_count={} differs from entry_count={}",
                     index.payload_sizes.size(), index.frames.entries.size());
@@ -224,7 +221,7 @@ Task<Result<Archive::OpenObjectPtr>> Archive::open_object(DatabaseId database_id
                        index->frames.database_id, index->frames.first_index);
   }
   if (!index) {
-    co_return make_error(index.error().code, "invalid index in object={}: {}", range.name,
+    co_return wrap_error(index.error(), "invalid index in object={}: {}", range.name,
                          index.error().message);
   }
   co_return std::make_shared<const OpenObject>(OpenObject{

@@ -39,7 +39,7 @@ struct SegmentEnd {
 
 struct FrameHeader {
   static constexpr uint32_t kMagic = 0x4C4A5350;  // "PSJL"
-  static constexpr uint32_t kVersion = 3;
+  static constexpr uint32_t kVersion = 6;
 
   uint32_t magic = kMagic;
   uint32_t version = kVersion;

@@ -104,7 +104,7 @@ LogEntry Leader::make_entry(const LogState& state, EntryBody body) const {
 
 Leader::EncodedEntry Leader::encode_entry(const LogEntry& entry, bool compresses,
                                           const CompressedAppend& compressed) {
-  Buffer uncompressed_payload = encode(entry);
+  Buffer uncompressed_payload = encode_tagged(entry);
   Buffer payload =
       compresses ? compress_payload(uncompressed_payload, compressed) : uncompressed_payload;
   const uint32_t crc = compute_crc32c(payload);

@@ -120,14 +120,14 @@ TEST_F(LogDelegationTest, LeaderAsksForCompressionAndRefusesInvalidFrames) {
 
 TEST(PayloadFormatTest, CompressedEntryDecodesAndExpandsByBoundedFactor) {
   postgres::WalWriter writer = make_wal_writer({});
-  const Buffer encoded = encode(
+  const Buffer encoded = encode_tagged(
       LogEntry{{.epoch = 1, .index = 1}, {}, AppendEntry{1, 1, make_chunk(writer, 100'000)}});
   const Buffer payload = compress_payload(encoded);
   ASSERT_TRUE(is_compressed_payload(payload));
   EXPECT_FALSE(is_compressed_payload(encoded));
   EXPECT_LT(payload.size(), encoded.size() / 2);
   EXPECT_GE(payload.size() * kMaxEntryExpansion, encoded.size());
-  EXPECT_EQ(encode(*decode_entry(payload).value()), encoded);
+  EXPECT_EQ(encode_tagged(*decode_entry(payload).value()), encoded);
   EXPECT_EQ(get_error_code(decode_entry(payload.get_slice(0, 100))), ErrorCode::kCorruption);
 }
 

@@ -84,7 +84,7 @@ class ArchiveScrub {
       entries.resize(std::min<uint64_t>(entries.size(), last_index - index + 1));
       index += entries.size();
       for (const LogEntry& entry : entries)
-        byte_count += payloads.emplace_back(encode(entry)).size();
+        byte_count += payloads.emplace_back(encode_tagged(entry)).size();
       if (index <= last_index &&
           !(may_split && byte_count >= environment_.options.archive_object_bytes)) {
         continue;

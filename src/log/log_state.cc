@@ -45,28 +45,28 @@ Result<ReplicaRecord> decode_replica_record(const Buffer& bytes) {
   };
   const bool is_version_1 = has_index_of(EntryRecordV1{}) || has_index_of(CheckpointRecordV1{});
   const bool is_version_2 = has_index_of(EntryRecordV2{}) || has_index_of(CheckpointRecordV2{});
-  if (!is_version_1 && !is_version_2) return decode<ReplicaRecord>(bytes);
+  if (!is_version_1 && !is_version_2) return decode_tagged<ReplicaRecord>(bytes);
 
-  ByteReader reader(ByteSpan(bytes).subspan(1));
+  ByteReader reader(ByteSpan(bytes).subspan(1), SIZE_MAX, 2);
   LogTail prefix;
   if (is_version_2) {
     codec_internal::read_value(reader, bytes, prefix.pending_backup);
     codec_internal::read_value(reader, bytes, prefix.last_timed_record);
   }
   Bytes fields;
-  append_encoded(fields, prefix.pending_backup);
-  append_encoded(fields, prefix.last_timed_record);
+  append_encoded(fields, prefix.pending_backup, 2);
+  append_encoded(fields, prefix.last_timed_record, 2);
   append_encoded(fields, prefix.backup_end_lsn);
   fields.append(reader.get_remaining());  // Empty if reader has failed, so decode fails too.
   const auto upgrade_tail = [&](LogTail& tail) {
     if (is_version_1) tail.pending_backup = postgres::infer_pending_backup(tail.cursor);
   };
   if (has_index_of(EntryRecordV1{}) || has_index_of(EntryRecordV2{})) {
-    ASSIGN_OR_RETURN(EntryRecord entry, decode<EntryRecord>(std::move(fields)));
+    ASSIGN_OR_RETURN(EntryRecord entry, decode_tagged<EntryRecord>(std::move(fields)));
     upgrade_tail(entry.summary.change.tail);
     return entry;
   }
-  ASSIGN_OR_RETURN(CheckpointRecord checkpoint, decode<CheckpointRecord>(std::move(fields)));
+  ASSIGN_OR_RETURN(CheckpointRecord checkpoint, decode_tagged<CheckpointRecord>(std::move(fields)));
   upgrade_tail(checkpoint.base.tail);
   return checkpoint;
 }

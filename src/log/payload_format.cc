@@ -45,7 +45,7 @@ Result<LogEntryPtr> decode_entry(const Buffer& payload) {
   if (is_compressed_payload(payload)) {
     ASSIGN_OR_RETURN(encoded_entry, decode_frames(payload.get_slice(1, payload.size() - 1)));
   }
-  ASSIGN_OR_RETURN(LogEntry entry, decode<LogEntry>(encoded_entry));
+  ASSIGN_OR_RETURN(LogEntry entry, decode_tagged<LogEntry>(encoded_entry));
   return std::make_shared<const LogEntry>(std::move(entry));
 }
 

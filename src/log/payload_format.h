@@ -1,6 +1,6 @@
-// The payload of an entry, as it is replicated, journaled and archived: an encoded LogEntry, or a
-// zero byte and frames (base/compression.h) of one. An encoded entry starts with its epoch, which
-// is not zero.
+// The payload of an entry, as it is replicated, journaled and archived: a LogEntry with a
+// version tag (base/codec.h), or a zero byte and frames (base/compression.h) of one. An entry
+// without a tag starts with its epoch, which is not zero.
 #pragma once
 
 #include "protocol/compressible_append.h"

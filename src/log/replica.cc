@@ -255,7 +255,7 @@ void Replica::write_entry(Slot& slot, EntrySummary summary, Buffer payload, bool
       EntryRecord{std::move(summary), is_copy, std::min(commit_index_, index),
                   std::min(archived_index_, index)};
   last_ticket_ = slot.ticket = environment_.journal.append(
-      static_cast<uint64_t>(database_id_), encode(record), std::move(payload),
+      static_cast<uint64_t>(database_id_), encode_tagged(record), std::move(payload),
       [self = shared_from_this(), index, pinned](Journal::Ticket ticket, JournalLocation location) {
         self->mark_durable(index, ticket, std::move(location));
       });
@@ -341,7 +341,7 @@ void Replica::write_checkpoint() {
   const ReplicaRecord record =
       CheckpointRecord{make_state_change(base_), get_last_state().tail.position, is_incomplete_};
   last_ticket_ = environment_.journal.append(
-      static_cast<uint64_t>(database_id_), encode(record), {},
+      static_cast<uint64_t>(database_id_), encode_tagged(record), {},
       [self = shared_from_this(), is_incomplete = is_incomplete_](Journal::Ticket /*ticket*/,
                                                                   const JournalLocation& location) {
         self->checkpoint_segment_ = location.front().segment_sequence;
@@ -398,7 +398,7 @@ void Replica::delete_log() {
   is_deleted_ = true;
   leave_log();
   environment_.journal.append(static_cast<uint64_t>(database_id_),
-                              encode(ReplicaRecord(DeletionRecord{})), {}, {});
+                              encode_tagged(ReplicaRecord(DeletionRecord{})), {}, {});
 }
 
 }  // namespace pagestore

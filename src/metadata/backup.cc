@@ -24,7 +24,7 @@ Task<Result<Backup>> load_newest_backup(ObjectStore& object_store, std::string p
     if (!bytes) co_return Failure(bytes.error());
     Result<Backup> backup = decode_versioned<Backup>(Backup::kFormat, *bytes);
     if (backup) co_return backup;
-    co_return make_error(backup.error().code, "object={}: {}", objects.back().name,
+    co_return wrap_error(backup.error(), "object={}: {}", objects.back().name,
                          backup.error().message);
   }
   co_return make_error(ErrorCode::kUnavailable, "the backup under {} keeps changing", prefix);
@@ -112,10 +112,9 @@ Task<Status> replace_backup(ObjectStore& object_store, Format format, std::strin
       continue;
     }
     CO_RETURN_IF_ERROR(bytes);
-    const Result<Buffer> stored = remove_envelope(format, *bytes);
+    const auto stored = remove_envelope(format, *bytes);
     if (!stored && stored.error().code == ErrorCode::kUnsupportedFormat) {
-      co_return make_error(stored.error().code, "object={}: {}", object.name,
-                           stored.error().message);
+      co_return wrap_error(stored.error(), "object={}: {}", object.name, stored.error().message);
     }
   }
   CO_RETURN_IF_ERROR(co_await object_store.put(name, std::move(content)));

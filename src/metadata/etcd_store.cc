@@ -198,8 +198,7 @@ class EtcdStore final : public MetadataStore {
     }
     if (replies) co_return replies;
     if (url_index_ == url_index) url_index_ = (url_index + 1) % urls_.size();
-    co_return make_error(replies.error().code, "etcd {}: {}", urls_[url_index],
-                         replies.error().message);
+    co_return wrap_error(replies.error(), "etcd {}: {}", urls_[url_index], replies.error().message);
   }
 
   Runtime& runtime_;

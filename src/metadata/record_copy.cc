@@ -43,7 +43,7 @@ Task<Result<std::optional<DatabaseRecord>>> load_newer_record_copy(ObjectStore& 
   Result<DatabaseRecord> database =
       content ? decode_value<DatabaseRecord>(*content) : Failure(content.error());
   if (database) co_return std::move(*database);
-  co_return make_error(database.error().code, "object={}: {}", name, database.error().message);
+  co_return wrap_error(database.error(), "object={}: {}", name, database.error().message);
 }
 
 }  // namespace pagestore

@@ -21,7 +21,7 @@ Task<Result<std::optional<Record>>> load_record_file(
   Result<Record> record = decode_content != nullptr
                               ? decode_content(bytes)
                               : decode_versioned<Record>(Record::kFormat, bytes);
-  if (!record) co_return make_error(record.error().code, "{}: {}", path, record.error().message);
+  if (!record) co_return wrap_error(record.error(), "{}: {}", path, record.error().message);
   co_return std::move(*record);
 }
 

@@ -7,16 +7,17 @@ namespace {
 
 // Version N of Record has only its first field_counts[N - 1] fields. The others get their defaults.
 template <typename Record>
-Result<Record> decode_extended_value(const Buffer& value,
-                                     std::array<size_t, Record::kFormat.version - 1> field_counts) {
-  for (uint32_t version = 1; version < Record::kFormat.version; ++version) {
-    const Result<Buffer> stored = remove_envelope({Record::kFormat.magic, version}, value);
+Result<Record> decode_extended_value(
+    const Buffer& value, std::array<size_t, Record::kFormat.first_version - 1> field_counts) {
+  for (uint32_t version = 1; version < Record::kFormat.first_version; ++version) {
+    const auto stored = remove_envelope({Record::kFormat.magic, version}, value);
     if (!stored) continue;
-    Bytes content(*stored);
+    Bytes content(stored->bytes);
     boost::pfr::for_each_field(Record{}, [&](const auto& field, size_t field_index) {
-      if (field_index >= field_counts[version - 1]) append_encoded(content, field);
+      if (field_index >= field_counts[version - 1])
+        append_encoded(content, field, Record::kFormat.first_version);
     });
-    return decode<Record>(std::move(content));
+    return decode_content<Record>({std::move(content), Record::kFormat.first_version});
   }
   return decode_versioned<Record>(Record::kFormat, value);
 }

@@ -248,7 +248,7 @@ template <typename Record>
 Result<Stored<Record>> decode_record(const KeyValue& entry) {
   Result<Record> record = decode_value<Record>(Buffer::copy_from(to_bytes(entry.value)));
   if (!record) {
-    return make_error(record.error().code, "etcd key {}: {}", entry.key, record.error().message);
+    return wrap_error(record.error(), "etcd key {}: {}", entry.key, record.error().message);
   }
   return Stored<Record>{std::move(*record), entry.revision};
 }

@@ -27,10 +27,10 @@ Status write_new_file(const fs::path& path, ByteSpan content, uint64_t size) {
 }
 
 Result<OverlayDescription> decode_description(const Buffer& stored) {
-  const Result<Buffer> content = remove_envelope({kDescriptionFormat.magic, 1}, stored);
+  const auto content = remove_envelope({kDescriptionFormat.magic, 1}, stored);
   if (!content) return decode_versioned<OverlayDescription>(kDescriptionFormat, stored);
   // A zero byte encodes the empty value of each of the 2 fields that version 1 lacks.
-  const std::string extended = std::string(to_text(*content)).append(2, '\0');
+  const std::string extended = std::string(to_text(content->bytes)).append(2, '\0');
   return decode<OverlayDescription>(Buffer::copy_from(to_bytes(extended)));
 }
 
@@ -80,8 +80,7 @@ Result<std::optional<OverlayDescription>> OverlayDirectory::read_description() c
   if (!stored) return Failure(stored.error());
   auto description = decode_description(std::move(*stored));
   if (!description) {
-    return make_error(description.error().code, "{}: {}", path.string(),
-                      description.error().message);
+    return wrap_error(description.error(), "{}: {}", path.string(), description.error().message);
   }
   if (!description->has_bitmap_checksums) {  // upgrade_format can have been interrupted.
     ASSIGN_OR_RETURN(const auto bitmap_file, BlockingFile::open(get_bitmap_path()));

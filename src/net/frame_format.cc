@@ -13,8 +13,7 @@ constexpr size_t kReceiveBufferBytes = 256 * kKiB;
 constexpr size_t kMinReadBytes = 16 * kKiB;
 
 Status verify_version(uint16_t protocol_version) {
-  if (protocol_version >= kMinClientProtocolVersion && protocol_version <= kProtocolVersion)
-    return {};
+  if (protocol_version == kProtocolVersion) return {};
   return make_error(ErrorCode::kCorruption,
                     "unsupported protocol: protocol_version={} expected_version={}",
                     protocol_version, kProtocolVersion);
@@ -40,11 +39,10 @@ Status verify_payload(const WireHeader& header, ByteSpan payload) {
                     header.type, payload.size());
 }
 
-WireHeader make_frame_header(const Frame& frame, uint16_t protocol_version) {
+WireHeader make_frame_header(const Frame& frame) {
   const size_t payload_bytes = frame.get_payload_bytes();
   CHECK(payload_bytes <= kMaxFramePayloadBytes, "payload_bytes={}", payload_bytes);
-  WireHeader header{.protocol_version = protocol_version,
-                    .type = frame.type,
+  WireHeader header{.type = frame.type,
                     .payload_bytes = static_cast<uint32_t>(payload_bytes),
                     .request_id = frame.request_id,
                     .timeout_us = frame.timeout_us,
@@ -93,7 +91,6 @@ Result<std::optional<Frame>> FrameParser::take_frame() {
   if (unparsed_bytes < std::max(sizeof(WireHeader), incomplete_frame_bytes_)) return std::nullopt;
   const auto header = load<WireHeader>(&storage_[start_offset_]);
   RETURN_IF_ERROR(verify_header(header, kMaxFramePayloadBytes));
-  peer_version_ = header.protocol_version;
   incomplete_frame_bytes_ = sizeof(WireHeader) + header.payload_bytes;
   if (unparsed_bytes < incomplete_frame_bytes_) return std::nullopt;
 

@@ -9,9 +9,7 @@
 
 namespace pagestore {
 
-constexpr uint16_t kProtocolVersion = 5;
-// The messages of clients have not changed since this version, so such a client is answered in it.
-constexpr uint16_t kMinClientProtocolVersion = 3;
+constexpr uint16_t kProtocolVersion = kCurrentVersion;
 
 // Frame types that no message may use. A frame of any other type is a request, or a notification
 // if its request_id is 0.
@@ -30,8 +28,7 @@ struct WireHeader {
 };
 static_assert(sizeof(WireHeader) == 32);
 
-[[nodiscard]] WireHeader make_frame_header(const Frame& frame,
-                                           uint16_t protocol_version = kProtocolVersion);
+[[nodiscard]] WireHeader make_frame_header(const Frame& frame);
 [[nodiscard]] uint32_t compute_header_crc(const WireHeader& header);
 // Both return kCorruption.
 Status verify_header(const WireHeader& header, size_t max_payload_bytes);
@@ -58,11 +55,8 @@ class FrameParser {
   [[nodiscard]] uint16_t get_incomplete_frame_type() const {
     return incomplete_frame_bytes_ == 0 ? 0 : load<WireHeader>(&storage_[start_offset_]).type;
   }
-  // Returns the protocol version of the last frame.
-  [[nodiscard]] uint16_t get_peer_version() const { return peer_version_; }
 
  private:
-  uint16_t peer_version_ = kProtocolVersion;
   std::shared_ptr<uint8_t[]> storage_;
   size_t capacity_ = 0;
   size_t start_offset_ = 0;  // Of the unparsed bytes.

@@ -20,7 +20,6 @@ void FrameWriter::add_frame(Frame frame) {
 }
 
 void FrameWriter::add_frames(FrameWriter successor) {
-  protocol_version_ = successor.protocol_version_;
   for (QueuedFrame& queued : successor.frames_) add_frame(std::move(queued.frame));
 }
 
@@ -52,7 +51,7 @@ ssize_t FrameWriter::write_once(int descriptor, TlsSession* tls) {
   };
   for (auto& [frame, byte_count, header] : frames_) {
     if (segment_count == segments.size() || batch_bytes >= kMaxBatchBytes) break;
-    if (!header) header = make_frame_header(frame, protocol_version_);
+    if (!header) header = make_frame_header(frame);
     add_segment(&*header, sizeof(WireHeader));
     add_segment(frame.payload.data(), frame.payload.size());
     for (const Buffer& part : frame.other_parts) add_segment(part.data(), part.size());

@@ -11,7 +11,6 @@ namespace pagestore {
 // The frames that one socket has yet to accept. Used by one thread at a time.
 class FrameWriter {
  public:
-  void set_protocol_version(uint16_t version) { protocol_version_ = version; }
   void add_frame(Frame frame);
   // Takes the frames of successor, which has written nothing.
   void add_frames(FrameWriter successor);
@@ -36,7 +35,6 @@ class FrameWriter {
   std::deque<QueuedFrame> frames_;
   size_t first_frame_written_bytes_ = 0;
   size_t queued_bytes_ = 0;
-  uint16_t protocol_version_ = kProtocolVersion;
 };
 
 }  // namespace pagestore

@@ -9,9 +9,9 @@ namespace {
 // A ClientHello with a post-quantum key share has about 2 KiB.
 constexpr size_t kMaxClientHelloBytes = 4 * kKiB;
 
-Bytes serialize_frame(const Frame& frame, uint16_t protocol_version = kProtocolVersion) {
+Bytes serialize_frame(const Frame& frame) {
   Bytes bytes;
-  append_fixed(bytes, make_frame_header(frame, protocol_version));
+  append_fixed(bytes, make_frame_header(frame));
   bytes.append(frame.payload);
   return bytes;
 }
@@ -148,13 +148,6 @@ Status Handshake::handle_frame() {
   if (is_server()) {
     const std::string_view token = header.type == kTokenFrameType ? to_text(payload) : "";
     ASSIGN_OR_RETURN(peer_identity_, credential_set_->verifier.verify(token, get_unix_seconds()));
-    if (header.protocol_version != kProtocolVersion &&
-        check_scope(peer_identity_, {Scope::kNode})) {
-      return make_error(
-          ErrorCode::kUnavailable,
-          "a node with protocol_version={} cannot join nodes with protocol_version={}",
-          header.protocol_version, kProtocolVersion);
-    }
     return {};
   }
   if (header.type == kReplyFrameType) return {};
@@ -173,12 +166,7 @@ void Handshake::finish_step() {
   if (is_server() && is_last_step && is_tls_established_) {
     if (status) status = admit_peer_(peer_identity_);
     const Frame verdict = status ? Frame{kReplyFrameType} : make_closing_frame(status.error());
-    const uint16_t peer_version =
-        frame_.size() >= sizeof(WireHeader) ? load<WireHeader>(frame_.data()).protocol_version : 0;
-    const uint16_t version = peer_version < kMinClientProtocolVersion
-                                 ? kProtocolVersion
-                                 : std::min(peer_version, kProtocolVersion);
-    if (!session_->encrypt(serialize_frame(verdict, version)) && status) {
+    if (!session_->encrypt(serialize_frame(verdict)) && status) {
       status = make_handshake_error("encryption failed");
     }
   }

@@ -196,7 +196,7 @@ void ConnectionChannel::close_with_reason(const std::string& reason, ErrorCode c
 }
 
 Failure ConnectionChannel::make_closed_error() const {
-  return make_error(close_error_.code, "{}: address={}", close_error_.message, peer_address_);
+  return wrap_error(close_error_, "{}: address={}", close_error_.message, peer_address_);
 }
 
 Future<bool> ConnectionChannel::wait_until_closed() {

@@ -160,7 +160,6 @@ void TcpConnection::close_socket() {
 
 void TcpConnection::send(Frame frame) {
   if (is_closed_) return;
-  writer_.set_protocol_version(parser_.get_peer_version());
   writer_.add_frame(std::move(frame));
   if (quota_ != nullptr) quota_->set_unsent_bytes(get_queued_bytes());
   schedule_flush();

@@ -157,8 +157,7 @@ Result<std::unique_ptr<Listener>> TcpNetwork::listen(const Address& address,
   const auto acceptor = std::make_shared<Acceptor>(*this, std::move(on_accept));
   const Result<uint16_t> port = acceptor->bind(target);
   if (!port) {
-    return make_error(port.error().code, "cannot listen: {}: address={}", port.error().message,
-                      address);
+    return wrap_error(port.error(), "cannot listen: {}: address={}", port.error().message, address);
   }
   acceptor->start_accept();
   return std::make_unique<Acceptor::Handle>(

@@ -178,7 +178,7 @@ class ClusterStarter {
     std::map<std::string, uint64_t> incarnations;
     for (const LocalNode* node : nodes_) {
       Result<NodeProbe> probe = co_await probe_local_node(*node);
-      if (!probe) co_return make_error(probe.error().code, "{}: {}", node->name, probe.error());
+      if (!probe) co_return wrap_error(probe.error(), "{}: {}", node->name, probe.error());
       if (probe->incarnation != 0) incarnations[node->name] = probe->incarnation;
     }
     for (const Address& address : layout_.list_addresses(to_string(NodeRole::kController))) {

@@ -89,8 +89,8 @@ Task<Result<ClusterBackupSource>> load_or_rebuild_cluster_backup(Runtime& runtim
   CO_ASSIGN_OR_RETURN(const auto identities, co_await object_store.list(kIdentityPrefix));
   const Result<std::string> uuid = find_cluster_uuid(identities);
   if (!uuid) {
-    co_return make_error(stored.error().code, "{}, and {}; check --object-store",
-                         stored.error().message, uuid.error().message);
+    co_return wrap_error(stored.error(), "{}, and {}; check --object-store", stored.error().message,
+                         uuid.error().message);
   }
   // Each recovery after release 0.1.0 has written one more identity object.
   CO_ASSIGN_OR_RETURN(const uint64_t generation, co_await load_last_generation(object_store));

@@ -208,13 +208,13 @@ Result<std::vector<DatabasePlan>> plan_databases(ClusterInventory& inventory,
       continue;
     auto plan = plan_database(id, sources, generation_base, inventory.servers);
     if (!plan && plan.error().code == ErrorCode::kUnsupportedFormat) {
-      return make_error(plan.error().code,
+      return wrap_error(plan.error(),
                         "a later release has stored the backup of database_id={}: {}; run the "
                         "command of that release",
                         id, plan.error().message);
     }
     if (!plan) {
-      return make_error(plan.error().code,
+      return wrap_error(plan.error(),
                         "cannot recover database_id={}: {}; restore the objects under {}, or give "
                         "the database up with --abandon",
                         id, plan.error().message, make_database_backup_prefix(id));

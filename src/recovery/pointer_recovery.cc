@@ -201,7 +201,7 @@ class PointerAdopter {
     }
     const Result<Manifest> manifest = co_await load_verified_manifest(*copy, record.shard_id);
     if (!manifest && !is_damage(manifest.error())) {
-      co_return make_error(manifest.error().code, "object={}: {}", copy->object_name,
+      co_return wrap_error(manifest.error(), "object={}: {}", copy->object_name,
                            manifest.error().message);
     }
     if (!manifest || !try_advance_retention(manifest->oldest_lsn, copy->prepared_lsn)) {

@@ -25,7 +25,7 @@ Task<Result<std::optional<T>>> read_intact_object(ObjectStore& object_store, std
   if (error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorruption) {
     co_return std::nullopt;
   }
-  co_return make_error(error.code, "object={}: {}", name, error.message);
+  co_return wrap_error(error, "object={}: {}", name, error.message);
 }
 
 }  // namespace pagestore::recovery

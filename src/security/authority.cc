@@ -91,7 +91,7 @@ Result<TokenSigner> Authority::load_signer(const char* file_name) const {
   ASSIGN_OR_RETURN(const std::string pem, read_credential_file(get_path(file_name)));
   Result<TokenSigner> signer = TokenSigner::parse(pem);
   if (signer) return signer;
-  return make_error(signer.error().code, "{}: {}", get_path(file_name), signer.error().message);
+  return wrap_error(signer.error(), "{}: {}", get_path(file_name), signer.error().message);
 }
 
 Result<std::string> Authority::issue_token(Identity identity, std::chrono::seconds lifetime) const {

@@ -29,7 +29,7 @@ std::string get_variable(const char* name) {
 template <typename T>
 Result<T> add_path_to_error(Result<T> result, const std::string& path) {
   if (result) return result;
-  return make_error(result.error().code, "{}: {}", path, result.error().message);
+  return wrap_error(result.error(), "{}: {}", path, result.error().message);
 }
 
 Status check_private_mode(const std::string& path) {

@@ -11,6 +11,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/bytes.h"
+#include "base/error_reason.h"
 
 namespace pagestore {
 namespace {
@@ -20,9 +21,6 @@ using nlohmann::json;
 constexpr const char* kAlgorithm = "EdDSA";
 constexpr const char* kAudience = "pagestore";
 constexpr size_t kSignatureBytes = 64;
-// The clients recognize these parts of error messages.
-constexpr const char* kExpiredText = "expired at ";
-constexpr const char* kNotYetValidText = "which is in the future";
 
 Status check_key_type(const Key& key) {
   if (EVP_PKEY_is_a(key.get(), "ED25519") == 1) return {};
@@ -97,8 +95,8 @@ Result<Identity> parse_claims(const json& claims, uint64_t unix_seconds) {
   if (claims.contains("nbf")) {
     ASSIGN_OR_RETURN(const double start_time, parse_time_claim(claims, "nbf"));
     if (const auto start = static_cast<uint64_t>(std::ceil(start_time)); unix_seconds < start) {
-      return make_error(ErrorCode::kInvalidArgument, "nbf is {}, {}", format_unix_time(start),
-                        kNotYetValidText);
+      return make_error(ErrorCode::kInvalidArgument, ErrorReason::kOutsideTokenValidity,
+                        "nbf is {}, which is in the future", format_unix_time(start));
     }
   }
   ASSIGN_OR_RETURN(const double expiry_time, parse_time_claim(claims, "exp"));
@@ -121,8 +119,8 @@ Result<Identity> parse_claims(const json& claims, uint64_t unix_seconds) {
   return identity;
 }
 
-Failure make_token_error(std::string_view cause) {
-  return make_error(ErrorCode::kUnauthenticated, "the token {}", cause);
+Failure make_token_error(std::string_view cause, ErrorReason reason = ErrorReason::kNone) {
+  return make_error(ErrorCode::kUnauthenticated, reason, "the token {}", cause);
 }
 
 Failure make_unknown_key_error() {
@@ -200,7 +198,10 @@ Result<Identity> TokenVerifier::verify(std::string_view token, uint64_t unix_sec
   // RFC 7515 requires this of a verifier that implements no extension.
   if (header.contains("crit")) return make_token_error("has the unsupported header parameter crit");
   Result<Identity> identity = parse_claims(json::parse(decode_part(parts[1])), unix_seconds);
-  if (!identity) return make_token_error("has invalid claims: " + identity.error().message);
+  if (!identity) {
+    return make_token_error("has invalid claims: " + identity.error().message,
+                            identity.error().reason);
+  }
   identity->key_id = key->first;
   RETURN_IF_ERROR(check_validity(*identity, unix_seconds));
   return identity;
@@ -211,14 +212,13 @@ Result<Identity> TokenVerifier::verify(std::string_view token, uint64_t unix_sec
 Status TokenVerifier::check_validity(const Identity& identity, uint64_t unix_seconds) const {
   if (!keys_by_id_.contains(identity.key_id)) return make_unknown_key_error();
   if (unix_seconds < identity.expiry_unix_seconds) return {};
-  return make_token_error(kExpiredText + format_unix_time(identity.expiry_unix_seconds));
+  return make_token_error("expired at " + format_unix_time(identity.expiry_unix_seconds),
+                          ErrorReason::kOutsideTokenValidity);
 }
 
 bool is_clock_disagreement(const Error& error, std::string_view token, uint64_t unix_seconds) try {
   const std::vector<std::string> parts = absl::StrSplit(std::string(token), '.');
-  const bool is_time_refusal = error.message.find(kExpiredText) != std::string::npos ||
-                               error.message.ends_with(kNotYetValidText);
-  return is_time_refusal && parts.size() == 3 &&
+  return error.reason == ErrorReason::kOutsideTokenValidity && parts.size() == 3 &&
          unix_seconds < parse_claims(json::parse(decode_part(parts[1])), unix_seconds)
                             .value_or(Identity())
                             .expiry_unix_seconds;

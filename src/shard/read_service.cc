@@ -1,5 +1,6 @@
 #include "shard/read_service.h"
 
+#include "base/error_reason.h"
 #include "base/metrics.h"
 #include "base/test_hook.h"
 #include "net/byte_stream.h"
@@ -121,7 +122,7 @@ Result<PageReply> make_page_reply(const GetPagesRequest& request, const PageKey&
                                   const ValuePtr& value) {
   const Lsn lsn = request.target.lsn;
   if (value->orphan_delta_lsn != Lsn{}) {
-    return make_error(ErrorCode::kCorruption,
+    return make_error(ErrorCode::kCorruption, ErrorReason::kOrphanDelta,
                       "key={} at lsn={} has a delta at lsn={} but no page to apply it to", key, lsn,
                       value->orphan_delta_lsn);
   }
@@ -236,10 +237,9 @@ Task<> refuse_missing_tablespaces(ReadableRange& range, const Request& request, 
     const PageKey& key = request.keys[index];
     if (!depends_on_tablespace_import(key, results[index])) continue;
     if (!check) {
-      results[index] = make_key_result<typename Request::Item>(
-          make_error(check.error().code,
-                     "key={} needs the list of the tablespaces that the base backup lacks: {}", key,
-                     check.error().message));
+      results[index] = make_key_result<typename Request::Item>(wrap_error(
+          check.error(), "key={} needs the list of the tablespaces that the base backup lacks: {}",
+          key, check.error().message));
       continue;
     }
     for (const auto& [oid, name] : check->missing_tablespaces) {

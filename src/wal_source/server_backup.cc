@@ -144,7 +144,7 @@ Status BackupSlot::retain_backup_start(Lsn start_lsn) {
   if (is_created_ || existing_lsn <= start_lsn) return {};
   ASSIGN_OR_RETURN(const auto connection, reconnect_to_endpoint(conninfo_, endpoint_));
   if (const Status status = drop_unchanged_slot(*connection); !status) {
-    return make_error(status.error().code,
+    return wrap_error(status.error(),
                       "slot={} at {} does not retain the WAL from the backup's start_lsn={}, and "
                       "cannot be replaced: {}",
                       name_, existing_lsn, start_lsn, status.error().message);

@@ -27,8 +27,8 @@ void check_decoding(const Buffer& bytes) {
 
 void check_envelope(const Buffer& bytes) {
   constexpr Format kFormat{"FUZZ", 1};
-  const Result<Buffer> content = remove_envelope(kFormat, bytes);
-  CHECK(!content || add_envelope(kFormat, *content) == bytes);
+  const auto content = remove_envelope(kFormat, bytes);
+  CHECK(!content || add_envelope(kFormat, content->bytes) == bytes);
 }
 
 template <typename Message>

@@ -324,7 +324,7 @@ Status check_result(const BenchmarkResult& result) {
   }
   for (const EventOutcome& event : result.events) {
     if (event.status) continue;
-    return make_error(event.status.error().code, "an event of the timeline failed: {}",
+    return wrap_error(event.status.error(), "an event of the timeline failed: {}",
                       event.status.error().message);
   }
   return {};

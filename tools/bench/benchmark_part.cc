@@ -41,8 +41,8 @@ Task<Status> announce_and_wait(Client& client, const std::string& run_name, Benc
     } else if (route.error().code == ErrorCode::kNotFound && get_current_time() < deadline) {
       std::this_thread::sleep_for(kReadinessPollInterval);
     } else {
-      co_return make_error(route.error().code, "part {}/{} has not finished its preload: {}",
-                           number, part.count, route.error().message);
+      co_return wrap_error(route.error(), "part {}/{} has not finished its preload: {}", number,
+                           part.count, route.error().message);
     }
   }
   co_return {};
@@ -51,7 +51,7 @@ Task<Status> announce_and_wait(Client& client, const std::string& run_name, Benc
 Result<PartResult> load_part_result(const Workload& workload, const std::string& path) {
   ASSIGN_OR_RETURN(Bytes bytes, read_whole_file(path));
   Result<PartResult> result = decode_versioned<PartResult>(kPartResultFormat, std::move(bytes));
-  if (!result) return make_error(result.error().code, "{}: {}", path, result.error().message);
+  if (!result) return wrap_error(result.error(), "{}: {}", path, result.error().message);
   const Statistics expected = make_empty_statistics(workload);
   const Statistics& actual = result->statistics;
   if (actual.traffic_by_second.size() == expected.traffic_by_second.size() &&

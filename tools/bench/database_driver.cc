@@ -81,8 +81,8 @@ Task<Status> DatabaseDriver::run_load() {
         {database_->get_route().name, acknowledged_lsn_, recorder_.get_shards()});
   }
   if (writer_status_) co_return Status();
-  co_return make_error(writer_status_.error().code, "failed append: database={} lsn={}: {}",
-                       spec_.name, acknowledged_lsn_, writer_status_.error().message);
+  co_return wrap_error(writer_status_.error(), "failed append: database={} lsn={}: {}", spec_.name,
+                       acknowledged_lsn_, writer_status_.error().message);
 }
 
 Task<> DatabaseDriver::send_appends() {

@@ -32,8 +32,8 @@ Task<Status> Workload::verify_recovery(TimePoint deadline) {
     Backoff backoff(runtime_, 100ms, 1s);
     for (Status status = co_await (this->*step)(); !status; status = co_await (this->*step)()) {
       if (runtime_.get_time() >= deadline || status.error().code == ErrorCode::kCorruption) {
-        co_return make_error(status.error().code, "{} of database {}: {}", name,
-                             options_.database.name, status.error().message);
+        co_return wrap_error(status.error(), "{} of database {}: {}", name, options_.database.name,
+                             status.error().message);
       }
       co_await backoff.sleep();
     }

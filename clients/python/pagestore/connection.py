@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import TypeVar, cast
 
 from .codec import decode_payload, encode_payload
-from .errors import TRANSIENT_CODES, ErrorCode, PagestoreError
+from .errors import TRANSIENT_CODES, ErrorCode, ErrorReason, PagestoreError
 from .frames import (
     BINDING_REQUEST_ID,
     BINDING_TYPE,
@@ -33,7 +33,7 @@ from .frames import (
 )
 from .messages import Error, ReplyT, Request
 from .retry import AttemptLimits
-from .tokens import is_time_refusal, is_token_current
+from .tokens import is_token_current
 
 if sys.platform == "linux":
     import fcntl
@@ -190,7 +190,7 @@ def _exchange_frames(
     if reply.type == ERROR_TYPE:
         refusal = decode_payload(Error, reply.payload)
         if reply.request_id == request.request_id:
-            raise PagestoreError(refusal.code, refusal.message)
+            raise PagestoreError(refusal.code, refusal.message, refusal.reason)
         raise ConnectionResetError(f"the node has closed the connection: {refusal.message}")
     if (reply.type, reply.request_id) != (REPLY_TYPE, request.request_id):
         raise ConnectionError(f"unexpected frame: type={reply.type} id={reply.request_id}")
@@ -384,7 +384,8 @@ class ConnectionPool:
         try:
             _exchange_frames(connection, Frame(TOKEN_TYPE, 0, self._token), limits)
         except PagestoreError as error:
-            if is_time_refusal(error.message) and is_token_current(self._token):
+            is_time_refusal = error.reason == ErrorReason.OUTSIDE_TOKEN_VALIDITY
+            if is_time_refusal and is_token_current(self._token):
                 message = f"the clocks of the node and the client differ: {error.message}"
                 raise PagestoreError(ErrorCode.UNAVAILABLE, message) from error
             raise

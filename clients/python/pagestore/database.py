@@ -229,7 +229,7 @@ class Database:
                     reply = self._routes.pool.send_request(address, request, limits)
                 for key, item in zip(batch, self._unwrap_reply(reply, len(batch)), strict=True):
                     if isinstance(item, Error):
-                        raise PagestoreError(item.code, item.message)
+                        raise PagestoreError(item.code, item.message, item.reason)
                     results[key] = convert_item(target, key, item)
 
             addresses = self.get_route().list_replica_addresses(shard)

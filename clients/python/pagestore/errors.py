@@ -23,6 +23,11 @@ class ErrorCode(IntEnum):
     UNSUPPORTED_FORMAT = 17
 
 
+class ErrorReason(IntEnum):
+    NONE = 0
+    OUTSIDE_TOKEN_VALIDITY = 3
+
+
 # The same request can succeed later or at another node.
 TRANSIENT_CODES = frozenset(
     {
@@ -36,10 +41,11 @@ TRANSIENT_CODES = frozenset(
 
 
 class PagestoreError(Exception):
-    def __init__(self, code: ErrorCode, message: str) -> None:
+    def __init__(self, code: ErrorCode, message: str, reason: int = ErrorReason.NONE) -> None:
         super().__init__(code, message)
         self.code = code
         self.message = message
+        self.reason = reason
 
     def __str__(self) -> str:
         return f"{self.code.name.lower().replace('_', ' ')}: {self.message}"

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from .crc32c import compute_crc32c
 from .errors import ErrorCode, PagestoreError
 
-PROTOCOL_VERSION = 5
+PROTOCOL_VERSION = 6
 REPLY_TYPE, ERROR_TYPE, TOKEN_TYPE = 0xFFFF, 0xFFFE, 0xFFFD
 PROBE_TYPE = 0xFFFC
 PROBE_REQUEST_ID = 1 << 63

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
-from .errors import ErrorCode
+from .errors import ErrorCode, ErrorReason
 from .keys import PageKey
 from .route import DatabaseRoute, HashRange, LogMember, ShardMap
 
@@ -26,6 +26,7 @@ class Request(Generic[ReplyT]):
 class Error:
     code: ErrorCode
     message: str
+    reason: int = ErrorReason.NONE
 
 
 @dataclass(frozen=True)

@@ -12,8 +12,3 @@ def is_token_current(token: bytes) -> bool:
         return bool(claims.get("nbf", 0) <= time.time() < int(claims["exp"]))
     except (AttributeError, LookupError, OverflowError, TypeError, ValueError):
         return False
-
-
-def is_time_refusal(message: str) -> bool:
-    """Returns whether a node's error message refuses a token for its nbf or exp."""
-    return " expired at " in message or message.endswith("which is in the future")

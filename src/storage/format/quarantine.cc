@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/error_reason.h"
+
 namespace pagestore::storage {
 namespace {
 
@@ -127,9 +129,10 @@ template <typename Entry>
 Status check_entry(const Entry& entry, std::string_view cause, const PageKey& key, Lsn lsn,
                    Lsn history_start_lsn) {
   if (lsn < entry.first_lsn || history_start_lsn >= entry.last_lsn) return {};
-  return make_error(ErrorCode::kCorruption,
-                    "key={} is quarantined at lsn={}: {} between first_lsn={} and last_lsn={}: {}",
-                    key, lsn, kFailedVerificationText, entry.first_lsn, entry.last_lsn, cause);
+  return make_error(ErrorCode::kCorruption, ErrorReason::kFailedVerification,
+                    "key={} is quarantined at lsn={}: it failed verification between first_lsn={} "
+                    "and last_lsn={}: {}",
+                    key, lsn, entry.first_lsn, entry.last_lsn, cause);
 }
 
 }  // namespace

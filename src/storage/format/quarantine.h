@@ -42,8 +42,6 @@ struct FailedRange {
 constexpr size_t kMaxFailedKeyCount = 4096;
 constexpr size_t kMaxFailedRangeCount = 4096;
 constexpr size_t kMaxBlockMaskCount = 32768;
-// In the error for a key of a FailedKey or FailedRange.
-constexpr std::string_view kFailedVerificationText = "it failed verification";
 constexpr std::string_view kFailedRangeCause = "more than 4096 keys of the shard have failed";
 
 // With the last two, the log has replaced every piece, and only the reads that need an image fail.

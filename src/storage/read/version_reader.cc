@@ -396,8 +396,8 @@ Task<Status> VersionReader::complete_chain(const LayerSet& layers, PageKey key, 
       // A newer layer's base can make the failure of an older layer irrelevant.
       if (read_layers[index]->info.max_lsn <= chain.after_lsn) continue;
       if (!results[index]) {
-        co_return make_error(results[index].error().code, "cannot read key={} at lsn={}: {}", key,
-                             lsn, results[index].error().message);
+        co_return wrap_error(results[index].error(), "cannot read key={} at lsn={}: {}", key, lsn,
+                             results[index].error().message);
       }
       chain.block_read_count += results[index]->block_read_count;
       chain.device_read_count += results[index]->device_read_count;

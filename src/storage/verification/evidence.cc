@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/error_reason.h"
 #include "base/metrics.h"
 #include "postgres/free_space_map.h"
 #include "postgres/image_evidence.h"
@@ -204,8 +205,7 @@ bool is_image_failure(std::string_view cause) {
 }
 
 bool is_verification_failure(const Error& error) {
-  return error.code == ErrorCode::kCorruption &&
-         error.message.find(kFailedVerificationText) != std::string::npos;
+  return error.code == ErrorCode::kCorruption && error.reason == ErrorReason::kFailedVerification;
 }
 
 Quarantine select_unconfirmed_free_space(const Quarantine& failures) {

@@ -1,0 +1,16 @@
+// The causes that callers distinguish within an ErrorCode.
+#pragma once
+
+#include "base/result.h"
+
+namespace pagestore {
+
+// The numbers are part of the wire format. A receiver treats an unknown one like kNone.
+enum class ErrorReason : uint8_t {
+  kNone = 0,
+  kOrphanDelta = 1,           // kCorruption: a key has a delta, but no page to apply it to.
+  kFailedVerification = 2,    // kCorruption: a key is quarantined after a failed verification.
+  kOutsideTokenValidity = 3,  // kUnauthenticated: a token has expired or is not valid yet.
+};
+
+}  // namespace pagestore
