@@ -8,6 +8,7 @@
 #include "cli/restore_content.h"
 #include "cli/restore_target.h"
 #include "cli/stop_signal.h"
+#include "fuse/mount_point.h"
 #include "mount/fuse_mount.h"
 
 namespace pagestore {
@@ -61,8 +62,8 @@ class MountCommand : public DatabaseCommand {
 
   Status run(const GlobalOptions& options) override {
     ASSIGN_OR_RETURN(directory_, OverlayDirectory::lock(overlay_path_));
-    ASSIGN_OR_RETURN(mount_point_,
-                     mount::prepare_mount_point(mount_point_, directory_->get_path()));
+    ASSIGN_OR_RETURN(mount_point_, fuse::prepare_mount_point(mount_point_, "overlay_directory",
+                                                             directory_->get_path()));
     ASSIGN_OR_RETURN(stored_description_, directory_->read_description());
     if (stored_description_) {
       RETURN_IF_ERROR(check_same_target(*stored_description_));

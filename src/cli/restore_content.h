@@ -3,6 +3,7 @@
 
 #include "cli/fork_export.h"
 #include "postgres/state/restored_directory.h"
+#include "postgres/state/slru_segments.h"
 
 namespace pagestore {
 
@@ -14,13 +15,15 @@ struct RestoreContent {
   std::vector<ForkListing> relation_forks;
 };
 
-// Also calls reader.omit_failed_fsm_keys.
-Task<Result<RestoreContent>> read_restore_content(SnapshotReader& reader);
+// Lists the forks of scope. Also calls reader.omit_failed_fsm_keys.
+Task<Result<RestoreContent>> read_restore_content(
+    SnapshotReader& reader, postgres::ForkScope scope = postgres::ForkScope::kRelationsAndState);
 
-// Writes every file except pg_control, whose content it returns. Does not sync.
-Task<Result<Bytes>> write_restore_content(SnapshotReader& reader,
-                                          const postgres::DataDirectoryWriter& writer,
-                                          const RestoreContent& content,
-                                          const postgres::RestorePoint& point);
+// Writes every file except pg_control, whose content it returns. Does not sync. For
+// deferred_segments, see restore_state_files.
+Task<Result<Bytes>> write_restore_content(
+    SnapshotReader& reader, const postgres::DataDirectoryWriter& writer,
+    const RestoreContent& content, const postgres::RestorePoint& point,
+    std::vector<postgres::SlruSegment>* deferred_segments = nullptr);
 
 }  // namespace pagestore

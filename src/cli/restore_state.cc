@@ -37,19 +37,8 @@ Task<Result<ConcatenatedPages>> read_concatenated_pages(SnapshotReader& reader,
 // Returns the content.
 Task<Result<Bytes>> restore_segment(SnapshotReader& reader, const DataDirectoryWriter& writer,
                                     const ControlState& state, const SlruSegment& segment) {
-  CO_ASSIGN_OR_RETURN(const auto pages,
-                      co_await read_concatenated_pages(reader, segment.list_keys()));
-  CO_ASSIGN_OR_RETURN(const auto missing_index, segment.find_missing_page(pages.is_present));
-  Bytes content = segment.make_content(pages.bytes);
-  if (missing_index) {
-    content.resize(*missing_index * kPageSize);
-    log_warning("segment_incomplete_in_base_backup",
-                {{"path", segment.get_path()},
-                 {"size", content.size()},
-                 {"effect", "the server reports an error for a row that needs the missing part"}});
-    if (content.empty()) co_return content;
-  }
-  if (segment.slru.kind == postgres::kOffsetSlru.kind) clear_stale_offsets(state, segment, content);
+  CO_ASSIGN_OR_RETURN(Bytes content, co_await read_slru_segment(reader, state, segment));
+  if (content.empty()) co_return content;
   CO_RETURN_IF_ERROR(co_await reader.run_blocking_work(
       [&] { return writer.write_file(segment.get_path(), content); }));
   co_return content;
@@ -80,11 +69,18 @@ Task<Result<ControlState>> advance_past_ended_transactions(SnapshotReader& reade
   co_return state;
 }
 
-Task<Status> restore_slrus(SnapshotReader& reader, const DataDirectoryWriter& writer,
-                           const ControlState& state) {
+// Writes the segments that the list of the others depends on, and returns those others.
+Task<Result<std::vector<SlruSegment>>> restore_first_segments(SnapshotReader& reader,
+                                                              const DataDirectoryWriter& writer,
+                                                              const ControlState& state) {
   CO_ASSIGN_OR_RETURN(const auto backup, parse_backup_control_file(state));
   std::optional<uint32_t> oldest_offset;
+  std::vector<SlruSegment> segments;
   for (const SlruSegment& segment : list_offset_segments(state)) {
+    if (oldest_offset) {
+      segments.push_back(segment);
+      continue;
+    }
     CO_ASSIGN_OR_RETURN(const Bytes content,
                         co_await restore_segment(reader, writer, state, segment));
     if (!oldest_offset) oldest_offset = find_oldest_offset(state, segment, content);
@@ -93,15 +89,12 @@ Task<Status> restore_slrus(SnapshotReader& reader, const DataDirectoryWriter& wr
   CO_ASSIGN_OR_RETURN(const auto pages, co_await reader.get_pages({&postgres::kControlKey, 1}));
   CO_RETURN_IF_ERROR(postgres::run_deferred_slru_check(
       pages.front().bytes, member_offset, backup.parameters.tracks_commit_timestamps != 0));
-  for (const SlruSegment& segment : list_member_segments(state, member_offset)) {
-    CO_RETURN_IF_ERROR(co_await restore_segment(reader, writer, state, segment));
-  }
+  std::ranges::copy(list_member_segments(state, member_offset), std::back_inserter(segments));
   CO_ASSIGN_OR_RETURN(const auto advanced_state,
                       co_await advance_past_ended_transactions(reader, state));
-  for (const SlruSegment& segment : list_transaction_segments(advanced_state, backup.checkpoint)) {
-    CO_RETURN_IF_ERROR(co_await restore_segment(reader, writer, state, segment));
-  }
-  co_return {};
+  std::ranges::copy(list_transaction_segments(advanced_state, backup.checkpoint),
+                    std::back_inserter(segments));
+  co_return segments;
 }
 
 }  // namespace
@@ -120,8 +113,27 @@ Task<Result<ControlState>> read_control_state(SnapshotReader& reader) {
                        ControlState::kFormatVersion);
 }
 
+Task<Result<Bytes>> read_slru_segment(SnapshotReader& reader, const ControlState& state,
+                                      const SlruSegment& segment) {
+  CO_ASSIGN_OR_RETURN(const auto pages,
+                      co_await read_concatenated_pages(reader, segment.list_keys()));
+  CO_ASSIGN_OR_RETURN(const auto missing_index, segment.find_missing_page(pages.is_present));
+  Bytes content = segment.make_content(pages.bytes);
+  if (missing_index) {
+    content.resize(*missing_index * kPageSize);
+    log_warning("segment_incomplete_in_base_backup",
+                {{"path", segment.get_path()},
+                 {"size", content.size()},
+                 {"effect", "the server reports an error for a row that needs the missing part"}});
+    if (content.empty()) co_return content;
+  }
+  if (segment.slru.kind == postgres::kOffsetSlru.kind) clear_stale_offsets(state, segment, content);
+  co_return content;
+}
+
 Task<Status> restore_state_files(SnapshotReader& reader, const DataDirectoryWriter& writer,
-                                 const ControlState& state, std::span<const ForkListing> forks) {
+                                 const ControlState& state, std::span<const ForkListing> forks,
+                                 std::vector<SlruSegment>* deferred_segments) {
   for (const auto& [fork_id, block_count] : forks) {
     if (!postgres::is_restored_whole(fork_id.relation)) continue;
     if (is_obsolete_prepared_file(state, fork_id.relation)) continue;
@@ -132,7 +144,11 @@ Task<Status> restore_state_files(SnapshotReader& reader, const DataDirectoryWrit
       return postgres::write_state_relation(writer, fork_id.relation, std::move(pages.bytes));
     }));
   }
-  CO_RETURN_IF_ERROR(co_await restore_slrus(reader, writer, state));
+  CO_ASSIGN_OR_RETURN(auto segments, co_await restore_first_segments(reader, writer, state));
+  if (deferred_segments != nullptr) *deferred_segments = std::exchange(segments, {});
+  for (const SlruSegment& segment : segments) {
+    CO_RETURN_IF_ERROR(co_await restore_segment(reader, writer, state, segment));
+  }
   co_return co_await check_restored_tablespaces(reader, forks);
 }
 

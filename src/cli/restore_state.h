@@ -3,17 +3,24 @@
 
 #include "cli/snapshot_reader.h"
 #include "postgres/data_directory.h"
-#include "postgres/state/control_state.h"
+#include "postgres/state/slru_segments.h"
 
 namespace pagestore {
 
 // Returns kInvalidArgument if the database was not created from a base backup.
 Task<Result<postgres::ControlState>> read_control_state(SnapshotReader& reader);
 
-// Writes the SLRU segments, and the files among the state forks. Does not sync.
+// Returns the content of the file, which is shorter than segment if the base backup lacked a page.
+Task<Result<Bytes>> read_slru_segment(SnapshotReader& reader, const postgres::ControlState& state,
+                                      const postgres::SlruSegment& segment);
+
+// Writes the SLRU segments, and the files among the state forks. Does not sync. Unless
+// deferred_segments is null, it receives the segments that can be read later, which are not
+// written.
 Task<Status> restore_state_files(SnapshotReader& reader,
                                  const postgres::DataDirectoryWriter& writer,
                                  const postgres::ControlState& state,
-                                 std::span<const ForkListing> forks);
+                                 std::span<const ForkListing> forks,
+                                 std::vector<postgres::SlruSegment>* deferred_segments);
 
 }  // namespace pagestore

@@ -6,7 +6,6 @@
 #include "client/leader_call.h"
 #include "client/reply_check.h"
 #include "protocol/audit_messages.h"
-#include "protocol/writer_messages.h"
 #include "runtime/retry.h"
 
 namespace pagestore {
@@ -395,6 +394,10 @@ Task<Result<bool>> Database::announce_follower(uint64_t follower_id, TimePoint s
   const AnnounceFollowerRequest request{get_route().database_id, follower_id, uptime_ms};
   CO_ASSIGN_OR_RETURN(const auto response, co_await call_leader(request));
   co_return response.has_successor;
+}
+
+Task<Result<AnnounceComputeRequest::Response>> Database::announce_compute(uint64_t writer_epoch) {
+  return call_leader(AnnounceComputeRequest{get_route().database_id, writer_epoch});
 }
 
 Task<Result<LogStatus>> Database::get_log_status() {

@@ -10,6 +10,7 @@
 #include "protocol/import_messages.h"
 #include "protocol/log_messages.h"
 #include "protocol/shard_messages.h"
+#include "protocol/writer_messages.h"
 
 namespace pagestore {
 
@@ -79,6 +80,7 @@ class Database {
   Task<Result<EmptyResponse>> announce_writer();
   // Returns AnnounceFollowerRequest::Response::has_successor.
   Task<Result<bool>> announce_follower(uint64_t follower_id, TimePoint start_time);
+  Task<Result<AnnounceComputeRequest::Response>> announce_compute(uint64_t writer_epoch);
   // Also brings the cached map up to date.
   Task<Result<LogStatus>> get_log_status();
   Task<Result<WalPosition>> get_wal_position();

@@ -45,7 +45,7 @@ class LogWorkerImpl final : public LogWorker {
     register_handlers<AppendFindingRequest, ReadStoredLogRequest, SetFirstLogIndexRequest>();
     register_writer_handlers<OpenWriterRequest, ReplaceWriterRequest, AnnounceWriterRequest,
                              AppendRequest, AppendPartRequest, CompressibleAppendRequest>();
-    register_writer_handlers<AnnounceFollowerRequest>();
+    register_writer_handlers<AnnounceFollowerRequest, AnnounceComputeRequest>();
     environment_.tasks.spawn(run());
   }
 
@@ -114,7 +114,7 @@ class LogWorkerImpl final : public LogWorker {
          environment_.tasks,
          [this](Requests request, const RpcChannelPtr& channel) {
            if (!is_loaded_ || table_.find_stored_replica(request.database_id)) {
-             writer_connections_.add_connection(request.database_id, channel);
+             writer_connections_.record_request(request, channel, environment_.runtime.get_time());
            }
            return dispatch(std::move(request));
          }),
@@ -217,6 +217,16 @@ class LogWorkerImpl final : public LogWorker {
     CO_RETURN_IF_ERROR(get_leader(request.database_id));
     co_return AnnounceFollowerRequest::Response{
         follower_order_.record_follower(request, environment_.runtime.get_time())};
+  }
+
+  Task<Result<AnnounceComputeRequest::Response>> handle(AnnounceComputeRequest request) {
+    CO_ASSIGN_OR_RETURN(const auto leader, get_leader(request.database_id));
+    CO_ASSIGN_OR_RETURN(const WalPosition position, co_await leader->get_wal_position());
+    const TimePoint now = environment_.runtime.get_time();
+    co_return AnnounceComputeRequest::Response{
+        position.active_writer_epoch,
+        writer_connections_.has_other_writer(request.database_id, now),
+        writer_connections_.has_predecessor(request, now)};
   }
 
   Task<Result<AppendRequest::Response>> handle(AppendRequest request) {

@@ -3,36 +3,72 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <optional>
 
-#include "net/rpc.h"
-#include "protocol/route.h"
+#include "protocol/writer_messages.h"
 
 namespace pagestore {
 
 // The connections on which this worker has heard from a writer of each database.
 class WriterConnections {
  public:
-  void add_connection(DatabaseId database_id, const RpcChannelPtr& channel) {
-    auto& channels = channels_[database_id];
-    if (!channels.empty() && channels.back().lock() == channel) return;
-    std::erase_if(channels,
-                  [&](const auto& other) { return !is_open(other) || other.lock() == channel; });
-    channels.push_back(channel);
+  template <typename Request>
+  void record_request(const Request& request, const RpcChannelPtr& channel, TimePoint now) {
+    std::vector<Peer>& peers = peers_[request.database_id];
+    auto peer =
+        std::ranges::find(peers, channel, [](const Peer& other) { return other.channel.lock(); });
+    if (peer == peers.end()) {
+      std::erase_if(peers, std::not_fn(&Peer::is_open));
+      peer = peers.insert(peers.end(), {channel});
+    }
+    peer->request_time = now;
+    if constexpr (std::is_same_v<Request, AnnounceComputeRequest>) {
+      peer->compute_epoch = request.writer_epoch;
+    }
   }
-  void remove_database(DatabaseId database_id) { channels_.erase(database_id); }
+  void remove_database(DatabaseId database_id) { peers_.erase(database_id); }
 
   [[nodiscard]] bool has_open_connection(DatabaseId database_id) const {
-    const auto entry = channels_.find(database_id);
-    return entry != channels_.end() && std::ranges::any_of(entry->second, is_open);
+    return has_peer(database_id, [](const Peer& /*peer*/) { return true; });
+  }
+  // For these two, see AnnounceComputeRequest::Response.
+  [[nodiscard]] bool has_other_writer(DatabaseId database_id, TimePoint now) const {
+    return has_peer(database_id, [&](const Peer& peer) {
+      return !peer.compute_epoch && now - peer.request_time < kWriterSilenceTimeout;
+    });
+  }
+  [[nodiscard]] bool has_predecessor(const AnnounceComputeRequest& request, TimePoint now) const {
+    return has_peer(request.database_id, [&](const Peer& peer) {
+      return peer.compute_epoch > 0U && peer.compute_epoch < request.writer_epoch &&
+             now - peer.request_time < kComputeSilenceTimeout;
+    });
   }
 
  private:
-  static bool is_open(const std::weak_ptr<RpcChannel>& reference) {
-    const RpcChannelPtr channel = reference.lock();
-    return channel && !channel->is_closed();
+  struct Peer {
+    [[nodiscard]] bool is_open() const {
+      const RpcChannelPtr locked_channel = channel.lock();
+      return locked_channel && !locked_channel->is_closed();
+    }
+
+    std::weak_ptr<RpcChannel> channel;
+    TimePoint request_time;
+    std::optional<uint64_t> compute_epoch;
+  };
+
+  static constexpr Duration kWriterSilenceTimeout = 10s;
+  // A successor waits this long for a compute whose machine has failed.
+  static constexpr Duration kComputeSilenceTimeout = 4 * kWriterAnnouncementInterval;
+
+  template <typename Predicate>
+  [[nodiscard]] bool has_peer(DatabaseId database_id, Predicate is_selected) const {
+    const auto entry = peers_.find(database_id);
+    return entry != peers_.end() && std::ranges::any_of(entry->second, [&](const Peer& peer) {
+             return peer.is_open() && is_selected(peer);
+           });
   }
 
-  absl::flat_hash_map<DatabaseId, std::vector<std::weak_ptr<RpcChannel>>> channels_;
+  absl::flat_hash_map<DatabaseId, std::vector<Peer>> peers_;
 };
 
 }  // namespace pagestore

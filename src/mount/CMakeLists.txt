@@ -1,2 +1,1 @@
-pkg_check_modules(fuse3 REQUIRED IMPORTED_TARGET GLOBAL fuse3>=3.12)
-add_component(mount LIBRARIES pagestore_postgres PkgConfig::fuse3)
+add_component(mount LIBRARIES pagestore_fuse pagestore_postgres)

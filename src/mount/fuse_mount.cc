@@ -1,6 +1,5 @@
 #include "mount/fuse_mount.h"
 
-#include <spawn.h>
 #include <sys/mount.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -8,7 +7,6 @@
 #include <algorithm>
 #include <csignal>
 
-#include "base/blocking_file.h"
 #include "base/log.h"
 #include "base/machine.h"
 #include "mount/fuse_operations.h"
@@ -26,41 +24,6 @@ int wait_for_child(pid_t pid) {
   int wait_status = -1;
   TEMP_FAILURE_RETRY(::waitpid(pid, &wait_status, 0));
   return wait_status;
-}
-
-Status run_program(std::vector<const char*> arguments) {
-  const std::string command = fmt::format("`{}`", fmt::join(arguments, " "));
-  arguments.push_back(nullptr);
-  pid_t pid = 0;
-  const int error_number = ::posix_spawnp(&pid, arguments[0], nullptr, nullptr,
-                                          const_cast<char**>(arguments.data()), environ);
-  RETURN_IF_ERROR(make_status({error_number, std::generic_category()}, "run", command));
-  const int wait_status = wait_for_child(pid);
-  if (wait_status == 0) return {};
-  return make_error(ErrorCode::kIoError, "{} failed: wait_status={}", command, wait_status);
-}
-
-bool have_overlap(const fs::path& left, const fs::path& right) {
-  const std::string left_prefix = left / "";
-  const std::string right_prefix = right / "";
-  return left_prefix.starts_with(right_prefix) || right_prefix.starts_with(left_prefix);
-}
-
-// fusermount3 does not follow a link in the last component, and realpath(3) can fail on a dead
-// mount.
-fs::path follow_final_links(fs::path path) {
-  constexpr int kMaxStepCount = 256;
-  for (int step_count = 0; step_count < kMaxStepCount; ++step_count) {
-    if (path.has_parent_path() && (!path.has_filename() || path.filename() == ".")) {
-      path = path.parent_path();
-      continue;
-    }
-    std::error_code error;
-    const fs::path target = fs::read_symlink(path, error);
-    if (error) break;
-    path = path.parent_path() / target;
-  }
-  return path;
 }
 
 void configure_process() {
@@ -92,29 +55,6 @@ void bind_wal_directory(const Overlay& overlay, const fs::path& mount_point) {
 }
 
 }  // namespace
-
-Result<fs::path> prepare_mount_point(const fs::path& path, const fs::path& overlay_path) {
-  RETURN_IF_ERROR(make_status(check_system_call(::access("/dev/fuse", R_OK | W_OK)),
-                              "mount without access to", "/dev/fuse"));
-  if (struct statvfs statistics{}; ::statvfs(path.c_str(), &statistics) != 0 && errno == ENOTCONN) {
-    RETURN_IF_ERROR(
-        run_program({"fusermount3", "-u", "-z", "--", follow_final_links(path).c_str()}));
-  }
-  std::error_code error;
-  fs::path absolute_path = fs::weakly_canonical(fs::absolute(path, error), error);
-  RETURN_IF_ERROR(make_status(error, "resolve", path));
-  if (have_overlap(absolute_path, overlay_path)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "mount_point={} and overlay_directory={} must not contain each other",
-                      path.string(), overlay_path.string());
-  }
-  fs::create_directories(path, error);
-  RETURN_IF_ERROR(make_status(error, "create", path));
-  ASSIGN_OR_RETURN(const std::vector<std::string> names, list_file_names(path));
-  if (names.empty()) return absolute_path;
-  return make_error(ErrorCode::kAlreadyExists, "mount_point={} is not empty: it contains {}",
-                    path.string(), names.front());
-}
 
 FuseMount::FuseMount(const FileOwner& owner) : owner_(owner) {}
 

@@ -11,12 +11,6 @@ namespace pagestore::mount {
 
 struct FuseState;
 
-// Removes a mount whose process has been killed, creates the directory if it is missing, and
-// returns its absolute path. Fails if it is not empty, if it overlaps overlay_path, or if the
-// machine lacks FUSE.
-Result<std::filesystem::path> prepare_mount_point(const std::filesystem::path& path,
-                                                  const std::filesystem::path& overlay_path);
-
 class FuseMount {
  public:
   // Returns when mount_point is usable. Clears the umask of the process, raises its limit on open
@@ -39,7 +33,7 @@ class FuseMount {
 
   const FileOwner owner_;
   std::unique_ptr<FuseState> state_;
-  fuse* session_ = nullptr;
+  ::fuse* session_ = nullptr;
   std::atomic<bool> is_serving_ = false;
   std::jthread loop_thread_;
   std::jthread copy_thread_;

@@ -49,6 +49,27 @@ std::mt19937_64 create_random_generator() {
   return std::mt19937_64(seed);
 }
 
+class DescriptorWatch : public std::enable_shared_from_this<DescriptorWatch> {
+ public:
+  DescriptorWatch(boost::asio::io_context& context, int descriptor, Callback on_readable)
+      : readiness_(context, descriptor), on_readable_(std::move(on_readable)) {}
+  ~DescriptorWatch() { readiness_.release(); }
+
+  void start_wait() {
+    readiness_.async_wait(boost::asio::posix::descriptor_base::wait_read,
+                          [reference = weak_from_this()](const boost::system::error_code& error) {
+                            const std::shared_ptr<DescriptorWatch> watch = reference.lock();
+                            if (error || !watch) return;
+                            watch->on_readable_();
+                            watch->start_wait();
+                          });
+  }
+
+ private:
+  boost::asio::posix::stream_descriptor readiness_;
+  Callback on_readable_;
+};
+
 class EventLoopRuntime final : public SystemRuntime, private JobRunner {
  public:
   explicit EventLoopRuntime(CredentialsPtr credentials) : credentials_(std::move(credentials)) {
@@ -115,6 +136,13 @@ class EventLoopRuntime final : public SystemRuntime, private JobRunner {
                           promise.set_value(!error);
                         });
     return promise.get_future();
+  }
+
+  std::shared_ptr<void> watch_descriptor(int descriptor, Callback on_readable) override {
+    const auto watch =
+        std::make_shared<DescriptorWatch>(context_, descriptor, std::move(on_readable));
+    watch->start_wait();
+    return watch;
   }
 
   TimePoint get_time() override { return std::chrono::steady_clock::now(); }

@@ -32,6 +32,10 @@ class SystemRuntime : public Runtime {
   virtual void set_high_load_poll_duration(Duration duration) = 0;
   // For a socket that a library owns. Returns false if timeout passes first.
   virtual Future<bool> wait_until_readable(int descriptor, Duration timeout) = 0;
+  // Calls on_readable after each poll that finds descriptor readable or failed, until the result is
+  // destroyed. That must precede the close of descriptor, and may happen in on_readable.
+  [[nodiscard]] virtual std::shared_ptr<void> watch_descriptor(int descriptor,
+                                                               Callback on_readable) = 0;
 
   // Runs the loop until task has returned.
   template <typename T>

@@ -98,6 +98,12 @@ void set_thread_role(ThreadRole role) {
   }
 }
 
+void reset_thread_role() {
+  constexpr int kDefaultTimerSlackNs = 50'000;
+  ::prctl(PR_SET_TIMERSLACK, kDefaultTimerSlackNs);
+  if (::sched_getscheduler(0) == SCHED_OTHER) set_time_slice(SCHED_OTHER, 0, 0);
+}
+
 std::optional<CpuReservation> CpuReservation::try_reserve() {
   const int descriptor = ::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
   if (descriptor < 0) return std::nullopt;

@@ -26,6 +26,8 @@ void partition_cpus();
 
 // Applies to the calling thread.
 void set_thread_role(ThreadRole role);
+// Restores the time slice and the timer slack, which a program would inherit from an event loop.
+void reset_thread_role();
 
 // Pins the calling thread to a reservable CPU that no other reservation on this machine holds.
 // Destroy it on that thread.

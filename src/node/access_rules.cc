@@ -135,7 +135,8 @@ AccessRules create_rules() {
   add_rules<SetRetentionRequest, ReleaseLeaseRequest, GetWriterStatusRequest>(rules, {kAdmin});
   add_rules<MergeShardsRequest, ReleaseHeldLeaseRequest>(rules, {kAdmin});
   add_rules<CheckCandidateRequest, BuildMergedShardRequest>(rules, {kNode});
-  add_rules<AnnounceWriterRequest, AnnounceFollowerRequest>(rules, {kWrite});
+  add_rules<AnnounceWriterRequest, AnnounceFollowerRequest, AnnounceComputeRequest>(rules,
+                                                                                    {kWrite});
   add_rules<VerifyBackupsRequest>(rules, {kClusterAdmin});
   add_rules<OrderedRequest<CreateDatabaseRequest>, OrderedRequest<CreateDatabaseForImportRequest>,
             OrderedRequest<ChangeServerRequest>>(rules, {kClusterAdmin});

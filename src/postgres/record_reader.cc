@@ -55,7 +55,7 @@ void RecordReader::start_stream(const WalCursor& cursor) {
   version_ = nullptr;
   position_ = record_end_lsn_ = cursor.end_lsn;
   missing_size_ = 0;
-  skips_fragments_ = false;
+  skips_fragments_ = has_refused_record_ = false;
   decoded_.record = {};
   fragments_.start_record(0);
   release_large_record();
@@ -271,6 +271,7 @@ RecordReader::Outcome RecordReader::finish_record(ByteSpan bytes) {
     defect = collect_state_effects(cursor_, record, decoded_.effects.state);
   }
   if (defect != nullptr) [[unlikely]] {
+    has_refused_record_ = true;
     return report(Outcome::kInvalid, get_record_lsn(),
                   fmt::format("{}: record_type={} record_size={}", defect,
                               get_record_type_name(record, cursor_.major_version), record_size));

@@ -91,6 +91,8 @@ class RecordReader {
   }
   // Returns kInvalidWal with the LSN and the cause after Outcome::kEndOfWal or Outcome::kInvalid.
   [[nodiscard]] const Error& get_error() const { return error_; }
+  // Returns true if that error is in the content of a complete record with a valid CRC.
+  [[nodiscard]] bool has_refused_record() const { return has_refused_record_; }
   // Returns the cursor after the last record.
   [[nodiscard]] const WalCursor& get_cursor() const { return cursor_; }
   // Returns the number of input bytes up to the aligned end of the last record.
@@ -144,6 +146,7 @@ class RecordReader {
   ByteSpan record_bytes_;
   DecodedRecord decoded_;
   Error error_;
+  bool has_refused_record_ = false;
 };
 
 }  // namespace pagestore::postgres

@@ -39,4 +39,18 @@ struct AnnounceFollowerRequest {
   uint64_t uptime_ms = 0;
 };
 
+// Like AnnounceWriterRequest, from a compute whose PostgreSQL server may be running.
+struct AnnounceComputeRequest {
+  static constexpr uint16_t kType = 139;
+  struct Response {
+    uint64_t active_writer_epoch = 0;  // As in WalPosition.
+    // These two are from the leader's memory of open connections with recent requests.
+    bool has_other_writer = false;  // One that is not a compute, such as a follower.
+    bool has_predecessor = false;   // A compute with a lower writer epoch.
+  };
+
+  DatabaseId database_id = DatabaseId::kNone;
+  uint64_t writer_epoch = 0;  // 0 before the compute has opened a writer.
+};
+
 }  // namespace pagestore

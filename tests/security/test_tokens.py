@@ -34,6 +34,7 @@ DATABASE_REQUESTS = {
     130: ("log-server", {"admin"}),
     131: ("log-server", {"write"}),
     132: ("log-server", {"write"}),
+    139: ("log-server", {"write"}),
     **{frame_type: ("shard-server", {"read"}) for frame_type in range(300, 305)},
     310: ("shard-server", {"read", "write", "admin"}),
     311: ("shard-server", {"admin"}),

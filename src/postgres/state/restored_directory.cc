@@ -158,7 +158,8 @@ Result<Bytes> write_startup_files(const DataDirectoryWriter& writer, const Contr
       write_restored_settings(writer, {.parameters = state.parameters,
                                        .wal_segment_size = backup.wal_segment_size,
                                        .origin_count = origins ? count_origins(*origins) : 0,
-                                       .has_tablespaces = !tablespace_oids.empty()}));
+                                       .has_tablespaces = !tablespace_oids.empty(),
+                                       .replaces_source = point.replaces_source}));
   // The new WAL starts in a new segment, above the LSN of every page.
   const Lsn segment_lsn{(point.lsn.value / backup.wal_segment_size + 1) * backup.wal_segment_size};
   const Checkpoint checkpoint = make_checkpoint(state, point, segment_lsn);

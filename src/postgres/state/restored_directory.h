@@ -29,6 +29,8 @@ struct RestorePoint {
   Lsn lsn;
   uint32_t new_timeline = 0;
   int64_t unix_time = 0;  // Of the restore.
+  // The server takes over from the source instead of being a copy, so it runs the subscriptions.
+  bool replaces_source = false;
 };
 
 // Writes the empty standard directories, the settings, and a WAL segment with a shutdown

@@ -94,8 +94,10 @@ Status write_restored_settings(const DataDirectoryWriter& writer,
   RETURN_IF_ERROR(write_if_missing(writer, "pg_ident.conf", ""));
   RETURN_IF_ERROR(append_automatic_settings(
       writer,
-      "\n# Added by pagestore restore.\narchive_mode = off\nsynchronous_standby_names = ''\n"
-      "max_logical_replication_workers = 0\n"));
+      "\n# Added by pagestore restore.\narchive_mode = off\nsynchronous_standby_names = ''\n"));
+  if (!required.replaces_source) {
+    RETURN_IF_ERROR(append_automatic_settings(writer, "max_logical_replication_workers = 0\n"));
+  }
   ASSIGN_OR_RETURN(const SettingValues values, detach_configuration(writer));
   return append_automatic_settings(writer, format_missing_settings(values, required));
 }

@@ -12,6 +12,7 @@ struct RequiredSettings {
   uint32_t wal_segment_size = 0;
   size_t origin_count = 0;
   bool has_tablespaces = false;
+  bool replaces_source = false;  // See RestorePoint.
 };
 
 // Completes the configuration files that have been copied from the base backup: creates the missing

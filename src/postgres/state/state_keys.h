@@ -42,10 +42,11 @@ constexpr PageKey kControlKey = make_state_key(StateKind::kControl, 0);
 }
 
 // Selects the forks of a listing.
-enum class ForkScope : uint8_t { kRelations, kRelationsAndState };
+enum class ForkScope : uint8_t { kRelations, kState, kRelationsAndState };
 
 [[nodiscard]] constexpr bool is_in_scope(const ForkId& fork_id, ForkScope scope) {
-  return scope == ForkScope::kRelationsAndState || !is_state_relation(fork_id.relation);
+  return scope == ForkScope::kRelationsAndState ||
+         is_state_relation(fork_id.relation) == (scope == ForkScope::kState);
 }
 
 }  // namespace pagestore::postgres

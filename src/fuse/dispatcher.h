@@ -1,0 +1,29 @@
+// Turns the requests of libfuse's low-level interface into operations of a FileSystem.
+#pragma once
+
+#define FUSE_USE_VERSION 312
+#include <absl/container/node_hash_map.h>
+#include <fuse_lowlevel.h>
+
+#include <atomic>
+
+#include "fuse/session.h"
+
+namespace pagestore::fuse {
+
+// The user data of the handlers.
+struct Dispatcher {
+  Dispatcher(FileSystem& served_file_system, MountOptions mount_options)
+      : file_system(served_file_system), options(mount_options) {}
+
+  FileSystem& file_system;
+  const MountOptions options;
+  std::atomic<pid_t> invalidator_thread_id = -1;
+  absl::node_hash_map<uint64_t, std::vector<DirectoryEntry>> listings;  // By directory handle.
+  uint64_t last_directory_handle = 0;
+  TaskGroup tasks;
+};
+
+[[nodiscard]] const fuse_lowlevel_ops& get_request_handlers();
+
+}  // namespace pagestore::fuse

@@ -1,0 +1,72 @@
+#include "fuse/session.h"
+
+#include <fcntl.h>
+
+#include "fuse/cache_invalidator.h"
+#include "fuse/dispatcher.h"
+
+namespace pagestore::fuse {
+
+Session::Session(SystemRuntime& runtime, std::filesystem::path mount_point)
+    : runtime_(runtime), mount_point_(std::move(mount_point)) {}
+
+Result<std::unique_ptr<Session>> Session::start(SystemRuntime& runtime, FileSystem& file_system,
+                                                const std::filesystem::path& mount_point,
+                                                MountOptions options) {
+  std::unique_ptr<Session> session(new Session(runtime, mount_point));
+  session->dispatcher_ = std::make_unique<Dispatcher>(file_system, options);
+  std::vector<const char*> arguments{
+      "pagestore", "-ofsname=pagestore,subtype=pagestore,default_permissions,noatime"};
+  if (options.allows_other_users) arguments.push_back("-oallow_other");
+  fuse_args parsed{static_cast<int>(arguments.size()), const_cast<char**>(arguments.data()), 0};
+  session->session_ = fuse_session_new(&parsed, &get_request_handlers(), sizeof(fuse_lowlevel_ops),
+                                       session->dispatcher_.get());
+  fuse_opt_free_args(&parsed);
+  if (session->session_ == nullptr ||
+      fuse_session_mount(session->session_, mount_point.c_str()) != 0) {
+    return make_error(ErrorCode::kIoError, "cannot mount {}; libfuse has printed the cause",
+                      mount_point.string());
+  }
+  const int descriptor = fuse_session_fd(session->session_);
+  CHECK(::fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0);
+  session->watch_ = runtime.watch_descriptor(
+      descriptor, std::bind_front(&Session::receive_request, session.get()));
+  return session;
+}
+
+Session::~Session() {
+  watch_ = nullptr;
+  dispatcher_->tasks.cancel_all();
+  if (session_ == nullptr) return;
+  // Closes the device, which ends the system calls of invalidator_.
+  fuse_session_unmount(session_);
+  fuse_session_destroy(session_);
+  std::free(receive_buffer_);
+}
+
+// One request for each poll, so that its messages are sent before the next one is handled.
+void Session::receive_request() {
+  fuse_buf buffer{.mem = receive_buffer_};
+  const int result = fuse_session_receive_buf(session_, &buffer);
+  receive_buffer_ = buffer.mem;
+  if (result > 0) {
+    fuse_session_process_buf(session_, &buffer);
+  } else if (result != -EAGAIN && result != -EINTR) {
+    watch_ = nullptr;
+  }
+}
+
+void Session::invalidate_attributes(NodeId node_id) {
+  // With a negative offset, the call takes no lock that a request holds.
+  fuse_lowlevel_notify_inval_inode(session_, node_id, -1, 0);
+}
+
+Future<std::vector<bool>> Session::invalidate_content(std::vector<FileRange> ranges) {
+  if (invalidator_ == nullptr) {
+    invalidator_ = std::make_unique<CacheInvalidator>(runtime_, mount_point_,
+                                                      dispatcher_->invalidator_thread_id);
+  }
+  return invalidator_->invalidate_ranges(std::move(ranges));
+}
+
+}  // namespace pagestore::fuse

@@ -1,0 +1,62 @@
+// A kernel mount whose requests an event loop reads and answers.
+#pragma once
+
+#include <filesystem>
+
+#include "fuse/file_system.h"
+#include "net/system_runtime.h"
+
+struct fuse_session;  // NOLINT(readability-identifier-naming): declared by libfuse.
+
+namespace pagestore::fuse {
+
+struct Dispatcher;
+class CacheInvalidator;
+
+struct MountOptions {
+  bool allows_other_users = false;  // Needs root.
+  // A write(2) returns before its request, and the kernel discards the bytes if that fails.
+  bool has_writeback_cache = false;
+  uint32_t max_read_ahead_bytes = UINT32_MAX;  // The kernel has its own limit.
+};
+
+struct FileRange {
+  std::string path;  // Relative to the mount point.
+  uint64_t offset = 0;
+  uint64_t byte_count = 0;
+};
+
+// The process must not access the mount point: if it is killed during a request to itself, it
+// never exits.
+class Session {
+ public:
+  // Returns when mount_point, a result of prepare_mount_point, is usable. Blocks for the mount.
+  static Result<std::unique_ptr<Session>> start(SystemRuntime& runtime, FileSystem& file_system,
+                                                const std::filesystem::path& mount_point,
+                                                MountOptions options);
+  // Cancels the running operations, whose callers get EIO, and unmounts, also if files are open.
+  ~Session();
+
+  // Returns false after an unmount by another process.
+  [[nodiscard]] bool is_serving() const { return watch_ != nullptr; }
+
+  // Makes the kernel call get_attributes before it next uses them, as each cached write does.
+  void invalidate_attributes(NodeId node_id);
+  // Writes back the ranges, and removes them from the kernel's cache. Returns whether it succeeded
+  // for each. Only one call may be running, and no operation of the file system may wait for it.
+  Future<std::vector<bool>> invalidate_content(std::vector<FileRange> ranges);
+
+ private:
+  Session(SystemRuntime& runtime, std::filesystem::path mount_point);
+  void receive_request();
+
+  SystemRuntime& runtime_;
+  const std::filesystem::path mount_point_;
+  std::unique_ptr<Dispatcher> dispatcher_;
+  fuse_session* session_ = nullptr;
+  void* receive_buffer_ = nullptr;  // Allocated by libfuse.
+  std::shared_ptr<void> watch_;
+  std::unique_ptr<CacheInvalidator> invalidator_;
+};
+
+}  // namespace pagestore::fuse
