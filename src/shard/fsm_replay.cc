@@ -116,7 +116,8 @@ Task<Status> apply_fsm_pieces(FsmReplayContext context, PageKey key, std::span<c
       // Retention passes a piece only after an image has replaced it, which a retry finds.
       const ErrorCode code = status.error().code;
       co_return make_error(code == ErrorCode::kLsnTooOld ? ErrorCode::kUnavailable : code,
-                           "cannot resolve key={} at lsn={}: {}", key, lsn, status.error());
+                           status.error().reason, "cannot resolve key={} at lsn={}: {}", key, lsn,
+                           status.error());
     }
     pieces = pieces.subspan(std::max<size_t>(piece_count, 1));
   }
