@@ -25,8 +25,11 @@ generated WAL the controller won the race; it now also starts the shard servers 
 
 **Cost.** A restart of a whole local cluster waits for etcd before it starts the other nodes, which waited for it anyway.
 
-**Not covered.** Two unrelated `--plaintext` clusters still do not identify each other if one takes a port of the other's
-stopped node. The allocator takes only wholly free blocks of 64 ports, and this was not reproduced.
+**Unrelated clusters.** The first fix left two `--plaintext` clusters unable to tell each other apart if one took a port of the other's
+stopped node. A node now starts each connection with its cluster's UUID. The clients' request `BindCluster` could not serve as it was: a controller
+refuses with `kNotFound`, which a node could take for a deleted database, and its reply counts as a sign of life in the detection of silent
+connections. Nodes therefore send it as a notification, and a foreign node answers with a closing frame. It costs one frame of 65 bytes for each connection.
+The test is `NodeOfAnotherClusterIsUnavailableToNode`.
 
 **Second attempt.** An independent test of this fix, by a model, started the copy first. It kept the ports, and the original's
 running `wal follow` appended a synchronous commit to it. `cluster.json` now identifies its directory, and a

@@ -1,5 +1,5 @@
-// Keeps a client from using a cluster that has replaced its own. Both can have the same addresses,
-// credentials and database IDs.
+// Keeps a client or a node from using another cluster than its own. Both can have the same
+// addresses, credentials and database IDs.
 #pragma once
 
 #include "net/rpc.h"
@@ -16,7 +16,9 @@ struct BindClusterRequest {
   std::string expected_uuid;  // Empty for any cluster.
 };
 
-// Makes endpoint answer the clients of other clusters with refusal_code.
+// Makes endpoint answer the clients of other clusters with refusal_code. Its own connections start
+// with BindClusterRequest as a notification, and its calls to other clusters fail with
+// kUnavailable.
 void serve_cluster(RpcEndpoint& endpoint, std::string cluster_uuid, ErrorCode refusal_code);
 
 // Restricts endpoint to cluster_uuid or, if that is empty, to the first cluster in which one of its

@@ -21,7 +21,8 @@ class ClusterBindingTest : public testing::Test {
     RpcEndpoint& server = *servers_.emplace_back(RpcEndpoint::create(*runtime_));
     serve_cluster(server, cluster_uuid, ErrorCode::kNotFound);
     server.handle_request<AcceptedRequest>(
-        tasks_, [](AcceptedRequest, const RpcChannelPtr&) -> Task<Result<EmptyResponse>> {
+        tasks_, [this](AcceptedRequest, const RpcChannelPtr&) -> Task<Result<EmptyResponse>> {
+          ++handled_request_count_;
           co_return EmptyResponse{};
         });
     return server.listen("127.0.0.1:0").value();
@@ -32,6 +33,10 @@ class ClusterBindingTest : public testing::Test {
     co_return (co_await client_->call(address, Request{}, 60s)).has_value();
   }
 
+  Task<Result<EmptyResponse>> call_server(Address address) {
+    co_return co_await client_->call(address, AcceptedRequest{}, 60s);
+  }
+
   bool is_accepted(const Address& address) {
     return runtime_->run_task(send_request<AcceptedRequest>(address));
   }
@@ -39,6 +44,7 @@ class ClusterBindingTest : public testing::Test {
   std::unique_ptr<SystemRuntime> runtime_ = SystemRuntime::create(nullptr).value();
   std::vector<std::unique_ptr<RpcEndpoint>> servers_;
   std::unique_ptr<RpcEndpoint> client_ = RpcEndpoint::create(*runtime_);
+  int handled_request_count_ = 0;
   TaskGroup tasks_;
 };
 
@@ -50,6 +56,15 @@ TEST_F(ClusterBindingTest, FirstSuccessfulRequestBindsOpenAndLaterChannels) {
   EXPECT_EQ(get_cluster_uuid(*client_), "own");
   EXPECT_FALSE(is_accepted(foreign_address));
   EXPECT_FALSE(is_accepted(start_server("foreign")));
+  EXPECT_TRUE(is_accepted(start_server("own")));
+}
+
+TEST_F(ClusterBindingTest, NodeOfAnotherClusterIsUnavailableToNode) {
+  serve_cluster(*client_, "own", ErrorCode::kUnavailable);
+  const auto response = runtime_->run_task(call_server(start_server("foreign")));
+  ASSERT_FALSE(response);
+  EXPECT_EQ(response.error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(handled_request_count_, 0);
   EXPECT_TRUE(is_accepted(start_server("own")));
 }
 

@@ -113,7 +113,13 @@ class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
   }
 
   void bind_channel(ConnectionChannel& channel) const {
-    if (binds_channels_ && !channel.get_peer_address().empty()) channel.send_binding(cluster_uuid_);
+    if (channel.get_peer_address().empty()) return;
+    if (binds_channels_) {
+      channel.send_binding(cluster_uuid_);
+    } else if (!cluster_uuid_.empty()) {
+      channel.send_notification(BindClusterRequest::kType,
+                                encode_split(BindClusterRequest{cluster_uuid_}));
+    }
   }
 
   Result<Buffer> accept_binding(ConnectionChannel& channel, const Buffer& payload) const {
@@ -125,6 +131,17 @@ class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
     const bool is_foreign = !cluster_uuid_.empty() && request.expected_uuid != cluster_uuid_;
     channel.set_foreign_cluster_uuid(is_foreign ? std::move(request.expected_uuid) : "");
     return encode(cluster_uuid_);
+  }
+
+  // A node of another cluster gets a closing frame before any reply, so that it takes this node for
+  // unreachable, and no refusal for a fact about its own databases.
+  void accept_node(ConnectionChannel& channel, const Buffer& payload) const {
+    if (!accept_binding(channel, payload)) return channel.close();
+    if (channel.get_foreign_cluster_uuid().empty()) return;
+    const Failure refusal =
+        make_error(ErrorCode::kUnavailable, "the address belongs to a node with cluster_uuid={}",
+                   cluster_uuid_);
+    channel.send_notification(kErrorFrameType, encode_split(refusal.value()));
   }
 
   // Returns the bytes that count towards kMaxHeldRequestBytes.
@@ -145,6 +162,7 @@ class Endpoint final : public RpcEndpoint, private ConnectionChannel::Owner {
     if (frame.type == BindClusterRequest::kType && frame.request_id != 0) {
       return PendingReply(channel, frame.request_id, 0)(accept_binding(*channel, frame.payload));
     }
+    if (frame.type == BindClusterRequest::kType) return accept_node(*channel, frame.payload);
     Result<size_t> held_bytes = authorize_frame(peer, frame);
     Responder respond = [](const Result<Buffer>& /*reply*/) {};
     if (frame.request_id != 0) {

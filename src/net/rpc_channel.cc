@@ -79,7 +79,6 @@ void ConnectionChannel::send_binding(const std::string& expected_uuid) {
   has_sent_binding_ = true;
   send_request(BindClusterRequest::kType, encode_split(BindClusterRequest{expected_uuid}),
                kMaxRequestTimeout, [this](const Result<Buffer>& reply) {
-                 // A node of release 0.2.0 answers with an error.
                  if (reply) unreported_cluster_uuid_ = decode<std::string>(*reply).value_or("");
                });
 }

@@ -41,6 +41,7 @@ class ConnectionChannel final : public RpcChannel,
   void send_reply(uint64_t request_id, size_t held_bytes, Result<Buffer> reply);
   // Returns kOverloaded if the worker has no room for the reply to a read.
   Status check_reply_limit(size_t reply_bytes) const;
+  void send_notification(uint16_t type, SplitBuffer payload) override;
   // Sends a BindClusterRequest.
   void send_binding(const std::string& expected_uuid);
   // The cluster that the peer expects, if that is not the owner's; otherwise empty.
@@ -80,7 +81,6 @@ class ConnectionChannel final : public RpcChannel,
   };
 
   Scheduler& get_scheduler() override { return scheduler_; }
-  void send_notification(uint16_t type, SplitBuffer payload) override;
 
   void handle_frame(Frame frame);
   void complete_call(Frame frame);
