@@ -1,4 +1,4 @@
-"""Marks the tests of the bugs that the README lists under "Known issues"."""
+"""Marks the tests of the bugs that docs/known-issues.md lists."""
 
 from collections.abc import Callable
 
