@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(pagestore VERSION 0.2.1 LANGUAGES CXX)
+project(pagestore VERSION 0.3.0 LANGUAGES CXX)
 
 if(NOT CMAKE_CXX_COMPILER_ID STREQUAL "Clang")
   message(FATAL_ERROR "pagestore requires clang-19, because g++ 12 miscompiles coroutines")

@@ -10,8 +10,11 @@ CMAKE_OPTIONS ?=
 JOB_COUNT ?= $(shell nproc)
 # Debian's interpreter, which sees the modules installed by apt.
 PYTHON := /usr/bin/python3
+CTEST = ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-failure
+PYTEST = PAGESTORE_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) $(PYTHON) -m pytest \
+	--numprocesses $$(( ($(JOB_COUNT) + 3) / 4 ))
 
-.PHONY: build dependencies test-dependencies lint-dependencies configure package test fuzzers fuzz record-frames demo lint format clean
+.PHONY: build dependencies test-dependencies lint-dependencies configure package check test fuzzers fuzz record-frames demo lint quick-lint format clean
 
 build: configure
 	cmake --build $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --target $(TARGET)
@@ -34,10 +37,14 @@ package:
 	$(MAKE) build TARGET=installed_files
 	cd $(BUILD_DIRECTORY) && cpack
 
+# The quick tier: the fast linters, all C++ tests, and the Python tests of tests/quick_tier.txt.
+check: quick-lint test-dependencies build
+	$(CTEST)
+	$(PYTEST) $(shell cat tests/quick_tier.txt)
+
 test: test-dependencies build fuzzers
-	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(JOB_COUNT) --output-on-failure
-	PAGESTORE_BUILD_DIRECTORY=$(abspath $(BUILD_DIRECTORY)) $(PYTHON) -m pytest \
-		--numprocesses $$(( ($(JOB_COUNT) + 3) / 4 ))
+	$(CTEST)
+	$(PYTEST) --durations 20
 
 fuzzers: test-dependencies
 	$(MAKE) build BUILD_DIRECTORY=$(BUILD_DIRECTORY)/fuzz SANITIZERS=address,undefined \
@@ -56,8 +63,11 @@ demo:
 	$(MAKE) build TARGET=pagestore
 	scripts/demo.sh $(BUILD_DIRECTORY)/pagestore
 
-lint: lint-dependencies configure
-	scripts/lint.sh $(BUILD_DIRECTORY)
+quick-lint: lint-dependencies
+	scripts/quick-lint.sh
+
+lint: quick-lint configure
+	scripts/run-clang-tidy.sh $(BUILD_DIRECTORY)
 
 format: lint-dependencies
 	git ls-files -co --exclude-standard '*.c' '*.cc' '*.h' | xargs clang-format-19 -i

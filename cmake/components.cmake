@@ -1,12 +1,13 @@
-# add_component(NAME [LIBRARIES ...] [TEST_LIBRARIES ...]) defines, from the current directory:
+# add_component(NAME [LIBRARIES ...] [TEST_LIBRARIES ...] [TEST_SHARD_COUNT N]) defines, from the
+# current directory:
 #   pagestore_NAME  a static library of every .cc file except *_test.cc, *_main.cc and *_fuzz.cc
-#   NAME_test       a GoogleTest program of every *_test.cc file, registered with CTest
+#   NAME_test       a GoogleTest program of every *_test.cc file, which CTest runs in N processes
 #   PROGRAM         one program for each PROGRAM_main.cc
 #   PROGRAM_fuzz    one libFuzzer program for each PROGRAM_fuzz.cc, if PAGESTORE_FUZZING is on; the
 #                   target `fuzzers` builds them all
 add_custom_target(fuzzers)
 function(add_component name)
-  cmake_parse_arguments(PARSE_ARGV 1 component "" "" "LIBRARIES;TEST_LIBRARIES")
+  cmake_parse_arguments(PARSE_ARGV 1 component "" "TEST_SHARD_COUNT" "LIBRARIES;TEST_LIBRARIES")
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS *_test.cc)
   file(GLOB_RECURSE main_sources CONFIGURE_DEPENDS *_main.cc)
@@ -28,7 +29,16 @@ function(add_component name)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE pagestore_${name} ${component_TEST_LIBRARIES}
                           GTest::gmock GTest::gtest_main)
-    add_test(NAME ${name} COMMAND ${name}_test --gtest_brief=1)
+    if(component_TEST_SHARD_COUNT)
+      math(EXPR last_index "${component_TEST_SHARD_COUNT} - 1")
+      foreach(index RANGE ${last_index})
+        add_test(NAME ${name}.${index} COMMAND ${name}_test --gtest_brief=1)
+        set_property(TEST ${name}.${index} PROPERTY ENVIRONMENT
+                     GTEST_TOTAL_SHARDS=${component_TEST_SHARD_COUNT} GTEST_SHARD_INDEX=${index})
+      endforeach()
+    else()
+      add_test(NAME ${name} COMMAND ${name}_test --gtest_brief=1)
+    endif()
   endif()
 
   foreach(main_source IN LISTS main_sources)

@@ -1,4 +1,4 @@
-add_component(storage LIBRARIES pagestore_integrity pagestore_object_store
+add_component(storage TEST_SHARD_COUNT 8 LIBRARIES pagestore_integrity pagestore_object_store
               TEST_LIBRARIES pagestore_generator pagestore_router pagestore_simulation pagestore_hooks)
 find_package(CLI11 REQUIRED)
 target_link_libraries(storage_benchmark PRIVATE CLI11::CLI11)

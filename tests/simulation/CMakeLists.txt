@@ -1,6 +1,6 @@
 find_package(CLI11 REQUIRED GLOBAL)
 pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET GLOBAL jemalloc)
-add_component(cluster_simulation
+add_component(cluster_simulation TEST_SHARD_COUNT 8
   LIBRARIES pagestore_checker pagestore_node pagestore_recovery pagestore_simulation
   TEST_LIBRARIES pagestore_hooks)
 target_link_libraries(simulate_cluster PRIVATE pagestore_hooks CLI11::CLI11)
@@ -8,8 +8,8 @@ if(NOT PAGESTORE_SANITIZERS)
   target_link_libraries(simulate_cluster PRIVATE PkgConfig::jemalloc)
 endif()
 
-add_test(NAME simulated_seeds COMMAND simulate_cluster --seed-count 1000 --jobs 4)
-set_tests_properties(simulated_seeds PROPERTIES PROCESSORS 4)
+add_test(NAME simulated_seeds COMMAND simulate_cluster --seed-count 1000 --jobs 8)
+set_tests_properties(simulated_seeds PROPERTIES PROCESSORS 8)
 
 # These seeds have exposed bugs. Their traces change with the code, so they replace no directed test.
 foreach(seed 3773 9872 34403 42619 64767 66083)

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs clang-format, ruff, mypy and clang-tidy. Usage: lint.sh BUILD_DIRECTORY
+# Runs clang-format, ruff and mypy.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -9,5 +9,3 @@ list_files '*.c' '*.cc' '*.h' | xargs clang-format-19 --dry-run --Werror
 .tools/bin/ruff check --quiet
 .tools/bin/ruff format --check --quiet
 list_files '*.py' ':!:*/test_*.py' ':!:*/conftest.py' | xargs -r /usr/bin/python3 -m mypy
-run-clang-tidy-19 -quiet -p "$1" -j "$(nproc)" 2>&1 |
-    { grep -Ev '^(\[ *[0-9]+/[0-9]+\]|[0-9]+ warnings? generated|$)' || true; }
