@@ -30,3 +30,5 @@ behind the replay, and `pg_rewind` sets it beyond the copied WAL.
 **Cost.** For a standby on a timeline above 1, each run reads the header of every later page of the directory.
 
 **Test.** `tests/oracle/test_abandoned_records_in_standby_wal.py`. The cases with a single abandoned page, with a copy, or with such an `--until-lsn`, are expected to fail.
+
+**Closed in 0.3.0** by [requiring the end of the WAL](proven-wal-end.md). The last page is appended only up to a stated end at which a record ends. The search for `standby.signal` is deleted. The tests are no longer expected to fail.

@@ -15,3 +15,5 @@ The writer would have to state the timeline, which changes both libraries' inter
 No check of later pages suffices either: a caller may pass the first page alone, and its records are then committed.
 
 **Test.** `tests/clients/test_damaged_page_timeline.py`.
+
+**Closed in 0.3.0** by [requiring the end of the WAL](proven-wal-end.md). The libraries start an empty log only on the stated timeline, by default 1. The tests are no longer expected to fail.

@@ -21,3 +21,5 @@ The CRC of the record that continues on that page was rejected as evidence: if b
 
 **Test.** `tests/oracle/test_damaged_timeline_near_wal_end.py`, and `test_lower_timeline_of_the_last_page_is_reported` in `tests/clients/test_damaged_page_timeline.py`,
 whose cases on timeline 3 are expected to fail.
+
+**Closed in 0.3.0** by [requiring the end of the WAL](proven-wal-end.md). Such a page lies before the proven or stated end, so it is an error. The tests are no longer expected to fail.

@@ -21,3 +21,5 @@ and `tests/clients/test_damaged_record_length.py`, whose C++ cases without paddi
 
 **Cost.** For content that ends within a record, at most one CRC of under a page for each header in that record.
 `RecordReader` parses the candidate sizes once, at the end of the WAL.
+
+**Closed in 0.3.0** by [requiring the end of the WAL](proven-wal-end.md). An incomplete record before the proven or stated end is an error. Where input may end within a record, the CRC check runs once at that end. The tests are no longer expected to fail.

@@ -22,3 +22,5 @@ Requiring the argument would break every caller that omits it.
 ## Test and cost
 
 `tests/oracle/test_resumed_python_chunker.py`. The case without the argument in `tests/clients/test_wal_stream_end.py` is expected to fail. No cost.
+
+**Closed in 0.3.0** by [requiring the end of the WAL](proven-wal-end.md). With `end_lsn`, later pages are not read, and `timeline` is not needed. The tests are no longer expected to fail.

@@ -58,7 +58,7 @@ def measure_scale(directory: Path, scale: int) -> None:
         cluster.start("--shard-servers=4", "--workers=2", "--memory-mib=1024")
         create_options = ["--shards=8", f"--from-base-backup={backup_directory}"]
         measure_command(cluster, backup_size, "database create", *create_options)
-        measure_command(cluster, wal_size, "wal append", f"--wal-directory={server.wal_directory}")
+        measure_command(cluster, wal_size, "wal append", *server.get_wal_options())
         output_option = f"--output-directory={directory / 'export'}"
         measure_command(cluster, relation_size, "export", lsn_option, output_option)
         measure_command(cluster, backup_size + wal_size, "verify", lsn_option, "--memory-mib=1024")

@@ -2,19 +2,19 @@
 
 #include "cli/append_pipeline.h"
 #include "cli/database_command.h"
-#include "cli/print_text.h"
+#include "cli/log_ancestry.h"
 #include "cli/progress.h"
 #include "cli/tablespace_check.h"
-#include "wal_source/segment_reader.h"
+#include "wal_source/proven_wal_reader.h"
 
 namespace pagestore {
 namespace {
 
-using wal_source::SegmentReader;
+using wal_source::ProvenWalReader;
 using Chunks = std::vector<postgres::WalChunk>;
 
 // Returns the next chunks, or none at the end. An error follows the chunks before it.
-Result<Chunks> read_chunks(SegmentReader& reader) {
+Result<Chunks> read_chunks(ProvenWalReader& reader) {
   // The reader is idle between two calls, while two threads wake each other.
   constexpr size_t kMaxChunkCount = 16;
   Chunks chunks;
@@ -28,7 +28,7 @@ Result<Chunks> read_chunks(SegmentReader& reader) {
   return chunks;
 }
 
-Future<Result<Chunks>> start_read(Runtime& runtime, std::shared_ptr<SegmentReader> reader) {
+Future<Result<Chunks>> start_read(Runtime& runtime, std::shared_ptr<ProvenWalReader> reader) {
   return run_offloaded(runtime, [reader = std::move(reader)] { return read_chunks(*reader); });
 }
 
@@ -37,31 +37,43 @@ class WalAppendCommand : public DatabaseCommand {
   void declare_options(ArgumentList& arguments) override {
     arguments.add_required_option("--wal-directory", "DIR", directory_,
                                   "A WAL archive or a pg_wal directory");
-    arguments.add_option("--until-lsn", "LSN", until_lsn_,
-                         "Append the records that end at or below LSN (default: all)");
+    arguments.add_option(
+        "--until-lsn", "LSN", until_lsn_,
+        "Append the records that end at or below LSN, which the source has written to DIR. "
+        "The pg_wal of a cleanly stopped primary needs no option");
+    arguments.add_flag("--complete-segments", has_complete_segments_,
+                       "DIR is an archive: append up to the end of its last segment");
     arguments.add_option("--timeline", "N", timeline_,
-                         "Follow the history of this timeline (default: the newest)");
+                         "Follow the history of this timeline (default: the newest, if no other "
+                         "branch continues the log)");
+    arguments.add_check([this]() -> Status {
+      if (!until_lsn_ || !has_complete_segments_) return {};
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--until-lsn and --complete-segments are mutually exclusive");
+    });
   }
 
  protected:
   Task<Status> run_with_database(ClientContext& context, Database& database) override {
     CO_ASSIGN_OR_RETURN(auto opened_reader, co_await open_reader(database));
-    const auto reader = std::make_shared<SegmentReader>(std::move(opened_reader));
+    const auto reader = std::make_shared<ProvenWalReader>(std::move(opened_reader));
     Status result = co_await append_new_records(context.runtime, database, reader);
-    if (result) result = check_end(*reader);
+    if (result && reader->is_on_older_timeline()) {
+      result = co_await check_log_ancestry(database, reader->get_history(), reader->get_end_lsn());
+    }
     if (result && starts_within_backup_)
       result = co_await check_tablespaces_after_append(context.runtime, database);
     if (!result) {
       co_return wrap_error(result.error(), "{}; appended {} records, acknowledged up to {}",
                            result.error().message, record_count_, end_lsn_);
     }
-    print_summary(context.options, *reader);
+    print_summary(context.options);
     co_return {};
   }
 
  private:
   // Starts at the present end of the log.
-  Task<Result<SegmentReader>> open_reader(Database& database) {
+  Task<Result<ProvenWalReader>> open_reader(Database& database) {
     CO_ASSIGN_OR_RETURN(const WalPosition position, co_await database.get_wal_position());
     if (position.is_importing) {
       co_return make_error(ErrorCode::kInvalidArgument,
@@ -69,16 +81,17 @@ class WalAppendCommand : public DatabaseCommand {
     }
     end_lsn_ = position.cursor.end_lsn;
     starts_within_backup_ |= position.pending_backup.has_value();
-    co_return SegmentReader::open(directory_, position.cursor,
-                                  {.chunker = {.until_lsn = until_lsn_.value_or(kMaxLsn),
-                                               .pending_backup = position.pending_backup},
-                                   .timeline = timeline_,
-                                   .earlier_record = position.last_timed_record});
+    co_return ProvenWalReader::open(directory_, position.cursor,
+                                    {.until_lsn = until_lsn_,
+                                     .has_complete_segments = has_complete_segments_,
+                                     .timeline = timeline_,
+                                     .pending_backup = position.pending_backup,
+                                     .earlier_record = position.last_timed_record});
   }
 
   // Only a directory with a valid record that the log lacks fences the current writer.
   Task<Status> append_new_records(Runtime& runtime, Database& database,
-                                  std::shared_ptr<SegmentReader> reader) {
+                                  std::shared_ptr<ProvenWalReader> reader) {
     Result<Chunks> chunks;
     while (true) {
       chunks = co_await start_read(runtime, reader);
@@ -99,10 +112,10 @@ class WalAppendCommand : public DatabaseCommand {
   // Starts with chunks, which have already been read. Returns a read error only after everything
   // before it has been acknowledged.
   Task<Status> append_chunks(Runtime& runtime, Writer& writer,
-                             std::shared_ptr<SegmentReader> reader, Result<Chunks> chunks) {
+                             std::shared_ptr<ProvenWalReader> reader, Result<Chunks> chunks) {
     Lsn progress_lsn = reader->get_start_lsn();
     ProgressReporter progress("Appending", ProgressReporter::Unit::kBytes,
-                              reader->estimate_end_lsn() - progress_lsn);
+                              std::max(reader->get_end_lsn(), progress_lsn) - progress_lsn);
     AppendPipeline pipeline(runtime, writer);
     while (chunks && !chunks->empty() && pipeline.get_status()) {
       auto next_chunks = start_read(runtime, reader);
@@ -122,25 +135,15 @@ class WalAppendCommand : public DatabaseCommand {
     co_return {};
   }
 
-  Status check_end(const SegmentReader& reader) const {
-    if (!until_lsn_ || reader.has_reached_until_lsn()) return {};
-    const std::string& torn_tail = reader.get_torn_tail();
-    return make_error(ErrorCode::kInvalidWal, "--until-lsn {} is beyond the end of the WAL in {}{}",
-                      *until_lsn_, directory_, torn_tail.empty() ? "" : " (" + torn_tail + ")");
-  }
-
-  void print_summary(const GlobalOptions& options, const SegmentReader& reader) const {
-    Json document{{"end_lsn", to_string(end_lsn_)}, {"record_count", record_count_}};
-    if (const std::string& torn_tail = reader.get_torn_tail(); !torn_tail.empty()) {
-      print_text(stderr, "The torn record at the end of the WAL is not appended: {}\n", torn_tail);
-      document["torn_tail"] = torn_tail;
-    }
+  void print_summary(const GlobalOptions& options) const {
     options.print_result(
-        document, fmt::format("Appended {} records; the log ends at {}", record_count_, end_lsn_));
+        {{"end_lsn", to_string(end_lsn_)}, {"record_count", record_count_}},
+        fmt::format("Appended {} records; the log ends at {}", record_count_, end_lsn_));
   }
 
   std::string directory_;
   std::optional<Lsn> until_lsn_;
+  bool has_complete_segments_ = false;
   std::optional<uint32_t> timeline_;
 
   Lsn end_lsn_;

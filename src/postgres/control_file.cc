@@ -89,6 +89,8 @@ Result<ControlFile> parse_control_file(ByteSpan bytes) {
       .wal_segment_size = load<uint32_t>(&bytes[kWalSegmentSizeOffset]),
       .has_data_checksums = load<uint32_t>(&bytes[kChecksumVersionOffset]) != 0,
       .has_wal_log_hints = bytes[kWalLogHintsOffset] != 0,
+      .is_shut_down = status.state == kShutDown,
+      .is_in_production = status.state == kInProduction,
       .is_in_archive_recovery =
           status.state == kShutDownInRecovery || status.state == kInArchiveRecovery,
       .min_recovery_lsn = status.min_recovery_lsn,

@@ -63,6 +63,8 @@ struct ControlFile {
   uint32_t wal_segment_size = 0;
   bool has_data_checksums = false;
   bool has_wal_log_hints = false;
+  bool is_shut_down = false;            // Cleanly, as a primary.
+  bool is_in_production = false;        // Also if it has crashed in that state.
   bool is_in_archive_recovery = false;  // Also if it has shut down in that state.
   Lsn min_recovery_lsn;                 // 0 unless the server is in recovery.
   uint32_t min_recovery_timeline = 0;

@@ -13,23 +13,6 @@ std::string describe_magic_mismatch(uint16_t magic) {
                      describe_page_magic(magic));
 }
 
-// Returns the size with which fragment starts with a complete record that has a valid CRC, whatever
-// size its header states.
-std::optional<uint32_t> find_record_size(ByteSpan fragment) {
-  Bytes bytes(fragment);
-  std::array<BlockReference, kMaxBlockReferences> blocks;
-  WalRecord record;
-  for (uint32_t size = sizeof(RecordHeader); size <= bytes.size(); ++size) {
-    store<uint32_t>(bytes.data(), size);
-    const ByteSpan candidate = ByteSpan(bytes).first(size);
-    if (parse_record(candidate, blocks, record) == nullptr &&
-        compute_record_crc(candidate) == load<RecordHeader>(bytes.data()).crc) {
-      return size;
-    }
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 std::string find_identity_mismatch(const WalCursor& cursor, const WalSegmentHeader& header) {
@@ -166,17 +149,7 @@ RecordReader::Stop RecordReader::read_page_header() {
   const size_t header_size = get_wal_page_header_size(position_, cursor_.segment_size);
   if (get_unread().size() < header_size) return Outcome::kNeedsMoreBytes;
   const auto header = load<WalPageHeader>(get_unread().data());
-  if (const Stop stop = check_page_header(header)) {
-    // Only a continuation confirms the size of an incomplete record.
-    const bool is_size_unconfirmed =
-        missing_size_ != 0 && !skips_fragments_ && position_ - get_record_lsn() < kWalPageSize;
-    if (stop != Outcome::kEndOfWal || !is_size_unconfirmed) return stop;
-    const std::optional<uint32_t> size = find_record_size(fragments_.get_bytes());
-    if (!size) return stop;
-    return report(Outcome::kInvalid, get_record_lsn(),
-                  fmt::format("corrupt record: record_size={}, but its CRC is that of size={}",
-                              get_fragment_size() + missing_size_, *size));
-  }
+  if (const Stop stop = check_page_header(header)) return stop;
   if (const Stop stop = check_continuation(header)) return stop;
   page_timeline_ = header.timeline;
   position_ = position_ + header_size;

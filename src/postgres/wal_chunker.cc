@@ -3,21 +3,47 @@
 #include <algorithm>
 
 #include "postgres/backup_recovery.h"
+#include "postgres/record_parser.h"
 #include "postgres/record_reader.h"
 #include "postgres/recovery_checks.h"
-#include "postgres/wal_tail_checker.h"
+#include "postgres/wal_files.h"
 
 namespace pagestore::postgres {
+namespace {
+
+// Returns the size with which fragment starts with a complete record that has a valid CRC, whatever
+// size its header states.
+std::optional<uint32_t> find_record_size(ByteSpan fragment) {
+  Bytes bytes(fragment);
+  std::array<BlockReference, kMaxBlockReferences> blocks;
+  WalRecord record;
+  for (uint32_t size = sizeof(RecordHeader); size <= bytes.size(); ++size) {
+    store<uint32_t>(bytes.data(), size);
+    const ByteSpan candidate = ByteSpan(bytes).first(size);
+    if (parse_record(candidate, blocks, record) == nullptr &&
+        compute_record_crc(candidate) == load<RecordHeader>(bytes.data()).crc) {
+      return size;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 struct WalChunker::State {
   [[nodiscard]] ByteSpan get_buffered() const { return ByteSpan(buffer).subspan(buffer_offset); }
 
-  // Drops the buffered part of the padding after a segment switch.
-  void drop_padding() {
-    const size_t dropped_size = std::min(padding_size, get_buffered().size());
-    check_tail(get_buffered().first(dropped_size));
-    buffer_offset += dropped_size;
-    padding_size -= dropped_size;
+  // Returns the number of leading bytes that are the padding after a segment switch.
+  size_t consume_padding(ByteSpan bytes) {
+    const size_t size = std::min(padding_size, bytes.size());
+    if (options.checks_padding && options.until_lsn == kMaxLsn &&
+        !is_all_zeros(bytes.first(size))) {
+      error = Error{ErrorCode::kInvalidWal,
+                    fmt::format("lsn={}: the padding of this segment switch is not all zeros",
+                                cursor.last_record_lsn)};
+    }
+    padding_size -= size;
+    return size;
   }
 
   // Growth by doubling would hold a very large record twice. Page headers add less than 1/256.
@@ -54,15 +80,6 @@ struct WalChunker::State {
     return status;
   }
 
-  void start_tail_check() {
-    if (options.checks_tail) tail_checker.emplace(cursor, reader.get_unread_lsn());
-  }
-
-  void check_tail(ByteSpan bytes) {
-    if (!tail_checker || error) return;
-    if (const Status status = tail_checker->check_bytes(bytes); !status) error = status.error();
-  }
-
   // Returns true if the reader has a record that belongs in a chunk.
   bool read_record() {
     if (options.until_lsn < cursor.end_lsn + sizeof(RecordHeader)) {
@@ -81,8 +98,6 @@ struct WalChunker::State {
         break;
       case RecordReader::Outcome::kEndOfWal:
         stop_reason = StopReason::kEndOfWal;
-        start_tail_check();
-        check_tail(reader.get_unread());
         break;
       case RecordReader::Outcome::kInvalid:
         error = reader.get_error();
@@ -102,7 +117,6 @@ struct WalChunker::State {
   size_t padding_size = 0;
   StopReason stop_reason = StopReason::kNeedsMoreBytes;
   std::optional<Error> error;
-  std::optional<WalTailChecker> tail_checker;
 };
 
 WalChunker::WalChunker(const WalCursor& cursor, const Options& options)
@@ -117,17 +131,14 @@ WalChunker::~WalChunker() = default;
 
 void WalChunker::append_bytes(ByteSpan bytes) {
   State& state = *state_;
-  if (state.has_stopped()) return state.check_tail(bytes);
+  if (state.has_stopped()) return;
   // Moves no more bytes than were consumed, so the total cost is linear.
   if (const ByteSpan buffered = state.get_buffered(); buffered.size() <= state.buffer_offset) {
     std::ranges::copy(buffered, state.buffer.data());
     state.buffer.resize(buffered.size());
     state.buffer_offset = 0;
   }
-  const size_t dropped_size = std::min(state.padding_size, bytes.size());
-  state.check_tail(bytes.first(dropped_size));
-  state.padding_size -= dropped_size;
-  state.buffer.append(bytes.subspan(dropped_size));
+  state.buffer.append(bytes.subspan(state.consume_padding(bytes)));
 }
 
 Result<std::optional<WalChunk>> WalChunker::read_chunk() {
@@ -142,7 +153,6 @@ Result<std::optional<WalChunk>> WalChunker::read_chunk() {
     state.reader.release_large_record();
     if (state.reader.has_switched_segment()) {
       state.padding_size = state.reader.get_padding_size();
-      state.start_tail_check();
       break;
     }
     if (chunk_size >= state.options.target_chunk_size) break;
@@ -154,8 +164,48 @@ Result<std::optional<WalChunk>> WalChunker::read_chunk() {
   }
   chunk.end_cursor = state.cursor;
   chunk.bytes = state.take_bytes(chunk_size);
-  state.drop_padding();
+  state.buffer_offset += state.consume_padding(state.get_buffered());
   return chunk;
+}
+
+void WalChunker::set_until_lsn(Lsn until_lsn) { state_->options.until_lsn = until_lsn; }
+
+Status WalChunker::check_unfinished_record() const {
+  const WalCursor& cursor = state_->cursor;
+  const size_t header_size = cursor.end_lsn == Lsn{} ? sizeof(WalSegmentHeader)
+                                                     : get_next_record_lsn(cursor) - cursor.end_lsn;
+  const size_t page_remainder = kWalPageSize - cursor.end_lsn.value % kWalPageSize;
+  const ByteSpan buffered = state_->get_buffered();
+  // The header of the next page states the remaining size, which the reader compares.
+  const bool has_continuation =
+      get_unread_lsn() - state_->reader.get_cursor().end_lsn > page_remainder;
+  if (buffered.size() <= header_size || has_continuation) return {};
+  const ByteSpan fragment =
+      buffered.first(std::min(buffered.size(), page_remainder)).subspan(header_size);
+  const std::optional<uint32_t> size = find_record_size(fragment);
+  if (!size || *size == load<uint32_t>(fragment.data())) return {};
+  return make_error(ErrorCode::kInvalidWal,
+                    "lsn={}: corrupt record: record_size={}, but its CRC is that of size={}",
+                    cursor.end_lsn, load<uint32_t>(fragment.data()), *size);
+}
+
+bool WalChunker::is_reported_end_lsn(Lsn lsn) const {
+  const WalCursor& cursor = state_->cursor;
+  if (cursor.end_lsn == Lsn{}) return false;
+  const size_t header_size = get_next_record_lsn(cursor) - cursor.end_lsn;
+  if (lsn == cursor.end_lsn || lsn == cursor.end_lsn + header_size) return true;
+  // Only a segment switch consists of its header alone.
+  const ByteSpan buffered = state_->get_buffered();
+  return lsn == get_last_equivalent_lsn(cursor) &&
+         buffered.size() >= header_size + sizeof(uint32_t) &&
+         load<uint32_t>(&buffered[header_size]) == sizeof(RecordHeader);
+}
+
+Lsn WalChunker::get_unread_lsn() const { return state_->reader.get_unread_lsn(); }
+
+std::string WalChunker::describe_end_of_wal() const {
+  CHECK(state_->stop_reason == StopReason::kEndOfWal);
+  return state_->reader.get_error().message;
 }
 
 WalChunker::StopReason WalChunker::get_stop_reason() const { return state_->stop_reason; }
@@ -165,6 +215,8 @@ const WalCursor& WalChunker::get_cursor() const { return state_->cursor; }
 const std::optional<PendingBackup>& WalChunker::get_pending_backup() const {
   return state_->options.pending_backup;
 }
+
+ByteSpan WalChunker::get_buffered_bytes() const { return state_->get_buffered(); }
 
 size_t WalChunker::get_buffered_size() const { return state_->get_buffered().size(); }
 

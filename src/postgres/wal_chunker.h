@@ -28,9 +28,9 @@ class WalChunker {
     size_t target_chunk_size = 256 * kKiB;
     // No record that ends after this LSN is yielded.
     Lsn until_lsn = kMaxLsn;
-    // Makes it kInvalidWal if anything but zeros and recycled pages follows kEndOfWal. It is for a
-    // caller that cannot read the stream again.
-    bool checks_tail = false;
+    // Without an until_lsn, nonzero padding after a segment switch is kInvalidWal. It is for a
+    // caller that does not know the LSNs of its bytes, which may then be WAL.
+    bool checks_padding = false;
     // The base backup whose end the cursor has not reached.
     std::optional<PendingBackup> pending_backup;
   };
@@ -58,7 +58,24 @@ class WalChunker {
   // record before an invalid one has been returned.
   Result<std::optional<WalChunk>> read_chunk();
 
+  // Replaces Options::until_lsn. A chunker that has stopped does not resume.
+  void set_until_lsn(Lsn until_lsn);
+
+  // Returns kInvalidWal if the CRC shows that the next record is complete,
+  // and that its size is damaged. Parses one candidate for each buffered byte of its first page.
+  Status check_unfinished_record() const;
+
+  // Returns whether a server whose WAL ends at get_cursor() can report lsn as that end: the
+  // cursor's own LSN, that after a page header there, or the result of a pg_switch_wal() there.
+  [[nodiscard]] bool is_reported_end_lsn(Lsn lsn) const;
+
   [[nodiscard]] StopReason get_stop_reason() const;
+
+  // Returns the end of the bytes that have been accepted, which can be within a record.
+  [[nodiscard]] Lsn get_unread_lsn() const;
+
+  // Returns the LSN and the cause of kEndOfWal.
+  [[nodiscard]] std::string describe_end_of_wal() const;
 
   // Returns the cursor after the last chunk. To read a growing file again after kEndOfWal, make a
   // new chunker from it.
@@ -67,7 +84,8 @@ class WalChunker {
   // Returns Options::pending_backup for get_cursor().
   [[nodiscard]] const std::optional<PendingBackup>& get_pending_backup() const;
 
-  // Returns the number of buffered bytes that are in no chunk yet.
+  // Return the buffered bytes that are in no chunk yet, until the next call, and their number.
+  [[nodiscard]] ByteSpan get_buffered_bytes() const;
   [[nodiscard]] size_t get_buffered_size() const;
 
  private:

@@ -34,7 +34,17 @@ std::optional<uint32_t> parse_history_file_name(std::string_view name) {
   return timeline && name == get_history_file_name(*timeline) ? timeline : std::nullopt;
 }
 
-Result<TimelineHistory> parse_timeline_history(uint32_t timeline, std::string_view content) {
+std::string get_end_marker_name(Lsn end_lsn) {
+  return fmt::format("wal_end.{:016X}", end_lsn.value);
+}
+
+std::optional<Lsn> parse_end_marker_name(std::string_view name) {
+  const auto value = parse_number<uint64_t>(name.substr(name.find('.') + 1), 16);
+  if (!value || name != get_end_marker_name(Lsn{*value})) return std::nullopt;
+  return Lsn{*value};
+}
+
+Result<TimelineHistory> parse_listed_timelines(uint32_t timeline, std::string_view content) {
   TimelineHistory history;
   std::istringstream lines{std::string(content)};
   for (std::string line; std::getline(lines, line);) {
@@ -59,6 +69,11 @@ Result<TimelineHistory> parse_timeline_history(uint32_t timeline, std::string_vi
     switch_lsn = std::min(switch_lsn, history[index].end_lsn);
     history[index].start_lsn = switch_lsn;
   }
+  return history;
+}
+
+Result<TimelineHistory> parse_timeline_history(uint32_t timeline, std::string_view content) {
+  ASSIGN_OR_RETURN(TimelineHistory history, parse_listed_timelines(timeline, content));
   std::erase_if(history, [&](const TimelineRange& range) {
     return range.timeline != timeline && range.start_lsn == range.end_lsn;
   });
@@ -89,6 +104,11 @@ Status check_history_contains(const TimelineHistory& history, const WalCursor& c
                       cursor.end_lsn, history.back().timeline, cursor.timeline, range->end_lsn);
   }
   return {};
+}
+
+Lsn get_next_record_lsn(const WalCursor& cursor) {
+  if (cursor.end_lsn.value % kWalPageSize != 0) return cursor.end_lsn;
+  return cursor.end_lsn + get_wal_page_header_size(cursor.end_lsn, cursor.segment_size);
 }
 
 Lsn get_last_equivalent_lsn(const WalCursor& cursor) {

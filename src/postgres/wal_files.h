@@ -32,6 +32,10 @@ struct SegmentFileName {
 // Returns the timeline, or nullopt if name is not that of a history file.
 [[nodiscard]] std::optional<uint32_t> parse_history_file_name(std::string_view name);
 
+// An empty file among generated segments, whose name states where their WAL ends.
+[[nodiscard]] std::string get_end_marker_name(Lsn end_lsn);
+[[nodiscard]] std::optional<Lsn> parse_end_marker_name(std::string_view name);
+
 // The bytes of the stream from start_lsn up to but excluding end_lsn were written on timeline.
 struct TimelineRange {
   uint32_t timeline = 0;
@@ -44,6 +48,8 @@ using TimelineHistory = std::vector<TimelineRange>;
 
 // Parses the history file of timeline. Empty content describes a timeline without ancestors.
 Result<TimelineHistory> parse_timeline_history(uint32_t timeline, std::string_view content);
+// Also returns the empty ranges: timelines that a recovery has seen, and has stopped before.
+Result<TimelineHistory> parse_listed_timelines(uint32_t timeline, std::string_view content);
 
 // Returns the timeline on which the byte at lsn was written.
 [[nodiscard]] uint32_t find_timeline(const TimelineHistory& history, Lsn lsn);
@@ -51,6 +57,9 @@ Result<TimelineHistory> parse_timeline_history(uint32_t timeline, std::string_vi
 
 // Returns kInvalidWal unless the stream that ends at the bound cursor is a prefix of history.
 Status check_history_contains(const TimelineHistory& history, const WalCursor& cursor);
+
+// Returns the start of the record that follows the bound cursor.
+[[nodiscard]] Lsn get_next_record_lsn(const WalCursor& cursor);
 
 // Returns the highest LSN at which no page can differ from its state at the cursor, whatever record
 // follows. The server's functions return such LSNs after a page header and for a segment switch.

@@ -8,10 +8,10 @@
 #include "base/log.h"
 #include "client/client.h"
 #include "client/insert_lsn_reader.h"
-#include "client/wal_content.h"
 #include "net/cluster_binding.h"
 #include "net/system_runtime.h"
 #include "pagestore/client.h"
+#include "sdk/stream_appender.h"
 #include "sdk/writer_announcer.h"
 #include "security/local_registry.h"
 
@@ -78,48 +78,6 @@ struct Session {
   }
 };
 
-class StreamAppender {
- public:
-  explicit StreamAppender(std::unique_ptr<Writer> writer)
-      : writer_(std::move(writer)),
-        chunker_(writer_->get_initial_cursor(), {.checks_tail = true}),
-        end_lsn_(writer_->get_initial_cursor().end_lsn) {}
-
-  [[nodiscard]] Lsn get_end_lsn() const { return end_lsn_; }
-
-  Task<Status> append(ByteSpan bytes) {
-    // Bounds the copy in the chunker, and the unacknowledged bytes.
-    constexpr size_t kSliceBytes = 16 * kMiB;
-    for (size_t offset = 0; offset < bytes.size() && status_; offset += kSliceBytes) {
-      chunker_.append_bytes(bytes.subspan(offset, std::min(kSliceBytes, bytes.size() - offset)));
-      status_ = co_await append_buffered_chunks();
-    }
-    co_return status_;
-  }
-
- private:
-  // Returns an error of the stream only after the valid records before it are saved.
-  Task<Status> append_buffered_chunks() {
-    std::vector<std::pair<Lsn, Future<Result<Lsn>>>> appends;
-    auto chunk = chunker_.read_chunk();
-    for (; chunk && chunk->has_value(); chunk = chunker_.read_chunk()) {
-      appends.emplace_back((*chunk)->end_cursor.end_lsn,
-                           writer_->append(make_append_content(**chunk)));
-    }
-    for (const auto& [end_lsn, future] : appends) {
-      CO_RETURN_IF_ERROR(co_await future);
-      end_lsn_ = end_lsn;
-    }
-    CO_RETURN_IF_ERROR(chunk);
-    co_return {};
-  }
-
-  std::unique_ptr<Writer> writer_;
-  postgres::WalChunker chunker_;
-  Lsn end_lsn_;
-  Status status_;
-};
-
 }  // namespace
 
 struct sdk::Database::State {
@@ -127,8 +85,17 @@ struct sdk::Database::State {
 };
 
 struct sdk::Writer::State {
-  State(std::shared_ptr<Database::State> owner, std::unique_ptr<pagestore::Writer> writer)
-      : database(std::move(owner)), appender(std::move(writer)) {}
+  State(std::shared_ptr<Database::State> owner, std::unique_ptr<pagestore::Writer> writer,
+        uint32_t first_timeline)
+      : database(std::move(owner)), appender(std::move(writer), first_timeline) {}
+
+  sdk::Result<sdk::Lsn> append_bytes(ByteSpan bytes, std::optional<pagestore::Lsn> end_lsn) {
+    const Status status =
+        database->session.runtime->run_task(appender.append_bytes(bytes, end_lsn));
+    if (status) return appender.get_end_lsn().value;
+    announcer.request_stop();
+    return convert_error(status.error());
+  }
 
   std::shared_ptr<Database::State> database;
   StreamAppender appender;
@@ -145,11 +112,11 @@ Writer::~Writer() = default;
 Lsn Writer::get_end_lsn() const { return state_->appender.get_end_lsn().value; }
 
 Result<Lsn> Writer::append(std::span<const uint8_t> wal_bytes) {
-  SystemRuntime& runtime = *state_->database->session.runtime;
-  const Status status = runtime.run_task(state_->appender.append(wal_bytes));
-  if (status) return get_end_lsn();
-  state_->announcer.request_stop();
-  return convert_error(status.error());
+  return state_->append_bytes(wal_bytes, std::nullopt);
+}
+
+Result<Lsn> Writer::append_until(std::span<const uint8_t> wal_bytes, Lsn end_lsn) {
+  return state_->append_bytes(wal_bytes, pagestore::Lsn{end_lsn});
 }
 
 Result<Database> Database::open(const Options& options, const std::string& name) {
@@ -193,11 +160,11 @@ Result<std::optional<uint32_t>> Database::get_block_count(const ForkId& fork_id,
   return size->exists ? std::optional(size->block_count) : std::nullopt;
 }
 
-Result<Writer> Database::open_writer() {
+Result<Writer> Database::open_writer(uint32_t first_timeline) {
   const Session& session = state_->session;
   auto writer = session.runtime->run_task(session.database->open_writer());
   if (!writer) return convert_error(writer.error());
-  return Writer(std::make_unique<Writer::State>(state_, std::move(*writer)));
+  return Writer(std::make_unique<Writer::State>(state_, std::move(*writer), first_timeline));
 }
 
 }  // namespace sdk

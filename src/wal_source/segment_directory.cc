@@ -5,6 +5,7 @@
 
 #include "postgres/record_reader.h"
 #include "postgres/wal_format.h"
+#include "wal_source/segment_compression.h"
 
 namespace pagestore::wal_source {
 
@@ -31,58 +32,37 @@ Result<SegmentDirectory> SegmentDirectory::open(const fs::path& directory,
                                                 std::optional<uint32_t> timeline) {
   SegmentDirectory result;
   result.directory_ = directory;
-  ASSIGN_OR_RETURN(const std::vector<std::string> names, list_file_names(directory));
-  ASSIGN_OR_RETURN(std::vector<SegmentFile> files, list_segment_files(directory, names));
+  ASSIGN_OR_RETURN(result.file_names_, list_file_names(directory));
+  ASSIGN_OR_RETURN(std::vector<SegmentFile> files,
+                   list_segment_files(directory, result.file_names_));
   RETURN_IF_ERROR(result.read_segment_size(files, cursor));
-  const bool is_bound = cursor.end_lsn != Lsn{};
-  // The names sort by timeline first.
-  uint32_t newest_timeline = std::max(files.back().fields.timeline, cursor.timeline);
+  for (const SegmentFile& file : files) result.timelines_.insert(file.fields.timeline);
   // A server archives the history file at its promotion, and the first segment only when it is
   // full.
-  for (const std::string& name : names) {
-    newest_timeline =
-        std::max(newest_timeline, postgres::parse_history_file_name(name).value_or(0));
+  for (const std::string& name : result.file_names_) {
+    if (const auto named_timeline = postgres::parse_history_file_name(name)) {
+      result.timelines_.insert(*named_timeline);
+    }
   }
-  if (const std::string name = postgres::get_history_file_name(timeline.value_or(newest_timeline));
-      std::ranges::binary_search(names, name)) {
-    wait_for_replacement(directory / name);
-  }
-  RETURN_IF_ERROR(result.read_history(timeline.value_or(newest_timeline),
-                                      is_bound ? cursor.timeline : files.front().fields.timeline));
-  if (is_bound) RETURN_IF_ERROR(postgres::check_history_contains(result.history_, cursor));
+  RETURN_IF_ERROR(result.select_history(timeline.value_or(*result.timelines_.rbegin()), cursor));
   for (SegmentFile& file : files) result.select_file(std::move(file));
   if (result.files_.empty()) {
     return make_error(ErrorCode::kInvalidWal, "{} has no segment on the history of timeline {}",
                       directory.string(), result.history_.back().timeline);
   }
-  if (is_bound) return result;
-  // An empty log adopts the timeline of its first page, which no CRC covers.
-  const auto& [start_lsn, first_file] = *result.files_.begin();
-  std::array<uint8_t, sizeof(postgres::WalPageHeader)> bytes{};
-  RETURN_IF_ERROR(result.read_at(start_lsn, bytes));
-  const auto header = load<postgres::WalPageHeader>(bytes.data());
-  if (header.page_lsn == start_lsn.value && header.timeline > first_file.fields.timeline) {
-    return make_error(ErrorCode::kInvalidWal,
-                      "lsn={}: unexpected timeline in a page header: timeline={} (file {})",
-                      start_lsn, header.timeline, first_file.name);
-  }
+  RETURN_IF_ERROR(result.find_last_page());
   return result;
 }
 
 Result<std::vector<SegmentDirectory::SegmentFile>> SegmentDirectory::list_segment_files(
     const fs::path& path, std::span<const std::string> names) {
+  RETURN_IF_ERROR(check_plain_file_names(path, names));
   std::vector<SegmentFile> files;
   for (const std::string& name : names) {
     const std::optional<postgres::SegmentFileName> fields = postgres::parse_segment_file_name(name);
     if (!fields) continue;
     const std::string& suffix = fields->suffix;
     if (suffix.empty() || suffix == ".partial") files.push_back({name, *fields});
-    for (const char* extension : {".gz", ".lz", ".zst", ".bz2", ".xz", ".br"}) {
-      const std::string plain_name = name.substr(0, name.size() - suffix.size());
-      if (!suffix.starts_with(extension) || std::ranges::binary_search(names, plain_name)) continue;
-      return make_error(ErrorCode::kInvalidArgument, "{} is compressed; decompress it first",
-                        (path / name).string());
-    }
   }
   if (files.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "{} has no WAL segment files", path.string());
@@ -101,6 +81,7 @@ Status SegmentDirectory::read_segment_size(std::span<const SegmentFile> files,
     ASSIGN_OR_RETURN(const auto file, std::move(opened));
     RETURN_IF_ERROR(file.read_at(0, bytes));
     const auto header = load<postgres::WalSegmentHeader>(bytes.data());
+    RETURN_IF_ERROR(check_uncompressed_content(file.get_path(), bytes));
     if (!postgres::is_valid_segment_size(header.segment_size)) continue;
     segment_size_ = header.segment_size;
     if (cursor.end_lsn == Lsn{}) return {};
@@ -114,16 +95,50 @@ Status SegmentDirectory::read_segment_size(std::span<const SegmentFile> files,
                     directory_.string());
 }
 
+// A timeline without a history file has no known ancestor.
+Result<std::string> SegmentDirectory::read_history_file(uint32_t timeline) const {
+  const std::string name = postgres::get_history_file_name(timeline);
+  if (!std::ranges::binary_search(file_names_, name)) return std::string();
+  wait_for_replacement(directory_ / name);
+  ASSIGN_OR_RETURN(const Bytes content, read_whole_file(directory_ / name));
+  return std::string(to_text(content));
+}
+
 // The history file is optional if no WAL of an older timeline is involved.
-Status SegmentDirectory::read_history(uint32_t timeline, uint32_t oldest_timeline) {
-  Result<Bytes> content = read_whole_file(directory_ / postgres::get_history_file_name(timeline));
-  if (!content && (content.error().code != ErrorCode::kNotFound || oldest_timeline < timeline)) {
-    return make_error(ErrorCode::kInvalidWal, "the switch from timeline {} to {} is unknown: {}",
-                      oldest_timeline, timeline, content.error().message);
+Status SegmentDirectory::select_history(uint32_t timeline, const postgres::WalCursor& cursor) {
+  ASSIGN_OR_RETURN(const std::string content, read_history_file(timeline));
+  ASSIGN_OR_RETURN(history_, postgres::parse_timeline_history(timeline, content));
+  const std::string name = postgres::get_history_file_name(timeline);
+  if (std::ranges::binary_search(file_names_, name)) return {};
+  history_start_lsn_ = cursor.end_lsn;
+  const uint32_t oldest_timeline = cursor.end_lsn == Lsn{} ? *timelines_.begin() : cursor.timeline;
+  if (oldest_timeline >= timeline) return {};
+  return make_error(ErrorCode::kInvalidWal,
+                    "the switch from timeline {} to {} is unknown: {} is missing", oldest_timeline,
+                    timeline, (directory_ / name).string());
+}
+
+Result<std::optional<uint32_t>> SegmentDirectory::find_sibling_timeline(
+    const postgres::WalCursor& cursor, Lsn end_lsn) const {
+  const uint32_t selected_timeline = history_.back().timeline;
+  ASSIGN_OR_RETURN(const std::string selected_content, read_history_file(selected_timeline));
+  ASSIGN_OR_RETURN(const auto listed_ranges,
+                   postgres::parse_listed_timelines(selected_timeline, selected_content));
+  for (const uint32_t timeline : timelines_) {
+    if (timeline < cursor.timeline ||
+        std::ranges::count(listed_ranges, timeline, &postgres::TimelineRange::timeline) != 0) {
+      continue;
+    }
+    ASSIGN_OR_RETURN(const std::string content, read_history_file(timeline));
+    ASSIGN_OR_RETURN(const auto history, postgres::parse_timeline_history(timeline, content));
+    const bool has_diverged = cursor.end_lsn != Lsn{} && history.size() > 1 &&
+                              !postgres::check_history_contains(history, cursor);
+    if (!has_diverged && postgres::find_timeline(history, end_lsn - 1) !=
+                             postgres::find_timeline(history_, end_lsn - 1)) {
+      return timeline;
+    }
   }
-  ASSIGN_OR_RETURN(history_,
-                   postgres::parse_timeline_history(timeline, content ? to_text(*content) : ""));
-  return {};
+  return std::nullopt;
 }
 
 // A timeline's first segment starts with a copy of its parent's, so the newest timeline is
@@ -144,20 +159,22 @@ void SegmentDirectory::select_file(SegmentFile file) {
 Result<size_t> SegmentDirectory::read_at(Lsn lsn, MutableByteSpan bytes) {
   const auto entry = files_.find(get_segment_start(lsn));
   if (entry == files_.end() || lsn >= entry->second.end_lsn) return 0;
+  if (lsn - lsn.value % kWalPageSize > last_page_lsn_) return 0;
   const auto& [start_lsn, file] = *entry;
   if (!open_file_ || open_file_lsn_ != start_lsn) {
     Result<BlockingFile> opened = BlockingFile::open(directory_ / file.name);
-    // pg_receivewal renames the segments that it completes.
-    if (!opened && opened.error().code == ErrorCode::kNotFound && !file.fields.suffix.empty()) {
-      opened = BlockingFile::open((directory_ / file.name).replace_extension());
+    // pg_receivewal removes the suffix of the segments that it completes, and a promotion adds it.
+    if (!opened && opened.error().code == ErrorCode::kNotFound) {
+      opened = BlockingFile::open(
+          (directory_ / file.name).replace_extension(file.fields.suffix.empty() ? ".partial" : ""));
     }
     // A running server recycles segments.
     if (!opened && opened.error().code == ErrorCode::kNotFound) return 0;
     ASSIGN_OR_RETURN(open_file_, std::move(opened));
     open_file_lsn_ = start_lsn;
   }
-  return open_file_->read_at(lsn - start_lsn,
-                             bytes.first(std::min(bytes.size(), file.end_lsn - lsn)));
+  const Lsn end_lsn = std::min(file.end_lsn, std::min(file.end_lsn, last_page_lsn_) + kWalPageSize);
+  return open_file_->read_at(lsn - start_lsn, bytes.first(std::min(bytes.size(), end_lsn - lsn)));
 }
 
 Result<size_t> SegmentDirectory::read_durably_at(Lsn lsn, MutableByteSpan bytes) {
@@ -166,58 +183,40 @@ Result<size_t> SegmentDirectory::read_durably_at(Lsn lsn, MutableByteSpan bytes)
   return read_size;
 }
 
-Result<bool> SegmentDirectory::is_page_written(Lsn page_lsn, uint32_t min_timeline) {
+Result<bool> SegmentDirectory::is_page_written(Lsn page_lsn) {
   std::array<uint8_t, sizeof(postgres::WalPageHeader)> bytes{};
   RETURN_IF_ERROR(read_at(page_lsn, bytes));
   const auto header = load<postgres::WalPageHeader>(bytes.data());
-  // Timelines start at 1, so such a page is damaged, and not recycled.
-  const bool has_zero_timeline = header.magic != 0 && header.timeline == 0;
   return header.page_lsn == page_lsn.value &&
-         (header.timeline >= min_timeline || has_zero_timeline);
+         (page_lsn < history_start_lsn_ ||
+          header.timeline >= postgres::find_timeline(history_, page_lsn));
 }
 
-Result<std::optional<Lsn>> SegmentDirectory::find_written_page_after(Lsn page_lsn,
-                                                                     uint32_t min_timeline) {
-  const Lsn segment_end_lsn = get_segment_start(page_lsn) + segment_size_;
-  for (Lsn lsn = page_lsn + kWalPageSize; lsn < segment_end_lsn; lsn = lsn + kWalPageSize) {
-    ASSIGN_OR_RETURN(const bool is_written, is_page_written(lsn, min_timeline));
-    if (is_written) return lsn;
-  }
-  for (auto entry = files_.lower_bound(segment_end_lsn); entry != files_.end(); ++entry) {
-    ASSIGN_OR_RETURN(const bool is_written, is_page_written(entry->first, min_timeline));
-    if (is_written) return entry->first;
-  }
-  return std::nullopt;
-}
-
-Result<std::optional<Lsn>> SegmentDirectory::find_abandoned_page_after(Lsn lsn) {
-  const Lsn first_page_lsn = lsn - lsn.value % kWalPageSize + kWalPageSize;
-  for (const auto& [start_lsn, file] : files_) {
-    if (file.fields.timeline == 1) continue;
-    for (Lsn page_lsn = std::max(start_lsn, first_page_lsn); page_lsn < file.end_lsn;
-         page_lsn = page_lsn + kWalPageSize) {
-      std::array<uint8_t, sizeof(postgres::WalPageHeader)> bytes{};
-      RETURN_IF_ERROR(read_at(page_lsn, bytes));
-      const auto header = load<postgres::WalPageHeader>(bytes.data());
-      if (header.page_lsn == page_lsn.value &&
-          header.timeline < postgres::find_timeline(history_, page_lsn)) {
-        return page_lsn;
-      }
+Status SegmentDirectory::find_last_page() {
+  Lsn last_page_lsn;
+  for (auto entry = files_.rbegin(); entry != files_.rend() && last_page_lsn == Lsn{}; ++entry) {
+    const auto& [start_lsn, file] = *entry;
+    ASSIGN_OR_RETURN(const bool is_segment_written, is_page_written(start_lsn));
+    if (!is_segment_written) continue;
+    for (Lsn page_lsn = start_lsn; page_lsn < file.end_lsn; page_lsn = page_lsn + kWalPageSize) {
+      ASSIGN_OR_RETURN(const bool is_written, is_page_written(page_lsn));
+      if (is_written) last_page_lsn = page_lsn;
     }
   }
-  return std::nullopt;
+  last_page_lsn_ = last_page_lsn;
+  return {};
 }
 
 std::string SegmentDirectory::describe_absence(Lsn lsn) const {
   const auto entry = files_.find(get_segment_start(lsn));
+  const uint32_t timeline = postgres::find_timeline(history_, lsn);
   if (entry == files_.end() || lsn >= entry->second.end_lsn) {
-    const uint32_t timeline = postgres::find_timeline(history_, lsn);
     return fmt::format("segment {} is missing from {}",
                        postgres::get_segment_file_name(timeline, lsn, segment_size_),
                        directory_.string());
   }
-  return fmt::format("segment {} has no WAL at offset {}",
-                     (directory_ / entry->second.name).string(), lsn - entry->first);
+  return fmt::format("segment {} has no WAL at offset {} on timeline {}",
+                     (directory_ / entry->second.name).string(), lsn - entry->first, timeline);
 }
 
 }  // namespace pagestore::wal_source

@@ -10,7 +10,9 @@
 
 namespace pagestore::wal_source {
 
-// Buffers about one chunk or one record. The directory may be written meanwhile. Not thread-safe.
+// Returns the records that are valid, and does not decide whether they are all of the source's WAL;
+// ProvenWalReader does. Buffers about one chunk or one record. The directory may be written
+// meanwhile. Not thread-safe.
 class SegmentReader {
  public:
   struct Options {
@@ -24,11 +26,17 @@ class SegmentReader {
   // pending backup.
   static Result<SegmentReader> open(const std::filesystem::path& directory,
                                     const postgres::WalCursor& cursor, const Options& options);
+  // Ignores options.timeline.
+  static Result<SegmentReader> open(SegmentDirectory directory, const postgres::WalCursor& cursor,
+                                    const Options& options);
 
-  // Returns the next chunk, or nullopt at until_lsn or at the end of the WAL. Returns kInvalidWal
-  // with the LSN and the cause at an invalid record, and at a gap that more WAL follows, once every
-  // record before it has been returned.
+  // Returns the next chunk, or nullopt at until_lsn or after the last whole record. Returns
+  // kInvalidWal with the LSN and the cause at an invalid record, and at a gap that more WAL
+  // follows, once every record before it has been returned.
   Result<std::optional<postgres::WalChunk>> read_chunk();
+
+  // Continues at get_cursor() with other limits.
+  void set_limits(Lsn until_lsn, size_t target_chunk_size);
 
   // Returns the cursor after the last chunk.
   [[nodiscard]] const postgres::WalCursor& get_cursor() const { return chunker_->get_cursor(); }
@@ -36,27 +44,33 @@ class SegmentReader {
   // Returns true if every record that ends at or below until_lsn has been returned.
   [[nodiscard]] bool has_reached_until_lsn() const;
 
-  // Describes the incomplete record at the end of the WAL; empty if there is none.
-  [[nodiscard]] const std::string& get_torn_tail() const { return torn_tail_; }
+  // See WalChunker.
+  [[nodiscard]] bool is_reported_end_lsn(Lsn lsn) const {
+    return chunker_->is_reported_end_lsn(lsn);
+  }
 
-  // Returns the position at which reading started, and an upper bound of where it will end.
+  // The next two are for a result of nullopt before until_lsn.
+  // Returns why no further record is complete.
+  [[nodiscard]] std::string describe_stop() const;
+  // Fails unless until_lsn is a page boundary, and the bytes up to it are the start of one record.
+  // A segment can end like that, and so can the flushed WAL of a primary.
+  Status check_unfinished_record() const;
+
+  [[nodiscard]] const SegmentDirectory& get_directory() const { return directory_; }
+
+  // Returns the position at which reading started.
   [[nodiscard]] Lsn get_start_lsn() const { return start_lsn_; }
-  [[nodiscard]] Lsn estimate_end_lsn() const;
 
  private:
   SegmentReader(SegmentDirectory directory, const postgres::WalCursor& cursor,
                 const Options& options);
   void restart_at(const postgres::WalCursor& cursor,
                   const std::optional<postgres::PendingBackup>& pending_backup);
-  Result<bool> check_last_record(const postgres::WalCursor& cursor);
+  Status check_last_record(const postgres::WalCursor& cursor);
   Status check_pending_backup();
-  Status stop_before_abandoned_wal();
-  Result<std::optional<postgres::WalChunk>> read_chunk_at_withheld_page();
-  [[nodiscard]] bool has_reached_chunker_limit() const;
-  Result<bool> is_at_recycled_bytes();
-  Result<std::optional<postgres::WalChunk>> read_contiguous_chunk();
   Status check_first_chunk(const postgres::WalChunk& chunk);
-  Status check_end_of_wal();
+  Status check_gap() const;
+  [[nodiscard]] Lsn get_stop_lsn() const;
 
   SegmentDirectory directory_;
   Options options_;
@@ -64,9 +78,6 @@ class SegmentReader {
   Lsn start_lsn_;
   Lsn read_lsn_;  // The next byte for the chunker.
   Bytes read_buffer_;
-  std::string torn_tail_;
-  bool stops_before_abandoned_wal_ = false;  // until_lsn is lower than the caller's.
-  bool has_start_record_ = false;  // The directory has the last record of the initial cursor.
 };
 
 }  // namespace pagestore::wal_source

@@ -6,7 +6,9 @@
 #include <thread>
 
 #include "net/temporary_directory.h"
+#include "postgres/data_directory.h"
 #include "postgres/wal_test_support.h"
+#include "wal_source/proven_wal_reader.h"
 
 namespace {
 std::set<std::string> synced_paths;
@@ -33,7 +35,6 @@ constexpr Lsn kStartLsn{4 * kMiB};
 struct ReadOutcome {
   WalCursor cursor;
   std::string error;
-  std::string torn_tail;
 };
 
 // The directory has three segments of records, the last of them half full.
@@ -76,13 +77,29 @@ class SegmentReaderTest : public testing::Test {
     if (!reader) return {cursor, reader.error().message};
     auto chunk = reader->read_chunk();
     while (chunk && *chunk) chunk = reader->read_chunk();
-    return {reader->get_cursor(), chunk ? "" : chunk.error().message, reader->get_torn_tail()};
+    return {reader->get_cursor(), chunk ? "" : chunk.error().message};
+  }
+
+  // The cursor of the result is that after the last returned chunk.
+  [[nodiscard]] ReadOutcome read_proven(const ProvenWalReader::Options& options) const {
+    auto reader = ProvenWalReader::open(directory, cursors[0], options);
+    if (!reader) return {cursors[0], reader.error().message};
+    WalCursor cursor = cursors[0];
+    auto chunk = reader->read_chunk();
+    for (; chunk && *chunk; chunk = reader->read_chunk()) cursor = (*chunk)->end_cursor;
+    return {cursor, chunk ? "" : chunk.error().message};
+  }
+
+  void expect_proven_end(const ProvenWalReader::Options& options, const WalCursor& cursor) const {
+    const ReadOutcome outcome = read_proven(options);
+    EXPECT_EQ(outcome.cursor, cursor);
+    EXPECT_EQ(outcome.error, "");
   }
 
   void expect_whole_stream(const WalCursor& cursor) const {
     const ReadOutcome outcome = read_all(cursor);
     EXPECT_EQ(outcome.cursor, cursors.back());
-    EXPECT_EQ(outcome.error + outcome.torn_tail, "");
+    EXPECT_EQ(outcome.error, "");
   }
 
   void expect_refusal_at(uint64_t offset, const std::string& cause) const {
@@ -141,14 +158,153 @@ TEST_F(SegmentReaderTest, IgnoresRecycledPreallocatedAndUnrelatedFiles) {
   expect_whole_stream(cursors[0]);
 }
 
-TEST_F(SegmentReaderTest, ReportsATornTailWithoutAnError) {
+TEST_F(SegmentReaderTest, ReadsASegmentThatAPromotionRenamesAfterTheListing) {
+  auto reader = SegmentReader::open(directory, cursors[0], {});
+  fs::rename(get_path(2), get_path(2) + ".partial");
+  while (reader->read_chunk().value()) {
+  }
+  EXPECT_EQ(reader->get_cursor(), cursors.back());
+}
+
+TEST_F(SegmentReaderTest, FailsIfTheLastSegmentIsRemovedAfterTheListing) {
+  auto reader = ProvenWalReader::open(directory, cursors[0], {.until_lsn = cursors.back().end_lsn});
+  fs::remove(get_path(2));
+  auto chunk = reader->read_chunk();
+  while (chunk && *chunk) chunk = reader->read_chunk();
+  EXPECT_FALSE(chunk);
+  EXPECT_FALSE(reader->read_chunk());
+}
+
+TEST_F(SegmentReaderTest, WithoutAnEndReturnsTheRecordsBeforeTheLastPageAndNamesTheOptions) {
+  const Lsn end_lsn = cursors.back().end_lsn;
+  const ReadOutcome outcome = read_proven({});
+  EXPECT_EQ(outcome.cursor, find_cursor(end_lsn - kStartLsn - end_lsn.value % kWalPageSize));
+  EXPECT_THAT(outcome.error, AllOf(HasSubstr("--until-lsn"), HasSubstr("--complete-segments"),
+                                   HasSubstr("valid records end at " + to_string(end_lsn))));
+}
+
+TEST_F(SegmentReaderTest, EndMarkerProvesTheEndUnlessRecordsFollowIt) {
+  const fs::path early_path =
+      directory / postgres::get_end_marker_name(cursors.rbegin()[1].end_lsn);
+  write_file(early_path, {});
+  EXPECT_THAT(read_proven({}).error, HasSubstr("content after its end marker"));
+  fs::rename(early_path, directory / postgres::get_end_marker_name(cursors.back().end_lsn));
+  expect_proven_end({}, cursors.back());
+  fs::remove(get_path(2));
+  EXPECT_THAT(read_proven({}).error, HasSubstr("is missing"));
+}
+
+TEST_F(SegmentReaderTest, ShutdownCheckpointProvesTheEndUnlessTheServerIsStartedMeanwhile) {
+  postgres::WalWriter writer(cursors.back());
+  postgres::Checkpoint checkpoint{
+      .redo_lsn = cursors.back().end_lsn, .timeline = 1, .previous_timeline = 1};
+  postgres::test_support::append_record(writer,
+                                        {postgres::kXlogId, postgres::kXlogShutdownCheckpoint,
+                                         postgres::test_support::pack_values(checkpoint)});
+  write_file(get_path(2), writer.take_chunk(), checkpoint.redo_lsn.value % kSegmentSize);
+  // The versions, the alignment, and the sizes of pages and segments.
+  std::array<uint8_t, postgres::kControlFileContentSize> fields{};
+  for (const auto& [offset, value] : std::map<size_t, uint32_t>{{8, 1300},
+                                                                {12, postgres::kCatalogVersion},
+                                                                {204, 8},
+                                                                {216, kPageSize},
+                                                                {220, postgres::kBlocksPerSegment},
+                                                                {224, kWalPageSize},
+                                                                {228, kSegmentSize}}) {
+    store(&fields[offset], value);
+  }
+  const TemporaryDirectory data_directory;
+  const fs::path control_path = fs::path(data_directory.get_path()) / postgres::kControlFilePath;
+  fs::create_directory(control_path.parent_path());
+  write_file(control_path, make_shutdown_control_file(fields, checkpoint, {}));
+  directory = fs::path(data_directory.get_path()) / "pg_wal";
+  fs::create_directory_symlink(temporary.get_path(), directory);
+  expect_proven_end({}, writer.get_cursor());
+
+  auto reader = ProvenWalReader::open(directory, cursors[0], {});
+  checkpoint.redo_lsn = writer.get_cursor().end_lsn;
+  write_file(control_path, make_shutdown_control_file(fields, checkpoint, {}));
+  auto chunk = reader->read_chunk();
+  while (chunk && *chunk) chunk = reader->read_chunk();
+  ASSERT_FALSE(chunk);
+  EXPECT_THAT(chunk.error().message, HasSubstr("the server was started"));
+}
+
+TEST_F(SegmentReaderTest, TornRecordBeforeTheStatedEndIsAnError) {
   for (const size_t size : {size_t{20000}, 2 * kWalPageSize, size_t{0}}) {
     fs::resize_file(get_path(2), size);
-    const ReadOutcome outcome = read_all(cursors[0]);
+    const ReadOutcome outcome = read_proven({.until_lsn = cursors.back().end_lsn});
     EXPECT_EQ(outcome.cursor, find_cursor(2 * kSegmentSize + size));
-    EXPECT_EQ(outcome.error, "");
-    EXPECT_THAT(outcome.torn_tail, HasSubstr(to_string(outcome.cursor.end_lsn)));
+    EXPECT_THAT(outcome.error, HasSubstr("beyond the end of the WAL"));
   }
+}
+
+TEST_F(SegmentReaderTest, StatedEndMayBeAPageBoundaryWithinAnUnfinishedRecord) {
+  const size_t offset = 2 * kSegmentSize + 2 * kWalPageSize;
+  fs::resize_file(get_path(2), 2 * kWalPageSize);
+  expect_proven_end({.until_lsn = kStartLsn + offset}, find_cursor(offset));
+}
+
+TEST_F(SegmentReaderTest, CompleteSegmentsEndWithTheLastSegment) {
+  const ProvenWalReader::Options options{.has_complete_segments = true};
+  EXPECT_THAT(read_proven(options).error, HasSubstr("if the last segment is unfinished"));
+  fs::remove(get_path(2));
+  expect_proven_end(options, find_cursor(2 * kSegmentSize));
+  fs::rename(get_path(1), get_path(1) + ".partial");
+  EXPECT_THAT(read_proven(options).error, HasSubstr("000000010000000000000005.partial"));
+  write_file(get_path(1), get_segment(1).first(kSegmentSize - kWalPageSize));
+  EXPECT_THAT(read_proven(options).error, HasSubstr("has no WAL at offset"));
+  fs::remove(get_path(0));
+  EXPECT_THAT(read_proven(options).error, HasSubstr("gap"));
+}
+
+TEST_F(SegmentReaderTest, NoFlippedBitInTheLastPageOfAnArchiveOmitsARecordSilently) {
+  fs::remove(get_path(1));
+  fs::remove(get_path(2));
+  const WalCursor end_cursor = find_cursor(kSegmentSize);
+  const size_t record_offset = end_cursor.last_record_lsn - kStartLsn;
+  for (const size_t header_offset : {kSegmentSize - kWalPageSize, record_offset}) {
+    for (size_t bit_index = 0; bit_index < 8 * sizeof(postgres::RecordHeader); ++bit_index) {
+      const size_t offset = header_offset + bit_index / 8;
+      const std::array<uint8_t, 1> damaged{
+          static_cast<uint8_t>(get_segment(0)[offset] ^ (1U << bit_index % 8))};
+      write_file(get_path(0), damaged, offset);
+      const ReadOutcome outcome = read_proven({.has_complete_segments = true});
+      EXPECT_TRUE(!outcome.error.empty() || outcome.cursor == end_cursor) << "offset=" << offset;
+      write_file(get_path(0), get_segment(0).subspan(offset, 1), offset);
+    }
+  }
+}
+
+TEST_F(SegmentReaderTest, SiblingTimelinesAreAmbiguousAfterTheirFork) {
+  write_file(directory / "00000002.history",
+             to_bytes(fmt::format("1\t{}\n", cursors[400].end_lsn)));
+  write_file(directory / "00000003.history",
+             to_bytes(fmt::format("1\t{}\n", cursors[500].end_lsn)));
+  const ReadOutcome outcome = read_proven({.has_complete_segments = true});
+  EXPECT_EQ(outcome.cursor, cursors[0]);
+  EXPECT_THAT(outcome.error, AllOf(HasSubstr("ambiguous"), HasSubstr("--timeline")));
+  expect_proven_end({.until_lsn = cursors[400].end_lsn}, cursors[400]);
+  expect_proven_end({.has_complete_segments = true, .timeline = 3}, cursors[500]);
+}
+
+TEST_F(SegmentReaderTest, NamesTheCompressionOfAnArchive) {
+  const std::string checksum = "-" + std::string(40, 'a');
+  for (const auto& [suffix, cause] : std::map<std::string, std::string>{{".gz.partial", "gzip"},
+                                                                        {".zst", "zstd"},
+                                                                        {checksum + ".lz4", "LZ4"},
+                                                                        {checksum, "pgBackRest"}}) {
+    write_file(get_path(3) + suffix, {});
+    EXPECT_THAT(read_all({}).error, HasSubstr(cause));
+    fs::remove(get_path(3) + suffix);
+  }
+  write_file(get_path(0), to_bytes("BZh9"));
+  EXPECT_THAT(read_all({}).error, HasSubstr("bzip2"));
+  write_file(directory / "00000002.history.xz", {});
+  EXPECT_THAT(read_all({}).error, HasSubstr("with xz"));
+  fs::create_directory(directory / "0000000100000000");
+  write_file(directory / "0000000100000000" / ("000000010000000000000009" + checksum + ".lz4"), {});
+  EXPECT_THAT(read_all({}).error, HasSubstr("LZ4"));
 }
 
 TEST_F(SegmentReaderTest, RefusesAMissingSegment) {

@@ -41,15 +41,17 @@ void run_command(sdk::Database& database, std::optional<sdk::Writer>& writer,
                  const std::string& line) {
   std::istringstream fields(line);
   std::string command;
-  uint64_t number = 0;  // A byte count or an LSN.
+  uint64_t number = 0;  // A byte count, an LSN or a timeline.
   fields >> command >> number;
   if (command == "open_writer") {
-    print_result(database.open_writer(),
+    print_result(number == 0 ? database.open_writer() : database.open_writer(number),
                  [&](auto& value) { print_lsn(writer.emplace(std::move(value)).get_end_lsn()); });
   } else if (command == "append" && writer) {
     std::vector<uint8_t> bytes(number);
     std::cin.read(reinterpret_cast<char*>(bytes.data()), std::ssize(bytes));
-    print_result(writer->append(bytes), print_lsn);
+    sdk::Lsn end_lsn = 0;
+    print_result(fields >> end_lsn ? writer->append_until(bytes, end_lsn) : writer->append(bytes),
+                 print_lsn);
   } else if (command == "get_commit_lsn") {
     print_result(database.get_commit_lsn(), print_lsn);
   } else if (command == "get_pages") {

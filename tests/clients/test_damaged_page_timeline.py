@@ -5,7 +5,6 @@ from pagestore import ErrorCode, PagestoreError, cut_wal_chunks
 
 from tests.clients.test_wal_stream_end import PAGE_SIZE, SEGMENT_SIZE, get_start_lsn
 from tests.support import postgres
-from tests.support.open_bugs import check_promise, open_bug
 from tests.support.sdk_driver import SdkDriver
 
 # Page indexes in the segment.
@@ -56,22 +55,34 @@ def set_page_timelines(segment, timelines):
     return bytes(content).ljust(SEGMENT_SIZE, b"\0")
 
 
-def append_with_command(cluster, wal_directory, content, timeline=1):
+def find_end_lsn(content, timeline=1):
+    """Returns the end of the last whole record in the written pages of a segment."""
+    start_lsn, size = get_start_lsn(content), len(content.rstrip(b"\0"))
+    *_, chunk = cut_wal_chunks(content[:size], start_lsn, SEGMENT_SIZE, timeline=timeline)
+    return chunk.start_lsn + len(chunk.content)
+
+
+def append_with_command(cluster, wal_directory, content, timeline=1, end_lsn=None):
     name = f"{timeline:08X}{get_start_lsn(content) // SEGMENT_SIZE:016X}"
     (wal_directory / name).write_bytes(content)
-    return cluster.run("wal", "append", "db", f"--wal-directory={wal_directory}", check=False)
+    end_option = f"--until-lsn={postgres.format_lsn(end_lsn)}" if end_lsn else "--complete-segments"
+    options = [f"--wal-directory={wal_directory}", end_option]
+    return cluster.run("wal", "append", "db", *options, check=False)
 
 
-def append_with_library(cluster, create_client, library, content):
+def append_with_library(
+    cluster, create_client, library, content, timeline=0, end_lsn=None, name="db"
+):
     """Returns the error code, or None after a success."""
     try:
         if library == "cpp":
-            with SdkDriver(cluster, "db") as driver:
-                driver.run_command("open_writer")
-                driver.append_bytes(content)
+            with SdkDriver(cluster, name) as driver:
+                driver.run_command(f"open_writer {timeline}")
+                driver.append_bytes(content, end_lsn)
         else:
-            writer = create_client(cluster).open_database("db").open_writer()
-            for chunk in cut_wal_chunks(content, get_start_lsn(content), SEGMENT_SIZE):
+            writer = create_client(cluster).open_database(name).open_writer()
+            options = {"timeline": timeline or writer.initial_cursor.timeline, "end_lsn": end_lsn}
+            for chunk in cut_wal_chunks(content, get_start_lsn(content), SEGMENT_SIZE, **options):
                 writer.append(chunk)
     except PagestoreError as error:
         return error.code
@@ -83,49 +94,62 @@ def test_intact_segment_is_accepted_after_a_damaged_copy(
     cluster, create_client, segment, tmp_path, page_index
 ):
     start_lsn = get_start_lsn(segment)
-    path = tmp_path / f"{1:08X}{start_lsn // SEGMENT_SIZE:016X}"
     cluster.run("database", "create", "db", "--shards=1")
     for content, exit_status in [(flip_timeline_bit(segment, page_index), 1), (segment, 0)]:
-        path.write_bytes(content)
-        result = cluster.run("wal", "append", "db", f"--wal-directory={tmp_path}", check=False)
+        result = append_with_command(cluster, tmp_path, content)
         assert result.returncode == exit_status, result.stderr
     assert create_client(cluster).open_database("db").get_commit_lsn() == start_lsn + SEGMENT_SIZE
 
 
 @pytest.mark.parametrize("library", ["cpp", "python"])
-@pytest.mark.parametrize(
-    "page_index",
-    [
-        pytest.param(FIRST_PAGE, marks=open_bug("bug-damaged-timeline-of-first-record")),
-        PAGE_WITHIN_RECORD,
-        PAGE_WITH_RECORDS,
-    ],
-)
+@pytest.mark.parametrize("page_index", [FIRST_PAGE, PAGE_WITHIN_RECORD, PAGE_WITH_RECORDS])
 def test_library_omits_no_wal_without_an_error(
     cluster, create_client, segment, library, page_index
 ):
     content = flip_timeline_bit(segment, page_index)
     cluster.run("database", "create", "db", "--shards=1")
     error_code = append_with_library(cluster, create_client, library, content)
-    check_promise(error_code == ErrorCode.INVALID_WAL, f"the append ended with {error_code=}")
+    assert error_code == ErrorCode.INVALID_WAL
+    writer = create_client(cluster).open_database("db").open_writer()
+    assert writer.initial_cursor.timeline == (0 if page_index == FIRST_PAGE else 1)
+
+
+@pytest.mark.parametrize("library", ["cpp", "python"])
+def test_empty_log_starts_only_on_the_stated_timeline(cluster, create_client, segment, library):
+    content = set_page_timelines(segment, [3])[:PAGE_SIZE]
+    cluster.run("database", "create", "db", "--shards=1")
+    for timeline, error_code in [
+        (0, ErrorCode.INVALID_WAL),
+        (2, ErrorCode.INVALID_WAL),
+        (7, ErrorCode.INVALID_WAL),
+        (3, None),
+    ]:
+        assert append_with_library(cluster, create_client, library, content, timeline) == error_code
 
 
 @pytest.mark.parametrize("writer", ["command", "cpp", "python"])
-@pytest.mark.parametrize(
-    "timeline", [1, pytest.param(3, marks=open_bug("bug-damaged-timeline-taken-as-torn-tail"))]
-)
+@pytest.mark.parametrize("timeline", [1, 3])
+@pytest.mark.parametrize("has_end_lsn", [False, True])
 def test_lower_timeline_of_the_last_page_is_reported(
-    cluster, create_client, segment, tmp_path, writer, timeline
+    cluster, create_client, segment, tmp_path, writer, timeline, has_end_lsn
 ):
     content = set_page_timelines(segment, [timeline] * PAGE_WITH_RECORDS + [timeline ^ 1])
+    intact_content = set_page_timelines(segment, [timeline] * (PAGE_WITH_RECORDS + 1))
+    end_lsn = find_end_lsn(intact_content, timeline)
+    arguments = content, timeline, end_lsn if has_end_lsn else None
     cluster.run("database", "create", "db", "--shards=1")
     if writer == "command":
-        result = append_with_command(cluster, tmp_path, content, timeline)
-        check_promise(result.returncode == 1, f"exit_status={result.returncode}")
-        assert b"unexpected timeline=0" in result.stderr
+        result = append_with_command(cluster, tmp_path, *arguments)
+        assert result.returncode == 1
+        assert f"has no WAL at offset {PAGE_WITH_RECORDS * PAGE_SIZE}" in result.stderr.decode()
+        result = cluster.run("wal", "append", "db", f"--wal-directory={tmp_path}", check=False)
+        assert result.returncode == 1
     else:
-        error_code = append_with_library(cluster, create_client, writer, content)
-        check_promise(error_code == ErrorCode.INVALID_WAL, f"the append ended with {error_code=}")
+        error_code = append_with_library(cluster, create_client, writer, *arguments)
+        assert error_code == ErrorCode.INVALID_WAL
+    result = append_with_command(cluster, tmp_path, intact_content, timeline, end_lsn)
+    assert result.returncode == 0, result.stderr
+    assert create_client(cluster).open_database("db").get_commit_lsn() == end_lsn
 
 
 @pytest.mark.parametrize("page_distance", [0, 10], ids=["end_of_first_record", "before_it"])
@@ -138,7 +162,8 @@ def test_command_refuses_a_damaged_timeline_up_to_the_first_record(
     content = flip_timeline_bit(continued_segment, page_index)
     cluster.run("database", "create", "db", "--shards=1")
     result = append_with_command(cluster, tmp_path, content)
-    assert result.returncode == 1 and b"unexpected timeline" in result.stderr, result
+    cause = b"timeline decreases" if page_distance else b"unexpected timeline"
+    assert result.returncode == 1 and cause in result.stderr, result
     result = append_with_command(cluster, tmp_path, continued_segment)
     assert result.returncode == 0, result.stderr
     assert create_client(cluster).open_database("db").get_commit_lsn() == start_lsn + SEGMENT_SIZE

@@ -6,7 +6,6 @@ from pagestore import ErrorCode, PagestoreError, cut_wal_chunks
 from tests.clients.test_damaged_page_timeline import append_with_command, append_with_library
 from tests.clients.test_wal_stream_end import PAGE_SIZE, SEGMENT_SIZE, get_start_lsn
 from tests.support import postgres
-from tests.support.open_bugs import check_promise, open_bug
 
 
 @pytest.fixture(scope="module")
@@ -51,9 +50,10 @@ def damage_last_record(segment, start_offset, end_offset):
 def test_python_reports_a_damaged_length_of_any_record(segment, padded_size):
     record_ranges = list_record_ranges(segment)
     assert len(record_ranges) > 200
+    cause = "does not continue the WAL" if padded_size else "corrupt record.*total_bytes="
     for record_range in record_ranges:
         content = damage_last_record(segment, *record_range).ljust(padded_size, b"\0")
-        with pytest.raises(PagestoreError, match="corrupt record.*total_bytes="):
+        with pytest.raises(PagestoreError, match=cause):
             list(cut_wal_chunks(content, get_start_lsn(segment), SEGMENT_SIZE))
 
 
@@ -65,13 +65,7 @@ def test_python_accepts_content_that_ends_within_any_record(segment):
 
 
 @pytest.mark.parametrize("writer", ["command", "cpp"])
-@pytest.mark.parametrize(
-    "padded_size",
-    [
-        SEGMENT_SIZE,
-        pytest.param(0, marks=open_bug("bug-python-chunker-ignores-continuation-length")),
-    ],
-)
+@pytest.mark.parametrize("padded_size", [SEGMENT_SIZE, 0])
 def test_cpp_reports_a_damaged_length_in_the_last_page(
     cluster, create_client, segment, tmp_path, writer, padded_size
 ):
@@ -79,9 +73,11 @@ def test_cpp_reports_a_damaged_length_in_the_last_page(
     content = damage_last_record(segment, *record_range).ljust(padded_size, b"\0")
     cluster.run("database", "create", "db", "--shards=1")
     if writer == "command":
-        result = append_with_command(cluster, tmp_path, content)
-        check_promise(result.returncode == 1, f"exit_status={result.returncode}")
-        assert b"corrupt record" in result.stderr
+        end_lsn = get_start_lsn(segment) + record_range[1]
+        assert append_with_command(cluster, tmp_path, content, end_lsn=end_lsn).returncode == 1
+        result = cluster.run("wal", "append", "db", f"--wal-directory={tmp_path}", check=False)
+        assert result.returncode == 1
+        assert append_with_command(cluster, tmp_path, content).returncode == 1
+        assert append_with_command(cluster, tmp_path, segment, end_lsn=end_lsn).returncode == 0
     else:
-        error_code = append_with_library(cluster, create_client, writer, content)
-        check_promise(error_code == ErrorCode.INVALID_WAL, f"the append ended with {error_code=}")
+        assert append_with_library(cluster, create_client, writer, content) == ErrorCode.INVALID_WAL

@@ -184,7 +184,10 @@ def test_stream_may_start_within_a_record_and_a_record_may_span_segments(
         name = f"00000001{(FIRST_LSN + offset) // SEGMENT_SIZE:016X}"
         (tmp_path / name).write_bytes(wal[offset : offset + SEGMENT_SIZE])
     cluster.run("database", "create", "other", "--shards=1")
-    summary = cluster.run_json("wal", "append", "other", f"--wal-directory={tmp_path}")
+    append = ["wal", "append", "other", f"--wal-directory={tmp_path}"]
+    end_lsn = postgres.format_lsn(lsn)
+    assert f"valid records end at {end_lsn}," in cluster.run(*append, check=False).stderr.decode()
+    summary = cluster.run_json(*append, f"--until-lsn={end_lsn}")
     assert parse_lsn(summary["end_lsn"]) == lsn > FIRST_LSN + SEGMENT_SIZE
 
 

@@ -10,7 +10,7 @@ from pagestore import Client, Credentials
 
 from tests.support.client_network import ClientNetwork
 from tests.support.cluster import wait_until
-from tests.support.postgres import PostgresServer, create_scratch_directory, parse_lsn
+from tests.support.postgres import PostgresServer, create_scratch_directory, format_lsn, parse_lsn
 from tests.support.sdk_driver import SdkDriver
 from tests.support.wal_generator import SEGMENT_SIZE, WalGenerator
 
@@ -62,7 +62,8 @@ def test_cpp_writer_sends_wal_once(network, cluster, tmp_path, client_name):
         for number, offset in enumerate(range(0, len(content), SEGMENT_SIZE), 1):
             segment = content[offset : offset + SEGMENT_SIZE].ljust(SEGMENT_SIZE, b"\0")
             (tmp_path / f"{1:08X}{number:016X}").write_bytes(segment)
-        cluster.run("wal", "append", "db", f"--wal-directory={tmp_path}")
+        options = [f"--wal-directory={tmp_path}", f"--until-lsn={format_lsn(generator.end_lsn)}"]
+        cluster.run("wal", "append", "db", *options)
     else:
         with SdkDriver(cluster, "db") as driver:
             driver.run_command("open_writer")

@@ -43,7 +43,9 @@ def test_python_chunks_end_before_a_page_of_a_former_timeline(segment):
     content = bytearray(content)
     for offset in range(0, end_offset, PAGE_SIZE):
         struct.pack_into("<I", content, offset + 4, 2)
-    chunks = cut_wal_chunks(bytes(content), start_lsn, SEGMENT_SIZE)
+    with pytest.raises(PagestoreError, match="pass end_lsn"):
+        list(cut_wal_chunks(bytes(content), start_lsn, SEGMENT_SIZE, timeline=2))
+    chunks = cut_wal_chunks(bytes(content), start_lsn, SEGMENT_SIZE, timeline=2, end_lsn=lsn)
     assert sum(len(chunk.content) for chunk in chunks) == end_offset
 
 

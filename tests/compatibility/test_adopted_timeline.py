@@ -14,5 +14,12 @@ def test_intact_segment_is_accepted_after_the_upgrade(tmp_path):
     subprocess.run(["tar", "--extract", f"--file={ARCHIVE}"], cwd=tmp_path, check=True)
     with Cluster(tmp_path / "cluster") as cluster:
         cluster.start()
-        result = cluster.run("wal", "append", "db", f"--wal-directory={tmp_path}/wal", check=False)
+        result = cluster.run(
+            "wal",
+            "append",
+            "db",
+            f"--wal-directory={tmp_path}/wal",
+            "--complete-segments",
+            check=False,
+        )
     check_promise(result.returncode == 0, result.stderr.decode())

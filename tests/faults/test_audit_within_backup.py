@@ -49,7 +49,7 @@ def test_audit_accepts_a_table_that_was_dropped_during_the_backup(start_cluster,
         server.mark_lsn()
         cluster = start_cluster(*SIZE_OPTIONS, "--memory-mib=512")
         cluster.run("database", "create", "db", "--shards=1", f"--from-base-backup={backup}")
-        cluster.run("wal", "append", "db", f"--wal-directory={server.wal_directory}")
+        cluster.run("wal", "append", "db", *server.get_wal_options())
         cluster.verify_database("db")
         result = cluster.run("audit", "db", check=False)
         assert result.returncode == 0, result.stdout + result.stderr

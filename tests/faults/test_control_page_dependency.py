@@ -35,7 +35,7 @@ def test_shard_serves_without_control_page_shard(
         options = [f"--source={source.conninfo}", "--shards=2", "--stripe-size=1"]
         cluster.run("database", "create", "db", *options)
         source.mark_lsn()
-        cluster.run("wal", "append", "db", f"--wal-directory={source.wal_directory}")
+        cluster.run("wal", "append", "db", *source.get_wal_options())
     database = create_client(cluster).open_database("db")
     lsn, shard_map = database.get_commit_lsn(), database.get_route().map
     server_names = {shard["id"]: shard["server"] for shard in cluster.show_database("db")["shards"]}

@@ -31,7 +31,7 @@ def server():
 
 def append_wal(cluster, server):
     server.mark_lsn()
-    cluster.run("wal", "append", "db", f"--wal-directory={server.wal_directory}")
+    cluster.run("wal", "append", "db", *server.get_wal_options())
     return parse_lsn(cluster.show_database("db")["commit_lsn"])
 
 

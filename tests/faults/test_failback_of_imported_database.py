@@ -23,7 +23,7 @@ def import_database(cluster):
         source.start()
         cluster.run("database", "create", *options, f"--source={source.conninfo}")
         source.mark_lsn()
-        cluster.run("wal", "append", "db", f"--wal-directory={source.wal_directory}")
+        cluster.run("wal", "append", "db", *source.get_wal_options())
 
 
 def test_shard_returns_to_its_cache(minio, monkeypatch, start_cluster, create_client):

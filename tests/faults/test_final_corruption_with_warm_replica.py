@@ -92,7 +92,7 @@ def test_verify_accepts_a_retention_lsn_within_the_backup(cluster, create_client
             lambda: cluster.show_database("db")["retention_lsn"] == end_lsn, "retention advances"
         )
         cluster.run("database", "set-retention", "db", "--retention=86400")
-        cluster.run(*append)
+        cluster.run("wal", "append", "db", *server.get_wal_options())
         wait_for_replicas(cluster, create_client(cluster).open_database("db"), replica_count)
 
         process = cluster.start_command("verify", "db", f"--lsn={last_lsn}")

@@ -370,7 +370,7 @@ def check_fsm_leaf_is_exact_or_refused(database, lsn):
         "--shards=1",
         f"--from-base-backup={database.backup_directory}",
     )
-    cluster.run("wal", "append", "expected", f"--wal-directory={source.wal_directory}")
+    cluster.run("wal", "append", "expected", *source.get_wal_options())
     expected, result = read_fsm_leaf(database, lsn, "expected"), read_fsm_leaf(database, lsn)
     assert expected.returncode == 0
     check_promise(

@@ -33,7 +33,7 @@ def test_size_is_served_without_the_other_shard(start_cluster, create_client, ha
             WHERE relname LIKE 'item_%' AND spcname = 'linked'""")
         cluster.run("database", "create", "db", f"--source={source.conninfo}", "--shards=2")
         source.mark_lsn()
-        cluster.run("wal", "append", "db", f"--wal-directory={source.wal_directory}")
+        cluster.run("wal", "append", "db", *source.get_wal_options())
     database = create_client(cluster, 10).open_database("db")
     lsn, shard_map = database.get_commit_lsn(), database.get_route().map
     server_names = {shard["id"]: shard["server"] for shard in cluster.show_database("db")["shards"]}

@@ -52,7 +52,7 @@ def test_verify_accepts_a_retention_lsn_within_the_backup(start_cluster, stateme
             lambda: cluster.show_database("db")["retention_lsn"] == end_lsn, "retention advances"
         )
         cluster.run("database", "set-retention", "db", "--retention=86400")
-        cluster.run(*append)
+        cluster.run("wal", "append", "db", *server.get_wal_options())
         cluster.run("export", "db", f"--lsn={last_lsn}", f"--output-directory={directory}/export")
 
         result = cluster.run("verify", "db", f"--lsn={last_lsn}", check=False)

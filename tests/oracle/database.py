@@ -11,7 +11,7 @@ from typing import Any
 from tests.oracle.comparison import compare_forks, index_forks
 from tests.oracle.recording import Recording
 from tests.support.cluster import Cluster, wait_until
-from tests.support.postgres import TIMEOUT_SECONDS, format_lsn, parse_lsn
+from tests.support.postgres import TIMEOUT_SECONDS, format_lsn, get_wal_options, parse_lsn
 
 
 class OracleDatabase:
@@ -40,8 +40,8 @@ class OracleDatabase:
 
     def append(self, until_lsn: int | None = None, wal_directory: Path | None = None) -> Any:
         options = [f"--until-lsn={format_lsn(until_lsn)}"] if until_lsn else []
-        directory_option = f"--wal-directory={wal_directory or self.recording.wal_directory}"
-        return self.run_json_command("wal", "append", directory_option, *options)
+        options = get_wal_options(wal_directory or self.recording.wal_directory, *options)
+        return self.run_json_command("wal", "append", *options)
 
     def get_commit_lsn(self) -> int:
         return parse_lsn(self.run_json_command("database", "show")["commit_lsn"])

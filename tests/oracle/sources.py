@@ -199,7 +199,7 @@ class Sources:
         return self.cluster.start_command("database", "create", DATABASE_NAME, *options)
 
     def append_wal(self, wal_directory: Path, *options: str) -> None:
-        self.run_command("wal append", f"--wal-directory={wal_directory}", *options)
+        self.run_command("wal append", *postgres.get_wal_options(wal_directory, *options))
 
     def start_follower(self, server: PostgresServer, *options: str) -> subprocess.Popen[str]:
         arguments: Sequence[str] = [DATABASE_NAME, f"--source={server.conninfo}", *options]

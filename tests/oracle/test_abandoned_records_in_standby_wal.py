@@ -1,10 +1,14 @@
 """`wal append` takes no record of an abandoned timeline from a standby's recycled segment."""
 
+import functools
 import shutil
 
 import pytest
+from pagestore import ErrorCode
 
+from tests.clients.test_damaged_page_timeline import append_with_library
 from tests.oracle.sources import (
+    DATABASE_NAME,
     NOTES_QUERY,
     insert_note,
     make_recovery_target,
@@ -12,11 +16,8 @@ from tests.oracle.sources import (
     wait_for_replay,
     wait_for_result,
 )
-from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import format_lsn, parse_lsn, run_program
 
-# A record of the background writer can shift the records of one timeline.
-OPEN_BUG = open_bug("bug-append-takes-abandoned-records", is_race=True)
 SEGMENT_SIZE = 1 << 20
 WAL_PAGE_SIZE = 8192
 
@@ -58,8 +59,8 @@ def start_rewound_standby(sources, wal_recycle, new_note, old_note_count):
     ("wal_recycle", "new_note"),
     [
         pytest.param("off", "new_1", id="control"),
-        pytest.param("on", "new_1", id="equal_record_sizes", marks=OPEN_BUG),
-        pytest.param("on", "new_with_another_size", id="other_record_sizes", marks=OPEN_BUG),
+        pytest.param("on", "new_1", id="equal_record_sizes"),
+        pytest.param("on", "new_with_another_size", id="other_record_sizes"),
     ],
 )
 def test_append_ends_with_the_wal_that_a_standby_has_received(sources, wal_recycle, new_note):
@@ -67,27 +68,44 @@ def test_append_ends_with_the_wal_that_a_standby_has_received(sources, wal_recyc
     expected_notes = f"common,{new_note}"
     assert original.run_sql(NOTES_QUERY) == expected_notes
 
-    option = f"--wal-directory={original.wal_directory}"
-    result = sources.run_command("wal append", option, check=False)
-    notes = sources.query_restore()
-    check_promise(notes == expected_notes, f"notes={notes} exit_status={result.returncode}")
-    check_promise(result.returncode == 0, result.stderr.decode())
+    message = sources.read_refusal("wal append", f"--wal-directory={original.wal_directory}")
+    assert "--until-lsn" in message and "pg_last_wal_replay_lsn()" in message
+    assert sources.query_restore() == "common"
+    lsn = original.run_sql("SELECT pg_last_wal_replay_lsn()")
+    sources.append_wal(original.wal_directory, f"--until-lsn={lsn}")
+    assert sources.query_restore() == expected_notes
+
+
+@pytest.mark.parametrize("library", ["cpp", "python"])
+def test_library_ends_with_the_wal_that_a_standby_has_received(sources, create_client, library):
+    standby = start_rewound_standby(sources, "on", "new_1", old_note_count=3)
+    end_lsn = parse_lsn(standby.get_wal_end_lsn())
+    start_lsn = end_lsn - end_lsn % SEGMENT_SIZE
+    sources.append_wal(standby.wal_directory, f"--until-lsn={format_lsn(start_lsn)}")
+    content = (standby.wal_directory / f"{2:08X}{start_lsn // SEGMENT_SIZE:016X}").read_bytes()
+    append = functools.partial(
+        append_with_library, sources.cluster, create_client, library, content, name=DATABASE_NAME
+    )
+    assert append() == ErrorCode.INVALID_WAL
+    assert sources.query_restore() == "common"
+    assert append(end_lsn=end_lsn) is None
+    assert sources.query_restore() == "common,new_1"
 
 
 def test_append_withholds_the_page_before_an_abandoned_one(sources):
     standby = start_rewound_standby(sources, "on", "new_1", old_note_count=150)
     option = f"--wal-directory={standby.wal_directory}"
     for _ in range(2):
-        assert "abandoned timeline" in sources.read_refusal("wal append", option)
+        assert "is not proven" in sources.read_refusal("wal append", option)
     assert sources.query_restore() == "common"
 
     lsn = standby.run_sql("SELECT pg_last_wal_replay_lsn()")
     sources.append_wal(standby.wal_directory, f"--until-lsn={lsn}")
-    assert "abandoned timeline" in sources.read_refusal("wal append", option)
+    assert "is not proven" in sources.read_refusal("wal append", option)
     assert sources.query_restore() == "common,new_1"
 
 
-@pytest.mark.parametrize("path_type", ["symlink", pytest.param("copy", marks=OPEN_BUG)])
+@pytest.mark.parametrize("path_type", ["symlink", "copy"])
 def test_path_outside_the_data_directory_takes_no_abandoned_record(sources, path_type):
     standby = start_rewound_standby(sources, "on", "new_1", old_note_count=150)
     standby.stop()
@@ -96,19 +114,19 @@ def test_path_outside_the_data_directory_takes_no_abandoned_record(sources, path
         wal_directory.symlink_to(standby.wal_directory)
     else:
         shutil.copytree(standby.wal_directory, wal_directory)
-    result = sources.run_command("wal append", f"--wal-directory={wal_directory}", check=False)
-    check_promise(b"abandoned timeline" in result.stderr, f"exit_status={result.returncode}")
+    for options in ([], ["--complete-segments"]):
+        message = sources.read_refusal("wal append", f"--wal-directory={wal_directory}", *options)
+        assert "pg_last_wal_replay_lsn()" in message
     assert sources.query_restore() == "common"
 
 
-@pytest.mark.parametrize("excess_bytes", [WAL_PAGE_SIZE, pytest.param(1024, marks=OPEN_BUG)])
+@pytest.mark.parametrize("excess_bytes", [WAL_PAGE_SIZE, 1024])
 def test_until_lsn_beyond_the_received_wal_takes_no_abandoned_record(sources, excess_bytes):
     standby = start_rewound_standby(sources, "on", "new_1", old_note_count=150)
     until_lsn = parse_lsn(standby.run_sql("SELECT pg_last_wal_replay_lsn()")) + excess_bytes
     options = [f"--wal-directory={standby.wal_directory}", f"--until-lsn={format_lsn(until_lsn)}"]
     result = sources.run_command("wal append", *options, check=False)
-    notes = sources.query_restore()
-    check_promise(notes == "common", f"notes={notes}")
+    assert sources.query_restore() == "common"
     assert result.returncode == 1 and b"abandoned timeline" in result.stderr
 
 
@@ -124,7 +142,7 @@ def test_append_includes_the_switch_before_an_abandoned_segment(sources):
     recycled_path.write_bytes(recycled_content)  # Removes any record of the background writer.
 
     for _ in range(2):
-        sources.append_wal(standby.wal_directory)
+        sources.append_wal(standby.wal_directory, f"--until-lsn={boundary_lsn}")
         assert sources.get_commit_lsn() == boundary_lsn
     options = [f"--wal-directory={standby.wal_directory}", "--until-lsn=1/0"]
     assert "beyond the end of the WAL" in sources.read_refusal("wal append", *options)

@@ -19,7 +19,7 @@ def test_append_reports_a_damaged_timeline_within_a_record(sources, following_by
     record_lsn = parse_lsn(insert_note(primary, "first"))
     for size in (3 * WAL_PAGE_SIZE, following_bytes):
         primary.run_sql(f"SELECT pg_logical_emit_message(true, 'test', repeat('x', {size}))")
-    insert_note(primary, "second")
+    end_lsn = insert_note(primary, "second")
     primary.stop()
     directory = shutil.copytree(primary.wal_directory, sources.make_path())
     path = directory / f"{1:08X}{record_lsn // SEGMENT_SIZE:016X}"
@@ -28,6 +28,7 @@ def test_append_reports_a_damaged_timeline_within_a_record(sources, following_by
     content[page_index * WAL_PAGE_SIZE + 4] ^= 2  # From timeline 1 to 3.
     path.write_bytes(content)
 
-    result = sources.run_command("wal append", f"--wal-directory={directory}", check=False)
+    options = [f"--wal-directory={directory}", f"--until-lsn={end_lsn}"]
+    result = sources.run_command("wal append", *options, check=False)
     assert sources.query_restore() == "first"
     check_promise(result.returncode == 1, f"exit_status={result.returncode}: {result.stderr}")

@@ -32,7 +32,9 @@ def test_library_appends_a_segment_file(
         wait_for_replay(server, lsn)
         promote_server(server)
     server.run_sql(f"SELECT pg_logical_emit_message(true, 'test', repeat('x', {message_bytes}))")
-    name = server.run_sql(f"SELECT pg_walfile_name('{insert_note(server, 'second')}')")
+    lsn = insert_note(server, "second")
+    name = server.run_sql(f"SELECT pg_walfile_name('{lsn}')")
+    end_lsn = parse_lsn(lsn) if is_promoted else None
 
     writer = create_client(sources.cluster).open_database(DATABASE_NAME).open_writer()
     cursor = writer.initial_cursor
@@ -42,10 +44,12 @@ def test_library_appends_a_segment_file(
         if library == "cpp":
             with SdkDriver(sources.cluster, DATABASE_NAME) as driver:
                 driver.run_command("open_writer")
-                driver.append_bytes(content)
+                driver.append_bytes(content, end_lsn)
         else:
             position = cursor.end_lsn, cursor.segment_size
-            for chunk in cut_wal_chunks(content, *position, timeline=cursor.timeline):
+            for chunk in cut_wal_chunks(
+                content, *position, timeline=cursor.timeline, end_lsn=end_lsn
+            ):
                 writer.append(chunk)
     except PagestoreError as error:
         error_message = str(error)
@@ -66,5 +70,8 @@ def test_python_accepts_a_torn_record_that_starts_in_the_page_of_the_promotion(s
     end_offset = parse_lsn(lsn) % segment_size
     torn_offset = (end_offset // page_size - 1) * page_size
     content = content[:torn_offset] + content[-page_size:]
-    *_, chunk = cut_wal_chunks(content, parse_lsn(lsn) - end_offset, segment_size)
+    start_lsn = parse_lsn(lsn) - end_offset
+    with pytest.raises(PagestoreError, match="pass end_lsn"):
+        list(cut_wal_chunks(content, start_lsn, segment_size))
+    *_, chunk = cut_wal_chunks(content, start_lsn, segment_size, end_lsn=start_lsn + torn_offset)
     assert chunk.start_lsn + len(chunk.content) < parse_lsn(lsn) - 40000

@@ -14,15 +14,17 @@ def read_segment(server, lsn, timeline=1):
     return (server.wal_directory / f"{timeline:08X}{0:08X}{lsn // SEGMENT_SIZE:08X}").read_bytes()
 
 
-def append_slices(cluster, library, start_lsn, slices):
+def append_slices(cluster, library, start_lsn, slices, timeline=0, end_lsn=None):
     """Returns the end of the WAL that the library has taken."""
     if library == "python":
-        *_, chunk = cut_wal_chunks(b"".join(slices), start_lsn, SEGMENT_SIZE)
+        *_, chunk = cut_wal_chunks(
+            b"".join(slices), start_lsn, SEGMENT_SIZE, timeline=timeline, end_lsn=end_lsn
+        )
         return chunk.start_lsn + len(chunk.content)
     cluster.run("database", "create", "db", "--shards=1")
     with SdkDriver(cluster, "db") as driver:
-        driver.run_command("open_writer")
-        return [driver.append_bytes(content) for content in slices][-1]
+        driver.run_command(f"open_writer {timeline}")
+        return [driver.append_bytes(content, end_lsn) for content in slices][-1]
 
 
 @pytest.mark.parametrize("library", ["cpp", "python"])
@@ -66,7 +68,9 @@ def test_unfinished_segment_of_a_promoted_server_is_accepted(sources, library, r
     commit_lsn = parse_lsn(insert_note(standby, "new"))
     content = read_segment(standby, commit_lsn, timeline=2)
     start_lsn = commit_lsn - commit_lsn % SEGMENT_SIZE
-    assert append_slices(sources.cluster, library, start_lsn, [content]) >= commit_lsn
+    assert (
+        append_slices(sources.cluster, library, start_lsn, [content], 2, commit_lsn) == commit_lsn
+    )
 
 
 @pytest.mark.parametrize("library", ["cpp", "python"])

@@ -15,8 +15,12 @@ from tests.support.postgres import format_lsn, parse_lsn
 SEGMENT_SIZE = 1 << 20
 
 
-@pytest.mark.parametrize("starts_at_header", [True, False], ids=["control", "within_page"])
-def test_python_writer_resumes_in_a_recycled_segment(sources, create_client, starts_at_header):
+@pytest.mark.parametrize(
+    ("starts_at_header", "has_timeline"), [(True, True), (False, True), (False, False)]
+)
+def test_python_writer_resumes_in_a_recycled_segment(
+    sources, create_client, starts_at_header, has_timeline
+):
     primary = sources.start_primary()
     backup_directory = sources.take_backup(primary)
     sources.import_backup(backup_directory)
@@ -34,13 +38,15 @@ def test_python_writer_resumes_in_a_recycled_segment(sources, create_client, sta
     if starts_at_header:
         start_lsn -= start_lsn % SEGMENT_SIZE
     sources.append_wal(standby.wal_directory, f"--until-lsn={format_lsn(start_lsn)}")
-    insert_note(standby, "second")
+    end_lsn = parse_lsn(insert_note(standby, "second"))
 
     writer = create_client(sources.cluster).open_database(DATABASE_NAME).open_writer()
     assert writer.initial_cursor.end_lsn == start_lsn
     path = standby.wal_directory / f"{2:08X}{0:08X}{start_lsn // SEGMENT_SIZE:08X}"
     content = path.read_bytes()[start_lsn % SEGMENT_SIZE :]
-    timeline = writer.initial_cursor.timeline
-    for chunk in cut_wal_chunks(content, start_lsn, SEGMENT_SIZE, timeline=timeline):
+    timeline = writer.initial_cursor.timeline if has_timeline else 0
+    for chunk in cut_wal_chunks(
+        content, start_lsn, SEGMENT_SIZE, timeline=timeline, end_lsn=end_lsn
+    ):
         writer.append(chunk)
     assert sources.query_restore() == "common,first,second"

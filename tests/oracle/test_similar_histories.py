@@ -22,9 +22,7 @@ def test_diverged_copy_is_refused_after_a_checkpoint_during_the_import(sources):
     sources.take_backup(other)
     other.run_sql("INSERT INTO other_event VALUES ('other_after')")
 
-    result = sources.run_command(
-        "wal append", f"--wal-directory={other.wal_directory}", check=False
-    )
+    result = sources.run_command("wal append", *other.get_wal_options(), check=False)
     query = "SELECT note FROM event UNION ALL SELECT note FROM other_event"
     assert b"diverged history" in result.stderr, sources.query_restore(query)
 
@@ -69,8 +67,8 @@ def test_append_ignores_segments_that_a_promotion_has_renumbered(sources):
     for _ in range(segment_count):
         insert_note(standby, "new")
         standby.run_sql("SELECT pg_switch_wal()")
-        option = f"--wal-directory={standby.wal_directory}"
-        if (result := sources.run_command("wal append", option, check=False)).returncode:
+        options = standby.get_wal_options()
+        if (result := sources.run_command("wal append", *options, check=False)).returncode:
             errors.append(result.stderr.decode())
     assert not errors
 

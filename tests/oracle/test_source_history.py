@@ -48,7 +48,7 @@ def check_refusal(sources, server, command_name):
     """The command must fail, and append nothing."""
     lsn = sources.get_commit_lsn()
     if command_name == "append":
-        errors = sources.read_refusal("wal append", f"--wal-directory={server.wal_directory}")
+        errors = sources.read_refusal("wal append", *server.get_wal_options())
     else:
         follower = sources.start_follower(server)
         wait_until(lambda: follower.poll() or sources.get_commit_lsn() != lsn, "the follower acts")
@@ -78,7 +78,7 @@ def test_append_skips_timeline_that_a_second_recovery_abandons(sources):
     insert_note(source, "new")
     archive_current_segment(source)
     sources.import_backup(backup_directory)
-    sources.append_wal(sources.archive_directory)
+    sources.append_wal(sources.archive_directory, "--complete-segments")
     assert sources.query_restore() == "common,new"
 
 
@@ -217,10 +217,13 @@ def test_append_stops_at_switch_point_of_history_file_without_segment(sources):
         wait_until(lambda p=pattern: any(sources.archive_directory.glob(p)), f"{pattern} exists")
     sources.import_backup(backup_directory)
 
-    sources.append_wal(sources.archive_directory)
+    options = [f"--wal-directory={sources.archive_directory}", "--complete-segments"]
+    message = sources.read_refusal("wal append", *options)
+    assert ".partial" in message and f"valid records end at {switch_lsn}," in message
+    sources.append_wal(sources.archive_directory, f"--until-lsn={switch_lsn}")
     assert sources.get_commit_lsn() == switch_lsn
     archive_current_segment(standby)
-    sources.append_wal(sources.archive_directory)
+    sources.append_wal(sources.archive_directory, "--complete-segments")
     assert sources.query_restore() == "archived,common,new"
 
 

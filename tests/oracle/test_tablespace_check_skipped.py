@@ -50,9 +50,7 @@ def test_changed_catalog_defers_the_refusal_to_the_end_of_the_backup(sources):
     with pytest.raises(RuntimeError, match="not empty"):
         primary.run_sql("DROP TABLESPACE embedded")
     insert_note(primary, "first")
-    result = sources.run_command(
-        "wal append", f"--wal-directory={primary.wal_directory}", check=False
-    )
+    result = sources.run_command("wal append", *primary.get_wal_options(), check=False)
     if b"tablespace_check_skipped" not in result.stderr:  # The shards have not answered in time.
         assert result.returncode == 1 and b'"embedded"' in result.stderr
     expect_restore_refusals(sources)

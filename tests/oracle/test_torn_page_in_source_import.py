@@ -64,6 +64,6 @@ def test_source_import_accepts_torn_page_with_old_header(
         marker_path.unlink()
         errors = process.communicate(timeout=120)[1]
     assert process.returncode == 0, errors
-    cluster.run("wal", "append", "db", f"--wal-directory={server.wal_directory}")
+    cluster.run("wal", "append", "db", *server.get_wal_options())
     relation = "1663/" + relation_path.removeprefix("base/")
     cluster.run("page", "get", "db", f"--relation={relation}", "--block=0")

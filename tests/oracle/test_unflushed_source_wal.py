@@ -11,6 +11,11 @@ from tests.support.cluster import wait_until
 from tests.support.postgres import parse_lsn
 
 
+def append_written_wal(sources, primary):
+    lsn = primary.run_sql("SELECT pg_current_wal_lsn()")
+    sources.append_wal(primary.wal_directory, f"--until-lsn={lsn}")
+
+
 @pytest.mark.parametrize("is_flushed", [True, False], ids=["control", "unflushed"])
 def test_follow_continues_an_append_of_a_running_primary(sources, is_flushed):
     # With the default wal_writer_delay, written WAL stays unflushed for up to 200 ms.
@@ -23,7 +28,7 @@ def test_follow_continues_an_append_of_a_running_primary(sources, is_flushed):
             f"""SET synchronous_commit = {setting};
             SELECT pg_logical_emit_message(true, '', '') FROM generate_series(1, 1000)"""
         )
-        sources.append_wal(primary.wal_directory)
+        append_written_wal(sources, primary)
         return is_flushed or parse_lsn(sources.get_commit_lsn()) > parse_lsn(get_flush_lsn(primary))
 
     wait_until(append_new_commit, "the log ends above the primary's flush LSN")
@@ -45,7 +50,7 @@ def test_follow_waits_for_a_hibernating_wal_writer(sources):
         # The backend writes what exceeds wal_buffers, without a flush.
         query = "SELECT count(pg_logical_emit_message(true, '', '')) FROM generate_series(1, 10000)"
         primary.run_sql(f"BEGIN; {query}; ROLLBACK")
-        sources.append_wal(primary.wal_directory)
+        append_written_wal(sources, primary)
         return parse_lsn(sources.get_commit_lsn()) > parse_lsn(get_flush_lsn(primary))
 
     # A real hibernation lasts 25 s, but starts only after up to 80 s without WAL.

@@ -319,7 +319,7 @@ def test_service_reports_its_lag_and_stays_stopped_when_fenced(server, start_clu
 
     service.process.send_signal(signal.SIGSTOP)
     server.run_sql(INSERTION)
-    cluster.run("wal", "append", "db", f"--wal-directory={server.wal_directory}")
+    cluster.run("wal", "append", "db", *server.get_wal_options())
     service.process.send_signal(signal.SIGCONT)
     service.wait_for_failure("db")
     time.sleep(3)  # Above the restart delay.

@@ -78,7 +78,9 @@ def test_overwritten_continuation_record(server, database):
     for path in server.wal_directory.glob("00000001*"):
         if path.name >= get_segment_name(start_lsn + 2 * SEGMENT_SIZE):
             path.unlink()
-    assert "is incomplete" in database.append()["torn_tail"]
+    with pytest.raises(RuntimeError, match="beyond the end of the WAL.*is missing"):
+        database.append(start_lsn + 3 * SEGMENT_SIZE)
+    assert database.get_commit_lsn() > start_lsn
 
     server.start()
     server.run_sql(WORKLOAD)
@@ -214,7 +216,7 @@ def test_damage_is_refused_after_the_records_before_it(
     damage(damaged_directory, damaged_lsn)
 
     with pytest.raises(RuntimeError, match=cause) as failure:
-        database.append(wal_directory=damaged_directory)
+        database.append(lsn, damaged_directory)
     commit_lsn = database.get_commit_lsn()
     assert format_lsn(commit_lsn) in str(failure.value)
     assert abs(commit_lsn - damaged_lsn) < 16384

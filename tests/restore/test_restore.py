@@ -439,7 +439,7 @@ def test_refuses_targets_that_cannot_be_restored(
 
     cluster.run("database", "create", "plain", "--shards=1")
     expect_error("plain", ["--lsn=0/1"], 1, "not created from a base backup")
-    cluster.run("wal", "append", "plain", f"--wal-directory={server.wal_directory}")
+    cluster.run("wal", "append", "plain", *server.get_wal_options())
     expect_error("plain", [f"--lsn={format_lsn(first_lsn)}"], 1, "not created from a base backup")
 
     with pytest.raises(RuntimeError, match="is not empty"):

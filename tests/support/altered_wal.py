@@ -29,12 +29,12 @@ class AlteredDatabase:
         cluster.run("database", "create", "db", *options)
 
     def _list_segments(self) -> list[Path]:
-        self.source.mark_lsn()
         return sorted(self.source.wal_directory.glob("[0-9A-F]" * 24))
 
     def replace_logged_bytes(self, original: bytes, replacement: bytes) -> None:
         """Alters each occurrence of original in the WAL so far, for all later appends."""
         previous_count = len(self._replacements)
+        self.source.mark_lsn()
         for path in self._list_segments():
             content, offset = path.read_bytes(), -1
             while (offset := content.find(original, offset + 1)) >= 0:
@@ -48,13 +48,18 @@ class AlteredDatabase:
         """Returns the commit LSN."""
         wal_directory = self._directory / "wal"
         wal_directory.mkdir(exist_ok=True)
+        self.source.mark_lsn()
+        options = [
+            f"--wal-directory={wal_directory}",
+            f"--until-lsn={self.source.get_wal_end_lsn()}",
+        ]
         for path in self._list_segments():
             content = bytearray(path.read_bytes())
             for name, offset, replacement in self._replacements:
                 if name == path.name:
                     content[offset : offset + len(replacement)] = replacement
             (wal_directory / path.name).write_bytes(content)
-        self.cluster.run("wal", "append", "db", f"--wal-directory={wal_directory}")
+        self.cluster.run("wal", "append", "db", *options)
         return str(self.cluster.show_database("db")["commit_lsn"])
 
     def select_page(self, relation_name: str, block: int = 0) -> None:

@@ -210,12 +210,66 @@ class PostgresServer:
         script = "SELECT pg_current_wal_insert_lsn();\nSELECT pg_logical_emit_message(true, '', '')"
         return parse_lsn(self.run_sql(f"SET synchronous_commit = local;\n{script}").split()[0])
 
+    def get_wal_end_lsn(self) -> str:
+        return self.run_sql(
+            "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() "
+            "ELSE pg_current_wal_flush_lsn() END"
+        )
+
+    def get_wal_options(self) -> list[str]:
+        return get_wal_options(self.wal_directory)
+
     def take_base_backup(self, backup_directory: Path, *options: str) -> Path:
         common_options = ["--checkpoint=fast", "--no-sync", "--wal-method=none"]
         run_program(
             "pg_basebackup", "-d", self.conninfo, "-D", backup_directory, *common_options, *options
         )
         return backup_directory
+
+
+def get_wal_options(wal_directory: Path, *options: str) -> list[str]:
+    """Returns the options of `wal append`, with the end unless the input proves it."""
+    data_directory = wal_directory.parent
+    arguments = [f"--wal-directory={wal_directory}", *options]
+    if any(option.startswith(("--until-lsn", "--complete-segments")) for option in options):
+        return arguments
+    if (data_directory / "backup_label").exists():
+        has_manifest = (data_directory / "backup_manifest").exists()
+        return arguments if has_manifest else [*arguments, "--complete-segments"]
+    if not (data_directory / "postmaster.opts").exists():
+        return arguments
+    if (data_directory / "postmaster.pid").exists():
+        return [*arguments, f"--until-lsn={PostgresServer(data_directory).get_wal_end_lsn()}"]
+    if "in production" in run_program("pg_controldata", data_directory)[0]:
+        return [*arguments, f"--until-lsn={format_lsn(find_crashed_wal_end(data_directory))}"]
+    return arguments
+
+
+def find_crashed_wal_end(data_directory: Path) -> int:
+    """Returns the end of the last record that pg_waldump finds in the WAL of a crashed primary."""
+    fields = dict(re.findall(r"(.+?): +(.*)", run_program("pg_controldata", data_directory)[0]))
+    timeline = max(
+        int(fields["Latest checkpoint's TimeLineID"]),
+        int(fields["Min recovery ending loc's timeline"]),
+    )
+    start_lsn = max(
+        parse_lsn(fields["Latest checkpoint location"]),
+        parse_lsn(fields["Minimum recovery ending location"]),
+    )
+    segment_size, page_size = int(fields["Bytes per WAL segment"]), 8192
+    first_name = f"{timeline:08X}{start_lsn >> 32:08X}{start_lsn % 2**32 // segment_size:08X}"
+    last_path = max(data_directory.glob(f"pg_wal/{timeline:08X}" + "[0-9A-F]" * 16))
+    options = [f"--path={last_path.parent}", f"--start={format_lsn(start_lsn)}"]
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
+    with start_program("pg_waldump", *options, first_name, last_path.name, **pipes) as process:
+        records = re.findall(r"(\d+), tx: +\d+, lsn: (\S+),", process.communicate()[0])
+    missing_size, lsn = int(records[-1][0]), parse_lsn(records[-1][1])
+    alignment = segment_size if missing_size == 24 else 8  # Only a segment switch has that size.
+    while missing_size > (page_remainder := page_size - lsn % page_size):
+        missing_size -= page_remainder
+        lsn += page_remainder
+        lsn += 24 if lsn % segment_size else 40
+    return lsn + missing_size + -(lsn + missing_size) % alignment
 
 
 def read_backup_end_lsn(backup_directory: Path) -> int:

@@ -51,5 +51,5 @@ class SdkDriver:
         self.process.stdin.flush()
         return self._read_reply()
 
-    def append_bytes(self, content: bytes) -> int:
-        return self.run_command(f"append {len(content)}", content)[0]
+    def append_bytes(self, content: bytes, end_lsn: int | None = None) -> int:
+        return self.run_command(f"append {len(content)} {end_lsn or ''}", content)[0]

@@ -81,6 +81,8 @@ Result<WalExport> export_wal(const Workload& workload, const std::filesystem::pa
     }
   }
   result.elapsed_seconds = to_seconds(get_current_time() - preload_end_time);
+  RETURN_IF_ERROR(BlockingFile::open(directory / postgres::get_end_marker_name(result.end_lsn),
+                                     O_WRONLY | O_CREAT));
   return result;
 }
 

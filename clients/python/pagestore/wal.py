@@ -1,6 +1,7 @@
 """Cuts raw PostgreSQL 15 WAL at record boundaries. The log server validates the records."""
 
 import struct
+from collections import deque
 from collections.abc import Iterator
 
 from .errors import ErrorCode, PagestoreError
@@ -9,16 +10,25 @@ from .messages import WalChunk
 from .wal_record import find_record_length
 
 _PAGE_HEADER = struct.Struct("<HHIQI")  # Magic, flags, timeline, LSN, remaining record bytes.
+_PAGE_MAGIC = 0xD110
 SHORT_HEADER_BYTES, LONG_HEADER_BYTES = 24, 40
 _CONTINUATION_FLAG, _OVERWRITE_FLAG = 1, 8
 _RECORD_HEADER = struct.Struct("<I12xBB6x")  # Total length, info, resource manager.
 _SWITCH_RECORD = (0, 0x40)  # Resource manager and the high bits of info.
 _TIMELINE_RECORDS = ((0, 0x00), (0, 0x90))  # Shutdown checkpoint and end of recovery.
 _TIMELINE_BYTES = slice(10, 14)  # In their bodies, after a data header and an LSN or a time.
+_END_LSN_SOURCES = (
+    "end_lsn from the server that has written the bytes: pg_current_wal_flush_lsn() of a primary, "
+    "or pg_last_wal_replay_lsn() of a standby"
+)
 
 
-class _EndOfWalError(Exception):
+class _EndOfContentError(Exception):
     pass
+
+
+class _NotWalError(Exception):
+    """The bytes are damaged, or follow the end of the WAL."""
 
 
 class _OverwrittenRecordError(Exception):
@@ -31,16 +41,16 @@ class _WalReader:
         self._content = content
         self._start_lsn = start_lsn
         self._segment_size = segment_size
-        self._timeline = timeline
-        # The timeline after the last complete record. The log server validates only that.
-        self._record_timeline = timeline
+        self.timeline = timeline  # After the last complete record; 0 if unknown.
+        self.last_record_lsn = start_lsn
+        self._page_timeline = timeline
         self._unfinished_record_lsn: int | None = None
 
     def _take_bytes(self, byte_count: int) -> bytes:
         offset = self.lsn - self._start_lsn
-        self.lsn += byte_count
         if offset + byte_count > len(self._content):
-            raise _EndOfWalError
+            raise _EndOfContentError
+        self.lsn += byte_count
         return self._content[offset : offset + byte_count]
 
     def _read_page_header(self) -> tuple[int, int]:
@@ -50,10 +60,12 @@ class _WalReader:
         header = self._take_bytes(size)
         _, flags, timeline, stated_lsn, remaining_bytes = _PAGE_HEADER.unpack_from(header)
         # Zeros, or a page of a recycled segment, which a promotion can leave at its own LSN.
-        if stated_lsn != page_lsn or timeline < self._timeline:
-            self.lsn = page_lsn
-            raise _EndOfWalError
-        self._timeline = timeline
+        if stated_lsn != page_lsn or timeline < max(self._page_timeline, 1):
+            raise _NotWalError(
+                f"the page at lsn={format_lsn(page_lsn)} does not continue the WAL: it has "
+                f"page_lsn={format_lsn(stated_lsn)} {timeline=}"
+            )
+        self._page_timeline = timeline
         return flags, remaining_bytes
 
     def _read_continuation_header(self, expected_bytes: int) -> None:
@@ -84,20 +96,26 @@ class _WalReader:
         for _ in self._read_fragments(byte_count):
             pass
 
-    def skip_record(self) -> bool:
+    def read_record(self) -> bool:
         """Moves to the aligned end of the next record. Returns whether it is a segment switch."""
+        while True:
+            try:
+                return self._skip_record()
+            except _OverwrittenRecordError:
+                continue
+
+    def _skip_record(self) -> bool:
         if self.lsn % PAGE_SIZE == 0:
             flags, remaining_bytes = self._read_page_header()
             if flags & _CONTINUATION_FLAG:  # The stream starts within a record.
                 self._skip_record_bytes(remaining_bytes)
                 self._take_bytes(-self.lsn % 8)
-                return self.skip_record()
+                return self._skip_record()
         header = self._take_bytes(8)
         total_bytes = int.from_bytes(header[:4], "little")
-        if total_bytes == 0:
-            self.lsn -= len(header)
-            raise _EndOfWalError
-        self._unfinished_record_lsn = self.lsn - len(header)
+        record_lsn = self._unfinished_record_lsn = self.lsn - len(header)
+        if total_bytes < _RECORD_HEADER.size:
+            raise _NotWalError(f"no record starts at lsn={format_lsn(record_lsn)}: {total_bytes=}")
         body_bytes = total_bytes - _RECORD_HEADER.size
         header += b"".join(self._read_fragments(_RECORD_HEADER.size - 8, body_bytes))
         _, info, manager = _RECORD_HEADER.unpack(header)
@@ -105,11 +123,21 @@ class _WalReader:
         if record_type in _TIMELINE_RECORDS:
             # The page of a promotion keeps the former timeline in its header.
             body = b"".join(self._read_fragments(body_bytes))
-            self._timeline = max(self._timeline, int.from_bytes(body[_TIMELINE_BYTES], "little"))
+            logged_timeline = int.from_bytes(body[_TIMELINE_BYTES], "little")
+            self._page_timeline = max(self._page_timeline, logged_timeline)
+            expected_timeline = logged_timeline
         else:
             self._skip_record_bytes(body_bytes)
+            expected_timeline = self.timeline or self._page_timeline
         self._take_bytes(-self.lsn % 8)
-        self._record_timeline = self._timeline
+        if self._page_timeline != expected_timeline:
+            message = (
+                f"unexpected timeline in a page header: the record at lsn={format_lsn(record_lsn)} "
+                f"is on timeline {self._page_timeline}, not on timeline={expected_timeline}; "
+                "for an empty log, the source's history file gives that argument"
+            )
+            raise PagestoreError(ErrorCode.INVALID_WAL, message)
+        self.timeline, self.last_record_lsn = expected_timeline, record_lsn
         self._unfinished_record_lsn = None
         return record_type == _SWITCH_RECORD
 
@@ -129,28 +157,40 @@ class _WalReader:
             )
             raise PagestoreError(ErrorCode.INVALID_WAL, message)
 
-    def check_unused(self, limit_lsn: int, end_lsn: int) -> None:
-        """Raises unless only zeros and recycled pages precede limit_lsn. end_lsn ends the WAL."""
-        limit_offset = min(limit_lsn - self._start_lsn, len(self._content))
-        offset = self.lsn - self._start_lsn
-        while offset < limit_offset:
-            lsn = self._start_lsn + offset
-            fragment = self._content[offset : offset + PAGE_SIZE - lsn % PAGE_SIZE]
-            offset += len(fragment)
-            if lsn % PAGE_SIZE == 0:
-                if len(fragment) < _PAGE_HEADER.size:
-                    break
-                magic, _, timeline, stated_lsn, _ = _PAGE_HEADER.unpack_from(fragment)
-                # A promotion recycles the segments of the former timeline that it has not replayed.
-                is_former_timeline = 0 < timeline < self._record_timeline
-                if magic and (is_former_timeline or stated_lsn + PAGE_SIZE <= end_lsn):
-                    continue
-            if fragment != bytes(len(fragment)):
-                message = (
-                    f"the WAL has a gap after lsn={format_lsn(end_lsn)}: "
-                    f"other content follows at lsn={format_lsn(lsn)}"
-                )
-                raise PagestoreError(ErrorCode.INVALID_WAL, message)
+    def skip_padding(self, byte_count: int, must_be_zeros: bool) -> None:
+        if must_be_zeros and not self._has_only_zeros(self.lsn, byte_count):
+            message = (
+                f"the padding of the segment switch at lsn={format_lsn(self.last_record_lsn)} is "
+                f"not all zeros; if the WAL ends there, pass {_END_LSN_SOURCES}"
+            )
+            raise PagestoreError(ErrorCode.INVALID_WAL, message)
+        self.lsn += byte_count
+
+    def is_unwritten_after(self, end_lsn: int) -> bool:
+        """Zeros must fill the page of end_lsn. Each later page is zeros or has a lower LSN."""
+        next_page_lsn = end_lsn - end_lsn % PAGE_SIZE + PAGE_SIZE
+        for offset in range(next_page_lsn - self._start_lsn, len(self._content), PAGE_SIZE):
+            page = bytes(self._content[offset : offset + PAGE_SIZE]).ljust(PAGE_SIZE, b"\0")
+            magic, _, _, stated_lsn, _ = _PAGE_HEADER.unpack_from(page)
+            if page != bytes(PAGE_SIZE) and (magic != _PAGE_MAGIC or stated_lsn >= end_lsn):
+                return False
+        return self._has_only_zeros(end_lsn, next_page_lsn - end_lsn)
+
+    def _has_only_zeros(self, start_lsn: int, byte_count: int) -> bool:
+        offset = start_lsn - self._start_lsn
+        fragment = self._content[offset : offset + byte_count]
+        return fragment == bytes(len(fragment))
+
+
+def _check_end_lsn(reader: _WalReader, log_end_lsn: int, end_lsn: int) -> None:
+    """reader has consumed the content below end_lsn. Its last record ends at log_end_lsn."""
+    # A primary can flush up to a page boundary within a record.
+    if end_lsn > log_end_lsn and (end_lsn % PAGE_SIZE != 0 or reader.lsn != end_lsn):
+        message = (
+            f"no record ends at end_lsn={format_lsn(end_lsn)}: the last whole record before it "
+            f"ends at {format_lsn(log_end_lsn)}; pass {_END_LSN_SOURCES}"
+        )
+        raise PagestoreError(ErrorCode.INVALID_WAL, message)
 
 
 def cut_wal_chunks(
@@ -159,36 +199,67 @@ def cut_wal_chunks(
     segment_size: int = 16 << 20,
     chunk_bytes: int = 256 << 10,
     timeline: int = 0,
+    end_lsn: int | None = None,
 ) -> Iterator[WalChunk]:
     """Yields the complete records of content, in chunks of about chunk_bytes.
 
     content is the WAL from start_lsn, which is the end of the log or, for an empty log, the start
-    of a segment. It may end anywhere, and may have the zeros or stale pages of a segment's tail.
-    If later WAL follows those, the chunks before them are followed by the error INVALID_WAL.
-    timeline is that of the log's cursor; pages of a lower one are stale.
+    of a segment. timeline is that of the log's cursor, or of an empty log's first record; at the
+    start of a segment, it defaults to 1.
+
+    end_lsn is the end of the WAL, as the server that has written content reports it. Later bytes
+    are ignored. Without it, content may end anywhere, but all of it must be WAL; only on timeline 1
+    may zeros follow a whole record to the end of its page, and then zeros or recycled pages.
+    Otherwise the error INVALID_WAL follows the proven chunks.
     """
+    if end_lsn is not None:
+        if end_lsn % segment_size == LONG_HEADER_BYTES or end_lsn % PAGE_SIZE == SHORT_HEADER_BYTES:
+            end_lsn -= end_lsn % PAGE_SIZE  # The server need not have written that page header.
+        content = content[: max(end_lsn - start_lsn, 0)]
+    if timeline == 0 and start_lsn % segment_size == 0:
+        timeline = 1
     reader = _WalReader(content, start_lsn, segment_size, timeline)
-    chunk_lsn = end_lsn = start_lsn
+    chunk_lsn = log_end_lsn = start_lsn
+    pending_chunks: deque[WalChunk] = deque()
 
-    def make_chunk() -> WalChunk:
-        return WalChunk(chunk_lsn, content[chunk_lsn - start_lsn : end_lsn - start_lsn])
+    def add_chunk() -> None:
+        if log_end_lsn > chunk_lsn:
+            chunk_content = content[chunk_lsn - start_lsn : log_end_lsn - start_lsn]
+            pending_chunks.append(WalChunk(chunk_lsn, chunk_content))
 
-    while True:
+    def take_proven_chunks() -> Iterator[WalChunk]:
+        # The last page of a standby can end with records of an abandoned timeline.
+        page_lsn = reader.last_record_lsn - reader.last_record_lsn % PAGE_SIZE
+        while pending_chunks:
+            chunk = pending_chunks[0]
+            if reader.timeline != 1 and chunk.start_lsn + len(chunk.content) > page_lsn:
+                return
+            yield pending_chunks.popleft()
+
+    try:
         try:
-            is_switch = reader.skip_record()
-        except _OverwrittenRecordError:
-            continue
-        except _EndOfWalError:
-            break
-        end_lsn = reader.lsn
-        if is_switch or end_lsn - chunk_lsn >= chunk_bytes:
-            yield make_chunk()
-            if is_switch:
-                next_segment_lsn = end_lsn + -end_lsn % segment_size
-                reader.check_unused(next_segment_lsn, end_lsn)
-                reader.lsn = next_segment_lsn
-            chunk_lsn = end_lsn = reader.lsn
-    if end_lsn > chunk_lsn:
-        yield make_chunk()
-    reader.check_unfinished_record()
-    reader.check_unused(start_lsn + len(content), end_lsn)
+            while True:
+                is_switch = reader.read_record()
+                log_end_lsn = reader.lsn
+                if is_switch or log_end_lsn - chunk_lsn >= chunk_bytes:
+                    add_chunk()
+                    padding_bytes = -log_end_lsn % segment_size if is_switch else 0
+                    chunk_lsn = log_end_lsn = log_end_lsn + padding_bytes
+                    reader.skip_padding(padding_bytes, must_be_zeros=end_lsn is None)
+                    yield from take_proven_chunks()
+        except _EndOfContentError:
+            reader.check_unfinished_record()
+            if end_lsn is not None:
+                _check_end_lsn(reader, log_end_lsn, end_lsn)
+        except _NotWalError as error:
+            if end_lsn is not None:
+                raise PagestoreError(ErrorCode.INVALID_WAL, str(error)) from None
+            if reader.timeline != 1 or not reader.is_unwritten_after(log_end_lsn):
+                message = f"{error}; if the WAL ends there, pass {_END_LSN_SOURCES}"
+                raise PagestoreError(ErrorCode.INVALID_WAL, message) from None
+    except PagestoreError:
+        add_chunk()
+        yield from take_proven_chunks()
+        raise
+    add_chunk()
+    yield from pending_chunks

@@ -106,9 +106,15 @@ class Writer {
   // get_end_lsn(), or at the first byte of any segment if that is 0. Returns get_end_lsn() when all
   // complete records are saved, and keeps the rest for the next call. After an error, such as
   // kFenced or kInvalidWal, every call fails: open a new writer and continue from its end.
-  // Zeros or recycled pages, as in an unfinished segment file, end the stream: any other byte after
-  // them is kInvalidWal.
+  // Bytes that are not WAL are kInvalidWal, with one exception on timeline 1: zeros may follow a
+  // whole record to the end of its page, and then zeros or recycled pages.
   Result<Lsn> append(std::span<const uint8_t> wal_bytes);
+
+  // As append, for bytes that are WAL only up to end_lsn, as in an unfinished segment file. end_lsn
+  // is the end of a record or of a page, as the server that has written the bytes reports it.
+  // Returns kInvalidWal unless the WAL reaches it. Discards the later bytes, so the next call
+  // starts at get_end_lsn().
+  Result<Lsn> append_until(std::span<const uint8_t> wal_bytes, Lsn end_lsn);
 
  private:
   friend class Database;
@@ -130,8 +136,8 @@ class Database {
   Result<std::vector<Page>> get_pages(std::span<const PageKey> keys, Lsn lsn);
   // Returns nullopt if the fork does not exist at lsn.
   Result<std::optional<uint32_t>> get_block_count(const ForkId& fork_id, Lsn lsn);
-  // Fences the previous writer.
-  Result<Writer> open_writer();
+  // Fences the previous writer. If the log is empty, its first record must be on first_timeline.
+  Result<Writer> open_writer(uint32_t first_timeline = 1);
 
  private:
   friend class Writer;
