@@ -2,13 +2,12 @@
 
 #include <algorithm>
 
-#include "base/log.h"
 #include "base/parse_number.h"
 #include "base/test_hook.h"
 #include "postgres/backup_paths.h"
-#include "postgres/state/backup_secrets.h"
 #include "postgres/state/backup_slru_check.h"
 #include "postgres/state/control_state.h"
+#include "postgres/state/imported_configuration.h"
 #include "postgres/state/origin_file.h"
 #include "postgres/state/slru_segments.h"
 #include "postgres/state/state_file.h"
@@ -19,27 +18,6 @@ namespace pagestore::postgres {
 namespace {
 
 namespace fs = std::filesystem;
-
-// The entries of a data directory that are stored in another form, that a server rebuilds, or that
-// would make the restored server enter recovery.
-constexpr std::array<std::string_view, 26> kExcludedNames{"backup_label",     "backup_label.old",
-                                                          "backup_manifest",  "base",
-                                                          "current_logfiles", "global",
-                                                          "pg_commit_ts",     "pg_dynshmem",
-                                                          "pg_logical",       "pg_multixact",
-                                                          "pg_notify",        "pg_replslot",
-                                                          "pg_serial",        "pg_snapshots",
-                                                          "pg_stat",          "pg_stat_tmp",
-                                                          "pg_subtrans",      "pg_tblspc",
-                                                          "pg_twophase",      "pg_wal",
-                                                          "pg_xact",          "postmaster.opts",
-                                                          "recovery.signal",  "standby.signal",
-                                                          "tablespace_map",   "tablespace_map.old"};
-
-constexpr const char* kAutomaticConfigurationName = "postgresql.auto.conf";
-constexpr std::string_view kSslOverride = "\n# pagestore does not store private keys.\nssl = off\n";
-
-constexpr uint64_t kFilePartSize = 8 * kMiB;
 
 constexpr std::array kSlrus{kTransactionSlru, kOffsetSlru, kMemberSlru, kCommitTimestampSlru};
 
@@ -92,18 +70,7 @@ Result<BackupStateReader> BackupStateReader::open(const BaseBackupReader& relati
   RETURN_IF_ERROR(reader.add_slru_files());
   RETURN_IF_ERROR(reader.add_prepared_transactions());
   RETURN_IF_ERROR(reader.add_database_directories());
-  uint32_t file_count = 0;
-  RETURN_IF_ERROR(reader.add_other_files("", file_count));
-  if (*reader.omits_private_key_ &&
-      std::ranges::count(reader.sources_, kAutomaticConfigurationName, &Source::path) == 0) {
-    const auto make_file = [](const Bytes& /*content*/) {
-      return encode_state_file(encode_backup_file(
-          {{kAutomaticConfigurationName, false, Bytes(to_bytes(kSslOverride))}}));
-    };
-    reader.sources_.push_back(
-        {.first_key = {make_state_relation(StateKind::kBackupFile, ++file_count)},
-         .convert = make_file});
-  }
+  RETURN_IF_ERROR(reader.add_configuration_files());
   if (std::error_code error; fs::exists(reader.directory_ / kOriginFilePath, error)) {
     reader.sources_.push_back({std::string(kOriginFilePath),
                                make_state_key(StateKind::kReplicationOrigins, 0),
@@ -192,62 +159,13 @@ Status BackupStateReader::add_database_directories() {
   return {};
 }
 
-// NOLINTNEXTLINE(misc-no-recursion): the length limit of a path bounds the depth.
-Status BackupStateReader::add_other_files(const std::string& prefix, uint32_t& file_count) {
-  ASSIGN_OR_RETURN(const std::vector<std::string> names, list_file_names(directory_ / prefix));
-  for (const std::string& name : names) {
-    const std::string path = prefix + name;
-    if (std::ranges::find(kExcludedNames, path) != kExcludedNames.end()) continue;
-    std::error_code error;
-    const bool is_directory = fs::is_directory(fs::symlink_status(directory_ / path, error));
-    if (!is_directory && !fs::is_regular_file(directory_ / path, error)) continue;
-    if (const Status status = check_inside_backup(directory_, path); !status) {
-      if (status.error().code != ErrorCode::kInvalidArgument) return status;
-      log_warning("linked_file_not_imported", {{"cause", status.error().message}});
-      *omits_private_key_ |=
-          classify_secret_file(directory_ / path).value_or(SecretKind::kPrivateKey) ==
-          SecretKind::kPrivateKey;
-      continue;
-    }
-    ASSIGN_OR_RETURN(const SecretKind secret_kind,
-                     is_directory ? SecretKind::kNone : classify_secret_file(directory_ / path));
-    if (secret_kind != SecretKind::kNone) {
-      log_warning("secret_file_not_imported", {{"path", path}});
-      *omits_private_key_ |= secret_kind == SecretKind::kPrivateKey;
-      continue;
-    }
-    RETURN_IF_ERROR(add_other_file(path, is_directory, file_count));
-    if (is_directory) RETURN_IF_ERROR(add_other_files(path + "/", file_count));
-  }
-  return {};
-}
-
-Status BackupStateReader::add_other_file(const std::string& path, bool is_directory,
-                                         uint32_t& file_count) {
-  uint64_t size = 0;
-  // A restore edits a configuration file as a whole.
-  if (!is_directory && fs::path(path).extension() != ".conf") {
-    ASSIGN_OR_RETURN(const auto file, BlockingFile::open(directory_ / path));
-    ASSIGN_OR_RETURN(size, file.get_size());
-  }
-  // An included file, a copy or a server log can have any name.
-  const auto filter = std::make_shared<SecretFilter>();
-  for (uint64_t offset = 0; offset == 0 || offset < size; offset += kFilePartSize) {
-    const bool is_last_part = size - offset <= kFilePartSize;
-    const auto convert = [=, omits_key = omits_private_key_](const Bytes& input) {
-      const uint64_t output_offset = filter->get_output_size();
-      Bytes content = filter->filter_bytes(input, is_last_part);
-      if (*omits_key && path == kAutomaticConfigurationName) {
-        content.append(to_bytes(kSslOverride));
-      }
-      return encode_state_file(
-          encode_backup_file({{path, is_directory, std::move(content)}, output_offset}));
-    };
-    sources_.push_back({.path = path,
-                        .first_key = {make_state_relation(StateKind::kBackupFile, ++file_count)},
-                        .convert = convert,
-                        .is_directory = is_directory});
-    if (size > kFilePartSize) sources_.back().part_offset = offset;
+Status BackupStateReader::add_configuration_files() {
+  ASSIGN_OR_RETURN(const auto files, read_imported_configuration(directory_));
+  for (uint32_t file_number = 0; const BackupFile& file : files) {
+    sources_.push_back({.first_key = {make_state_relation(StateKind::kBackupFile, ++file_number)},
+                        .convert = [file](const Bytes& /*content*/) {
+                          return encode_state_file(encode_versioned(kBackupFileFormat, file));
+                        }});
   }
   return {};
 }
@@ -255,12 +173,7 @@ Status BackupStateReader::add_other_file(const std::string& path, bool is_direct
 Result<Bytes> BackupStateReader::read_source(const Source& source) const {
   if (source.is_directory || source.path.empty()) return Bytes();
   RETURN_IF_ERROR(check_inside_backup(directory_, source.path));
-  if (!source.part_offset) return read_whole_file(directory_ / source.path);
-  ASSIGN_OR_RETURN(const auto file, BlockingFile::open(directory_ / source.path));
-  Bytes content(kFilePartSize);
-  ASSIGN_OR_RETURN(const size_t size, file.read_at(*source.part_offset, content));
-  content.resize(size);
-  return content;
+  return read_whole_file(directory_ / source.path);
 }
 
 Status BackupStateReader::load_source(const Source& source) {

@@ -8,7 +8,7 @@
 
 namespace pagestore::postgres {
 
-// Holds one file, or one part of a large file, in memory at a time. Not thread-safe.
+// Holds one file in memory at a time. Not thread-safe.
 class BackupStateReader {
  public:
   // Lists the files of the backup that relations has opened.
@@ -28,7 +28,6 @@ class BackupStateReader {
     // Converts the content of the file to pages; the last need not be whole.
     std::function<Result<Bytes>(Bytes content)> convert;
     bool is_directory = false;
-    std::optional<uint64_t> part_offset;  // Unless the content is the whole file.
   };
 
   BackupStateReader() = default;
@@ -36,16 +35,13 @@ class BackupStateReader {
   Status add_slru_files();
   Status add_prepared_transactions();
   Status add_database_directories();
-  Status add_other_files(const std::string& prefix, uint32_t& file_count);
-  Status add_other_file(const std::string& path, bool is_directory, uint32_t& file_count);
+  Status add_configuration_files();
   Result<Bytes> read_source(const Source& source) const;
   Status load_source(const Source& source);
 
   std::filesystem::path directory_;
   std::vector<Source> sources_;
   size_t source_index_ = 0;
-  // Shared with the conversions, which run after all files are classified.
-  std::shared_ptr<bool> omits_private_key_ = std::make_shared<bool>();
   BaseBackupReader::PageRun unread_pages_;
   std::map<ForkId, BlockNumber> block_counts_;
 };

@@ -13,11 +13,6 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kDisabledPrefix = "# Disabled by pagestore restore: ";
 
-// A restored directory has no symbolic links.
-bool leaves_directory(const fs::path& path) {
-  return path.is_absolute() || (!path.empty() && *path.lexically_normal().begin() == "..");
-}
-
 bool is_external_location(const ConfigurationLine& line) {
   if (line.name == "log_directory") return leaves_directory(line.value);
   return line.name == "data_directory" || line.name == "config_file" || line.name == "hba_file" ||
@@ -76,6 +71,10 @@ Status detach_file(Traversal& traversal, const fs::path& path, int depth) {
 }
 
 }  // namespace
+
+bool leaves_directory(const fs::path& path) {
+  return path.is_absolute() || (!path.empty() && *path.lexically_normal().begin() == "..");
+}
 
 Result<std::optional<std::vector<fs::path>>> list_included_files(const fs::path& root,
                                                                  const fs::path& path,

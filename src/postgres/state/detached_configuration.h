@@ -11,6 +11,9 @@ namespace pagestore::postgres {
 // PostgreSQL refuses a configuration with deeper includes.
 constexpr int kMaxIncludeDepth = 10;
 
+// Ignores symbolic links, which a restored directory does not have.
+[[nodiscard]] bool leaves_directory(const std::filesystem::path& path);
+
 // Returns the files that a line of the file at root / path includes, relative to root, or nullopt
 // if root lacks them.
 Result<std::optional<std::vector<std::filesystem::path>>> list_included_files(

@@ -42,7 +42,7 @@ struct BackupFile {
   Buffer content;
 };
 
-// The content of a StateKind::kBackupFile relation. A large file has several.
+// The content of a StateKind::kBackupFile relation. Release 0.2.1 has stored several for a large file.
 struct BackupFilePart {
   BackupFile file;
   uint64_t offset = 0;  // Of file.content.
@@ -50,11 +50,6 @@ struct BackupFilePart {
 
 constexpr Format kBackupFileFormat{"PSBF", 1};  // A BackupFile, for a part at offset 0.
 constexpr Format kBackupFilePartFormat{"PSBF", 2};
-
-[[nodiscard]] inline Buffer encode_backup_file(const BackupFilePart& part) {
-  return part.offset == 0 ? encode_versioned(kBackupFileFormat, part.file)
-                          : encode_versioned(kBackupFilePartFormat, part);
-}
 
 inline Result<BackupFilePart> decode_backup_file(const Buffer& stored) {
   if (auto file = decode_versioned<BackupFile>(kBackupFileFormat, stored)) {

@@ -1,0 +1,162 @@
+#include "postgres/state/imported_configuration.h"
+
+#include <fmt/ranges.h>
+
+#include <set>
+
+#include "base/log.h"
+#include "postgres/backup_paths.h"
+#include "postgres/state/detached_configuration.h"
+#include "postgres/state/imported_settings.h"
+
+namespace pagestore::postgres {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The entries of a data directory that are stored in another form, that a server rebuilds, or that
+// would make the restored server enter recovery. Their omission needs no warning.
+constexpr auto kStandardNames = std::to_array<std::string_view>(
+    {"backup_label", "backup_label.old", "backup_manifest", "base", "current_logfiles", "global",
+     "pg_commit_ts", "pg_dynshmem", "pg_logical", "pg_multixact", "pg_notify", "pg_replslot",
+     "pg_serial", "pg_snapshots", "pg_stat", "pg_stat_tmp", "pg_subtrans", "pg_tblspc",
+     "pg_twophase", "pg_wal", "pg_xact", "postmaster.opts", "recovery.signal", "standby.signal",
+     "tablespace_map", "tablespace_map.old"});
+
+constexpr const char* kAutomaticConfigurationName = "postgresql.auto.conf";
+// The type, the databases and the users in pg_hba.conf, and all fields of pg_ident.conf.
+constexpr size_t kNameFieldCount = 3;
+
+class ConfigurationReader {
+ public:
+  explicit ConfigurationReader(fs::path directory) : directory_(std::move(directory)) {}
+
+  Result<std::vector<BackupFile>> read_files();
+
+ private:
+  // Returns nullopt if path has been read, is no file, or is behind a link out of the backup.
+  Result<std::optional<Bytes>> read_new_file(const fs::path& path);
+  Status add_settings(const fs::path& path, int depth);
+  Status add_rules(const fs::path& path, size_t name_field_count, int depth);
+  [[nodiscard]] bool needs_omitted_ssl_file() const;
+  Status log_omissions() const;
+
+  const fs::path directory_;
+  std::map<fs::path, std::string> contents_;
+  std::set<fs::path> included_directories_;
+  SettingValues values_{{"ssl_cert_file", "server.crt"}, {"ssl_key_file", "server.key"}};
+  std::set<std::string> omitted_setting_names_;
+};
+
+Result<std::optional<Bytes>> ConfigurationReader::read_new_file(const fs::path& path) {
+  if (std::error_code error; contents_.contains(path) || leaves_directory(path) ||
+                             !fs::is_regular_file(directory_ / path, error)) {
+    return std::nullopt;
+  }
+  if (const Status status = check_inside_backup(directory_, path); !status) {
+    if (status.error().code != ErrorCode::kInvalidArgument) return Failure(status.error());
+    log_warning("linked_file_not_imported", {{"cause", status.error().message}});
+    return std::nullopt;
+  }
+  contents_.try_emplace(path);
+  ASSIGN_OR_RETURN(Bytes content, read_whole_file(directory_ / path));
+  return content;
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): kMaxIncludeDepth bounds the depth.
+Status ConfigurationReader::add_settings(const fs::path& path, int depth) {
+  if (depth > kMaxIncludeDepth) return {};
+  ASSIGN_OR_RETURN(const auto content, read_new_file(path));
+  if (!content) return {};
+  for (const ConfigurationLine& line : parse_configuration_lines(to_text(*content))) {
+    if (line.name.empty()) continue;
+    if (!is_imported_setting(line)) {
+      omitted_setting_names_.insert(line.name);
+      continue;
+    }
+    contents_[path] += fmt::format("{}\n", line.assignment);
+    values_[line.name] = line.value;
+    ASSIGN_OR_RETURN(const auto included_paths, list_included_files(directory_, path, line));
+    if (!included_paths) continue;
+    if (line.name == "include_dir") {
+      included_directories_.insert((path.parent_path() / line.value).lexically_normal());
+    }
+    for (const fs::path& included_path : *included_paths) {
+      RETURN_IF_ERROR(add_settings(included_path.lexically_normal(), depth + 1));
+    }
+  }
+  return {};
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): kMaxIncludeDepth bounds the depth.
+Status ConfigurationReader::add_rules(const fs::path& path, size_t name_field_count, int depth) {
+  if (depth > kMaxIncludeDepth) return {};
+  ASSIGN_OR_RETURN(const auto content, read_new_file(path));
+  if (!content) return {};
+  FilteredRules rules = filter_authentication_rules(to_text(*content), name_field_count);
+  if (rules.has_removed_value) log_warning("secret_options_removed", {{"path", path.string()}});
+  contents_[path] = std::move(rules.text);
+  for (const auto& [included_path, has_only_names] : rules.includes) {
+    RETURN_IF_ERROR(add_rules((path.parent_path() / included_path).lexically_normal(),
+                              has_only_names ? SIZE_MAX : 0, depth + 1));
+  }
+  return {};
+}
+
+// An absolute path can be within the source's data directory, whose location the backup lacks.
+bool ConfigurationReader::needs_omitted_ssl_file() const {
+  for (const auto& [name, value] : values_) {
+    if (!name.starts_with("ssl_") || !(name.ends_with("_file") || name.ends_with("_dir"))) continue;
+    if (!value.empty() && fs::path(value).is_relative()) return true;
+    for (size_t index = 0; index + 1 < value.size(); ++index) {
+      std::error_code error;
+      if (value[index] == '/' && fs::exists(directory_.string() + value.substr(index), error)) {
+        return true;
+      }
+    }
+  }
+  return omitted_setting_names_.contains("ssl_passphrase_command");
+}
+
+Status ConfigurationReader::log_omissions() const {
+  if (!omitted_setting_names_.empty()) {
+    log_warning("settings_not_imported",
+                {{"names", fmt::to_string(fmt::join(omitted_setting_names_, ", "))}});
+  }
+  ASSIGN_OR_RETURN(std::vector<std::string> names, list_file_names(directory_));
+  for (const std::string_view name : kStandardNames) std::erase(names, name);
+  for (const auto& [path, content] : contents_) std::erase(names, path.begin()->string());
+  if (!names.empty()) {
+    log_warning("files_not_imported", {{"names", fmt::to_string(fmt::join(names, ", "))}});
+  }
+  return {};
+}
+
+Result<std::vector<BackupFile>> ConfigurationReader::read_files() {
+  contents_["PG_VERSION"] = "15\n";
+  RETURN_IF_ERROR(add_settings("postgresql.conf", 0));
+  RETURN_IF_ERROR(add_settings(kAutomaticConfigurationName, 0));
+  RETURN_IF_ERROR(add_rules("pg_hba.conf", kNameFieldCount, 0));
+  RETURN_IF_ERROR(add_rules("pg_ident.conf", kNameFieldCount, 0));
+  if (values_.contains("ssl") && needs_omitted_ssl_file()) {
+    contents_[kAutomaticConfigurationName] +=
+        "\n# pagestore does not store keys or certificates.\nssl = off\n";
+  }
+  RETURN_IF_ERROR(log_omissions());
+  std::vector<BackupFile> files;
+  for (const fs::path& path : included_directories_) {
+    if (!path.empty()) files.push_back({path, /*is_directory=*/true});
+  }
+  for (const auto& [path, content] : contents_) {
+    files.push_back({path, /*is_directory=*/false, Bytes(to_bytes(content))});
+  }
+  return files;
+}
+
+}  // namespace
+
+Result<std::vector<BackupFile>> read_imported_configuration(const fs::path& directory) {
+  return ConfigurationReader(directory).read_files();
+}
+
+}  // namespace pagestore::postgres
