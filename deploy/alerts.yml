@@ -93,6 +93,10 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {description: "Shards lag. Split them, or add shard servers."}
+      - alert: PagestoreDatabaseUnreadable
+        expr: pagestore_controller_unreadable_databases > 0
+        labels: {severity: critical}
+        annotations: {description: "A validation has failed. Run database list and database show."}
       - alert: PagestoreWorkersOverloaded
         expr: pagestore_controller_overloaded_workers > 0
         for: 15m

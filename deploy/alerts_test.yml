@@ -188,6 +188,16 @@ tests:
             exp_annotations: {description: "Shards lag. Split them, or add shard servers."}
   - interval: 1m
     input_series:
+      - {series: 'pagestore_controller_unreadable_databases', values: 0+0x59 1+0x60}
+    alert_rule_test:
+      - {eval_time: 55m, alertname: PagestoreDatabaseUnreadable}
+      - eval_time: 90m
+        alertname: PagestoreDatabaseUnreadable
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {description: "A validation has failed. Run database list and database show."}
+  - interval: 1m
+    input_series:
       - {series: 'pagestore_controller_overloaded_workers', values: 0+0x59 1+0x60}
     alert_rule_test:
       - {eval_time: 55m, alertname: PagestoreWorkersOverloaded}

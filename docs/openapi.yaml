@@ -432,24 +432,34 @@ components:
     DatabaseSummary:
       type: object
       additionalProperties: false
-      required: [name, id, shard_count, stripe_size, retention_seconds]
+      required: [name, id, shard_count, stripe_size, retention_seconds, validation_state]
       properties:
         name: {type: string}
         id: {type: integer}
         shard_count: {type: integer}
         stripe_size: {type: integer}
         retention_seconds: {type: integer}
+        validation_state: {$ref: "#/components/schemas/ValidationState"}
+    ValidationState: {enum: [pending, valid, refused, undecidable, blocked, accepted]}
     Database:
       type: object
       additionalProperties: false
       required: [name, id, commit_lsn, retention_lsn, consistent_lsn, is_importing, stripe_size,
-        map_version, log, shards]
+        validation, map_version, log, shards]
       properties:
         name: {type: string}
         id: {type: integer}
         consistent_lsn:
           $ref: "#/components/schemas/OptionalLsn"
           description: "The end of the base backup; 0/0 without one, null if it does not state its end"
+        validation:
+          type: object
+          additionalProperties: false
+          required: [state, first_readable_lsn, error]
+          properties:
+            state: {$ref: "#/components/schemas/ValidationState"}
+            first_readable_lsn: {$ref: "#/components/schemas/OptionalLsn"}
+            error: {type: [string, "null"], description: "Why the database is not readable"}
         is_importing: {type: boolean, description: "An import is running or has been interrupted"}
         commit_lsn: {$ref: "#/components/schemas/Lsn"}
         retention_lsn: {$ref: "#/components/schemas/Lsn"}

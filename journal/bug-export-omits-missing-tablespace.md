@@ -43,3 +43,7 @@ of forks. Any other page starts from an image or an initialization in the WAL, a
 
 Two more requests for such a `page` command, which skips the check after 5 s. In any imported database, a worker's first absent page, map page or size of a user's
 tablespace needs the shard of the page `0/10/10`, unless [its prefetch](bug-tablespace-read-needs-other-shard.md) has succeeded. If that page is lost for good, those reads and listings fail. Reads of `pg_default` and `pg_global` are unaffected.
+
+## Fix in 0.3.0
+
+[The validation](database-validation.md) replaces these checks, and refuses the whole database at its consistency point. Nothing remains. Test: `tests/oracle/test_validation.py`.

@@ -1,4 +1,4 @@
-# Open: the first read of an imported database needs the control page or the log's leader
+# The first read of an imported database needs the control page or the log's leader
 
 Found by an independent test of these fixes, by a model. It remains from [a fixed bug](bug-reads-need-control-page-shard.md).
 
@@ -23,3 +23,7 @@ Reads of replayed LSNs on the first server then fail with `unavailable`. With a 
 ## Test
 
 `tests/faults/test_first_read_without_leader.py` is expected to fail.
+
+## Fix in 0.3.0
+
+[The validation](database-validation.md) stores its result in the route, so no read makes this lookup. The test passes.

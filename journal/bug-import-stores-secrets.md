@@ -46,3 +46,7 @@ A review by a model found that `ldapbindpasswd` was stored, and that any file wi
 `without_pgpass.conf` lost its settings. The values of `ldapbindpasswd` and `radiussecrets` now become `removed`. Dropping the rule instead would
 let a later, weaker rule match. Only the three usual names count as a password file; a similar name needs an entry in the file
 (`tests/oracle/test_other_backup_files.py`).
+
+## Fix in 0.3.0
+
+[An allowlist](imported-configuration.md) replaces the filter. Test: `tests/oracle/test_imported_configuration.py`.

@@ -29,3 +29,7 @@ A backup without a manifest that release 0.2.0 or earlier has imported has its e
 log are lost, no LSN is known to be consistent, and reads are refused. That is open:
 `test_reads_do_not_need_the_control_page[lost]` is expected to fail, on a cluster that release 0.2.0 has stored.
 Copying the LSN from the intact page into the log after an upgrade would cover later losses. It needs a new request, and was not attempted.
+
+## Fix in 0.3.0
+
+[The validation](database-validation.md) stores the consistency point in the record. If the page is lost before that, `database accept` opens the database from the end of its log.

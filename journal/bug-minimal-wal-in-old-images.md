@@ -1,6 +1,6 @@
 # A `wal_level=minimal` period in a database of 0.1.0 can leave no trace
 
-Found by a model while it added the checks of the input. Open.
+Found by a model while it added the checks of the input.
 
 ## How it showed
 
@@ -31,3 +31,7 @@ while the record is retained.
 ## Cost
 
 None.
+
+## Fix in 0.3.0
+
+[The validation](database-validation.md) searches the unreleased log too, and otherwise serves nothing until an operator accepts the database. The test passes.

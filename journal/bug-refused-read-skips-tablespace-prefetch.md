@@ -10,4 +10,6 @@ Reads at the commit LSN between `database create` and the first `wal append` hav
 
 **Why it is open.** No fix was built. A prefetch after the refusal would miss the second case, in which no readable LSN has been replayed yet. A complete fix changes the path of every read.
 
-**Test.** `tests/faults/test_tablespace_prefetch_after_refusal.py`.
+**Test.** `tests/faults/test_tablespace_read_needs_other_shard.py`.
+
+**Fix in 0.3.0.** [The validation](database-validation.md) stores its result in the route, so no read makes this lookup. The test passes.

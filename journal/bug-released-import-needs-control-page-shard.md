@@ -1,4 +1,4 @@
-# Open: the first read of a released import needs the shard of the control page
+# The first read of a released import needs the shard of the control page
 
 It remains from [a fixed bug](bug-reads-need-control-page-shard.md), which an independent test of the core, by a model, found.
 
@@ -19,3 +19,7 @@ wrong pages of a log that 0.1.0 accepted.
 ## Test
 
 `tests/compatibility/test_released_range_lookup.py` is expected to fail.
+
+## Fix in 0.3.0
+
+[The validation](database-validation.md) stores its result in the route, so no read makes this lookup. The test passes.

@@ -12,6 +12,6 @@
 
 All but the last were regressions of the wider filter, which remains a heuristic.
 
-**Test.** `tests/oracle/test_secret_filter.py`.
+**Test.** `tests/oracle/test_imported_configuration.py`.
 
 **Cost.** None.

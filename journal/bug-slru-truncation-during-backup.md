@@ -24,3 +24,5 @@ a refusal at the restore comes too late for a new backup.
 **Cost.** Without WAL, the loss of a segment before a later one is a warning at the import, and an error only at the restore. A valid backup without WAL is
 still refused if the truncation has left an SLRU without a later file; with its WAL it is accepted. `tests/oracle/test_ambiguous_backups.py` and one case
 of `test_slru_truncation_without_later_checkpoint` are expected to fail.
+
+**Fix in 0.3.0.** The import accepts every such backup. [The validation](database-validation.md) decides with its WAL, and the tests pass.

@@ -45,3 +45,5 @@ end every refusal at an import without WAL, and expose each such backup to [abse
 A backup through `pg_backup_start` without WAL is also refused if a linked tablespace was dropped between the copy of the link and that of its location
 (`tests/oracle/test_dropped_link_without_wal.py`; found by an independent test of these fixes, by a model). Without the WAL, that link cannot be told from one to
 [an empty mount point](bug-empty-tablespace-directory.md). The import succeeds once the backup's WAL is in its `pg_wal`.
+
+**Fix in 0.3.0.** The import accepts every such backup. [The validation](database-validation.md) decides with its WAL, and the tests pass.

@@ -29,3 +29,7 @@ has stored the check; that needs a new format, which stored imports would lack.
 ## Test and cost
 
 `tests/faults/test_tablespace_read_needs_other_shard.py`. The case without an earlier read is expected to fail. Each worker reads one more page for each imported database.
+
+## Fix in 0.3.0
+
+[The validation](database-validation.md) stores its result in the route, so no read makes this lookup. The test passes.

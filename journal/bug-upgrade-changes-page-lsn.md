@@ -1,7 +1,7 @@
 # One page had two values of `pd_lsn` after the upgrade from 0.1.0
 
 Found by an independent test of the upgrade, by a model. The page now has one value, but that is not the value of stock
-recovery, which remains open.
+recovery.
 
 ## How it showed
 
@@ -52,3 +52,7 @@ In such a database, `pd_lsn` of a heap page that becomes all-visible is that of 
 backup's setting, until it is imported again. If 0.2.0 has ingested that one entry again and flushed it, its layers have the
 other value, which `audit` reports and rewrites. `verify` and `audit` of 0.2.0 cannot decode the entry. The last entry of
 each read from the archive is decoded once more.
+
+## Fix in 0.3.0
+
+[The validation](database-validation.md) recognizes such a database, and serves nothing until an operator accepts it.

@@ -59,7 +59,8 @@ Json describe_database_summary(const DatabaseSummary& summary) {
           {"id", summary.database_id},
           {"shard_count", summary.active_shard_count},
           {"stripe_size", summary.stripe_size_pages},
-          {"retention_seconds", summary.retention_seconds}};
+          {"retention_seconds", summary.retention_seconds},
+          {"validation_state", to_string(summary.validation_state)}};
 }
 
 Json describe_shard(const DatabaseRoute& route, const ShardInfo& shard) {
@@ -96,6 +97,13 @@ Result<StripeHash> parse_stripe_hash(std::string_view text) {
                     "{:?} is not a hexadecimal number from 0 to ffffffff", text);
 }
 
+Json describe_validation(const Validation& validation, std::string_view database_name) {
+  const Status status = check_readable(validation, database_name);
+  return {{"state", to_string(validation.state)},
+          {"first_readable_lsn", status ? Json(to_string(validation.first_readable_lsn)) : Json()},
+          {"error", status ? Json() : Json(status.error().message)}};
+}
+
 // The commit LSN and the map come from the log, which can be ahead of the controller.
 Task<Result<Json>> describe_database(Database& database) {
   CO_ASSIGN_OR_RETURN(const LogStatus log, co_await database.get_log_status());
@@ -112,6 +120,7 @@ Task<Result<Json>> describe_database(Database& database) {
       {"retention_lsn", to_string(route.retention_lsn)},
       {"consistent_lsn", consistent_lsn == kMaxLsn ? Json() : Json(to_string(consistent_lsn))},
       {"is_importing", log.import_lsn != Lsn{}},
+      {"validation", describe_validation(route.validation, route.name)},
       {"stripe_size", log.map.stripe_size_pages},
       {"map_version", log.map.version},
       {"log",

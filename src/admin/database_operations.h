@@ -16,6 +16,8 @@ namespace pagestore {
 Result<StripeHash> parse_stripe_hash(std::string_view text);
 
 Task<Result<Json>> describe_database(Database& database);
+[[nodiscard]] Json describe_validation(const Validation& validation,
+                                       std::string_view database_name);
 // Asks every replica of every shard. One that does not answer has an "error".
 Task<Json> describe_replicas(AdminSession session, DatabaseRoute route);
 // Unless is_forced, returns kConflict if the database has a live writer, and fails if its log does

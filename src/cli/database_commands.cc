@@ -1,4 +1,8 @@
-// database create, show, list, delete and lease.
+// database create, show, list, delete, lease and accept.
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
+
 #include <nlohmann/json.hpp>
 
 #include "admin/database_operations.h"
@@ -12,14 +16,35 @@
 namespace pagestore {
 namespace {
 
-Task<Status> print_database(ClientContext& context, Database& database, bool shows_times = false) {
-  CO_ASSIGN_OR_RETURN(Json document, co_await describe_database(database));
-  std::string note;
+std::string describe_readability(const Json& document) {
   if (document["is_importing"]) {
-    note = "The import is unfinished. If it has been interrupted, run `database delete`.\n";
-  } else if (const Json& lsn = document["consistent_lsn"]; lsn.is_string() && lsn != "0/0") {
-    note = fmt::format("The base backup is consistent from LSN {}.\n", lsn.get<std::string>());
+    return "The import is unfinished. If it has been interrupted, run `database delete`.\n";
   }
+  const Json& validation = document["validation"];
+  if (validation["state"] == "pending") {
+    return "The database is not readable until its log has the WAL of the base backup, and the "
+           "controller has validated it.\n";
+  }
+  if (validation["error"].is_string()) {
+    return fmt::format("Not readable: {}.\n", validation["error"].get<std::string>());
+  }
+  const std::string lsn = validation["first_readable_lsn"];
+  return lsn == "0/0" ? "" : fmt::format("The base backup is consistent from LSN {}.\n", lsn);
+}
+
+// Returns text as one word of a shell command.
+std::string quote_shell_word(const std::string& text) {
+  const auto is_plain = [](char byte) {
+    return absl::ascii_isalnum(byte) || absl::StrContains("_-./", byte);
+  };
+  if (std::ranges::all_of(text, is_plain)) return text;
+  return "'" + absl::StrReplaceAll(text, {{"'", "'\\''"}}) + "'";
+}
+
+Task<Status> print_database(ClientContext& context, Database& database, bool shows_times,
+                            std::string next_step = {}) {
+  CO_ASSIGN_OR_RETURN(Json document, co_await describe_database(database));
+  std::string note = describe_readability(document) + next_step;
   if (shows_times) {
     CO_ASSIGN_OR_RETURN(const TimeRange times, co_await find_restorable_times(context, database));
     Json& range = document["restorable_times"];
@@ -75,6 +100,7 @@ class CreateCommand final : public ClientCommand {
     if (backup_directory_) {
       CO_ASSIGN_OR_RETURN(backup, open_base_backup(*backup_directory_));
     }
+    const std::string next_step = has_import ? describe_next_step(backup) : "";
     auto creation = has_import ? context.client.create_database_for_import(request_)
                                : context.client.create_database(request_);
     CO_ASSIGN_OR_RETURN(const auto database, co_await creation);
@@ -88,7 +114,28 @@ class CreateCommand final : public ClientCommand {
                                                                 import.error()));
       }
     }
-    co_return co_await print_database(context, *database);
+    co_return co_await print_database(context, *database, /*shows_times=*/false, next_step);
+  }
+
+  // Does not quote the connection string, which can have a password.
+  [[nodiscard]] std::string describe_next_step(const std::optional<OpenedBackup>& backup) const {
+    const std::string name = quote_shell_word(request_.name);
+    if (!backup) {
+      return fmt::format("Next: pagestore wal follow {} --source CONNINFO\n", name);
+    }
+    if (backup->has_wal) {
+      const auto wal_directory = std::filesystem::path(*backup_directory_) / "pg_wal";
+      std::error_code error;
+      const bool is_plain = is_directory(wal_directory, error);
+      return fmt::format("Next: {}pagestore wal append {} --wal-directory {} --until-lsn {}\n",
+                         is_plain ? "" : "extract the backup's WAL into DIR, and run ", name,
+                         is_plain ? quote_shell_word(wal_directory) : "DIR",
+                         backup->reader->get_cursor().consistent_lsn);
+    }
+    return fmt::format(
+        "Next: pagestore wal follow {0} --source CONNINFO\n"
+        "  or: pagestore wal append {0} --wal-directory ARCHIVE --complete-segments\n",
+        name);
   }
 
   CreateDatabaseRequest request_;
@@ -128,7 +175,8 @@ class ListCommand final : public ClientCommand {
     }
     context.options.print_result(
         {{"databases", databases}},
-        format_table(databases, {"name", "id", "shard_count", "stripe_size", "retention_seconds"}));
+        format_table(databases, {"name", "id", "shard_count", "stripe_size", "retention_seconds",
+                                 "validation_state"}));
     co_return {};
   }
 };
@@ -174,6 +222,22 @@ class LeaseCommand final : public ClientCommand {
   LeaseLsnRequest request_;
 };
 
+class AcceptCommand final : public DatabaseCommand {
+ private:
+  void declare_options(ArgumentList& /*arguments*/) override {}
+
+  Task<Status> run_with_database(ClientContext& context, Database& database) override {
+    const AcceptDatabaseRequest request{database.get_route().database_id};
+    CO_ASSIGN_OR_RETURN(const Validation validation,
+                        co_await context.client.call_controller(request));
+    context.options.print_result(
+        describe_validation(validation, get_database_name()),
+        fmt::format("database {} is readable{}", get_database_name(),
+                    validation.cause.empty() ? "" : ", although " + validation.cause));
+    co_return {};
+  }
+};
+
 const CommandRegistration<CreateCommand> kCreateRegistration(
     "database create", "Create a database, empty or from a base backup");
 const CommandRegistration<ShowCommand> kShowRegistration("database show",
@@ -181,6 +245,8 @@ const CommandRegistration<ShowCommand> kShowRegistration("database show",
 const CommandRegistration<ListCommand> kListRegistration("database list", "List all databases");
 const CommandRegistration<DeleteCommand> kDeleteRegistration("database delete",
                                                              "Delete a database and all its data");
+const CommandRegistration<AcceptCommand> kAcceptRegistration(
+    "database accept", "Make a database readable although its validation cannot decide");
 const CommandRegistration<LeaseCommand> kLeaseRegistration(
     "database lease", "Keep an LSN readable beyond the retention window");
 

@@ -3,7 +3,6 @@
 #include "cli/database_command.h"
 #include "cli/fork_export.h"
 #include "cli/log_end.h"
-#include "cli/tablespace_check.h"
 
 namespace pagestore {
 namespace {
@@ -24,13 +23,11 @@ class ExportCommand : public DatabaseCommand {
     CO_ASSIGN_OR_RETURN(const LogEnd end, co_await find_log_end(context, database, lsn_));
     CO_ASSIGN_OR_RETURN(const Lsn read_lsn, end.resolve_read_lsn(lsn_));
     SnapshotReader reader(context, database, read_lsn);
-    const Status tablespace_status = co_await check_reported_tablespaces(reader);
-    if (!tablespace_status) {
-      const ErrorCode code = tablespace_status.error().code;
-      if (code != ErrorCode::kInvalidArgument && code != ErrorCode::kCorruption) {
-        co_return tablespace_status;
-      }
-      // The shards refuse to list such a database. Its other files are written before the failure.
+    Status validation_status;
+    if (const DatabaseRoute& route = database.get_route();
+        route.validation.state == ValidationState::kRefused) {
+      // The source may be gone, so the stored files are written before the failure.
+      validation_status = check_readable(route.validation, route.name);
       database.skip_range_check();
     }
     CO_ASSIGN_OR_RETURN(const std::vector<ForkListing> forks, co_await reader.list_forks());
@@ -40,8 +37,7 @@ class ExportCommand : public DatabaseCommand {
     }));
     Status result = co_await export_forks(reader, writer, forks, std::nullopt);
     if (result) result = writer.sync();
-    if (result) result = tablespace_status;
-    if (result) result = co_await check_exported_tablespaces(reader);
+    if (result) result = validation_status;
     if (!result) {
       co_return wrap_error(result.error(), "{}; the files in {} are incomplete",
                            result.error().message, output_directory_);

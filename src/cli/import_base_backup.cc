@@ -85,13 +85,10 @@ Status check_slru_pages(const postgres::BaseBackupReader& reader,
                         const std::optional<wal_source::BackupWal>& wal) {
   const postgres::ControlFile& control_file = reader.get_control_file();
   const bool has_record = wal && wal->start_checkpoint;
-  // Then each restore makes the check; see DeferredSlruCheck.
-  if (!has_record && !has_start_checkpoint(reader)) return {};
+  // Then the validation makes the check; see StoredSlruCheck.
+  if (!wal || (!has_record && !has_start_checkpoint(reader))) return {};
   const postgres::Checkpoint checkpoint =
       has_record ? *wal->start_checkpoint : control_file.checkpoint;
-  if (!wal) {
-    return check_slru_pages_without_wal(reader.get_directory(), control_file);
-  }
   return postgres::check_current_slru_pages(reader.get_directory(), checkpoint, wal->end_checkpoint,
                                             control_file.parameters.tracks_commit_timestamps != 0);
 }

@@ -7,9 +7,7 @@
 #include "admin/database_operations.h"
 #include "cli/database_command.h"
 #include "cli/shard_table.h"
-#include "cli/tablespace_check.h"
 #include "cli/text_table.h"
-#include "postgres/tablespace_catalog.h"
 #include "postgres/wal_format.h"
 
 namespace pagestore {
@@ -49,9 +47,6 @@ class ForkCommand : public DatabaseCommand {
       std::ignore = co_await database.get_page(key_, page_lsn, get_hint());
       const Result<LogStatus> log = co_await database.get_log_status();
       if (log && log->commit_position.lsn == page_lsn) lsn_ = page_lsn;
-    }
-    if (key_.relation.directory.tablespace_oid >= postgres::kFirstUserOid) {
-      CO_RETURN_IF_ERROR(co_await check_tablespaces_after_append(context.runtime, database));
     }
     co_return co_await read_at(context.options, database, *lsn_);
   }

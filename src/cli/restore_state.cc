@@ -1,8 +1,6 @@
 #include "cli/restore_state.h"
 
 #include "base/log.h"
-#include "cli/tablespace_check.h"
-#include "postgres/state/backup_slru_check.h"
 #include "postgres/state/restored_directory.h"
 #include "postgres/state/slru_segments.h"
 
@@ -86,9 +84,6 @@ Task<Result<std::vector<SlruSegment>>> restore_first_segments(SnapshotReader& re
     if (!oldest_offset) oldest_offset = find_oldest_offset(state, segment, content);
   }
   const uint32_t member_offset = oldest_offset.value_or(state.checkpoint.next_member_offset);
-  CO_ASSIGN_OR_RETURN(const auto pages, co_await reader.get_pages({&postgres::kControlKey, 1}));
-  CO_RETURN_IF_ERROR(postgres::run_deferred_slru_check(
-      pages.front().bytes, member_offset, backup.parameters.tracks_commit_timestamps != 0));
   std::ranges::copy(list_member_segments(state, member_offset), std::back_inserter(segments));
   CO_ASSIGN_OR_RETURN(const auto advanced_state,
                       co_await advance_past_ended_transactions(reader, state));
@@ -149,7 +144,7 @@ Task<Status> restore_state_files(SnapshotReader& reader, const DataDirectoryWrit
   for (const SlruSegment& segment : segments) {
     CO_RETURN_IF_ERROR(co_await restore_segment(reader, writer, state, segment));
   }
-  co_return co_await check_restored_tablespaces(reader, forks);
+  co_return {};
 }
 
 }  // namespace pagestore

@@ -4,7 +4,7 @@
 #include "cli/database_command.h"
 #include "cli/log_ancestry.h"
 #include "cli/progress.h"
-#include "cli/tablespace_check.h"
+#include "cli/validation_report.h"
 #include "wal_source/proven_wal_reader.h"
 
 namespace pagestore {
@@ -61,8 +61,7 @@ class WalAppendCommand : public DatabaseCommand {
     if (result && reader->is_on_older_timeline()) {
       result = co_await check_log_ancestry(database, reader->get_history(), reader->get_end_lsn());
     }
-    if (result && starts_within_backup_)
-      result = co_await check_tablespaces_after_append(context.runtime, database);
+    if (result) result = co_await wait_for_validation(context.runtime, database);
     if (!result) {
       co_return wrap_error(result.error(), "{}; appended {} records, acknowledged up to {}",
                            result.error().message, record_count_, end_lsn_);
@@ -80,7 +79,6 @@ class WalAppendCommand : public DatabaseCommand {
                            "WAL cannot follow the unfinished import of the base backup");
     }
     end_lsn_ = position.cursor.end_lsn;
-    starts_within_backup_ |= position.pending_backup.has_value();
     co_return ProvenWalReader::open(directory_, position.cursor,
                                     {.until_lsn = until_lsn_,
                                      .has_complete_segments = has_complete_segments_,
@@ -148,7 +146,6 @@ class WalAppendCommand : public DatabaseCommand {
 
   Lsn end_lsn_;
   uint64_t record_count_ = 0;
-  bool starts_within_backup_ = false;
 };
 
 const CommandRegistration<WalAppendCommand> kRegistration(

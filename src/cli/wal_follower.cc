@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "cli/stop_signal.h"
+#include "cli/validation_report.h"
 #include "protocol/writer_messages.h"
 
 namespace pagestore {
@@ -117,6 +118,7 @@ Task<Status> WalFollower::load_log_position() {
   if (database_ == nullptr) {
     CO_ASSIGN_OR_RETURN(database_, co_await client_.open_database(database_name_));
     announcements_.spawn(announce_periodically());
+    announcements_.spawn(log_failed_validation(runtime_, *database_));
   }
   CO_ASSIGN_OR_RETURN(const WalPosition position, co_await database_->get_wal_position());
   if (position.is_importing) {

@@ -1,3 +1,3 @@
 add_component(controller
-  LIBRARIES pagestore_log pagestore_metadata pagestore_storage
+  LIBRARIES pagestore_log pagestore_metadata pagestore_storage pagestore_validation
   TEST_LIBRARIES pagestore_cluster_simulation pagestore_generator pagestore_hooks)

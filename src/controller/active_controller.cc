@@ -130,6 +130,7 @@ bool ActiveController::can_defer_route(const DatabaseRecord& previous,
 void ActiveController::record_activity(const DatabaseRecord& database) {
   if (!reconciler_.is_active(database.id)) publisher_.publish_if_deferred(database);
   reconciler_.record_activity(database.id);
+  validator_.record_activity(database.id);
 }
 
 void ActiveController::on_database_change(const DatabaseRecord* previous,
@@ -151,6 +152,7 @@ void ActiveController::on_database_change(const DatabaseRecord* previous,
   }
   if (!current.is_deleted) reconciler_.schedule_database(current.id);
   lifecycle_.on_database_change(previous, current);
+  validator_.on_database_change(previous, current);
   splits_.on_database_change(previous, current);
   merges_.on_database_change(previous, current);
   cold_shards_.on_database_change(current);

@@ -4,6 +4,7 @@
 #include "controller/change_sequencer.h"
 #include "controller/cold_shard_policy.h"
 #include "controller/database_lifecycle.h"
+#include "controller/database_validator.h"
 #include "controller/load_balancer.h"
 #include "controller/log_balancer.h"
 #include "controller/map_pruner.h"
@@ -36,6 +37,9 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
 
   Task<Result<DatabaseRoute>> handle_request(CreateDatabaseRequest request);
   Task<Result<DatabaseRoute>> handle_request(CreateDatabaseForImportRequest request);
+  Task<Result<Validation>> handle_request(AcceptDatabaseRequest request) {
+    return validator_.accept_database(request);
+  }
   Task<Result<DatabaseRoute>> handle_request(GetRouteRequest request);
   Task<Result<DatabaseRoute>> handle_request(AwaitRouteRequest request);
   Task<Result<SplitShardRequest::Response>> handle_request(SplitShardRequest request);
@@ -106,6 +110,7 @@ class ActiveController final : private CatalogObserver, private MonitorObserver 
   RoutePublisher publisher_{context_};
   Reconciler reconciler_{context_};
   DatabaseLifecycle lifecycle_{context_, backups_};
+  DatabaseValidator validator_{context_, backups_};
   SplitCoordinator splits_{context_};
   ShardMigrator migrator_{context_};
   WarmReplicaPolicy warm_replicas_{context_};

@@ -32,7 +32,7 @@ class ElectedController final : public Controller {
                      DeleteDatabaseRequest, LeaseLsnRequest, GetWorkerRoutesRequest,
                      ListDatabasesRequest, ListServersRequest, ChangeServerRequest,
                      MigrateShardRequest>();
-    forward_requests<CreateDatabaseForImportRequest>();
+    forward_requests<CreateDatabaseForImportRequest, AcceptDatabaseRequest>();
     forward_requests<MergeShardsRequest, GetClusterActivityRequest, ListDatabaseActivityRequest>();
     forward_requests<AwaitRouteRequest, GetRetentionRequest, SetRetentionRequest,
                      ReleaseLeaseRequest>();

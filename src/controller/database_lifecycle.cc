@@ -98,6 +98,7 @@ Task<Result<DatabaseRoute>> DatabaseLifecycle::create_database(CreateDatabaseReq
         edit.record.creation_token = request.request_token;
         edit.record.map = map;
         edit.record.starts_with_import = starts_with_import;
+        if (!starts_with_import) edit.record.validation = Validation{ValidationState::kValid};
         edit.record.retention.window_seconds = request.retention_seconds;
         const Status name_status = check_name_reusable(request.name);
         return name_status ? place_database(edit.record) : name_status;

@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/metrics.h"
+#include "controller/database_validator.h"
 #include "controller/manifest_repair.h"
 #include "controller/retention_rules.h"
 #include "integrity/finding_log.h"
@@ -298,12 +299,14 @@ Task<Status> RetentionManager::maintain_database(DatabaseId database_id, Databas
   CO_ASSIGN_OR_RETURN(const std::vector<ShardPointer> saved_pointers,
                       co_await save_prepared_pointers(context_, backups_, database_id, pointers));
   CO_RETURN_IF_ERROR(co_await context_.writer.update_database(
-      database_id, [this, &state, saved_pointers](auto& edit) -> Status {
+      database_id, [this, &state, saved_pointers, log_end = log.cursor](auto& edit) -> Status {
         const uint64_t now_ms = context_.runtime.get_unix_time_ms();
         add_sample(edit.record.retention, {now_ms, state.commit_lsn});
         const LeaseExpiry expiry = get_lease_expiry(context_);
         remove_elapsed_leases(edit.record, state, expiry);
-        advance_retention(edit.record, saved_pointers, now_ms, expiry);
+        if (!is_retained_for_validation(*edit.record.validation, log_end)) {
+          advance_retention(edit.record, saved_pointers, now_ms, expiry);
+        }
         for (const ShardId shard_id :
              retire_sealed_shards(edit.record, CatalogWriter::kMaxExtraWriteCount)) {
           edit.extra_writes.push_back({make_pointer_key(edit.record.id, shard_id)});

@@ -108,7 +108,8 @@ std::vector<DatabaseSummary> StatusReporter::list_databases(
     const auto active_count =
         std::ranges::count(database.map.shards, ShardState::kActive, &ShardInfo::state);
     summaries.push_back({database.id, database.name, static_cast<uint32_t>(active_count),
-                         database.map.stripe_size_pages, database.retention.window_seconds});
+                         database.map.stripe_size_pages, database.retention.window_seconds,
+                         database.validation->state});
   }
   return summaries;
 }

@@ -208,6 +208,12 @@ Task<Result<uint64_t>> Leader::propose_append(AppendEntry entry, size_t byte_cou
 
 Task<Result<uint64_t>> Leader::validate_and_replicate(AppendEntry entry, bool runs_inline,
                                                       CompressedAppend compressed) {
+  if (const auto* end = std::get_if<ImportEnd>(&entry.content);
+      end != nullptr && end->cursor.consistent_lsn != Lsn{} &&
+      replica_->find_route()->validation.is_readable()) [[unlikely]] {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "a base backup needs a database that was created for an import");
+  }
   LogState state = make_next_state();
   state.tail.sequence = entry.sequence;
   auto prepare = [tail = state.tail, compresses = environment_.is_link_limited(),

@@ -111,7 +111,8 @@ DatabaseRoute make_route(const Stored<DatabaseRecord>& database, ServerLookup fi
                               record.log.leader_worker_index, record.log.leader_incarnation},
                       .retention_lsn = record.retention.lsn,
                       .retention_target_lsn = record.retention.target_lsn,
-                      .record_revision = database.revision};
+                      .record_revision = database.revision,
+                      .validation = *record.validation};
   const auto locate_worker = [&](const WorkerId& worker) {
     WorkerLocation location{worker.node_name, worker.worker_index};
     if (const Stored<ServerRecord>* server = find_server(worker.node_name)) {

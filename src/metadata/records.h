@@ -167,7 +167,7 @@ struct LeaseRecordV3 {
 };
 
 struct DatabaseRecord {
-  static constexpr Format kFormat{"PSDB", 4};
+  static constexpr Format kFormat{"PSDB", 6, /*first_version=*/4};
 
   DatabaseId id = DatabaseId::kNone;
   std::string name;
@@ -189,6 +189,7 @@ struct DatabaseRecord {
   bool starts_with_import = false;              // See CreateDatabaseForImportRequest.
   // Version 3 lacks the following field.
   std::vector<LeaseRecord> leases;
+  Since<6, Validation> validation;
 
   // Return nullptr if the shard has no placement.
   [[nodiscard]] const ShardRecord* find_shard(ShardId shard_id) const;

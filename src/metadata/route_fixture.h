@@ -52,6 +52,7 @@ inline Task<Result<DatabaseRoute>> store_route(MetadataStore& store, DatabaseRou
               route.log.leader_incarnation, add_members(route.log.members),
               add_members(route.log.leaving_members), route.log.is_created},
       .retention = {.lsn = route.retention_lsn, .target_lsn = route.retention_target_lsn}};
+  database.validation = route.validation;
   for (const ShardPlacement& placement : route.shards) {
     database.shards.push_back({.shard_id = placement.shard_id});
     for (const WorkerLocation& replica : placement.replicas) {

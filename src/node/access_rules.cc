@@ -113,6 +113,7 @@ AccessRules create_rules() {
   add_rules<GetControllerStatusRequest, ListDatabasesRequest, ListServersRequest,
             GetLogTrafficRequest>(rules, {kMonitor});
   add_rules<GetWalPositionRequest>(rules, {kRead, kWrite, kAdmin, kMonitor});
+  add_rules<AcceptDatabaseRequest>(rules, {kAdmin});
   add_rules<CreateDatabaseForImportRequest>(rules, {kClusterAdmin});
   add_rules<CreateDatabaseRequest, ChangeServerRequest, MigrateShardRequest, ScrubRequest>(
       rules, {kClusterAdmin});

@@ -12,7 +12,7 @@
 #include "postgres/data_directory.h"
 #include "postgres/pending_backup.h"
 #include "postgres/relation_file_source.h"
-#include "postgres/tablespace_catalog.h"
+#include "postgres/shared_catalog.h"
 #include "postgres/wal_cursor.h"
 
 namespace pagestore::postgres {
@@ -86,9 +86,7 @@ class BaseBackupReader {
   [[nodiscard]] const InvalidPages& get_invalid_pages() const { return invalid_pages_; }
   [[nodiscard]] bool has_tablespace_map() const { return tablespace_catalog_.has_value(); }
   // Is complete after the last run, and empty unless the backup has a tablespace_map.
-  [[nodiscard]] const TablespaceRows& get_missing_tablespaces() const {
-    return missing_tablespaces_;
-  }
+  [[nodiscard]] const CatalogRows& get_missing_tablespaces() const { return missing_tablespaces_; }
 
   // Returns no markers for the gaps between segment files. For a caller that checks that the
   // backup's WAL removes every gap.
@@ -145,7 +143,7 @@ class BaseBackupReader {
   uint64_t gap_bytes_ = 0;
   bool omits_gap_markers_ = false;
   std::optional<ForkId> tablespace_catalog_;
-  TablespaceRows missing_tablespaces_;
+  CatalogRows missing_tablespaces_;
 };
 
 }  // namespace pagestore::postgres

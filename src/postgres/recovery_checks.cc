@@ -29,11 +29,15 @@ Status check_timelines(const WalRecord& record, uint32_t timeline, const WalCurs
 
 }  // namespace
 
+bool sets_minimal_wal_level(const WalRecord& record) {
+  return record.resource_manager == kXlogId && record.info == kXlogParameterChange &&
+         record.main_data.size() >= sizeof(ServerParameters) &&
+         load<ServerParameters>(record.main_data.data()).wal_level == kMinimalWalLevel;
+}
+
 Status check_xlog_record(const WalRecord& record, uint32_t timeline, const WalCursor& cursor) {
   const ByteSpan data = record.main_data;
-  if (record.info == kXlogParameterChange && data.size() >= sizeof(ServerParameters) &&
-      load<ServerParameters>(data.data()).wal_level == kMinimalWalLevel &&
-      !is_test_hook_active("defect.wal.accept_minimal_level")) {
+  if (sets_minimal_wal_level(record) && !is_test_hook_active("defect.wal.accept_minimal_level")) {
     return make_minimal_wal_error(record.start_lsn);
   }
   // Without a base backup, the timeline at the start of the log is not known exactly.

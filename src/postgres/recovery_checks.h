@@ -8,6 +8,8 @@
 
 namespace pagestore::postgres {
 
+[[nodiscard]] bool sets_minimal_wal_level(const WalRecord& record);
+
 // The part of check_recoverable for the XLOG resource manager.
 Status check_xlog_record(const WalRecord& record, uint32_t timeline, const WalCursor& cursor);
 

@@ -37,6 +37,7 @@ struct DatabaseSummary {
   uint32_t active_shard_count = 0;
   uint32_t stripe_size_pages = 0;
   uint64_t retention_seconds = 0;
+  ValidationState validation_state = ValidationState::kPending;
 };
 
 constexpr uint32_t kMaxListedDatabaseCount = 4096;

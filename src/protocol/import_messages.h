@@ -10,8 +10,8 @@
 
 namespace pagestore {
 
-// As CreateDatabaseRequest, but the log starts with an unfinished import. It refuses WAL, and the
-// shards refuse reads, until a writer has appended an ImportEnd.
+// As CreateDatabaseRequest, but the log starts with an unfinished import. It refuses WAL until a
+// writer has appended an ImportEnd, and the shards refuse reads until the database is validated.
 struct CreateDatabaseForImportRequest {
   static constexpr uint16_t kType = 58;
   using Response = DatabaseRoute;
@@ -20,6 +20,15 @@ struct CreateDatabaseForImportRequest {
   // Creates nothing, and does not wait: returns what creation.request_token has created, or
   // kNotFound.
   bool is_lookup = false;
+};
+
+// Makes a database readable whose validation is undecidable or blocked. Succeeds if it is readable,
+// and otherwise fails as check_readable does.
+struct AcceptDatabaseRequest {
+  static constexpr uint16_t kType = 66;
+  using Response = Validation;
+
+  DatabaseId database_id = DatabaseId::kNone;
 };
 
 // What the next WAL of a log must continue.
@@ -32,6 +41,10 @@ struct WalPosition {
   // as a segment switch.
   postgres::RecordIdentity last_timed_record;
   Lsn backup_end_lsn;  // Of the record that has ended pending_backup; 0 if there is none.
+
+  [[nodiscard]] bool is_before_consistency_point() const {
+    return is_importing || (pending_backup && cursor.end_lsn < cursor.consistent_lsn);
+  }
 };
 
 // Log leader only. Includes every append acknowledged before the request was sent.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/lsn.h"
+#include "protocol/validation.h"
 #include "runtime/network.h"
 #include "sharding/shard_map.h"
 
@@ -79,6 +80,7 @@ struct DatabaseRoute {
   Lsn retention_target_lsn;
   // The etcd revision of the database's record alone; 0 if it is unknown.
   uint64_t record_revision = 0;
+  Validation validation;
 
   // Orders routes also across a recovery of the metadata, which raises epochs and lowers revisions.
   using Version = std::pair<uint64_t, uint64_t>;

@@ -28,11 +28,6 @@ Task<> prefetch_layers(std::shared_ptr<ShardStore> store) {
   std::ignore = co_await store->prefetch_layers();
 }
 
-// The lookup can need another shard, which may fail together with the primary.
-Task<> look_up_readable_range(ReadableRange& range, Lsn lsn) {
-  if (!range.is_known_readable(lsn)) std::ignore = co_await range.check_lsn(lsn, lsn);
-}
-
 }  // namespace
 
 void CacheWarmer::start() {
@@ -100,9 +95,6 @@ Task<> CacheWarmer::follow_primary() {
   };
   std::string manifest_name;
   TaskGroup prefetch_task;
-  TaskGroup range_task;
-  range_task.spawn(look_up_readable_range(database_.get_readable_range(),
-                                          get_state_().store->get_position().lsn));
   Duration idle_duration{};  // A busy shard also has single rounds without reads.
   while (get_state_().is_standby) {
     std::vector<PageKey> keys;

@@ -3,7 +3,6 @@
 #include "client/database.h"
 #include "metadata/worker_context.h"
 #include "shard/fsm_read_limiter.h"
-#include "shard/readable_range.h"
 
 namespace pagestore {
 
@@ -14,14 +13,15 @@ class HostedDatabase {
   HostedDatabase(const WorkerContext& context, DatabaseRoute route)
       : client_(context.runtime, context.endpoint, std::move(route), report_no_route,
                 kMaxReplayWait),
-        readable_range_(context.runtime, client_),
+        route_signal_(context.runtime),
         fsm_read_limiter_(context.runtime, FsmReadLimiter::kMaxRequestCount),
         delayed_fsm_read_limiter_(context.runtime, FsmReadLimiter::kMaxDelayedRequestCount) {
     client_.skip_range_check();
   }
 
   [[nodiscard]] Database& get_client() { return client_; }
-  [[nodiscard]] ReadableRange& get_readable_range() { return readable_range_; }
+  // Is notified by update_route.
+  [[nodiscard]] Signal& get_route_signal() { return route_signal_; }
   // See ReadScheduler::FlowId for is_delayed.
   [[nodiscard]] FsmReadLimiter& get_fsm_read_limiter(bool is_delayed) {
     return is_delayed ? delayed_fsm_read_limiter_ : fsm_read_limiter_;
@@ -33,6 +33,7 @@ class HostedDatabase {
 
   void update_route(DatabaseRoute route) {
     client_.get_route_cache().update_route(std::move(route));
+    route_signal_.notify_all();
   }
   void update_map(ShardMap map) { client_.get_route_cache().update_map(std::move(map)); }
 
@@ -42,7 +43,7 @@ class HostedDatabase {
   }
 
   Database client_;
-  ReadableRange readable_range_;
+  Signal route_signal_;
   FsmReadLimiter fsm_read_limiter_;
   FsmReadLimiter delayed_fsm_read_limiter_;
 };

@@ -6,6 +6,7 @@
 #include "net/byte_stream.h"
 #include "postgres/page_verification.h"
 #include "shard/fsm_replay.h"
+#include "shard/validation_wait.h"
 #include "storage/verification/evidence.h"
 
 namespace pagestore {
@@ -205,49 +206,6 @@ Status check_deferred_damage(const ShardReplica& replica,
     }
   }
   return {};
-}
-
-// Returns true if result is wrong in case the base backup lacks the tablespace of key. A present
-// page outside the map forks starts from an image or an initialization in the WAL.
-template <typename Item>
-bool depends_on_tablespace_import(const PageKey& key, const KeyResult<Item>& result) {
-  const Item* const item = std::get_if<Item>(&result);
-  if (item == nullptr || key.relation.directory.tablespace_oid < postgres::kFirstUserOid)
-    return false;
-  if constexpr (std::is_same_v<Item, PageReply>) return item->page.empty() || is_map_fork(key.fork);
-  return std::is_same_v<Item, ForkSize>;
-}
-
-template <typename Request>
-bool needs_tablespace_check(const ReadableRange& range, const Request& request,
-                            const std::vector<KeyResult<typename Request::Item>>& results) {
-  if (request.target.skips_range_check || range.is_known_complete(request.target.lsn)) return false;
-  for (size_t index = 0; index < results.size(); ++index) {
-    if (depends_on_tablespace_import(request.keys[index], results[index])) return true;
-  }
-  return false;
-}
-
-// Can read from this worker, so the caller must hold no slot of the scheduler.
-template <typename Request>
-Task<> refuse_missing_tablespaces(ReadableRange& range, const Request& request, TimePoint deadline,
-                                  std::vector<KeyResult<typename Request::Item>>& results) {
-  const auto check = co_await range.find_missing_tablespaces(request.target.lsn, deadline);
-  for (size_t index = 0; index < results.size(); ++index) {
-    const PageKey& key = request.keys[index];
-    if (!depends_on_tablespace_import(key, results[index])) continue;
-    if (!check) {
-      results[index] = make_key_result<typename Request::Item>(wrap_error(
-          check.error(), "key={} needs the list of the tablespaces that the base backup lacks: {}",
-          key, check.error().message));
-      continue;
-    }
-    for (const auto& [oid, name] : check->missing_tablespaces) {
-      if (oid != key.relation.directory.tablespace_oid) continue;
-      results[index] = make_key_result<typename Request::Item>(
-          postgres::make_missing_tablespace_error(oid, name));
-    }
-  }
 }
 
 template <typename Request>
@@ -475,19 +433,18 @@ Task<Result<ReadService::Admission>> ReadService::admit(const ReadTarget& target
   // A failback needs a counted read. This one can wait for the manifest before it is counted, or
   // be a read of another shard, which is no load.
   if (replica->get_read_count() == 0 && lacks_stored_layers(*replica)) replica->count_reads(1);
-  ReadableRange& range = replica->get_database().get_readable_range();
-  bool is_range_checked = false;
+  HostedDatabase& database = replica->get_database();
   std::optional<TimePoint> deadline;
   const auto start_wait = [&] {
     if (!deadline) deadline = context_.runtime.get_time() + get_max_replay_wait(*replica, target);
   };
   // Retention can advance during a wait, and the replay LSN with it.
   while (!refusal) {
-    if (!range.is_known_readable(target.lsn) && !target.skips_range_check &&
-        !std::exchange(is_range_checked, true)) [[unlikely]] {
+    if (!database.get_route().validation.is_readable_at(target.lsn) && !target.skips_range_check)
+        [[unlikely]] {
+      CO_RETURN_IF_ERROR(check_request_count());
       start_wait();
-      const Lsn replayed_lsn = replica->get_store()->get_position().lsn;
-      CO_RETURN_IF_ERROR(co_await range.check_lsn(target.lsn, replayed_lsn));
+      CO_RETURN_IF_ERROR(co_await wait_until_readable(database, target.lsn, *deadline));
       refusal = check_ownership(*replica, target, keys);
       continue;
     }
@@ -497,7 +454,6 @@ Task<Result<ReadService::Admission>> ReadService::admit(const ReadTarget& target
     start_wait();
     get_metrics().waits.Increment();
     CO_RETURN_IF_ERROR(co_await replica->wait_until_decidable(target.lsn, replay_lsn, *deadline));
-    is_range_checked = false;
     refusal = check_ownership(*replica, target, keys);
   }
   if (refusal) co_return Admission(std::move(*refusal));
@@ -581,7 +537,6 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
   }
   CO_RETURN_IF_ERROR(check_caller_waits(source, context_.runtime.get_time()));
   ReadCanceller& canceller = needs_permit && !fsm_permit ? outage_canceller_ : canceller_;
-  ReadableRange& range = replica.get_database().get_readable_range();
   if (!is_single) {
     slot.reset();
     auto read = read_each_key(context_.runtime, scheduler_, source, request);
@@ -589,11 +544,6 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
     auto results = co_await canceller.run_until(deadline, std::move(read));
     if (results && has_verification_failure(*results)) [[unlikely]] {
       co_await replica.wait_for_failure_delivery();
-    }
-    if (results && needs_tablespace_check(range, request, *results)) [[unlikely]] {
-      fsm_permit.reset();
-      CO_RETURN_IF_ERROR(check_request_count());
-      co_await refuse_missing_tablespaces(range, request, deadline, *results);
     }
     if (results) {
       CO_RETURN_IF_ERROR(check_deferred_damage(replica, *results));
@@ -612,12 +562,6 @@ Task<Result<typename Request::Response>> ReadService::read_keys(Request request,
     slot.reset();
     co_await replica.wait_for_failure_delivery();
   }
-  if (needs_tablespace_check(range, request, results)) [[unlikely]] {
-    slot.reset();
-    fsm_permit.reset();
-    CO_RETURN_IF_ERROR(check_request_count());
-    co_await refuse_missing_tablespaces(range, request, deadline, results);
-  }
   CO_RETURN_IF_ERROR(check_deferred_damage(replica, results));
   co_return Response(std::move(results));
 }
@@ -632,15 +576,6 @@ Task<Result<ListForksRequest::Response>> ReadService::list_forks(ListForksReques
   Result<std::vector<ForkId>> fork_ids = co_await store->list_forks(request.target.lsn);
   if (!fork_ids) {
     co_return Failure(defer_damage_to_primary(replica, make_read_error(fork_ids.error())));
-  }
-  // A listing asks every shard, so the owner of the check's page suffices.
-  const uint32_t stripe_size_pages = replica.get_database().get_map().stripe_size_pages;
-  if (!request.target.skips_range_check && request.target.range.contains(compute_stripe_hash(
-                                               postgres::kTablespaceCheckKey, stripe_size_pages))) {
-    ReadableRange& range = replica.get_database().get_readable_range();
-    const auto check = co_await range.find_missing_tablespaces(request.target.lsn, kNoDeadline);
-    if (!check) co_return Failure(make_read_error(check.error()));
-    CO_RETURN_IF_ERROR(check_none_is_missing(*check));
   }
   co_return Response(std::move(*fork_ids));
 }

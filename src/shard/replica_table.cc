@@ -106,7 +106,6 @@ HostedDatabase* ShardReplicaTable::find_database(DatabaseId database_id) {
   if (!packed) return nullptr;
   auto database = std::make_shared<HostedDatabase>(
       context_.worker, decode<DatabaseRoute>(packed.mapped().bytes).value());
-  database->get_readable_range().restore_bounds(packed.mapped().readable_bounds);
   return (databases_[database_id] = std::move(database)).get();
 }
 
@@ -118,8 +117,7 @@ bool ShardReplicaTable::pack_idle_routes(size_t max_count) {
     }
     if (max_count-- == 0) return true;
     const DatabaseRoute& route = entry->second->get_route();
-    packed_routes_[entry->first] = {route.revision, Buffer::copy_from(encode(route)),
-                                    entry->second->get_readable_range().get_final_bounds()};
+    packed_routes_[entry->first] = {route.revision, Buffer::copy_from(encode(route))};
     databases_.erase(entry++);
   }
   return false;

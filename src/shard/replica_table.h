@@ -67,7 +67,6 @@ class ShardReplicaTable {
   struct PackedRoute {
     uint64_t revision = 0;
     Buffer bytes;
-    ReadableRange::Bounds readable_bounds;
   };
 
   [[nodiscard]] bool is_placed_here(const DatabaseRoute& route, ShardId shard_id) const;

@@ -144,15 +144,6 @@ void apply_slru_truncation(const WalRecord& record, postgres::Checkpoint& checkp
   checkpoint = state.checkpoint;
 }
 
-// The server lists its tablespaces after the backup's first checkpoint, which does not write the
-// deletion of a row that follows its redo LSN. On a standby, that checkpoint can have any age.
-bool may_change_during_backup(const postgres::TablespaceRow& row,
-                              const postgres::BackupLabel& label) {
-  constexpr uint64_t kMinDropWalSize = 256;  // Less than the image of the catalog's page.
-  return row.page_lsn > label.start_lsn || row.has_uncommitted_drop || label.is_from_standby ||
-         label.checkpoint_lsn - label.start_lsn >= kMinDropWalSize;
-}
-
 // Such a link usually leads to an empty mount point. A manifest would reveal that.
 Result<std::vector<uint32_t>> list_empty_tablespace_links(const BaseBackupReader& backup) {
   ASSIGN_OR_RETURN(auto oids, postgres::list_oids(backup.get_directory() / "pg_tblspc"));
@@ -249,9 +240,9 @@ Status check_streamed_invalid_pages(const std::string& conninfo, const BaseBacku
   return check_remaining_pages(pages, /*has_wal=*/false);
 }
 
-Result<postgres::TablespaceRows> check_missing_tablespaces(const BaseBackupReader& backup,
-                                                           bool has_wal) {
-  postgres::TablespaceRows tablespaces = backup.get_missing_tablespaces();
+Result<postgres::CatalogRows> check_missing_tablespaces(const BaseBackupReader& backup,
+                                                        bool has_wal) {
+  postgres::CatalogRows tablespaces = backup.get_missing_tablespaces();
   ASSIGN_OR_RETURN(auto empty_link_oids, list_empty_tablespace_links(backup));
   const auto erase_tablespace = [&](const RelationId& relation) {
     const uint32_t oid = relation.relation_number;
@@ -267,19 +258,19 @@ Result<postgres::TablespaceRows> check_missing_tablespaces(const BaseBackupReade
       return Status();
     }));
   }
-  if (!empty_link_oids.empty()) {
+  if (has_wal && !empty_link_oids.empty()) {
     return make_error(
         ErrorCode::kNotFound,
         "the base backup lacks {}, and has no WAL that creates or drops that tablespace",
         postgres::get_tablespace_path(empty_link_oids.front()));
   }
   for (const auto& [oid, row] : tablespaces) {
-    const Failure failure = postgres::make_missing_tablespace_error(oid, row.name);
-    if (has_wal || !may_change_during_backup(row, backup.get_label())) return failure;
-    log_warning(
-        "tablespace_absent_from_base_backup",
-        {{"cause", failure.value().message},
-         {"effect", "restore and mount fail unless the WAL creates or drops the tablespace"}});
+    const std::string cause = postgres::describe_missing_tablespace(oid, row.name);
+    if (has_wal) return make_error(ErrorCode::kInvalidArgument, "{}", cause);
+    log_warning("tablespace_absent_from_base_backup",
+                {{"cause", cause},
+                 {"effect",
+                  "the validation fails unless the backup's WAL creates or drops the tablespace"}});
   }
   return tablespaces;
 }

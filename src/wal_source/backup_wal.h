@@ -39,8 +39,8 @@ Status check_streamed_invalid_pages(const std::string& conninfo,
                                     const ReplicationConnection::WaitCheck& check_wait);
 
 // Call after the last run of backup. Returns kInvalidArgument if it lacks a tablespace that its WAL
-// neither creates nor drops. Without that WAL, it returns those that the WAL may create or drop.
-Result<postgres::TablespaceRows> check_missing_tablespaces(const postgres::BaseBackupReader& backup,
-                                                           bool has_wal);
+// neither creates nor drops. Without that WAL, it returns them for the validation.
+Result<postgres::CatalogRows> check_missing_tablespaces(const postgres::BaseBackupReader& backup,
+                                                        bool has_wal);
 
 }  // namespace pagestore::wal_source

@@ -8,7 +8,6 @@ import pytest
 
 from tests.compatibility.stored_hint_logging import DATABASE_NAMES, read_page
 from tests.support.cluster import Cluster
-from tests.support.open_bugs import check_promise, open_bug
 
 ARCHIVE = Path(__file__).parent / "fixtures/hint-logging/0.1.0.tar.zst"
 
@@ -19,21 +18,15 @@ def expected(tmp_path):
     return json.loads((tmp_path / "expected.json").read_text())
 
 
-def test_page_has_one_value_whichever_release_ingests_it(expected, tmp_path):
+def test_page_is_refused_until_accepted_and_then_has_one_value(expected, tmp_path):
     with Cluster(tmp_path / "cluster") as cluster:
         cluster.start()
         for name in DATABASE_NAMES:
+            with pytest.raises(RuntimeError, match=f"wal_log_hints.*database accept {name}"):
+                read_page(cluster, name, expected["relation"], expected["lsn"])
+            cluster.run("database", "accept", name)
             page = read_page(cluster, name, expected["relation"], expected["lsn"])
             assert page[:16] == expected["page"][:16], f"pd_lsn of {name}"
             assert page == expected["page"]
             assert cluster.run_json("audit", name)["findings"] == []
             cluster.verify_database(name)
-
-
-@open_bug("bug-upgrade-changes-page-lsn")
-def test_page_has_the_value_of_stock_recovery(expected, tmp_path):
-    """That is not the value of 0.1.0, so a fix also changes what the test above expects."""
-    with Cluster(tmp_path / "cluster") as cluster:
-        cluster.start()
-        page = read_page(cluster, DATABASE_NAMES[0], expected["relation"], expected["lsn"])
-        check_promise(page[:16] != expected["page"][:16], "pd_lsn is that of the VISIBLE record")

@@ -4,11 +4,10 @@ import json
 import subprocess
 from pathlib import Path
 
-from pagestore import PagestoreError, Relation
+from pagestore import Relation
 
 from tests.faults import actions
 from tests.support.cluster import Cluster, wait_until
-from tests.support.open_bugs import check_promise, open_bug
 from tests.support.wal_generator import make_key
 
 ARCHIVE = Path(__file__).parent / "fixtures/released-import/0.2.0.tar.zst"
@@ -16,7 +15,6 @@ CONTROL_KEY = make_key(0, Relation(0, 1, 1))
 TABLE_KEY = make_key(0, Relation(1663, 5, 16384))
 
 
-@open_bug("bug-released-import-needs-control-page-shard")
 def test_first_read_does_not_need_control_page_shard(tmp_path, create_client):
     subprocess.run(["tar", "--extract", f"--file={ARCHIVE}"], cwd=tmp_path, check=True)
     layout_path = tmp_path / "cluster/cluster.json"
@@ -39,14 +37,12 @@ def test_first_read_does_not_need_control_page_shard(tmp_path, create_client):
         assert shard_map.find_owner(TABLE_KEY, lsn).id != shard_id
         cluster.run("shard", "migrate", "db", f"--shard={shard_id}", "--to=shard-2")
         wait_until(lambda: list_replicas(shard_id) == ["shard-2"], "the source has left")
+        assert database.get_page(TABLE_KEY, lsn).is_present  # Awaits the validation.
         cluster.stop()
         cluster.start()
         actions.wait_until_servers_are_up(cluster)
         database = create_client(cluster, 5).open_database("db")
         cluster.kill_node("controller-1", "shard-2")
 
-        try:
-            page = database.get_page(TABLE_KEY, lsn)
-        except PagestoreError as error:
-            check_promise(False, str(error))
+        page = database.get_page(TABLE_KEY, lsn)
         assert page.is_present

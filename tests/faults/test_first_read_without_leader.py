@@ -1,10 +1,9 @@
 """The first read of an imported database needs neither the control page nor the log's leader."""
 
 import pytest
-from pagestore import PagestoreError, Relation
+from pagestore import Relation
 
 from tests.faults import actions
-from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import PostgresServer, create_scratch_directory
 from tests.support.wal_generator import make_key
 
@@ -12,10 +11,7 @@ CONTROL_KEY = make_key(0, Relation(0, 1, 1))
 PG_PROC_KEYS = [make_key(block, Relation(1663, 5, 1255)) for block in range(32)]
 
 
-OPEN_BUG = open_bug("bug-first-read-needs-control-page-or-leader")
-
-
-@pytest.mark.parametrize("log_role", ["follower", pytest.param("leader", marks=OPEN_BUG)])
+@pytest.mark.parametrize("log_role", ["follower", "leader"])
 def test_shard_serves_after_the_loss_of_one_machine(start_cluster, create_client, log_role):
     cluster = start_cluster("--controllers=1", "--shard-servers=2", "--workers=1")
     actions.wait_until_servers_are_up(cluster)
@@ -35,7 +31,7 @@ def test_shard_serves_after_the_loss_of_one_machine(start_cluster, create_client
     [(shard_id, server_name)] = server_names.items()
     assert server_name != control_server_name
     key = next(key for key in PG_PROC_KEYS if shard_map.find_owner(key, lsn).id == shard_id)
-    cluster.stop()  # The shard servers forget the readable range.
+    cluster.stop()
     cluster.start()
     actions.wait_until_servers_are_up(cluster)
     cluster.run("shard", "status", "db")
@@ -46,7 +42,4 @@ def test_shard_serves_after_the_loss_of_one_machine(start_cluster, create_client
 
     cluster.kill_node("controller-1", control_server_name, log_name)
 
-    try:
-        assert database.get_page(key, lsn).is_present
-    except PagestoreError as error:
-        check_promise(False, str(error))
+    assert database.get_page(key, lsn).is_present

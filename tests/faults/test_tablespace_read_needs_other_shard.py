@@ -1,22 +1,18 @@
 """A shard of a complete import answers for a user's tablespace while another shard is down."""
 
-import time
-
 import pytest
 from pagestore import Fork, ForkId, PageKey, PagestoreError, Relation
 
 from tests.faults import actions
-from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import PostgresServer, create_scratch_directory, grant_to_server_user
 from tests.support.wal_generator import make_key
 
 TABLESPACE_CHECK_KEY = make_key(0, Relation(0, 10, 10))
 SIZE_BLOCK = 0xFFFFFFFF
-OPEN_BUG = open_bug("bug-tablespace-read-needs-other-shard")
 
 
-@pytest.mark.parametrize("has_earlier_read", [True, pytest.param(False, marks=OPEN_BUG)])
-def test_size_is_served_without_the_other_shard(start_cluster, create_client, has_earlier_read):
+@pytest.mark.parametrize("has_refused_read", [True, False])
+def test_size_is_served_without_the_other_shard(start_cluster, create_client, has_refused_read):
     cluster = start_cluster("--controllers=1", "--shard-servers=2", "--workers=1")
     actions.wait_until_servers_are_up(cluster)
     with (
@@ -46,15 +42,11 @@ def test_size_is_served_without_the_other_shard(start_cluster, create_client, ha
 
     relations = [Relation(*map(int, row.split("|"))) for row in rows.splitlines()]
     relation = next(filter(is_on_surviving_shard, relations))
-    if has_earlier_read:
-        assert not database.get_page(TABLESPACE_CHECK_KEY, lsn).is_present
-        assert database.get_page(make_key(0, relation), lsn).is_present
-        time.sleep(2)  # The prefetch runs in the background.
+    if has_refused_read:
+        with pytest.raises(PagestoreError, match="consistency point"):
+            database.get_page(make_key(0, relation), 0x2000028)
 
     cluster.kill_node("controller-1", server_names[lost_shard_id])
 
-    try:
-        assert database.get_page(make_key(0, relation), lsn).is_present
-        assert database.get_block_count(ForkId(relation, Fork.MAIN), lsn) == 1
-    except PagestoreError as error:
-        check_promise(False, str(error))
+    assert database.get_page(make_key(0, relation), lsn).is_present
+    assert database.get_block_count(ForkId(relation, Fork.MAIN), lsn) == 1

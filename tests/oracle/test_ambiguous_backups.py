@@ -11,23 +11,18 @@ from tests.oracle.test_freeze_during_backup import (
 )
 from tests.oracle.test_incomplete_backups import CREATE_TABLESPACE
 from tests.oracle.test_stale_two_phase_file import move_next_id_to_segment_end
-from tests.support.open_bugs import check_promise, open_bug
 
 
-def check_backup_is_accepted(sources, primary, backup, absent_name):
+def check_backup_is_accepted(sources, primary, backup):
     insert_note(primary, "first")
     complete_backup = shutil.copytree(backup, sources.make_path(), symlinks=True)
     shutil.copytree(primary.wal_directory, complete_backup / "pg_wal", dirs_exist_ok=True)
-    options = ["--shards=2", f"--from-base-backup={backup}"]
-    result = sources.run_command("database create", *options, check=False)
-    assert result.returncode == 0 or absent_name in result.stderr.decode(), result.stderr
     assert sources.start_copy(complete_backup).run_sql(NOTES_QUERY) == "first"
-    check_promise(result.returncode == 0, result.stderr.decode())
+    sources.import_backup(backup)
     sources.append_wal(primary.wal_directory)
     assert sources.query_restore() == "first"
 
 
-@open_bug("bug-tablespace-check-needs-wal")
 def test_tablespace_may_be_dropped_just_after_the_first_checkpoint(sources):
     """Builds the files of a tar backup, since pg_basebackup cannot be paused at that point."""
     primary = sources.start_primary({"bgwriter_lru_maxpages": 0})
@@ -41,10 +36,9 @@ def test_tablespace_may_be_dropped_just_after_the_first_checkpoint(sources):
     )
     shutil.rmtree(backup / "pg_wal")
     (backup / "tablespace_map").touch()
-    check_backup_is_accepted(sources, primary, backup, "embedded")
+    check_backup_is_accepted(sources, primary, backup)
 
 
-@open_bug("bug-slru-truncation-during-backup")
 def test_truncation_may_empty_pg_xact_during_a_backup_without_a_manifest(sources):
     def run_during_backup():
         primary.run_sql(consume_ids(200))
@@ -55,4 +49,4 @@ def test_truncation_may_empty_pg_xact_during_a_backup_without_a_manifest(sources
     backup = take_paused_backup(sources, primary, run_during_backup, ends_with_checkpoint=False)
     assert not list((backup / "pg_xact").iterdir())
     (backup / "backup_manifest").unlink()
-    check_backup_is_accepted(sources, primary, backup, "pg_xact/0000")
+    check_backup_is_accepted(sources, primary, backup)

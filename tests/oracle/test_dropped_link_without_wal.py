@@ -6,13 +6,10 @@ import pytest
 
 from tests.oracle.sources import NOTES_QUERY, insert_note
 from tests.oracle.test_tablespace_without_version_directory import run_import, take_manual_backup
-from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import PostgresServer, grant_to_server_user
 
-OPEN_BUG = open_bug("bug-tablespace-check-needs-wal")
 
-
-@pytest.mark.parametrize("is_dropped", [False, pytest.param(True, marks=OPEN_BUG)])
+@pytest.mark.parametrize("is_dropped", [False, True])
 def test_backup_without_wal_may_span_the_drop_of_a_linked_tablespace(sources, is_dropped):
     server, location = sources.start_primary(), sources.create_directory()
     server.run_sql(f"CREATE TABLESPACE linked LOCATION '{location}'")
@@ -40,6 +37,6 @@ def test_backup_without_wal_may_span_the_drop_of_a_linked_tablespace(sources, is
     with PostgresServer(backup_directory) as recovered_server:
         recovered_server.start()
         assert recovered_server.run_sql(NOTES_QUERY) == "first"
-    check_promise(result.returncode == 0, result.stderr.decode())
+    assert result.returncode == 0, result.stderr.decode()
     sources.append_wal(server.wal_directory)
     assert sources.query_restore() == "first"

@@ -1,7 +1,7 @@
 """In a backup through pg_backup_start, a tablespace's link leads to an empty mount point."""
 
 import pytest
-from pagestore import Relation
+from pagestore import PagestoreError, Relation
 
 from tests.oracle.sources import DATABASE_NAME, insert_note
 from tests.support.postgres import parse_lsn
@@ -34,14 +34,13 @@ def test_backup_without_tablespace_files_is_refused(sources, create_client, has_
     link_path.unlink()
     link_path.symlink_to(target_directory if has_files else sources.create_directory())
 
-    backup_option = f"--from-base-backup={backup_directory}"
-    result = sources.run_command("database create", "--shards=2", backup_option, check=has_files)
-    if result.returncode == 1:
-        assert not has_files
-        assert b"pg_tblspc" in result.stderr
-        return
+    sources.import_backup(backup_directory)
     lsn = insert_note(server, "first")
     sources.wait_for_log(sources.start_follower(server), lsn)
     database = create_client(sources.cluster).open_database(DATABASE_NAME)
-    page = database.get_page(make_key(0, Relation(*oids)), parse_lsn(lsn))
-    assert page.is_present, "a page with rows is absent"
+    key = make_key(0, Relation(*oids))
+    if has_files:
+        assert database.get_page(key, parse_lsn(lsn)).is_present, "a page with rows is absent"
+    else:
+        with pytest.raises(PagestoreError, match='"linked"'):
+            database.get_page(key, parse_lsn(lsn))

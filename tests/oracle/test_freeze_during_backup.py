@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from tests.oracle.sources import NOTES_QUERY, insert_note
-from tests.support.open_bugs import check_promise, open_bug
+from tests.oracle.test_import_input import read_validation_refusal
 
 
 def consume_ids(count):
@@ -96,16 +96,13 @@ def test_multixact_truncation_during_backup(sources, freezes):
     assert sources.query_restore() == "first,second"
 
 
-BUG_NAME = "bug-slru-truncation-during-backup"
-
-
 @pytest.mark.parametrize(
     ("has_wal", "id_count"),
     [
         (True, 27000),
         (False, 45000),  # The server has evicted pages of the next segment to its file.
-        pytest.param(False, 27000, marks=open_bug(BUG_NAME, is_race=True)),
-        pytest.param(False, 25700, marks=open_bug(BUG_NAME)),  # Its only page is in a buffer.
+        (False, 27000),
+        (False, 25700),  # Its only page is in a buffer.
     ],
 )
 def test_slru_truncation_without_later_checkpoint(sources, has_wal, id_count):
@@ -123,12 +120,7 @@ def test_slru_truncation_without_later_checkpoint(sources, has_wal, id_count):
     assert sources.start_copy(backup).run_sql(NOTES_QUERY) == "first,second"
     if not has_wal:
         shutil.rmtree(backup / "pg_wal")
-    try:
-        sources.import_backup(backup)
-    except RuntimeError as error:
-        assert not (backup / "pg_commit_ts/0001").exists(), error
-        check_promise("pg_commit_ts/0000" not in str(error), f"a valid backup is refused: {error}")
-        raise
+    sources.import_backup(backup)
     sources.append_wal(primary.wal_directory)
     assert sources.query_restore() == "first,second"
 
@@ -149,31 +141,26 @@ def test_slru_truncation_during_a_source_import(sources):
     assert sources.query_restore() == "first"
 
 
-def test_restore_refuses_an_absent_segment_that_no_truncation_explains(sources):
+def test_validation_refuses_an_absent_segment_that_no_truncation_explains(sources):
     primary = sources.start_primary({"track_commit_timestamp": "on"})
     backup = sources.take_backup(primary, "--wal-method=none", "--no-manifest")
     (backup / "pg_commit_ts/0000").rename(backup / "pg_commit_ts/0001")
     insert_note(primary, "first")
-    sources.import_backup(backup)
-    sources.append_wal(primary.wal_directory)
-    with pytest.raises(RuntimeError, match="pg_commit_ts/0000 is missing"):
-        sources.restore_database()
+    assert "pg_commit_ts/0000 is missing" in read_validation_refusal(sources, backup, primary)
 
 
 @pytest.mark.parametrize("path", ["pg_commit_ts/0000", "pg_multixact/offsets/0000"])
-def test_import_refuses_a_segment_that_the_server_has_lost(sources, path):
+def test_validation_refuses_a_segment_that_the_server_has_lost(sources, path):
     primary = sources.start_primary({"track_commit_timestamp": "on"})
     insert_note(primary, "first")
     primary.run_sql("CHECKPOINT")
     (primary.data_directory / path).unlink()
     backup = sources.take_backup(primary, "--wal-method=none")
-    with pytest.raises(RuntimeError, match=f"{path} is missing"):
-        sources.import_backup(backup)
+    assert f"{path} is missing" in read_validation_refusal(sources, backup, primary)
 
 
-def test_import_refuses_a_copy_that_has_lost_its_only_segment(sources):
+def test_validation_refuses_a_copy_that_has_lost_its_only_segment(sources):
     primary = sources.start_primary({"track_commit_timestamp": "on"})
     backup = sources.take_backup(primary, "--wal-method=none", "--no-manifest")
     (backup / "pg_commit_ts/0000").unlink()
-    with pytest.raises(RuntimeError, match="pg_commit_ts/0000 is missing"):
-        sources.import_backup(backup)
+    assert "pg_commit_ts/0000 is missing" in read_validation_refusal(sources, backup, primary)

@@ -16,6 +16,18 @@ def read_import_refusal(sources, backup_directory):
     return sources.read_refusal("database create", "--shards=1", option)
 
 
+def read_validation_refusal(sources, backup_directory, server):
+    """For a backup without WAL, which only the validation can refuse."""
+    sources.import_backup(backup_directory)
+    with pytest.raises(RuntimeError, match="has failed its validation") as error:
+        sources.append_wal(server.wal_directory)
+    assert "has failed its validation" in sources.read_refusal(
+        "page size", "--relation=1663/5/1259"
+    )
+    sources.run_command("database delete", "--force")
+    return str(error.value)
+
+
 def test_import_stores_no_password_and_no_file_outside_the_backup(sources):
     primary = sources.start_primary()
     setting = f"primary_conninfo = 'host=127.0.0.1 password={PASSWORD}'\n"
@@ -27,8 +39,8 @@ def test_import_stores_no_password_and_no_file_outside_the_backup(sources):
     assert PASSWORD in primary.read_log()
     shutil.copy(primary.log_path, backup_directory / "server.log")
     token_path = sources.cluster.directory / "credentials/token"
-    (backup_directory / "notes.txt").symlink_to(token_path)
-    (backup_directory / "version.txt").symlink_to("PG_VERSION")
+    (backup_directory / "pg_ident.conf").unlink()
+    (backup_directory / "pg_ident.conf").symlink_to(token_path)
 
     sources.import_backup(backup_directory)
     sources.append_wal(backup_directory / "pg_wal")
@@ -36,22 +48,6 @@ def test_import_stores_no_password_and_no_file_outside_the_backup(sources):
     for secret in (PASSWORD.encode(), token_path.read_bytes().strip()):
         assert not [p for p in directory.iterdir() if p.is_file() and secret in p.read_bytes()]
     assert (directory / "replication.inc").read_text() == "work_mem = 7MB\n"
-    assert (directory / "version.txt").read_text() == "15\n"
-
-
-def test_import_stores_no_password_file_and_no_logged_statement_with_a_password(sources):
-    primary = sources.start_primary({"log_statement": "ddl"})
-    for name in ("pgpass.conf", ".pgpass.bak", "replication.pass"):
-        (primary.data_directory / name).write_text(f"127.0.0.1:5432:*:replicator:{PASSWORD}\n")
-    primary.run_sql(f"ALTER SYSTEM SET primary_conninfo =\n'host=127.0.0.1 password={PASSWORD}'")
-    shutil.copy(primary.log_path, primary.data_directory / "server.log")
-    sources.import_server(primary)
-    sources.append_wal(primary.wal_directory)
-    directory = sources.restore_database()
-    assert not [
-        p for p in directory.iterdir() if p.is_file() and PASSWORD.encode() in p.read_bytes()
-    ]
-    assert "ready to accept" in (directory / "server.log").read_text()
 
 
 def test_removal_of_secrets_keeps_the_configuration_usable(sources):
@@ -59,12 +55,13 @@ def test_removal_of_secrets_keeps_the_configuration_usable(sources):
     key_path = sources.make_path()
     key_path.write_text("-----BEGIN PRIVATE KEY-----\n")
     (backup_directory / "privkey.pem").symlink_to(key_path)
-    rule = "host all replicator all reject  # Its primary_conninfo has a password.\n"
-    (backup_directory / "pg_hba.conf").write_text(rule)
+    (backup_directory / "postgresql.auto.conf").write_text("ssl = on\nssl_key_file = 'privkey.pem'")
+    rule = "host all replicator all reject"
+    (backup_directory / "pg_hba.conf").write_text(f"{rule} # Its primary_conninfo has a password.")
     sources.import_backup(backup_directory)
     sources.append_wal(backup_directory / "pg_wal")
     directory = sources.restore_database()
-    assert (directory / "pg_hba.conf").read_text() == rule
+    assert (directory / "pg_hba.conf").read_text() == f"{rule}\n"
     assert "ssl = off" in (directory / "postgresql.auto.conf").read_text()
 
 

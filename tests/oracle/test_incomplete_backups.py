@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from tests.oracle.sources import insert_note
-from tests.oracle.test_import_input import read_import_refusal
+from tests.oracle.test_import_input import read_import_refusal, read_validation_refusal
 from tests.support.postgres import grant_to_server_user
 
 CREATE_TABLESPACE = """CREATE TABLESPACE embedded LOCATION '';
@@ -18,7 +18,11 @@ def test_tar_backup_without_its_in_place_tablespace_is_refused(sources, wal_meth
     options = ["--format=tar", f"--wal-method={wal_method}"]
     for script in (CREATE_TABLESPACE, "VACUUM FULL pg_tablespace"):
         primary.run_sql(script)
-        error = read_import_refusal(sources, sources.take_backup(primary, *options))
+        backup = sources.take_backup(primary, *options)
+        if wal_method == "none":
+            error = read_validation_refusal(sources, backup, primary)
+        else:
+            error = read_import_refusal(sources, backup)
         assert '"embedded"' in error and "--format=plain" in error
     primary.run_sql("DROP TABLE item; DROP TABLESPACE embedded")
     sources.import_backup(sources.take_backup(primary, *options))
@@ -69,15 +73,14 @@ def test_backup_without_wal_that_spans_a_checkpoint_is_checked(sources, lost_pat
     primary.run_sql(
         "DO $$BEGIN FOR i IN 1..17000 LOOP PERFORM txid_current(); COMMIT; END LOOP; END$$"
     )
-    lsn = insert_note(primary, "second")
+    insert_note(primary, "second")
     if lost_path:
         (backup_directory / lost_path).unlink()
-    sources.import_backup(backup_directory)
-    sources.append_wal(primary.wal_directory)
-    if lost_path:
-        options = [f"--lsn={lsn}", f"--output-directory={sources.make_path()}"]
-        assert f"{lost_path} is missing" in sources.read_refusal("restore", *options)
+        error = read_validation_refusal(sources, backup_directory, primary)
+        assert f"{lost_path} is missing" in error
     else:
+        sources.import_backup(backup_directory)
+        sources.append_wal(primary.wal_directory)
         assert sources.query_restore() == "first,second"
         sources.cluster.verify_database("shop")
 

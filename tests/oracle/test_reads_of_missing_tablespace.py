@@ -5,7 +5,6 @@ from pagestore import Fork, ForkId, PagestoreError, Relation
 
 from tests.oracle.sources import DATABASE_NAME, insert_note
 from tests.oracle.test_incomplete_backups import CREATE_TABLESPACE
-from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import parse_lsn
 from tests.support.wal_generator import make_key
 
@@ -51,10 +50,8 @@ def test_export_writes_the_other_files_before_it_fails(sources, missing_table):
 def test_library_read_is_refused(sources, missing_table, create_client):
     relation, lsn = Relation(*map(int, missing_table[0])), parse_lsn(missing_table[1])
     database = create_client(sources.cluster).open_database(DATABASE_NAME)
-    for tablespace_oid in (1663, 99999):
-        assert not database.get_page(
-            make_key(0, Relation(tablespace_oid, 5, 99999)), lsn
-        ).is_present
+    with pytest.raises(PagestoreError, match='"embedded"'):
+        database.get_page(make_key(0, Relation(1663, 5, 1259)), lsn)
     with pytest.raises(PagestoreError, match='"embedded"'):
         database.get_page(make_key(0, relation), lsn)
     with pytest.raises(PagestoreError, match='"embedded"'):
@@ -63,7 +60,6 @@ def test_library_read_is_refused(sources, missing_table, create_client):
         database.get_block_count(ForkId(relation, Fork.MAIN), lsn)
 
 
-@open_bug("bug-export-omits-missing-tablespace")
 def test_file_copy_from_the_missing_tablespace_is_refused(sources, create_client):
     primary = sources.start_primary()
     primary.run_sql(f"{CREATE_TABLESPACE} CREATE DATABASE moved OID 50000 TABLESPACE embedded")
@@ -72,8 +68,5 @@ def test_file_copy_from_the_missing_tablespace_is_refused(sources, create_client
     lsn = insert_note(primary, "first")
     sources.wait_for_log(sources.start_follower(primary), lsn)
     database = create_client(sources.cluster).open_database(DATABASE_NAME)
-    try:
-        page = database.get_page(make_key(0, Relation(1663, 50000, 1259)), parse_lsn(lsn))
-    except PagestoreError:
-        return
-    check_promise(page.is_present, "a page with rows is absent")
+    with pytest.raises(PagestoreError, match='"embedded"'):
+        database.get_page(make_key(0, Relation(1663, 50000, 1259)), parse_lsn(lsn))

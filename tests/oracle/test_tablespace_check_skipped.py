@@ -3,6 +3,7 @@
 import pytest
 
 from tests.oracle.sources import get_flush_lsn, insert_note, wait_for_replay
+from tests.oracle.test_import_input import read_validation_refusal
 from tests.oracle.test_incomplete_backups import CREATE_TABLESPACE
 
 
@@ -38,9 +39,8 @@ def expect_restore_refusals(sources):
 
 
 def test_tar_backup_without_its_tablespace_is_refused(sources):
-    _, backup = take_tar_backup(sources, CREATE_TABLESPACE, "SELECT 1")
-    options = ["--shards=2", f"--from-base-backup={backup}"]
-    assert '"embedded"' in sources.read_refusal("database create", *options)
+    primary, backup = take_tar_backup(sources, CREATE_TABLESPACE, "SELECT 1")
+    assert '"embedded"' in read_validation_refusal(sources, backup, primary)
 
 
 def test_changed_catalog_defers_the_refusal_to_the_end_of_the_backup(sources):
@@ -50,9 +50,8 @@ def test_changed_catalog_defers_the_refusal_to_the_end_of_the_backup(sources):
     with pytest.raises(RuntimeError, match="not empty"):
         primary.run_sql("DROP TABLESPACE embedded")
     insert_note(primary, "first")
-    result = sources.run_command("wal append", *primary.get_wal_options(), check=False)
-    if b"tablespace_check_skipped" not in result.stderr:  # The shards have not answered in time.
-        assert result.returncode == 1 and b'"embedded"' in result.stderr
+    with pytest.raises(RuntimeError, match='"embedded"'):
+        sources.append_wal(primary.wal_directory)
     expect_restore_refusals(sources)
 
 
@@ -70,7 +69,8 @@ def test_restore_finds_a_row_that_the_backup_lacks(sources):
     assert (backup / "global/1213").stat().st_size == 0
     (backup / "tablespace_map").touch()
     sources.import_backup(backup)
-    sources.append_wal(primary.wal_directory)
+    with pytest.raises(RuntimeError, match='"embedded"'):
+        sources.append_wal(primary.wal_directory)
     expect_restore_refusals(sources)
 
 

@@ -151,7 +151,15 @@ def test_stored_period_of_minimal_wal_is_unreadable(start_server, start_cluster,
     database = OracleDatabase(cluster, "stored", Recording.start(server))
     database.create(2, 4, keeps_history=True)
     earlier_lsn, lsn = run_period_of_minimal_wal(server)
-    database.append()
+    # As at an upgrade, the validation follows the whole append.
+    cluster.activate_hook("hold.validation")
+    options = [f"--wal-directory={server.wal_directory}", f"--until-lsn={format_lsn(lsn)}"]
+    cluster.show_database(database.name)
+    cluster.wait_for_hook("hold.validation")
+    append = cluster.start_command("wal", "append", database.name, *options)
+    wait_until(lambda: database.get_commit_lsn() == lsn, "the log has the WAL")
+    cluster.deactivate_hook("hold.validation")
+    assert append.wait(60) == 0
 
     expect_every_read_to_fail(database, lsn, "wal_level=minimal", scratch_directory / "refused")
     with restore_to_lsn(database, earlier_lsn, scratch_directory / "restored") as restored:

@@ -360,7 +360,6 @@ def test_secrets_of_the_backup_stay_out_of_the_store(
         restored.start()
         assert restored.run_sql("SHOW ssl") == "off"
         files = [path for path in restored.data_directory.iterdir() if path.is_file()]
-        assert "server.crt" in [path.name for path in files]
         assert [path for path in files if b"test-secret" in path.read_bytes()] == []
 
 

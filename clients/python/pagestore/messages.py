@@ -5,7 +5,7 @@ from typing import Any, Generic, TypeVar
 
 from .errors import ErrorCode, ErrorReason
 from .keys import PageKey
-from .route import DatabaseRoute, HashRange, LogMember, ShardMap
+from .route import DatabaseRoute, HashRange, LogMember, ShardMap, ValidationState
 
 ReplyT = TypeVar("ReplyT")
 
@@ -42,6 +42,7 @@ class DatabaseSummary:
     active_shard_count: int
     stripe_size_pages: int
     retention_seconds: int
+    validation_state: ValidationState
 
 
 @dataclass(frozen=True)

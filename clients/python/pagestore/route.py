@@ -83,6 +83,23 @@ class ShardPlacement:
     hot_stripe_hash: int | None
 
 
+class ValidationState(IntEnum):
+    PENDING = 0
+    VALID = 1
+    REFUSED = 2
+    UNDECIDABLE = 3
+    BLOCKED = 4
+    ACCEPTED = 5
+
+
+@dataclass(frozen=True)
+class Validation:
+    state: ValidationState
+    first_readable_lsn: int
+    minimal_wal_lsn: int
+    cause: str
+
+
 @dataclass(frozen=True)
 class DatabaseRoute:
     database_id: int
@@ -94,6 +111,7 @@ class DatabaseRoute:
     retention_lsn: int
     retention_target_lsn: int
     record_revision: int
+    validation: Validation
 
     def get_version(self) -> tuple[int, int]:
         return self.log.epoch, self.revision

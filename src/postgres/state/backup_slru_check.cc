@@ -1,11 +1,8 @@
 #include "postgres/state/backup_slru_check.h"
 
-#include <algorithm>
-#include <functional>
 #include <map>
 
 #include "base/blocking_file.h"
-#include "base/log.h"
 #include "base/parse_number.h"
 #include "postgres/state/slru_segments.h"
 
@@ -15,9 +12,8 @@ namespace {
 namespace fs = std::filesystem;
 
 struct BackupSlrus {
-  decltype(DeferredSlruCheck::coverages) coverages;
-  fs::path directory;                                        // Empty after the import.
-  std::function<bool(const SlruSegment&)> may_be_truncated;  // Optional.
+  decltype(StoredSlruCheck::coverages) coverages;
+  fs::path directory;  // Empty after the import.
 };
 
 size_t get_coverage_index(const Slru& slru) {
@@ -52,12 +48,6 @@ Status check_page(const BackupSlrus& backup, const Slru& slru, BlockNumber page_
     if (range.first_page <= page_number && page_number < range.end_page) return {};
   }
   const SlruSegment segment{slru, page_number / kSlruPagesPerSegment};
-  if (backup.may_be_truncated && backup.may_be_truncated(segment)) {
-    log_warning("segment_absent_from_base_backup",
-                {{"path", segment.get_path()},
-                 {"effect", "restore and mount fail unless the WAL truncates the segment"}});
-    return {};
-  }
   const fs::path path = backup.directory / segment.get_path();
   std::string cause = "the base backup lacked the page";
   if (std::error_code error; !backup.directory.empty()) {
@@ -120,29 +110,12 @@ Status check_current_slru_pages(const fs::path& directory, const Checkpoint& che
       static_cast<int32_t>(later_checkpoint.oldest_multixact.id - checkpoint.next_multixact_id) > 0;
   const uint32_t oldest_member_offset =
       (has_passed_start ? later_checkpoint : checkpoint).next_member_offset;
-  return check_coverages({make_deferred_slru_check(directory, {}).coverages, directory}, checkpoint,
+  return check_coverages({make_stored_slru_check(directory, {}).coverages, directory}, checkpoint,
                          later_checkpoint, oldest_member_offset, tracks_commit_timestamps);
 }
 
-Status check_slru_pages_without_wal(const fs::path& directory, const ControlFile& control_file) {
-  BackupSlrus backup{make_deferred_slru_check(directory, {}).coverages, directory};
-  backup.may_be_truncated = [&](const SlruSegment& segment) {
-    if (std::error_code error; fs::exists(directory / segment.get_path(), error)) return false;
-    const BlockNumber page_count = segment.slru.get_page_count();
-    const auto is_later = [&](const SlruPageRange& range) {  // Page numbers wrap around.
-      const BlockNumber distance =
-          (range.first_page + page_count - segment.number * kSlruPagesPerSegment) % page_count;
-      return range.end_page != 0 && distance < page_count / 2;
-    };
-    return std::ranges::any_of(backup.coverages[get_coverage_index(segment.slru)], is_later);
-  };
-  const Checkpoint& checkpoint = control_file.checkpoint;
-  return check_coverages(backup, checkpoint, checkpoint, checkpoint.next_member_offset,
-                         control_file.parameters.tracks_commit_timestamps != 0);
-}
-
-DeferredSlruCheck make_deferred_slru_check(const fs::path& directory, Lsn start_lsn) {
-  DeferredSlruCheck check{.start_lsn = start_lsn};
+StoredSlruCheck make_stored_slru_check(const fs::path& directory, Lsn start_lsn) {
+  StoredSlruCheck check{.start_lsn = start_lsn};
   for (const Slru& slru : {kTransactionSlru, kOffsetSlru, kMemberSlru, kCommitTimestampSlru}) {
     check.coverages[get_coverage_index(slru)] = read_coverage(directory, slru);
   }
@@ -150,16 +123,20 @@ DeferredSlruCheck make_deferred_slru_check(const fs::path& directory, Lsn start_
 }
 
 void record_start_checkpoint(const Checkpoint& checkpoint, Page& control_page) {
-  auto check = load<DeferredSlruCheck>(&control_page[DeferredSlruCheck::kOffset]);
+  auto check = load<StoredSlruCheck>(&control_page[StoredSlruCheck::kOffset]);
   if (check.start_lsn == Lsn{} || check.start_lsn != checkpoint.redo_lsn) return;
   check.start_checkpoint = checkpoint;
-  store(&control_page[DeferredSlruCheck::kOffset], check);
+  store(&control_page[StoredSlruCheck::kOffset], check);
 }
 
-Status run_deferred_slru_check(ByteSpan control_page, uint32_t oldest_member_offset,
-                               bool tracks_commit_timestamps) {
-  const auto check = load<DeferredSlruCheck>(&control_page[DeferredSlruCheck::kOffset]);
-  if (check.start_checkpoint.redo_lsn == Lsn{}) return {};
+bool has_stored_slru_check(ByteSpan control_page) {
+  return load<StoredSlruCheck>(&control_page[StoredSlruCheck::kOffset]).start_checkpoint.redo_lsn !=
+         Lsn{};
+}
+
+Status run_stored_slru_check(ByteSpan control_page, uint32_t oldest_member_offset,
+                             bool tracks_commit_timestamps) {
+  const auto check = load<StoredSlruCheck>(&control_page[StoredSlruCheck::kOffset]);
   const Checkpoint later = load<ControlState>(control_page.data()).checkpoint;
   // The backup's IDs have been frozen, and no longer compare as older.
   if (later.next_transaction_id >= check.start_checkpoint.next_transaction_id + (1U << 31))

@@ -69,7 +69,7 @@ Result<BackupStateReader> BackupStateReader::open(const BaseBackupReader& relati
   reader.add_control_file(relations);
   RETURN_IF_ERROR(reader.add_slru_files());
   RETURN_IF_ERROR(reader.add_prepared_transactions());
-  RETURN_IF_ERROR(reader.add_database_directories());
+  RETURN_IF_ERROR(reader.add_database_directories(relations.has_tablespace_map()));
   RETURN_IF_ERROR(reader.add_configuration_files());
   if (std::error_code error; fs::exists(reader.directory_ / kOriginFilePath, error)) {
     reader.sources_.push_back({std::string(kOriginFilePath),
@@ -100,8 +100,7 @@ void BackupStateReader::add_control_file(const BaseBackupReader& relations) {
     if (file.checkpoint.redo_lsn != backup.start_lsn || file.is_in_archive_recovery ||
         !check_current_slru_pages(directory, file.checkpoint, file.checkpoint,
                                   file.parameters.tracks_commit_timestamps != 0)) {
-      store(&page[DeferredSlruCheck::kOffset],
-            make_deferred_slru_check(directory, backup.start_lsn));
+      store(&page[StoredSlruCheck::kOffset], make_stored_slru_check(directory, backup.start_lsn));
     }
     return Bytes(page);
   };
@@ -142,9 +141,14 @@ Status BackupStateReader::add_prepared_transactions() {
   return {};
 }
 
-Status BackupStateReader::add_database_directories() {
+Status BackupStateReader::add_database_directories(bool has_tablespace_map) {
   ASSIGN_OR_RETURN(const auto tablespace_oids, list_oids(directory_ / "pg_tblspc"));
   for (const uint32_t oid : tablespace_oids) {
+    // The validation requires the WAL to create or drop such a tablespace.
+    if (std::error_code error;
+        has_tablespace_map && !fs::exists(directory_ / get_tablespace_path(oid), error)) {
+      continue;
+    }
     sources_.push_back({get_tablespace_path(oid),
                         {make_state_relation(StateKind::kTablespace, oid)},
                         convert_whole_file,

@@ -8,9 +8,9 @@
 namespace pagestore::postgres {
 
 struct ConfigurationLine {
-  std::string_view text;  // With its line break.
-  std::string name;       // In lower case. Empty for a comment or a blank line.
-  std::string value;      // Without quotes. A backslash escape becomes its second character.
+  std::string_view text;        // With its line break.
+  std::string name;             // In lower case. Empty for a comment or a blank line.
+  std::string value;            // Without quotes. A backslash escape becomes its second character.
   std::string_view assignment;  // The part of text from the name to the end of the value.
 };
 

@@ -16,12 +16,20 @@ namespace fs = std::filesystem;
 
 // The entries of a data directory that are stored in another form, that a server rebuilds, or that
 // would make the restored server enter recovery. Their omission needs no warning.
-constexpr auto kStandardNames = std::to_array<std::string_view>(
-    {"backup_label", "backup_label.old", "backup_manifest", "base", "current_logfiles", "global",
-     "pg_commit_ts", "pg_dynshmem", "pg_logical", "pg_multixact", "pg_notify", "pg_replslot",
-     "pg_serial", "pg_snapshots", "pg_stat", "pg_stat_tmp", "pg_subtrans", "pg_tblspc",
-     "pg_twophase", "pg_wal", "pg_xact", "postmaster.opts", "recovery.signal", "standby.signal",
-     "tablespace_map", "tablespace_map.old"});
+constexpr auto kStandardNames =
+    std::to_array<std::string_view>({"backup_label",     "backup_label.old",
+                                     "backup_manifest",  "base",
+                                     "current_logfiles", "global",
+                                     "pg_commit_ts",     "pg_dynshmem",
+                                     "pg_logical",       "pg_multixact",
+                                     "pg_notify",        "pg_replslot",
+                                     "pg_serial",        "pg_snapshots",
+                                     "pg_stat",          "pg_stat_tmp",
+                                     "pg_subtrans",      "pg_tblspc",
+                                     "pg_twophase",      "pg_wal",
+                                     "pg_xact",          "postmaster.opts",
+                                     "recovery.signal",  "standby.signal",
+                                     "tablespace_map",   "tablespace_map.old"});
 
 constexpr const char* kAutomaticConfigurationName = "postgresql.auto.conf";
 // The type, the databases and the users in pg_hba.conf, and all fields of pg_ident.conf.

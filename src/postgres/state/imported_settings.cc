@@ -67,7 +67,8 @@ std::vector<Token> split_tokens(std::string_view line) {
     if (line.empty() || line.front() == '#') return tokens;
     size_t size = 0;
     for (bool is_quoted = false; size < line.size(); ++size) {
-      if (!is_quoted && std::string_view(" \t\r,#").find(line[size]) != std::string_view::npos) break;
+      if (!is_quoted && std::string_view(" \t\r,#").find(line[size]) != std::string_view::npos)
+        break;
       is_quoted ^= line[size] == '"';
     }
     tokens.push_back({line.substr(0, size), line.substr(size).starts_with(',')});
@@ -83,14 +84,16 @@ void append_rule(std::string_view line, size_t name_field_count, FilteredRules& 
     std::string unquoted_text(text);
     std::erase(unquoted_text, '"');
     const size_t name_size = unquoted_text.find('=');
-    const std::string name = name_size == std::string::npos ? "" : unquoted_text.substr(0, name_size);
+    const std::string name =
+        name_size == std::string::npos ? "" : unquoted_text.substr(0, name_size);
     is_option |= field_index >= name_field_count && !name.empty();
-    if (is_option && !contains_word(kAuthenticationOptions, name)) {
+    const bool is_include = text.starts_with('@') && unquoted_text.size() > 1;
+    if (is_option && !is_include && !contains_word(kAuthenticationOptions, name)) {
       rules.text += name + "=removed";
       rules.has_removed_value = true;
     } else {
       rules.text += text;
-      if (!is_option && text.starts_with('@') && unquoted_text.size() > 1) {
+      if (is_include) {
         rules.includes.push_back({unquoted_text.substr(1), field_index < name_field_count});
       }
     }

@@ -106,7 +106,7 @@ ControlState decode_control_state(ByteSpan control_page) {
   state.consistent_lsn = std::max(state.consistent_lsn, backup->min_recovery_lsn);
   // The import has started the tracking at the next ID of pg_control, which a standby overwrites.
   const Checkpoint start =
-      load<DeferredSlruCheck>(&control_page[DeferredSlruCheck::kOffset]).start_checkpoint;
+      load<StoredSlruCheck>(&control_page[StoredSlruCheck::kOffset]).start_checkpoint;
   uint32_t& oldest_id = state.checkpoint.oldest_commit_timestamp_id;
   if (start.redo_lsn != Lsn{} && backup->parameters.tracks_commit_timestamps != 0 &&
       backup->checkpoint.oldest_commit_timestamp_id == 0 &&

@@ -42,7 +42,8 @@ struct BackupFile {
   Buffer content;
 };
 
-// The content of a StateKind::kBackupFile relation. Release 0.2.1 has stored several for a large file.
+// The content of a StateKind::kBackupFile relation. Release 0.2.1 has stored several for a large
+// file.
 struct BackupFilePart {
   BackupFile file;
   uint64_t offset = 0;  // Of file.content.

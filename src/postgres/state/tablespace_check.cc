@@ -3,9 +3,9 @@
 namespace pagestore::postgres {
 
 std::vector<BaseBackupReader::PageRun> make_tablespace_check_pages(
-    const TablespaceRows& missing_tablespaces) {
+    const CatalogRows& missing_tablespaces) {
   std::vector<BaseBackupReader::PageRun> runs;
-  DeferredTablespaceCheck check;
+  TablespaceCheck check;
   for (const auto& [oid, row] : missing_tablespaces) {
     check.missing_tablespaces.push_back({oid, row.name});
     runs.push_back({{make_state_relation(StateKind::kTablespace, oid)},

@@ -1,4 +1,4 @@
-// What the import of a backup with a tablespace_map stores for the checks that need its WAL.
+// What the import of a backup with a tablespace_map stores for the validation (src/validation).
 #pragma once
 
 #include "postgres/base_backup.h"
@@ -8,7 +8,7 @@
 namespace pagestore::postgres {
 
 // The content of the file at kTablespaceCheckKey.
-struct DeferredTablespaceCheck {
+struct TablespaceCheck {
   struct Tablespace {
     uint32_t oid = 0;
     std::string name;
@@ -24,6 +24,6 @@ constexpr PageKey kTablespaceCheckKey = make_state_key(StateKind::kTablespaceChe
 
 // Each run is a whole relation.
 [[nodiscard]] std::vector<BaseBackupReader::PageRun> make_tablespace_check_pages(
-    const TablespaceRows& missing_tablespaces);
+    const CatalogRows& missing_tablespaces);
 
 }  // namespace pagestore::postgres

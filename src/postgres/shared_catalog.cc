@@ -1,4 +1,4 @@
-#include "postgres/tablespace_catalog.h"
+#include "postgres/shared_catalog.h"
 
 #include "base/codec.h"
 #include "postgres/data_directory.h"
@@ -11,9 +11,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint32_t kCatalogOid = 1213;
+constexpr std::string_view kRemedy =
+    "PostgreSQL omits in-place tablespaces from a tar backup; create the database from "
+    "pg_basebackup --format=plain, or with --source";
 
-struct CatalogRow {
+struct RowPrefix {
   uint32_t oid = 0;
   std::array<char, 64> name{};
 };
@@ -37,10 +39,10 @@ bool is_row_visible(const CommitPredicate& is_committed, const heap::TupleHeader
 
 std::optional<ForkId> find_tablespace_catalog(const fs::path& directory) {
   const Result<Bytes> map = read_whole_file(directory / "global" / kRelationMapFileName);
-  return map ? find_mapped_tablespace_catalog(*map) : std::nullopt;
+  return map ? find_shared_catalog(*map, kTablespaceCatalogOid) : std::nullopt;
 }
 
-std::optional<ForkId> find_mapped_tablespace_catalog(ByteSpan relation_map) {
+std::optional<ForkId> find_shared_catalog(ByteSpan relation_map, uint32_t catalog_oid) {
   ByteReader reader{relation_map};
   std::ignore = reader.read_fixed<uint32_t>();  // The magic number.
   for (auto entry_count = reader.read_fixed<uint32_t>(); entry_count != 0 && !reader.has_failed();
@@ -48,43 +50,56 @@ std::optional<ForkId> find_mapped_tablespace_catalog(ByteSpan relation_map) {
     const auto oid = reader.read_fixed<uint32_t>();
     const auto segment =
         parse_segment_path(fmt::format("global/{}", reader.read_fixed<uint32_t>()));
-    if (oid == kCatalogOid && segment) return segment->fork_id;
+    if (oid == catalog_oid && segment) return segment->fork_id;
   }
   return std::nullopt;
 }
 
-TablespaceRows read_tablespace_rows(const fs::path& directory, Page page) {
-  return parse_tablespace_rows(page, [&](uint32_t transaction_id) {
+CatalogRows read_tablespace_rows(const fs::path& directory, Page page) {
+  CatalogRows rows = parse_catalog_rows(page, [&](uint32_t transaction_id) {
     return read_transaction_status(directory, transaction_id) == TransactionStatus::kCommitted;
   });
+  rows.erase(rows.begin(), rows.lower_bound(kFirstUserOid));
+  return rows;
 }
 
-TablespaceRows parse_tablespace_rows(Page page, const CommitPredicate& is_committed) {
-  TablespaceRows tablespaces;
+CatalogRows parse_catalog_rows(Page page, const CommitPredicate& is_committed) {
+  CatalogRows rows;
   PageView view(page);
   for (size_t number = 1; number <= view.get_item_count(); ++number) {
     if (view.get_line_pointer(number).state != ItemState::kNormal) continue;
     const ByteSpan tuple = view.get_item(number, sizeof(heap::TupleHeader));
     if (tuple.empty()) continue;
     const auto header = load<heap::TupleHeader>(tuple.data());
-    if (tuple.size() < header.data_offset + sizeof(CatalogRow)) continue;
-    auto row = load<CatalogRow>(&tuple[header.data_offset]);
+    if (tuple.size() < header.data_offset + sizeof(RowPrefix)) continue;
+    auto row = load<RowPrefix>(&tuple[header.data_offset]);
     row.name.back() = '\0';
-    if (row.oid >= kFirstUserOid && is_row_visible(is_committed, header)) {
-      tablespaces[row.oid] = {row.name.data(), view.get_lsn(),
-                              (header.infomask2 & heap::kKeysUpdated) != 0};
+    if (is_row_visible(is_committed, header)) {
+      rows[row.oid] = {row.name.data(), (header.infomask2 & heap::kKeysUpdated) != 0,
+                       std::string(to_text(tuple.subspan(header.data_offset + sizeof(RowPrefix))))};
     }
   }
-  return tablespaces;
+  return rows;
 }
 
-Failure make_missing_tablespace_error(uint32_t oid, std::string_view name) {
-  return make_error(
-      ErrorCode::kInvalidArgument,
-      "the base backup lacks pg_tblspc/{} of the tablespace {:?}. PostgreSQL omits "
-      "in-place tablespaces from a tar backup; create the database from pg_basebackup "
-      "--format=plain, or with --source",
-      oid, name);
+bool is_invalid_database(const CatalogRow& row) {
+  constexpr size_t kConnectionLimitOffset = 12;  // After datdba, encoding and three bytes.
+  constexpr int32_t kInvalidDatabaseLimit = -2;
+  const ByteSpan columns = to_bytes(row.other_columns);
+  return columns.size() >= kConnectionLimitOffset + sizeof(int32_t) &&
+         load<int32_t>(&columns[kConnectionLimitOffset]) == kInvalidDatabaseLimit;
+}
+
+std::string describe_missing_tablespace(uint32_t oid, std::string_view name) {
+  return fmt::format("the base backup lacks pg_tblspc/{} of the tablespace {:?}. {}", oid, name,
+                     kRemedy);
+}
+
+std::string describe_missing_database(uint32_t oid, std::string_view name) {
+  return fmt::format(
+      "recovery of the base backup leaves no files of the database {:?} with oid={}, as after a "
+      "copy from a tablespace that the backup lacks. {}",
+      name, oid, kRemedy);
 }
 
 }  // namespace pagestore::postgres

@@ -1,0 +1,48 @@
+# A database is validated once, before it is readable
+
+## Problem
+
+Some defects of a base backup show only with its WAL: a tablespace or an SLRU segment may be missing because the WAL drops it, or because
+it is lost. Release 0.2.1 let each reader make those checks at its own LSN, and each shard worker derived the readable LSNs from the control page.
+The open bugs showed three consequences:
+
+- Later WAL hid a loss. After `ALTER DATABASE ... SET TABLESPACE` and `DROP TABLESPACE`, `restore` [succeeded](bug-export-omits-missing-tablespace.md) with none of that database's files.
+- Reads depended on the shards of two special pages. Prefetches, a fallback to the log's leader and a cache in the packed route still left five open outages.
+- A late refusal was so costly that the import guessed, and refused valid backups ([tablespaces](bug-tablespace-check-needs-wal.md), [SLRUs](bug-slru-truncation-during-backup.md)).
+
+## Options
+
+Only the last was built; the others were rejected by argument.
+
+| Who validates | Objection |
+|---|---|
+| The import, which then requires its WAL | Refuses backups with `--wal-method=none`, which are usual with an archive |
+| `wal append` and `wal follow` | Both libraries would need the checks too. A `write` token cannot read pages, and would declare a database valid. A crash after the append needs another run, and an upgrade one command for each of 30,000 databases |
+| The log's leader, with the result as a log entry | Needs no controller, but a log server would read from shards, and each manifest would need the result because the entry is released |
+| The controller, with the result in the record and the route | The first read of an import needs a controller and etcd, as its creation did |
+
+A record without a result is pending. So a new import, a crash, an upgrade and a recovery from an older backup of the record are one code path.
+
+## Decisions
+
+- **The checks read at the consistency point, and retention waits for them.** The first plan stopped there. But a standby's backup starts at its last restartpoint, so the move
+  and the drop can precede the consistency point, and an earlier release's retention can have passed them. The validation therefore also requires a relation map for each row of `pg_database`.
+  It does so only for a backup with a `tablespace_map`, since no other omits a tablespace.
+- **A refusal covers the whole database.** A file copy carries absent pages into any tablespace. `export` still writes the stored files, because the source may be gone.
+- **`wal follow` continues after a refusal.** As a synchronous standby it would block the source's commits by stopping, and its slot would fill the source's disk. It logs an error, and an alert fires.
+- **Corrupt input is no result.** The state `blocked` is retried. Release 0.2.1 served a database whose control page was lost, without knowing of a period of minimal WAL.
+- **Release 0.1.0 and minimal WAL.** A scan of the whole retained log would be one mechanism, but one day at 120 MB/s is 10 TB. So the versions of the control page cover the LSNs above
+  the retention LSN, and only the unreleased log below it is scanned. [The earlier argument](bug-minimal-wal-in-old-images.md) that nothing can be done assumed that a refusal is final; an operator's confirmation ends it.
+- **Release 0.1.0 and `wal_log_hints`.** The log's cursor always shows [that change](bug-upgrade-changes-page-lsn.md), so it is decidable. Correcting `pd_lsn` would need the whole log, a rebuild of every layer, and a second
+  value for pages that have been served. Such a database waits for `database accept` instead, also if its log is complete.
+- **The validation runs no scrub or audit.** They read a whole database, so an upgrade of 8 TB would take hours, and their findings are enforced for each page anyway.
+
+## Cost
+
+A read compares its LSN with the route; an append does nothing new. A validation takes one request to the log's leader, three page reads and one etcd write. A tar backup adds the pages of
+`pg_tablespace` and `pg_database`, and one request for each row. The first read after the backup's WAL waits for that. A backup without WAL that lacks data is now refused at its consistency point, not by the import.
+
+## What remains
+
+Nothing validates the pages of an earlier release whose log is released, such as those of an abandoned timeline or of [a repair](bug-repair-narrows-drop-barrier.md); `docs/faults.md` states that.
+A log that has [adopted a damaged timeline](bug-damaged-page-timeline.md) is readable, and still refuses later WAL.

@@ -1,0 +1,1 @@
+add_component(validation LIBRARIES pagestore_client)

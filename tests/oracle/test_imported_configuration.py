@@ -1,0 +1,104 @@
+"""An import stores the configuration of a backup, without any text that can have a secret."""
+
+import pytest
+
+PASSWORD = "example-password"
+
+
+def restore_backup(sources, backup_directory):
+    sources.import_backup(backup_directory)
+    sources.append_wal(backup_directory / "pg_wal")
+    return sources.restore_database()
+
+
+def test_import_stores_no_secret_of_pg_hba_conf(sources):
+    backup_directory = sources.take_backup(sources.start_primary())
+    ldap_rule = "host all ann 127.0.0.1/32 ldap ldapserver=127.0.0.1 ldapbinddn=a"
+    with (backup_directory / "pg_hba.conf").open("a") as file:
+        for option in (
+            f"ldapbindpasswd={PASSWORD}",
+            f'ldapbindpasswd="a #{PASSWORD}"',
+            f'"ldapbindpasswd=a {PASSWORD}"',
+            f"ldapbindpasswd=a\\\n{PASSWORD}",
+        ):
+            file.write(f"{ldap_rule} {option} ldapbasedn=b\n")
+        file.write("host all ann 127.0.0.1/32 radius radiusservers=127.0.0.1 ")
+        file.write(f'radiussecrets="""a {PASSWORD}"""\n')
+    assert PASSWORD not in (restore_backup(sources, backup_directory) / "pg_hba.conf").read_text()
+    query = "SELECT count(*) FILTER (WHERE user_name = '{ann}'), count(error)"
+    assert sources.query_restore(f"{query} FROM pg_hba_file_rules") == "5|0"
+
+
+@pytest.mark.parametrize("source_kind", ["plain", "tar", "server"])
+def test_import_stores_no_free_text(sources, source_kind):
+    primary = sources.start_primary()
+    data_directory = primary.data_directory
+    names = ["archive_command", "restore_command", "archive_cleanup_command", "app.api_key"]
+    names += ["recovery_end_command", "ssl_passphrase_command", "primary_conninfo"]
+    settings = "".join(f"{name} = 'KEY={PASSWORD}'\n" for name in names)
+    settings += f"#old_key = '{PASSWORD}'\nwork_mem = 7MB # {PASSWORD}\n"
+    contents = {
+        "postgresql.conf": f"{settings}include_dir 'conf.d'\ninclude_dir 'empty.d/'\n",
+        "postgresql.auto.conf": settings,
+        "conf.d/site.conf": f"{settings}search_path = '\"a#b\"'\n",
+        "pg_hba.conf": f"local all @blocked reject # {PASSWORD}\n",
+        "blocked": f"ann, bob # {PASSWORD}\n",
+        "pg_ident.conf": f"admins root postgres # {PASSWORD}\n",
+    }
+    other_names = ["postmaster.opts", "postgresql.conf.bak", "conf.d/site.conf~", "empty.d/README"]
+    other_names += ["log/postgresql.csv", "archive.sh", ".pgpass", "env/KEY", "base/5/notes"]
+    for name, content in (contents | dict.fromkeys(other_names, PASSWORD)).items():
+        (data_directory / name).parent.mkdir(exist_ok=True)
+        with (data_directory / name).open("a") as file:
+            file.write(content)
+    if source_kind == "server":
+        sources.import_server(primary)
+    else:
+        options = [f"--format={source_kind}", f"--label={PASSWORD}"]
+        sources.import_backup(sources.take_backup(primary, *options))
+    sources.append_wal(primary.wal_directory)
+
+    paths = [path for path in sources.restore_database().rglob("*") if path.is_file()]
+    assert [path for path in paths if PASSWORD.encode() in path.read_bytes()] == []
+    query = """SELECT current_setting('work_mem'), current_setting('search_path'),
+        (SELECT user_name FROM pg_hba_file_rules WHERE auth_method = 'reject'),
+        (SELECT map_name FROM pg_ident_file_mappings)"""
+    assert sources.query_restore(query) == '7MB|"a#b"|{ann,bob}|admins'
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        f'ldapbasedn=b ldapbinddn=a ldapbindpasswd="{PASSWORD}" ldaptls=1 # rotated in May',
+        f'ldapbasedn=b ldapbinddn=a ldapbindpasswd="{PASSWORD}"# rotated in May',
+        f"ldapbasedn=b ldapbinddn=a,ldapbindpasswd={PASSWORD},ldaptls=1,"
+        'ldapsearchfilter="(&(uid=$username)(ou=dba))"',
+    ],
+    ids=["control", "comment", "commas"],
+)
+def test_rule_keeps_its_other_options(sources, options):
+    primary = sources.start_primary()
+    with (primary.data_directory / "pg_hba.conf").open("a") as file:
+        file.write(f"host all ann 127.0.0.1/32 ldap ldapserver=127.0.0.1 {options}\n")
+    restore_backup(sources, sources.take_backup(primary))
+    query = """SELECT string_agg(o, ' ') FROM pg_hba_file_rules, unnest(options) o
+        WHERE o NOT LIKE 'ldapbindpasswd=%'"""
+    assert sources.query_restore(query) == primary.run_sql(query) != ""
+
+
+def test_import_keeps_an_included_file_with_pgpass_in_its_name(sources):
+    primary = sources.start_primary()
+    (primary.data_directory / "without_pgpass.conf").write_text("work_mem = 7MB\n")
+    primary.add_settings({"include": "without_pgpass.conf"})
+    restore_backup(sources, sources.take_backup(primary))
+    assert sources.query_restore("SHOW work_mem") == "7MB"
+
+
+def test_import_keeps_a_configuration_that_starts_with_an_ipv6_address(sources):
+    primary = sources.start_primary()
+    # The second line overrides the first, so no server uses the address.
+    content = "listen_addresses='2001:470:1:2::3'\nlisten_addresses=''\nwork_mem = 7MB\n"
+    (primary.data_directory / "network.conf").write_text(content)
+    primary.add_settings({"include_if_exists": "network.conf"})
+    restore_backup(sources, sources.take_backup(primary))
+    assert sources.query_restore("SHOW work_mem") == "7MB"
