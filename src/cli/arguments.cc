@@ -100,6 +100,19 @@ void ArgumentList::add_flag(std::string name, bool& value, std::string descripti
                         .type = ValueType::kBoolean});
 }
 
+void ArgumentList::add_trailing_arguments(std::string name, std::vector<std::string>& values,
+                                          std::string description) {
+  const auto append_value = [&values](std::string_view text) -> Status {
+    values.emplace_back(text);
+    return {};
+  };
+  arguments_.push_back({.name = std::move(name),
+                        .description = std::move(description),
+                        .parse = append_value,
+                        .is_configurable = false,
+                        .is_trailing = true});
+}
+
 void ArgumentList::add_check(std::function<Status()> check) {
   Argument& argument = arguments_.back();
   argument.parse = [parse = argument.parse, check = std::move(check)](std::string_view text) {

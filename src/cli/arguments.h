@@ -64,6 +64,7 @@ struct Argument {
   std::function<Status(std::string_view)> parse;  // Called for each occurrence.
   ValueType type = ValueType::kString;            // kBoolean for a flag.
   bool is_configurable = true;                    // A configuration file may set it.
+  bool is_trailing = false;                       // It takes all remaining positional arguments.
 };
 
 // Each value must outlive the list. A value keeps its content if its option is not given.
@@ -89,6 +90,9 @@ class ArgumentList {
   // The value is given in seconds, with an optional fraction.
   void add_duration(std::string name, std::chrono::nanoseconds& value, std::string description);
   void add_flag(std::string name, bool& value, std::string description);
+  // The arguments after `--`, unchanged. Must follow every add_positional.
+  void add_trailing_arguments(std::string name, std::vector<std::string>& values,
+                              std::string description);
 
   // These apply to the argument that was added last. check runs after each value is parsed.
   void add_check(std::function<Status()> check);

@@ -51,6 +51,7 @@ void add_argument(CLI::App& parser, const Argument& argument, bool checks_presen
   if (argument.is_required && !checks_presence)
     option->description(argument.description + " (required)");
   if (argument.name.starts_with('-')) option->take_all();
+  if (argument.is_trailing) option->expected(1, -1)->allow_extra_args()->take_all();
 }
 
 void add_arguments(CLI::App& parser, const ArgumentList& arguments, bool checks_presence = true) {

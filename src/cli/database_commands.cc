@@ -8,6 +8,7 @@
 #include "admin/database_operations.h"
 #include "cli/database_command.h"
 #include "cli/import_base_backup.h"
+#include "cli/initdb.h"
 #include "cli/restore_target.h"
 #include "cli/shard_table.h"
 #include "cli/stop_signal.h"
@@ -81,6 +82,7 @@ class CreateCommand final : public ClientCommand {
     arguments.add_option(
         "--source", "CONNINFO", source_conninfo_,
         "Import from a live server, and create the replication slot of `wal follow` there");
+    initdb_.declare_arguments(arguments);
   }
 
   Status check_usage(const GlobalOptions& options) override {
@@ -88,14 +90,22 @@ class CreateCommand final : public ClientCommand {
       return make_error(ErrorCode::kInvalidArgument,
                         "--from-base-backup and --source exclude each other");
     }
+    if (initdb_.is_selected() && (backup_directory_ || source_conninfo_)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--initdb excludes --from-base-backup and --source");
+    }
+    RETURN_IF_ERROR(initdb_.check_usage());
     RETURN_IF_ERROR(make_initial_map(request_.shard_count, request_.stripe_size_pages));
     return ClientCommand::check_usage(options);
   }
 
  private:
   Task<Status> run_with_client(ClientContext& context) override {
-    const bool has_import = backup_directory_ || source_conninfo_;
+    const bool has_import = backup_directory_ || source_conninfo_ || initdb_.is_selected();
     if (has_import) install_stop_handlers();
+    if (initdb_.is_selected()) {
+      CO_ASSIGN_OR_RETURN(backup_directory_, initdb_.create_base_backup());
+    }
     std::optional<OpenedBackup> backup;
     if (backup_directory_) {
       CO_ASSIGN_OR_RETURN(backup, open_base_backup(*backup_directory_));
@@ -108,7 +118,9 @@ class CreateCommand final : public ClientCommand {
       Task<Status> task = backup
                               ? import_base_backup(context.runtime, *database, std::move(*backup))
                               : import_from_server(context.runtime, *database, *source_conninfo_);
-      const Status import = co_await task;
+      Status import = co_await task;
+      if (import && initdb_.is_selected())
+        import = co_await initdb_.append_backup_wal(context.runtime, *database);
       if (!import) {
         co_return Failure(co_await context.client.cancel_import(database->get_route().database_id,
                                                                 import.error()));
@@ -141,6 +153,7 @@ class CreateCommand final : public ClientCommand {
   CreateDatabaseRequest request_;
   std::optional<std::string> backup_directory_;
   std::optional<std::string> source_conninfo_;
+  InitdbSource initdb_;
 };
 
 class ShowCommand final : public DatabaseCommand {
@@ -239,7 +252,7 @@ class AcceptCommand final : public DatabaseCommand {
 };
 
 const CommandRegistration<CreateCommand> kCreateRegistration(
-    "database create", "Create a database, empty or from a base backup");
+    "database create", "Create a database, empty, from initdb or from a base backup");
 const CommandRegistration<ShowCommand> kShowRegistration("database show",
                                                          "Print the LSNs, the log and the shards");
 const CommandRegistration<ListCommand> kListRegistration("database list", "List all databases");

@@ -30,7 +30,7 @@ Result<FileOwner> FileOwner::find(const std::optional<std::string>& user) {
   if (entry == nullptr) return make_error(ErrorCode::kNotFound, "owner='{}' is no user", *user);
   const FileOwner owner{entry->pw_uid, entry->pw_gid};
   if (owner.is_process_user() || ::geteuid() == 0) return owner;
-  return make_error(ErrorCode::kPermissionDenied, "only root can mount for owner='{}'", *user);
+  return make_error(ErrorCode::kPermissionDenied, "only root can act for owner='{}'", *user);
 }
 
 bool FileOwner::is_process_user() const { return user_id == ::geteuid(); }
