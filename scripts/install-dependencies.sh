@@ -18,7 +18,7 @@ packages=(
 if [ "$1" != build ]; then
     packages+=(
         bzip2 ca-certificates clang-format-19 clang-tidy-19 curl gcc git libclang-rt-19-dev llvm-19
-        mypy postgresql-15 procps python3-pytest python3-pytest-xdist spin
+        mypy postgresql-15 procps python3-psycopg2 python3-pytest python3-pytest-xdist spin
         chromium chromium-driver python3-jsonschema python3-selenium python3-yaml
         g++ python3-pip python3-setuptools python3-typeshed python3-wheel zstd e2fsprogs fuse3
         iproute2 nftables

@@ -3,6 +3,7 @@ pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET GLOBAL jemalloc)
 add_component(cli
   LIBRARIES pagestore_bench
             pagestore_client
+            pagestore_compute
             pagestore_config
             pagestore_mount
             pagestore_node

@@ -1,0 +1,125 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/database_command.h"
+#include "cli/restore_content.h"
+#include "cli/restore_state.h"
+#include "cli/stop_signal.h"
+#include "compute/compute.h"
+
+namespace pagestore {
+namespace {
+
+constexpr double kMaxSizeMib = 8 * kMiB;
+
+class CommandHost final : public compute::ComputeHost {
+ public:
+  CommandHost(ClientContext& context, Database& database, const compute::ComputeOptions& options)
+      : context_(context), database_(database), options_(options) {}
+
+  Task<Status> check_restorable(Lsn lsn) override {
+    CO_RETURN_IF_ERROR(co_await read_control_state(*make_reader(lsn)));
+    co_return {};
+  }
+
+  Task<Result<compute::StartupState>> restore_state(const postgres::DataDirectoryWriter& writer,
+                                                    Lsn read_lsn,
+                                                    postgres::RestorePoint point) override {
+    const std::shared_ptr<SnapshotReader> reader = make_reader(read_lsn);
+    CO_ASSIGN_OR_RETURN(const RestoreContent content,
+                        co_await read_restore_content(*reader, postgres::ForkScope::kState));
+    compute::StartupState state;
+    CO_ASSIGN_OR_RETURN(state.fork_ids, co_await database_.list_fork_ids(
+                                            read_lsn, postgres::ForkScope::kRelations));
+    std::vector<postgres::SlruSegment> deferred_segments;
+    CO_ASSIGN_OR_RETURN(
+        state.control_file,
+        co_await write_restore_content(*reader, writer, content, point, &deferred_segments));
+    for (const postgres::SlruSegment& segment : deferred_segments) {
+      state.deferred_files.push_back({segment.get_path(), segment.page_count * kPageSize,
+                                      [reader, control = content.state, segment] {
+                                        return read_slru_segment(*reader, control, segment);
+                                      }});
+    }
+    if (content.checksums)
+      state.set_checksum = std::bind_front(&ChecksumOptions::set_checksums, *content.checksums);
+    co_return state;
+  }
+
+  void report_ready(Lsn start_lsn, std::optional<uint16_t> http_port) override {
+    context_.options.print_result(
+        {{"lsn", to_string(start_lsn)},
+         {"mount_point", options_.mount_point},
+         {"http_port", http_port ? Json(*http_port) : Json()}},
+        fmt::format("PostgreSQL is running on {}, from {}", options_.mount_point, start_lsn));
+  }
+
+  [[nodiscard]] bool should_stop() const override { return is_stop_requested(); }
+
+ private:
+  // Retention never passes the end of the log, so a start does not wait for a controller.
+  [[nodiscard]] std::shared_ptr<SnapshotReader> make_reader(Lsn lsn) const {
+    return std::make_shared<SnapshotReader>(
+        context_, database_, lsn, SnapshotReader::Lease::kNone,
+        SnapshotDurations{.read_timeout = options_.store_timeout});
+  }
+
+  ClientContext& context_;
+  Database& database_;
+  const compute::ComputeOptions& options_;
+};
+
+class ComputeCommand : public DatabaseCommand {
+ public:
+  void declare_options(ArgumentList& arguments) override {
+    arguments.add_required_option("--cache-directory", "DIR", options_.cache_directory,
+                                  "Holds the cache and the local data; its content is disposable");
+    arguments.add_required_option("--cache-mib", "N", options_.cache_mib, "Size of the page cache");
+    arguments.require_range(1, kMaxSizeMib);
+    arguments.add_required_option("--mount-point", "DIR", options_.mount_point,
+                                  "A new or empty directory, which becomes the data directory");
+    arguments.add_option(
+        "--owner", "USER", owner_name_,
+        "The owner of the files, who runs PostgreSQL; needs root, and root needs it");
+    arguments.add_option("--local-data-mib", "N", options_.local_data_mib,
+                         "Quota of unlogged and temporary data, in addition to the cache");
+    arguments.require_range(1, kMaxSizeMib);
+    arguments.add_duration("--store-timeout", options_.store_timeout,
+                           "How long a read waits for the cluster, and how long PostgreSQL runs "
+                           "without an answer from the log");
+    arguments.require_range(1, 30);
+    arguments.add_flag("--replace-writer", options_.replaces_other_writer,
+                       "Fence a running follower or `wal append` of the database");
+    arguments.add_option("--http-port", "PORT", options_.http_port,
+                         "Serve /health and /metrics on this port; 0 selects a free one");
+    arguments.add_option("--http-host", "HOST", options_.http_host,
+                         "The address of --http-port (default 127.0.0.1)");
+    arguments.add_trailing_arguments("POSTGRES_OPTION", options_.postgres_options,
+                                     "Options of postgres, after --");
+  }
+
+  Status check_usage(const GlobalOptions& options) override {
+    ASSIGN_OR_RETURN(options_.owner, mount::FileOwner::find(owner_name_));
+    if (options_.owner.user_id != 0) return ClientCommand::check_usage(options);
+    return make_error(ErrorCode::kInvalidArgument,
+                      "PostgreSQL does not run as root; name another user with --owner");
+  }
+
+ protected:
+  Task<Status> run_with_database(ClientContext& context, Database& database) override {
+    install_stop_handlers();
+    CommandHost host(context, database, options_);
+    co_return co_await compute::run_compute(
+        {context.system_runtime, context.client, database, host, options_});
+  }
+
+ private:
+  compute::ComputeOptions options_;
+  std::optional<std::string> owner_name_;
+};
+
+const CommandRegistration<ComputeCommand> kRegistration(
+    "compute",
+    "Run PostgreSQL on the newest state of a database, with only a cache on this machine");
+
+}  // namespace
+}  // namespace pagestore

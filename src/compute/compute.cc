@@ -1,0 +1,59 @@
+#include "compute/compute.h"
+
+#include "base/log.h"
+#include "compute/cache_directory.h"
+#include "compute/instance.h"
+#include "compute/metrics.h"
+#include "compute/postgres_command.h"
+#include "compute/status_server.h"
+#include "fuse/mount_point.h"
+
+namespace pagestore::compute {
+namespace {
+
+// A server that fails sooner is replaced with a growing delay.
+constexpr Duration kStableDuration = 10s;
+
+Task<Status> run_instances(ComputeContext& context, const CacheDirectory& cache_directory) {
+  ComputeOptions& options = context.options;
+  Backoff backoff(context.runtime, 1ms, 2s);
+  InstanceHistory history;
+  CO_ASSIGN_OR_RETURN(const std::string program, find_postgres_program());
+  while (!context.host.should_stop()) {
+    CO_ASSIGN_OR_RETURN(options.mount_point,
+                        fuse::prepare_mount_point(options.mount_point, "cache_directory",
+                                                  cache_directory.get_path()));
+    const TimePoint start_time = context.runtime.get_time();
+    Instance instance(context, cache_directory, history);
+    const Status status = co_await instance.run_server(
+        make_postgres_command(program, options.mount_point, options.postgres_options));
+    if (status || context.host.should_stop() || status.error().code == ErrorCode::kFenced ||
+        !history.has_served ||
+        (!instance.has_started_server() && !is_transient(status.error().code))) {
+      co_return status;
+    }
+    log_warning("server_replaced", {{"cause", status.error()}});
+    get_metrics().replacements.Increment();
+    if (context.runtime.get_time() - start_time > kStableDuration) backoff.reset();
+    co_await backoff.sleep();
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Task<Status> run_compute(ComputeContext context) {
+  ComputeOptions& options = context.options;
+  CO_ASSIGN_OR_RETURN(const CacheDirectory cache_directory,
+                      CacheDirectory::lock(options.cache_directory));
+  std::unique_ptr<HttpServer> status_server;
+  if (options.http_port) {
+    CO_ASSIGN_OR_RETURN(status_server, start_status_server(options.http_host, *options.http_port));
+    options.http_port = status_server->get_port();
+  }
+  const Status status = co_await run_instances(context, cache_directory);
+  const Status removal_status = co_await cache_directory.remove_files(context.runtime);
+  co_return status ? removal_status : status;
+}
+
+}  // namespace pagestore::compute

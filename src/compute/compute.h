@@ -1,0 +1,71 @@
+// Runs unmodified PostgreSQL on a data directory whose only durable state is the store.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "client/client.h"
+#include "mount/file_owner.h"
+#include "net/system_runtime.h"
+#include "postgres/state/restored_directory.h"
+
+namespace pagestore::compute {
+
+struct ComputeOptions {
+  std::string cache_directory;
+  std::string mount_point;
+  uint64_t cache_mib = 0;
+  uint64_t local_data_mib = 4096;
+  Duration store_timeout = 20s;
+  bool replaces_other_writer = false;
+  mount::FileOwner owner;
+  std::string http_host = "127.0.0.1";
+  std::optional<uint16_t> http_port;
+  std::vector<std::string> postgres_options;
+};
+
+// Sets pd_checksum in a page from the store. Empty if the cluster has no data checksums.
+using ChecksumSetter = std::function<void(const PageKey&, MutableByteSpan)>;
+
+struct DeferredFile {
+  std::string path;
+  uint64_t size = 0;
+  std::function<Task<Result<Bytes>>()> load_content;
+};
+
+// What a restore has left out of a data directory.
+struct StartupState {
+  Bytes control_file;
+  std::vector<ForkId> fork_ids;  // A superset of the relations' forks.
+  std::vector<DeferredFile> deferred_files;
+  ChecksumSetter set_checksum;
+};
+
+// The services of the command.
+class ComputeHost {
+ public:
+  virtual ~ComputeHost() = default;
+
+  // Fails if no data directory can be restored at lsn.
+  virtual Task<Status> check_restorable(Lsn lsn) = 0;
+  // Restores the state at read_lsn. Is never cancelled.
+  virtual Task<Result<StartupState>> restore_state(const postgres::DataDirectoryWriter& writer,
+                                                   Lsn read_lsn, postgres::RestorePoint point) = 0;
+  // Is called once, when PostgreSQL first accepts connections.
+  virtual void report_ready(Lsn start_lsn, std::optional<uint16_t> http_port) = 0;
+  [[nodiscard]] virtual bool should_stop() const = 0;
+};
+
+struct ComputeContext {
+  SystemRuntime& runtime;
+  Client& client;
+  Database& database;
+  ComputeHost& host;
+  ComputeOptions options;
+};
+
+// Replaces PostgreSQL after each failure. Succeeds after its clean shutdown. Fails if it has never
+// accepted connections, and with kFenced if another writer has replaced this compute.
+Task<Status> run_compute(ComputeContext context);
+
+}  // namespace pagestore::compute

@@ -1,0 +1,262 @@
+#include "compute/data_directory.h"
+
+#include "compute/local_file.h"
+#include "compute/metrics.h"
+#include "compute/path_rules.h"
+#include "compute/relation_file.h"
+#include "postgres/wal_files.h"
+
+namespace pagestore::compute {
+
+using fuse::Attributes;
+using fuse::EntryName;
+using fuse::NodeId;
+
+Attributes DataDirectory::make_attributes(const Node& node) const {
+  Attributes attributes{};
+  attributes.st_ino = node.id;
+  attributes.st_mode = node.mode;
+  attributes.st_nlink = node.link_count;
+  attributes.st_uid = parts_.owner.user_id;
+  attributes.st_gid = parts_.owner.group_id;
+  attributes.st_size = node.content ? node.content->get_size() : 0;
+  attributes.st_blksize = kPageSize;
+  attributes.st_blocks = (attributes.st_size + S_BLKSIZE - 1) / S_BLKSIZE;
+  attributes.st_atim = attributes.st_mtim = attributes.st_ctim = node.modification_time;
+  return attributes;
+}
+
+Attributes DataDirectory::add_reference(Node& node) const {
+  ++node.kernel_reference_count;
+  return make_attributes(node);
+}
+
+std::optional<Lsn> DataDirectory::parse_wal_path(std::string_view path) const {
+  constexpr std::string_view kPrefix = "pg_wal/";
+  if (!path.starts_with(kPrefix)) return std::nullopt;
+  const auto name = postgres::parse_segment_file_name(path.substr(kPrefix.size()));
+  if (!name || !name->suffix.empty()) return std::nullopt;
+  return name->get_start_lsn(parts_.wal_segment_size);
+}
+
+Lsn DataDirectory::get_oldest_wal_lsn() const {
+  if (const Node* directory = tree_.find_node("pg_wal")) {
+    for (const auto& [name, node] : directory->children) {
+      if (const std::optional<Lsn> lsn = parse_wal_path(node->path)) return *lsn;
+    }
+  }
+  return kMaxLsn;
+}
+
+std::shared_ptr<FileContent> DataDirectory::create_content(const std::string& path) const {
+  const CacheContext& context = parts_.cache.get_context();
+  if (const auto segment = postgres::parse_segment_path(path)) {
+    return std::make_shared<RelationFile>(parts_.cache, *segment, 0);
+  }
+  if (const std::optional<Lsn> lsn = parse_wal_path(path)) {
+    return std::make_shared<WalSegment>(parts_.appender, parts_.log_reader, *lsn,
+                                        parts_.wal_segment_size);
+  }
+  if (is_temporary_path(path))
+    return std::make_shared<TemporaryFile>(context.scheduler, context.local_space, context.on_loss);
+  if (is_slot_state_path(path))
+    return std::make_shared<SlotStateFile>(context.scheduler, parts_.state_blocks, context.on_loss);
+  return std::make_shared<LocalFile>(context.scheduler, parts_.state_blocks, context.on_loss);
+}
+
+// PostgreSQL creates the init fork after the main fork.
+void DataDirectory::mark_unlogged_files(const postgres::ForkSegment& new_segment) {
+  const RelationId& relation = new_segment.fork_id.relation;
+  if (tree_.find_node(postgres::get_segment_path({{relation, Fork::kInit}})) == nullptr) return;
+  for (const Fork fork : {Fork::kMain, Fork::kFsm, Fork::kVm}) {
+    for (postgres::ForkSegment segment{{relation, fork}};
+         const Node* node = tree_.find_node(get_segment_path(segment)); ++segment.segment_number) {
+      dynamic_cast<RelationFile&>(*node->content).mark_unlogged();
+    }
+  }
+}
+
+Task<Reply<Attributes>> DataDirectory::look_up_entry(EntryName name) {
+  const Node& directory = tree_.get_node(name.parent_id);
+  if (!co_await parts_.catalog.load_relation(directory.get_child_path(name.name)))
+    co_return ErrorReply(std::errc::io_error);
+  if (Node* node = directory.find_child(name.name)) co_return add_reference(*node);
+  co_return ErrorReply(std::errc::no_such_file_or_directory);
+}
+
+// The kernel has looked up the name.
+Task<Reply<Attributes>> DataDirectory::create_node(EntryName name, mode_t mode,
+                                                   std::string /*link_target*/) {
+  Node& directory = tree_.get_node(name.parent_id);
+  const std::string path = directory.get_child_path(name.name);
+  if (S_ISLNK(mode)) {
+    co_return refuse_change(
+        fmt::format("the symbolic link {}", path),
+        "create tablespaces with allow_in_place_tablespaces = on and LOCATION ''");
+  }
+  if (const Reply<> reply = check_changeable(path); !reply) co_return ErrorReply(reply.error());
+  const auto segment = postgres::parse_segment_path(path);
+  if (segment && !S_ISREG(mode)) co_return ErrorReply(std::errc::operation_not_permitted);
+  Node& node = tree_.create_node(mode, S_ISREG(mode) ? create_content(path) : nullptr);
+  tree_.add_entry(directory, name.name, node);
+  if (segment) mark_unlogged_files(*segment);
+  co_return add_reference(node);
+}
+
+// The path of a relation file or a WAL segment selects its content. PostgreSQL renames only the
+// directories of slots, which have no subdirectories.
+Reply<> DataDirectory::add_name(Node& node, const EntryName& name) {
+  Node& directory = tree_.get_node(name.parent_id);
+  const std::string new_path = directory.get_child_path(name.name);
+  for (const std::string& path : {node.path, new_path}) {
+    if (const Reply<> reply = check_changeable(path); !reply) return reply;
+    if (postgres::parse_segment_path(path) ||
+        (!node.content && !path.starts_with("pg_replslot/"))) {
+      return ErrorReply(std::errc::operation_not_supported);
+    }
+  }
+  if (const Node* replaced = directory.find_child(name.name);
+      replaced != nullptr && !replaced->children.empty()) {
+    return ErrorReply(std::errc::directory_not_empty);
+  }
+  if (parse_wal_path(new_path)) {
+    // PostgreSQL has closed the empty file, although that request may not have arrived.
+    node.content = create_content(new_path);
+    node.bypasses_kernel_cache = true;
+  }
+  tree_.add_entry(directory, name.name, node);
+  return {};
+}
+
+Task<Reply<Attributes>> DataDirectory::create_hard_link(NodeId node_id, EntryName name) {
+  Node& node = tree_.get_node(node_id);
+  co_return add_name(node, name).map([&] { return add_reference(node); });
+}
+
+Task<Reply<>> DataDirectory::rename_entry(EntryName old_name, EntryName new_name, unsigned flags) {
+  if ((flags & ~RENAME_NOREPLACE) != 0) co_return ErrorReply(std::errc::invalid_argument);
+  Node& old_directory = tree_.get_node(old_name.parent_id);
+  const Reply<> reply = add_name(*old_directory.children.at(old_name.name), new_name);
+  if (reply) tree_.remove_entry(old_directory, old_name.name);
+  co_return reply;
+}
+
+Task<Reply<>> DataDirectory::remove_entry(EntryName name) {
+  Node& directory = tree_.get_node(name.parent_id);
+  const std::string path = directory.get_child_path(name.name);
+  if (const Reply<> reply = check_changeable(path); !reply) co_return reply;
+  if (!co_await parts_.catalog.load_directory(path)) co_return ErrorReply(std::errc::io_error);
+  if (!directory.children.at(name.name)->children.empty())
+    co_return ErrorReply(std::errc::directory_not_empty);
+  tree_.remove_entry(directory, name.name);
+  co_return {};
+}
+
+void DataDirectory::release_references(NodeId node_id, uint64_t reference_count) {
+  tree_.release_references(tree_.get_node(node_id), reference_count);
+}
+
+std::vector<NodeId> DataDirectory::list_files_over_quota() const {
+  std::vector<NodeId> node_ids;
+  std::ranges::copy_if(open_node_ids_, std::back_inserter(node_ids), [this](NodeId node_id) {
+    const Node& node = tree_.get_node(node_id);
+    return !node.bypasses_kernel_cache && node.content->exceeds_quota();
+  });
+  return node_ids;
+}
+
+// A writeback cannot be refused without losing it, so this is how a cached write gets ENOSPC.
+Task<Reply<Attributes>> DataDirectory::get_attributes(NodeId node_id, bool precedes_io) {
+  const Node& node = tree_.get_node(node_id);
+  if (precedes_io && !node.bypasses_kernel_cache && node.content && node.content->exceeds_quota()) {
+    get_metrics().quota_refusals.Increment();
+    co_return ErrorReply(std::errc::no_space_on_device);
+  }
+  co_return make_attributes(node);
+}
+
+Task<Reply<Attributes>> DataDirectory::set_attributes(NodeId node_id,
+                                                      fuse::AttributeChange change) {
+  Node& node = tree_.get_node(node_id);
+  if (change.user_id || change.group_id) co_return ErrorReply(std::errc::operation_not_permitted);
+  if (const std::shared_ptr<FileContent> content = node.content; change.size) {
+    Reply<> reply = check_changeable(node.path);
+    if (reply) reply = co_await content->set_size(*change.size);
+    if (!reply) co_return ErrorReply(reply.error());
+  }
+  if (change.mode) node.mode = (node.mode & S_IFMT) | (*change.mode & ACCESSPERMS);
+  node.modification_time = change.modification_time.value_or(node.modification_time);
+  co_return make_attributes(node);
+}
+
+Task<Reply<std::string>> DataDirectory::read_link(NodeId /*node_id*/) {
+  co_return ErrorReply(std::errc::invalid_argument);
+}
+
+Task<Reply<std::vector<fuse::DirectoryEntry>>> DataDirectory::list_directory(NodeId node_id,
+                                                                             pid_t caller_id) {
+  const Node& directory = tree_.get_node(node_id);
+  if (caller_id != postmaster_id_ && !co_await parts_.catalog.load_directory(directory.path)) {
+    co_return ErrorReply(std::errc::io_error);
+  }
+  std::vector<fuse::DirectoryEntry> entries;
+  entries.reserve(directory.children.size());
+  for (const auto& [name, node] : directory.children)
+    entries.push_back({name, node->id, node->mode});
+  co_return entries;
+}
+
+Task<Reply<>> DataDirectory::sync_directory(NodeId /*node_id*/) { co_return {}; }
+
+Task<Reply<fuse::Statistics>> DataDirectory::get_statistics() {
+  const LocalSpace& space = parts_.cache.get_context().local_space;
+  fuse::Statistics statistics{};
+  statistics.f_bsize = statistics.f_frsize = kPageSize;
+  statistics.f_blocks = space.get_quota_bytes() / kPageSize;
+  statistics.f_bfree = statistics.f_bavail =
+      statistics.f_blocks - std::min(statistics.f_blocks, space.get_used_bytes() / kPageSize);
+  statistics.f_namemax = NAME_MAX;
+  co_return statistics;
+}
+
+Task<Reply<fuse::OpenResult>> DataDirectory::open_file(NodeId node_id, int flags) {
+  Node& node = tree_.get_node(node_id);
+  if ((flags & O_ACCMODE) != O_RDONLY) {
+    if (const Reply<> reply = check_changeable(node.path); !reply)
+      co_return ErrorReply(reply.error());
+  }
+  // Cached and direct access to one file are not coherent. A close writes back the cached pages.
+  if (node.open_count++ == 0) {
+    node.bypasses_kernel_cache = node.content->needs_direct_writes();
+    open_node_ids_.insert(node_id);
+  }
+  ++node.kernel_reference_count;  // The kernel can release its references before the close.
+  co_return fuse::OpenResult{.bypasses_kernel_cache = node.bypasses_kernel_cache};
+}
+
+void DataDirectory::close_file(fuse::OpenFile file) {
+  if (--tree_.get_node(file.node_id).open_count == 0) open_node_ids_.erase(file.node_id);
+  release_references(file.node_id, 1);
+}
+
+Task<Reply<std::vector<Buffer>>> DataDirectory::read_file(fuse::OpenFile file, uint64_t offset,
+                                                          size_t byte_count) {
+  const std::shared_ptr<FileContent> content = tree_.get_node(file.node_id).content;
+  co_return co_await content->read_bytes(offset, byte_count);
+}
+
+Task<Reply<>> DataDirectory::write_file(fuse::OpenFile file, uint64_t offset, Buffer bytes) {
+  const Node& node = tree_.get_node(file.node_id);
+  const std::shared_ptr<FileContent> content = node.content;
+  if (node.bypasses_kernel_cache) {
+    if (const Reply<> reply = content->check_write(offset, bytes); !reply) co_return reply;
+  }
+  co_return co_await content->write_bytes(offset, std::move(bytes));
+}
+
+Task<Reply<>> DataDirectory::sync_file(fuse::OpenFile file, bool /*is_data_only*/) {
+  const std::shared_ptr<FileContent> content = tree_.get_node(file.node_id).content;
+  co_return co_await content->sync_content();
+}
+
+}  // namespace pagestore::compute

@@ -1,0 +1,72 @@
+// The file system on which PostgreSQL runs.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "compute/relation_catalog.h"
+#include "compute/wal_segment.h"
+
+namespace pagestore::compute {
+
+class DataDirectory final : public fuse::FileSystem {
+ public:
+  struct Parts {
+    FileTree& tree;
+    RelationCatalog& catalog;
+    PageCache& cache;
+    BlockFile& state_blocks;
+    WalAppender& appender;
+    LogReader& log_reader;
+    uint32_t wal_segment_size;
+    mount::FileOwner owner;
+  };
+
+  explicit DataDirectory(const Parts& parts) : parts_(parts), tree_(parts.tree) {}
+
+  // The postmaster lists every directory, but only to remove temporary files. Its listings omit the
+  // relations that are not loaded.
+  void set_postmaster_id(pid_t process_id) { postmaster_id_ = process_id; }
+  // Returns the open files whose next write fails if the kernel refreshes their attributes.
+  [[nodiscard]] std::vector<fuse::NodeId> list_files_over_quota() const;
+  // Returns the start of the first segment in pg_wal, or kMaxLsn.
+  [[nodiscard]] Lsn get_oldest_wal_lsn() const;
+
+  Task<Reply<fuse::Attributes>> look_up_entry(fuse::EntryName name) override;
+  Task<Reply<fuse::Attributes>> create_node(fuse::EntryName name, mode_t mode,
+                                            std::string link_target) override;
+  Task<Reply<fuse::Attributes>> create_hard_link(fuse::NodeId node_id,
+                                                 fuse::EntryName name) override;
+  void release_references(fuse::NodeId node_id, uint64_t reference_count) override;
+  Task<Reply<>> remove_entry(fuse::EntryName name) override;
+  Task<Reply<>> rename_entry(fuse::EntryName old_name, fuse::EntryName new_name,
+                             unsigned flags) override;
+  Task<Reply<fuse::Attributes>> get_attributes(fuse::NodeId node_id, bool precedes_io) override;
+  Task<Reply<fuse::Attributes>> set_attributes(fuse::NodeId node_id,
+                                               fuse::AttributeChange change) override;
+  Task<Reply<std::string>> read_link(fuse::NodeId node_id) override;
+  Task<Reply<std::vector<fuse::DirectoryEntry>>> list_directory(fuse::NodeId node_id,
+                                                                pid_t caller_id) override;
+  Task<Reply<>> sync_directory(fuse::NodeId node_id) override;
+  Task<Reply<fuse::Statistics>> get_statistics() override;
+  Task<Reply<fuse::OpenResult>> open_file(fuse::NodeId node_id, int flags) override;
+  void close_file(fuse::OpenFile file) override;
+  Task<Reply<std::vector<Buffer>>> read_file(fuse::OpenFile file, uint64_t offset,
+                                             size_t byte_count) override;
+  Task<Reply<>> write_file(fuse::OpenFile file, uint64_t offset, Buffer bytes) override;
+  Task<Reply<>> sync_file(fuse::OpenFile file, bool is_data_only) override;
+
+ private:
+  [[nodiscard]] fuse::Attributes make_attributes(const Node& node) const;
+  [[nodiscard]] fuse::Attributes add_reference(Node& node) const;
+  [[nodiscard]] std::optional<Lsn> parse_wal_path(std::string_view path) const;
+  [[nodiscard]] std::shared_ptr<FileContent> create_content(const std::string& path) const;
+  [[nodiscard]] Reply<> add_name(Node& node, const fuse::EntryName& name);
+  void mark_unlogged_files(const postgres::ForkSegment& new_segment);
+
+  const Parts parts_;
+  FileTree& tree_;
+  pid_t postmaster_id_ = -1;
+  absl::flat_hash_set<fuse::NodeId> open_node_ids_;
+};
+
+}  // namespace pagestore::compute

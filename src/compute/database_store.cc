@@ -1,0 +1,65 @@
+#include "compute/database_store.h"
+
+#include "base/log.h"
+#include "compute/file_content.h"
+#include "compute/metrics.h"
+#include "runtime/retry.h"
+
+namespace pagestore::compute {
+namespace {
+
+template <typename Key>
+void report_failure(const Key& first_key, const Error& error) {
+  get_metrics().failed_reads.Increment();
+  log_warning("store_read_failed", {{"first_key", first_key}, {"error", error}});
+}
+
+constexpr auto kIsFsm = [](const auto& key) { return key.fork == Fork::kFsm; };
+
+}  // namespace
+
+template <typename Read>
+auto DatabaseStore::retry_read(Read read) {
+  const TimePoint deadline = scheduler_.get_time() + timeout_;
+  return retry(scheduler_, {.deadline = deadline}, std::bind_front(std::move(read), deadline));
+}
+
+Task<Result<std::vector<Buffer>>> DatabaseStore::read_pages(std::vector<PageKey> keys, Lsn lsn,
+                                                            Lsn not_modified_since) {
+  auto stored_pages = co_await retry_read([&](TimePoint deadline) {
+    return database_.get_pages(keys, lsn, not_modified_since, deadline);
+  });
+  if (!stored_pages) {
+    report_failure(keys.front(), stored_pages.error());
+    if (stored_pages.error().code != ErrorCode::kCorruption || !std::ranges::all_of(keys, kIsFsm)) {
+      co_return Failure(std::move(stored_pages.error()));
+    }
+    co_return std::vector(keys.size(), get_zero_page());
+  }
+  std::vector<Buffer> pages;
+  pages.reserve(keys.size());
+  for (PageData& page : *stored_pages) {
+    if (set_checksum_) {
+      Bytes bytes(page.bytes);
+      set_checksum_(keys[pages.size()], bytes);
+      page.bytes = std::move(bytes);
+    }
+    pages.push_back(std::move(page.bytes));
+  }
+  co_return pages;
+}
+
+Task<Result<std::vector<ForkListing>>> DatabaseStore::read_initial_sizes(
+    std::vector<ForkId> fork_ids) {
+  while (true) {
+    const auto sizes = co_await retry_read([&](TimePoint deadline) {
+      return database_.get_sizes(fork_ids, get_acknowledged_lsn(), start_lsn_, deadline);
+    });
+    if (sizes) co_return select_existing_forks(fork_ids, *sizes);
+    report_failure(fork_ids.front(), sizes.error());
+    if (sizes.error().code != ErrorCode::kCorruption || std::erase_if(fork_ids, kIsFsm) == 0)
+      co_return Failure(sizes.error());
+  }
+}
+
+}  // namespace pagestore::compute

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "client/database.h"
+#include "compute/compute.h"
+#include "compute/store.h"
+#include "compute/wal_appender.h"
+
+namespace pagestore::compute {
+
+// Retries each read until timeout, also while a shard is replaying. A free space map that fails its
+// verification is absent, since PostgreSQL rebuilds it.
+class DatabaseStore final : public Store {
+ public:
+  DatabaseStore(Scheduler& scheduler, Database& database, const WalAppender& appender,
+                ChecksumSetter set_checksum, Duration timeout)
+      : scheduler_(scheduler),
+        database_(database),
+        appender_(appender),
+        set_checksum_(std::move(set_checksum)),
+        timeout_(timeout),
+        start_lsn_(appender.get_acknowledged_lsn()) {}
+
+  [[nodiscard]] Lsn get_acknowledged_lsn() const override {
+    return appender_.get_acknowledged_lsn();
+  }
+  Task<Result<std::vector<Buffer>>> read_pages(std::vector<PageKey> keys, Lsn lsn,
+                                               Lsn not_modified_since) override;
+  // Returns those of fork_ids that exist. PostgreSQL must not have opened their relations yet.
+  Task<Result<std::vector<ForkListing>>> read_initial_sizes(std::vector<ForkId> fork_ids);
+
+ private:
+  template <typename Read>
+  auto retry_read(Read read);
+
+  Scheduler& scheduler_;
+  Database& database_;
+  const WalAppender& appender_;
+  const ChecksumSetter set_checksum_;
+  const Duration timeout_;
+  const Lsn start_lsn_;
+};
+
+}  // namespace pagestore::compute

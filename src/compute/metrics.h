@@ -1,0 +1,53 @@
+#pragma once
+
+#include "base/metrics.h"
+#include "compute/residual_cause.h"
+
+namespace pagestore::compute {
+
+struct ResidualMetrics {
+  Counter& created_count;
+  Gauge& count;
+  Gauge& bytes;
+};
+
+struct Metrics {
+  Metrics();
+
+  [[nodiscard]] const ResidualMetrics& get_residuals(ResidualCause cause) const {
+    return residuals[static_cast<size_t>(cause)];
+  }
+
+  Gauge& is_ready = get_gauge("compute_ready", "1 while PostgreSQL accepts connections");
+  Counter& replacements = get_counter("compute_replacements_total",
+                                      "Replacements of PostgreSQL and its mount after a failure");
+  Gauge& confirmation_age =
+      get_gauge("compute_confirmation_age_seconds",
+                "Time since the log last confirmed this compute as its writer");
+  Counter& appended_bytes =
+      get_counter("compute_appended_bytes_total", "WAL that the log has acknowledged");
+  Counter& read_pages =
+      get_counter("compute_read_pages_total", "Relation pages that the kernel has requested");
+  Counter& fetched_pages = get_counter("compute_fetched_pages_total",
+                                       "Pages read from the store for cache misses and read-ahead");
+  Counter& compared_pages =
+      get_counter("compute_compared_pages_total", "Written pages compared with the store");
+  Counter& evicted_pages = get_counter("compute_evicted_pages_total",
+                                       "Written pages dropped because the store reproduces them");
+  Counter& failed_reads = get_counter("compute_failed_store_reads_total",
+                                      "Reads from the store that failed after all retries");
+  Counter& damaged_blocks = get_counter(
+      "compute_damaged_blocks_total", "Reads from the cache directory that failed their checksum");
+  Counter& throttled_seconds =
+      get_counter("compute_throttled_seconds_total", "Time that writes have waited for eviction");
+  Counter& quota_refusals =
+      get_counter("compute_quota_refusals_total", "Writes that failed with ENOSPC");
+  Gauge& cache_bytes = get_gauge("compute_cache_bytes", "Usage of --cache-mib");
+  Gauge& local_bytes = get_gauge("compute_local_bytes", "Usage of --local-data-mib");
+  std::vector<ResidualMetrics> residuals;
+};
+
+// The series appear with the first call, so that other processes do not export them.
+[[nodiscard]] const Metrics& get_metrics();
+
+}  // namespace pagestore::compute

@@ -1,0 +1,197 @@
+#include "compute/mounted_directory.h"
+
+#include "base/log.h"
+#include "compute/metrics.h"
+#include "postgres/wal_files.h"
+#include "protocol/retention_messages.h"
+
+namespace pagestore::compute {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kLeaseHolder = "compute";
+constexpr Duration kLeaseDuration = 30min;
+constexpr Duration kLeaseRenewalInterval = 4min;
+// Also precedes the first request, so that a server that keeps failing does not exhaust the leases.
+constexpr Duration kRetryDelay = 1s;
+constexpr Duration kSpaceReleaseInterval = 5s;
+// Residuals, and the dirty pages of the kernel, cannot be refused.
+constexpr uint64_t kMinQuotaExcessBytes = 4 * kGiB;
+
+struct StartupFile {
+  std::string path;
+  std::optional<Buffer> content;  // Absent for a directory.
+};
+
+// Omits the WAL segment and the history file of a restore, which do not continue the log.
+Result<std::vector<StartupFile>> take_startup_files(const fs::path& directory) {
+  std::vector<StartupFile> files;
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    const std::string path = entry->path().lexically_relative(directory);
+    if (entry->is_directory(error)) {
+      files.push_back({path});
+    } else if (!path.starts_with("pg_wal/")) {
+      ASSIGN_OR_RETURN(Buffer content, read_whole_file(entry->path()));
+      files.push_back({path, std::move(content)});
+    }
+  }
+  if (!error) fs::remove_all(directory, error);
+  if (!error) return files;
+  return make_error(ErrorCode::kIoError, "cannot move the files of {}: {}", directory.string(),
+                    error.message());
+}
+
+}  // namespace
+
+MountedDirectory::MountedDirectory(const ComputeContext& context, const CacheFiles& files,
+                                   Writer& writer, const postgres::WalCursor& cursor,
+                                   ByteSpan checkpoint_chunk, const StartupState& state,
+                                   const MutableContent::LossHandler& on_failure)
+    : context_(context),
+      start_lsn_(cursor.end_lsn - checkpoint_chunk.size()),
+      control_file_(Buffer::copy_from(state.control_file)),
+      page_blocks_(context.runtime, files.pages),
+      local_blocks_(context.runtime, files.local_data),
+      state_blocks_(context.runtime, files.state),
+      local_space_(local_blocks_, context.options.local_data_mib * kMiB),
+      appender_(context.runtime, writer, cursor, checkpoint_chunk, on_failure),
+      log_reader_(context.runtime, context.database),
+      store_(context.runtime, context.database, appender_, state.set_checksum,
+             context.options.store_timeout),
+      cache_(make_cache_context(state.set_checksum != nullptr, on_failure), page_blocks_,
+             context.options.cache_mib * kMiB, context.options.store_timeout),
+      catalog_(store_, cache_, tree_, state.fork_ids),
+      directory_({tree_, catalog_, cache_, state_blocks_, appender_, log_reader_,
+                  cursor.segment_size, context.options.owner}) {
+  tree_.add_file(
+      "pg_wal/" + postgres::get_segment_file_name(cursor.timeline, start_lsn_, cursor.segment_size),
+      std::make_shared<WalSegment>(appender_, log_reader_, start_lsn_, cursor.segment_size));
+}
+
+CacheContext MountedDirectory::make_cache_context(bool has_checksums,
+                                                  const MutableContent::LossHandler& on_failure) {
+  CacheContext context{context_.runtime, store_, appender_.get_transactions(), local_space_,
+                       on_failure};
+  if (has_checksums) {
+    context.invalidate_content = [this](std::vector<fuse::FileRange> ranges) {
+      return session_->invalidate_content(std::move(ranges));
+    };
+  }
+  return context;
+}
+
+std::shared_ptr<LocalFile> MountedDirectory::add_local_file(const std::string& path) {
+  auto file =
+      std::make_shared<LocalFile>(context_.runtime, state_blocks_, cache_.get_context().on_loss);
+  tree_.add_file(path, file);
+  return file;
+}
+
+Task<Status> MountedDirectory::import_files(fs::path startup_path) {
+  CO_ASSIGN_OR_RETURN(
+      auto files,
+      co_await run_offloaded(context_.runtime, std::bind_front(take_startup_files, startup_path)));
+  files.push_back({std::string(postgres::kControlFilePath), control_file_});
+  for (const auto& [path, content] : files) {
+    if (!content) {
+      tree_.add_directory(path);
+    } else if (!co_await add_local_file(path)->write_bytes(0, *content)) {
+      co_return make_error(ErrorCode::kIoError, "cannot store {} in the cache directory", path);
+    }
+  }
+  co_return {};
+}
+
+Task<Status> MountedDirectory::mount_files(fs::path startup_path,
+                                           std::vector<DeferredFile> deferred_files) {
+  CO_RETURN_IF_ERROR(co_await import_files(std::move(startup_path)));
+  for (DeferredFile& file : deferred_files) {
+    unloaded_files_.emplace_back(add_local_file(file.path))
+        ->set_loader(file.size, std::move(file.load_content));
+  }
+  CO_RETURN_IF_ERROR(co_await catalog_.create_directories());
+  const ComputeOptions& options = context_.options;
+  CO_ASSIGN_OR_RETURN(session_,
+                      fuse::Session::start(context_.runtime, directory_, options.mount_point,
+                                           {.allows_other_users = !options.owner.is_process_user(),
+                                            .has_writeback_cache = true}));
+  tasks_.spawn(load_deferred_files());
+  tasks_.spawn(renew_retention_lease());
+  tasks_.spawn(release_free_space());
+  co_return {};
+}
+
+// Lets the lease of start_lsn_ end.
+Task<> MountedDirectory::load_deferred_files() {
+  while (!unloaded_files_.empty()) {
+    co_await sleep_for(context_.runtime, kRetryDelay);
+    while (!unloaded_files_.empty() && co_await unloaded_files_.back()->load_blocks()) {
+      unloaded_files_.pop_back();
+      co_await state_blocks_.wait_for_backlog();
+    }
+  }
+}
+
+// Without the lease, retention can make a residual unreadable, which replaces the server.
+Task<> MountedDirectory::renew_retention_lease() {
+  for (Duration delay = kRetryDelay;;) {
+    co_await sleep_for(context_.runtime, delay);
+    const Lsn lsn =
+        std::min({local_space_.get_oldest_base_lsn(), directory_.get_oldest_wal_lsn(),
+                  unloaded_files_.empty() ? appender_.get_acknowledged_lsn() : start_lsn_});
+    const auto response = co_await context_.client.call_controller(
+        HoldLeaseRequest{context_.database.get_route().database_id, lsn, kLeaseDuration / 1s,
+                         kLeaseHolder, /*is_renewed=*/true});
+    if (!response) log_warning("lease_failed", {{"lsn", lsn}, {"error", response.error()}});
+    delay = !response && is_transient(response.error().code) ? kRetryDelay : kLeaseRenewalInterval;
+  }
+}
+
+Task<> MountedDirectory::release_free_space() {
+  while (true) {
+    co_await sleep_for(context_.runtime, kSpaceReleaseInterval);
+    for (BlockFile* blocks : {&local_blocks_, &state_blocks_})
+      co_await blocks->release_free_space();
+  }
+}
+
+Task<Buffer> MountedDirectory::read_file_start(std::string_view path) {
+  const Node* node = tree_.find_node(path);
+  const std::shared_ptr<FileContent> content = node != nullptr ? node->content : nullptr;
+  if (content == nullptr) co_return Buffer();
+  const auto parts = co_await content->read_bytes(0, kPageSize);
+  if (!parts || parts->empty()) co_return Buffer();
+  co_return parts->front();
+}
+
+Task<bool> MountedDirectory::is_server_ready() {
+  const Buffer content = co_await read_file_start("postmaster.pid");
+  co_return to_text(content).ends_with("\nready   \n");
+}
+
+Task<bool> MountedDirectory::has_initial_control_file() {
+  co_return co_await read_file_start(postgres::kControlFilePath) == control_file_;
+}
+
+Status MountedDirectory::check_state() {
+  const uint64_t local_bytes = local_space_.get_used_bytes();
+  const uint64_t quota_bytes = local_space_.get_quota_bytes();
+  get_metrics().cache_bytes.Set(static_cast<double>(page_blocks_.get_used_bytes()));
+  get_metrics().local_bytes.Set(static_cast<double>(local_bytes));
+  if (!session_->is_serving()) {
+    return make_error(ErrorCode::kIoError, "mount_point={} has been unmounted",
+                      context_.options.mount_point);
+  }
+  if (local_bytes <= quota_bytes) return {};
+  for (const fuse::NodeId node_id : directory_.list_files_over_quota())
+    session_->invalidate_attributes(node_id);
+  if (local_bytes - quota_bytes <= std::max(quota_bytes, kMinQuotaExcessBytes)) return {};
+  return make_error(ErrorCode::kOverloaded,
+                    "residuals have raised local_bytes={} far above --local-data-mib={}",
+                    local_bytes, quota_bytes / kMiB);
+}
+
+}  // namespace pagestore::compute

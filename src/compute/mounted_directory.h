@@ -1,0 +1,61 @@
+// The data directory of one server, with its cache and its mount.
+#pragma once
+
+#include "compute/cache_directory.h"
+#include "compute/data_directory.h"
+#include "compute/local_file.h"
+
+namespace pagestore::compute {
+
+class MountedDirectory {
+ public:
+  // The log ends at cursor with checkpoint_chunk, which starts a segment. After a call of
+  // on_failure, the object must be destroyed before the event loop polls again.
+  MountedDirectory(const ComputeContext& context, const CacheFiles& files, Writer& writer,
+                   const postgres::WalCursor& cursor, ByteSpan checkpoint_chunk,
+                   const StartupState& state, const MutableContent::LossHandler& on_failure);
+
+  // Moves the content of startup_path into the directory, and mounts it.
+  Task<Status> mount_files(std::filesystem::path startup_path,
+                           std::vector<DeferredFile> deferred_files);
+
+  [[nodiscard]] const WalAppender& get_appender() const { return appender_; }
+  void set_postmaster_id(pid_t process_id) { directory_.set_postmaster_id(process_id); }
+  // Returns true if postmaster.pid states that the server accepts connections.
+  Task<bool> is_server_ready();
+  // Returns true if no server has got as far as changing pg_control, which precedes any WAL.
+  Task<bool> has_initial_control_file();
+  // Enforces the quota and updates the gauges. Call it every few milliseconds.
+  Status check_state();
+
+ private:
+  [[nodiscard]] CacheContext make_cache_context(bool has_checksums,
+                                                const MutableContent::LossHandler& on_failure);
+  std::shared_ptr<LocalFile> add_local_file(const std::string& path);
+  Task<Status> import_files(std::filesystem::path startup_path);
+  // Returns the first block, or an empty buffer for a missing file.
+  Task<Buffer> read_file_start(std::string_view path);
+  Task<> load_deferred_files();
+  Task<> renew_retention_lease();
+  Task<> release_free_space();
+
+  const ComputeContext& context_;
+  const Lsn start_lsn_;
+  const Buffer control_file_;
+  BlockFile page_blocks_;
+  BlockFile local_blocks_;
+  BlockFile state_blocks_;
+  LocalSpace local_space_;
+  WalAppender appender_;
+  LogReader log_reader_;
+  DatabaseStore store_;
+  PageCache cache_;
+  FileTree tree_;
+  RelationCatalog catalog_;
+  DataDirectory directory_;
+  std::vector<std::shared_ptr<LocalFile>> unloaded_files_;
+  std::unique_ptr<fuse::Session> session_;
+  TaskGroup tasks_;
+};
+
+}  // namespace pagestore::compute

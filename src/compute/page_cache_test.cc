@@ -1,0 +1,276 @@
+#include "compute/page_cache.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "compute/local_file.h"
+#include "compute/relation_file.h"
+#include "simulation/simulator.h"
+
+namespace pagestore::compute {
+namespace {
+
+constexpr size_t kSlotCount = 16;
+constexpr size_t kQuotaPageCount = 100;
+constexpr Duration kTimeout = 20s;
+
+// Pages of one seed differ in one byte. The byte of checksum is disposable.
+Buffer make_page(uint32_t seed, uint8_t variant = 0, uint8_t checksum = 0) {
+  Page page{};
+  std::generate(page.begin() + 24, page.end(), std::mt19937(seed));
+  page[8] = checksum;
+  page[14] = 1;
+  page[5000] = variant;
+  return Buffer::copy_from(page);
+}
+
+class FakeStore final : public Store {
+ public:
+  explicit FakeStore(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  void log_page(BlockNumber block, Buffer page) {
+    versions_[block][lsn_ = lsn_ + 8] = std::move(page);
+  }
+
+  [[nodiscard]] Lsn get_acknowledged_lsn() const override { return lsn_; }
+  // Answers as of the lowest LSN that the caller allows.
+  Task<Result<std::vector<Buffer>>> read_pages(std::vector<PageKey> keys, Lsn lsn,
+                                               Lsn not_modified_since) override {
+    read_page_count += keys.size();
+    co_await sleep_for(scheduler_, scheduler_.get_random() % 2000 * 1us);
+    if (is_down) co_return make_error(ErrorCode::kUnavailable, "the store is down");
+    std::vector<Buffer> pages;
+    for (const PageKey& key : keys) {
+      if (key.block == corrupt_block)
+        co_return make_error(ErrorCode::kCorruption, "the page is corrupt");
+      const auto& versions = versions_[key.block];
+      const auto next =
+          versions.upper_bound(not_modified_since != Lsn{} ? not_modified_since : lsn);
+      pages.push_back(next == versions.begin() ? get_zero_page() : std::prev(next)->second);
+    }
+    co_return pages;
+  }
+
+  bool is_down = false;
+  BlockNumber corrupt_block = kSizeBlock;
+  size_t read_page_count = 0;
+
+ private:
+  Scheduler& scheduler_;
+  Lsn lsn_{8};
+  std::map<BlockNumber, std::map<Lsn, Buffer>> versions_;
+};
+
+class PageCacheTest : public testing::Test {
+ protected:
+  void create_file(BlockNumber stored_block_count, bool has_checksums = false) {
+    for (BlockNumber block = 0; block < stored_block_count; ++block)
+      store.log_page(block, make_page(block));
+    CacheContext context{runtime, store, transactions, space,
+                         [this](const Error& error) { loss = error; }};
+    if (has_checksums) {
+      context.invalidate_content = [this](const std::vector<fuse::FileRange>& ranges) {
+        return make_ready_future(std::vector(ranges.size(), can_invalidate));
+      };
+    }
+    cache.emplace(context, page_blocks, kSlotCount * kPageSize, kTimeout);
+    file = std::make_shared<RelationFile>(*cache, postgres::ForkSegment{}, stored_block_count);
+  }
+
+  std::shared_ptr<File> open_disk_file(const std::string& name) {
+    CHECK(simulator.run_task(runtime.get_disk().create_directories("/cache")));
+    return *simulator.run_task(runtime.get_disk().open("/cache/" + name, {.creates_file = true}));
+  }
+  bool write_page(BlockNumber block, const Buffer& page) {
+    return simulator.run_task(file->write_bytes(block * kPageSize, page)).has_value();
+  }
+  // Returns an empty buffer after a failure.
+  Buffer read_page(BlockNumber block) {
+    const auto parts = simulator.run_task(file->read_bytes(block * kPageSize, kPageSize));
+    return parts ? parts->at(0) : Buffer();
+  }
+  void damage_cache_file() {
+    simulator.run_for(1s);
+    ASSERT_TRUE(simulator.run_task(page_file->write(0, std::vector(kSlotCount, make_page(999)))));
+  }
+
+  Simulator simulator;
+  Runtime& runtime = simulator.add_node("compute").get_runtime();
+  FakeStore store{runtime};
+  TransactionTracker transactions;
+  std::shared_ptr<File> page_file = open_disk_file("pages");
+  BlockFile page_blocks{runtime, page_file};
+  BlockFile local_blocks{runtime, open_disk_file("local")};
+  LocalSpace space{local_blocks, kQuotaPageCount* kPageSize};
+  std::optional<Error> loss;
+  bool can_invalidate = true;
+  std::optional<PageCache> cache;
+  std::shared_ptr<MutableContent> file;
+};
+
+TEST_F(PageCacheTest, ReadsReturnTheLastWriteWhateverTheStoreHas) {
+  std::vector<Buffer> expected_pages;
+  while (expected_pages.size() < 80) expected_pages.push_back(make_page(expected_pages.size()));
+  create_file(expected_pages.size());
+  std::mt19937 random(1);
+  for (int step = 0; step < 20'000; ++step) {
+    const BlockNumber block = random() % 120;
+    const uint32_t choice = random() % 1000;
+    if (choice < 500) {
+      if (block < expected_pages.size())
+        ASSERT_EQ(read_page(block), expected_pages[block]) << "step=" << step;
+    } else if (choice < 995) {
+      const Buffer page =
+          choice % 20 == 0 ? get_zero_page() : make_page(block + random() % 8 / 7, random());
+      if (random() % 2 == 0) store.log_page(block, page);
+      expected_pages.resize(std::max<size_t>(expected_pages.size(), block + 1), get_zero_page());
+      expected_pages[block] = page;
+      const size_t part_size = choice % 7 == 0 ? kPageSize / 2 : kPageSize;
+      for (size_t offset = 0; offset < kPageSize; offset += part_size) {
+        ASSERT_TRUE(simulator.run_task(
+            file->write_bytes(block * kPageSize + offset, page.get_slice(offset, part_size))));
+      }
+    } else if (choice < 998) {
+      simulator.run_for(3s);
+    } else {
+      expected_pages.resize(block, get_zero_page());
+      ASSERT_TRUE(simulator.run_task(file->set_size(block * kPageSize)));
+    }
+  }
+  EXPECT_FALSE(loss);
+  EXPECT_LE(*simulator.run_task(page_file->get_size()), kSlotCount * kPageSize);
+}
+
+TEST_F(PageCacheTest, ResidualsHoldTheirBaseUntilTheStoreHasThePages) {
+  create_file(50);
+  const Lsn base_lsn = store.get_acknowledged_lsn();
+  for (BlockNumber block = 0; block < 50; ++block)
+    ASSERT_TRUE(write_page(block, make_page(block, 1)));
+  EXPECT_EQ(space.get_oldest_base_lsn(), base_lsn);
+  EXPECT_LT(space.get_used_bytes(), 2 * kPageSize);
+  for (BlockNumber block = 0; block < 50; ++block) store.log_page(block, make_page(block, 1));
+  simulator.run_for(5s);
+  EXPECT_EQ(space.get_used_bytes(), 0);
+  EXPECT_EQ(space.get_oldest_base_lsn(), kMaxLsn);
+}
+
+TEST_F(PageCacheTest, PageWithAChecksumIsExactUntilTheKernelHasDroppedIt) {
+  create_file(50, /*has_checksums=*/true);
+  can_invalidate = false;
+  for (BlockNumber block = 0; block < 50; ++block)
+    ASSERT_TRUE(write_page(block, make_page(block, 0, 1)));
+  simulator.run_for(10s);
+  EXPECT_EQ(read_page(0), make_page(0, 0, 1));
+  can_invalidate = true;
+  simulator.run_for(5min);
+  EXPECT_EQ(read_page(0), make_page(0));
+}
+
+TEST_F(PageCacheTest, DamagedFetchedPageIsFetchedAgain) {
+  create_file(1);
+  EXPECT_EQ(read_page(0), make_page(0));
+  EXPECT_EQ(read_page(0), make_page(0));
+  damage_cache_file();
+  EXPECT_EQ(read_page(0), make_page(0));
+  EXPECT_EQ(store.read_page_count, 2);
+  EXPECT_FALSE(loss);
+}
+
+TEST_F(PageCacheTest, DamagedWrittenPageIsALoss) {
+  create_file(1);
+  ASSERT_TRUE(write_page(0, make_page(0, 1)));
+  damage_cache_file();
+  EXPECT_TRUE(read_page(0).empty());
+  EXPECT_EQ(loss.value().code, ErrorCode::kCorruption);
+}
+
+TEST_F(PageCacheTest, WritesWaitForTheStoreAndThenFail) {
+  create_file(0);
+  store.is_down = true;
+  for (BlockNumber block = 0; block < kSlotCount; ++block)
+    ASSERT_TRUE(write_page(block, make_page(block)));
+  const TimePoint start_time = simulator.get_time();
+  EXPECT_FALSE(write_page(kSlotCount, make_page(0)));
+  EXPECT_GE(simulator.get_time() - start_time, kTimeout);
+  EXPECT_EQ(loss.value().code, ErrorCode::kTimeout);
+}
+
+TEST_F(PageCacheTest, WritesContinueAfterAShortOutage) {
+  create_file(0);
+  store.is_down = true;
+  runtime.start_timer(kTimeout / 2, [this] { store.is_down = false; });
+  for (BlockNumber block = 0; block < 50; ++block) ASSERT_TRUE(write_page(block, make_page(block)));
+  for (BlockNumber block = 0; block < 50; ++block) EXPECT_EQ(read_page(block), make_page(block));
+}
+
+TEST_F(PageCacheTest, CorruptStoredPageAffectsNeitherItsNeighborsNorEviction) {
+  create_file(200);
+  store.corrupt_block = 150;
+  for (BlockNumber block = 0; block < 200; ++block)
+    EXPECT_EQ(read_page(block), block == 150 ? Buffer() : make_page(block));
+  for (BlockNumber block = 150; block < 200; ++block)
+    ASSERT_TRUE(write_page(block, make_page(block, 1)));
+  EXPECT_EQ(read_page(150), make_page(150, 1));
+}
+
+TEST_F(PageCacheTest, UnloggedBuildExceedsTheQuotaUntilItIsLogged) {
+  create_file(0);
+  for (BlockNumber block = 0; block < 2 * kQuotaPageCount; ++block)
+    ASSERT_TRUE(write_page(block, make_page(block)));
+  EXPECT_TRUE(file->exceeds_quota());
+  simulator.run_for(5min);
+  for (BlockNumber block = 0; block < 2 * kQuotaPageCount; ++block)
+    store.log_page(block, make_page(block));
+  simulator.run_for(3s);
+  EXPECT_FALSE(file->exceeds_quota());
+}
+
+TEST_F(PageCacheTest, FullQuotaRefusesOnlyExtensionsOfATemporaryFile) {
+  create_file(0);
+  file = std::make_shared<TemporaryFile>(runtime, space, cache->get_context().on_loss);
+  const Buffer page = make_page(1);
+  BlockNumber block_count = 0;
+  while (file->check_write(block_count * kPageSize, page))
+    ASSERT_TRUE(write_page(block_count++, page));
+  EXPECT_EQ(block_count, kQuotaPageCount);
+  EXPECT_TRUE(file->check_write(0, page));
+  file = nullptr;
+  simulator.run_for(1s);
+  EXPECT_EQ(space.get_used_bytes(), 0);
+}
+
+Task<Result<Bytes>> load_two_pages() {
+  Bytes content(make_page(0));
+  content.append(make_page(1));
+  co_return content;
+}
+
+TEST_F(PageCacheTest, DeferredFileKeepsEarlierWritesAndFailsBeyondItsContent) {
+  create_file(0);
+  const auto local_file =
+      std::make_shared<LocalFile>(runtime, local_blocks, cache->get_context().on_loss);
+  local_file->set_loader(3 * kPageSize, load_two_pages);
+  file = local_file;
+  ASSERT_TRUE(write_page(1, make_page(9)));
+  EXPECT_EQ(read_page(0), make_page(0));
+  EXPECT_EQ(read_page(1), make_page(9));
+  EXPECT_TRUE(read_page(2).empty());
+}
+
+TEST(ReadAheadTest, FetchesEachBlockOfAScanOnceAndNothingForRandomReads) {
+  ReadAhead read_ahead;
+  BlockNumber planned_end = 48;
+  for (BlockNumber block = 0; block < 4000; block += 16) {
+    const BlockRange range = read_ahead.plan_fetch({block, block + 16}, 4000, 512);
+    if (range.first == range.end) continue;
+    EXPECT_EQ(range.first, std::exchange(planned_end, range.end));
+    EXPECT_LE(range.end, block + 16 + 512);
+  }
+  EXPECT_EQ(planned_end, 4000);
+  for (const BlockNumber block : {7, 900, 300, 2000})
+    EXPECT_EQ(read_ahead.plan_fetch({block, block + 1}, 4000, 512), BlockRange{});
+}
+
+}  // namespace
+}  // namespace pagestore::compute

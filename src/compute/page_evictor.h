@@ -1,0 +1,52 @@
+// Drops the written pages that the store reproduces, and reduces the others to residuals, which it
+// compares again at growing intervals.
+#pragma once
+
+#include "compute/cache_context.h"
+#include "compute/last_written_lsns.h"
+
+namespace pagestore::compute {
+
+// Refers to an entry across a suspension.
+struct EntrySnapshot {
+  explicit EntrySnapshot(const CacheEntry& entry);
+
+  // Returns nullptr if the page has been written, evicted or truncated since.
+  [[nodiscard]] CacheEntry* find_entry() const;
+
+  std::shared_ptr<RelationFile> file;
+  BlockNumber block;
+  PageSource source;
+};
+
+class PageEvictor {
+ public:
+  static constexpr size_t kBatchSize = 64;
+
+  PageEvictor(const CacheContext& context, LastWrittenLsns& last_written_lsns);
+
+  // batch has written entries that are in no queue. Leaves an entry unchanged only after a failure.
+  Task<> compare_pages(std::span<const EntrySnapshot> batch);
+  // For a written entry without a slot in the cache.
+  void schedule_comparison(CacheEntry& entry);
+
+ private:
+  static constexpr size_t kIntervalCount = 6;
+
+  void compare_page(CacheEntry& entry, const Buffer& written_page, const Buffer& stored_page,
+                    Lsn lsn);
+  [[nodiscard]] std::vector<EntrySnapshot> take_due_entries();
+  Task<> repeat_comparisons();
+  Task<> invalidate_kernel_cache();
+  Task<> release_invalidated_entries();
+
+  const CacheContext& context_;
+  LastWrittenLsns& last_written_lsns_;
+  std::array<EntryQueue, kIntervalCount> scheduled_entries_;  // By comparison_count.
+  // Entries with ResidualCause::kKernelCache, before and after their invalidation.
+  EntryQueue equivalent_entries_;
+  EntryQueue invalidated_entries_;
+  TaskGroup tasks_;
+};
+
+}  // namespace pagestore::compute

@@ -1,0 +1,19 @@
+// What a path of the data directory means. All paths are relative to it.
+#pragma once
+
+#include "fuse/file_system.h"
+
+namespace pagestore::compute {
+
+// Returns true for temporary relations, and for the files of sorts, hash joins and logical
+// decoding.
+[[nodiscard]] bool is_temporary_path(std::string_view path);
+[[nodiscard]] bool is_slot_state_path(std::string_view path);
+
+// Refuses the creation, change or removal of a configuration file, which ALTER SYSTEM attempts.
+[[nodiscard]] fuse::Reply<> check_changeable(std::string_view path);
+
+// Logs the refusal of a change that the WAL would not record, and returns its error.
+[[nodiscard]] fuse::ErrorReply refuse_change(std::string_view change, std::string_view alternative);
+
+}  // namespace pagestore::compute

@@ -1,0 +1,19 @@
+// The command line of the PostgreSQL server.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/result.h"
+
+namespace pagestore::compute {
+
+// Returns the path of `postgres` in `pg_config --bindir`.
+Result<std::string> find_postgres_program();
+
+// user_options override the defaults of a compute, but not the settings that durability requires.
+[[nodiscard]] std::vector<std::string> make_postgres_command(
+    const std::string& program, const std::string& data_directory,
+    std::span<const std::string> user_options);
+
+}  // namespace pagestore::compute

@@ -1,0 +1,103 @@
+#include "compute/relation_catalog.h"
+
+#include "compute/relation_file.h"
+
+namespace pagestore::compute {
+namespace {
+
+using Files = std::vector<std::shared_ptr<RelationFile>>;
+
+constexpr size_t kForksPerBatch = 512;
+
+void append_segments(PageCache& cache, const ForkListing& fork, Files& files) {
+  postgres::ForkSegment segment{fork.fork_id};
+  BlockNumber remaining_count = fork.block_count;
+  do {
+    const BlockNumber block_count = std::min(remaining_count, postgres::kBlocksPerSegment);
+    files.push_back(std::make_shared<RelationFile>(cache, segment, block_count));
+    remaining_count -= block_count;
+    ++segment.segment_number;
+  } while (remaining_count != 0);
+}
+
+// As at the end of recovery, the main fork of an unlogged relation is a copy of its init fork.
+Task<Status> append_main_segments(PageCache& cache, ForkListing init_fork, Files& files) {
+  Files init_files;
+  append_segments(cache, init_fork, init_files);
+  for (const auto& init_file : init_files) {
+    postgres::ForkSegment segment = init_file->get_segment();
+    segment.fork_id.fork = Fork::kMain;
+    RelationFile& file = *files.emplace_back(std::make_shared<RelationFile>(cache, segment, 0));
+    file.mark_unlogged();
+    while (file.get_size() < init_file->get_size()) {
+      CO_ASSIGN_OR_RETURN(
+          const auto pages,
+          co_await cache.fetch_pages(init_file->get_key(file.get_size() / kPageSize), 1));
+      CHECK(co_await file.write_bytes(file.get_size(), pages.front()));
+    }
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<bool>> RelationCatalog::load_batch(RelationId first, RelationId last) {
+  std::vector<ForkId> fork_ids;
+  for (auto id = unloaded_forks_.lower_bound({first});
+       id != unloaded_forks_.end() && id->relation <= last; ++id) {
+    if (fork_ids.size() >= kForksPerBatch && id->relation != fork_ids.back().relation) break;
+    fork_ids.push_back(*id);
+  }
+  if (fork_ids.empty()) co_return false;
+  CO_ASSIGN_OR_RETURN(const std::vector<ForkListing> forks,
+                      co_await store_.read_initial_sizes(fork_ids));
+  Files files;
+  for (const ForkListing& fork : forks) {
+    const ForkId init_id{fork.fork_id.relation, Fork::kInit};
+    if (fork.fork_id == init_id) {
+      CO_RETURN_IF_ERROR(co_await append_main_segments(cache_, fork, files));
+    } else if (std::ranges::binary_search(forks, init_id, {}, &ForkListing::fork_id)) {
+      continue;
+    }
+    append_segments(cache_, fork, files);
+  }
+  for (const auto& file : files) {
+    // A concurrent call may have added the file, and PostgreSQL may have changed it since.
+    const RelationId& relation = file->get_segment().fork_id.relation;
+    const auto unloaded_id = unloaded_forks_.lower_bound({relation});
+    if (unloaded_id == unloaded_forks_.end() || unloaded_id->relation != relation) continue;
+    tree_.add_file(get_segment_path(file->get_segment()), file);
+  }
+  for (const ForkId& id : fork_ids) unloaded_forks_.erase(id);
+  co_return true;
+}
+
+Task<Status> RelationCatalog::create_directories() {
+  for (auto id = unloaded_forks_.begin(); id != unloaded_forks_.end();) {
+    const DirectoryId directory = id->relation.directory;
+    for (bool has_loaded = true;
+         has_loaded && tree_.find_node(postgres::get_directory_path(directory)) == nullptr;) {
+      CO_ASSIGN_OR_RETURN(has_loaded, co_await load_batch({directory, 0}, {directory, UINT32_MAX}));
+    }
+    id = unloaded_forks_.upper_bound({{directory, UINT32_MAX}, Fork::kInit});
+  }
+  co_return {};
+}
+
+Task<Status> RelationCatalog::load_relation(std::string file_path) {
+  if (const auto segment = postgres::parse_segment_path(file_path)) {
+    CO_RETURN_IF_ERROR(co_await load_batch(segment->fork_id.relation, segment->fork_id.relation));
+  }
+  co_return {};
+}
+
+Task<Status> RelationCatalog::load_directory(std::string directory_path) {
+  const auto first_segment = postgres::parse_segment_path(directory_path + "/0");
+  for (bool has_loaded = first_segment.has_value(); has_loaded;) {
+    const RelationId& first = first_segment->fork_id.relation;
+    CO_ASSIGN_OR_RETURN(has_loaded, co_await load_batch(first, {first.directory, UINT32_MAX}));
+  }
+  co_return {};
+}
+
+}  // namespace pagestore::compute

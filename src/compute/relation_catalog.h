@@ -1,0 +1,38 @@
+// Adds the store's relation files to a FileTree when they are first needed, so that a start reads
+// no sizes.
+#pragma once
+
+#include "compute/database_store.h"
+#include "compute/file_tree.h"
+#include "compute/page_cache.h"
+
+namespace pagestore::compute {
+
+class RelationCatalog {
+ public:
+  // fork_ids is a superset of the existing forks.
+  RelationCatalog(DatabaseStore& store, PageCache& cache, FileTree& tree,
+                  std::span<const ForkId> fork_ids)
+      : store_(store),
+        cache_(cache),
+        tree_(tree),
+        unloaded_forks_(fork_ids.begin(), fork_ids.end()) {}
+
+  // Creates each missing directory that has a relation.
+  Task<Status> create_directories();
+  // Both have no effect for a path of another kind.
+  Task<Status> load_relation(std::string file_path);
+  Task<Status> load_directory(std::string directory_path);
+
+ private:
+  // Loads all forks of the first unloaded relations in the inclusive range. Returns false if it has
+  // none.
+  Task<Result<bool>> load_batch(RelationId first, RelationId last);
+
+  DatabaseStore& store_;
+  PageCache& cache_;
+  FileTree& tree_;
+  absl::btree_set<ForkId> unloaded_forks_;
+};
+
+}  // namespace pagestore::compute

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "postgres/wal_record.h"
+
+namespace pagestore::compute {
+
+// The transactions and subtransactions that have a record in the WAL, but no commit or abort. They
+// are ordered by LSN and never by ID, so a wraparound of the IDs has no effect.
+class TransactionTracker {
+ public:
+  void add_record(const postgres::WalRecord& record);
+
+  [[nodiscard]] bool is_running(uint32_t transaction_id) const {
+    return first_lsns_.contains(transaction_id);
+  }
+  // Returns true if a running transaction has a record that starts below lsn.
+  [[nodiscard]] bool has_transaction_before(Lsn lsn) const {
+    return !sorted_first_lsns_.empty() && *sorted_first_lsns_.begin() < lsn;
+  }
+
+ private:
+  void remove_transaction(uint32_t transaction_id);
+
+  absl::flat_hash_map<uint32_t, Lsn> first_lsns_;
+  absl::btree_set<Lsn> sorted_first_lsns_;
+};
+
+}  // namespace pagestore::compute

@@ -1,0 +1,50 @@
+// Appends the WAL that PostgreSQL writes, and keeps its last pages for readers.
+#pragma once
+
+#include <map>
+
+#include "client/writer.h"
+#include "compute/wal_parser.h"
+#include "runtime/position_waiters.h"
+
+namespace pagestore::compute {
+
+// After the first failure, every call fails.
+class WalAppender {
+ public:
+  // The log ends at cursor. For last_page, see WalParser.
+  WalAppender(Scheduler& scheduler, Writer& writer, const postgres::WalCursor& cursor,
+              ByteSpan last_page, std::function<void(const Error&)> on_failure);
+
+  // Sends the records that the pages complete. Waits only while too much is unacknowledged.
+  Task<Status> write_pages(Lsn lsn, Buffer pages);
+  // Succeeds when the log has saved every complete record of the earlier writes.
+  Task<Status> wait_for_acknowledgement();
+
+  [[nodiscard]] Lsn get_acknowledged_lsn() const { return acknowledged_lsn_; }
+  // Returns when the last acknowledged append was sent. No successor had been opened by then.
+  [[nodiscard]] TimePoint get_confirmation_time() const { return confirmation_time_; }
+  [[nodiscard]] const TransactionTracker& get_transactions() const { return transactions_; }
+  // Returns nullptr if the page has not been written, or is acknowledged and old.
+  [[nodiscard]] const Buffer* find_recent_page(Lsn page_lsn) const;
+
+ private:
+  Task<> append_chunk(ParsedChunk chunk);
+  void keep_pages(Lsn lsn, const Buffer& pages);
+  void record_failure(const Error& error);
+
+  Scheduler& scheduler_;
+  Writer& writer_;
+  const std::function<void(const Error&)> on_failure_;
+  TransactionTracker transactions_;
+  WalParser parser_;
+  Status status_;
+  Lsn sent_lsn_;
+  Lsn acknowledged_lsn_;
+  TimePoint confirmation_time_;
+  PositionWaiters<Lsn> waiters_;
+  std::map<Lsn, Buffer> recent_pages_;
+  TaskGroup tasks_;
+};
+
+}  // namespace pagestore::compute

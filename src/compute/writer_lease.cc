@@ -1,0 +1,59 @@
+#include "compute/writer_lease.h"
+
+namespace pagestore::compute {
+
+Task<Status> check_may_open_writer(Database& database, uint64_t previous_epoch,
+                                   bool replaces_other_writer) {
+  CO_ASSIGN_OR_RETURN(const auto response, co_await database.announce_compute(0));
+  // An epoch without an append may be from an attempt of this compute whose response was lost.
+  if (previous_epoch != 0 && response.active_writer_epoch > previous_epoch) {
+    co_return make_error(ErrorCode::kFenced, "writer_epoch={} has been replaced by writer_epoch={}",
+                         previous_epoch, response.active_writer_epoch);
+  }
+  if (previous_epoch == 0 && response.has_other_writer && !replaces_other_writer) {
+    co_return make_error(
+        ErrorCode::kConflict,
+        "a follower or another writer of database '{}' is running; stop the source and then that "
+        "writer, or pass --replace-writer to fence it and discard the WAL that it has not appended",
+        database.get_route().name);
+  }
+  co_return {};
+}
+
+WriterLease::WriterLease(Scheduler& scheduler, Database& database, uint64_t epoch,
+                         TimePoint confirmation_time, std::function<void(const Error&)> on_fenced)
+    : scheduler_(scheduler),
+      database_(database),
+      epoch_(epoch),
+      confirmation_time_(confirmation_time),
+      on_fenced_(std::move(on_fenced)),
+      predecessor_stopped_(scheduler) {
+  tasks_.spawn(announce_periodically());
+}
+
+// Continues after the fencing, so that the successor waits until the server has exited.
+Task<> WriterLease::announce_periodically() {
+  constexpr Duration kPredecessorPollInterval = 10ms;
+  while (true) {
+    const TimePoint send_time = scheduler_.get_time();
+    const auto response = co_await database_.announce_compute(epoch_);
+    if (response && response->active_writer_epoch != epoch_) {
+      on_fenced_({ErrorCode::kFenced,
+                  fmt::format("writer_epoch={} has been replaced by another writer", epoch_)});
+    } else if (response) {
+      confirmation_time_ = send_time;
+    }
+    if (response && !response->has_predecessor) {
+      has_predecessor_ = false;
+      predecessor_stopped_.notify_all();
+    }
+    co_await sleep_for(scheduler_,
+                       has_predecessor_ ? kPredecessorPollInterval : kWriterAnnouncementInterval);
+  }
+}
+
+Task<> WriterLease::wait_for_predecessor(TimePoint deadline) {
+  if (has_predecessor_) co_await predecessor_stopped_.wait_until(deadline);
+}
+
+}  // namespace pagestore::compute

@@ -1,0 +1,39 @@
+// A compute's knowledge that it is still the writer of the log.
+#pragma once
+
+#include "client/database.h"
+
+namespace pagestore::compute {
+
+// Fails if opening a writer would fence one that should keep running: a successor of the compute
+// that had previous_epoch, or, unless replaces_other_writer, a writer that is not a compute.
+// previous_epoch is 0 at the first start.
+Task<Status> check_may_open_writer(Database& database, uint64_t previous_epoch,
+                                   bool replaces_other_writer);
+
+// Announces the compute to the log's leader until it is destroyed.
+class WriterLease {
+ public:
+  // The writer with epoch has sent an append at confirmation_time, which has been acknowledged.
+  WriterLease(Scheduler& scheduler, Database& database, uint64_t epoch, TimePoint confirmation_time,
+              std::function<void(const Error&)> on_fenced);
+
+  // Returns the last time at which the log is known to have had no later writer.
+  [[nodiscard]] TimePoint get_confirmation_time() const { return confirmation_time_; }
+  // Returns when no earlier compute announces itself any more, or at deadline.
+  Task<> wait_for_predecessor(TimePoint deadline);
+
+ private:
+  Task<> announce_periodically();
+
+  Scheduler& scheduler_;
+  Database& database_;
+  const uint64_t epoch_;
+  TimePoint confirmation_time_;
+  const std::function<void(const Error&)> on_fenced_;
+  bool has_predecessor_ = true;
+  Signal predecessor_stopped_;
+  TaskGroup tasks_;
+};
+
+}  // namespace pagestore::compute

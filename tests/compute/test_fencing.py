@@ -1,0 +1,113 @@
+"""Hand-overs between computes, and from a follower."""
+
+import os
+import signal
+
+import psycopg2
+import pytest
+
+from tests.support import postgres
+from tests.support.cluster import wait_until
+from tests.support.network import FIRST_GROUP_ID
+
+
+def has_stopped_serving(session):
+    try:
+        session.run_sql("select 1")
+    except psycopg2.DatabaseError as error:
+        assert "closed the connection" in str(error)
+        return True
+    return False
+
+
+def test_reachable_compute_stops_before_its_successor_serves(create_database, start_compute):
+    create_database()
+    old_compute = start_compute()
+    with old_compute.open_session() as session:
+        session.run_sql("create table t as select 1 id", "table t")
+        new_compute = start_compute()
+        assert has_stopped_serving(session)
+    assert old_compute.wait_for_exit() == 1
+    assert "has been replaced" in old_compute.read_log()
+    assert list(old_compute.mount_point.iterdir()) == []
+    assert new_compute.run_sql("update t set id = id + 1 returning id") == [(2,)]
+
+
+def test_paused_compute_stops_serving_and_does_not_fence_its_successor(
+    create_database, start_compute
+):
+    create_database()
+    old_compute = start_compute("--store-timeout=5")
+    with old_compute.open_session() as session:
+        session.run_sql("create table t as select 1 id", "select 1")
+        old_compute.send_signal(signal.SIGSTOP)
+        new_compute = start_compute()
+        wait_until(lambda: has_stopped_serving(session), "the watchdog ends the server")
+    old_compute.send_signal(signal.SIGCONT)
+    assert old_compute.wait_for_exit() == 1
+    assert new_compute.run_sql("update t set id = id + 1 returning id") == [(2,)]
+
+
+def test_partitioned_compute_commits_nothing_and_stops_serving(
+    network, create_database, start_compute
+):
+    create_database()
+    old_compute = start_compute("--store-timeout=5", group_id=FIRST_GROUP_ID)
+    with old_compute.open_session() as writer, old_compute.open_session() as reader:
+        writer.run_sql("create table t(id int)", "insert into t values (1)")
+        network.drop_packets(f"meta skgid {FIRST_GROUP_ID}")
+        new_compute = start_compute()
+        with pytest.raises(psycopg2.DatabaseError):
+            writer.run_sql("insert into t values (2)")
+        wait_until(lambda: has_stopped_serving(reader), "the old server has stopped")
+    network.remove_rules()
+    assert old_compute.wait_for_exit() == 1
+    assert new_compute.run_sql("insert into t values (3)", "table t") == [(1,), (3,)]
+
+
+def test_compute_that_cannot_mount_fences_nobody(cluster, create_database, start_compute):
+    create_database()
+    compute = start_compute()
+    options = ["--cache-mib=1", f"--owner={postgres.SERVER_USER or os.geteuid()}"]
+    for cache_directory, mount_point, message in [
+        (compute.cache_directory, compute.directory / "other", "is in use"),
+        (compute.directory / "other", compute.mount_point, "is not empty"),
+    ]:
+        paths = [f"--cache-directory={cache_directory}", f"--mount-point={mount_point}"]
+        result = cluster.run("compute", "db", *options, *paths, check=False)
+        assert result.returncode == 1 and message in result.stderr.decode()
+    assert compute.run_sql("create table t as select 1", "table t") == [(1,)]
+
+
+@pytest.mark.parametrize("replaces_writer", [False, True])
+def test_followed_database_switches_to_a_compute_and_back(
+    cluster, start_server, start_compute, scratch_directory, replaces_writer
+):
+    source = start_server()
+    cluster.run("database", "create", "db", "--shards=2", f"--source={source.conninfo}")
+    follower = cluster.start_command("wal", "follow", "db", f"--source={source.conninfo}")
+    source.run_sql("create table t as select 1 id")
+    lsn = source.mark_lsn()
+    wait_until(
+        lambda: postgres.parse_lsn(cluster.show_database("db")["commit_lsn"]) > lsn,
+        "the WAL is appended",
+    )
+    with pytest.raises(RuntimeError, match="--replace-writer"):
+        start_compute()
+    source.run_sql("insert into t values (2)")
+    source.stop()  # Waits until the follower has appended all WAL.
+    assert follower.poll() is None
+    if not replaces_writer:
+        follower.terminate()
+        follower.wait()
+    compute = start_compute(*["--replace-writer"] * replaces_writer)
+    compute.run_sql("insert into t values (3)")
+    compute.stop()
+
+    directory = scratch_directory / "restored"
+    commit_lsn = cluster.show_database("db")["commit_lsn"]
+    cluster.run("restore", "db", f"--lsn={commit_lsn}", f"--output-directory={directory}")
+    postgres.grant_to_server_user(directory)
+    with postgres.PostgresServer(directory) as restored:
+        restored.start()
+        assert restored.run_sql("select array_agg(id) from t") == "{1,2,3}"
