@@ -163,7 +163,7 @@ paths:
         default: {$ref: "#/components/responses/Failure"}
     delete:
       operationId: releaseLease
-      summary: Ends one holder's lease of an LSN, if there is one
+      summary: Ends one holder's lease of an LSN; 404 if there is none, and 409 if the holder may still renew it
       x-scopes: [admin]
       parameters:
         - $ref: "#/components/parameters/database"

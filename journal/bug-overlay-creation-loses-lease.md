@@ -7,10 +7,10 @@
 **Cause.** The creation of the directory and the forks, and the final sync, ran on the event loop, which renews the lease.
 The [fix for exports](bug-stalled-export-loses-lease.md) had left them there, because the default lease lasts a day.
 
-**Fix.** They run on the thread pool. Opening the overlay and writing its small lease record remain on the event loop.
+**Fix.** They run on the thread pool. The first fix left the opening of the overlay and the write of its lease record on the event loop, and a stalled disk
+still ended the lease there. The opening now runs on the pool too, and [the record is deleted](bug-released-lease-stays-recorded.md).
+The mount call itself stays on the loop's thread: the threads of FUSE need a signal, and would inherit the pool's blocked ones. It writes nothing to the disk.
 
-**Test.** `tests/mount/test_stalled_creation.py`.
+**Tests.** `tests/mount/test_stalled_creation.py` and `test_stalled_lease_record.py`.
 
 **Cost.** None.
-
-`tests/mount/test_stalled_lease_record.py` replaces the lease record by a FIFO, which blocks the event loop, and is expected to fail.

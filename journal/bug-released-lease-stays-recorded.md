@@ -7,11 +7,12 @@ pass it before the mount's first renewal.
 
 **Cause.** The overlay's [record of the lease](bug-remount-refused-in-outage.md) did not know of the release.
 
-**Fix.** `database release-lease` removes the record if the holder names an unmounted overlay of that database and LSN on the same host.
+**First fix.** `database release-lease` removed the record if the holder named an unmounted overlay on the same host. That missed a release from
+another host or through the API, without access to the directory, or with a shortened holder. Only a controller knows of those.
 
-**Still open** for a release from another host or through the API, without access to the directory, or with a shortened holder. Only a controller knows of those.
-Recording no more than a release leaves would refuse every mount in an outage after an orderly unmount. Remove the file `lease` after such a release.
+**Fix.** The record is deleted, with 130 lines that kept it. A mount needs a grant from a controller, or `--local-only`. A file `lease` of release 0.2.1 is ignored.
 
-**Test.** `test_remount_with_released_lease_is_refused_without_controller`; its case `other_host` is expected to fail.
+**Tests.** `tests/mount/test_remount_in_outage.py`.
 
-**Cost.** None.
+**Cost.** During an outage of the controllers, or of the object store if the lease exceeds an hour, a stopped overlay gives only its local pages.
+A running mount is not affected.

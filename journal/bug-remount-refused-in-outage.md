@@ -22,3 +22,4 @@ mount starts, and renews in the background. Mounting every existing overlay woul
 ## Cost
 
 The record can be a quarter of the duration behind. It depends on the local clock, and [can miss](bug-released-lease-stays-recorded.md) a `database release-lease`.
+For that reason release 0.3.0 removes the record again, and refuses such a mount without `--local-only`.

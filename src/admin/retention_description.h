@@ -6,18 +6,12 @@
 
 namespace pagestore {
 
-// Sends request, and returns the retention window and the leases after it.
-template <typename Request>
-Task<Result<LeaseListing>> send_retention_request(Client& client, Request request) {
-  if constexpr (!std::same_as<Request, GetRetentionRequest>) {
-    CO_RETURN_IF_ERROR(co_await client.call_controller(request));
-  }
-  CO_ASSIGN_OR_RETURN(LeaseListing listing,
-                      co_await client.call_controller(ListLeasesRequest{request.database_id}));
-  if (listing.holders.size() == listing.status.leases.size()) co_return listing;
-  co_return make_error(ErrorCode::kCorruption, "the reply has holder_count={} for lease_count={}",
-                       listing.holders.size(), listing.status.leases.size());
-}
+// Each sends request, and returns the retention window and the leases after it.
+Task<Result<LeaseListing>> send_retention_request(Client& client, GetRetentionRequest request);
+Task<Result<LeaseListing>> send_retention_request(Client& client, SetRetentionRequest request);
+// Succeeds only if the lease existed and has ended. Returns kNotFound if there is no such lease,
+// and kConflict if it remains because its holder may still renew it.
+Task<Result<LeaseListing>> send_retention_request(Client& client, ReleaseHeldLeaseRequest request);
 
 // Returns the document Retention of docs/openapi.yaml.
 [[nodiscard]] Json describe_retention(const LeaseListing& listing);

@@ -1,9 +1,11 @@
+#include <absl/strings/ascii.h>
+#include <sys/utsname.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/log.h"
 #include "cli/blocking_page_reader.h"
 #include "cli/database_command.h"
-#include "cli/mount_lease.h"
 #include "cli/overlay_origin.h"
 #include "cli/restore_content.h"
 #include "cli/restore_target.h"
@@ -22,6 +24,18 @@ constexpr Duration kPollInterval = 50ms;
 mount::DatabaseIdentity get_identity(const Database& database, const RestoreContent& content) {
   return {static_cast<uint64_t>(database.get_route().database_id), content.system_identifier,
           content.state.backup_start_lsn};
+}
+
+// Returns "mount:HOST:PATH". If that is no valid holder, a part of it is followed by its checksum.
+std::string make_lease_holder(const OverlayDirectory& directory) {
+  utsname system{};
+  ::uname(&system);
+  const std::string name =
+      fmt::format("mount:{}:{}", system.nodename, directory.get_path().string());
+  const std::string suffix = fmt::format("#{:08x}", compute_crc32c(to_bytes(name)));
+  std::string holder = name.substr(0, kMaxLeaseHolderBytes - suffix.size());
+  std::ranges::replace_if(holder, std::not_fn(absl::ascii_isprint), '_');
+  return holder == name ? holder : holder + suffix;
 }
 
 void log_finished_copy(const mount::Overlay& overlay) {
@@ -107,26 +121,29 @@ class MountCommand : public DatabaseCommand {
                            overlay_path_, get_database_name());
     }
     if (description->database_name.empty()) description->database_name = get_database_name();
-    MountLease lease(context.runtime, reader, directory, owner_, durations_.lease);
-    if (const Status status = co_await lease.acquire_lease(); !status) {
-      co_return wrap_error(status.error(), "cannot mount without a lease of lsn={}: {}", point.lsn,
-                           status.error().message);
+    // Only a controller knows whether the lease of an earlier mount still exists.
+    if (const Status status = co_await reader.request_lease(); !status) {
+      co_return make_error(status.error().code,
+                           "cannot mount without a lease of lsn={}: {}; --local-only mounts the "
+                           "pages that the overlay has",
+                           point.lsn, status.error().message);
     }
     BlockingPageReader page_reader(dynamic_cast<SystemRuntime&>(context.runtime), reader, database,
                                    point.lsn, content.checksums, content.state);
-    CO_ASSIGN_OR_RETURN(
-        const auto overlay,
-        open_overlay(directory, *description,
-                     std::bind_front(&BlockingPageReader::read_pages, &page_reader)));
+    const auto open = [&] {
+      return open_overlay(directory, *description,
+                          std::bind_front(&BlockingPageReader::read_pages, &page_reader));
+    };
+    CO_ASSIGN_OR_RETURN(const auto overlay, co_await reader.run_blocking_work(open));
     install_stop_handlers();
     CO_ASSIGN_OR_RETURN(auto fuse_mount, mount::FuseMount::start(*overlay, mount_point_, owner_));
     if (copies_all_pages_) fuse_mount->start_background_copy();
     print_description(context.options, *description);
 
-    co_await wait_for_stop(context, lease, *overlay, *fuse_mount);
+    co_await wait_for_stop(context, reader, *overlay, *fuse_mount);
     co_await page_reader.cancel_reads();
     fuse_mount = nullptr;
-    co_await lease.stop_renewal();
+    co_await reader.stop_lease_renewal();
     const mount::FileOwnerScope scope(owner_);
     co_return overlay->sync_all_files();
   }
@@ -198,12 +215,12 @@ class MountCommand : public DatabaseCommand {
                                      description.lsn, description.timeline));
   }
 
-  static Task<> wait_for_stop(ClientContext& context, MountLease& lease,
+  static Task<> wait_for_stop(ClientContext& context, SnapshotReader& reader,
                               const mount::Overlay& overlay, const mount::FuseMount& fuse_mount) {
     bool needs_cluster = true;
     while (!is_stop_requested() && fuse_mount.is_serving()) {
       if (overlay.is_complete() && std::exchange(needs_cluster, false)) {
-        co_await lease.stop_renewal();
+        co_await reader.stop_lease_renewal();
         log_finished_copy(overlay);
       }
       co_await sleep_for(context.runtime, kPollInterval);

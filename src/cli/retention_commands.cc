@@ -3,7 +3,6 @@
 
 #include "admin/retention_description.h"
 #include "cli/database_command.h"
-#include "cli/mount_lease.h"
 #include "postgres/timestamp.h"
 
 namespace pagestore {
@@ -41,9 +40,6 @@ class RetentionCommand final : public DatabaseCommand {
 
   Task<Status> run_with_database(ClientContext& context, Database& database) override {
     request_.database_id = database.get_route().database_id;
-    // First, because a request that fails can have taken effect.
-    if constexpr (std::same_as<Request, ReleaseHeldLeaseRequest>)
-      remove_local_lease_record(request_);
     CO_ASSIGN_OR_RETURN(const auto listing,
                         co_await send_retention_request(context.client, request_));
     context.options.print_result(describe_retention(listing), format_retention(listing));

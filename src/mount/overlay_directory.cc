@@ -14,8 +14,6 @@ namespace fs = std::filesystem;
 
 constexpr Format kDescriptionFormat{"PSOV", 2};
 constexpr std::string_view kDescriptionName = "description";
-constexpr Format kLeaseFormat{"PSOL", 1};
-constexpr std::string_view kLeaseName = "lease";
 // Is created before anything else, and becomes the description by a rename.
 constexpr std::string_view kCreationMarkerName = "pagestore-overlay.incomplete";
 
@@ -158,21 +156,6 @@ Status OverlayDirectory::store_missing_name(const std::string& database_name) co
   if (!description || !description->database_name.empty()) return {};
   description->database_name = database_name;
   return replace_file(path_ / kDescriptionName, encode_versioned(kDescriptionFormat, *description));
-}
-
-Status OverlayDirectory::store_lease_expiry(uint64_t unix_time_ms) const {
-  const Buffer stored = encode_versioned(kLeaseFormat, unix_time_ms);
-  return write_new_file(path_ / kLeaseName, stored, stored.size());
-}
-
-void OverlayDirectory::remove_lease_expiry() const {
-  std::error_code ignored_error;
-  fs::remove(path_ / kLeaseName, ignored_error);
-}
-
-uint64_t OverlayDirectory::read_lease_expiry() const {
-  Result<Bytes> stored = read_whole_file(path_ / kLeaseName);
-  return stored ? decode_versioned<uint64_t>(kLeaseFormat, std::move(*stored)).value_or(0) : 0;
 }
 
 Status OverlayDirectory::sync_entries() const {

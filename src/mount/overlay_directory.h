@@ -63,12 +63,6 @@ class OverlayDirectory {
   // A conversion without the cluster cannot verify the name, and so stores none.
   Status store_missing_name(const std::string& database_name) const;
 
-  // Records that the cluster has granted a lease until unix_time_ms. A crash can lose the record.
-  Status store_lease_expiry(uint64_t unix_time_ms) const;
-  void remove_lease_expiry() const;
-  // Returns 0 if there is no valid record.
-  [[nodiscard]] uint64_t read_lease_expiry() const;
-
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] std::filesystem::path get_data_path() const { return path_ / "data"; }
   [[nodiscard]] std::filesystem::path get_bitmap_path() const { return path_ / "bitmap"; }

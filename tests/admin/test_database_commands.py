@@ -52,3 +52,14 @@ def test_shorter_retention_takes_effect_when_the_lease_is_released(cluster, load
     output = cluster.run("database", "release-lease", "db", "--lsn=0/1").stdout.decode()
     assert output.count("lease of") == 1 and f"lease of LSN {commit_lsn} until" in output
     wait_until(lambda: get_retention()["retention_lsn"] == commit_lsn, "retention has advanced")
+
+
+def test_release_of_an_absent_lease_fails(cluster):
+    cluster.run("database", "create", "db", "--shards=1")
+    cluster.run("database", "lease", "db", "--lsn=0/8", "--duration=3600")
+    release = ("database", "release-lease", "db")
+    for options in (["--lsn=0/10"], ["--lsn=0/8", "--holder=other"]):
+        result = cluster.run(*release, *options, check=False)
+        assert (result.returncode, b"not found" in result.stderr) == (1, True)
+    assert cluster.run_json(*release, "--lsn=0/8")["leases"] == []
+    assert b"not found" in cluster.run(*release, "--lsn=0/8", check=False).stderr

@@ -61,6 +61,9 @@ def check_database_operations(cluster, api, name):
     assert retention == cluster.run_json("database", "retention", name)
     assert (retention["retention_seconds"], len(retention["leases"])) == (7200, 1)
     assert api.call("DELETE", f"{DATABASE}/leases", database=name, lsn=lease["lsn"])["leases"] == []
+    assert (
+        api.request("DELETE", f"{DATABASE}/leases", database=name, lsn=lease["lsn"]).status == 404
+    )
     assert len(api.call("GET", f"{DATABASE}/replicas", database=name)["replicas"]) == 2
 
 

@@ -1,5 +1,7 @@
 """A release that names a running mount by mistake does not end its lease."""
 
+import pytest
+
 from tests.mount.test_mount import mount, source
 
 __all__ = ["mount", "source"]
@@ -17,7 +19,8 @@ def release_mount_lease(source):
 
 def test_only_a_release_after_the_unmount_ends_the_lease(source, mount):
     mount.start()
-    release_mount_lease(source)
+    with pytest.raises(RuntimeError, match="conflict.*is not released yet"):
+        release_mount_lease(source)
     mount.stop()
     assert list_mount_holders(source)
     release_mount_lease(source)

@@ -48,7 +48,9 @@ def test_release_keeps_lease_of_running_mount(source, mount, create_database, sc
         clone.run_sql("CREATE TABLE results AS SELECT 7")
         release = ("database", "release-lease", source.target_option)
         for lease in database.run_json_command(*release)["leases"]:
-            database.run_command(*release, f"--holder={lease['holder']}")
+            database.cluster.run(
+                *release, database.name, f"--holder={lease['holder']}", check=False
+            )
         advance_retention(source, create_database)
         assert (
             parse_lsn(database.run_json_command("database", "show")["retention_lsn"]) <= source.lsn
@@ -68,11 +70,13 @@ def test_release_ends_only_the_lease_of_the_named_stopped_mount(source, mount, s
         mount.stop()
     discarded_holder, kept_holder = list_mount_holders(source.database)
     release = ("database", "release-lease", source.target_option)
-    source.database.run_command(*release)
+    with pytest.raises(RuntimeError, match="not found.*there is one of holder=.mount:"):
+        source.database.run_command(*release)
     assert list_mount_holders(source.database) == [discarded_holder, kept_holder]
 
     def release_discarded_lease():
-        source.database.run_command(*release, f"--holder={discarded_holder}")
+        holder_option = f"--holder={discarded_holder}"
+        source.database.cluster.run(*release, source.database.name, holder_option, check=False)
         return list_mount_holders(source.database) == [kept_holder]
 
     # The command can exit before the controller has stored its last renewal.

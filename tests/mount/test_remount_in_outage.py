@@ -1,4 +1,4 @@
-"""An overlay whose lease is unexpired mounts again while no lease can be granted."""
+"""While no lease can be granted, an overlay mounts only with --local-only."""
 
 import pytest
 
@@ -6,7 +6,6 @@ from tests.mount.test_lease_release import release_mount_lease
 from tests.mount.test_leases import list_mount_holders
 from tests.mount.test_mount import mount, source
 from tests.support.cluster import wait_until
-from tests.support.open_bugs import check_promise, open_bug
 from tests.support.postgres import PostgresServer
 
 __all__ = ["mount", "source"]
@@ -16,14 +15,26 @@ def kill_controllers(cluster):
     cluster.kill_node(*(node.name for node in cluster.list_nodes("controller")))
 
 
-def test_remount_with_unexpired_lease_needs_no_controller(source, mount, cluster):
-    mount.start()
-    mount.kill()
-    kill_controllers(cluster)
+def test_remount_without_controller_needs_local_only(source, mount, cluster):
+    query = "SELECT count(text) FROM untouched"
     mount.start()
     with PostgresServer(mount.mount_point) as clone:
         clone.start()
-        assert clone.run_sql("SELECT count(text) FROM untouched") == "20000"
+        clone.run_sql(query)
+        clone.stop()
+        mount.stop()
+        kill_controllers(cluster)
+        with pytest.raises(RuntimeError, match="cannot mount without a lease.*--local-only"):
+            mount.start()
+        mount.start("--local-only")
+        clone.start()
+        assert clone.run_sql(query) == "20000"
+        clone.stop()
+        mount.stop()
+        cluster.start()
+        mount.start()
+        clone.start()
+        assert clone.run_sql("SELECT count(*) > 0 FROM pg_description", "template1") == "t"
 
 
 def test_remount_with_expired_lease_is_refused_without_controller(source, mount, cluster):
@@ -35,11 +46,7 @@ def test_remount_with_expired_lease_is_refused_without_controller(source, mount,
         mount.start()
 
 
-@pytest.mark.parametrize(
-    "is_local",
-    [True, pytest.param(False, marks=open_bug("bug-released-lease-stays-recorded"))],
-    ids=["same_host", "other_host"],
-)
+@pytest.mark.parametrize("is_local", [True, False], ids=["same_host", "other_host"])
 def test_remount_with_released_lease_is_refused_without_controller(
     source, mount, cluster, is_local
 ):
@@ -50,10 +57,5 @@ def test_remount_with_released_lease_is_refused_without_controller(
     release_mount_lease(source)
     moved_directory.rename(directory)
     kill_controllers(cluster)
-    message = ""
-    try:
+    with pytest.raises(RuntimeError, match="cannot mount without a lease"):
         mount.start()
-    except RuntimeError as error:
-        message = str(error)
-    check_promise(bool(message), "the overlay is mounted without a lease")
-    assert "cannot mount without a lease" in message

@@ -1,7 +1,9 @@
-"""A mount renews its lease while it creates the overlay."""
+"""A mount renews its lease while it creates or opens the overlay."""
 
 import subprocess
 import time
+
+import pytest
 
 from tests.mount.test_leases import list_mount_holders
 from tests.mount.test_mount import source
@@ -9,13 +11,18 @@ from tests.support.cluster import wait_until
 
 __all__ = ["source"]
 
-STALLED_SYNCFS = b'int syncfs(int descriptor) { write(1, "stalled\\n", 8); for (;;) pause(); }'
+STALLED_CALL = b'int FUNCTION(int descriptor) { write(1, "stalled\\n", 8); for (;;) pause(); }'
 
 
-def test_lease_outlasts_a_stalled_sync_of_the_new_overlay(cluster, source, scratch_directory):
-    library_path, database = scratch_directory / "stalled_syncfs.so", source.database
+# The creation calls syncfs first, and the opening fdatasync.
+@pytest.mark.parametrize("function_name", ["syncfs", "fdatasync"])
+def test_lease_outlasts_a_stalled_sync_of_the_new_overlay(
+    cluster, source, scratch_directory, function_name
+):
+    library_path, database = scratch_directory / "stalled_sync.so", source.database
     compiler_command = ["gcc", "-shared", "-fPIC", "-include", "unistd.h", "-xc", "-"]
-    subprocess.run([*compiler_command, "-o", library_path], input=STALLED_SYNCFS, check=True)
+    compiler_command.append(f"-DFUNCTION={function_name}")
+    subprocess.run([*compiler_command, "-o", library_path], input=STALLED_CALL, check=True)
     command = [cluster.program, "mount", database.name, source.target_option, "--lease-duration=8"]
     command += [f"--overlay-directory={scratch_directory}/overlay"]
     command += [f"--mount-point={scratch_directory}/clone"]

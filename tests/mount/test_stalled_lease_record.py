@@ -1,18 +1,17 @@
-"""A mount renews its lease while the write of the overlay's lease record stalls."""
+"""A mount renews its lease without the overlay's file `lease` of release 0.2.1."""
 
 import os
 import time
 
 from tests.mount.mounting import Mount
 from tests.mount.test_mount import source
-from tests.support.open_bugs import open_bug, wait_for_promise
+from tests.support.cluster import wait_until
 
 __all__ = ["source"]
 
 LEASE_SECONDS = 8
 
 
-@open_bug("bug-overlay-creation-loses-lease", is_race=True)
 def test_lease_outlasts_a_stalled_write_of_its_record(source, scratch_directory):
     def is_renewed():
         leases = source.database.run_json_command("database", "retention")["leases"]
@@ -28,4 +27,4 @@ def test_lease_outlasts_a_stalled_write_of_its_record(source, scratch_directory)
         fifo_path.chmod(0o666)
         fifo_path.replace(mount.overlay_directory / "lease")
         min_expiry_ms = (time.time() + 2 * LEASE_SECONDS) * 1000
-        wait_for_promise(is_renewed, f"the lease exceeds {min_expiry_ms=}", 2 * LEASE_SECONDS)
+        wait_until(is_renewed, f"the lease exceeds {min_expiry_ms=}", 2 * LEASE_SECONDS)
